@@ -1,0 +1,100 @@
+package chain
+
+import (
+	"encoding/binary"
+
+	"lukechampine.com/blake3"
+
+	"github.com/bulrush-network/bulrush/internal/codec"
+)
+
+// MaxBlockEvidence limits the evidence records in one block.
+const MaxBlockEvidence = 4
+
+// Standing is a validator's state in the leader schedule of one era.
+type Standing struct {
+	// Banned is set from the era after evidence was finalized.
+	Banned bool
+	// Strikes grows with each era in which the validator missed its turns.
+	Strikes uint8
+	// Suspension is the number of eras for which the validator does not lead.
+	Suspension uint8
+}
+
+// Block is a block header. The payload travels separately.
+type Block struct {
+	Era         Era
+	EraID       Hash
+	Height      Height
+	Parent      Hash
+	Round       Round
+	Proposer    ValidatorIndex
+	PayloadHash Hash
+	PayloadSize uint32
+	Evidence    []*Evidence
+	// NextStandings has one entry per validator in the last block of an era and is empty otherwise.
+	NextStandings []Standing
+
+	// ID covers the fields above. Seal sets it.
+	ID Hash
+}
+
+// HashPayload returns the value of Block.PayloadHash for payload.
+func HashPayload(payload []byte) Hash { return blake3.Sum256(payload) }
+
+// MatchesPayload reports whether payload is the one that the block commits to.
+func (b *Block) MatchesPayload(payload []byte) bool {
+	return len(payload) == int(b.PayloadSize) && HashPayload(payload) == b.PayloadHash
+}
+
+// IsLastOfEra reports whether the block ends its era.
+func (b *Block) IsLastOfEra() bool { return len(b.NextStandings) != 0 }
+
+// Seal sets b.ID and returns b.
+func (b *Block) Seal() *Block {
+	b.ID = HashParts(DomainBlock, b.Append(nil))
+	return b
+}
+
+// Append appends the canonical encoding.
+func (b *Block) Append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(b.Era))
+	buffer = append(buffer, b.EraID[:]...)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(b.Height))
+	buffer = append(buffer, b.Parent[:]...)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(b.Round))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(b.Proposer))
+	buffer = append(buffer, b.PayloadHash[:]...)
+	buffer = binary.BigEndian.AppendUint32(buffer, b.PayloadSize)
+	buffer = codec.AppendCount(buffer, len(b.Evidence))
+	for _, evidence := range b.Evidence {
+		buffer = evidence.Append(buffer)
+	}
+	buffer = codec.AppendBool(buffer, b.IsLastOfEra())
+	for _, standing := range b.NextStandings {
+		buffer = append(codec.AppendBool(buffer, standing.Banned), standing.Strikes, standing.Suspension)
+	}
+	return buffer
+}
+
+// ReadBlock reads and seals one block. It does not check the signatures of its evidence.
+func ReadBlock(reader *codec.Reader, network *Network) *Block {
+	block := &Block{
+		Era: Era(reader.ReadUint64()), EraID: ReadHash(reader), Height: Height(reader.ReadUint64()), Parent: ReadHash(reader),
+		Round: Round(reader.ReadUint32()), Proposer: network.Validators.ReadIndex(reader),
+		PayloadHash: ReadHash(reader), PayloadSize: reader.ReadUint32(),
+	}
+	if block.PayloadSize > network.Parameters.MaxPayloadBytes {
+		reader.Failf("block payload of %d bytes exceeds max_payload_bytes %d", block.PayloadSize, network.Parameters.MaxPayloadBytes)
+	}
+	for range reader.ReadCount(MaxBlockEvidence, MinEvidenceSize) {
+		block.Evidence = append(block.Evidence, ReadEvidence(reader, network))
+	}
+	if reader.ReadBool() {
+		block.NextStandings = make([]Standing, network.Validators.Len())
+		for index := range block.NextStandings {
+			block.NextStandings[index] = Standing{Banned: reader.ReadBool(), Strikes: reader.ReadUint8(), Suspension: reader.ReadUint8()}
+		}
+	}
+	return block.Seal()
+}

@@ -1,0 +1,76 @@
+package chain
+
+import "fmt"
+
+// NetworkThreshold is the threshold that drives the finalized field of units
+// and era changes. Every quorum certificate reaches it.
+const NetworkThreshold Percent = 33
+
+// Parameters are the protocol constants fixed at genesis.
+type Parameters struct {
+	// EraRounds is the first round whose block ends the era.
+	EraRounds Round `json:"era_rounds"`
+	// Window is K of rule V5.
+	Window uint32 `json:"window"`
+	// MaxPayloadBytes limits the payload of one block.
+	MaxPayloadBytes uint32 `json:"max_payload_bytes"`
+	// MinimumBalance is the smallest amount that creates an account.
+	MinimumBalance uint64 `json:"minimum_balance"`
+	// SnapshotInterval is the number of blocks between ledger snapshots.
+	SnapshotInterval Height `json:"snapshot_interval"`
+}
+
+// MaxPayloadLimit is the highest value of Parameters.MaxPayloadBytes.
+const MaxPayloadLimit = 2 << 20
+
+// GetDefaultParameters returns the parameters of a new network.
+func GetDefaultParameters() Parameters {
+	return Parameters{EraRounds: 256, Window: 6, MaxPayloadBytes: 640 << 10, MinimumBalance: 1000, SnapshotInterval: 1024}
+}
+
+// Validate returns an error that names the first parameter out of range.
+func (p Parameters) Validate() error {
+	for _, field := range []struct {
+		name                    string
+		value, minimum, maximum uint64
+	}{
+		{"era_rounds", uint64(p.EraRounds), 4, 2048},
+		{"window", uint64(p.Window), 3, 64},
+		{"max_payload_bytes", uint64(p.MaxPayloadBytes), 1 << 10, MaxPayloadLimit},
+		{"minimum_balance", p.MinimumBalance, 1, 1 << 53},
+		{"snapshot_interval", uint64(p.SnapshotInterval), 4, 1 << 20},
+	} {
+		if field.value < field.minimum || field.value > field.maximum {
+			return fmt.Errorf("parameter %s is %d, expected %d to %d", field.name, field.value, field.minimum, field.maximum)
+		}
+	}
+	return nil
+}
+
+// Network is what every node and client derives from the genesis file.
+type Network struct {
+	// ChainID is the hash of the genesis and the id of the block at height 0.
+	ChainID    Hash
+	Validators *ValidatorSet
+	Parameters Parameters
+}
+
+// FinalHeights holds, at index t, the highest block that is final at t percent.
+// It does not increase with t. Index 0 equals index 1.
+type FinalHeights [MaxThreshold + 1]Height
+
+// Raise records that height is final at threshold, and so at every lower threshold.
+func (f *FinalHeights) Raise(height Height, threshold Percent) {
+	for percent := range min(threshold, MaxThreshold) + 1 {
+		f[percent] = max(f[percent], height)
+	}
+}
+
+// GetThreshold returns the highest threshold at which height is final, or 0.
+func (f *FinalHeights) GetThreshold(height Height) Percent {
+	threshold := MaxThreshold
+	for threshold > 0 && f[threshold] < height {
+		threshold--
+	}
+	return threshold
+}

@@ -1,0 +1,79 @@
+package chain
+
+import (
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/codec"
+)
+
+const (
+	// MaxValidators limits the size of the validator set.
+	MaxValidators = 1024
+	// MaxTotalWeight keeps all threshold arithmetic inside 64 bits.
+	MaxTotalWeight Weight = 1 << 48
+)
+
+// ValidatorSet holds the keys and weights fixed at genesis.
+type ValidatorSet struct {
+	Keys        []PublicKey
+	Weights     []Weight
+	TotalWeight Weight
+	indexByKey  map[PublicKey]ValidatorIndex
+}
+
+// NewValidatorSet rejects an empty or oversized set, duplicate keys and zero weights.
+func NewValidatorSet(keys []PublicKey, weights []Weight) (*ValidatorSet, error) {
+	if len(keys) == 0 || len(keys) > MaxValidators || len(keys) != len(weights) {
+		return nil, fmt.Errorf("validator set has %d keys and %d weights, expected 1 to %d of each", len(keys), len(weights), MaxValidators)
+	}
+	set := &ValidatorSet{Keys: keys, Weights: weights, indexByKey: make(map[PublicKey]ValidatorIndex, len(keys))}
+	for index, key := range keys {
+		if first, found := set.indexByKey[key]; found {
+			return nil, fmt.Errorf("validators %d and %d have the same key %s", first, index, key)
+		}
+		if weights[index] == 0 || weights[index] > MaxTotalWeight-set.TotalWeight {
+			return nil, fmt.Errorf("validator %d has weight %d, expected at least 1 and a total of at most %d", index, weights[index], MaxTotalWeight)
+		}
+		set.indexByKey[key] = ValidatorIndex(index)
+		set.TotalWeight += weights[index]
+	}
+	return set, nil
+}
+
+// Len returns the number of validators.
+func (s *ValidatorSet) Len() int { return len(s.Keys) }
+
+// FindIndex returns the index of the validator with key.
+func (s *ValidatorSet) FindIndex(key PublicKey) (ValidatorIndex, bool) {
+	index, found := s.indexByKey[key]
+	return index, found
+}
+
+// ReadIndex reads a 16-bit validator index and fails if it is out of range.
+func (s *ValidatorSet) ReadIndex(reader *codec.Reader) ValidatorIndex {
+	index := reader.ReadUint16()
+	if int(index) >= s.Len() {
+		reader.Failf("validator index %d in a set of %d", index, s.Len())
+		return 0
+	}
+	return ValidatorIndex(index)
+}
+
+// IsQuorum reports whether weight is more than two-thirds of the total.
+func (s *ValidatorSet) IsQuorum(weight Weight) bool { return 3*weight > 2*s.TotalWeight }
+
+// ExceedsOneThird reports whether weight is more than one-third of the total.
+func (s *ValidatorSet) ExceedsOneThird(weight Weight) bool { return 3*weight > s.TotalWeight }
+
+// ToPercent returns weight as a percentage of the total, rounded down.
+func (s *ValidatorSet) ToPercent(weight Weight) Percent { return Percent(100 * weight / s.TotalWeight) }
+
+// GetQuorumThreshold returns weight minus one-third of the total as a
+// percentage, rounded down, or 0 if weight is not a quorum. It is the threshold
+// of a certificate and the cap on the threshold of a summit.
+func (s *ValidatorSet) GetQuorumThreshold(weight Weight) Percent {
+	if !s.IsQuorum(weight) {
+		return 0
+	}
+	return Percent(100 * (3*weight - s.TotalWeight) / (3 * s.TotalWeight))
+}
