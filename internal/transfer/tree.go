@@ -1,0 +1,130 @@
+package transfer
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// The outcome tree of a block:
+//
+//  1. Level 0 holds SHA-256(0x80, id, outcome) for each ordered transfer.
+//  2. Node i of the next level is SHA-256(0x81, node 2i, node 2i+1). A last node
+//     without a sibling moves up unchanged.
+//  3. The root is SHA-256(0x82, leaf count as 4 bytes, top node), or 32 zero bytes for no leaves.
+//
+// The root fixes the count and the count fixes the shape, so a path is valid for one index only.
+// The prefixes lie outside the range of the chain.Domain values.
+const (
+	leafPrefix = 0x80 + iota
+	nodePrefix
+	rootPrefix
+)
+
+// MaxPathLength is the length of the longest path.
+const MaxPathLength = 32
+
+// HashLeaf returns the leaf for one ordered transfer.
+func HashLeaf(id chain.Hash, outcome Outcome) chain.Hash {
+	preimage := [34]byte{0: leafPrefix, 33: byte(outcome)}
+	copy(preimage[1:], id[:])
+	return sha256.Sum256(preimage[:])
+}
+
+func hashNode(left, right *chain.Hash) chain.Hash {
+	preimage := [65]byte{nodePrefix}
+	copy(preimage[1:], left[:])
+	copy(preimage[33:], right[:])
+	return sha256.Sum256(preimage[:])
+}
+
+func hashRoot(count uint32, top chain.Hash) chain.Hash {
+	preimage := [37]byte{rootPrefix}
+	binary.BigEndian.PutUint32(preimage[1:], count)
+	copy(preimage[5:], top[:])
+	return sha256.Sum256(preimage[:])
+}
+
+// appendParentLevel appends the level above level. parents may be level[:0].
+func appendParentLevel(parents, level []chain.Hash) []chain.Hash {
+	for ; len(level) >= 2; level = level[2:] {
+		parents = append(parents, hashNode(&level[0], &level[1]))
+	}
+	return append(parents, level...)
+}
+
+// ReduceToRoot returns the root over leaves without allocating. It overwrites leaves.
+func ReduceToRoot(leaves []chain.Hash) chain.Hash {
+	if len(leaves) == 0 {
+		return chain.Hash{}
+	}
+	level := leaves
+	for len(level) > 1 {
+		level = appendParentLevel(level[:0], level)
+	}
+	return hashRoot(uint32(len(leaves)), level[0])
+}
+
+// Tree holds every level of one block's outcome tree, so that a path costs no
+// hashing. It is immutable and safe for concurrent use.
+type Tree struct {
+	levels [][]chain.Hash
+	root   chain.Hash
+}
+
+// BuildTree returns the tree over leaves, which it retains.
+func BuildTree(leaves []chain.Hash) *Tree {
+	tree := &Tree{levels: [][]chain.Hash{leaves}}
+	if len(leaves) == 0 {
+		return tree
+	}
+	level := leaves
+	for len(level) > 1 {
+		level = appendParentLevel(make([]chain.Hash, 0, (len(level)+1)/2), level)
+		tree.levels = append(tree.levels, level)
+	}
+	tree.root = hashRoot(uint32(len(leaves)), level[0])
+	return tree
+}
+
+// GetRoot returns the value of chain.Commit.OutcomeRoot.
+func (t *Tree) GetRoot() chain.Hash { return t.root }
+
+// Len returns the number of leaves.
+func (t *Tree) Len() int { return len(t.levels[0]) }
+
+// GetPath returns the siblings of the leaf at index, lowest first. index must be below Len.
+func (t *Tree) GetPath(index int) []chain.Hash {
+	path := make([]chain.Hash, 0, len(t.levels)-1)
+	for _, level := range t.levels {
+		if sibling := index ^ 1; sibling < len(level) {
+			path = append(path, level[sibling])
+		}
+		index /= 2
+	}
+	return path
+}
+
+// VerifyPath reports whether path proves that leaf is at index among the count leaves under root.
+func VerifyPath(root, leaf chain.Hash, index, count uint32, path []chain.Hash) bool {
+	if index >= count {
+		return false
+	}
+	node := leaf
+	for lastIndex := count - 1; lastIndex > 0; index, lastIndex = index/2, lastIndex/2 {
+		if index^1 > lastIndex {
+			continue
+		}
+		if len(path) == 0 {
+			return false
+		}
+		if index%2 == 0 {
+			node = hashNode(&node, &path[0])
+		} else {
+			node = hashNode(&path[0], &node)
+		}
+		path = path[1:]
+	}
+	return len(path) == 0 && hashRoot(count, node) == root
+}
