@@ -1,0 +1,70 @@
+// Package api defines what a node offers to clients, as plain Go types.
+// Package rpc serves a Backend over the network, and package client returns
+// the same types to its callers.
+package api
+
+import (
+	"context"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// Backend is everything that the client API needs from a node. All methods are
+// safe for concurrent use. The caller has validated thresholds, timeouts and
+// counts against the limits of this package.
+type Backend interface {
+	DataBackend
+	NodeBackend
+}
+
+// DataBackend accepts transfers and reads finalized data. A node that must not
+// answer yet returns an *UnavailableError from the read methods.
+type DataBackend interface {
+	// Submit checks and admits the request's transfers and returns without waiting
+	// for finality. It passes exactly one Result per transfer to deliver, as soon
+	// as it is known and in as few calls as possible: refusals at once, final
+	// results once per block, unknown at the timeout. Once ctx is done the remaining
+	// results may be omitted, but admitted transfers stay in the pool.
+	//
+	// deliver may be called from any goroutine, concurrently, and before Submit
+	// returns. It never blocks, and it copies the slice but not the inclusions.
+	Submit(ctx context.Context, request *SubmitRequest, deliver func([]Result))
+	// LookupTransfer returns a final result if the transfer is final at threshold,
+	// an unknown result with ReasonPending if it is in the pool or not yet final at
+	// threshold, and otherwise ErrNotFound. It does not wait.
+	LookupTransfer(ctx context.Context, id chain.Hash, threshold chain.Percent, withInclusion bool) (Result, error)
+	// GetAccount returns the account at the latest reportable height. An address
+	// that has no account yields a zero balance and nonce, not an error.
+	GetAccount(ctx context.Context, address chain.PublicKey) (Account, error)
+	// ListAccountTransfers returns one page of the finalized transfers that an
+	// account sent or received, oldest first. A node without that index returns an
+	// error that wraps ErrUnsupported.
+	ListAccountTransfers(ctx context.Context, request HistoryRequest) (HistoryPage, error)
+
+	// GetFinalHeight returns the highest block that is final at threshold.
+	GetFinalHeight(threshold chain.Percent) chain.Height
+	// WaitUntilFinal returns once height is final at threshold, or with ctx's error.
+	WaitUntilFinal(ctx context.Context, height chain.Height, threshold chain.Percent) error
+	// ReadBlock returns the block at height, which is at least 1. It returns
+	// ErrNotFound if the block is not final at threshold and a *PrunedError if it
+	// is deleted. Entry.Transfer is set only if withTransfers is.
+	ReadBlock(ctx context.Context, height chain.Height, threshold chain.Percent, withTransfers bool) (*Block, error)
+	// WaitForCommitChain waits for the nearest certificate at or above height with
+	// at least threshold and returns it with the commits from height up to it.
+	// Height 0 selects the latest such certificate, with no further commits. It
+	// returns a *PrunedError if height is deleted, and ErrNotFound if more than
+	// MaxCommitChainLength commits would be needed.
+	WaitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent) (*CommitChain, error)
+}
+
+// NodeBackend describes the node itself. It answers in every state.
+type NodeBackend interface {
+	// GetStatus returns the node's state and progress.
+	GetStatus() NodeStatus
+	// ListPeers returns every other validator, connected or not, and then the connected observers.
+	ListPeers() []Peer
+	// ListEvidence returns one record per equivocator, in ascending order of validator index.
+	ListEvidence() []*chain.Evidence
+	// GetGenesis returns the contents of the genesis file. The caller must not modify them.
+	GetGenesis() []byte
+}

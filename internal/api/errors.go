@@ -1,0 +1,34 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+var (
+	// ErrNotFound reports a transfer, block or certificate that the node does not have.
+	ErrNotFound = errors.New("not found")
+	// ErrUnsupported reports a query that the node is not configured to answer.
+	ErrUnsupported = errors.New("not supported by this node")
+)
+
+// PrunedError reports a read below the node's retention.
+type PrunedError struct {
+	EarliestHeight chain.Height
+}
+
+// Error names the earliest height that the node holds.
+func (e *PrunedError) Error() string {
+	return fmt.Sprintf("pruned: the earliest height on this node is %d", e.EarliestHeight)
+}
+
+// UnavailableError reports that the node cannot answer in its current state.
+type UnavailableError struct {
+	// Reason is ReasonCatchingUp, ReasonHalted or another retryable reason.
+	Reason Reason
+}
+
+// Error names the reason.
+func (e *UnavailableError) Error() string { return "node is unavailable: " + string(e.Reason) }
