@@ -1,0 +1,81 @@
+// Package fileio reads and replaces the files that operators handle directly:
+// genesis documents, registrations, account lists and configuration.
+package fileio
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// NewTextReader returns source as UTF-8 without a byte order mark. It converts
+// UTF-16 that starts with a byte order mark.
+func NewTextReader(source io.Reader) io.Reader {
+	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
+}
+
+// DecodeText applies NewTextReader to encoded.
+func DecodeText(encoded []byte) ([]byte, error) {
+	return io.ReadAll(NewTextReader(bytes.NewReader(encoded)))
+}
+
+// ReadText reads a text file of at most maxSize bytes through NewTextReader.
+func ReadText(path string, maxSize int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	encoded, err := io.ReadAll(io.LimitReader(file, maxSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(encoded)) > maxSize {
+		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, maxSize)
+	}
+	return DecodeText(encoded)
+}
+
+// WriteAtomically durably replaces path with what writeContent writes. After a
+// failure or a crash, path has either its old or its new content.
+func WriteAtomically(path string, writeContent func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	writer := bufio.NewWriterSize(file, 64<<10)
+	if err := writeContent(writer); err != nil {
+		return err
+	}
+	if err := errors.Join(writer.Flush(), file.Chmod(0o644), file.Sync()); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}
+
+// WriteJSON atomically replaces path with the indented JSON encoding of value.
+func WriteJSON(path string, value any) error {
+	return WriteAtomically(path, func(writer io.Writer) error {
+		encoder := json.NewEncoder(writer)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(value)
+	})
+}
