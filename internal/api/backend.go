@@ -49,6 +49,8 @@ type DataBackend interface {
 	// ErrNotFound if the block is not final at threshold and a *PrunedError if it
 	// is deleted. Entry.Transfer is set only if withTransfers is.
 	ReadBlock(ctx context.Context, height chain.Height, threshold chain.Percent, withTransfers bool) (*Block, error)
+	// ReadBlockHeader is ReadBlock without Block.Entries. It does not decode the payload.
+	ReadBlockHeader(ctx context.Context, height chain.Height, threshold chain.Percent) (*Block, error)
 	// WaitForCommitChain waits for the nearest certificate at or above height with
 	// at least threshold and returns it with the commits from height up to it.
 	// Height 0 selects the latest such certificate, with no further commits. It

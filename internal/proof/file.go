@@ -2,14 +2,13 @@ package proof
 
 import (
 	"bytes"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/codec"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
@@ -29,8 +28,8 @@ type proofFile struct {
 	Height      chain.Height     `json:"height"`
 	Index       uint32           `json:"index"`
 	Path        []chain.Hash     `json:"path"`
-	Commits     []string         `json:"commits"`
-	Certificate string           `json:"certificate"`
+	Commits     []HexBytes       `json:"commits"`
+	Certificate HexBytes         `json:"certificate"`
 }
 
 // transferFields are the fields that the id covers. The signature is not among them.
@@ -45,14 +44,14 @@ type transferFields struct {
 func (p *Proof) EncodeFile(chainID chain.Hash) ([]byte, error) {
 	file := proofFile{
 		Version: FileVersion, ChainID: chainID, ID: p.ID, Outcome: p.Outcome, Height: p.Height, Index: p.Index,
-		Path: append([]chain.Hash{}, p.Path...), Commits: make([]string, len(p.Chain.Commits)),
-		Certificate: hex.EncodeToString(p.Chain.Certificate.Append(nil)),
+		Path: append([]chain.Hash{}, p.Path...), Commits: make([]HexBytes, len(p.Chain.Commits)),
+		Certificate: p.Chain.Certificate.Append(nil),
 	}
 	if p.Transfer != nil {
 		file.Transfer = &transferFields{Sender: p.Transfer.Sender, Recipient: p.Transfer.Recipient, Amount: p.Transfer.Amount, Nonce: p.Transfer.Nonce}
 	}
 	for index := range p.Chain.Commits {
-		file.Commits[index] = hex.EncodeToString(p.Chain.Commits[index].Append(nil))
+		file.Commits[index] = p.Chain.Commits[index].Append(nil)
 	}
 	contents, err := json.MarshalIndent(&file, "", "  ")
 	return append(contents, '\n'), err
@@ -69,8 +68,8 @@ func DecodeFile(contents []byte, network *chain.Network) (*Proof, error) {
 	if err := decoder.Decode(&file); err != nil {
 		return nil, fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
 	}
-	switch {
-	case decoder.More():
+	switch _, err := decoder.Token(); {
+	case !errors.Is(err, io.EOF):
 		return nil, errors.New("proof file has data after the JSON object")
 	case file.Version != FileVersion:
 		return nil, fmt.Errorf("proof file has version %d, expected %d", file.Version, FileVersion)
@@ -89,47 +88,4 @@ func DecodeFile(contents []byte, network *chain.Network) (*Proof, error) {
 		decoded.Transfer = &transfer.Transfer{Sender: fields.Sender, Recipient: fields.Recipient, Amount: fields.Amount, Nonce: fields.Nonce}
 	}
 	return decoded, nil
-}
-
-// DecodeCommitChain parses canonical encodings in hex. The caller must verify the chain.
-func DecodeCommitChain(commits []string, certificate string, network *chain.Network) (*api.CommitChain, error) {
-	if len(commits) > api.MaxCommitChainLength {
-		return nil, fmt.Errorf("commit chain has %d commits, expected at most %d", len(commits), api.MaxCommitChainLength)
-	}
-	commitChain := &api.CommitChain{Commits: make([]chain.Commit, len(commits))}
-	var err error
-	for index, encoded := range commits {
-		if commitChain.Commits[index], err = DecodeHex(encoded, "commit", chain.ReadCommit); err != nil {
-			return nil, err
-		}
-	}
-	commitChain.Certificate, err = DecodeHex(certificate, "certificate", func(reader *codec.Reader) *chain.Certificate {
-		return chain.ReadCertificate(reader, network)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return commitChain, nil
-}
-
-// DecodeEvidence parses an evidence record in hex. The caller must verify it.
-func DecodeEvidence(record string, network *chain.Network) (*chain.Evidence, error) {
-	return DecodeHex(record, "evidence record", func(reader *codec.Reader) *chain.Evidence {
-		return chain.ReadEvidence(reader, network)
-	})
-}
-
-// DecodeHex parses one canonical encoding in hex with read. Errors start with name.
-func DecodeHex[T any](text, name string, read func(*codec.Reader) T) (T, error) {
-	var zero T
-	encoded, err := hex.DecodeString(text)
-	if err != nil {
-		return zero, fmt.Errorf("%s is not hex: %w", name, err)
-	}
-	reader := codec.NewReader(encoded)
-	value := read(reader)
-	if err := reader.Finish(); err != nil {
-		return zero, fmt.Errorf("%s: %w", name, err)
-	}
-	return value, nil
 }

@@ -1,0 +1,86 @@
+package rpc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+)
+
+// maxRequestElements limits the fields or objects of a request. An empty
+// element takes 2 or 3 bytes on the wire and over 100 in memory, so the codecs
+// count the elements before they decode.
+const maxRequestElements = api.MaxSubmitCount + 16
+
+var errTooManyElements = fmt.Errorf("the request has too many elements, expected at most %d transfers", api.MaxSubmitCount)
+
+func toMessage(value any) (proto.Message, error) {
+	message, isMessage := value.(proto.Message)
+	if !isMessage {
+		return nil, fmt.Errorf("%T is not a protobuf message", value)
+	}
+	return message, nil
+}
+
+// jsonCodec writes snake_case names and zero values, and rejects unknown fields.
+type jsonCodec struct{ name string }
+
+func (c jsonCodec) Name() string { return c.name }
+
+func (jsonCodec) Marshal(value any) ([]byte, error) {
+	message, err := toMessage(value)
+	if err != nil {
+		return nil, err
+	}
+	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+}
+
+func (jsonCodec) Unmarshal(data []byte, value any) error {
+	message, err := toMessage(value)
+	if err != nil {
+		return err
+	}
+	data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\ufeff")))
+	if len(data) == 0 {
+		return errors.New("the request body is empty, expected a JSON object such as {}")
+	}
+	if bytes.Count(data, []byte("{")) > maxRequestElements {
+		return errTooManyElements
+	}
+	return protojson.Unmarshal(data, message)
+}
+
+type binaryCodec struct{}
+
+func (binaryCodec) Name() string { return "proto" }
+
+func (binaryCodec) Marshal(value any) ([]byte, error) {
+	message, err := toMessage(value)
+	if err != nil {
+		return nil, err
+	}
+	return proto.Marshal(message)
+}
+
+func (binaryCodec) Unmarshal(data []byte, value any) error {
+	message, err := toMessage(value)
+	if err != nil {
+		return err
+	}
+	for remaining, fieldCount := data, 0; len(remaining) > 0; fieldCount++ {
+		_, _, size := protowire.ConsumeField(remaining)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		if fieldCount == maxRequestElements {
+			return errTooManyElements
+		}
+		remaining = remaining[size:]
+	}
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, message)
+}

@@ -1,0 +1,170 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+func (s *service) lookupTransfer(ctx context.Context, id chain.Hash, threshold chain.Percent, withInclusion bool) (api.Result, error) {
+	return runRead(ctx, s, func() (api.Result, error) {
+		result, err := s.backend.LookupTransfer(ctx, id, threshold, withInclusion)
+		if errors.Is(err, api.ErrNotFound) {
+			err = fmt.Errorf("transfer %s: %w", id, err)
+		}
+		return result, err
+	})
+}
+
+func (s *service) LookupTransfer(ctx context.Context, request *connect.Request[bulrushv1.LookupTransferRequest]) (*connect.Response[bulrushv1.LookupTransferResponse], error) {
+	var id chain.Hash
+	threshold, err := parseThreshold(request.Msg.GetThresholdPercent())
+	if err := checkArguments(err, wire.ParseField(&id, request.Msg.GetId(), "id")); err != nil {
+		return nil, err
+	}
+	result, err := s.lookupTransfer(ctx, id, threshold, request.Msg.GetWithPath())
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&bulrushv1.LookupTransferResponse{Result: wire.EncodeResult(&result)}), nil
+}
+
+func (s *service) GetProof(ctx context.Context, request *connect.Request[bulrushv1.GetProofRequest]) (*connect.Response[bulrushv1.GetProofResponse], error) {
+	var id chain.Hash
+	threshold, timeout, err := parseWaitOptions(request.Msg)
+	if err := checkArguments(err, wire.ParseField(&id, request.Msg.GetId(), "id")); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// The look-up and the block use the lowest threshold, because the certificate establishes the requested one.
+	const lowestThreshold = 1
+	result, err := s.lookupTransfer(ctx, id, lowestThreshold, true)
+	if err != nil {
+		return nil, err
+	}
+	if result.Status != api.StatusFinal {
+		return nil, wire.EncodeError(fmt.Errorf("transfer %s is pending, so its proof is %w", id, api.ErrNotFound))
+	}
+	commitChain, err := s.waitForCommitChain(ctx, result.Height, threshold)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := runRead(ctx, s, func() (api.Entry, error) {
+		block, err := s.backend.ReadBlock(ctx, result.Height, lowestThreshold, true)
+		if err != nil {
+			return api.Entry{}, err
+		}
+		if int(result.Index) >= len(block.Entries) {
+			return api.Entry{}, fmt.Errorf("transfer %s has index %d in a block of %d entries", id, result.Index, len(block.Entries))
+		}
+		return block.Entries[result.Index], nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	entryProof := proof.Proof{Entry: entry, Position: api.Position{Height: result.Height, Index: result.Index}, Path: result.Inclusion.Path}
+	return connect.NewResponse(&bulrushv1.GetProofResponse{Entry: wire.EncodePositionedEntry(&entryProof), CommitChain: wire.EncodeCommitChain(commitChain)}), nil
+}
+
+func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulrushv1.GetAccountRequest]) (*connect.Response[bulrushv1.GetAccountResponse], error) {
+	var address chain.PublicKey
+	if err := checkArguments(wire.ParseField(&address, request.Msg.GetAddress(), "address")); err != nil {
+		return nil, err
+	}
+	account, err := s.backend.GetAccount(ctx, address)
+	if err != nil {
+		return nil, wire.EncodeError(err)
+	}
+	return connect.NewResponse(wire.EncodeAccount(account)), nil
+}
+
+func (s *service) ListAccountTransfers(ctx context.Context, request *connect.Request[bulrushv1.ListAccountTransfersRequest]) (*connect.Response[bulrushv1.ListAccountTransfersResponse], error) {
+	query := api.HistoryRequest{From: wire.DecodePosition(request.Msg.GetFrom()), Limit: cmp.Or(int(request.Msg.GetLimit()), api.DefaultHistoryLimit)}
+	var limitErr error
+	if query.Limit > api.MaxHistoryLimit {
+		limitErr = fmt.Errorf("limit is %d, expected at most %d", query.Limit, api.MaxHistoryLimit)
+	}
+	if err := checkArguments(limitErr, wire.ParseField(&query.Address, request.Msg.GetAddress(), "address")); err != nil {
+		return nil, err
+	}
+	page, err := runRead(ctx, s, func() (api.HistoryPage, error) { return s.backend.ListAccountTransfers(ctx, query) })
+	if err != nil {
+		return nil, err
+	}
+	if err := getCall(ctx).waitForRate(ctx, len(page.Entries)); err != nil {
+		return nil, wire.EncodeError(err)
+	}
+	response := &bulrushv1.ListAccountTransfersResponse{Next: wire.EncodePosition(page.Next)}
+	for _, entry := range page.Entries {
+		entryProof := proof.Proof{Entry: entry.Entry, Position: entry.Position}
+		if request.Msg.GetWithPath() {
+			result, err := s.lookupTransfer(ctx, entry.ID, 1, true)
+			if err != nil {
+				return nil, err
+			}
+			entryProof.Path = result.Inclusion.Path
+		}
+		response.Entries = append(response.Entries, wire.EncodePositionedEntry(&entryProof))
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *service) waitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent) (*api.CommitChain, error) {
+	commitChain, err := s.backend.WaitForCommitChain(ctx, height, threshold)
+	if err != nil {
+		return nil, wire.EncodeError(fmt.Errorf("certificate of threshold %d%% for height %d: %w", threshold, height, err))
+	}
+	return commitChain, nil
+}
+
+func (s *service) GetCommitChain(ctx context.Context, request *connect.Request[bulrushv1.GetCommitChainRequest]) (*connect.Response[bulrushv1.GetCommitChainResponse], error) {
+	threshold, timeout, err := parseWaitOptions(request.Msg)
+	if err := checkArguments(err); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	commitChain, err := s.waitForCommitChain(ctx, chain.Height(request.Msg.GetHeight()), threshold)
+	if err != nil {
+		return nil, err
+	}
+	if err := getCall(ctx).waitForRate(ctx, getCommitChainCost(commitChain)); err != nil {
+		return nil, wire.EncodeError(err)
+	}
+	return connect.NewResponse(&bulrushv1.GetCommitChainResponse{CommitChain: wire.EncodeCommitChain(commitChain)}), nil
+}
+
+func (s *service) StreamCommitChains(ctx context.Context, request *connect.Request[bulrushv1.StreamCommitChainsRequest], stream *connect.ServerStream[bulrushv1.StreamCommitChainsResponse]) error {
+	threshold, err := parseThreshold(request.Msg.GetThresholdPercent())
+	if err := checkArguments(err); err != nil {
+		return err
+	}
+	for height := chain.Height(request.Msg.GetFromHeight()); ; {
+		commitChain, err := s.waitForCommitChain(ctx, height, threshold)
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(&bulrushv1.StreamCommitChainsResponse{CommitChain: wire.EncodeCommitChain(commitChain)}); err != nil {
+			return err
+		}
+		if err := getCall(ctx).waitForRate(ctx, getCommitChainCost(commitChain)); err != nil {
+			return wire.EncodeError(err)
+		}
+		height = commitChain.Certificate.Commit.Height + 1
+	}
+}
+
+// getCommitChainCost returns the number of requests that sending commitChain counts as.
+func getCommitChainCost(commitChain *api.CommitChain) int {
+	return 1 + (len(commitChain.Commits)+len(commitChain.Certificate.Headers))/entriesPerRequest
+}

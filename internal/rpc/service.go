@@ -1,0 +1,96 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+// service implements the methods of the protobuf service.
+type service struct {
+	backend   api.Backend
+	network   *chain.Network
+	counters  *counters
+	faucet    *faucet
+	readSlots chan struct{}
+}
+
+func parseThreshold(percent uint32) (chain.Percent, error) {
+	if percent > uint32(chain.MaxThreshold) {
+		return 0, fmt.Errorf("threshold_percent is %d, expected 1 to %d", percent, chain.MaxThreshold)
+	}
+	return cmp.Or(chain.Percent(percent), chain.NetworkThreshold), nil
+}
+
+func parseTimeout(milliseconds uint32, name string, defaultTimeout time.Duration) (time.Duration, error) {
+	timeout := wire.FromMilliseconds(milliseconds)
+	if timeout > api.MaxTimeout {
+		return 0, fmt.Errorf("%s is %d, expected at most %d", name, milliseconds, api.MaxTimeout.Milliseconds())
+	}
+	return cmp.Or(timeout, defaultTimeout), nil
+}
+
+// waitOptions is a request that waits for a threshold.
+type waitOptions interface {
+	GetThresholdPercent() uint32
+	GetTimeoutMs() uint32
+}
+
+func parseWaitOptions(message waitOptions) (chain.Percent, time.Duration, error) {
+	threshold, thresholdErr := parseThreshold(message.GetThresholdPercent())
+	timeout, timeoutErr := parseTimeout(message.GetTimeoutMs(), "timeout_ms", api.DefaultTimeout)
+	return threshold, timeout, errors.Join(thresholdErr, timeoutErr)
+}
+
+// checkArguments returns an invalid_argument error if any of errs is set.
+func checkArguments(errs ...error) error {
+	if err := errors.Join(errs...); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return nil
+}
+
+// runRead runs a query that may read from disk, once one of the read slots is free.
+func runRead[T any](ctx context.Context, s *service, read func() (T, error)) (T, error) {
+	select {
+	case s.readSlots <- struct{}{}:
+		defer func() { <-s.readSlots }()
+		value, err := read()
+		return value, wire.EncodeError(err)
+	case <-ctx.Done():
+		var zero T
+		return zero, wire.EncodeError(ctx.Err())
+	}
+}
+
+func (s *service) GetStatus(context.Context, *connect.Request[bulrushv1.GetStatusRequest]) (*connect.Response[bulrushv1.GetStatusResponse], error) {
+	return connect.NewResponse(wire.EncodeStatus(s.backend.GetStatus())), nil
+}
+
+func (s *service) ListPeers(context.Context, *connect.Request[bulrushv1.ListPeersRequest]) (*connect.Response[bulrushv1.ListPeersResponse], error) {
+	return connect.NewResponse(&bulrushv1.ListPeersResponse{Peers: wire.EncodeList(s.backend.ListPeers(), wire.EncodePeer)}), nil
+}
+
+func (s *service) ListEvidence(context.Context, *connect.Request[bulrushv1.ListEvidenceRequest]) (*connect.Response[bulrushv1.ListEvidenceResponse], error) {
+	response := new(bulrushv1.ListEvidenceResponse)
+	for _, evidence := range s.backend.ListEvidence() {
+		index := evidence.GetValidator()
+		response.Evidence = append(response.Evidence, &bulrushv1.Evidence{
+			Validator: s.network.Validators.Keys[index].String(), ValidatorIndex: uint32(index), Era: uint64(evidence.GetEra()), Record: evidence.Append(nil),
+		})
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *service) GetGenesis(context.Context, *connect.Request[bulrushv1.GetGenesisRequest]) (*connect.Response[bulrushv1.GetGenesisResponse], error) {
+	return connect.NewResponse(&bulrushv1.GetGenesisResponse{ChainId: s.network.ChainID.String(), Genesis: string(s.backend.GetGenesis())}), nil
+}

@@ -1,0 +1,177 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	"github.com/bulrush-network/bulrush/internal/transfer"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+// maxUnansweredPerStream limits the transfers of one stream whose results are
+// not written yet. At the limit the server stops reading the stream.
+const maxUnansweredPerStream = 8 * api.MaxSubmitCount
+
+// submitOptions is the part that the two submission requests have in common.
+type submitOptions interface {
+	waitOptions
+	GetWithPath() bool
+}
+
+func buildSubmitRequest(ctx context.Context, options submitOptions, transfers []transfer.Transfer, decodeErr error) (*api.SubmitRequest, error) {
+	if decodeErr == nil && (len(transfers) == 0 || len(transfers) > api.MaxSubmitCount) {
+		decodeErr = fmt.Errorf("the request has %d transfers, expected 1 to %d", len(transfers), api.MaxSubmitCount)
+	}
+	threshold, timeout, optionsErr := parseWaitOptions(options)
+	return &api.SubmitRequest{
+		Transfers: transfers, Threshold: threshold, Timeout: timeout, WithInclusion: options.GetWithPath(), ConnectionID: getConnectionID(ctx),
+	}, checkArguments(decodeErr, optionsErr)
+}
+
+func (s *service) Submit(ctx context.Context, request *connect.Request[bulrushv1.SubmitRequest]) (*connect.Response[bulrushv1.SubmitResponse], error) {
+	transfers, err := wire.DecodeList(request.Msg.GetTransfers(), "transfers", wire.DecodeTransfer)
+	submitRequest, err := buildSubmitRequest(ctx, request.Msg, transfers, err)
+	if err != nil {
+		return nil, err
+	}
+	results, err := s.submitAndWait(ctx, submitRequest)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&bulrushv1.SubmitResponse{Results: wire.EncodeList(results, wire.EncodeResult)}), nil
+}
+
+// submitAndWait returns the results in the order of the request.
+func (s *service) submitAndWait(ctx context.Context, request *api.SubmitRequest) ([]api.Result, error) {
+	var mutex sync.Mutex
+	results, remainingCount, done := make([]api.Result, len(request.Transfers)), len(request.Transfers), make(chan struct{})
+	s.backend.Submit(ctx, request, func(delivered []api.Result) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, result := range delivered {
+			results[result.RequestIndex] = result
+			if remainingCount--; remainingCount == 0 {
+				close(done)
+			}
+		}
+	})
+	select {
+	case <-done:
+		return results, nil
+	case <-ctx.Done():
+		return nil, wire.EncodeError(fmt.Errorf("the call ended before every transfer had a result; resending is safe: %w", ctx.Err()))
+	}
+}
+
+// resultQueue carries results from the backend to the goroutine that writes a
+// stream. Results that arrive during a write share the next message.
+type resultQueue struct {
+	counters *counters
+	// unanswered holds one unit per transfer from its receipt until its result is written.
+	unanswered *semaphore.Weighted
+	wake       chan struct{}
+
+	mutex    sync.Mutex
+	results  []taggedResult
+	isClosed bool
+}
+
+type taggedResult struct {
+	tag    uint64
+	result api.Result
+}
+
+func (q *resultQueue) push(firstTag uint64, results []api.Result) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		return
+	}
+	q.results = slices.Grow(q.results, len(results))
+	for _, result := range results {
+		q.results = append(q.results, taggedResult{tag: firstTag + uint64(result.RequestIndex), result: result})
+	}
+	q.counters.queuedResults.Add(int64(len(results)))
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+// takeAll empties the queue. If isLast is set, later results are discarded.
+func (q *resultQueue) takeAll(isLast bool) []taggedResult {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	results := q.results
+	q.results, q.isClosed = nil, isLast
+	q.counters.queuedResults.Add(-int64(len(results)))
+	return results
+}
+
+type submitStream = connect.BidiStream[bulrushv1.SubmitStreamRequest, bulrushv1.SubmitStreamResponse]
+
+// writeResults runs until ctx is done or a write fails.
+func (q *resultQueue) writeResults(ctx context.Context, stream *submitStream) {
+	defer q.takeAll(true)
+	for {
+		select {
+		case <-q.wake:
+		case <-ctx.Done():
+			return
+		}
+		for batch := range slices.Chunk(q.takeAll(false), wire.MaxResultsPerMessage) {
+			results := wire.EncodeList(batch, func(queued *taggedResult) *bulrushv1.TaggedResult {
+				return wire.EncodeTaggedResult(queued.tag, &queued.result)
+			})
+			if stream.Send(&bulrushv1.SubmitStreamResponse{Results: results}) != nil {
+				return
+			}
+			q.unanswered.Release(int64(len(batch)))
+		}
+	}
+}
+
+func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error {
+	current := getCall(ctx)
+	current.releaseRequest() // A stream may be idle between messages.
+	queue := &resultQueue{counters: s.counters, unanswered: semaphore.NewWeighted(maxUnansweredPerStream), wake: make(chan struct{}, 1)}
+	ctx, cancel := context.WithCancel(ctx)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer cancel()
+	defer context.AfterFunc(ctx, current.interruptReads)()
+	writer.Go(func() {
+		queue.writeResults(ctx, stream)
+		cancel()
+	})
+	for {
+		message, err := stream.Receive()
+		current.releaseRequest()
+		if errors.Is(err, io.EOF) {
+			// The client has sent everything; the stream ends with its last result.
+			return wire.EncodeError(queue.unanswered.Acquire(ctx, maxUnansweredPerStream))
+		}
+		if err != nil {
+			return err
+		}
+		transfers, err := wire.DecodePackedTransfers(message.GetTransfers())
+		request, err := buildSubmitRequest(ctx, message, transfers, err)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(current.waitForRate(ctx, 1), queue.unanswered.Acquire(ctx, int64(len(transfers)))); err != nil {
+			return wire.EncodeError(err)
+		}
+		firstTag := message.GetFirstTag()
+		s.backend.Submit(ctx, request, func(results []api.Result) { queue.push(firstTag, results) })
+	}
+}
