@@ -1,0 +1,194 @@
+// Package dag stores the valid units of one era and checks rules V0 to V5.
+//
+// Invariants:
+//  1. The DAG is closed: every dependency of a stored unit is stored.
+//  2. Each validator has one first chain, indexed by sequence. A unit that does
+//     not extend it is a fork, and only a faulty validator has forks.
+//  3. Equal panoramas and equal header bodies are stored once, and the rules
+//     that depend on them alone are checked once.
+//  4. Units are stored in acceptance order, which is a topological order.
+package dag
+
+import (
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// Unit is an accepted unit.
+type Unit struct {
+	chain.Header
+	// PreviousUnit is nil at sequence 0.
+	PreviousUnit *Unit
+	Panorama     *Panorama
+	Vote         *Block
+	Finalized    *Block
+	// Position is the unit's index in acceptance order.
+	Position uint32
+	// IsFork is set if the unit is not on its creator's first chain.
+	IsFork bool
+}
+
+// GetEntry returns the panorama entry that cites u.
+func (u *Unit) GetEntry() Entry { return Entry(u.Sequence + 1) }
+
+// LeaderSchedule is the part of validity that depends on the leader schedule.
+type LeaderSchedule interface {
+	IsLeader(round chain.Round, validator chain.ValidatorIndex) bool
+	// ComputeNextStandings returns the standings that an era's last block must
+	// carry. blocks is the era's chain up to and including that block, oldest first.
+	ComputeNextStandings(blocks []*chain.Block) []chain.Standing
+}
+
+// DAG holds one era. It is not safe for concurrent use.
+type DAG struct {
+	Network    *chain.Network
+	Validators *chain.ValidatorSet
+	Start      *chain.EraStart
+	// Genesis is the last block of the previous era.
+	Genesis *Block
+
+	schedule     LeaderSchedule
+	units        []*Unit
+	chains       [][]*Unit
+	forks        map[chain.Hash]*Unit
+	forkLists    [][]*Unit
+	faulty       []bool
+	faultyWeight chain.Weight
+	panoramas    map[chain.Hash]*Panorama
+	bodies       map[chain.Hash]*checkedBody
+	blocks       map[chain.Hash]*Block
+	windows      map[*Unit]*WindowCertificate
+
+	// stamp marks the panoramas that the current traversal has visited.
+	stamp       uint32
+	hashBuffer  []byte
+	citedGroups citedGroups
+}
+
+// New returns the empty DAG of the era that begins at start.
+func New(network *chain.Network, start *chain.EraStart, schedule LeaderSchedule) *DAG {
+	count := network.Validators.Len()
+	genesis := &Block{ID: start.Commit.BlockID, Height: start.Commit.Height}
+	genesis.jump = genesis
+	graph := &DAG{
+		Network: network, Validators: network.Validators, Start: start, Genesis: genesis, schedule: schedule,
+		chains: make([][]*Unit, count), forkLists: make([][]*Unit, count), faulty: make([]bool, count),
+		forks: map[chain.Hash]*Unit{}, panoramas: map[chain.Hash]*Panorama{}, bodies: map[chain.Hash]*checkedBody{},
+		blocks: map[chain.Hash]*Block{genesis.ID: genesis}, windows: map[*Unit]*WindowCertificate{},
+	}
+	for index, standing := range start.Standings {
+		if standing.Banned {
+			graph.MarkFaulty(chain.ValidatorIndex(index))
+		}
+	}
+	return graph
+}
+
+// MarkFaulty records that validator is banned or that evidence against it is held.
+func (d *DAG) MarkFaulty(validator chain.ValidatorIndex) {
+	if !d.faulty[validator] {
+		d.faulty[validator] = true
+		d.faultyWeight += d.Validators.Weights[validator]
+	}
+}
+
+// IsFaulty reports whether MarkFaulty was called for validator.
+func (d *DAG) IsFaulty(validator chain.ValidatorIndex) bool { return d.faulty[validator] }
+
+// GetFaultyWeight returns the weight of the faulty validators.
+func (d *DAG) GetFaultyWeight() chain.Weight { return d.faultyWeight }
+
+// GetUnits returns all units in acceptance order. The caller must not modify the slice.
+func (d *DAG) GetUnits() []*Unit { return d.units }
+
+// GetChain returns the first chain of validator, indexed by sequence. The caller must not modify it.
+func (d *DAG) GetChain(validator chain.ValidatorIndex) []*Unit { return d.chains[validator] }
+
+// GetForks returns the units of validator outside its first chain, in acceptance order.
+func (d *DAG) GetForks(validator chain.ValidatorIndex) []*Unit { return d.forkLists[validator] }
+
+// GetLatest returns the last unit of the first chain of validator, or nil.
+func (d *DAG) GetLatest(validator chain.ValidatorIndex) *Unit {
+	if units := d.chains[validator]; len(units) != 0 {
+		return units[len(units)-1]
+	}
+	return nil
+}
+
+// GetPanoramaCount returns the number of distinct panoramas, which bounds Panorama.Index.
+func (d *DAG) GetPanoramaCount() int { return len(d.panoramas) }
+
+// FindUnit returns the unit with the given creator, sequence and id, or nil.
+func (d *DAG) FindUnit(creator chain.ValidatorIndex, sequence uint32, id chain.Hash) *Unit {
+	if units := d.chains[creator]; int(sequence) < len(units) && units[sequence].ID == id {
+		return units[sequence]
+	}
+	if fork := d.forks[id]; fork != nil && fork.Creator == creator && fork.Sequence == sequence {
+		return fork
+	}
+	return nil
+}
+
+// FindBlock returns the block with id, or nil.
+func (d *DAG) FindBlock(id chain.Hash) *Block { return d.blocks[id] }
+
+// GetWindowCertificate returns the certificate that unit needs for rule V5, or nil.
+func (d *DAG) GetWindowCertificate(unit *Unit) *WindowCertificate { return d.windows[unit] }
+
+// GetAncestor returns the unit at sequence on the chain that ends in unit.
+// sequence must not exceed unit.Sequence.
+func (d *DAG) GetAncestor(unit *Unit, sequence uint32) *Unit {
+	for unit.IsFork && unit.Sequence > sequence {
+		unit = unit.PreviousUnit
+	}
+	if unit.IsFork {
+		return unit
+	}
+	return d.chains[unit.Creator][sequence]
+}
+
+// CollectDownset returns roots and the units below them, in no particular
+// order. It neither returns nor descends into a unit for which skip is true.
+func (d *DAG) CollectDownset(roots []*Unit, skip func(*Unit) bool) []*Unit {
+	d.stamp++
+	var collected []*Unit
+	seen := map[*Unit]struct{}{}
+	visit := func(unit *Unit) {
+		if unit == nil || skip(unit) {
+			return
+		}
+		if _, found := seen[unit]; !found {
+			seen[unit] = struct{}{}
+			collected = append(collected, unit)
+		}
+	}
+	for _, root := range roots {
+		visit(root)
+	}
+	for next := 0; next < len(collected); next++ {
+		if panorama := collected[next].Panorama; panorama.stamp != d.stamp {
+			panorama.stamp = d.stamp
+			for index := range panorama.Entries {
+				visit(d.GetCited(panorama, chain.ValidatorIndex(index)))
+			}
+		}
+	}
+	return collected
+}
+
+// insert stores a unit whose rules were checked.
+func (d *DAG) insert(unit *Unit) {
+	creator := unit.Creator
+	unit.Position = uint32(len(d.units))
+	unit.IsFork = unit.PreviousUnit != d.GetLatest(creator)
+	d.units = append(d.units, unit)
+	if unit.IsFork {
+		d.forks[unit.ID] = unit
+		d.forkLists[creator] = append(d.forkLists[creator], unit)
+	} else {
+		d.chains[creator] = append(d.chains[creator], unit)
+	}
+	if panorama := unit.Panorama; d.panoramas[panorama.Hash] == nil {
+		panorama.Index = len(d.panoramas)
+		d.panoramas[panorama.Hash] = panorama
+	}
+}

@@ -1,0 +1,206 @@
+package dag
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"math"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// Entry is one validator's entry in a panorama: None, Faulty, or the sequence
+// of the cited unit plus one. On one chain, a greater entry covers a lesser one.
+type Entry uint32
+
+const (
+	// None cites no unit.
+	None Entry = 0
+	// Faulty marks an equivocator.
+	Faulty Entry = math.MaxUint32
+)
+
+// IsCorrect reports whether the entry cites a unit.
+func (e Entry) IsCorrect() bool { return e != None && e != Faulty }
+
+// Panorama is a resolved vector of citations, shared by all units that have it.
+type Panorama struct {
+	Hash    chain.Hash
+	Entries []Entry
+	// Index numbers the panoramas of stored units densely from 0, for memo tables.
+	Index int
+	// Majority is the majority block of rule V3.
+	Majority *Block
+	// MaxSlot is the latest slot of a cited unit, and MaxRound its round.
+	MaxSlot  chain.Slot
+	MaxRound chain.Round
+	// MaxRoundWeight is the weight of the cited units of MaxRound.
+	MaxRoundWeight chain.Weight
+
+	// forks holds the cited units that are not on a first chain, by ascending creator.
+	forks []*Unit
+	// newest is the cited unit that was accepted last, or nil.
+	newest *Unit
+	stamp  uint32
+}
+
+// ExplicitID identifies the unit that an entry cites where forks make its sequence ambiguous.
+type ExplicitID struct {
+	Validator chain.ValidatorIndex
+	ID        chain.Hash
+}
+
+// Citations is a panorama as it is sent and stored: not yet resolved to units,
+// and authenticated only by the panorama hash in the header.
+type Citations struct {
+	Entries []Entry
+	// IDs are in ascending order of validator.
+	IDs []ExplicitID
+}
+
+// GetCited returns the unit that panorama cites for validator, or nil for None and Faulty.
+func (d *DAG) GetCited(panorama *Panorama, validator chain.ValidatorIndex) *Unit {
+	entry := panorama.Entries[validator]
+	if !entry.IsCorrect() {
+		return nil
+	}
+	if len(panorama.forks) != 0 {
+		index, found := slices.BinarySearchFunc(panorama.forks, validator, func(fork *Unit, target chain.ValidatorIndex) int {
+			return cmp.Compare(fork.Creator, target)
+		})
+		if found {
+			return panorama.forks[index]
+		}
+	}
+	return d.chains[validator][entry-1]
+}
+
+// GetCitations returns the compact form of panorama, with ids for the validators that are faulty now.
+func (d *DAG) GetCitations(panorama *Panorama) *Citations {
+	citations := &Citations{Entries: panorama.Entries}
+	if d.faultyWeight == 0 {
+		return citations
+	}
+	for index, entry := range panorama.Entries {
+		if validator := chain.ValidatorIndex(index); d.faulty[index] && entry.IsCorrect() {
+			citations.IDs = append(citations.IDs, ExplicitID{validator, d.GetCited(panorama, validator).ID})
+		}
+	}
+	return citations
+}
+
+// Resolve returns the panorama that citations denote in this DAG, or a
+// *MissingError. It takes ownership of citations.Entries.
+func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
+	panorama := &Panorama{Entries: citations.Entries}
+	explicit := citations.IDs
+	buffer := append(d.hashBuffer[:0], chain.DomainPanorama)
+	for index, entry := range citations.Entries {
+		validator := chain.ValidatorIndex(index)
+		var unit *Unit
+		switch {
+		case entry == None:
+			buffer = append(buffer, 0)
+			continue
+		case entry == Faulty && d.faulty[index]:
+			buffer = append(buffer, 2)
+			continue
+		case entry == Faulty:
+		case len(explicit) != 0 && explicit[0].Validator == validator:
+			unit, explicit = d.FindUnit(validator, uint32(entry-1), explicit[0].ID), explicit[1:]
+		case int(entry) <= len(d.chains[index]):
+			unit = d.chains[index][entry-1]
+		}
+		if unit == nil {
+			return nil, &MissingError{Validator: validator, Entry: entry}
+		}
+		if unit.IsFork {
+			panorama.forks = append(panorama.forks, unit)
+		}
+		buffer = append(append(buffer, 1), unit.ID[:]...)
+	}
+	d.hashBuffer = buffer
+	panorama.Hash = sha256.Sum256(buffer)
+	if stored := d.panoramas[panorama.Hash]; stored != nil {
+		return stored, nil
+	}
+	d.summarize(panorama)
+	return panorama, nil
+}
+
+// summarize sets the fields of panorama that follow from the cited units.
+func (d *DAG) summarize(panorama *Panorama) {
+	supports := make([]blockSupport, 0, 16)
+	total := d.Validators.TotalWeight
+	for index, weight := range d.Validators.Weights {
+		unit := d.GetCited(panorama, chain.ValidatorIndex(index))
+		if unit == nil {
+			if panorama.Entries[index] == Faulty {
+				total -= weight
+			}
+			continue
+		}
+		supports = addSupport(supports, unit.Vote, weight)
+		panorama.MaxSlot = max(panorama.MaxSlot, unit.Body.GetSlot())
+		if unit.Body.Round > panorama.MaxRound {
+			panorama.MaxRound, panorama.MaxRoundWeight = unit.Body.Round, 0
+		}
+		if unit.Body.Round == panorama.MaxRound {
+			panorama.MaxRoundWeight += weight
+		}
+		if panorama.newest == nil || unit.Position > panorama.newest.Position {
+			panorama.newest = unit
+		}
+	}
+	panorama.Majority = d.findMajorityBlock(supports, total)
+}
+
+// AllowsRound reports whether the citations entitle a unit to round under rule V2.
+func (d *DAG) AllowsRound(panorama *Panorama, round chain.Round) bool {
+	return round == panorama.MaxRound || (round == panorama.MaxRound+1 && d.Validators.IsQuorum(panorama.MaxRoundWeight))
+}
+
+// covers reports whether every entry of upper covers the same entry of lower.
+func (d *DAG) covers(upper, lower *Panorama) bool {
+	upperEntries := upper.Entries[:len(lower.Entries)]
+	for index, entry := range lower.Entries {
+		if upperEntries[index] < entry {
+			return false
+		}
+	}
+	for _, forks := range [2][]*Unit{upper.forks, lower.forks} {
+		for _, fork := range forks {
+			high, low := d.GetCited(upper, fork.Creator), d.GetCited(lower, fork.Creator)
+			if high != nil && low != nil && d.GetAncestor(high, low.Sequence) != low {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isClosed checks rule V1. A stored panorama is closed, so once panorama covers
+// that of its newest cited unit, only the entries that differ need a check.
+func (d *DAG) isClosed(panorama *Panorama) bool {
+	if panorama.newest == nil || d.panoramas[panorama.Hash] != nil {
+		return true
+	}
+	base := panorama.newest.Panorama
+	if !d.covers(panorama, base) {
+		return false
+	}
+	d.stamp++
+	base.stamp = d.stamp
+	for index := range panorama.Entries {
+		validator := chain.ValidatorIndex(index)
+		unit := d.GetCited(panorama, validator)
+		if unit == nil || unit.Panorama.stamp == d.stamp || unit == d.GetCited(base, validator) {
+			continue
+		}
+		unit.Panorama.stamp = d.stamp
+		if !d.covers(panorama, unit.Panorama) {
+			return false
+		}
+	}
+	return true
+}
