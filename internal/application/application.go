@@ -38,6 +38,10 @@ type Executor interface {
 	// commit and the encoded outcomes, which the block store keeps beside the
 	// payload. An error is fatal.
 	Execute(block *chain.Block, payload Payload) (commit chain.Commit, outcomes []byte, err error)
+	// VerifyOutcomes checks that outcomes are the bytes that Execute returned for
+	// the block of commit, whose height is at most that of GetLastCommit. An error
+	// means that the source of the bytes lied.
+	VerifyOutcomes(commit *chain.Commit, payload, outcomes []byte) error
 	// GetLastCommit returns the commit of the last executed block. After a
 	// restart it may be older than the last call to Execute.
 	GetLastCommit() chain.Commit

@@ -1,0 +1,170 @@
+package admission
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+)
+
+// Equivocator is the record of one validator against which evidence is held.
+type Equivocator struct {
+	Evidence *chain.Evidence
+	// Position is the number of units in the DAG when the evidence was recorded.
+	Position uint32
+	// Tip is the last unit accepted before then, or nil.
+	Tip *dag.Unit
+
+	// ownGrant links the first chain to Tip, once a quorum has endorsed it.
+	ownGrant *Grant
+}
+
+// EndorsedSet is a tip set with a quorum's endorsements.
+type EndorsedSet struct {
+	Set          wire.TipSet
+	Endorsements chain.QuorumSignatures
+}
+
+// Grant is the proof that admits the units of one branch.
+type Grant struct {
+	Endorsed *EndorsedSet
+	Branch   wire.Branch
+}
+
+// Grants maps the ids of units to the proofs that admit them.
+type Grants map[chain.Hash]*Grant
+
+// Forks implements rule A2 for one era.
+//
+// Invariant: every accepted unit of an equivocator is at or below this node's
+// own tip, or has a grant. So the node can prove each of them to any peer,
+// after at most one collection of endorsements.
+type Forks struct {
+	graph        *dag.DAG
+	equivocators []*Equivocator
+	recorded     []chain.ValidatorIndex
+	grants       map[*dag.Unit]*Grant
+	endorsedSets map[chain.Hash]*EndorsedSet
+}
+
+// NewForks returns the state without evidence.
+func NewForks(graph *dag.DAG) *Forks {
+	return &Forks{
+		graph: graph, equivocators: make([]*Equivocator, graph.Validators.Len()),
+		grants: map[*dag.Unit]*Grant{}, endorsedSets: map[chain.Hash]*EndorsedSet{},
+	}
+}
+
+// GetEquivocator returns the record against validator, or nil.
+func (f *Forks) GetEquivocator(validator chain.ValidatorIndex) *Equivocator {
+	return f.equivocators[validator]
+}
+
+// ListEquivocators returns the validators with a record, in the order of recording.
+func (f *Forks) ListEquivocators() []chain.ValidatorIndex { return f.recorded }
+
+// Record stores the first evidence against a validator and fixes this node's tip for it.
+func (f *Forks) Record(evidence *chain.Evidence) bool {
+	validator := evidence.GetValidator()
+	if f.equivocators[validator] != nil {
+		return false
+	}
+	f.equivocators[validator] = &Equivocator{Evidence: evidence, Position: uint32(len(f.graph.GetUnits())), Tip: f.graph.GetLatest(validator)}
+	f.recorded = append(f.recorded, validator)
+	f.graph.MarkFaulty(validator)
+	return true
+}
+
+// IsEndorsedSetKnown reports whether the endorsements of the set with digest need no second check.
+func (f *Forks) IsEndorsedSetKnown(digest chain.Hash) bool { return f.endorsedSets[digest] != nil }
+
+// AddProof adds to grants the units that proof admits.
+func (f *Forks) AddProof(grants Grants, proof *wire.TipProof) error {
+	endorsed := f.endorsedSets[proof.Set.ComputeDigest(f.graph.Start.ID)]
+	if endorsed == nil {
+		endorsed = &EndorsedSet{proof.Set, proof.Endorsements}
+	}
+	for _, branch := range proof.Branches {
+		ids := branch.ComputeIDs()
+		if !slices.Contains(proof.Set.Tips, wire.Tip{Equivocator: branch.Equivocator, UnitID: ids[len(ids)-1]}) {
+			return fmt.Errorf("%w: branch of validator %d does not end in a tip of validator %d", chain.ErrInvalid, branch.Equivocator, proof.Set.Signer)
+		}
+		grant := &Grant{endorsed, branch}
+		for _, id := range ids {
+			grants[id] = grant
+		}
+	}
+	return nil
+}
+
+// SetGrant keeps the proof that admitted unit.
+func (f *Forks) SetGrant(unit *dag.Unit, grant *Grant) {
+	f.grants[unit] = grant
+	f.endorsedSets[grant.Endorsed.Set.ComputeDigest(f.graph.Start.ID)] = grant.Endorsed
+}
+
+// GetGrant returns the proof that admitted unit, or nil if it was accepted without evidence.
+func (f *Forks) GetGrant(unit *dag.Unit) *Grant { return f.grants[unit] }
+
+// GetOwnGrant returns the proof for the units at or below this node's tip for validator, or nil if it is not endorsed.
+func (f *Forks) GetOwnGrant(validator chain.ValidatorIndex) *Grant {
+	if equivocator := f.equivocators[validator]; equivocator != nil {
+		return equivocator.ownGrant
+	}
+	return nil
+}
+
+// BuildTipRequest returns the request for this node's tips that are not endorsed, or nil.
+func (f *Forks) BuildTipRequest(self chain.ValidatorIndex) *wire.TipRequest {
+	request := &wire.TipRequest{Set: wire.TipSet{Signer: self}}
+	for index, equivocator := range f.equivocators {
+		if equivocator != nil && equivocator.Tip != nil && equivocator.ownGrant == nil {
+			request.Set.Tips = append(request.Set.Tips, wire.Tip{Equivocator: chain.ValidatorIndex(index), UnitID: equivocator.Tip.ID})
+			request.Evidence = append(request.Evidence, equivocator.Evidence)
+		}
+	}
+	if len(request.Evidence) == 0 {
+		return nil
+	}
+	return request
+}
+
+// SetOwnEndorsements stores the quorum that endorsed a set from BuildTipRequest.
+func (f *Forks) SetOwnEndorsements(set wire.TipSet, endorsements chain.QuorumSignatures) {
+	endorsed := &EndorsedSet{set, endorsements}
+	for _, tip := range set.Tips {
+		equivocator := f.equivocators[tip.Equivocator]
+		equivocator.ownGrant = &Grant{endorsed, wire.Branch{Equivocator: tip.Equivocator}}
+		for _, unit := range f.graph.GetChain(tip.Equivocator)[:equivocator.Tip.Sequence+1] {
+			equivocator.ownGrant.Branch.BodyHashes = append(equivocator.ownGrant.Branch.BodyHashes, unit.Body.Hash)
+		}
+	}
+}
+
+// BuildProofs returns the proofs that admit the units with the given grants,
+// one per endorsed set. Each branch starts at its lowest unit in units.
+func BuildProofs(units []*dag.Unit, getGrant func(*dag.Unit) *Grant) []*wire.TipProof {
+	var proofs []*wire.TipProof
+	proofBySet := map[*EndorsedSet]*wire.TipProof{}
+	for _, unit := range units {
+		grant := getGrant(unit)
+		if grant == nil {
+			continue
+		}
+		proof := proofBySet[grant.Endorsed]
+		if proof == nil {
+			proof = &wire.TipProof{Set: grant.Endorsed.Set, Endorsements: grant.Endorsed.Endorsements}
+			proofBySet[grant.Endorsed], proofs = proof, append(proofs, proof)
+		}
+		// units is in acceptance order, so the first unit of a branch is its lowest.
+		if !slices.ContainsFunc(proof.Branches, func(branch wire.Branch) bool { return branch.Equivocator == unit.Creator }) {
+			proof.Branches = append(proof.Branches, wire.Branch{
+				Equivocator: unit.Creator, FirstSequence: unit.Sequence, Previous: unit.Previous,
+				BodyHashes: grant.Branch.BodyHashes[unit.Sequence-grant.Branch.FirstSequence:],
+			})
+		}
+	}
+	return proofs
+}

@@ -1,0 +1,173 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+)
+
+const (
+	// MaxBatchItems limits the items of one batch.
+	MaxBatchItems = 4096
+	// MaxBatchBodies limits the distinct header bodies, and so the panoramas, of one batch.
+	MaxBatchBodies = 1024
+)
+
+// Item is one element of a batch. Exactly one field is set.
+type Item struct {
+	Unit     *dag.Candidate
+	Evidence *chain.Evidence
+	Proof    *TipProof
+}
+
+// Batch lists units, evidence and tip proofs, each after its dependencies.
+type Batch []Item
+
+// An item starts with a tag. A unit's tag is tagFirstBody + 2*bodyIndex, plus 1
+// if a window certificate follows. The next unused index introduces a body.
+const (
+	tagEvidence = iota
+	tagProof
+	tagFirstBody
+)
+
+// Append appends the encoding. Each body is written once, with its panorama as
+// the difference from the previous body's panorama.
+func (b Batch) Append(buffer []byte) []byte {
+	buffer = codec.AppendCount(buffer, len(b))
+	bodyIndexes := map[chain.Hash]int{}
+	var previousEntries []dag.Entry
+	for _, item := range b {
+		switch {
+		case item.Evidence != nil:
+			buffer = item.Evidence.Append(append(buffer, tagEvidence))
+		case item.Proof != nil:
+			buffer = item.Proof.Append(append(buffer, tagProof))
+		default:
+			unit := item.Unit
+			index, found := bodyIndexes[unit.Header.Body.Hash]
+			if !found {
+				index = len(bodyIndexes)
+				bodyIndexes[unit.Header.Body.Hash] = index
+			}
+			tag := tagFirstBody + 2*index
+			if unit.Window != nil {
+				tag++
+			}
+			buffer = codec.AppendCount(buffer, tag)
+			if !found {
+				buffer = appendCitations(unit.Header.Body.Append(buffer), unit.Citations, previousEntries)
+				previousEntries = unit.Citations.Entries
+				if unit.Header.Body.HasBlock {
+					buffer = unit.Block.Append(buffer)
+				}
+			}
+			buffer = unit.Header.AppendFields(buffer)
+			if unit.Window != nil {
+				buffer = binary.AppendUvarint(buffer, uint64(unit.Window.Sequence))
+				buffer = unit.Window.Signatures.Append(append(buffer, unit.Window.UnitID[:]...))
+			}
+		}
+	}
+	return buffer
+}
+
+// ReadBatch reads a batch whose units belong to era. It checks no signature.
+func ReadBatch(reader *codec.Reader, network *chain.Network, era chain.Era) Batch {
+	batch := make(Batch, reader.ReadCount(MaxBatchItems, chain.MinHeaderFieldsSize))
+	var firstUnits []*dag.Candidate
+	var previousEntries []dag.Entry
+	for position := 0; position < len(batch) && reader.Err() == nil; position++ {
+		tag := int(reader.ReadUvarint(uint64(tagFirstBody + 2*min(len(firstUnits), MaxBatchBodies-1) + 1)))
+		switch tag {
+		case tagEvidence:
+			batch[position].Evidence = chain.ReadEvidence(reader, network)
+			continue
+		case tagProof:
+			batch[position].Proof = readTipProof(reader, network)
+			continue
+		}
+		unit, index := new(dag.Candidate), (tag-tagFirstBody)/2
+		if index == len(firstUnits) {
+			unit.Header.Body = chain.ReadHeaderBody(reader, network)
+			if unit.Header.Body.Era != era {
+				reader.Failf("unit of era %d in a batch of era %d", unit.Header.Body.Era, era)
+			}
+			unit.Citations = readCitations(reader, network.Validators, previousEntries)
+			previousEntries = unit.Citations.Entries
+			if unit.Header.Body.HasBlock {
+				unit.Block = chain.ReadBlock(reader, network)
+			}
+			firstUnits = append(firstUnits, unit)
+		}
+		first := firstUnits[index]
+		unit.Citations, unit.Block = first.Citations, first.Block
+		unit.Header.ReadFields(reader, network, first.Header.Body)
+		if tag%2 == 1 {
+			unit.Window = &dag.WindowCertificate{
+				Sequence: uint32(reader.ReadUvarint(chain.MaxSequence)), UnitID: chain.ReadHash(reader),
+				Signatures: chain.ReadQuorumSignatures(reader, network.Validators),
+			}
+		}
+		batch[position].Unit = unit
+	}
+	return batch
+}
+
+// appendEntries writes entries minus base, which may be nil, as runs of equal differences.
+func appendEntries(buffer []byte, entries, base []dag.Entry) []byte {
+	getDifference := func(index int) uint32 {
+		difference := int32(entries[index])
+		if base != nil {
+			difference -= int32(base[index])
+		}
+		return uint32(difference<<1) ^ uint32(difference>>31)
+	}
+	for start := 0; start < len(entries); {
+		difference, end := getDifference(start), start+1
+		for end < len(entries) && getDifference(end) == difference {
+			end++
+		}
+		buffer = binary.AppendUvarint(codec.AppendCount(buffer, end-start-1), uint64(difference))
+		start = end
+	}
+	return buffer
+}
+
+func readEntries(reader *codec.Reader, count int, base []dag.Entry) []dag.Entry {
+	entries := make([]dag.Entry, count)
+	copy(entries, base)
+	for start := 0; start < count && reader.Err() == nil; {
+		end := start + 1 + int(reader.ReadUvarint(uint64(count-start-1)))
+		zigzag := uint32(reader.ReadUvarint(1<<32 - 1))
+		for difference := dag.Entry(zigzag>>1 ^ -(zigzag & 1)); start < end; start++ {
+			entries[start] += difference
+			if entries[start] > chain.MaxSequence && entries[start] != dag.Faulty {
+				reader.Failf("panorama entry %d exceeds the limit %d", entries[start], chain.MaxSequence)
+			}
+		}
+	}
+	return entries
+}
+
+func appendCitations(buffer []byte, citations *dag.Citations, base []dag.Entry) []byte {
+	buffer = codec.AppendCount(appendEntries(buffer, citations.Entries, base), len(citations.IDs))
+	for _, explicit := range citations.IDs {
+		buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(explicit.Validator)), explicit.ID[:]...)
+	}
+	return buffer
+}
+
+func readCitations(reader *codec.Reader, validators *chain.ValidatorSet, base []dag.Entry) *dag.Citations {
+	citations := &dag.Citations{Entries: readEntries(reader, validators.Len(), base)}
+	for index := range reader.ReadCount(validators.Len(), 2+len(chain.Hash{})) {
+		explicit := dag.ExplicitID{Validator: validators.ReadIndex(reader), ID: chain.ReadHash(reader)}
+		if !citations.Entries[explicit.Validator].IsCorrect() || (index > 0 && explicit.Validator <= citations.IDs[index-1].Validator) {
+			reader.Failf("explicit id for validator %d is out of order or has no entry", explicit.Validator)
+		}
+		citations.IDs = append(citations.IDs, explicit)
+	}
+	return citations
+}

@@ -1,0 +1,113 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/codec"
+)
+
+// PayloadRequest asks for the payload of one block.
+type PayloadRequest struct {
+	Height  chain.Height
+	BlockID chain.Hash
+}
+
+// GetKind returns KindPayloadRequest.
+func (*PayloadRequest) GetKind() Kind { return KindPayloadRequest }
+
+func (m *PayloadRequest) appendBody(buffer []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(buffer, uint64(m.Height)), m.BlockID[:]...)
+}
+
+func (m *PayloadRequest) readBody(reader *codec.Reader, _ *chain.Network, _ chain.Era) {
+	m.Height, m.BlockID = chain.Height(reader.ReadUint64()), chain.ReadHash(reader)
+}
+
+// PayloadResponse answers a PayloadRequest. An empty Payload means that the sender does not serve it now.
+type PayloadResponse struct {
+	BlockID chain.Hash
+	Payload []byte
+}
+
+// GetKind returns KindPayloadResponse.
+func (*PayloadResponse) GetKind() Kind { return KindPayloadResponse }
+
+func (m *PayloadResponse) appendBody(buffer []byte) []byte {
+	return codec.AppendPrefixed(append(buffer, m.BlockID[:]...), m.Payload)
+}
+
+func (m *PayloadResponse) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
+	m.BlockID, m.Payload = chain.ReadHash(reader), reader.ReadPrefixed(int(network.Parameters.MaxPayloadBytes))
+}
+
+// Forward carries the output of application.Pool.CollectForward.
+type Forward struct{ Entries []byte }
+
+// GetKind returns KindForward.
+func (*Forward) GetKind() Kind { return KindForward }
+
+func (m *Forward) appendBody(buffer []byte) []byte { return append(buffer, m.Entries...) }
+
+func (m *Forward) readBody(reader *codec.Reader, _ *chain.Network, _ chain.Era) {
+	m.Entries = reader.ReadBytes(reader.Len())
+}
+
+// CheckpointRequest asks a peer in a later era for its latest checkpoint.
+type CheckpointRequest struct{}
+
+// GetKind returns KindCheckpointRequest.
+func (*CheckpointRequest) GetKind() Kind { return KindCheckpointRequest }
+
+func (*CheckpointRequest) appendBody(buffer []byte) []byte { return buffer }
+
+func (*CheckpointRequest) readBody(*codec.Reader, *chain.Network, chain.Era) {}
+
+// Checkpoint carries the sender's latest checkpoint.
+type Checkpoint struct{ Checkpoint *chain.Checkpoint }
+
+// GetKind returns KindCheckpoint.
+func (*Checkpoint) GetKind() Kind { return KindCheckpoint }
+
+func (m *Checkpoint) appendBody(buffer []byte) []byte { return m.Checkpoint.Append(buffer) }
+
+func (m *Checkpoint) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
+	m.Checkpoint = chain.ReadCheckpoint(reader, network)
+}
+
+// StartupQuery asks a peer for the sender's own highest header that it holds.
+type StartupQuery struct{ Nonce uint64 }
+
+// GetKind returns KindStartupQuery.
+func (*StartupQuery) GetKind() Kind { return KindStartupQuery }
+
+func (m *StartupQuery) appendBody(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(buffer, m.Nonce)
+}
+
+func (m *StartupQuery) readBody(reader *codec.Reader, _ *chain.Network, _ chain.Era) {
+	m.Nonce = reader.ReadUint64()
+}
+
+// StartupAnswer answers a StartupQuery. Header is nil if the sender holds none.
+type StartupAnswer struct {
+	Nonce  uint64
+	Header *chain.Header
+}
+
+// GetKind returns KindStartupAnswer.
+func (*StartupAnswer) GetKind() Kind { return KindStartupAnswer }
+
+func (m *StartupAnswer) appendBody(buffer []byte) []byte {
+	buffer = codec.AppendBool(binary.BigEndian.AppendUint64(buffer, m.Nonce), m.Header != nil)
+	if m.Header != nil {
+		buffer = m.Header.Append(buffer)
+	}
+	return buffer
+}
+
+func (m *StartupAnswer) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
+	if m.Nonce = reader.ReadUint64(); reader.ReadBool() {
+		m.Header = chain.ReadHeader(reader, network)
+	}
+}
