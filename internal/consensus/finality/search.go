@@ -1,0 +1,128 @@
+package finality
+
+import (
+	"sort"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+)
+
+// MaxLevelCount caps the number of levels k above level 0. It is the lowest k
+// at which every quorum reaches the network threshold: (1 - 2^-7) / 3 > 33%.
+const MaxLevelCount = 7
+
+// ComputeThreshold returns the threshold of a summit with quorum weight q and
+// k = levelCount: min(d - (d >> k), q - W/3) with d = 2q - W, or 0 if q is no quorum.
+func ComputeThreshold(validators *chain.ValidatorSet, quorum chain.Weight, levelCount int) chain.Percent {
+	if !validators.IsQuorum(quorum) {
+		return 0
+	}
+	overlap := 2*quorum - validators.TotalWeight
+	return min(validators.ToPercent(overlap-overlap>>levelCount), validators.GetQuorumThreshold(quorum))
+}
+
+// quorumTable holds, by threshold and level count, the lowest q that reaches
+// the threshold. It exceeds the total weight where no q does.
+type quorumTable [chain.MaxThreshold + 1][MaxLevelCount + 1]chain.Weight
+
+func newQuorumTable(validators *chain.ValidatorSet) (table quorumTable) {
+	for threshold := chain.Percent(1); threshold <= chain.MaxThreshold; threshold++ {
+		for levelCount := 1; levelCount <= MaxLevelCount; levelCount++ {
+			table[threshold][levelCount] = chain.Weight(sort.Search(int(validators.TotalWeight)+1, func(quorum int) bool {
+				return ComputeThreshold(validators, chain.Weight(quorum), levelCount) >= threshold
+			}))
+		}
+	}
+	return table
+}
+
+// candidate is what one search has learned about one block.
+type candidate struct {
+	block *dag.Block
+	base  level
+	// failedQuorums holds, by level count, the lowest q that is known to have no summit.
+	failedQuorums [MaxLevelCount + 1]chain.Weight
+	// isBounded is set once the level count was bounded with the lowest q of a threshold.
+	isBounded bool
+	// quorum and levelCount describe the last summit that was found.
+	quorum     chain.Weight
+	levelCount int
+}
+
+func (d *Detector) getCandidate(block *dag.Block) *candidate {
+	for _, known := range d.candidates[:d.candidateCount] {
+		if known.block == block {
+			return known
+		}
+	}
+	if d.candidateCount == len(d.candidates) {
+		d.candidates = append(d.candidates, &candidate{base: make(level, d.graph.Validators.Len())})
+	}
+	added := d.candidates[d.candidateCount]
+	d.candidateCount++
+	*added = candidate{block: block, base: added.base}
+	weight := d.votes.fillBaseLevel(added.base, block)
+	for levelCount := range added.failedQuorums {
+		added.failedQuorums[levelCount] = weight + 1
+	}
+	return added
+}
+
+// hasSummit reports whether the block has a (quorum, levelCount)-summit.
+func (d *Detector) hasSummit(subject *candidate, quorum chain.Weight, levelCount int) bool {
+	if quorum >= subject.failedQuorums[levelCount] {
+		return false
+	}
+	reached := d.builder.countLevels(subject.base, quorum, levelCount)
+	if reached == levelCount {
+		subject.quorum, subject.levelCount = quorum, levelCount
+		return true
+	}
+	for failed := reached + 1; failed <= MaxLevelCount; failed++ {
+		subject.failedQuorums[failed] = min(subject.failedQuorums[failed], quorum)
+	}
+	return false
+}
+
+// isFinal reports whether the block has a summit at threshold. It prefers few
+// levels, because their top-level units are the earliest.
+func (d *Detector) isFinal(subject *candidate, threshold chain.Percent) bool {
+	quorums := &d.quorums[threshold]
+	for levelCount := 1; levelCount <= MaxLevelCount; levelCount++ {
+		if quorums[levelCount] == quorums[levelCount-1] {
+			continue
+		}
+		if levelCount > 1 && !subject.isBounded {
+			// One run with the lowest q usually rules out all remaining level counts.
+			subject.isBounded = true
+			d.hasSummit(subject, quorums[MaxLevelCount], MaxLevelCount)
+		}
+		if d.hasSummit(subject, quorums[levelCount], levelCount) {
+			return true
+		}
+	}
+	return false
+}
+
+// findHighestFinal returns the highest ancestor of top that has a summit at
+// threshold and that floor does not support, or nil.
+func (d *Detector) findHighestFinal(floor, top *dag.Block, threshold chain.Percent) *candidate {
+	lowest := top.FindCommonAncestor(floor).Height + 1
+	var found *candidate
+	findFirst(int(top.Height+1-lowest), func(offset int) bool {
+		subject := d.getCandidate(top.GetAncestor(lowest + chain.Height(offset)))
+		if !d.isFinal(subject, threshold) {
+			return true
+		}
+		found = subject
+		return false
+	})
+	return found
+}
+
+// findMaxThreshold returns the highest threshold of a block that has a summit at known.
+func (d *Detector) findMaxThreshold(subject *candidate, known chain.Percent) chain.Percent {
+	return known + chain.Percent(sort.Search(int(chain.MaxThreshold-known), func(offset int) bool {
+		return !d.isFinal(subject, known+1+chain.Percent(offset))
+	}))
+}
