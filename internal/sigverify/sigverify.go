@@ -9,14 +9,19 @@ package sigverify
 import (
 	"fmt"
 	"math"
+	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/sigverify/ifma"
 )
+
+const portableName = "portable"
 
 // verifier splits large batches across processors and hands the parts to verifyBatch.
 type verifier struct {
@@ -26,11 +31,29 @@ type verifier struct {
 	minPartSize int
 }
 
-// New returns the fastest verifier that this processor supports.
-func New() chain.Verifier { return NewPortable() }
+// New returns the fastest verifier that this processor supports, or the portable
+// one if the environment variable BULRUSH_VERIFIER is "portable".
+func New() chain.Verifier {
+	if verifyBatch := selectVectorFunction(); verifyBatch != nil {
+		return &verifier{verifyBatch: verifyBatch, minPartSize: 256}
+	}
+	return NewPortable()
+}
 
 // GetImplementationName names the implementation that New returns.
-func GetImplementationName() string { return "portable" }
+func GetImplementationName() string {
+	if selectVectorFunction() != nil {
+		return "avx512-ifma"
+	}
+	return portableName
+}
+
+func selectVectorFunction() func(checks []chain.SignatureCheck) bool {
+	if strings.EqualFold(strings.TrimSpace(os.Getenv("BULRUSH_VERIFIER")), portableName) {
+		return nil
+	}
+	return ifma.GetBatchFunction()
+}
 
 // VerifyAll implements chain.Verifier.
 func (v *verifier) VerifyAll(checks []chain.SignatureCheck) bool {

@@ -1,0 +1,131 @@
+package ifma
+
+import (
+	"encoding/binary"
+	"math/big"
+	"slices"
+)
+
+const allLanes = 1<<batchWidth - 1
+
+var (
+	fieldModulus = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
+
+	fieldZero      = new(fieldBatch)
+	fieldOne       = newConstantBatch(big.NewInt(1))
+	curveD         = newConstantBatch(divideModular(-121665, 121666))
+	curveTwoD      = newConstantBatch(divideModular(-2*121665, 121666))
+	sqrtOfMinusOne = newConstantBatch(new(big.Int).Exp(big.NewInt(2), new(big.Int).Rsh(fieldModulus, 2), fieldModulus))
+)
+
+func divideModular(numerator, denominator int64) *big.Int {
+	quotient := new(big.Int).ModInverse(big.NewInt(denominator), fieldModulus)
+	return quotient.Mod(quotient.Mul(quotient, big.NewInt(numerator)), fieldModulus)
+}
+
+// encodeInteger returns value, which must be below 2^256, in little-endian order.
+func encodeInteger(value *big.Int) *[32]byte {
+	var encoded [32]byte
+	slices.Reverse(value.FillBytes(encoded[:]))
+	return &encoded
+}
+
+func loadWords(encoded *[32]byte) [4]uint64 {
+	return [4]uint64{
+		binary.LittleEndian.Uint64(encoded[0:]), binary.LittleEndian.Uint64(encoded[8:]),
+		binary.LittleEndian.Uint64(encoded[16:]), binary.LittleEndian.Uint64(encoded[24:]),
+	}
+}
+
+func newConstantBatch(value *big.Int) *fieldBatch {
+	batch, encoded := new(fieldBatch), encodeInteger(value)
+	for lane := range batchWidth {
+		batch.setLane(lane, encoded)
+	}
+	return batch
+}
+
+// setLane stores the low 255 bits of encoded, which need not be below p.
+func (b *fieldBatch) setLane(lane int, encoded *[32]byte) {
+	const mask = 1<<limbBits - 1
+	words := loadWords(encoded)
+	b[0][lane] = words[0] & mask
+	b[1][lane] = (words[0]>>51 | words[1]<<13) & mask
+	b[2][lane] = (words[1]>>38 | words[2]<<26) & mask
+	b[3][lane] = (words[2]>>25 | words[3]<<39) & mask
+	b[4][lane] = words[3] >> 12 & mask
+}
+
+// decompressor holds the temporaries of point decompression, which a goroutine's
+// stack would not align to cache lines.
+type decompressor struct {
+	x, y, u, v, base, power, saved, temporary fieldBatch
+}
+
+// decompressPoints decodes up to 16 points and reports whether all are on the curve.
+// As ZIP-215 requires, it accepts y >= p, and x = 0 with the sign bit set.
+func (d *decompressor) decompressPoints(out *affineBatch, encodings []*[32]byte) bool {
+	x, y, u, v, temporary := &d.x, &d.y, &d.u, &d.v, &d.temporary
+	if len(encodings) < batchWidth {
+		*y = *fieldOne // Unused lanes hold the identity.
+	}
+	var signLanes uint16
+	for lane, encoded := range encodings {
+		y.setLane(lane, encoded)
+		signLanes |= uint16(encoded[31]>>7) << lane
+	}
+
+	// x^2 = u/v with u = y^2 - 1 and v = d*y^2 + 1, which is never zero.
+	squareBatch(temporary, y, 1)
+	subtractBatch(u, temporary, fieldOne)
+	multiplyBatch(v, temporary, curveD)
+	addBatch(v, v, fieldOne)
+
+	// The candidate x = u * (uv)^((p-5)/8) has v*x^2 = u or -u exactly if u/v is a square.
+	multiplyBatch(&d.base, u, v)
+	d.raiseBase()
+	multiplyBatch(x, u, &d.power)
+	squareBatch(temporary, x, 1)
+	multiplyBatch(v, v, temporary)
+	subtractBatch(temporary, v, u)
+	rootLanes, _ := classifyBatch(temporary)
+	addBatch(temporary, v, u)
+	negatedLanes, _ := classifyBatch(temporary)
+	if rootLanes|negatedLanes != allLanes {
+		return false
+	}
+	multiplyBatch(temporary, x, sqrtOfMinusOne)
+	selectBatch(x, temporary, ^rootLanes)
+	_, oddLanes := classifyBatch(x)
+	subtractBatch(temporary, fieldZero, x)
+	selectBatch(x, temporary, oddLanes^signLanes)
+
+	multiplyBatch(temporary, y, curveTwoD)
+	subtractBatch(&out.yMinusX, y, x)
+	addBatch(&out.yPlusX, y, x)
+	multiplyBatch(&out.twoDXY, temporary, x)
+	subtractBatch(&out.negativeTwoDXY, fieldZero, &out.twoDXY)
+	return true
+}
+
+// raiseBase sets power to base^((p-5)/8) = base^(2^252 - 3).
+func (d *decompressor) raiseBase() {
+	// appendBits shifts the exponent of power left by count and adds that of factor.
+	appendBits := func(count int, factor *fieldBatch) {
+		squareBatch(&d.temporary, &d.power, count)
+		multiplyBatch(&d.power, &d.temporary, factor)
+	}
+	// The comments give the number of one bits that make up the exponent.
+	d.power = d.base
+	appendBits(1, &d.base)  // 2
+	appendBits(2, &d.power) // 4
+	appendBits(1, &d.base)  // 5
+	for _, count := range [...]int{5, 25} {
+		d.saved = d.power
+		appendBits(count, &d.power)   // 10, 50
+		appendBits(2*count, &d.power) // 20, 100
+		appendBits(count, &d.saved)   // 25, 125
+	}
+	appendBits(125, &d.power) // 250
+	appendBits(2, &d.base)    // (2^250 - 1)*4 + 1
+}

@@ -1,0 +1,123 @@
+package ifma
+
+import (
+	"slices"
+	"unsafe"
+)
+
+// The multi-scalar multiplication gives each lane its own bits of every scalar and
+// its own buckets, so lanes never conflict and a point is broadcast, not gathered.
+//
+//  1. A scalar is two halves of 128 bits; the scalars of the R points have no high half.
+//     Lane i owns bits 16i to 16i+15 of each half, and a windowPlan splits them into windows.
+//  2. The plan's bias was added to each scalar, so every window holds a signed digit
+//     plus 2^(width-1), independently of its neighbors.
+//  3. For each window, accumulateTerms sorts all points into buckets, and running sums
+//     weight the buckets by their digit.
+//  4. Horner's rule combines the windows of each lane, and then the lanes.
+
+const laneBits = 16
+
+// windowPlan splits the 16 bits of a lane into windows of 2 to 8 bits.
+type windowPlan struct {
+	// windows start with the most significant.
+	windows []window
+	// bias has the top bit of every window set. It is below 2/3 * 2^64.
+	bias        uint64
+	bucketCount int
+}
+
+var (
+	windowPlans = []*windowPlan{
+		newWindowPlan(2, 2, 2, 2, 2, 2, 2, 2), newWindowPlan(3, 3, 3, 3, 2, 2), newWindowPlan(4, 4, 4, 4),
+		newWindowPlan(6, 5, 5), newWindowPlan(8, 8),
+	}
+	identityRow = bucketRow(slices.Repeat([]bucket{{{1, 1, 1, 0}}}, laneCount))
+)
+
+func newWindowPlan(widths ...uint8) *windowPlan {
+	plan, shift := &windowPlan{}, uint8(laneBits)
+	for _, width := range widths {
+		shift -= width
+		next, rowCount := window{shift: shift, width: width, signBit: 1 << (shift + width - 1)}, 1<<(width-1)
+		for value := range 2 * rowCount {
+			next.rowOffsets[value] = uint32(max(value-rowCount, rowCount-value)) * uint32(unsafe.Sizeof(bucketRow{}))
+		}
+		plan.windows = append(plan.windows, next)
+		plan.bias |= uint64(next.signBit) * 0x0001_0001_0001_0001
+		plan.bucketCount += rowCount
+	}
+	return plan
+}
+
+// chooseWindowPlan minimizes field multiplications: 7 per term and window, and 18 per bucket.
+func chooseWindowPlan(termCount int) *windowPlan {
+	estimateCost := func(plan *windowPlan) int { return 7*termCount*len(plan.windows) + 18*plan.bucketCount }
+	return slices.MinFunc(windowPlans, func(a, b *windowPlan) int { return estimateCost(a) - estimateCost(b) })
+}
+
+// multiscalar holds the buckets and temporaries of one multiplication.
+type multiscalar struct {
+	// rows is indexed by digit magnitude. Row 0 absorbs the zero digits and is never summed.
+	rows                   [1<<(maxWindowBits-1) + 1]bucketRow
+	total, running, addend pointVector
+	left, right            fieldBatch
+}
+
+func (m *multiscalar) resetTotal() { loadBucketRow(&m.total, &identityRow) }
+
+// addHalves doubles total once for each bit of a lane below the plan's first window,
+// and adds the terms from index first on, weighted by each lane's 16 bits.
+func (m *multiscalar) addHalves(plan *windowPlan, points []affineBatch, scalars []halfScalar, first int) {
+	for index := range plan.windows {
+		window := &plan.windows[index]
+		if index > 0 {
+			doublePoints(&m.total, int(window.width))
+		}
+		rows := m.rows[:1<<(window.width-1)+1]
+		for row := range rows {
+			rows[row] = identityRow
+		}
+		accumulateTerms(&rows[0], window, &points[0], &scalars[0], first, len(scalars))
+		loadBucketRow(&m.running, &rows[len(rows)-1])
+		for row := len(rows) - 2; row >= 1; row-- {
+			loadBucketRow(&m.addend, &rows[row])
+			addPoints(&m.total, &m.running, curveTwoD)
+			addPoints(&m.running, &m.addend, curveTwoD)
+		}
+		addPoints(&m.total, &m.running, curveTwoD)
+	}
+}
+
+// sumTerms leaves the sum of all terms in lane 0 of total. Only the terms from index
+// firstWide on have a high half.
+func (m *multiscalar) sumTerms(terms *termList) {
+	m.resetTotal()
+	m.addHalves(terms.highPlan, terms.points, terms.highHalves, terms.firstWide)
+	doublePoints(&m.total, laneCount*laneBits-int(terms.lowPlan.windows[0].shift))
+	m.addHalves(terms.lowPlan, terms.points, terms.lowHalves, 0)
+	for distance := laneCount / 2; distance >= 1; distance /= 2 {
+		m.addend = m.total
+		for coordinate := range m.addend {
+			for limb := range m.addend[coordinate] {
+				lanes := &m.addend[coordinate][limb]
+				copy(lanes[:], lanes[distance:])
+			}
+		}
+		doublePoints(&m.addend, distance*laneBits)
+		addPoints(&m.total, &m.addend, curveTwoD)
+	}
+}
+
+// hasSmallOrder reports whether 8 times lane 0 of total is the identity: Y-X = Y+X = Z != 0.
+func (m *multiscalar) hasSmallOrder() bool {
+	doublePoints(&m.total, 3)
+	for limb := range limbCount {
+		yMinusX, yPlusX, z := m.total[0][limb][0], m.total[1][limb][0], m.total[2][limb][0]
+		m.left[limb] = [batchWidth]uint64{yMinusX, yPlusX}
+		m.right[limb] = [batchWidth]uint64{z, z, z}
+	}
+	subtractBatch(&m.left, &m.left, &m.right)
+	zeroLanes, _ := classifyBatch(&m.left)
+	return zeroLanes&0b111 == 0b011
+}
