@@ -11,12 +11,12 @@ import (
 	"hash/maphash"
 	"io"
 	"iter"
-	"math"
 	"os"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/fileio"
+	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
 // MaxAccounts limits the number of accounts in a genesis.
@@ -48,8 +48,8 @@ func (s AccountsSummary) validate() error {
 	if s.Count == 0 || s.Count > MaxAccounts {
 		return fmt.Errorf("accounts.count is %d, expected 1 to %d", s.Count, MaxAccounts)
 	}
-	if s.Supply == 0 {
-		return errors.New("accounts.supply is 0, expected at least 1")
+	if s.Supply == 0 || s.Supply > transfer.MaxAmount {
+		return fmt.Errorf("accounts.supply is %d, expected 1 to %d", s.Supply, uint64(transfer.MaxAmount))
 	}
 	if s.SHA256 == (chain.Hash{}) {
 		return errors.New("accounts.sha256 is missing")
@@ -83,8 +83,8 @@ func (b *summaryBuilder) addRecord(record []byte, balance uint64) error {
 	if b.summary.Count == MaxAccounts {
 		return fmt.Errorf("more than %d accounts", MaxAccounts)
 	}
-	if balance > math.MaxUint64-b.summary.Supply {
-		return fmt.Errorf("balance %d of address %x raises the supply above %d", balance, record[:32], uint64(math.MaxUint64))
+	if balance > transfer.MaxAmount-b.summary.Supply {
+		return fmt.Errorf("balance %d of address %x raises the supply above %d", balance, record[:32], uint64(transfer.MaxAmount))
 	}
 	b.summary.Count++
 	b.summary.Supply += balance

@@ -1,0 +1,16 @@
+//go:build !linux
+
+package p2p
+
+import "syscall"
+
+// Outside Linux, probes alone detect dead connections, and a live message may
+// wait behind the bulk data in the kernel's send buffer.
+
+func setSocketOptions(_, _ string, _ syscall.RawConn) error { return nil }
+
+func setUnsentLimit(syscall.RawConn, bool) {}
+
+func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return syscall.Write(int(descriptor), data)
+}
