@@ -24,6 +24,15 @@ func (c *Certificate) GetThreshold(validators *ValidatorSet) Percent {
 	return validators.GetQuorumThreshold(weight)
 }
 
+// Clone returns a copy whose headers do not keep the units that contain them, and so a whole DAG, in memory.
+func (c *Certificate) Clone() *Certificate {
+	clone := &Certificate{Commit: c.Commit, Headers: make([]*Header, len(c.Headers))}
+	for index, header := range c.Headers {
+		clone.Headers[index] = new(*header)
+	}
+	return clone
+}
+
 // Verify checks the certificate against the genesis alone and returns its threshold.
 func (c *Certificate) Verify(network *Network, verifier Verifier) (Percent, error) {
 	commitHash := c.Commit.ComputeHash()

@@ -21,6 +21,8 @@ const pendingUnitBytes = 320
 type Pending struct {
 	Candidate *dag.Candidate
 	Peer      chain.ValidatorIndex
+	// ArrivalRound is the round that the node was in when the unit arrived.
+	ArrivalRound chain.Round
 	// IsBundled is set if the unit came with a proposal.
 	IsBundled bool
 	// IsDeferred is set until the node tries to accept the unit.

@@ -1,0 +1,188 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+)
+
+const (
+	// maxPageUnits limits the units of one batch. With a proof for each unit and
+	// evidence against each validator, the batch stays within wire.MaxBatchItems.
+	maxPageUnits = 1536
+	// maxPageBytes limits the approximate size of the units of one batch, with their proofs.
+	maxPageBytes = 512 << 10
+)
+
+func sortByPosition(units []*dag.Unit) {
+	slices.SortFunc(units, func(a, b *dag.Unit) int { return cmp.Compare(a.Position, b.Position) })
+}
+
+// countPageUnits returns how many of the first units fit in one batch: at least one.
+func (c *Core) countPageUnits(units []*dag.Unit, getGrant func(*dag.Unit) *admission.Grant) int {
+	quorumBytes := 66 * c.validators.Len()
+	bodyBytes := max(maxPageBytes/wire.MaxBatchBodies, chain.HeaderBodySize+2*c.validators.Len()) + 34*len(c.forks.ListEquivocators())
+	bodies, sets, grants := map[*chain.HeaderBody]bool{}, map[*admission.EndorsedSet]bool{}, map[*admission.Grant]bool{}
+	size := 0
+	for count, unit := range units {
+		size += chain.MinHeaderFieldsSize
+		if !bodies[unit.Body] {
+			bodies[unit.Body], size = true, size+bodyBytes
+		}
+		if c.graph.GetWindowCertificate(unit) != nil {
+			size += quorumBytes
+		}
+		if grant := getGrant(unit); grant != nil && !grants[grant] {
+			grants[grant], size = true, size+32*len(grant.Branch.BodyHashes)
+			if !sets[grant.Endorsed] {
+				sets[grant.Endorsed], size = true, size+quorumBytes
+			}
+		}
+		if count == maxPageUnits || (size > maxPageBytes && count > 0) {
+			return count
+		}
+	}
+	return len(units)
+}
+
+// buildBatch lists units, which are in acceptance order, after their proofs.
+// Each record of equivocators stands where this node recorded it, so that the
+// receiver can accept the earlier units of that validator without a proof.
+func (c *Core) buildBatch(units []*dag.Unit, equivocators []*admission.Equivocator, getGrant func(*dag.Unit) *admission.Grant) wire.Batch {
+	batch := make(wire.Batch, 0, len(units)+len(equivocators))
+	for _, proof := range admission.BuildProofs(units, getGrant) {
+		batch = append(batch, wire.Item{Proof: proof})
+	}
+	citations := map[*dag.Panorama]*dag.Citations{}
+	for _, unit := range units {
+		for ; len(equivocators) != 0 && equivocators[0].Position <= unit.Position; equivocators = equivocators[1:] {
+			batch = append(batch, wire.Item{Evidence: equivocators[0].Evidence})
+		}
+		if citations[unit.Panorama] == nil {
+			citations[unit.Panorama] = c.graph.GetCitations(unit.Panorama)
+		}
+		batch = append(batch, wire.Item{Unit: c.graph.GetCandidate(unit, citations[unit.Panorama])})
+	}
+	for _, equivocator := range equivocators {
+		batch = append(batch, wire.Item{Evidence: equivocator.Evidence})
+	}
+	return batch
+}
+
+// buildBundle returns proposal with the part of its downset that the peers do not hold yet.
+func (c *Core) buildBundle(proposal *dag.Unit) wire.Batch {
+	base, units := c.base, []*dag.Unit{proposal}
+	if base != nil && base.Creator != c.config.Self && !c.isCitedByQuorum(base, proposal.Panorama) {
+		base = c.previousBase
+	}
+	if c.config.Timing.Mode == ModePipelined {
+		units = c.graph.CollectDownset(units, func(unit *dag.Unit) bool { return isBelow(unit, base) })
+		sortByPosition(units)
+		// Peers fetch the oldest units if not all fit.
+		slices.Reverse(units)
+		units = units[:c.countPageUnits(units, c.forks.GetGrant)]
+		slices.Reverse(units)
+	}
+	return c.buildBatch(units, c.listUnsharedEquivocators(base), c.forks.GetGrant)
+}
+
+// isBelow reports whether unit is probably base or in its downset. For a
+// validator that base marks faulty, the acceptance order has to stand in.
+func isBelow(unit, base *dag.Unit) bool {
+	if base == nil || unit.Position > base.Position {
+		return false
+	}
+	return unit == base || unit.GetEntry() <= base.Panorama.Entries[unit.Creator]
+}
+
+func (c *Core) isCitedByQuorum(unit *dag.Unit, panorama *dag.Panorama) bool {
+	var weight chain.Weight
+	for index, validatorWeight := range c.validators.Weights {
+		cited := c.graph.GetCited(panorama, chain.ValidatorIndex(index))
+		if cited != nil && (cited == unit || cited.Panorama.Entries[unit.Creator] >= unit.GetEntry()) {
+			weight += validatorWeight
+		}
+	}
+	return c.validators.IsQuorum(weight)
+}
+
+// getMaxOwnUnits returns the limit on the units in one unsolicited message.
+func (c *Core) getMaxOwnUnits() int { return int(c.config.Network.Parameters.Window) + 1 }
+
+// listUnsharedUnits returns the node's own units above the base, and at least the latest one.
+func (c *Core) listUnsharedUnits() []*dag.Unit {
+	units := c.graph.GetChain(c.config.Self)
+	if len(units) == 0 || !c.canSign() {
+		return nil
+	}
+	first := len(units) - 1
+	for first > 0 && len(units)-first < c.getMaxOwnUnits() && !isBelow(units[first-1], c.base) {
+		first--
+	}
+	return units[first:]
+}
+
+// encodeUnits returns a message with own units, the evidence that they may depend on, and some against suspects.
+func (c *Core) encodeUnits(units []*dag.Unit) []byte {
+	batch := c.buildBatch(units, c.listUnsharedEquivocators(c.base), c.forks.GetGrant)
+	for offset := range min(len(c.suspectList), maxSuspectsPerMessage) {
+		validator := c.suspectList[(int(c.config.Self)+offset)%len(c.suspectList)]
+		batch = append(batch, wire.Item{Evidence: c.suspects[validator].evidence})
+	}
+	return c.encode(&wire.Units{Batch: batch})
+}
+
+// encodeOwnUnits returns a message with the unshared own units, or nil if there are none.
+func (c *Core) encodeOwnUnits() []byte {
+	if units := c.listUnsharedUnits(); len(units) != 0 {
+		return c.encodeUnits(units)
+	}
+	return nil
+}
+
+func (c *Core) sendOwnUnits(peer chain.ValidatorIndex) {
+	if message := c.encodeOwnUnits(); message != nil {
+		c.send(peer, message)
+	}
+}
+
+// sendToLeaders sends the unshared own units to the first two leaders of the
+// round. A validator that missed the last bundle also sends them to the next
+// round's leader, or one that is always late would never be cited.
+func (c *Core) sendToLeaders() {
+	units := c.listUnsharedUnits()
+	if len(units) == 0 || isBelow(units[len(units)-1], c.base) || !c.isSynchronized {
+		return
+	}
+	message := c.encodeUnits(units)
+	recipients := slices.Clone(c.leaders[:min(2, len(c.leaders))])
+	if next := c.listActiveLeaders(c.round + 1); units[0].Body.Round+1 < c.round && len(next) != 0 && !slices.Contains(recipients, next[0]) {
+		recipients = append(recipients, next[0])
+	}
+	for _, leader := range recipients {
+		c.send(leader, message)
+	}
+}
+
+// forwardEntries sends the entries that no block has yet to the awaited leader.
+func (c *Core) forwardEntries() {
+	if c.escalation >= len(c.leaders) || c.leaders[c.escalation] == c.config.Self || !c.isSynchronized {
+		return
+	}
+	if entries := c.config.Host.CollectForward(c.listUnexecuted(c.head)); entries != nil {
+		c.send(c.leaders[c.escalation], c.encode(&wire.Forward{Entries: entries}))
+		c.hasForwarded = true
+	}
+}
+
+// HandleConnected resends the latest own units to a peer that may have missed them.
+func (c *Core) HandleConnected(peer chain.ValidatorIndex) {
+	c.requestDeadlines[peer] = 0
+	if c.isFullMode() || c.wasStalled || slices.Contains(c.leaders, peer) {
+		c.sendOwnUnits(peer)
+	}
+}

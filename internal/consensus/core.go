@@ -1,0 +1,226 @@
+// Package consensus is the deterministic Highway core of one validator in one
+// era. It has no goroutines, clock, sockets or disk, and treats payloads as opaque.
+//
+// The caller repeats four steps:
+//  1. Screen each message, which drops duplicates, and check the rest with Verify.
+//  2. Pass each Verified message to Handle.
+//  3. Call Advance, which signs whatever is due and returns an Output.
+//  4. Append Output.Records to the log, sync it if Output.MustSync is set, and
+//     only then send and report.
+package consensus
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/finality"
+	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+)
+
+// Host gives the core payloads and execution. Its methods are deterministic and
+// do not call the core back, except for FindVoter. The parameter unexecuted
+// lists the blocks above the last executed one, oldest first; their payloads are loaded.
+type Host interface {
+	// LoadPayload reports whether the payload of block is validated and stored.
+	// If it is not, the host fetches it unless it is known to be invalid.
+	LoadPayload(block *dag.Block) bool
+	// Execute applies the next final block. After a failure the host stops the node.
+	Execute(block *dag.Block) (commit chain.Commit, ok bool)
+	// BuildPayload returns the payload of a new block.
+	BuildPayload(unexecuted []*dag.Block) []byte
+	// CollectForward returns the entries to send to a leader, or nil.
+	CollectForward(unexecuted []*dag.Block) []byte
+	// HasPending reports whether entries wait for a block.
+	HasPending() bool
+	// IsConnected reports whether a message to validator can be delivered now.
+	IsConnected(validator chain.ValidatorIndex) bool
+}
+
+// Config describes one core. The pointers to mutable state outlive the era.
+type Config struct {
+	Network *chain.Network
+	Start   *chain.EraStart
+	Self    chain.ValidatorIndex
+	// Signer is nil in an era in which the validator must not sign.
+	Signer chain.Signer
+	// Threshold is the node's own threshold. Blocks are executed at it if it is
+	// below the network threshold.
+	Threshold chain.Percent
+	Timing    Timing
+	Host      Host
+	Logger    *slog.Logger
+	// Evidence holds the records of earlier eras.
+	Evidence []*chain.Evidence
+	// WasInactive marks the validators that were absent when the last era ended. It may be nil.
+	WasInactive []bool
+
+	Random    *rand.Rand
+	Estimator *schedule.DelayEstimator
+	Budgets   *admission.Budgets
+	Counters  *Counters
+}
+
+// Send is one message for one peer.
+type Send struct {
+	Peer    chain.ValidatorIndex
+	Message []byte
+}
+
+// Penalty names a peer that sent provably invalid data.
+type Penalty struct {
+	Peer  chain.ValidatorIndex
+	Cause error
+}
+
+// Output is what the caller must do after Advance.
+type Output struct {
+	// Records go to the write-ahead log, and back to Replay after a restart.
+	Records [][]byte
+	// MustSync is set if a message depends on Records or on earlier records.
+	MustSync bool
+	Sends    []Send
+	// Proposals are to be broadcast to every validator.
+	Proposals []*wire.Proposal
+	Penalties []Penalty
+	// Exposed lists validators that were just seen to equivocate.
+	Exposed []chain.ValidatorIndex
+	// Evidence lists the new records.
+	Evidence []*chain.Evidence
+	// Certificates are for executed blocks, each newer or heavier than the last.
+	Certificates []*chain.Certificate
+	// Checkpoint ends the era. The core must not be used to sign afterwards.
+	Checkpoint *chain.Checkpoint
+	// Deadline is the time of the next call to Advance if no message arrives.
+	Deadline time.Duration
+}
+
+// Core is the state of one validator in one era. It is not safe for concurrent use.
+type Core struct {
+	config     Config
+	validators *chain.ValidatorSet
+	graph      *dag.DAG
+	schedule   *schedule.Schedule
+	detector   *finality.Detector
+	pending    *admission.PendingSet
+	forks      *admission.Forks
+	endorser   *admission.Endorser
+
+	// now is the time of the current call.
+	now    time.Duration
+	output Output
+	// haltReason is set once the validator has stopped signing for good.
+	haltReason string
+
+	roundState
+	finalityState
+	evidenceState
+	fetchState
+	endorsementState
+	logState
+}
+
+// New returns the core of an empty era. The caller replays the era's records, if any, and then calls Begin.
+func New(config Config) *Core {
+	leaders := schedule.New(config.Network, config.Start)
+	graph := dag.New(config.Network, config.Start, leaders)
+	count := graph.Validators.Len()
+	core := &Core{
+		config: config, validators: graph.Validators, graph: graph, schedule: leaders, detector: finality.NewDetector(graph),
+		pending: admission.NewPendingSet(count), forks: admission.NewForks(graph), endorser: admission.NewEndorser(),
+	}
+	core.proposals = map[chain.Round][]*dag.Unit{}
+	core.commits = map[*dag.Block]chain.Commit{}
+	core.certifiedHeight = graph.Genesis.Height
+	core.suspects = make([]*suspect, count)
+	core.requestDeadlines = make([]time.Duration, count)
+	core.fetchAt = NoDeadline
+	for _, evidence := range config.Evidence {
+		core.forks.Record(evidence)
+	}
+	core.markLogged()
+	return core
+}
+
+// Begin starts the timers. executed is the last executed commit, at or above the
+// era's start. Unless isSynchronized is set, the core first fetches the units
+// that its peers hold.
+func (c *Core) Begin(now time.Duration, executed chain.Commit, isSynchronized bool) {
+	c.now, c.lastCommit, c.isSynchronized = now, executed, isSynchronized
+	c.mustDetect = true
+	c.enterRound(c.getResumeRound())
+	if !isSynchronized || c.lacksEvidenceForBan() {
+		c.mustPull, c.fetchAt = true, now
+	}
+	c.synchronizeBy = now + synchronizationTimeout
+}
+
+// StopSigning makes the core an observer for the rest of the era.
+func (c *Core) StopSigning() { c.config.Signer = nil }
+
+// Advance does everything that is due at now and returns the accumulated effects.
+func (c *Core) Advance(now time.Duration) Output {
+	c.now, c.output.Deadline = now, NoDeadline
+	for {
+		c.advanceFinality()
+		if c.output.Checkpoint != nil {
+			c.finishEra()
+			break
+		}
+		if !c.advanceRound() {
+			c.advanceFetch()
+			c.advanceCollections()
+			break
+		}
+	}
+	c.appendUnitRecords()
+	output := c.output
+	c.output = Output{}
+	return output
+}
+
+// hasReached reports whether deadline has passed, and otherwise schedules the next Advance no later than it.
+func (c *Core) hasReached(deadline time.Duration) bool {
+	if c.now >= deadline {
+		return true
+	}
+	c.output.Deadline = min(c.output.Deadline, deadline)
+	return false
+}
+
+func (c *Core) halt(reason string) {
+	if c.haltReason == "" {
+		c.haltReason = reason
+		c.config.Logger.Error("stopped signing", "reason", reason)
+	}
+}
+
+func (c *Core) canSign() bool {
+	return c.config.Signer != nil && c.haltReason == "" && !c.graph.IsFaulty(c.config.Self)
+}
+
+func (c *Core) encode(message wire.Message) []byte { return wire.Encode(c.config.Start.Era, message) }
+
+func (c *Core) send(peer chain.ValidatorIndex, message []byte) {
+	if peer != c.config.Self {
+		c.output.Sends = append(c.output.Sends, Send{peer, message})
+	}
+}
+
+// sendToAll starts after the node's own index, so that no peer is last for every sender.
+func (c *Core) sendToAll(message []byte) {
+	count := c.validators.Len()
+	for offset := 1; offset < count; offset++ {
+		if peer := chain.ValidatorIndex((int(c.config.Self) + offset) % count); !c.isExposed(peer) {
+			c.send(peer, message)
+		}
+	}
+}
+
+func (c *Core) penalize(peer chain.ValidatorIndex, cause error) {
+	c.output.Penalties = append(c.output.Penalties, Penalty{peer, cause})
+}

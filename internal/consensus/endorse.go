@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+)
+
+// maxCollectionInterval limits the backoff between repeats of an endorsement request.
+const maxCollectionInterval = 4 * time.Second
+
+// collection is a request for a quorum's endorsements, repeated until it is answered.
+type collection struct {
+	*admission.Collector
+	request  []byte
+	repeatAt time.Duration
+	interval time.Duration
+}
+
+type endorsementState struct {
+	// tipCollection is for tipSet, and windowCollection for windowUnit. Either may be nil.
+	tipCollection, windowCollection *collection
+	tipSet                          wire.TipSet
+	windowUnit                      *dag.Unit
+}
+
+func (c *Core) findCollector(digest chain.Hash) *admission.Collector {
+	for _, active := range []*collection{c.tipCollection, c.windowCollection} {
+		if active != nil && active.Digest == digest {
+			return active.Collector
+		}
+	}
+	return nil
+}
+
+// signEndorsement signs digest. The log is synced first, so that a restart
+// cannot forget the tip, the evidence or the unit that it vouches for.
+func (c *Core) signEndorsement(digest chain.Hash) chain.Signature {
+	c.output.MustSync = true
+	c.config.Counters.EndorsementsSigned++
+	return c.config.Signer.Sign(chain.BuildSigningMessage(chain.DomainEndorsement, digest))
+}
+
+func (c *Core) startCollection(digest chain.Hash, request wire.Message) *collection {
+	started := &collection{admission.NewCollector(c.validators, digest), c.encode(request), c.now, c.getTimeout()}
+	started.Add(c.config.Self, c.signEndorsement(digest))
+	return started
+}
+
+func (c *Core) startTipCollection() {
+	if c.tipCollection != nil || !c.canSign() {
+		return
+	}
+	if request := c.forks.BuildTipRequest(c.config.Self); request != nil {
+		c.config.Counters.TipCollections++
+		c.tipSet, c.tipCollection = request.Set, c.startCollection(request.Set.ComputeDigest(c.config.Start.ID), request)
+	}
+}
+
+// getWindowCertificate returns a certificate for the unit after previous, or
+// nil. It starts to collect one only in full mode; in pipelined rounds a later
+// bundle brings the citations.
+func (c *Core) getWindowCertificate(previous *dag.Unit) *dag.WindowCertificate {
+	isUseful := c.windowCollection != nil && c.windowUnit.Sequence+c.config.Network.Parameters.Window > previous.Sequence
+	if !isUseful && c.isFullMode() {
+		c.config.Counters.WindowCollections++
+		request := &wire.WindowRequest{Sequence: previous.Sequence, UnitID: previous.ID}
+		c.windowUnit, c.windowCollection = previous, c.startCollection(dag.ComputeWindowDigest(previous.ID), request)
+	} else if !isUseful {
+		return nil
+	}
+	if signatures := c.windowCollection.GetQuorum(); signatures != nil {
+		return &dag.WindowCertificate{Sequence: c.windowUnit.Sequence, UnitID: c.windowUnit.ID, Signatures: signatures}
+	}
+	return nil
+}
+
+func (c *Core) advanceCollections() {
+	if c.tipCollection != nil && c.tipCollection.GetQuorum() != nil {
+		c.forks.SetOwnEndorsements(c.tipSet, c.tipCollection.GetQuorum())
+		c.tipCollection = nil
+	}
+	c.repeatRequest(c.tipCollection)
+	if c.isFullMode() && c.windowUnit == c.graph.GetLatest(c.config.Self) {
+		c.repeatRequest(c.windowCollection)
+	}
+}
+
+func (c *Core) repeatRequest(active *collection) {
+	if active == nil || active.GetQuorum() != nil || !c.hasReached(active.repeatAt) {
+		return
+	}
+	for index := range c.validators.Len() {
+		if peer := chain.ValidatorIndex(index); active.Needs(peer) && !c.isExposed(peer) {
+			c.send(peer, active.request)
+		}
+	}
+	active.repeatAt, active.interval = c.now+active.interval, min(2*active.interval, maxCollectionInterval)
+	c.hasReached(active.repeatAt)
+}
+
+// chargeEndorsement reports whether this node may sign an endorsement for peer now, and charges it.
+func (c *Core) chargeEndorsement(peer chain.ValidatorIndex) bool {
+	if !c.canSign() || c.config.Budgets.IsExhausted(c.now, int(peer)) {
+		return false
+	}
+	c.config.Budgets.Charge(c.now, int(peer), 0)
+	return true
+}
+
+func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) {
+	for _, evidence := range request.Evidence {
+		c.addSuspect(evidence)
+	}
+	if !c.chargeEndorsement(peer) {
+		return
+	}
+	isEndorsed, isNew := c.endorser.Endorse(&request.Set)
+	if isNew {
+		c.appendRecord(request.Set.Append([]byte{recordEndorsement}))
+	}
+	if isEndorsed {
+		c.sendEndorsement(peer, request.Set.ComputeDigest(c.config.Start.ID))
+	}
+}
+
+func (c *Core) endorseWindow(peer chain.ValidatorIndex, request *wire.WindowRequest) {
+	isBacked := !c.isExposed(peer) && c.graph.FindUnit(peer, request.Sequence, request.UnitID) != nil
+	if isBacked && (c.isFullMode() || c.wasStalled) && c.chargeEndorsement(peer) {
+		c.sendEndorsement(peer, dag.ComputeWindowDigest(request.UnitID))
+	}
+}
+
+func (c *Core) sendEndorsement(peer chain.ValidatorIndex, digest chain.Hash) {
+	c.send(peer, c.encode(&wire.Endorsement{Digest: digest, Signature: c.signEndorsement(digest)}))
+}

@@ -1,0 +1,145 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+)
+
+const (
+	// maxSuspectRounds limits the wait for a bundle that carries the evidence against a suspect.
+	maxSuspectRounds = 3
+	// maxSuspectsPerMessage limits the evidence that one confirmation offers to a leader.
+	maxSuspectsPerMessage = 2
+)
+
+// suspect is a verified pair of conflicting headers that is not recorded yet.
+//
+// Recording evidence closes the equivocator's first chain. If each node did so
+// at its own time, the bundle in flight would cite a unit that some of them can
+// no longer accept without an endorsed tip. So in pipelined rounds a node cuts
+// off the suspect at once and passes the pair to the next leader, and all nodes
+// record it at the same point of that leader's bundle. To the protocol this is
+// evidence that arrived a few rounds later.
+type suspect struct {
+	evidence *chain.Evidence
+	round    chain.Round
+}
+
+type evidenceState struct {
+	suspects    []*suspect
+	suspectList []chain.ValidatorIndex
+	// unblocked holds the pending units that waited for evidence that is now recorded.
+	unblocked []*admission.Pending
+}
+
+// isExposed reports whether validator is banned or known to have equivocated.
+func (c *Core) isExposed(validator chain.ValidatorIndex) bool {
+	return c.graph.IsFaulty(validator) || c.suspects[validator] != nil
+}
+
+// detectEquivocation compares header with the accepted and pending headers at its position.
+func (c *Core) detectEquivocation(header *chain.Header, origin source) {
+	if origin == sourceLog || c.isExposed(header.Creator) {
+		return
+	}
+	if units := c.graph.GetChain(header.Creator); int(header.Sequence) < len(units) {
+		c.addSuspect(chain.NewEvidence(units[header.Sequence].Header, *header))
+		return
+	}
+	for _, pending := range c.pending.GetCopies(header) {
+		if pending.Candidate.Header.ID != header.ID {
+			c.addSuspect(chain.NewEvidence(pending.Candidate.Header, *header))
+			return
+		}
+	}
+}
+
+func (c *Core) addSuspect(evidence *chain.Evidence) {
+	validator := evidence.GetValidator()
+	if c.suspects[validator] != nil || c.forks.GetEquivocator(validator) != nil {
+		return
+	}
+	c.suspects[validator] = &suspect{evidence, c.round}
+	c.suspectList = append(c.suspectList, validator)
+	c.output.Exposed = append(c.output.Exposed, validator)
+	c.pending.RemoveMatching(func(pending *admission.Pending) bool { return pending.Peer == validator && !pending.IsBundled })
+}
+
+// recordSuspect records the evidence against validator and reports whether it was a suspect.
+func (c *Core) recordSuspect(validator chain.ValidatorIndex) bool {
+	suspect := c.suspects[validator]
+	if suspect == nil {
+		return false
+	}
+	c.suspects[validator] = nil
+	c.suspectList = slices.DeleteFunc(c.suspectList, func(other chain.ValidatorIndex) bool { return other == validator })
+	c.forks.Record(suspect.evidence)
+	c.output.Evidence = append(c.output.Evidence, suspect.evidence)
+	c.unblocked = c.pending.TakeWaiters(c.unblocked, validator, dag.Faulty)
+	if validator == c.config.Self {
+		c.halt(fmt.Sprintf("this validator's key signed two units with one sequence in era %d", suspect.evidence.GetEra()))
+	}
+	return true
+}
+
+func (c *Core) recordEvidence(evidence *chain.Evidence) {
+	c.addSuspect(evidence)
+	c.recordSuspect(evidence.GetValidator())
+}
+
+// recordSuspects records the evidence that has waited for at least roundCount rounds.
+func (c *Core) recordSuspects(roundCount chain.Round) {
+	for _, validator := range slices.Clone(c.suspectList) {
+		if c.suspects[validator].round+roundCount <= c.round {
+			c.recordSuspect(validator)
+		}
+	}
+	for len(c.unblocked) != 0 {
+		ready := c.unblocked
+		c.unblocked = nil
+		c.retryPending(ready)
+	}
+}
+
+// listUnsharedEquivocators returns the recorded equivocators that the peers
+// may not know: those that are not faulty in base, which may be nil.
+func (c *Core) listUnsharedEquivocators(base *dag.Unit) []*admission.Equivocator {
+	var equivocators []*admission.Equivocator
+	for _, validator := range c.forks.ListEquivocators() {
+		if !c.config.Start.Standings[validator].Banned && (base == nil || base.Panorama.Entries[validator] != dag.Faulty) {
+			equivocators = append(equivocators, c.forks.GetEquivocator(validator))
+		}
+	}
+	return equivocators
+}
+
+// selectBlockEvidence returns records that neither a ban nor the chain of parent has yet.
+func (c *Core) selectBlockEvidence(parent *dag.Block) []*chain.Evidence {
+	equivocators := c.listUnsharedEquivocators(nil)
+	for block := parent; len(equivocators) != 0 && block.Header != nil; block = block.Parent {
+		for _, included := range block.Header.Evidence {
+			equivocators = slices.DeleteFunc(equivocators, func(equivocator *admission.Equivocator) bool {
+				return equivocator.Evidence.GetValidator() == included.GetValidator()
+			})
+		}
+	}
+	var records []*chain.Evidence
+	for _, equivocator := range equivocators[:min(len(equivocators), chain.MaxBlockEvidence)] {
+		records = append(records, equivocator.Evidence)
+	}
+	return records
+}
+
+// lacksEvidenceForBan reports whether a validator was banned by a block that this node skipped.
+func (c *Core) lacksEvidenceForBan() bool {
+	for index, standing := range c.config.Start.Standings {
+		if standing.Banned && c.forks.GetEquivocator(chain.ValidatorIndex(index)) == nil {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,239 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/finality"
+)
+
+const (
+	// maxSummits is the number of recent summits that a new unit is compared with.
+	maxSummits = 8
+	// tallyDepth is the number of heights below the latest certificate whose certificates can still grow.
+	tallyDepth = 2
+	// maxPayloadLookahead limits the missing payloads that are requested at once.
+	maxPayloadLookahead = 16
+)
+
+// tally holds the first unit of each validator that names one finalized block and commit hash.
+type tally struct {
+	block      *dag.Block
+	commitHash chain.Hash
+	units      []*dag.Unit
+	weight     chain.Weight
+	// reportedThreshold is the threshold of the last certificate built from the tally.
+	reportedThreshold chain.Percent
+}
+
+type finalityState struct {
+	// mustDetect asks for detection in the next Advance. hasNewUnits is set if it could find anything.
+	mustDetect, hasNewUnits bool
+	detectedAt              time.Duration
+	// summits are at the network threshold, oldest first.
+	summits []*finality.Summit
+	// lastCommit belongs to the last executed block, and executed is that block
+	// once the DAG has it. Catch-up may have executed blocks whose units are still missing.
+	lastCommit chain.Commit
+	executed   *dag.Block
+	commits    map[*dag.Block]chain.Commit
+	// isDiverged is set once the executed blocks contradict the network.
+	isDiverged bool
+
+	tallies []*tally
+	// certifiedHeight is the highest certified block, and certifiedRound the round in which it was seen.
+	certifiedHeight chain.Height
+	certifiedRound  chain.Round
+	// contentHeight is the highest block with a payload or that ends the era.
+	contentHeight chain.Height
+}
+
+// countFinalized adds unit to the tally of the block that it names as finalized.
+func (c *Core) countFinalized(unit *dag.Unit) {
+	c.hasNewUnits = true
+	if header := unit.Vote.Header; unit.Body.HasBlock && (header.PayloadSize != 0 || header.IsLastOfEra()) {
+		c.contentHeight = max(c.contentHeight, header.Height)
+	}
+	block, previous := unit.Finalized, unit.PreviousUnit
+	if unit.IsFork || block == c.graph.Genesis || block.Height+tallyDepth < c.certifiedHeight || (previous != nil && previous.Finalized == block) {
+		return
+	}
+	index := len(c.tallies) - 1
+	for index >= 0 && (c.tallies[index].block != block || c.tallies[index].commitHash != unit.Body.CommitHash) {
+		index--
+	}
+	if index < 0 {
+		index, c.tallies = len(c.tallies), append(c.tallies, &tally{block: block, commitHash: unit.Body.CommitHash})
+	}
+	counted := c.tallies[index]
+	counted.units, counted.weight = append(counted.units, unit), counted.weight+c.validators.Weights[unit.Creator]
+	if c.validators.IsQuorum(counted.weight) && block.Height > c.certifiedHeight {
+		c.certifiedHeight, c.certifiedRound = block.Height, max(c.round, unit.Body.Round)
+		c.tallies = slices.DeleteFunc(c.tallies, func(old *tally) bool { return old.block.Height+tallyDepth < block.Height })
+		c.mustDetect = c.mustDetect || c.isFullMode()
+	}
+}
+
+// advanceFinality detects finality after a bundle, a response or a round, not after every unit.
+func (c *Core) advanceFinality() {
+	if c.mustDetect || (c.isStalled && c.hasNewUnits && c.hasReached(c.detectedAt+c.getFetchInterval())) {
+		c.detectAndExecute()
+	} else {
+		c.executeFinalBlocks()
+	}
+}
+
+func (c *Core) detectAndExecute() {
+	c.mustDetect = false
+	if c.hasNewUnits {
+		c.hasNewUnits, c.detectedAt = false, c.now
+		if summit := c.detector.Detect(chain.NetworkThreshold); summit != nil {
+			c.summits = append(c.summits[max(0, len(c.summits)-maxSummits+1):], summit)
+		}
+		c.detector.DetectAll()
+		for _, counted := range c.tallies {
+			if threshold := c.validators.GetQuorumThreshold(counted.weight); threshold > counted.reportedThreshold {
+				c.detector.Latch(counted.block, threshold)
+			}
+		}
+		c.appendLatchRecord()
+	}
+	c.executeFinalBlocks()
+	c.buildCertificates()
+}
+
+// getUnsafeThreshold returns the highest threshold that known equivocation has reached.
+func (c *Core) getUnsafeThreshold() chain.Percent {
+	threshold := c.validators.ToPercent(c.graph.GetFaultyWeight())
+	if conflict := c.detector.GetConflict(); conflict != nil {
+		threshold = max(threshold, min(conflict.FirstThreshold, conflict.SecondThreshold))
+	}
+	return threshold
+}
+
+func (c *Core) diverge(format string, arguments ...any) {
+	c.isDiverged = true
+	c.halt(fmt.Sprintf(format, arguments...))
+}
+
+func (c *Core) executeFinalBlocks() {
+	if c.executed == nil {
+		if c.executed = c.graph.FindBlock(c.lastCommit.BlockID); c.executed == nil {
+			return
+		}
+		c.commits[c.executed] = c.lastCommit
+	}
+	if conflict := c.detector.GetConflict(); conflict != nil && min(conflict.FirstThreshold, conflict.SecondThreshold) >= chain.NetworkThreshold {
+		c.diverge("conflicting blocks %s and %s are both final at the network threshold", conflict.First.ID, conflict.Second.ID)
+	}
+	target := c.detector.GetFinalBlock(chain.NetworkThreshold)
+	if !target.Supports(c.executed) && !c.executed.Supports(target) {
+		c.diverge("executed block %s conflicts with block %s, which is final at the network threshold", c.executed.ID, target.ID)
+	}
+	if own := c.config.Threshold; own < chain.NetworkThreshold && own > c.getUnsafeThreshold() && c.detector.GetFinalBlock(own).Supports(target) {
+		target = c.detector.GetFinalBlock(own)
+	}
+	if c.isDiverged || target.Height <= c.executed.Height || !target.Supports(c.executed) {
+		return
+	}
+	c.isAvailable(target)
+	first := c.executed
+	for _, block := range target.ListAbove(c.executed.Height) {
+		if !c.config.Host.LoadPayload(block) {
+			break
+		}
+		commit, ok := c.config.Host.Execute(block)
+		if !ok {
+			break
+		}
+		c.executed, c.lastCommit, c.commits[block] = block, commit, commit
+	}
+	if c.executed != first {
+		c.buildCertificates()
+	}
+}
+
+// buildCertificates reports each certificate of an executed block whose threshold has grown.
+func (c *Core) buildCertificates() {
+	for _, counted := range c.tallies {
+		threshold := c.validators.GetQuorumThreshold(counted.weight)
+		commit, isExecuted := c.commits[counted.block]
+		if threshold <= counted.reportedThreshold || !isExecuted {
+			continue
+		}
+		if hash := commit.ComputeHash(); hash != counted.commitHash {
+			c.diverge("a quorum certified commit hash %s at height %d, but this node computed %s", counted.commitHash, commit.Height, hash)
+			return
+		}
+		counted.reportedThreshold = threshold
+		certificate := &chain.Certificate{Commit: commit, Headers: make([]*chain.Header, len(counted.units))}
+		for index, unit := range counted.units {
+			certificate.Headers[index] = &unit.Header
+		}
+		slices.SortFunc(certificate.Headers, func(a, b *chain.Header) int { return cmp.Compare(a.Creator, b.Creator) })
+		if counted.block.IsLastOfEra() {
+			certificate = certificate.Clone()
+			c.output.Checkpoint = &chain.Checkpoint{Block: counted.block.Header, Certificate: certificate}
+		}
+		c.output.Certificates = append(c.output.Certificates, certificate)
+	}
+}
+
+// isAvailable reports whether every payload up to block is validated and
+// stored, and has the oldest missing ones fetched.
+func (c *Core) isAvailable(block *dag.Block) bool {
+	if c.executed == nil {
+		return false
+	}
+	missingCount := 0
+	for _, unexecuted := range block.ListAbove(block.FindCommonAncestor(c.executed).Height) {
+		if !c.config.Host.LoadPayload(unexecuted) {
+			if missingCount++; missingCount == maxPayloadLookahead {
+				break
+			}
+		}
+	}
+	return missingCount == 0
+}
+
+// listUnexecuted returns the blocks up to head, which may be nil, that extend the executed chain.
+func (c *Core) listUnexecuted(head *dag.Block) []*dag.Block {
+	if head == nil || c.executed == nil || !head.Supports(c.executed) {
+		return nil
+	}
+	return head.ListAbove(c.executed.Height)
+}
+
+// chooseFinalized returns the highest executed block that a unit with panorama
+// may name as finalized. The panorama must cover the top level of a summit for
+// it, or rule V3 could later force a vote that rule V4 forbids.
+func (c *Core) chooseFinalized(panorama *dag.Panorama, previous, vote *dag.Block) *dag.Block {
+	for _, summit := range slices.Backward(c.summits) {
+		block := summit.Block.FindCommonAncestor(c.executed)
+		if _, isKnown := c.commits[block]; isKnown && block.Supports(previous) && vote.Supports(block) && summit.IsCoveredBy(panorama) {
+			return block
+		}
+	}
+	return previous
+}
+
+// RaiseFinalHeights adds to heights the executed blocks that may be reported.
+// A threshold that known equivocation has reached gains no blocks of its own.
+func (c *Core) RaiseFinalHeights(heights *chain.FinalHeights) {
+	if c.executed == nil || c.isDiverged {
+		return
+	}
+	last := c.graph.Genesis
+	for threshold, floor := chain.MaxThreshold, c.getUnsafeThreshold(); threshold > floor; threshold-- {
+		if block := c.detector.GetFinalBlock(threshold); block != last {
+			last = block
+			if reportable := block.FindCommonAncestor(c.executed); reportable != c.graph.Genesis {
+				heights.Raise(reportable.Height, threshold)
+			}
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+)
+
+// maxExecutionLag is the number of certified blocks that a node may lack and still count as caught up.
+const maxExecutionLag = 8
+
+// GetDAG returns the era's DAG. The caller must not modify it.
+func (c *Core) GetDAG() *dag.DAG { return c.graph }
+
+// GetRound returns the current round.
+func (c *Core) GetRound() chain.Round { return c.round }
+
+// GetHaltReason returns why the validator stopped signing for good, or "".
+func (c *Core) GetHaltReason() string { return c.haltReason }
+
+// IsBehind reports whether the node is still fetching the era's units or executing its final blocks.
+func (c *Core) IsBehind() bool {
+	return !c.isSynchronized || c.executed == nil || c.executed.Height+maxExecutionLag < c.certifiedHeight
+}
+
+// GetStallTime returns the time at which the node entered the current round, if that round is stalled.
+func (c *Core) GetStallTime() (since time.Duration, isStalled bool) { return c.enteredAt, c.isStalled }
+
+// ListInactive marks the validators without a recent unit.
+func (c *Core) ListInactive() []bool {
+	isInactive := make([]bool, c.validators.Len())
+	for index := range isInactive {
+		isInactive[index] = !c.isActive(chain.ValidatorIndex(index), c.round)
+	}
+	return isInactive
+}
+
+// ListEvidence returns the recorded evidence and that against suspects.
+func (c *Core) ListEvidence() []*chain.Evidence {
+	var records []*chain.Evidence
+	for _, validator := range c.forks.ListEquivocators() {
+		records = append(records, c.forks.GetEquivocator(validator).Evidence)
+	}
+	for _, validator := range c.suspectList {
+		records = append(records, c.suspects[validator].evidence)
+	}
+	return records
+}
+
+// FindVoter returns a random connected peer whose latest vote supports block, and so holds its payload if it is honest.
+func (c *Core) FindVoter(block *dag.Block) (chain.ValidatorIndex, bool) {
+	var voters []chain.ValidatorIndex
+	for index := range c.validators.Len() {
+		peer := chain.ValidatorIndex(index)
+		if peer == c.config.Self || c.isExposed(peer) || !c.config.Host.IsConnected(peer) {
+			continue
+		}
+		// A vote for a block that is orphaned now may be a few units back.
+		unit := c.graph.GetLatest(peer)
+		for unit != nil && unit.Body.Round >= block.Header.Round && !unit.Vote.Supports(block) {
+			unit = unit.PreviousUnit
+		}
+		if unit != nil && unit.Vote.Supports(block) {
+			voters = append(voters, peer)
+		}
+	}
+	if len(voters) == 0 {
+		return 0, false
+	}
+	return voters[c.config.Random.IntN(len(voters))], true
+}
+
+// GetStatus returns a summary.
+func (c *Core) GetStatus() Status {
+	status := Status{
+		Round: c.round, Mode: ModePipelined, RoundEstimate: c.config.Estimator.GetEstimate(),
+		ActiveWeight: c.sumWeightFrom(max(c.round, activeRounds)-activeRounds, chain.PhaseProposal),
+		FaultyWeight: c.graph.GetFaultyWeight(), StoredUnits: len(c.graph.GetUnits()), HighestSeenRound: c.highestRound,
+	}
+	if c.isFullMode() {
+		status.Mode = ModeFull
+	}
+	return status
+}
+
+// GetValidatorView returns what the node knows of validator.
+func (c *Core) GetValidatorView(validator chain.ValidatorIndex) ValidatorView {
+	standing, forkCount := c.config.Start.Standings[validator], len(c.graph.GetForks(validator))
+	view := ValidatorView{
+		IsActive: c.isActive(validator, c.round), IsBanned: standing.Banned, IsSuspended: standing.Suspension > 0, IsEquivocator: c.isExposed(validator),
+		StoredUnits: len(c.graph.GetChain(validator)) + forkCount, StoredForks: forkCount, PendingBytes: c.pending.GetBytes(validator),
+	}
+	if latest := c.graph.GetLatest(validator); latest != nil {
+		view.HasUnit, view.LastRound = true, latest.Body.Round
+	}
+	return view
+}
+
+// GetRecentUnits returns the units of the last roundCount rounds, by creator.
+func (c *Core) GetRecentUnits(roundCount int) []UnitView {
+	var views []UnitView
+	for index := range c.validators.Len() {
+		validator := chain.ValidatorIndex(index)
+		for _, units := range [][]*dag.Unit{c.graph.GetChain(validator), c.graph.GetForks(validator)} {
+			for _, unit := range slices.Backward(units[max(0, len(units)-2*roundCount):]) {
+				if int(unit.Body.Round)+roundCount > int(c.highestRound) {
+					views = append(views, UnitView{
+						Creator: validator, Sequence: unit.Sequence, Round: unit.Body.Round, Phase: unit.Body.Phase, HasBlock: unit.Body.HasBlock,
+						IsFork: unit.IsFork, VoteHeight: unit.Vote.Height, FinalizedHeight: unit.Finalized.Height, Citations: unit.Panorama.Entries,
+					})
+				}
+			}
+		}
+	}
+	return views
+}

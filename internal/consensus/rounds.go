@@ -1,0 +1,370 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+)
+
+// A round runs as follows, in either mode:
+//  1. The round's active leaders are ranked. The first proposes once it holds a
+//     quorum of units of the last round.
+//  2. Each timeout makes the next rank eligible. After maxEscalations timeouts
+//     the round is stalled, and finishes as a full round.
+//  3. A validator confirms one eligible proposal.
+//  4. In pipelined mode it then enters the next round, and sends the confirmation
+//     to that round's first two leaders. In full mode it sends the confirmation
+//     and then a witness to everyone, and waits for a quorum of witnesses.
+const (
+	maxEscalations = 3
+	// activeRounds is the age of a validator's latest unit, in rounds, up to which others wait for it.
+	activeRounds = 4
+	// maxUncertifiedRounds is M: rounds without a certificate before full mode.
+	// A bare quorum needs nine pipelined rounds for one.
+	maxUncertifiedRounds = 12
+	// backoffRounds is the number of further such rounds that double the minimum round duration.
+	backoffRounds = 4
+	// maxBackoffShift limits the doubling.
+	maxBackoffShift = 12
+	// pendingRounds is the number of rounds after which a pending unit is dropped.
+	pendingRounds = 4
+)
+
+type roundState struct {
+	round     chain.Round
+	enteredAt time.Duration
+	// leaders are the round's ranked leaders that this node considers active.
+	leaders []chain.ValidatorIndex
+	// escalation is the number of timeouts in this round, and so the last eligible rank.
+	escalation int
+	// escalateAt is the time of the next timeout.
+	escalateAt time.Duration
+	// isExtended is set once the timeout was extended for a proposal in transit.
+	isExtended bool
+	// isStalled is set if the round has timed out for good; wasStalled if the last one had.
+	isStalled, wasStalled bool
+	// isIdle is set if there was nothing to order when the round began.
+	isIdle, hasForwarded bool
+	// isConfirmed is set once the round's proposal was made or followed.
+	isConfirmed bool
+	// quorumAt is the time at which the quorum that the node waits for was complete, if hasQuorum.
+	hasQuorum bool
+	quorumAt  time.Duration
+
+	// highestRound is the highest round of an accepted unit.
+	highestRound chain.Round
+	// proposals holds the accepted proposals of the current and later rounds.
+	proposals map[chain.Round][]*dag.Unit
+	// base is the latest unit whose downset the peers are expected to hold: a
+	// followed proposal or an own witness. previousBase is the one before it.
+	base, previousBase *dag.Unit
+	// head is the block that the node last voted for or followed.
+	head *dag.Block
+	// backoffFrom is the round from which uncertified rounds lengthen the next ones.
+	backoffFrom chain.Round
+	// hasReturned marks the validators whose return from absence has reset the backoff.
+	hasReturned map[chain.ValidatorIndex]bool
+}
+
+func (c *Core) getResumeRound() chain.Round {
+	if own := c.graph.GetLatest(c.config.Self); own != nil {
+		return own.Body.Round
+	}
+	return 0
+}
+
+func (c *Core) isFullMode() bool {
+	return c.isStalled || c.isFullByDefault()
+}
+
+func (c *Core) isFullByDefault() bool {
+	return c.config.Timing.Mode == ModeFull || c.round > c.certifiedRound+maxUncertifiedRounds
+}
+
+// isCollecting reports whether the node accepts unsolicited units.
+func (c *Core) isCollecting() bool {
+	return c.wasStalled || c.isFullMode() || c.isActingLeader()
+}
+
+func (c *Core) isActingLeader() bool {
+	rank := slices.Index(c.leaders, c.config.Self)
+	return rank >= 0 && rank <= c.escalation
+}
+
+// getBackoffShift returns how often the round duration has doubled for lack of a certificate.
+func (c *Core) getBackoffShift() chain.Round {
+	from := max(c.certifiedRound, c.backoffFrom) + maxUncertifiedRounds
+	return min((max(c.round, from)-from)/backoffRounds, maxBackoffShift)
+}
+
+func (c *Core) getMinRound() time.Duration { return c.config.Timing.MinRound << c.getBackoffShift() }
+
+// getTimeout returns the wait for one leader.
+func (c *Core) getTimeout() time.Duration {
+	timing := &c.config.Timing
+	timeout := max(2*c.config.Estimator.GetEstimate(), timing.MinTimeout) << c.getBackoffShift()
+	return max(min(timeout, timing.MaxTimeout), 2*c.getMinRound())
+}
+
+// isActive reports whether validator has a recent unit in the base panorama.
+// Most validators share that panorama, so they skip the same leaders.
+func (c *Core) isActive(validator chain.ValidatorIndex, round chain.Round) bool {
+	var unit *dag.Unit
+	switch {
+	case c.graph.IsFaulty(validator):
+		return false
+	case c.base != nil && c.base.Creator == validator:
+		unit = c.base
+	case c.base != nil:
+		unit = c.graph.GetCited(c.base.Panorama, validator)
+	}
+	if unit != nil {
+		return unit.Body.Round+activeRounds >= round
+	}
+	return (c.base == nil || round <= 2) && (c.config.WasInactive == nil || !c.config.WasInactive[validator])
+}
+
+func (c *Core) listActiveLeaders(round chain.Round) []chain.ValidatorIndex {
+	ranked := c.schedule.GetLeaders(round)
+	active := slices.DeleteFunc(slices.Clone(ranked), func(leader chain.ValidatorIndex) bool { return !c.isActive(leader, round) })
+	if len(active) == 0 {
+		return ranked
+	}
+	return active
+}
+
+// isEligible reports whether proposer ranks at or above leaders[escalation] in round.
+func (c *Core) isEligible(proposer chain.ValidatorIndex, round chain.Round, leaders []chain.ValidatorIndex, escalation int) bool {
+	ranked := c.schedule.GetLeaders(round)
+	rank := slices.Index(ranked, proposer)
+	return rank >= 0 && !c.graph.IsFaulty(proposer) && (escalation >= len(leaders) || rank <= slices.Index(ranked, leaders[escalation]))
+}
+
+// findProposal returns the first accepted proposal of round that is eligible, or nil.
+func (c *Core) findProposal(round chain.Round, leaders []chain.ValidatorIndex, escalation int) *dag.Unit {
+	for _, proposal := range c.proposals[round] {
+		if c.isEligible(proposal.Creator, round, leaders, escalation) {
+			return proposal
+		}
+	}
+	return nil
+}
+
+// sumWeightFrom returns the weight of the validators, equivocators aside, whose latest unit is at or after a slot.
+func (c *Core) sumWeightFrom(round chain.Round, phase chain.Phase) (weight chain.Weight) {
+	slot := chain.NewSlot(round, phase)
+	for index, validatorWeight := range c.validators.Weights {
+		validator := chain.ValidatorIndex(index)
+		if latest := c.graph.GetLatest(validator); latest != nil && latest.Body.GetSlot() >= slot && !c.graph.IsFaulty(validator) {
+			weight += validatorWeight
+		}
+	}
+	return weight
+}
+
+func (c *Core) noteRoundProgress(unit *dag.Unit) {
+	body := unit.Body
+	c.highestRound = max(c.highestRound, body.Round)
+	if body.Phase == chain.PhaseProposal && body.Round >= c.round {
+		c.proposals[body.Round] = append(c.proposals[body.Round], unit)
+	}
+	if c.getBackoffShift() == 0 || c.hasReturned[unit.Creator] {
+		return
+	}
+	if previous := unit.PreviousUnit; previous == nil || previous.Body.Round+activeRounds < body.Round {
+		if c.hasReturned == nil {
+			c.hasReturned = map[chain.ValidatorIndex]bool{}
+		}
+		c.hasReturned[unit.Creator], c.backoffFrom = true, c.round
+		c.escalateAt = min(c.escalateAt, c.now+c.getTimeout())
+	}
+}
+
+func (c *Core) enterRound(round chain.Round) {
+	for old := range c.proposals {
+		if old < round {
+			delete(c.proposals, old)
+		}
+	}
+	c.config.Counters.Rounds++
+	c.round, c.enteredAt, c.leaders = round, c.now, c.listActiveLeaders(round)
+	c.wasStalled = c.isStalled
+	c.escalation, c.isExtended, c.isStalled, c.isConfirmed, c.hasQuorum, c.hasForwarded = 0, false, false, false, false, false
+	c.isIdle = c.hasNothingToOrder()
+	c.escalateAt = c.now + c.getTimeout()
+	if c.isIdle {
+		c.escalateAt += c.config.Timing.IdleRound
+	}
+	c.releaseDeferred()
+	c.pending.RemoveMatching(func(pending *admission.Pending) bool { return pending.ArrivalRound+pendingRounds < round })
+	c.forwardEntries()
+	if !c.isFullMode() && !c.wasStalled {
+		c.sendToLeaders()
+	}
+}
+
+// advanceRound takes one step and reports whether another may follow.
+func (c *Core) advanceRound() bool {
+	if c.isFullMode() {
+		c.recordSuspects(0)
+	} else {
+		c.recordSuspects(maxSuspectRounds)
+	}
+	if c.highestRound >= c.round+2 {
+		c.isStalled = false
+		c.enterRound(c.highestRound - 1)
+		return true
+	}
+	if !c.isSynchronized {
+		c.isSynchronized = c.hasReached(c.synchronizeBy) || c.validators.IsQuorum(c.validators.Weights[c.config.Self])
+		return c.isSynchronized
+	}
+	if next := c.round + 1; len(c.proposals[next]) != 0 && c.findProposal(next, c.listActiveLeaders(next), 0) != nil {
+		c.isStalled = false
+		c.enterRound(next)
+		return true
+	}
+	if c.isIdle && !c.hasForwarded && c.config.Host.HasPending() {
+		c.forwardEntries()
+	}
+	if !c.isConfirmed && (c.tryPropose() || c.tryConfirm()) {
+		c.isConfirmed, c.hasQuorum = true, false
+		if !c.isFullByDefault() {
+			c.isStalled = false
+			c.enterRound(c.round + 1)
+		}
+		return true
+	}
+	if c.wasStalled && !c.isStalled && c.validators.ExceedsOneThird(c.sumWeightFrom(c.round, chain.PhaseWitness)) {
+		c.stall()
+		return true
+	}
+	if c.isFullMode() && c.advanceWitness() {
+		return true
+	}
+	return c.escalate()
+}
+
+// escalate handles the round's timeout.
+func (c *Core) escalate() bool {
+	if c.isStalled || !c.hasReached(c.escalateAt) {
+		return false
+	}
+	c.config.Counters.LeaderTimeouts++
+	c.escalation++
+	c.escalateAt = c.now + c.getTimeout()
+	if c.escalation >= min(maxEscalations, len(c.leaders)) {
+		c.stall()
+		return true
+	}
+	if !c.isConfirmed {
+		c.forwardEntries()
+	}
+	if next := c.escalation + 1; !c.isFullMode() && next < len(c.leaders) {
+		c.sendOwnUnits(c.leaders[next])
+	}
+	c.releaseDeferred()
+	c.scheduleFetch()
+	return true
+}
+
+// stall switches the current round to full mode.
+func (c *Core) stall() {
+	wasFull := c.isFullMode() || c.wasStalled
+	c.config.Counters.Stalls++
+	c.config.Logger.Debug("round stalled", "round", c.round)
+	c.isStalled, c.escalation, c.mustDetect = true, len(c.leaders), true
+	c.releaseDeferred()
+	if message := c.encodeOwnUnits(); message != nil && !wasFull {
+		c.sendToAll(message)
+	}
+	c.scheduleFetch()
+}
+
+// advanceWitness signs the witness of a full round, or leaves the round, and reports whether it did.
+func (c *Core) advanceWitness() bool {
+	witnessWeight := c.sumWeightFrom(c.round, chain.PhaseWitness)
+	own := c.graph.GetLatest(c.config.Self)
+	if c.canSign() && dag.IsSlotOpen(own, c.round, chain.PhaseWitness) {
+		isDue := c.isStalled || c.validators.ExceedsOneThird(witnessWeight) || (c.isConfirmed && c.hasEnoughUnits(c.round))
+		if isDue && c.hasReached(c.enteredAt+c.getMinRound()) && c.tryWitness() {
+			return true
+		}
+		if !c.isStalled {
+			return false
+		}
+	}
+	// After a timeout a quorum of any units is enough: validators that confirmed
+	// the round in pipelined mode never witness it.
+	hasTimedOut := c.isStalled && (c.highestRound > c.round || c.validators.IsQuorum(c.sumWeightFrom(c.round, chain.PhaseProposal))) &&
+		c.hasReached(c.escalateAt)
+	if !c.validators.IsQuorum(witnessWeight) && !hasTimedOut {
+		return false
+	}
+	c.mustDetect = true
+	c.enterRound(c.round + 1)
+	return true
+}
+
+// hasEnoughUnits reports whether to stop waiting for the units of round: a
+// quorum has arrived, and so have all validators of the round before, or a grace
+// period has passed. A one-level summit needs 83% of the weight in two
+// successive rounds, so the wait is short once there is a margin above that.
+func (c *Core) hasEnoughUnits(round chain.Round) bool {
+	weight := c.sumWeightFrom(round, chain.PhaseProposal)
+	if !c.validators.IsQuorum(weight) {
+		return false
+	}
+	if !c.hasQuorum {
+		c.hasQuorum, c.quorumAt = true, c.now
+	}
+	if weight >= c.sumExpectedWeight(round) {
+		return true
+	}
+	grace := c.config.Estimator.GetEstimate() / 3
+	if c.validators.ToPercent(weight) >= 88 {
+		grace /= 4
+	}
+	return c.hasReached(c.quorumAt + min(grace, c.getTimeout()/4))
+}
+
+func (c *Core) sumExpectedWeight(round chain.Round) (weight chain.Weight) {
+	if round > 0 {
+		return c.sumWeightFrom(round-1, chain.PhaseProposal)
+	}
+	for index, validatorWeight := range c.validators.Weights {
+		if c.isActive(chain.ValidatorIndex(index), round) {
+			weight += validatorWeight
+		}
+	}
+	return weight
+}
+
+// hasNothingToOrder reports whether no entry is pending and every block with content is certified.
+func (c *Core) hasNothingToOrder() bool {
+	return c.contentHeight <= c.certifiedHeight && !c.config.Host.HasPending()
+}
+
+// ExpectsBroadcast reports whether a broadcast of leader for round is worth relaying and decoding.
+func (c *Core) ExpectsBroadcast(round chain.Round, leader chain.ValidatorIndex) bool {
+	switch {
+	case round+pendingRounds < c.round:
+		return false
+	case round == c.round:
+		return c.isEligible(leader, round, c.leaders, c.escalation+1)
+	case round > c.round+maxLiveLead:
+		return c.isEligible(leader, round, c.schedule.GetLeaders(round), 1)
+	}
+	return c.isEligible(leader, round, c.listActiveLeaders(round), 1)
+}
+
+// NoteBroadcast extends the current timeout, once per round, because the
+// awaited leader's proposal has begun to arrive.
+func (c *Core) NoteBroadcast(now time.Duration, round chain.Round, leader chain.ValidatorIndex) {
+	if round == c.round && !c.isExtended && c.isEligible(leader, round, c.leaders, c.escalation) {
+		c.isExtended, c.escalateAt = true, max(c.escalateAt, now+c.getTimeout())
+	}
+}

@@ -1,0 +1,137 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+)
+
+// serveUnits answers with the oldest units that the requester lacks. A unit of
+// an equivocator is included only as a dependency of another validator's unit.
+func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) {
+	if c.config.Budgets.IsExhausted(c.now, int(peer)) {
+		c.config.Counters.UnitRequestsRefused++
+		return
+	}
+	for _, evidence := range request.Evidence {
+		c.recordEvidence(evidence)
+	}
+	// getGrant returns the proof that the requester needs for unit, if this node has it.
+	getGrant := func(unit *dag.Unit) *admission.Grant {
+		if grant := c.forks.GetGrant(unit); grant != nil || request.Have[unit.Creator] != dag.Faulty {
+			return grant
+		}
+		return c.forks.GetOwnGrant(unit.Creator)
+	}
+	units, isComplete := c.listMissingUnits(request)
+	count := c.countPageUnits(units, getGrant)
+	if index := slices.IndexFunc(units[:count], func(unit *dag.Unit) bool {
+		return request.Have[unit.Creator] == dag.Faulty && getGrant(unit) == nil
+	}); index >= 0 {
+		count = index
+		c.startTipCollection()
+	}
+	isComplete = isComplete && count == len(units)
+	units = units[:count]
+	var equivocators []*admission.Equivocator
+	for _, validator := range c.forks.ListEquivocators() {
+		equivocator := c.forks.GetEquivocator(validator)
+		if request.Have[validator] != dag.Faulty && (isComplete || (count > 0 && equivocator.Position <= units[count-1].Position)) {
+			equivocators = append(equivocators, equivocator)
+		}
+	}
+	batch := c.buildBatch(units, equivocators, getGrant)
+	if probes := c.listProbes(request); len(probes) != 0 {
+		batch, isComplete = c.buildBatch(probes[:c.countPageUnits(probes, c.forks.GetGrant)], nil, c.forks.GetGrant), false
+	}
+	response := c.encode(&wire.UnitResponse{Batch: batch, IsComplete: isComplete})
+	c.config.Budgets.Charge(c.now, int(peer), len(response)+len(request.KnownIDs)*len(chain.Hash{}))
+	c.config.Counters.UnitRequestsServed++
+	c.send(peer, response)
+}
+
+// listProbes returns this node's units that conflict with a head of the requester. They give it evidence.
+func (c *Core) listProbes(request *wire.UnitRequest) []*dag.Unit {
+	var probes []*dag.Unit
+	headIDs := request.HeadIDs
+	for index, entry := range request.Have {
+		if !request.IsPrecise || !entry.IsCorrect() {
+			continue
+		}
+		if units := c.graph.GetChain(chain.ValidatorIndex(index)); int(entry) <= len(units) && units[entry-1].ID != headIDs[0] {
+			probes = append(probes, units[entry-1])
+		}
+		headIDs = headIDs[1:]
+	}
+	sortByPosition(probes)
+	return probes
+}
+
+// listMissingUnits returns, in acceptance order, about one page of units with
+// their missing dependencies, and whether no later unit is missing.
+func (c *Core) listMissingUnits(request *wire.UnitRequest) (units []*dag.Unit, isComplete bool) {
+	isHeld := c.buildHeldFilter(request)
+	all := c.graph.GetUnits()
+	next, hasEquivocatorUnits := len(all), false
+	for index, entry := range request.Have {
+		validator := chain.ValidatorIndex(index)
+		if firstChain := c.graph.GetChain(validator); c.graph.IsFaulty(validator) {
+			hasEquivocatorUnits = hasEquivocatorUnits || len(firstChain) != 0
+		} else if uint64(entry) < uint64(len(firstChain)) {
+			next = min(next, int(firstChain[entry].Position))
+		}
+	}
+	for ; next < len(all) && len(units) < maxPageUnits; next++ {
+		if unit := all[next]; !c.graph.IsFaulty(unit.Creator) && !isHeld(unit) {
+			units = append(units, unit)
+		}
+	}
+	if hasEquivocatorUnits {
+		units = c.graph.CollectDownset(units, isHeld)
+	}
+	if request.IsPrecise {
+		units = append(units, c.listShorterHeads(request)...)
+	}
+	sortByPosition(units)
+	return units, next == len(all)
+}
+
+// listShorterHeads returns the last unit of each chain that is shorter than the
+// requester's. This node cannot tell whether it is a fork; the requester can.
+func (c *Core) listShorterHeads(request *wire.UnitRequest) []*dag.Unit {
+	var heads []*dag.Unit
+	for index, entry := range request.Have {
+		if latest := c.graph.GetLatest(chain.ValidatorIndex(index)); latest != nil && entry.IsCorrect() && latest.GetEntry() < entry {
+			heads = append(heads, latest)
+		}
+	}
+	return heads
+}
+
+// buildHeldFilter returns a test for the units that the requester holds or, without a precise request, cannot admit.
+func (c *Core) buildHeldFilter(request *wire.UnitRequest) func(*dag.Unit) bool {
+	knownIDs := make(map[chain.Hash]bool, len(request.KnownIDs))
+	for _, id := range request.KnownIDs {
+		knownIDs[id] = true
+	}
+	held := map[*dag.Unit]bool{}
+	for _, validator := range c.forks.ListEquivocators() {
+		if len(knownIDs) == 0 {
+			break
+		}
+		for _, unit := range slices.Concat(c.graph.GetChain(validator), c.graph.GetForks(validator)) {
+			for isKnown := knownIDs[unit.ID]; isKnown && unit != nil && !held[unit]; unit = unit.PreviousUnit {
+				held[unit] = true
+			}
+		}
+	}
+	return func(unit *dag.Unit) bool {
+		if entry := request.Have[unit.Creator]; entry != dag.Faulty {
+			return !unit.IsFork && unit.GetEntry() <= entry
+		}
+		return !request.IsPrecise || !c.graph.IsFaulty(unit.Creator) || held[unit]
+	}
+}
