@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/transfer"
+)
+
+// createGenesisBase writes the state at height 0 from Config.GenesisAccounts.
+func (l *Ledger) createGenesisBase() (*baseState, error) {
+	if l.config.GenesisAccounts == nil {
+		return nil, errors.New("the directory holds no state and no genesis accounts were given")
+	}
+	if count := l.config.GenesisCount; count == 0 || count > uint64(l.limits.maxAccounts) {
+		return nil, fmt.Errorf("genesis has %d accounts, expected 1 to %d", count, l.limits.maxAccounts)
+	}
+	accountCount := AccountIndex(l.config.GenesisCount)
+	m := &manifest{
+		chainID: l.config.Network.ChainID, commit: l.config.Network.GetGenesisCommit(),
+		accountCount: accountCount, checkpointAccountCount: accountCount, chunkSize: l.limits.chunkSize,
+	}
+	files, err := openStateFiles(l.directory, flushFileName)
+	if err != nil {
+		return nil, err
+	}
+	defer files.close()
+	if err := l.writeGenesisAccounts(files, m); err != nil {
+		return nil, err
+	}
+	// The address file must be durable, with its directory entry, before a state file refers to it.
+	if err := errors.Join(files.addresses.sync(), l.directory.syncEntries()); err != nil {
+		return nil, err
+	}
+	return l.publishBase(files.records, m, nil)
+}
+
+// writeGenesisAccounts writes both files and sets m.chunkHashes.
+func (l *Ledger) writeGenesisAccounts(files stateFiles, m *manifest) error {
+	addresses := chunkWriter{file: files.addresses, chunk: make([]byte, 0, m.chunkSize)}
+	records := chunkWriter{file: files.records, chunk: make([]byte, 0, m.chunkSize)}
+	var count, supply uint64
+	for account, err := range l.config.GenesisAccounts {
+		if err != nil {
+			return err
+		}
+		if count++; count > l.config.GenesisCount {
+			return fmt.Errorf("genesis has more than the %d accounts that it states", l.config.GenesisCount)
+		}
+		if account.Balance > transfer.MaxAmount-supply {
+			return fmt.Errorf("balance %d of address %s raises the supply above %d", account.Balance, account.Address, uint64(transfer.MaxAmount))
+		}
+		supply += account.Balance
+		var encoded [recordSize]byte
+		record{balance: account.Balance}.encode(encoded[:])
+		isLast := count == l.config.GenesisCount
+		if err := errors.Join(addresses.appendItem(account.Address[:], isLast), records.appendItem(encoded[:], isLast)); err != nil {
+			return err
+		}
+	}
+	if count != l.config.GenesisCount {
+		return fmt.Errorf("genesis has %d accounts, but states %d", count, l.config.GenesisCount)
+	}
+	m.chunkHashes = append(addresses.hashes, records.hashes...)
+	return nil
+}
+
+// chunkWriter writes a file from its start and hashes its chunks. The capacity of chunk is the chunk size.
+type chunkWriter struct {
+	file   *file
+	chunk  []byte
+	hashes []chain.Hash
+}
+
+func (w *chunkWriter) appendItem(item []byte, isLast bool) error {
+	if w.chunk = append(w.chunk, item...); len(w.chunk) < cap(w.chunk) && !isLast {
+		return nil
+	}
+	err := w.file.writeAt(w.chunk, int64(len(w.hashes)*cap(w.chunk)))
+	w.hashes, w.chunk = append(w.hashes, hashChunk(w.chunk)), w.chunk[:0]
+	return err
+}
