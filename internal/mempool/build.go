@@ -1,0 +1,239 @@
+package mempool
+
+import (
+	"math"
+
+	"github.com/bulrush-network/bulrush/internal/application"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/ledger"
+	"github.com/bulrush-network/bulrush/internal/sigverify"
+	"github.com/bulrush-network/bulrush/internal/transfer"
+	"github.com/bulrush-network/bulrush/internal/transport"
+)
+
+const (
+	// maxVerifiedSelections is the number of selections that may contain unverified transfers.
+	maxVerifiedSelections = 2
+	// A signature batch has initialBatchSize checks, or retryBatchSize after a failed
+	// one, and doubles after a valid one. So the work that a forwarder wastes is
+	// proportional to the valid signatures before its invalid one.
+	initialBatchSize = 1024
+	retryBatchSize   = 128
+	// noNonce is the next nonce of a sender without an account. Every nonce is stale for it.
+	noNonce = math.MaxUint64
+)
+
+// candidate is one transfer of one source.
+type candidate struct {
+	*transfer.Transfer
+	// id is set if isVerified or isSelected is.
+	id chain.Hash
+	// senderSlot indexes blockAssembly.firstNonces.
+	senderSlot             int32
+	isVerified, isSelected bool
+}
+
+// source is this node's pool or the batch of one validator.
+type source struct {
+	peer       transport.PeerID
+	candidates []candidate
+	isInvalid  bool
+}
+
+type nonceSlot struct {
+	senderSlot int32
+	nonce      uint64
+}
+
+// blockAssembly builds one payload:
+//
+//  1. Find each sender's next nonce after the ledger and the unexecuted blocks.
+//  2. Visit the sources in turn, one candidate at a time. Select a candidate that has
+//     its sender's next nonce, then the visited candidates that continue it. Stop when
+//     the payload is full. Duplicates, stale nonces and gaps cost no signature check.
+//  3. Verify the selection. If sources fail, select again without them, so that a
+//     forgery does not displace the real transfer with its nonce.
+//  4. After maxVerifiedSelections failures, select among verified candidates only.
+type blockAssembly struct {
+	config         *Config
+	sources        []*source
+	candidateCount int
+	firstNonces    []uint64
+}
+
+// BuildPayload implements application.Pool. It empties the inbox.
+func (p *Pool) BuildPayload(unexecuted []application.Payload) (payload application.Payload, invalidForwarders []transport.PeerID) {
+	assembly := blockAssembly{config: &p.config}
+	p.addSources(&assembly, p.collectEntries(unexecuted, false))
+	assembly.findFirstNonces(unexecuted)
+	for failureCount := 0; payload == nil; failureCount++ {
+		if selected := assembly.selectCandidates(failureCount == maxVerifiedSelections); assembly.verifySelection() {
+			payload = selected
+		}
+	}
+	p.inbox.turn++
+	for _, checked := range assembly.sources {
+		if checked.isInvalid {
+			invalidForwarders = append(invalidForwarders, checked.peer)
+			p.inbox.forwarders[checked.peer].resumeTurn = p.inbox.turn + suspensionTurns
+			p.inbox.invalidBatchesTotal.Add(1)
+		}
+	}
+	return payload, invalidForwarders
+}
+
+// addSources moves the inbox into assembly. The first forwarder rotates, because
+// the sources that come first get one more transfer into a full block.
+func (p *Pool) addSources(assembly *blockAssembly, local []*entry) {
+	assembly.candidateCount = len(local) + int(p.inbox.count.Load())
+	candidates := make([]candidate, 0, assembly.candidateCount)
+	for _, queued := range local {
+		candidates = append(candidates, candidate{Transfer: &queued.Transfer, id: queued.id, isVerified: true})
+	}
+	sources := make([]source, 0, 1+len(p.inbox.forwarders))
+	sources = append(sources, source{candidates: candidates})
+	for offset := range p.inbox.forwarders {
+		peer := (uint64(p.executedHeight) + uint64(offset)) % uint64(len(p.inbox.forwarders))
+		forwarder, start := &p.inbox.forwarders[peer], len(candidates)
+		for index := range forwarder.batch {
+			candidates = append(candidates, candidate{Transfer: &forwarder.batch[index]})
+		}
+		sources = append(sources, source{peer: transport.PeerID(peer), candidates: candidates[start:]})
+		p.inbox.replaceBatch(forwarder, nil)
+	}
+	for index := range sources {
+		if len(sources[index].candidates) > 0 {
+			assembly.sources = append(assembly.sources, &sources[index])
+		}
+	}
+}
+
+func (a *blockAssembly) findFirstNonces(unexecuted []application.Payload) {
+	if a.candidateCount == 0 {
+		return
+	}
+	slots := make(map[chain.PublicKey]int32, a.candidateCount)
+	a.firstNonces = make([]uint64, 0, a.candidateCount)
+	for _, scanned := range a.sources {
+		for index := range scanned.candidates {
+			offered := &scanned.candidates[index]
+			slot, found := slots[offered.Sender]
+			if !found {
+				account, err := a.config.Ledger.GetAccount(offered.Sender)
+				if err != nil || !account.Exists {
+					account.Nonce = noNonce
+				}
+				slot = int32(len(a.firstNonces))
+				slots[offered.Sender], a.firstNonces = slot, append(a.firstNonces, account.Nonce)
+			}
+			offered.senderSlot = slot
+		}
+	}
+	advanceNonces(unexecuted, func(sender *chain.PublicKey) *uint64 {
+		if slot, found := slots[*sender]; found {
+			return &a.firstNonces[slot]
+		}
+		return nil
+	})
+}
+
+func (a *blockAssembly) selectCandidates(isVerifiedOnly bool) *ledger.Payload {
+	builder := a.config.Ledger.NewPayloadBuilder(int(a.config.Network.Parameters.MaxPayloadBytes), a.candidateCount)
+	nextNonces := append([]uint64(nil), a.firstNonces...)
+	early := map[nonceSlot]*candidate{}
+	runs := make([][]candidate, 0, len(a.sources))
+	for _, offering := range a.sources {
+		if !offering.isInvalid {
+			runs = append(runs, offering.candidates)
+		}
+	}
+	for len(runs) > 0 {
+		remaining := runs[:0]
+		for _, run := range runs {
+			if len(run) > 1 {
+				remaining = append(remaining, run[1:])
+			}
+			offered := &run[0]
+			nextNonce := &nextNonces[offered.senderSlot]
+			if offered.Nonce < *nextNonce || (isVerifiedOnly && !offered.isVerified) {
+				continue
+			}
+			if slot := (nonceSlot{offered.senderSlot, offered.Nonce}); offered.Nonce > *nextNonce {
+				if early[slot] == nil {
+					early[slot] = offered
+				}
+				continue
+			}
+			for ; offered != nil; offered = early[nonceSlot{offered.senderSlot, *nextNonce}] {
+				if !offered.isVerified {
+					offered.id = offered.ComputeID(a.config.Network.ChainID)
+				}
+				if !builder.Add(offered.Transfer, offered.id) {
+					return builder.Build()
+				}
+				offered.isSelected = true
+				*nextNonce++
+			}
+		}
+		runs = remaining
+	}
+	return builder.Build()
+}
+
+// verifySelection verifies the selected candidates, clears the selection and
+// reports whether every source passed.
+func (a *blockAssembly) verifySelection() bool {
+	batch := signatureBatch{verifier: a.config.Verifier, limit: initialBatchSize}
+	for _, offering := range a.sources {
+		for index := range offering.candidates {
+			selected := &offering.candidates[index]
+			if selected.isSelected && !selected.isVerified && !offering.isInvalid {
+				batch.add(offering, selected, a.candidateCount)
+			}
+			selected.isSelected = false
+		}
+	}
+	batch.verify()
+	return !batch.hasFailed
+}
+
+// signatureBatch collects checks, grouped by source, and marks the sources that fail.
+type signatureBatch struct {
+	verifier  chain.Verifier
+	limit     int
+	hasFailed bool
+
+	checks   []chain.SignatureCheck
+	messages []transfer.SigningMessage
+	groups   [][]chain.SignatureCheck
+	// groupSources[i] is the source of groups[i].
+	groupSources []*source
+}
+
+// add marks selected as verified at once: if its check fails, its source is never visited again.
+func (b *signatureBatch) add(offering *source, selected *candidate, maxCount int) {
+	if size := min(b.limit, maxCount); len(b.messages) < size {
+		b.checks, b.messages = make([]chain.SignatureCheck, 0, size), make([]transfer.SigningMessage, size)
+	}
+	if len(b.groups) == 0 || b.groupSources[len(b.groups)-1] != offering {
+		b.groups, b.groupSources = append(b.groups, b.checks[len(b.checks):]), append(b.groupSources, offering)
+	}
+	b.checks = append(b.checks, selected.FillSignatureCheck(selected.id, &b.messages[len(b.checks)]))
+	group := &b.groups[len(b.groups)-1]
+	*group = (*group)[:len(*group)+1]
+	selected.isVerified = true
+	if len(b.checks) == b.limit {
+		b.verify()
+	}
+}
+
+func (b *signatureBatch) verify() {
+	if len(b.checks) == 0 {
+		return
+	}
+	b.limit *= 2
+	for _, invalid := range sigverify.FindInvalid(b.verifier, b.groups) {
+		b.groupSources[invalid].isInvalid, b.hasFailed, b.limit = true, true, retryBatchSize
+	}
+	b.checks, b.groups, b.groupSources = b.checks[:0], b.groups[:0], b.groupSources[:0]
+}

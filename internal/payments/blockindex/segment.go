@@ -1,0 +1,292 @@
+package blockindex
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"path/filepath"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// A segment file is a sequence of pages. Each ends in the CRC-32C of the chain id,
+// its page number and its other bytes. Page 0 holds the header. The other pages
+// hold the entries in ascending order, big-endian; the last one is padded with zeros.
+const (
+	formatVersion   = 1
+	pageSize        = 4096
+	checksumOffset  = pageSize - 4
+	entrySize       = 8
+	entriesPerPage  = checksumOffset / entrySize
+	segmentSuffix   = ".index"
+	writeBufferSize = 64 * pageSize
+)
+
+type page [pageSize]byte
+
+var pagePool = sync.Pool{New: func() any { return new(page) }}
+
+func (p *page) getEntry(index int) uint64 { return binary.BigEndian.Uint64(p[index*entrySize:]) }
+
+func (p *page) computeChecksum(seed uint32, pageNumber int64) uint32 {
+	return storage.UpdateChecksum(seed^uint32(pageNumber), p[:checksumOffset])
+}
+
+func (p *page) seal(seed uint32, pageNumber int64) {
+	binary.BigEndian.PutUint32(p[checksumOffset:], p.computeChecksum(seed, pageNumber))
+}
+
+type segmentHeader struct {
+	heightRange
+	// level is the number of merges that the entries went through.
+	level      uint8
+	key        hashKey
+	entryCount int64
+}
+
+func (h *segmentHeader) append(buffer []byte) []byte {
+	buffer = append(append(buffer, formatVersion, h.level), h.key[:]...)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.first))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.end))
+	return binary.BigEndian.AppendUint64(buffer, uint64(h.entryCount))
+}
+
+func decodeSegmentHeader(encoded []byte) (header segmentHeader, err error) {
+	reader := codec.NewReader(encoded)
+	if version := reader.ReadUint8(); version != formatVersion {
+		reader.Failf("index format version is %d, expected %d", version, formatVersion)
+	}
+	header.level = reader.ReadUint8()
+	reader.ReadInto(header.key[:])
+	header.first, header.end = chain.Height(reader.ReadUint64()), chain.Height(reader.ReadUint64())
+	header.entryCount = int64(reader.ReadUint64())
+	if header.end <= header.first || header.end-header.first > offsetMask || header.entryCount < 0 || header.entryCount > 1<<48 {
+		reader.Failf("index segment has heights [%d, %d) and %d entries", header.first, header.end, header.entryCount)
+	}
+	return header, reader.Err()
+}
+
+func (h *segmentHeader) getDataPageCount() int64 {
+	return (h.entryCount + entriesPerPage - 1) / entriesPerPage
+}
+
+func (h *segmentHeader) getFileSize() int64 { return (1 + h.getDataPageCount()) * pageSize }
+
+// segment is an immutable file with the entries of consecutive blocks.
+type segment struct {
+	segmentHeader
+	path         string
+	file         storage.File
+	checksumSeed uint32
+	// isDamaged is set by the first failed read. The segment is then rebuilt.
+	isDamaged atomic.Bool
+}
+
+func openSegment(fileSystem storage.FS, path string, checksumSeed uint32) (*segment, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	opened := &segment{path: path, file: file, checksumSeed: checksumSeed}
+	var headerPage page
+	if _, err = opened.readPage(0, &headerPage); err == nil {
+		opened.segmentHeader, err = decodeSegmentHeader(headerPage[:])
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return opened, nil
+}
+
+// readPage reads and checks a page. It returns the number of entries in a data page.
+func (s *segment) readPage(pageNumber int64, destination *page) (int, error) {
+	size, err := s.file.ReadAt(destination[:], pageNumber*pageSize)
+	if size == pageSize {
+		if destination.computeChecksum(s.checksumSeed, pageNumber) == binary.BigEndian.Uint32(destination[checksumOffset:]) {
+			return int(min(entriesPerPage, s.entryCount-(pageNumber-1)*entriesPerPage)), nil
+		}
+		err = errors.New("checksum mismatch")
+	}
+	s.isDamaged.Store(true)
+	return 0, fmt.Errorf("read page %d of %s: %w", pageNumber, s.path, err)
+}
+
+// segmentCursor reads the entries of a segment in order.
+type segmentCursor struct {
+	segment    *segment
+	page       *page
+	pageNumber int64
+	// page holds entryCount entries, of which entryIndex is the next.
+	entryIndex, entryCount int
+}
+
+// seek positions the cursor at the first entry that is at least target. Hashes
+// are uniform, so interpolation finds the page in two or three reads. A key with
+// very many entries defeats it, so later steps bisect.
+func (c *segmentCursor) seek(target uint64) (err error) {
+	const interpolationSteps = 6
+	lowPage, endPage := int64(1), 1+c.segment.getDataPageCount()
+	lowEntry, highEntry := uint64(0), uint64(math.MaxUint64)
+	for step := 0; lowPage < endPage; step++ {
+		fraction := 0.5
+		if step < interpolationSteps {
+			fraction = float64(target-lowEntry) / (float64(highEntry-lowEntry) + 1)
+		}
+		c.pageNumber = min(lowPage+int64(fraction*float64(endPage-lowPage)), endPage-1)
+		if c.entryCount, err = c.segment.readPage(c.pageNumber, c.page); err != nil {
+			return err
+		}
+		switch first, last := c.page.getEntry(0), c.page.getEntry(c.entryCount-1); {
+		case target < first:
+			endPage, highEntry = c.pageNumber, first
+		case target > last:
+			lowPage, lowEntry = c.pageNumber+1, last
+		default:
+			c.entryIndex = sort.Search(c.entryCount, func(index int) bool { return c.page.getEntry(index) >= target })
+			return nil
+		}
+	}
+	c.pageNumber, c.entryIndex, c.entryCount = lowPage-1, 0, 0
+	return nil
+}
+
+// readEntry returns the next entry, or false after the last one.
+func (c *segmentCursor) readEntry() (entry uint64, found bool, err error) {
+	if c.entryIndex == c.entryCount {
+		if c.pageNumber == c.segment.getDataPageCount() {
+			return 0, false, nil
+		}
+		c.pageNumber, c.entryIndex = c.pageNumber+1, 0
+		if c.entryCount, err = c.segment.readPage(c.pageNumber, c.page); err != nil {
+			return 0, false, err
+		}
+	}
+	c.entryIndex++
+	return c.page.getEntry(c.entryIndex - 1), true, nil
+}
+
+// appendHeights appends, in ascending order, the heights of hash at or above
+// from, until heights has limit elements. from must be below s.end.
+func (s *segment) appendHeights(heights []chain.Height, hash uint64, from chain.Height, limit int) ([]chain.Height, error) {
+	cursor := segmentCursor{segment: s, page: pagePool.Get().(*page)}
+	defer pagePool.Put(cursor.page)
+	if err := cursor.seek(hash | uint64(max(from, s.first)-s.first)); err != nil {
+		return heights, err
+	}
+	for len(heights) < limit {
+		entry, found, err := cursor.readEntry()
+		if !found || entry&^offsetMask != hash {
+			return heights, err
+		}
+		heights = append(heights, s.first+chain.Height(entry&offsetMask))
+	}
+	return heights, nil
+}
+
+// iterateMerged yields the entries of adjacent segments in ascending order, with
+// offsets from the first height of segments[0].
+func iterateMerged(segments []*segment) iter.Seq2[uint64, error] {
+	return func(yield func(uint64, error) bool) {
+		// No entry equals exhausted, because an offset is below offsetMask.
+		const exhausted = math.MaxUint64
+		cursors, heads := make([]segmentCursor, len(segments)), make([]uint64, len(segments))
+		advanceCursor := func(index int) bool {
+			entry, found, err := cursors[index].readEntry()
+			if err != nil {
+				yield(0, err)
+				return false
+			}
+			heads[index] = exhausted
+			if found {
+				heads[index] = entry + uint64(segments[index].first-segments[0].first)
+			}
+			return true
+		}
+		for index, input := range segments {
+			if cursors[index] = (segmentCursor{segment: input, page: new(page)}); !advanceCursor(index) {
+				return
+			}
+		}
+		for {
+			lowestIndex, lowest := 0, uint64(exhausted)
+			for index, head := range heads {
+				if head < lowest {
+					lowestIndex, lowest = index, head
+				}
+			}
+			if lowest == exhausted || !yield(lowest, nil) || !advanceCursor(lowestIndex) {
+				return
+			}
+		}
+	}
+}
+
+// writeSegment durably creates the segment with header and its header.entryCount
+// sorted entries. It calls afterWrite after each buffer and stops at its error.
+func writeSegment(fileSystem storage.FS, directory string, checksumSeed uint32, header segmentHeader, entries iter.Seq2[uint64, error], afterWrite func() error) (*segment, error) {
+	path := filepath.Join(directory, fmt.Sprintf("%020d-%020d%s", header.first, header.end-1, segmentSuffix))
+	temporaryPath := path + ".tmp"
+	file, err := fileSystem.Create(temporaryPath)
+	if err != nil {
+		return nil, err
+	}
+	written := &segment{segmentHeader: header, path: path, file: file, checksumSeed: checksumSeed}
+	if err = written.writePages(entries, afterWrite); err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		err = fileSystem.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close(), fileSystem.Remove(temporaryPath))
+	}
+	if err := fileSystem.SyncDirectory(directory); err != nil {
+		return nil, errors.Join(err, file.Close(), fileSystem.Remove(path))
+	}
+	return written, nil
+}
+
+func (s *segment) writePages(entries iter.Seq2[uint64, error], afterWrite func() error) error {
+	buffer := s.append(make([]byte, 0, min(writeBufferSize, s.getFileSize())))
+	var offset int64
+	// finishPage pads and seals the last page of buffer, and writes a full or final buffer.
+	finishPage := func() error {
+		pageStart := len(buffer) / pageSize * pageSize
+		clear(buffer[len(buffer) : pageStart+pageSize])
+		buffer = buffer[:pageStart+pageSize]
+		(*page)(buffer[pageStart:]).seal(s.checksumSeed, (offset+int64(pageStart))/pageSize)
+		if len(buffer) < cap(buffer) && offset+int64(len(buffer)) < s.getFileSize() {
+			return nil
+		}
+		if _, err := s.file.WriteAt(buffer, offset); err != nil {
+			return err
+		}
+		s.file.StartWriteback(offset, int64(len(buffer)))
+		offset, buffer = offset+int64(len(buffer)), buffer[:0]
+		return afterWrite()
+	}
+	if err := finishPage(); err != nil {
+		return err
+	}
+	for entry, err := range entries {
+		if err != nil {
+			return err
+		}
+		if buffer = binary.BigEndian.AppendUint64(buffer, entry); len(buffer)%pageSize == entriesPerPage*entrySize {
+			if err := finishPage(); err != nil {
+				return err
+			}
+		}
+	}
+	if len(buffer)%pageSize == 0 {
+		return nil
+	}
+	return finishPage()
+}

@@ -1,0 +1,226 @@
+package blockindex
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+const (
+	// errorBackoff is the delay before a failed step is retried.
+	errorBackoff = time.Second
+	// timeSlice is how long background work runs before it sleeps for as long.
+	timeSlice = 2 * time.Millisecond
+)
+
+// throttle limits a goroutine to half of the wall time, in short slices, because
+// it may share one core with the consensus loop.
+type throttle struct {
+	ctx        context.Context
+	sliceStart time.Time
+}
+
+func newThrottle(ctx context.Context) *throttle { return &throttle{ctx, time.Now()} }
+
+// yieldProcessor sleeps if the time slice is over. It returns the error of the context.
+func (t *throttle) yieldProcessor() error {
+	if time.Since(t.sliceStart) >= timeSlice {
+		time.Sleep(timeSlice)
+		t.sliceStart = time.Now()
+	}
+	return t.ctx.Err()
+}
+
+// runWorker calls runStep whenever hasWork is true, until ctx is done.
+func (x *Index) runWorker(ctx context.Context, hasWork func() bool, runStep func(*throttle) error) {
+	for x.storeChanged.WaitUntil(ctx, hasWork) == nil && ctx.Err() == nil {
+		if err := runStep(newThrottle(ctx)); err != nil && ctx.Err() == nil {
+			x.reportError(err)
+			select {
+			case <-ctx.Done():
+			case <-time.After(errorBackoff):
+			}
+		}
+	}
+}
+
+// blockHasher hashes the keys of whole blocks and reuses its buffer.
+type blockHasher struct {
+	hasher
+	config *Config
+	hashes []uint64
+}
+
+// hashBlock fills b.hashes. It returns false and no error if the block was pruned.
+func (b *blockHasher) hashBlock(height chain.Height) (bool, error) {
+	b.hashes = b.hashes[:0]
+	err := b.config.VisitKeys(height, func(key *Key) { b.hashes = append(b.hashes, b.computeHash(key)) })
+	if earliest, _ := b.config.GetRange(); height < earliest {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (x *Index) newBlockHasher() *blockHasher {
+	return &blockHasher{hasher: hasher{cipher: x.cipher}, config: &x.config}
+}
+
+func (x *Index) isFull(checked *table) bool {
+	return len(checked.entries) >= x.tableLimit || checked.end-checked.first >= maxTableBlocks
+}
+
+// hasNewBlock runs on the only goroutine that modifies x.table.
+func (x *Index) hasNewBlock() bool {
+	_, last := x.config.GetRange()
+	return x.table.end <= last
+}
+
+// newBlockIndexer returns the step that adds the next block to x.table.
+func (x *Index) newBlockIndexer() func(*throttle) error {
+	blocks := x.newBlockHasher()
+	return func(limiter *throttle) error {
+		isStored, err := blocks.hashBlock(x.table.end)
+		if err != nil {
+			return err
+		}
+		if !isStored {
+			earliest, _ := x.config.GetRange()
+			return x.flushTable(limiter, max(earliest, x.table.end))
+		}
+		x.mutex.Lock()
+		x.table.addBlock(blocks.hashes)
+		x.mutex.Unlock()
+		x.tableEntries.Store(int64(len(x.table.entries)))
+		x.coverageChanged.Broadcast()
+		if x.isFull(x.table) {
+			return x.flushTable(limiter, x.table.end)
+		}
+		return nil
+	}
+}
+
+// flushTable replaces the content of x.table by a segment and restarts the table
+// at next. If the write fails, the range becomes a gap, so memory stays bounded.
+func (x *Index) flushTable(limiter *throttle, next chain.Height) error {
+	written, err := x.writeTable(limiter, x.table)
+	x.mutex.Lock()
+	if written != nil {
+		x.insertSegment(written)
+	}
+	x.table.reset(next)
+	x.mutex.Unlock()
+	x.tableEntries.Store(0)
+	x.NotifyChanged()
+	return err
+}
+
+// writeTable returns nil and no error for a table without blocks.
+func (x *Index) writeTable(limiter *throttle, source *table) (*segment, error) {
+	if source.first == source.end {
+		return nil, nil
+	}
+	return x.createSegment(limiter, segmentHeader{heightRange: source.heightRange, entryCount: int64(len(source.entries))}, source.iterateSorted())
+}
+
+func (x *Index) createSegment(limiter *throttle, header segmentHeader, entries iter.Seq2[uint64, error]) (*segment, error) {
+	header.key = x.key
+	x.diskBytes.Add(header.getFileSize())
+	written, err := writeSegment(x.config.FS, x.config.Directory, x.checksumSeed, header, entries, limiter.yieldProcessor)
+	if err != nil {
+		x.diskBytes.Add(-header.getFileSize())
+	}
+	return written, err
+}
+
+// planMaintenance returns the most urgent maintenance step, or nil.
+func (x *Index) planMaintenance() func(*throttle) error {
+	earliest, last := x.config.GetRange()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, checked := range x.segments {
+		if checked.isDamaged.Load() || (checked.end <= earliest && !x.config.KeepsPruned) {
+			return func(*throttle) error { return x.replaceSegments([]*segment{checked}, nil) }
+		}
+	}
+	if gap, found := x.findGap(earliest); found && gap.first <= last {
+		gap.end = min(gap.end, last+1)
+		return func(limiter *throttle) error { return x.fillGap(limiter, gap) }
+	}
+	for start := 0; start+mergeWidth <= len(x.segments); start++ {
+		if header, found := x.planMerge(x.segments[start : start+mergeWidth]); found {
+			inputs := slices.Clone(x.segments[start : start+mergeWidth])
+			return func(limiter *throttle) error {
+				merged, err := x.createSegment(limiter, header, iterateMerged(inputs))
+				if err != nil {
+					return err
+				}
+				return x.replaceSegments(inputs, merged)
+			}
+		}
+	}
+	return nil
+}
+
+func (x *Index) needsMaintenance() bool { return x.planMaintenance() != nil }
+
+func (x *Index) maintainSegments(limiter *throttle) error {
+	if runStep := x.planMaintenance(); runStep != nil {
+		return runStep(limiter)
+	}
+	return nil
+}
+
+// planMerge returns the header of the merged segment, if inputs are adjacent,
+// have one level and fit in one file.
+func (x *Index) planMerge(inputs []*segment) (segmentHeader, bool) {
+	merged := segmentHeader{heightRange: heightRange{inputs[0].first, inputs[0].first}, level: inputs[0].level + 1}
+	for _, input := range inputs {
+		if input.first != merged.end || input.level != inputs[0].level {
+			return merged, false
+		}
+		merged.end = input.end
+		merged.entryCount += input.entryCount
+	}
+	return merged, merged.end-merged.first <= offsetMask && merged.getFileSize() <= x.config.MaxSegmentBytes
+}
+
+// fillGap indexes the lowest blocks of gap, up to one table.
+func (x *Index) fillGap(limiter *throttle, gap heightRange) error {
+	filled, blocks := newTable(gap.first), x.newBlockHasher()
+	for filled.end < gap.end && !x.isFull(filled) {
+		if isStored, err := blocks.hashBlock(filled.end); !isStored {
+			return err
+		}
+		filled.addBlock(blocks.hashes)
+		if err := limiter.yieldProcessor(); err != nil {
+			return err
+		}
+	}
+	written, err := x.writeTable(limiter, filled)
+	if err != nil {
+		return err
+	}
+	return x.replaceSegments(nil, written)
+}
+
+// replaceSegments deletes removed and inserts added, which may be nil.
+func (x *Index) replaceSegments(removed []*segment, added *segment) error {
+	x.mutex.Lock()
+	x.segments = slices.DeleteFunc(x.segments, func(s *segment) bool { return slices.Contains(removed, s) })
+	x.segmentCount.Store(int64(len(x.segments)))
+	if added != nil {
+		x.insertSegment(added)
+	}
+	x.mutex.Unlock()
+	x.coverageChanged.Broadcast()
+	var failures []error
+	for _, deleted := range removed {
+		failures = append(failures, x.config.FS.Remove(deleted.path), deleted.file.Close())
+		x.diskBytes.Add(-deleted.getFileSize())
+	}
+	return errors.Join(failures...)
+}
