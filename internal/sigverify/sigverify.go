@@ -34,10 +34,17 @@ type verifier struct {
 // New returns the fastest verifier that this processor supports, or the portable
 // one if the environment variable BULRUSH_VERIFIER is "portable".
 func New() chain.Verifier {
-	if verifyBatch := selectVectorFunction(); verifyBatch != nil {
-		return &verifier{verifyBatch: verifyBatch, minPartSize: 256}
+	verifyVector := selectVectorFunction()
+	if verifyVector == nil {
+		return NewPortable()
 	}
-	return NewPortable()
+	return &verifier{minPartSize: 256, verifyBatch: func(checks []chain.SignatureCheck) bool {
+		// One signature cannot fill the lanes, and the library is faster for it.
+		if len(checks) == 1 {
+			return verifyPortable(checks)
+		}
+		return verifyVector(checks)
+	}}
 }
 
 // GetImplementationName names the implementation that New returns.

@@ -205,12 +205,12 @@ func generateSquareKernel() {
 	f, out, a := newField(), loadPointer("out"), loadPointer("a")
 	state := [2]element{loadElement(getBatchHalf(a, 0)), loadElement(getBatchHalf(a, 1))}
 	repeatBlock(loadParameter("count"), func() {
-		interleaveInstructions(func(half int) {
+		for half := range state {
 			for index, limb := range f.carryLimbs(f.squareElement(state[half])) {
 				requireBound(limb, state[half][index].bound)
 				asm.VMOVDQA64(limb.register, state[half][index].register)
 			}
-		})
+		}
 	})
 	for half, e := range state {
 		storeElement(getBatchHalf(out, half), e)

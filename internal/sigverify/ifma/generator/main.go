@@ -7,11 +7,9 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/mmcloughlin/avo/attr"
 	"github.com/mmcloughlin/avo/build"
-	"github.com/mmcloughlin/avo/ir"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
 )
@@ -71,22 +69,6 @@ func defineTable(name string, values ...uint64) operand.Mem {
 
 func defineConstant(value uint64) operand.Mem {
 	return defineTable(fmt.Sprintf("constant%x", value), value)
-}
-
-// interleaveInstructions emits two independent blocks of equal length and then
-// alternates their instructions, so that each hides the latency of the other.
-func interleaveInstructions(emitBlock func(index int)) {
-	file, _ := asm.Result() // build.Main reports the errors.
-	functions := file.Functions()
-	function := functions[len(functions)-1]
-	start := len(function.Nodes)
-	emitBlock(0)
-	emitBlock(1)
-	nodes := slices.Clone(function.Nodes[start:])
-	function.Nodes = function.Nodes[:start]
-	for index, node := range nodes[:len(nodes)/2] {
-		function.Nodes = append(function.Nodes, []ir.Node{node, nodes[len(nodes)/2+index]}...)
-	}
 }
 
 // repeatBlock emits a loop that runs emitBody counter times. counter must be positive.
