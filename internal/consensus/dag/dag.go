@@ -60,7 +60,7 @@ type DAG struct {
 
 	// stamp marks the panoramas that the current traversal has visited.
 	stamp       uint32
-	hashBuffer  []byte
+	hasher      PanoramaHasher
 	citedGroups citedGroups
 }
 

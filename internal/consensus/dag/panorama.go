@@ -58,6 +58,21 @@ type Citations struct {
 	IDs []ExplicitID
 }
 
+// PanoramaHasher computes a panorama hash from the entries in validator order. Call Reset first.
+type PanoramaHasher struct{ buffer []byte }
+
+// Reset starts a new panorama.
+func (h *PanoramaHasher) Reset() { h.buffer = append(h.buffer[:0], chain.DomainPanorama) }
+
+// AddUnit adds a correct entry.
+func (h *PanoramaHasher) AddUnit(id *chain.Hash) { h.buffer = append(append(h.buffer, 1), id[:]...) }
+
+// AddEmpty adds None or Faulty.
+func (h *PanoramaHasher) AddEmpty(entry Entry) { h.buffer = append(h.buffer, byte(entry&2)) }
+
+// ComputeHash returns the hash of the entries added since Reset.
+func (h *PanoramaHasher) ComputeHash() chain.Hash { return sha256.Sum256(h.buffer) }
+
 // GetCited returns the unit that panorama cites for validator, or nil for None and Faulty.
 func (d *DAG) GetCited(panorama *Panorama, validator chain.ValidatorIndex) *Unit {
 	entry := panorama.Entries[validator]
@@ -94,16 +109,13 @@ func (d *DAG) GetCitations(panorama *Panorama) *Citations {
 func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
 	panorama := &Panorama{Entries: citations.Entries}
 	explicit := citations.IDs
-	buffer := append(d.hashBuffer[:0], chain.DomainPanorama)
+	d.hasher.Reset()
 	for index, entry := range citations.Entries {
 		validator := chain.ValidatorIndex(index)
 		var unit *Unit
 		switch {
-		case entry == None:
-			buffer = append(buffer, 0)
-			continue
-		case entry == Faulty && d.faulty[index]:
-			buffer = append(buffer, 2)
+		case entry == None || (entry == Faulty && d.faulty[index]):
+			d.hasher.AddEmpty(entry)
 			continue
 		case entry == Faulty:
 		case len(explicit) != 0 && explicit[0].Validator == validator:
@@ -117,10 +129,9 @@ func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
 		if unit.IsFork {
 			panorama.forks = append(panorama.forks, unit)
 		}
-		buffer = append(append(buffer, 1), unit.ID[:]...)
+		d.hasher.AddUnit(&unit.ID)
 	}
-	d.hashBuffer = buffer
-	panorama.Hash = sha256.Sum256(buffer)
+	panorama.Hash = d.hasher.ComputeHash()
 	if stored := d.panoramas[panorama.Hash]; stored != nil {
 		return stored, nil
 	}
