@@ -18,8 +18,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/fileio"
 	"github.com/bulrush-network/bulrush/internal/genesis"
+	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
 const (
@@ -30,6 +32,7 @@ const (
 
 	minMemoryLimit ByteSize = 32 << 20
 	maxObservers            = 256
+	maxAPILimit             = 1_000_000
 	maxFileSize             = 1 << 20
 )
 
@@ -55,10 +58,14 @@ type Peers struct {
 
 // API configures the client API.
 type API struct {
-	ListenAddress      string `toml:"listen_address"`
-	TLSCertificateFile string `toml:"tls_certificate_file"`
-	TLSKeyFile         string `toml:"tls_key_file"`
-	FaucetKeyFile      string `toml:"faucet_key_file"`
+	ListenAddress       string `toml:"listen_address"`
+	TLSCertificateFile  string `toml:"tls_certificate_file"`
+	TLSKeyFile          string `toml:"tls_key_file"`
+	FaucetKeyFile       string `toml:"faucet_key_file"`
+	FaucetAmount        int64  `toml:"faucet_amount"`
+	FaucetGrantsPerHour int    `toml:"faucet_grants_per_hour"`
+	MaxConnections      int    `toml:"max_connections"`
+	RequestsPerSecond   int    `toml:"requests_per_second"`
 }
 
 // Metrics configures the listener for metrics, health checks and profiles.
@@ -74,7 +81,21 @@ type Storage struct {
 
 // Consensus configures finality reports and round timing.
 type Consensus struct {
-	ThresholdPercent int `toml:"threshold_percent"`
+	ThresholdPercent int            `toml:"threshold_percent"`
+	Mode             consensus.Mode `toml:"mode"`
+	MinRound         Duration       `toml:"min_round"`
+	IdleRound        Duration       `toml:"idle_round"`
+	InitialDelay     Duration       `toml:"initial_delay"`
+	MinTimeout       Duration       `toml:"min_timeout"`
+	MaxTimeout       Duration       `toml:"max_timeout"`
+}
+
+// GetTiming returns the round timing.
+func (c Consensus) GetTiming() consensus.Timing {
+	timing := consensus.GetDefaultTiming()
+	timing.Mode, timing.MinRound, timing.IdleRound = c.Mode, c.MinRound.Duration, c.IdleRound.Duration
+	timing.InitialDelay, timing.MinTimeout, timing.MaxTimeout = c.InitialDelay.Duration, c.MinTimeout.Duration, c.MaxTimeout.Duration
+	return timing
 }
 
 // Log configures the log on standard error.
@@ -95,14 +116,18 @@ func (l Log) GetLevel() slog.Level { return logLevels[strings.ToLower(l.Level)] 
 
 // GetDefault returns the configuration of an empty file.
 func GetDefault() Config {
+	timing := consensus.GetDefaultTiming()
 	return Config{
-		Peers:     Peers{MaxObservers: 16},
-		API:       API{ListenAddress: "127.0.0.1:7101"},
-		Metrics:   Metrics{ListenAddress: "127.0.0.1:7102"},
-		Storage:   Storage{DiskCap: 20 << 30},
-		Consensus: Consensus{ThresholdPercent: int(chain.NetworkThreshold)},
-		Log:       Log{Level: "info", Format: "text"},
-		Runtime:   Runtime{MemoryLimit: 192 << 20},
+		Peers:   Peers{MaxObservers: 16},
+		API:     API{ListenAddress: "127.0.0.1:7101", FaucetAmount: 100_000, FaucetGrantsPerHour: 100},
+		Metrics: Metrics{ListenAddress: "127.0.0.1:7102"},
+		Storage: Storage{DiskCap: 20 << 30},
+		Consensus: Consensus{
+			ThresholdPercent: int(chain.NetworkThreshold), Mode: timing.Mode, MinRound: Duration{timing.MinRound}, IdleRound: Duration{timing.IdleRound},
+			InitialDelay: Duration{timing.InitialDelay}, MinTimeout: Duration{timing.MinTimeout}, MaxTimeout: Duration{timing.MaxTimeout},
+		},
+		Log:     Log{Level: "info", Format: "text"},
+		Runtime: Runtime{MemoryLimit: 192 << 20},
 	}
 }
 
@@ -163,11 +188,16 @@ func (c *Config) Validate() error {
 	if (c.API.TLSCertificateFile == "") != (c.API.TLSKeyFile == "") {
 		checkKey("api.tls_certificate_file and api.tls_key_file", errors.New("only one is set, expected both or neither"))
 	}
+	checkKey("api.faucet_amount", validateRange(c.API.FaucetAmount, 1, transfer.MaxAmount))
+	checkKey("api.faucet_grants_per_hour", validateRange(c.API.FaucetGrantsPerHour, 1, maxAPILimit))
+	checkKey("api.max_connections", validateRange(c.API.MaxConnections, 0, maxAPILimit))
+	checkKey("api.requests_per_second", validateRange(c.API.RequestsPerSecond, 0, maxAPILimit))
 	if c.Metrics.ListenAddress != "" {
 		checkKey("metrics.listen_address", validateListenAddress(c.Metrics.ListenAddress))
 	}
 	checkKey("storage.disk_cap", validateRange(c.Storage.DiskCap, MinDiskCap, maxByteSize))
 	checkKey("consensus.threshold_percent", validateRange(c.Consensus.ThresholdPercent, 1, int(chain.MaxThreshold)))
+	checkKey("consensus", c.Consensus.GetTiming().Validate())
 	checkKey("log.level", validateChoice(c.Log.Level, slices.Sorted(maps.Keys(logLevels))...))
 	checkKey("log.format", validateChoice(c.Log.Format, "text", "json"))
 	checkKey("runtime.memory_limit", validateRange(c.Runtime.MemoryLimit, minMemoryLimit, maxByteSize))
@@ -202,7 +232,18 @@ func validateListenAddress(address string) error {
 //go:embed config.toml.tmpl
 var templateText string
 
-var fileTemplate = template.Must(template.New("config").Funcs(template.FuncMap{"quote": quoteTOML}).Parse(templateText))
+var fileTemplate = template.Must(template.New("config").Funcs(template.FuncMap{
+	"quote": quoteTOML, "formatTuning": formatTuning, "getDefault": GetDefault,
+}).Parse(templateText))
+
+// formatTuning comments out a key that has its default, so that the file follows the defaults of later releases.
+func formatTuning(key string, value, defaultValue any) string {
+	line := key + " = " + quoteTOML(value)
+	if value == defaultValue {
+		return "#" + line
+	}
+	return line
+}
 
 // quoteTOML returns value as a TOML basic string.
 func quoteTOML(value any) string {

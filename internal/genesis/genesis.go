@@ -105,6 +105,22 @@ func (d *Document) Save(path string) error {
 
 // BuildNetwork validates the document and derives the chain id and the validator set.
 func (d *Document) BuildNetwork() (*chain.Network, error) {
+	validators, err := d.validateDefinition()
+	if err != nil {
+		return nil, err
+	}
+	if err := d.Accounts.validate(); err != nil {
+		return nil, err
+	}
+	chainID, err := d.computeChainID()
+	if err != nil {
+		return nil, err
+	}
+	return &chain.Network{ChainID: chainID, Validators: validators, Parameters: d.Parameters}, nil
+}
+
+// validateDefinition checks every field but Accounts.
+func (d *Document) validateDefinition() (*chain.ValidatorSet, error) {
 	if err := checkFormatVersion(d.FormatVersion); err != nil {
 		return nil, err
 	}
@@ -114,18 +130,7 @@ func (d *Document) BuildNetwork() (*chain.Network, error) {
 	if err := d.Parameters.Validate(); err != nil {
 		return nil, err
 	}
-	if err := d.Accounts.validate(); err != nil {
-		return nil, err
-	}
-	validators, err := buildValidatorSet(d.Validators)
-	if err != nil {
-		return nil, err
-	}
-	chainID, err := d.computeChainID()
-	if err != nil {
-		return nil, err
-	}
-	return &chain.Network{ChainID: chainID, Validators: validators, Parameters: d.Parameters}, nil
+	return buildValidatorSet(d.Validators)
 }
 
 // FindValidator returns the index of the validator with name, ignoring letter case.
@@ -169,10 +174,19 @@ func (v Validator) validate() error {
 	if err := sigverify.ValidatePublicKey(v.Key); err != nil {
 		return fmt.Errorf("key: %w", err)
 	}
+	if v.Weight == 0 || v.Weight > chain.MaxTotalWeight {
+		return fmt.Errorf("weight is %d, expected 1 to %d", v.Weight, chain.MaxTotalWeight)
+	}
 	if err := ValidateAddress(v.Address); err != nil {
 		return fmt.Errorf("address: %w", err)
 	}
 	return nil
+}
+
+// appendIdentity appends the canonical encoding of every field but Address.
+func (v Validator) appendIdentity(buffer []byte) []byte {
+	buffer = append(codec.AppendPrefixed(buffer, []byte(v.Name)), v.Key[:]...)
+	return binary.BigEndian.AppendUint64(buffer, uint64(v.Weight))
 }
 
 // computeChainID hashes every field except the validators' addresses.
@@ -188,9 +202,7 @@ func (d *Document) computeChainID() (chain.Hash, error) {
 	content = append(content, d.Accounts.SHA256[:]...)
 	content = codec.AppendCount(content, len(d.Validators))
 	for _, validator := range d.Validators {
-		content = codec.AppendPrefixed(content, []byte(validator.Name))
-		content = append(content, validator.Key[:]...)
-		content = binary.BigEndian.AppendUint64(content, uint64(validator.Weight))
+		content = validator.appendIdentity(content)
 	}
 	return chain.HashParts(chain.DomainGenesis, content), nil
 }

@@ -17,6 +17,8 @@ type Stats struct {
 	Live, Bulk, Requests InboxStats
 	// SendQueueBytes and ReceivePoolBytes are the memory of queued outgoing messages and of large incoming ones.
 	SendQueueBytes, ReceivePoolBytes [laneCount]int
+	// SentBytes, ReceivedBytes and DroppedSendCount are sums over all peers, connected or not.
+	SentBytes, ReceivedBytes, DroppedSendCount uint64
 	// PendingCount is the number of inbound connections that are not authenticated.
 	PendingCount int
 	// AcceptedCount counts inbound connections, and RejectedCount those that were never installed.
@@ -61,6 +63,11 @@ func (m *Mesh) GetStats() Stats {
 		PendingCount: m.admission.getPendingCount(), AcceptedCount: m.counters.acceptedCount.Load(),
 		RejectedCount: m.counters.rejectedCount.Load(), FailedDialCount: m.counters.failedDialCount.Load(),
 		HandshakeCount: m.counters.handshakeCount.Load(), ProbeCount: m.counters.probeCount.Load(),
+	}
+	for _, source := range m.peers {
+		stats.SentBytes += source.sentBytes.Load()
+		stats.ReceivedBytes += source.receivedBytes.Load()
+		stats.DroppedSendCount += source.droppedSendCount.Load()
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
