@@ -137,7 +137,7 @@ func sumCitedWeight(entries []dag.Entry, starts level, weights []chain.Weight) (
 
 // findFirst returns the lowest index in [0, count) at which the monotonic
 // predicate holds, or count. The cost is logarithmic in the result. The last
-// call of predicate that returned true had the result as its argument.
+// true call of predicate is at the result, and the last false call just below it.
 func findFirst(count int, predicate func(index int) bool) int {
 	low, high := 0, count
 	for probe := 0; probe < count; probe = max(probe+1, 2*probe) {

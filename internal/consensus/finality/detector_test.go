@@ -1,0 +1,157 @@
+package finality
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+)
+
+func newEqualWeightBuilder(test testing.TB, count int) *dagBuilder {
+	return newDAGBuilder(test, slices.Repeat([]chain.Weight{1}, count))
+}
+
+func TestQuorumsForNetworkThreshold(t *testing.T) {
+	table := newQuorumTable(newEqualWeightBuilder(t, 300).graph.Validators)
+	if actual, expected := table[chain.NetworkThreshold][1:], []chain.Weight{249, 216, 207, 203, 201, 201, 201}; !slices.Equal(actual, expected) {
+		t.Fatalf("quorums by level count are %v, expected %v", actual, expected)
+	}
+}
+
+func TestSmallestQuorumReachesNetworkThresholdAtMaxLevelCount(t *testing.T) {
+	validators := newDAGBuilder(t, []chain.Weight{chain.MaxTotalWeight}).graph.Validators
+	quorum := 2*validators.TotalWeight/3 + 1
+	if ComputeThreshold(validators, quorum, MaxLevelCount) != chain.NetworkThreshold || ComputeThreshold(validators, quorum, MaxLevelCount-1) >= chain.NetworkThreshold {
+		t.Fatal("MaxLevelCount is not the lowest level count at which the smallest quorum reaches the network threshold")
+	}
+	if threshold := ComputeThreshold(validators, quorum-1, MaxLevelCount); threshold != 0 {
+		t.Fatalf("two-thirds of the weight reach threshold %d, expected 0", threshold)
+	}
+}
+
+func TestThresholdsGrowWithRounds(t *testing.T) {
+	for _, testCase := range []struct {
+		activeCount int
+		// expected lists the thresholds of the latest blocks, newest first.
+		expected []chain.Percent
+	}{
+		{300, []chain.Percent{0, 50, 66, 66}},
+		{260, []chain.Percent{0, 36, 53, 53}},
+		{201, []chain.Percent{0, 17, 25, 30, 32, 33, 33}},
+	} {
+		builder := newEqualWeightBuilder(t, 300)
+		detector := NewDetector(builder.graph)
+		for round := range chain.Round(12) {
+			builder.addPipelinedRound(round, testCase.activeCount, false)
+			detector.DetectAll()
+		}
+		var heights chain.FinalHeights
+		for threshold := chain.Percent(1); threshold <= chain.MaxThreshold; threshold++ {
+			heights.Raise(detector.GetFinalBlock(threshold).Height, threshold)
+		}
+		for age, expected := range testCase.expected {
+			if actual := heights.GetThreshold(11 - chain.Height(age)); actual != expected {
+				t.Errorf("%d active validators: a block of age %d has threshold %d, expected %d", testCase.activeCount, age, actual, expected)
+			}
+		}
+	}
+}
+
+func TestLatchDoesNotSuppressSummit(t *testing.T) {
+	builder := newEqualWeightBuilder(t, 4)
+	for round := range chain.Round(4) {
+		builder.addPipelinedRound(round, 4, false)
+	}
+	detector, latest := NewDetector(builder.graph), builder.graph.GetLatest(0).Vote
+	detector.Latch(latest, chain.MaxThreshold)
+	if summit := detector.Detect(chain.NetworkThreshold); summit == nil || summit.Block != latest.Parent {
+		t.Fatalf("summit is %+v, expected one for height %d", summit, latest.Parent.Height)
+	}
+	if detector.Detect(chain.NetworkThreshold) != nil || detector.GetFinalBlock(chain.NetworkThreshold) != latest {
+		t.Fatal("Detect returned a summit twice or lowered the latch")
+	}
+}
+
+func TestConflictFreezesLowerThresholds(t *testing.T) {
+	builder := newEqualWeightBuilder(t, 4)
+	builder.addPipelinedRound(0, 4, false)
+	panorama, genesis := builder.citeLatestUnits(), builder.graph.Genesis
+	first := builder.addUnit(0, 1, chain.PhaseProposal, panorama, genesis).Vote
+	second := builder.addUnit(1, 1, chain.PhaseProposal, panorama, genesis).Vote
+	detector := NewDetector(builder.graph)
+	for index, step := range []struct {
+		block     *dag.Block
+		threshold chain.Percent
+		conflict  Conflict
+		// latches are those of thresholds 17, 30 and 50.
+		latches [3]*dag.Block
+	}{
+		{first, 17, Conflict{}, [3]*dag.Block{first, genesis, genesis}},
+		{second, 10, Conflict{first, second, 17, 10}, [3]*dag.Block{first, genesis, genesis}},
+		{second, 40, Conflict{first, second, 17, 40}, [3]*dag.Block{first, second, genesis}},
+		{first, 15, Conflict{first, second, 17, 40}, [3]*dag.Block{first, second, genesis}},
+		{first, 50, Conflict{second, first, 40, 50}, [3]*dag.Block{first, second, first}},
+	} {
+		detector.Latch(step.block, step.threshold)
+		var conflict Conflict
+		if detector.GetConflict() != nil {
+			conflict = *detector.GetConflict()
+		}
+		if latches := [3]*dag.Block{detector.GetFinalBlock(17), detector.GetFinalBlock(30), detector.GetFinalBlock(50)}; conflict != step.conflict || latches != step.latches {
+			t.Fatalf("step %d: conflict %+v and latches %v, expected %+v and %v", index, conflict, latches, step.conflict, step.latches)
+		}
+	}
+}
+
+// BenchmarkRound times the detector's work for the last round of a DAG of 300 validators.
+func BenchmarkRound(b *testing.B) {
+	for _, shape := range []struct {
+		name                   string
+		activeCount            int
+		isDistinct, isStalling bool
+	}{
+		{"shared", 300, false, false}, {"absent", 260, false, false}, {"bare_quorum", 201, false, false},
+		{"distinct", 300, true, false}, {"distinct_bare_quorum", 201, true, false}, {"stalled", 300, false, true},
+	} {
+		for _, roundCount := range []chain.Round{12, 256} {
+			builder := newEqualWeightBuilder(b, 300)
+			detector := NewDetector(builder.graph)
+			for round := range roundCount {
+				detector.Detect(chain.NetworkThreshold)
+				detector.DetectAll()
+				if shape.isStalling && round > 3 {
+					builder.addOrphanedRound(round)
+				} else {
+					builder.addPipelinedRound(round, shape.activeCount, shape.isDistinct)
+				}
+			}
+			before, voters := *detector, slices.Clone(detector.votes.voters)
+			runFromState := func(name string, detect func()) {
+				b.Run(fmt.Sprintf("%s/%s/rounds=%d", name, shape.name, roundCount), func(b *testing.B) {
+					for b.Loop() {
+						detector.latches, detector.returned = before.latches, before.returned
+						copy(detector.votes.voters, voters)
+						detect()
+					}
+					if hasGrown := detector.latches != before.latches; hasGrown == shape.isStalling {
+						b.Fatalf("latches changed: %t", hasGrown)
+					}
+				})
+			}
+			runFromState("Detect", func() { detector.Detect(chain.NetworkThreshold) })
+			runFromState("DetectAll", detector.DetectAll)
+		}
+	}
+}
+
+// addOrphanedRound adds a round whose proposal nobody confirms.
+func (b *dagBuilder) addOrphanedRound(round chain.Round) {
+	count := b.graph.Validators.Len()
+	b.addUnit(0, round, chain.PhaseProposal, b.citeLatestUnits(), b.graph.Genesis)
+	panorama := b.citeLatestUnits()
+	for index := 1; index < count; index++ {
+		b.addUnit(chain.ValidatorIndex(index), round, chain.PhaseConfirmation, panorama, panorama.Majority)
+	}
+}
