@@ -115,9 +115,7 @@ func appendInterleaved(entries []*entry, runs [][]*entry, limit int) []*entry {
 // A parked sender needs no retries: the node that holds the missing nonce forwards
 // it, and the block that contains it resumes the sender on every node.
 func (p *Pool) refreshQueues(unexecuted []application.Payload) {
-	if p.roundHeight != p.executedHeight {
-		p.round, p.roundHeight = p.round+1, p.executedHeight
-	}
+	p.advanceRound()
 	if len(p.queues) == 0 {
 		return
 	}

@@ -86,8 +86,8 @@ type Pool struct {
 	congestion congestion
 	// executedHeight is the height that the queues reflect.
 	executedHeight chain.Height
-	// round counts the rounds in which this node offered its transfers and a block
-	// was executed. It stops during a partition or catch-up, so nothing expires there.
+	// round counts the rounds in which a block was executed and this node offered all
+	// it could. It stops during a partition or catch-up, so nothing is parked there.
 	round, expiryRound uint64
 	roundHeight        chain.Height
 	nextSequence       uint64
@@ -174,6 +174,10 @@ func (p *Pool) RemoveExecuted(height chain.Height, payload *ledger.Payload, outc
 	p.mutex.Lock()
 	defer p.unlock()
 	p.executedHeight = height
+	if p.activeCount.Load() == 0 {
+		// Nothing needs to be offered, so CollectForward may not be called.
+		p.advanceRound()
+	}
 	entries := payload.GetEntries()
 	removals := make([]Removal, 0, min(len(entries), len(p.ids)))
 	var orderedCount uint32
@@ -217,6 +221,12 @@ func (p *Pool) RemoveRestored(height chain.Height) []Removal {
 	}
 	p.deleteEmptyQueues()
 	return removals
+}
+
+func (p *Pool) advanceRound() {
+	if p.roundHeight != p.executedHeight {
+		p.round, p.roundHeight = p.round+1, p.executedHeight
+	}
 }
 
 // consumeNonce records the sender's next nonce, and removes and returns the

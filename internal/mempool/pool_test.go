@@ -165,6 +165,16 @@ func TestOnlyTransfersBehindAGapExpire(t *testing.T) {
 	c.checkEmpty()
 }
 
+func TestParkedTransferExpiresWithoutForwarding(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 2), 10)
+	c.submitQueued(0, pooltest.NewTransfer(1, 0, 1, 1))
+	c.runRounds(ParkRounds + pipelineDepth + 1)
+	for range ExpiryRounds {
+		c.executeBlock(&ledger.Payload{})
+	}
+	c.checkEmpty()
+}
+
 func TestParkedTransfersAreBounded(t *testing.T) {
 	network := pooltest.NewNetwork(t, 2)
 	network.Parameters.MaxPayloadBytes = 1 << 10

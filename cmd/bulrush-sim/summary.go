@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/sim"
+)
+
+// summary shows what a range of seeds has covered.
+type summary struct {
+	startTime              time.Time
+	runCount, failureCount int
+	failures               map[sim.Check]int
+	faults                 map[sim.FaultKind]int
+	events                 map[string]uint64
+	// resumeRounds counts the passed runs by the rounds from their heal to the next final block.
+	resumeRounds   [sim.MaxResumeRounds + 1]int
+	maxResumeTime  time.Duration
+	maxStoredForks int
+}
+
+func newSummary() *summary {
+	return &summary{startTime: time.Now(), failures: map[sim.Check]int{}, faults: map[sim.FaultKind]int{}, events: map[string]uint64{}}
+}
+
+func (s *summary) addResult(result *sim.Result) {
+	if s.runCount++; result.Violation != nil {
+		s.failureCount++
+		s.failures[result.Violation.Check]++
+		return
+	}
+	for kind, count := range result.FaultCounts {
+		s.faults[kind] += count
+	}
+	for name, count := range map[string]uint64{
+		"rounds": uint64(result.RoundCount), "eras": uint64(result.Era), "entries": uint64(result.EntryCount),
+		"catch_ups": result.CatchUpCount, "stalls": result.StallCount, "penalties": uint64(result.PenaltyCount),
+		"tip_collections": result.TipCollectionCount, "window_collections": result.WindowCollectionCount,
+		"detected_rollbacks": uint64(result.DetectedRollbackCount), "long_isolations": uint64(result.LongIsolationCount),
+	} {
+		s.events[name] += count
+	}
+	s.resumeRounds[result.ResumeRounds]++
+	s.maxResumeTime, s.maxStoredForks = max(s.maxResumeTime, result.ResumeTime), max(s.maxStoredForks, result.MaxStoredForks)
+}
+
+func (s *summary) writeTo(output io.Writer) {
+	fmt.Fprintf(output, "%d runs in %s, %d failed %v\n", s.runCount, time.Since(s.startTime).Round(time.Millisecond), s.failureCount, s.failures)
+	fmt.Fprintf(output, "faults: %v\nevents: %v\n", s.faults, s.events)
+	fmt.Fprintf(output, "runs by rounds to resume, from 0: %v; longest time to resume: %s; most stored forks: %d\n",
+		s.resumeRounds, s.maxResumeTime.Round(time.Millisecond), s.maxStoredForks)
+}

@@ -1,0 +1,32 @@
+package adversary
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+)
+
+// inventedTips asks for endorsements of ever new tips that name no unit, against every known equivocator.
+type inventedTips struct {
+	passive
+	*Attacker
+	nextAt time.Duration
+}
+
+func newInventedTips(attacker *Attacker) attack { return &inventedTips{Attacker: attacker} }
+
+func (i *inventedTips) advance() {
+	records := i.getCore().ListEvidence()
+	if len(records) == 0 || !i.isDue(&i.nextAt, 2*floodInterval) {
+		return
+	}
+	slices.SortFunc(records, func(a, b *chain.Evidence) int { return cmp.Compare(a.GetValidator(), b.GetValidator()) })
+	request := &wire.TipRequest{Set: wire.TipSet{Signer: i.config.Index}, Evidence: records[i.random.IntN(len(records)):]}
+	for _, evidence := range request.Evidence {
+		request.Set.Tips = append(request.Set.Tips, wire.Tip{Equivocator: evidence.GetValidator(), UnitID: i.generateHash()})
+	}
+	i.sendToTargets(i.encode(request))
+}

@@ -1,0 +1,55 @@
+package adversary
+
+import (
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/transport"
+)
+
+// privateChains withholds its units until the window rule stops it, and then
+// gives each node its own valid copy of that chain, just as it would sign again.
+type privateChains struct {
+	passive
+	*Attacker
+	graph *dag.DAG
+	// firstSequence is the first withheld unit in graph.
+	firstSequence int
+	isDone        bool
+}
+
+func newPrivateChains(attacker *Attacker) attack { return &privateChains{Attacker: attacker} }
+
+func (p *privateChains) interceptSend(_ transport.PeerID, message []byte) bool {
+	return p.graph != nil && p.revealsOwnUnits(message)
+}
+
+func (p *privateChains) advance() {
+	graph := p.getDAG()
+	units := graph.GetChain(p.config.Index)
+	if p.isDone {
+		return
+	}
+	if graph != p.graph {
+		p.graph, p.firstSequence = graph, len(units)
+	}
+	withheld := units[p.firstSequence:]
+	if len(withheld) == 0 || (len(withheld) < int(p.config.Network.Parameters.Window)-2 && p.getCore().GetRound() < p.config.Network.Parameters.EraRounds) {
+		return
+	}
+	p.isDone = true
+	for _, peer := range p.listTargets() {
+		var private []*dag.Candidate
+		for _, unit := range withheld[:min(len(withheld), int(p.config.Network.Parameters.Window))] {
+			citations, body := copyView(graph, unit.Panorama), *unit.Body
+			if len(private) != 0 {
+				citations.cite(&private[len(private)-1].Header)
+			}
+			body.CommitHash = p.generateHash()
+			fork := p.forgeUnit(p.config.Index, citations, body)
+			fork.Block = p.getCandidate(unit).Block
+			private = append(private, fork)
+		}
+		p.config.Stats.ForksScheduled.Add(uint64(len(private)))
+		p.config.Stats.ForksSigned.Add(uint64(len(private)))
+		p.sendFork(peer, private...)
+	}
+}

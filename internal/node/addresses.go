@@ -1,0 +1,134 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/fileio"
+	"github.com/bulrush-network/bulrush/internal/genesis"
+	"github.com/bulrush-network/bulrush/internal/home"
+	"github.com/bulrush-network/bulrush/internal/p2p"
+)
+
+const (
+	addressFileVersion = 1
+	maxAddressFileSize = 1 << 20
+	// minSaveInterval limits the disk writes that a validator can cause by changing its address.
+	minSaveInterval = 5 * time.Second
+)
+
+// addressFile holds the addresses that validators have advertised.
+type addressFile struct {
+	FormatVersion int                        `json:"format_version"`
+	Addresses     map[chain.PublicKey]string `json:"addresses"`
+}
+
+// addressBook merges the three sources of a validator's address. In descending
+// precedence they are the configuration, its advertisement and the genesis.
+type addressBook struct {
+	home             *home.Home
+	logger           *slog.Logger
+	initialAddresses []p2p.Address
+	changeSignal     chan struct{}
+
+	mutex      sync.Mutex
+	advertised map[chain.PublicKey]string
+}
+
+func loadAddressBook(opened *home.Home, logger *slog.Logger) (*addressBook, error) {
+	book := &addressBook{home: opened, logger: logger, changeSignal: make(chan struct{}, 1), advertised: map[chain.PublicKey]string{}}
+	if err := book.readAdvertised(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("ignoring the file of advertised addresses", "path", opened.GetPath(home.AddressesFile), "error", err)
+	}
+	for _, validator := range opened.Genesis.Validators {
+		book.initialAddresses = append(book.initialAddresses, p2p.Address{HostPort: cmp.Or(book.advertised[validator.Key], validator.Address)})
+	}
+	settings := &opened.Config.Peers
+	for _, name := range slices.Sorted(maps.Keys(settings.Addresses)) {
+		index, found := opened.Genesis.FindValidator(name)
+		if !found {
+			return nil, fmt.Errorf("peers.addresses: the genesis has no validator named %q", name)
+		}
+		book.initialAddresses[index] = p2p.Address{HostPort: settings.Addresses[name], IsPinned: true}
+	}
+	if index, found := opened.Network.Validators.FindIndex(opened.Key.GetPublicKey()); found && settings.AdvertisedAddress != "" {
+		book.initialAddresses[index].HostPort = settings.AdvertisedAddress
+	}
+	return book, nil
+}
+
+func (b *addressBook) readAdvertised() error {
+	encoded, err := fileio.ReadText(b.home.GetPath(home.AddressesFile), maxAddressFileSize)
+	if err != nil {
+		return err
+	}
+	var file addressFile
+	if err := json.Unmarshal(encoded, &file); err != nil {
+		return err
+	}
+	if file.FormatVersion != addressFileVersion {
+		return fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, addressFileVersion)
+	}
+	for key, address := range file.Addresses {
+		if key != b.home.Key.GetPublicKey() && genesis.ValidateAddress(address) == nil {
+			b.advertised[key] = address
+		}
+	}
+	return nil
+}
+
+func (b *addressBook) recordAddress(index chain.ValidatorIndex, address string) {
+	validator := b.home.Genesis.Validators[index]
+	b.logger.Info("validator advertised a new address", "validator", validator.Name, "address", address)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.advertised[validator.Key] = address; address == validator.Address {
+		delete(b.advertised, validator.Key)
+	}
+	sendSignal(b.changeSignal)
+}
+
+// runSaver writes the file after each change. A failure is not fatal, since validators advertise on every connection.
+func (b *addressBook) runSaver(ctx context.Context) error {
+	for {
+		select {
+		case <-b.changeSignal:
+		case <-ctx.Done():
+			if len(b.changeSignal) == 0 {
+				return nil
+			}
+			<-b.changeSignal
+		}
+		b.mutex.Lock()
+		file := addressFile{FormatVersion: addressFileVersion, Addresses: maps.Clone(b.advertised)}
+		b.mutex.Unlock()
+		if err := fileio.WriteJSON(b.home.GetPath(home.AddressesFile), file); err != nil {
+			b.logger.Warn("cannot save the advertised addresses", "error", err)
+		}
+		select {
+		case <-time.After(minSaveInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// deriveListenAddress returns the port of a validator's own address on all
+// interfaces, or that address itself if only local peers can dial it.
+func deriveListenAddress(ownAddress string) string {
+	if p2p.IsLocalAddress(ownAddress) {
+		return ownAddress
+	}
+	_, port, _ := net.SplitHostPort(ownAddress)
+	return ":" + port
+}

@@ -1,0 +1,140 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/p2p"
+	"github.com/bulrush-network/bulrush/internal/payments"
+	"github.com/bulrush-network/bulrush/internal/replica"
+)
+
+const (
+	// maxSnapshotAge limits how often queries make the loop take a snapshot.
+	maxSnapshotAge = 100 * time.Millisecond
+	// snapshotTimeout is how long a query waits for a busy loop before it uses the last snapshot.
+	snapshotTimeout = 500 * time.Millisecond
+)
+
+// eventLog implements replica.Listener. It passes the events on to the payments
+// service and keeps what status queries need.
+type eventLog struct {
+	*payments.Service
+	mesh      *p2p.Mesh
+	threshold chain.Percent
+	// certificateSignal wakes the catch-up server, whose followers wait for certificates.
+	certificateSignal chan struct{}
+
+	mutex         sync.Mutex
+	state         replica.State
+	finalHeight   chain.Height
+	lastFinalTime time.Time
+	evidence      []*chain.Evidence
+}
+
+func (e *eventLog) OnFinality(heights *chain.FinalHeights) {
+	e.mutex.Lock()
+	if heights[e.threshold] > e.finalHeight {
+		e.finalHeight, e.lastFinalTime = heights[e.threshold], time.Now()
+	}
+	e.mutex.Unlock()
+	e.Service.OnFinality(heights)
+}
+
+func (e *eventLog) OnCertificate(certificate *chain.Certificate) {
+	e.Service.OnCertificate(certificate)
+	sendSignal(e.certificateSignal)
+}
+
+func (e *eventLog) OnEvidence(evidence *chain.Evidence) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.evidence = append(e.evidence, evidence)
+	slices.SortFunc(e.evidence, func(first, second *chain.Evidence) int {
+		return cmp.Compare(first.GetValidator(), second.GetValidator())
+	})
+}
+
+func (e *eventLog) OnState(state replica.State) {
+	e.Service.OnState(state)
+	e.mesh.SetUrgent(state == replica.StateNoQuorum || state == replica.StateCatchingUp)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.state = state
+}
+
+func (e *eventLog) getProgress() (state replica.State, finalHeight chain.Height, lastFinalTime time.Time) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.state, e.finalHeight, e.lastFinalTime
+}
+
+func (e *eventLog) listEvidence() []*chain.Evidence {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.Clone(e.evidence)
+}
+
+// snapshot is a copy of the replica's status.
+type snapshot struct {
+	time       time.Time
+	status     replica.Status
+	validators []replica.ValidatorView
+	// superseded is closed when a newer snapshot exists.
+	superseded chan struct{}
+	// requestTime is when a query first asked for a newer snapshot, or nil.
+	requestTime atomic.Pointer[time.Time]
+}
+
+// getLoopSilence returns how long the loop has left a request for a newer snapshot unanswered.
+func (s *snapshot) getLoopSilence() time.Duration {
+	if requestTime := s.requestTime.Load(); requestTime != nil {
+		return time.Since(*requestTime)
+	}
+	return 0
+}
+
+// inspector hands snapshots from the loop to queries. The loop takes one only
+// on demand and never waits for a query.
+type inspector struct {
+	requestSignal chan struct{}
+
+	mutex  sync.Mutex
+	latest *snapshot
+}
+
+func (i *inspector) getLatest() *snapshot {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.latest
+}
+
+// publishSnapshot runs on the loop.
+func (n *node) publishSnapshot() {
+	next := &snapshot{time: time.Now(), status: n.replica.GetStatus(), validators: n.replica.GetValidatorViews(n.getTime()), superseded: make(chan struct{})}
+	n.inspector.mutex.Lock()
+	defer n.inspector.mutex.Unlock()
+	if n.inspector.latest != nil {
+		close(n.inspector.latest.superseded)
+	}
+	n.inspector.latest = next
+}
+
+// getSnapshot returns a recent snapshot, or an old one if the loop does not respond.
+func (n *node) getSnapshot() *snapshot {
+	latest := n.inspector.getLatest()
+	if state, _, _ := n.events.getProgress(); time.Since(latest.time) < maxSnapshotAge && state == latest.status.State {
+		return latest
+	}
+	latest.requestTime.CompareAndSwap(nil, new(time.Now()))
+	sendSignal(n.inspector.requestSignal)
+	select {
+	case <-latest.superseded:
+	case <-time.After(snapshotTimeout):
+	}
+	return n.inspector.getLatest()
+}

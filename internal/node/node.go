@@ -1,0 +1,284 @@
+// Package node wires the components of one process together and runs them:
+// the peer mesh, the loop that drives the replica, the catch-up server, the
+// client API and the metrics listener.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/application"
+	"github.com/bulrush-network/bulrush/internal/catchup"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/home"
+	"github.com/bulrush-network/bulrush/internal/keys"
+	"github.com/bulrush-network/bulrush/internal/ledger"
+	"github.com/bulrush-network/bulrush/internal/p2p"
+	"github.com/bulrush-network/bulrush/internal/payments"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/sigverify"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/transport"
+)
+
+// Options configures Run.
+type Options struct {
+	// Home is an initialized home directory.
+	Home string
+	// LogOutput defaults to standard error.
+	LogOutput io.Writer
+	Hooks     Hooks
+}
+
+// Process is the part of *replica.Replica that the loop drives.
+type Process interface {
+	HandleMessage(now time.Duration, peer transport.PeerID, message []byte) error
+	HandleConnected(now time.Duration, peer transport.PeerID)
+	Advance(now time.Duration) (deadline time.Duration, err error)
+}
+
+// Environment tells a hook which node it runs in.
+type Environment struct {
+	Network *chain.Network
+	Key     *keys.PrivateKey
+	// Index is meaningful only if IsValidator.
+	Index       chain.ValidatorIndex
+	IsValidator bool
+	Logger      *slog.Logger
+}
+
+// Hook replaces a component by a wrapper around it. A nil Hook changes nothing.
+type Hook[Component any] func(environment Environment, component Component) Component
+
+func (h Hook[Component]) wrapComponent(environment Environment, component Component) Component {
+	if h == nil {
+		return component
+	}
+	return h(environment, component)
+}
+
+// Hooks let the testbed inject faults. Each is called once, in the order of the fields.
+type Hooks struct {
+	WrapListener Hook[net.Listener]
+	WrapDial     Hook[p2p.DialFunc]
+	// WrapTransport is given the *p2p.Mesh. The replica and the catch-up server use its result concurrently.
+	WrapTransport   Hook[transport.Transport]
+	WrapApplication Hook[application.Application]
+	// WrapProcess is given the *replica.Replica.
+	WrapProcess Hook[Process]
+	WrapBackend Hook[api.Backend]
+}
+
+type node struct {
+	home        *home.Home
+	hooks       Hooks
+	environment Environment
+	logger      *slog.Logger
+	startTime   time.Time
+
+	mesh          *p2p.Mesh
+	addressBook   *addressBook
+	ledger        *ledger.Ledger
+	store         *history.Store
+	payments      *payments.Service
+	replica       *replica.Replica
+	process       Process
+	catchUpServer *catchup.Server
+	rpcHandler    *rpc.Handler
+	profiler      *stageProfiler
+	events        eventLog
+	inspector     inspector
+	// pendingSignal wakes the loop when the pool becomes non-empty.
+	pendingSignal chan struct{}
+	genesisJSON   []byte
+	// peakLogBytes belongs to the loop.
+	peakLogBytes int64
+
+	// services run until their context ends. closers run in reverse order afterwards.
+	services []func(context.Context) error
+	closers  []func() error
+}
+
+// Run runs the node until ctx ends, and then returns nil after a clean
+// shutdown. Any other result is the cause of a failed start or a fatal error.
+func Run(ctx context.Context, options Options) (err error) {
+	opened, err := home.Open(options.Home)
+	if err != nil {
+		return err
+	}
+	n := &node{
+		home: opened, hooks: options.Hooks, startTime: time.Now(), closers: []func() error{opened.Close},
+		logger:        newLogger(cmp.Or(options.LogOutput, io.Writer(os.Stderr)), opened.Config.Log),
+		pendingSignal: make(chan struct{}, 1),
+	}
+	defer func() {
+		for _, closeComponent := range slices.Backward(n.closers) {
+			err = errors.Join(err, closeComponent())
+		}
+		if err == nil {
+			n.logger.Info("stopped")
+		}
+	}()
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(opened.Config.Runtime.MemoryLimit))
+	}
+	if err := n.openComponents(); err != nil {
+		return err
+	}
+	n.mesh.Start()
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, runService := range n.services {
+		group.Go(func() error { return runService(groupContext) })
+	}
+	return group.Wait()
+}
+
+// openComponents binds the listeners before it opens the stores, which may take long.
+func (n *node) openComponents() error {
+	network, key := n.home.Network, n.home.Key
+	n.environment = Environment{Network: network, Key: key, Logger: n.logger}
+	n.environment.Index, n.environment.IsValidator = network.Validators.FindIndex(key.GetPublicKey())
+	n.logger.Info("starting", "version", GetVersion(), "chain", n.home.Genesis.ChainName, "chain_id", network.ChainID,
+		"public_key", key.GetPublicKey(), "is_validator", n.environment.IsValidator, "verifier", sigverify.GetImplementationName())
+	if err := os.MkdirAll(n.home.GetPath(home.DataDirectory), 0o700); err != nil {
+		return err
+	}
+	if err := n.openMesh(); err != nil {
+		return err
+	}
+	apiListener, metricsListener, err := n.openHTTPListeners()
+	if err != nil {
+		return err
+	}
+	if err := n.openReplica(); err != nil {
+		return err
+	}
+	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.addressBook.runSaver)
+	if metricsListener != nil {
+		n.addHTTPService("metrics", n.newMetricsServer(), metricsListener)
+	}
+	apiServer, err := n.newAPIServer()
+	if err != nil {
+		return err
+	}
+	n.addHTTPService("API", apiServer, apiListener)
+	return nil
+}
+
+func (n *node) openMesh() (err error) {
+	if n.addressBook, err = loadAddressBook(n.home, n.logger); err != nil {
+		return err
+	}
+	meshConfig := p2p.Config{
+		Network: n.home.Network, Key: n.home.Key, Addresses: n.addressBook.initialAddresses, OnAddress: n.addressBook.recordAddress,
+		MaxObservers: n.home.Config.Peers.MaxObservers, Logger: n.logger,
+	}
+	if n.environment.IsValidator {
+		address := cmp.Or(n.home.Config.Peers.ListenAddress, deriveListenAddress(meshConfig.Addresses[n.environment.Index].HostPort))
+		listener, err := p2p.Listen(address)
+		if err != nil {
+			return fmt.Errorf("peers.listen_address: %w", err)
+		}
+		n.closeListenerAtExit(listener)
+		n.logger.Info("listening for peers", "address", listener.Addr())
+		meshConfig.Listener = n.hooks.WrapListener.wrapComponent(n.environment, listener)
+	}
+	meshConfig.Dial = n.hooks.WrapDial.wrapComponent(n.environment, p2p.Dial)
+	if n.mesh, err = p2p.New(meshConfig); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, func() error { n.mesh.Close(); return nil })
+	return nil
+}
+
+// closeListenerAtExit covers a failed start. After a successful one, the listener's server has closed it already.
+func (n *node) closeListenerAtExit(listener net.Listener) {
+	n.closers = append(n.closers, func() error { _ = listener.Close(); return nil })
+}
+
+func (n *node) openReplica() error {
+	network, settings, verifier := n.home.Network, &n.home.Config, sigverify.New()
+	threshold := chain.Percent(settings.Consensus.ThresholdPercent)
+	peerTransport := n.hooks.WrapTransport.wrapComponent(n.environment, n.mesh)
+	state, err := openState(n.home, verifier)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, state.Close)
+	n.ledger = state.ledger
+	n.payments = payments.New(payments.Config{
+		Network: network, Ledger: n.ledger, Verifier: verifier, FS: storage.OSFS{}, Directory: n.home.GetPath(home.IndexDirectory),
+		DiskCap: int64(settings.Storage.DiskCap), Archive: settings.Storage.Archive, Threshold: threshold, Logger: n.logger,
+		OnPending: func() { sendSignal(n.pendingSignal) },
+	})
+	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.environment, n.payments.GetApplication())
+	if n.store, err = state.openStore(history.Config{Executor: wrappedApplication, Observer: n.payments, ReservedBytes: n.getReservedBytes}); err != nil {
+		return err
+	}
+	if err := n.payments.Start(n.store); err != nil {
+		return fmt.Errorf("open the indexes: %w", err)
+	}
+	n.closers = append(n.closers, n.payments.Close)
+
+	n.profiler = newStageProfiler(n.getTime)
+	n.events = eventLog{Service: n.payments, mesh: n.mesh, threshold: threshold, state: replica.StateCatchingUp, lastFinalTime: n.startTime, certificateSignal: make(chan struct{}, 1)}
+	n.mesh.SetUrgent(true)
+	n.replica, err = replica.Open(replica.Config{
+		Network: network, PublicKey: n.home.Key.GetPublicKey(), Signer: n.home.Key, Verifier: verifier,
+		FS: storage.OSFS{}, Directory: n.home.GetPath(home.SigningDirectory), Store: n.store, Application: wrappedApplication,
+		Transport: peerTransport, Threshold: threshold, Timing: settings.Consensus.GetTiming(), Seed: rand.Uint64(),
+		Logger: n.logger, Listener: &n.events, Profiler: n.profiler,
+	}, n.getTime())
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.replica.Close)
+	n.inspector.requestSignal = make(chan struct{}, 1)
+	n.publishSnapshot()
+	n.process = n.hooks.WrapProcess.wrapComponent(n.environment, n.replica)
+	n.catchUpServer = catchup.NewServer(catchup.ServerConfig{Network: network, Store: n.store, Executor: wrappedApplication, Transport: peerTransport})
+	return nil
+}
+
+// getReservedBytes returns the part of the disk cap that the indexes and the write-ahead log use. It runs on the loop.
+func (n *node) getReservedBytes() int64 {
+	reserved := n.payments.GetDiskUsage()
+	if n.replica != nil {
+		n.peakLogBytes = max(n.peakLogBytes, n.replica.GetStatus().LogBytes)
+	}
+	return reserved + n.peakLogBytes
+}
+
+// getTime returns the monotonic time since the node started.
+func (n *node) getTime() time.Duration { return time.Since(n.startTime) }
+
+// sendSignal marks a channel of capacity 1 as ready.
+func sendSignal(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// GetVersion returns the module version that the Go toolchain recorded in the executable.
+func GetVersion() string {
+	if information, found := debug.ReadBuildInfo(); found && information.Main.Version != "" {
+		return information.Main.Version
+	}
+	return "(devel)"
+}

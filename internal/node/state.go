@@ -1,0 +1,65 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/genesis"
+	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/home"
+	"github.com/bulrush-network/bulrush/internal/ledger"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// chainState is a home's ledger and block store. The ledger is never durable ahead of the store.
+type chainState struct {
+	home   *home.Home
+	ledger *ledger.Ledger
+	// store is nil during the replay in openStore, whose blocks are durable already.
+	store atomic.Pointer[history.Store]
+}
+
+// openState opens the ledger. The caller then calls openStore, which brings it up to date.
+func openState(opened *home.Home, verifier chain.Verifier) (*chainState, error) {
+	state := &chainState{home: opened}
+	var err error
+	state.ledger, err = ledger.Open(ledger.Config{
+		Directory: opened.GetPath(home.LedgerDirectory), Network: opened.Network, Verifier: verifier,
+		GenesisAccounts: genesis.ReadAccounts(opened.GetPath(genesis.AccountsFileName), opened.Genesis.Accounts),
+		GenesisCount:    opened.Genesis.Accounts.Count, BeforeFlush: state.syncStore,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the ledger in %s: %w", opened.GetPath(home.LedgerDirectory), err)
+	}
+	return state, nil
+}
+
+// openStore completes storeConfig from the home and replays the stored blocks into its executor.
+func (s *chainState) openStore(storeConfig history.Config) (*history.Store, error) {
+	storeConfig.FS, storeConfig.Directory, storeConfig.Network = storage.OSFS{}, s.home.GetPath(home.BlocksDirectory), s.home.Network
+	storeConfig.DiskCap, storeConfig.Archive = int64(s.home.Config.Storage.DiskCap), s.home.Config.Storage.Archive
+	store, err := history.Open(storeConfig)
+	if err != nil {
+		return nil, fmt.Errorf("open the block store in %s: %w", storeConfig.Directory, err)
+	}
+	s.store.Store(store)
+	return store, nil
+}
+
+func (s *chainState) syncStore() error {
+	if store := s.store.Load(); store != nil {
+		return store.Sync()
+	}
+	return nil
+}
+
+// Close closes the ledger first, because its flushes use the store.
+func (s *chainState) Close() error {
+	err := s.ledger.Close()
+	if store := s.store.Load(); store != nil {
+		err = errors.Join(err, store.Sync(), store.Close())
+	}
+	return err
+}

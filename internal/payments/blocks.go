@@ -1,0 +1,185 @@
+package payments
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
+	"github.com/bulrush-network/bulrush/internal/transfer"
+)
+
+const (
+	// cacheCapacity limits a blockCache, in transfers. One costs 33 bytes, and 64 more with the Merkle tree.
+	cacheCapacity = 32768
+	// blockOverhead is the size of an empty block in a blockCache, in transfers.
+	blockOverhead = 64
+)
+
+// orderedBlock holds the ids and outcomes of one executed block. Once shared it is immutable.
+type orderedBlock struct {
+	// header has no Entries and no Threshold.
+	header   api.Block
+	ids      []chain.Hash
+	outcomes []transfer.Outcome
+
+	treeOnce sync.Once
+	tree     *transfer.Tree
+	// commit is a copy for results, so that they do not keep the block in memory.
+	commit *chain.Commit
+}
+
+func buildHeader(block *chain.Block, commit chain.Commit) api.Block {
+	return api.Block{Commit: commit, Era: block.Era, Round: block.Round, Proposer: block.Proposer}
+}
+
+func newOrderedBlock(block *chain.Block, commit chain.Commit) *orderedBlock {
+	return &orderedBlock{
+		header: buildHeader(block, commit),
+		ids:    make([]chain.Hash, 0, commit.OutcomeCount), outcomes: make([]transfer.Outcome, 0, commit.OutcomeCount),
+	}
+}
+
+// addEntry appends a payload entry unless execution dropped it.
+func (b *orderedBlock) addEntry(id chain.Hash, outcome byte) {
+	if outcome != ledger.Dropped {
+		b.ids, b.outcomes = append(b.ids, id), append(b.outcomes, transfer.Outcome(outcome))
+	}
+}
+
+// buildResult returns the final result of the entry at index, without its threshold.
+func (b *orderedBlock) buildResult(index uint32, withInclusion bool) api.Result {
+	result := api.Result{ID: b.ids[index], Status: api.StatusFinal, Outcome: b.outcomes[index], Height: b.header.Commit.Height, Index: index}
+	if withInclusion {
+		b.treeOnce.Do(func() {
+			leaves := make([]chain.Hash, len(b.ids))
+			for position, id := range b.ids {
+				leaves[position] = transfer.HashLeaf(id, b.outcomes[position])
+			}
+			b.tree, b.commit = transfer.BuildTree(leaves), new(b.header.Commit)
+		})
+		result.Inclusion = api.Inclusion{Commit: b.commit, Path: b.tree.GetPath(int(index))}
+	}
+	return result
+}
+
+// blockCache keeps the blocks that were put last. The zero value is ready to use.
+type blockCache struct {
+	mutex    sync.Mutex
+	byHeight map[chain.Height]*orderedBlock
+	order    []chain.Height
+	size     int
+}
+
+func (c *blockCache) get(height chain.Height) *orderedBlock {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.byHeight[height]
+}
+
+func (c *blockCache) getSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.size
+}
+
+func (c *blockCache) put(block *orderedBlock) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	height := block.header.Commit.Height
+	if c.byHeight == nil {
+		c.byHeight = map[chain.Height]*orderedBlock{}
+	} else if c.byHeight[height] != nil {
+		return
+	}
+	c.byHeight[height], c.order = block, append(c.order, height)
+	for c.size += len(block.ids) + blockOverhead; c.size > cacheCapacity && len(c.order) > 1; c.order = c.order[1:] {
+		c.size -= len(c.byHeight[c.order[0]].ids) + blockOverhead
+		delete(c.byHeight, c.order[0])
+	}
+}
+
+func (s *Service) getStoredRange() (earliest, last chain.Height) {
+	return max(s.store.GetEarliestHeight(), 1), s.store.GetLastCommit().Height
+}
+
+// checkRetained returns an *api.PrunedError if the block at height is deleted.
+func (s *Service) checkRetained(height chain.Height) error {
+	if earliest, _ := s.getStoredRange(); height < earliest {
+		return &api.PrunedError{EarliestHeight: earliest}
+	}
+	return nil
+}
+
+// translateStoreError turns the store's sentinel errors into those of package api.
+func (s *Service) translateStoreError(err error) error {
+	switch {
+	case errors.Is(err, history.ErrPruned):
+		earliest, _ := s.getStoredRange()
+		return &api.PrunedError{EarliestHeight: earliest}
+	case errors.Is(err, history.ErrNotFound):
+		return fmt.Errorf("%w: %w", api.ErrNotFound, err)
+	}
+	return err
+}
+
+// readTransfers reads and decodes the stored block at height.
+func (s *Service) readTransfers(height chain.Height) (*history.Record, []ledger.OrderedTransfer, error) {
+	record, err := s.store.ReadRecord(height)
+	if err != nil {
+		return nil, nil, s.translateStoreError(err)
+	}
+	transfers, err := s.config.Ledger.DecodeOrdered(record.Payload, record.Outcomes)
+	if err != nil {
+		return nil, nil, fmt.Errorf("decode the stored block at height %d: %w", height, err)
+	}
+	return record, transfers, nil
+}
+
+func (s *Service) findCachedBlock(height chain.Height) *orderedBlock {
+	if block := s.recentBlocks.get(height); block != nil {
+		return block
+	}
+	return s.loadedBlocks.get(height)
+}
+
+// loadBlock returns the block at height from a cache or from the store.
+func (s *Service) loadBlock(height chain.Height) (*orderedBlock, error) {
+	if block := s.findCachedBlock(height); block != nil {
+		return block, nil
+	}
+	record, transfers, err := s.readTransfers(height)
+	if err != nil {
+		return nil, err
+	}
+	block := newOrderedBlock(record.Block, record.Commit)
+	for index := range transfers {
+		block.addEntry(transfers[index].ID, byte(transfers[index].Outcome))
+	}
+	s.loadedBlocks.put(block)
+	return block, nil
+}
+
+func (s *Service) visitIDs(height chain.Height, visit func(*blockindex.Key)) error {
+	block, err := s.loadBlock(height)
+	if err != nil {
+		return err
+	}
+	for index := range block.ids {
+		visit((*blockindex.Key)(&block.ids[index]))
+	}
+	return nil
+}
+
+func (s *Service) visitAddresses(height chain.Height, visit func(*blockindex.Key)) error {
+	_, transfers, err := s.readTransfers(height)
+	for index := range transfers {
+		visit((*blockindex.Key)(&transfers[index].Sender))
+		visit((*blockindex.Key)(&transfers[index].Recipient))
+	}
+	return err
+}

@@ -1,0 +1,168 @@
+package payments
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/application"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/ledger"
+	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/transfer"
+)
+
+const (
+	testTimeout    = 30 * time.Second
+	testAccounts   = 3000
+	indexDirectory = "/index"
+)
+
+// testNode is a Service over a real ledger and block store. The test plays the replica.
+type testNode struct {
+	*Service
+	tb         testing.TB
+	network    *chain.Network
+	fileSystem *storage.MemFS
+	isArchive  bool
+}
+
+func newTestNode(tb testing.TB, isArchive bool) *testNode {
+	node := &testNode{tb: tb, network: pooltest.NewNetwork(tb, 4), fileSystem: storage.NewMemFS(1), isArchive: isArchive}
+	node.open()
+	tb.Cleanup(func() { node.close() })
+	return node
+}
+
+// open starts from a genesis ledger, so the store replays every block.
+func (n *testNode) open() {
+	verifier := new(pooltest.Verifier)
+	n.Service = New(Config{
+		Network: n.network, Ledger: pooltest.OpenLedger(n.tb, n.network, verifier, testAccounts), Verifier: verifier,
+		FS: n.fileSystem, Directory: indexDirectory, DiskCap: 1 << 20, Archive: n.isArchive,
+	})
+	store, err := history.Open(history.Config{
+		FS: n.fileSystem, Directory: "/blocks", Network: n.network, Executor: n.GetApplication(),
+		DiskCap: 1 << 30, Archive: n.isArchive, ReservedBytes: n.GetDiskUsage, Observer: n.Service,
+	})
+	n.check(err)
+	n.check(n.Start(store))
+	n.OnFinality(new(chain.FinalHeights))
+	n.OnState(replica.StateVoting)
+}
+
+func (n *testNode) close() {
+	n.check(errors.Join(n.Close(), n.store.Sync(), n.store.Close()))
+}
+
+func (n *testNode) restart() {
+	n.close()
+	n.open()
+}
+
+func (n *testNode) check(err error) {
+	n.tb.Helper()
+	if err != nil {
+		n.tb.Fatal(err)
+	}
+}
+
+func (n *testNode) appendPayload(payload application.Payload) chain.Commit {
+	n.tb.Helper()
+	commit, err := n.store.Append(pooltest.NewBlock(n.store.GetLastCommit(), payload.GetBytes()), payload)
+	n.check(err)
+	return commit
+}
+
+// appendTransfers executes the block of another leader.
+func (n *testNode) appendTransfers(transfers ...transfer.Transfer) chain.Commit {
+	return n.appendPayload(pooltest.BuildPayload(n.tb, n.config.Ledger, transfers...))
+}
+
+// appendOwnBlock executes a block with the pool's transfers.
+func (n *testNode) appendOwnBlock() *ledger.Payload {
+	payload, _ := n.GetApplication().BuildPayload(nil)
+	n.appendPayload(payload)
+	return payload.(*ledger.Payload)
+}
+
+// reportFinal reports every executed block as final at threshold.
+func (n *testNode) reportFinal(threshold chain.Percent) {
+	var heights chain.FinalHeights
+	heights.Raise(n.store.GetLastCommit().Height, threshold)
+	n.OnFinality(&heights)
+}
+
+// pendingResults collects the results of one submission.
+type pendingResults struct {
+	tb      testing.TB
+	results chan api.Result
+}
+
+func (n *testNode) submitRequest(ctx context.Context, request api.SubmitRequest) *pendingResults {
+	pending := &pendingResults{n.tb, make(chan api.Result, 2*len(request.Transfers))}
+	n.Submit(ctx, &request, func(results []api.Result) {
+		for _, result := range results {
+			pending.results <- result
+		}
+	})
+	return pending
+}
+
+func (n *testNode) submit(threshold chain.Percent, transfers ...transfer.Transfer) *pendingResults {
+	return n.submitRequest(context.Background(), api.SubmitRequest{
+		Transfers: transfers, Threshold: threshold, Timeout: 2 * testTimeout, WithInclusion: true, ConnectionID: 1,
+	})
+}
+
+func (p *pendingResults) receiveResult() api.Result {
+	p.tb.Helper()
+	select {
+	case result := <-p.results:
+		return result
+	case <-time.After(testTimeout):
+		p.tb.Fatal("no result was delivered")
+		return api.Result{}
+	}
+}
+
+func (p *pendingResults) expectResult(status api.Status, reason api.Reason) api.Result {
+	p.tb.Helper()
+	result := p.receiveResult()
+	if result.Status != status || result.Reason != reason {
+		p.tb.Fatalf("the result is %+v, expected status %q and reason %q", result, status, reason)
+	}
+	return result
+}
+
+// expectWithheld waits until the dispatcher holds a settlement, and fails if it delivered a result.
+func (n *testNode) expectWithheld(pending *pendingResults) {
+	n.tb.Helper()
+	waitUntil(n.tb, n.waiters.hasSettlements.Load)
+	select {
+	case result := <-pending.results:
+		n.tb.Fatalf("the result %+v was delivered before its threshold", result)
+	case <-time.After(20 * time.Millisecond):
+	}
+}
+
+func waitUntil(tb testing.TB, condition func() bool) {
+	tb.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			tb.Fatal("the condition did not become true")
+		}
+	}
+}
+
+func checkUnavailable(tb testing.TB, err error, expected api.Reason) {
+	tb.Helper()
+	if unavailable, found := errors.AsType[*api.UnavailableError](err); !found || unavailable.Reason != expected {
+		tb.Errorf("the error is %v, expected unavailable with reason %q", err, expected)
+	}
+}

@@ -1,0 +1,327 @@
+package payments
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
+)
+
+const (
+	// briefTimeout limits the wait for an executed block to be reported or indexed.
+	briefTimeout = 3 * time.Second
+	// readerConnectionID is the one budget share of all reads. Connection ids start at 1.
+	readerConnectionID = 0
+	// queryItemCount is the cost limit of one query step in a budget.
+	queryItemCount = 16
+	// budgetRetryDelay is the delay of a read while the query budget is used up.
+	budgetRetryDelay = 20 * time.Millisecond
+	// recentBlockCount is the number of blocks that a look-up tries first, usually without a file read.
+	recentBlockCount = 64
+	// maxCandidateHeights is far above the number of 40-bit hash collisions that one id can have.
+	maxCandidateHeights = 64
+	// maxScannedTransfers ends a page of history early, to bound its cost.
+	maxScannedTransfers = 1 << 18
+)
+
+var errIndexIncomplete = &api.UnavailableError{Reason: api.ReasonCatchingUp}
+
+// runQuery runs work, which reads stored blocks, as soon as the query budget allows.
+func (s *Service) runQuery(ctx context.Context, work func() error) (err error) {
+	for !s.queryBudget.Run(readerConnectionID, queryItemCount, func() { err = work() }) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(budgetRetryDelay):
+		}
+	}
+	return err
+}
+
+// waitBriefly runs wait for at most briefTimeout, and returns expired if that is too short.
+func waitBriefly(ctx context.Context, expired error, wait func(context.Context) error) error {
+	waitContext, cancel := context.WithTimeout(ctx, briefTimeout)
+	defer cancel()
+	err := wait(waitContext)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return expired
+	}
+	return err
+}
+
+func waitForIndex(ctx context.Context, index *blockindex.Index, from, through chain.Height) error {
+	return waitBriefly(ctx, errIndexIncomplete, func(ctx context.Context) error { return index.WaitUntilCovered(ctx, from, through) })
+}
+
+// findTransfer returns the result of id, without its threshold, or a zero result
+// if no stored block up to through has it.
+func (s *Service) findTransfer(id chain.Hash, through chain.Height, withInclusion bool) (api.Result, error) {
+	recentHeight := through - min(through, recentBlockCount)
+	for _, searched := range [...]struct{ from, through chain.Height }{{recentHeight + 1, through}, {1, recentHeight}} {
+		heights, isComplete := s.transferIndex.FindHeights((*blockindex.Key)(&id), searched.from, searched.through, maxCandidateHeights)
+		for _, height := range heights {
+			block, err := s.loadBlock(height)
+			if _, isPruned := errors.AsType[*api.PrunedError](err); isPruned {
+				continue
+			} else if err != nil {
+				return api.Result{}, err
+			}
+			if index := slices.Index(block.ids, id); index >= 0 {
+				return block.buildResult(uint32(index), withInclusion), nil
+			}
+		}
+		if !isComplete {
+			return api.Result{}, errIndexIncomplete
+		}
+	}
+	return api.Result{}, nil
+}
+
+// LookupTransfer implements api.DataBackend.
+func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold chain.Percent, withInclusion bool) (api.Result, error) {
+	if err := s.report.Load().checkReadable(); err != nil {
+		return api.Result{}, err
+	}
+	pending := api.Result{ID: id, Status: api.StatusUnknown, Reason: api.ReasonPending}
+	isQueued, executedHeight := s.pool.Contains(id)
+	if isQueued {
+		return pending, nil
+	}
+	var result api.Result
+	err := waitForIndex(ctx, s.transferIndex, executedHeight, executedHeight)
+	if err == nil {
+		err = s.runQuery(ctx, func() (err error) {
+			result, err = s.findTransfer(id, executedHeight, withInclusion)
+			return err
+		})
+	}
+	if err != nil {
+		return api.Result{}, err
+	}
+	if result.Status != api.StatusFinal {
+		return api.Result{}, fmt.Errorf("transfer %s: %w", id, api.ErrNotFound)
+	}
+	if result.Threshold = s.report.Load().heights.GetThreshold(result.Height); result.Threshold < threshold {
+		return pending, nil
+	}
+	return result, nil
+}
+
+// GetAccount implements api.DataBackend. It reads the executed state and waits
+// until that height is final at the node's threshold.
+func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.Account, error) {
+	state, err := s.config.Ledger.GetAccount(address)
+	if err != nil {
+		return api.Account{}, &api.UnavailableError{Reason: api.ReasonHalted}
+	}
+	if err := waitBriefly(ctx, &api.UnavailableError{Reason: api.ReasonNoQuorum}, func(ctx context.Context) error {
+		return s.WaitUntilFinal(ctx, state.Height, s.config.Threshold)
+	}); err != nil {
+		return api.Account{}, err
+	}
+	return api.Account{Exists: state.Exists, Balance: state.Balance, Nonce: state.Nonce, Height: state.Height}, nil
+}
+
+// ListAccountTransfers implements api.DataBackend. While an archive has not filled
+// its gaps, a request from below its earliest height gets an *api.PrunedError.
+func (s *Service) ListAccountTransfers(ctx context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
+	if s.accountIndex == nil {
+		return api.HistoryPage{}, fmt.Errorf("account history needs storage.archive = true: %w", api.ErrUnsupported)
+	}
+	current := s.report.Load()
+	if err := current.checkReadable(); err != nil {
+		return api.HistoryPage{}, err
+	}
+	from, through := max(request.From.Height, 1), current.heights[s.config.Threshold]
+	if err := s.checkRetained(from); err != nil {
+		return api.HistoryPage{}, err
+	}
+	if err := waitForIndex(ctx, s.accountIndex, from, through); err != nil {
+		return api.HistoryPage{}, err
+	}
+	// The block at From may have no entry left, and one more shows whether a next page exists.
+	heightLimit := request.Limit + 2
+	heights, isComplete := s.accountIndex.FindHeights((*blockindex.Key)(&request.Address), from, through, heightLimit)
+	if !isComplete {
+		return api.HistoryPage{}, errIndexIncomplete
+	}
+	var page api.HistoryPage
+	scannedCount := 0
+	for position, height := range heights {
+		if len(page.Entries) == request.Limit || scannedCount >= maxScannedTransfers || position == heightLimit-1 {
+			page.Next = &api.Position{Height: height}
+			break
+		}
+		var transfers []ledger.OrderedTransfer
+		if err := s.runQuery(ctx, func() (err error) {
+			_, transfers, err = s.readTransfers(height)
+			return err
+		}); err != nil {
+			return api.HistoryPage{}, err
+		}
+		if scannedCount += len(transfers); !fillPage(&page, &request, height, transfers) {
+			break
+		}
+	}
+	return page, nil
+}
+
+// fillPage appends the matching transfers of one block. It sets page.Next and returns false if one does not fit.
+func fillPage(page *api.HistoryPage, request *api.HistoryRequest, height chain.Height, transfers []ledger.OrderedTransfer) bool {
+	for index := range transfers {
+		ordered, position := &transfers[index], api.Position{Height: height, Index: uint32(index)}
+		if (ordered.Sender != request.Address && ordered.Recipient != request.Address) || (height == request.From.Height && position.Index < request.From.Index) {
+			continue
+		}
+		if len(page.Entries) == request.Limit {
+			page.Next = new(position)
+			return false
+		}
+		page.Entries = append(page.Entries, api.HistoryEntry{Entry: api.Entry{ID: ordered.ID, Outcome: ordered.Outcome, Transfer: new(ordered.Transfer)}, Position: position})
+	}
+	return true
+}
+
+// GetFinalHeight implements api.DataBackend.
+func (s *Service) GetFinalHeight(threshold chain.Percent) chain.Height {
+	return s.report.Load().heights[threshold]
+}
+
+// WaitUntilFinal implements api.DataBackend. It returns an *api.UnavailableError
+// as soon as the node stops answering reads, so that a stream moves to another node.
+func (s *Service) WaitUntilFinal(ctx context.Context, height chain.Height, threshold chain.Percent) error {
+	return s.waitForReport(ctx, func(current *report) bool { return current.heights[threshold] >= height })
+}
+
+// getReachedThreshold returns the threshold of a stored block that may be shown at threshold.
+func (s *Service) getReachedThreshold(height chain.Height, threshold chain.Percent) (chain.Percent, error) {
+	current := s.report.Load()
+	if err := current.checkReadable(); err != nil {
+		return 0, err
+	}
+	if err := s.checkRetained(height); err != nil {
+		return 0, err
+	}
+	if finalHeight := current.heights[threshold]; height > finalHeight {
+		return 0, fmt.Errorf("block %d is above the height %d that is final at %d%%: %w", height, finalHeight, threshold, api.ErrNotFound)
+	}
+	return current.heights.GetThreshold(height), nil
+}
+
+// ReadBlockHeader implements api.DataBackend.
+func (s *Service) ReadBlockHeader(ctx context.Context, height chain.Height, threshold chain.Percent) (*api.Block, error) {
+	reached, err := s.getReachedThreshold(height, threshold)
+	if err != nil {
+		return nil, err
+	}
+	var header api.Block
+	if cached := s.findCachedBlock(height); cached != nil {
+		header = cached.header
+	} else if err := s.runQuery(ctx, func() error {
+		record, err := s.store.ReadRecord(height)
+		if err == nil {
+			header = buildHeader(record.Block, record.Commit)
+		}
+		return s.translateStoreError(err)
+	}); err != nil {
+		return nil, err
+	}
+	header.Threshold = reached
+	return &header, nil
+}
+
+// ReadBlock implements api.DataBackend.
+func (s *Service) ReadBlock(ctx context.Context, height chain.Height, threshold chain.Percent, withTransfers bool) (*api.Block, error) {
+	reached, err := s.getReachedThreshold(height, threshold)
+	if err != nil {
+		return nil, err
+	}
+	var block api.Block
+	if cached := s.findCachedBlock(height); cached != nil && (!withTransfers || len(cached.ids) == 0) {
+		block = cached.header
+		block.Entries = make([]api.Entry, len(cached.ids))
+		for index, id := range cached.ids {
+			block.Entries[index] = api.Entry{ID: id, Outcome: cached.outcomes[index]}
+		}
+	} else if err := s.runQuery(ctx, func() error {
+		record, transfers, err := s.readTransfers(height)
+		if err != nil {
+			return err
+		}
+		block = buildHeader(record.Block, record.Commit)
+		block.Entries = make([]api.Entry, len(transfers))
+		for index := range transfers {
+			if block.Entries[index] = (api.Entry{ID: transfers[index].ID, Outcome: transfers[index].Outcome}); withTransfers {
+				block.Entries[index].Transfer = &transfers[index].Transfer
+			}
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	block.Threshold = reached
+	return &block, nil
+}
+
+// WaitForCommitChain implements api.DataBackend.
+func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent) (*api.CommitChain, error) {
+	var certificate *chain.Certificate
+	var findErr error
+	if err := s.waitForReport(ctx, func(current *report) bool {
+		if certificate = current.certificates[threshold]; height != 0 {
+			if findErr = s.checkRetained(height); findErr == nil {
+				certificate, findErr = s.store.FindCertificate(height, threshold)
+			}
+		}
+		if findErr != nil {
+			return !errors.Is(findErr, history.ErrNotFound)
+		}
+		return certificate != nil && certificate.Commit.Height <= current.heights[1]
+	}); err != nil {
+		return nil, err
+	}
+	if findErr != nil {
+		return nil, s.translateStoreError(findErr)
+	}
+	commitChain := &api.CommitChain{Certificate: certificate}
+	if height == 0 {
+		return commitChain, nil
+	}
+	length := certificate.Commit.Height - height
+	if length > api.MaxCommitChainLength {
+		return nil, fmt.Errorf("the nearest certificate with threshold %d%% is %d blocks above height %d, expected at most %d: %w",
+			threshold, length, height, api.MaxCommitChainLength, api.ErrNotFound)
+	}
+	commitChain.Commits = make([]chain.Commit, length)
+	if err := s.readCommits(ctx, height, commitChain.Commits); err != nil {
+		return nil, err
+	}
+	return commitChain, nil
+}
+
+// readCommits fills commits from height upward. The proofs of new blocks need no budget.
+func (s *Service) readCommits(ctx context.Context, height chain.Height, commits []chain.Commit) error {
+	for ; len(commits) > 0; height, commits = height+1, commits[1:] {
+		cached := s.recentBlocks.get(height)
+		if cached == nil {
+			break
+		}
+		commits[0] = cached.header.Commit
+	}
+	if len(commits) == 0 {
+		return nil
+	}
+	return s.runQuery(ctx, func() (err error) {
+		for index := 0; index < len(commits) && err == nil; index++ {
+			commits[index], err = s.store.ReadCommit(height + chain.Height(index))
+		}
+		return s.translateStoreError(err)
+	})
+}

@@ -1,0 +1,302 @@
+// Package payments connects the ledger, the pool and the block store, and
+// implements api.DataBackend on them.
+//
+// Invariants:
+//
+//  1. A client sees a block, an outcome or an account only after OnFinality covers its height.
+//  2. A node that is catching up or halted answers no read.
+//  3. The loop only queues events. Look-ups, Merkle paths and deliveries run on other goroutines.
+package payments
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/application"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/ledger"
+	"github.com/bulrush-network/bulrush/internal/mempool"
+	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
+	"github.com/bulrush-network/bulrush/internal/payments/notify"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+const (
+	// segmentsPerDiskCap keeps one index file, the unit of pruning, small against the disk cap.
+	segmentsPerDiskCap = 128
+	// archiveSegmentBytes limits one index file of an archive node.
+	archiveSegmentBytes = 8 << 30
+)
+
+// Config configures a Service.
+type Config struct {
+	Network  *chain.Network
+	Ledger   *ledger.Ledger
+	Verifier chain.Verifier
+	// FS and Directory hold the indexes, which are rebuilt from the blocks if they are lost.
+	FS        storage.FS
+	Directory string
+	DiskCap   int64
+	// Archive adds the index of each account's transfers.
+	Archive bool
+	// Threshold is the threshold that account reads and account histories wait for.
+	Threshold chain.Percent
+	// OnPending, if set, is called from any goroutine when the pool becomes non-empty. It must not block.
+	OnPending func()
+	Logger    *slog.Logger
+}
+
+// Stats describes a Service. Fields that end in Total only grow.
+type Stats struct {
+	Pool mempool.Stats
+	// TransferIndex maps ids to blocks. AccountIndex is zero unless the node is an archive.
+	TransferIndex, AccountIndex blockindex.Stats
+	// WaiterCount is the number of submitted transfers whose clients wait for a result.
+	WaiterCount int
+	// CachedTransfers is the size of the block caches.
+	CachedTransfers int
+	// FinalTotal, UnknownTotal and RefusedTotals count the delivered results.
+	FinalTotal, UnknownTotal uint64
+	RefusedTotals            map[api.Reason]uint64
+}
+
+// Service is the payments side of a node. Use it in this order: New, history.Open
+// with GetApplication as the executor, Start, any other method, Close.
+type Service struct {
+	config      Config
+	pool        *mempool.Pool
+	application application.Application
+	// queryBudget limits the time for reading and decoding stored blocks.
+	queryBudget *mempool.Budget
+	waiters     *waiterSet
+	// recentBlocks is filled by the loop and loadedBlocks by queries, so a scan does not evict new blocks.
+	recentBlocks, loadedBlocks blockCache
+
+	store                       *history.Store
+	transferIndex, accountIndex *blockindex.Index
+
+	report atomic.Pointer[report]
+	// reportChanged is broadcast after each change of report.
+	reportChanged notify.Broadcaster
+	reportMutex   sync.Mutex
+}
+
+// report is what the replica has told this service. A published value is immutable.
+type report struct {
+	heights chain.FinalHeights
+	// certificates[t] is the latest certificate with at least threshold t.
+	certificates [chain.MaxThreshold + 1]*chain.Certificate
+	// refusalReason is empty while the node takes transfers.
+	refusalReason api.Reason
+	// hasHeights is set by the first OnFinality. Until then the disk may be an old one.
+	hasHeights bool
+}
+
+// getUnavailableReason returns why the node must not answer reads, or "".
+func (r *report) getUnavailableReason() api.Reason {
+	if !r.hasHeights || r.refusalReason == api.ReasonCatchingUp || r.refusalReason == api.ReasonHalted {
+		return cmp.Or(r.refusalReason, api.ReasonCatchingUp)
+	}
+	return ""
+}
+
+// checkReadable returns an *api.UnavailableError if the node must not answer reads.
+func (r *report) checkReadable() error {
+	if reason := r.getUnavailableReason(); reason != "" {
+		return &api.UnavailableError{Reason: reason}
+	}
+	return nil
+}
+
+var (
+	_ api.DataBackend  = (*Service)(nil)
+	_ history.Observer = (*Service)(nil)
+)
+
+// New returns a service that is catching up until its first OnFinality and OnState.
+func New(config Config) *Service {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Threshold == 0 {
+		config.Threshold = chain.NetworkThreshold
+	}
+	service := &Service{config: config, queryBudget: mempool.NewBudget(time.Now)}
+	service.pool = mempool.New(mempool.Config{
+		Network: config.Network, Ledger: config.Ledger, Verifier: config.Verifier,
+		Budget: mempool.NewBudget(time.Now), OnPending: config.OnPending,
+	})
+	service.application = &paymentApplication{Executor: config.Ledger, Pool: service.pool, service: service}
+	service.report.Store(&report{refusalReason: api.ReasonCatchingUp})
+	service.waiters = newWaiterSet(func() *chain.FinalHeights { return &service.report.Load().heights })
+	return service
+}
+
+// GetApplication returns the ledger and the pool, for the block store and the replica.
+func (s *Service) GetApplication() application.Application { return s.application }
+
+// Start opens the indexes over store and starts the background goroutines.
+func (s *Service) Start(store *history.Store) (err error) {
+	s.store = store
+	if s.transferIndex, err = s.openIndex("transfers", s.visitIDs); err != nil {
+		return err
+	}
+	if s.config.Archive {
+		if s.accountIndex, err = s.openIndex("accounts", s.visitAddresses); err != nil {
+			return errors.Join(err, s.Close())
+		}
+	}
+	if certificate := store.GetLatestCertificate(); certificate != nil {
+		s.OnCertificate(certificate)
+	}
+	s.waiters.start()
+	return nil
+}
+
+func (s *Service) openIndex(name string, visitKeys func(chain.Height, func(*blockindex.Key)) error) (*blockindex.Index, error) {
+	maxSegmentBytes := s.config.DiskCap / segmentsPerDiskCap
+	if s.config.Archive || s.config.DiskCap <= 0 {
+		maxSegmentBytes = archiveSegmentBytes
+	}
+	return blockindex.Open(blockindex.Config{
+		FS: s.config.FS, Directory: filepath.Join(s.config.Directory, name), ChainID: s.config.Network.ChainID,
+		GetRange: s.getStoredRange, VisitKeys: visitKeys,
+		MaxSegmentBytes: maxSegmentBytes, KeepsPruned: s.config.Archive, Logger: s.config.Logger,
+	})
+}
+
+func (s *Service) forEachIndex(visit func(index *blockindex.Index)) {
+	for _, index := range [...]*blockindex.Index{s.transferIndex, s.accountIndex} {
+		if index != nil {
+			visit(index)
+		}
+	}
+}
+
+// Close answers every waiting client with unknown and closes the indexes. It
+// must precede the closing of the store and the ledger.
+func (s *Service) Close() (err error) {
+	s.OnState(replica.StateHalted)
+	s.waiters.stop()
+	s.forEachIndex(func(index *blockindex.Index) { err = errors.Join(err, index.Close()) })
+	return err
+}
+
+// GetDiskUsage returns the size of the indexes, for history.Config.ReservedBytes. It does not block.
+func (s *Service) GetDiskUsage() (size int64) {
+	s.forEachIndex(func(index *blockindex.Index) { size += index.GetStats().DiskBytes })
+	return size
+}
+
+// GetStats returns the current Stats. It is safe for concurrent use after Start.
+func (s *Service) GetStats() Stats {
+	stats := s.waiters.getStats()
+	stats.Pool, stats.TransferIndex = s.pool.GetStats(), s.transferIndex.GetStats()
+	stats.CachedTransfers = s.recentBlocks.getSize() + s.loadedBlocks.getSize()
+	if s.accountIndex != nil {
+		stats.AccountIndex = s.accountIndex.GetStats()
+	}
+	return stats
+}
+
+// paymentApplication tells the pool and the waiters about each executed block.
+type paymentApplication struct {
+	application.Executor
+	application.Pool
+	service *Service
+}
+
+// Execute implements application.Executor.
+func (a *paymentApplication) Execute(block *chain.Block, payload application.Payload) (chain.Commit, []byte, error) {
+	commit, outcomes, err := a.Executor.Execute(block, payload)
+	if err != nil {
+		return commit, nil, err
+	}
+	executed := payload.(*ledger.Payload)
+	ordered := newOrderedBlock(block, commit)
+	for index, entries := 0, executed.GetEntries(); index < len(entries); index++ {
+		ordered.addEntry(entries[index].ID, outcomes[index])
+	}
+	a.service.recentBlocks.put(ordered)
+	a.service.waiters.queueRemovals(ordered, a.service.pool.RemoveExecuted(block.Height, executed, outcomes))
+	return commit, outcomes, nil
+}
+
+// OnAppend implements history.Observer.
+func (s *Service) OnAppend(*history.Record) { s.forEachIndex((*blockindex.Index).NotifyChanged) }
+
+// OnRestore implements history.Observer.
+func (s *Service) OnRestore(commit chain.Commit) {
+	s.waiters.queueRemovals(nil, s.pool.RemoveRestored(commit.Height))
+	s.forEachIndex((*blockindex.Index).NotifyChanged)
+}
+
+func (s *Service) updateReport(update func(next *report)) {
+	s.reportMutex.Lock()
+	next := *s.report.Load()
+	update(&next)
+	s.report.Store(&next)
+	s.reportMutex.Unlock()
+	s.reportChanged.Broadcast()
+}
+
+// OnFinality implements a part of replica.Listener. The store must hold every block that heights covers.
+func (s *Service) OnFinality(heights *chain.FinalHeights) {
+	s.updateReport(func(next *report) {
+		next.hasHeights = true
+		for threshold, height := range heights {
+			next.heights[threshold] = max(next.heights[threshold], height)
+		}
+	})
+	s.waiters.notifyFinality()
+}
+
+// OnCertificate implements a part of replica.Listener.
+func (s *Service) OnCertificate(certificate *chain.Certificate) {
+	s.updateReport(func(next *report) {
+		for threshold := range min(certificate.GetThreshold(s.config.Network.Validators), chain.MaxThreshold) + 1 {
+			if latest := next.certificates[threshold]; latest == nil || latest.Commit.Height <= certificate.Commit.Height {
+				next.certificates[threshold] = certificate
+			}
+		}
+	})
+}
+
+// OnState implements a part of replica.Listener.
+func (s *Service) OnState(state replica.State) {
+	s.updateReport(func(next *report) {
+		switch state {
+		case replica.StateVoting, replica.StateObserving:
+			next.refusalReason = ""
+		case replica.StateNoQuorum:
+			next.refusalReason = api.ReasonNoQuorum
+		case replica.StateCatchingUp:
+			next.refusalReason = api.ReasonCatchingUp
+		default:
+			next.refusalReason = api.ReasonHalted
+		}
+	})
+}
+
+// waitForReport waits until isReached is true. It fails as soon as the node must not answer reads.
+func (s *Service) waitForReport(ctx context.Context, isReached func(current *report) bool) error {
+	var unavailable error
+	err := s.reportChanged.WaitUntil(ctx, func() bool {
+		current := s.report.Load()
+		unavailable = current.checkReadable()
+		return unavailable != nil || isReached(current)
+	})
+	if err != nil {
+		return err
+	}
+	return unavailable
+}

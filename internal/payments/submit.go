@@ -1,0 +1,97 @@
+package payments
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/mempool"
+)
+
+// retryDelay is the hint for a retry at this node: a few rounds.
+const retryDelay = 500 * time.Millisecond
+
+// Submit implements api.DataBackend. It answers refused only for a transfer that
+// this process never took, or whose nonce is consumed; in every doubt it answers unknown.
+func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+	start, current := time.Now(), s.report.Load()
+	unavailableReason := current.getUnavailableReason()
+	owner := &submission{deliver: deliver, threshold: request.Threshold, withInclusion: request.WithInclusion}
+	var results []api.Result
+	addResult := func(index int, id chain.Hash, status api.Status, reason api.Reason) {
+		result := api.Result{RequestIndex: index, ID: id, Status: status, Reason: reason}
+		if reason.IsRetryable() {
+			result.RetryAfter = retryDelay
+		}
+		results = append(results, result)
+	}
+
+	decisions := s.pool.Admit(mempool.Submission{
+		Transfers: request.Transfers, ConnectionID: request.ConnectionID, RefusalReason: cmp.Or(unavailableReason, current.refusalReason),
+		OnQueued: func(index int, id chain.Hash) {
+			if unavailableReason != "" {
+				addResult(index, id, api.StatusUnknown, unavailableReason)
+			} else if s.waiters.addWaiter(owner, index, id, true) == nil {
+				addResult(index, id, api.StatusUnknown, api.ReasonOverloaded)
+			}
+		},
+	})
+	var consumedIndexes []int
+	for index := range decisions {
+		switch decision := &decisions[index]; {
+		case decision.Verdict == mempool.VerdictRefused:
+			addResult(index, decision.ID, api.StatusRefused, decision.Reason)
+		case decision.Verdict == mempool.VerdictRefusedAfterExpiry:
+			addResult(index, decision.ID, api.StatusUnknown, decision.Reason)
+		case decision.Verdict == mempool.VerdictConsumed && unavailableReason != "":
+			addResult(index, decision.ID, api.StatusUnknown, unavailableReason)
+		case decision.Verdict == mempool.VerdictConsumed:
+			consumedIndexes = append(consumedIndexes, index)
+		}
+	}
+	s.waiters.deliverResults(owner, results)
+
+	if len(consumedIndexes) > 0 {
+		results = nil
+		waitContext, cancel := context.WithTimeout(ctx, min(request.Timeout, briefTimeout))
+		var settlements []settlement
+		for _, index := range consumedIndexes {
+			decision := &decisions[index]
+			found, reason := s.findConsumed(waitContext, request, decision)
+			switch {
+			case reason != "":
+				addResult(index, decision.ID, api.StatusUnknown, reason)
+			case found.Status == api.StatusFinal:
+				settlements = append(settlements, settleFinal(s.waiters.addWaiter(owner, index, decision.ID, false), found))
+			default:
+				settlements = append(settlements, settleStale(s.waiters.addWaiter(owner, index, decision.ID, false), decision.Account.Height))
+			}
+		}
+		cancel()
+		s.waiters.queueSettlements(s.waiters.deliverSettlements(settlements))
+		s.waiters.deliverResults(owner, results)
+	}
+	s.waiters.armSubmission(ctx, owner, request.Timeout-time.Since(start))
+}
+
+// findConsumed looks for a transfer whose nonce is consumed. It returns the
+// transfer's result, or a zero result if no stored block has it, or the reason
+// why that cannot be decided now.
+func (s *Service) findConsumed(ctx context.Context, request *api.SubmitRequest, decision *mempool.Decision) (result api.Result, reason api.Reason) {
+	height := decision.Account.Height
+	if s.transferIndex.WaitUntilCovered(ctx, height, height) != nil {
+		return result, api.ReasonTimeout
+	}
+	var err error
+	if !s.queryBudget.Run(request.ConnectionID, queryItemCount, func() {
+		result, err = s.findTransfer(decision.ID, height, request.WithInclusion)
+	}) {
+		return result, api.ReasonOverloaded
+	}
+	if err != nil {
+		return result, api.ReasonCatchingUp
+	}
+	return result, ""
+}

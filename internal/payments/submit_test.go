@@ -1,0 +1,240 @@
+package payments
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/mempool"
+	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/proof"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/transfer"
+)
+
+func checkInclusion(t *testing.T, result api.Result) {
+	t.Helper()
+	if err := proof.VerifyInclusion(result.Inclusion.Commit, result.ID, result.Outcome, api.Position{Height: result.Height, Index: result.Index}, result.Inclusion.Path); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestResultWaitsForItsThreshold(t *testing.T) {
+	node := newTestNode(t, false)
+	overdraft := pooltest.NewTransfer(1, 2, pooltest.InitialBalance+1, 0)
+	low, high := node.submit(33, overdraft), node.submit(50, overdraft)
+	// The first entry is dropped, so the index of the overdraft is 1.
+	node.appendTransfers(pooltest.NewTransfer(3, 0, 1, 7), pooltest.NewTransfer(3, 0, 1, 0), overdraft)
+	node.expectWithheld(low)
+	node.reportFinal(40)
+	result := low.expectResult(api.StatusFinal, "")
+	if checkInclusion(t, result); result.Outcome != transfer.InsufficientFunds || result.Height != 1 || result.Index != 1 || result.Threshold != 40 {
+		t.Errorf("the result is %+v, expected insufficient_funds at height 1, index 1 and threshold 40", result)
+	}
+	late := node.submit(50, overdraft)
+	node.expectWithheld(high)
+	node.expectWithheld(late)
+	node.reportFinal(50)
+	high.expectResult(api.StatusFinal, "")
+	late.expectResult(api.StatusFinal, "")
+}
+
+func TestLoserOfADoubleSpendIsToldOnceTheWinnerIsFinal(t *testing.T) {
+	node := newTestNode(t, false)
+	loser, winner := pooltest.NewTransfer(1, 2, 5, 0), pooltest.NewTransfer(1, 3, 5, 0)
+	pending := node.submit(33, loser)
+	node.submit(33, winner).expectResult(api.StatusRefused, api.ReasonNonceConflict)
+	node.appendTransfers(winner)
+	resubmitted := node.submit(33, loser)
+	node.expectWithheld(pending)
+	node.expectWithheld(resubmitted)
+	node.reportFinal(33)
+	pending.expectResult(api.StatusRefused, api.ReasonStaleNonce)
+	resubmitted.expectResult(api.StatusRefused, api.ReasonStaleNonce)
+}
+
+func TestTakenTransferIsNeverRefused(t *testing.T) {
+	node := newTestNode(t, false)
+	final, queued, fresh := pooltest.NewTransfer(1, 0, 1, 0), pooltest.NewTransfer(2, 0, 1, 0), pooltest.NewTransfer(3, 0, 1, 0)
+	node.appendTransfers(final)
+	node.reportFinal(33)
+	node.submitRequest(t.Context(), api.SubmitRequest{Transfers: []transfer.Transfer{queued}, Threshold: 33, Timeout: time.Millisecond}).
+		expectResult(api.StatusUnknown, api.ReasonTimeout)
+
+	for state, reason := range map[replica.State]api.Reason{replica.StateCatchingUp: api.ReasonCatchingUp, replica.StateHalted: api.ReasonHalted} {
+		node.OnState(state)
+		node.submit(33, fresh).expectResult(api.StatusRefused, reason)
+		node.submit(33, queued).expectResult(api.StatusUnknown, reason)
+		node.submit(33, final).expectResult(api.StatusUnknown, reason)
+	}
+	node.OnState(replica.StateNoQuorum)
+	if result := node.submit(33, fresh).expectResult(api.StatusRefused, api.ReasonNoQuorum); result.RetryAfter == 0 {
+		t.Error("the refusal has no retry hint")
+	}
+	node.submit(33, final).expectResult(api.StatusFinal, "")
+	pending := node.submit(33, queued)
+	node.appendOwnBlock()
+	node.reportFinal(33)
+	pending.expectResult(api.StatusFinal, "")
+}
+
+func TestExpiredTransferIsUnknown(t *testing.T) {
+	node := newTestNode(t, false)
+	early := pooltest.NewTransfer(1, 0, 1, 1)
+	pending := node.submit(33, early)
+	for range mempool.ExpiryRounds + 20 {
+		node.appendOwnBlock()
+	}
+	pending.expectResult(api.StatusUnknown, api.ReasonNonceTooHigh)
+	node.OnState(replica.StateNoQuorum)
+	node.submit(33, early).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+}
+
+func TestFinalTransferIsResubmittedAfterRestarts(t *testing.T) {
+	node := newTestNode(t, false)
+	var transfers []transfer.Transfer
+	const blockSize = 500
+	for block := range 100 {
+		transfers = append(transfers, pooltest.NewSequence(block, 0, blockSize)...)
+		node.appendTransfers(transfers[block*blockSize:]...)
+	}
+	for _, losesIndex := range []bool{false, true} {
+		waitUntil(t, func() bool { return node.GetStats().TransferIndex.SegmentCount > 0 })
+		node.close()
+		if losesIndex {
+			node.check(storage.RemoveFiles(node.fileSystem, filepath.Join(indexDirectory, "transfers")))
+		}
+		node.open()
+		node.reportFinal(33)
+		for _, position := range []int{0, 777, len(transfers) - 1} {
+			result := node.submit(33, transfers[position]).expectResult(api.StatusFinal, "")
+			if checkInclusion(t, result); int(result.Height) != 1+position/blockSize || int(result.Index) != position%blockSize {
+				t.Errorf("transfer %d is at height %d and index %d", position, result.Height, result.Index)
+			}
+		}
+		if count := len(node.appendOwnBlock().GetEntries()); count != 0 {
+			t.Errorf("%d final transfers were proposed again", count)
+		}
+	}
+}
+
+func TestCancellationAndCloseReleaseWaiters(t *testing.T) {
+	node := newTestNode(t, false)
+	ctx, cancel := context.WithCancel(t.Context())
+	node.submitRequest(ctx, api.SubmitRequest{Transfers: pooltest.NewSequence(1, 0, 10), Threshold: 33, Timeout: time.Hour})
+	pending := node.submit(33, pooltest.NewTransfer(1, 0, 1, 0))
+	cancel()
+	waitUntil(t, func() bool { return node.GetStats().WaiterCount == 1 })
+	if count := node.GetStats().Pool.ReadyCount; count != 10 {
+		t.Errorf("the pool holds %d transfers after the cancellation, expected 10", count)
+	}
+	node.restart()
+	pending.expectResult(api.StatusUnknown, api.ReasonHalted)
+}
+
+func TestWaitersAreBounded(t *testing.T) {
+	node := newTestNode(t, false)
+	repeated := slices.Repeat(pooltest.NewSequence(0, 0, 1), maxRepeatedWaiters+1)
+	node.submit(66, repeated...).expectResult(api.StatusUnknown, api.ReasonOverloaded)
+	// The threshold 66 is never reached, and new transfers still get their results.
+	for sender := 1; sender <= 3; sender++ {
+		node.submit(66, pooltest.NewSequence(sender, 0, 1000)...)
+		pending := node.submit(33, pooltest.NewTransfer(100+sender, 0, 1, 0))
+		node.appendOwnBlock()
+		node.reportFinal(33)
+		pending.expectResult(api.StatusFinal, "")
+	}
+	waitUntil(t, func() bool { return node.GetStats().WaiterCount <= maxSettlements })
+}
+
+// TestConcurrentClients races resubmissions, double spends and timeouts against
+// execution, and compares every result with the finalized order.
+func TestConcurrentClients(t *testing.T) {
+	const clientCount, requestCount, requestSize, senderCount = 8, 60, 16, 20
+	node := newTestNode(t, false)
+	var clients sync.WaitGroup
+	var results [clientCount][]api.Result
+	for client := range clientCount {
+		clients.Go(func() {
+			random := rand.New(rand.NewPCG(uint64(client), 0))
+			for request := range requestCount {
+				transfers := make([]transfer.Transfer, requestSize)
+				for index := range transfers {
+					transfers[index] = pooltest.NewTransfer(random.IntN(senderCount), 0, random.Uint64N(2), uint64(max(0, request/2-random.IntN(3))))
+				}
+				timeout := time.Duration(1+random.IntN(20_000)) * time.Microsecond
+				pending := node.submitRequest(t.Context(), api.SubmitRequest{Transfers: transfers, Threshold: 33, Timeout: timeout, ConnectionID: uint64(1 + client)})
+				var isAnswered [requestSize]bool
+				for range transfers {
+					result := <-pending.results
+					if isAnswered[result.RequestIndex] || result.ID != pooltest.GetID(transfers[result.RequestIndex]) || result.Height > node.GetFinalHeight(33) {
+						t.Errorf("the result %+v is repeated, for another transfer or not final", result)
+					}
+					isAnswered[result.RequestIndex], results[client] = true, append(results[client], result)
+				}
+			}
+		})
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		clients.Wait()
+		cancel()
+	}()
+	positions := map[chain.Hash]api.Position{}
+	for height, isLast := chain.Height(1), false; !isLast; height++ {
+		isLast = errors.Is(ctx.Err(), context.Canceled)
+		for index, included := range node.appendOwnBlock().GetEntries() {
+			positions[included.ID] = api.Position{Height: height, Index: uint32(index)}
+		}
+		time.Sleep(200 * time.Microsecond)
+		node.reportFinal(33)
+	}
+	for _, result := range slices.Concat(results[:]...) {
+		position, isOrdered := positions[result.ID]
+		if (result.Status == api.StatusFinal && position != api.Position{Height: result.Height, Index: result.Index}) ||
+			(result.Status == api.StatusRefused && result.Reason == api.ReasonStaleNonce && isOrdered) {
+			t.Fatalf("the result %+v contradicts the position %v", result, position)
+		}
+	}
+	stats := node.GetStats()
+	if stats.FinalTotal == 0 || stats.RefusedTotals[api.ReasonStaleNonce] == 0 || stats.WaiterCount != 0 || len(node.waiters.byID)+len(node.waiters.submissions) != 0 {
+		t.Errorf("stats are %+v, expected final and stale results and no waiter", stats)
+	}
+}
+
+// BenchmarkSubmitToFinal times one node that takes, proposes, executes, stores,
+// indexes and answers every transfer with its Merkle path. Signature checks are nearly free.
+func BenchmarkSubmitToFinal(b *testing.B) {
+	const blockSize = 2000
+	node := newTestNode(b, false)
+	var nonce uint64
+	for ; b.Loop(); nonce++ {
+		b.StopTimer()
+		transfers := make([]transfer.Transfer, blockSize)
+		for sender := range transfers {
+			transfers[sender] = pooltest.NewTransfer(sender, sender+1, 1, nonce)
+		}
+		done := make(chan int)
+		b.StartTimer()
+		node.Submit(b.Context(), &api.SubmitRequest{Transfers: transfers, Threshold: 33, Timeout: time.Hour, WithInclusion: true}, func(results []api.Result) {
+			if results[0].Status != api.StatusFinal {
+				b.Fatalf("the result is %+v", results[0])
+			}
+			done <- len(results)
+		})
+		node.appendOwnBlock()
+		node.reportFinal(33)
+		if count := <-done; count != blockSize {
+			b.Fatalf("%d results were delivered, expected %d", count, blockSize)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(nonce*blockSize), "ns/transfer")
+}

@@ -1,0 +1,350 @@
+package payments
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/mempool"
+)
+
+const (
+	// maxRepeatedWaiters is the number of waiters from which a transfer that has one
+	// gets no further one. The pool bounds the first waiters.
+	maxRepeatedWaiters = 32768
+	// maxSettlements limits the results that wait for their threshold. Beyond it the
+	// oldest are answered unknown, so an unreachable threshold cannot fill the memory.
+	maxSettlements = 32768
+)
+
+// submission is one call to Submit.
+type submission struct {
+	deliver       func([]api.Result)
+	threshold     chain.Percent
+	withInclusion bool
+
+	// The waiterSet's mutex guards the remaining fields.
+	waiters   []*waiter
+	openCount int
+	// stopTimers is set once no waiter is added any more.
+	stopTimers func()
+}
+
+// waiter is one transfer of a submission. It gets exactly one result: whoever sets isDone delivers it.
+type waiter struct {
+	submission   *submission
+	id           chain.Hash
+	requestIndex int
+	// previous and next link the waiters of one id while isLinked is set.
+	previous, next *waiter
+	isLinked       bool
+	isDone         atomic.Bool
+}
+
+// settlement is a result that is known, but is withheld until height is final at threshold.
+type settlement struct {
+	waiter    *waiter
+	result    api.Result
+	height    chain.Height
+	threshold chain.Percent
+}
+
+// removalEvent holds the removals that one block caused. block is nil after a snapshot.
+type removalEvent struct {
+	block    *orderedBlock
+	removals []mempool.Removal
+}
+
+// waiterSet delivers the results of submissions:
+//
+//  1. A waiter is linked under its transfer's id while the pool holds the transfer.
+//  2. The loop queues each removal from the pool. The dispatcher goroutine turns it into settlements.
+//  3. The dispatcher delivers the settlements that are final, one call per submission.
+//  4. A timeout or a cancellation ends the submission's remaining waiters at any step.
+type waiterSet struct {
+	getHeights func() *chain.FinalHeights
+
+	mutex       sync.Mutex
+	byID        map[chain.Hash]*waiter
+	submissions map[*submission]struct{}
+	stats       Stats
+	isStopped   bool
+
+	// queueMutex is the only lock here that the loop takes.
+	queueMutex        sync.Mutex
+	queuedEvents      []removalEvent
+	queuedSettlements []settlement
+	// hasSettlements is set before the dispatcher reads the heights, so no finality is missed.
+	hasSettlements atomic.Bool
+	wake, stopped  chan struct{}
+	dispatcher     sync.WaitGroup
+}
+
+func newWaiterSet(getHeights func() *chain.FinalHeights) *waiterSet {
+	return &waiterSet{
+		getHeights: getHeights, byID: map[chain.Hash]*waiter{}, submissions: map[*submission]struct{}{},
+		stats: Stats{RefusedTotals: map[api.Reason]uint64{}}, wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+	}
+}
+
+func (w *waiterSet) start() { w.dispatcher.Go(w.runDispatcher) }
+
+// stop ends the dispatcher and every submission.
+func (w *waiterSet) stop() {
+	w.mutex.Lock()
+	wasStopped, submissions := w.isStopped, slices.Collect(maps.Keys(w.submissions))
+	w.isStopped = true
+	w.mutex.Unlock()
+	if !wasStopped {
+		close(w.stopped)
+	}
+	w.dispatcher.Wait()
+	for _, ended := range submissions {
+		w.endSubmission(ended, api.ReasonHalted)
+	}
+}
+
+func (w *waiterSet) getStats() Stats {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	stats := w.stats
+	stats.RefusedTotals = maps.Clone(stats.RefusedTotals)
+	return stats
+}
+
+// addWaiter returns a new waiter of owner, or nil if there are too many. A linked waiter gets the id's removal.
+func (w *waiterSet) addWaiter(owner *submission, requestIndex int, id chain.Hash, isLinked bool) *waiter {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	added := &waiter{submission: owner, id: id, requestIndex: requestIndex, isLinked: isLinked}
+	if isLinked {
+		if added.next = w.byID[id]; added.next != nil {
+			if w.stats.WaiterCount >= maxRepeatedWaiters {
+				return nil
+			}
+			added.next.previous = added
+		}
+		w.byID[id] = added
+	}
+	owner.waiters = append(owner.waiters, added)
+	owner.openCount++
+	w.stats.WaiterCount++
+	return added
+}
+
+// unlinkWaiter requires the mutex.
+func (w *waiterSet) unlinkWaiter(unlinked *waiter) {
+	if !unlinked.isLinked {
+		return
+	}
+	if unlinked.next != nil {
+		unlinked.next.previous = unlinked.previous
+	}
+	switch {
+	case unlinked.previous != nil:
+		unlinked.previous.next = unlinked.next
+	case unlinked.next != nil:
+		w.byID[unlinked.id] = unlinked.next
+	default:
+		delete(w.byID, unlinked.id)
+	}
+	unlinked.previous, unlinked.next, unlinked.isLinked = nil, nil, false
+}
+
+// claimWaiter reports whether the caller is the one that delivers the result of claimed.
+func (w *waiterSet) claimWaiter(claimed *waiter) bool {
+	if claimed.isDone.Swap(true) {
+		return false
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.unlinkWaiter(claimed)
+	w.stats.WaiterCount--
+	owner := claimed.submission
+	if owner.openCount--; owner.openCount == 0 && owner.stopTimers != nil {
+		owner.stopTimers()
+		delete(w.submissions, owner)
+	}
+	return true
+}
+
+// armSubmission starts the timeout of a submission that has all its waiters.
+func (w *waiterSet) armSubmission(ctx context.Context, armed *submission, timeout time.Duration) {
+	w.mutex.Lock()
+	isStopped := w.isStopped
+	if armed.openCount > 0 && !isStopped {
+		endSubmission := func() { w.endSubmission(armed, api.ReasonTimeout) }
+		timer, stopWatching := time.AfterFunc(timeout, endSubmission), context.AfterFunc(ctx, endSubmission)
+		armed.stopTimers = func() {
+			timer.Stop()
+			stopWatching()
+		}
+		w.submissions[armed] = struct{}{}
+	}
+	w.mutex.Unlock()
+	if isStopped {
+		w.endSubmission(armed, api.ReasonHalted)
+	}
+}
+
+// endSubmission answers the remaining waiters of an armed submission with unknown.
+func (w *waiterSet) endSubmission(ended *submission, reason api.Reason) {
+	var results []api.Result
+	for _, open := range ended.waiters {
+		if w.claimWaiter(open) {
+			results = append(results, api.Result{RequestIndex: open.requestIndex, ID: open.id, Status: api.StatusUnknown, Reason: reason})
+		}
+	}
+	w.deliverResults(ended, results)
+}
+
+// deliverResults counts results and passes them to the client.
+func (w *waiterSet) deliverResults(owner *submission, results []api.Result) {
+	if len(results) == 0 {
+		return
+	}
+	w.mutex.Lock()
+	for index := range results {
+		switch results[index].Status {
+		case api.StatusFinal:
+			w.stats.FinalTotal++
+		case api.StatusUnknown:
+			w.stats.UnknownTotal++
+		default:
+			w.stats.RefusedTotals[results[index].Reason]++
+		}
+	}
+	w.mutex.Unlock()
+	owner.deliver(results)
+}
+
+func (w *waiterSet) queueRemovals(block *orderedBlock, removals []mempool.Removal) {
+	if len(removals) > 0 {
+		w.queueMutex.Lock()
+		w.queuedEvents = append(w.queuedEvents, removalEvent{block, removals})
+		w.queueMutex.Unlock()
+		w.wakeDispatcher()
+	}
+}
+
+func (w *waiterSet) queueSettlements(settlements []settlement) {
+	if len(settlements) > 0 {
+		w.queueMutex.Lock()
+		w.queuedSettlements = append(w.queuedSettlements, settlements...)
+		w.queueMutex.Unlock()
+		w.wakeDispatcher()
+	}
+}
+
+func (w *waiterSet) notifyFinality() {
+	if w.hasSettlements.Load() {
+		w.wakeDispatcher()
+	}
+}
+
+func (w *waiterSet) wakeDispatcher() {
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (w *waiterSet) runDispatcher() {
+	var settlements []settlement
+	for {
+		select {
+		case <-w.wake:
+		case <-w.stopped:
+			return
+		}
+		w.queueMutex.Lock()
+		events := w.queuedEvents
+		settlements = append(settlements, w.queuedSettlements...)
+		w.queuedEvents, w.queuedSettlements = nil, nil
+		w.queueMutex.Unlock()
+		for _, event := range events {
+			for _, removal := range event.removals {
+				for removed := w.popWaiter(removal.ID); removed != nil; removed = w.popWaiter(removal.ID) {
+					settlements = append(settlements, settleRemoval(removed, event.block, removal))
+				}
+			}
+		}
+		w.hasSettlements.Store(true)
+		settlements = w.deliverSettlements(settlements)
+		w.hasSettlements.Store(len(settlements) > 0)
+	}
+}
+
+// popWaiter unlinks and returns one waiter of id, or nil.
+func (w *waiterSet) popWaiter(id chain.Hash) *waiter {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	popped := w.byID[id]
+	if popped != nil {
+		w.unlinkWaiter(popped)
+	}
+	return popped
+}
+
+func settleRemoval(removed *waiter, block *orderedBlock, removal mempool.Removal) settlement {
+	switch removal.Cause {
+	case mempool.CauseExecuted:
+		return settleFinal(removed, block.buildResult(removal.Index, removed.submission.withInclusion))
+	case mempool.CauseSuperseded:
+		return settleStale(removed, block.header.Commit.Height)
+	case mempool.CauseExpired:
+		return settlement{waiter: removed, result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonNonceTooHigh}}
+	default:
+		return settlement{waiter: removed, result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonStaleNonce}}
+	}
+}
+
+func settleFinal(settled *waiter, result api.Result) settlement {
+	return settlement{waiter: settled, result: result, height: result.Height, threshold: settled.submission.threshold}
+}
+
+// settleStale refuses a transfer whose nonce is consumed at height. The node never
+// executes another history, so the refusal needs no more than the network threshold.
+func settleStale(settled *waiter, height chain.Height) settlement {
+	return settlement{
+		waiter: settled, result: api.Result{Status: api.StatusRefused, Reason: api.ReasonStaleNonce},
+		height: height, threshold: min(settled.submission.threshold, chain.NetworkThreshold),
+	}
+}
+
+// deliverSettlements delivers the settlements that are final and returns the others.
+func (w *waiterSet) deliverSettlements(settlements []settlement) []settlement {
+	heights, excessCount := w.getHeights(), len(settlements)-maxSettlements
+	resultsBySubmission := map[*submission][]api.Result{}
+	keptCount := 0
+	for index := range settlements {
+		settled := &settlements[index]
+		result := &settled.result
+		switch {
+		case heights[settled.threshold] >= settled.height:
+			if result.Status == api.StatusFinal {
+				result.Threshold = heights.GetThreshold(settled.height)
+			}
+		case index < excessCount:
+			result = &api.Result{Status: api.StatusUnknown, Reason: api.ReasonOverloaded, RetryAfter: retryDelay}
+		case !settled.waiter.isDone.Load():
+			settlements[keptCount] = *settled
+			keptCount++
+			continue
+		}
+		if owner := settled.waiter.submission; w.claimWaiter(settled.waiter) {
+			result.RequestIndex, result.ID = settled.waiter.requestIndex, settled.waiter.id
+			resultsBySubmission[owner] = append(resultsBySubmission[owner], *result)
+		}
+	}
+	for owner, results := range resultsBySubmission {
+		w.deliverResults(owner, results)
+	}
+	clear(settlements[keptCount:])
+	return settlements[:keptCount]
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/broadcast"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/transport"
+)
+
+const (
+	// maxDirectBytes is the most that a leader sends in total without relays.
+	maxDirectBytes = 384 << 10
+	// prunedShardRounds is the age in rounds at which an incomplete broadcast is dropped.
+	prunedShardRounds = 4
+)
+
+// codeShape is the Reed-Solomon code of one broadcast.
+type codeShape struct{ dataShards, totalShards int }
+
+// chooseShape returns the code for size bytes. Small data takes few shards,
+// because each message costs as much as about 8 KB; large data takes more, so
+// that no relay's uplink limits the round (journal/dissemination.md).
+func chooseShape(size int) codeShape {
+	if size <= 160<<10 {
+		return codeShape{7, 24}
+	}
+	return codeShape{14, 42}
+}
+
+// getGroupCount returns the number of groups into which the receivers are split.
+// Each relay serves one group, and each group gets at least 1.5 times the data.
+func (s codeShape) getGroupCount() int { return max(1, 2*s.totalShards/(3*s.dataShards)) }
+
+// broadcastProposal sends a proposal to every validator: directly if that is cheap, else through relays.
+func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
+	defer r.endStage(StageBroadcast, r.beginStage())
+	encoded := wire.Encode(r.era, proposal)
+	var peers, relays []chain.ValidatorIndex
+	for index, isInactive := range r.core.ListInactive() {
+		if peer := chain.ValidatorIndex(index); peer != r.self && r.isConnected(peer) {
+			if peers = append(peers, peer); !isInactive {
+				relays = append(relays, peer)
+			}
+		}
+	}
+	shape := chooseShape(len(encoded))
+	if len(relays) < shape.totalShards {
+		// A smaller network forms one group, which tolerates the loss of a third of its relays.
+		shape.totalShards = min(len(relays), shape.totalShards/shape.getGroupCount())
+		shape.dataShards = 2 * shape.totalShards / 3
+	}
+	if r.config.Timing.Mode == consensus.ModeFull || len(peers)*len(encoded) <= maxDirectBytes || shape.dataShards < 4 {
+		for _, peer := range peers {
+			r.sendEncoded(peer, encoded)
+		}
+		return
+	}
+	r.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
+	relays = relays[:shape.totalShards]
+	key := broadcast.Key{Era: r.era, Round: proposal.GetUnit().Header.Body.Round, Leader: r.self}
+	shards, err := broadcast.Encode(r.config.Network, r.config.Signer, key, encoded, shape.dataShards, relays, wire.KindShard)
+	if err != nil {
+		r.fail(fmt.Errorf("encode the proposal of round %d: %w", key.Round, err))
+		return
+	}
+	for index, relay := range relays {
+		r.sendEncoded(relay, shards[index])
+	}
+}
+
+func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
+	shard, err := broadcast.DecodeShard(r.config.Network, encoded)
+	if err != nil {
+		r.penalize(transport.PeerID(peer), err)
+		return
+	}
+	key := shard.Key
+	if !r.admitEra(peer, key.Era, wire.KindShard, encoded) || !r.core.ExpectsBroadcast(key.Round, key.Leader) {
+		return
+	}
+	begin := r.beginStage()
+	result, err := r.assembler.Add(shard, peer)
+	if result.Verified {
+		if shard.Relay == r.self {
+			r.relayShard(shard, encoded)
+		}
+		r.core.NoteBroadcast(r.now, key.Round, key.Leader)
+	}
+	r.endStage(StageShards, begin)
+	switch {
+	case errors.Is(err, broadcast.ErrInvalidShard):
+		r.penalize(transport.PeerID(peer), err)
+	case errors.Is(err, broadcast.ErrInconsistent):
+		r.penalize(transport.PeerID(key.Leader), err)
+	case err != nil:
+		r.fail(err)
+	case result.Data != nil:
+		era, message := r.decode(transport.PeerID(key.Leader), result.Data)
+		if proposal, isProposal := message.(*wire.Proposal); isProposal && era == key.Era {
+			r.handleProposal(key.Leader, proposal)
+		}
+	}
+}
+
+// relayShard forwards this node's shard to its group, starting after its own index.
+func (r *Replica) relayShard(shard *broadcast.Shard, encoded []byte) {
+	r.counters.ShardsRelayed++
+	count, groupCount := r.validators.Len(), codeShape{shard.DataShards, shard.TotalShards}.getGroupCount()
+	for offset := 1; offset < count; offset++ {
+		index := (int(r.self) + offset) % count
+		if peer := chain.ValidatorIndex(index); index%groupCount == shard.Index%groupCount && peer != shard.Key.Leader {
+			r.sendEncoded(peer, encoded)
+			r.traffic[shard.Key.Leader].RelayedBytes += uint64(len(encoded))
+		}
+	}
+}
+
+func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Proposal) {
+	if block := proposal.GetUnit().Block; block != nil {
+		r.offerPayload(leader, block.ID, proposal.Payload)
+	}
+	r.inbox = append(r.inbox, inboundMessage{leader, proposal})
+}

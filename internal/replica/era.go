@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/transport"
+)
+
+const (
+	// maxFutureMessages and maxFutureBytes are one peer's budget for messages of the next era.
+	maxFutureMessages = 4
+	maxFutureBytes    = 192 << 10
+	// minCheckpointInterval is the shortest time between checkpoint requests.
+	minCheckpointInterval = 100 * time.Millisecond
+)
+
+type futureMessages struct {
+	messages [][]byte
+	bytes    int
+}
+
+type eraState struct {
+	futureMessages []futureMessages
+	// target is the latest verified checkpoint that catch-up was asked to reach, or nil.
+	target *chain.Checkpoint
+	// peersAhead have claimed a later era than the proven one. One of them is asked at checkpointRequestAt.
+	peersAhead          []chain.ValidatorIndex
+	checkpointRequestAt time.Duration
+}
+
+func getEraAfter(checkpoint *chain.Checkpoint) chain.Era {
+	if checkpoint == nil {
+		return 0
+	}
+	return checkpoint.Block.Era + 1
+}
+
+func (r *Replica) getStoreEra() chain.Era { return getEraAfter(r.config.Store.GetLatestCheckpoint()) }
+
+// getProvenEra returns the highest era for which this node has verified a checkpoint.
+func (r *Replica) getProvenEra() chain.Era { return max(r.getStoreEra(), r.era, getEraAfter(r.target)) }
+
+// createCore replaces the core by an empty one for the era after r.checkpoint.
+func (r *Replica) createCore(wasInactive []bool) {
+	start := r.config.Network.GetEraStart(r.checkpoint)
+	r.era, r.isRunning, r.inbox = start.Era, false, nil
+	r.payloadState = payloadState{payloads: map[chain.Hash]*payloadEntry{}}
+	config := consensus.Config{
+		Network: r.config.Network, Start: start, Self: r.self, Threshold: r.config.Threshold, Timing: r.config.Timing,
+		Host: host{r}, Logger: r.config.Logger.With("era", start.Era), Evidence: r.evidence, WasInactive: wasInactive,
+		Random: r.random, Estimator: r.estimator, Budgets: r.budgets, Counters: &r.counters.Counters,
+	}
+	if r.isValidator && start.Era >= r.firstEra && r.haltReason == "" {
+		config.Signer = r.config.Signer
+	}
+	r.core = consensus.New(config)
+}
+
+// resume starts the core once the start-up query and catch-up are complete.
+func (r *Replica) resume() {
+	if r.err != nil || r.isRunning || !r.isStarted || r.catchUp.IsActive() {
+		return
+	}
+	if r.getStoreEra() < r.era {
+		r.startCatchUp(r.checkpoint)
+		return
+	}
+	// The blocks that catch-up appended are in no log record.
+	if err := r.config.Store.Sync(); err != nil {
+		r.fail(fmt.Errorf("sync the block store: %w", err))
+	} else if r.getStoreEra() > r.era {
+		r.startEra(r.config.Store.GetLatestCheckpoint(), false)
+	} else {
+		r.beginCore(false)
+	}
+}
+
+func (r *Replica) beginCore(isSynchronized bool) {
+	r.isRunning = true
+	for index, standing := range r.core.GetDAG().Start.Standings {
+		if standing.Banned {
+			r.block(chain.ValidatorIndex(index))
+		}
+	}
+	r.core.Begin(r.now, r.config.Store.GetLastCommit(), isSynchronized)
+	for index, waiting := range r.futureMessages {
+		r.futureMessages[index] = futureMessages{}
+		for _, encoded := range waiting.messages {
+			r.handleValidatorMessage(chain.ValidatorIndex(index), encoded)
+		}
+	}
+}
+
+// finishEra makes the checkpoint of the running era durable and starts the next era.
+func (r *Replica) finishEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
+	defer r.endStage(StageEraChange, r.beginStage())
+	if err := r.config.Store.SaveCheckpoint(checkpoint); err != nil {
+		r.fail(fmt.Errorf("save the checkpoint of era %d: %w", checkpoint.Block.Era, err))
+		return
+	}
+	r.startEra(checkpoint, isSynchronized)
+}
+
+// startEra deletes the old DAG from memory and disk, keeps what outlives it, and begins the era after checkpoint.
+func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
+	var wasInactive []bool
+	if isSynchronized {
+		wasInactive = r.core.ListInactive()
+	}
+	graph := r.core.GetDAG()
+	for index := range r.highestHeaders {
+		validator := chain.ValidatorIndex(index)
+		if latest := graph.GetLatest(validator); latest != nil {
+			r.highestHeaders[index] = new(latest.Header)
+		}
+		r.peakForks[index] = max(r.peakForks[index], len(graph.GetForks(validator)))
+	}
+	for _, evidence := range r.core.ListEvidence() {
+		r.addEvidence(evidence)
+	}
+	r.noteHalt()
+	r.raiseCertified(checkpoint.Certificate)
+	r.checkpoint = checkpoint
+	if r.rewriteLog(); r.err != nil {
+		return
+	}
+	r.counters.Eras++
+	r.config.Logger.Info("started era", "era", getEraAfter(checkpoint), "height", checkpoint.Block.Height)
+	r.peersAhead = nil
+	r.createCore(wasInactive)
+	r.beginCore(isSynchronized)
+}
+
+// admitEra reports whether the core takes a message of era now. It keeps a few
+// messages of the next era, and tells a sender in an earlier era that it is behind.
+func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.Kind, encoded []byte) bool {
+	switch {
+	case era > r.era:
+		r.notePeerEra(peer, era)
+		waiting := &r.futureMessages[peer]
+		if r.isRunning && era == r.era+1 && len(waiting.messages) < maxFutureMessages && waiting.bytes+len(encoded) <= maxFutureBytes {
+			waiting.messages, waiting.bytes = append(waiting.messages, encoded), waiting.bytes+len(encoded)
+		}
+	case era < r.getStoreEra() && (kind == wire.KindUnits || kind == wire.KindUnitRequest):
+		// The era in the envelope is the news. The peer asks for the checkpoint if it does not complete it itself.
+		r.serve(peer, func() wire.Message { return &wire.CheckpointRequest{} })
+	}
+	return era == r.era && r.isRunning
+}
+
+// notePeerEra schedules a checkpoint request if peer claims an era that is not proven.
+func (r *Replica) notePeerEra(peer chain.ValidatorIndex, era chain.Era) {
+	if era <= r.getProvenEra() || slices.Contains(r.peersAhead, peer) {
+		return
+	}
+	// A running node normally completes the checkpoint itself, from a bundle that is in transit.
+	if len(r.peersAhead) == 0 && r.isRunning && era == r.era+1 {
+		r.checkpointRequestAt = max(r.checkpointRequestAt, r.now+r.getCheckpointInterval())
+	}
+	r.peersAhead = append(r.peersAhead, peer)
+}
+
+func (r *Replica) getCheckpointInterval() time.Duration {
+	return max(min(r.estimator.GetEstimate(), time.Second), minCheckpointInterval)
+}
+
+func (r *Replica) requestCheckpoint() {
+	if r.err != nil || len(r.peersAhead) == 0 || !r.hasReached(r.checkpointRequestAt) {
+		return
+	}
+	index := r.random.IntN(len(r.peersAhead))
+	r.send(r.peersAhead[index], r.getProvenEra(), &wire.CheckpointRequest{})
+	r.peersAhead, r.checkpointRequestAt = slices.Delete(r.peersAhead, index, index+1), r.now+r.getCheckpointInterval()
+	if len(r.peersAhead) != 0 {
+		r.hasReached(r.checkpointRequestAt)
+	}
+}
+
+func (r *Replica) serveCheckpoint(peer chain.ValidatorIndex, peerEra chain.Era) {
+	r.notePeerEra(peer, peerEra)
+	if checkpoint := r.config.Store.GetLatestCheckpoint(); peerEra < getEraAfter(checkpoint) {
+		r.serve(peer, func() wire.Message { return &wire.Checkpoint{Checkpoint: checkpoint} })
+	}
+}
+
+func (r *Replica) handleCheckpoint(peer chain.ValidatorIndex, checkpoint *chain.Checkpoint) {
+	if getEraAfter(checkpoint) <= r.getProvenEra() {
+		return
+	}
+	if _, err := checkpoint.Verify(r.config.Network, r.config.Verifier); err != nil {
+		r.penalize(transport.PeerID(peer), err)
+		return
+	}
+	r.peersAhead = nil
+	if r.isRunning && r.config.Store.GetLastCommit() == checkpoint.Certificate.Commit {
+		r.finishEra(checkpoint, false)
+	} else {
+		r.startCatchUp(checkpoint)
+	}
+}
+
+// startCatchUp stops the core and fetches certified blocks up to at least target, which may be nil.
+func (r *Replica) startCatchUp(target *chain.Checkpoint) {
+	if !r.catchUp.IsActive() {
+		r.counters.CatchUps++
+	}
+	r.isRunning, r.inbox, r.target = false, nil, target
+	clear(r.futureMessages)
+	r.catchUp.Start(r.now, target)
+	r.deadline = r.now
+}

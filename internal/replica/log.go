@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// The log holds one era: an era record, and then the records below and the
+// core's, in the order of events. The first byte of a record is its kind.
+const (
+	// recordEra holds everything that outlives an era.
+	recordEra = 1
+	// recordFirstEra raises the first era in which the validator may sign.
+	recordFirstEra = 2
+	// recordPayload holds a validated payload.
+	recordPayload = 3
+
+	logVersion = 1
+)
+
+// signingState is the content of the era record.
+//
+// Invariant: the validator's own latest unit in the log, or else
+// highestHeaders[self], is its high-water mark. It has sent nothing above it.
+type signingState struct {
+	// log is nil while the signing state is lost.
+	log *storage.Log
+	// checkpoint starts the log's era; it is nil in era 0.
+	checkpoint *chain.Checkpoint
+	era        chain.Era
+	firstEra   chain.Era
+	// highestHeaders has each validator's highest header of earlier eras, or nil.
+	highestHeaders []*chain.Header
+	// evidence has one record per equivocator, in the order of recording.
+	evidence     []*chain.Evidence
+	finalHeights chain.FinalHeights
+	// syncedHeights is the part of finalHeights that survives a crash.
+	syncedHeights chain.FinalHeights
+}
+
+// Initialize creates the signing state of a key that has never signed on this chain.
+func Initialize(fileSystem storage.FS, directory string, network *chain.Network, publicKey chain.PublicKey) error {
+	names, err := fileSystem.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(names) != 0 {
+		return fmt.Errorf("signing state already exists in %s", directory)
+	}
+	return storage.CreateLog(fileSystem, directory, new(signingState).encodeEraRecord(network, publicKey))
+}
+
+// DiscardSigningState deletes the signing state, as a restore from a backup
+// requires. At its next start the validator sits out until the era after next.
+func DiscardSigningState(fileSystem storage.FS, directory string) error {
+	if err := storage.RemoveFiles(fileSystem, directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (s *signingState) encodeEraRecord(network *chain.Network, publicKey chain.PublicKey) []byte {
+	record := append(append([]byte{recordEra, logVersion}, network.ChainID[:]...), publicKey[:]...)
+	record = codec.AppendBool(binary.BigEndian.AppendUint64(record, uint64(s.firstEra)), s.checkpoint != nil)
+	if s.checkpoint != nil {
+		record = s.checkpoint.Append(record)
+	}
+	var headers []*chain.Header
+	for _, header := range s.highestHeaders {
+		if header != nil {
+			headers = append(headers, header)
+		}
+	}
+	record = wire.AppendEvidenceList(chain.AppendHeaders(record, headers), s.evidence)
+	for _, height := range s.finalHeights {
+		record = binary.AppendUvarint(record, uint64(height))
+	}
+	return record
+}
+
+func (r *Replica) readEraRecord(reader *codec.Reader) error {
+	network := r.config.Network
+	if version := reader.ReadUint8(); version != logVersion {
+		return fmt.Errorf("log has format version %d, expected %d", version, logVersion)
+	}
+	chainID, publicKey := chain.ReadHash(reader), chain.PublicKey(chain.ReadHash(reader))
+	if chainID != network.ChainID || publicKey != r.config.PublicKey {
+		return fmt.Errorf("signing state belongs to key %s on chain %s, expected key %s on chain %s", publicKey, chainID, r.config.PublicKey, network.ChainID)
+	}
+	if r.firstEra = chain.Era(reader.ReadUint64()); reader.ReadBool() {
+		r.checkpoint = chain.ReadCheckpoint(reader, network)
+	}
+	for _, header := range chain.ReadHeaders(reader, network) {
+		r.highestHeaders[header.Creator] = header
+	}
+	r.evidence = wire.ReadEvidenceList(reader, network)
+	for index := range r.finalHeights {
+		r.finalHeights[index] = chain.Height(reader.ReadUvarint(1<<64 - 1))
+	}
+	return reader.Finish()
+}
+
+func encodePayloadRecord(entry *payloadEntry) []byte {
+	record := binary.BigEndian.AppendUint64(append(make([]byte, 0, 41+len(entry.encoded)), recordPayload), uint64(entry.height))
+	return append(append(record, entry.header.ID[:]...), entry.encoded...)
+}
+
+func (r *Replica) replayRecord(record []byte) error {
+	reader := codec.NewReader(record)
+	switch kind := reader.ReadUint8(); {
+	case kind == recordEra && r.core == nil:
+		if err := r.readEraRecord(reader); err != nil {
+			return err
+		}
+		r.createCore(nil)
+		return nil
+	case r.core == nil:
+		reader.Failf("log has a record of kind %d before its era record", kind)
+	case kind >= consensus.FirstRecordKind:
+		return r.core.Replay(record)
+	case kind == recordFirstEra:
+		r.firstEra = chain.Era(reader.ReadUint64())
+		r.core.StopSigning()
+	case kind == recordPayload:
+		height, blockID, encoded := chain.Height(reader.ReadUint64()), chain.ReadHash(reader), reader.ReadBytes(reader.Len())
+		// A store from before the era is replaced by catch-up, which fetches these payloads too.
+		if height > r.config.Store.GetLastCommit().Height && r.getStoreEra() == r.era {
+			r.payloads[blockID] = &payloadEntry{height: height, encoded: encoded, isLogged: true}
+		}
+	default:
+		reader.Failf("unknown log record kind %d", kind)
+	}
+	return reader.Finish()
+}
+
+// openLog replays the log. If it is missing or damaged, the signing state is lost.
+func (r *Replica) openLog() error {
+	r.signingState = signingState{highestHeaders: make([]*chain.Header, r.validators.Len())}
+	log, err := storage.OpenLog(r.config.FS, r.config.Directory, r.replayRecord)
+	if errors.Is(err, storage.ErrLogMissing) || errors.Is(err, storage.ErrLogDamaged) {
+		r.signingState, r.core = signingState{highestHeaders: make([]*chain.Header, r.validators.Len())}, nil
+		if r.isValidator {
+			r.config.Logger.Warn("signing state is lost; the validator sits out until the era after next", "cause", err)
+		}
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("open the write-ahead log in %s: %w", r.config.Directory, err)
+	}
+	r.log, r.syncedHeights = log, r.finalHeights
+	r.evidence = r.core.ListEvidence()
+	if !r.isValidator {
+		r.core = nil
+	}
+	return nil
+}
+
+// rewriteLog durably replaces the log by an era record of the current state.
+func (r *Replica) rewriteLog() {
+	record := r.encodeEraRecord(r.config.Network, r.config.PublicKey)
+	var err error
+	if r.log != nil {
+		err = r.log.Rotate(record)
+	} else if err = storage.CreateLog(r.config.FS, r.config.Directory, record); err == nil {
+		r.log, err = storage.OpenLog(r.config.FS, r.config.Directory, func([]byte) error { return nil })
+	}
+	if err != nil {
+		r.fail(fmt.Errorf("write the era record: %w", err))
+		return
+	}
+	r.syncedHeights = r.finalHeights
+}
+
+func (r *Replica) syncLog() {
+	defer r.endStage(StageSync, r.beginStage())
+	r.counters.LogSyncs++
+	if err := r.log.Sync(); err != nil {
+		r.fail(fmt.Errorf("sync the write-ahead log: %w", err))
+		return
+	}
+	r.syncedHeights = r.finalHeights
+}

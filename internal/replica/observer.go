@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/history"
+)
+
+const (
+	// observerForwardInterval is the time between an observer's forwards of its pending entries.
+	observerForwardInterval = 100 * time.Millisecond
+	// observerSilenceLimit is the time without a new certificate after which an observer reports StateNoQuorum.
+	observerSilenceLimit = 5 * time.Second
+)
+
+// An observer holds no DAG. It follows certified blocks with the catch-up
+// client, takes evidence from them, and passes its clients' entries to validators.
+type observerState struct {
+	certificate *chain.Certificate
+	certifiedAt time.Duration
+	// scannedHeight is the highest block whose evidence was taken.
+	scannedHeight chain.Height
+	forwardAt     time.Duration
+}
+
+func (r *Replica) advanceObserver() {
+	store := r.config.Store
+	if certificate := store.GetLatestCertificate(); certificate != r.certificate && certificate != nil && certificate.Commit.Height <= store.GetLastCommit().Height {
+		r.followCertificate(certificate)
+	}
+	if r.config.Application.HasPending() && r.hasReached(r.forwardAt) {
+		r.forwardAt = r.now + observerForwardInterval
+		r.hasReached(r.forwardAt)
+		r.forwardToValidator()
+	}
+}
+
+func (r *Replica) followCertificate(certificate *chain.Certificate) {
+	store := r.config.Store
+	if err := store.Sync(); err != nil {
+		r.fail(fmt.Errorf("sync the block store: %w", err))
+		return
+	}
+	hasNewEvidence := false
+	r.scannedHeight = max(r.scannedHeight, r.syncedHeights[0], max(store.GetEarliestHeight(), 1)-1)
+	for ; r.scannedHeight < certificate.Commit.Height; r.scannedHeight++ {
+		record, err := store.ReadRecord(r.scannedHeight + 1)
+		if errors.Is(err, history.ErrPruned) {
+			continue
+		} else if err != nil {
+			r.fail(fmt.Errorf("read block %d: %w", r.scannedHeight+1, err))
+			return
+		}
+		for _, evidence := range record.Block.Evidence {
+			hasNewEvidence = r.addEvidence(evidence) || hasNewEvidence
+		}
+	}
+	r.raiseCertified(certificate)
+	if era := r.getStoreEra(); hasNewEvidence || era != r.era {
+		r.era = era
+		r.rewriteLog()
+	}
+	r.certificate, r.certifiedAt, r.syncedHeights = certificate, r.now, r.finalHeights
+	r.newCertificates = append(r.newCertificates, certificate)
+}
+
+func (r *Replica) forwardToValidator() {
+	count := r.validators.Len()
+	for offset, first := 0, r.random.IntN(count); offset < count; offset++ {
+		if peer := chain.ValidatorIndex((first + offset) % count); r.isConnected(peer) {
+			if entries := r.config.Application.CollectForward(nil); entries != nil {
+				r.send(peer, r.era, &wire.Forward{Entries: entries})
+			}
+			return
+		}
+	}
+}
+
+func (r *Replica) evaluateObserverState() (State, string) {
+	if !r.catchUp.GetProgress().IsCurrent {
+		return StateCatchingUp, "fetching certified blocks or a snapshot"
+	}
+	if r.hasReached(max(r.certifiedAt, r.startedAt) + observerSilenceLimit) {
+		return StateNoQuorum, fmt.Sprintf("no validator has offered a new certificate for %s", observerSilenceLimit)
+	}
+	return StateObserving, "the node's key is not in the validator set"
+}
+
+// describeFromCertificate fills views from the latest certificate, checkpoint and evidence.
+func (r *Replica) describeFromCertificate(views []ValidatorView) {
+	for index, standing := range r.config.Network.GetEraStart(r.config.Store.GetLatestCheckpoint()).Standings {
+		views[index].IsBanned, views[index].IsSuspended = standing.Banned, standing.Suspension > 0
+	}
+	for _, evidence := range r.evidence {
+		views[evidence.GetValidator()].IsEquivocator = true
+	}
+	if certificate := r.config.Store.GetLatestCertificate(); certificate != nil {
+		for _, header := range certificate.Headers {
+			view := &views[header.Creator]
+			view.HasUnit, view.IsActive, view.LastRound = true, true, header.Body.Round
+		}
+	}
+}

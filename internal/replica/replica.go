@@ -1,0 +1,274 @@
+// Package replica runs one node deterministically: it decodes peer messages,
+// drives the consensus core of each era, executes final blocks, and switches to
+// catch-up when it falls behind. It persists before it sends or reports. The
+// node and the simulator run the same Replica; one goroutine calls all methods.
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/application"
+	"github.com/bulrush-network/bulrush/internal/broadcast"
+	"github.com/bulrush-network/bulrush/internal/catchup"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
+	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
+	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/transport"
+)
+
+// Config holds the parts of a replica.
+type Config struct {
+	Network *chain.Network
+	// The node is an observer if PublicKey is not in the validator set.
+	PublicKey chain.PublicKey
+	Signer    chain.Signer
+	Verifier  chain.Verifier
+	// Directory on FS holds the write-ahead log, which is the signing state.
+	FS          storage.FS
+	Directory   string
+	Store       *history.Store
+	Application application.Application
+	Transport   transport.Transport
+	// Threshold is the node's own finality threshold.
+	Threshold chain.Percent
+	Timing    consensus.Timing
+	// Seed must differ between starts, because the start-up nonce derives from it.
+	Seed     uint64
+	Logger   *slog.Logger
+	Listener Listener
+	// Profiler may be nil.
+	Profiler Profiler
+}
+
+// Replica is one node's deterministic state.
+type Replica struct {
+	config      Config
+	validators  *chain.ValidatorSet
+	self        chain.ValidatorIndex
+	isValidator bool
+
+	// now is the time of the current call, and deadline that of the next Advance.
+	now, deadline time.Duration
+	// err is the first fatal error. Every later call returns it.
+	err error
+
+	random    *rand.Rand
+	estimator *schedule.DelayEstimator
+	budgets   *admission.Budgets
+	assembler *broadcast.Assembler
+	catchUp   *catchup.Client
+	counters  Counters
+	traffic   []PeerTraffic
+	peakForks []int
+
+	// core belongs to the era of the log. It is nil in an observer and while the signing state is lost.
+	core *consensus.Core
+	// isRunning is set from core.Begin until the era ends or catch-up starts.
+	isRunning bool
+	inbox     []inboundMessage
+
+	signingState
+	startupState
+	eraState
+	payloadState
+	reportState
+	observerState
+}
+
+// Open recovers a replica from its log. It signs nothing before a quorum has answered its start-up query.
+func Open(config Config, now time.Duration) (*Replica, error) {
+	if config.Threshold < 1 || config.Threshold > chain.MaxThreshold {
+		return nil, fmt.Errorf("threshold is %d, expected 1 to %d", config.Threshold, chain.MaxThreshold)
+	}
+	if err := config.Timing.Validate(); err != nil {
+		return nil, err
+	}
+	count := config.Network.Validators.Len()
+	r := &Replica{
+		config: config, validators: config.Network.Validators, now: now,
+		random: rand.New(rand.NewPCG(config.Seed, 0)), estimator: schedule.NewDelayEstimator(config.Timing.InitialDelay),
+		budgets: admission.NewBudgets(count), assembler: broadcast.NewAssembler(config.Network, config.Verifier),
+		traffic: make([]PeerTraffic, count), peakForks: make([]int, count),
+	}
+	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
+	selfID := transport.PeerID(count)
+	if r.isValidator {
+		selfID = transport.PeerID(r.self)
+	}
+	r.catchUp = catchup.NewClient(catchup.ClientConfig{
+		Network: config.Network, Self: selfID, Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
+		Transport: config.Transport, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
+	})
+	r.futureMessages = make([]futureMessages, count)
+	if err := r.openLog(); err != nil {
+		return nil, err
+	}
+	r.beginStartup()
+	if !r.isValidator || config.Store.HasEraGap() {
+		r.startCatchUp(r.checkpoint)
+	}
+	return r, nil
+}
+
+// Close releases the log. It does not sync: whatever was sent or reported is durable.
+func (r *Replica) Close() error {
+	if r.log == nil {
+		return nil
+	}
+	return r.log.Close()
+}
+
+// HandleConnected tells the replica that a connection to peer was established.
+func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
+	r.now = now
+	if r.err != nil || !r.isValidator || int(peer) >= r.validators.Len() {
+		return
+	}
+	r.queryPeer(chain.ValidatorIndex(peer))
+	if r.isRunning {
+		r.core.HandleConnected(chain.ValidatorIndex(peer))
+	}
+}
+
+// Advance processes the queued messages and timers, and returns the time at
+// which it must be called again. An error is fatal.
+func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
+	r.now, r.deadline = now, consensus.NoDeadline
+	if r.err == nil && r.catchUp.IsActive() {
+		deadline, err := r.catchUp.Advance(now)
+		r.deadline = deadline
+		r.fail(err)
+	}
+	if r.err == nil && r.isValidator {
+		r.advanceStartup()
+		r.resume()
+		for r.err == nil && r.isRunning && r.advanceCore() {
+		}
+		r.requestCheckpoint()
+	} else if r.err == nil {
+		r.advanceObserver()
+	}
+	if r.err == nil {
+		r.report()
+	}
+	return r.deadline, r.err
+}
+
+// advanceCore runs the core once, persists, sends and reports. It returns true if a new era has begun.
+func (r *Replica) advanceCore() bool {
+	r.handleInbox()
+	begin := r.beginStage()
+	output := r.core.Advance(r.now)
+	r.endStage(StageConsensus, begin)
+	r.deadline = min(r.deadline, output.Deadline)
+
+	for _, record := range output.Records {
+		r.log.Append(record)
+	}
+	r.core.RaiseFinalHeights(&r.finalHeights)
+	if output.MustSync || len(output.Evidence) != 0 || r.finalHeights != r.syncedHeights {
+		r.syncLog()
+	}
+	if r.err != nil {
+		return false
+	}
+
+	for _, proposal := range output.Proposals {
+		r.broadcastProposal(proposal)
+	}
+	for _, send := range output.Sends {
+		r.sendEncoded(send.Peer, send.Message)
+	}
+	for _, penalty := range output.Penalties {
+		r.penalize(transport.PeerID(penalty.Peer), penalty.Cause)
+	}
+	for _, validator := range output.Exposed {
+		r.block(validator)
+	}
+	for _, evidence := range output.Evidence {
+		r.addEvidence(evidence)
+	}
+	for _, certificate := range output.Certificates {
+		r.config.Store.SetCertificate(certificate)
+	}
+	r.newCertificates = append(r.newCertificates, output.Certificates...)
+	if output.Checkpoint == nil {
+		r.assembler.Prune(r.era, max(r.core.GetRound(), prunedShardRounds)-prunedShardRounds)
+		return false
+	}
+	r.finishEra(output.Checkpoint, true)
+	return true
+}
+
+// handleInbox verifies the queued consensus messages as one batch and hands them to the core.
+func (r *Replica) handleInbox() {
+	if len(r.inbox) == 0 {
+		return
+	}
+	begin := r.beginStage()
+	screened := make([]consensus.Screened, 0, len(r.inbox))
+	for _, inbound := range r.inbox {
+		if message, err := r.core.Screen(inbound.peer, inbound.message); err != nil {
+			r.penalize(transport.PeerID(inbound.peer), err)
+		} else {
+			screened = append(screened, message)
+		}
+	}
+	clear(r.inbox)
+	r.inbox = r.inbox[:0]
+	verified, penalties := consensus.Verify(r.config.Verifier, screened)
+	r.endStage(StageVerifyUnits, begin)
+	for _, penalty := range penalties {
+		r.penalize(transport.PeerID(penalty.Peer), penalty.Cause)
+	}
+	begin = r.beginStage()
+	for _, message := range verified {
+		r.core.Handle(r.now, message)
+	}
+	r.endStage(StageConsensus, begin)
+}
+
+func (r *Replica) fail(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// hasReached reports whether deadline has passed, and otherwise schedules the next Advance no later than it.
+func (r *Replica) hasReached(deadline time.Duration) bool {
+	if r.now >= deadline {
+		return true
+	}
+	r.deadline = min(r.deadline, deadline)
+	return false
+}
+
+func (r *Replica) penalize(peer transport.PeerID, cause error) {
+	r.counters.Penalties++
+	r.config.Transport.Penalize(peer, cause)
+}
+
+func (r *Replica) block(validator chain.ValidatorIndex) {
+	if !r.isValidator || validator != r.self {
+		r.config.Transport.Block(transport.PeerID(validator))
+	}
+}
+
+func (r *Replica) beginStage() time.Duration {
+	if r.config.Profiler == nil {
+		return 0
+	}
+	return r.config.Profiler.Begin()
+}
+
+func (r *Replica) endStage(stage Stage, begin time.Duration) {
+	if r.config.Profiler != nil {
+		r.config.Profiler.End(stage, begin)
+	}
+}

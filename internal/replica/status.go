@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/catchup"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+)
+
+// State says what a node is doing.
+type State string
+
+// The states, as the client API reports them.
+const (
+	StateVoting     State = "voting"
+	StateObserving  State = "observing"
+	StateCatchingUp State = "catching_up"
+	StateNoQuorum   State = "no_quorum"
+	StateHalted     State = "halted"
+)
+
+// Listener receives events on the replica's goroutine, after they are durable.
+type Listener interface {
+	// OnFinality gives the blocks that may be reported. The listener must copy heights.
+	OnFinality(heights *chain.FinalHeights)
+	// OnCertificate gives each certificate that is newer or heavier than the last.
+	OnCertificate(certificate *chain.Certificate)
+	// OnEvidence gives one record per equivocator, and all records again at every start.
+	OnEvidence(evidence *chain.Evidence)
+	// OnState gives the first state and each change.
+	OnState(state State)
+}
+
+// Stage names a part of the replica's work, for timing.
+type Stage string
+
+// The stages. Stages that run inside StageConsensus are not subtracted from it.
+const (
+	StageDecode          Stage = "decode"
+	StageShards          Stage = "shards"
+	StageVerifyUnits     Stage = "verify_units"
+	StageConsensus       Stage = "consensus"
+	StageValidatePayload Stage = "validate_payload"
+	StageBuildPayload    Stage = "build_payload"
+	StageExecute         Stage = "execute"
+	StageSync            Stage = "fsync"
+	StageBroadcast       Stage = "broadcast"
+	StageForward         Stage = "forward"
+	StageEraChange       Stage = "era_change"
+)
+
+// Profiler times the stages. The replica itself has no clock.
+type Profiler interface {
+	// Begin returns the current time.
+	Begin() time.Duration
+	// End records that stage ran from the result of Begin until now.
+	End(stage Stage, begin time.Duration)
+}
+
+// Counters are totals since the process started.
+type Counters struct {
+	consensus.Counters
+	Eras, CatchUps, PayloadsFetched, ShardsRelayed, Penalties, LogSyncs uint64
+}
+
+// Status is a summary of a replica.
+type Status struct {
+	State State
+	// Reason explains every state but StateVoting.
+	Reason string
+	Era    chain.Era
+	consensus.Status
+	// FinalizedHeight is the highest block reported at the node's threshold.
+	FinalizedHeight chain.Height
+	// FirstEra is the first era in which the validator may sign.
+	FirstEra chain.Era
+	// LogBytes is the size of the write-ahead log.
+	LogBytes int64
+	// CatchUp is meaningful while IsCatchUpActive is set.
+	IsCatchUpActive bool
+	CatchUp         catchup.Progress
+	Counters        Counters
+}
+
+// PeerTraffic counts, in bytes since the process started, the live traffic with one validator.
+type PeerTraffic struct {
+	// Received is all that it sent, and Fetched the part that answered requests.
+	ReceivedBytes, FetchedBytes uint64
+	// ServedBytes answered its requests.
+	ServedBytes uint64
+	// RelayedBytes are the copies of its shards that this node forwarded.
+	RelayedBytes uint64
+}
+
+// ValidatorView is what a node knows of one validator.
+type ValidatorView struct {
+	consensus.ValidatorView
+	PeerTraffic
+	// PeakStoredForks is the highest value of StoredForks in any era since the process started.
+	PeakStoredForks int
+	// BudgetUsage is the used fraction of its request budget.
+	BudgetUsage float64
+}

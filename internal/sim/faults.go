@@ -1,0 +1,341 @@
+package sim
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// FaultKind says what a Fault does to its nodes.
+type FaultKind string
+
+// The network faults separate Fault.Nodes from all other nodes.
+const (
+	// FaultPartition holds messages in both directions; connections time out.
+	FaultPartition FaultKind = "partition"
+	// FaultCutInbound and FaultCutOutbound hold the messages of one direction.
+	FaultCutInbound  FaultKind = "cut_inbound"
+	FaultCutOutbound FaultKind = "cut_outbound"
+	// FaultDropInbound and FaultDropOutbound discard the messages of one direction
+	// while the connections stay open, as full send queues do.
+	FaultDropInbound  FaultKind = "drop_inbound"
+	FaultDropOutbound FaultKind = "drop_outbound"
+	// FaultFlap is a partition that is switched on and off every Fault.Period.
+	FaultFlap FaultKind = "flap"
+	// FaultReset resets a random half of the nodes' connections every Fault.Period.
+	FaultReset FaultKind = "reset"
+	// FaultDelay adds between half and all of Fault.Period to each message of the nodes.
+	FaultDelay FaultKind = "delay"
+)
+
+// The process faults end with a restart, or with a resume.
+const (
+	// FaultPause freezes the processes.
+	FaultPause FaultKind = "pause"
+	// FaultKill ends the processes and keeps unsynced data.
+	FaultKill FaultKind = "kill"
+	// FaultPowerLoss ends the processes and loses or tears unsynced data.
+	FaultPowerLoss FaultKind = "power_loss"
+	// FaultCrashAtOperation is a power loss at the Fault.Operation-th next disk operation.
+	FaultCrashAtOperation FaultKind = "crash_at_operation"
+	// FaultKillAtOperation is a kill at that operation.
+	FaultKillAtOperation FaultKind = "kill_at_operation"
+	// FaultDiskError fails that operation with EIO. The process must stop; then the power is lost.
+	FaultDiskError FaultKind = "disk_error"
+	// FaultWipeDisk, FaultWipeLog, FaultWipeBlocks and FaultWipeLedger kill the process and delete files.
+	FaultWipeDisk   FaultKind = "wipe_disk"
+	FaultWipeLog    FaultKind = "wipe_log"
+	FaultWipeBlocks FaultKind = "wipe_blocks"
+	FaultWipeLedger FaultKind = "wipe_ledger"
+	// FaultRestoreDisk copies the disk when it begins, and restarts the process from that copy when it ends.
+	FaultRestoreDisk FaultKind = "restore_disk"
+)
+
+// Fault is active from Start for Duration. It is extended until it has taken
+// effect: a message was intercepted, or a running process was stopped.
+type Fault struct {
+	Kind            FaultKind
+	Nodes           []int
+	Start, Duration time.Duration
+	Period          time.Duration
+	Operation       int
+}
+
+// LosesSigningState reports whether the fault makes its validators sit out until a later era.
+func (f *Fault) LosesSigningState() bool {
+	return f.Kind == FaultWipeDisk || f.Kind == FaultWipeLog || f.Kind == FaultRestoreDisk
+}
+
+// activeFault is the state of a fault between its start and its end.
+type activeFault struct {
+	Fault
+	run     *run
+	targets []*node
+	// hasEffect reports whether the fault has taken effect so far, and undo ends it.
+	hasEffect func() bool
+	undo      func()
+	// stopped lists the nodes that the fault keeps stopped.
+	stopped []*node
+	isEnded bool
+}
+
+const (
+	// effectPollInterval is the step by which a fault without an effect is extended.
+	effectPollInterval = 100 * time.Millisecond
+	// maxExtension limits that extension.
+	maxExtension = 5 * time.Minute
+)
+
+func (r *run) beginFault(fault Fault) {
+	active := &activeFault{Fault: fault, run: r, undo: func() {}}
+	for _, index := range fault.Nodes {
+		active.targets = append(active.targets, r.nodes[index])
+	}
+	if !active.apply() {
+		r.scheduleAction(r.now+effectPollInterval, func() { r.beginFault(fault) })
+		return
+	}
+	r.logger.Info("simulator: fault begins", "kind", fault.Kind, "nodes", fault.Nodes)
+	r.noteTopologyChange()
+	r.scheduleAction(r.now+fault.Duration, active.end)
+}
+
+func (f *activeFault) end() {
+	run := f.run
+	if !f.hasEffect() {
+		if run.now > f.Start+f.Duration+maxExtension {
+			run.failf(CheckFaultEffect, "fault %+v took no effect", f.Fault)
+		}
+		run.scheduleAction(run.now+effectPollInterval, f.end)
+		return
+	}
+	run.logger.Info("simulator: fault ends", "kind", f.Kind, "nodes", f.Nodes)
+	f.isEnded = true
+	f.undo()
+	for _, target := range f.stopped {
+		target.downCount--
+		target.startProcess()
+	}
+	run.result.FaultCounts[f.Kind]++
+	run.remainingFaults--
+	run.noteTopologyChange()
+}
+
+// apply starts the fault. It returns false if another fault must end first.
+func (f *activeFault) apply() bool {
+	switch f.Kind {
+	case FaultPartition, FaultCutInbound, FaultCutOutbound, FaultDropInbound, FaultDropOutbound, FaultFlap:
+		f.applyCut()
+	case FaultReset:
+		f.applyResets()
+	case FaultDelay:
+		f.applyDelay()
+	default:
+		// A process fault needs running targets, and one disk fault at a time.
+		if slices.ContainsFunc(f.targets, func(target *node) bool { return !target.isRunning() || target.diskFault != nil }) {
+			return false
+		}
+		f.applyProcessFault()
+	}
+	return true
+}
+
+// forEachLink calls visit for each direction between the targets and the other nodes that the fault affects.
+func (f *activeFault) forEachLink(visit func(sender, receiver *node)) {
+	for _, other := range f.run.nodes {
+		if slices.Contains(f.targets, other) {
+			continue
+		}
+		for _, target := range f.targets {
+			if f.Kind != FaultCutInbound && f.Kind != FaultDropInbound {
+				visit(target, other)
+			}
+			if f.Kind != FaultCutOutbound && f.Kind != FaultDropOutbound {
+				visit(other, target)
+			}
+		}
+	}
+}
+
+func (f *activeFault) applyCut() {
+	run, isActive, isDrop := f.run, false, f.Kind == FaultDropInbound || f.Kind == FaultDropOutbound
+	// The cut has an effect once it has intercepted a message or prevented a connection.
+	hasEffect := false
+	f.hasEffect = func() bool {
+		f.forEachLink(func(sender, receiver *node) {
+			outgoing := &sender.links[receiver.id]
+			hasEffect = hasEffect || (isActive && (outgoing.hasIntercepted || outgoing.connectionID == 0))
+		})
+		return hasEffect
+	}
+	toggle := func() {
+		f.hasEffect()
+		isActive = !isActive
+		f.forEachLink(func(sender, receiver *node) {
+			switch outgoing := &sender.links[receiver.id]; {
+			case isDrop && isActive:
+				outgoing.dropCount++
+			case isDrop:
+				outgoing.dropCount--
+			case isActive:
+				run.cutLink(sender, receiver)
+			default:
+				run.restoreLink(sender, receiver)
+			}
+			if outgoing := &sender.links[receiver.id]; outgoing.isOpen() {
+				outgoing.hasIntercepted = false
+			}
+		})
+		run.noteTopologyChange()
+	}
+	f.undo = func() {
+		if isActive {
+			toggle()
+		}
+	}
+	if f.Kind == FaultFlap {
+		f.repeatUntilEnd(toggle)
+	} else {
+		toggle()
+	}
+}
+
+func (f *activeFault) repeatUntilEnd(action func()) {
+	if !f.isEnded {
+		action()
+		f.run.scheduleAction(f.run.now+f.Period, func() { f.repeatUntilEnd(action) })
+	}
+}
+
+func (f *activeFault) applyResets() {
+	resetCount := 0
+	f.hasEffect = func() bool { return resetCount > 0 }
+	f.repeatUntilEnd(func() {
+		for _, target := range f.targets {
+			for _, peer := range f.run.nodes {
+				if target.links[peer.id].connectionID != 0 && f.run.random.IntN(2) == 0 {
+					resetCount++
+					f.run.closeConnection(target, peer, 0)
+				}
+			}
+		}
+	})
+}
+
+func (f *activeFault) applyDelay() {
+	countDelayed := func() (count int) {
+		for _, target := range f.targets {
+			count += target.delayedCount
+		}
+		return count
+	}
+	addDelay := func(delay time.Duration) {
+		for _, target := range f.targets {
+			target.extraDelay += delay
+		}
+	}
+	initialCount := countDelayed()
+	addDelay(f.Period)
+	f.hasEffect, f.undo = func() bool { return countDelayed() > initialCount }, func() { addDelay(-f.Period) }
+}
+
+func (f *activeFault) applyProcessFault() {
+	f.hasEffect = func() bool { return true }
+	var undoActions []func()
+	for _, target := range f.targets {
+		switch f.Kind {
+		case FaultPause:
+			target.pauseProcess(f.Duration)
+			undoActions = append(undoActions, target.resumeProcess)
+		case FaultKill, FaultPowerLoss:
+			f.stopTarget(target, f.Kind == FaultPowerLoss)
+		case FaultCrashAtOperation, FaultKillAtOperation, FaultDiskError:
+			undoActions = append(undoActions, f.injectDiskError(target))
+			f.hasEffect = func() bool { return len(f.stopped) > 0 }
+		case FaultRestoreDisk:
+			undoActions = append(undoActions, f.copyDisk(target))
+		default:
+			f.stopTarget(target, false)
+			f.wipeDisk(target)
+		}
+	}
+	f.undo = func() {
+		for _, undo := range undoActions {
+			undo()
+		}
+	}
+}
+
+func (f *activeFault) stopTarget(target *node, isPowerLoss bool) {
+	target.downCount++
+	f.stopped = append(f.stopped, target)
+	target.stopProcess(isPowerLoss)
+}
+
+// injectDiskError arms the disk and returns the function that disarms it.
+func (f *activeFault) injectDiskError(target *node) func() {
+	target.diskFault = f
+	if f.Kind == FaultDiskError {
+		target.disk.FailAt(f.Operation, syscall.EIO)
+	} else {
+		target.disk.CrashAt(f.Operation)
+	}
+	return func() {
+		if target.diskFault == f {
+			target.diskFault = nil
+			target.disk.FailAt(0, nil)
+		}
+	}
+}
+
+func (f *activeFault) stopAfterDiskError(target *node) {
+	target.diskFault = nil
+	f.stopTarget(target, f.Kind != FaultKillAtOperation)
+}
+
+func (f *activeFault) wipeDisk(target *node) {
+	for kind, directory := range map[FaultKind]string{FaultWipeLog: logDirectory, FaultWipeBlocks: blockDirectory, FaultWipeLedger: ledgerDirectory} {
+		if f.Kind == kind {
+			if err := storage.RemoveFiles(target.disk, directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				f.run.failf(CheckFaultEffect, "wipe %s: %v", directory, err)
+			}
+		}
+	}
+	if f.Kind == FaultWipeDisk {
+		target.disk = storage.NewMemFS(f.run.random.Uint64())
+	}
+	target.forgetDurableState()
+}
+
+// copyDisk takes a backup and returns the function that restores it. The protocol
+// detects the rollback only if a quorum has seen a later unit, which rule V5
+// implies after a window of units in one era. Otherwise the operator must
+// discard the signing state, and the fault does so.
+func (f *activeFault) copyDisk(target *node) func() {
+	backup, firstPosition := target.disk.Clone(), target.lastPublished
+	return func() {
+		if target.diskFault != nil {
+			target.diskFault.stopAfterDiskError(target)
+		}
+		f.stopTarget(target, false)
+		target.disk = backup
+		target.disk.Crash()
+		target.forgetDurableState()
+		// The two extra units may have been in flight when the backup was taken.
+		window := f.run.network.Parameters.Window + 2
+		isDetectable := target.lastPublished.era == firstPosition.era && target.lastPublished.sequence > firstPosition.sequence+window
+		for position := range target.publishedUnits {
+			isDetectable = isDetectable || (position.era > firstPosition.era && position.sequence > window)
+		}
+		if isDetectable || !target.isValidator() {
+			f.run.result.DetectedRollbackCount++
+		} else if err := replica.DiscardSigningState(target.disk, logDirectory); err != nil {
+			f.run.failf(CheckFatalError, "discard the signing state of node %d: %v", target.id, err)
+		}
+	}
+}
