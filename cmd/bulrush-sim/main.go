@@ -21,7 +21,10 @@ import (
 
 // generators maps each value of --suite to its scenarios.
 var generators = map[string]func(seed uint64, validatorCount int) *sim.Scenario{
-	"faults": sim.GenerateScenario,
+	"faults":      sim.GenerateScenario,
+	"attacks":     sim.GenerateAttackScenario,
+	"hostile-mix": sim.GenerateHostileMix,
+	"deep-forks":  sim.GenerateDeepForks,
 }
 
 // selection is the flags that, with a seed, determine a scenario.

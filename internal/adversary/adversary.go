@@ -60,6 +60,21 @@ type Stats struct {
 	BytesDelivered atomic.Uint64
 	// Actions counts every deviation from the protocol.
 	Actions atomic.Uint64
+	// behaviorActions splits Actions by the index of the behavior in ListBehaviors.
+	behaviorActions [maxBehaviorCount]atomic.Uint64
+}
+
+const maxBehaviorCount = 32
+
+// GetActionCount returns the part of Actions that is due to one behavior.
+func (s *Stats) GetActionCount(behavior string) uint64 {
+	return s.behaviorActions[slices.Index(behaviorNames, behavior)].Load()
+}
+
+// countAction counts one deviation of behavior and returns the total of all behaviors.
+func (s *Stats) countAction(behavior string) uint64 {
+	s.behaviorActions[slices.Index(behaviorNames, behavior)].Add(1)
+	return s.Actions.Add(1)
 }
 
 // attack is one behavior. Embedding passive supplies the hooks that it does not need.
@@ -93,17 +108,26 @@ var constructors = map[string]func(*Attacker) attack{
 	"request_flood":    newRequestFlood,
 	"invented_tips":    newInventedTips,
 	"drop_transfers":   newTransferDropper,
+	"mutated_units":    newMutatedUnits,
+	"early_proposals":  newEarlyProposals,
 	"bad_catchup":      newBadCatchUp,
 }
 
+// behaviorNames is set by init, because the constructors refer to it.
+var behaviorNames []string
+
+func init() { behaviorNames = slices.Sorted(maps.Keys(constructors)) }
+
 // ListBehaviors returns the names of all attacks, sorted.
-func ListBehaviors() []string { return slices.Sorted(maps.Keys(constructors)) }
+func ListBehaviors() []string { return slices.Clone(behaviorNames) }
 
 // Attacker wraps the components of one node. Call each Wrap method once.
 type Attacker struct {
 	config  Config
 	random  *rand.Rand
 	attacks []attack
+	// behavior names the attack whose hook is running.
+	behavior string
 	// isActive and corruptsBulk are also read by the catch-up server's goroutine.
 	isActive     atomic.Bool
 	corruptsBulk bool
@@ -155,7 +179,7 @@ func (p wrappedProcess) HandleConnected(now time.Duration, peer transport.PeerID
 
 func (p wrappedProcess) HandleMessage(now time.Duration, peer transport.PeerID, message []byte) error {
 	p.now = now
-	if p.isActive.Load() && len(message) != 0 && slices.ContainsFunc(p.attacks, func(each attack) bool { return each.interceptReceive(peer, message) }) {
+	if p.isActive.Load() && len(message) != 0 && p.runHooks(func(each attack) bool { return each.interceptReceive(peer, message) }) {
 		return nil
 	}
 	return p.process.HandleMessage(now, peer, message)
@@ -170,17 +194,28 @@ func (p wrappedProcess) Advance(now time.Duration) (time.Duration, error) {
 	if err != nil || !p.isActive.Load() {
 		return deadline, err
 	}
-	for _, each := range p.attacks {
+	p.runHooks(func(each attack) bool {
 		each.advance()
-	}
+		return false
+	})
 	p.delayed = slices.DeleteFunc(p.delayed, func(delayed delayedMessage) bool {
 		if !p.hasReached(delayed.at) {
 			return false
 		}
-		p.send(delayed.peer, delayed.message)
+		p.transmit(delayed.peer, delayed.message)
 		return true
 	})
 	return min(deadline, p.deadline), nil
+}
+
+// runHooks calls hook for each attack until it returns true, and reports whether it did.
+func (a *Attacker) runHooks(hook func(attack) bool) bool {
+	for index, each := range a.attacks {
+		if a.behavior = a.config.Behaviors[index]; hook(each) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasReached reports whether deadline has passed, and otherwise schedules the next Advance no later than it.
@@ -208,10 +243,14 @@ func (a *Attacker) encode(message wire.Message) []byte {
 
 // send sends an attack message, which no attack intercepts.
 func (a *Attacker) send(peer transport.PeerID, message []byte) {
+	a.config.Stats.countAction(a.behavior)
+	a.transmit(peer, message)
+}
+
+func (a *Attacker) transmit(peer transport.PeerID, message []byte) {
 	if a.transport.IsConnected(peer) {
 		a.config.Stats.BytesDelivered.Add(uint64(len(message)))
 	}
-	a.config.Stats.Actions.Add(1)
 	a.transport.Send(peer, transport.LaneLive, message)
 }
 

@@ -17,7 +17,7 @@ func (a *Attacker) corruptBulk(message []byte) []byte {
 	if !a.corruptsBulk || message[0] < transport.FirstCatchUpResponseKind || len(message) < 2 {
 		return message
 	}
-	count := a.config.Stats.Actions.Add(1)
+	count := a.config.Stats.countAction("bad_catchup")
 	if count%3 == 0 {
 		return nil
 	}

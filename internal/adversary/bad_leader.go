@@ -43,7 +43,7 @@ func newBadLeader(attacker *Attacker) attack {
 }
 
 func (l *badLeader) beginTurn(honest application.Payload) application.Payload {
-	l.config.Stats.Actions.Add(1)
+	l.config.Stats.countAction("bad_leader")
 	l.tactic, l.hasRevealed = leaderTactic(l.random.IntN(int(tacticCount))), false
 	// The timeout is two estimates, and one has passed when a leader proposes.
 	l.delay = time.Duration(float64(l.getCore().GetStatus().RoundEstimate) * (0.5 + l.random.Float64()))

@@ -1,8 +1,6 @@
 package adversary
 
 import (
-	"slices"
-
 	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/transport"
@@ -27,8 +25,8 @@ func (t wrappedTransport) Send(peer transport.PeerID, lane transport.Lane, messa
 		if message = attacker.corruptBulk(message); message == nil {
 			return
 		}
-	case slices.ContainsFunc(attacker.attacks, func(each attack) bool { return each.interceptSend(peer, message) }):
-		attacker.config.Stats.Actions.Add(1)
+	case attacker.runHooks(func(each attack) bool { return each.interceptSend(peer, message) }):
+		attacker.config.Stats.countAction(attacker.behavior)
 		return
 	}
 	t.Transport.Send(peer, lane, message)
@@ -59,7 +57,7 @@ func (w wrappedApplication) Execute(block *chain.Block, payload application.Payl
 
 func (w wrappedApplication) CollectForward(unexecuted []application.Payload) []byte {
 	if w.attacker.isActive.Load() && w.attacker.dropsEntries {
-		w.attacker.config.Stats.Actions.Add(1)
+		w.attacker.config.Stats.countAction("drop_transfers")
 		return nil
 	}
 	return w.Application.CollectForward(unexecuted)

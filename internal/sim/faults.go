@@ -64,6 +64,8 @@ type Fault struct {
 	Start, Duration time.Duration
 	Period          time.Duration
 	Operation       int
+	// Bridges lists the nodes that a cut or drop leaves connected to both sides.
+	Bridges []int
 }
 
 // LosesSigningState reports whether the fault makes its validators sit out until a later era.
@@ -148,7 +150,7 @@ func (f *activeFault) apply() bool {
 // forEachLink calls visit for each direction between the targets and the other nodes that the fault affects.
 func (f *activeFault) forEachLink(visit func(sender, receiver *node)) {
 	for _, other := range f.run.nodes {
-		if slices.Contains(f.targets, other) {
+		if slices.Contains(f.targets, other) || slices.Contains(f.Bridges, int(other.id)) {
 			continue
 		}
 		for _, target := range f.targets {

@@ -198,6 +198,9 @@ func (r *run) findObstacle() string {
 	if r.frontier.era < lastEra {
 		return "the eras have not changed"
 	}
+	if obstacle := r.findAttackObstacle(); obstacle != "" {
+		return obstacle
+	}
 	if r.heal.settledHeight == 0 {
 		r.heal.settledHeight = r.finalHeight
 	}

@@ -57,6 +57,7 @@ type node struct {
 	// incarnation is nil while the process is stopped.
 	*incarnation
 	nodeRecord
+	attackRecord
 }
 
 // incarnation is the state of one process.
@@ -125,6 +126,7 @@ func (n *node) openComponents() (err error) {
 	if !n.isHonest() {
 		behavior = n.spec.NewBehavior(Environment{
 			Network: network, Index: chain.ValidatorIndex(n.id), Signer: n.signer, Verifier: testkit.Verifier{}, Seed: seed, Logger: n.logger,
+			node: n,
 		})
 	}
 	wrappedTransport := behavior.WrapTransport(endpoint{n})

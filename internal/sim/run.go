@@ -81,6 +81,7 @@ func Run(scenario *Scenario, options Options) (result *Result) {
 	for _, subject := range current.nodes {
 		current.result.Nodes = append(current.result.Nodes, subject.summarize())
 	}
+	current.countAttacks()
 	return current.result
 }
 

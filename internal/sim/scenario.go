@@ -46,6 +46,8 @@ type NodeSpec struct {
 	// NewBehavior makes the node an attacker. It is called at each start of the
 	// node. No promise is checked on an attacker, and its weight counts as Byzantine.
 	NewBehavior func(Environment) Behavior
+	// Attack describes the attacker that Scenario.AddAttacker installed, or is nil.
+	Attack *Attack
 }
 
 // Process is the event interface of one node: its replica and its catch-up server.
@@ -63,6 +65,8 @@ type Environment struct {
 	Verifier chain.Verifier
 	Seed     uint64
 	Logger   *slog.Logger
+
+	node *node
 }
 
 // Behavior wraps the honest components of one node. The methods are called once each, in this order.
@@ -106,6 +110,9 @@ func (s *Scenario) String() string {
 	for index, spec := range s.Nodes {
 		fmt.Fprintf(&text, "node %d: weight %d, threshold %d, latency %s, bandwidth %d, disk cap %d, attacker %t\n",
 			index, spec.Weight, spec.Threshold, spec.Latency, spec.Bandwidth, spec.DiskCap, spec.NewBehavior != nil)
+		if spec.Attack != nil {
+			fmt.Fprintf(&text, "  attack: %+v\n", *spec.Attack)
+		}
 	}
 	for _, fault := range s.Faults {
 		fmt.Fprintf(&text, "fault: %+v\n", fault)

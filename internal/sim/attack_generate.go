@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+)
+
+// The first behavior of a random attacker must take effect. The optional ones act only on a request or on evidence.
+var (
+	requiredBehaviors = []string{
+		"fork_bomb", "fork_bomb", "private_chains", "private_chains", "late_forks", "twins", "twins", "layered_bomb", "forked_proposals", "forked_proposals",
+		"bad_leader", "bad_leader", "bad_leader", "stubborn_voter", "phantom_units", "bad_signatures", "request_flood", "drop_transfers",
+		"mutated_units", "early_proposals",
+	}
+	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips"}
+)
+
+// GenerateAttackScenario returns the random network of seed with attackers whose
+// weight is as close below the network threshold as the weights allow, or half
+// of that. Half of the scenarios also have random faults, and a quarter a partition that only the attackers cross.
+func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
+	source := generator{rand.New(rand.NewPCG(seed, 4))}
+	scenario := GenerateNetwork(seed, validatorCount)
+	attackers := source.drawAttackers(scenario.GetWeights())
+	// The attackers share a few behaviors, so that they act together.
+	palette := make([]string, 1+source.IntN(3))
+	for index := range palette {
+		palette[index] = pickOne(source, requiredBehaviors...)
+	}
+	start, spread := source.drawBetween(0, 1500*time.Millisecond), pickOne(source, 0, 300*time.Millisecond, time.Second)
+	var bombBuilders []int
+	for _, index := range attackers {
+		attack := Attack{
+			Behaviors: []string{pickOne(source, palette...)}, Start: start + source.drawBetween(0, spread),
+			ForksPerRound: 1 + source.IntN(len(scenario.Nodes)), BombSize: pickOne(source, 1, 4, 16, 64), PayloadBytes: pickOne(source, 100, 100, 4<<10, 64<<10),
+		}
+		if attack.Behaviors[0] == "layered_bomb" {
+			bombBuilders = append(bombBuilders, index)
+		}
+		if source.IntN(2) == 0 {
+			attack.Behaviors = append(attack.Behaviors, pickOne(source, optionalBehaviors...))
+		}
+		scenario.AddAttacker(index, attack)
+	}
+	for _, index := range bombBuilders {
+		scenario.Nodes[index].Attack.Accomplices = bombBuilders
+	}
+	switch source.IntN(4) {
+	case 0, 1:
+		scenario.AddRandomFaults()
+	case 2:
+		scenario.addBridgedPartition(attackers, start, source.drawBetween(200*time.Millisecond, 2500*time.Millisecond))
+	}
+	return scenario
+}
+
+// addBridgedPartition separates the honest nodes with an odd index, which talk to
+// the second core of behavior twins, from the others. The attackers reach both sides.
+func (s *Scenario) addBridgedPartition(attackers []int, start, duration time.Duration) {
+	fault := Fault{Kind: FaultPartition, Bridges: attackers, Start: start, Duration: duration}
+	for index := 1; index < len(s.Nodes); index += 2 {
+		if !slices.Contains(attackers, index) {
+			fault.Nodes = append(fault.Nodes, index)
+		}
+	}
+	if len(fault.Nodes) > 0 && len(fault.Nodes)+len(attackers) < len(s.Nodes) {
+		s.Faults = append(s.Faults, fault)
+	}
+}
+
+// drawAttackers returns at least one validator, if any weighs less than the network threshold.
+func (g generator) drawAttackers(weights []chain.Weight) (attackers []int) {
+	var total, hostileWeight chain.Weight
+	for _, weight := range weights {
+		total += weight
+	}
+	order := g.Perm(len(weights))
+	if g.IntN(4) == 0 {
+		// The attackers have adjacent indexes.
+		slices.Sort(order)
+	}
+	limit := total * chain.Weight(chain.NetworkThreshold)
+	for _, index := range order {
+		if 100*(hostileWeight+weights[index]) < limit {
+			attackers, hostileWeight = append(attackers, index), hostileWeight+weights[index]
+		}
+	}
+	if g.IntN(3) == 0 {
+		attackers = attackers[:(len(attackers)+1)/2]
+	}
+	return attackers
+}
+
+// newTestbedScenario returns a pipelined network with equal weights and the shipped
+// timeouts, and a random 40/300 of its validators. A validatorCount of 0 means 60.
+func newTestbedScenario(seed uint64, validatorCount int) (*Scenario, []int) {
+	if validatorCount == 0 {
+		validatorCount = 60
+	}
+	scenario := NewScenario(seed, validatorCount, consensus.ModePipelined)
+	scenario.Parameters.EraRounds, scenario.SubmitInterval = 32, 10*time.Millisecond
+	scenario.Timing.MinTimeout = consensus.GetDefaultTiming().MinTimeout
+	scenario.Timing.MinRound = scenario.Timing.MinTimeout / 2
+	scenario.Jitter = 20 * time.Millisecond
+	return scenario, rand.New(rand.NewPCG(seed, 5)).Perm(validatorCount)[:max(1, validatorCount*40/300)]
+}
+
+// GenerateHostileMix returns a network in which 40 of every 300 validators are hostile or unreliable: half of them
+// run fork_bomb, a quarter lead badly and withhold as relays, and a quarter crash or have slow links.
+func GenerateHostileMix(seed uint64, validatorCount int) *Scenario {
+	scenario, hostile := newTestbedScenario(seed, validatorCount)
+	source := generator{rand.New(rand.NewPCG(seed, 6))}
+	for rank, index := range hostile {
+		attack := Attack{Behaviors: []string{"fork_bomb"}, Start: time.Second, ForksPerRound: len(scenario.Nodes), PayloadBytes: 200 << 10}
+		switch rank % 4 {
+		case 1:
+			attack.Behaviors = []string{"bad_leader", "withhold_relay"}
+		case 2:
+			attack.Start = source.drawBetween(time.Second, 4*time.Second)
+		case 3:
+			scenario.Faults = append(scenario.Faults, Fault{
+				Kind: pickOne(source, FaultKill, FaultDelay), Nodes: []int{index}, Period: 200 * time.Millisecond,
+				Start: source.drawBetween(time.Second, 3*time.Second), Duration: source.drawBetween(500*time.Millisecond, 2*time.Second),
+			})
+			continue
+		}
+		scenario.AddAttacker(index, attack)
+	}
+	return scenario
+}
+
+// GenerateDeepForks returns a network in which 40 of every 300 validators collude: half of
+// them in a layered bomb, and the others in private chains, late forks and forked proposals.
+func GenerateDeepForks(seed uint64, validatorCount int) *Scenario {
+	scenario, hostile := newTestbedScenario(seed, validatorCount)
+	bombBuilders := hostile[:(len(hostile)+1)/2]
+	for rank, index := range hostile {
+		attack := Attack{Behaviors: []string{"layered_bomb"}, Start: time.Second, Accomplices: bombBuilders, BombSize: 1000, PayloadBytes: 200 << 10}
+		if rank >= len(bombBuilders) {
+			attack.Behaviors, attack.Accomplices = []string{[]string{"private_chains", "late_forks", "forked_proposals"}[rank%3]}, nil
+		}
+		scenario.AddAttacker(index, attack)
+	}
+	return scenario
+}
