@@ -69,6 +69,13 @@ func (c *Core) appendLatchRecord() {
 	}
 }
 
+// RecoverExecution executes the blocks above executed that the replayed records
+// latch. They were reported before the restart, so they must not depend on peers.
+func (c *Core) RecoverExecution(executed chain.Commit) {
+	c.lastCommit = executed
+	c.executeFinalBlocks()
+}
+
 // Replay restores one record of Output.Records, before Begin. An error means local corruption.
 func (c *Core) Replay(record []byte) error {
 	reader := codec.NewReader(record)

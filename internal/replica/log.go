@@ -22,6 +22,8 @@ const (
 	recordFirstEra = 2
 	// recordPayload holds a validated payload.
 	recordPayload = 3
+	// recordHeights raises the final heights. It has a threshold and a height for each step of the table.
+	recordHeights = 4
 
 	logVersion = 1
 )
@@ -113,6 +115,17 @@ func encodePayloadRecord(entry *payloadEntry) []byte {
 	return append(append(record, entry.header.ID[:]...), entry.encoded...)
 }
 
+func encodeHeightsRecord(heights *chain.FinalHeights) []byte {
+	record, last := []byte{recordHeights}, chain.Height(0)
+	for threshold := chain.MaxThreshold; threshold > 0; threshold-- {
+		if heights[threshold] > last {
+			last = heights[threshold]
+			record = binary.AppendUvarint(append(record, byte(threshold)), uint64(last))
+		}
+	}
+	return record
+}
+
 func (r *Replica) replayRecord(record []byte) error {
 	reader := codec.NewReader(record)
 	switch kind := reader.ReadUint8(); {
@@ -129,6 +142,11 @@ func (r *Replica) replayRecord(record []byte) error {
 	case kind == recordFirstEra:
 		r.firstEra = chain.Era(reader.ReadUint64())
 		r.core.StopSigning()
+	case kind == recordHeights:
+		for reader.Len() != 0 && reader.Err() == nil {
+			threshold := chain.Percent(reader.ReadUint8())
+			r.finalHeights.Raise(chain.Height(reader.ReadUvarint(1<<64-1)), threshold)
+		}
 	case kind == recordPayload:
 		height, blockID, encoded := chain.Height(reader.ReadUint64()), chain.ReadHash(reader), reader.ReadBytes(reader.Len())
 		// A store from before the era is replaced by catch-up, which fetches these payloads too.
@@ -182,6 +200,9 @@ func (r *Replica) rewriteLog() {
 func (r *Replica) syncLog() {
 	defer r.endStage(StageSync, r.beginStage())
 	r.counters.LogSyncs++
+	if r.finalHeights != r.syncedHeights {
+		r.log.Append(encodeHeightsRecord(&r.finalHeights))
+	}
 	if err := r.log.Sync(); err != nil {
 		r.fail(fmt.Errorf("sync the write-ahead log: %w", err))
 		return

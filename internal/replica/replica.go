@@ -5,6 +5,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -112,6 +113,11 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.beginStartup()
 	if !r.isValidator || config.Store.HasEraGap() {
 		r.startCatchUp(r.checkpoint)
+	} else if r.core != nil && r.getStoreEra() == r.era {
+		r.core.RecoverExecution(config.Store.GetLastCommit())
+	}
+	if r.err != nil {
+		return nil, errors.Join(r.err, r.Close())
 	}
 	return r, nil
 }
