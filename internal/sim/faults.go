@@ -1,14 +1,8 @@
 package sim
 
 import (
-	"errors"
-	"io/fs"
 	"slices"
-	"syscall"
 	"time"
-
-	"github.com/bulrush-network/bulrush/internal/replica"
-	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
 // FaultKind says what a Fault does to its nodes.
@@ -47,6 +41,11 @@ const (
 	FaultKillAtOperation FaultKind = "kill_at_operation"
 	// FaultDiskError fails that operation with EIO. The process must stop; then the power is lost.
 	FaultDiskError FaultKind = "disk_error"
+	// FaultDiskFull leaves Fault.Operation times 64 bytes of free space. The process must
+	// stop, and is restarted again and again until the fault ends.
+	FaultDiskFull FaultKind = "disk_full"
+	// FaultDamageLog kills the process and inverts one byte of its write-ahead log.
+	FaultDamageLog FaultKind = "damage_log"
 	// FaultWipeDisk, FaultWipeLog, FaultWipeBlocks and FaultWipeLedger kill the process and delete files.
 	FaultWipeDisk   FaultKind = "wipe_disk"
 	FaultWipeLog    FaultKind = "wipe_log"
@@ -68,9 +67,9 @@ type Fault struct {
 	Bridges []int
 }
 
-// LosesSigningState reports whether the fault makes its validators sit out until a later era.
-func (f *Fault) LosesSigningState() bool {
-	return f.Kind == FaultWipeDisk || f.Kind == FaultWipeLog || f.Kind == FaultRestoreDisk
+// failsDiskOperation reports whether the fault can be armed while the process is stopped, so that it hits the recovery.
+func (f *Fault) failsDiskOperation() bool {
+	return f.Kind == FaultCrashAtOperation || f.Kind == FaultKillAtOperation || f.Kind == FaultDiskError
 }
 
 // activeFault is the state of a fault between its start and its end.
@@ -83,7 +82,9 @@ type activeFault struct {
 	undo      func()
 	// stopped lists the nodes that the fault keeps stopped.
 	stopped []*node
-	isEnded bool
+	// fullDiskStopCount counts the processes that a full disk has stopped.
+	fullDiskStopCount int
+	isEnded           bool
 }
 
 const (
@@ -139,7 +140,9 @@ func (f *activeFault) apply() bool {
 		f.applyDelay()
 	default:
 		// A process fault needs running targets, and one disk fault at a time.
-		if slices.ContainsFunc(f.targets, func(target *node) bool { return !target.isRunning() || target.diskFault != nil }) {
+		if slices.ContainsFunc(f.targets, func(target *node) bool {
+			return (!target.isRunning() && !f.failsDiskOperation()) || target.diskFault != nil
+		}) {
 			return false
 		}
 		f.applyProcessFault()
@@ -259,6 +262,12 @@ func (f *activeFault) applyProcessFault() {
 		case FaultCrashAtOperation, FaultKillAtOperation, FaultDiskError:
 			undoActions = append(undoActions, f.injectDiskError(target))
 			f.hasEffect = func() bool { return len(f.stopped) > 0 }
+		case FaultDiskFull:
+			undoActions = append(undoActions, f.fillDisk(target))
+			f.hasEffect = func() bool { return f.fullDiskStopCount > 0 }
+		case FaultDamageLog:
+			f.stopTarget(target, false)
+			f.damageLog(target)
 		case FaultRestoreDisk:
 			undoActions = append(undoActions, f.copyDisk(target))
 		default:
@@ -277,67 +286,4 @@ func (f *activeFault) stopTarget(target *node, isPowerLoss bool) {
 	target.downCount++
 	f.stopped = append(f.stopped, target)
 	target.stopProcess(isPowerLoss)
-}
-
-// injectDiskError arms the disk and returns the function that disarms it.
-func (f *activeFault) injectDiskError(target *node) func() {
-	target.diskFault = f
-	if f.Kind == FaultDiskError {
-		target.disk.FailAt(f.Operation, syscall.EIO)
-	} else {
-		target.disk.CrashAt(f.Operation)
-	}
-	return func() {
-		if target.diskFault == f {
-			target.diskFault = nil
-			target.disk.FailAt(0, nil)
-		}
-	}
-}
-
-func (f *activeFault) stopAfterDiskError(target *node) {
-	target.diskFault = nil
-	f.stopTarget(target, f.Kind != FaultKillAtOperation)
-}
-
-func (f *activeFault) wipeDisk(target *node) {
-	for kind, directory := range map[FaultKind]string{FaultWipeLog: logDirectory, FaultWipeBlocks: blockDirectory, FaultWipeLedger: ledgerDirectory} {
-		if f.Kind == kind {
-			if err := storage.RemoveFiles(target.disk, directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				f.run.failf(CheckFaultEffect, "wipe %s: %v", directory, err)
-			}
-		}
-	}
-	if f.Kind == FaultWipeDisk {
-		target.disk = storage.NewMemFS(f.run.random.Uint64())
-	}
-	target.forgetDurableState()
-}
-
-// copyDisk takes a backup and returns the function that restores it. The protocol
-// detects the rollback only if a quorum has seen a later unit, which rule V5
-// implies after a window of units in one era. Otherwise the operator must
-// discard the signing state, and the fault does so.
-func (f *activeFault) copyDisk(target *node) func() {
-	backup, firstPosition := target.disk.Clone(), target.lastPublished
-	return func() {
-		if target.diskFault != nil {
-			target.diskFault.stopAfterDiskError(target)
-		}
-		f.stopTarget(target, false)
-		target.disk = backup
-		target.disk.Crash()
-		target.forgetDurableState()
-		// The two extra units may have been in flight when the backup was taken.
-		window := f.run.network.Parameters.Window + 2
-		isDetectable := target.lastPublished.era == firstPosition.era && target.lastPublished.sequence > firstPosition.sequence+window
-		for position := range target.publishedUnits {
-			isDetectable = isDetectable || (position.era > firstPosition.era && position.sequence > window)
-		}
-		if isDetectable || !target.isValidator() {
-			f.run.result.DetectedRollbackCount++
-		} else if err := replica.DiscardSigningState(target.disk, logDirectory); err != nil {
-			f.run.failf(CheckFatalError, "discard the signing state of node %d: %v", target.id, err)
-		}
-	}
 }

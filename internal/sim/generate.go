@@ -89,7 +89,7 @@ func (g generator) drawWeights(validators []NodeSpec) {
 var randomFaultKinds = []FaultKind{
 	FaultPartition, FaultPartition, FaultCutInbound, FaultCutOutbound, FaultDropInbound, FaultDropOutbound, FaultFlap, FaultReset, FaultDelay,
 	FaultPause, FaultKill, FaultPowerLoss, FaultPowerLoss, FaultCrashAtOperation, FaultCrashAtOperation, FaultKillAtOperation, FaultDiskError,
-	FaultWipeDisk, FaultWipeLog, FaultWipeBlocks, FaultWipeLedger, FaultRestoreDisk,
+	FaultWipeDisk, FaultWipeLog, FaultWipeBlocks, FaultWipeLedger, FaultRestoreDisk, FaultDiskFull, FaultDamageLog,
 }
 
 // AddRandomFaults appends the fault schedule of the scenario's seed. The
@@ -117,10 +117,10 @@ func (s *Scenario) AddRandomFaults() {
 			if source.IntN(3) == 0 {
 				fault.Nodes = source.Perm(len(s.Nodes))
 			}
-		case FaultCrashAtOperation, FaultKillAtOperation, FaultDiskError:
+		case FaultCrashAtOperation, FaultKillAtOperation, FaultDiskError, FaultDiskFull:
 			fault.Operation = 1 + source.IntN(24)
 			fault.Nodes = slices.DeleteFunc(fault.Nodes, func(index int) bool { return s.Nodes[index].NewBehavior != nil })
-		case FaultWipeDisk, FaultWipeLog, FaultWipeBlocks, FaultWipeLedger, FaultRestoreDisk:
+		case FaultWipeDisk, FaultWipeLog, FaultWipeBlocks, FaultWipeLedger, FaultRestoreDisk, FaultDamageLog:
 			fault.Nodes = slices.DeleteFunc(fault.Nodes, func(index int) bool {
 				if weight := lostWeight + s.Nodes[index].Weight; !isLost[index] && 3*weight < total {
 					isLost[index], lostWeight = true, weight
@@ -131,9 +131,17 @@ func (s *Scenario) AddRandomFaults() {
 		if fault.Kind == FaultPartition && source.IntN(16) == 0 {
 			fault.Duration += noQuorumTime
 		}
-		if len(fault.Nodes) > 0 {
-			slices.Sort(fault.Nodes)
-			s.Faults = append(s.Faults, fault)
+		if len(fault.Nodes) == 0 {
+			continue
+		}
+		slices.Sort(fault.Nodes)
+		s.Faults = append(s.Faults, fault)
+		if first := fault.Nodes[0]; source.IntN(6) == 0 && s.Nodes[first].NewBehavior == nil {
+			// This crash hits the recovery or the catch-up that follows the fault.
+			s.Faults = append(s.Faults, Fault{
+				Kind: pickOne(source, FaultCrashAtOperation, FaultKillAtOperation), Nodes: []int{first},
+				Start: fault.Start + fault.Duration, Duration: 100 * time.Millisecond, Operation: 1 + source.IntN(40),
+			})
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	}
 	e.inspectOutgoing(message[0])
 	outgoing := &e.links[peer]
-	if outgoing.connectionID == 0 {
+	if outgoing.connectionID == 0 || (run.dropsMessage != nil && run.dropsMessage(e.node, run.nodes[peer], message)) {
 		return
 	}
 	traffic := &run.result.Traffic[message[0]]

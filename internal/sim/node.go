@@ -184,8 +184,7 @@ func (n *node) stopProcess(isPowerLoss bool) {
 // handleError stops the process after a fatal error, which only an injected disk fault or an attacker may cause.
 func (n *node) handleError(err error) {
 	n.logger.Info("simulator: fatal error", "error", err)
-	if n.diskFault != nil && !n.disk.HasPendingFault() {
-		n.diskFault.stopAfterDiskError(n)
+	if n.handleDiskError(err) {
 		return
 	}
 	n.failf(CheckFatalError, "%v", err)

@@ -52,6 +52,9 @@ type run struct {
 	// commits is the one order.
 	commits map[chain.Height]chain.Commit
 
+	// dropsMessage, if set, is asked about each message that is sent on an open connection.
+	dropsMessage func(sender, receiver *node, message []byte) bool
+
 	lastFinalityTime              time.Duration
 	lastConnectionID, lastTimerID uint32
 	isFinished                    bool
@@ -140,6 +143,9 @@ func (r *run) scheduleScenario() {
 		r.scheduleAction(0, r.submitEntry)
 	}
 	r.scheduleAction(pollInterval, r.poll)
+	if r.scenario.script != nil {
+		r.scenario.script(r)
+	}
 }
 
 // drawDuration returns a uniform duration from 0 to limit.

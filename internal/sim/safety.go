@@ -133,7 +133,7 @@ func (n *node) readCommit(height chain.Height) (commit chain.Commit, found bool)
 		return commit, true
 	}
 	commit, err := n.store.ReadCommit(height)
-	if isInjected := n.diskFault != nil && !n.disk.HasPendingFault(); err != nil && !isInjected && !errors.Is(err, history.ErrPruned) {
+	if err != nil && !n.hasFailedOperation() && !errors.Is(err, history.ErrPruned) {
 		n.failf(CheckDurability, "read the reported block at height %d: %v", height, err)
 	}
 	return commit, err == nil
@@ -204,7 +204,7 @@ func (n *node) checkStep() {
 	if !n.isHonest() {
 		return
 	}
-	if n.diskFault != nil && !n.disk.HasPendingFault() {
+	if n.hasFailedOperation() {
 		n.failf(CheckDurability, "kept running after a failed disk operation")
 	}
 	if n.timerStreak++; n.timerStreak > maxTimerStreak {

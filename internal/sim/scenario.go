@@ -31,6 +31,9 @@ type Scenario struct {
 	// StopsAtHeal ends the run at the heal time and requires no progress. It is
 	// for scenarios with a third or more of the weight hostile.
 	StopsAtHeal bool
+
+	// script, if set, is called before the first event. It may schedule actions and set run.dropsMessage.
+	script func(*run)
 }
 
 // NodeSpec describes one node.

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/consensus"
+)
+
+// runChecked runs scenario and fails the test on any violation.
+func runChecked(t *testing.T, scenario *Scenario) *Result {
+	t.Helper()
+	result := Run(scenario, Options{})
+	if result.Violation != nil {
+		t.Fatalf("%v\n%s", result.Violation, scenario)
+	}
+	return result
+}
+
+// runInBothModes runs test as one parallel subtest per round mode.
+func runInBothModes(t *testing.T, test func(t *testing.T, mode consensus.Mode)) {
+	t.Helper()
+	t.Parallel()
+	for _, mode := range []consensus.Mode{consensus.ModePipelined, consensus.ModeFull} {
+		t.Run(string(mode), func(t *testing.T) {
+			t.Parallel()
+			test(t, mode)
+		})
+	}
+}
+
+func TestFaultFreeNetworkNeedsNoTimeout(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
+		for _, validatorCount := range []int{1, 2, 3, 4, 7, 16, 40} {
+			result := runChecked(t, NewScenario(1, validatorCount, mode))
+			if result.EntryCount == 0 || result.LeaderTimeoutCount != 0 || result.CatchUpCount != 0 {
+				t.Errorf("%d validators: %d entries, %d leader timeouts and %d catch-ups, expected entries and neither of the others",
+					validatorCount, result.EntryCount, result.LeaderTimeoutCount, result.CatchUpCount)
+			}
+		}
+	})
+}
+
+func TestThreeHundredValidatorsChangeEras(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 300, consensus.ModePipelined)
+	scenario.Parameters.EraRounds, scenario.EraChanges = 4, 1
+	if result := runChecked(t, scenario); result.LeaderTimeoutCount != 0 {
+		t.Errorf("%d leader timeouts, expected none", result.LeaderTimeoutCount)
+	}
+}
+
+func TestSeedReproducesRun(t *testing.T) {
+	t.Parallel()
+	digests := map[uint64]bool{}
+	for seed := range uint64(8) {
+		first, second := runChecked(t, GenerateScenario(seed, 5)), runChecked(t, GenerateScenario(seed, 5))
+		if first.Digest != second.Digest || digests[first.Digest] {
+			t.Errorf("seed %d gave digests %x and %x, expected one that no other seed has", seed, first.Digest, second.Digest)
+		}
+		digests[first.Digest] = true
+	}
+}
+
+func TestRandomFaultsKeepPromises(t *testing.T) {
+	t.Parallel()
+	faultCounts := map[FaultKind]int{}
+	RunSeeds(0, 200, runtime.GOMAXPROCS(0), func(seed uint64) *Scenario { return GenerateScenario(seed, 0) }, func(result *Result) bool {
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", result.Scenario.Seed, result.Violation)
+		}
+		for kind, count := range result.FaultCounts {
+			faultCounts[kind] += count
+		}
+		return !t.Failed()
+	})
+	for _, kind := range randomFaultKinds {
+		if faultCounts[kind] == 0 {
+			t.Errorf("no fault of kind %s took effect", kind)
+		}
+	}
+}
+
+func BenchmarkRandomRun(b *testing.B) {
+	for seed := uint64(0); b.Loop(); seed++ {
+		Run(GenerateScenario(seed, 0), Options{})
+	}
+}
+
+func BenchmarkFaultFreeSecond(b *testing.B) {
+	for _, validatorCount := range []int{40, 300} {
+		b.Run(fmt.Sprint(validatorCount), func(b *testing.B) {
+			for b.Loop() {
+				scenario := NewScenario(0, validatorCount, consensus.ModePipelined)
+				scenario.MinDuration, scenario.StopsAtHeal = time.Second, true
+				Run(scenario, Options{})
+			}
+		})
+	}
+}
