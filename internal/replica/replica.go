@@ -146,7 +146,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 // which it must be called again. An error is fatal.
 func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	r.now, r.deadline = now, consensus.NoDeadline
-	if r.err == nil && r.catchUp.IsActive() {
+	if r.err == nil {
 		deadline, err := r.catchUp.Advance(now)
 		r.deadline = deadline
 		r.fail(err)

@@ -1,0 +1,120 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/transport"
+)
+
+const (
+	maxRequests        = 12
+	maxRequestsPerPeer = 2
+	// The timeout doubles while no peer answers in time, so a slow link still makes progress.
+	minRequestTimeout = time.Second
+	maxRequestTimeout = 16 * time.Second
+	// A peer that failed is avoided for a time that doubles with each further failure.
+	minAvoidance = 100 * time.Millisecond
+	maxAvoidance = 3200 * time.Millisecond
+	// reconnectInterval is the time between searches for a usable peer.
+	reconnectInterval = 50 * time.Millisecond
+)
+
+type peerState struct {
+	requestCount int
+	avoidance    time.Duration
+	avoidUntil   time.Duration
+	// earliest and last are the peer's unverified claim of its stored range, if hasClaim is set.
+	hasClaim       bool
+	earliest, last chain.Height
+}
+
+type pendingRequest struct {
+	request
+	peer     transport.PeerID
+	deadline time.Duration
+	timeout  time.Duration
+}
+
+func (c *Client) isConnected(peer transport.PeerID) bool {
+	return peer != c.config.Self && c.config.Transport.IsConnected(peer)
+}
+
+// sendRequest asks a random usable peer, preferably one that does not claim to
+// have pruned the requested blocks. It returns false if there is none.
+func (c *Client) sendRequest(asked request) bool {
+	if len(c.pending) >= maxRequests {
+		return false
+	}
+	chosen, first := -1, c.random.IntN(len(c.peers))
+	for offset := range c.peers {
+		index := (first + offset) % len(c.peers)
+		state := &c.peers[index]
+		if state.requestCount >= maxRequestsPerPeer || state.avoidUntil > c.now || !c.isConnected(transport.PeerID(index)) {
+			continue
+		}
+		if chosen = index; asked.query >= queryManifest || state.earliest <= asked.height {
+			break
+		}
+	}
+	if chosen < 0 {
+		c.hasReached(c.now + reconnectInterval)
+		return false
+	}
+	c.lastID++
+	asked.id = c.lastID
+	c.peers[chosen].requestCount++
+	c.pending = append(c.pending, pendingRequest{asked, transport.PeerID(chosen), c.now + c.timeout, c.timeout})
+	c.hasReached(c.now + c.timeout)
+	c.config.Transport.Send(transport.PeerID(chosen), transport.LaneBulk, asked.encode())
+	return true
+}
+
+func (c *Client) isPending(asked query) bool {
+	return slices.ContainsFunc(c.pending, func(pending pendingRequest) bool { return pending.query == asked })
+}
+
+// takeRequest removes the pending request at position and frees what it had reserved.
+func (c *Client) takeRequest(position int) pendingRequest {
+	taken := c.pending[position]
+	c.pending = slices.Delete(c.pending, position, position+1)
+	c.peers[taken.peer].requestCount--
+	if taken.query == queryBlocks {
+		c.markRequested(taken.request, false)
+	}
+	return taken
+}
+
+// cancelRequests forgets the pending requests of the given queries, so their responses are ignored.
+func (c *Client) cancelRequests(queries ...query) {
+	for position := len(c.pending) - 1; position >= 0; position-- {
+		if slices.Contains(queries, c.pending[position].query) {
+			c.takeRequest(position)
+		}
+	}
+}
+
+func (c *Client) avoidPeer(peer transport.PeerID, duration time.Duration) {
+	state := &c.peers[peer]
+	state.avoidance = min(max(2*state.avoidance, duration), maxAvoidance)
+	state.avoidUntil = c.now + state.avoidance
+}
+
+func (c *Client) expireRequests() {
+	for position := len(c.pending) - 1; position >= 0; position-- {
+		pending := c.pending[position]
+		isConnected := c.isConnected(pending.peer)
+		if isConnected && !c.hasReached(pending.deadline) {
+			continue
+		}
+		c.takeRequest(position)
+		c.avoidPeer(pending.peer, minRequestTimeout)
+		if isConnected && c.answeredAt <= pending.deadline-pending.timeout {
+			if c.silentCount++; c.silentCount >= 3 {
+				c.timeout = min(max(c.timeout, 2*pending.timeout), maxRequestTimeout)
+			}
+		}
+		c.noteFailure(pending.query)
+	}
+}
