@@ -1,0 +1,38 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files:
+  - alerts.yml
+evaluation_interval: 1m
+tests:
+  - name: the quorum margin warns before the quorum is lost
+    interval: 1m
+    input_series:
+      - {series: 'bulrush_quorum_margin_ratio{instance="a"}', values: 0.25x4 0.05x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: BulrushQuorumMarginLow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Reachable weight is 5% of the total above a quorum. Below 0, finality stops."}
+  - name: rules that join two series match by instance
+    interval: 1m
+    input_series:
+      - {series: 'bulrush_seconds_since_final{instance="stalled"}', values: 0+60x40}
+      - {series: 'bulrush_state{instance="stalled",state="catching_up"}', values: 0x40}
+      - {series: 'bulrush_seconds_since_final{instance="behind"}', values: 0+60x40}
+      - {series: 'bulrush_state{instance="behind",state="catching_up"}', values: 1x40}
+      - {series: 'bulrush_state{instance="observer",state="observing"}', values: 1x40}
+      - {series: 'bulrush_info{instance="observer",is_validator="false"}', values: 1x40}
+      - {series: 'bulrush_state{instance="validator",state="observing"}', values: 1x40}
+      - {series: 'bulrush_info{instance="validator",is_validator="true"}', values: 1x40}
+      - {series: 'bulrush_weight{instance="attacked",kind="faulty"}', values: 70x40}
+      - {series: 'bulrush_weight{instance="attacked",kind="total"}', values: 300x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="BulrushFinalityStalled",instance="stalled"}', value: 1}
+          - {labels: '{alertname="BulrushCatchUpSlow",instance="behind"}', value: 1}
+          - {labels: '{alertname="BulrushValidatorNotVoting",instance="validator"}', value: 1}
+          - {labels: '{alertname="BulrushFaultyWeightHigh",instance="attacked"}', value: 1}
