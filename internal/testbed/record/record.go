@@ -109,6 +109,17 @@ type Status struct {
 	Height chain.Height
 }
 
+// Values of Status.State, as the client API names them.
+const (
+	StateVoting     = "voting"
+	StateObserving  = "observing"
+	StateCatchingUp = "catching_up"
+	StateHalted     = "halted"
+)
+
+// IsServingState reports whether a node in state follows the network and accepts transfers.
+func IsServingState(state string) bool { return state == StateVoting || state == StateObserving }
+
 // Metrics is one scrape of a node's metrics. The totals decrease at a restart.
 type Metrics struct {
 	At                       time.Duration

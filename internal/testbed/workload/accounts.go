@@ -12,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/fileio"
 	"github.com/bulrush-network/bulrush/internal/genesis"
 	"github.com/bulrush-network/bulrush/internal/keys"
+	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
 const (
@@ -118,4 +119,9 @@ func (b *AddressBook) GetAddress(account int) chain.PublicKey {
 		return b.workload.GetNewAddress(account - len(b.addresses))
 	}
 	return b.addresses[account]
+}
+
+// BuildTransfer returns the unsigned transfer of submission.
+func (b *AddressBook) BuildTransfer(submission Submission, nonce uint64) transfer.Transfer {
+	return transfer.Transfer{Sender: b.GetAddress(submission.Sender), Recipient: b.GetAddress(submission.Recipient), Amount: submission.Amount, Nonce: nonce}
 }

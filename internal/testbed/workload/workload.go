@@ -36,6 +36,13 @@ const (
 	KindNewAccount
 )
 
+func (k Kind) String() string {
+	return [...]string{"valid", "replay", "double_spend", "overdraft", "nonce_gap", "bad_signature", "new_account"}[k]
+}
+
+// SendGrace is the time after the scenario's duration in which a late submission is still attempted.
+const SendGrace = time.Second
+
 // TakesNonce reports whether a submission of this kind is a valid transfer with a nonce of its own.
 func (k Kind) TakesNonce() bool { return k == KindValid || k == KindOverdraft || k == KindNewAccount }
 
@@ -110,7 +117,7 @@ func (w *Workload) GetTime(index int) time.Duration {
 // GetSubmission returns submission index.
 func (w *Workload) GetSubmission(index int) Submission {
 	submission := Submission{
-		Kind:      w.drawKind(index),
+		Kind:      w.GetKind(index),
 		Sender:    w.GetSenderAccount(w.senders.drawRank(w.drawRandom(index, streamSender))),
 		Recipient: w.GetPayeeAccount(w.payees.drawRank(w.drawRandom(index, streamRecipient))),
 		Amount:    w.minimumBalance + uint64(index),
@@ -118,15 +125,7 @@ func (w *Workload) GetSubmission(index int) Submission {
 	variant := w.drawRandom(index, streamVariant)
 	switch submission.Kind {
 	case KindReplay, KindDoubleSpend:
-		submission.Original = index - 1
-		if submission.Kind == KindReplay {
-			// The lag is log-uniform, so replays reach both pending and final transfers.
-			submission.Original -= int(variant%maxReplayLag) >> (variant >> 60)
-		}
-		if submission.Original < 0 || w.drawKind(submission.Original) != KindValid {
-			submission.Kind, submission.Original = KindValid, 0
-			break
-		}
+		submission.Original = w.drawOriginal(index, submission.Kind)
 		original := w.GetSubmission(submission.Original)
 		submission.Sender = original.Sender
 		if submission.Kind == KindReplay {
@@ -144,6 +143,26 @@ func (w *Workload) GetSubmission(index int) Submission {
 		}
 	}
 	return submission
+}
+
+// GetKind returns the kind of submission index.
+func (w *Workload) GetKind(index int) Kind {
+	kind := w.drawKind(index)
+	if kind == KindReplay || kind == KindDoubleSpend {
+		if original := w.drawOriginal(index, kind); original < 0 || w.drawKind(original) != KindValid {
+			return KindValid
+		}
+	}
+	return kind
+}
+
+func (w *Workload) drawOriginal(index int, kind Kind) int {
+	if kind == KindDoubleSpend {
+		return index - 1
+	}
+	// The lag is log-uniform, so replays reach both pending and final transfers.
+	variant := w.drawRandom(index, streamVariant)
+	return index - 1 - int(variant%maxReplayLag)>>(variant>>60)
 }
 
 // IsContested reports whether the next submission is a double spend of submission index.
