@@ -34,8 +34,7 @@ func (b *PayloadBuilder) Add(t *transfer.Transfer, id chain.Hash) bool {
 	}
 	entry := Entry{Transfer: *t, ID: id}
 	entry.SenderIndex, entry.RecipientIndex = b.ledger.findCheckpointIndexes(t)
-	encoded := appendAccount(appendAccount(b.payload.encoded, entry.SenderIndex, &t.Sender), entry.RecipientIndex, &t.Recipient)
-	encoded = append(binary.AppendUvarint(binary.AppendUvarint(encoded, t.Amount), t.Nonce), t.Signature[:]...)
+	encoded := appendEntry(b.payload.encoded, &entry)
 	if len(encoded) > b.maxBytes {
 		return false
 	}
@@ -62,6 +61,11 @@ func (b *PayloadBuilder) Build() *Payload {
 	// chain.MaxPayloadLimit / minEntrySize fits in 16 bits.
 	binary.BigEndian.PutUint16(b.payload.encoded[1:], uint16(b.Len()))
 	return &b.payload
+}
+
+func appendEntry(buffer []byte, entry *Entry) []byte {
+	buffer = appendAccount(appendAccount(buffer, entry.SenderIndex, &entry.Sender), entry.RecipientIndex, &entry.Recipient)
+	return append(binary.AppendUvarint(binary.AppendUvarint(buffer, entry.Amount), entry.Nonce), entry.Signature[:]...)
 }
 
 func appendAccount(buffer []byte, index AccountIndex, address *chain.PublicKey) []byte {
