@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/p2p"
 	"github.com/bulrush-network/bulrush/internal/payments"
 	"github.com/bulrush-network/bulrush/internal/replica"
@@ -102,6 +103,8 @@ func (s *snapshot) getLoopSilence() time.Duration {
 // on demand and never waits for a query.
 type inspector struct {
 	requestSignal chan struct{}
+	// unitRequests carries the channels, of capacity 1, on which the loop returns the recent units.
+	unitRequests chan chan []consensus.UnitView
 
 	mutex  sync.Mutex
 	latest *snapshot
@@ -137,4 +140,18 @@ func (n *node) getSnapshot() *snapshot {
 	case <-time.After(snapshotTimeout):
 	}
 	return n.inspector.getLatest()
+}
+
+// inspectDAG serves the status page. It returns no units if the loop does not respond.
+func (n *node) inspectDAG() (views []consensus.ValidatorView, units []consensus.UnitView) {
+	for _, view := range n.getSnapshot().validators {
+		views = append(views, view.ValidatorView)
+	}
+	reply := make(chan []consensus.UnitView, 1)
+	select {
+	case n.inspector.unitRequests <- reply:
+		return views, <-reply
+	case <-time.After(snapshotTimeout):
+		return views, nil
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/p2p"
+	"github.com/bulrush-network/bulrush/internal/statuspage"
 )
 
 const (
@@ -58,6 +59,9 @@ func (n *node) waitForWork(ctx context.Context, timer *time.Timer) bool {
 		select {
 		case <-n.inspector.requestSignal:
 			n.publishSnapshot()
+			continue
+		case reply := <-n.inspector.unitRequests:
+			reply <- n.replica.GetRecentUnits(statuspage.RoundCount)
 			continue
 		case <-ctx.Done():
 		case <-n.mesh.Live.GetSignal():

@@ -3,10 +3,12 @@ package node
 import (
 	"net/http"
 	"strconv"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/home"
 	"github.com/bulrush-network/bulrush/internal/p2p"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
 	"github.com/bulrush-network/bulrush/internal/replica"
@@ -130,6 +132,10 @@ func (n *node) collectStorage(w *metricWriter) {
 	writeMetric(w, "earliest_height", "Lowest block that the node holds.", n.store.GetEarliestHeight())
 	writeMetric(w, "executed_height", "Highest block that the node has executed.", n.store.GetLastCommit().Height)
 	writeMetric(w, "disk_cap_bytes", "Configured limit on the data directory.", n.home.Config.Storage.DiskCap)
+	var fileSystem syscall.Statfs_t
+	if syscall.Statfs(n.home.GetPath(home.DataDirectory), &fileSystem) == nil {
+		writeMetric(w, "disk_available_bytes", "Free space on the file system of the data directory.", fileSystem.Bavail*uint64(fileSystem.Bsize))
+	}
 	writeMetric(w, "ledger_disk_bytes", "Upper bound on the size of the ledger's files.", n.ledger.GetDiskUsage())
 	writeMetric(w, "ledger_accounts", "Accounts in the ledger.", stats.AccountCount)
 	writeMetric(w, "ledger_durable_height", "Height from which a restart would replay blocks.", stats.DurableHeight)

@@ -23,6 +23,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/catchup"
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/history"
 	"github.com/bulrush-network/bulrush/internal/home"
 	"github.com/bulrush-network/bulrush/internal/keys"
@@ -248,7 +249,7 @@ func (n *node) openReplica() error {
 		return err
 	}
 	n.closers = append(n.closers, n.replica.Close)
-	n.inspector.requestSignal = make(chan struct{}, 1)
+	n.inspector.requestSignal, n.inspector.unitRequests = make(chan struct{}, 1), make(chan chan []consensus.UnitView)
 	n.publishSnapshot()
 	n.process = n.hooks.WrapProcess.wrapComponent(n.environment, n.replica)
 	n.catchUpServer = catchup.NewServer(catchup.ServerConfig{Network: network, Store: n.store, Executor: wrappedApplication, Transport: peerTransport})

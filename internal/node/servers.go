@@ -16,6 +16,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/p2p"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/statuspage"
 )
 
 const (
@@ -99,6 +100,7 @@ func (n *node) newAPIServer() (*http.Server, error) {
 	}
 	routes := n.newHealthRoutes()
 	routes.Handle(rpc.PathPrefix, n.rpcHandler)
+	statuspage.AddRoutes(routes, statuspage.Config{Backend: handlerConfig.Backend, Genesis: n.home.Genesis, Inspect: n.inspectDAG})
 	return n.rpcHandler.NewServer(routes, tlsConfig), nil
 }
 

@@ -78,7 +78,11 @@ func (n *node) GetStatus() api.NodeStatus {
 	pool := n.payments.GetStats().Pool
 	status.PendingCount = pool.ReadyCount + pool.EarlyCount + pool.ParkedCount
 	if current.status.IsCatchUpActive && current.status.State == replica.StateCatchingUp {
-		status.CatchUp = convertProgress(current.status.CatchUp)
+		progress := &current.status.CatchUp
+		status.CatchUp = &api.CatchUpProgress{
+			Phase: progress.Phase, Height: progress.Height, TargetHeight: progress.TargetHeight,
+			RestoredChunkCount: progress.RestoredChunkCount, TotalChunkCount: progress.TotalChunkCount,
+		}
 	}
 	status.Reason = strings.Join(n.listCauses(&status, current, peers), "; ")
 	return status
