@@ -19,6 +19,7 @@ type summary struct {
 	resumeRounds   [sim.MaxResumeRounds + 1]int
 	maxResumeTime  time.Duration
 	maxStoredForks int
+	longestGap     time.Duration
 }
 
 func newSummary() *summary {
@@ -42,6 +43,7 @@ func (s *summary) addResult(result *sim.Result) {
 	} {
 		s.events[name] += count
 	}
+	s.longestGap = max(s.longestGap, result.LongestGap)
 	s.resumeRounds[result.ResumeRounds]++
 	s.maxResumeTime, s.maxStoredForks = max(s.maxResumeTime, result.ResumeTime), max(s.maxStoredForks, result.MaxStoredForks)
 }
@@ -49,6 +51,6 @@ func (s *summary) addResult(result *sim.Result) {
 func (s *summary) writeTo(output io.Writer) {
 	fmt.Fprintf(output, "%d runs in %s, %d failed %v\n", s.runCount, time.Since(s.startTime).Round(time.Millisecond), s.failureCount, s.failures)
 	fmt.Fprintf(output, "faults: %v\nevents: %v\n", s.faults, s.events)
-	fmt.Fprintf(output, "runs by rounds to resume, from 0: %v; longest time to resume: %s; most stored forks: %d\n",
-		s.resumeRounds, s.maxResumeTime.Round(time.Millisecond), s.maxStoredForks)
+	fmt.Fprintf(output, "runs by rounds to resume, from 0: %v; longest time to resume: %s; longest finality gap: %s; most stored forks: %d\n",
+		s.resumeRounds, s.maxResumeTime.Round(time.Millisecond), s.longestGap.Round(time.Millisecond), s.maxStoredForks)
 }
