@@ -1,0 +1,110 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+// The crash tests are evidence about OSFS only as far as MemFS behaves like it.
+func TestBothFileSystemsMeetTheContract(t *testing.T) {
+	for name, fileSystem := range map[string]FS{"os": OSFS{}, "memory": NewMemFS(1)} {
+		t.Run(name, func(t *testing.T) {
+			directory := filepath.Join(t.TempDir(), "parent", "child")
+			path := filepath.Join(directory, "b")
+			_, createError := fileSystem.Create(path)
+			_, openError := fileSystem.Open(path)
+			_, listError := fileSystem.List(directory)
+			for index, err := range []error{createError, openError, listError, fileSystem.Remove(path), fileSystem.Rename(path, path+"2"), fileSystem.SyncDirectory(directory)} {
+				if !errors.Is(err, fs.ErrNotExist) {
+					t.Errorf("operation %d on a missing path: error is %v", index, err)
+				}
+			}
+			requireNoError(t, errors.Join(fileSystem.CreateDirectory(directory), fileSystem.CreateDirectory(directory)))
+			requireNoError(t, WriteFile(fileSystem, path, []byte("old")))
+			file, err := fileSystem.Open(path)
+			requireNoError(t, err)
+			requireNoError(t, errors.Join(WriteFile(fileSystem, path, []byte("new")), WriteFile(fileSystem, filepath.Join(directory, "a"), nil)))
+
+			_, err = file.WriteAt([]byte("xyz"), 5)
+			file.StartWriteback(0, 8)
+			requireNoError(t, errors.Join(err, file.Truncate(7), file.Sync()))
+			buffer := make([]byte, 10)
+			if count, err := file.ReadAt(buffer, 0); !errors.Is(err, io.EOF) || string(buffer[:count]) != "old\x00\x00xy" {
+				t.Errorf("handle of the replaced file read %q with error %v", buffer[:count], err)
+			}
+			requireNoError(t, file.Close())
+			if _, err := file.ReadAt(buffer, 0); !errors.Is(err, fs.ErrClosed) {
+				t.Errorf("read after Close: error is %v", err)
+			}
+			if content, err := ReadFile(fileSystem, path); err != nil || string(content) != "new" {
+				t.Errorf("content is %q with error %v, expected \"new\"", content, err)
+			}
+
+			logDirectory := filepath.Join(directory, testDirectory)
+			log, _ := createTestLog(t, fileSystem, logDirectory)
+			requireNoError(t, errors.Join(log.Rotate([]byte("rotated")), syncRecords(log, "appended"), log.Close()))
+			log, records, err := openAndReplay(fileSystem, logDirectory)
+			if err != nil || !slices.Equal(records, []string{"rotated", "appended"}) {
+				t.Fatalf("replayed %q with error %v", records, err)
+			}
+			requireNoError(t, log.Close())
+
+			if names, err := fileSystem.List(directory); err != nil || !slices.Equal(names, []string{"a", "b"}) {
+				t.Errorf("listed %q with error %v, expected a and b", names, err)
+			}
+			requireNoError(t, RemoveFiles(fileSystem, directory))
+			if names, err := fileSystem.List(directory); err != nil || len(names) != 0 {
+				t.Errorf("listed %q with error %v after RemoveFiles", names, err)
+			}
+		})
+	}
+}
+
+func TestPowerLossKeepsSyncedDataAndProducesEveryKindOfTornWrite(t *testing.T) {
+	synced, unsynced := bytes.Repeat([]byte{1}, 100), bytes.Repeat([]byte{2}, 4*sectorSize)
+	outcomes := map[string]bool{}
+	for seed := range uint64(200) {
+		fileSystem := NewMemFS(seed)
+		file, err := ReplaceFile(fileSystem, "synced", synced)
+		requireNoError(t, err)
+		_, writeError := file.WriteAt(unsynced, int64(len(synced)))
+		_, createError := fileSystem.Create("unsynced")
+		requireNoError(t, errors.Join(writeError, createError))
+		clone := fileSystem.Clone()
+		fileSystem.Crash()
+		clone.Crash()
+		if err := file.Sync(); !errors.Is(err, ErrCrashed) {
+			t.Fatalf("handle survived the crash: error is %v", err)
+		}
+		content, err := ReadFile(fileSystem, "synced")
+		clonedContent, cloneError := ReadFile(clone, "synced")
+		requireNoError(t, errors.Join(err, cloneError))
+		tail, hasSyncedData := bytes.CutPrefix(content, synced)
+		if !hasSyncedData || !bytes.Equal(content, clonedContent) {
+			t.Fatalf("seed %d: synced data was lost, or the clone's crash differs", seed)
+		}
+		switch {
+		case len(tail) == 0:
+			outcomes["write lost"] = true
+		case bytes.Equal(tail, unsynced):
+			outcomes["write kept"] = true
+		case bytes.Contains(tail, []byte{0, 2}):
+			outcomes["sectors reordered"] = true
+		default:
+			outcomes["write cut"] = true
+		}
+		if _, err := fileSystem.Open("unsynced"); err == nil {
+			outcomes["directory entry kept"] = true
+		} else {
+			outcomes["directory entry lost"] = true
+		}
+	}
+	if len(outcomes) != 6 {
+		t.Fatalf("outcomes are %v, expected 6 kinds", outcomes)
+	}
+}
