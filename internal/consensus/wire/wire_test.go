@@ -1,0 +1,137 @@
+package wire_test
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
+	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+)
+
+var (
+	sampleHash     = chaintest.NewHash(0xab)
+	sampleEvidence = []*chain.Evidence{chaintest.NewEvidence(0)}
+	sampleTips     = wire.TipSet{Signer: 1, Tips: []wire.Tip{{Equivocator: 0, UnitID: sampleHash}}}
+)
+
+// buildBundle returns evidence, a proof, two units with one body, and a proposal.
+func buildBundle() wire.Batch {
+	shared := &dag.Citations{Entries: []dag.Entry{7, 300, 300, dag.None}, IDs: []dag.ExplicitID{{Validator: 0, ID: sampleHash}}}
+	proposal := chaintest.NewHeader(2, 2)
+	proposal.Body.Phase, proposal.Body.HasBlock = chain.PhaseProposal, true
+	return wire.Batch{
+		{Evidence: sampleEvidence[0]},
+		{Proof: &wire.TipProof{
+			Set: sampleTips, Endorsements: chaintest.NewQuorumSignatures(sampleHash),
+			Branches: []wire.Branch{{FirstSequence: 5, Previous: sampleHash, BodyHashes: []chain.Hash{{1}, {2}}}},
+		}},
+		{Unit: &dag.Candidate{Header: *chaintest.NewHeader(1, 1), Citations: shared}},
+		{Unit: &dag.Candidate{
+			Header: *chaintest.NewHeader(2, 1), Citations: shared,
+			Window: &dag.WindowCertificate{Sequence: 298, UnitID: sampleHash, Signatures: chaintest.NewQuorumSignatures(sampleHash)},
+		}},
+		{Unit: &dag.Candidate{
+			Header: *chaintest.SignHeader(proposal), Citations: &dag.Citations{Entries: []dag.Entry{dag.Faulty, 301, 301, 1}},
+			Block: chaintest.NewCheckpoint().Block,
+		}},
+	}
+}
+
+var samples = map[string]wire.Message{
+	"units":    &wire.Units{Batch: buildBundle()[2:3]},
+	"proposal": &wire.Proposal{Batch: buildBundle(), Payload: []byte("payload")},
+	"unit-request": &wire.UnitRequest{
+		Have: []dag.Entry{dag.Faulty, 3, 0, 0}, IsPrecise: true, HeadIDs: []chain.Hash{{1}}, KnownIDs: []chain.Hash{{2}}, Evidence: sampleEvidence,
+	},
+	"unit-response":      &wire.UnitResponse{Batch: buildBundle()[:1], IsComplete: true},
+	"tip-request":        &wire.TipRequest{Set: sampleTips, Evidence: sampleEvidence},
+	"window-request":     &wire.WindowRequest{Sequence: 9, UnitID: sampleHash},
+	"endorsement":        &wire.Endorsement{Digest: sampleHash, Signature: chain.Signature{1}},
+	"payload-request":    &wire.PayloadRequest{Height: 9, BlockID: sampleHash},
+	"payload-response":   &wire.PayloadResponse{BlockID: sampleHash, Payload: []byte("payload")},
+	"forward":            &wire.Forward{Entries: []byte("entries")},
+	"checkpoint-request": &wire.CheckpointRequest{},
+	"checkpoint":         &wire.Checkpoint{Checkpoint: chaintest.NewCheckpoint()},
+	"startup-query":      &wire.StartupQuery{Nonce: 9},
+	"startup-answer":     &wire.StartupAnswer{Nonce: 9, Header: chaintest.NewHeader(1, 1)},
+}
+
+func TestMessagesMatchGoldenVectorsAndRoundTrip(t *testing.T) {
+	for name, sample := range samples {
+		encoded := wire.Encode(chaintest.Era, sample)
+		chaintest.CheckGolden(t, name, encoded)
+		if era, decoded, err := wire.Decode(chaintest.Network, encoded); err != nil || era != chaintest.Era || !reflect.DeepEqual(decoded, sample) {
+			t.Errorf("%s: decoded %+v of era %d with error %v, expected %+v", name, decoded, era, err, sample)
+		}
+		// A forward has no length prefix, so each of its prefixes is a message.
+		for size := 0; size < len(encoded) && name != "forward"; size++ {
+			if _, _, err := wire.Decode(chaintest.Network, encoded[:size]); !errors.Is(err, codec.ErrMalformed) {
+				t.Fatalf("%s cut to %d bytes: error is %v, expected ErrMalformed", name, size, err)
+			}
+		}
+	}
+}
+
+func TestUnitWithASharedBodyTakes101Bytes(t *testing.T) {
+	bundle := buildBundle()
+	bundle[3].Unit.Window = nil
+	// Sequence 300 takes one byte more than a sequence below 128.
+	if size := len(bundle[2:4].Append(nil)) - len(bundle[2:3].Append(nil)); size != 101 {
+		t.Fatalf("second unit takes %d bytes", size)
+	}
+}
+
+func TestDecodeRejectsInvalidShapes(t *testing.T) {
+	modifyBundle := func(modify func(proof *wire.TipProof, unit *dag.Candidate)) wire.Message {
+		bundle := buildBundle()
+		modify(bundle[1].Proof, bundle[2].Unit)
+		return &wire.Units{Batch: bundle}
+	}
+	for name, message := range map[string]wire.Message{
+		"empty proposal":                 &wire.Proposal{},
+		"proposal ending in evidence":    &wire.Proposal{Batch: buildBundle()[:1]},
+		"proposal ending in a witness":   &wire.Proposal{Batch: buildBundle()[:3]},
+		"payload above the limit":        &wire.PayloadResponse{Payload: make([]byte, chaintest.Network.Parameters.MaxPayloadBytes+1)},
+		"too many items":                 &wire.Units{Batch: slices.Repeat(buildBundle()[2:3], wire.MaxBatchItems+1)},
+		"head id missing":                &wire.UnitRequest{Have: []dag.Entry{1, 0, 0, 0}, IsPrecise: true},
+		"too many entries":               &wire.UnitRequest{Have: make([]dag.Entry, 5)},
+		"tip without evidence":           &wire.TipRequest{Set: sampleTips},
+		"tip with another's evidence":    &wire.TipRequest{Set: sampleTips, Evidence: []*chain.Evidence{chaintest.NewEvidence(1)}},
+		"empty tip set":                  &wire.TipRequest{},
+		"repeated tip":                   modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Set.Tips = slices.Repeat(p.Set.Tips, 2) }),
+		"endorsements below a quorum":    modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Endorsements = p.Endorsements[1:] }),
+		"empty branch":                   modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Branches[0].BodyHashes = nil }),
+		"unit of another era":            modifyBundle(func(_ *wire.TipProof, u *dag.Candidate) { u.Header.Body.Era++ }),
+		"entry above the limit":          modifyBundle(func(_ *wire.TipProof, u *dag.Candidate) { u.Citations.Entries[1] = chain.MaxSequence + 1 }),
+		"explicit id for an empty entry": modifyBundle(func(_ *wire.TipProof, u *dag.Candidate) { u.Citations.IDs[0].Validator = 3 }),
+		"explicit id out of range":       modifyBundle(func(_ *wire.TipProof, u *dag.Candidate) { u.Citations.IDs[0].Validator = 4 }),
+		"repeated explicit id":           modifyBundle(func(_ *wire.TipProof, u *dag.Candidate) { u.Citations.IDs = slices.Repeat(u.Citations.IDs, 2) }),
+	} {
+		if _, _, err := wire.Decode(chaintest.Network, wire.Encode(chaintest.Era, message)); !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("%s: error is %v, expected ErrMalformed", name, err)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, sample := range samples {
+		f.Add(wire.Encode(chaintest.Era, sample))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		era, message, err := wire.Decode(chaintest.Network, encoded)
+		if err != nil {
+			return
+		}
+		// Runs and bodies may be repeated on the wire, so only the second encoding is canonical.
+		canonical := wire.Encode(era, message)
+		if era, message, err = wire.Decode(chaintest.Network, canonical); err != nil || !bytes.Equal(wire.Encode(era, message), canonical) {
+			t.Fatalf("%T changed in a round trip, with error %v", message, err)
+		}
+	})
+}
