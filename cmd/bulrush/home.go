@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulrush-network/bulrush/internal/config"
 	"github.com/bulrush-network/bulrush/internal/genesis"
 	"github.com/bulrush-network/bulrush/internal/home"
 	"github.com/bulrush-network/bulrush/internal/keys"
@@ -40,12 +42,22 @@ func newInitCommand() *cobra.Command {
 	genesisPath := addRequiredFlag(command, "genesis", "the network's genesis.json, with accounts.bin beside it")
 	keyPath := command.Flags().String("key", "", "key file to copy into DIR (default DIR/node.key, or a new key)")
 	isRecovery := command.Flags().Bool("recover", false, "the key has run on this chain before and its home is lost: create no signing state")
+	apiAddress := command.Flags().String("api-address", "", "sets api.listen_address (default "+config.GetDefault().API.ListenAddress+")")
+	metricsAddress := command.Flags().String("metrics-address", "", "sets metrics.listen_address (default "+config.GetDefault().Metrics.ListenAddress+")")
+	isArchive := command.Flags().Bool("archive", false, "sets storage.archive: keep and index every block")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		document, network, err := genesis.Validate(*genesisPath)
 		if err != nil {
 			return err
 		}
 		options := home.CreateOptions{GenesisPath: *genesisPath, OmitSigningState: *isRecovery}
+		if *apiAddress != "" || *metricsAddress != "" || *isArchive {
+			options.EditConfig = func(settings *config.Config) {
+				settings.API.ListenAddress = cmp.Or(*apiAddress, settings.API.ListenAddress)
+				settings.Metrics.ListenAddress = cmp.Or(*metricsAddress, settings.Metrics.ListenAddress)
+				settings.Storage.Archive = *isArchive || settings.Storage.Archive
+			}
+		}
 		if *keyPath != "" {
 			if options.Key, err = keys.Load(*keyPath); err != nil {
 				return err
@@ -64,6 +76,19 @@ func newInitCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+func newCheckConfigCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "check-config FILE", Short: "Check a config.toml and print it with the defaults filled in", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			settings, err := config.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			return settings.WriteTOML(command.OutOrStdout())
+		},
+	}
 }
 
 func newDiscardCommand() *cobra.Command {

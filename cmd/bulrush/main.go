@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
 	addGroup(root, "operator", "Operator commands:", newDevnetCommand(), newKeygenCommand(), newGenesisCommand(), newInitCommand(),
-		newStartCommand(), newExportCommand(), newDiscardCommand())
+		newCheckConfigCommand(), newStartCommand(), newExportCommand(), newDiscardCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

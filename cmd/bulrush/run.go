@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -48,10 +49,18 @@ func newDevnetCommand() *cobra.Command {
 		if options.Executable, err = os.Executable(); err != nil {
 			return err
 		}
-		options.Output = command.OutOrStdout()
+		options.Invocation, options.Output = getInvocation(), command.OutOrStdout()
 		ctx, stop := createSignalContext(command)
 		defer stop()
 		return devnet.Run(ctx, options)
 	}
 	return command
+}
+
+// getInvocation returns how the user ran this program. `go run` executes a file in its build cache.
+func getInvocation() string {
+	if strings.Contains(os.Args[0], "/go-build") {
+		return "go run ./cmd/bulrush"
+	}
+	return os.Args[0]
 }

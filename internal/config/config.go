@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"text/template"
@@ -147,23 +148,37 @@ func Load(path string) (Config, error) {
 // Parse decodes and validates TOML text. Missing keys keep their defaults.
 func Parse(encoded []byte) (Config, error) {
 	configuration := GetDefault()
-	if err := toml.NewDecoder(bytes.NewReader(encoded)).DisallowUnknownFields().Decode(&configuration); err != nil {
+	if err := decodeTOML(encoded, &configuration); err != nil {
 		return Config{}, describeTOMLError(encoded, err)
 	}
 	return configuration, configuration.Validate()
 }
 
+func decodeTOML(encoded []byte, configuration *Config) error {
+	return toml.NewDecoder(bytes.NewReader(encoded)).DisallowUnknownFields().Decode(configuration)
+}
+
 func describeTOMLError(encoded []byte, err error) error {
 	if missing, found := errors.AsType[*toml.StrictMissingError](err); found {
-		lineNumber, _ := missing.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q", lineNumber, strings.Join(missing.Errors[0].Key(), "."))
+		var failures []error
+		for _, unknown := range missing.Errors {
+			lineNumber, _ := unknown.Position()
+			failures = append(failures, fmt.Errorf("line %d: unknown key %q", lineNumber, strings.Join(unknown.Key(), ".")))
+		}
+		return errors.Join(failures...)
 	}
+	lines := bytes.SplitAfter(encoded, []byte("\n"))
+	var lineNumber int
 	if decodeError, found := errors.AsType[*toml.DecodeError](err); found {
-		lineNumber, _ := decodeError.Position()
-		lines := strings.Split(string(encoded), "\n")
-		return fmt.Errorf("line %d (%.120q): %w", lineNumber, strings.TrimSpace(lines[min(max(lineNumber, 1), len(lines))-1]), err)
+		lineNumber, _ = decodeError.Position()
+	} else {
+		// The decoder gives no position for an unquoted value that UnmarshalText rejects.
+		lineNumber = sort.Search(len(lines), func(lineCount int) bool {
+			prefixError := decodeTOML(bytes.Join(lines[:lineCount], nil), new(Config))
+			return prefixError != nil && prefixError.Error() == err.Error()
+		})
 	}
-	return err
+	return fmt.Errorf("line %d (%.120q): %w", lineNumber, bytes.TrimSpace(lines[min(max(lineNumber, 1), len(lines))-1]), err)
 }
 
 // Validate returns an error that names every key with a bad value.
@@ -263,5 +278,8 @@ func (c *Config) Save(path string) error {
 	if err := c.Validate(); err != nil {
 		return err
 	}
-	return fileio.WriteAtomically(path, func(writer io.Writer) error { return fileTemplate.Execute(writer, c) })
+	return fileio.WriteAtomically(path, c.WriteTOML)
 }
+
+// WriteTOML writes every key with its comment.
+func (c *Config) WriteTOML(writer io.Writer) error { return fileTemplate.Execute(writer, c) }

@@ -36,9 +36,9 @@ type Options struct {
 	Directory      string
 	ValidatorCount int
 	BasePort       int
-	// Executable is the bulrush program.
-	Executable string
-	Output     io.Writer
+	// Executable is the bulrush program, and Invocation the words with which the user runs it.
+	Executable, Invocation string
+	Output                 io.Writer
 }
 
 // Manifest is the content of devnet.json.
@@ -131,6 +131,9 @@ func runNodes(ctx context.Context, options Options, network *chain.Network) erro
 		if err != nil {
 			return err
 		}
+		if err := waitUntilUnlocked(ctx, nodeHome); err != nil {
+			return err
+		}
 		process, err := startNode(options.Executable, Node{Home: nodeHome, APIURL: "http://" + settings.API.ListenAddress, MetricsURL: "http://" + settings.Metrics.ListenAddress + "/metrics"})
 		if err != nil {
 			return err
@@ -156,9 +159,10 @@ func runNodes(ctx context.Context, options Options, network *chain.Network) erro
 	if err := fileio.WriteJSON(manifestPath, manifest); err != nil {
 		return err
 	}
-	fmt.Fprintf(options.Output, "Ready. Nodes and funded accounts are listed in %s. Press Ctrl-C to stop. Try:\n  bulrush transfer --node %s --key %s --to %s --amount 5000\n",
-		manifestPath, manifest.Validators[0].APIURL, manifest.Accounts[0].KeyFile, manifest.Accounts[1].Address)
-	reportExits(ctx, options.Output, processes)
+	fmt.Fprintf(options.Output, "Ready. Nodes and funded accounts are listed in %s. Press Ctrl-C to stop.\n", manifestPath)
+	fmt.Fprintf(options.Output, "Open a node's URL in a browser, or try:\n  %s transfer --node %s --key %s --to %s --amount 5000\n",
+		options.Invocation, manifest.Validators[0].APIURL, manifest.Accounts[0].KeyFile, manifest.Accounts[1].Address)
+	reportExits(ctx, options, processes)
 	return nil
 }
 
@@ -182,7 +186,7 @@ func buildManifest(directory string, network *chain.Network, processes []*nodePr
 }
 
 // reportExits prints a line for each node that exits, until ctx ends.
-func reportExits(ctx context.Context, output io.Writer, processes []*nodeProcess) {
+func reportExits(ctx context.Context, options Options, processes []*nodeProcess) {
 	exits := make(chan *nodeProcess, len(processes))
 	for _, process := range processes {
 		go func() {
@@ -195,7 +199,8 @@ func reportExits(ctx context.Context, output io.Writer, processes []*nodeProcess
 		case process := <-exits:
 			// Ctrl-C reaches the nodes too.
 			if ctx.Err() == nil {
-				fmt.Fprintf(output, "%s exited (%s). Restart it with: bulrush start --home %s\n", filepath.Base(process.Home), process.command.ProcessState, process.Home)
+				fmt.Fprintf(options.Output, "%s exited (%s). Restart it with: %s start --home %s\n",
+					filepath.Base(process.Home), process.command.ProcessState, options.Invocation, process.Home)
 			}
 		case <-ctx.Done():
 			return

@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/home"
 )
 
 const (
@@ -31,6 +34,22 @@ type nodeProcess struct {
 	input   io.Closer
 	// exited is closed once the process has ended.
 	exited chan struct{}
+}
+
+// waitUntilUnlocked waits for a node of a killed devnet, which may still be shutting down.
+func waitUntilUnlocked(ctx context.Context, nodeHome string) error {
+	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	for {
+		lock, err := home.LockDirectory(nodeHome)
+		if err == nil {
+			return lock.Close()
+		}
+		if !errors.Is(err, home.ErrInUse) || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(pollingInterval)
+	}
 }
 
 func startNode(executable string, node Node) (*nodeProcess, error) {

@@ -131,7 +131,10 @@ func findLayout(prefix string) (accountListLayout, error) {
 }
 
 func (l accountListLayout) parseRow(row []string) (account Account, err error) {
-	if len(row) <= max(l.addressIndex, l.balanceIndex) || len(row) > l.columnCount {
+	if len(row) <= max(l.addressIndex, l.balanceIndex) {
+		return account, fmt.Errorf("row lacks a value for %s or %s", addressColumn, balanceColumn)
+	}
+	if len(row) > l.columnCount {
 		return account, fmt.Errorf("row has %d fields, but the header has %d; write balances without thousands separators", len(row), l.columnCount)
 	}
 	address, balance := row[l.addressIndex], row[l.balanceIndex]

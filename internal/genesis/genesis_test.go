@@ -56,7 +56,7 @@ func requireError(t *testing.T, err error, expected string) {
 func TestChainIDCoversEverythingButAddresses(t *testing.T) {
 	path, original := buildTestGenesis(t)
 	_, network, err := Validate(path)
-	const expectedID = "GOLDEN_ID"
+	const expectedID = "712f5d99fb80d740af43233aa1c31b40560d97139f71e0cf3d40fa55f15194aa"
 	if err != nil || network.ChainID.String() != expectedID {
 		t.Fatalf("network is %v with error %v, expected chain id %s", network, err, expectedID)
 	}
@@ -158,7 +158,7 @@ func encodeTestRegistration(t testing.TB) []byte {
 
 func TestRegistrationSignatureCoversEveryField(t *testing.T) {
 	encoded := string(encodeTestRegistration(t))
-	const expectedSignature = "GOLDEN_SIGNATURE"
+	const expectedSignature = "b23b745ef73aac00c7a72be3e48fc7abd1528002294475db2aac5104897bdb585b3e07dbeebf1e655c5d05d176ac81b8af3b64e5fc65036b5214c7871625d708"
 	if !strings.Contains(encoded, expectedSignature) {
 		t.Errorf("registration is %s, expected the signature %s", encoded, expectedSignature)
 	}
@@ -206,7 +206,7 @@ func TestAccountListsAsPeopleSaveThem(t *testing.T) {
 		"address,balance\n$1,1E+15":          "digits only",
 		"address,balance\n$1,-5":             "digits only",
 		"address,balance\nTotal,5":           `line 2: address "Total"`,
-		"address,balance\n$1":                "row has 1 fields",
+		"address,balance\n$1":                "row lacks a value",
 		"address,balance\n\"" + strings.Repeat("x", 1<<20): "longer than",
 	} {
 		_, err := collectAccounts(ReadAccountList(strings.NewReader(expandAddresses(text))))

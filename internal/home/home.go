@@ -41,6 +41,9 @@ const (
 	lockFile         = "lock"
 )
 
+// ErrInUse reports a directory that another process has locked.
+var ErrInUse = errors.New("in use by another process")
+
 // Home is an open home directory. Only one process can have it open.
 type Home struct {
 	Directory string
@@ -60,7 +63,7 @@ func LockDirectory(directory string) (*flock.Flock, error) {
 		return nil, fmt.Errorf("lock %s: %w", directory, err)
 	}
 	if !isLocked {
-		return nil, fmt.Errorf("%s is in use by another process", directory)
+		return nil, fmt.Errorf("%s is %w", directory, ErrInUse)
 	}
 	return lock, nil
 }
@@ -110,6 +113,8 @@ type CreateOptions struct {
 	Key *keys.PrivateKey
 	// Config, if nil, is the configuration that the home already holds, or else the default.
 	Config *config.Config
+	// EditConfig, if set, changes that configuration before it is saved.
+	EditConfig func(*config.Config)
 	// OmitSigningState is for a key that may have signed on this chain before.
 	// The validator then sits out until the era after next.
 	OmitSigningState bool
@@ -136,7 +141,7 @@ func Create(directory string, options CreateOptions) (chain.PublicKey, error) {
 	if err := created.installKey(options.Key); err != nil {
 		return chain.PublicKey{}, err
 	}
-	if err := created.installConfig(options.Config); err != nil {
+	if err := created.installConfig(options.Config, options.EditConfig); err != nil {
 		return chain.PublicKey{}, err
 	}
 	if err := linkOrCopyFile(genesis.GetAccountsPath(options.GenesisPath), created.GetPath(genesis.AccountsFileName)); err != nil {
@@ -168,13 +173,19 @@ func (h *Home) installKey(key *keys.PrivateKey) error {
 	return err
 }
 
-func (h *Home) installConfig(configuration *config.Config) error {
+func (h *Home) installConfig(configuration *config.Config, editConfig func(*config.Config)) error {
 	path := h.GetPath(ConfigFile)
 	if configuration == nil {
-		if _, err := config.Load(path); !errors.Is(err, fs.ErrNotExist) {
+		existing, err := config.Load(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			existing = config.GetDefault()
+		} else if err != nil || editConfig == nil {
 			return err
 		}
-		configuration = new(config.GetDefault())
+		configuration = &existing
+	}
+	if editConfig != nil {
+		editConfig(configuration)
 	}
 	return configuration.Save(path)
 }
