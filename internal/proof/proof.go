@@ -83,11 +83,9 @@ func VerifyInclusion(commit *chain.Commit, id chain.Hash, outcome transfer.Outco
 	return nil
 }
 
-// VerifyBlock checks that block has the verified commit and exactly the entries that it commits to.
-func VerifyBlock(chainID chain.Hash, commit *chain.Commit, block *api.Block) error {
-	if block.Commit != *commit {
-		return fmt.Errorf("%w: the block at height %d differs from the certified one", chain.ErrInvalid, commit.Height)
-	}
+// VerifyEntries checks that block has exactly the entries that its commit covers.
+func VerifyEntries(chainID chain.Hash, block *api.Block) error {
+	commit := &block.Commit
 	leaves := make([]chain.Hash, len(block.Entries))
 	for index := range block.Entries {
 		entry := &block.Entries[index]

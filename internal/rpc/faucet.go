@@ -97,14 +97,14 @@ func (s *service) RequestFunds(ctx context.Context, request *connect.Request[bul
 	if err := checkArguments(sigverify.ValidatePublicKey(recipient)); err != nil {
 		return nil, err
 	}
-	result, err := s.grantFunds(ctx, recipient)
+	response, err := s.grantFunds(ctx, recipient)
 	if err != nil {
 		return nil, wire.EncodeError(err)
 	}
-	return connect.NewResponse(&bulrushv1.RequestFundsResponse{Amount: s.faucet.config.Amount, Result: wire.EncodeResult(result)}), nil
+	return connect.NewResponse(response), nil
 }
 
-func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*api.Result, error) {
+func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*bulrushv1.RequestFundsResponse, error) {
 	f, current := s.faucet, getCall(ctx)
 	select {
 	case f.lock <- struct{}{}:
@@ -137,5 +137,5 @@ func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*a
 		f.grants[recipient] = grant{time: now, client: current.clientPrefix}
 		s.counters.faucetGrants.Add(1)
 	}
-	return &results[0], nil
+	return &bulrushv1.RequestFundsResponse{Transfer: wire.EncodeTransfer(&signed), Result: wire.EncodeResult(&results[0])}, nil
 }

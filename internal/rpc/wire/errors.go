@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -62,6 +63,10 @@ func DecodeError(err error) error {
 		return &remoteError{message: coded.Message(), cause: api.ErrNotFound}
 	case connect.CodeFailedPrecondition:
 		return &remoteError{message: coded.Message(), cause: api.ErrUnsupported}
+	case connect.CodeUnavailable:
+		if reason, found := strings.CutPrefix(coded.Message(), new(api.UnavailableError).Error()); found && reasonPattern.MatchString(reason) {
+			return &api.UnavailableError{Reason: api.Reason(reason)}
+		}
 	case connect.CodeOutOfRange:
 		for _, detail := range coded.Details() {
 			value, _ := detail.Value() // A detail that does not parse is not a Pruned message.

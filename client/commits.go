@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+const (
+	// commitGenerationSize is the number of commits in each of the cache's two generations.
+	commitGenerationSize = api.MaxCommitChainLength + 1
+	// certificateSourceCount is the number of nodes that are asked for a certificate at once.
+	certificateSourceCount = 2
+	certificateHedgeDelay  = 300 * time.Millisecond
+)
+
+// errNoCertificate marks the failure of a certificate query, for which the node that reported the height is not at fault.
+var errNoCertificate = errors.New("no valid certificate")
+
+// provedCommit is a commit that a verified certificate covers at threshold.
+type provedCommit struct {
+	commit    chain.Commit
+	threshold Percent
+}
+
+// commitCache holds the most recently proved commits, so that one certificate serves every transfer of the blocks below it.
+type commitCache struct {
+	certificateCount atomic.Uint64
+	// verifyMutex makes a second copy of a certificate wait for the verification of the first.
+	verifyMutex sync.Mutex
+
+	mutex             sync.Mutex
+	current, previous map[Height]*provedCommit
+}
+
+func newCommitCache() *commitCache { return &commitCache{current: map[Height]*provedCommit{}} }
+
+// find returns the commit at height if it is proved at threshold, or nil.
+func (c *commitCache) find(height Height, threshold Percent) *provedCommit {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, generation := range [...]map[Height]*provedCommit{c.current, c.previous} {
+		if proved := generation[height]; proved != nil && proved.threshold >= threshold {
+			return proved
+		}
+	}
+	return nil
+}
+
+func (c *commitCache) add(commit *chain.Commit, threshold Percent) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if known := c.current[commit.Height]; known != nil && known.threshold >= threshold {
+		return
+	}
+	if len(c.current) >= commitGenerationSize {
+		c.current, c.previous = map[Height]*provedCommit{}, c.current
+	}
+	c.current[commit.Height] = &provedCommit{commit: *commit, threshold: threshold}
+}
+
+// proveCommit returns the commit at height, waiting for its certificate if needed. claimant reported that height as final.
+func (c *Client) proveCommit(ctx context.Context, height Height, threshold Percent, claimant *node) (*provedCommit, error) {
+	if proved := c.commits.find(height, threshold); proved != nil {
+		return proved, nil
+	}
+	policy := queryPolicy{preferred: new(atomic.Pointer[node]), initialCount: certificateSourceCount, hedgeDelay: certificateHedgeDelay}
+	policy.preferred.Store(claimant)
+	proved, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (*provedCommit, error) {
+		response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{Height: uint64(height), ThresholdPercent: uint32(threshold)}))
+		if err != nil {
+			return nil, err
+		}
+		return c.verifyCommitChain(response.Msg.GetCommitChain(), height, threshold)
+	})
+	if errors.Is(err, ErrNotFound) {
+		// A caller must not mistake a missing certificate for a missing transfer.
+		err = errors.New(err.Error())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w for height %d: %w", errNoCertificate, height, err)
+	}
+	return proved, nil
+}
+
+// verifyCommitChain caches the commits of a valid chain that starts at height, and returns the first.
+func (c *Client) verifyCommitChain(message *bulrushv1.CommitChain, height Height, threshold Percent) (*provedCommit, error) {
+	c.commits.verifyMutex.Lock()
+	defer c.commits.verifyMutex.Unlock()
+	if proved := c.commits.find(height, threshold); proved != nil {
+		return proved, nil
+	}
+	commitChain, err := wire.DecodeCommitChain(message, c.network)
+	if err != nil {
+		return nil, markMalformed(err)
+	}
+	first := proof.GetFirstCommit(commitChain)
+	if first.Height != height {
+		return nil, fmt.Errorf("%w: the commit chain starts at height %d, expected %d", ErrInvalid, first.Height, height)
+	}
+	reached, err := proof.VerifyCommitChain(c.network, c.verifier, commitChain, threshold)
+	if err != nil {
+		return nil, err
+	}
+	c.commits.certificateCount.Add(1)
+	for index := range commitChain.Commits {
+		c.commits.add(&commitChain.Commits[index], reached)
+	}
+	c.commits.add(&commitChain.Certificate.Commit, reached)
+	return &provedCommit{commit: *first, threshold: reached}, nil
+}
+
+// verifyResult checks a final result against the proved commit of its height and sets its threshold to the proved one.
+func (p *provedCommit) verifyResult(result *api.Result) error {
+	result.Threshold = p.threshold
+	return proof.VerifyInclusion(&p.commit, result.ID, result.Outcome, Position{Height: result.Height, Index: result.Index}, result.Inclusion.Path)
+}
+
+// proveResult applies verifyResult to a final result that source reported, unless proofs are skipped.
+func (c *Client) proveResult(ctx context.Context, result *api.Result, threshold Percent, source *node) error {
+	if c.skipProofs || result.Status != StatusFinal {
+		return nil
+	}
+	proved, err := c.proveCommit(ctx, result.Height, threshold, source)
+	if err != nil {
+		return err
+	}
+	return proved.verifyResult(result)
+}

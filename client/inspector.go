@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// A connection is closed if it is silent for pingAfterIdle and then for pingTimeout after a ping.
+	pingAfterIdle = 5 * time.Second
+	pingTimeout   = 5 * time.Second
+	idleTimeout   = 90 * time.Second
+)
+
+// Inspector makes the queries that have no proof and so need no genesis. Each
+// returns the statement of one node. A Client includes an Inspector.
+type Inspector struct {
+	nodes       *nodeSet
+	transport   *http.Transport
+	readNode    atomic.Pointer[node]
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+}
+
+// NewInspector uses only config.Nodes and config.TLSConfig.
+func NewInspector(config Config) (*Inspector, error) {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	transport := &http.Transport{
+		Protocols: protocols, TLSClientConfig: config.TLSConfig.Clone(), DisableCompression: true,
+		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: dialTimeout, IdleConnTimeout: idleTimeout,
+		// Without this limit, each concurrent first call would dial its own connection.
+		MaxConnsPerHost: 4,
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingAfterIdle, PingTimeout: pingTimeout},
+	}
+	// A node must not be able to direct the client to another host.
+	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	nodes, err := newNodeSet(config.Nodes, &http.Client{Transport: transport, CheckRedirect: refuseRedirect})
+	if err != nil {
+		return nil, err
+	}
+	inspector := &Inspector{nodes: nodes, transport: transport}
+	inspector.lifetime, inspector.endLifetime = context.WithCancel(context.Background())
+	return inspector, nil
+}
+
+// Close ends the open calls and closes the connections.
+func (i *Inspector) Close() {
+	i.endLifetime()
+	i.transport.CloseIdleConnections()
+	// Canceled calls release their connections asynchronously.
+	time.AfterFunc(time.Second, i.transport.CloseIdleConnections)
+}
+
+// runRead is runQuery with the default policy.
+func runRead[T any](ctx context.Context, inspector *Inspector, call func(context.Context, *node) (T, error)) (T, error) {
+	return runQuery(ctx, inspector, queryPolicy{preferred: &inspector.readNode}, call)
+}
+
+// GetStatus returns the state of one node.
+func (i *Inspector) GetStatus(ctx context.Context) (NodeStatus, error) {
+	return runRead(ctx, i, func(ctx context.Context, target *node) (NodeStatus, error) {
+		response, err := target.getService().GetStatus(ctx, connect.NewRequest(&bulrushv1.GetStatusRequest{}))
+		if err != nil {
+			return NodeStatus{}, err
+		}
+		status, err := wire.DecodeStatus(response.Msg)
+		return status, markMalformed(err)
+	})
+}
+
+// ListPeers returns the other validators and the connected observers, as one node sees them.
+func (i *Inspector) ListPeers(ctx context.Context) ([]Peer, error) {
+	return runRead(ctx, i, func(ctx context.Context, target *node) ([]Peer, error) {
+		response, err := target.getService().ListPeers(ctx, connect.NewRequest(&bulrushv1.ListPeersRequest{}))
+		if err != nil {
+			return nil, err
+		}
+		peers, err := wire.DecodeList(response.Msg.GetPeers(), "peers", wire.DecodePeer)
+		return peers, markMalformed(err)
+	})
+}
+
+// GetAccount returns the balance and next nonce that one node reports.
+func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, error) {
+	return runRead(ctx, i, func(ctx context.Context, target *node) (Account, error) { return target.getAccount(ctx, address) })
+}
+
+func (n *node) getAccount(ctx context.Context, address Address) (Account, error) {
+	response, err := n.getService().GetAccount(ctx, connect.NewRequest(&bulrushv1.GetAccountRequest{Address: address.String()}))
+	if err != nil {
+		return Account{}, err
+	}
+	return wire.DecodeAccount(response.Msg), nil
+}
+
+// FetchNetwork downloads the genesis and checks that it hashes to chainID. A
+// nil chainID accepts any genesis, so the answering node must be trusted.
+func (i *Inspector) FetchNetwork(ctx context.Context, chainID *Hash) (*Network, error) {
+	return runRead(ctx, i, func(ctx context.Context, target *node) (*Network, error) {
+		response, err := target.getService().GetGenesis(ctx, connect.NewRequest(&bulrushv1.GetGenesisRequest{}))
+		if err != nil {
+			return nil, err
+		}
+		network, err := ParseGenesis([]byte(response.Msg.GetGenesis()))
+		if err == nil && chainID != nil && network.ChainID != *chainID {
+			err = fmt.Errorf("the genesis has chain id %s, expected %s", network.ChainID, chainID)
+		}
+		return network, markMalformed(err)
+	})
+}

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
+)
+
+const (
+	// maxResponseBytes fits a page of blocks that ends with the largest block.
+	maxResponseBytes = 32 << 20
+
+	// A node is avoided for one of these periods, multiplied by 4 for each earlier fault, up to maxAvoidance.
+	unreachableAvoidance = time.Second
+	lateAvoidance        = 8 * time.Second
+	maxAvoidance         = 5 * time.Minute
+	maxFaultCount        = 5
+	// faultDecayInterval is the time in use without a fault that cancels one fault.
+	faultDecayInterval = 10 * time.Second
+	// candidateCount limits the search for a usable node, so that the few nodes
+	// that are not avoided during a general overload do not receive all traffic.
+	candidateCount = 8
+)
+
+// node is one API endpoint and its record of faults.
+type node struct {
+	url string
+	// index is the index in Config.Nodes.
+	index      int
+	getService func() bulrushv1connect.BulrushServiceClient
+
+	mutex        sync.Mutex
+	faultCount   int
+	avoidedUntil time.Time
+}
+
+func (n *node) getAvoidedUntil() time.Time {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.avoidedUntil
+}
+
+func (n *node) isAvoided(now time.Time) bool { return n.getAvoidedUntil().After(now) }
+
+// recordFault avoids the node for a period that grows with each fault. Faults within one period count once.
+func (n *node) recordFault(basePeriod time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now := time.Now()
+	if n.avoidedUntil.Sub(now) > basePeriod/2 {
+		return
+	}
+	if !n.avoidedUntil.After(now) {
+		decayedCount := int(min(now.Sub(n.avoidedUntil)/faultDecayInterval, maxFaultCount))
+		n.faultCount = min(max(n.faultCount-decayedCount, 0)+1, maxFaultCount)
+	}
+	n.avoidedUntil = now.Add(min(basePeriod<<(2*max(n.faultCount-1, 0)), maxAvoidance))
+}
+
+// pause avoids the node for period without counting a fault.
+func (n *node) pause(period time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if until := time.Now().Add(period); until.After(n.avoidedUntil) {
+		n.avoidedUntil = until
+	}
+}
+
+// nodeSet holds the nodes in a random cyclic order, so that different clients prefer different nodes.
+type nodeSet struct {
+	nodes              []*node
+	invalidAnswerCount atomic.Uint64
+}
+
+func newNodeSet(urls []string, httpClient connect.HTTPClient) (*nodeSet, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("client configuration has no node URL")
+	}
+	set := new(nodeSet)
+	for index, text := range urls {
+		parsed, err := url.Parse(text)
+		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" || parsed.RawQuery != "" || parsed.Fragment != "" {
+			return nil, fmt.Errorf("node URL is %q, expected http://HOST:PORT or https://HOST:PORT", text)
+		}
+		baseURL := strings.TrimRight(parsed.String(), "/")
+		name := strings.TrimRight(parsed.Redacted(), "/")
+		if slices.ContainsFunc(set.nodes, func(other *node) bool { return other.url == name }) {
+			continue
+		}
+		set.nodes = append(set.nodes, &node{url: name, index: index, getService: sync.OnceValue(func() bulrushv1connect.BulrushServiceClient {
+			return bulrushv1connect.NewBulrushServiceClient(httpClient, baseURL, connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+		})})
+	}
+	rand.Shuffle(len(set.nodes), func(first, second int) { set.nodes[first], set.nodes[second] = set.nodes[second], set.nodes[first] })
+	return set, nil
+}
+
+// selectNode returns the first node from start on that is neither excluded nor
+// avoided, or else the candidate whose avoidance ends first, or nil if all are excluded.
+func (s *nodeSet) selectNode(start uint64, excluded ...*node) *node {
+	var best *node
+	var bestUntil time.Time
+	now, count, examinedCount := time.Now(), uint64(len(s.nodes)), 0
+	for offset := uint64(0); offset < count && examinedCount < candidateCount; offset++ {
+		candidate := s.nodes[(start%count+offset)%count]
+		if slices.Contains(excluded, candidate) {
+			continue
+		}
+		until := candidate.getAvoidedUntil()
+		if !until.After(now) {
+			return candidate
+		}
+		if examinedCount++; best == nil || until.Before(bestUntil) {
+			best, bestUntil = candidate, until
+		}
+	}
+	return best
+}
+
+// recordInvalidAnswer avoids a node whose answer failed verification for the longest period.
+func (s *nodeSet) recordInvalidAnswer(faulty *node) {
+	s.invalidAnswerCount.Add(1)
+	faulty.pause(maxAvoidance)
+}
+
+func (s *nodeSet) countAvoided() (count int) {
+	now := time.Now()
+	for _, member := range s.nodes {
+		if member.isAvoided(now) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+)
+
+const (
+	queryHedgeDelay = 500 * time.Millisecond
+	// maxOpenCalls limits the concurrent calls of one query. A further hedge cancels the oldest.
+	maxOpenCalls = 4
+	// confirmationCount is the number of nodes that must give an unprovable negative answer.
+	confirmationCount = 3
+)
+
+var errClosed = errors.New("the client is closed")
+
+// queryPolicy tells runQuery which nodes to call and when.
+type queryPolicy struct {
+	// preferred holds the node to call first and receives the node that answered.
+	preferred *atomic.Pointer[node]
+	// initialCount is the number of nodes that are called at once; 0 means 1.
+	initialCount int
+	// hedgeDelay is the time before the second call, and doubles for each later one; 0 selects queryHedgeDelay.
+	hedgeDelay time.Duration
+}
+
+type queryAnswer[T any] struct {
+	source *node
+	value  T
+	err    error
+}
+
+// runQuery returns the first successful answer to call. It calls another node
+// after each failure and each hedge delay, every node at most once. It gives
+// up early once confirmationCount nodes have answered ErrNotFound.
+func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPolicy, call func(context.Context, *node) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(inspector.lifetime, func() { cancel(errClosed) })()
+	answers := make(chan queryAnswer[T])
+	var called []*node
+	var cancelCalls []context.CancelFunc
+	openCount := 0
+	startCall := func() {
+		target := policy.preferred.Load()
+		if len(called) > 0 || target == nil || target.isAvoided(time.Now()) {
+			if target = inspector.nodes.selectNode(rand.Uint64(), called...); target == nil {
+				return
+			}
+		}
+		callContext, cancelCall := context.WithCancel(ctx)
+		called, cancelCalls = append(called, target), append(cancelCalls, cancelCall)
+		if openCount++; openCount > maxOpenCalls {
+			for _, cancelOlder := range cancelCalls[:len(cancelCalls)-maxOpenCalls] {
+				cancelOlder()
+			}
+		}
+		go func() {
+			value, err := call(callContext, target)
+			select {
+			case answers <- queryAnswer[T]{target, value, err}:
+			case <-ctx.Done():
+			}
+		}()
+	}
+	for range max(policy.initialCount, 1) {
+		startCall()
+	}
+	hedgeDelay := cmp.Or(policy.hedgeDelay, queryHedgeDelay)
+	hedgeTimer := time.NewTimer(hedgeDelay)
+	defer hedgeTimer.Stop()
+	var zero T
+	var queryErr error
+	for notFoundCount := 0; openCount > 0 && notFoundCount < confirmationCount; {
+		select {
+		case answer := <-answers:
+			if openCount--; answer.err == nil {
+				policy.preferred.Store(answer.source)
+				return answer.value, nil
+			}
+			err := inspector.nodes.recordQueryError(answer.source, answer.err)
+			if errors.Is(err, ErrNotFound) {
+				notFoundCount++
+			}
+			if queryErr == nil || rankError(err) >= rankError(queryErr) {
+				queryErr = err
+			}
+			if notFoundCount < confirmationCount {
+				startCall()
+			}
+		case <-hedgeTimer.C:
+			startCall()
+			hedgeDelay *= 2
+			hedgeTimer.Reset(hedgeDelay)
+		case <-ctx.Done():
+			return zero, errors.Join(fmt.Errorf("no answer from node %s: %w", called[len(called)-1].url, context.Cause(ctx)), queryErr)
+		}
+	}
+	return zero, queryErr
+}
+
+// recordQueryError updates the node's record and returns err with the node's URL.
+func (s *nodeSet) recordQueryError(source *node, err error) error {
+	switch {
+	case errors.Is(err, errNoCertificate):
+		return err
+	case errors.Is(err, ErrInvalid):
+		s.recordInvalidAnswer(source)
+	case connect.CodeOf(err) == connect.CodeUnavailable:
+		source.recordFault(unreachableAvoidance)
+	}
+	return fmt.Errorf("node %s: %w", source.url, wire.DecodeError(err))
+}
+
+// rankError orders errors by how much they tell the caller about the requested data.
+func rankError(err error) int {
+	_, isPruned := errors.AsType[*PrunedError](err)
+	switch {
+	case errors.Is(err, ErrUnsupported):
+		return 0
+	case errors.Is(err, errNoNewBlock), errors.Is(err, errPending):
+		return 4
+	case isPruned, errors.Is(err, ErrNotFound):
+		return 3
+	case errors.Is(err, ErrInvalid):
+		return 2
+	default:
+		return 1
+	}
+}
+
+// GetFailureReason returns the reason that a node gave for not answering a query, or else ReasonUnreachable.
+func GetFailureReason(err error) Reason {
+	if unavailable, found := errors.AsType[*api.UnavailableError](err); found {
+		return unavailable.Reason
+	}
+	if connect.CodeOf(err) == connect.CodeResourceExhausted {
+		return ReasonOverloaded
+	}
+	return ReasonUnreachable
+}
+
+// markMalformed wraps ErrInvalid around the error of a decoder. It returns nil for nil.
+func markMalformed(err error) error {
+	if err == nil || errors.Is(err, ErrInvalid) {
+		return err
+	}
+	return fmt.Errorf("%w answer: %w", ErrInvalid, err)
+}
+
+// sleep returns after duration, or with the cause of ctx's end.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

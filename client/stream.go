@@ -1,0 +1,211 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	"github.com/bulrush-network/bulrush/internal/transfer"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+const (
+	// batchInterval is the shortest time between two messages to one node. A
+	// message costs the node far more than a further transfer in it.
+	batchInterval = 5 * time.Millisecond
+	maxBatchCount = 1024
+	// streamIdleTimeout closes a stream that has nothing to send or receive.
+	streamIdleTimeout = time.Minute
+)
+
+var errStreamEnded = errors.New("the node ended the submission stream")
+
+type bidiStream = connect.BidiStreamForClient[bulrushv1.SubmitStreamRequest, bulrushv1.SubmitStreamResponse]
+
+// submitStream carries every attempt for one node. The submitter's mutex guards the fields after wake.
+type submitStream struct {
+	target *node
+	cancel context.CancelFunc
+	wake   chan struct{}
+
+	// queue holds the unwritten attempts in order, and closed ones that are skipped.
+	queue       []*attempt
+	queuedCount int
+	written     map[uint64]*attempt
+	nextTag     uint64
+	// isEstablished is set once a message has left. Until then the node has received no transfer.
+	isEstablished bool
+}
+
+func (s *submitter) enqueueAttempt(queued *attempt) {
+	stream := s.streams[queued.target]
+	if stream == nil {
+		ctx, cancel := context.WithCancel(s.client.lifetime)
+		stream = &submitStream{target: queued.target, cancel: cancel, wake: make(chan struct{}, 1), written: map[uint64]*attempt{}}
+		s.streams[queued.target] = stream
+		go s.runStream(ctx, stream)
+	}
+	if len(stream.queue) > 2*stream.queuedCount+maxBatchCount {
+		stream.queue = slices.DeleteFunc(stream.queue, func(other *attempt) bool { return other.isClosed })
+	}
+	queued.stream, stream.queue = stream, append(stream.queue, queued)
+	stream.queuedCount++
+	select {
+	case stream.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (a *attempt) detachFromStream() {
+	if a.stream != nil && a.isWritten {
+		delete(a.stream.written, a.tag)
+	} else if a.stream != nil {
+		a.stream.queuedCount--
+	}
+	a.stream = nil
+}
+
+// runStream runs one call until it fails or is idle, and then fails the attempts that it holds.
+func (s *submitter) runStream(ctx context.Context, stream *submitStream) {
+	call := stream.target.getService().SubmitStream(ctx)
+	writerDone := make(chan struct{})
+	go func() {
+		defer close(writerDone)
+		s.writeBatches(ctx, stream, call)
+		_ = call.CloseRequest() // Receive reports the error.
+	}()
+	err := s.readAnswers(stream, call)
+	stream.cancel()
+	_ = call.CloseRequest()
+	<-writerDone
+	_ = call.CloseResponse()
+
+	s.mutex.Lock()
+	defer s.unlock()
+	if s.streams[stream.target] != stream {
+		return
+	}
+	delete(s.streams, stream.target)
+	if errors.Is(err, ErrInvalid) {
+		s.client.nodes.recordInvalidAnswer(stream.target)
+	} else {
+		stream.target.recordFault(unreachableAvoidance)
+	}
+	for _, open := range stream.written {
+		stream.queue = append(stream.queue, open)
+	}
+	for _, open := range stream.queue {
+		if open.isClosed {
+			continue
+		}
+		answer := api.Result{Status: StatusRefused, Reason: ReasonUnreachable}
+		if open.isWritten && stream.isEstablished {
+			answer.Status = StatusUnknown
+		}
+		s.handleFailure(open, answer, err)
+	}
+}
+
+func (s *submitter) writeBatches(ctx context.Context, stream *submitStream, call *bidiStream) {
+	idleTimer := time.NewTimer(streamIdleTimeout)
+	defer idleTimer.Stop()
+	for isFirst := true; ; {
+		select {
+		case <-stream.wake:
+		case <-idleTimer.C:
+			if s.retireStream(stream) {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+		for message := s.takeBatch(stream); message != nil; message = s.takeBatch(stream) {
+			if call.Send(message) != nil {
+				return
+			}
+			if isFirst {
+				s.mutex.Lock()
+				stream.isEstablished, isFirst = true, false
+				s.unlock()
+			}
+			if len(message.GetTransfers()) < maxBatchCount*transfer.Size {
+				time.Sleep(batchInterval)
+			}
+		}
+		idleTimer.Reset(streamIdleTimeout)
+	}
+}
+
+// retireStream ends the stream and returns true if it holds no attempt.
+func (s *submitter) retireStream(stream *submitStream) bool {
+	s.mutex.Lock()
+	defer s.unlock()
+	if stream.queuedCount > 0 || len(stream.written) > 0 {
+		return false
+	}
+	delete(s.streams, stream.target)
+	stream.cancel()
+	return true
+}
+
+// takeBatch moves queued attempts of one threshold into a message. It returns nil if there are none.
+func (s *submitter) takeBatch(stream *submitStream) *bulrushv1.SubmitStreamRequest {
+	s.mutex.Lock()
+	defer s.unlock()
+	if stream.queuedCount == 0 {
+		stream.queue = nil
+		return nil
+	}
+	message := &bulrushv1.SubmitStreamRequest{
+		FirstTag: stream.nextTag, WithPath: !s.client.skipProofs, Transfers: make([]byte, 0, min(stream.queuedCount, maxBatchCount)*transfer.Size),
+	}
+	var deadline time.Time
+	stream.queue = slices.DeleteFunc(stream.queue, func(queued *attempt) bool {
+		current := queued.submission
+		if queued.isClosed {
+			return true
+		}
+		if len(message.Transfers) == cap(message.Transfers) || (len(message.Transfers) > 0 && uint32(current.threshold) != message.ThresholdPercent) {
+			return false
+		}
+		message.Transfers, message.ThresholdPercent = current.transfer.Append(message.Transfers), uint32(current.threshold)
+		if current.deadline.After(deadline) {
+			deadline = current.deadline
+		}
+		queued.tag, queued.isWritten, stream.written[stream.nextTag] = stream.nextTag, true, queued
+		stream.nextTag++
+		stream.queuedCount--
+		return true
+	})
+	message.TimeoutMs = wire.ToMilliseconds(min(max(time.Until(deadline), time.Millisecond), api.MaxTimeout))
+	return message
+}
+
+// readAnswers returns the cause of the stream's end.
+func (s *submitter) readAnswers(stream *submitStream, call *bidiStream) error {
+	for {
+		message, err := call.Receive()
+		if errors.Is(err, io.EOF) {
+			return errStreamEnded
+		} else if err != nil {
+			return err
+		}
+		answers, err := wire.DecodeList(message.GetResults(), "results", wire.DecodeTaggedResult)
+		if err != nil {
+			return markMalformed(err)
+		}
+		s.mutex.Lock()
+		for index, result := range message.GetResults() {
+			if answered := stream.written[result.GetTag()]; answered != nil {
+				s.handleAnswer(answered, &answers[index])
+			}
+		}
+		s.unlock()
+	}
+}

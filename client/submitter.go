@@ -1,0 +1,205 @@
+package client
+
+import (
+	"cmp"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+)
+
+// submission is one transfer from its start to its result. The submitter's mutex guards the fields after deliver.
+type submission struct {
+	transfer    Transfer
+	id          Hash
+	threshold   Percent
+	deadline    time.Time
+	maxRefusals int
+	deliver     func(Result)
+
+	route        *route
+	timeoutTimer *time.Timer
+	// attempts are the copies that await an answer or a certificate, at most one per node.
+	attempts []*attempt
+	// sentAt is the time of the last send to the route's entry node.
+	sentAt       time.Time
+	sendCount    int
+	refusalCount int
+	// mayBeAccepted is set once a copy has ended without a refusal.
+	mayBeAccepted bool
+	// needsResend is set from the failure of the entry node's copy until the next send.
+	needsResend bool
+	// staleNodes answered stale_nonce. probedNodes were asked to confirm that, or gave that answer.
+	staleNodes, probedNodes []*node
+	// lastAnswer is the last refusal or failure, from lastNode.
+	lastAnswer api.Result
+	lastNode   *node
+	lastErr    error
+	isFinished bool
+}
+
+// attempt is one copy of a transfer at one node.
+type attempt struct {
+	submission *submission
+	target     *node
+	startedAt  time.Time
+	// stream holds the attempt until it has an answer, under tag once isWritten is set.
+	stream    *submitStream
+	tag       uint64
+	isWritten bool
+	// claim is a final answer that waits in group for a certificate.
+	claim    *api.Result
+	group    *claimGroup
+	isClosed bool
+}
+
+type completion struct {
+	deliver func(Result)
+	result  Result
+}
+
+// submitter is the state machine of all submissions of a Client. Its timers and
+// stream goroutines enter it through mutex and leave it through unlock.
+type submitter struct {
+	client      *Client
+	fanOut      int
+	retryDelay  time.Duration
+	maxInFlight int
+	routeSeed   maphash.Seed
+
+	mutex       sync.Mutex
+	routes      map[Address]*route
+	streams     map[*node]*submitStream
+	claimGroups map[claimKey]*claimGroup
+	hedging     hedgePolicy
+	stats       Stats
+	completions []completion
+	isClosed    bool
+}
+
+func newSubmitter(client *Client, config Config) *submitter {
+	return &submitter{
+		client: client, fanOut: config.FanOut, retryDelay: config.RetryDelay, maxInFlight: config.MaxInFlight, routeSeed: maphash.MakeSeed(),
+		routes: map[Address]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{}, hedging: newHedgePolicy(),
+	}
+}
+
+// unlock releases the mutex and then delivers the results that were decided under it.
+func (s *submitter) unlock() {
+	completions := s.completions
+	s.completions = nil
+	s.mutex.Unlock()
+	for index := range completions {
+		completions[index].deliver(completions[index].result)
+	}
+}
+
+func (s *submitter) getStats() Stats {
+	s.mutex.Lock()
+	defer s.unlock()
+	stats := s.stats
+	stats.HedgeDelay = s.hedging.delay
+	return stats
+}
+
+func (s *submitter) start(started *submission) {
+	s.mutex.Lock()
+	defer s.unlock()
+	if s.isClosed || s.stats.InFlightCount >= s.maxInFlight {
+		refusal := api.Result{ID: started.id, Status: StatusRefused, Reason: ReasonOverloaded}
+		if s.isClosed {
+			refusal.Reason = ReasonCanceled
+		}
+		started.isFinished = true
+		s.completions = append(s.completions, completion{started.deliver, buildResult(&refusal, nil)})
+		return
+	}
+	s.stats.InFlightCount++
+	s.hedging.recordSubmission()
+	started.timeoutTimer = time.AfterFunc(time.Until(started.deadline), func() { s.abandon(ReasonTimeout, started) })
+	current := s.joinRoute(started)
+	s.sendToEntry(started)
+	if s.fanOut > 1 {
+		targets := []*node{current.entry}
+		for len(targets) < min(s.fanOut, len(s.client.nodes.nodes)) {
+			targets = append(targets, s.client.nodes.selectNode(current.start, targets...))
+			s.sendCopy(started, targets[len(targets)-1])
+		}
+	}
+	s.scheduleRoute(current)
+}
+
+// sendCopy reports whether it sent a copy, which it does unless target already has one.
+func (s *submitter) sendCopy(sent *submission, target *node) bool {
+	if slices.ContainsFunc(sent.attempts, func(open *attempt) bool { return open.target == target }) {
+		return false
+	}
+	if len(sent.attempts) >= max(maxOpenCalls, s.fanOut+1) {
+		sent.mayBeAccepted = true
+		s.closeAttempt(sent.attempts[0])
+	}
+	started := &attempt{submission: sent, target: target, startedAt: time.Now()}
+	sent.attempts = append(sent.attempts, started)
+	sent.sendCount++
+	s.enqueueAttempt(started)
+	return true
+}
+
+func (s *submitter) sendToEntry(sent *submission) bool {
+	sent.needsResend, sent.sentAt = false, time.Now()
+	return s.sendCopy(sent, sent.route.entry)
+}
+
+func (s *submitter) closeAttempt(closed *attempt) {
+	closed.isClosed = true
+	closed.detachFromStream()
+	s.leaveClaimGroup(closed)
+	closed.submission.attempts = slices.DeleteFunc(closed.submission.attempts, func(open *attempt) bool { return open == closed })
+}
+
+// finish decides the result of a submission that has none yet.
+func (s *submitter) finish(finished *submission, answer api.Result, source *node) {
+	finished.isFinished = true
+	finished.timeoutTimer.Stop()
+	for len(finished.attempts) > 0 {
+		s.closeAttempt(finished.attempts[0])
+	}
+	s.leaveRoute(finished)
+	s.stats.InFlightCount--
+	answer.ID = finished.id
+	result := buildResult(&answer, source)
+	if result.SendCount = finished.sendCount; result.Status != StatusFinal {
+		result.Err = finished.lastErr
+	}
+	s.completions = append(s.completions, completion{finished.deliver, result})
+}
+
+// abandon ends submissions with the most that is known about each. It skips nil and finished ones.
+func (s *submitter) abandon(reason Reason, submissions ...*submission) {
+	s.mutex.Lock()
+	defer s.unlock()
+	for _, open := range submissions {
+		if open == nil || open.isFinished {
+			continue
+		}
+		if open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool { return other.isWritten }) {
+			s.finish(open, api.Result{Status: StatusUnknown, Reason: reason}, nil)
+		} else {
+			s.finish(open, api.Result{Status: StatusRefused, Reason: cmp.Or(open.lastAnswer.Reason, reason)}, open.lastNode)
+		}
+	}
+}
+
+func (s *submitter) close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	var submissions []*submission
+	for open := range maps.Values(s.routes) {
+		submissions = append(submissions, open.submissions...)
+	}
+	s.unlock()
+	s.abandon(ReasonCanceled, submissions...)
+}

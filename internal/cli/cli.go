@@ -1,0 +1,172 @@
+// Package cli implements the bulrush commands that talk to a node's client API.
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulrush-network/bulrush/client"
+)
+
+const defaultQueryTimeout = 10 * time.Second
+
+// NewClientCommands returns the wallet and query commands.
+func NewClientCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newTransferCommand(), newAccountCommand(), newLookupCommand(), newHistoryCommand(), newBlocksCommand(), newProofCommand(),
+		newVerifyCommand(), newFaucetCommand(), newStatusCommand(), newPeersCommand(), newEvidenceCommand(),
+	}
+}
+
+// invocation holds the flags that the commands share, and writes a command's output.
+type invocation struct {
+	command   *cobra.Command
+	nodes     []string
+	caPath    string
+	timeout   time.Duration
+	isJSON    bool
+	threshold int
+	trust     trustFlags
+}
+
+// newOfflineCommand returns a command with --json.
+func newOfflineCommand(use, short string, argumentNames ...string) (*cobra.Command, *invocation) {
+	command := &cobra.Command{Use: use, Short: short, Args: func(command *cobra.Command, arguments []string) error {
+		if len(arguments) != len(argumentNames) {
+			return fmt.Errorf("%s takes %d arguments %v, but got %d; see `%s --help`", command.Name(), len(argumentNames), argumentNames, len(arguments), command.CommandPath())
+		}
+		return nil
+	}}
+	current := &invocation{command: command, threshold: int(client.DefaultThreshold)}
+	command.Flags().BoolVar(&current.isJSON, "json", false, "print JSON, one object per line")
+	return command, current
+}
+
+// newNodeCommand returns a command with --node, --tls-ca, --timeout and --json.
+func newNodeCommand(use, short string, defaultTimeout time.Duration, argumentNames ...string) (*cobra.Command, *invocation) {
+	command, current := newOfflineCommand(use, short, argumentNames...)
+	flags := command.Flags()
+	flags.StringSliceVar(&current.nodes, "node", nil, "API URL of a node; repeat it or separate URLs with commas for failover (required)")
+	flags.StringVar(&current.caPath, "tls-ca", "", "PEM file with the certificate authorities for https URLs (default: the system's)")
+	flags.DurationVar(&current.timeout, "timeout", defaultTimeout, "the longest time to wait for an answer")
+	return command, current
+}
+
+func (i *invocation) addThresholdFlag() {
+	i.command.Flags().IntVar(&i.threshold, "threshold", i.threshold, fmt.Sprintf("finality threshold in percent of the total weight, 1 to %d", client.MaxThreshold))
+}
+
+func (i *invocation) getThreshold() client.Percent { return client.Percent(i.threshold) }
+
+func (i *invocation) validateThreshold() error {
+	if i.threshold < 1 || i.threshold > int(client.MaxThreshold) {
+		return fmt.Errorf("--threshold is %d, expected 1 to %d", i.threshold, client.MaxThreshold)
+	}
+	return nil
+}
+
+// buildConfig validates the shared flags.
+func (i *invocation) buildConfig() (client.Config, error) {
+	config := client.Config{Nodes: i.nodes}
+	if len(i.nodes) == 0 {
+		return config, errors.New("--node is required: the API URL of a node, such as http://127.0.0.1:PORT")
+	}
+	if i.timeout <= 0 {
+		return config, fmt.Errorf("--timeout is %s, expected a positive duration", i.timeout)
+	}
+	if i.caPath != "" {
+		contents, err := os.ReadFile(i.caPath)
+		if err != nil {
+			return config, fmt.Errorf("--tls-ca: %w", err)
+		}
+		config.TLSConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !config.TLSConfig.RootCAs.AppendCertsFromPEM(contents) {
+			return config, fmt.Errorf("--tls-ca: %s holds no PEM certificate", i.caPath)
+		}
+	}
+	return config, i.validateThreshold()
+}
+
+// createTimeoutContext returns a context that ends after --timeout.
+func (i *invocation) createTimeoutContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(i.command.Context(), i.timeout, fmt.Errorf("--timeout of %s expired: %w", i.timeout, context.DeadlineExceeded))
+}
+
+// runWithInspector runs action within --timeout.
+func (i *invocation) runWithInspector(action func(context.Context, *client.Inspector) error) error {
+	config, err := i.buildConfig()
+	if err != nil {
+		return err
+	}
+	inspector, err := client.NewInspector(config)
+	if err != nil {
+		return err
+	}
+	defer inspector.Close()
+	ctx, cancel := i.createTimeoutContext()
+	defer cancel()
+	if err := action(ctx, inspector); err != nil {
+		return errors.New(stripControlCharacters(err.Error()))
+	}
+	return nil
+}
+
+// runWithClient resolves the trusted genesis and runs action, together within --timeout.
+func (i *invocation) runWithClient(action func(context.Context, *client.Client, *client.Network) error) error {
+	return i.runWithInspector(func(ctx context.Context, inspector *client.Inspector) error {
+		config, err := i.buildConfig()
+		if err != nil {
+			return err
+		}
+		if config.Network, err = i.resolveNetwork(ctx, inspector); err != nil {
+			return err
+		}
+		connected, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		defer connected.Close()
+		return action(ctx, connected, config.Network)
+	})
+}
+
+// print writes value as one line of JSON, or else the formatted text.
+func (i *invocation) print(value any, format string, arguments ...any) error {
+	if i.isJSON {
+		return json.NewEncoder(i.command.OutOrStdout()).Encode(value)
+	}
+	_, err := fmt.Fprint(i.command.OutOrStdout(), stripControlCharacters(fmt.Sprintf(format, arguments...)))
+	return err
+}
+
+// stripControlCharacters keeps a node's text from sending escape sequences to the terminal.
+func stripControlCharacters(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsControl(character) && character != '\n' && character != '\t' {
+			return -1
+		}
+		return character
+	}, text)
+}
+
+// parseHex parses an address or hash. The error starts with name.
+func parseHex(destination encoding.TextUnmarshaler, text, name string) error {
+	if text == "" {
+		return fmt.Errorf("%s is required", name)
+	}
+	if err := destination.UnmarshalText([]byte(strings.TrimSpace(text))); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/fileio"
+	"github.com/bulrush-network/bulrush/internal/proof"
+)
+
+func (i *invocation) printProof(verified *client.Proof, threshold client.Percent) error {
+	output := positionedOutput{Height: verified.Height, Index: verified.Index, entryOutput: buildEntryOutput(verified.Entry), ThresholdPercent: threshold}
+	return i.print(output, "valid proof: final at %d%% at height %d, index %d\n%s\n", threshold, verified.Height, verified.Index, output.entryOutput)
+}
+
+func newProofCommand() *cobra.Command {
+	command, current := newNodeCommand("proof ID --node URL [--out FILE]", "Fetch a proof of a final transfer that `bulrush verify` checks offline", client.DefaultTimeout, "ID")
+	current.addThresholdFlag()
+	current.addTrustFlags()
+	outputPath := command.Flags().String("out", "", "the proof file to write (default: standard output)")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		var id client.Hash
+		if err := parseHex(&id, arguments[0], "ID"); err != nil {
+			return err
+		}
+		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
+			verified, threshold, err := connected.GetProof(ctx, id, current.getThreshold())
+			if err != nil {
+				return err
+			}
+			writeProof := func(writer io.Writer) error {
+				contents, err := verified.EncodeFile(network.ChainID)
+				if err == nil {
+					_, err = writer.Write(contents)
+				}
+				return err
+			}
+			if *outputPath == "" {
+				return writeProof(command.OutOrStdout())
+			}
+			if err := fileio.WriteAtomically(*outputPath, writeProof); err != nil {
+				return err
+			}
+			return current.printProof(verified, threshold)
+		})
+	}
+	return command
+}
+
+func newVerifyCommand() *cobra.Command {
+	command, current := newOfflineCommand("verify FILE --genesis FILE", "Check a proof file against the genesis alone, without any node", "FILE")
+	current.addThresholdFlag()
+	current.addGenesisFlag()
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if err := current.validateThreshold(); err != nil {
+			return err
+		}
+		genesisPath := current.trust.findGenesisPath()
+		if genesisPath == "" {
+			return errors.New("--genesis or " + genesisVariable + " is required: the network's genesis.json")
+		}
+		network, err := client.LoadGenesis(genesisPath)
+		if err != nil {
+			return err
+		}
+		contents, err := fileio.ReadText(arguments[0], proof.MaxFileSize)
+		if err != nil {
+			return err
+		}
+		verified, threshold, err := client.VerifyProofFile(contents, network, current.getThreshold())
+		if err != nil {
+			return fmt.Errorf("%s: %w", arguments[0], err)
+		}
+		return current.printProof(verified, threshold)
+	}
+	return command
+}
