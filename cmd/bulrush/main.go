@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulrush-network/bulrush/internal/cli"
 	"github.com/bulrush-network/bulrush/internal/node"
 	"github.com/bulrush-network/bulrush/internal/p2p"
 	"github.com/bulrush-network/bulrush/internal/sigverify"
@@ -30,6 +31,7 @@ func newRootCommand() *cobra.Command {
 	})
 	addGroup(root, "operator", "Operator commands:", newDevnetCommand(), newKeygenCommand(), newGenesisCommand(), newInitCommand(),
 		newCheckConfigCommand(), newStartCommand(), newExportCommand(), newDiscardCommand())
+	addGroup(root, "client", "Client commands:", cli.NewClientCommands()...)
 	root.AddCommand(newVersionCommand())
 	return root
 }
