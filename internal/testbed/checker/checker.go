@@ -61,7 +61,7 @@ func Check(run *record.Run, hosts []*record.Host) *report.Report {
 	c := &checker{Run: run, report: &report.Report{
 		Scenario: plan.Name, Seed: plan.Seed, ValidatorCount: len(plan.ListValidators()), HostCount: len(plan.HostList),
 		DurationSeconds: plan.Duration.Seconds(), Violations: []report.Violation{},
-		Results: map[string]int{}, Refusals: map[string]int{}, Counters: map[string]float64{},
+		Results: map[string]int{}, ClientCounters: map[string]int{}, Counters: map[string]float64{},
 	}}
 	c.mergeRecords(hosts)
 	c.replayOrder()
@@ -207,7 +207,7 @@ func (c *checker) mergeClientRecords(host *record.Host) {
 		}
 		c.readers = append(c.readers, reader)
 	}
-	for reason, count := range host.Refusals {
-		c.report.Refusals[reason] += count
+	for name, count := range host.ClientCounters {
+		c.report.ClientCounters[name] += count
 	}
 }

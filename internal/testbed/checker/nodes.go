@@ -53,8 +53,8 @@ func (c *checker) checkEvidence() {
 		countsByNode[node.Index] = counts
 		for _, evidence := range node.summary.Evidence {
 			switch {
-			case evidence.IsForged || evidence.Validator < 0 || evidence.Validator >= len(counts):
-				c.addViolation("P5", "invalid_evidence", "%s holds evidence against validator %d that does not verify", node.Name, evidence.Validator)
+			case evidence.Validator < 0 || evidence.Validator >= len(counts):
+				c.addViolation("P5", "invalid_evidence", "%s holds evidence against validator %d that does not exist", node.Name, evidence.Validator)
 			case c.nodes[evidence.Validator].isHonest():
 				c.addViolation("P7", "honest_validator_equivocated", "%s holds evidence against %s in era %d", node.Name, c.nodes[evidence.Validator].Name, evidence.Era)
 			default:

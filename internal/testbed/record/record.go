@@ -3,6 +3,7 @@
 package record
 
 import (
+	"context"
 	"encoding/binary"
 	"sync"
 	"time"
@@ -46,9 +47,9 @@ type Host struct {
 	// The load generator supplies these.
 	Submissions []Submission `json:"-"`
 	Readers     []Reader
-	// Refusals counts the refused attempts by reason.
-	Refusals map[string]int
-	Problems []Problem
+	// ClientCounters holds totals of the public client and its results by reason, for the report only.
+	ClientCounters map[string]int
+	Problems       []Problem
 }
 
 // EventKind is the kind of an Event.
@@ -141,12 +142,10 @@ type NodeSummary struct {
 	Counters map[string]float64 `json:",omitempty"`
 }
 
-// Evidence is one evidence record of a node.
+// Evidence is one evidence record of a node. Its signatures have been verified.
 type Evidence struct {
 	Validator int
 	Era       chain.Era
-	// IsForged is set if the signatures do not verify.
-	IsForged bool `json:",omitempty"`
 }
 
 // Account is the state of one workload account as a node reported it.
@@ -210,6 +209,16 @@ func (r *DigestRange) Append(commit *chain.Commit) bool {
 	}
 	r.Encoded = binary.BigEndian.AppendUint64(r.Encoded, uint64(ComputeDigest(commit)))
 	return true
+}
+
+// SleepUntil returns true at the offset at, or false once ctx has ended.
+func (r *Run) SleepUntil(ctx context.Context, at time.Duration) bool {
+	select {
+	case <-time.After(at - r.GetOffset()):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // maxProblemCount limits Host.Problems.

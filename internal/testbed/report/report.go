@@ -31,9 +31,9 @@ type Report struct {
 	AttemptedPercent float64 `json:"attempted_percent"`
 	// SendLag runs from the scheduled time to the first attempt. It is part of the latency.
 	SendLag Distribution `json:"send_lag_ms"`
-	// Results counts all submissions by "kind/result", and Refusals all refused attempts by reason.
-	Results  map[string]int `json:"results"`
-	Refusals map[string]int `json:"refusals"`
+	// Results counts all submissions by "kind/result", and ClientCounters the resends and reasons.
+	Results        map[string]int `json:"results"`
+	ClientCounters map[string]int `json:"client_counters"`
 
 	BlockCount   int `json:"blocks"`
 	OrderedCount int `json:"ordered_transfers"`
@@ -209,9 +209,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 		window.writeLoad(output, window.Name)
 	}
 	fmt.Fprintf(output, "clients: attempted %.1f%% of the schedule, send lag p99 %v", r.AttemptedPercent, r.SendLag.P99)
-	if len(r.Refusals) > 0 {
-		refusals, _ := json.Marshal(r.Refusals) // A map of strings to integers always encodes.
-		fmt.Fprintf(output, ", refusals %s", refusals)
+	if len(r.ClientCounters) > 0 {
+		counters, _ := json.Marshal(r.ClientCounters) // A map of strings to integers always encodes.
+		fmt.Fprintf(output, ", %s", counters)
 	}
 	fmt.Fprintf(output, "\npeaks: memory %.0f MiB (and %.0f MiB mapped), disk %.0f MiB\n", r.PeakRSSMiB, r.PeakMappedMiB, r.PeakDiskMiB)
 	if r.HostileCount > 0 {

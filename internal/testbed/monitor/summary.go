@@ -1,0 +1,87 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testbed/record"
+)
+
+const (
+	summaryTimeout = time.Minute
+	// The accounts of these numbers of the busiest senders and payees are read.
+	validatorRankCount = 10
+	archiveRankCount   = 1000
+)
+
+func (m *Monitor) readSummary(ctx context.Context, node *watchedNode) record.NodeSummary {
+	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+	defer cancel()
+	summary := record.NodeSummary{Node: node.Index}
+	if err := m.fillSummary(ctx, node, &summary); err != nil {
+		summary.Error = err.Error()
+	}
+	return summary
+}
+
+func (m *Monitor) fillSummary(ctx context.Context, node *watchedNode, summary *record.NodeSummary) error {
+	values, err := m.recordMetrics(ctx, node)
+	if err != nil {
+		return fmt.Errorf("read metrics: %w", err)
+	}
+	summary.Counters = selectTotals(values)
+	evidence, err := node.client.ListEvidence(ctx)
+	if err != nil {
+		return fmt.Errorf("list evidence: %w", err)
+	}
+	for _, entry := range evidence {
+		summary.Evidence = append(summary.Evidence, record.Evidence{Validator: int(entry.ValidatorIndex), Era: entry.Era})
+	}
+	rankCount := validatorRankCount
+	if node.IsArchive() {
+		rankCount = archiveRankCount
+	}
+	for rank := range min(rankCount, m.run.Workload.AccountCount) {
+		for _, index := range []int{m.run.Workload.GetSenderAccount(rank), m.run.Workload.GetPayeeAccount(rank)} {
+			account, err := node.client.GetAccount(ctx, m.run.Book.GetAddress(index))
+			if err != nil {
+				return fmt.Errorf("read account %d: %w", index, err)
+			}
+			summary.Accounts = append(summary.Accounts, record.Account{Index: index, Height: account.Height, Balance: account.Balance, Nonce: account.Nonce})
+		}
+	}
+	for {
+		summary.Digests, err = readDigests(ctx, node)
+		if _, isPruned := errors.AsType[*client.PrunedError](err); !isPruned || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(fastPollInterval)
+	}
+}
+
+// readDigests reads every commit that the node holds and checks that each extends the one before it.
+func readDigests(ctx context.Context, node *watchedNode) (digests record.DigestRange, err error) {
+	status, err := node.client.GetStatus(ctx)
+	if err != nil {
+		return digests, fmt.Errorf("read status: %w", err)
+	}
+	from := max(status.EarliestHeight, 1)
+	if status.FinalizedHeight < from {
+		return digests, nil
+	}
+	var previous chain.Hash
+	for block, err := range node.client.StreamBlocks(ctx, client.BlockRange{From: from, To: status.FinalizedHeight, Threshold: status.Threshold, HeadersOnly: true}) {
+		if err != nil {
+			return digests, fmt.Errorf("read heights %d to %d: %w", from, status.FinalizedHeight, err)
+		}
+		if (digests.Len() > 0 && block.Commit.Previous != previous) || !digests.Append(&block.Commit) {
+			return digests, fmt.Errorf("the commit at height %d does not extend the one before it", block.Commit.Height)
+		}
+		previous = block.Commit.ComputeHash()
+	}
+	return digests, nil
+}
