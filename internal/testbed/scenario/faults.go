@@ -89,7 +89,9 @@ func (p *Plan) listUnits(fault *Fault, random *rand.Rand) (units [][]int) {
 
 func (p *Plan) selectTargets(fault *Fault, random *rand.Rand) []int {
 	if fault.Group != "" || fault.Percent == 100 {
-		return p.selectNodes(func(node *Node) bool { return fault.Group == "" || (node.Group.Name == fault.Group && !node.IsArchive()) })
+		return p.selectNodes(func(node *Node) bool {
+			return fault.Group == "" || (node.Group.Name == fault.Group && !node.IsArchive())
+		})
 	}
 	units := p.listUnits(fault, random)
 	random.Shuffle(len(units), func(first, second int) { units[first], units[second] = units[second], units[first] })

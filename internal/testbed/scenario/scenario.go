@@ -209,18 +209,13 @@ type Window struct {
 	To   time.Duration `yaml:"to"`
 }
 
-// LoadFile reads and validates the scenario file at path.
-func LoadFile(path string) (*Scenario, error) {
+// ReadFile returns the name and the text of the scenario file at path.
+func ReadFile(path string) (name, text string, err error) {
 	encoded, err := fileio.ReadText(path, maxFileSize)
 	if err != nil {
-		return nil, fmt.Errorf("read scenario: %w", err)
+		return "", "", fmt.Errorf("read scenario: %w", err)
 	}
-	scenario, err := Parse(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("scenario %s: %w", path, err)
-	}
-	scenario.Name = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
-	return scenario, nil
+	return strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)), string(encoded), nil
 }
 
 var unknownFieldPattern = regexp.MustCompile(`field (\S+) not found in type scenario\.\w+`)

@@ -1,0 +1,36 @@
+description: 51 validators return together after 250 s and catch up by snapshot, under the hostile mix, of which some serve bad data.
+duration: 360s
+drain: 30s
+# A node restores a snapshot once it is three snapshot intervals behind. This interval ensures that.
+parameters: {snapshot_interval: 256}
+groups:
+  - {name: honest, count: 199}
+  # A scaled-down network keeps the faulty groups that are listed first.
+  - {name: returning, count: 51}
+  - name: bombers
+    count: 10
+    behaviors: [fork_bomb]
+    options: {forks_per_round: 1000}
+    attacker_hosts: true
+  - name: bad-leaders
+    count: 10
+    behaviors: [bad_leader, withhold_relay, bad_catchup]
+  - {name: crashing, count: 5}
+  - name: late-bombers
+    count: 10
+    behaviors: [fork_bomb]
+    options: {forks_per_round: 1000}
+    attacker_hosts: true
+    start: 20s
+    stagger: 270s
+  - {name: slow, count: 5}
+  - {name: threshold-10, count: 5, threshold: 10}
+  - {name: threshold-50, count: 5, threshold: 50}
+load: {rate: 3000}
+faults:
+  - {kind: crash_loop, group: crashing, period: 60s, downtime: 10s}
+  - {kind: slow_link, group: slow, link: {delay: 100ms, jitter: 100ms, loss_percent: 2, mbit_per_second: 20}}
+  - {kind: kill, group: returning, at: 20s, duration: 250s}
+windows:
+  - {name: away, from: 30s, to: 270s}
+  - {name: returning, from: 270s, to: 330s}

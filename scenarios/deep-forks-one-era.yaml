@@ -1,0 +1,31 @@
+description: 40 colluders send nested bombs of 100,000 forks, long private chains, late forks and forked proposals with full payloads, all within one era so that no ban helps.
+duration: 90s
+parameters: {era_rounds: 2048}
+groups:
+  - {name: honest, count: 250}
+  - name: layered
+    count: 28
+    behaviors: [layered_bomb]
+    options: {bomb_size: 100000}
+    attacker_hosts: true
+    start: 10s
+  - name: proposers
+    count: 4
+    behaviors: [forked_proposals]
+    attacker_hosts: true
+  - name: private
+    count: 4
+    behaviors: [private_chains]
+    attacker_hosts: true
+    start: 20s
+    stagger: 40s
+  - name: late
+    count: 4
+    behaviors: [late_forks]
+    options: {bomb_size: 100000}
+    attacker_hosts: true
+    start: 20s
+    stagger: 40s
+  - {name: threshold-10, count: 5, threshold: 10}
+  - {name: threshold-50, count: 5, threshold: 50}
+load: {rate: 3000}
