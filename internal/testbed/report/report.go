@@ -198,7 +198,10 @@ func (r *Report) Save(directory string) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	return fileio.WriteJSON(filepath.Join(directory, "report.json"), r)
+	if err := fileio.WriteJSON(filepath.Join(directory, "report.json"), r); err != nil {
+		return err
+	}
+	return fileio.WriteAtomically(filepath.Join(directory, "report.html"), r.WriteHTML)
 }
 
 // WriteSummary writes the main figures and the violations as text.
