@@ -51,12 +51,6 @@ func (c *Client) findQueued(height chain.Height) *queuedBlock {
 }
 
 func (c *Client) handleCommits(asked request, answer *response) error {
-	if checkpoint := answer.checkpoint; checkpoint != nil && (c.target == nil || checkpoint.Block.Era > c.target.Block.Era) {
-		if _, err := checkpoint.Verify(c.config.Network, c.config.Verifier); err != nil {
-			return err
-		}
-		c.target = checkpoint
-	}
 	if answer.certificate == nil {
 		if answer.earliest > asked.height || (c.target != nil && c.target.Block.Height >= asked.height) {
 			return errUnavailable

@@ -69,6 +69,8 @@ type Client struct {
 	isActive, isCurrent bool
 	// target is the latest verified checkpoint, or nil.
 	target *chain.Checkpoint
+	// latestSnapshot is the certified commit that names the highest snapshot.
+	latestSnapshot chain.Commit
 	// isNearEnd is set if the last request for commits found few new ones.
 	isNearEnd       bool
 	pollAt, probeAt time.Duration
@@ -97,7 +99,9 @@ func (c *Client) Start(now time.Duration, target *chain.Checkpoint) {
 
 func (c *Client) raiseTarget(checkpoint *chain.Checkpoint) {
 	if checkpoint != nil && (c.target == nil || checkpoint.Block.Era > c.target.Block.Era) {
-		c.target = checkpoint
+		if c.target = checkpoint; checkpoint.Certificate.Commit.SnapshotHeight > c.latestSnapshot.SnapshotHeight {
+			c.latestSnapshot = checkpoint.Certificate.Commit
+		}
 	}
 }
 
@@ -150,7 +154,8 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 		c.timeout = min(max(c.timeout/2, 2*(now-asked.deadline+asked.timeout), minRequestTimeout), maxRequestTimeout)
 		return nil
 	case errors.Is(err, errUnavailable):
-		c.avoidPeer(peer, minAvoidance)
+		// This wait does not double, or the peer's snapshot would be replaced before each next request.
+		state.avoidUntil = max(state.avoidUntil, now+minAvoidance)
 	case errors.Is(err, chain.ErrInvalid):
 		c.rejectPeer(peer, err)
 	default:
@@ -167,6 +172,22 @@ func (c *Client) rejectPeer(peer transport.PeerID, cause error) {
 
 // handleResponse returns errUnavailable, an error that wraps chain.ErrInvalid, or a fatal one.
 func (c *Client) handleResponse(asked request, answer *response) error {
+	if checkpoint := answer.checkpoint; checkpoint != nil && (c.target == nil || checkpoint.Block.Era > c.target.Block.Era) {
+		if _, err := checkpoint.Verify(c.config.Network, c.config.Verifier); err != nil {
+			return err
+		}
+		c.raiseTarget(checkpoint)
+	}
+	// A peer that lacks the requested data sends its latest certificate, which names a snapshot that it serves.
+	if hint := answer.certificate; hint != nil && len(answer.commits) == 0 && asked.query != queryBackfill {
+		if hint.Commit.SnapshotHeight > c.latestSnapshot.SnapshotHeight {
+			if _, err := hint.Verify(c.config.Network, c.config.Verifier); err != nil {
+				return err
+			}
+			c.latestSnapshot = hint.Commit
+		}
+		return errUnavailable
+	}
 	switch asked.query {
 	case queryCommits:
 		return c.handleCommits(asked, answer)

@@ -5,7 +5,7 @@
 //
 //  1. a certificate and the hash chain of commits from its own last commit up to it;
 //  2. the blocks of those commits, in ranges, from many peers at once;
-//  3. instead, if the blocks are pruned or too many, the snapshot that the latest checkpoint commits to.
+//  3. instead, if the blocks are pruned or too many, the snapshot that the latest certificate commits to.
 package catchup
 
 import (

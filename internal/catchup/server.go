@@ -114,6 +114,11 @@ func (s *Server) buildResponse(asked request) *response {
 	case queryChunk:
 		answer.content, _ = s.config.Executor.ReadSnapshotChunk(asked.height, int(min(asked.argument, math.MaxInt32)))
 	}
+	isPruned := (asked.query == queryCommits || asked.query == queryBlocks) && asked.height < answer.earliest
+	isReplaced := (asked.query == queryManifest || asked.query == queryChunk) && len(answer.content) == 0
+	if certificate := store.GetLatestCertificate(); (isPruned || isReplaced) && certificate != nil && certificate.Commit.SnapshotHeight >= asked.height {
+		answer.certificate = certificate
+	}
 	return answer
 }
 

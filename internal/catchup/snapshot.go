@@ -32,13 +32,13 @@ type snapshotState struct {
 
 func (c *Client) needsSnapshot() bool {
 	height := c.config.Store.GetLastCommit().Height
-	if c.target == nil || c.target.Certificate.Commit.SnapshotHeight <= height {
+	snapshotHeight := c.latestSnapshot.SnapshotHeight
+	if snapshotHeight <= height {
 		return false
 	}
 	if c.config.Store.IsArchive() {
 		return c.blockFailureCount >= maxArchiveBlockFailures
 	}
-	snapshotHeight := c.target.Certificate.Commit.SnapshotHeight
 	isFar := snapshotHeight-height > snapshotDistance*c.config.Network.Parameters.SnapshotInterval
 	return c.blockFailureCount >= maxBlockFailures || (isFar && snapshotHeight != c.abandonedHeight)
 }
@@ -50,8 +50,13 @@ func (c *Client) advanceSnapshot() error {
 		}
 		c.cancelRequests(queryCommits, queryBlocks, queryBackfill)
 		c.queue, c.blockFailureCount, c.isCurrent, c.isNearEnd = nil, 0, false, false
-		c.snapshot = new(c.target.Certificate.Commit)
+		c.snapshot = new(c.latestSnapshot)
 		c.config.Logger.Info("restoring a snapshot", "height", c.snapshot.SnapshotHeight)
+	}
+	if latest := c.latestSnapshot; c.restorer == nil && latest.SnapshotHeight > c.snapshot.SnapshotHeight {
+		// Nothing is restored yet, and peers keep the later snapshot for longer.
+		c.cancelRequests(queryManifest)
+		c.snapshotState = snapshotState{snapshot: &latest}
 	}
 	height := c.snapshot.SnapshotHeight
 	switch {
@@ -60,11 +65,11 @@ func (c *Client) advanceSnapshot() error {
 		c.snapshotState = snapshotState{}
 		return c.config.Store.FinishRestore(restorer)
 	case c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)):
-		// The peers have probably moved on. The next request for commits brings their checkpoint.
+		// The peers have probably moved on to a later snapshot.
 		if c.cancelRequests(queryManifest, queryChunk); c.restorer != nil {
 			c.restorer.Abort()
 		}
-		c.snapshotState = snapshotState{abandonedHeight: height}
+		c.snapshotState, c.deadline = snapshotState{abandonedHeight: height}, c.now
 	case c.restorer == nil:
 		if !c.isPending(queryManifest) {
 			c.sendRequest(request{query: queryManifest, height: height})

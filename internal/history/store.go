@@ -236,7 +236,8 @@ func (s *Store) updateEarliest() {
 }
 
 // pruneSegments deletes the oldest segments until the next one fits under the
-// disk cap. It keeps the current era and the blocks that the executor needs.
+// disk cap. It keeps the blocks that the executor needs, and those after the
+// snapshot that the checkpoint names, because a peer may know no later one.
 func (s *Store) pruneSegments() error {
 	if s.config.Archive || s.config.DiskCap <= 0 || s.checkpoint == nil {
 		return nil
@@ -248,7 +249,7 @@ func (s *Store) pruneSegments() error {
 	for _, stored := range s.segments {
 		usage += stored.size
 	}
-	limit := min(s.config.Executor.GetRetainedHeight(), s.checkpoint.Block.Height)
+	limit := min(s.config.Executor.GetRetainedHeight(), s.checkpoint.Certificate.Commit.SnapshotHeight)
 	for oldest := s.segments[0]; usage > s.config.DiskCap && oldest.isSealed && oldest.last <= limit; oldest = s.segments[0] {
 		if err := s.removeSegment(oldest); err != nil {
 			return fmt.Errorf("prune segment %s: %w", oldest.getName(), err)
