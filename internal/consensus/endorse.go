@@ -93,8 +93,16 @@ func (c *Core) repeatRequest(active *collection) {
 	if active == nil || active.GetQuorum() != nil || !c.hasReached(active.repeatAt) {
 		return
 	}
+	// A peer backs only a unit that it has accepted, and the first copy may have been lost.
+	var ownUnits []byte
+	if active == c.windowCollection {
+		ownUnits = c.encodeOwnUnits()
+	}
 	for index := range c.validators.Len() {
 		if peer := chain.ValidatorIndex(index); active.Needs(peer) && !c.isExposed(peer) {
+			if ownUnits != nil {
+				c.send(peer, ownUnits)
+			}
 			c.send(peer, active.request)
 		}
 	}

@@ -25,7 +25,9 @@ func (c *Core) tryPropose() bool {
 	c.recordSuspects(0)
 	panorama := c.buildLatestPanorama(c.round, chain.PhaseProposal)
 	// A proposal on an older majority block would orphan the block that this node confirmed.
-	if c.head != nil && !panorama.Majority.Supports(c.head) && !c.hasReached(c.enteredAt+c.getTimeout()/2) {
+	// Once all expected units are here, a wait would only let the next leader split the votes again.
+	isIncomplete := c.sumWeightFrom(c.round-1, chain.PhaseProposal) < c.sumExpectedWeight(c.round-1)
+	if isIncomplete && c.head != nil && !panorama.Majority.Supports(c.head) && !c.hasReached(c.enteredAt+c.getTimeout()/2) {
 		return false
 	}
 	return c.propose(panorama)
