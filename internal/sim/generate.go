@@ -64,6 +64,9 @@ func GenerateNetwork(seed uint64, validatorCount int) *Scenario {
 			spec.DiskCap = smallDiskCap
 		}
 	}
+	if source.IntN(8) == 0 {
+		scenario.Nodes[source.IntN(len(scenario.Nodes))].IsArchive = true
+	}
 	return scenario
 }
 

@@ -131,7 +131,7 @@ func (n *node) openComponents() (err error) {
 	}
 	wrappedTransport := behavior.WrapTransport(endpoint{n})
 	wrappedApplication := behavior.WrapApplication(n.application)
-	n.store, err = history.Open(history.Config{FS: n.disk, Directory: blockDirectory, Network: network, Executor: wrappedApplication, DiskCap: n.spec.DiskCap})
+	n.store, err = history.Open(history.Config{FS: n.disk, Directory: blockDirectory, Network: network, Executor: wrappedApplication, DiskCap: n.spec.DiskCap, Archive: n.spec.IsArchive})
 	if err != nil {
 		return err
 	}

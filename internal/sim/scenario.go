@@ -46,6 +46,8 @@ type NodeSpec struct {
 	Bandwidth int64
 	// DiskCap is the limit of its block store.
 	DiskCap int64
+	// IsArchive makes the node keep every block, and fetch those that it lacks.
+	IsArchive bool
 	// NewBehavior makes the node an attacker. It is called at each start of the
 	// node. No promise is checked on an attacker, and its weight counts as Byzantine.
 	NewBehavior func(Environment) Behavior

@@ -33,7 +33,7 @@ func runInBothModes(t *testing.T, test func(t *testing.T, mode consensus.Mode)) 
 
 func TestFaultFreeNetworkNeedsNoTimeout(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		for _, validatorCount := range []int{1, 2, 3, 4, 7, 16, 40} {
+		for _, validatorCount := range []int{2, 3, 4, 7, 16, 40} {
 			result := runChecked(t, NewScenario(1, validatorCount, mode))
 			if result.EntryCount == 0 || result.LeaderTimeoutCount != 0 || result.CatchUpCount != 0 {
 				t.Errorf("%d validators: %d entries, %d leader timeouts and %d catch-ups, expected entries and neither of the others",

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/transport"
+)
+
+func TestPausedValidatorCatchesUpWithoutARestart(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
+		for _, diskCap := range []int64{largeDiskCap, smallDiskCap} {
+			scenario := newPruningScenario(mode)
+			for index := range 3 {
+				scenario.Nodes[index].DiskCap = diskCap
+			}
+			// A node that is less than three snapshot intervals behind prefers blocks.
+			scenario.Nodes[3].DiskCap, scenario.Parameters.SnapshotInterval = largeDiskCap, 64
+			scenario.Faults = []Fault{{Kind: FaultPause, Nodes: []int{3}, Start: time.Second, Duration: 20 * time.Second}}
+			result := runChecked(t, scenario)
+			// Only a snapshot leaves a gap in a store that prunes nothing.
+			returned, hasPruned := result.Nodes[3], result.Nodes[0].EarliestHeight > 1
+			if returned.Status.Counters.CatchUps == 0 || hasPruned != (diskCap == smallDiskCap) || (returned.EarliestHeight > 1) != hasPruned {
+				t.Errorf("disk cap %d: %d catch-ups, earliest height %d, and %d on a peer",
+					diskCap, returned.Status.Counters.CatchUps, returned.EarliestHeight, result.Nodes[0].EarliestHeight)
+			}
+		}
+	})
+}
+
+func TestNodeFarBehindSaysSoAndQueuesNothing(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
+		scenario := NewScenario(1, 4, mode)
+		scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: time.Second, Duration: 6 * time.Second}}
+		scenario.script = func(r *run) {
+			// For 3 seconds after its restart, the node gets live units and no blocks.
+			r.dropsMessage = func(_, _ *node, message []byte) bool {
+				return r.now < 10*time.Second && message[0] >= transport.FirstCatchUpResponseKind
+			}
+			r.runAt(7100*time.Millisecond, func() {
+				subject := r.nodes[3]
+				unitCount := subject.getStatus().StoredUnits
+				r.repeatUntil(func() bool {
+					status := subject.getStatus()
+					if status.State != replica.StateCatchingUp || status.StoredUnits != unitCount || subject.replica.GetCore().GetValidatorView(0).PendingBytes != 0 {
+						t.Errorf("at %s: state %s with %d units, expected catching_up with %d and none pending", r.now, status.State, status.StoredUnits, unitCount)
+					}
+					return t.Failed() || r.now >= 10*time.Second
+				})
+			})
+		}
+		requireFault(t, runChecked(t, scenario), FaultKill)
+	})
+}
+
+func TestUnprovenEraStartsNoCatchUp(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 4, consensus.ModePipelined)
+	scenario.markByzantine(0)
+	scenario.script = func(r *run) {
+		for at := 100 * time.Millisecond; at < 2*time.Second; at += 50 * time.Millisecond {
+			r.runAt(at, func() {
+				for _, receiver := range r.nodes[1:] {
+					r.sendMessage(r.nodes[0], receiver, wire.Encode(1<<40, &wire.CheckpointRequest{}))
+				}
+			})
+		}
+	}
+	result := runChecked(t, scenario)
+	if requestCount := result.Traffic[wire.KindCheckpointRequest].MessageCount; requestCount == 0 || result.CatchUpCount != 0 || result.LeaderTimeoutCount != 0 {
+		t.Errorf("%d checkpoint requests, %d catch-ups and %d leader timeouts, expected only requests", requestCount, result.CatchUpCount, result.LeaderTimeoutCount)
+	}
+}
+
+func TestJoiningAnEraTakesFewRequests(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
+		scenario := newLongEraScenario(10, mode)
+		scenario.Parameters.EraRounds, scenario.StopsAtHeal = 256, true
+		scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: 200 * time.Millisecond, Duration: 10 * time.Second}}
+		scenario.MinDuration = 13 * time.Second
+		status := runChecked(t, scenario).Nodes[3].Status
+		if counters := status.Counters; status.State != replica.StateVoting || counters.UnitsFetched < 500 || counters.UnitRequestsSent > 10 {
+			t.Errorf("state %s after fetching %d units with %d requests, expected voting, at least 500 and at most 10",
+				status.State, counters.UnitsFetched, counters.UnitRequestsSent)
+		}
+	})
+}
+
+func TestObserverFollowsAndForwards(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
+		scenario := newPruningScenario(mode)
+		observer := scenario.Nodes[0]
+		observer.Weight = 0
+		scenario.Nodes = append(scenario.Nodes, observer)
+		scenario.Faults = []Fault{{Kind: FaultWipeDisk, Nodes: []int{4}, Start: time.Second, Duration: 4 * time.Second}}
+		scenario.script = func(r *run) {
+			subject := r.nodes[4]
+			r.runWhen(func() bool { return r.now > 5*time.Second && subject.getStatus().State == replica.StateObserving }, func() {
+				subject.application.Submit("observed")
+				r.runWhen(func() bool { return subject.application.IsExecuted("observed") }, func() {})
+			})
+		}
+		result := runChecked(t, scenario)
+		if observed := result.Nodes[4]; observed.Status.State != replica.StateObserving || observed.Heights[chain.NetworkThreshold] == 0 {
+			t.Errorf("observer is in state %s at height %d", observed.Status.State, observed.Heights[chain.NetworkThreshold])
+		}
+	})
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica"
+)
+
+// scriptInterval is the period at which a script evaluates its conditions.
+const scriptInterval = time.Millisecond
+
+// repeatUntil calls step at every scriptInterval until it returns true. The network does not heal before.
+func (r *run) repeatUntil(step func() bool) {
+	r.remainingFaults++
+	var repeat func()
+	repeat = func() {
+		if step() {
+			r.remainingFaults--
+		} else {
+			r.scheduleAction(r.now+scriptInterval, repeat)
+		}
+	}
+	r.scheduleAction(r.now+scriptInterval, repeat)
+}
+
+// runWhen calls action once, as soon as condition holds. The run fails if it never does.
+func (r *run) runWhen(condition func() bool, action func()) {
+	r.repeatUntil(func() bool {
+		holds := condition()
+		if holds {
+			action()
+		}
+		return holds
+	})
+}
+
+// runAt calls action at the virtual time at.
+func (r *run) runAt(at time.Duration, action func()) {
+	r.runWhen(func() bool { return r.now >= at }, action)
+}
+
+// addFault begins fault now.
+func (r *run) addFault(fault Fault) {
+	fault.Start = r.now
+	r.remainingFaults++
+	r.beginFault(fault)
+}
+
+// sendMessage sends encoded on behalf of sender.
+func (r *run) sendMessage(sender, receiver *node, encoded []byte) {
+	r.schedule(r.now, event{node: receiver, message: encoded, sender: sender.id, id: receiver.links[sender.id].connectionID})
+}
+
+// getStatus returns the zero status for a stopped node.
+func (n *node) getStatus() replica.Status {
+	if !n.isRunning() {
+		return replica.Status{}
+	}
+	return n.replica.GetStatus()
+}
+
+// decodeProposal returns nil unless encoded is a proposal.
+func (r *run) decodeProposal(encoded []byte) *wire.Proposal {
+	if encoded[0] != wire.KindProposal {
+		return nil
+	}
+	_, message, err := wire.Decode(r.network, encoded)
+	if err != nil {
+		panic(err)
+	}
+	return message.(*wire.Proposal)
+}
+
+// getProposalRound returns the round of a proposal message, or 0 for any other message.
+func (r *run) getProposalRound(encoded []byte) chain.Round {
+	if proposal := r.decodeProposal(encoded); proposal != nil {
+		return proposal.GetUnit().Header.Body.Round
+	}
+	return 0
+}
+
+// newLongEraScenario returns a network whose first era outlasts the scripts.
+func newLongEraScenario(validatorCount int, mode consensus.Mode) *Scenario {
+	scenario := NewScenario(1, validatorCount, mode)
+	scenario.Parameters.EraRounds, scenario.EraChanges = 40, 1
+	return scenario
+}
+
+// markByzantine exempts node index from the checks and counts its weight as hostile.
+func (s *Scenario) markByzantine(index int) {
+	s.Nodes[index].NewBehavior = func(Environment) Behavior { return honestBehavior{} }
+}
+
+func requireFault(t *testing.T, result *Result, kind FaultKind) {
+	t.Helper()
+	if result.FaultCounts[kind] == 0 {
+		t.Fatalf("no fault of kind %s took effect", kind)
+	}
+}
+
+func listIndexes(first, count int) []int {
+	indexes := make([]int, count)
+	for offset := range indexes {
+		indexes[offset] = first + offset
+	}
+	return indexes
+}
