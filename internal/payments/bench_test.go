@@ -1,0 +1,58 @@
+package payments
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// BenchmarkFollower measures what every validator does for every transfer, apart
+// from the signature check: decoding, execution, the block store, the index, flushes
+// and garbage collection. One operation is one block; run it with -benchtime 2100x.
+// A CPU profile has the label phase=measured.
+func BenchmarkFollower(b *testing.B) {
+	const blockSize = 1500
+	for _, accountCount := range []int{1_000_000, 10_000_000} {
+		b.Run(fmt.Sprintf("accounts=%dM", accountCount/1_000_000), func(b *testing.B) {
+			network, verifier := pooltest.NewNetwork(b, 4), new(pooltest.Verifier)
+			executor := pooltest.OpenLedger(b, network, verifier, accountCount)
+			payloads := pooltest.NewTraffic(accountCount).GeneratePayloads(b, executor, b.N, blockSize)
+			runtime.GC()
+			pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("phase", "measured")))
+			defer pprof.SetGoroutineLabels(context.Background())
+			node := &testNode{tb: b, Service: New(Config{Network: network, Ledger: executor, Verifier: verifier, FS: storage.OSFS{}, Directory: b.TempDir(), DiskCap: 8 << 30})}
+			store, err := history.Open(history.Config{
+				FS: storage.OSFS{}, Directory: b.TempDir(), Network: network, Executor: node.GetApplication(), DiskCap: 8 << 30, Observer: node.Service,
+			})
+			node.check(err)
+			node.check(node.Start(store))
+			defer node.close()
+
+			durations, startTime := make([]time.Duration, b.N), pooltest.GetProcessTime(b)
+			b.ReportAllocs()
+			b.ResetTimer()
+			for index, encoded := range payloads {
+				start := time.Now()
+				payload, err := executor.ValidatePayload(encoded)
+				node.check(err)
+				height := node.appendPayload(payload).Height
+				durations[index] = time.Since(start)
+				node.check(node.transferIndex.WaitUntilCovered(b.Context(), height, height))
+			}
+			node.check(errors.Join(store.Sync(), executor.Flush()))
+			b.StopTimer()
+			b.ReportMetric(float64(pooltest.GetProcessTime(b)-startTime)/float64(b.N*blockSize), "cpu-ns/transfer")
+			slices.Sort(durations)
+			b.ReportMetric(float64(durations[b.N*99/100].Microseconds()), "p99-µs/block")
+		})
+	}
+}
