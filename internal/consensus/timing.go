@@ -39,7 +39,7 @@ type Timing struct {
 // GetDefaultTiming returns the shipped settings.
 func GetDefaultTiming() Timing {
 	return Timing{
-		Mode: ModeFull, MinRound: 25 * time.Millisecond, IdleRound: 250 * time.Millisecond,
+		Mode: ModePipelined, MinRound: 25 * time.Millisecond, IdleRound: 250 * time.Millisecond,
 		InitialDelay: 250 * time.Millisecond, MinTimeout: 150 * time.Millisecond, MaxTimeout: 4 * time.Second,
 	}
 }
