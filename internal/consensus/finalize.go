@@ -120,12 +120,20 @@ func (c *Core) diverge(format string, arguments ...any) {
 	c.halt(fmt.Sprintf(format, arguments...))
 }
 
-func (c *Core) executeFinalBlocks() {
+// findExecutedBlock sets c.executed, and reports whether the DAG has that block.
+func (c *Core) findExecutedBlock() bool {
 	if c.executed == nil {
 		if c.executed = c.graph.FindBlock(c.lastCommit.BlockID); c.executed == nil {
-			return
+			return false
 		}
 		c.commits[c.executed] = c.lastCommit
+	}
+	return true
+}
+
+func (c *Core) executeFinalBlocks() {
+	if !c.findExecutedBlock() {
+		return
 	}
 	if conflict := c.detector.GetConflict(); conflict != nil && min(conflict.FirstThreshold, conflict.SecondThreshold) >= chain.NetworkThreshold {
 		c.diverge("conflicting blocks %s and %s are both final at the network threshold", conflict.First.ID, conflict.Second.ID)
@@ -137,6 +145,10 @@ func (c *Core) executeFinalBlocks() {
 	if own := c.config.Threshold; own < chain.NetworkThreshold && own > c.getUnsafeThreshold() && c.detector.GetFinalBlock(own).Supports(target) {
 		target = c.detector.GetFinalBlock(own)
 	}
+	c.executeUpTo(target)
+}
+
+func (c *Core) executeUpTo(target *dag.Block) {
 	if c.isDiverged || target.Height <= c.executed.Height || !target.Supports(c.executed) {
 		return
 	}

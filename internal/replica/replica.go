@@ -114,7 +114,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	if !r.isValidator || config.Store.HasEraGap() {
 		r.startCatchUp(r.checkpoint)
 	} else if r.core != nil && r.getStoreEra() == r.era {
-		r.core.RecoverExecution(config.Store.GetLastCommit())
+		r.core.RecoverExecution(config.Store.GetLastCommit(), &r.finalHeights)
 	}
 	if r.err != nil {
 		return nil, errors.Join(r.err, r.Close())
