@@ -133,11 +133,12 @@ func (s *supervisor) sendAttackTime() {
 
 // readAttackTotals records the last totals that an attacker printed before it exited.
 func (s *supervisor) readAttackTotals(output io.Reader) {
-	totals := record.Attack{Node: s.Index}
+	var totals record.Attack
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		_ = json.Unmarshal(lines.Bytes(), &totals) // A line that SIGKILL truncated changes nothing.
 	}
 	if s.Group.IsHostile() {
+		totals.Node = s.Index
 		s.host.recorder.AddAttack(totals)
 	}
 }
