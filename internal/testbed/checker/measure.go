@@ -127,11 +127,11 @@ func (m *measurements) measurePeriod(from, to time.Duration) (load report.Load) 
 			continue
 		}
 		load.Offered++
-		switch {
-		case sent.Result == record.ResultFinal:
+		switch sent.Result {
+		case record.ResultFinal:
 			load.Final++
 			latencies = append(latencies, report.Millis(sent.EndMillis))
-		case sent.Result == record.ResultAbandoned:
+		case record.ResultAbandoned:
 			load.Abandoned++
 			refusalLatencies = append(refusalLatencies, report.Millis(sent.EndMillis))
 		default:

@@ -1,0 +1,69 @@
+package monitor
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/sigverify"
+	"github.com/bulrush-network/bulrush/internal/testbed/record"
+	"github.com/bulrush-network/bulrush/internal/testbed/record/recordtest"
+	"github.com/bulrush-network/bulrush/internal/transfer"
+)
+
+const scenarioText = "{duration: 10s, groups: [{name: honest, count: 4}], accounts: {count: 1000}, load: {rate: 10}}"
+
+func TestCompactBlockExposesAlteredTransfers(t *testing.T) {
+	run := recordtest.NewRun(t, scenarioText)
+	reader := &orderReader{Run: run, node: &watchedNode{Node: run.Plan.GetArchive()}, recorder: record.NewRecorder(run, 0)}
+	block := &api.Block{}
+	for index := range 3 {
+		submission := run.Workload.GetSubmission(10 + index)
+		signed := run.Book.BuildTransfer(submission, 4)
+		if index == 1 {
+			signed.Recipient[0] ^= 1
+		}
+		id := signed.Sign(run.Network.ChainID, run.Workload.DeriveAccountKey(submission.Sender))
+		block.Entries = append(block.Entries, api.Entry{ID: id, Outcome: transfer.Applied, Transfer: &signed})
+	}
+	block.Entries[2].Transfer.Signature[40] ^= 1
+	expected := []record.Entry{
+		{Index: 10, Nonce: 4, Outcome: transfer.Applied},
+		{Outcome: transfer.Applied, Foreign: block.Entries[1].Transfer},
+		{Index: 12, Nonce: 4, Outcome: transfer.Applied, HasBadSignature: true},
+	}
+	if entries := reader.compactBlock(block, sigverify.New()).Entries; !reflect.DeepEqual(entries, expected) {
+		t.Errorf("entries are %+v, expected %+v", entries, expected)
+	}
+}
+
+func TestRecordMetricsReadsTrafficAndForks(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `# HELP bulrush_p2p_sent_bytes_total Frame bytes 7
+bulrush_p2p_sent_bytes_total 1.5e+06
+bulrush_p2p_received_bytes_total 20
+bulrush_validator_stored_forks{validator="a b"} 9
+bulrush_validator_stored_forks{validator="c"} 4
+bulrush_stage_seconds_sum{stage="fsync"} 0.5
+undefined_total NaN
+`)
+	}))
+	defer server.Close()
+	run := recordtest.NewRun(t, scenarioText)
+	run.MetricsURLs = []string{server.URL}
+	m := &Monitor{run: run, recorder: record.NewRecorder(run, 0)}
+	values, err := m.recordMetrics(t.Context(), &watchedNode{Node: &run.Plan.Nodes[0]})
+	expectedTotals := map[string]float64{"p2p_sent_bytes_total": 1.5e6, "p2p_received_bytes_total": 20, "stage_seconds_sum{stage=fsync}": 0.5}
+	if totals := selectTotals(values); err != nil || !maps.Equal(totals, expectedTotals) {
+		t.Fatalf("totals are %v with error %v, expected %v", totals, err, expectedTotals)
+	}
+	m.recorder.Update(func(host *record.Host) {
+		if expected := (record.Metrics{At: host.Metrics[0].At, SentBytes: 1_500_000, ReceivedBytes: 20, MaxStoredForks: 9}); host.Metrics[0] != expected {
+			t.Errorf("sample is %+v, expected %+v", host.Metrics[0], expected)
+		}
+	})
+}
