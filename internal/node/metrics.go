@@ -1,12 +1,14 @@
 package node
 
 import (
+	"maps"
 	"net/http"
 	"strconv"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/home"
 	"github.com/bulrush-network/bulrush/internal/p2p"
@@ -112,7 +114,10 @@ func (n *node) collectPayments(w *metricWriter) {
 	for status, count := range map[string]uint64{"final": stats.FinalTotal, "unknown": stats.UnknownTotal} {
 		writeMetric(w, "submission_results_total", "Results of the submissions that the node took.", count, "status", status)
 	}
-	for reason, count := range stats.RefusedTotals {
+	// An alert on the rate of a series needs a sample from before the first refusal.
+	refusalCounts := map[api.Reason]uint64{api.ReasonOverloaded: 0}
+	maps.Copy(refusalCounts, stats.RefusedTotals)
+	for reason, count := range refusalCounts {
 		writeMetric(w, "submission_refusals_total", "Refused submissions.", count, "reason", string(reason))
 	}
 	for name, index := range map[string]blockindex.Stats{"transfers": stats.TransferIndex, "accounts": stats.AccountIndex} {

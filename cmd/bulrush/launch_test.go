@@ -1,0 +1,205 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/config"
+)
+
+const initialBalance = 1_000_000
+
+// Node index uses the ports from basePort + 3*index: peers, API, metrics.
+func (w *workspace) getAddress(index, portOffset int) string {
+	return fmt.Sprint("127.0.0.1:", w.basePort+3*index+portOffset)
+}
+
+func (w *workspace) getURL(index int) string { return "http://" + w.getAddress(index, 1) }
+
+func getHome(chainName string, index int) string { return fmt.Sprintf("%s-%d", chainName, index) }
+
+func (w *workspace) initializeHome(chainName string, index int, flags string) string {
+	return w.runCommand("init --home %s --genesis %s/genesis.json --api-address %s --metrics-address %s %s",
+		getHome(chainName, index), chainName, w.getAddress(index, 1), w.getAddress(index, 2), flags)
+}
+
+// launchNetwork follows docs/operations.md with the validator keys INDEX.key, and creates those that are missing.
+func (w *workspace) launchNetwork(chainName, accountList string, indexes ...int) map[int]*exec.Cmd {
+	var registrations []string
+	for _, index := range indexes {
+		if _, err := os.Stat(w.getPath(fmt.Sprint(index, ".key"))); err != nil {
+			w.runCommand("keygen --out %d.key", index)
+		}
+		name := getHome(chainName, index) + ".json"
+		w.writeFile(name, w.runCommand("genesis register --key %d.key --chain %s --name operator-%d --address %s", index, chainName, index, w.getAddress(index, 0)))
+		registrations = append(registrations, name)
+	}
+	w.runCommand("genesis build --chain %s --accounts %s --out %s --era-rounds 8 --snapshot-interval 8 %s", chainName, accountList, chainName, strings.Join(registrations, " "))
+	processes := map[int]*exec.Cmd{}
+	for _, index := range indexes {
+		w.initializeHome(chainName, index, fmt.Sprintf("--key %d.key", index))
+		processes[index] = w.startNode(getHome(chainName, index))
+	}
+	for _, index := range indexes {
+		w.waitForStatus(w.getURL(index), "voting", 0)
+	}
+	return processes
+}
+
+// launchFundedNetwork launches the chain "first" with four validators, and funds payer.key.
+func (w *workspace) launchFundedNetwork() (processes map[int]*exec.Cmd, payer, payee string) {
+	payer, payee = w.runCommand("keygen --out payer.key"), w.runCommand("keygen --out payee.key")
+	w.writeFile("accounts.csv", fmt.Sprintf("address,balance\n%s,%d\n", payer, initialBalance))
+	return w.launchNetwork("first", "accounts.csv", 0, 1, 2, 3), payer, payee
+}
+
+func TestLaunchObserveAndProve(t *testing.T) {
+	w := newWorkspace(t)
+	_, _, payee := w.launchFundedNetwork()
+	earlier := w.requireTransfer(w.getURL(0), "payer.key", payee, 5000)
+	w.waitForStatus(w.getURL(0), "voting", 2)
+	if output := w.initializeHome("first", 4, "--archive"); !strings.Contains(output, "an observer") {
+		t.Errorf("init printed %s", output)
+	}
+	w.startNode(getHome("first", 4))
+	w.waitForStatus(w.getURL(4), "observing", 2)
+	later := w.requireTransfer(w.getURL(4), "payer.key", payee, 700)
+	for _, id := range []string{earlier.ID, later.ID} {
+		waitUntil(t, func() error {
+			_, err := w.tryCommand("proof %s --node %s --genesis first/genesis.json --out proof.json", id, w.getURL(4))
+			return err
+		})
+		if verified, err := w.tryJSONCommand("verify proof.json --genesis first/genesis.json"); err != nil || verified.ID != id || verified.Outcome != "applied" {
+			t.Errorf("verify printed %+v with error %v, expected transfer %s", verified, err, id)
+		}
+	}
+}
+
+func TestValidatorChangesAddress(t *testing.T) {
+	w := newWorkspace(t)
+	processes, _, payee := w.launchFundedNetwork()
+	movedHome, newAddress := getHome("first", 1), w.getAddress(5, 0)
+	w.stopProcess(processes[1])
+	configPath := w.getPath(movedHome + "/config.toml")
+	settings, err := config.Load(configPath)
+	requireSuccess(t, err)
+	settings.Peers.AdvertisedAddress = newAddress
+	requireSuccess(t, settings.Save(configPath))
+	moved := w.startNode(movedHome)
+	w.waitForStatus(w.getURL(1), "voting", 0)
+	w.stopProcess(processes[3])
+	// The remaining quorum includes the moved validator.
+	w.requireTransfer(w.getURL(1), "payer.key", payee, 5000)
+
+	w.stopProcess(moved)
+	w.stopProcess(processes[0])
+	w.startNode(getHome("first", 0))
+	w.waitForStatus(w.getURL(0), "no_quorum", 0)
+	if peers := w.runCommand("peers --node %s --json", w.getURL(0)); !strings.Contains(peers, newAddress) {
+		t.Errorf("a restarted peer has forgotten the address %s:\n%s", newAddress, peers)
+	}
+}
+
+func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
+	w := newWorkspace(t)
+	processes, payer, payee := w.launchFundedNetwork()
+	w.requireTransfer(w.getURL(0), "payer.key", payee, 5000)
+	// The payer is left below the minimum balance.
+	w.requireTransfer(w.getURL(0), "payer.key", payee, initialBalance-5001)
+	w.waitForBalance(w.getURL(1), payer, 1)
+	for _, index := range []int{2, 3} {
+		w.killProcess(processes[index])
+		requireSuccess(t, os.RemoveAll(w.getPath(getHome("first", index))))
+	}
+	w.waitForStatus(w.getURL(0), "no_quorum", 0)
+	w.requireFailure("no_quorum", "transfer --node %s --key payee.key --to %s --amount 1 --nonce 0 --timeout 3s", w.getURL(0), payer)
+	w.requireFailure("in use by another process", "export --home first-0 --out export-0.csv")
+	w.stopProcess(processes[0])
+	w.killProcess(processes[1])
+	var exports [2][]byte
+	for index := range exports {
+		w.runCommand("export --home first-%d --out export-%d.csv", index, index)
+		var err error
+		exports[index], err = os.ReadFile(w.getPath(fmt.Sprintf("export-%d.csv", index)))
+		requireSuccess(t, err)
+	}
+	if string(exports[0]) != string(exports[1]) {
+		t.Errorf("exports differ:\n%s\n%s", exports[0], exports[1])
+	}
+
+	w.launchNetwork("second", "export-0.csv", 0, 1, 4, 5)
+	w.waitForBalance(w.getURL(4), payee, initialBalance-1)
+	w.requireTransfer(w.getURL(5), "payee.key", payer, 40)
+	w.waitForBalance(w.getURL(0), payer, 41)
+}
+
+func TestValidatorReturnsWithEmptyOrOldDisk(t *testing.T) {
+	w := newWorkspace(t)
+	processes, _, payee := w.launchFundedNetwork()
+	nodeHome, backup := w.getPath(getHome("first", 3)), w.getPath("backup")
+	w.stopProcess(processes[3])
+	requireSuccess(t, os.CopyFS(backup, os.DirFS(nodeHome+"/data")))
+	process := w.startNode(nodeHome)
+	w.waitForStatus(w.getURL(3), "voting", 0)
+	restoreBackup := func() {
+		requireSuccess(t, os.RemoveAll(nodeHome+"/data"))
+		requireSuccess(t, os.CopyFS(nodeHome+"/data", os.DirFS(backup)))
+	}
+	var balance uint64
+	for _, replaceDisk := range []func(){
+		func() { restoreBackup(); w.runCommand("discard-signing-state --home %s", nodeHome) },
+		// An operator who forgets that command is protected by the peers' records.
+		restoreBackup,
+		func() {
+			requireSuccess(t, os.RemoveAll(nodeHome))
+			w.initializeHome("first", 3, "--key 3.key --recover")
+		},
+	} {
+		balance += 5000
+		w.requireTransfer(w.getURL(3), "payer.key", payee, 5000)
+		era := w.waitForStatus(w.getURL(3), "voting", 0).Era
+		w.killProcess(process)
+		replaceDisk()
+		process = w.startNode(nodeHome)
+		if status := w.waitForStatus(w.getURL(3), "voting", 0); status.Era < era+2 {
+			t.Errorf("the validator votes in era %d after it lost its signing state in era %d", status.Era, era)
+		}
+		w.waitForBalance(w.getURL(3), payee, balance)
+	}
+	// The remaining quorum includes the restored validator.
+	w.stopProcess(processes[2])
+	w.requireTransfer(w.getURL(0), "payer.key", payee, 1)
+	if evidence := w.runCommand("evidence --node %s --json", w.getURL(0)); evidence != "" {
+		t.Errorf("the validator equivocated: %s", evidence)
+	}
+}
+
+func TestOperatorMistakesAreNamed(t *testing.T) {
+	w := newWorkspace(t)
+	address := w.runCommand("keygen --out 0.key")
+	w.writeFile("0.json", w.runCommand("genesis register --key 0.key --chain first --name a --address %s", w.getAddress(0, 0)))
+	w.writeFile("accounts.csv", "address,balance\n"+address+",5000\n")
+	w.writeFile("bad.csv", "address,balance\n"+address+",5.000\n")
+	w.writeFile("bad.toml", "[storage]\ndisk_cup = '1GiB'\n")
+	w.runCommand("genesis build --chain first --accounts accounts.csv --out first 0.json")
+	w.initializeHome("first", 0, "--key 0.key")
+	for commandLine, expectedText := range map[string]string{
+		"keygen --out 0.key":    "file exists",
+		"start":                 "--home is required",
+		"start --home absent":   "bulrush init",
+		"check-config bad.toml": `line 2: unknown key "storage.disk_cup"`,
+		"devnet --validators 0": "--validators is 0",
+		"genesis register --key 0.key --chain first --name a --address 0.0.0.0:7100":  "wildcard",
+		"genesis build --chain other --accounts accounts.csv --out new 0.json":        `is for chain "first"`,
+		"genesis build --chain first --accounts accounts.csv --out new 0.json 0.json": "the same key",
+		"genesis build --chain first --accounts bad.csv --out new 0.json":             `line 2: balance "5.000"`,
+		"genesis build --chain first --accounts accounts.csv --out first 0.json":      "already exists",
+		"init --home first-0 --genesis first/genesis.json":                            "already initialized",
+		"init --home new --genesis first/genesis.json --api-address 7101":             "api.listen_address",
+	} {
+		w.requireFailure(expectedText, "%s", commandLine)
+	}
+}
