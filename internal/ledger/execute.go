@@ -49,12 +49,13 @@ func (l *Ledger) Execute(block *chain.Block, payload application.Payload) (commi
 }
 
 func (l *Ledger) computeOutcomeRoot(entries []Entry, outcomes []byte) (count uint32, root chain.Hash) {
-	l.leaves = l.leaves[:0]
+	l.leaves, l.leafOutcomes = l.leaves[:0], l.leafOutcomes[:0]
 	for index, outcome := range outcomes {
 		if outcome != Dropped {
-			l.leaves = append(l.leaves, transfer.HashLeaf(entries[index].ID, transfer.Outcome(outcome)))
+			l.leaves, l.leafOutcomes = append(l.leaves, entries[index].ID), append(l.leafOutcomes, transfer.Outcome(outcome))
 		}
 	}
+	transfer.HashLeaves(l.leaves, l.leaves, l.leafOutcomes)
 	return uint32(len(l.leaves)), transfer.ReduceToRoot(l.leaves)
 }
 
@@ -99,6 +100,9 @@ func (l *Ledger) applyBlock(block *chain.Block, entries []Entry) []byte {
 	l.tableLock.Lock()
 	defer l.tableLock.Unlock()
 	for index := range entries {
+		if index%readBatchSize == 0 {
+			l.table.prefetchRecords(entries[index:min(index+readBatchSize, len(entries))])
+		}
 		outcomes[index] = byte(l.applyEntry(&entries[index]))
 	}
 	active := l.table.getActiveOverlay()

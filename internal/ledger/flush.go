@@ -203,10 +203,11 @@ func (l *Ledger) runFlush(f *flush) error {
 func (l *Ledger) writeChunks(f *flush, previous *baseState, files stateFiles) error {
 	m := f.manifest
 	m.chunkHashes = append(make([]chain.Hash, 0, m.getChunkCount()), previous.manifest.getFullAddressHashes()...)
-	merger := newChunkMerger(previous, f.overlay, m)
+	buffer := make([]byte, m.chunkSize)
 	for index := len(m.chunkHashes); index < m.getChunkCount(); index++ {
 		location := m.locateChunk(index)
-		chunk := merger.buildChunk(location)
+		chunk := buffer[:location.size]
+		mergeChunk(chunk, location, previous, f.overlay)
 		m.chunkHashes = append(m.chunkHashes, hashChunk(chunk))
 		content, offset := trimDurablePrefix(chunk, location, previous.manifest)
 		if len(content) == 0 {
@@ -240,42 +241,16 @@ func trimDurablePrefix(chunk []byte, location chunkRange, durable *manifest) ([]
 	return chunk[prefixSize:], int64(location.offset + prefixSize)
 }
 
-// chunkMerger builds the chunks of a base with an overlay applied.
-type chunkMerger struct {
-	base    *baseState
-	overlay *overlay
-	// changedIndexes lists the overlay's accounts by record chunk.
-	changedIndexes [][]AccountIndex
-	buffer         []byte
-}
-
-func newChunkMerger(base *baseState, overlay *overlay, m *manifest) *chunkMerger {
-	changedIndexes := make([][]AccountIndex, m.getChunkCount()-m.getAddressChunkCount())
-	visitedCount := 0
-	for index := range overlay.records {
-		chunkIndex := int(index) * recordSize / m.chunkSize
-		changedIndexes[chunkIndex] = append(changedIndexes[chunkIndex], index)
-		if visitedCount++; visitedCount%yieldInterval == 0 {
-			runtime.Gosched()
-		}
-	}
-	return &chunkMerger{base: base, overlay: overlay, changedIndexes: changedIndexes, buffer: make([]byte, m.chunkSize)}
-}
-
-// buildChunk returns a chunk that is valid until the next call.
-func (c *chunkMerger) buildChunk(location chunkRange) []byte {
-	chunk := c.buffer[:location.size]
+// mergeChunk fills chunk with the content of base at location, with overlay applied.
+func mergeChunk(chunk []byte, location chunkRange, base *baseState, overlay *overlay) {
 	if location.isAddresses {
-		size := copy(chunk, c.base.addresses[min(location.offset, len(c.base.addresses)):])
+		size := copy(chunk, base.addresses[min(location.offset, len(base.addresses)):])
 		for ; size < len(chunk); size += addressSize {
-			copy(chunk[size:], c.overlay.newAddresses[(location.offset+size-len(c.base.addresses))/addressSize][:])
+			copy(chunk[size:], overlay.newAddresses[(location.offset+size-len(base.addresses))/addressSize][:])
 		}
-		return chunk
+		return
 	}
 	// Every account beyond the base is in the overlay, so the whole chunk is overwritten.
-	copy(chunk, c.base.records[min(location.offset, len(c.base.records)):])
-	for _, index := range c.changedIndexes[location.offset/len(c.buffer)] {
-		c.overlay.records[index].encode(chunk[int(index)*recordSize-location.offset:])
-	}
-	return chunk
+	copy(chunk, base.records[min(location.offset, len(base.records)):])
+	overlay.records.overwriteRecords(chunk, AccountIndex(location.offset/recordSize))
 }

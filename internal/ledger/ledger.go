@@ -19,6 +19,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/genesis"
+	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
 var (
@@ -84,6 +85,7 @@ type Ledger struct {
 	// checkpointSnapshotHeight is Commit.SnapshotHeight at the last checkpoint.
 	checkpointSnapshotHeight chain.Height
 	leaves                   []chain.Hash
+	leafOutcomes             []transfer.Outcome
 	flushes                  []*flush
 	flushContext             context.Context
 	cancelFlushes            context.CancelFunc
@@ -204,7 +206,7 @@ func (l *Ledger) GetStats() Stats {
 	defer l.tableLock.RUnlock()
 	stats.AccountCount, stats.PendingFlushes = uint64(l.table.accountCount), max(0, len(l.table.overlays)-1)
 	for _, overlay := range l.table.overlays {
-		stats.OverlayAccounts += len(overlay.records)
+		stats.OverlayAccounts += overlay.records.count
 	}
 	return stats
 }

@@ -102,8 +102,10 @@ func (l *Ledger) decodePayload(encoded []byte, requireCheckpoint bool) (*Payload
 		if err := l.resolveAddresses(batch, requireCheckpoint); err != nil {
 			return nil, err
 		}
+		var ids [readBatchSize]chain.Hash
+		transfer.ComputeIDs(ids[:len(batch)], l.config.Network.ChainID, func(index int) *transfer.Transfer { return &batch[index].Transfer })
 		for index := range batch {
-			batch[index].ID = batch[index].ComputeID(l.config.Network.ChainID)
+			batch[index].ID = ids[index]
 		}
 	}
 	return &Payload{encoded: encoded, entries: entries}, nil
@@ -152,6 +154,7 @@ func (l *Ledger) resolveAddresses(entries []Entry, requireCheckpoint bool) error
 	if requireCheckpoint {
 		accountCount = l.table.checkpointAccountCount
 	}
+	prefetchItems(l.table.base.addresses, addressSize, entries)
 	resolveAddress := func(index AccountIndex, address *chain.PublicKey) bool {
 		if index < accountCount {
 			*address = *l.table.getAddress(index)

@@ -1,37 +1,21 @@
 package ledger
 
 import (
-	"encoding/binary"
+	"runtime"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
 const (
 	addressSize = len(chain.PublicKey{})
-	recordSize  = 8 + 8
 	// newAccountWeight is the memory of a new account's address and look-up entry, in overlay records.
 	newAccountWeight = 3
 )
 
-// record is the mutable part of an account.
-type record struct {
-	balance, nonce uint64
-}
-
-func decodeRecord(records []byte, index AccountIndex) record {
-	encoded := records[int(index)*recordSize:][:recordSize]
-	return record{balance: binary.BigEndian.Uint64(encoded), nonce: binary.BigEndian.Uint64(encoded[8:])}
-}
-
-func (r record) encode(destination []byte) {
-	binary.BigEndian.PutUint64(destination, r.balance)
-	binary.BigEndian.PutUint64(destination[8:], r.nonce)
-}
-
 // overlay holds the changes of consecutive blocks. It is immutable once a flush
-// owns it. Go seeds each map randomly, so chosen keys cannot cause collisions.
+// owns it. Go seeds each map randomly, so chosen addresses cannot cause collisions.
 type overlay struct {
-	records map[AccountIndex]record
+	records recordMap
 	// newAddresses are the accounts that the blocks created, from firstNewIndex on.
 	firstNewIndex AccountIndex
 	newAddresses  []chain.PublicKey
@@ -41,12 +25,12 @@ type overlay struct {
 }
 
 func newOverlay(accountCount AccountIndex) *overlay {
-	return &overlay{records: map[AccountIndex]record{}, firstNewIndex: accountCount, newIndexes: map[chain.PublicKey]AccountIndex{}}
+	return &overlay{records: newRecordMap(), firstNewIndex: accountCount, newIndexes: map[chain.PublicKey]AccountIndex{}}
 }
 
 // getFillPercent returns how close the overlay is to the nearest of its limits.
 func (o *overlay) getFillPercent(limits *limits) int {
-	weight := len(o.records) + newAccountWeight*len(o.newAddresses)
+	weight := o.records.count + newAccountWeight*len(o.newAddresses)
 	return max(100*weight/limits.overlayWeight, 100*o.entryCount/limits.overlayEntries, 100*o.blockCount/limits.overlayBlocks)
 }
 
@@ -101,22 +85,45 @@ func getAddressAt(addresses []byte, index AccountIndex) *chain.PublicKey {
 
 func (t *accountTable) getRecord(index AccountIndex) record {
 	for layer := len(t.overlays) - 1; layer >= 0; layer-- {
-		if record, found := t.overlays[layer].records[index]; found {
+		if record, found := t.overlays[layer].records.getRecord(index); found {
 			return record
 		}
 	}
-	return decodeRecord(t.base.records, index)
+	return decodeRecord(t.base.records[int(index)*recordSize:])
+}
+
+// prefetchRecords loads the memory that getRecord will need for entries. No load
+// depends on another, so the processor overlaps their cache and TLB misses.
+func (t *accountTable) prefetchRecords(entries []Entry) {
+	prefetchItems(t.base.records, recordSize, entries)
+	for _, overlay := range t.overlays {
+		overlay.records.prefetchSlots(entries)
+	}
+}
+
+// prefetchItems loads the items of the senders and recipients of entries.
+func prefetchItems(items []byte, itemSize int, entries []Entry) {
+	var loaded byte
+	for index := range entries {
+		if offset := int(entries[index].SenderIndex) * itemSize; offset < len(items) {
+			loaded ^= items[offset]
+		}
+		if offset := int(entries[index].RecipientIndex) * itemSize; offset < len(items) {
+			loaded ^= items[offset]
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 func (t *accountTable) setRecord(index AccountIndex, record record) {
-	t.getActiveOverlay().records[index] = record
+	t.getActiveOverlay().records.setRecord(index, record)
 }
 
 func (t *accountTable) createAccount(address *chain.PublicKey) AccountIndex {
 	overlay, index := t.getActiveOverlay(), t.accountCount
 	overlay.newAddresses = append(overlay.newAddresses, *address)
 	overlay.newIndexes[*address] = index
-	overlay.records[index] = record{}
+	overlay.records.setRecord(index, record{})
 	t.accountCount++
 	return index
 }

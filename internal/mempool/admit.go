@@ -62,8 +62,10 @@ func (p *Pool) admit(submission *Submission, runCharged func(connectionID uint64
 	for start := 0; start < len(decisions); start += admissionChunkSize {
 		end := min(start+admissionChunkSize, len(decisions))
 		chunk := admission{pool: p, Submission: submission, offset: start, transfers: submission.Transfers[start:end], decisions: decisions[start:end]}
-		for index := range chunk.transfers {
-			chunk.decisions[index].ID = chunk.transfers[index].ComputeID(p.config.Network.ChainID)
+		var ids [admissionChunkSize]chain.Hash
+		transfer.ComputeIDs(ids[:end-start], p.config.Network.ChainID, func(index int) *transfer.Transfer { return &chunk.transfers[index] })
+		for index := range chunk.decisions {
+			chunk.decisions[index].ID = ids[index]
 		}
 		chunk.readAccounts()
 		if undecidedCount := chunk.decideAll(); undecidedCount > 0 {

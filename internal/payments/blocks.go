@@ -57,9 +57,7 @@ func (b *orderedBlock) buildResult(index uint32, withInclusion bool) api.Result 
 	if withInclusion {
 		b.treeOnce.Do(func() {
 			leaves := make([]chain.Hash, len(b.ids))
-			for position, id := range b.ids {
-				leaves[position] = transfer.HashLeaf(id, b.outcomes[position])
-			}
+			transfer.HashLeaves(leaves, b.ids, b.outcomes)
 			b.tree, b.commit = transfer.BuildTree(leaves), new(b.header.Commit)
 		})
 		result.Inclusion = api.Inclusion{Commit: b.commit, Path: b.tree.GetPath(int(index))}

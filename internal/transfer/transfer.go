@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/transfer/shabatch"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 	SigningMessageSize = 1 + len(chain.Hash{})
 
 	signedFieldsSize = 2*len(chain.PublicKey{}) + 8 + 8
+	idPreimageSize   = 1 + len(chain.Hash{}) + signedFieldsSize
 )
 
 // Transfer moves Amount from Sender to Recipient. A sender's first Nonce is 0.
@@ -38,8 +40,18 @@ type SigningMessage [SigningMessageSize]byte
 // ComputeID returns the SHA-256 digest of the byte chain.DomainTransferID, chainID,
 // Sender, Recipient, Amount and Nonce. It does not cover the signature.
 func (t *Transfer) ComputeID(chainID chain.Hash) chain.Hash {
-	var preimage [1 + len(chainID) + signedFieldsSize]byte
-	return sha256.Sum256(t.appendSignedFields(append(append(preimage[:0], chain.DomainTransferID), chainID[:]...)))
+	var preimage [idPreimageSize]byte
+	t.fillIDPreimage(preimage[:], &chainID)
+	return sha256.Sum256(preimage[:])
+}
+
+// ComputeIDs sets ids[i] to the id of getTransfer(i). It is faster than ComputeID in a loop.
+func ComputeIDs(ids []chain.Hash, chainID chain.Hash, getTransfer func(index int) *Transfer) {
+	shabatch.HashMessages(ids, idPreimageSize, func(index int, preimage []byte) { getTransfer(index).fillIDPreimage(preimage, &chainID) })
+}
+
+func (t *Transfer) fillIDPreimage(preimage []byte, chainID *chain.Hash) {
+	t.appendSignedFields(append(append(preimage[:0], chain.DomainTransferID), chainID[:]...))
 }
 
 // Sign sets Signature and returns the id. The signer must hold the key of Sender.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/transfer/shabatch"
 )
 
 // The outcome tree of a block:
@@ -25,17 +26,34 @@ const (
 // MaxPathLength is the length of the longest path.
 const MaxPathLength = 32
 
+const (
+	leafPreimageSize = 1 + sha256.Size + 1
+	nodePreimageSize = 1 + 2*sha256.Size
+)
+
+func fillLeafPreimage(preimage []byte, id *chain.Hash, outcome Outcome) {
+	preimage[0], *(*chain.Hash)(preimage[1:]), preimage[1+sha256.Size] = leafPrefix, *id, byte(outcome)
+}
+
+func fillNodePreimage(preimage []byte, left, right *chain.Hash) {
+	preimage[0], *(*chain.Hash)(preimage[1:]), *(*chain.Hash)(preimage[1+sha256.Size:]) = nodePrefix, *left, *right
+}
+
 // HashLeaf returns the leaf for one ordered transfer.
 func HashLeaf(id chain.Hash, outcome Outcome) chain.Hash {
-	preimage := [34]byte{0: leafPrefix, 33: byte(outcome)}
-	copy(preimage[1:], id[:])
+	var preimage [leafPreimageSize]byte
+	fillLeafPreimage(preimage[:], &id, outcome)
 	return sha256.Sum256(preimage[:])
 }
 
+// HashLeaves sets leaves[i] to HashLeaf(ids[i], outcomes[i]). leaves may be ids.
+func HashLeaves(leaves, ids []chain.Hash, outcomes []Outcome) {
+	shabatch.HashMessages(leaves, leafPreimageSize, func(index int, preimage []byte) { fillLeafPreimage(preimage, &ids[index], outcomes[index]) })
+}
+
 func hashNode(left, right *chain.Hash) chain.Hash {
-	preimage := [65]byte{nodePrefix}
-	copy(preimage[1:], left[:])
-	copy(preimage[33:], right[:])
+	var preimage [nodePreimageSize]byte
+	fillNodePreimage(preimage[:], left, right)
 	return sha256.Sum256(preimage[:])
 }
 
@@ -46,12 +64,11 @@ func hashRoot(count uint32, top chain.Hash) chain.Hash {
 	return sha256.Sum256(preimage[:])
 }
 
-// appendParentLevel appends the level above level. parents may be level[:0].
-func appendParentLevel(parents, level []chain.Hash) []chain.Hash {
-	for ; len(level) >= 2; level = level[2:] {
-		parents = append(parents, hashNode(&level[0], &level[1]))
-	}
-	return append(parents, level...)
+// computeParentLevel returns the level above level, stored in buffer, which may be level.
+func computeParentLevel(buffer, level []chain.Hash) []chain.Hash {
+	parents := buffer[:len(level)/2]
+	shabatch.HashMessages(parents, nodePreimageSize, func(index int, preimage []byte) { fillNodePreimage(preimage, &level[2*index], &level[2*index+1]) })
+	return append(parents, level[2*len(parents):]...)
 }
 
 // ReduceToRoot returns the root over leaves without allocating. It overwrites leaves.
@@ -61,7 +78,7 @@ func ReduceToRoot(leaves []chain.Hash) chain.Hash {
 	}
 	level := leaves
 	for len(level) > 1 {
-		level = appendParentLevel(level[:0], level)
+		level = computeParentLevel(level, level)
 	}
 	return hashRoot(uint32(len(leaves)), level[0])
 }
@@ -81,7 +98,7 @@ func BuildTree(leaves []chain.Hash) *Tree {
 	}
 	level := leaves
 	for len(level) > 1 {
-		level = appendParentLevel(make([]chain.Hash, 0, (len(level)+1)/2), level)
+		level = computeParentLevel(make([]chain.Hash, (len(level)+1)/2), level)
 		tree.levels = append(tree.levels, level)
 	}
 	tree.root = hashRoot(uint32(len(leaves)), level[0])

@@ -95,17 +95,27 @@ func (t *table) appendHeights(heights []chain.Height, hash uint64, from chain.He
 	return heights
 }
 
-// iterateSorted yields the entries in ascending order.
+// iterateSorted yields the entries in ascending order. It distributes them by
+// bucket instead of following the chains, where each step is a cache miss.
 func (t *table) iterateSorted() iter.Seq2[uint64, error] {
 	return func(yield func(uint64, error) bool) {
-		var bucket []uint64
-		for _, link := range t.heads {
-			for bucket = bucket[:0]; link != 0; link = t.links[link-1] {
-				bucket = append(bucket, t.entries[link-1])
-			}
-			slices.Sort(bucket)
-			for _, entry := range bucket {
-				if !yield(entry, nil) {
+		offsets, distributed := make([]uint32, len(t.heads)+1), make([]uint64, len(t.entries))
+		for _, entry := range t.entries {
+			offsets[1+entry>>(64-bucketBits)]++
+		}
+		for bucket := range t.heads {
+			offsets[bucket+1] += offsets[bucket]
+		}
+		for _, entry := range t.entries {
+			offset := &offsets[entry>>(64-bucketBits)]
+			distributed[*offset] = entry
+			*offset++
+		}
+		var start uint32
+		for _, end := range offsets[:len(t.heads)] {
+			slices.Sort(distributed[start:end])
+			for ; start < end; start++ {
+				if !yield(distributed[start], nil) {
 					return
 				}
 			}

@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
+	"runtime"
+)
+
+const (
+	recordSize = 8 + 8
+	// A partition covers 1<<partitionBits consecutive accounts.
+	partitionBits = 15
+	// minPartitionSlots is the lowest initial size of a partition.
+	minPartitionSlots = 64
+)
+
+// record is the mutable part of an account.
+type record struct {
+	balance, nonce uint64
+}
+
+func decodeRecord(encoded []byte) record {
+	return record{balance: binary.BigEndian.Uint64(encoded), nonce: binary.BigEndian.Uint64(encoded[8:])}
+}
+
+func (r record) encode(destination []byte) {
+	binary.BigEndian.PutUint64(destination, r.balance)
+	binary.BigEndian.PutUint64(destination[8:], r.nonce)
+}
+
+// recordMap maps account indexes to records. Unlike a Go map, it lets a caller
+// prefetch a slot, and it lists the records of one index range without a full scan.
+//
+// Each partition is a table with linear probing that doubles when it is three
+// quarters full. Initial sizes are random, so partitions grow in different blocks.
+// The hash has secret keys, so chosen accounts cannot collide.
+type recordMap struct {
+	hashKeys   [2]uint64
+	partitions []recordPartition
+	count      int
+}
+
+type recordPartition struct {
+	slots []recordSlot
+	count int
+}
+
+type recordSlot struct {
+	// key is the account index plus 1, or 0 in an empty slot.
+	key     AccountIndex
+	encoded [recordSize]byte
+}
+
+func newRecordMap() recordMap {
+	return recordMap{hashKeys: [2]uint64{rand.Uint64(), rand.Uint64() | 1}}
+}
+
+func (m *recordMap) getSlots(index AccountIndex) []recordSlot {
+	if partition := int(index >> partitionBits); partition < len(m.partitions) {
+		return m.partitions[partition].slots
+	}
+	return nil
+}
+
+func (m *recordMap) getFirstPosition(index AccountIndex, slotCount int) int {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(uint64(index)^m.hashKeys[0], m.hashKeys[1])
+	position, _ := bits.Mul64((high^low)*goldenRatio, uint64(slotCount))
+	return int(position)
+}
+
+// probe returns the slot of index, or the empty slot for inserting it. slots must not be full.
+func (m *recordMap) probe(slots []recordSlot, index AccountIndex) *recordSlot {
+	for position := m.getFirstPosition(index, len(slots)); ; {
+		if slot := &slots[position]; slot.key == index+1 || slot.key == 0 {
+			return slot
+		}
+		if position++; position == len(slots) {
+			position = 0
+		}
+	}
+}
+
+// prefetchSlots loads the first slots of the accounts of at most readBatchSize entries. It
+// computes all addresses first, so that more loads fit in the processor's reorder buffer.
+func (m *recordMap) prefetchSlots(entries []Entry) {
+	var buffer [2 * readBatchSize]*recordSlot
+	firstSlots := buffer[:0]
+	for position := range entries {
+		for _, index := range [...]AccountIndex{entries[position].SenderIndex, entries[position].RecipientIndex} {
+			if slots := m.getSlots(index); len(slots) > 0 {
+				firstSlots = append(firstSlots, &slots[m.getFirstPosition(index, len(slots))])
+			}
+		}
+	}
+	var loaded byte
+	for _, slot := range firstSlots {
+		loaded ^= byte(slot.key) ^ slot.encoded[recordSize-1]
+	}
+	runtime.KeepAlive(loaded)
+}
+
+func (m *recordMap) getRecord(index AccountIndex) (record, bool) {
+	slots := m.getSlots(index)
+	if len(slots) == 0 {
+		return record{}, false
+	}
+	slot := m.probe(slots, index)
+	return decodeRecord(slot.encoded[:]), slot.key != 0
+}
+
+func (m *recordMap) setRecord(index AccountIndex, value record) {
+	for int(index>>partitionBits) >= len(m.partitions) {
+		m.partitions = append(m.partitions, recordPartition{})
+	}
+	partition := &m.partitions[index>>partitionBits]
+	if 4*partition.count >= 3*len(partition.slots) {
+		m.growPartition(partition)
+	}
+	slot := m.probe(partition.slots, index)
+	if slot.key == 0 {
+		slot.key = index + 1
+		partition.count++
+		m.count++
+	}
+	value.encode(slot.encoded[:])
+}
+
+func (m *recordMap) growPartition(partition *recordPartition) {
+	slots := make([]recordSlot, max(2*len(partition.slots), minPartitionSlots+rand.IntN(minPartitionSlots)))
+	for _, moved := range partition.slots {
+		if moved.key != 0 {
+			*m.probe(slots, moved.key-1) = moved
+		}
+	}
+	partition.slots = slots
+}
+
+// overwriteRecords stores the map's records in encoded, which holds those of the accounts from first on.
+func (m *recordMap) overwriteRecords(encoded []byte, first AccountIndex) {
+	end := first + AccountIndex(len(encoded)/recordSize)
+	for partition := first >> partitionBits; partition<<partitionBits < end; partition++ {
+		for _, slot := range m.getSlots(partition << partitionBits) {
+			if slot.key > first && slot.key <= end {
+				copy(encoded[int(slot.key-1-first)*recordSize:], slot.encoded[:])
+			}
+		}
+	}
+}

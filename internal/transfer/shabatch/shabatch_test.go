@@ -1,0 +1,50 @@
+package shabatch
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+func checkDigests(t *testing.T, content []byte, size, count int) {
+	digests := make([][sha256.Size]byte, count)
+	HashMessages(digests, size, func(index int, message []byte) { copy(message, content[index*size:]) })
+	for index, digest := range digests {
+		if expected := sha256.Sum256(content[index*size:][:size]); digest != expected {
+			t.Fatalf("digest %d of %d messages of %d bytes is %x, expected %x", index, count, size, digest, expected)
+		}
+	}
+}
+
+func TestEverySizeAndCountMatchesStandardLibrary(t *testing.T) {
+	t.Logf("kernel in use: %t", hasKernel)
+	const maxCount = 3*laneCount + 1
+	random, content := rand.NewChaCha8([32]byte{}), make([]byte, maxCount*MaxMessageSize)
+	for count := range maxCount + 1 {
+		for size := range MaxMessageSize + 1 {
+			_, _ = random.Read(content)
+			checkDigests(t, content, size, count)
+		}
+	}
+}
+
+func FuzzHashMessages(f *testing.F) {
+	f.Add(make([]byte, 2000), uint8(65))
+	f.Fuzz(func(t *testing.T, content []byte, sizeSeed uint8) {
+		size := 1 + int(sizeSeed)%MaxMessageSize
+		checkDigests(t, content, size, len(content)/size)
+	})
+}
+
+func BenchmarkHashMessages(b *testing.B) {
+	digests, content := make([][sha256.Size]byte, 1024), make([]byte, 113)
+	for _, count := range []int{minLaneCount - 1, minLaneCount, len(digests)} {
+		b.Run(fmt.Sprintf("count=%d", count), func(b *testing.B) {
+			for b.Loop() {
+				HashMessages(digests[:count], len(content), func(_ int, message []byte) { copy(message, content) })
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/message")
+		})
+	}
+}
