@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -28,9 +26,6 @@ const (
 	accountBalance = 1_000_000_000_000
 	// portsPerNode are consecutive: peers, API, metrics.
 	portsPerNode = 3
-	// Random ports lie below the ephemeral range of Linux.
-	minRandomPort, maxRandomPort = 10_000, 32_000
-	maxPortAttempts              = 100
 
 	archiveName       = "archive"
 	accountsDirectory = "accounts"
@@ -47,44 +42,6 @@ func getAccountName(index int) string { return "account-" + strconv.Itoa(index) 
 
 func getKeyPath(directory, name string) string {
 	return filepath.Join(directory, accountsDirectory, name+".key")
-}
-
-func formatAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
-
-// checkPorts returns an error unless count ports from basePort on can be bound on loopback.
-func checkPorts(basePort, count int) error {
-	if basePort < 1 || basePort+count-1 > 65535 {
-		return fmt.Errorf("base port is %d, expected 1 to %d for %d ports", basePort, 65536-count, count)
-	}
-	for port := basePort; port < basePort+count; port++ {
-		listener, err := net.Listen("tcp", formatAddress(port))
-		if err != nil {
-			return fmt.Errorf("the devnet needs ports %d to %d: %w", basePort, basePort+count-1, err)
-		}
-		_ = listener.Close()
-	}
-	return nil
-}
-
-// FindFreePorts returns the first of count consecutive loopback ports that are free, at a random position.
-func FindFreePorts(count int) (basePort int, err error) {
-	for range maxPortAttempts {
-		basePort = minRandomPort + rand.IntN(maxRandomPort-minRandomPort-count)
-		if err = checkPorts(basePort, count); err == nil {
-			break
-		}
-	}
-	return basePort, err
-}
-
-func chooseBasePort(requested, count int) (int, error) {
-	if requested != 0 {
-		return requested, checkPorts(requested, count)
-	}
-	if checkPorts(config.DefaultPeerPort, count) == nil {
-		return config.DefaultPeerPort, nil
-	}
-	return FindFreePorts(count)
 }
 
 // generateNetwork writes the keys, the genesis and every home. directory/genesis.json appears last and marks completion.

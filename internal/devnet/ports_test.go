@@ -1,0 +1,24 @@
+package devnet
+
+import (
+	"runtime"
+	"testing"
+)
+
+func TestFindFreePortsNeverOverlaps(t *testing.T) {
+	const portCount = 40
+	isReturned := map[int]bool{}
+	for range 60 {
+		basePort, err := FindFreePorts(portCount)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for port := basePort; port < basePort+portCount; port++ {
+			if isReturned[port] {
+				t.Fatalf("port %d was returned twice", port)
+			}
+			isReturned[port] = true
+		}
+		runtime.GC()
+	}
+}
