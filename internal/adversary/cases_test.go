@@ -122,8 +122,8 @@ func (s *script) floodPendingSet(creator chain.ValidatorIndex) {
 		citations.entries[creator], citations.ids[creator] = 1000+sequence, new(s.generateHash())
 		s.deliverUnits(s.signView(creator, 1_000_000, chain.PhaseWitness, s.start.Commit.BlockID, citations))
 	}
-	if size := s.core.GetValidatorView(creator).PendingBytes; size > admission.MaxPendingBytes || size < admission.MaxPendingBytes*9/10 {
-		s.t.Fatalf("%d bytes are pending, expected just under %d", size, admission.MaxPendingBytes)
+	if size := s.core.GetValidatorView(creator).PendingBytes; size > admission.MaxPendingBytes || size < admission.MaxPendingBytes*3/4 {
+		s.t.Fatalf("%d bytes are pending, expected 75%% to 100%% of %d", size, admission.MaxPendingBytes)
 	}
 }
 

@@ -1,20 +1,23 @@
 package adversary
 
-// lateForks forks its old units, which every node has long accepted and cited, BombSize times.
+import "github.com/bulrush-network/bulrush/internal/consensus/dag"
+
+// lateForks forks its old units, which every node has long accepted and cited, BombSize times per era.
 type lateForks struct {
 	passive
 	*Attacker
-	isDone bool
+	// forkedGraph belongs to the last era in which it attacked.
+	forkedGraph *dag.DAG
 }
 
 func newLateForks(attacker *Attacker) attack { return &lateForks{Attacker: attacker} }
 
 func (l *lateForks) advance() {
 	units := l.getDAG().GetChain(l.config.Index)
-	if l.isDone || len(units) < 3 {
+	if l.forkedGraph == l.getDAG() || len(units) < 3 {
 		return
 	}
-	l.isDone = true
+	l.forkedGraph = l.getDAG()
 	targets := l.listTargets()
 	l.config.Stats.ForksScheduled.Add(uint64(l.config.BombSize))
 	for range l.config.BombSize {

@@ -25,11 +25,13 @@ func (p *privateChains) interceptSend(_ transport.PeerID, message []byte) bool {
 func (p *privateChains) advance() {
 	graph := p.getDAG()
 	units := graph.GetChain(p.config.Index)
+	if p.graph == nil {
+		p.graph, p.firstSequence = graph, len(units)
+	} else if graph != p.graph {
+		p.graph, p.firstSequence, p.isDone = graph, 0, false
+	}
 	if p.isDone {
 		return
-	}
-	if graph != p.graph {
-		p.graph, p.firstSequence = graph, len(units)
 	}
 	withheld := units[p.firstSequence:]
 	if len(withheld) == 0 || (len(withheld) < int(p.config.Network.Parameters.Window)-2 && p.getCore().GetRound() < p.config.Network.Parameters.EraRounds) {

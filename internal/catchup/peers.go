@@ -54,7 +54,8 @@ func (c *Client) sendRequest(asked request) bool {
 		if state.requestCount >= maxRequestsPerPeer || state.avoidUntil > c.now || !c.isConnected(transport.PeerID(index)) {
 			continue
 		}
-		if chosen = index; asked.query >= queryManifest || state.earliest <= asked.height {
+		// Every fourth request ignores the claims, or a stale peer that has pruned nothing would get them all.
+		if chosen = index; asked.query >= queryManifest || state.earliest <= asked.height || c.lastID%4 == 3 {
 			break
 		}
 	}

@@ -138,6 +138,8 @@ func New(config Config) *Core {
 	core.certifiedHeight = graph.Genesis.Height
 	core.suspects = make([]*suspect, count)
 	core.requestDeadlines = make([]time.Duration, count)
+	core.fruitlessCounts = make([]int, count)
+	core.waitingRequests = make([]*wire.UnitRequest, count)
 	core.fetchAt = NoDeadline
 	for _, evidence := range config.Evidence {
 		core.forks.Record(evidence)

@@ -25,6 +25,8 @@ type endorsementState struct {
 	tipCollection, windowCollection *collection
 	tipSet                          wire.TipSet
 	windowUnit                      *dag.Unit
+	// waitingRequests has, for each peer, the request that is answered when tipCollection is complete, or nil.
+	waitingRequests []*wire.UnitRequest
 }
 
 func (c *Core) findCollector(digest chain.Hash) *admission.Collector {
@@ -82,6 +84,11 @@ func (c *Core) advanceCollections() {
 	if c.tipCollection != nil && c.tipCollection.GetQuorum() != nil {
 		c.forks.SetOwnEndorsements(c.tipSet, c.tipCollection.GetQuorum())
 		c.tipCollection = nil
+		for index, request := range c.waitingRequests {
+			if request != nil {
+				c.serveUnits(chain.ValidatorIndex(index), request)
+			}
+		}
 	}
 	c.repeatRequest(c.tipCollection)
 	if c.isFullMode() && c.windowUnit == c.graph.GetLatest(c.config.Self) {

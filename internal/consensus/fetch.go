@@ -18,8 +18,6 @@ const (
 	// minFetchInterval and maxFetchInterval bound the pause between requests without progress.
 	minFetchInterval = 20 * time.Millisecond
 	maxFetchInterval = 500 * time.Millisecond
-	// maxPeerRetries is how often a peer that is collecting endorsements is asked again before another one.
-	maxPeerRetries = 3
 )
 
 // A request states what the node holds, and the answer is the oldest page of
@@ -35,9 +33,8 @@ type fetchState struct {
 	mustPull bool
 	// fruitlessCount is the number of requests since the last one that made progress.
 	fruitlessCount int
-	// retryPeer is asked next while retryCount is positive.
-	retryPeer  chain.ValidatorIndex
-	retryCount int
+	// fruitlessCounts has, for each peer, the requests since its last answer that made progress.
+	fruitlessCounts []int
 	// isSynchronized is set once the node holds the era's units and may sign.
 	isSynchronized bool
 	synchronizeBy  time.Duration
@@ -58,7 +55,7 @@ func (c *Core) advanceFetch() {
 	blocked := c.listBlockedUnits()
 	isStuck := c.isStalled || c.escalation >= 2
 	if len(blocked) == 0 && !c.mustPull && !isStuck {
-		c.fruitlessCount, c.retryCount = 0, 0
+		c.fruitlessCount = 0
 		return
 	}
 	interval := 2 * c.getFetchInterval()
@@ -67,6 +64,7 @@ func (c *Core) advanceFetch() {
 		c.send(peer, c.encode(c.buildUnitRequest(isPrecise)))
 		c.requestDeadlines[peer] = c.now + requestTimeout
 		c.config.Counters.UnitRequestsSent++
+		c.fruitlessCounts[peer]++
 		if c.fruitlessCount++; c.isStalled {
 			c.sendOwnUnits(peer)
 		}
@@ -107,16 +105,12 @@ func (c *Core) isBlockedOnFork(pending *admission.Pending) bool {
 
 // choosePeer prefers a peer that is known to hold the dependencies of a blocked
 // unit: its sender, or its creator, which spreads the requests for one bundle.
-// Every fourth fruitless request goes to any peer, so that hostile senders
-// cannot take all of them.
+// Every fourth fruitless request goes to any peer, and the candidates take
+// turns, so that hostile senders cannot take all of them.
 func (c *Core) choosePeer(blocked []*admission.Pending) (chain.ValidatorIndex, bool) {
 	isUsable := func(peer chain.ValidatorIndex) bool {
 		return peer != c.config.Self && c.requestDeadlines[peer] <= c.now && !c.isExposed(peer) && c.config.Host.IsConnected(peer)
 	}
-	if c.retryCount > 0 && isUsable(c.retryPeer) {
-		return c.retryPeer, true
-	}
-	c.retryCount = 0
 	var holders []chain.ValidatorIndex
 	if c.fruitlessCount%4 != 3 {
 		isHolder := make([]bool, c.validators.Len())
@@ -138,6 +132,11 @@ func (c *Core) choosePeer(blocked []*admission.Pending) (chain.ValidatorIndex, b
 	if len(holders) == 0 {
 		return 0, false
 	}
+	lowestCount := c.fruitlessCounts[holders[0]]
+	for _, holder := range holders {
+		lowestCount = min(lowestCount, c.fruitlessCounts[holder])
+	}
+	holders = slices.DeleteFunc(holders, func(holder chain.ValidatorIndex) bool { return c.fruitlessCounts[holder] > lowestCount })
 	return holders[c.config.Random.IntN(len(holders))], true
 }
 
@@ -201,16 +200,11 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 	c.mustDetect = c.mustDetect || fetchedCount > 0
 	hasProgress := fetchedCount > 0 || len(c.forks.ListEquivocators()) > evidenceCount
 	isBlocked := len(c.pending.GetUnits(peer)) != 0
-	switch {
-	case hasProgress:
-		c.fruitlessCount, c.retryCount = 0, 0
+	if hasProgress {
+		c.fruitlessCount, c.fruitlessCounts[peer] = 0, 0
 		if !response.IsComplete {
 			c.mustPull, c.fetchAt, c.synchronizeBy = true, c.now, c.now+synchronizationTimeout
 		}
-	case !response.IsComplete && c.retryCount == 0:
-		c.retryPeer, c.retryCount = peer, maxPeerRetries
-	case peer == c.retryPeer:
-		c.retryCount = max(0, c.retryCount-1)
 	}
 	if response.IsComplete && err == nil && (!isBlocked || c.isSynchronized) {
 		c.mustPull, c.isSynchronized = c.lacksEvidenceForBan() && c.fruitlessCount < 8, true

@@ -90,7 +90,7 @@ func (c *Core) GetValidatorView(validator chain.ValidatorIndex) ValidatorView {
 	standing, forkCount := c.config.Start.Standings[validator], len(c.graph.GetForks(validator))
 	view := ValidatorView{
 		IsActive: c.isActive(validator, c.round), IsBanned: standing.Banned, IsSuspended: standing.Suspension > 0, IsEquivocator: c.isExposed(validator),
-		StoredUnits: len(c.graph.GetChain(validator)) + forkCount, StoredForks: forkCount, PendingBytes: c.pending.GetBytes(validator),
+		StoredUnits: len(c.graph.GetChain(validator)) + forkCount, StoredForks: c.graph.CountForks(validator), PendingBytes: c.pending.GetBytes(validator),
 	}
 	if latest := c.graph.GetLatest(validator); latest != nil {
 		view.HasUnit, view.LastRound = true, latest.Body.Round

@@ -9,9 +9,13 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
+// maxWaitingIDs limits the memory of a request that waits for endorsements. A larger one gets an empty answer.
+const maxWaitingIDs = 2048
+
 // serveUnits answers with the oldest units that the requester lacks. A unit of
 // an equivocator is included only as a dependency of another validator's unit.
 func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) {
+	c.waitingRequests[peer] = nil
 	if c.config.Budgets.IsExhausted(c.now, int(peer)) {
 		c.config.Counters.UnitRequestsRefused++
 		return
@@ -32,7 +36,11 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 		return request.Have[unit.Creator] == dag.Faulty && getGrant(unit) == nil
 	}); index >= 0 {
 		count = index
-		c.startTipCollection()
+		if c.startTipCollection(); count == 0 && c.tipCollection != nil && len(request.KnownIDs) <= maxWaitingIDs && len(c.listProbes(request)) == 0 {
+			request.Evidence, c.waitingRequests[peer] = nil, request
+			c.config.Budgets.Charge(c.now, int(peer), len(request.KnownIDs)*len(chain.Hash{}))
+			return
+		}
 	}
 	isComplete = isComplete && count == len(units)
 	units = units[:count]

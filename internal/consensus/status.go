@@ -39,7 +39,7 @@ type ValidatorView struct {
 	LastRound chain.Round
 	// IsActive is set if the validator has a unit in the last few rounds.
 	IsActive, IsBanned, IsSuspended, IsEquivocator bool
-	// StoredUnits counts all its units, and StoredForks those outside its first chain.
+	// StoredUnits counts all its units, and StoredForks those outside its longest chain.
 	StoredUnits, StoredForks int
 	// PendingBytes is the memory of the units that it sent and that are not accepted.
 	PendingBytes int

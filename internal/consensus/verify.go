@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/sigverify"
@@ -109,7 +110,17 @@ func (c *Core) screenUnit(screened *Screened, unit *dag.Candidate) bool {
 	if _, isUnsolicited := screened.message.(*wire.Units); isUnsolicited && c.isExposed(header.Creator) {
 		return false
 	}
-	screened.checks = append(screened.checks, header.GetSignatureCheck(c.validators))
+	// A peer whose budget is nearly full gets no signature checks for units that could only wait.
+	_, isResponse := screened.message.(*wire.UnitResponse)
+	isDistant := int(header.Sequence) > len(c.graph.GetChain(header.Creator))+c.getMaxOwnUnits()+2*maxLiveLead
+	if isDistant && !isResponse && c.pending.GetBytes(screened.peer) > admission.MaxPendingBytes*3/4 {
+		return false
+	}
+	if !slices.ContainsFunc(c.pending.GetCopies(header), func(pending *admission.Pending) bool {
+		return pending.Candidate.Header.ID == header.ID && pending.Candidate.Header.Signature == header.Signature
+	}) {
+		screened.checks = append(screened.checks, header.GetSignatureCheck(c.validators))
+	}
 	if unit.Window != nil {
 		screened.checks = unit.Window.Signatures.AppendSignatureChecks(screened.checks, c.validators, dag.ComputeWindowDigest(unit.Window.UnitID))
 	}

@@ -118,7 +118,7 @@ func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 		if latest := graph.GetLatest(validator); latest != nil {
 			r.highestHeaders[index] = new(latest.Header)
 		}
-		r.peakForks[index] = max(r.peakForks[index], len(graph.GetForks(validator)))
+		r.peakForks[index] = max(r.peakForks[index], graph.CountForks(validator))
 	}
 	for _, evidence := range r.core.ListEvidence() {
 		r.addEvidence(evidence)

@@ -52,6 +52,10 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 	switch source.IntN(4) {
 	case 0, 1:
 		scenario.AddRandomFaults()
+		// An exposed attacker has no connection to reset or delay.
+		scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault Fault) bool {
+			return (fault.Kind == FaultReset || fault.Kind == FaultDelay) && !slices.ContainsFunc(fault.Nodes, func(index int) bool { return !slices.Contains(attackers, index) })
+		})
 	case 2:
 		scenario.addBridgedPartition(attackers, start, source.drawBetween(200*time.Millisecond, 2500*time.Millisecond))
 	}
@@ -72,7 +76,7 @@ func (s *Scenario) addBridgedPartition(attackers []int, start, duration time.Dur
 	}
 }
 
-// drawAttackers returns at least one validator, if any weighs less than the network threshold.
+// drawAttackers returns validators that together weigh less than the network threshold, and leaves at least two honest.
 func (g generator) drawAttackers(weights []chain.Weight) (attackers []int) {
 	var total, hostileWeight chain.Weight
 	for _, weight := range weights {
@@ -85,7 +89,7 @@ func (g generator) drawAttackers(weights []chain.Weight) (attackers []int) {
 	}
 	limit := total * chain.Weight(chain.NetworkThreshold)
 	for _, index := range order {
-		if 100*(hostileWeight+weights[index]) < limit {
+		if 100*(hostileWeight+weights[index]) < limit && len(attackers) < len(weights)-2 {
 			attackers, hostileWeight = append(attackers, index), hostileWeight+weights[index]
 		}
 	}

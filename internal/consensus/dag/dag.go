@@ -106,6 +106,16 @@ func (d *DAG) GetChain(validator chain.ValidatorIndex) []*Unit { return d.chains
 // GetForks returns the units of validator outside its first chain, in acceptance order.
 func (d *DAG) GetForks(validator chain.ValidatorIndex) []*Unit { return d.forkLists[validator] }
 
+// CountForks returns the number of units of validator outside its longest chain.
+// The chain that a quorum backs need not be the first one that this node saw.
+func (d *DAG) CountForks(validator chain.ValidatorIndex) int {
+	longest := len(d.chains[validator])
+	for _, fork := range d.forkLists[validator] {
+		longest = max(longest, int(fork.GetEntry()))
+	}
+	return len(d.chains[validator]) + len(d.forkLists[validator]) - longest
+}
+
 // GetLatest returns the last unit of the first chain of validator, or nil.
 func (d *DAG) GetLatest(validator chain.ValidatorIndex) *Unit {
 	if units := d.chains[validator]; len(units) != 0 {
