@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/history"
@@ -134,7 +135,10 @@ func (c *Client) handleBlocks(asked request, answer *response) error {
 	if len(answer.records) == 0 {
 		return errUnavailable
 	}
-	if uint64(len(answer.records)) > asked.argument || len(answer.content) != 0 {
+	// A record keeps its whole response in memory, so padding would bypass maxBufferedBytes.
+	isPadded := len(answer.content) != 0 || len(answer.commits) != 0 || answer.certificate != nil || answer.checkpoint != nil ||
+		slices.ContainsFunc(answer.records, func(record *history.Record) bool { return len(record.Outcomes) != 0 })
+	if uint64(len(answer.records)) > asked.argument || isPadded {
 		return fmt.Errorf("%w: response has more than the %d requested blocks", chain.ErrInvalid, asked.argument)
 	}
 	size := 0
