@@ -61,6 +61,8 @@ type Client struct {
 	peers   []peerState
 	pending []pendingRequest
 	lastID  uint32
+	// expired holds the latest requests that timed out, so that late responses count in their peers' latency.
+	expired []pendingRequest
 	timeout time.Duration
 	// answeredAt is the time of the last useful response, and silentCount the timeouts since.
 	answeredAt  time.Duration
@@ -141,17 +143,22 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 	}
 	state := &c.peers[peer]
 	state.hasClaim, state.earliest, state.last = true, answer.earliest, answer.last
-	position := slices.IndexFunc(c.pending, func(pending pendingRequest) bool {
+	isAnswered := func(pending pendingRequest) bool {
 		return pending.id == answer.id && pending.peer == peer && pending.query == answer.query
-	})
+	}
+	position := slices.IndexFunc(c.pending, isAnswered)
 	if position < 0 {
+		if late := slices.IndexFunc(c.expired, isAnswered); late >= 0 {
+			c.recordLatency(c.expired[late])
+			c.expired = slices.Delete(c.expired, late, late+1)
+		}
 		return nil
 	}
 	asked := c.takeRequest(position)
 	switch err := c.handleResponse(asked.request, answer); {
 	case err == nil:
 		state.avoidance, c.answeredAt, c.silentCount = 0, now, 0
-		c.timeout = min(max(c.timeout/2, 2*(now-asked.deadline+asked.timeout), minRequestTimeout), maxRequestTimeout)
+		c.recordLatency(asked)
 		return nil
 	case errors.Is(err, errUnavailable):
 		// This wait does not double, or the peer's snapshot would be replaced before each next request.

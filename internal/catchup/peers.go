@@ -25,6 +25,8 @@ type peerState struct {
 	requestCount int
 	avoidance    time.Duration
 	avoidUntil   time.Duration
+	// latency is that of the peer's last response, or 0.
+	latency time.Duration
 	// earliest and last are the peer's unverified claim of its stored range, if hasClaim is set.
 	hasClaim       bool
 	earliest, last chain.Height
@@ -32,9 +34,8 @@ type peerState struct {
 
 type pendingRequest struct {
 	request
-	peer     transport.PeerID
-	deadline time.Duration
-	timeout  time.Duration
+	peer   transport.PeerID
+	sentAt time.Duration
 }
 
 func (c *Client) isConnected(peer transport.PeerID) bool {
@@ -66,7 +67,7 @@ func (c *Client) sendRequest(asked request) bool {
 	c.lastID++
 	asked.id = c.lastID
 	c.peers[chosen].requestCount++
-	c.pending = append(c.pending, pendingRequest{asked, transport.PeerID(chosen), c.now + c.timeout, c.timeout})
+	c.pending = append(c.pending, pendingRequest{asked, transport.PeerID(chosen), c.now})
 	c.hasReached(c.now + c.timeout)
 	c.config.Transport.Send(transport.PeerID(chosen), transport.LaneBulk, asked.encode())
 	return true
@@ -102,18 +103,31 @@ func (c *Client) avoidPeer(peer transport.PeerID, duration time.Duration) {
 	state.avoidUntil = c.now + state.avoidance
 }
 
+// recordLatency sets the timeout from the median over the peers, which a minority of slow peers cannot raise.
+func (c *Client) recordLatency(answered pendingRequest) {
+	c.peers[answered.peer].latency = max(c.now-answered.sentAt, 1)
+	var latencies []time.Duration
+	for index := range c.peers {
+		if latency := c.peers[index].latency; latency != 0 {
+			latencies = append(latencies, latency)
+		}
+	}
+	slices.Sort(latencies)
+	c.timeout = min(max(c.timeout/2, 3*latencies[(len(latencies)-1)/2], minRequestTimeout), maxRequestTimeout)
+}
+
 func (c *Client) expireRequests() {
 	for position := len(c.pending) - 1; position >= 0; position-- {
 		pending := c.pending[position]
 		isConnected := c.isConnected(pending.peer)
-		if isConnected && !c.hasReached(pending.deadline) {
+		if isConnected && !c.hasReached(pending.sentAt+c.timeout) {
 			continue
 		}
-		c.takeRequest(position)
+		c.expired = append(c.expired[max(0, len(c.expired)+1-2*maxRequests):], c.takeRequest(position))
 		c.avoidPeer(pending.peer, minRequestTimeout)
-		if isConnected && c.answeredAt <= pending.deadline-pending.timeout {
+		if isConnected && c.answeredAt <= pending.sentAt {
 			if c.silentCount++; c.silentCount >= 3 {
-				c.timeout = min(max(c.timeout, 2*pending.timeout), maxRequestTimeout)
+				c.timeout, c.silentCount = min(2*c.timeout, maxRequestTimeout), 0
 			}
 		}
 		c.noteFailure(pending.query)
