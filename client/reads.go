@@ -124,21 +124,18 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 
 // validateHistory checks that entries belong to the account and that entries and next ascend from request.From.
 func (c *Client) validateHistory(request HistoryRequest, entries []Proof, next *Position) error {
-	isBelow := func(first, second Position) bool {
-		return first.Height < second.Height || (first.Height == second.Height && first.Index < second.Index)
-	}
 	lowest := request.From
 	for _, entry := range entries {
 		signed := entry.Transfer
 		if signed == nil || signed.ComputeID(c.network.ChainID) != entry.ID || (signed.Sender != request.Address && signed.Recipient != request.Address) {
 			return fmt.Errorf("history entry %s is not a transfer of account %s", entry.ID, request.Address)
 		}
-		if entry.Height == 0 || isBelow(entry.Position, lowest) {
+		if entry.Height == 0 || entry.IsBefore(lowest) {
 			return fmt.Errorf("history entry %s is repeated or out of order", entry.ID)
 		}
 		lowest = Position{Height: entry.Height, Index: entry.Index + 1}
 	}
-	if next != nil && (isBelow(*next, lowest) || *next == request.From) {
+	if next != nil && (next.IsBefore(lowest) || *next == request.From) {
 		return fmt.Errorf("the next page starts at height %d, index %d, which is not after this page", next.Height, next.Index)
 	}
 	return nil

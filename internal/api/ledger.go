@@ -57,6 +57,11 @@ type Position struct {
 	Index  uint32
 }
 
+// IsBefore reports whether p precedes other in the finalized order.
+func (p Position) IsBefore(other Position) bool {
+	return p.Height < other.Height || (p.Height == other.Height && p.Index < other.Index)
+}
+
 // HistoryRequest selects up to Limit entries of Address at or after From.
 type HistoryRequest struct {
 	Address chain.PublicKey

@@ -11,6 +11,8 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 )
 
+const retryDelay = 500 * time.Millisecond
+
 // resultOutput is the JSON form of a result. Fields that do not apply are empty or 0.
 type resultOutput struct {
 	Status           client.Status  `json:"status"`
@@ -71,26 +73,49 @@ func newTransferCommand() *cobra.Command {
 		}
 		signed.Sender = key.GetPublicKey()
 		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
-			if !flags.Changed("nonce") {
-				if signed.Nonce, err = connected.GetNonce(ctx, signed.Sender); err != nil {
-					return current.printResult(resultOutput{Status: client.StatusRefused, Reason: client.GetFailureReason(err)}, err)
-				}
-			}
-			signed.Sign(network.ChainID, key)
-			return current.submitTransfer(ctx, connected, signed)
+			return current.runPayment(ctx, &payment{client: connected, network: network, key: key, transfer: signed, hasNonce: flags.Changed("nonce")})
 		})
 	}
 	return command
 }
 
-func (i *invocation) submitTransfer(ctx context.Context, connected *client.Client, signed client.Transfer) error {
+// payment is the state of a transfer command. It reads the nonce at most once, so every attempt has the same id.
+type payment struct {
+	client   *client.Client
+	network  *client.Network
+	key      *client.Key
+	transfer client.Transfer
+	hasNonce bool
+}
+
+func (i *invocation) attemptPayment(ctx context.Context, current *payment) client.Result {
+	if !current.hasNonce {
+		nonce, err := current.client.GetNonce(ctx, current.transfer.Sender)
+		if err != nil {
+			return client.Result{Status: client.StatusRefused, Reason: client.GetFailureReason(err), Err: err}
+		}
+		current.transfer.Nonce, current.hasNonce = nonce, true
+	}
+	current.transfer.Sign(current.network.ChainID, current.key)
 	deadline, _ := ctx.Deadline()
 	options := client.SubmitOptions{Threshold: i.getThreshold(), Timeout: max(time.Until(deadline), time.Millisecond), MaxRefusals: len(i.nodes)}
-	result := connected.Submit(i.command.Context(), signed, options)
+	return current.client.Submit(i.command.Context(), current.transfer, options)
+}
+
+// runPayment retries the refusals that end by themselves, until ctx's deadline, and reports any other at once.
+func (i *invocation) runPayment(ctx context.Context, current *payment) error {
+	deadline, _ := ctx.Deadline()
+	result := i.attemptPayment(ctx, current)
+	for result.Status == client.StatusRefused && (result.Reason == client.ReasonCatchingUp || result.Reason == client.ReasonOverloaded) && time.Until(deadline) > 2*retryDelay {
+		time.Sleep(retryDelay)
+		result = i.attemptPayment(ctx, current)
+	}
 	output := buildResultOutput(result)
-	output.Nonce = &signed.Nonce
+	if current.hasNonce {
+		output.Nonce = &current.transfer.Nonce
+	}
 	if result.Status == client.StatusUnknown {
-		result.Err = errors.Join(result.Err, fmt.Errorf("it may still become final; to retry without paying twice, repeat the command with --nonce %d", signed.Nonce))
+		result.Err = errors.Join(result.Err, fmt.Errorf("it may still become final; to retry without paying twice, repeat the command with --nonce %d", current.transfer.Nonce))
 	}
 	return i.printResult(output, result.Err)
 }

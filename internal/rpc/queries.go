@@ -3,7 +3,6 @@ package rpc
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -17,11 +16,7 @@ import (
 
 func (s *service) lookupTransfer(ctx context.Context, id chain.Hash, threshold chain.Percent, withInclusion bool) (api.Result, error) {
 	return runRead(ctx, s, func() (api.Result, error) {
-		result, err := s.backend.LookupTransfer(ctx, id, threshold, withInclusion)
-		if errors.Is(err, api.ErrNotFound) {
-			err = fmt.Errorf("transfer %s: %w", id, err)
-		}
-		return result, err
+		return s.backend.LookupTransfer(ctx, id, threshold, withInclusion)
 	})
 }
 

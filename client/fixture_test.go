@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+)
+
+type submitFunction func(context.Context, *api.SubmitRequest, func([]api.Result))
+
+// faultyBackend is an honest node unless submit is set.
+type faultyBackend struct {
+	*rpctest.Chain
+	submit submitFunction
+	// receivedCount counts the submitted transfers.
+	receivedCount atomic.Int64
+}
+
+func (b *faultyBackend) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+	b.receivedCount.Add(int64(len(request.Transfers)))
+	if b.submit == nil {
+		b.Chain.Submit(ctx, request, deliver)
+	} else {
+		b.submit(ctx, request, deliver)
+	}
+}
+
+// answerAll returns a submit function that gives answer for every transfer and orders none.
+func answerAll(answer api.Result) submitFunction {
+	return func(_ context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+		for index := range request.Transfers {
+			result := answer
+			result.RequestIndex = index
+			deliver([]api.Result{result})
+		}
+	}
+}
+
+func refuseAll(reason Reason) submitFunction {
+	return answerAll(api.Result{Status: StatusRefused, Reason: reason})
+}
+
+// startClient serves each backend, of which nil ones are honest, and returns a client of all.
+func startClient(t *testing.T, ledger *rpctest.Chain, config Config, backends ...api.Backend) (*Client, []*rpctest.Server) {
+	t.Helper()
+	var servers []*rpctest.Server
+	for _, backend := range backends {
+		servers = append(servers, ledger.StartServer(t, rpc.Config{Backend: backend}))
+		config.Nodes = append(config.Nodes, servers[len(servers)-1].URL)
+	}
+	config.Network = ledger.Network
+	client, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	return client, servers
+}
+
+// preferFirstNode makes the next submission of every sender and the next read start at Config.Nodes[0].
+// The other nodes are avoided for less time than a node that is then found faulty.
+func preferFirstNode(client *Client) {
+	for _, member := range client.nodes.nodes {
+		if member.index == 0 {
+			client.readNode.Store(member)
+		} else {
+			member.pause(lateAvoidance / 2)
+		}
+	}
+}
+
+func findNode(client *Client, index int) *node {
+	for _, member := range client.nodes.nodes {
+		if member.index == index {
+			return member
+		}
+	}
+	return nil
+}
+
+func expectResult(t *testing.T, result Result, status Status, reason Reason) {
+	t.Helper()
+	if result.Status != status || result.Reason != reason {
+		t.Fatalf("result is %+v, expected status %q and reason %q", result, status, reason)
+	}
+}
+
+func expectNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// expectReleased checks that the submitter holds no state of finished submissions.
+func expectReleased(t *testing.T, client *Client) {
+	t.Helper()
+	s := client.submitter
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	attemptCount := 0
+	for _, stream := range s.streams {
+		attemptCount += stream.queuedCount + len(stream.written)
+	}
+	if attemptCount != 0 || len(s.routes) != 0 || len(s.claimGroups) != 0 || s.stats.InFlightCount != 0 {
+		t.Fatalf("%d attempts, %d routes, %d claim groups and %d submissions remain", attemptCount, len(s.routes), len(s.claimGroups), s.stats.InFlightCount)
+	}
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("timeout while waiting until " + description)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestHedgeDelayFollowsLatencyAndIgnoresASlowMinority(t *testing.T) {
+	policy, now := newHedgePolicy(), time.Now()
+	for _, test := range []struct{ latency, expected time.Duration }{
+		{500 * time.Millisecond, 750 * time.Millisecond}, {2 * time.Second, 3 * time.Second}, {time.Millisecond, minHedgeDelay}, {time.Minute, maxHedgeDelay},
+	} {
+		for index := range latencySampleCount {
+			latency := test.latency
+			if index%5 == 0 {
+				latency = time.Hour
+			}
+			now = now.Add(sampleInterval)
+			policy.recordLatency(now.Add(-latency), now)
+		}
+		if policy.delay != test.expected {
+			t.Errorf("delay for latency %s is %s, expected %s", test.latency, policy.delay, test.expected)
+		}
+	}
+}
+
+func TestHedgeBudgetGrowsWithSubmissions(t *testing.T) {
+	policy := newHedgePolicy()
+	policy.spend(1 << 20)
+	if policy.budget >= 0 {
+		t.Fatalf("budget is %f after an overdraft", policy.budget)
+	}
+	for range 1000 {
+		policy.recordSubmission()
+	}
+	if expected := 1000*hedgeRatio - hedgesPerSecond; policy.budget != expected || !policy.hasBudget() {
+		t.Fatalf("budget is %f, expected %f", policy.budget, expected)
+	}
+}
+
+func TestAvoidanceGrowsWithRepeatedFaults(t *testing.T) {
+	faulty := new(node)
+	for _, expected := range []time.Duration{8 * time.Second, 32 * time.Second, 128 * time.Second, maxAvoidance} {
+		start := time.Now()
+		faulty.recordFault(lateAvoidance)
+		faulty.recordFault(lateAvoidance)
+		if period := faulty.avoidedUntil.Sub(start); period < expected || period >= 2*expected {
+			t.Fatalf("avoidance is %s, expected %s", period, expected)
+		}
+		faulty.avoidedUntil = time.Now()
+	}
+	faulty.avoidedUntil = time.Now().Add(-maxFaultCount * faultDecayInterval)
+	if faulty.recordFault(lateAvoidance); faulty.faultCount != 1 {
+		t.Fatalf("fault count is %d after a long period without faults, expected 1", faulty.faultCount)
+	}
+}
+
+func TestSelectionSpreadsSendersOverUsableNodes(t *testing.T) {
+	var urls []string
+	for index := range 300 {
+		urls = append(urls, fmt.Sprintf("http://127.0.0.1:%d", index+1))
+	}
+	set, err := newNodeSet(append(urls, urls[0]+"/"), nil)
+	expectNoError(t, err)
+	if len(set.nodes) != 300 {
+		t.Fatalf("the set has %d nodes, expected no duplicate", len(set.nodes))
+	}
+	for index, member := range set.nodes {
+		if index%8 == 0 {
+			member.pause(time.Hour)
+		}
+	}
+	selected := map[*node]bool{}
+	for start := range uint64(300) {
+		selected[set.selectNode(start)] = true
+	}
+	if len(selected) != 300-set.countAvoided() || selected[set.nodes[0]] {
+		t.Fatalf("%d nodes were selected while %d are avoided", len(selected), set.countAvoided())
+	}
+}
+
+func TestInvalidConfigurationIsRejected(t *testing.T) {
+	network := new(Network)
+	for _, config := range []Config{
+		{Nodes: []string{"http://127.0.0.1:1"}}, {Network: network}, {Network: network, Nodes: []string{"127.0.0.1:1"}},
+		{Network: network, Nodes: []string{"http://"}}, {Network: network, Nodes: []string{"http://127.0.0.1:1"}, FanOut: -1},
+	} {
+		if _, err := New(config); err == nil {
+			t.Errorf("configuration %+v was accepted", config)
+		}
+	}
+}

@@ -1,0 +1,233 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+)
+
+func signTransfers(ledger *rpctest.Chain, senderIndex, count int) (transfers []Transfer) {
+	for nonce := range uint64(count) {
+		transfers = append(transfers, ledger.SignTransfer(senderIndex, nonce, 1))
+	}
+	return transfers
+}
+
+func TestOneSenderUsesOneNodeAndSharesCertificates(t *testing.T) {
+	t.Parallel()
+	ledger := rpctest.NewChain(t, "test")
+	client, servers := startClient(t, ledger, Config{}, nil, nil, nil)
+	client.submitter.hedging.delay = maxHedgeDelay
+	transfers := signTransfers(ledger, 0, 1500)
+	results := client.SubmitMany(t.Context(), transfers, SubmitOptions{})
+	for index, result := range results {
+		expectResult(t, result, StatusFinal, "")
+		if result.ID != transfers[index].ComputeID(ledger.Network.ChainID) || result.Outcome != Applied || result.Threshold != rpctest.Threshold ||
+			result.SendCount != 1 || result.Node != servers[results[0].NodeIndex].URL {
+			t.Fatalf("result %d is %+v, and the first is %+v", index, result, results[0])
+		}
+	}
+	if count, height := client.GetStats().CertificateCount, ledger.GetFinalHeight(1); count == 0 || count > uint64(height) || height > 750 {
+		t.Fatalf("verified %d certificates for %d blocks, expected batches and at most one certificate per block", count, height)
+	}
+	expectReleased(t, client)
+}
+
+func TestFailoverFromFaultyEntryNode(t *testing.T) {
+	t.Parallel()
+	falseClaim := api.Result{Status: StatusFinal, Outcome: Applied, Height: 1, Threshold: MaxThreshold}
+	futureClaim := falseClaim
+	futureClaim.Height = 1 << 40
+	for name, test := range map[string]struct {
+		buildSubmit func(*rpctest.Chain) submitFunction
+		isAvoided   bool
+	}{
+		"drops transfers": {func(ledger *rpctest.Chain) submitFunction { return ledger.WatchTransfers }, true},
+		"never answers": {func(*rpctest.Chain) submitFunction {
+			return func(context.Context, *api.SubmitRequest, func([]api.Result)) {}
+		}, true},
+		"false final":             {func(*rpctest.Chain) submitFunction { return answerAll(falseClaim) }, true},
+		"final at future height":  {func(*rpctest.Chain) submitFunction { return answerAll(futureClaim) }, true},
+		"malformed answer":        {func(*rpctest.Chain) submitFunction { return answerAll(api.Result{Status: "done"}) }, true},
+		"false invalid_signature": {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonInvalidSignature) }, true},
+		"false stale_nonce":       {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonStaleNonce) }, true},
+		"overloaded":              {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonOverloaded) }, false},
+		"no quorum":               {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonNoQuorum) }, false},
+		"unknown at once": {func(*rpctest.Chain) submitFunction {
+			return answerAll(api.Result{Status: StatusUnknown, Reason: ReasonTimeout})
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ledger := rpctest.NewChain(t, "test")
+			ledger.Order(ledger.SignTransfer(9, 0, 1))
+			faulty := &faultyBackend{Chain: ledger, submit: test.buildSubmit(ledger)}
+			client, _ := startClient(t, ledger, Config{}, faulty, nil, nil)
+			preferFirstNode(client)
+			for _, result := range client.SubmitMany(t.Context(), signTransfers(ledger, 0, 20), SubmitOptions{}) {
+				expectResult(t, result, StatusFinal, "")
+				if stored, err := ledger.LookupTransfer(t.Context(), result.ID, 1, false); err != nil || stored.Height != result.Height || stored.Index != result.Index {
+					t.Fatalf("result is %+v, but the chain has %+v, %v", result, stored, err)
+				}
+			}
+			if faulty.receivedCount.Load() == 0 {
+				t.Fatal("the faulty node received no transfer")
+			}
+			if test.isAvoided && findNode(client, 0).getAvoidedUntil().IsZero() {
+				t.Fatal("the faulty node is not avoided")
+			}
+			expectReleased(t, client)
+		})
+	}
+}
+
+func TestFalseFinalIsNeverBelieved(t *testing.T) {
+	t.Parallel()
+	for name, buildBackend := range map[string]func(*rpctest.Chain) api.Backend{
+		"wrong outcome": func(ledger *rpctest.Chain) api.Backend {
+			return &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+				ledger.Submit(ctx, request, func(results []api.Result) {
+					results[0].Outcome = InsufficientFunds
+					deliver(results)
+				})
+			}}
+		},
+		"certificate of other validators": func(ledger *rpctest.Chain) api.Backend {
+			private := rpctest.NewChain(t, "private")
+			private.Network.ChainID = ledger.Network.ChainID
+			return private
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ledger := rpctest.NewChain(t, "test")
+			client, _ := startClient(t, ledger, Config{}, buildBackend(ledger))
+			result := client.Submit(t.Context(), ledger.SignTransfer(0, 0, 1), SubmitOptions{MaxRefusals: 1})
+			expectResult(t, result, StatusUnknown, ReasonInvalidProof)
+			if !errors.Is(result.Err, ErrInvalid) || client.GetStats().InvalidAnswerCount == 0 {
+				t.Fatalf("error is %v and stats are %+v, expected an invalid answer", result.Err, client.GetStats())
+			}
+			trusting, _ := startClient(t, ledger, Config{SkipProofs: true}, buildBackend(ledger))
+			expectResult(t, trusting.Submit(t.Context(), ledger.SignTransfer(1, 0, 1), SubmitOptions{}), StatusFinal, "")
+		})
+	}
+}
+
+func TestFailoverFromStoppedNode(t *testing.T) {
+	t.Parallel()
+	ledger := rpctest.NewChain(t, "test")
+	holding := &faultyBackend{Chain: ledger, submit: ledger.WatchTransfers}
+	client, servers := startClient(t, ledger, Config{}, holding, nil)
+	client.submitter.hedging.delay = maxHedgeDelay
+	preferFirstNode(client)
+	results := make(chan Result, 1)
+	client.SubmitAsync(ledger.SignTransfer(0, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
+	waitUntil(t, "the first node has the transfer", func() bool { return holding.receivedCount.Load() == 1 })
+	servers[0].Stop()
+	expectResult(t, <-results, StatusFinal, "")
+	if stats := client.GetStats(); stats.ResentCount == 0 || stats.HedgedCount != 0 {
+		t.Fatalf("stats are %+v, expected a resend and no hedge", stats)
+	}
+	servers[1].Stop()
+	waitUntil(t, "the client has no stream", func() bool {
+		client.submitter.mutex.Lock()
+		defer client.submitter.mutex.Unlock()
+		return len(client.submitter.streams) == 0
+	})
+	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(0, 1, 1), SubmitOptions{MaxRefusals: 2}), StatusRefused, ReasonUnreachable)
+}
+
+func TestRefusalsAndUnknownResults(t *testing.T) {
+	t.Parallel()
+	ledger := rpctest.NewChain(t, "test")
+	client, _ := startClient(t, ledger, Config{}, nil, nil, nil, nil)
+	first := client.Submit(t.Context(), ledger.SignTransfer(0, 0, rpctest.InitialBalance+1), SubmitOptions{})
+	replayed := client.Submit(t.Context(), ledger.SignTransfer(0, 0, rpctest.InitialBalance+1), SubmitOptions{})
+	if first.Outcome != InsufficientFunds || replayed.Outcome != first.Outcome || replayed.Height != first.Height {
+		t.Fatalf("first result is %+v and the replay's is %+v", first, replayed)
+	}
+	stale := client.Submit(t.Context(), ledger.SignTransfer(0, 0, 2), SubmitOptions{})
+	if expectResult(t, stale, StatusRefused, ReasonStaleNonce); stale.SendCount < confirmationCount {
+		t.Fatalf("stale_nonce was accepted from %d nodes", stale.SendCount)
+	}
+	forged := ledger.SignTransfer(0, 1, 1)
+	forged.Amount++
+	expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{}), StatusRefused, ReasonInvalidSignature)
+	expectResult(t, client.Submit(t.Context(), Transfer{Amount: MaxAmount + 1}, SubmitOptions{}), StatusRefused, ReasonInvalidTransfer)
+	expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{Threshold: 67}), StatusRefused, ReasonInvalidTransfer)
+	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(0, 5, 1), SubmitOptions{Timeout: time.Second}), StatusUnknown, ReasonTimeout)
+	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(1, 0, 1), SubmitOptions{Threshold: 50, Timeout: time.Second}), StatusUnknown, ReasonTimeout)
+	expectReleased(t, client)
+}
+
+func TestRetriesBackOffAndEndAtTheirLimit(t *testing.T) {
+	t.Parallel()
+	ledger := rpctest.NewChain(t, "test")
+	overloaded := &faultyBackend{Chain: ledger, submit: refuseAll(ReasonOverloaded)}
+	client, _ := startClient(t, ledger, Config{RetryDelay: 20 * time.Millisecond}, overloaded, overloaded)
+	start := time.Now()
+	result := client.Submit(t.Context(), ledger.SignTransfer(0, 0, 1), SubmitOptions{MaxRefusals: 6})
+	expectResult(t, result, StatusRefused, ReasonOverloaded)
+	if elapsed, minimum := time.Since(start), (20+40+80+160)*time.Millisecond; result.SendCount != 6 || elapsed < minimum {
+		t.Fatalf("sent %d copies in %s, expected 6 in at least %s", result.SendCount, elapsed, minimum)
+	}
+}
+
+func TestFanOutLimitCancellationAndClose(t *testing.T) {
+	t.Parallel()
+	ledger := rpctest.NewChain(t, "test")
+	dropping := &faultyBackend{Chain: ledger, submit: ledger.WatchTransfers}
+	client, _ := startClient(t, ledger, Config{FanOut: 2, MaxInFlight: 2}, dropping, dropping)
+	results := make(chan Result, 2)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { results <- client.Submit(ctx, ledger.SignTransfer(0, 0, 1), SubmitOptions{}) }()
+	client.SubmitAsync(ledger.SignTransfer(1, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
+	waitUntil(t, "both nodes have both transfers", func() bool { return dropping.receivedCount.Load() == 4 })
+	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(2, 0, 1), SubmitOptions{}), StatusRefused, ReasonOverloaded)
+	cancel()
+	expectResult(t, <-results, StatusUnknown, ReasonCanceled)
+	client.Close()
+	expectResult(t, <-results, StatusUnknown, ReasonCanceled)
+	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(2, 0, 1), SubmitOptions{}), StatusRefused, ReasonCanceled)
+	expectReleased(t, client)
+}
+
+func TestEveryTransferBecomesFinalAmongRandomFaults(t *testing.T) {
+	t.Parallel()
+	ledger := rpctest.NewChain(t, "test")
+	behaviors := []submitFunction{
+		ledger.Submit, ledger.Submit, ledger.Submit, ledger.WatchTransfers, refuseAll(ReasonOverloaded), refuseAll(ReasonNonceTooHigh),
+		answerAll(api.Result{Status: StatusFinal, Outcome: Applied, Height: 1}),
+	}
+	var mutex sync.Mutex
+	random := rand.New(rand.NewPCG(1, 1))
+	erratic := &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+		mutex.Lock()
+		behavior := behaviors[random.IntN(len(behaviors))]
+		mutex.Unlock()
+		behavior(ctx, request, deliver)
+	}}
+	ledger.Order(ledger.SignTransfer(99, 0, 1))
+	client, servers := startClient(t, ledger, Config{RetryDelay: 10 * time.Millisecond}, nil, erratic, erratic, erratic, erratic, nil, nil)
+	var senders sync.WaitGroup
+	for senderIndex := range 40 {
+		senders.Go(func() {
+			for _, result := range client.SubmitMany(t.Context(), signTransfers(ledger, senderIndex, 10), SubmitOptions{Timeout: 2 * time.Minute}) {
+				if stored, err := ledger.LookupTransfer(t.Context(), result.ID, 1, false); result.Status != StatusFinal || err != nil || stored.Height != result.Height {
+					t.Errorf("result is %+v, but the chain has %+v, %v", result, stored, err)
+				}
+			}
+		})
+	}
+	servers[0].Stop()
+	senders.Wait()
+	if stats := client.GetStats(); stats.ResentCount == 0 || erratic.receivedCount.Load() == 0 {
+		t.Fatalf("stats are %+v, expected faults to cause resends", stats)
+	}
+	expectReleased(t, client)
+}

@@ -1,0 +1,217 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+)
+
+// fixture has the file layout of a devnet.
+type fixture struct {
+	t                                *testing.T
+	ledger                           *rpctest.Chain
+	url, keyPath, genesisPath, payee string
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Setenv(genesisVariable, "")
+	directory, ledger := t.TempDir(), rpctest.NewChain(t, "test")
+	f := &fixture{
+		t: t, ledger: ledger, keyPath: filepath.Join(directory, accountsDirectory, "payer.key"), genesisPath: filepath.Join(directory, "genesis.json"),
+		url:   ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: client.GenerateKey(), Amount: 5000, GrantsPerHour: 1}}).URL,
+		payee: rpctest.DeriveKey("account", 1).GetPublicKey().String(),
+	}
+	if err := errors.Join(os.Mkdir(filepath.Dir(f.keyPath), 0o700), rpctest.DeriveKey("account", 0).Save(f.keyPath), os.WriteFile(f.genesisPath, ledger.Genesis, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func (f *fixture) runCommand(arguments ...string) (string, error) {
+	root := &cobra.Command{Use: "bulrush", SilenceUsage: true, SilenceErrors: true}
+	root.AddCommand(NewClientCommands()...)
+	var output bytes.Buffer
+	root.SetOut(&output)
+	root.SetArgs(arguments)
+	err := root.ExecuteContext(f.t.Context())
+	return output.String(), err
+}
+
+// expectJSON checks the exit status and that the output's lines have at least the fields of expectedLines.
+func (f *fixture) expectJSON(isSuccess bool, expectedLines []string, arguments ...string) {
+	f.t.Helper()
+	output, err := f.runCommand(append(arguments, "--json")...)
+	lines := strings.Split(strings.TrimSuffix(output, "\n"), "\n")
+	if (err == nil) != isSuccess || len(lines) != len(expectedLines) {
+		f.t.Fatalf("%v printed %q with error %v, expected %d lines and success %t", arguments, output, err, len(expectedLines), isSuccess)
+	}
+	for index, line := range lines {
+		var actual, expected map[string]json.RawMessage
+		if err := errors.Join(json.Unmarshal([]byte(line), &actual), json.Unmarshal([]byte(expectedLines[index]), &expected)); err != nil {
+			f.t.Fatal(err)
+		}
+		for name, value := range expected {
+			if !bytes.Equal(actual[name], value) {
+				f.t.Errorf("%v: field %s is %s, expected %s", arguments, name, actual[name], value)
+			}
+		}
+	}
+}
+
+func (f *fixture) buildTransferArguments(url string, extra ...string) []string {
+	return append([]string{"transfer", "--node", url, "--key", f.keyPath, "--to", f.payee, "--amount", "010"}, extra...)
+}
+
+func (f *fixture) computeID(nonce uint64) string {
+	signed := f.ledger.SignTransfer(0, nonce, 10)
+	return signed.ComputeID(f.ledger.Network.ChainID).String()
+}
+
+func formatLine(format string, arguments ...any) []string {
+	return []string{fmt.Sprintf(format, arguments...)}
+}
+
+func TestFixedCommandsAndFields(t *testing.T) {
+	f := newFixture(t)
+	final := formatLine(`{"status":"final","reason":"","outcome":"applied","id":%q,"height":1,"threshold_percent":41}`, f.computeID(0))
+	f.expectJSON(true, final, f.buildTransferArguments(f.url)...)
+	f.expectJSON(true, final, f.buildTransferArguments(f.url, "--nonce", "0")...)
+	f.expectJSON(true, final, "lookup", f.computeID(0), "--node", f.url)
+	f.expectJSON(false, formatLine(`{"status":"refused","reason":"stale_nonce","outcome":"","height":0}`), f.buildTransferArguments(f.url, "--nonce", "0", "--amount", "3")...)
+	f.expectJSON(false, formatLine(`{"status":"unknown","reason":"timeout","id":%q}`, f.computeID(9)), f.buildTransferArguments(f.url, "--nonce", "9", "--timeout", "3s")...)
+	f.expectJSON(true, formatLine(`{"status":"final","outcome":"insufficient_funds"}`), f.buildTransferArguments(f.url, "--amount", "9007199254740991")...)
+	f.expectJSON(true, formatLine(`{"balance":1000010,"nonce":0,"height":2}`), "account", f.payee, "--node", f.url)
+	f.expectJSON(true, formatLine(`{"state":"voting","era":0,"round":0,"finalized_height":2,"earliest_height":1}`), "status", "--node", f.url)
+	f.expectJSON(true, formatLine(`{"validator":"%s","era":0}`, f.ledger.Network.Validators.Keys[0]), "evidence", "--node", f.url)
+	f.expectJSON(true, formatLine(`{"validator_index":3,"is_connected":false}`), "peers", "--node", f.url)
+
+	block, _ := f.ledger.ReadBlock(t.Context(), 1, 1, false)
+	first := formatLine(`{"height":1,"hash":"%s","transfers":[{"id":%q,"outcome":"applied"}]}`, block.Commit.BlockID, f.computeID(0))
+	f.expectJSON(true, first, "blocks", "--node", f.url, "--from", "1", "--to", "1")
+	f.expectJSON(true, append(first, `{"height":2}`), "blocks", "--node", f.url)
+	f.expectJSON(false, formatLine(`{"height":2}`), "blocks", "--node", f.url, "--from", "2", "--to", "3", "--timeout", "3s")
+	f.expectJSON(true, []string{`{"height":1,"amount":10,"nonce":0}`, `{"height":2,"nonce":1}`}, "history", f.payee, "--node", f.url)
+	f.expectJSON(true, formatLine(`{"status":"final","amount":5000}`), "faucet", f.payee, "--node", f.url)
+}
+
+func TestTextOutputExplainsMissingWeight(t *testing.T) {
+	f := newFixture(t)
+	output, err := f.runCommand("peers", "--node", f.url)
+	for _, expected := range []string{"reaches 3 of 4; a quorum is 3", "validators 3", "outbound: connection refused"} {
+		if err != nil || !strings.Contains(output, expected) {
+			t.Errorf("output is %q with error %v, expected %q", output, err, expected)
+		}
+	}
+	if stripped := stripControlCharacters("a\x1b[2Jb\n"); stripped != "a[2Jb\n" {
+		t.Errorf("stripped text is %q", stripped)
+	}
+}
+
+func TestProofIsVerifiedOffline(t *testing.T) {
+	f := newFixture(t)
+	f.ledger.Order(f.ledger.SignTransfer(0, 0, 10))
+	path, expected := filepath.Join(t.TempDir(), "proof.json"), formatLine(`{"id":%q,"outcome":"applied","amount":10,"height":1,"threshold_percent":41}`, f.computeID(0))
+	f.expectJSON(true, expected, "proof", f.computeID(0), "--node", f.url, "--out", path)
+	f.expectJSON(true, expected, "verify", path, "--genesis", f.genesisPath)
+	if _, err := f.runCommand("verify", path, "--genesis", f.genesisPath, "--threshold", "42"); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("error above the proof's threshold is %v", err)
+	}
+	contents, err := os.ReadFile(path)
+	if err := errors.Join(err, os.WriteFile(path, bytes.Replace(contents, []byte(`"amount": 10`), []byte(`"amount": 11`), 1), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := f.runCommand("verify", path, "--genesis", f.genesisPath); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("error for a changed amount is %v", err)
+	}
+}
+
+func TestPinnedGenesisOverridesTheNode(t *testing.T) {
+	f := newFixture(t)
+	otherURL := rpctest.NewChain(t, "other").StartServer(t, rpc.Config{}).URL
+	f.expectJSON(false, formatLine(`{"status":"refused","reason":"invalid_signature"}`), f.buildTransferArguments(otherURL)...)
+	if _, err := f.runCommand("evidence", "--node", otherURL, "--chain-id", f.ledger.Network.ChainID.String()); err == nil || !strings.Contains(err.Error(), "chain id") {
+		t.Errorf("error for another chain id is %v", err)
+	}
+	if err := os.Remove(f.genesisPath); err != nil {
+		t.Fatal(err)
+	}
+	f.expectJSON(true, formatLine(`{"status":"final"}`), f.buildTransferArguments(otherURL)...)
+}
+
+// The inspector is nil, so no connection is possible.
+func TestRemoteNodeNeedsAPinnedGenesis(t *testing.T) {
+	t.Setenv(genesisVariable, "")
+	for _, url := range []string{"http://192.0.2.1:7701", "https://localhost.example", "http://127.0.0.1@node.example"} {
+		current := &invocation{nodes: []string{"http://127.0.0.1:7701", "http://[::1]:7701", url}}
+		if _, err := current.resolveNetwork(t.Context(), nil); !errors.Is(err, errNoGenesis) {
+			t.Errorf("error for %s is %v, expected errNoGenesis", url, err)
+		}
+	}
+}
+
+// recoveringBackend is catching up for its first account read.
+type recoveringBackend struct {
+	*rpctest.Chain
+	readCount atomic.Int32
+}
+
+func (b *recoveringBackend) GetAccount(ctx context.Context, address client.Address) (api.Account, error) {
+	if b.readCount.Add(1) == 1 {
+		return api.Account{}, &api.UnavailableError{Reason: api.ReasonCatchingUp}
+	}
+	return b.Chain.GetAccount(ctx, address)
+}
+
+func TestTransferWaitsForACatchingUpNodeButNotAStoppedOne(t *testing.T) {
+	f := newFixture(t)
+	recovering := &recoveringBackend{Chain: f.ledger}
+	server := f.ledger.StartServer(t, rpc.Config{Backend: recovering})
+	f.expectJSON(true, formatLine(`{"status":"final"}`), f.buildTransferArguments(server.URL)...)
+	if count := recovering.readCount.Load(); count != 2 {
+		t.Errorf("the nonce was read %d times, expected 2", count)
+	}
+	server.Stop()
+	f.expectJSON(false, formatLine(`{"status":"refused","reason":"unreachable"}`), f.buildTransferArguments(server.URL)...)
+	f.expectJSON(true, formatLine(`{"status":"final","height":2}`), f.buildTransferArguments(server.URL+","+f.url)...)
+}
+
+func TestInvalidArgumentsAreNamed(t *testing.T) {
+	f := newFixture(t)
+	for expected, arguments := range map[string][]string{
+		"--node is required":  {"status"},
+		"node URL":            {"status", "--node", "127.0.0.1:1"},
+		"takes 1 arguments":   {"account", "--node", f.url},
+		"ADDRESS":             {"account", "abc", "--node", f.url},
+		"--amount are":        {"transfer", "--node", f.url, "--key", f.keyPath, "--to", f.payee},
+		"--to":                f.buildTransferArguments(f.url, "--to", strings.Repeat("z", 64)),
+		"decimal integer":     f.buildTransferArguments(f.url, "--amount", "-1"),
+		"--threshold is 67":   f.buildTransferArguments(f.url, "--threshold", "67"),
+		"--timeout is 0s":     f.buildTransferArguments(f.url, "--timeout", "0"),
+		"read key file":       f.buildTransferArguments(f.url, "--key", f.keyPath+".absent"),
+		"no PEM certificate":  {"status", "--node", f.url, "--tls-ca", f.genesisPath},
+		"--from 3 is above":   {"blocks", "--node", f.url, "--from", "3", "--to", "2"},
+		"not found":           {"lookup", f.payee, "--node", f.url},
+		genesisVariable + " ": {"verify", f.genesisPath},
+	} {
+		if output, err := f.runCommand(arguments...); err == nil || output != "" || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%v printed %q with error %v, expected an error with %q", arguments, output, err, expected)
+		}
+	}
+	if height := f.ledger.GetFinalHeight(1); height != 0 {
+		t.Errorf("invalid commands ordered %d blocks", height)
+	}
+}
