@@ -74,7 +74,7 @@ func (g *generator) sendAll(ctx context.Context, clientIndex int) {
 	var signers sync.WaitGroup
 	for index := range queues {
 		queues[index] = make(chan []scheduledSubmission, signerQueueSize)
-		signers.Go(func() { newSigner(g).sendBatches(queues[index]) })
+		signers.Go(func() { g.sendBatches(queues[index]) })
 	}
 	batches := make([][]scheduledSubmission, len(queues))
 	flushBatches := func() {

@@ -8,18 +8,13 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/keys"
 	"github.com/bulrush-network/bulrush/internal/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testbed/scenario"
 	"github.com/bulrush-network/bulrush/internal/testbed/workload"
 )
 
-const (
-	// irregularTimeout ends the submissions that need not become final.
-	irregularTimeout = 5 * time.Second
-	// keyCacheSize is a prime, so that it is independent of the number of signers.
-	keyCacheSize = 8191
-)
+// irregularTimeout ends the submissions that need not become final.
+const irregularTimeout = 5 * time.Second
 
 // submitFunction has the contract of client.Client.SubmitAsync.
 type submitFunction func(client.Transfer, client.SubmitOptions, func(client.Result))
@@ -49,39 +44,25 @@ func newGenerator(run *record.Run, submit submitFunction) *generator {
 	}
 }
 
-type cachedKey struct {
-	account int
-	key     *keys.PrivateKey
-}
-
-// signer signs and submits the transfers of a subset of the senders, in order.
-type signer struct {
-	*generator
-	keyCache []cachedKey
-}
-
-func newSigner(shared *generator) *signer {
-	return &signer{generator: shared, keyCache: make([]cachedKey, keyCacheSize)}
-}
-
-func (s *signer) sendBatches(batches <-chan []scheduledSubmission) {
+// sendBatches signs and submits the transfers of a subset of the senders, in order.
+func (g *generator) sendBatches(batches <-chan []scheduledSubmission) {
 	for batch := range batches {
 		for _, submission := range batch {
-			if s.GetOffset() < s.Plan.Duration+workload.SendGrace {
-				s.sendSubmission(submission)
+			if g.GetOffset() < g.Plan.Duration+workload.SendGrace {
+				g.sendSubmission(submission)
 			}
 		}
 	}
 }
 
-func (s *signer) sendSubmission(submission scheduledSubmission) {
-	result := &s.results[submission.index]
-	result.Index, result.Nonce = uint32(submission.index), s.chooseNonce(submission.Submission)
-	signed := s.Book.BuildTransfer(submission.Submission, uint64(result.Nonce))
-	signed.Sign(s.Network.ChainID, s.getKey(submission.Sender))
-	now := s.GetOffset()
-	options := client.SubmitOptions{Timeout: max(s.Plan.Duration+s.Plan.Drain-now, time.Millisecond)}
-	if s.Plan.Clients.OnRefusal == scenario.RefusalAbandon {
+func (g *generator) sendSubmission(submission scheduledSubmission) {
+	result := &g.results[submission.index]
+	result.Index, result.Nonce = uint32(submission.index), g.chooseNonce(submission.Submission)
+	signed := g.Book.BuildTransfer(submission.Submission, uint64(result.Nonce))
+	signed.Sign(g.Network.ChainID, g.Book.GetSigner(submission.Sender))
+	now := g.GetOffset()
+	options := client.SubmitOptions{Timeout: max(g.Plan.Duration+g.Plan.Drain-now, time.Millisecond)}
+	if g.Plan.Clients.OnRefusal == scenario.RefusalAbandon {
 		options.MaxRefusals = 1
 	}
 	switch submission.Kind {
@@ -91,18 +72,10 @@ func (s *signer) sendSubmission(submission scheduledSubmission) {
 	case workload.KindNonceGap, workload.KindReplay:
 		options.Timeout, options.MaxRefusals = min(options.Timeout, irregularTimeout), 1
 	}
-	result.SendMillis = s.getElapsedMillis(submission.index, now)
-	s.pending.Add(1)
-	shared, index, sender, takesNonce := s.generator, submission.index, submission.Sender, submission.Kind.TakesNonce()
-	s.submit(signed, options, func(answer client.Result) { shared.recordAnswer(index, sender, takesNonce, &answer) })
-}
-
-func (s *signer) getKey(account int) *keys.PrivateKey {
-	cached := &s.keyCache[account%keyCacheSize]
-	if cached.key == nil || cached.account != account {
-		*cached = cachedKey{account, s.Workload.DeriveAccountKey(account)}
-	}
-	return cached.key
+	result.SendMillis = g.getElapsedMillis(submission.index, now)
+	g.pending.Add(1)
+	index, sender, takesNonce := submission.index, submission.Sender, submission.Kind.TakesNonce()
+	g.submit(signed, options, func(answer client.Result) { g.recordAnswer(index, sender, takesNonce, &answer) })
 }
 
 func (g *generator) chooseNonce(submission workload.Submission) uint32 {
