@@ -5,14 +5,18 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 
+	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/fileio"
 	"github.com/bulrush-network/bulrush/internal/genesis"
 	"github.com/bulrush-network/bulrush/internal/history"
 	"github.com/bulrush-network/bulrush/internal/home"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/sigverify"
+	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
 // ExportSummary identifies an exported state. Operators compare it between their nodes.
@@ -38,7 +42,7 @@ func ExportAccounts(homeDirectory, outputPath string) (summary ExportSummary, er
 		return summary, err
 	}
 	defer func() { err = errors.Join(err, state.Close()) }()
-	if _, err := state.openStore(history.Config{Executor: state.ledger}); err != nil {
+	if err := recoverFinalBlocks(state); err != nil {
 		return summary, err
 	}
 	summary.Commit = state.ledger.GetLastCommit()
@@ -51,3 +55,31 @@ func ExportAccounts(homeDirectory, outputPath string) (summary ExportSummary, er
 	})
 	return summary, err
 }
+
+// recoverFinalBlocks executes the stored blocks, and then the final blocks that
+// only the write-ahead log holds after a crash. The replica is never advanced, so it signs nothing.
+func recoverFinalBlocks(state *chainState) error {
+	store, err := state.openStore(history.Config{Executor: state.ledger})
+	if err != nil {
+		return err
+	}
+	recovered, err := replica.Open(state.buildReplicaConfig(store, executorOnly{Executor: state.ledger}, offlineTransport{}, slog.New(slog.DiscardHandler)), 0)
+	if err != nil {
+		return err
+	}
+	return recovered.Close()
+}
+
+// executorOnly is an application without a pool.
+type executorOnly struct {
+	application.Executor
+	application.Pool
+}
+
+// offlineTransport has no peers.
+type offlineTransport struct{}
+
+func (offlineTransport) Send(transport.PeerID, transport.Lane, []byte) {}
+func (offlineTransport) IsConnected(transport.PeerID) bool             { return false }
+func (offlineTransport) Penalize(transport.PeerID, error)              {}
+func (offlineTransport) Block(transport.PeerID)                        {}

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"runtime/debug"
@@ -239,13 +238,9 @@ func (n *node) openReplica() error {
 	n.profiler = newStageProfiler(n.getTime)
 	n.events = eventLog{Service: n.payments, mesh: n.mesh, threshold: threshold, state: replica.StateCatchingUp, lastFinalTime: n.startTime, certificateSignal: make(chan struct{}, 1)}
 	n.mesh.SetUrgent(true)
-	n.replica, err = replica.Open(replica.Config{
-		Network: network, PublicKey: n.home.Key.GetPublicKey(), Signer: n.home.Key, Verifier: verifier,
-		FS: storage.OSFS{}, Directory: n.home.GetPath(home.SigningDirectory), Store: n.store, Application: wrappedApplication,
-		Transport: peerTransport, Threshold: threshold, Timing: settings.Consensus.GetTiming(), Seed: rand.Uint64(),
-		Logger: n.logger, Listener: &n.events, Profiler: n.profiler,
-	}, n.getTime())
-	if err != nil {
+	replicaConfig := state.buildReplicaConfig(n.store, wrappedApplication, peerTransport, n.logger)
+	replicaConfig.Listener, replicaConfig.Profiler = &n.events, n.profiler
+	if n.replica, err = replica.Open(replicaConfig, n.getTime()); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.replica.Close)

@@ -3,27 +3,33 @@ package node
 import (
 	"errors"
 	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 
+	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/genesis"
 	"github.com/bulrush-network/bulrush/internal/history"
 	"github.com/bulrush-network/bulrush/internal/home"
 	"github.com/bulrush-network/bulrush/internal/ledger"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
 // chainState is a home's ledger and block store. The ledger is never durable ahead of the store.
 type chainState struct {
-	home   *home.Home
-	ledger *ledger.Ledger
+	home     *home.Home
+	verifier chain.Verifier
+	ledger   *ledger.Ledger
 	// store is nil during the replay in openStore, whose blocks are durable already.
 	store atomic.Pointer[history.Store]
 }
 
 // openState opens the ledger. The caller then calls openStore, which brings it up to date.
 func openState(opened *home.Home, verifier chain.Verifier) (*chainState, error) {
-	state := &chainState{home: opened}
+	state := &chainState{home: opened, verifier: verifier}
 	var err error
 	state.ledger, err = ledger.Open(ledger.Config{
 		Directory: opened.GetPath(home.LedgerDirectory), Network: opened.Network, Verifier: verifier,
@@ -46,6 +52,16 @@ func (s *chainState) openStore(storeConfig history.Config) (*history.Store, erro
 	}
 	s.store.Store(store)
 	return store, nil
+}
+
+// buildReplicaConfig leaves Listener and Profiler unset.
+func (s *chainState) buildReplicaConfig(store *history.Store, replicated application.Application, peers transport.Transport, logger *slog.Logger) replica.Config {
+	settings := &s.home.Config.Consensus
+	return replica.Config{
+		Network: s.home.Network, PublicKey: s.home.Key.GetPublicKey(), Signer: s.home.Key, Verifier: s.verifier,
+		FS: storage.OSFS{}, Directory: s.home.GetPath(home.SigningDirectory), Store: store, Application: replicated, Transport: peers,
+		Threshold: chain.Percent(settings.ThresholdPercent), Timing: settings.GetTiming(), Seed: rand.Uint64(), Logger: logger,
+	}
 }
 
 func (s *chainState) syncStore() error {

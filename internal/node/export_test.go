@@ -1,0 +1,33 @@
+package node
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/home"
+)
+
+// A power loss may leave a reported block in the write-ahead log only.
+func TestExportIncludesBlocksThatOnlyTheLogHolds(t *testing.T) {
+	t.Parallel()
+	only, backup := createNodes(t, 1)[0], t.TempDir()
+	stopNode := only.startNode(t)
+	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	stopNode()
+	requireSuccess(t, os.CopyFS(backup, os.DirFS(only.directory)))
+	stopNode = only.startNode(t)
+	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	result := requireFinalTransfer(t, only.newClient(t, "http", nil), only.key)
+	stopNode()
+	for _, name := range []string{home.BlocksDirectory, home.LedgerDirectory} {
+		path := filepath.Join(only.directory, name)
+		requireSuccess(t, os.RemoveAll(path))
+		requireSuccess(t, os.CopyFS(path, os.DirFS(filepath.Join(backup, name))))
+	}
+	summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	if err != nil || summary.Commit.Height < result.Height || summary.AccountCount != 2 {
+		t.Errorf("export has height %d, %d accounts and error %v, expected the account created at height %d", summary.Commit.Height, summary.AccountCount, err, result.Height)
+	}
+}
