@@ -104,6 +104,12 @@ func (h *handler) listValidators(status *api.NodeStatus, views []consensus.Valid
 		validator := &h.Genesis.Validators[index]
 		rows[index] = validatorRow{ValidatorView: view, Name: validator.Name, Weight: validator.Weight, State: classifyValidator(view)}
 	}
+	// Activity is measured in rounds, which do not advance without a quorum.
+	for _, index := range status.MissingValidators {
+		if status.ReachableWeight < status.QuorumWeight && rows[index].State == stateLive {
+			rows[index].State = stateLate
+		}
+	}
 	if status.IsValidator {
 		rows[status.ValidatorIndex].Connection = "this node"
 	}

@@ -28,7 +28,7 @@ var screenshotDirectory = flag.String("screenshots", "", "directory that keeps t
 
 var finalID, pendingID = chain.Hash{1}, chain.Hash{2}
 
-// fakeNode is a network in which validator 1 is late, 2 has equivocated and 3 is banned.
+// fakeNode is a network in which validator 1 is late, 2 has equivocated, 3 is banned and 4 has just become unreachable.
 type fakeNode struct {
 	api.Backend
 	validatorCount  int
@@ -38,6 +38,7 @@ type fakeNode struct {
 func (f *fakeNode) GetStatus() api.NodeStatus {
 	return api.NodeStatus{
 		State: "catching_up", Reason: "60 blocks behind the certified height 100", IsValidator: true, Threshold: 33, Era: 2, Round: 20,
+		ReachableWeight: 3, QuorumWeight: 5, TotalWeight: 7, MissingValidators: []chain.ValidatorIndex{1, 2, 3, 4},
 		FinalizedHeight: 38, CatchUp: &api.CatchUpProgress{Phase: "blocks", Height: 40, TargetHeight: 100},
 	}
 }
@@ -122,7 +123,7 @@ func requireSubstrings(t *testing.T, page string, substrings ...string) {
 
 func TestOverviewShowsNodeState(t *testing.T) {
 	page := sendRequest(newRoutes(&fakeNode{validatorCount: 7}), http.MethodGet, "/").Body.String()
-	requireSubstrings(t, page, "60 blocks behind", "height 40 of 100", " 11%", " 66%", "4 live", "1 late", "1 banned", "1 equivocator",
+	requireSubstrings(t, page, "60 blocks behind", "height 40 of 100", " 11%", " 66%", "3 live", "2 late", "1 banned", "1 equivocator",
 		`<td class="equivocator">validator-2</td>`, "outbound: &lt;b&gt;refused", `class="confirmation fork"`, "round 11", "round 20")
 	if unitCount := strings.Count(page, "<circle"); unitCount != 5*RoundCount+1 {
 		t.Errorf("picture has %d units, expected %d", unitCount, 5*RoundCount+1)
