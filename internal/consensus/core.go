@@ -181,7 +181,7 @@ func (c *Core) Advance(now time.Duration) Output {
 	}
 	c.appendUnitRecords()
 	output := c.output
-	c.output = Output{}
+	c.output, c.hasUnsyncedUnit = Output{}, false
 	return output
 }
 

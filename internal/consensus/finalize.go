@@ -34,6 +34,8 @@ type finalityState struct {
 	// mustDetect asks for detection in the next Advance. hasNewUnits is set if it could find anything.
 	mustDetect, hasNewUnits bool
 	detectedAt              time.Duration
+	// hasUnsyncedUnit is set from the signing of a unit to the end of that Advance.
+	hasUnsyncedUnit bool
 	// summits are at the network threshold, oldest first.
 	summits []*finality.Summit
 	// lastCommit belongs to the last executed block, and executed is that block
@@ -87,8 +89,13 @@ func (c *Core) advanceFinality() {
 	}
 }
 
+// detectAndExecute waits for the next Advance if an own unit is not durable yet. A crash could
+// lose that unit and with it the summit, but keep the executed block in the store.
 func (c *Core) detectAndExecute() {
-	c.mustDetect = false
+	if c.mustDetect = c.hasUnsyncedUnit; c.hasUnsyncedUnit {
+		c.output.Deadline = c.now
+		return
+	}
 	if c.hasNewUnits {
 		c.hasNewUnits, c.detectedAt = false, c.now
 		if summit := c.detector.Detect(chain.NetworkThreshold); summit != nil {
