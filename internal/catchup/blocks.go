@@ -31,7 +31,7 @@ type blockState struct {
 	// queue starts at the height after the store's last commit.
 	queue             []queuedBlock
 	averageRecordSize int
-	// blockFailureCount counts the failed requests since the last block was received.
+	// blockFailureCount counts the failed requests for the next block.
 	blockFailureCount int
 }
 
@@ -149,8 +149,15 @@ func (c *Client) handleBlocks(asked request, answer *response) error {
 		}
 		queued.record, size = record, size+getRecordSize(record)
 	}
-	c.averageRecordSize, c.blockFailureCount = (c.averageRecordSize+size/len(answer.records))/2, 0
+	if c.averageRecordSize = (c.averageRecordSize + size/len(answer.records)) / 2; c.isForNextBlock(asked) {
+		c.blockFailureCount = 0
+	}
 	return nil
+}
+
+// isForNextBlock reports whether execution waits for asked. Later blocks may be available while the next one is pruned.
+func (c *Client) isForNextBlock(asked request) bool {
+	return asked.height == c.config.Store.GetLastCommit().Height+1
 }
 
 // executeBlocks executes the received blocks at the head of the queue.

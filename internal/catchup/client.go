@@ -168,7 +168,7 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 	default:
 		return err
 	}
-	c.noteFailure(asked.query)
+	c.noteFailure(asked.request)
 	return nil
 }
 
@@ -208,10 +208,12 @@ func (c *Client) handleResponse(asked request, answer *response) error {
 	return c.handleChunk(asked, answer)
 }
 
-func (c *Client) noteFailure(failed query) {
-	switch failed {
+func (c *Client) noteFailure(failed request) {
+	switch failed.query {
 	case queryCommits, queryBlocks:
-		c.blockFailureCount++
+		if c.isForNextBlock(failed) {
+			c.blockFailureCount++
+		}
 	case queryManifest, queryChunk:
 		c.snapshotFailureCount++
 	case queryBackfill:

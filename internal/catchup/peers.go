@@ -130,6 +130,6 @@ func (c *Client) expireRequests() {
 				c.timeout, c.silentCount = min(2*c.timeout, maxRequestTimeout), 0
 			}
 		}
-		c.noteFailure(pending.query)
+		c.noteFailure(pending.request)
 	}
 }

@@ -16,6 +16,8 @@ const (
 	maxBlockFailures        = 6
 	maxArchiveBlockFailures = 64
 	maxSnapshotFailures     = 24
+	// maxRetryShift limits the doubling of the distance between attempts to restore a snapshot.
+	maxRetryShift = 10
 )
 
 type snapshotState struct {
@@ -26,8 +28,10 @@ type snapshotState struct {
 	missingChunks        []int
 	chunkCount           int
 	snapshotFailureCount int
-	// abandonedHeight is the snapshot that peers did not serve. Only failing blocks lead back to it.
-	abandonedHeight chain.Height
+	// After a snapshot that peers did not serve to the end, only failing blocks lead to one at or
+	// below retryHeight. The distance doubles with abandonCount, so that the blocks get their turn.
+	retryHeight  chain.Height
+	abandonCount int
 }
 
 func (c *Client) needsSnapshot() bool {
@@ -40,7 +44,7 @@ func (c *Client) needsSnapshot() bool {
 		return c.blockFailureCount >= maxArchiveBlockFailures
 	}
 	isFar := snapshotHeight-height > snapshotDistance*c.config.Network.Parameters.SnapshotInterval
-	return c.blockFailureCount >= maxBlockFailures || (isFar && snapshotHeight != c.abandonedHeight)
+	return c.blockFailureCount >= maxBlockFailures || (isFar && snapshotHeight > c.retryHeight)
 }
 
 func (c *Client) advanceSnapshot() error {
@@ -56,7 +60,7 @@ func (c *Client) advanceSnapshot() error {
 	if latest := c.latestSnapshot; c.restorer == nil && latest.SnapshotHeight > c.snapshot.SnapshotHeight {
 		// Nothing is restored yet, and peers keep the later snapshot for longer.
 		c.cancelRequests(queryManifest)
-		c.snapshotState = snapshotState{snapshot: &latest}
+		c.snapshot = &latest
 	}
 	height := c.snapshot.SnapshotHeight
 	switch {
@@ -69,7 +73,8 @@ func (c *Client) advanceSnapshot() error {
 		if c.cancelRequests(queryManifest, queryChunk); c.restorer != nil {
 			c.restorer.Abort()
 		}
-		c.snapshotState, c.deadline = snapshotState{abandonedHeight: height}, c.now
+		distance := c.config.Network.Parameters.SnapshotInterval << min(c.abandonCount, maxRetryShift)
+		c.snapshotState, c.deadline = snapshotState{retryHeight: height + distance, abandonCount: c.abandonCount + 1}, c.now
 	case c.restorer == nil:
 		if !c.isPending(queryManifest) {
 			c.sendRequest(request{query: queryManifest, height: height})
