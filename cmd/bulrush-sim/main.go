@@ -22,6 +22,7 @@ import (
 // generators maps each value of --suite to its scenarios.
 var generators = map[string]func(seed uint64, validatorCount int) *sim.Scenario{
 	"faults":      sim.GenerateScenario,
+	"scramble":    sim.GenerateScramble,
 	"attacks":     sim.GenerateAttackScenario,
 	"hostile-mix": sim.GenerateHostileMix,
 	"deep-forks":  sim.GenerateDeepForks,

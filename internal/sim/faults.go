@@ -21,6 +21,8 @@ const (
 	FaultDropOutbound FaultKind = "drop_outbound"
 	// FaultFlap is a partition that is switched on and off every Fault.Period.
 	FaultFlap FaultKind = "flap"
+	// FaultScramble holds a new random set of directed links of the nodes every Fault.Period.
+	FaultScramble FaultKind = "scramble"
 	// FaultReset resets a random half of the nodes' connections every Fault.Period.
 	FaultReset FaultKind = "reset"
 	// FaultDelay adds between half and all of Fault.Period to each message of the nodes.
@@ -134,6 +136,8 @@ func (f *activeFault) apply() bool {
 	switch f.Kind {
 	case FaultPartition, FaultCutInbound, FaultCutOutbound, FaultDropInbound, FaultDropOutbound, FaultFlap:
 		f.applyCut()
+	case FaultScramble:
+		f.applyScramble()
 	case FaultReset:
 		f.applyResets()
 	case FaultDelay:
@@ -215,6 +219,34 @@ func (f *activeFault) repeatUntilEnd(action func()) {
 		action()
 		f.run.scheduleAction(f.run.now+f.Period, func() { f.repeatUntilEnd(action) })
 	}
+}
+
+func (f *activeFault) applyScramble() {
+	run, heldCount := f.run, 0
+	var cutLinks [][2]*node
+	f.hasEffect = func() bool { return heldCount > 0 }
+	f.undo = func() {
+		for _, ends := range cutLinks {
+			heldCount += len(ends[0].links[ends[1].id].held)
+			run.restoreLink(ends[0], ends[1])
+		}
+	}
+	f.repeatUntilEnd(func() {
+		// The new cuts come first, so a link that is drawn again delivers nothing in between.
+		var drawn [][2]*node
+		cutShare := 0.1 + 0.7*run.random.Float64()
+		for _, sender := range run.nodes {
+			for _, receiver := range f.targets {
+				if sender != receiver && run.random.Float64() < cutShare {
+					drawn = append(drawn, [2]*node{sender, receiver})
+					run.cutLink(sender, receiver)
+				}
+			}
+		}
+		f.undo()
+		cutLinks = drawn
+		run.noteTopologyChange()
+	})
 }
 
 func (f *activeFault) applyResets() {

@@ -29,6 +29,24 @@ func GenerateScenario(seed uint64, validatorCount int) *Scenario {
 	return scenario
 }
 
+// GenerateScramble returns the random network of seed with links that stall at random for about as long as
+// a leader timeout. Validators then disagree on which proposals arrived, and blocks with many votes are orphaned.
+func GenerateScramble(seed uint64, validatorCount int) *Scenario {
+	source := generator{rand.New(rand.NewPCG(seed, 7))}
+	if validatorCount == 0 {
+		validatorCount = 4 + source.IntN(4)
+	}
+	scenario := GenerateNetwork(seed, validatorCount)
+	scenario.EraChanges = 1
+	scenario.Faults = []Fault{{
+		Kind: FaultScramble, Nodes: source.Perm(len(scenario.Nodes)), Duration: 30 * time.Second, Period: source.drawBetween(100*time.Millisecond, time.Second),
+	}}
+	if source.IntN(4) == 0 {
+		scenario.AddRandomFaults()
+	}
+	return scenario
+}
+
 // GenerateNetwork returns the scenario of GenerateScenario without faults, so
 // that the caller can add attackers and then call AddRandomFaults.
 func GenerateNetwork(seed uint64, validatorCount int) *Scenario {

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var buildsPlantedBugs = flag.Bool("planted", false, "build the simulator with each planted bug and search for it")
+
+// plantedBug is one replacement in a source file. It exists only in a build overlay.
+type plantedBug struct {
+	name, path, original, replacement string
+	// suite must report one of expectedChecks, a regular expression.
+	suite, expectedChecks string
+}
+
+var plantedBugs = []plantedBug{
+	{
+		name: "count units instead of senders", path: "internal/consensus/finality/levels.go",
+		original:    "sum += weights[index] &^ chain.Weight((int64(entry)-starts[index])>>63)",
+		replacement: "sum += weights[index] * chain.Weight(max(0, int64(entry)-starts[index]+1))",
+		suite:       "scramble", expectedChecks: "order|halt",
+	},
+	{
+		name: "skip rule V3", path: "internal/consensus/dag/validate.go",
+		original: "if vote == panorama.Majority {", replacement: "if vote != nil {",
+		suite: "scramble", expectedChecks: "order|halt",
+	},
+	{
+		name: "skip the fsync", path: "internal/storage/log.go",
+		original: "err = l.file.Sync()", replacement: "err = nil",
+		suite: "faults", expectedChecks: "double_signing|durability",
+	},
+	{
+		name: "send before the sync", path: "internal/consensus/sign.go",
+		original: "c.head, c.output.MustSync = unit.Vote, true", replacement: "c.head = unit.Vote",
+		suite: "faults", expectedChecks: "double_signing",
+	},
+	{
+		name: "sign at once after losing the signing state", path: "internal/replica/startup.go",
+		original: "r.firstEra = max(r.firstEra, era+2)", replacement: "r.firstEra = max(r.firstEra, era)",
+		suite: "faults", expectedChecks: "double_signing|halt",
+	},
+}
+
+// writeOverlay returns the path of a file for go build -overlay that plants the bug.
+func (b plantedBug) writeOverlay(t *testing.T) string {
+	t.Helper()
+	sourcePath, err := filepath.Abs(filepath.Join("..", "..", b.path))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(sourcePath)
+	if count := strings.Count(string(source), b.original); err != nil || count != 1 {
+		t.Fatalf("%s contains %q %d times, expected once (error: %v)", b.path, b.original, count, err)
+	}
+	directory := t.TempDir()
+	plantedPath, overlayPath := filepath.Join(directory, "planted.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: plantedPath}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, content := range map[string]string{plantedPath: strings.Replace(string(source), b.original, b.replacement, 1), overlayPath: string(overlay)} {
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlayPath
+}
+
+// TestPlantedBugsAreFound checks that each replacement still applies and, with -planted, that random seeds expose it.
+func TestPlantedBugsAreFound(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlayPath := bug.writeOverlay(t)
+			if !*buildsPlantedBugs {
+				return
+			}
+			output, err := exec.CommandContext(t.Context(), "go", "run", "-overlay", overlayPath, ".",
+				"run", "--suite", bug.suite, "--validators", "4", "--count", "10000", "--max-failures", "5").CombinedOutput()
+			violation := regexp.MustCompile(`(?m)^seed \d+ \(.*?\): (` + bug.expectedChecks + `) at .*`).Find(output)
+			if err == nil || violation == nil {
+				t.Fatalf("no violation of %s (error: %v):\n%s", bug.expectedChecks, err, output)
+			}
+			t.Logf("%s\n%s", violation, regexp.MustCompile(`(?m)^\d+ runs .*`).Find(output))
+		})
+	}
+}
