@@ -94,7 +94,8 @@ func FuzzPayload(f *testing.F) {
 		requireNoError(t, err)
 		requireNoError(t, l.VerifyOutcomes(&commit, encoded, outcomes))
 		var supply uint64
-		for account := range l.StreamAccounts() {
+		for account, err := range l.StreamAccounts() {
+			requireNoError(t, err)
 			supply += account.Balance
 		}
 		if supply != genesisCount*genesisBalance {

@@ -95,15 +95,20 @@ func NewNetwork(tb testing.TB, validatorCount int) *chain.Network {
 	return &chain.Network{ChainID: chainID, Validators: validators, Parameters: chain.GetDefaultParameters()}
 }
 
-// OpenLedger opens, until the end of the test, a ledger in which the accounts 0 to accountCount-1 are funded.
-func OpenLedger(tb testing.TB, network *chain.Network, verifier chain.Verifier, accountCount int) *ledger.Ledger {
-	opened, err := ledger.Open(ledger.Config{
-		Directory: tb.TempDir(), Network: network, Verifier: verifier, GenesisCount: uint64(accountCount),
+// NewLedgerConfig configures a ledger in which the accounts 0 to accountCount-1 are funded.
+func NewLedgerConfig(directory string, network *chain.Network, verifier chain.Verifier, accountCount int) ledger.Config {
+	return ledger.Config{
+		Directory: directory, Network: network, Verifier: verifier, GenesisCount: uint64(accountCount),
 		GenesisAccounts: func(yield func(ledger.Account, error) bool) {
 			for account := 0; account < accountCount && yield(ledger.Account{Address: GetAddress(account), Balance: InitialBalance}, nil); account++ {
 			}
 		},
-	})
+	}
+}
+
+// OpenLedger opens the ledger of NewLedgerConfig until the end of the test.
+func OpenLedger(tb testing.TB, network *chain.Network, verifier chain.Verifier, accountCount int) *ledger.Ledger {
+	opened, err := ledger.Open(NewLedgerConfig(tb.TempDir(), network, verifier, accountCount))
 	if err != nil {
 		tb.Fatal(err)
 	}
