@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
@@ -35,6 +36,10 @@ func (p *privateChains) advance() {
 	}
 	withheld := units[p.firstSequence:]
 	if len(withheld) == 0 || (len(withheld) < int(p.config.Network.Parameters.Window)-2 && p.getCore().GetRound() < p.config.Network.Parameters.EraRounds) {
+		return
+	}
+	// After a confirmation, each node cites its copy in its witness before it can learn of another.
+	if withheld[len(withheld)-1].Body.Phase == chain.PhaseWitness && len(withheld) < int(p.config.Network.Parameters.Window) {
 		return
 	}
 	p.isDone = true

@@ -58,10 +58,11 @@ func (t *twins) advance() {
 		t.config.Stats.ForksSigned.Add(1)
 	}
 	// A replica that saw its twin's unit has halted, so the twin supplies both versions.
-	if own := t.twin.GetDAG().GetLatest(t.config.Index); own != nil && output.MustSync && t.getCore().GetHaltReason() != "" {
+	isHalted := t.getCore().GetHaltReason() != "" || t.graph.GetLatest(t.config.Index) == nil
+	if own := t.twin.GetDAG().GetLatest(t.config.Index); own != nil && output.MustSync && isHalted {
 		graph := t.twin.GetDAG()
 		original := graph.GetCandidate(own, graph.GetCitations(own.Panorama))
-		t.sendFork(t.pickTarget(), original, t.forkUnit(original))
+		t.sendToTargets(encodeUnits(original, t.forkUnit(original)))
 	}
 	for _, send := range output.Sends {
 		if peer := transport.PeerID(send.Peer); t.isTwinPeer(peer) {

@@ -140,6 +140,7 @@ func New(config Config) *Core {
 	core.requestDeadlines = make([]time.Duration, count)
 	core.fruitlessCounts = make([]int, count)
 	core.waitingRequests = make([]*wire.UnitRequest, count)
+	core.avoidances = map[chain.ValidatorIndex]avoidance{}
 	core.fetchAt = NoDeadline
 	for _, evidence := range config.Evidence {
 		core.forks.Record(evidence)

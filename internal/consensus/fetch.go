@@ -18,6 +18,8 @@ const (
 	// minFetchInterval and maxFetchInterval bound the pause between requests without progress.
 	minFetchInterval = 20 * time.Millisecond
 	maxFetchInterval = 500 * time.Millisecond
+	// maxRefusedPerResponse is the number of unadmitted forks in one answer beyond which its sender is avoided.
+	maxRefusedPerResponse = 64
 )
 
 // A request states what the node holds, and the answer is the oldest page of
@@ -35,10 +37,16 @@ type fetchState struct {
 	fruitlessCount int
 	// fruitlessCounts has, for each peer, the requests since its last answer that made progress.
 	fruitlessCounts []int
+	// avoidances has the peers whose answers were full of forks without a proof.
+	avoidances map[chain.ValidatorIndex]avoidance
 	// isSynchronized is set once the node holds the era's units and may sign.
 	isSynchronized bool
 	synchronizeBy  time.Duration
 }
+
+// avoidance keeps requests from one peer for a time that doubles with each occurrence.
+// An honest peer causes one only if evidence arrives between the request and the answer.
+type avoidance struct{ until, duration time.Duration }
 
 func (c *Core) getFetchInterval() time.Duration {
 	return min(max(c.config.Estimator.GetEstimate()/2, minFetchInterval), maxFetchInterval)
@@ -109,7 +117,7 @@ func (c *Core) isBlockedOnFork(pending *admission.Pending) bool {
 // turns, so that hostile senders cannot take all of them.
 func (c *Core) choosePeer(blocked []*admission.Pending) (chain.ValidatorIndex, bool) {
 	isUsable := func(peer chain.ValidatorIndex) bool {
-		return peer != c.config.Self && c.requestDeadlines[peer] <= c.now && !c.isExposed(peer) && c.config.Host.IsConnected(peer)
+		return peer != c.config.Self && max(c.requestDeadlines[peer], c.avoidances[peer].until) <= c.now && !c.isExposed(peer) && c.config.Host.IsConnected(peer)
 	}
 	var holders []chain.ValidatorIndex
 	if c.fruitlessCount%4 != 3 {
@@ -194,7 +202,12 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 	}
 	c.requestDeadlines[peer] = 0
 	unitCount, evidenceCount := len(c.graph.GetUnits()), len(c.forks.ListEquivocators())
+	refusedCount := c.config.Counters.ForksRefused
 	err := c.receiveBatch(peer, response.Batch, sourceResponse)
+	if c.config.Counters.ForksRefused-refusedCount > maxRefusedPerResponse {
+		duration := max(2*c.avoidances[peer].duration, requestTimeout)
+		c.avoidances[peer] = avoidance{c.now + duration, duration}
+	}
 	fetchedCount := len(c.graph.GetUnits()) - unitCount
 	c.config.Counters.UnitsFetched += uint64(fetchedCount)
 	c.mustDetect = c.mustDetect || fetchedCount > 0

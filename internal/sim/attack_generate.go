@@ -29,7 +29,9 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 	// The attackers share a few behaviors, so that they act together.
 	palette := make([]string, 1+source.IntN(3))
 	for index := range palette {
-		palette[index] = pickOne(source, requiredBehaviors...)
+		if palette[index] = pickOne(source, requiredBehaviors...); palette[index] == "twins" && !hasBothParities(len(scenario.GetWeights()), attackers) {
+			palette[index] = "fork_bomb"
+		}
 	}
 	start, spread := source.drawBetween(0, 1500*time.Millisecond), pickOne(source, 0, 300*time.Millisecond, time.Second)
 	var bombBuilders []int
@@ -60,6 +62,15 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 		scenario.addBridgedPartition(attackers, start, source.drawBetween(200*time.Millisecond, 2500*time.Millisecond))
 	}
 	return scenario
+}
+
+// hasBothParities reports whether honest validators have odd and even indexes, as behavior twins needs.
+func hasBothParities(validatorCount int, attackers []int) bool {
+	var isSeen [2]bool
+	for index := range validatorCount {
+		isSeen[index%2] = isSeen[index%2] || !slices.Contains(attackers, index)
+	}
+	return isSeen[0] && isSeen[1]
 }
 
 // addBridgedPartition separates the honest nodes with an odd index, which talk to
