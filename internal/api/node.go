@@ -60,6 +60,8 @@ type Peer struct {
 	IsValidator    bool
 	ValidatorIndex chain.ValidatorIndex
 	Weight         chain.Weight
+	// Name is a validator's name in the genesis file.
+	Name string
 	// Address is the peer's host and port, if known.
 	Address     string
 	IsConnected bool

@@ -111,7 +111,7 @@ func TestFixedCommandsAndFields(t *testing.T) {
 func TestTextOutputExplainsMissingWeight(t *testing.T) {
 	f := newFixture(t)
 	output, err := f.runCommand("peers", "--node", f.url)
-	for _, expected := range []string{"reaches 3 of 4; a quorum is 3", "validators 3", "outbound: connection refused"} {
+	for _, expected := range []string{"reaches 3 of 4; a quorum is 3", "v3 (index 3)", "outbound: connection refused"} {
 		if err != nil || !strings.Contains(output, expected) {
 			t.Errorf("output is %q with error %v, expected %q", output, err, expected)
 		}

@@ -68,15 +68,30 @@ func formatTable(rows []string) string {
 	return text.String()
 }
 
+// formatValidators lists the name and index of each validator.
+func formatValidators(indexes []client.ValidatorIndex, peers []client.Peer) string {
+	names := map[client.ValidatorIndex]string{}
+	for _, peer := range peers {
+		if peer.IsValidator {
+			names[peer.ValidatorIndex] = peer.Name
+		}
+	}
+	var parts []string
+	for _, index := range indexes {
+		parts = append(parts, fmt.Sprintf("%s (index %d)", cmp.Or(names[index], "validator"), index))
+	}
+	return strings.Join(parts, ", ")
+}
+
 // describeProgress returns the rows that explain whether and why a node finalizes.
-func describeProgress(status client.NodeStatus) []string {
+func describeProgress(status client.NodeStatus, peers []client.Peer) []string {
 	rows := []string{"state\t" + status.State}
 	if status.Reason != "" {
 		rows = append(rows, "reason\t"+status.Reason)
 	}
 	rows = append(rows, fmt.Sprintf("weight\treaches %d of %d; a quorum is %d", status.ReachableWeight, status.TotalWeight, status.QuorumWeight))
 	if len(status.MissingValidators) > 0 {
-		rows = append(rows, "missing\tvalidators "+strings.Trim(fmt.Sprint(status.MissingValidators), "[]"))
+		rows = append(rows, "missing\t"+formatValidators(status.MissingValidators, peers))
 	}
 	if progress := status.CatchUp; progress != nil {
 		row := fmt.Sprintf("catch-up\t%s: height %d of %d, %d behind", progress.Phase, progress.Height, progress.TargetHeight, max(progress.TargetHeight, progress.Height)-progress.Height)
@@ -96,6 +111,10 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			var peers []client.Peer
+			if len(status.MissingValidators) > 0 && !current.isJSON {
+				peers, _ = inspector.ListPeers(ctx) // Without the peers, the output has no names.
+			}
 			role := "observer"
 			if status.IsValidator {
 				role = fmt.Sprintf("validator %d", status.ValidatorIndex)
@@ -103,7 +122,7 @@ func newStatusCommand() *cobra.Command {
 			if status.IsArchive {
 				role += ", archive"
 			}
-			return current.print(buildStatusOutput(status), "%s", formatTable(append(describeProgress(status),
+			return current.print(buildStatusOutput(status), "%s", formatTable(append(describeProgress(status, peers),
 				fmt.Sprintf("round\t%d of era %d", status.Round, status.Era), fmt.Sprintf("earliest\theight %d", status.EarliestHeight),
 				fmt.Sprintf("pending\t%d transfers", status.PendingCount), "role\t"+role, "public key\t"+status.PublicKey.String(),
 				"chain id\t"+status.ChainID.String(), "version\t"+status.Version)))
@@ -117,6 +136,7 @@ type peerOutput struct {
 	IsValidator    bool                  `json:"is_validator"`
 	ValidatorIndex client.ValidatorIndex `json:"validator_index"`
 	Weight         client.Weight         `json:"weight"`
+	Name           string                `json:"name"`
 	Address        string                `json:"address"`
 	IsConnected    bool                  `json:"is_connected"`
 	Direction      string                `json:"direction"`
@@ -129,7 +149,7 @@ type peerOutput struct {
 }
 
 func formatPeer(peer client.Peer) string {
-	index, weight, link, round := "observer", "-", "down", "-"
+	index, weight, link, round := "-", "-", "down", "-"
 	if peer.IsValidator {
 		index, weight = fmt.Sprint(peer.ValidatorIndex), fmt.Sprint(peer.Weight)
 	}
@@ -145,7 +165,7 @@ func formatPeer(peer client.Peer) string {
 	} else if peer.IsEquivocator {
 		problem = strings.TrimSuffix("equivocator; "+problem, "; ")
 	}
-	return strings.Join([]string{index, peer.PublicKey.String()[:12], weight, cmp.Or(peer.Address, "-"), link, round, cmp.Or(problem, "-")}, "\t")
+	return strings.Join([]string{index, cmp.Or(peer.Name, "(observer)"), peer.PublicKey.String()[:12], weight, cmp.Or(peer.Address, "-"), link, round, cmp.Or(problem, "-")}, "\t")
 }
 
 func newPeersCommand() *cobra.Command {
@@ -156,7 +176,7 @@ func newPeersCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			rows := []string{"VALIDATOR\tKEY\tWEIGHT\tADDRESS\tLINK\tLAST ROUND\tPROBLEM"}
+			rows := []string{"INDEX\tNAME\tKEY\tWEIGHT\tADDRESS\tLINK\tLAST ROUND\tPROBLEM"}
 			for _, peer := range peers {
 				rows = append(rows, formatPeer(peer))
 				if err := current.print(peerOutput(peer), ""); err != nil {
@@ -170,7 +190,7 @@ func newPeersCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return current.print(nil, "%s\n%s", formatTable(describeProgress(status)), formatTable(rows))
+			return current.print(nil, "%s\n%s", formatTable(describeProgress(status, peers)), formatTable(rows))
 		})
 	}
 	return command

@@ -188,6 +188,7 @@ func (n *node) ListPeers() []api.Peer {
 		if stats.IsValidator {
 			view := &views[stats.ID]
 			peer.ValidatorIndex, peer.Weight = chain.ValidatorIndex(stats.ID), n.home.Network.Validators.Weights[stats.ID]
+			peer.Name = n.home.Genesis.Validators[stats.ID].Name
 			peer.IsBanned, peer.IsEquivocator = view.IsBanned, view.IsEquivocator
 			if view.HasUnit {
 				peer.LastRound = int64(view.LastRound)

@@ -198,7 +198,7 @@ func (c *Chain) GetStatus() api.NodeStatus {
 
 // ListPeers implements api.Backend.
 func (c *Chain) ListPeers() []api.Peer {
-	return []api.Peer{{PublicKey: c.Network.Validators.Keys[3], IsValidator: true, ValidatorIndex: 3, Weight: 1, Problem: "outbound: connection refused", LastRound: -1}}
+	return []api.Peer{{PublicKey: c.Network.Validators.Keys[3], IsValidator: true, ValidatorIndex: 3, Weight: 1, Name: "v3", Problem: "outbound: connection refused", LastRound: -1}}
 }
 
 // ListEvidence implements api.Backend.

@@ -54,7 +54,7 @@ func DecodeStatus(message *bulrushv1.GetStatusResponse) (api.NodeStatus, error) 
 func EncodePeer(peer *api.Peer) *bulrushv1.Peer {
 	return &bulrushv1.Peer{
 		PublicKey: peer.PublicKey.String(), IsValidator: peer.IsValidator, ValidatorIndex: uint32(peer.ValidatorIndex), Weight: uint64(peer.Weight),
-		Address: peer.Address, IsConnected: peer.IsConnected, Direction: peer.Direction, Problem: peer.Problem, LastRound: peer.LastRound,
+		Name: peer.Name, Address: peer.Address, IsConnected: peer.IsConnected, Direction: peer.Direction, Problem: peer.Problem, LastRound: peer.LastRound,
 		IsBanned: peer.IsBanned, IsEquivocator: peer.IsEquivocator, SentBytes: peer.SentBytes, ReceivedBytes: peer.ReceivedBytes,
 	}
 }
@@ -63,7 +63,7 @@ func EncodePeer(peer *api.Peer) *bulrushv1.Peer {
 func DecodePeer(message *bulrushv1.Peer) (api.Peer, error) {
 	peer := api.Peer{
 		IsValidator: message.GetIsValidator(), ValidatorIndex: chain.ValidatorIndex(message.GetValidatorIndex()), Weight: chain.Weight(message.GetWeight()),
-		Address: message.GetAddress(), IsConnected: message.GetIsConnected(), Direction: message.GetDirection(), Problem: message.GetProblem(),
+		Name: message.GetName(), Address: message.GetAddress(), IsConnected: message.GetIsConnected(), Direction: message.GetDirection(), Problem: message.GetProblem(),
 		LastRound: message.GetLastRound(), IsBanned: message.GetIsBanned(), IsEquivocator: message.GetIsEquivocator(),
 		SentBytes: message.GetSentBytes(), ReceivedBytes: message.GetReceivedBytes(),
 	}

@@ -2243,6 +2243,8 @@ type Peer struct {
 	IsEquivocator bool   `protobuf:"varint,11,opt,name=is_equivocator,json=isEquivocator,proto3" json:"is_equivocator,omitempty"`
 	SentBytes     uint64 `protobuf:"varint,12,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	ReceivedBytes uint64 `protobuf:"varint,13,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	// A validator's name in the genesis file.
+	Name          string `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2366,6 +2368,13 @@ func (x *Peer) GetReceivedBytes() uint64 {
 		return x.ReceivedBytes
 	}
 	return 0
+}
+
+func (x *Peer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type ListPeersResponse struct {
@@ -2915,7 +2924,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\ftotal_weight\x18\x12 \x01(\x04R\vtotalWeight\x12-\n" +
 	"\x12missing_validators\x18\x13 \x03(\rR\x11missingValidators\x126\n" +
 	"\bcatch_up\x18\x14 \x01(\v2\x1b.bulrush.v1.CatchUpProgressR\acatchUp\"\x12\n" +
-	"\x10ListPeersRequest\"\xa7\x03\n" +
+	"\x10ListPeersRequest\"\xbb\x03\n" +
 	"\x04Peer\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x12!\n" +
@@ -2933,7 +2942,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x0eis_equivocator\x18\v \x01(\bR\risEquivocator\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\f \x01(\x04R\tsentBytes\x12%\n" +
-	"\x0ereceived_bytes\x18\r \x01(\x04R\rreceivedBytes\";\n" +
+	"\x0ereceived_bytes\x18\r \x01(\x04R\rreceivedBytes\x12\x12\n" +
+	"\x04name\x18\x0e \x01(\tR\x04name\";\n" +
 	"\x11ListPeersResponse\x12&\n" +
 	"\x05peers\x18\x01 \x03(\v2\x10.bulrush.v1.PeerR\x05peers\"\x15\n" +
 	"\x13ListEvidenceRequest\"{\n" +
