@@ -224,3 +224,14 @@ func TestConflictBelowNetworkThreshold(t *testing.T) {
 		}
 	}
 }
+
+func TestTipIsEndorsedOnlyWithEvidence(t *testing.T) {
+	s, _, first, second := newForkScript(t, true)
+	request := &wire.TipRequest{Set: wire.TipSet{Signer: 1, Tips: []wire.Tip{{Equivocator: equivocator, UnitID: first.Header.ID}}}}
+	if containsKind(s.deliverMessage(1, request), wire.KindEndorsement) {
+		t.Fatal("a tip was endorsed without evidence against its validator")
+	}
+	if s.deliverUnits(first, second); !containsKind(s.deliverMessage(1, request), wire.KindEndorsement) {
+		t.Fatal("a tip was not endorsed although the core holds the evidence")
+	}
+}

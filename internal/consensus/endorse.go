@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -15,9 +16,11 @@ const maxCollectionInterval = 4 * time.Second
 // collection is a request for a quorum's endorsements, repeated until it is answered.
 type collection struct {
 	*admission.Collector
-	request  []byte
-	repeatAt time.Duration
-	interval time.Duration
+	request []byte
+	// fullRequest, if set, replaces request after it was sent once.
+	fullRequest []byte
+	repeatAt    time.Duration
+	interval    time.Duration
 }
 
 type endorsementState struct {
@@ -47,7 +50,7 @@ func (c *Core) signEndorsement(digest chain.Hash) chain.Signature {
 }
 
 func (c *Core) startCollection(digest chain.Hash, request wire.Message) *collection {
-	started := &collection{admission.NewCollector(c.validators, digest), c.encode(request), c.now, c.getTimeout()}
+	started := &collection{Collector: admission.NewCollector(c.validators, digest), request: c.encode(request), repeatAt: c.now, interval: c.getTimeout()}
 	started.Add(c.config.Self, c.signEndorsement(digest))
 	return started
 }
@@ -58,7 +61,13 @@ func (c *Core) startTipCollection() {
 	}
 	if request := c.forks.BuildTipRequest(c.config.Self); request != nil {
 		c.config.Counters.TipCollections++
+		// Evidence is 16 times the size of a tip, so the first request omits what the base shows the peers to hold.
+		fullRequest := c.encode(request)
+		request.Evidence = slices.DeleteFunc(request.Evidence, func(evidence *chain.Evidence) bool {
+			return c.base != nil && c.base.Panorama.Entries[evidence.GetValidator()] == dag.Faulty
+		})
 		c.tipSet, c.tipCollection = request.Set, c.startCollection(request.Set.ComputeDigest(c.config.Start.ID), request)
+		c.tipCollection.fullRequest = fullRequest
 	}
 }
 
@@ -113,6 +122,9 @@ func (c *Core) repeatRequest(active *collection) {
 			c.send(peer, active.request)
 		}
 	}
+	if active.fullRequest != nil {
+		active.request = active.fullRequest
+	}
 	active.repeatAt, active.interval = c.now+active.interval, min(2*active.interval, maxCollectionInterval)
 	c.hasReached(active.repeatAt)
 }
@@ -130,7 +142,8 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 	for _, evidence := range request.Evidence {
 		c.addSuspect(evidence)
 	}
-	if !c.chargeEndorsement(peer) {
+	lacksEvidence := slices.ContainsFunc(request.Set.Tips, func(tip wire.Tip) bool { return !c.isExposed(tip.Equivocator) })
+	if lacksEvidence || !c.chargeEndorsement(peer) {
 		return
 	}
 	isEndorsed, isNew := c.endorser.Endorse(&request.Set)

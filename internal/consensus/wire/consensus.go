@@ -108,7 +108,7 @@ func (m *UnitResponse) readBody(reader *codec.Reader, network *chain.Network, er
 	m.Batch, m.IsComplete = ReadBatch(reader, network, era), reader.ReadBool()
 }
 
-// TipRequest asks for an endorsement of the sender's own tips. It has evidence against each equivocator.
+// TipRequest asks for an endorsement of the sender's own tips. It has the evidence that the receiver may lack.
 type TipRequest struct {
 	Set      TipSet
 	Evidence []*chain.Evidence
@@ -123,11 +123,6 @@ func (m *TipRequest) appendBody(buffer []byte) []byte {
 
 func (m *TipRequest) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
 	m.Set, m.Evidence = ReadTipSet(reader, network.Validators), ReadEvidenceList(reader, network)
-	for index, tip := range m.Set.Tips {
-		if index >= len(m.Evidence) || m.Evidence[index].GetValidator() != tip.Equivocator {
-			reader.Failf("tip for validator %d has no evidence", tip.Equivocator)
-		}
-	}
 }
 
 // WindowRequest asks the receiver to sign a window certificate for the sender's own unit.
