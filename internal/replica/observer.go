@@ -60,9 +60,12 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 		}
 	}
 	r.raiseCertified(certificate)
-	if era := r.getStoreEra(); hasNewEvidence || era != r.era {
+	if era := r.getStoreEra(); hasNewEvidence || era != r.era || r.log == nil {
 		r.era = era
 		r.rewriteLog()
+	} else {
+		// The store keeps only some certificates, so the log must hold the heights that a restart reports again.
+		r.syncLog()
 	}
 	r.certificate, r.certifiedAt, r.syncedHeights = certificate, r.now, r.finalHeights
 	r.newCertificates = append(r.newCertificates, certificate)
