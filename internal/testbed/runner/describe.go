@@ -13,9 +13,9 @@ import (
 func WritePlan(output io.Writer, plan *scenario.Plan) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%s: %d hosts, warm-up %v, duration %v, drain %v\n\nHOSTS\tROLE\tSITE\tNODES\n", plan.Name, len(plan.HostList), plan.WarmUp, plan.Duration, plan.Drain)
-	for first, last := 0, 0; first < len(plan.HostList); first = last {
-		share, nodeCount := plan.HostList[first], 0
-		for last = first; last < len(plan.HostList) && plan.HostList[last].Role == share.Role && plan.HostList[last].Site == share.Site; last++ {
+	for last := 0; last < len(plan.HostList); {
+		first, share, nodeCount := last, plan.HostList[last], 0
+		for ; last < len(plan.HostList) && plan.HostList[last].Role == share.Role && plan.HostList[last].Site == share.Site; last++ {
 			nodeCount += len(plan.HostList[last].Nodes)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\n", formatRange(first, last-1), share.Role, share.Site, nodeCount)

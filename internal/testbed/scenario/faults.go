@@ -149,7 +149,8 @@ func (p *Plan) schedulePartition(interval Interval, random *rand.Rand) error {
 		p.Partitions = append(p.Partitions, Partition{Interval: interval, Sides: sides})
 		return nil
 	}
-	for start := fault.At; start < fault.At+fault.Duration; start += fault.Period {
+	// Scaling rounds Period down, which must not add a last occurrence that is too short to take effect.
+	for start := fault.At; start+fault.Period/4 < fault.At+fault.Duration; start += fault.Period {
 		interval.Start, interval.End = start, min(start+fault.Period/2, fault.At+fault.Duration)
 		p.Partitions = append(p.Partitions, Partition{Interval: interval, Sides: sides})
 	}

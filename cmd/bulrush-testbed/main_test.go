@@ -1,0 +1,249 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/devnet"
+	"github.com/bulrush-network/bulrush/internal/testbed/record"
+	"github.com/bulrush-network/bulrush/internal/testbed/report"
+)
+
+// nodeExecutable is the bulrush that TestMain builds.
+var nodeExecutable string
+
+// TestMain makes the test executable act as bulrush-testbed if it is given a command.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		main()
+		return
+	}
+	directory, err := os.MkdirTemp("", "bulrush-testbed-test")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(directory)
+	nodeExecutable = filepath.Join(directory, "bulrush")
+	if output, err := exec.Command("go", "build", "-o", nodeExecutable, "../bulrush").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build bulrush: %v\n%s", err, output))
+	}
+	m.Run()
+}
+
+// fixture is a directory with one scenario file.
+type fixture struct {
+	*testing.T
+	directory string
+}
+
+const commonScenarioText = `
+warm_up: 0s
+accounts: {count: 1000, skew: 1}
+load: {rate: 50}
+readers: [{threshold: 33, count: 1}]
+`
+
+func newFixture(t *testing.T, scenarioText string) fixture {
+	t.Parallel()
+	f := fixture{t, t.TempDir()}
+	if err := os.WriteFile(filepath.Join(f.directory, "test.yaml"), []byte(commonScenarioText+scenarioText), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func (f fixture) buildCommand(arguments ...string) *exec.Cmd {
+	executable, err := os.Executable()
+	if err != nil {
+		f.Fatal(err)
+	}
+	command := exec.CommandContext(f.Context(), executable, arguments...)
+	command.Dir, command.Env = f.directory, append(os.Environ(), "XDG_CACHE_HOME="+f.directory, "GOMAXPROCS=2")
+	return command
+}
+
+// buildRunCommand lengthens the rounds, which saves CPU time.
+func (f fixture) buildRunCommand(arguments ...string) *exec.Cmd {
+	return f.buildCommand(append([]string{"run", "test.yaml", "--out", "out", "--bulrush", nodeExecutable, "--set", "consensus.min_round=75ms"}, arguments...)...)
+}
+
+// requireSuccess runs a command that writes a report, and returns that report. It
+// accepts only the violations that say that this machine was too busy to keep the schedule.
+func (f fixture) requireSuccess(command *exec.Cmd) (result report.Report) {
+	output, commandError := command.CombinedOutput()
+	encoded, err := os.ReadFile(filepath.Join(f.directory, "out", "report.json"))
+	if err == nil {
+		err = json.Unmarshal(encoded, &result)
+	}
+	isBroken := slices.ContainsFunc(result.Violations, func(violation report.Violation) bool { return !strings.HasSuffix(violation.Rule, "_behind_schedule") })
+	if err != nil || isBroken || (commandError != nil) != (len(result.Violations) > 0) || result.Final == 0 || result.Final != result.Offered {
+		f.Fatalf("%v: %v; read the report: %v\n%s", command.Args[1:], commandError, err, output)
+	}
+	return result
+}
+
+// countFaults returns the number of recorded starts of each fault kind.
+func (f fixture) countFaults() map[string]int {
+	hosts, err := record.LoadAll(filepath.Join(f.directory, "out"))
+	if err != nil {
+		f.Fatal(err)
+	}
+	countByKind := map[string]int{}
+	for _, host := range hosts {
+		for _, event := range host.Events {
+			if event.Kind == record.EventFaultStart {
+				countByKind[string(event.Fault)]++
+			}
+		}
+	}
+	return countByKind
+}
+
+func TestRunAppliesEveryLocalFault(t *testing.T) {
+	f := newFixture(t, `
+duration: 14s
+drain: 2m
+parameters: {era_rounds: 16, snapshot_interval: 16}
+groups: [{name: honest, count: 2}, {name: slow, count: 1}, {name: faulty, count: 1}]
+faults:
+  - {kind: slow_link, group: slow, link: {delay: 5ms}}
+  - {kind: pause, group: faulty, at: 500ms, duration: 500ms}
+  - {kind: restart, group: faulty, at: 1500ms, duration: 200ms}
+  - {kind: partition, sides: [50, 50], at: 3s, duration: 3s}
+  - {kind: restore_disk, group: faulty, backup_at: 7s, at: 10s, duration: 200ms}
+  - {kind: wipe, group: faulty, at: 13s, duration: 200ms}
+`)
+	f.requireSuccess(f.buildRunCommand())
+	if counts, expected := fmt.Sprint(f.countFaults()), "map[partition:1 pause:1 restart:1 restore_disk:1 slow_link:1 wipe:1]"; counts != expected {
+		t.Errorf("the faults that took effect are %s, expected %s", counts, expected)
+	}
+	if _, err := os.Stat(filepath.Join(f.directory, "out", "testbed-data-000")); err == nil {
+		t.Error("the homes were not deleted")
+	}
+}
+
+func TestRunWithAttackers(t *testing.T) {
+	f := newFixture(t, `
+duration: 8s
+drain: 2m
+groups:
+  - {name: honest, count: 5}
+  - {name: bomber, count: 1, behaviors: [fork_bomb], options: {forks_per_round: 20, round_ms: 1000}}
+  - {name: liar, count: 1, behaviors: [false_finality, connection_flood], options: {connections_per_second: 20}}
+`)
+	if result := f.requireSuccess(f.buildRunCommand()); result.ForksSent == 0 {
+		t.Error("the report has no sent forks")
+	}
+	hosts, err := record.LoadAll(filepath.Join(f.directory, "out"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, totals := range hosts[0].Attacks {
+		for behavior, count := range totals.Counters {
+			if count == 0 {
+				t.Errorf("the behavior %s of node %d had no effect", behavior, totals.Node)
+			}
+		}
+	}
+}
+
+func TestHostsResumeAfterAnExternalPowerLoss(t *testing.T) {
+	f := newFixture(t, `
+duration: 8s
+drain: 20s
+hosts: {validators_per_host: 2}
+groups: [{name: honest, count: 4}]
+faults: [{kind: power_loss, percent: 100, at: 1s, duration: 7s, external: true}]
+`)
+	const hostCount, clientHost = 4, 2
+	basePort, err := devnet.FindFreePorts(20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	startTime := time.Now().Add(8 * time.Second).Unix()
+	startHost := func(index int) *exec.Cmd {
+		command := f.buildRunCommand("--hosts", "127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1", "--host-index", strconv.Itoa(index),
+			"--start-time", strconv.FormatInt(startTime, 10), "--base-port", strconv.Itoa(basePort))
+		command.Stdout, command.Stderr = t.Output(), t.Output()
+		if err := command.Start(); err != nil {
+			t.Fatal(err)
+		}
+		return command
+	}
+	var commands [hostCount]*exec.Cmd
+	for index := range commands {
+		commands[index] = startHost(index)
+	}
+	time.Sleep(time.Until(time.Unix(startTime+2, 0)))
+	for index, command := range commands {
+		if index != clientHost {
+			// The nodes stop because their standard input closes.
+			_, _ = command.Process.Signal(syscall.SIGKILL), command.Wait()
+		}
+	}
+	time.Sleep(time.Until(time.Unix(startTime+8, 0)))
+	for index := range commands {
+		if index != clientHost {
+			commands[index] = startHost(index)
+		}
+	}
+	for index, command := range commands {
+		if err := command.Wait(); err != nil {
+			t.Errorf("host %d: %v", index, err)
+		}
+	}
+	f.requireSuccess(f.buildCommand("check", "out"))
+	if count := f.countFaults()["power_loss"]; count != 5 {
+		t.Errorf("%d nodes recorded the power loss, expected 5", count)
+	}
+	if output, err := f.buildCommand("check", "out/run.json", "out/host-002-0.record", "--out", "partial").CombinedOutput(); err == nil || !strings.Contains(string(output), "missing_record") {
+		t.Errorf("check of one host's record: error %v and output %q, expected a failure with missing_record", err, output)
+	}
+}
+
+func TestCommandsRejectBadInput(t *testing.T) {
+	f := newFixture(t, "duration: 5s\ngroups: [{name: honest, count: 4}]")
+	const hostFlags = "--hosts 127.0.0.1,127.0.0.1,127.0.0.1 --start-time 1 --host-index "
+	for flags, expected := range map[string]string{
+		"--validators 0":          "--validators is 0",
+		"--rate -5":               "--rate is -5",
+		"--set consensus.speed=3": `unknown key "consensus.speed"`,
+		"--set speed":             "expected section.key=value",
+		"--profile 9":             "--profile is 9",
+		"--bulrush ./missing":     "find the node's executable",
+		"--bulrush /bin/false":    "exited during start-up",
+		"--hosts 127.0.0.1":       "host-index",
+		hostFlags + "3":           "--host-index is 3",
+		hostFlags + "0":           "--start-time is 1",
+		"--hosts 127.0.0.1 --start-time 1 --host-index 0": "--hosts lists 1 hosts, expected 3",
+	} {
+		if output, err := f.buildRunCommand(strings.Fields(flags)...).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
+			t.Errorf("run %s: error %v and output %q, expected a failure with %q", flags, err, output, expected)
+		}
+	}
+}
+
+func TestPlanListsHostsAndExternalFaults(t *testing.T) {
+	f := newFixture(t, `
+duration: 1m
+groups: [{name: honest, count: 20}]
+faults:
+  - {kind: partition, sides: [75, 25], at: 10s, duration: 5s, external: true}
+  - {kind: power_loss, percent: 100, at: 30s, duration: 5s, external: true}
+`)
+	output, err := f.buildCommand("plan", "test.yaml").CombinedOutput()
+	for _, expected := range []string{"0-3 validator main 20", "4 client", "10 to 15 partition of hosts 0-2,5 | 3", "30 to 35 power_loss of hosts 0-3,5,"} {
+		if err != nil || !strings.Contains(strings.Join(strings.Fields(string(output)), " "), expected) {
+			t.Errorf("plan: error %v and output\n%s\nexpected %q", err, output, expected)
+		}
+	}
+}
