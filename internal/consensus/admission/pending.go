@@ -31,7 +31,6 @@ type Pending struct {
 	// unit is deferred or its citations are ambiguous.
 	Missing dag.MissingError
 
-	size      int
 	isRemoved bool
 }
 
@@ -43,7 +42,11 @@ type chainPosition struct {
 type peerUnits struct {
 	units []*Pending
 	bytes int
+	// shares has the citations of units, which the units of one body in one message share with their block.
+	shares map[*dag.Citations]share
 }
+
+type share struct{ unitCount, bytes int }
 
 // PendingSet holds the pending units of all peers. Citations are not signed, so
 // the copies of one unit from different peers are kept apart.
@@ -84,8 +87,8 @@ func (s *PendingSet) Add(pending *Pending) {
 	if index := slices.IndexFunc(s.GetCopies(header), func(other *Pending) bool { return other.Peer == pending.Peer }); index >= 0 {
 		s.Remove(s.GetCopies(header)[index])
 	}
-	pending.size = estimateSize(pending.Candidate, peer.units)
-	peer.units, peer.bytes = append(peer.units, pending), peer.bytes+pending.size
+	peer.units = append(peer.units, pending)
+	peer.chargeUnit(pending.Candidate, 1)
 	position := chainPosition{header.Creator, header.Sequence}
 	s.byPosition[position] = append(s.byPosition[position], pending)
 	for peer.bytes > MaxPendingBytes {
@@ -95,21 +98,30 @@ func (s *PendingSet) Add(pending *Pending) {
 	}
 }
 
-// estimateSize charges citations unless one of the peer's last few units shares them.
-func estimateSize(candidate *dag.Candidate, earlier []*Pending) int {
-	size := pendingUnitBytes
+// chargeUnit accounts for a unit that enters (1) or leaves (-1) the set. Shared
+// citations are charged once, for as long as any unit refers to them.
+func (p *peerUnits) chargeUnit(candidate *dag.Candidate, delta int) {
+	p.bytes += delta * pendingUnitBytes
 	if candidate.Window != nil {
-		size += len(candidate.Window.Signatures) * 66
+		p.bytes += delta * len(candidate.Window.Signatures) * 66
 	}
-	for _, other := range earlier[max(0, len(earlier)-4):] {
-		if other.Candidate.Citations == candidate.Citations {
-			return size
+	shared := p.shares[candidate.Citations]
+	if shared.unitCount == 0 {
+		shared.bytes = 256 + 4*len(candidate.Citations.Entries) + 34*len(candidate.Citations.IDs)
+		if candidate.Block != nil {
+			shared.bytes += 256 + len(candidate.Block.Evidence)*1024 + len(candidate.Block.NextStandings)*3
 		}
+		p.bytes += shared.bytes
 	}
-	if candidate.Block != nil {
-		size += 256 + len(candidate.Block.Evidence)*1024 + len(candidate.Block.NextStandings)*3
+	if shared.unitCount += delta; shared.unitCount == 0 {
+		p.bytes -= shared.bytes
+		delete(p.shares, candidate.Citations)
+		return
 	}
-	return size + 256 + 4*len(candidate.Citations.Entries) + 34*len(candidate.Citations.IDs)
+	if p.shares == nil {
+		p.shares = map[*dag.Citations]share{}
+	}
+	p.shares[candidate.Citations] = shared
 }
 
 // SetMissing records the dependency that pending waits for; nil means none in particular.
@@ -148,7 +160,8 @@ func (s *PendingSet) Remove(pending *Pending) {
 	pending.isRemoved = true
 	s.SetMissing(pending, nil)
 	peer := &s.peers[pending.Peer]
-	peer.units, peer.bytes = deleteUnit(peer.units, pending), peer.bytes-pending.size
+	peer.units = deleteUnit(peer.units, pending)
+	peer.chargeUnit(pending.Candidate, -1)
 	position := chainPosition{pending.Candidate.Header.Creator, pending.Candidate.Header.Sequence}
 	if copies := deleteUnit(s.byPosition[position], pending); len(copies) != 0 {
 		s.byPosition[position] = copies

@@ -1,0 +1,174 @@
+package admission
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag/dagtest"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+)
+
+func newPending(peer, creator chain.ValidatorIndex, sequence uint32, citations *dag.Citations) *Pending {
+	header := chain.Header{Body: &chain.HeaderBody{Round: chain.Round(sequence)}, Creator: creator, Sequence: sequence}
+	return &Pending{Peer: peer, Candidate: &dag.Candidate{Header: header, Citations: citations}}
+}
+
+func newLargeCitations() *dag.Citations {
+	return &dag.Citations{Entries: make([]dag.Entry, 300), IDs: make([]dag.ExplicitID, 300)}
+}
+
+func TestFullPendingSetDropsOnlyThatPeersHighestUnits(t *testing.T) {
+	set := NewPendingSet(300)
+	other := newPending(2, 1, 5000, newLargeCitations())
+	set.Add(other)
+	for _, sequence := range rand.New(rand.NewPCG(1, 0)).Perm(1000) {
+		set.Add(newPending(1, 1, uint32(sequence), newLargeCitations()))
+	}
+	kept := set.GetUnits(1)
+	if bytes := set.GetBytes(1); bytes > MaxPendingBytes || bytes < MaxPendingBytes*9/10 || other.IsRemoved() {
+		t.Fatalf("peer is charged %d bytes, expected nearly %d and no effect on another peer", bytes, MaxPendingBytes)
+	}
+	for _, pending := range kept {
+		if sequence := pending.Candidate.Header.Sequence; int(sequence) >= len(kept) {
+			t.Fatalf("sequence %d is among the %d kept units", sequence, len(kept))
+		}
+	}
+}
+
+func TestSharedCitationsStayChargedUntilTheirLastUnitLeaves(t *testing.T) {
+	set := NewPendingSet(300)
+	for sequence := range uint32(500) {
+		shared := newLargeCitations()
+		first := newPending(1, 1, sequence, shared)
+		set.Add(first)
+		set.Add(newPending(1, 2, sequence, shared))
+		set.Remove(first)
+	}
+	const citationBytes = 300 * (4 + 34)
+	if count := len(set.GetUnits(1)); count == 0 || count*citationBytes > MaxPendingBytes {
+		t.Fatalf("%d units retain %d bytes of citations, and the budget is %d", count, count*citationBytes, MaxPendingBytes)
+	}
+	if set.RemoveMatching(func(*Pending) bool { return true }); set.GetBytes(1) != 0 || !set.IsEmpty() {
+		t.Fatalf("%d bytes are charged after all units left", set.GetBytes(1))
+	}
+}
+
+func TestBundleOfAWholeRoundFitsThePendingBudget(t *testing.T) {
+	set, shared := NewPendingSet(300), newLargeCitations()
+	for creator := range chain.ValidatorIndex(300) {
+		set.Add(newPending(1, creator, 7, shared))
+	}
+	if count := len(set.GetUnits(1)); count != 300 {
+		t.Fatalf("%d of 300 units were kept", count)
+	}
+}
+
+func TestCopiesAreKeptPerPeerAndWokenByTheirDependency(t *testing.T) {
+	set := NewPendingSet(4)
+	replaced, current, other := newPending(1, 3, 7, new(dag.Citations)), newPending(1, 3, 7, new(dag.Citations)), newPending(2, 3, 7, new(dag.Citations))
+	for _, pending := range []*Pending{replaced, current, other} {
+		set.Add(pending)
+		set.SetMissing(pending, &dag.MissingError{Validator: 0, Entry: 5})
+	}
+	set.SetMissing(other, &dag.MissingError{Validator: 0, Entry: dag.Faulty})
+	if copies := set.GetCopies(&current.Candidate.Header); !slices.Equal(copies, []*Pending{current, other}) {
+		t.Fatalf("copies are %v, expected the latest of each peer", copies)
+	}
+	for entry, expected := range map[dag.Entry][]*Pending{4: nil, 5: {current}, dag.Faulty: {other}} {
+		if ready := set.TakeWaiters(nil, 0, entry); !slices.Equal(ready, expected) || len(set.TakeWaiters(nil, 0, entry)) != 0 {
+			t.Errorf("entry %d woke %v, expected %v once", entry, ready, expected)
+		}
+	}
+}
+
+func TestEndorserSignsOneTipPerSignerAndEquivocator(t *testing.T) {
+	endorser := NewEndorser()
+	newTip := func(equivocator chain.ValidatorIndex, id byte) wire.Tip {
+		return wire.Tip{Equivocator: equivocator, UnitID: chain.Hash{id}}
+	}
+	for index, step := range []struct {
+		set               wire.TipSet
+		isEndorsed, isNew bool
+	}{
+		{wire.TipSet{Signer: 0, Tips: []wire.Tip{newTip(3, 1)}}, true, true},
+		{wire.TipSet{Signer: 0, Tips: []wire.Tip{newTip(3, 1)}}, true, false},
+		{wire.TipSet{Signer: 0, Tips: []wire.Tip{newTip(2, 1), newTip(3, 2)}}, false, false},
+		{wire.TipSet{Signer: 0, Tips: []wire.Tip{newTip(2, 2), newTip(3, 1)}}, true, true},
+		{wire.TipSet{Signer: 1, Tips: []wire.Tip{newTip(3, 2)}}, true, true},
+	} {
+		if isEndorsed, isNew := endorser.Endorse(&step.set); isEndorsed != step.isEndorsed || isNew != step.isNew {
+			t.Errorf("step %d: endorsed %t and new %t, expected %t and %t", index, isEndorsed, isNew, step.isEndorsed, step.isNew)
+		}
+	}
+}
+
+func TestCollectorCountsEachSignerOnceAndStopsAtAQuorum(t *testing.T) {
+	collector := NewCollector(chaintest.Network.Validators, chain.Hash{})
+	for _, signer := range []chain.ValidatorIndex{3, 3, 1, 1} {
+		if collector.Add(signer, chain.Signature{}); collector.GetQuorum() != nil {
+			t.Fatal("weight of at most 6 of 10 is a quorum")
+		}
+	}
+	collector.Add(0, chain.Signature{})
+	collector.Add(2, chain.Signature{})
+	if quorum := collector.GetQuorum(); !slices.Equal(quorum, chain.QuorumSignatures{{Signer: 0}, {Signer: 1}, {Signer: 3}}) {
+		t.Fatalf("quorum is %v, expected signers 0, 1 and 3", quorum)
+	}
+}
+
+func TestProofAdmitsExactlyTheChainUpToTheEndorsedTip(t *testing.T) {
+	builder := dagtest.NewBuilder(t, 1, 1, 1, 1)
+	for round := range chain.Round(3) {
+		builder.AddRound(round, 0, 1, 2, 3)
+	}
+	forks, ownChain := NewForks(builder.Graph), slices.Clone(builder.Graph.GetChain(3))
+	if !forks.Record(chaintest.NewEvidence(3)) || !builder.Graph.IsFaulty(3) {
+		t.Fatal("first evidence was not recorded")
+	}
+	// Neither a later unit nor replayed evidence moves the tip.
+	later := builder.AddRound(3, 0, 1, 2, 3)[3]
+	request := forks.BuildTipRequest(0)
+	if forks.Record(chaintest.NewEvidence(3)) || !slices.Equal(request.Set.Tips, []wire.Tip{{Equivocator: 3, UnitID: ownChain[2].ID}}) {
+		t.Fatalf("tips are %v, expected the last unit before the evidence", request.Set.Tips)
+	}
+	forks.SetOwnEndorsements(request.Set, nil)
+	proofs := BuildProofs(ownChain[1:2], func(*dag.Unit) *Grant { return forks.GetOwnGrant(3) })
+	receiver, grants := NewForks(dagtest.NewBuilder(t, 1, 1, 1, 1).Graph), Grants{}
+	chaintest.RequireNoError(t, receiver.AddProof(grants, proofs[0]))
+	if len(grants) != 2 || grants[ownChain[1].ID] == nil || grants[ownChain[2].ID] == nil || forks.BuildTipRequest(0) != nil {
+		t.Fatalf("proof admits %d units, expected sequences 1 and 2", len(grants))
+	}
+	for description, modify := range map[string]func(*wire.Branch){
+		"branch beyond the tip": func(b *wire.Branch) { b.BodyHashes = append(slices.Clip(b.BodyHashes), later.Body.Hash) },
+		"branch below the tip":  func(b *wire.Branch) { b.BodyHashes = b.BodyHashes[:1] },
+		"fork under the tip":    func(b *wire.Branch) { b.BodyHashes = []chain.Hash{{1}, b.BodyHashes[1]} },
+		"another equivocator":   func(b *wire.Branch) { b.Equivocator = 2 },
+	} {
+		forged := &wire.TipProof{Set: request.Set, Branches: slices.Clone(proofs[0].Branches)}
+		modify(&forged.Branches[0])
+		if clear(grants); !errors.Is(receiver.AddProof(grants, forged), chain.ErrInvalid) || len(grants) != 0 {
+			t.Errorf("%s: proof was not refused, or admits %d units", description, len(grants))
+		}
+	}
+}
+
+func TestBudgetLimitsOnePeersRateOnly(t *testing.T) {
+	budgets, servedBytes := NewBudgets(1000), 0
+	const duration, answerSize = 100 * time.Second, 20 << 10
+	for now := time.Duration(0); now < duration; now += time.Millisecond {
+		if !budgets.IsExhausted(now, 1) {
+			budgets.Charge(now, 1, answerSize)
+			servedBytes += answerSize + RequestCost
+		}
+	}
+	expected := minServedBytesPerSecond * int((duration + servedBurst).Seconds())
+	if servedBytes < expected || servedBytes > expected+answerSize+RequestCost || budgets.GetUsage(duration, 2) != 0 {
+		t.Fatalf("served %d bytes, expected %d and no charge to another peer", servedBytes, expected)
+	}
+}
