@@ -77,7 +77,10 @@ func (d *DAG) Add(candidate *Candidate) (*Unit, error) {
 		if !d.IsBackedByCertificate(candidate.Window, unit.PreviousUnit) {
 			return nil, newRuleError("V5", "no quorum backs validator %d within the window below sequence %d", unit.Creator, unit.Sequence)
 		}
-		d.windows[unit] = candidate.Window
+		// Sharing the previous unit's certificate stores one per window instead of one per unit.
+		if d.windows[unit] = d.windows[unit.PreviousUnit]; !d.IsBackedByCertificate(d.windows[unit], unit.PreviousUnit) {
+			d.windows[unit] = candidate.Window
+		}
 	}
 	d.bodies[unit.Body.Hash] = checked
 	d.blocks[unit.Vote.ID] = unit.Vote
