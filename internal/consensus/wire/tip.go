@@ -7,8 +7,10 @@ import (
 	"github.com/bulrush-network/bulrush/internal/codec"
 )
 
-// maxTipLinks limits the chain between an admitted unit and its tip.
-const maxTipLinks = 1 << 14
+// getMaxTipLinks limits the chain between an admitted unit and its tip: two
+// units per round, in an era that overruns by 256 rounds. A hostile signer can
+// invent the links, and a node keeps, logs and relays them with the unit.
+func getMaxTipLinks(network *chain.Network) int { return 2 * (int(network.Parameters.EraRounds) + 256) }
 
 // Tip names the last unit of Equivocator that a validator accepted before it held evidence.
 type Tip struct {
@@ -96,7 +98,7 @@ func readTipProof(reader *codec.Reader, network *chain.Network) *TipProof {
 	for range reader.ReadCount(len(proof.Set.Tips), 2*len(chain.Hash{})) {
 		branch := Branch{
 			Equivocator: validators.ReadIndex(reader), FirstSequence: uint32(reader.ReadUvarint(chain.MaxSequence)),
-			Previous: chain.ReadHash(reader), BodyHashes: readHashes(reader, maxTipLinks),
+			Previous: chain.ReadHash(reader), BodyHashes: readHashes(reader, getMaxTipLinks(network)),
 		}
 		if len(branch.BodyHashes) == 0 {
 			reader.Failf("branch of validator %d is empty", branch.Equivocator)
