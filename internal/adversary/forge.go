@@ -13,9 +13,11 @@ type view struct {
 	ids     []*chain.Hash
 }
 
+func newView(count int) view { return view{make([]dag.Entry, count), make([]*chain.Hash, count)} }
+
 // copyView returns the citations of panorama, in graph.
 func copyView(graph *dag.DAG, panorama *dag.Panorama) view {
-	copied := view{make([]dag.Entry, len(panorama.Entries)), make([]*chain.Hash, len(panorama.Entries))}
+	copied := newView(len(panorama.Entries))
 	for index, entry := range panorama.Entries {
 		copied.entries[index] = entry
 		if unit := graph.GetCited(panorama, chain.ValidatorIndex(index)); unit != nil {

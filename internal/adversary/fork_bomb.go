@@ -3,6 +3,7 @@ package adversary
 import (
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
@@ -12,19 +13,12 @@ import (
 type forkBomb struct {
 	passive
 	*Attacker
-	nextAt   time.Duration
-	original *dag.Candidate
+	nextAt time.Duration
 }
 
 func newForkBomb(attacker *Attacker) attack { return &forkBomb{Attacker: attacker} }
 
 func (b *forkBomb) advance() {
-	if latest := b.getDAG().GetLatest(b.config.Index); latest != nil {
-		b.original = b.getCandidate(latest)
-	}
-	if b.original == nil {
-		return
-	}
 	if b.nextAt == 0 {
 		b.nextAt = b.now
 	}
@@ -36,11 +30,28 @@ func (b *forkBomb) advance() {
 	b.config.Stats.ForksScheduled.Add(uint64(dueCount) * uint64(b.config.ForksPerRound))
 	b.nextAt += dueCount * b.config.RoundInterval
 	b.hasReached(b.nextAt)
-	targets := b.listTargets()
+	targets, original := b.listTargets(), b.getLatestCandidate()
 	first := b.random.IntN(len(targets))
 	for index := range int(min(dueCount, 4)) * b.config.ForksPerRound {
-		b.sendFork(targets[(first+index)%len(targets)], b.forkUnit(b.original))
+		b.sendFork(targets[(first+index)%len(targets)], b.forkUnit(original))
 	}
+}
+
+// getLatestCandidate returns the replica's latest unit, or a first unit of the era if it has signed none.
+func (b *forkBomb) getLatestCandidate() *dag.Candidate {
+	graph := b.getDAG()
+	if latest := graph.GetLatest(b.config.Index); latest != nil {
+		return b.getCandidate(latest)
+	}
+	start, citations := graph.Start, newView(graph.Validators.Len())
+	for index, standing := range start.Standings {
+		if standing.Banned && index != int(b.config.Index) {
+			citations.markFaulty(chain.ValidatorIndex(index))
+		}
+	}
+	return b.forgeUnit(b.config.Index, citations, chain.HeaderBody{
+		Era: start.Era, EraID: start.ID, Phase: chain.PhaseConfirmation, Vote: graph.Genesis.ID, Finalized: graph.Genesis.ID,
+	})
 }
 
 func (a *Attacker) sendFork(peer transport.PeerID, units ...*dag.Candidate) {

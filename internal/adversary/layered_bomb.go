@@ -120,7 +120,7 @@ func (b *layeredBomb) chooseTemplate(graph *dag.DAG) bool {
 // buildUnit returns a new unit of creator with about size forks in its downset.
 func (b *layeredBomb) buildUnit(layer int, creator chain.ValidatorIndex, size int) *dag.Candidate {
 	count := b.graph.Validators.Len()
-	citations, body := view{make([]dag.Entry, count), make([]*chain.Hash, count)}, b.template
+	citations, body := newView(count), b.template
 	for index := range count {
 		if validator := chain.ValidatorIndex(index); b.graph.IsFaulty(validator) {
 			citations.markFaulty(validator)

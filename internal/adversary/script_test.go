@@ -91,8 +91,7 @@ func (h scriptHost) Execute(block *dag.Block) (chain.Commit, bool) {
 
 // joinViews returns the citations of parents and of their panoramas. Of two units with one sequence, the later parent's wins.
 func (s *script) joinViews(parents []*scriptedUnit) view {
-	count := s.network.Validators.Len()
-	joined := view{make([]dag.Entry, count), make([]*chain.Hash, count)}
+	joined := newView(s.network.Validators.Len())
 	for _, parent := range parents {
 		for index, entry := range parent.citations.entries {
 			if entry > joined.entries[index] {

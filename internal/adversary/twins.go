@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"log/slog"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
@@ -82,9 +83,11 @@ func (t *twins) advance() {
 // startTwin copies graph into a new core, if graph has no equivocator's units.
 func (t *twins) startTwin(graph *dag.DAG) bool {
 	timing := consensus.GetDefaultTiming()
+	// With the evidence against its own key, the twin would not sign.
+	records := slices.DeleteFunc(t.getCore().ListEvidence(), func(evidence *chain.Evidence) bool { return evidence.GetValidator() == t.config.Index })
 	twin := consensus.New(consensus.Config{
 		Network: t.config.Network, Start: graph.Start, Self: t.config.Index, Signer: t.config.Signer, Threshold: chain.NetworkThreshold,
-		Timing: timing, Host: twinHost{t.transport}, Logger: slog.New(slog.DiscardHandler), Evidence: t.getCore().ListEvidence(), Random: t.random,
+		Timing: timing, Host: twinHost{t.transport}, Logger: slog.New(slog.DiscardHandler), Evidence: records, Random: t.random,
 		Estimator: schedule.NewDelayEstimator(timing.InitialDelay), Budgets: admission.NewBudgets(graph.Validators.Len()), Counters: new(consensus.Counters),
 	})
 	for _, unit := range graph.GetUnits() {
