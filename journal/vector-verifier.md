@@ -74,3 +74,23 @@ alone, mutated (against filippo.io/edwards25519 as a third implementation), in a
 Three in eight keys and R values have small or mixed order. Other tests cover every pair of small-order or non-canonical encodings,
 s plus multiples of the group order, errors that cancel, and each arithmetic kernel against math/big on boundary limbs.
 No disagreement was found.
+
+## Independent check of the limb bounds
+
+The generator's proof trusts its own bookkeeping, which precedes register allocation and does not see the shuffles.
+`go test -v -run 'LimbBounds|BoundChecker' ./internal/sigverify/ifma` interprets the committed assembly instead, with an interval per physical
+register and each loop iterated to a fixed point. It shares no code with the generator and needs no AVX-512.
+
+It assumes that every limb in memory is below 2^52 and shows, for the ten field and point kernels, that no addition or multiplication overflows,
+no subtraction underflows, no IFMA factor is truncated, every subtraction's bias is a multiple of p, and every stored limb is below 2^52 again.
+
+| bound, in units of 2^52 | `doc.go` | assembly |
+| --- | --- | --- |
+| product columns | 1, 4, 7, 10, 13, 14, 11, 8, 5, 2 | the same |
+| folded columns | 267, 213, 159, 105, 51 | the same |
+| largest value | 2092 of 4096 | the same |
+| biases | 2, 512, 1024 | also 256, in `addPoints`, where one factor was just carried. `doc.go` now says so. |
+| carried limb (absolute) | below 2^51 + 155,648 | at most 2^51 + 46,644 |
+
+Five mutations of the assembly, such as a wider mask or a halved bias, are each rejected. The check says nothing about the formulas, the
+addresses or the hash kernel; the differential tests cover those.

@@ -28,14 +28,16 @@
 //     the ten columns are below 1, 4, 7, 10, 13, 14, 11, 8, 5 and 2.
 //   - Folding adds 19 times column k+5 to column k: below 267, 213, 159, 105 and 51 units.
 //   - A subtraction first adds 2^n * p with each limb at least the subtrahend's bound:
-//     512 units for a product, 1024 for a doubled product, 2 for a stored limb.
+//     512 units for a product (256 if one factor was just carried), 1024 for a doubled
+//     product, 2 for a stored limb.
 //   - The largest value is F = 4Z^2 - 2(Y-X)(Y+X) of a doubling: below 4*267 + 1024 = 2092
 //     units, and 64 bits hold 4096.
 //   - One parallel carry takes any 64-bit limbs below 2^51 + 19*2^13, which restores the invariant.
 //
 // The generator tracks a bound for every register and fails if an operation could
-// overflow, underflow or truncate (generator/vector.go). The Go code only stores
-// limbs below 2^51 or copies limbs.
+// overflow, underflow or truncate (generator/vector.go). bounds_test.go derives the
+// figures above again from the assembly. The Go code only stores limbs below 2^51 or
+// copies limbs.
 package ifma
 
 //go:generate go -C generator run . -out ../kernels_amd64.s
