@@ -16,6 +16,8 @@ const (
 	maxSummits = 8
 	// tallyDepth is the number of heights below the latest certificate whose certificates can still grow.
 	tallyDepth = 2
+	// allThresholdsRounds is the number of healthy rounds between searches at every threshold.
+	allThresholdsRounds = 8
 	// maxPayloadLookahead limits the missing payloads that are requested at once.
 	maxPayloadLookahead = 16
 )
@@ -50,6 +52,8 @@ type finalityState struct {
 	// certifiedHeight is the highest certified block, and certifiedRound the round in which it was seen.
 	certifiedHeight chain.Height
 	certifiedRound  chain.Round
+	// publishRound is the round whose proposal brings the certificate of the last block with content to everyone.
+	publishRound chain.Round
 	// contentHeight is the highest block with a payload or that ends the era.
 	contentHeight chain.Height
 }
@@ -74,6 +78,9 @@ func (c *Core) countFinalized(unit *dag.Unit) {
 	counted := c.tallies[index]
 	counted.units, counted.weight = append(counted.units, unit), counted.weight+c.validators.Weights[unit.Creator]
 	if c.validators.IsQuorum(counted.weight) && block.Height > c.certifiedHeight {
+		if c.contentHeight > c.certifiedHeight {
+			c.publishRound = unit.Body.Round + 1
+		}
 		c.certifiedHeight, c.certifiedRound = block.Height, max(c.round, unit.Body.Round)
 		c.tallies = slices.DeleteFunc(c.tallies, func(old *tally) bool { return old.block.Height+tallyDepth < block.Height })
 		c.mustDetect = c.mustDetect || c.isFullMode()
@@ -101,7 +108,9 @@ func (c *Core) detectAndExecute() {
 		if summit := c.detector.Detect(chain.NetworkThreshold); summit != nil {
 			c.summits = append(c.summits[max(0, len(c.summits)-maxSummits+1):], summit)
 		}
-		c.detector.DetectAll()
+		if c.needsAllThresholds() {
+			c.detector.DetectAll()
+		}
 		for _, counted := range c.tallies {
 			if threshold := c.validators.GetQuorumThreshold(counted.weight); threshold > counted.reportedThreshold {
 				c.detector.Latch(counted.block, threshold)
@@ -111,6 +120,14 @@ func (c *Core) detectAndExecute() {
 	}
 	c.executeFinalBlocks()
 	c.buildCertificates()
+}
+
+// needsAllThresholds reports whether to search for summits at every threshold, which costs
+// several times as much as the network threshold alone. In healthy pipelined rounds the
+// certificates raise the higher thresholds a round later, so the search can be rare.
+func (c *Core) needsAllThresholds() bool {
+	isHealthy := !c.isFullMode() && c.round <= c.certifiedRound+2 && c.contentHeight > c.certifiedHeight
+	return !isHealthy || c.config.Threshold != chain.NetworkThreshold || (c.round+chain.Round(c.config.Self))%allThresholdsRounds == 0
 }
 
 // getUnsafeThreshold returns the highest threshold that known equivocation has reached.

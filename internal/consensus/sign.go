@@ -16,7 +16,8 @@ func (c *Core) tryPropose() bool {
 		return false
 	}
 	wait := c.getMinRound()
-	if c.hasNothingToOrder() {
+	// A leader holds a new certificate before the others do, and clients wait for it.
+	if c.hasNothingToOrder() && c.round > c.publishRound {
 		wait = max(wait, c.config.Timing.IdleRound)
 	}
 	if !c.hasReached(c.enteredAt + wait) {
