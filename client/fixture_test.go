@@ -46,7 +46,7 @@ func refuseAll(reason Reason) submitFunction {
 }
 
 // startClient serves each backend, of which nil ones are honest, and returns a client of all.
-func startClient(t *testing.T, ledger *rpctest.Chain, config Config, backends ...api.Backend) (*Client, []*rpctest.Server) {
+func startClient(t testing.TB, ledger *rpctest.Chain, config Config, backends ...api.Backend) (*Client, []*rpctest.Server) {
 	t.Helper()
 	var servers []*rpctest.Server
 	for _, backend := range backends {
