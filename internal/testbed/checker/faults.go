@@ -201,6 +201,9 @@ func (c *checker) countRounds(from time.Duration, status record.Status) int {
 // checkReturn measures how long node took to catch up and to vote after returnTime.
 // It requires both unless another fault interrupts the node.
 func (c *checker) checkReturn(node *nodeRecord, interval scenario.Interval, returnTime time.Duration) {
+	if !c.IsThresholdReachable(node.Group.Threshold) {
+		return
+	}
 	nextFault := c.findNextFault(interval.End, func(outage scenario.Outage) bool { return outage.Node == node.Index })
 	catchUpTime, votingTime := report.Infinite, report.Infinite
 	for _, status := range node.statuses {

@@ -125,7 +125,7 @@ func (c *checker) checkOrders() {
 		switch {
 		case node.summary != nil && node.summary.Error == "":
 			compareDigests(&node.summary.Digests, node.Name, node.Group.Threshold)
-			if end := node.summary.Digests.GetEnd(); end <= requiredHeight && c.isThresholdReachable(node.Group.Threshold) {
+			if end := node.summary.Digests.GetEnd(); end <= requiredHeight && c.IsThresholdReachable(node.Group.Threshold) {
 				c.addViolation("P3", "incomplete_order", "the order of %s ends below height %d, expected at least %d", node.Name, end, requiredHeight)
 			}
 		case node.summary != nil:
@@ -147,20 +147,9 @@ func (c *checker) checkOrders() {
 		}
 	}
 	for index, planned := range c.Plan.ReaderList {
-		if readerEnds[index] <= requiredHeight && c.Plan.IsRunningAtEnd(planned.Node) && c.isThresholdReachable(planned.Threshold) {
+		if readerEnds[index] <= requiredHeight && c.Plan.IsRunningAtEnd(planned.Node) && c.IsThresholdReachable(planned.Threshold) {
 			c.addViolation("P4", "reader_stalled", "a reader of %s at %d%% ends below height %d, expected at least %d",
 				c.nodes[planned.Node].Name, planned.Threshold, readerEnds[index], requiredHeight)
 		}
 	}
-}
-
-// isThresholdReachable reports whether the honest validators that run at the end suffice for threshold.
-func (c *checker) isThresholdReachable(threshold chain.Percent) bool {
-	var weight chain.Weight
-	for _, node := range c.nodes {
-		if node.isHonest() && c.Plan.IsRunningAtEnd(node.Index) {
-			weight += node.Group.Weight
-		}
-	}
-	return 200*weight > (100+chain.Weight(threshold))*c.Plan.TotalWeight
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	readerPollInterval = 20 * time.Millisecond
-	// readerStopTimeout limits the wait for a reader whose threshold the network does not reach.
+	// readerStopTimeout limits the wait for a stalled reader.
 	readerStopTimeout = 30 * time.Second
 )
 
@@ -25,7 +25,7 @@ type readerSet struct {
 	recorder *record.Recorder
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
-	// heights has the last height of each reader whose node runs at the end.
+	// heights has the last height of each reader that must reach the end of the order.
 	heights []*atomic.Uint64
 }
 
@@ -42,7 +42,7 @@ func startReaders(ctx context.Context, run *record.Run, clientIndex int, recorde
 			return nil, fmt.Errorf("create reader %d: %w", index, err)
 		}
 		height := new(atomic.Uint64)
-		if run.Plan.IsRunningAtEnd(planned.Node) {
+		if run.Plan.IsRunningAtEnd(planned.Node) && run.IsThresholdReachable(planned.Threshold) {
 			readers.heights = append(readers.heights, height)
 		}
 		readers.running.Go(func() {

@@ -149,7 +149,7 @@ func (m *Monitor) waitForNodes(ctx context.Context, nodes []*watchedNode) {
 		}
 	}
 	for _, node := range nodes {
-		for m.run.GetOffset() < end && ctx.Err() == nil {
+		for m.run.IsThresholdReachable(node.Group.Threshold) && m.run.GetOffset() < end && ctx.Err() == nil {
 			status := node.status.Load()
 			if status != nil && status.At > begin && status.Height >= target && (status.State == record.StateVoting || (node.IsArchive() && status.State == record.StateObserving)) {
 				break

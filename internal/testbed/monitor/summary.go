@@ -44,6 +44,8 @@ func (m *Monitor) fillSummary(ctx context.Context, node *watchedNode, summary *r
 	rankCount := validatorRankCount
 	if node.IsArchive() {
 		rankCount = archiveRankCount
+	} else if !m.run.IsThresholdReachable(node.Group.Threshold) {
+		rankCount = 0 // The node refuses to report a state that is not final at its threshold.
 	}
 	for rank := range min(rankCount, m.run.Workload.AccountCount) {
 		for _, index := range []int{m.run.Workload.GetSenderAccount(rank), m.run.Workload.GetPayeeAccount(rank)} {

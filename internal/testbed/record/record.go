@@ -28,6 +28,28 @@ type Run struct {
 // GetOffset returns the time since r.Start.
 func (r *Run) GetOffset() time.Duration { return time.Since(r.Start) }
 
+// SleepUntil returns true at the offset at, or false once ctx has ended.
+func (r *Run) SleepUntil(ctx context.Context, at time.Duration) bool {
+	select {
+	case <-time.After(at - r.GetOffset()):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// IsThresholdReachable reports whether the honest validators that run at the end
+// suffice for threshold. Weight q of a total W reaches at most q - W/3.
+func (r *Run) IsThresholdReachable(threshold chain.Percent) bool {
+	var weight chain.Weight
+	for _, node := range r.Plan.Nodes {
+		if !node.Group.IsHostile() && r.Plan.IsRunningAtEnd(node.Index) {
+			weight += node.Group.Weight
+		}
+	}
+	return 300*weight > (100+3*chain.Weight(threshold))*r.Plan.TotalWeight
+}
+
 // Host is the record of one host.
 type Host struct {
 	HostIndex int
@@ -209,16 +231,6 @@ func (r *DigestRange) Append(commit *chain.Commit) bool {
 	}
 	r.Encoded = binary.BigEndian.AppendUint64(r.Encoded, uint64(ComputeDigest(commit)))
 	return true
-}
-
-// SleepUntil returns true at the offset at, or false once ctx has ended.
-func (r *Run) SleepUntil(ctx context.Context, at time.Duration) bool {
-	select {
-	case <-time.After(at - r.GetOffset()):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // maxProblemCount limits Host.Problems.
