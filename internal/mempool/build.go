@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"iter"
 	"math"
 
 	"github.com/bulrush-network/bulrush/internal/application"
@@ -19,6 +20,10 @@ const (
 	// proportional to the valid signatures before its invalid one.
 	initialBatchSize = 1024
 	retryBatchSize   = 128
+	// One part in reservedDivisor of a block is divided equally among the sources.
+	reservedDivisor = 2
+	// proportionalSteps is the resolution with which the rest is divided.
+	proportionalSteps = 64
 	// noNonce is the next nonce of a sender without an account. Every nonce is stale for it.
 	noNonce = math.MaxUint64
 )
@@ -48,7 +53,7 @@ type nonceSlot struct {
 // blockAssembly builds one payload:
 //
 //  1. Find each sender's next nonce after the ledger and the unexecuted blocks.
-//  2. Visit the sources in turn, one candidate at a time. Select a candidate that has
+//  2. Visit the candidates in the order of iterateCandidates. Select a candidate that has
 //     its sender's next nonce, then the visited candidates that continue it. Stop when
 //     the payload is full. Duplicates, stale nonces and gaps cost no signature check.
 //  3. Verify the selection. If sources fail, select again without them, so that a
@@ -141,43 +146,50 @@ func (a *blockAssembly) selectCandidates(isVerifiedOnly bool) *ledger.Payload {
 	builder := a.config.Ledger.NewPayloadBuilder(int(a.config.Network.Parameters.MaxPayloadBytes), a.candidateCount)
 	nextNonces := append([]uint64(nil), a.firstNonces...)
 	early := map[nonceSlot]*candidate{}
-	runs := make([][]candidate, 0, len(a.sources))
-	for _, offering := range a.sources {
-		if !offering.isInvalid {
-			runs = append(runs, offering.candidates)
+	for offered := range a.iterateCandidates() {
+		nextNonce := &nextNonces[offered.senderSlot]
+		if offered.Nonce < *nextNonce || (isVerifiedOnly && !offered.isVerified) {
+			continue
 		}
-	}
-	for len(runs) > 0 {
-		remaining := runs[:0]
-		for _, run := range runs {
-			if len(run) > 1 {
-				remaining = append(remaining, run[1:])
+		if slot := (nonceSlot{offered.senderSlot, offered.Nonce}); offered.Nonce > *nextNonce {
+			if early[slot] == nil {
+				early[slot] = offered
 			}
-			offered := &run[0]
-			nextNonce := &nextNonces[offered.senderSlot]
-			if offered.Nonce < *nextNonce || (isVerifiedOnly && !offered.isVerified) {
-				continue
-			}
-			if slot := (nonceSlot{offered.senderSlot, offered.Nonce}); offered.Nonce > *nextNonce {
-				if early[slot] == nil {
-					early[slot] = offered
-				}
-				continue
-			}
-			for ; offered != nil; offered = early[nonceSlot{offered.senderSlot, *nextNonce}] {
-				if !offered.isVerified {
-					offered.id = offered.ComputeID(a.config.Network.ChainID)
-				}
-				if !builder.Add(offered.Transfer, offered.id) {
-					return builder.Build()
-				}
-				offered.isSelected = true
-				*nextNonce++
-			}
+			continue
 		}
-		runs = remaining
+		for ; offered != nil; offered = early[nonceSlot{offered.senderSlot, *nextNonce}] {
+			if !offered.isVerified {
+				offered.id = offered.ComputeID(a.config.Network.ChainID)
+			}
+			if !builder.Add(offered.Transfer, offered.id) {
+				return builder.Build()
+			}
+			offered.isSelected = true
+			*nextNonce++
+		}
 	}
 	return builder.Build()
+}
+
+// iterateCandidates yields the candidates of the valid sources in order of priority.
+// Step 0 yields each source's reserved share of the block. Each further step yields
+// the same fraction of the rest of every source, which approximates the order of arrival.
+func (a *blockAssembly) iterateCandidates() iter.Seq[*candidate] {
+	reservedCount := 1 + estimateBlockCapacity(a.config.Network)/reservedDivisor/max(1, len(a.sources))
+	return func(yield func(*candidate) bool) {
+		positions := make([]int, len(a.sources))
+		for step := range proportionalSteps + 1 {
+			for index, offering := range a.sources {
+				restCount := max(0, len(offering.candidates)-reservedCount)
+				end := len(offering.candidates) - restCount*(proportionalSteps-step)/proportionalSteps
+				for ; positions[index] < end && !offering.isInvalid; positions[index]++ {
+					if !yield(&offering.candidates[positions[index]]) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // verifySelection verifies the selected candidates, clears the selection and

@@ -116,7 +116,8 @@ func TestBlockSpaceIsSharedAmongForwardersAndSenders(t *testing.T) {
 	for _, included := range c.proposeHonestly().GetEntries() {
 		countBySender[included.Sender]++
 	}
-	for sender, expected := range map[int]int{1: 55, 2: 28, 3: 28, 4: 5} {
+	// A block holds 117 transfers. Each of the 3 forwarders has 17 reserved; the rest follows the batch sizes.
+	for sender, expected := range map[int]int{1: 66, 2: 23, 3: 23, 4: 5} {
 		if count := countBySender[pooltest.GetAddress(sender)]; count < expected-1 || count > expected+1 {
 			t.Errorf("sender %d has %d transfers in the block, expected about %d", sender, count, expected)
 		}
@@ -175,4 +176,31 @@ func FuzzHandleForward(f *testing.F) {
 		}
 		c.buildPayload(0)
 	})
+}
+
+func TestFloodingForwardersLeaveTheReservedShare(t *testing.T) {
+	const validatorCount, blockCapacity, flooderCount = 30, 3000, 9
+	network := pooltest.NewNetwork(t, validatorCount)
+	network.Parameters.MaxPayloadBytes = blockCapacity * typicalEntryBytes
+	c := newCluster(t, network, validatorCount)
+	for peer := range validatorCount {
+		count := 3 * blockCapacity / validatorCount / 2
+		if peer < flooderCount {
+			count = maxBatchCount
+		}
+		c.forward(0, peer, encodeTransfers(pooltest.NewSequence(peer, 0, count)...))
+	}
+	payload, _ := c.buildPayload(0)
+	countBySender := map[chain.PublicKey]int{}
+	for _, included := range payload.GetEntries() {
+		countBySender[included.Sender]++
+	}
+	if size := len(payload.GetBytes()); size < int(network.Parameters.MaxPayloadBytes)-typicalEntryBytes {
+		t.Fatalf("the payload has %d bytes, expected a full block", size)
+	}
+	for peer := range validatorCount {
+		if count, expected := countBySender[pooltest.GetAddress(peer)], blockCapacity/validatorCount/reservedDivisor; count < expected {
+			t.Errorf("forwarder %d has %d transfers in the block, expected at least %d", peer, count, expected)
+		}
+	}
 }

@@ -27,9 +27,9 @@ func estimateBlockCapacity(network *chain.Network) int {
 // congestion sizes this node's batches and pool from what recent blocks show,
 // with no extra messages. The forward limit is the sum of two terms:
 //
-//  1. 1.5 times this node's share of a full block: the most that one recent block
-//     took from it, and at least an equal share. These terms of all nodes add up
-//     to about 1.5 blocks, however the load is spread.
+//  1. 1.5 times this node's share of a full block: its fraction of the recent
+//     blocks, and at least an equal share. These terms of all nodes add up to
+//     about 1.5 blocks, however the load is spread.
 //  2. A whole block times (1 - fill)^4. It lets one node use an idle network at
 //     once and vanishes as blocks fill. Fill is that of the second fullest recent
 //     block, so one stuffed or empty block does not move it.
@@ -70,7 +70,11 @@ func (c *congestion) updateLimit(unexecuted []application.Payload) {
 	}
 	slices.Sort(sizes[:])
 	free := 1 - float64(sizes[historyBlocks-2])/float64(c.maxPayloadBytes)
-	share := max(c.equalShare, slices.Max(c.removedCounts[:]))
+	var removedCount, payloadSize int
+	for index := range historyBlocks {
+		removedCount, payloadSize = removedCount+c.removedCounts[index], payloadSize+c.payloadSizes[index]
+	}
+	share := max(c.equalShare, removedCount*c.maxPayloadBytes/max(1, payloadSize))
 	c.forwardLimit = min(c.maxLimit, share+(share+1)/2+int(float64(c.maxLimit)*free*free*free*free))
 }
 
