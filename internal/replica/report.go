@@ -111,9 +111,12 @@ func (r *Replica) evaluateState() (State, string) {
 // GetStatus returns a summary as of the last Advance.
 func (r *Replica) GetStatus() Status {
 	status := Status{
-		State: r.state, Reason: r.reason, Era: max(r.era, r.getStoreEra()), FinalizedHeight: r.reportedHeights[r.config.Threshold],
+		State: r.state, Reason: r.reason, Era: max(r.era, r.getStoreEra()),
 		FirstEra: r.firstEra, IsCatchUpActive: r.catchUp.IsActive(), CatchUp: r.catchUp.GetProgress(), Counters: r.counters,
 	}
+	// Unlike the listener, the status gives the durable height during the start-up too.
+	durableHeight := min(r.syncedHeights[r.config.Threshold], r.config.Store.GetLastCommit().Height)
+	status.FinalizedHeight = max(r.reportedHeights[r.config.Threshold], durableHeight)
 	if r.state == "" {
 		status.State = StateCatchingUp
 	}
