@@ -219,6 +219,8 @@ func (r *run) findObstacle() string {
 			return fmt.Sprintf("node %d has not reached height %d", subject.id, r.heal.settledHeight)
 		case subject.isValidator() && (subject.state != replica.StateVoting || subject.lastPublished.era < lastEra):
 			return fmt.Sprintf("validator %d does not vote", subject.id)
+		case subject.spec.IsArchive && subject.store.GetEarliestHeight() > 1 && slices.ContainsFunc(survivors, (*node).servesAllBlocks):
+			return fmt.Sprintf("archive %d lacks the blocks below height %d", subject.id, subject.store.GetEarliestHeight())
 		case len(subject.pendingEntries) > 0:
 			return fmt.Sprintf("entries %v of node %d are not final", subject.pendingEntries, subject.id)
 		case subject.isValidator() && slices.ContainsFunc(equivocators, func(other chain.ValidatorIndex) bool { return !slices.Contains(subject.evidence, other) }):
@@ -226,6 +228,10 @@ func (r *run) findObstacle() string {
 		}
 	}
 	return ""
+}
+
+func (n *node) servesAllBlocks() bool {
+	return n.isValidator() && n.spec.DiskCap == largeDiskCap && n.store.GetEarliestHeight() == 1
 }
 
 // submitEntry gives one entry to a random honest node and schedules the next (P11).

@@ -189,6 +189,9 @@ func (n *node) checkRecovery() {
 	if expected.Height == 0 {
 		return
 	}
+	if height := n.replica.GetStatus().FinalizedHeight; height < n.reportedHeights[n.spec.Threshold] {
+		n.failf(CheckRetraction, "status has height %d after a restart, and had %d before it", height, n.reportedHeights[n.spec.Threshold])
+	}
 	if last := n.store.GetLastCommit(); last.Height < expected.Height {
 		n.failf(CheckDurability, "restarted at height %d after it had reported height %d", last.Height, expected.Height)
 	} else if commit, found := n.readCommit(expected.Height); found && commit != expected {
@@ -222,7 +225,7 @@ func (n *node) checkStep() {
 
 // checkRestartedHeights checks that a restarted node reports at least what it had, once it answers clients again.
 func (n *node) checkRestartedHeights() {
-	if n.state != replica.StateVoting || n.heights == n.reportedHeights {
+	if (n.state != replica.StateVoting && n.state != replica.StateObserving) || n.heights == n.reportedHeights {
 		return
 	}
 	n.failf(CheckRetraction, "reports heights %v after a restart, and %v before it", n.heights, n.reportedHeights)

@@ -13,7 +13,8 @@ import (
 const (
 	// A snapshot has at most maxChunkCount chunks of at least minChunkSize bytes.
 	minChunkSize, maxChunkCount = 64, 32
-	// servedSnapshotCount is the number of snapshots that an Application keeps.
+	// servedSnapshotCount is the number of snapshots that an Application keeps. Like the
+	// ledger, it keeps one more if that was read since its successor was taken.
 	servedSnapshotCount = 2
 )
 
@@ -23,6 +24,8 @@ type snapshot struct {
 	state    []byte
 	chunks   [][]byte
 	manifest []byte
+	// isBeingRead is set by a read, and cleared when the next snapshot is taken.
+	isBeingRead bool
 }
 
 func newSnapshot(height chain.Height, state []byte) *snapshot {
@@ -48,7 +51,14 @@ func (a *Application) takeSnapshot() (chain.Hash, error) {
 		}
 		a.durableHeight = a.commit.Height
 		a.snapshotMutex.Lock()
-		a.snapshots = append(a.snapshots[max(0, len(a.snapshots)+1-servedSnapshotCount):], newSnapshot(a.commit.Height, state))
+		first := max(0, len(a.snapshots)+1-servedSnapshotCount)
+		if first > 0 && a.snapshots[first-1].isBeingRead {
+			first--
+		}
+		a.snapshots = append(a.snapshots[first:], newSnapshot(a.commit.Height, state))
+		for _, kept := range a.snapshots {
+			kept.isBeingRead = false
+		}
 		a.snapshotMutex.Unlock()
 	}
 	return chain.HashParts(chain.DomainSnapshot, a.snapshots[len(a.snapshots)-1].manifest), nil
@@ -59,6 +69,7 @@ func (a *Application) findSnapshot(height chain.Height) *snapshot {
 	defer a.snapshotMutex.Unlock()
 	for _, candidate := range a.snapshots {
 		if candidate.height == height {
+			candidate.isBeingRead = true
 			return candidate
 		}
 	}

@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+)
+
+const (
+	// warmUpRounds are left out of a traffic measurement, because they include the start-up.
+	warmUpRounds = 3
+	// MaxMeasuredRounds keeps a traffic measurement inside the first era.
+	MaxMeasuredRounds = 200
+)
+
+// MeasureTraffic runs a fault-free network with 100 small entries a second. Result.Traffic
+// covers exactly roundCount rounds after the warm-up, and Result.Duration the whole run.
+func MeasureTraffic(validatorCount int, mode consensus.Mode, roundCount int) *Result {
+	scenario := NewScenario(0, validatorCount, mode)
+	scenario.Parameters, scenario.SubmitInterval = chain.GetDefaultParameters(), 10*time.Millisecond
+	scenario.script = func(r *run) {
+		r.runWhen(func() bool { return r.frontier.round > warmUpRounds }, func() { r.result.Traffic = [256]Traffic{} })
+		r.runWhen(func() bool { return int(r.frontier.round) > warmUpRounds+roundCount }, func() { r.isFinished = true })
+	}
+	return Run(scenario, Options{})
+}
