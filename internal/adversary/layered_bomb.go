@@ -25,7 +25,6 @@ const (
 // proposal on top, because nodes fetch what a proposal lacks.
 // Of several accomplices with this behavior, the one with the highest index attacks.
 type layeredBomb struct {
-	passive
 	*Attacker
 	graph *dag.DAG
 	// template has the slot and the vote of every unit of the bomb.

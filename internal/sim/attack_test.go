@@ -239,7 +239,9 @@ func TestRestartKeepsBlocksThatWereReportedBeforeTheEvidence(t *testing.T) {
 	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{2, 3}, Start: attackStart / 2, Duration: 4 * time.Second}}
 	scenario.script = func(r *run) {
 		subject := r.nodes[9]
-		r.runWhen(func() bool { return r.now > attackStart && subject.heights[10] > subject.heights[chain.NetworkThreshold] }, func() {
+		r.runWhen(func() bool {
+			return r.now > attackStart && subject.heights[10] > subject.heights[chain.NetworkThreshold]
+		}, func() {
 			for creator := range chain.ValidatorIndex(2) {
 				r.sendMessage(r.nodes[creator], subject, encodeFork(subject, creator))
 			}
