@@ -42,6 +42,15 @@ func getEraAfter(checkpoint *chain.Checkpoint) chain.Era {
 
 func (r *Replica) getStoreEra() chain.Era { return getEraAfter(r.config.Store.GetLatestCheckpoint()) }
 
+// getDurableCheckpoint returns the store's checkpoint, or the log's if the store
+// has lost it. A start-up answer with a lower era could let its receiver sign twice.
+func (r *Replica) getDurableCheckpoint() *chain.Checkpoint {
+	if r.getStoreEra() < getEraAfter(r.checkpoint) {
+		return r.checkpoint
+	}
+	return r.config.Store.GetLatestCheckpoint()
+}
+
 // getProvenEra returns the highest era for which this node has verified a checkpoint.
 func (r *Replica) getProvenEra() chain.Era { return max(r.getStoreEra(), r.era, getEraAfter(r.target)) }
 
@@ -183,7 +192,7 @@ func (r *Replica) requestCheckpoint() {
 
 func (r *Replica) serveCheckpoint(peer chain.ValidatorIndex, peerEra chain.Era) {
 	r.notePeerEra(peer, peerEra)
-	if checkpoint := r.config.Store.GetLatestCheckpoint(); peerEra < getEraAfter(checkpoint) {
+	if checkpoint := r.getDurableCheckpoint(); peerEra < getEraAfter(checkpoint) {
 		r.serve(peer, func() wire.Message { return &wire.Checkpoint{Checkpoint: checkpoint} })
 	}
 }

@@ -113,6 +113,6 @@ func (r *Replica) sendEncoded(peer chain.ValidatorIndex, encoded []byte) {
 // serve answers a request of peer within its budget. build is not called if the budget is exhausted.
 func (r *Replica) serve(peer chain.ValidatorIndex, build func() wire.Message) {
 	if !r.budgets.IsExhausted(r.now, int(peer)) {
-		r.budgets.Charge(r.now, int(peer), r.send(peer, r.getStoreEra(), build()))
+		r.budgets.Charge(r.now, int(peer), r.send(peer, getEraAfter(r.getDurableCheckpoint()), build()))
 	}
 }
