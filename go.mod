@@ -30,3 +30,5 @@ require (
 	lukechampine.com/blake3 v1.5.3 // indirect
 	pgregory.net/rapid v1.3.0 // indirect
 )
+
+ignore node_modules
