@@ -18,6 +18,9 @@ func newStartCommand() *cobra.Command {
 	directory := addHomeFlag(command)
 	stopsOnInputClose := command.Flags().Bool(devnet.StopOnInputCloseFlag, false, "also stop when standard input closes, for a supervising process")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := raiseTimerSlack(); err != nil {
+			return err
+		}
 		ctx, stop := createSignalContext(command)
 		defer stop()
 		if *stopsOnInputClose {
