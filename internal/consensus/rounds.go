@@ -368,3 +368,11 @@ func (c *Core) NoteBroadcast(now time.Duration, round chain.Round, leader chain.
 		c.isExtended, c.escalateAt = true, max(c.escalateAt, now+c.getTimeout())
 	}
 }
+
+// FindLeader returns the validator whose proposal the node waits for.
+func (c *Core) FindLeader() (leader chain.ValidatorIndex, found bool) {
+	if c.escalation >= len(c.leaders) {
+		return 0, false
+	}
+	return c.leaders[c.escalation], true
+}

@@ -26,7 +26,7 @@ type codeShape struct{ dataShards, totalShards int }
 // that no relay's uplink limits the round (journal/dissemination.md).
 func chooseShape(size int) codeShape {
 	if size <= 160<<10 {
-		return codeShape{7, 24}
+		return codeShape{4, 35}
 	}
 	return codeShape{14, 42}
 }
@@ -39,10 +39,11 @@ func (s codeShape) getGroupCount() int { return max(1, 2*s.totalShards/(3*s.data
 func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	defer r.endStage(StageBroadcast, r.beginStage())
 	encoded := wire.Encode(r.era, proposal)
+	nextLeader, hasNextLeader := r.core.FindLeader()
 	var peers, relays []chain.ValidatorIndex
 	for index, isInactive := range r.core.ListInactive() {
 		if peer := chain.ValidatorIndex(index); peer != r.self && r.isConnected(peer) {
-			if peers = append(peers, peer); !isInactive {
+			if peers = append(peers, peer); !isInactive && (peer != nextLeader || !hasNextLeader) {
 				relays = append(relays, peer)
 			}
 		}
@@ -58,6 +59,10 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 			r.sendEncoded(peer, encoded)
 		}
 		return
+	}
+	// The next leader should be done with this proposal before the confirmations take its processor.
+	if hasNextLeader && nextLeader != r.self {
+		r.sendEncoded(nextLeader, encoded)
 	}
 	r.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
 	relays = relays[:shape.totalShards]
@@ -80,6 +85,9 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	}
 	key := shard.Key
 	if !r.admitEra(peer, key.Era, wire.KindShard, encoded) || !r.core.ExpectsBroadcast(key.Round, key.Leader) {
+		return
+	}
+	if key == r.lastProposalKey && shard.Relay != r.self {
 		return
 	}
 	begin := r.beginStage()
@@ -120,6 +128,7 @@ func (r *Replica) relayShard(shard *broadcast.Shard, encoded []byte) {
 }
 
 func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Proposal) {
+	r.lastProposalKey = broadcast.Key{Era: r.era, Round: proposal.GetUnit().Header.Body.Round, Leader: leader}
 	if block := proposal.GetUnit().Block; block != nil {
 		r.offerPayload(leader, block.ID, proposal.Payload)
 	}

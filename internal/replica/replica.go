@@ -73,6 +73,8 @@ type Replica struct {
 	// isRunning is set from core.Begin until the era ends or catch-up starts.
 	isRunning bool
 	inbox     []inboundMessage
+	// lastProposalKey names the last proposal that arrived whole, whose further shards are of no use.
+	lastProposalKey broadcast.Key
 
 	signingState
 	startupState
