@@ -21,6 +21,10 @@ const (
 	scratchFileName   = "index.tmp"
 )
 
+// hugePageSize is the size of an aligned write that Linux can cache and map as one
+// page, which shortens the TLB miss of each access to a random account.
+const hugePageSize = 2 << 20
+
 // operation is a kind of change to a directory.
 type operation string
 
@@ -130,7 +134,7 @@ func (d *directory) mapScratchFile(size int) ([]byte, error) {
 	if err := d.removeFile(scratchFileName); err != nil {
 		return nil, err
 	}
-	zeros := make([]byte, min(size, 256<<10))
+	zeros := make([]byte, min(size, hugePageSize))
 	for offset := 0; offset < size; offset += len(zeros) {
 		if err := scratch.writeAt(zeros[:min(len(zeros), size-offset)], int64(offset)); err != nil {
 			return nil, err

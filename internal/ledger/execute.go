@@ -101,7 +101,8 @@ func (l *Ledger) applyBlock(block *chain.Block, entries []Entry) []byte {
 	defer l.tableLock.Unlock()
 	for index := range entries {
 		if index%readBatchSize == 0 {
-			l.table.prefetchRecords(entries[index:min(index+readBatchSize, len(entries))])
+			var buffer indexBatch
+			l.table.prefetchRecords(buffer.listAccounts(entries[index:min(index+readBatchSize, len(entries))]))
 		}
 		outcomes[index] = byte(l.applyEntry(&entries[index]))
 	}

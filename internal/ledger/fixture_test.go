@@ -23,7 +23,7 @@ const (
 
 // getTestLimits gives chunks of 4 addresses or 8 records, and flushes between snapshots.
 func getTestLimits() limits {
-	return limits{chunkSize: 128, maxAccounts: 60, overlayWeight: 24, overlayEntries: 1000, overlayBlocks: 1000}
+	return limits{chunkSize: 128, maxAccounts: 60, writeSize: 256, overlayWeight: 24, overlayEntries: 1000, overlayBlocks: 1000}
 }
 
 func getTestAddress(number int) chain.PublicKey { return testkit.NewSigner(number).PublicKey }

@@ -38,12 +38,8 @@ type flush struct {
 	err  error
 }
 
-const (
-	// maxPendingFlushes bounds the frozen overlays. Execute waits rather than exceed it.
-	maxPendingFlushes = 2
-	// unpacedSyncInterval is the number of chunks between syncs when writes are not paced.
-	unpacedSyncInterval = 16
-)
+// maxPendingFlushes bounds the frozen overlays. Execute waits rather than exceed it.
+const maxPendingFlushes = 2
 
 // getSnapshotDelay returns the number of blocks after which a snapshot's root enters the commits.
 func (l *Ledger) getSnapshotDelay() chain.Height {
@@ -203,26 +199,30 @@ func (l *Ledger) runFlush(f *flush) error {
 func (l *Ledger) writeChunks(f *flush, previous *baseState, files stateFiles) error {
 	m := f.manifest
 	m.chunkHashes = append(make([]chain.Hash, 0, m.getChunkCount()), previous.manifest.getFullAddressHashes()...)
-	buffer := make([]byte, m.chunkSize)
+	buffer := make([]byte, l.limits.writeSize)
 	for index := len(m.chunkHashes); index < m.getChunkCount(); index++ {
 		location := m.locateChunk(index)
-		chunk := buffer[:location.size]
+		bufferOffset := location.offset % len(buffer)
+		chunk := buffer[bufferOffset:][:location.size]
 		mergeChunk(chunk, location, previous, f.overlay)
 		m.chunkHashes = append(m.chunkHashes, hashChunk(chunk))
-		content, offset := trimDurablePrefix(chunk, location, previous.manifest)
-		if len(content) == 0 {
-			continue
+		var content []byte
+		var offset int64
+		if location.isAddresses {
+			content, offset = trimDurablePrefix(chunk, location, previous.manifest)
+		} else if end := bufferOffset + location.size; end == len(buffer) || index == m.getChunkCount()-1 {
+			content, offset = buffer[:end], int64(location.offset-bufferOffset)
 		}
-		destination := files.selectFile(location)
-		if err := destination.writeAt(content, offset); err != nil {
-			return err
-		}
-		l.flushedBytes.Add(int64(len(content)))
-		// Small syncs bound the dirty data that a write-ahead log's fsync on the same file system may wait for.
-		if location.isAddresses || !isClosed(f.urgent) || index%unpacedSyncInterval == 0 {
+		if len(content) > 0 {
+			// A sync per write bounds the dirty data that a write-ahead log's fsync on the same file system may wait for.
+			destination := files.selectFile(location)
+			if err := destination.writeAt(content, offset); err != nil {
+				return err
+			}
 			if err := destination.sync(); err != nil {
 				return err
 			}
+			l.flushedBytes.Add(int64(len(content)))
 		}
 		if err := l.pauseFlush(f, l.limits.chunkPause); err != nil {
 			return err

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/transfer"
@@ -38,8 +39,7 @@ func (l *Ledger) createGenesisBase() (*baseState, error) {
 
 // writeGenesisAccounts writes both files and sets m.chunkHashes.
 func (l *Ledger) writeGenesisAccounts(files stateFiles, m *manifest) error {
-	addresses := chunkWriter{file: files.addresses, chunk: make([]byte, 0, m.chunkSize)}
-	records := chunkWriter{file: files.records, chunk: make([]byte, 0, m.chunkSize)}
+	addresses, records := newChunkWriter(files.addresses, &l.limits), newChunkWriter(files.records, &l.limits)
 	var count, supply uint64
 	for account, err := range l.config.GenesisAccounts {
 		if err != nil {
@@ -66,18 +66,26 @@ func (l *Ledger) writeGenesisAccounts(files stateFiles, m *manifest) error {
 	return nil
 }
 
-// chunkWriter writes a file from its start and hashes its chunks. The capacity of chunk is the chunk size.
+// chunkWriter writes a file from its start and hashes its chunks.
 type chunkWriter struct {
-	file   *file
-	chunk  []byte
-	hashes []chain.Hash
+	file              *file
+	buffer            []byte
+	chunkSize, offset int
+	hashes            []chain.Hash
+}
+
+func newChunkWriter(destination *file, limits *limits) *chunkWriter {
+	return &chunkWriter{file: destination, buffer: make([]byte, 0, limits.writeSize), chunkSize: limits.chunkSize}
 }
 
 func (w *chunkWriter) appendItem(item []byte, isLast bool) error {
-	if w.chunk = append(w.chunk, item...); len(w.chunk) < cap(w.chunk) && !isLast {
+	if w.buffer = append(w.buffer, item...); len(w.buffer) < cap(w.buffer) && !isLast {
 		return nil
 	}
-	err := w.file.writeAt(w.chunk, int64(len(w.hashes)*cap(w.chunk)))
-	w.hashes, w.chunk = append(w.hashes, hashChunk(w.chunk)), w.chunk[:0]
+	for chunk := range slices.Chunk(w.buffer, w.chunkSize) {
+		w.hashes = append(w.hashes, hashChunk(chunk))
+	}
+	err := w.file.writeAt(w.buffer, int64(w.offset))
+	w.offset, w.buffer = w.offset+len(w.buffer), w.buffer[:0]
 	return err
 }

@@ -51,12 +51,17 @@ func (x *addressIndex) canHold(accountCount AccountIndex) bool {
 	return 4*int(accountCount) <= 3*len(x.slots)
 }
 
+// hashAddress returns the position at which the search for address starts, and its tag.
+func (x *addressIndex) hashAddress(address *chain.PublicKey) (position uint64, tag uint32) {
+	hash := maphash.Bytes(x.seed, address[:])
+	position, _ = bits.Mul64(hash, uint64(len(x.slots)))
+	return position, (1 + uint32(uint16(hash))%tagCount) << slotIndexBits
+}
+
 // probe returns the index of address among addresses, or NoAccount with the
 // empty slot and the tag for inserting it. It skips the accounts beyond addresses.
 func (x *addressIndex) probe(addresses []byte, address *chain.PublicKey) (index AccountIndex, emptySlot *uint32, tag uint32) {
-	hash := maphash.Bytes(x.seed, address[:])
-	position, _ := bits.Mul64(hash, uint64(len(x.slots)))
-	tag = (1 + uint32(uint16(hash))%tagCount) << slotIndexBits
+	position, tag := x.hashAddress(address)
 	for {
 		slot := atomic.LoadUint32(&x.slots[position])
 		if slot == 0 {

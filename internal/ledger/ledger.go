@@ -52,6 +52,8 @@ type limits struct {
 	// chunkSize and maxAccounts affect commits, so all nodes must agree on them.
 	chunkSize   int
 	maxAccounts AccountIndex
+	// writeSize is the multiple of chunkSize in which whole files are written.
+	writeSize int
 	// An overlay is flushed when it reaches one of these. The first bounds memory; the others bound replay.
 	overlayWeight, overlayEntries, overlayBlocks int
 	// A flush that is not urgent starts after a random delay of up to
@@ -62,7 +64,7 @@ type limits struct {
 
 func getDefaultLimits() limits {
 	return limits{
-		chunkSize: 512 << 10, maxAccounts: genesis.MaxAccounts,
+		chunkSize: 512 << 10, maxAccounts: genesis.MaxAccounts, writeSize: hugePageSize,
 		overlayWeight: 400_000, overlayEntries: 1_000_000, overlayBlocks: 4096,
 		maxFlushDelay: 12 * time.Second, chunkPause: 20 * time.Millisecond,
 	}

@@ -154,7 +154,8 @@ func (l *Ledger) resolveAddresses(entries []Entry, requireCheckpoint bool) error
 	if requireCheckpoint {
 		accountCount = l.table.checkpointAccountCount
 	}
-	prefetchItems(l.table.base.addresses, addressSize, entries)
+	var buffer indexBatch
+	prefetchItems(l.table.base.addresses, addressSize, buffer.listAccounts(entries))
 	resolveAddress := func(index AccountIndex, address *chain.PublicKey) bool {
 		if index < accountCount {
 			*address = *l.table.getAddress(index)

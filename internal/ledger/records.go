@@ -82,16 +82,13 @@ func (m *recordMap) probe(slots []recordSlot, index AccountIndex) *recordSlot {
 	}
 }
 
-// prefetchSlots loads the first slots of the accounts of at most readBatchSize entries. It
-// computes all addresses first, so that more loads fit in the processor's reorder buffer.
-func (m *recordMap) prefetchSlots(entries []Entry) {
-	var buffer [2 * readBatchSize]*recordSlot
-	firstSlots := buffer[:0]
-	for position := range entries {
-		for _, index := range [...]AccountIndex{entries[position].SenderIndex, entries[position].RecipientIndex} {
-			if slots := m.getSlots(index); len(slots) > 0 {
-				firstSlots = append(firstSlots, &slots[m.getFirstPosition(index, len(slots))])
-			}
+// prefetchSlots loads the first slots of at most prefetchBatchSize accounts. It computes
+// all addresses first, so that more loads fit in the processor's reorder buffer.
+func (m *recordMap) prefetchSlots(indexes []AccountIndex) {
+	firstSlots := make([]*recordSlot, 0, prefetchBatchSize)
+	for _, index := range indexes {
+		if slots := m.getSlots(index); len(slots) > 0 {
+			firstSlots = append(firstSlots, &slots[m.getFirstPosition(index, len(slots))])
 		}
 	}
 	var loaded byte

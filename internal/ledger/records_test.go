@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
 func TestRecordMapMatchesGoMap(t *testing.T) {
@@ -89,4 +91,26 @@ func TestChosenAddressesDoNotLengthenProbes(t *testing.T) {
 			t.Errorf("addresses that differ only at offset %d fill %d consecutive slots", offset, longestRun)
 		}
 	}
+}
+
+func TestPrefetchGuessesMostIndexes(t *testing.T) {
+	blocks, l := generateChain(t, 14, 40)
+	requireNoError(t, l.Flush())
+	var addresses []*chain.PublicKey
+	var transfers []*transfer.Transfer
+	for account, err := range l.StreamAccounts() {
+		requireNoError(t, err)
+		addresses, transfers = append(addresses, &account.Address), append(transfers, &transfer.Transfer{Sender: account.Address})
+	}
+	correctCount := 0
+	for expected, guessed := range l.table.base.index.guessIndexes(new(indexBatch), addresses) {
+		if int(guessed) == expected {
+			correctCount++
+		}
+	}
+	if correctCount < len(addresses)/3 {
+		t.Errorf("%d of %d guesses are correct, expected at least a third", correctCount, len(addresses))
+	}
+	l.PrefetchAccounts(slices.Repeat(transfers, readBatchSize))
+	blocks.checkState(t, l)
 }

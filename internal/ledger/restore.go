@@ -29,6 +29,9 @@ type restorer struct {
 	isReleased bool
 }
 
+// restoreSyncInterval is the number of chunks between syncs, which bounds the dirty data.
+const restoreSyncInterval = 16
+
 var errRestorerReleased = errors.New("the restore was already finished or aborted")
 
 // BeginRestore starts or resumes the replacement of the state by the snapshot
@@ -148,7 +151,7 @@ func (r *restorer) WriteChunk(index int, chunk []byte) error {
 		}
 	}
 	r.isMissing[index] = false
-	if r.writeCount++; r.writeCount%unpacedSyncInterval == 0 {
+	if r.writeCount++; r.writeCount%restoreSyncInterval == 0 {
 		return errors.Join(r.files.addresses.sync(), r.files.records.sync())
 	}
 	return nil

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"runtime"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
@@ -90,29 +88,6 @@ func (t *accountTable) getRecord(index AccountIndex) record {
 		}
 	}
 	return decodeRecord(t.base.records[int(index)*recordSize:])
-}
-
-// prefetchRecords loads the memory that getRecord will need for entries. No load
-// depends on another, so the processor overlaps their cache and TLB misses.
-func (t *accountTable) prefetchRecords(entries []Entry) {
-	prefetchItems(t.base.records, recordSize, entries)
-	for _, overlay := range t.overlays {
-		overlay.records.prefetchSlots(entries)
-	}
-}
-
-// prefetchItems loads the items of the senders and recipients of entries.
-func prefetchItems(items []byte, itemSize int, entries []Entry) {
-	var loaded byte
-	for index := range entries {
-		if offset := int(entries[index].SenderIndex) * itemSize; offset < len(items) {
-			loaded ^= items[offset]
-		}
-		if offset := int(entries[index].RecipientIndex) * itemSize; offset < len(items) {
-			loaded ^= items[offset]
-		}
-	}
-	runtime.KeepAlive(loaded)
 }
 
 func (t *accountTable) setRecord(index AccountIndex, record record) {

@@ -6,7 +6,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/ledger"
 	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
-	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
 // The benchmarks use one block of a 15,000/s burst, all from different senders.
@@ -35,22 +34,27 @@ func BenchmarkEntryNode(b *testing.B) {
 	reportPerTransfer(b)
 }
 
-// BenchmarkLeader times one turn with 300 forwarders and two unexecuted blocks.
+// BenchmarkLeader times one turn with 300 forwarders, two unexecuted blocks and 1 million
+// accounts. A validator leads rarely, so each turn starts with cold processor caches.
 func BenchmarkLeader(b *testing.B) {
-	const forwarderCount, batchSize = 300, benchmarkBlockSize / 300
-	c := newCluster(b, pooltest.NewNetwork(b, forwarderCount), 100_000)
-	for block := 1; block <= pipelineDepth; block++ {
-		c.appendBlock(pooltest.BuildPayload(b, c.ledger, pooltest.NewFirstTransfers(block*benchmarkBlockSize, benchmarkBlockSize)...))
+	const forwarderCount, batchSize, accountCount = 300, benchmarkBlockSize / 300, 1_000_000
+	c, traffic := newCluster(b, pooltest.NewNetwork(b, forwarderCount), accountCount), pooltest.NewTraffic(accountCount)
+	for range 50 {
+		c.appendBlock(pooltest.BuildPayload(b, c.ledger, traffic.GenerateTransfers(benchmarkBlockSize)...))
 	}
 	var batches [forwarderCount][]byte
 	for peer := range batches {
-		batches[peer] = encodeTransfers(pooltest.NewFirstTransfers(peer*batchSize, batchSize)...)
+		batches[peer] = encodeTransfers(traffic.GenerateTransfers(batchSize)...)
 	}
+	evictionBuffer := make([]byte, 128<<20)
 	for b.Loop() {
+		b.StopTimer()
+		for offset := 0; offset < len(evictionBuffer); offset += 64 {
+			evictionBuffer[offset]++
+		}
+		b.StartTimer()
 		for peer, encoded := range batches {
-			if err := c.pools[0].HandleForward(transport.PeerID(peer), encoded); err != nil {
-				b.Fatal(err)
-			}
+			c.forward(0, peer, encoded)
 		}
 		if payload, _ := c.pools[0].BuildPayload(c.unexecuted); len(payload.(*ledger.Payload).GetEntries()) != benchmarkBlockSize {
 			b.Fatal("the payload is incomplete")

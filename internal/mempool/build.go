@@ -31,7 +31,6 @@ const (
 // candidate is one transfer of one source.
 type candidate struct {
 	*transfer.Transfer
-	// id is set if isVerified or isSelected is.
 	id chain.Hash
 	// senderSlot indexes blockAssembly.firstNonces.
 	senderSlot             int32
@@ -93,7 +92,7 @@ func (p *Pool) addSources(assembly *blockAssembly, local []*entry) {
 	assembly.candidateCount = len(local) + int(p.inbox.count.Load())
 	candidates := make([]candidate, 0, assembly.candidateCount)
 	for _, queued := range local {
-		candidates = append(candidates, candidate{Transfer: &queued.Transfer, id: queued.id, isVerified: true})
+		candidates = append(candidates, candidate{Transfer: &queued.Transfer, isVerified: true})
 	}
 	sources := make([]source, 0, 1+len(p.inbox.forwarders))
 	sources = append(sources, source{candidates: candidates})
@@ -106,6 +105,15 @@ func (p *Pool) addSources(assembly *blockAssembly, local []*entry) {
 		sources = append(sources, source{peer: transport.PeerID(peer), candidates: candidates[start:]})
 		p.inbox.replaceBatch(forwarder, nil)
 	}
+	transfers, ids := make([]*transfer.Transfer, len(candidates)), make([]chain.Hash, len(candidates))
+	for index := range candidates {
+		transfers[index] = candidates[index].Transfer
+	}
+	transfer.ComputeIDs(ids, p.config.Network.ChainID, func(index int) *transfer.Transfer { return transfers[index] })
+	for index := range candidates {
+		candidates[index].id = ids[index]
+	}
+	p.config.Ledger.PrefetchAccounts(transfers)
 	for index := range sources {
 		if len(sources[index].candidates) > 0 {
 			assembly.sources = append(assembly.sources, &sources[index])
@@ -158,9 +166,6 @@ func (a *blockAssembly) selectCandidates(isVerifiedOnly bool) *ledger.Payload {
 			continue
 		}
 		for ; offered != nil; offered = early[nonceSlot{offered.senderSlot, *nextNonce}] {
-			if !offered.isVerified {
-				offered.id = offered.ComputeID(a.config.Network.ChainID)
-			}
 			if !builder.Add(offered.Transfer, offered.id) {
 				return builder.Build()
 			}

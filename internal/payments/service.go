@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,10 @@ const (
 	segmentsPerDiskCap = 128
 	// archiveSegmentBytes limits one index file of an archive node.
 	archiveSegmentBytes = 8 << 30
+	// New blocks are indexed after one to two times indexDelay, when a query needs
+	// them, or when they reach maxUnindexedSize, which keeps them inside the block cache.
+	indexDelay       = 500 * time.Millisecond
+	maxUnindexedSize = cacheCapacity / 2
 )
 
 // Config configures a Service.
@@ -83,6 +88,8 @@ type Service struct {
 
 	store                       *history.Store
 	transferIndex, accountIndex *blockindex.Index
+	// unindexedSize is the cache size of the blocks since the last notifyIndexes.
+	unindexedSize atomic.Int64
 
 	report atomic.Pointer[report]
 	// reportChanged is broadcast after each change of report.
@@ -231,13 +238,27 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 	return commit, outcomes, nil
 }
 
-// OnAppend implements history.Observer.
-func (s *Service) OnAppend(*history.Record) { s.forEachIndex((*blockindex.Index).NotifyChanged) }
+// OnAppend implements history.Observer. It postpones indexing, because the time
+// just after an execution is when the next round needs the processor.
+func (s *Service) OnAppend(record *history.Record) {
+	size := int64(len(record.Outcomes) + blockOverhead)
+	switch total := s.unindexedSize.Add(size); {
+	case total >= maxUnindexedSize:
+		s.notifyIndexes()
+	case total == size:
+		time.AfterFunc(indexDelay+rand.N(indexDelay), s.notifyIndexes)
+	}
+}
+
+func (s *Service) notifyIndexes() {
+	s.unindexedSize.Store(0)
+	s.forEachIndex((*blockindex.Index).NotifyChanged)
+}
 
 // OnRestore implements history.Observer.
 func (s *Service) OnRestore(commit chain.Commit) {
 	s.waiters.queueRemovals(nil, s.pool.RemoveRestored(commit.Height))
-	s.forEachIndex((*blockindex.Index).NotifyChanged)
+	s.notifyIndexes()
 }
 
 func (s *Service) updateReport(update func(next *report)) {

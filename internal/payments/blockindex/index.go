@@ -112,7 +112,7 @@ func Open(config Config) (*Index, error) {
 	if len(index.segments) > 0 {
 		first = max(first, index.segments[len(index.segments)-1].end)
 	}
-	index.table = newTable(first)
+	index.table = newTable(first, index.tableLimit)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	index.cancel = cancel
@@ -199,12 +199,18 @@ func (x *Index) isCovered(from, through chain.Height) bool {
 
 // WaitUntilCovered waits until every stored block in [from, through] is indexed, or ctx is done.
 func (x *Index) WaitUntilCovered(ctx context.Context, from, through chain.Height) error {
-	return x.coverageChanged.WaitUntil(ctx, func() bool {
+	isCovered := func() bool {
 		earliest, _ := x.config.GetRange()
 		x.mutex.RLock()
 		defer x.mutex.RUnlock()
 		return x.isCovered(max(from, earliest), through)
-	})
+	}
+	if isCovered() {
+		return nil
+	}
+	// The owner may be postponing NotifyChanged.
+	x.storeChanged.Broadcast()
+	return x.coverageChanged.WaitUntil(ctx, isCovered)
 }
 
 // FindHeights returns, in ascending order, the first limit stored heights in

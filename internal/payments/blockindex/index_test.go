@@ -245,7 +245,7 @@ func TestSegmentGoldenVector(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	keys, source := hasher{cipher: block}, newTable(header.first)
+	keys, source := hasher{cipher: block}, newTable(header.first, 0)
 	source.addBlock([]uint64{keys.computeHash(getKey(5, 0)), keys.computeHash(&hotKey)})
 	source.addBlock([]uint64{keys.computeHash(&hotKey)})
 	fileSystem := storage.NewMemFS(0)

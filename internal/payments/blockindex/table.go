@@ -55,8 +55,14 @@ type table struct {
 	links []uint32
 }
 
-func newTable(first chain.Height) *table {
-	return &table{heightRange: heightRange{first, first}, heads: make([]uint32, 1<<bucketBits)}
+// newTable reserves memory for about entryCount entries.
+func newTable(first chain.Height, entryCount int) *table {
+	// The last block exceeds entryCount.
+	capacity := entryCount + entryCount/16
+	return &table{
+		heightRange: heightRange{first, first}, heads: make([]uint32, 1<<bucketBits),
+		entries: make([]uint64, 0, capacity), links: make([]uint32, 0, capacity),
+	}
 }
 
 // reset empties the table and keeps its memory.

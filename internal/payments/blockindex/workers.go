@@ -190,7 +190,7 @@ func (x *Index) planMerge(inputs []*segment) (segmentHeader, bool) {
 
 // fillGap indexes the lowest blocks of gap, up to one table.
 func (x *Index) fillGap(limiter *throttle, gap heightRange) error {
-	filled, blocks := newTable(gap.first), x.newBlockHasher()
+	filled, blocks := newTable(gap.first, 0), x.newBlockHasher()
 	for filled.end < gap.end && !x.isFull(filled) {
 		if isStored, err := blocks.hashBlock(filled.end); !isStored {
 			return err

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
 //go:generate go -C generator run . -out ../kernel_amd64.s
@@ -29,7 +31,7 @@ var lanesPool = sync.Pool{New: func() any { return new(lanes) }}
 
 // HashMessages sets digests[i] to the digest of the size bytes that fillMessage(i, message)
 // writes. size is at most MaxMessageSize. fillMessage(i, message) may read digests[i:].
-func HashMessages[Digest ~[sha256.Size]byte](digests []Digest, size int, fillMessage func(index int, message []byte)) {
+func HashMessages(digests []chain.Hash, size int, fillMessage func(index int, message []byte)) {
 	scratch := lanesPool.Get().(*lanes)
 	defer lanesPool.Put(scratch)
 	first := 0

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
 func checkDigests(t *testing.T, content []byte, size, count int) {
-	digests := make([][sha256.Size]byte, count)
+	digests := make([]chain.Hash, count)
 	HashMessages(digests, size, func(index int, message []byte) { copy(message, content[index*size:]) })
 	for index, digest := range digests {
 		if expected := sha256.Sum256(content[index*size:][:size]); digest != expected {
@@ -38,7 +40,7 @@ func FuzzHashMessages(f *testing.F) {
 }
 
 func BenchmarkHashMessages(b *testing.B) {
-	digests, content := make([][sha256.Size]byte, 1024), make([]byte, 113)
+	digests, content := make([]chain.Hash, 1024), make([]byte, 113)
 	for _, count := range []int{minLaneCount - 1, minLaneCount, len(digests)} {
 		b.Run(fmt.Sprintf("count=%d", count), func(b *testing.B) {
 			for b.Loop() {
