@@ -15,8 +15,11 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testbed/record"
 )
 
-// orderStallTimeout ends the wait for the rest of the order if no block arrives.
-const orderStallTimeout = 20 * time.Second
+const (
+	// orderStallTimeout ends the wait for the rest of the order if no block arrives.
+	orderStallTimeout = 20 * time.Second
+	accountReadTime   = 2 * time.Second
+)
 
 // orderReader follows the archive node and stores each entry as a submission index.
 type orderReader struct {
@@ -78,6 +81,10 @@ func (r *orderReader) compactBlock(block *api.Block, verifier chain.Verifier) re
 
 // waitForEnd returns once the order has been read up to the archive's current height.
 func (r *orderReader) waitForEnd(ctx context.Context) {
+	// Other hosts read their accounts at this time, and those heights must be part of the order.
+	if r.Plan.Placement.IsDistributed {
+		r.SleepUntil(ctx, r.Plan.Duration+r.Plan.Drain+accountReadTime)
+	}
 	statusContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	status, err := r.node.client.GetStatus(statusContext)

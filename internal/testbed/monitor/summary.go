@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/testbed/record"
@@ -29,6 +31,10 @@ func (m *Monitor) readSummary(ctx context.Context, node *watchedNode) record.Nod
 }
 
 func (m *Monitor) fillSummary(ctx context.Context, node *watchedNode, summary *record.NodeSummary) error {
+	// Only the accounts need the other hosts to be running, so they are read first.
+	if err := m.readAccounts(ctx, node, summary); err != nil {
+		return err
+	}
 	values, err := m.recordMetrics(ctx, node)
 	if err != nil {
 		return fmt.Errorf("read metrics: %w", err)
@@ -41,21 +47,6 @@ func (m *Monitor) fillSummary(ctx context.Context, node *watchedNode, summary *r
 	for _, entry := range evidence {
 		summary.Evidence = append(summary.Evidence, record.Evidence{Validator: int(entry.ValidatorIndex), Era: entry.Era})
 	}
-	rankCount := validatorRankCount
-	if node.IsArchive() {
-		rankCount = archiveRankCount
-	} else if !m.run.IsThresholdReachable(node.Group.Threshold) {
-		rankCount = 0 // The node refuses to report a state that is not final at its threshold.
-	}
-	for rank := range min(rankCount, m.run.Workload.AccountCount) {
-		for _, index := range []int{m.run.Workload.GetSenderAccount(rank), m.run.Workload.GetPayeeAccount(rank)} {
-			account, err := node.client.GetAccount(ctx, m.run.Book.GetAddress(index))
-			if err != nil {
-				return fmt.Errorf("read account %d: %w", index, err)
-			}
-			summary.Accounts = append(summary.Accounts, record.Account{Index: index, Height: account.Height, Balance: account.Balance, Nonce: account.Nonce})
-		}
-	}
 	for {
 		summary.Digests, err = readDigests(ctx, node)
 		if _, isPruned := errors.AsType[*client.PrunedError](err); !isPruned || ctx.Err() != nil {
@@ -63,6 +54,33 @@ func (m *Monitor) fillSummary(ctx context.Context, node *watchedNode, summary *r
 		}
 		time.Sleep(fastPollInterval)
 	}
+}
+
+// readAccounts reads concurrently, because each answer waits until its height is final at the node's threshold.
+func (m *Monitor) readAccounts(ctx context.Context, node *watchedNode, summary *record.NodeSummary) error {
+	rankCount := validatorRankCount
+	if node.IsArchive() {
+		rankCount = archiveRankCount
+	} else if !m.run.IsThresholdReachable(node.Group.Threshold) {
+		rankCount = 0 // The node refuses to report a state that is not final at its threshold.
+	}
+	for rank := range min(rankCount, m.run.Workload.AccountCount) {
+		summary.Accounts = append(summary.Accounts, record.Account{Index: m.run.Workload.GetSenderAccount(rank)}, record.Account{Index: m.run.Workload.GetPayeeAccount(rank)})
+	}
+	var readers errgroup.Group
+	readers.SetLimit(2 * validatorRankCount)
+	for position := range summary.Accounts {
+		reading := &summary.Accounts[position]
+		readers.Go(func() error {
+			account, err := node.client.GetAccount(ctx, m.run.Book.GetAddress(reading.Index))
+			if err != nil {
+				return fmt.Errorf("read account %d: %w", reading.Index, err)
+			}
+			reading.Height, reading.Balance, reading.Nonce = account.Height, account.Balance, account.Nonce
+			return nil
+		})
+	}
+	return readers.Wait()
 }
 
 // readDigests reads every commit that the node holds and checks that each extends the one before it.
