@@ -3,8 +3,10 @@ package ledger
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
 // AccountIndex is an account's position in the account table. Accounts are
@@ -44,15 +46,38 @@ func (l *Ledger) GetAccount(address chain.PublicKey) (AccountState, error) {
 	return state, nil
 }
 
-// GetNonce returns the next nonce of the account at index, without an address
-// look-up. It returns false if there is no such account or the ledger is closed.
-func (l *Ledger) GetNonce(index AccountIndex) (uint64, bool) {
-	l.tableLock.RLock()
-	defer l.tableLock.RUnlock()
-	if index >= l.table.accountCount {
-		return 0, false
+// TransferAccounts holds the accounts of one transfer. An index is NoAccount for an address without one.
+type TransferAccounts struct {
+	SenderIndex, RecipientIndex AccountIndex
+	// SenderNonce is the nonce of the sender's next transfer.
+	SenderNonce uint64
+}
+
+// FindAccounts returns the accounts of each transfer. A closed ledger has no accounts.
+func (l *Ledger) FindAccounts(transfers []*transfer.Transfer) []TransferAccounts {
+	found := make([]TransferAccounts, 0, len(transfers))
+	for batch := range slices.Chunk(transfers, readBatchSize) {
+		l.tableLock.RLock()
+		if !l.table.isClosed() {
+			l.table.prefetchAccounts(batch)
+		}
+		for _, searched := range batch {
+			found = append(found, l.table.findTransferAccounts(searched))
+		}
+		l.tableLock.RUnlock()
 	}
-	return l.table.getRecord(index).nonce, true
+	return found
+}
+
+func (t *accountTable) findTransferAccounts(searched *transfer.Transfer) TransferAccounts {
+	if t.isClosed() {
+		return TransferAccounts{SenderIndex: NoAccount, RecipientIndex: NoAccount}
+	}
+	accounts := TransferAccounts{SenderIndex: t.findAccount(&searched.Sender), RecipientIndex: t.findAccount(&searched.Recipient)}
+	if accounts.SenderIndex != NoAccount {
+		accounts.SenderNonce = t.getRecord(accounts.SenderIndex).nonce
+	}
+	return accounts
 }
 
 // StreamAccounts yields every account in index order. The balances belong to

@@ -12,7 +12,9 @@ import (
 type PayloadBuilder struct {
 	ledger   *Ledger
 	maxBytes int
-	payload  Payload
+	// checkpointAccountCount is the first index that the payload may not use.
+	checkpointAccountCount AccountIndex
+	payload                Payload
 }
 
 // NewPayloadBuilder returns a builder for a payload of at most maxBytes and at
@@ -23,23 +25,43 @@ func (l *Ledger) NewPayloadBuilder(maxBytes, expectedCount int) *PayloadBuilder 
 	expectedCount = min(expectedCount, maxBytes/minEntrySize)
 	encoded := make([]byte, payloadHeaderSize, payloadHeaderSize+expectedCount*typicalEntrySize+MaxEntrySize)
 	encoded[0] = payloadVersion
-	return &PayloadBuilder{ledger: l, maxBytes: maxBytes, payload: Payload{encoded: encoded, entries: make([]Entry, 0, expectedCount)}}
+	l.tableLock.RLock()
+	defer l.tableLock.RUnlock()
+	return &PayloadBuilder{
+		ledger: l, maxBytes: maxBytes, checkpointAccountCount: l.table.checkpointAccountCount,
+		payload: Payload{encoded: encoded, entries: make([]Entry, 0, expectedCount)},
+	}
 }
 
 // Add appends the transfer with the given id. It returns false, and changes
 // nothing, if the transfer does not fit or is out of range.
 func (b *PayloadBuilder) Add(t *transfer.Transfer, id chain.Hash) bool {
+	b.ledger.tableLock.RLock()
+	accounts := b.ledger.table.findTransferAccounts(t)
+	b.ledger.tableLock.RUnlock()
+	return b.AddWithAccounts(t, id, accounts)
+}
+
+// AddWithAccounts is Add without the look-ups, for accounts from Ledger.FindAccounts.
+func (b *PayloadBuilder) AddWithAccounts(t *transfer.Transfer, id chain.Hash, accounts TransferAccounts) bool {
 	if !t.IsInRange() {
 		return false
 	}
-	entry := Entry{Transfer: *t, ID: id}
-	entry.SenderIndex, entry.RecipientIndex = b.ledger.findCheckpointIndexes(t)
+	entry := Entry{Transfer: *t, ID: id, SenderIndex: b.restrictIndex(accounts.SenderIndex), RecipientIndex: b.restrictIndex(accounts.RecipientIndex)}
 	encoded := appendEntry(b.payload.encoded, &entry)
 	if len(encoded) > b.maxBytes {
 		return false
 	}
 	b.payload = Payload{encoded: encoded, entries: append(b.payload.entries, entry)}
 	return true
+}
+
+// restrictIndex returns NoAccount for an account that did not exist at the last checkpoint.
+func (b *PayloadBuilder) restrictIndex(index AccountIndex) AccountIndex {
+	if index >= b.checkpointAccountCount {
+		return NoAccount
+	}
+	return index
 }
 
 // Len returns the number of transfers added.
@@ -73,20 +95,4 @@ func appendAccount(buffer []byte, index AccountIndex, address *chain.PublicKey) 
 		return append(append(buffer, 0), address[:]...)
 	}
 	return binary.AppendUvarint(buffer, uint64(index)+1)
-}
-
-// findCheckpointIndexes returns NoAccount for an address that had no account at the last checkpoint.
-func (l *Ledger) findCheckpointIndexes(t *transfer.Transfer) (senderIndex, recipientIndex AccountIndex) {
-	l.tableLock.RLock()
-	defer l.tableLock.RUnlock()
-	if l.table.isClosed() {
-		return NoAccount, NoAccount
-	}
-	findIndex := func(address *chain.PublicKey) AccountIndex {
-		if index := l.table.findAccount(address); index < l.table.checkpointAccountCount {
-			return index
-		}
-		return NoAccount
-	}
-	return findIndex(&t.Sender), findIndex(&t.Recipient)
 }

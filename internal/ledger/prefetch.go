@@ -74,20 +74,14 @@ func (x *addressIndex) guessIndexes(buffer *indexBatch, addresses []*chain.Publi
 	return buffer[:len(addresses)]
 }
 
-// PrefetchAccounts speeds up the next GetAccount for the senders of transfers, and the next PayloadBuilder.Add for each.
-func (l *Ledger) PrefetchAccounts(transfers []*transfer.Transfer) {
+// prefetchAccounts loads the addresses of at most readBatchSize transfers, and the records of their senders.
+func (t *accountTable) prefetchAccounts(transfers []*transfer.Transfer) {
 	var addresses [prefetchBatchSize]*chain.PublicKey
 	var buffer indexBatch
-	for batch := range slices.Chunk(transfers, readBatchSize) {
-		for position, prefetched := range batch {
-			addresses[position], addresses[len(batch)+position] = &prefetched.Sender, &prefetched.Recipient
-		}
-		l.tableLock.RLock()
-		if !l.table.isClosed() {
-			indexes := l.table.base.index.guessIndexes(&buffer, addresses[:2*len(batch)])
-			prefetchItems(l.table.base.addresses, addressSize, indexes)
-			l.table.prefetchRecords(indexes[:len(batch)])
-		}
-		l.tableLock.RUnlock()
+	for position, prefetched := range transfers {
+		addresses[position], addresses[len(transfers)+position] = &prefetched.Sender, &prefetched.Recipient
 	}
+	indexes := t.base.index.guessIndexes(&buffer, addresses[:2*len(transfers)])
+	prefetchItems(t.base.addresses, addressSize, indexes)
+	t.prefetchRecords(indexes[:len(transfers)])
 }

@@ -93,7 +93,7 @@ func TestChosenAddressesDoNotLengthenProbes(t *testing.T) {
 	}
 }
 
-func TestPrefetchGuessesMostIndexes(t *testing.T) {
+func TestFindAccountsAndItsPrefetch(t *testing.T) {
 	blocks, l := generateChain(t, 14, 40)
 	requireNoError(t, l.Flush())
 	var addresses []*chain.PublicKey
@@ -111,6 +111,11 @@ func TestPrefetchGuessesMostIndexes(t *testing.T) {
 	if correctCount < len(addresses)/3 {
 		t.Errorf("%d of %d guesses are correct, expected at least a third", correctCount, len(addresses))
 	}
-	l.PrefetchAccounts(slices.Repeat(transfers, readBatchSize))
-	blocks.checkState(t, l)
+	transfers = slices.Repeat(transfers, readBatchSize)
+	for position, found := range l.FindAccounts(transfers) {
+		expected := TransferAccounts{AccountIndex(position % len(addresses)), NoAccount, blocks[40].accounts[transfers[position].Sender].nonce}
+		if found != expected {
+			t.Fatalf("accounts of transfer %d are %+v, expected %+v", position, found, expected)
+		}
+	}
 }

@@ -31,7 +31,8 @@ const (
 // candidate is one transfer of one source.
 type candidate struct {
 	*transfer.Transfer
-	id chain.Hash
+	id       chain.Hash
+	accounts ledger.TransferAccounts
 	// senderSlot indexes blockAssembly.firstNonces.
 	senderSlot             int32
 	isVerified, isSelected bool
@@ -105,19 +106,23 @@ func (p *Pool) addSources(assembly *blockAssembly, local []*entry) {
 		sources = append(sources, source{peer: transport.PeerID(peer), candidates: candidates[start:]})
 		p.inbox.replaceBatch(forwarder, nil)
 	}
+	p.resolveCandidates(candidates)
+	for index := range sources {
+		if len(sources[index].candidates) > 0 {
+			assembly.sources = append(assembly.sources, &sources[index])
+		}
+	}
+}
+
+// resolveCandidates sets the id and the accounts of each candidate.
+func (p *Pool) resolveCandidates(candidates []candidate) {
 	transfers, ids := make([]*transfer.Transfer, len(candidates)), make([]chain.Hash, len(candidates))
 	for index := range candidates {
 		transfers[index] = candidates[index].Transfer
 	}
 	transfer.ComputeIDs(ids, p.config.Network.ChainID, func(index int) *transfer.Transfer { return transfers[index] })
-	for index := range candidates {
-		candidates[index].id = ids[index]
-	}
-	p.config.Ledger.PrefetchAccounts(transfers)
-	for index := range sources {
-		if len(sources[index].candidates) > 0 {
-			assembly.sources = append(assembly.sources, &sources[index])
-		}
+	for index, accounts := range p.config.Ledger.FindAccounts(transfers) {
+		candidates[index].id, candidates[index].accounts = ids[index], accounts
 	}
 }
 
@@ -132,12 +137,12 @@ func (a *blockAssembly) findFirstNonces(unexecuted []application.Payload) {
 			offered := &scanned.candidates[index]
 			slot, found := slots[offered.Sender]
 			if !found {
-				account, err := a.config.Ledger.GetAccount(offered.Sender)
-				if err != nil || !account.Exists {
-					account.Nonce = noNonce
+				nonce := offered.accounts.SenderNonce
+				if offered.accounts.SenderIndex == ledger.NoAccount {
+					nonce = noNonce
 				}
 				slot = int32(len(a.firstNonces))
-				slots[offered.Sender], a.firstNonces = slot, append(a.firstNonces, account.Nonce)
+				slots[offered.Sender], a.firstNonces = slot, append(a.firstNonces, nonce)
 			}
 			offered.senderSlot = slot
 		}
@@ -166,7 +171,7 @@ func (a *blockAssembly) selectCandidates(isVerifiedOnly bool) *ledger.Payload {
 			continue
 		}
 		for ; offered != nil; offered = early[nonceSlot{offered.senderSlot, *nextNonce}] {
-			if !builder.Add(offered.Transfer, offered.id) {
+			if !builder.AddWithAccounts(offered.Transfer, offered.id, offered.accounts) {
 				return builder.Build()
 			}
 			offered.isSelected = true
