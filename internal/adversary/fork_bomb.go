@@ -38,18 +38,18 @@ func (b *forkBomb) advance() {
 }
 
 // getLatestCandidate returns the replica's latest unit, or a first unit of the era if it has signed none.
-func (b *forkBomb) getLatestCandidate() *dag.Candidate {
-	graph := b.getDAG()
-	if latest := graph.GetLatest(b.config.Index); latest != nil {
-		return b.getCandidate(latest)
+func (a *Attacker) getLatestCandidate() *dag.Candidate {
+	graph := a.getDAG()
+	if latest := graph.GetLatest(a.config.Index); latest != nil {
+		return a.getCandidate(latest)
 	}
 	start, citations := graph.Start, newView(graph.Validators.Len())
 	for index, standing := range start.Standings {
-		if standing.Banned && index != int(b.config.Index) {
+		if standing.Banned && index != int(a.config.Index) {
 			citations.markFaulty(chain.ValidatorIndex(index))
 		}
 	}
-	return b.forgeUnit(b.config.Index, citations, chain.HeaderBody{
+	return a.forgeUnit(a.config.Index, citations, chain.HeaderBody{
 		Era: start.Era, EraID: start.ID, Phase: chain.PhaseConfirmation, Vote: graph.Genesis.ID, Finalized: graph.Genesis.ID,
 	})
 }

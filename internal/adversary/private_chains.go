@@ -34,6 +34,13 @@ func (p *privateChains) advance() {
 	if p.isDone {
 		return
 	}
+	// A replica that saw one of the copies has halted, so the chains of later eras have one unit.
+	if p.isDone = len(units) == 0 && p.getCore().GetRound() > 0; p.isDone {
+		for _, peer := range p.listTargets() {
+			p.sendFork(peer, p.forkUnit(p.getLatestCandidate()))
+		}
+		return
+	}
 	withheld := units[p.firstSequence:]
 	if len(withheld) == 0 || (len(withheld) < int(p.config.Network.Parameters.Window)-2 && p.getCore().GetRound() < p.config.Network.Parameters.EraRounds) {
 		return

@@ -42,13 +42,26 @@ func (c *Client) isConnected(peer transport.PeerID) bool {
 	return peer != c.config.Self && c.config.Transport.IsConnected(peer)
 }
 
+// drawPeer draws half of the peers by weight, because hostile validators may be the
+// majority by count, and half uniformly, which spreads the load.
+func (c *Client) drawPeer() int {
+	if c.random.IntN(2) == 0 {
+		return c.random.IntN(len(c.peers))
+	}
+	validators, index := c.config.Network.Validators, 0
+	for point := chain.Weight(c.random.Uint64N(uint64(validators.TotalWeight))); point >= validators.Weights[index]; index++ {
+		point -= validators.Weights[index]
+	}
+	return index
+}
+
 // sendRequest asks a random usable peer, preferably one that does not claim to
 // have pruned the requested blocks. It returns false if there is none.
 func (c *Client) sendRequest(asked request) bool {
 	if len(c.pending) >= maxRequests {
 		return false
 	}
-	chosen, first := -1, c.random.IntN(len(c.peers))
+	chosen, first := -1, c.drawPeer()
 	for offset := range c.peers {
 		index := (first + offset) % len(c.peers)
 		state := &c.peers[index]

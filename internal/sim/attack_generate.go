@@ -21,7 +21,8 @@ var (
 
 // GenerateAttackScenario returns the random network of seed with attackers whose
 // weight is as close below the network threshold as the weights allow, or half
-// of that. Half of the scenarios also have random faults, and a quarter a partition that only the attackers cross.
+// of that. Of five scenarios, two also have random faults, one has
+// a partition that only the attackers cross, and one has links that stall at random.
 func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 	source := generator{rand.New(rand.NewPCG(seed, 4))}
 	scenario := GenerateNetwork(seed, validatorCount)
@@ -51,7 +52,7 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 	for _, index := range bombBuilders {
 		scenario.Nodes[index].Attack.Accomplices = bombBuilders
 	}
-	switch source.IntN(4) {
+	switch source.IntN(5) {
 	case 0, 1:
 		scenario.AddRandomFaults()
 		// An exposed attacker has no connection to reset or delay.
@@ -60,6 +61,10 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 		})
 	case 2:
 		scenario.addBridgedPartition(attackers, start, source.drawBetween(200*time.Millisecond, 2500*time.Millisecond))
+	case 3:
+		scenario.Faults = []Fault{{
+			Kind: FaultScramble, Nodes: source.Perm(len(scenario.Nodes)), Duration: start + 4*time.Second, Period: source.drawBetween(100*time.Millisecond, time.Second),
+		}}
 	}
 	return scenario
 }
