@@ -12,7 +12,7 @@ It did not read the round logic, unit fetching or dissemination, which the simul
 | Citations shared by pending units were charged to the first one only. | Removing that unit left 5.7 MB under a budget of 256 KiB. | A reference count per peer. |
 | A tip proof could have 16,384 links, which a hostile signer can invent. A node keeps, logs and relays them. | By calculation: 512 KiB per signer and equivocator, 800 MiB for 40 colluders. | At most 2 * (`era_rounds` + 256) links: 32 KiB, or 50 MiB for 40 colluders. |
 | Each unit of a validator that nobody cites kept its own window certificate, 13 KB at 300 validators. | 4 certificates for 4 units. | One is shared along the chain. |
-| One catch-up response just before the deadline doubled the timeout, and late responses were ignored. | With a third of the peers trickling, 327 of 400 blocks in 15 s. On a 1 MB/s link, 372 in 80 s. | Three times the median latency over peers, late responses included: all 400 in 7.6 to 8.4 s and in 47 s. |
+| One catch-up response just before the deadline doubled the timeout, and late responses were ignored. | With a third of the peers trickling, 327 of 400 blocks in 15 s. On a 1 MB/s link, 372 in 80 s. | Three times the median latency over peers, late responses included: all 400 in 8.5 to 11.4 s and in 47 s. |
 | Catch-up block responses could be padded, and buffered records keep their whole response in memory. | 17 padded responses, no penalty. | Padding is invalid. |
 
 The first fix for the timeout was a wrong guess: the median of the last 15 responses. Slow peers come to hold all 12 request slots and then answer together,
