@@ -72,7 +72,7 @@ func (n *node) GetStatus() api.NodeStatus {
 		State: string(current.status.State), Version: GetVersion(), ChainID: n.home.Network.ChainID, PublicKey: n.home.Key.GetPublicKey(),
 		IsValidator: n.environment.IsValidator, ValidatorIndex: n.environment.Index, IsArchive: n.home.Config.Storage.Archive,
 		Era: current.status.Era, Round: current.status.Round, Threshold: n.events.threshold,
-		FinalizedHeight: finalHeight, EarliestHeight: n.store.GetEarliestHeight(), SinceLastFinal: time.Since(lastFinalTime),
+		FinalizedHeight: max(finalHeight, current.status.FinalizedHeight), EarliestHeight: n.store.GetEarliestHeight(), SinceLastFinal: time.Since(lastFinalTime),
 		ReachableWeight: reach.reachableWeight, QuorumWeight: getQuorumWeight(validators), TotalWeight: validators.TotalWeight, MissingValidators: reach.missing,
 	}
 	pool := n.payments.GetStats().Pool
