@@ -27,13 +27,13 @@ type claimGroup struct {
 	cancelQuery context.CancelFunc
 }
 
-func (s *submitter) handleAnswer(answered *attempt, answer *api.Result) {
+func (s *submitter) handleAnswer(answered *attempt, answer *api.Result, leader *node) {
 	answered.detachFromStream()
 	current := answered.submission
 	answer.ID = current.id
 	switch {
 	case answer.Status == StatusFinal:
-		s.handleClaim(answered, answer)
+		s.handleClaim(answered, answer, leader)
 	case answer.Reason == ReasonStaleNonce && answer.Status == StatusRefused:
 		if !slices.Contains(current.staleNodes, answered.target) {
 			current.staleNodes = append(current.staleNodes, answered.target)
@@ -95,7 +95,7 @@ func (s *submitter) confirmStaleNonce(current *submission, answeredNode *node) {
 	}
 }
 
-func (s *submitter) handleClaim(claiming *attempt, claim *api.Result) {
+func (s *submitter) handleClaim(claiming *attempt, claim *api.Result, leader *node) {
 	claiming.claim = claim
 	key := claimKey{claim.Height, claiming.submission.threshold}
 	if s.client.skipProofs {
@@ -111,7 +111,7 @@ func (s *submitter) handleClaim(claiming *attempt, claim *api.Result) {
 		ctx, cancel := context.WithCancel(s.client.lifetime)
 		group = &claimGroup{key: key, cancelQuery: cancel}
 		s.claimGroups[key] = group
-		go s.resolveClaimGroup(ctx, group, claiming.target)
+		go s.resolveClaimGroup(ctx, group, claiming.target, leader)
 	}
 	claiming.group, group.attempts = group, append(group.attempts, claiming)
 	group.openCount++
@@ -130,8 +130,8 @@ func (s *submitter) leaveClaimGroup(leaving *attempt) {
 }
 
 // resolveClaimGroup obtains the group's certificate and verifies or fails each claim.
-func (s *submitter) resolveClaimGroup(ctx context.Context, group *claimGroup, claimant *node) {
-	proved, err := s.client.proveCommit(ctx, group.key.height, group.key.threshold, claimant)
+func (s *submitter) resolveClaimGroup(ctx context.Context, group *claimGroup, claimant, leader *node) {
+	proved, err := s.client.proveCommit(ctx, group.key.height, group.key.threshold, claimant, leader)
 	s.mutex.Lock()
 	defer s.unlock()
 	for _, claiming := range group.attempts {

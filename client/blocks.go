@@ -137,7 +137,7 @@ func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) 
 
 // verifyPage proves the last block with a certificate and each other block with its successor's commit.
 func (c *Client) verifyPage(ctx context.Context, source *node, blocks BlockRange, page []*Block) error {
-	proved, err := c.proveCommit(ctx, page[len(page)-1].Commit.Height, blocks.Threshold, source)
+	proved, err := c.proveCommit(ctx, page[len(page)-1].Commit.Height, blocks.Threshold, source, nil)
 	if err != nil {
 		return err
 	}

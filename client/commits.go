@@ -70,12 +70,13 @@ func (c *commitCache) add(commit *chain.Commit, threshold Percent) {
 	c.current[commit.Height] = &provedCommit{commit: *commit, threshold: threshold}
 }
 
-// proveCommit returns the commit at height, waiting for its certificate if needed. claimant reported that height as final.
-func (c *Client) proveCommit(ctx context.Context, height Height, threshold Percent, claimant *node) (*provedCommit, error) {
+// proveCommit returns the commit at height, waiting for its certificate if needed. claimant
+// reported that height as final. leader, which may be nil, is expected to have the certificate first.
+func (c *Client) proveCommit(ctx context.Context, height Height, threshold Percent, claimant, leader *node) (*provedCommit, error) {
 	if proved := c.commits.find(height, threshold); proved != nil {
 		return proved, nil
 	}
-	policy := queryPolicy{preferred: new(atomic.Pointer[node]), initialCount: certificateSourceCount, hedgeDelay: certificateHedgeDelay}
+	policy := queryPolicy{preferred: new(atomic.Pointer[node]), additional: leader, initialCount: certificateSourceCount, hedgeDelay: certificateHedgeDelay}
 	policy.preferred.Store(claimant)
 	proved, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (*provedCommit, error) {
 		response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{Height: uint64(height), ThresholdPercent: uint32(threshold)}))
@@ -132,7 +133,7 @@ func (c *Client) proveResult(ctx context.Context, result *api.Result, threshold 
 	if c.skipProofs || result.Status != StatusFinal {
 		return nil
 	}
-	proved, err := c.proveCommit(ctx, result.Height, threshold, source)
+	proved, err := c.proveCommit(ctx, result.Height, threshold, source, nil)
 	if err != nil {
 		return err
 	}

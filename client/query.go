@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,8 @@ var errClosed = errors.New("the client is closed")
 type queryPolicy struct {
 	// preferred holds the node to call first and receives the node that answered.
 	preferred *atomic.Pointer[node]
+	// additional, if set, is called at once besides those.
+	additional *node
 	// initialCount is the number of nodes that are called at once; 0 means 1.
 	initialCount int
 	// hedgeDelay is the time before the second call, and doubles for each later one; 0 selects queryHedgeDelay.
@@ -52,9 +55,9 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 	var called []*node
 	var cancelCalls []context.CancelFunc
 	openCount := 0
-	startCall := func() {
-		target := policy.preferred.Load()
-		if len(called) > 0 || target == nil || target.isAvoided(time.Now()) {
+	// startCall calls target if it is usable, and otherwise any node that was not called yet.
+	startCall := func(target *node) {
+		if target == nil || target.isAvoided(time.Now()) || slices.Contains(called, target) {
 			if target = inspector.nodes.selectNode(rand.Uint64(), called...); target == nil {
 				return
 			}
@@ -74,8 +77,12 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 			}
 		}()
 	}
-	for range max(policy.initialCount, 1) {
-		startCall()
+	if policy.additional != nil {
+		startCall(policy.additional)
+	}
+	startCall(policy.preferred.Load())
+	for range policy.initialCount - 1 {
+		startCall(nil)
 	}
 	hedgeDelay := cmp.Or(policy.hedgeDelay, queryHedgeDelay)
 	hedgeTimer := time.NewTimer(hedgeDelay)
@@ -97,10 +104,10 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 				queryErr = err
 			}
 			if notFoundCount < confirmationCount {
-				startCall()
+				startCall(nil)
 			}
 		case <-hedgeTimer.C:
-			startCall()
+			startCall(nil)
 			hedgeDelay *= 2
 			hedgeTimer.Reset(hedgeDelay)
 		case <-ctx.Done():

@@ -187,6 +187,20 @@ func (s *submitter) takeBatch(stream *submitStream) *bulrushv1.SubmitStreamReque
 	return message
 }
 
+// applyHints records which validator source is, and returns the node of the leader that it names, or nil.
+// A node states one index, and takes it from another node only while that one is avoided.
+func (s *submitter) applyHints(source *node, message *bulrushv1.SubmitStreamResponse) (leader *node) {
+	if index := message.ValidatorIndex; index != nil && int(*index) < len(s.validatorNodes) && s.validatorNodes[*index] != source {
+		if holder := s.validatorNodes[*index]; (holder == nil || holder.isAvoided(time.Now())) && !slices.Contains(s.validatorNodes, source) {
+			s.validatorNodes[*index] = source
+		}
+	}
+	if index := message.LeaderIndex; index != nil && int(*index) < len(s.validatorNodes) {
+		return s.validatorNodes[*index]
+	}
+	return nil
+}
+
 // readAnswers returns the cause of the stream's end.
 func (s *submitter) readAnswers(stream *submitStream, call *bidiStream) error {
 	for {
@@ -201,9 +215,10 @@ func (s *submitter) readAnswers(stream *submitStream, call *bidiStream) error {
 			return markMalformed(err)
 		}
 		s.mutex.Lock()
+		leader := s.applyHints(stream.target, message)
 		for index, result := range message.GetResults() {
 			if answered := stream.written[result.GetTag()]; answered != nil {
-				s.handleAnswer(answered, &answers[index])
+				s.handleAnswer(answered, &answers[index], leader)
 			}
 		}
 		s.unlock()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 )
 
@@ -230,4 +231,37 @@ func TestEveryTransferBecomesFinalAmongRandomFaults(t *testing.T) {
 		t.Fatalf("stats are %+v, expected faults to cause resends", stats)
 	}
 	expectReleased(t, client)
+}
+
+// uncertifiedBackend never returns a certificate.
+type uncertifiedBackend struct{ *rpctest.Chain }
+
+func (uncertifiedBackend) WaitForCommitChain(ctx context.Context, _ Height, _ Percent) (*api.CommitChain, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
+	t.Parallel()
+	ledger, leaderIndex := rpctest.NewChain(t, "test"), new(ValidatorIndex(2))
+	leader := ledger.StartServer(t, rpc.Config{ValidatorIndex: leaderIndex})
+	config := Config{Nodes: []string{leader.URL}}
+	for range 20 {
+		config.Nodes = append(config.Nodes, ledger.StartServer(t, rpc.Config{Backend: uncertifiedBackend{ledger}, FindLeader: func() *ValidatorIndex { return leaderIndex }}).URL)
+	}
+	client, _ := startClient(t, ledger, config)
+	client.submitter.hedging.delay = maxHedgeDelay
+	// The first transfer goes to every node, so the leader states its index.
+	client.submitter.fanOut = len(config.Nodes)
+	client.SubmitAsync(ledger.SignTransfer(0, 0, 1), SubmitOptions{}, func(Result) {})
+	client.submitter.fanOut = 1
+	waitUntil(t, "the client knows the leader's node", func() bool {
+		client.submitter.mutex.Lock()
+		defer client.submitter.mutex.Unlock()
+		return client.submitter.validatorNodes[*leaderIndex] == findNode(client, 0)
+	})
+	// Without the hint, a query asks at most 7 of the 21 nodes within the timeout.
+	for senderIndex := 1; senderIndex <= 10; senderIndex++ {
+		expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(senderIndex, 0, 1), SubmitOptions{Timeout: 9 * time.Second}), StatusFinal, "")
+	}
 }

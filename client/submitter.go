@@ -74,16 +74,19 @@ type submitter struct {
 	routes      map[Address]*route
 	streams     map[*node]*submitStream
 	claimGroups map[claimKey]*claimGroup
-	hedging     hedgePolicy
-	stats       Stats
-	completions []completion
-	isClosed    bool
+	// validatorNodes holds, by validator index, the node that says it is that validator.
+	validatorNodes []*node
+	hedging        hedgePolicy
+	stats          Stats
+	completions    []completion
+	isClosed       bool
 }
 
 func newSubmitter(client *Client, config Config) *submitter {
 	return &submitter{
 		client: client, fanOut: config.FanOut, retryDelay: config.RetryDelay, maxInFlight: config.MaxInFlight, routeSeed: maphash.MakeSeed(),
 		routes: map[Address]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{}, hedging: newHedgePolicy(),
+		validatorNodes: make([]*node, client.network.Validators.Len()),
 	}
 }
 

@@ -29,6 +29,9 @@ type eventLog struct {
 	threshold chain.Percent
 	// certificateSignal wakes the catch-up server, whose followers wait for certificates.
 	certificateSignal chan struct{}
+	// getCore returns the replica's core, or nil. leader is the validator that it awaited at the last OnFinality.
+	getCore func() *consensus.Core
+	leader  atomic.Pointer[chain.ValidatorIndex]
 
 	mutex         sync.Mutex
 	state         replica.State
@@ -43,6 +46,11 @@ func (e *eventLog) OnFinality(heights *chain.FinalHeights) {
 		e.finalHeight, e.lastFinalTime = heights[e.threshold], time.Now()
 	}
 	e.mutex.Unlock()
+	if core := e.getCore(); core != nil {
+		if leader, found := core.FindLeader(); found {
+			e.leader.Store(&leader)
+		}
+	}
 	e.Service.OnFinality(heights)
 }
 

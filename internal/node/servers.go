@@ -78,7 +78,11 @@ func (n *node) newAPIServer() (*http.Server, error) {
 	}
 	handlerConfig := rpc.Config{
 		Backend: n.hooks.WrapBackend.wrapComponent(n.environment, backend{n.payments, n}), Network: n.home.Network, Logger: n.logger,
-		Limits: rpc.Limits{MaxConnections: settings.MaxConnections, RequestsPerSecond: settings.RequestsPerSecond},
+		Limits:     rpc.Limits{MaxConnections: settings.MaxConnections, RequestsPerSecond: settings.RequestsPerSecond},
+		FindLeader: n.events.leader.Load,
+	}
+	if index, found := n.home.Network.Validators.FindIndex(n.home.Key.GetPublicKey()); found {
+		handlerConfig.ValidatorIndex = &index
 	}
 	if settings.FaucetKeyFile != "" {
 		key, err := keys.Load(n.home.GetPath(settings.FaucetKeyFile))

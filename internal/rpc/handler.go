@@ -39,6 +39,10 @@ type Config struct {
 	Limits  Limits
 	// Faucet is nil on a node without one.
 	Faucet *FaucetConfig
+	// ValidatorIndex is nil on an observer.
+	ValidatorIndex *chain.ValidatorIndex
+	// FindLeader, if set, returns the leader that followed the last final block, or nil. It must not block.
+	FindLeader func() *chain.ValidatorIndex
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -73,6 +77,7 @@ func NewHandler(config Config) (*Handler, error) {
 		handler.rateBuckets[index] = rate.NewLimiter(rate.Limit(handler.limits.RequestsPerSecond), handler.limits.RequestsPerSecond)
 	}
 	methods := &service{backend: config.Backend, network: config.Network, counters: &handler.counters, readSlots: make(chan struct{}, maxConcurrentReads)}
+	methods.validatorIndex, methods.findLeader = config.ValidatorIndex, config.FindLeader
 	if config.Faucet != nil {
 		var err error
 		if methods.faucet, err = newFaucet(*config.Faucet, config.Network); err != nil {

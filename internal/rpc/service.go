@@ -22,6 +22,9 @@ type service struct {
 	counters  *counters
 	faucet    *faucet
 	readSlots chan struct{}
+
+	validatorIndex *chain.ValidatorIndex
+	findLeader     func() *chain.ValidatorIndex
 }
 
 func parseThreshold(percent uint32) (chain.Percent, error) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc/wire"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
@@ -119,8 +120,15 @@ func (q *resultQueue) takeAll(isLast bool) []taggedResult {
 
 type submitStream = connect.BidiStream[bulrushv1.SubmitStreamRequest, bulrushv1.SubmitStreamResponse]
 
+func encodeIndex(index *chain.ValidatorIndex) *uint32 {
+	if index == nil {
+		return nil
+	}
+	return new(uint32(*index))
+}
+
 // writeResults runs until ctx is done or a write fails.
-func (q *resultQueue) writeResults(ctx context.Context, stream *submitStream) {
+func (s *service) writeResults(ctx context.Context, q *resultQueue, stream *submitStream) {
 	defer q.takeAll(true)
 	for {
 		select {
@@ -132,7 +140,11 @@ func (q *resultQueue) writeResults(ctx context.Context, stream *submitStream) {
 			results := wire.EncodeList(batch, func(queued *taggedResult) *bulrushv1.TaggedResult {
 				return wire.EncodeTaggedResult(queued.tag, &queued.result)
 			})
-			if stream.Send(&bulrushv1.SubmitStreamResponse{Results: results}) != nil {
+			message := &bulrushv1.SubmitStreamResponse{Results: results, ValidatorIndex: encodeIndex(s.validatorIndex)}
+			if s.findLeader != nil {
+				message.LeaderIndex = encodeIndex(s.findLeader())
+			}
+			if stream.Send(message) != nil {
 				return
 			}
 			q.unanswered.Release(int64(len(batch)))
@@ -150,7 +162,7 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 	defer cancel()
 	defer context.AfterFunc(ctx, current.interruptReads)()
 	writer.Go(func() {
-		queue.writeResults(ctx, stream)
+		s.writeResults(ctx, queue, stream)
 		cancel()
 	})
 	for {

@@ -527,8 +527,12 @@ func (x *TaggedResult) GetPath() []byte {
 }
 
 type SubmitStreamResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*TaggedResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*TaggedResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The answering node's index in the genesis file; absent on an observer.
+	ValidatorIndex *uint32 `protobuf:"varint,2,opt,name=validator_index,json=validatorIndex,proto3,oneof" json:"validator_index,omitempty"`
+	// The validator that collects the next certificate, and so has it first. Both indexes are unproved hints.
+	LeaderIndex   *uint32 `protobuf:"varint,3,opt,name=leader_index,json=leaderIndex,proto3,oneof" json:"leader_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +572,20 @@ func (x *SubmitStreamResponse) GetResults() []*TaggedResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *SubmitStreamResponse) GetValidatorIndex() uint32 {
+	if x != nil && x.ValidatorIndex != nil {
+		return *x.ValidatorIndex
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetLeaderIndex() uint32 {
+	if x != nil && x.LeaderIndex != nil {
+		return *x.LeaderIndex
+	}
+	return 0
 }
 
 type LookupTransferRequest struct {
@@ -2804,9 +2822,13 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x06height\x18\x06 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\a \x01(\rR\x05index\x12+\n" +
 	"\x11threshold_percent\x18\b \x01(\rR\x10thresholdPercent\x12\x12\n" +
-	"\x04path\x18\t \x01(\fR\x04path\"J\n" +
+	"\x04path\x18\t \x01(\fR\x04path\"\xc5\x01\n" +
 	"\x14SubmitStreamResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.bulrush.v1.TaggedResultR\aresults\"q\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.bulrush.v1.TaggedResultR\aresults\x12,\n" +
+	"\x0fvalidator_index\x18\x02 \x01(\rH\x00R\x0evalidatorIndex\x88\x01\x01\x12&\n" +
+	"\fleader_index\x18\x03 \x01(\rH\x01R\vleaderIndex\x88\x01\x01B\x12\n" +
+	"\x10_validator_indexB\x0f\n" +
+	"\r_leader_index\"q\n" +
 	"\x15LookupTransferRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x11threshold_percent\x18\x02 \x01(\rR\x10thresholdPercent\x12\x1b\n" +
@@ -3107,6 +3129,7 @@ func file_bulrush_v1_bulrush_proto_init() {
 	if File_bulrush_v1_bulrush_proto != nil {
 		return
 	}
+	file_bulrush_v1_bulrush_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
