@@ -3,24 +3,25 @@ duration: 90s
 parameters: {era_rounds: 2048}
 groups:
   - {name: honest, count: 250}
+  # The bomb doubles with every two colluders, so 100,000 forks need 33 and their sender.
   - name: layered
-    count: 28
+    count: 34
     behaviors: [layered_bomb]
     options: {bomb_size: 100000}
     attacker_hosts: true
     start: 10s
   - name: proposers
-    count: 4
+    count: 2
     behaviors: [forked_proposals]
     attacker_hosts: true
   - name: private
-    count: 4
+    count: 2
     behaviors: [private_chains]
     attacker_hosts: true
     start: 20s
     stagger: 40s
   - name: late
-    count: 4
+    count: 2
     behaviors: [late_forks]
     options: {bomb_size: 100000}
     attacker_hosts: true

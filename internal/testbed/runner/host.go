@@ -33,7 +33,7 @@ const (
 	// loadSetupTime lets the load generator connect before the warm-up of a run on one machine.
 	loadSetupTime = time.Second
 	// lingerTime keeps a host's nodes running while the other hosts finish their summaries.
-	lingerTime = 5 * time.Second
+	lingerTime = 10 * time.Second
 )
 
 // Options are the settings that may differ between the hosts of a run.
