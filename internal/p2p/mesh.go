@@ -296,3 +296,14 @@ func generateUint64() uint64 {
 	_, _ = rand.Read(encoded[:]) // crypto/rand.Read never returns an error.
 	return binary.BigEndian.Uint64(encoded[:])
 }
+
+// ExpectMessages prepares for one small message from every peer. TCP acknowledges the first
+// segment on an idle connection at once, which would double the packets that a leader handles
+// before it can propose (journal/round-latency.md).
+func (m *Mesh) ExpectMessages() {
+	for _, target := range m.peers {
+		if link := target.connection.Load(); link != nil && link.socket.rawConn != nil {
+			delayAcknowledgment(link.socket.rawConn)
+		}
+	}
+}

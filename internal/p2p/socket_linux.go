@@ -39,6 +39,14 @@ func setUnsentLimit(rawConn syscall.RawConn, isLimited bool) {
 	})
 }
 
+// delayAcknowledgment ignores failures, which cost only latency. The kernel
+// leaves this mode by itself once a delayed acknowledgment has been sent alone.
+func delayAcknowledgment(rawConn syscall.RawConn) {
+	_ = rawConn.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+	})
+}
+
 // writeDescriptor writes to a non-blocking socket without telling the Go
 // scheduler, which would hand the processor to another thread during a write
 // that takes over 20 microseconds (journal/peer-send-path.md).

@@ -14,3 +14,5 @@ func setUnsentLimit(syscall.RawConn, bool) {}
 func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }
+
+func delayAcknowledgment(syscall.RawConn) {}
