@@ -174,6 +174,19 @@ func TestFarFutureUnitsStayInsideThePendingBudget(t *testing.T) {
 	})
 }
 
+func TestRequestFloodLeavesUplinksForUnits(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 16, consensus.ModeFull).addAttackers(5, "request_flood")
+	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 100, 8*time.Second, true
+	for index := range scenario.Nodes {
+		scenario.Nodes[index].Bandwidth = 2 << 20
+	}
+	result := runChecked(t, scenario)
+	if refusedCount := result.Nodes[15].Status.Counters.UnitRequestsRefused; refusedCount == 0 || result.Height < 30 {
+		t.Errorf("%d refused requests and height %d, expected some and at least 30", refusedCount, result.Height)
+	}
+}
+
 // Half of the weight finalizes blocks with the even nodes, rolls its disks back, and finalizes others with the odd nodes.
 // The run checks on every report that no node retracts.
 func TestNodesStopInsteadOfRetractingAboveTheirThreshold(t *testing.T) {

@@ -3,12 +3,14 @@ package admission
 import "time"
 
 const (
-	// totalServedBytesPerSecond is divided among the peers.
-	totalServedBytesPerSecond = 16 << 20
+	// totalServedBytesPerSecond is divided among the peers. Answers share the uplink
+	// with units, so a third of it must be small beside the slowest supported link.
+	totalServedBytesPerSecond = 4 << 20
 	// minServedBytesPerSecond is the share of one peer in a large network.
-	minServedBytesPerSecond = 48 << 10
-	// servedBurst is the time for which a peer can save its share.
-	servedBurst = 8 * time.Second
+	minServedBytesPerSecond = 16 << 10
+	// A peer can save its share for minServedBurst, or longer up to minBurstBytes.
+	minServedBurst = 2 * time.Second
+	minBurstBytes  = 128 << 10
 	// RequestCost is charged for the work of any request, beside the bytes of the answer.
 	RequestCost = 4 << 10
 )
@@ -17,21 +19,24 @@ const (
 // peer's budget never affects another's.
 type Budgets struct {
 	bytesPerSecond int64
+	burst          time.Duration
 	// repaidAt is the time at which each peer's charges are paid off.
 	repaidAt []time.Duration
 }
 
 // NewBudgets returns full budgets.
 func NewBudgets(peerCount int) *Budgets {
+	bytesPerSecond := max(minServedBytesPerSecond, totalServedBytesPerSecond/int64(peerCount))
 	return &Budgets{
-		bytesPerSecond: max(minServedBytesPerSecond, totalServedBytesPerSecond/int64(peerCount)),
+		bytesPerSecond: bytesPerSecond,
+		burst:          max(minServedBurst, minBurstBytes*time.Second/time.Duration(bytesPerSecond)),
 		repaidAt:       make([]time.Duration, peerCount),
 	}
 }
 
 // IsExhausted reports whether peer must wait before it is served again.
 func (b *Budgets) IsExhausted(now time.Duration, peer int) bool {
-	return b.repaidAt[peer] > now+servedBurst
+	return b.repaidAt[peer] > now+b.burst
 }
 
 // Charge adds one request with an answer of size bytes. The last answer may overdraw the budget.
@@ -41,5 +46,5 @@ func (b *Budgets) Charge(now time.Duration, peer, size int) {
 
 // GetUsage returns the used fraction of the budget of peer.
 func (b *Budgets) GetUsage(now time.Duration, peer int) float64 {
-	return max(0, b.repaidAt[peer]-now).Seconds() / servedBurst.Seconds()
+	return max(0, b.repaidAt[peer]-now).Seconds() / b.burst.Seconds()
 }
