@@ -64,6 +64,9 @@ func (s *submitter) handleFailure(failed *attempt, answer api.Result, cause erro
 	}
 	current.mayBeAccepted = current.mayBeAccepted || answer.Status != StatusRefused
 	current.refusalCount++
+	if answer.Reason == ReasonStaleNonce || answer.Reason == ReasonNonceConflict || current.transfer.Nonce < current.route.nextNonce {
+		s.isolateSubmission(current)
+	}
 	switch isLimitReached := current.maxRefusals > 0 && current.refusalCount >= current.maxRefusals && len(current.attempts) == 0; {
 	case len(current.staleNodes) > 0:
 		s.confirmStaleNonce(current, target)
@@ -80,19 +83,37 @@ func (s *submitter) confirmStaleNonce(current *submission, answeredNode *node) {
 	if !slices.Contains(current.probedNodes, answeredNode) {
 		current.probedNodes = append(current.probedNodes, answeredNode)
 	}
-	for len(current.staleNodes)+len(current.attempts) < confirmationCount {
-		target := s.client.nodes.selectNode(current.route.start, current.probedNodes...)
-		if target == nil {
-			break
-		}
-		current.probedNodes = append(current.probedNodes, target)
-		if s.sendCopy(current, target) {
-			s.stats.ResentCount++
-		}
+	for len(current.staleNodes)+len(current.attempts) < confirmationCount && s.probeNextNode(current) {
 	}
 	if len(current.staleNodes) >= confirmationCount || len(current.attempts) == 0 {
-		s.finish(current, api.Result{Status: StatusRefused, Reason: ReasonStaleNonce}, current.staleNodes[0])
+		s.finishStale(current)
 	}
+}
+
+// probeNextNode asks one more node to confirm stale_nonce. It returns false if none is left.
+func (s *submitter) probeNextNode(current *submission) bool {
+	target := s.client.nodes.selectNode(current.route.start, current.probedNodes...)
+	if target == nil {
+		return false
+	}
+	current.probedNodes, current.sentAt = append(current.probedNodes, target), time.Now()
+	if s.sendCopy(current, target) {
+		s.stats.ResentCount++
+	}
+	return true
+}
+
+// hedgeConfirmation replaces a node that is late to confirm stale_nonce. If there is no
+// replacement, the nodes that have answered decide once they are the majority.
+func (s *submitter) hedgeConfirmation(current *submission) {
+	current.sentAt = time.Now()
+	if !s.probeNextNode(current) && len(current.staleNodes) > len(current.attempts) {
+		s.finishStale(current)
+	}
+}
+
+func (s *submitter) finishStale(current *submission) {
+	s.finish(current, api.Result{Status: StatusRefused, Reason: ReasonStaleNonce}, current.staleNodes[0])
 }
 
 func (s *submitter) handleClaim(claiming *attempt, claim *api.Result, leader *node) {

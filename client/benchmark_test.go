@@ -15,9 +15,10 @@ import (
 
 // answerAfter returns a submit function that reports final after latency, give or take a fifth.
 func answerAfter(latency time.Duration) submitFunction {
-	answer := answerAll(api.Result{Status: StatusFinal, Outcome: Applied, Height: 1})
 	return func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
-		time.AfterFunc(latency*4/5+rand.N(latency*2/5), func() { answer(ctx, request, deliver) })
+		time.AfterFunc(latency*4/5+rand.N(latency*2/5), func() {
+			answerAll(api.Result{Status: StatusFinal, Outcome: Applied, Height: Height(time.Now().UnixMilli())})(ctx, request, deliver)
+		})
 	}
 }
 

@@ -18,13 +18,15 @@ const (
 
 	// minComparableRoutes is the number of active senders from which a slow node can be told from a slow network.
 	minComparableRoutes = 8
-	// stallFactor multiplies the hedge delay while the whole network is slow.
-	stallFactor = 4
+	// stallFactor is the number of further hedge delays that a late route waits while the whole network is slow.
+	stallFactor = 3
 
 	// Each submission earns hedgeRatio of an extra copy, so hedges cannot multiply an overload.
 	hedgeRatio      = 0.25
 	hedgesPerSecond = 100
 	maxHedgeBudget  = 4096
+	// hedgeReserve is the part of the budget that immediate retries leave to hedges.
+	hedgeReserve = maxHedgeBudget / 2
 )
 
 // hedgePolicy derives the hedge delay from recent latencies and limits the extra copies.
@@ -75,15 +77,16 @@ func (h *hedgePolicy) isOvertaken(sentAt time.Time) bool {
 
 func (h *hedgePolicy) recordSubmission() { h.budget = min(h.budget+hedgeRatio, maxHedgeBudget) }
 
-func (h *hedgePolicy) hasBudget() bool {
+func (h *hedgePolicy) hasBudget(reserve float64) bool {
 	now := time.Now()
 	h.budget, h.refilledAt = min(h.budget+hedgesPerSecond*now.Sub(h.refilledAt).Seconds(), maxHedgeBudget), now
-	return h.budget >= 1
+	return h.budget >= reserve+1
 }
 
-// spend may overdraw the budget by a limited amount, because a route moves as a whole.
-func (h *hedgePolicy) spend(copyCount int) {
+// spend returns copyCount. It may overdraw the budget by a limited amount, because a route moves as a whole.
+func (h *hedgePolicy) spend(copyCount int) int {
 	h.budget = max(h.budget-float64(copyCount), -hedgesPerSecond)
+	return copyCount
 }
 
 // addJitter lengthens delay by up to a quarter, so that senders that were refused together do not retry together.

@@ -34,7 +34,7 @@ func TestHedgeBudgetGrowsWithSubmissions(t *testing.T) {
 	for range 1000 {
 		policy.recordSubmission()
 	}
-	if expected := 1000*hedgeRatio - hedgesPerSecond; policy.budget != expected || !policy.hasBudget() {
+	if expected := 1000*hedgeRatio - hedgesPerSecond; policy.budget != expected || !policy.hasBudget(0) {
 		t.Fatalf("budget is %f, expected %f", policy.budget, expected)
 	}
 }

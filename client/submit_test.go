@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -264,4 +265,62 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	for senderIndex := 1; senderIndex <= 10; senderIndex++ {
 		expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(senderIndex, 0, 1), SubmitOptions{Timeout: 9 * time.Second}), StatusFinal, "")
 	}
+}
+
+func TestIrregularSubmissionsDoNotMoveTheSender(t *testing.T) {
+	t.Parallel()
+	ledger := rpctest.NewChain(t, "test")
+	ledger.Order(ledger.SignTransfer(0, 0, 1))
+	entry := &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+		for index, signed := range request.Transfers {
+			if signed.Amount == 2 {
+				deliver([]api.Result{{RequestIndex: index, Status: StatusRefused, Reason: ReasonNonceConflict}})
+			}
+		}
+	}}
+	client, _ := startClient(t, ledger, Config{}, entry, nil, nil, nil)
+	client.submitter.hedging.delay = maxHedgeDelay
+	preferFirstNode(client)
+	results := make(chan Result, 1)
+	client.SubmitAsync(ledger.SignTransfer(0, 1, 1), SubmitOptions{}, func(result Result) { results <- result })
+	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(0, 0, 2), SubmitOptions{}), StatusRefused, ReasonStaleNonce)
+	client.Close()
+	if result := <-results; result.SendCount != 1 || entry.receivedCount.Load() < 2 {
+		t.Fatalf("result is %+v and the entry node received %d transfers, expected one copy of the valid transfer", result, entry.receivedCount.Load())
+	}
+	expectReleased(t, client)
+}
+
+func TestStaleNonceIsDecidedDespiteASilentNode(t *testing.T) {
+	t.Parallel()
+	ledger := rpctest.NewChain(t, "test")
+	ledger.Order(ledger.SignTransfer(0, 0, 1))
+	silent := &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {}}
+	client, _ := startClient(t, ledger, Config{}, nil, silent, nil)
+	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(0, 0, 2), SubmitOptions{}), StatusRefused, ReasonStaleNonce)
+	if silent.receivedCount.Load() == 0 {
+		t.Fatal("the silent node was not asked")
+	}
+}
+
+func TestStalledRoutesShareOneTimer(t *testing.T) {
+	t.Parallel()
+	ledger := rpctest.NewChain(t, "test")
+	silent := &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {}}
+	client, _ := startClient(t, ledger, Config{}, silent, silent)
+	s := client.submitter
+	s.hedging.delay, s.hedging.budget = time.Millisecond, -1e9
+	const routeCount = 200
+	for index := range routeCount {
+		client.SubmitAsync(Transfer{Sender: Address{byte(index)}}, SubmitOptions{Timeout: time.Hour}, func(Result) {})
+	}
+	waitUntil(t, "every route is late and has no timer of its own", func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return len(s.lateRoutes) == routeCount && !slices.ContainsFunc(s.lateRoutes, func(late *route) bool { return !late.timerAt.IsZero() })
+	})
+	s.mutex.Lock()
+	s.hedging.budget = maxHedgeBudget
+	s.mutex.Unlock()
+	waitUntil(t, "every route is hedged", func() bool { return silent.receivedCount.Load() == 2*routeCount })
 }

@@ -20,6 +20,7 @@ type submission struct {
 	maxRefusals int
 	deliver     func(Result)
 
+	// route is nil once the submission has a result.
 	route        *route
 	timeoutTimer *time.Timer
 	// attempts are the copies that await an answer or a certificate, at most one per node.
@@ -38,7 +39,11 @@ type submission struct {
 	lastAnswer api.Result
 	lastNode   *node
 	lastErr    error
-	isFinished bool
+	hedgeCount int
+	// suspect is the node that the last hedge left. It is at fault if the hedge brings a final result promptly.
+	suspect *node
+	// followsGap is set if a lower nonce of the sender was submitted later.
+	followsGap bool
 }
 
 // attempt is one copy of a transfer at one node.
@@ -46,6 +51,8 @@ type attempt struct {
 	submission *submission
 	target     *node
 	startedAt  time.Time
+	// knownHeight is the submitter's at startedAt.
+	knownHeight Height
 	// stream holds the attempt until it has an answer, under tag once isWritten is set.
 	stream    *submitStream
 	tag       uint64
@@ -70,8 +77,13 @@ type submitter struct {
 	maxInFlight int
 	routeSeed   maphash.Seed
 
-	mutex       sync.Mutex
-	routes      map[Address]*route
+	mutex  sync.Mutex
+	routes map[routeKey]*route
+	// lateRoutes wait for a hedge, oldest first. While hasLateTimer is set, a timer examines them.
+	lateRoutes   []*route
+	hasLateTimer bool
+	// knownHeight is the highest height of a final result.
+	knownHeight Height
 	streams     map[*node]*submitStream
 	claimGroups map[claimKey]*claimGroup
 	// validatorNodes holds, by validator index, the node that says it is that validator.
@@ -85,7 +97,7 @@ type submitter struct {
 func newSubmitter(client *Client, config Config) *submitter {
 	return &submitter{
 		client: client, fanOut: config.FanOut, retryDelay: config.RetryDelay, maxInFlight: config.MaxInFlight, routeSeed: maphash.MakeSeed(),
-		routes: map[Address]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{}, hedging: newHedgePolicy(),
+		routes: map[routeKey]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{}, hedging: newHedgePolicy(),
 		validatorNodes: make([]*node, client.network.Validators.Len()),
 	}
 }
@@ -116,7 +128,6 @@ func (s *submitter) start(started *submission) {
 		if s.isClosed {
 			refusal.Reason = ReasonCanceled
 		}
-		started.isFinished = true
 		s.completions = append(s.completions, completion{started.deliver, buildResult(&refusal, nil)})
 		return
 	}
@@ -144,7 +155,7 @@ func (s *submitter) sendCopy(sent *submission, target *node) bool {
 		sent.mayBeAccepted = true
 		s.closeAttempt(sent.attempts[0])
 	}
-	started := &attempt{submission: sent, target: target, startedAt: time.Now()}
+	started := &attempt{submission: sent, target: target, startedAt: time.Now(), knownHeight: s.knownHeight}
 	sent.attempts = append(sent.attempts, started)
 	sent.sendCount++
 	s.enqueueAttempt(started)
@@ -165,12 +176,13 @@ func (s *submitter) closeAttempt(closed *attempt) {
 
 // finish decides the result of a submission that has none yet.
 func (s *submitter) finish(finished *submission, answer api.Result, source *node) {
-	finished.isFinished = true
 	finished.timeoutTimer.Stop()
 	for len(finished.attempts) > 0 {
 		s.closeAttempt(finished.attempts[0])
 	}
-	s.leaveRoute(finished)
+	former := finished.route
+	finished.route = nil
+	s.trimRoute(former)
 	s.stats.InFlightCount--
 	answer.ID = finished.id
 	result := buildResult(&answer, source)
@@ -185,7 +197,7 @@ func (s *submitter) abandon(reason Reason, submissions ...*submission) {
 	s.mutex.Lock()
 	defer s.unlock()
 	for _, open := range submissions {
-		if open == nil || open.isFinished {
+		if open == nil || open.route == nil {
 			continue
 		}
 		if open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool { return other.isWritten }) {
