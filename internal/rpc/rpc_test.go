@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -170,6 +171,28 @@ func TestGRPCStreams(t *testing.T) {
 	}
 	if blocks.Receive() || blocks.Err() != nil {
 		t.Fatalf("the block stream continues or fails after to_height: %v", blocks.Err())
+	}
+}
+
+// silentBackend never answers a submission.
+type silentBackend struct{ *rpctest.Chain }
+
+func (silentBackend) Submit(context.Context, *api.SubmitRequest, func([]api.Result)) {}
+
+func TestFullStreamRefusesInsteadOfBlocking(t *testing.T) {
+	ledger := rpctest.NewChain(t, "test")
+	stream := newGRPCClient(t, ledger.StartServer(t, rpc.Config{Backend: silentBackend{ledger}})).SubmitStream(t.Context())
+	for tag := uint64(0); tag <= rpc.MaxUndecidedPerStream; tag += api.MaxSubmitCount {
+		if err := stream.Send(&bulrushv1.SubmitStreamRequest{Transfers: make([]byte, api.MaxSubmitCount*transfer.Size), FirstTag: tag}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	message, err := stream.Receive()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first := message.GetResults()[0]; first.GetTag() != rpc.MaxUndecidedPerStream || first.GetReason() != string(api.ReasonOverloaded) {
+		t.Fatalf("first result is %v, expected a refusal of the first transfer beyond the limit", first)
 	}
 }
 

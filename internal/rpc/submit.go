@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
@@ -18,9 +20,14 @@ import (
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
-// maxUnansweredPerStream limits the transfers of one stream whose results are
-// not written yet. At the limit the server stops reading the stream.
-const maxUnansweredPerStream = 8 * api.MaxSubmitCount
+const (
+	// MaxUndecidedPerStream limits the transfers of one stream that have no result yet. Further ones are refused as overloaded.
+	MaxUndecidedPerStream = 8 * api.MaxSubmitCount
+	// maxUnansweredPerStream also counts the results that are not written yet. At this
+	// limit, which only a client that does not read reaches, the server stops reading the stream.
+	maxUnansweredPerStream = MaxUndecidedPerStream + 2*api.MaxSubmitCount
+	overloadRetryDelay     = time.Second
+)
 
 // submitOptions is the part that the two submission requests have in common.
 type submitOptions interface {
@@ -78,8 +85,9 @@ func (s *service) submitAndWait(ctx context.Context, request *api.SubmitRequest)
 type resultQueue struct {
 	counters *counters
 	// unanswered holds one unit per transfer from its receipt until its result is written.
-	unanswered *semaphore.Weighted
-	wake       chan struct{}
+	unanswered     *semaphore.Weighted
+	undecidedCount atomic.Int64
+	wake           chan struct{}
 
 	mutex    sync.Mutex
 	results  []taggedResult
@@ -92,6 +100,7 @@ type taggedResult struct {
 }
 
 func (q *resultQueue) push(firstTag uint64, results []api.Result) {
+	q.undecidedCount.Add(-int64(len(results)))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
@@ -184,6 +193,18 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 			return wire.EncodeError(err)
 		}
 		firstTag := message.GetFirstTag()
-		s.backend.Submit(ctx, request, func(results []api.Result) { queue.push(firstTag, results) })
+		if queue.undecidedCount.Add(int64(len(transfers))) > MaxUndecidedPerStream {
+			queue.push(firstTag, buildOverloadRefusals(len(transfers)))
+		} else {
+			s.backend.Submit(ctx, request, func(results []api.Result) { queue.push(firstTag, results) })
+		}
 	}
+}
+
+func buildOverloadRefusals(count int) []api.Result {
+	results := make([]api.Result, count)
+	for index := range results {
+		results[index] = api.Result{RequestIndex: index, Status: api.StatusRefused, Reason: api.ReasonOverloaded, RetryAfter: overloadRetryDelay}
+	}
+	return results
 }
