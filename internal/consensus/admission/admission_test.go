@@ -167,7 +167,7 @@ func TestBudgetLimitsOnePeersRateOnly(t *testing.T) {
 			servedBytes += answerSize + RequestCost
 		}
 	}
-	expected := minServedBytesPerSecond * int((duration + servedBurst).Seconds())
+	expected := minServedBytesPerSecond * int((duration + budgets.burst).Seconds())
 	if servedBytes < expected || servedBytes > expected+answerSize+RequestCost || budgets.GetUsage(duration, 2) != 0 {
 		t.Fatalf("served %d bytes, expected %d and no charge to another peer", servedBytes, expected)
 	}
