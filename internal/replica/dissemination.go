@@ -25,10 +25,13 @@ type codeShape struct{ dataShards, totalShards int }
 // because each message costs as much as about 8 KB; large data takes more, so
 // that no relay's uplink limits the round (journal/dissemination.md).
 func chooseShape(size int) codeShape {
-	if size <= 160<<10 {
+	switch {
+	case size <= 128<<10:
 		return codeShape{4, 35}
+	case size <= 320<<10:
+		return codeShape{8, 48}
 	}
-	return codeShape{14, 42}
+	return codeShape{14, 63}
 }
 
 // getGroupCount returns the number of groups into which the receivers are split.
