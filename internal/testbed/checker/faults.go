@@ -29,14 +29,10 @@ func losesData(fault *scenario.Fault) bool {
 
 // getNetworkHeight returns the highest height that an honest node reported up to at.
 func (c *checker) getNetworkHeight(at time.Duration) chain.Height {
-	if count := c.countProgress(at); count > 0 {
+	if count := sort.Search(len(c.progress), func(index int) bool { return c.progress[index].At > at }); count > 0 {
 		return c.progress[count-1].Height
 	}
 	return 0
-}
-
-func (c *checker) countProgress(at time.Duration) int {
-	return sort.Search(len(c.progress), func(index int) bool { return c.progress[index].At > at })
 }
 
 // checkFaults checks P8 and P9 for every partition and outage, and that each outage took effect.
@@ -162,9 +158,10 @@ func (c *checker) findNextFault(after time.Duration, isRelevant func(scenario.Ou
 func (c *checker) checkResumption(interval scenario.Interval, at time.Duration) {
 	nextFault := c.findNextFault(interval.End, func(outage scenario.Outage) bool { return outage.Start > interval.End && !c.hasQuorum(outage.Start) })
 	recovery := report.Recovery{Cause: string(interval.Fault.Kind), AtSeconds: roundFigure(at.Seconds()), Millis: report.Infinite}
-	if count := c.countProgress(at); count < len(c.progress) && c.progress[count].At < nextFault {
-		resumed := c.progress[count]
-		recovery.Rounds, recovery.Millis = c.countRounds(at, resumed), report.ToMillis(resumed.At-at)
+	baseline := c.findBaseline(interval, at)
+	if index := slices.IndexFunc(c.progress, func(status record.Status) bool { return status.Height > baseline.Height }); index >= 0 && c.progress[index].At < nextFault {
+		resumed := c.progress[index]
+		recovery.Rounds, recovery.Millis = c.countRounds(baseline, resumed), report.ToMillis(resumed.At-at)
 		if recovery.Rounds > maxRoundsToResume && interval.Fault.Kind == scenario.FaultPartition {
 			c.addViolation("P8", "slow_resumption", "finalization resumed %d rounds after the heal at %v, expected at most %d", recovery.Rounds, at, maxRoundsToResume)
 		}
@@ -177,25 +174,34 @@ func (c *checker) checkResumption(interval scenario.Interval, at time.Duration) 
 	c.report.RoundsToResume, c.report.ResumeMillis = max(c.report.RoundsToResume, recovery.Rounds), max(c.report.ResumeMillis, recovery.Millis)
 }
 
-// countRounds returns the rounds from the highest one that an honest node reported up to the time from, to that of status.
-func (c *checker) countRounds(from time.Duration, status record.Status) int {
-	getTotalRound := func(status record.Status) int {
-		return int(status.Era)*int(c.Network.Parameters.EraRounds) + int(status.Round)
-	}
-	var latest record.Status
+// findBaseline returns the highest height, and the highest era and round, that honest
+// nodes had reached when interval ended at the time at. The last poll before an
+// outage is stale, so the first status of each returning node counts too.
+func (c *checker) findBaseline(interval scenario.Interval, at time.Duration) (baseline record.Status) {
 	for _, node := range c.nodes {
-		for _, candidate := range node.statuses {
-			isLater := candidate.Era > latest.Era || (candidate.Era == latest.Era && candidate.Round > latest.Round)
-			if isLater && candidate.At <= from && node.isHonest() {
-				latest = candidate
+		isReturning := slices.ContainsFunc(c.Plan.ListOutages(node.Index), func(outage scenario.Outage) bool { return outage.End == interval.End })
+		for _, status := range node.statuses {
+			isFirstAfterReturn := isReturning && status.At > interval.End
+			if !node.isHonest() || (status.At > at && (!isFirstAfterReturn || status.At > at+maxLag)) {
+				break
+			}
+			isReturning = isReturning && !isFirstAfterReturn
+			baseline.Height = max(baseline.Height, status.Height)
+			if status.Era > baseline.Era || (status.Era == baseline.Era && status.Round > baseline.Round) {
+				baseline.Era, baseline.Round = status.Era, status.Round
 			}
 		}
 	}
-	if status.Era > latest.Era {
+	return baseline
+}
+
+func (c *checker) countRounds(from, to record.Status) int {
+	count := (int(to.Era)-int(from.Era))*int(c.Network.Parameters.EraRounds) + int(to.Round) - int(from.Round)
+	if to.Era > from.Era {
 		// An era can run past EraRounds, so the rounds of the new era count in full.
-		return max(int(status.Round), getTotalRound(status)-getTotalRound(latest))
+		return max(count, int(to.Round))
 	}
-	return max(0, getTotalRound(status)-getTotalRound(latest))
+	return max(count, 0)
 }
 
 // checkReturn measures how long node took to catch up and to vote after returnTime.
