@@ -19,6 +19,9 @@ var (
 	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips"}
 )
 
+// maxFullModeValidators keeps large random networks affordable. They still use full rounds to recover.
+const maxFullModeValidators = 100
+
 // GenerateAttackScenario returns the random network of seed with attackers whose
 // weight is as close below the network threshold as the weights allow, or half
 // of that. Of five scenarios, two also have random faults, one has
@@ -26,6 +29,9 @@ var (
 func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 	source := generator{rand.New(rand.NewPCG(seed, 4))}
 	scenario := GenerateNetwork(seed, validatorCount)
+	if validatorCount > maxFullModeValidators {
+		scenario.Timing.Mode, scenario.Parameters.EraRounds = consensus.ModePipelined, min(scenario.Parameters.EraRounds, 8)
+	}
 	attackers := source.drawAttackers(scenario.GetWeights())
 	// The attackers share a few behaviors, so that they act together.
 	palette := make([]string, 1+source.IntN(3))
