@@ -56,6 +56,8 @@ type roundState struct {
 
 	// highestRound is the highest round of an accepted unit.
 	highestRound chain.Round
+	// witnessedRoundCount is one above the highest round of an accepted witness, or 0.
+	witnessedRoundCount chain.Round
 	// proposals holds the accepted proposals of the current and later rounds.
 	proposals map[chain.Round][]*dag.Unit
 	// base is the latest unit whose downset the peers are expected to hold: a
@@ -168,6 +170,9 @@ func (c *Core) sumWeightFrom(round chain.Round, phase chain.Phase) (weight chain
 func (c *Core) noteRoundProgress(unit *dag.Unit) {
 	body := unit.Body
 	c.highestRound = max(c.highestRound, body.Round)
+	if body.Phase == chain.PhaseWitness {
+		c.witnessedRoundCount = max(c.witnessedRoundCount, body.Round+1)
+	}
 	if body.Phase == chain.PhaseProposal && body.Round >= c.round {
 		c.proposals[body.Round] = append(c.proposals[body.Round], unit)
 	}
@@ -238,7 +243,9 @@ func (c *Core) advanceRound() bool {
 		}
 		return true
 	}
-	if c.wasStalled && !c.isStalled && c.validators.ExceedsOneThird(c.sumWeightFrom(c.round, chain.PhaseWitness)) {
+	// More than a third includes an honest validator that has timed out, so this one need not wait for its own timeouts.
+	mayBeStalled := c.wasStalled || (c.round < c.witnessedRoundCount && !c.isFullByDefault())
+	if mayBeStalled && !c.isStalled && c.validators.ExceedsOneThird(c.sumWeightFrom(c.round, chain.PhaseWitness)) {
 		c.stall()
 		return true
 	}
@@ -254,6 +261,7 @@ func (c *Core) escalate() bool {
 		return false
 	}
 	c.config.Counters.LeaderTimeouts++
+	c.config.Host.NoteLeaderTimeout()
 	c.escalation++
 	c.escalateAt = c.now + c.getTimeout()
 	if c.escalation >= min(maxEscalations, len(c.leaders)) {
