@@ -104,7 +104,7 @@ type Event struct {
 type Usage struct {
 	At   time.Duration
 	Node int
-	// RSSBytes excludes MappedBytes, the resident part of mapped files.
+	// RSSBytes excludes MappedBytes, the resident part of mapped files other than the executable.
 	RSSBytes, MappedBytes uint64
 	// DiskBytes is 0 in a sample that did not measure the data directory.
 	DiskBytes uint64 `json:",omitempty"`

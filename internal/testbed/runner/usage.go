@@ -1,10 +1,14 @@
 package runner
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -53,11 +57,44 @@ func readUsage(source *process) (record.Usage, error) {
 	if err != nil {
 		return record.Usage{}, err
 	}
+	executableBytes, err := measureExecutable(entry)
+	if err != nil {
+		return record.Usage{}, err
+	}
+	fileBytes := max(status.RssFile+status.RssShmem, executableBytes)
 	stat, err := entry.Stat()
 	return record.Usage{
-		RSSBytes: status.RssAnon, MappedBytes: status.RssFile + status.RssShmem,
+		RSSBytes: status.RssAnon + executableBytes, MappedBytes: fileBytes - executableBytes,
 		CPUTime: time.Duration(stat.CPUTime() * float64(time.Second)).Round(time.Millisecond),
 	}, err
+}
+
+// measureExecutable returns the resident file-backed bytes of the executable. Its
+// mappings are the first, so the kernel never walks the large ones.
+func measureExecutable(entry procfs.Proc) (total uint64, err error) {
+	path, err := entry.Executable()
+	if err != nil {
+		return 0, err
+	}
+	file, err := os.Open(fmt.Sprintf("/proc/%d/smaps", entry.PID))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	lines := bufio.NewScanner(file)
+	for lines.Scan() {
+		key, value, _ := strings.Cut(lines.Text(), " ")
+		kibibytes, _ := strconv.ParseUint(strings.TrimSpace(strings.TrimSuffix(value, "kB")), 10, 64)
+		switch {
+		case key == "Rss:":
+			total += kibibytes << 10
+		case key == "Anonymous:":
+			total -= kibibytes << 10
+		case !strings.HasSuffix(key, ":") && !strings.HasSuffix(value, path):
+			return total, nil
+		}
+	}
+	return total, lines.Err()
 }
 
 // measureDirectory returns the allocated bytes of the files in or below directory. It counts hard links once.
