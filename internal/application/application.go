@@ -89,6 +89,9 @@ type Pool interface {
 	// observer's batch is treated as client submissions. An error means that the
 	// peer sent invalid data.
 	HandleForward(peer transport.PeerID, encoded []byte) error
+	// NoteLeaderTimeout reports that a leader's proposal did not arrive in time, so
+	// that the pool can reduce the size of its batches and payloads.
+	NoteLeaderTimeout()
 	// HasPending reports whether this node holds accepted or forwarded entries
 	// that are not executed. An idle network lengthens its rounds.
 	HasPending() bool

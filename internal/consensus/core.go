@@ -35,6 +35,8 @@ type Host interface {
 	BuildPayload(unexecuted []*dag.Block) []byte
 	// CollectForward returns the entries to send to a leader, or nil.
 	CollectForward(unexecuted []*dag.Block) []byte
+	// NoteLeaderTimeout reports that the wait for a leader has timed out.
+	NoteLeaderTimeout()
 	// HasPending reports whether entries wait for a block.
 	HasPending() bool
 	// IsConnected reports whether a message to validator can be delivered now.

@@ -10,8 +10,12 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
-// maxCollectionInterval limits the backoff between repeats of an endorsement request.
-const maxCollectionInterval = 4 * time.Second
+const (
+	// maxCollectionInterval limits the backoff between repeats of an endorsement request.
+	maxCollectionInterval = 4 * time.Second
+	// collectionSpacing, times the validator count, is the longest delay of a tip collection.
+	collectionSpacing = 10 * time.Millisecond
+)
 
 // collection is a request for a quorum's endorsements, repeated until it is answered.
 type collection struct {
@@ -28,6 +32,8 @@ type endorsementState struct {
 	tipCollection, windowCollection *collection
 	tipSet                          wire.TipSet
 	windowUnit                      *dag.Unit
+	// tipCollectionAt is the time from which a request may start the next tip collection, or 0.
+	tipCollectionAt time.Duration
 	// waitingRequests has, for each peer, the request that is answered when tipCollection is complete, or nil.
 	waitingRequests []*wire.UnitRequest
 }
@@ -55,10 +61,21 @@ func (c *Core) startCollection(digest chain.Hash, request wire.Message) *collect
 	return started
 }
 
+// startTipCollection collects at once only in a recent leader. Usually many validators hold the
+// same fork, and one proof serves all who lack it, so the others first wait a random time.
 func (c *Core) startTipCollection() {
 	if c.tipCollection != nil || !c.canSign() {
 		return
 	}
+	if c.tipCollectionAt == 0 {
+		c.tipCollectionAt = c.now + 1 + time.Duration(c.config.Random.Int64N(int64(collectionSpacing)*int64(c.validators.Len())))
+	}
+	units := c.graph.GetChain(c.config.Self)
+	hasLed := slices.ContainsFunc(units[max(0, len(units)-pendingRounds):], func(unit *dag.Unit) bool { return unit.Body.Phase == chain.PhaseProposal })
+	if !hasLed && c.now < c.tipCollectionAt {
+		return
+	}
+	c.tipCollectionAt = 0
 	if request := c.forks.BuildTipRequest(c.config.Self); request != nil {
 		c.config.Counters.TipCollections++
 		// Evidence is 16 times the size of a tip, so the first request omits what the base shows the peers to hold.

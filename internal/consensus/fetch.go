@@ -66,7 +66,14 @@ func (c *Core) advanceFetch() {
 		c.fruitlessCount = 0
 		return
 	}
-	interval := 2 * c.getFetchInterval()
+	// Answers that are overdue may still be queued, and asking others as well would multiply the traffic.
+	overdueCount := 0
+	for _, deadline := range c.requestDeadlines {
+		if deadline > c.now {
+			overdueCount++
+		}
+	}
+	interval := min(2*c.getFetchInterval()<<(overdueCount/2), 2*maxFetchInterval)
 	if peer, found := c.choosePeer(blocked); found {
 		isPrecise := len(blocked) != 0 && (c.fruitlessCount >= 2 || slices.ContainsFunc(blocked, c.isBlockedOnFork))
 		c.send(peer, c.encode(c.buildUnitRequest(isPrecise)))
@@ -78,7 +85,7 @@ func (c *Core) advanceFetch() {
 		}
 	}
 	if len(blocked) == 0 && c.fruitlessCount > 4 {
-		interval = maxFetchInterval
+		interval = max(interval, maxFetchInterval)
 	}
 	c.fetchAt = c.now + interval
 	c.hasReached(c.fetchAt)
@@ -118,6 +125,12 @@ func (c *Core) isBlockedOnFork(pending *admission.Pending) bool {
 func (c *Core) choosePeer(blocked []*admission.Pending) (chain.ValidatorIndex, bool) {
 	isUsable := func(peer chain.ValidatorIndex) bool {
 		return peer != c.config.Self && max(c.requestDeadlines[peer], c.avoidances[peer].until) <= c.now && !c.isExposed(peer) && c.config.Host.IsConnected(peer)
+	}
+	// A leader collects the endorsements for a fork in its bundle at once, and for all requesters.
+	for _, pending := range blocked {
+		if c.fruitlessCount%2 == 0 && pending.IsBundled && c.isBlockedOnFork(pending) && isUsable(pending.Peer) {
+			return pending.Peer, true
+		}
 	}
 	var holders []chain.ValidatorIndex
 	if c.fruitlessCount%4 != 3 {

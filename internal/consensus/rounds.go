@@ -261,7 +261,11 @@ func (c *Core) escalate() bool {
 		return false
 	}
 	c.config.Counters.LeaderTimeouts++
-	c.escalation++
+	c.config.Host.NoteLeaderTimeout()
+	// One silent leader is no sign of congestion.
+	if c.escalation++; c.escalation > 1 {
+		c.config.Estimator.NoteCongestion()
+	}
 	c.escalateAt = c.now + c.getTimeout()
 	if c.escalation >= min(maxEscalations, len(c.leaders)) {
 		c.stall()
@@ -282,6 +286,7 @@ func (c *Core) escalate() bool {
 func (c *Core) stall() {
 	wasFull := c.isFullMode() || c.wasStalled
 	c.config.Counters.Stalls++
+	c.config.Estimator.NoteCongestion()
 	c.config.Logger.Debug("round stalled", "round", c.round)
 	c.isStalled, c.escalation, c.mustDetect = true, len(c.leaders), true
 	c.releaseDeferred()

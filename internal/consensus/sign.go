@@ -122,6 +122,11 @@ func (c *Core) tryConfirm() bool {
 
 // sampleRoundDuration feeds the delay estimate, except with rounds that were slowed on purpose or skipped.
 func (c *Core) sampleRoundDuration() {
+	if duration := c.now - c.enteredAt; c.isIdle {
+		c.config.Estimator.NoteTimelyRound(duration - c.config.Timing.IdleRound)
+	} else {
+		c.config.Estimator.NoteTimelyRound(duration)
+	}
 	if c.now > c.enteredAt && (!c.isIdle || c.escalation > 0) && c.getBackoffShift() == 0 {
 		c.config.Estimator.AddSample(min(c.now-c.enteredAt, c.config.Timing.MaxTimeout))
 	}

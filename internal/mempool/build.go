@@ -61,6 +61,7 @@ type nonceSlot struct {
 //  4. After maxVerifiedSelections failures, select among verified candidates only.
 type blockAssembly struct {
 	config         *Config
+	payloadLimit   int
 	sources        []*source
 	candidateCount int
 	firstNonces    []uint64
@@ -70,6 +71,8 @@ type blockAssembly struct {
 func (p *Pool) BuildPayload(unexecuted []application.Payload) (payload application.Payload, invalidForwarders []transport.PeerID) {
 	assembly := blockAssembly{config: &p.config}
 	p.addSources(&assembly, p.collectEntries(unexecuted, false))
+	// Only the loop writes payloadLimit, so the loop reads it without the lock.
+	assembly.payloadLimit = p.congestion.payloadLimit
 	assembly.findFirstNonces(unexecuted)
 	for failureCount := 0; payload == nil; failureCount++ {
 		if selected := assembly.selectCandidates(failureCount == maxVerifiedSelections); assembly.verifySelection() {
@@ -156,7 +159,7 @@ func (a *blockAssembly) findFirstNonces(unexecuted []application.Payload) {
 }
 
 func (a *blockAssembly) selectCandidates(isVerifiedOnly bool) *ledger.Payload {
-	builder := a.config.Ledger.NewPayloadBuilder(int(a.config.Network.Parameters.MaxPayloadBytes), a.candidateCount)
+	builder := a.config.Ledger.NewPayloadBuilder(a.payloadLimit, a.candidateCount)
 	nextNonces := append([]uint64(nil), a.firstNonces...)
 	early := map[nonceSlot]*candidate{}
 	for offered := range a.iterateCandidates() {
@@ -185,7 +188,7 @@ func (a *blockAssembly) selectCandidates(isVerifiedOnly bool) *ledger.Payload {
 // Step 0 yields each source's reserved share of the block. Each further step yields
 // the same fraction of the rest of every source, which approximates the order of arrival.
 func (a *blockAssembly) iterateCandidates() iter.Seq[*candidate] {
-	reservedCount := 1 + estimateBlockCapacity(a.config.Network)/reservedDivisor/max(1, len(a.sources))
+	reservedCount := 1 + a.payloadLimit/typicalEntryBytes/reservedDivisor/max(1, len(a.sources))
 	return func(yield func(*candidate) bool) {
 		positions := make([]int, len(a.sources))
 		for step := range proportionalSteps + 1 {

@@ -179,7 +179,7 @@ func FuzzHandleForward(f *testing.F) {
 }
 
 func TestFloodingForwardersLeaveTheReservedShare(t *testing.T) {
-	const validatorCount, blockCapacity, flooderCount = 30, 3000, 9
+	const validatorCount, blockCapacity, flooderCount = 30, 1800, 9
 	network := pooltest.NewNetwork(t, validatorCount)
 	network.Parameters.MaxPayloadBytes = blockCapacity * typicalEntryBytes
 	c := newCluster(t, network, validatorCount)

@@ -40,12 +40,13 @@ func (m burstModel) getArrivalTime(number int) time.Duration {
 }
 
 // runRounds calls buildBlock for each leader that is not silent. It returns the arrival times of its block's transfers.
-func (m burstModel) runRounds(buildBlock func(now time.Duration) []time.Duration) (delays []time.Duration) {
+func (m burstModel) runRounds(onTimeout func(), buildBlock func(now time.Duration) []time.Duration) (delays []time.Duration) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var now time.Duration
 	for range m.roundCount {
 		if random.IntN(m.silentPeriod) == 0 {
 			now += m.silentTime
+			onTimeout()
 		}
 		arrivals := buildBlock(now)
 		now += m.roundTime + time.Duration(len(arrivals))*m.transferTime
@@ -75,7 +76,7 @@ func (m burstModel) runBurst(tb testing.TB) (result burstResult) {
 		}
 		return decision.ID
 	}
-	result.delays = m.runRounds(func(now time.Duration) (arrivals []time.Duration) {
+	result.delays = m.runRounds(c.noteLeaderTimeout, func(now time.Duration) (arrivals []time.Duration) {
 		for ; m.getArrivalTime(arrivedCount) < now; arrivedCount++ {
 			at := m.getArrivalTime(arrivedCount)
 			for ; len(resends) > 0 && resends[0].at <= at; resends = resends[1:] {
@@ -99,7 +100,7 @@ func (m burstModel) runBurst(tb testing.TB) (result burstResult) {
 	}
 	slices.Sort(result.delays)
 	orderedCount := 0
-	result.idealDelays = m.runRounds(func(now time.Duration) (arrivals []time.Duration) {
+	result.idealDelays = m.runRounds(func() {}, func(now time.Duration) (arrivals []time.Duration) {
 		for ; m.getArrivalTime(orderedCount) < now && len(arrivals) < max(largestBlock, m.blockCapacity); orderedCount++ {
 			arrivals = append(arrivals, m.getArrivalTime(orderedCount))
 		}

@@ -121,6 +121,12 @@ func (c *cluster) proposeHonestly() *ledger.Payload {
 	return payload
 }
 
+func (c *cluster) noteLeaderTimeout() {
+	for _, pool := range c.pools {
+		pool.NoteLeaderTimeout()
+	}
+}
+
 // appendBlock extends the chain and executes the block that becomes final.
 func (c *cluster) appendBlock(payload *ledger.Payload) {
 	c.tb.Helper()

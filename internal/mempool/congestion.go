@@ -24,32 +24,29 @@ func estimateBlockCapacity(network *chain.Network) int {
 	return int(network.Parameters.MaxPayloadBytes) / typicalEntryBytes
 }
 
-// congestion sizes this node's batches and pool from what recent blocks show,
-// with no extra messages. The forward limit is the sum of two terms:
+// congestion sizes this node's payloads, batches and pool from recent blocks and
+// leader timeouts, with no extra messages. A block is full at the size of the
+// payloadWindow. The forward limit is the sum of two terms:
 //
 //  1. 1.5 times this node's share of a full block: its fraction of the recent
 //     blocks, and at least an equal share. These terms of all nodes add up to
 //     about 1.5 blocks, however the load is spread.
-//  2. A whole block times (1 - fill)^4. It lets one node use an idle network at
-//     once and vanishes as blocks fill. Fill is that of the second fullest recent
-//     block, so one stuffed or empty block does not move it.
+//  2. A full block times (1 - fill)^4. It lets one node use an idle network at once
+//     and vanishes as blocks fill or timeouts repeat. Fill is that of the second
+//     fullest recent block, so one stuffed or empty block does not move it.
 type congestion struct {
-	maxPayloadBytes int
-	// maxLimit is the number of transfers in a full block, up to maxForwardLimit.
-	maxLimit   int
-	equalShare int
+	validatorCount int
+	window         payloadWindow
 	// payloadSizes and removedCounts describe the last executed blocks, oldest first.
 	payloadSizes, removedCounts [historyBlocks]int
-	forwardLimit                int
+	// updateLimits sets payloadLimit, in bytes, and forwardLimit, in transfers.
+	payloadLimit, forwardLimit int
 }
 
 func newCongestion(network *chain.Network) congestion {
-	blockCapacity := estimateBlockCapacity(network)
-	maxLimit := min(blockCapacity, maxForwardLimit)
-	return congestion{
-		maxPayloadBytes: int(network.Parameters.MaxPayloadBytes), maxLimit: maxLimit,
-		equalShare: 1 + blockCapacity/network.Validators.Len(), forwardLimit: maxLimit,
-	}
+	c := congestion{validatorCount: network.Validators.Len(), window: newPayloadWindow(int(network.Parameters.MaxPayloadBytes))}
+	c.updateLimits(nil)
+	return c
 }
 
 func pushHistory(history *[historyBlocks]int, value int) {
@@ -61,21 +58,28 @@ func pushHistory(history *[historyBlocks]int, value int) {
 func (c *congestion) recordBlock(payloadSize, removedCount int) {
 	pushHistory(&c.payloadSizes, payloadSize)
 	pushHistory(&c.removedCounts, removedCount)
+	c.window.recordBlock()
 }
 
-func (c *congestion) updateLimit(unexecuted []application.Payload) {
+func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	sizes := c.payloadSizes
 	for _, payload := range unexecuted {
 		pushHistory(&sizes, len(payload.GetBytes()))
 	}
 	slices.Sort(sizes[:])
-	free := 1 - float64(sizes[historyBlocks-2])/float64(c.maxPayloadBytes)
+	recentBytes := sizes[historyBlocks-2]
+	c.payloadLimit = c.window.getSize(sizes[historyBlocks-1])
+	blockCapacity := c.payloadLimit / typicalEntryBytes
+	free := max(0, 1-float64(recentBytes)/float64(c.payloadLimit))
+	if c.window.reductionCount > 1 {
+		free = 0
+	}
 	var removedCount, payloadSize int
 	for index := range historyBlocks {
 		removedCount, payloadSize = removedCount+c.removedCounts[index], payloadSize+c.payloadSizes[index]
 	}
-	share := max(c.equalShare, removedCount*c.maxPayloadBytes/max(1, payloadSize))
-	c.forwardLimit = min(c.maxLimit, share+(share+1)/2+int(float64(c.maxLimit)*free*free*free*free))
+	share := max(1+blockCapacity/c.validatorCount, removedCount*c.payloadLimit/max(1, payloadSize))
+	c.forwardLimit = min(maxForwardLimit, blockCapacity, share+(share+1)/2+int(float64(blockCapacity)*free*free*free*free))
 }
 
 // getCapacity returns the limit on the transfers of a class.
@@ -86,6 +90,6 @@ func (c *congestion) getCapacity(limited class) int {
 	case classEarly:
 		return max(minCapacity, capacityRounds*c.forwardLimit/2)
 	default:
-		return max(minCapacity, c.maxLimit)
+		return max(minCapacity, min(c.window.maxBytes/typicalEntryBytes, maxForwardLimit))
 	}
 }

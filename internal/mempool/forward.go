@@ -57,13 +57,20 @@ func (p *Pool) CollectForward(unexecuted []application.Payload) []byte {
 	return encodeBatch(entries)
 }
 
+// NoteLeaderTimeout implements application.Pool.
+func (p *Pool) NoteLeaderTimeout() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.congestion.window.recordTimeout(p.congestion.payloadLimit)
+}
+
 // collectEntries returns the queued transfers that unexecuted does not contain:
 // first the ready ones, then the early ones, each in turns among their senders.
 // Early transfers take the part of the limit that is left, and at least half of it.
 func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool) []*entry {
 	p.mutex.Lock()
 	defer p.unlock()
-	p.congestion.updateLimit(unexecuted)
+	p.congestion.updateLimits(unexecuted)
 	p.refreshQueues(unexecuted)
 	var readyRuns, earlyRuns [][]*entry
 	for _, queue := range p.queues {
@@ -80,7 +87,7 @@ func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool
 	}
 	limit := p.congestion.forwardLimit
 	if !isForwarded {
-		limit = estimateBlockCapacity(p.config.Network)
+		limit = p.congestion.payloadLimit / typicalEntryBytes
 	}
 	entries := appendInterleaved(make([]*entry, 0, min(len(p.ids), limit)), readyRuns, limit)
 	entries = appendInterleaved(entries, earlyRuns, max(limit-len(entries), limit/2))

@@ -59,6 +59,8 @@ type Stats struct {
 	Capacity int
 	// ForwardLimit is the current limit on the ready transfers in one batch.
 	ForwardLimit int
+	// PayloadLimit is the current limit on the bytes of a payload that this node builds.
+	PayloadLimit int
 	// InboxCount is the number of forwarded transfers that wait for BuildPayload.
 	InboxCount int
 
@@ -133,6 +135,7 @@ func (p *Pool) GetStats() Stats {
 	stats := p.stats
 	stats.ReadyCount, stats.EarlyCount, stats.ParkedCount = p.quotas[classReady].count, p.quotas[classEarly].count, p.quotas[classParked].count
 	stats.Capacity, stats.ForwardLimit = p.congestion.getCapacity(classReady), p.congestion.forwardLimit
+	stats.PayloadLimit = p.congestion.payloadLimit
 	stats.InboxCount, stats.InvalidBatchesTotal = int(p.inbox.count.Load()), p.inbox.invalidBatchesTotal.Load()
 	return stats
 }

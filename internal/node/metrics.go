@@ -103,6 +103,7 @@ func (n *node) collectPayments(w *metricWriter) {
 		writeMetric(w, "pool_transfers", "Transfers in the pool.", count, "class", class)
 	}
 	writeMetric(w, "pool_capacity", "Current limit on ready transfers.", pool.Capacity)
+	writeMetric(w, "pool_payload_limit_bytes", "Current limit on the size of an own payload.", pool.PayloadLimit)
 	for event, count := range map[string]uint64{
 		"accepted": pool.AcceptedTotal, "superseded": pool.SupersededTotal, "expired": pool.ExpiredTotal,
 		"forwarded": pool.ForwardedTotal, "invalid_batch": pool.InvalidBatchesTotal,

@@ -17,8 +17,9 @@ const (
 	maxOffers = 16
 	// maxOffersPerLeader keeps one leader from evicting the payloads of others.
 	maxOffersPerLeader = 3
-	// minPayloadRetry is the shortest wait for the answer to a payload request.
+	// The wait for the answer to a payload request doubles every second request, within these limits.
 	minPayloadRetry = 100 * time.Millisecond
+	maxPayloadRetry = 2 * time.Second
 )
 
 // payloadEntry is the state of the payload of one unexecuted block.
@@ -32,6 +33,7 @@ type payloadEntry struct {
 	// isLogged is set if encoded was validated before a restart.
 	isLogged, isInvalid bool
 	requestAt           time.Duration
+	requestCount        int
 }
 
 type payloadOffer struct {
@@ -49,6 +51,8 @@ type payloadState struct {
 
 // host implements consensus.Host.
 type host struct{ *Replica }
+
+func (h host) NoteLeaderTimeout() { h.config.Application.NoteLeaderTimeout() }
 
 func (h host) HasPending() bool { return h.config.Application.HasPending() }
 
@@ -195,7 +199,8 @@ func (r *Replica) requestPayload(block *dag.Block, entry *payloadEntry) {
 	if voter, found := r.core.FindVoter(block); found {
 		r.send(voter, r.era, &wire.PayloadRequest{Height: block.Height, BlockID: block.ID})
 	}
-	entry.requestAt = r.now + max(r.estimator.GetEstimate(), minPayloadRetry)
+	entry.requestAt = r.now + min(max(r.estimator.GetEstimate(), minPayloadRetry)<<min(entry.requestCount/2, 4), maxPayloadRetry)
+	entry.requestCount++
 	r.hasReached(entry.requestAt)
 }
 

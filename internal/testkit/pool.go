@@ -39,6 +39,9 @@ func (a *Application) HandleForward(peer transport.PeerID, encoded []byte) error
 	return nil
 }
 
+// NoteLeaderTimeout implements application.Pool. This pool has fixed limits.
+func (a *Application) NoteLeaderTimeout() {}
+
 // HasPending implements application.Pool.
 func (a *Application) HasPending() bool {
 	a.removeExecuted()

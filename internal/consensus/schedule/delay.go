@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// delaySampleCount is the number of recent rounds that the estimate covers.
-const delaySampleCount = 15
+const (
+	// delaySampleCount is the number of recent rounds that the estimate covers.
+	delaySampleCount = 15
+	// maxCongestionShift limits the doubling of the estimate.
+	maxCongestionShift = 3
+)
 
 // DelayEstimator estimates the duration of a round as the median of recent
 // rounds. Each round has one sample and one leader, so a minority of slow
@@ -14,11 +18,26 @@ const delaySampleCount = 15
 type DelayEstimator struct {
 	samples []time.Duration
 	median  time.Duration
+	// congestionShift is the number of doublings that rounds on time have not undone yet.
+	congestionShift int
 }
 
 // NewDelayEstimator returns an estimator that starts at initial.
 func NewDelayEstimator(initial time.Duration) *DelayEstimator {
 	return &DelayEstimator{samples: []time.Duration{initial, initial}, median: initial}
+}
+
+// NoteCongestion doubles the estimate. Rounds that time out yield no samples, and the work that
+// their timeouts cause would otherwise keep an overloaded network timing out (journal/congestion.md).
+func (e *DelayEstimator) NoteCongestion() {
+	e.congestionShift = min(e.congestionShift+1, maxCongestionShift)
+}
+
+// NoteTimelyRound undoes one doubling if a round of duration would have met the halved timeout.
+func (e *DelayEstimator) NoteTimelyRound(duration time.Duration) {
+	if e.congestionShift > 0 && duration < e.GetEstimate() {
+		e.congestionShift--
+	}
 }
 
 // AddSample records the duration of one round.
@@ -32,5 +51,5 @@ func (e *DelayEstimator) AddSample(duration time.Duration) {
 	e.median = sorted[len(sorted)/2]
 }
 
-// GetEstimate returns the median duration.
-func (e *DelayEstimator) GetEstimate() time.Duration { return e.median }
+// GetEstimate returns the median duration, doubled for each sign of congestion.
+func (e *DelayEstimator) GetEstimate() time.Duration { return e.median << e.congestionShift }
