@@ -107,6 +107,7 @@ func (twinHost) LoadPayload(*dag.Block) bool             { return true }
 func (twinHost) Execute(*dag.Block) (chain.Commit, bool) { return chain.Commit{}, false }
 func (twinHost) BuildPayload([]*dag.Block) []byte        { return nil }
 func (twinHost) CollectForward([]*dag.Block) []byte      { return nil }
+func (twinHost) NoteLeaderTimeout()                      {}
 func (twinHost) HasPending() bool                        { return true }
 func (h twinHost) IsConnected(validator chain.ValidatorIndex) bool {
 	return h.transport.IsConnected(transport.PeerID(validator))
