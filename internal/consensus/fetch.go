@@ -228,6 +228,10 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 	isBlocked := len(c.pending.GetUnits(peer)) != 0
 	if hasProgress {
 		c.fruitlessCount, c.fruitlessCounts[peer] = 0, 0
+		// Each peer holds other forks, and no missing fork is in transit.
+		if c.graph.GetFaultyWeight() > 0 && len(c.pending.Filter(c.isBlockedOnFork)) != 0 {
+			c.fetchAt = c.now
+		}
 		if !response.IsComplete {
 			c.mustPull, c.fetchAt, c.synchronizeBy = true, c.now, c.now+synchronizationTimeout
 		}
