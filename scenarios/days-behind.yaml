@@ -2,7 +2,7 @@ description: Validators return from beyond every validator's retention, and from
 duration: 560s
 drain: 60s
 # The small cap and interval make the validators prune within minutes what the defaults keep for half a day.
-disk_cap: 256MiB
+disk_cap: 192MiB
 parameters: {snapshot_interval: 256}
 groups:
   - {name: honest, count: 280}

@@ -1,7 +1,7 @@
 description: Thirty minutes at 3,000 transfers/s on 300 validators with faults, pruning from the first third on.
 duration: 30m
 drain: 30s
-disk_cap: 320MiB
+disk_cap: 256MiB
 groups:
   - {name: honest, count: 280}
   - {name: crashing, count: 5}
