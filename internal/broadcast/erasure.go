@@ -9,7 +9,7 @@ import (
 const (
 	maxCachedCoders = 16
 	// maxScratchBytes bounds the parity buffer that a decoder keeps between broadcasts.
-	maxScratchBytes = 1 << 20
+	maxScratchBytes = 3 << 20
 )
 
 // newCoder uses a Cauchy matrix, which is part of the wire format. The library's

@@ -49,6 +49,8 @@ type finalityState struct {
 	isDiverged bool
 
 	tallies []*tally
+	// hasNewQuorum is set if a tally has reached a quorum since the last Advance.
+	hasNewQuorum bool
 	// certifiedHeight is the highest certified block, and certifiedRound the round in which it was seen.
 	certifiedHeight chain.Height
 	certifiedRound  chain.Round
@@ -83,7 +85,7 @@ func (c *Core) countFinalized(unit *dag.Unit) {
 		}
 		c.certifiedHeight, c.certifiedRound = block.Height, max(c.round, unit.Body.Round)
 		c.tallies = slices.DeleteFunc(c.tallies, func(old *tally) bool { return old.block.Height+tallyDepth < block.Height })
-		c.mustDetect = c.mustDetect || c.isFullMode()
+		c.mustDetect, c.hasNewQuorum = c.mustDetect || c.isFullMode(), !block.IsLastOfEra()
 	}
 }
 
@@ -91,9 +93,11 @@ func (c *Core) countFinalized(unit *dag.Unit) {
 func (c *Core) advanceFinality() {
 	if c.mustDetect || (c.isStalled && c.hasNewUnits && c.hasReached(c.detectedAt+c.getFetchInterval())) {
 		c.detectAndExecute()
-	} else {
-		c.executeFinalBlocks()
+	} else if c.executeFinalBlocks(); c.hasNewQuorum {
+		// Clients wait for this leader's certificate, so it does not wait for the proposal.
+		c.buildCertificates()
 	}
+	c.hasNewQuorum = false
 }
 
 // detectAndExecute waits for the next Advance if an own unit is not durable yet. A crash could
