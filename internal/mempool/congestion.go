@@ -18,6 +18,8 @@ const (
 	// the two or three that are in unexecuted blocks.
 	capacityRounds = 5
 	minCapacity    = 256
+	// maxSilentLeaders is the number of consecutive timeouts beyond which batches get no headroom.
+	maxSilentLeaders = 2
 )
 
 func estimateBlockCapacity(network *chain.Network) int {
@@ -71,7 +73,7 @@ func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	c.payloadLimit = c.window.getSize(sizes[historyBlocks-1])
 	blockCapacity := c.payloadLimit / typicalEntryBytes
 	free := max(0, 1-float64(recentBytes)/float64(c.payloadLimit))
-	if c.window.reductionCount > 1 {
+	if c.window.timeoutCount > maxSilentLeaders {
 		free = 0
 	}
 	var removedCount, payloadSize int
