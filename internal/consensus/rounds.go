@@ -31,6 +31,10 @@ const (
 	maxBackoffShift = 12
 	// pendingRounds is the number of rounds after which a pending unit is dropped.
 	pendingRounds = 4
+	// Partitions and hostile leaders look like congestion too, so it raises the estimate behind a
+	// timeout only as far as the work of retries can explain, which grows with the validator count.
+	minCongestedRound          = 500 * time.Millisecond
+	congestedRoundPerValidator = 7 * time.Millisecond
 )
 
 type roundState struct {
@@ -107,7 +111,8 @@ func (c *Core) getMinRound() time.Duration { return c.config.Timing.MinRound << 
 // getTimeout returns the wait for one leader.
 func (c *Core) getTimeout() time.Duration {
 	timing := &c.config.Timing
-	timeout := max(2*c.config.Estimator.GetEstimate(), timing.MinTimeout) << c.getBackoffShift()
+	limit := max(c.config.Estimator.GetMedian(), minCongestedRound, congestedRoundPerValidator*time.Duration(c.validators.Len()))
+	timeout := max(2*min(c.config.Estimator.GetEstimate(), limit), timing.MinTimeout) << c.getBackoffShift()
 	return max(min(timeout, timing.MaxTimeout), 2*c.getMinRound())
 }
 

@@ -195,11 +195,11 @@ func TestNodesStopInsteadOfRetractingAboveTheirThreshold(t *testing.T) {
 		for index := range 4 {
 			scenario.markByzantine(index)
 		}
-		scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 200, 20*time.Second, true
+		scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 400, 30*time.Second, true
 		var stoppedHeights []chain.FinalHeights
 		scenario.script = func(r *run) {
-			r.splitWithRollback(4, attackStart, 3*time.Second)
-			r.runAt(12*time.Second, func() {
+			r.splitWithRollback(4, attackStart, 6*time.Second)
+			r.runAt(20*time.Second, func() {
 				even, odd := r.nodes[4], r.nodes[5]
 				height := min(even.heights[chain.NetworkThreshold], odd.heights[chain.NetworkThreshold])
 				evenCommit, _ := even.readCommit(height)

@@ -51,5 +51,8 @@ func (e *DelayEstimator) AddSample(duration time.Duration) {
 	e.median = sorted[len(sorted)/2]
 }
 
+// GetMedian returns the median duration.
+func (e *DelayEstimator) GetMedian() time.Duration { return e.median }
+
 // GetEstimate returns the median duration, doubled for each sign of congestion.
 func (e *DelayEstimator) GetEstimate() time.Duration { return e.median << e.congestionShift }
