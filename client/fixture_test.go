@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/rpc"
@@ -109,14 +108,5 @@ func expectReleased(t *testing.T, client *Client) {
 	}
 	if attemptCount != 0 || len(s.routes) != 0 || len(s.claimGroups) != 0 || s.stats.InFlightCount != 0 {
 		t.Fatalf("%d attempts, %d routes, %d claim groups and %d submissions remain", attemptCount, len(s.routes), len(s.claimGroups), s.stats.InFlightCount)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("timeout while waiting until " + description)
-		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 func signTransfers(ledger *rpctest.Chain, senderIndex, count int) (transfers []Transfer) {
@@ -129,14 +130,14 @@ func TestFailoverFromStoppedNode(t *testing.T) {
 	preferFirstNode(client)
 	results := make(chan Result, 1)
 	client.SubmitAsync(ledger.SignTransfer(0, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
-	waitUntil(t, "the first node has the transfer", func() bool { return holding.receivedCount.Load() == 1 })
+	testutil.WaitUntil(t, time.Minute, "the first node has the transfer", func() bool { return holding.receivedCount.Load() == 1 })
 	servers[0].Stop()
 	expectResult(t, <-results, StatusFinal, "")
 	if stats := client.GetStats(); stats.ResentCount == 0 || stats.HedgedCount != 0 {
 		t.Fatalf("stats are %+v, expected a resend and no hedge", stats)
 	}
 	servers[1].Stop()
-	waitUntil(t, "the client has no stream", func() bool {
+	testutil.WaitUntil(t, time.Minute, "the client has no stream", func() bool {
 		client.submitter.mutex.Lock()
 		defer client.submitter.mutex.Unlock()
 		return len(client.submitter.streams) == 0
@@ -189,7 +190,7 @@ func TestFanOutLimitCancellationAndClose(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { results <- client.Submit(ctx, ledger.SignTransfer(0, 0, 1), SubmitOptions{}) }()
 	client.SubmitAsync(ledger.SignTransfer(1, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
-	waitUntil(t, "both nodes have both transfers", func() bool { return dropping.receivedCount.Load() == 4 })
+	testutil.WaitUntil(t, time.Minute, "both nodes have both transfers", func() bool { return dropping.receivedCount.Load() == 4 })
 	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(2, 0, 1), SubmitOptions{}), StatusRefused, ReasonOverloaded)
 	cancel()
 	expectResult(t, <-results, StatusUnknown, ReasonCanceled)
@@ -256,7 +257,7 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	client.submitter.fanOut = len(config.Nodes)
 	client.SubmitAsync(ledger.SignTransfer(0, 0, 1), SubmitOptions{}, func(Result) {})
 	client.submitter.fanOut = 1
-	waitUntil(t, "the client knows the leader's node", func() bool {
+	testutil.WaitUntil(t, time.Minute, "the client knows the leader's node", func() bool {
 		client.submitter.mutex.Lock()
 		defer client.submitter.mutex.Unlock()
 		return client.submitter.validatorNodes[*leaderIndex] == findNode(client, 0)
@@ -314,7 +315,7 @@ func TestStalledRoutesShareOneTimer(t *testing.T) {
 	for index := range routeCount {
 		client.SubmitAsync(Transfer{Sender: Address{byte(index)}}, SubmitOptions{Timeout: time.Hour}, func(Result) {})
 	}
-	waitUntil(t, "every route is late and has no timer of its own", func() bool {
+	testutil.WaitUntil(t, time.Minute, "every route is late and has no timer of its own", func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return len(s.lateRoutes) == routeCount && !slices.ContainsFunc(s.lateRoutes, func(late *route) bool { return !late.timerAt.IsZero() })
@@ -322,5 +323,5 @@ func TestStalledRoutesShareOneTimer(t *testing.T) {
 	s.mutex.Lock()
 	s.hedging.budget = maxHedgeBudget
 	s.mutex.Unlock()
-	waitUntil(t, "every route is hedged", func() bool { return silent.receivedCount.Load() == 2*routeCount })
+	testutil.WaitUntil(t, time.Minute, "every route is hedged", func() bool { return silent.receivedCount.Load() == 2*routeCount })
 }

@@ -15,13 +15,14 @@ import (
 
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/devnet"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 // startDevnet starts or resumes the devnet of the workspace and waits until it is ready.
 func (w *workspace) startDevnet(validatorCount int) (process *exec.Cmd, manifest devnet.Manifest) {
 	w.t.Helper()
 	manifestPath := w.getPath("net/devnet.json")
-	requireSuccess(w.t, os.RemoveAll(manifestPath))
+	testutil.RequireNoError(w.t, os.RemoveAll(manifestPath))
 	process = w.startProcess("devnet", "devnet --dir net --validators %d --base-port %d", validatorCount, w.basePort)
 	waitUntil(w.t, func() error {
 		content, err := os.ReadFile(manifestPath)
@@ -35,7 +36,7 @@ func (w *workspace) startDevnet(validatorCount int) (process *exec.Cmd, manifest
 
 func killDevnetNode(t *testing.T, node devnet.Node) {
 	t.Helper()
-	requireSuccess(t, syscall.Kill(node.PID, syscall.SIGKILL))
+	testutil.RequireNoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 	waitUntil(t, func() error { return checkExited(node) })
 }
 
@@ -59,7 +60,7 @@ func TestDevnetOutlivesNodesAndResumes(t *testing.T) {
 	w.requireFailure(nodes[0].APIURL, "status --node %s", nodes[0].APIURL)
 	w.stopProcess(process)
 	for _, node := range append(nodes, manifest.Archive) {
-		requireSuccess(t, checkExited(node))
+		testutil.RequireNoError(t, checkExited(node))
 	}
 	w.requireFailure("has 4 validators, not 5", "devnet --dir net --validators 5")
 
@@ -76,20 +77,20 @@ func TestDevnetOutlivesNodesAndResumes(t *testing.T) {
 // startLoad pays from every listed account through all validators. The returned function stops it and returns the results.
 func startLoad(t *testing.T, manifest *devnet.Manifest) (stopLoad func() []client.Result) {
 	network, err := client.LoadGenesis(manifest.GenesisFile)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	loadConfig := client.Config{Network: network}
 	for _, node := range manifest.Validators {
 		loadConfig.Nodes = append(loadConfig.Nodes, node.APIURL)
 	}
 	loadClient, err := client.New(loadConfig)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	var senders sync.WaitGroup
 	var isStopped atomic.Bool
 	var mutex sync.Mutex
 	var results []client.Result
 	for _, account := range manifest.Accounts {
 		key, err := client.LoadKey(account.KeyFile)
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		wallet := loadClient.NewWallet(key)
 		senders.Go(func() {
 			for ; !isStopped.Load(); time.Sleep(10 * time.Millisecond) {

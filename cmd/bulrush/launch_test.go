@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/config"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 const initialBalance = 1_000_000
@@ -85,9 +86,9 @@ func TestValidatorChangesAddress(t *testing.T) {
 	w.stopProcess(processes[1])
 	configPath := w.getPath(movedHome + "/config.toml")
 	settings, err := config.Load(configPath)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	settings.Peers.AdvertisedAddress = newAddress
-	requireSuccess(t, settings.Save(configPath))
+	testutil.RequireNoError(t, settings.Save(configPath))
 	moved := w.startNode(movedHome)
 	w.waitForStatus(w.getURL(1), "voting", 0)
 	w.stopProcess(processes[3])
@@ -112,7 +113,7 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 	w.waitForBalance(w.getURL(1), payer, 1)
 	for _, index := range []int{2, 3} {
 		w.killProcess(processes[index])
-		requireSuccess(t, os.RemoveAll(w.getPath(getHome("first", index))))
+		testutil.RequireNoError(t, os.RemoveAll(w.getPath(getHome("first", index))))
 	}
 	w.waitForStatus(w.getURL(0), "no_quorum", 0)
 	w.requireFailure("no_quorum", "transfer --node %s --key payee.key --to %s --amount 1 --nonce 0 --timeout 3s", w.getURL(0), payer)
@@ -124,7 +125,7 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 		w.runCommand("export --home first-%d --out export-%d.csv", index, index)
 		var err error
 		exports[index], err = os.ReadFile(w.getPath(fmt.Sprintf("export-%d.csv", index)))
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	if string(exports[0]) != string(exports[1]) {
 		t.Errorf("exports differ:\n%s\n%s", exports[0], exports[1])
@@ -141,12 +142,12 @@ func TestValidatorReturnsWithEmptyOrOldDisk(t *testing.T) {
 	processes, _, payee := w.launchFundedNetwork()
 	nodeHome, backup := w.getPath(getHome("first", 3)), w.getPath("backup")
 	w.stopProcess(processes[3])
-	requireSuccess(t, os.CopyFS(backup, os.DirFS(nodeHome+"/data")))
+	testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(nodeHome+"/data")))
 	process := w.startNode(nodeHome)
 	w.waitForStatus(w.getURL(3), "voting", 0)
 	restoreBackup := func() {
-		requireSuccess(t, os.RemoveAll(nodeHome+"/data"))
-		requireSuccess(t, os.CopyFS(nodeHome+"/data", os.DirFS(backup)))
+		testutil.RequireNoError(t, os.RemoveAll(nodeHome+"/data"))
+		testutil.RequireNoError(t, os.CopyFS(nodeHome+"/data", os.DirFS(backup)))
 	}
 	var balance uint64
 	for _, replaceDisk := range []func(){
@@ -154,7 +155,7 @@ func TestValidatorReturnsWithEmptyOrOldDisk(t *testing.T) {
 		// An operator who forgets that command is protected by the peers' records.
 		restoreBackup,
 		func() {
-			requireSuccess(t, os.RemoveAll(nodeHome))
+			testutil.RequireNoError(t, os.RemoveAll(nodeHome))
 			w.initializeHome("first", 3, "--key 3.key --recover")
 		},
 	} {

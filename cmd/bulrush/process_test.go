@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/devnet"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 const (
@@ -27,13 +28,6 @@ func TestMain(m *testing.M) {
 		return
 	}
 	os.Exit(m.Run())
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // waitUntil polls check until it returns nil.
@@ -58,7 +52,7 @@ type workspace struct {
 // newWorkspace prints the end of every log if the test fails.
 func newWorkspace(t *testing.T) *workspace {
 	basePort, err := devnet.FindFreePorts(30)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	w := &workspace{t: t, directory: t.TempDir(), basePort: basePort}
 	t.Cleanup(func() {
 		processLogs, _ := filepath.Glob(w.getPath("*.log"))
@@ -75,13 +69,13 @@ func newWorkspace(t *testing.T) *workspace {
 func (w *workspace) getPath(name string) string { return filepath.Join(w.directory, name) }
 
 func (w *workspace) writeFile(name, content string) {
-	requireSuccess(w.t, os.WriteFile(w.getPath(name), []byte(content), 0o600))
+	testutil.RequireNoError(w.t, os.WriteFile(w.getPath(name), []byte(content), 0o600))
 }
 
 // newCommand formats a command line and splits it at spaces.
 func (w *workspace) newCommand(format string, arguments ...any) *exec.Cmd {
 	executable, err := os.Executable()
-	requireSuccess(w.t, err)
+	testutil.RequireNoError(w.t, err)
 	command := exec.Command(executable, strings.Fields(fmt.Sprintf(format, arguments...))...)
 	command.Dir = w.directory
 	command.Env = append(os.Environ(), runMainVariable+"=1", "GOMAXPROCS=2", "HOME="+w.directory, "XDG_CONFIG_HOME=", "XDG_CACHE_HOME=")
@@ -102,7 +96,7 @@ func (w *workspace) tryCommand(format string, arguments ...any) (string, error) 
 func (w *workspace) runCommand(format string, arguments ...any) string {
 	w.t.Helper()
 	output, err := w.tryCommand(format, arguments...)
-	requireSuccess(w.t, err)
+	testutil.RequireNoError(w.t, err)
 	return output
 }
 
@@ -116,13 +110,13 @@ func (w *workspace) requireFailure(expectedText, format string, arguments ...any
 // startProcess runs a command until stopProcess or the end of the test. Its output goes to name.log.
 func (w *workspace) startProcess(name, format string, arguments ...any) *exec.Cmd {
 	logFile, err := os.OpenFile(w.getPath(name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	requireSuccess(w.t, err)
+	testutil.RequireNoError(w.t, err)
 	defer logFile.Close()
 	command := w.newCommand(format, arguments...)
 	command.Stdout, command.Stderr = logFile, logFile
 	_, err = command.StdinPipe()
-	requireSuccess(w.t, err)
-	requireSuccess(w.t, command.Start())
+	testutil.RequireNoError(w.t, err)
+	testutil.RequireNoError(w.t, command.Start())
 	w.t.Cleanup(func() {
 		if command.ProcessState == nil {
 			w.stopProcess(command)
@@ -145,7 +139,7 @@ func (w *workspace) stopProcess(command *exec.Cmd) {
 }
 
 func (w *workspace) killProcess(command *exec.Cmd) {
-	requireSuccess(w.t, command.Process.Kill())
+	testutil.RequireNoError(w.t, command.Process.Kill())
 	_ = command.Wait()
 }
 

@@ -140,7 +140,7 @@ func TestAttackersAndFaultInjectionAreNotLinkedIntoTheNodeOrTheClient(t *testing
 		return isWithin(reference, modulePrefix+"internal/storage.NewMemFS", modulePrefix+"internal/storage.MemFS") || strings.HasPrefix(reference, "testing.")
 	}
 	for _, listed := range append(listLinkedPackages(t, "cmd/bulrush"), listLinkedPackages(t, "client")...) {
-		if isWithin(listed.ImportPath, "internal/adversary", "internal/sim", "internal/testbed", "internal/testkit") || strings.HasSuffix(listed.ImportPath, "test") {
+		if isWithin(listed.ImportPath, "internal/adversary", "internal/sim", "internal/testbed", "internal/testkit", "internal/testutil") || strings.HasSuffix(listed.ImportPath, "test") {
 			t.Errorf("%s is linked", listed.ImportPath)
 		}
 		for _, violation := range findViolations(t, listed, isFaultInjection) {

@@ -11,6 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/history"
 	"github.com/bulrush-network/bulrush/internal/history/historytest"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 func TestMethodDependsOnTheDistanceAndOnWhatPeersRetain(t *testing.T) {
@@ -100,7 +101,7 @@ func runEveryMethod(t *testing.T, source *historytest.Node, timeout time.Duratio
 		f.setHostileThird(hostile)
 		if f.requireCaughtUp(timeout); seed%3 == 2 {
 			node.Archive = true
-			requireNoError(t, node.Open())
+			testutil.RequireNoError(t, node.Open())
 			f.startClient(seed, false, nil)
 			f.requireCaughtUp(timeout)
 		}
@@ -197,7 +198,7 @@ func TestBulkTransfer(t *testing.T) {
 				return 0
 			}
 		}
-		requireNoError(t, f.runUntil(time.Minute, func() bool { return f.now > 10*time.Second }))
+		testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return f.now > 10*time.Second }))
 		if f.node.GetHeight() != 0 || f.receivedBytes < maxBufferedBytes/2 || f.receivedBytes > maxBufferedBytes+maxRequests*targetResponseBytes {
 			t.Fatalf("received %d bytes at height %d, expected about %d at height 0", f.receivedBytes, f.node.GetHeight(), maxBufferedBytes)
 		}
@@ -216,7 +217,7 @@ func TestCatchUpResumesAfterACrashAtEveryOperation(t *testing.T) {
 				t.Fatalf("crash point %d: error is %v, and the fault is pending: %t", crashPoint, err, isComplete)
 			}
 			f.node.FS.Crash()
-			requireNoError(t, f.node.Open())
+			testutil.RequireNoError(t, f.node.Open())
 			f.startClient(0, false, nil)
 			f.requireCaughtUp(5 * time.Second)
 		}
@@ -227,8 +228,8 @@ func TestSnapshotThatPeersReplaceIsAbandonedForALaterOne(t *testing.T) {
 	blocks := historytest.NewChain(t, 4, 205, 1)
 	source := openNode(t, historytest.Node{Chain: blocks, DiskCap: 1}, 150)
 	f := newFixture(t, openNode(t, historytest.Node{Chain: blocks}, 0), source, 1)
-	requireNoError(t, f.runUntil(time.Second, func() bool { return f.client.GetProgress().RestoredChunkCount > 0 }))
-	requireNoError(t, source.AppendUntil(205))
+	testutil.RequireNoError(t, f.runUntil(time.Second, func() bool { return f.client.GetProgress().RestoredChunkCount > 0 }))
+	testutil.RequireNoError(t, source.AppendUntil(205))
 	if f.requireCaughtUp(5 * time.Second); f.node.Store.GetEarliestHeight() != 193 {
 		t.Fatalf("earliest height is %d, expected the block after the snapshot at 192", f.node.Store.GetEarliestHeight())
 	}
@@ -238,7 +239,7 @@ func TestArchiveRestoresASnapshotAndBackfillsOnceAPeerHoldsTheBlocks(t *testing.
 	blocks := historytest.NewChain(t, 4, 205, 20_000)
 	pruned := openNode(t, historytest.Node{Chain: blocks, DiskCap: 1}, 205)
 	f := newFixture(t, openNode(t, historytest.Node{Chain: blocks, Archive: true}, 25), pruned, 1)
-	requireNoError(t, f.runUntil(time.Minute, func() bool { return f.now > 30*time.Second }))
+	testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return f.now > 30*time.Second }))
 	if first, last := f.node.Store.GetGap(); first != 26 || last != pruned.Store.GetEarliestHeight()-1 || f.client.IsActive() {
 		t.Fatalf("gap is %d to %d, expected it to reach from 26 to the peers' earliest block", first, last)
 	}
@@ -252,10 +253,10 @@ func TestArchiveRestoresASnapshotAndBackfillsOnceAPeerHoldsTheBlocks(t *testing.
 func TestClientWaitsForPeersToReconnect(t *testing.T) {
 	source := openNode(t, historytest.Node{Chain: historytest.NewChain(t, 4, 45, 1)}, 45)
 	f := newFixture(t, openNode(t, historytest.Node{Chain: source.Chain}, 0), source, 1)
-	requireNoError(t, f.runUntil(time.Second, func() bool { return f.requestCounts[queryBlocks] > 0 }))
+	testutil.RequireNoError(t, f.runUntil(time.Second, func() bool { return f.requestCounts[queryBlocks] > 0 }))
 	clear(f.sources)
 	f.deliveries = nil
-	requireNoError(t, f.runUntil(time.Minute, func() bool { return f.now > 30*time.Second }))
+	testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return f.now > 30*time.Second }))
 	f.sources[3] = source
 	f.requireCaughtUp(time.Second)
 }
@@ -276,12 +277,12 @@ func TestFollowerIsCurrentOnlyNearMostPeers(t *testing.T) {
 		f.sources[1], f.sources[2] = stale, stale
 		f.behaviors[3] = func(_ request, answer *response) time.Duration { answer.last = 1 << 50; return 0 }
 		f.startClient(seed, true, nil)
-		requireNoError(t, f.runUntil(5*time.Second, func() bool { return f.client.GetProgress().IsCurrent }))
+		testutil.RequireNoError(t, f.runUntil(5*time.Second, func() bool { return f.client.GetProgress().IsCurrent }))
 		if f.node.GetHeight()+currentDistance < source.GetHeight() {
 			t.Fatalf("follower is current at height %d of %d", f.node.GetHeight(), source.GetHeight())
 		}
-		requireNoError(t, source.AppendUntil(source.GetHeight()+10))
-		requireNoError(t, f.runUntil(5*time.Second, func() bool { return f.node.GetHeight() == source.GetHeight() }))
+		testutil.RequireNoError(t, source.AppendUntil(source.GetHeight()+10))
+		testutil.RequireNoError(t, f.runUntil(5*time.Second, func() bool { return f.node.GetHeight() == source.GetHeight() }))
 		f.node.RequireConsistent(t)
 	}
 }

@@ -8,17 +8,15 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
 	"github.com/bulrush-network/bulrush/internal/history/historytest"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
 // roundTrip is the virtual time from a request to its response.
 const roundTrip = 100 * time.Millisecond
-
-var requireNoError = chaintest.RequireNoError
 
 // behavior may modify a correct response. It returns the delay of the response, or noDeadline to drop it.
 type behavior func(asked request, answer *response) time.Duration
@@ -51,8 +49,8 @@ type fixture struct {
 func openNode(t testing.TB, node historytest.Node, height chain.Height) *historytest.Node {
 	t.Helper()
 	node.FS = storage.NewMemFS(1)
-	requireNoError(t, node.Open())
-	requireNoError(t, node.AppendUntil(height))
+	testutil.RequireNoError(t, node.Open())
+	testutil.RequireNoError(t, node.AppendUntil(height))
 	return &node
 }
 
@@ -74,14 +72,14 @@ func (f *fixture) startClient(seed uint64, follows bool, target *chain.Checkpoin
 
 func (f *fixture) Send(peer transport.PeerID, _ transport.Lane, encoded []byte) {
 	asked, err := decodeRequest(encoded)
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	f.requestCounts[asked.query]++
 	source, arrival := f.sources[peer], f.now+roundTrip
 	answer := NewServer(ServerConfig{Network: source.Chain.Network, Store: source.Store, Executor: source.App}).buildResponse(asked)
 	if f.behaviors[peer] != nil {
 		// A decoded copy shares no memory with the source's store.
 		answer, err = decodeResponse(source.Chain.Network, answer.encode())
-		requireNoError(f.t, err)
+		testutil.RequireNoError(f.t, err)
 		arrival += f.behaviors[peer](asked, answer)
 	}
 	if arrival >= noDeadline {
@@ -132,7 +130,7 @@ func (f *fixture) isFinished() bool {
 // requireCaughtUp runs until isFinished, and checks the store and that no correct peer was penalized.
 func (f *fixture) requireCaughtUp(timeout time.Duration) {
 	f.t.Helper()
-	requireNoError(f.t, f.runUntil(timeout, f.isFinished))
+	testutil.RequireNoError(f.t, f.runUntil(timeout, f.isFinished))
 	f.node.RequireConsistent(f.t)
 	expected := chain.Height(len(f.node.Chain.Records)-1) / historytest.EraLength * historytest.EraLength
 	if checkpoint := f.node.Store.GetLatestCheckpoint(); checkpoint == nil || checkpoint.Block.Height != expected || f.node.Store.HasEraGap() {

@@ -9,6 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
 	"github.com/bulrush-network/bulrush/internal/history/historytest"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
@@ -87,7 +88,7 @@ func FuzzServeRequest(f *testing.F) {
 		}
 		for _, answer := range recorder.responses {
 			_, err := decodeResponse(source.Chain.Network, answer)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
 	"github.com/bulrush-network/bulrush/internal/codec"
 	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 var network = chaintest.Network
@@ -75,7 +76,7 @@ func TestEncodingsMatchGoldenVectorsAndRoundTrip(t *testing.T) {
 func TestIdentifiersFollowTheDocumentedFormulas(t *testing.T) {
 	hashHex := func(fields ...string) chain.Hash {
 		preimage, err := hex.DecodeString(strings.Join(fields, ""))
-		chaintest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return sha256.Sum256(preimage)
 	}
 	repeatByte := func(digits string) string { return strings.Repeat(digits, 32) }

@@ -11,6 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
 	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 func TestCheckpointVerification(t *testing.T) {
@@ -57,7 +58,7 @@ func TestEraStartDoesNotDependOnTheCertificateSigners(t *testing.T) {
 }
 
 func TestEvidenceNeedsBothSignatures(t *testing.T) {
-	chaintest.RequireNoError(t, chaintest.NewEvidence(1).Verify(network, testkit.Verifier{}))
+	testutil.RequireNoError(t, chaintest.NewEvidence(1).Verify(network, testkit.Verifier{}))
 	for index := range 2 {
 		evidence := chaintest.NewEvidence(1)
 		[]*chain.Header{evidence.First, evidence.Second}[index].Signature[20]++

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/keys"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
@@ -44,13 +45,6 @@ func collectAccounts(accounts AccountSequence) (collected []Account, err error) 
 		collected = append(collected, account)
 	}
 	return collected, nil
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected one with %q", err, expected)
-	}
 }
 
 func TestChainIDCoversEverythingButAddresses(t *testing.T) {
@@ -105,7 +99,7 @@ func TestInvalidDocumentsNameTheCause(t *testing.T) {
 		{"\n}\n", "\n} {}", "invalid JSON"},
 	} {
 		_, err := Parse([]byte(strings.Replace(string(encoded), change.old, change.replacement, 1)))
-		requireError(t, err, change.expected)
+		testutil.CheckErrorContains(t, err, change.expected)
 	}
 }
 
@@ -124,7 +118,7 @@ func TestEveryDamagedAccountsFileIsDetected(t *testing.T) {
 				t.Fatal(err)
 			}
 			_, _, err := Validate(path)
-			requireError(t, err, "accounts file")
+			testutil.CheckErrorContains(t, err, "accounts file")
 		}
 	}
 }
@@ -137,14 +131,14 @@ func TestFailedBuildLeavesNoFile(t *testing.T) {
 	} {
 		directory := t.TempDir()
 		_, err := Build(filepath.Join(directory, FileName), "test", testParameters, listTestValidators(), StreamAccounts(accounts))
-		requireError(t, err, expected)
+		testutil.CheckErrorContains(t, err, expected)
 		if entries, _ := os.ReadDir(directory); len(entries) != 0 {
 			t.Errorf("%v remain after the error %v", entries, err)
 		}
 	}
 	path, _ := buildTestGenesis(t)
 	_, err := Build(path, "test", testParameters, listTestValidators(), StreamAccounts(testAccounts))
-	requireError(t, err, "already exists")
+	testutil.CheckErrorContains(t, err, "already exists")
 }
 
 func encodeTestRegistration(t testing.TB) []byte {
@@ -167,7 +161,7 @@ func TestRegistrationSignatureCoversEveryField(t *testing.T) {
 		`"test"`: `"other"`, `"v0"`: `"v9"`, `"weight":1`: `"weight":2`, "7100": "7101", validators[0].Key.String(): validators[1].Key.String(),
 	} {
 		_, err := ParseRegistration([]byte(strings.Replace(encoded, old, replacement, 1)))
-		requireError(t, err, "signature does not match")
+		testutil.CheckErrorContains(t, err, "signature does not match")
 	}
 	path := filepath.Join(t.TempDir(), "v0.json")
 	if err := os.WriteFile(path, []byte(encoded), 0o600); err != nil {
@@ -177,9 +171,9 @@ func TestRegistrationSignatureCoversEveryField(t *testing.T) {
 		t.Errorf("loaded %v with error %v", loaded, err)
 	}
 	_, err := LoadRegistrations("other", []string{path})
-	requireError(t, err, `is for chain "test"`)
+	testutil.CheckErrorContains(t, err, `is for chain "test"`)
 	_, err = LoadRegistrations("test", []string{path, path})
-	requireError(t, err, "same key")
+	testutil.CheckErrorContains(t, err, "same key")
 }
 
 func TestAccountListsAsPeopleSaveThem(t *testing.T) {
@@ -210,7 +204,7 @@ func TestAccountListsAsPeopleSaveThem(t *testing.T) {
 		"address,balance\n\"" + strings.Repeat("x", 1<<20): "longer than",
 	} {
 		_, err := collectAccounts(ReadAccountList(strings.NewReader(expandAddresses(text))))
-		requireError(t, err, expected)
+		testutil.CheckErrorContains(t, err, expected)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/history"
 	"github.com/bulrush-network/bulrush/internal/history/historytest"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 // runWorkload appends 25 blocks, restores the snapshot at 48, appends up to 100 and, in an archive, fills the gap.
@@ -73,7 +74,7 @@ func checkFaultPoint(t *testing.T, node, source *historytest.Node, faultPoint in
 		err = runWorkload(node, source, &syncedHeight)
 	}
 	if node.FS.HasPendingFault() {
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return false
 	}
 	if !errors.Is(err, fault) {
@@ -92,14 +93,14 @@ func checkFaultPoint(t *testing.T, node, source *historytest.Node, faultPoint in
 		t.Fatal(err)
 	}
 	node.FS.Crash()
-	requireNoError(t, node.Open())
+	testutil.RequireNoError(t, node.Open())
 	node.RequireConsistent(t)
 	if node.GetHeight() < syncedHeight {
 		t.Fatalf("height is %d after recovery, but %d was synced", node.GetHeight(), syncedHeight)
 	}
-	requireNoError(t, runWorkload(node, source, &syncedHeight))
+	testutil.RequireNoError(t, runWorkload(node, source, &syncedHeight))
 	node.FS.Crash()
-	requireNoError(t, node.Open())
+	testutil.RequireNoError(t, node.Open())
 	node.RequireConsistent(t)
 	if earliest := node.Store.GetEarliestHeight(); node.GetHeight() != 100 || node.Archive != (earliest == 1) || earliest > 97 {
 		t.Fatalf("store has blocks %d to %d at the end", earliest, node.GetHeight())
@@ -120,13 +121,13 @@ func TestFailedSyncIsPermanent(t *testing.T) {
 // Damage to any file must not stop the node or make it return a wrong block.
 func TestDamagedOrMissingFileCostsOnlyBlocks(t *testing.T) {
 	original := openNode(t, historytest.Node{Chain: historytest.NewChain(t, 4, 50, 200), DiskCap: smallDiskCap}, 43)
-	requireNoError(t, original.Store.Sync())
+	testutil.RequireNoError(t, original.Store.Sync())
 	names, err := original.FS.List(historytest.Directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, name := range names {
 		path := filepath.Join(historytest.Directory, name)
 		content, err := storage.ReadFile(original.FS, path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		// Offset -1 stands for a missing file. Offsets 5 to 37 would name another version or chain.
 		for offset := -1; offset < len(content); offset += 39 {
 			node := *original
@@ -141,11 +142,11 @@ func TestDamagedOrMissingFileCostsOnlyBlocks(t *testing.T) {
 			default:
 				err = storage.WriteFile(node.FS, path, damaged[:offset])
 			}
-			requireNoError(t, errors.Join(err, node.Open()))
+			testutil.RequireNoError(t, errors.Join(err, node.Open()))
 			if node.GetHeight() < 32 {
 				t.Fatalf("%s at offset %d: height is %d, below the executor's 32", name, offset, node.GetHeight())
 			}
-			requireNoError(t, node.AppendUntil(50))
+			testutil.RequireNoError(t, node.AppendUntil(50))
 			for height := node.Store.GetEarliestHeight(); height <= 50; height++ {
 				record, err := node.Store.ReadRecord(height)
 				if !errors.Is(err, history.ErrDamaged) && !reflect.DeepEqual(record, node.Chain.Records[height]) {
@@ -158,7 +159,7 @@ func TestDamagedOrMissingFileCostsOnlyBlocks(t *testing.T) {
 
 func TestWipedExecutorIsRebuiltFromAnArchive(t *testing.T) {
 	node := openNode(t, historytest.Node{Chain: historytest.NewChain(t, 4, 50, 1), Archive: true}, 50)
-	requireNoError(t, errors.Join(storage.RemoveFiles(node.FS, "state"), node.Open()))
+	testutil.RequireNoError(t, errors.Join(storage.RemoveFiles(node.FS, "state"), node.Open()))
 	if node.RequireConsistent(t); node.GetHeight() != 50 {
 		t.Fatalf("height is %d, expected 50", node.GetHeight())
 	}
@@ -169,14 +170,14 @@ func readActiveSegment(t testing.TB) (node *historytest.Node, path string, conte
 	node = openNode(t, historytest.Node{Chain: historytest.NewChain(t, 1, 10, 1)}, 10)
 	path = filepath.Join(historytest.Directory, "0000000000000001.active")
 	content, err := storage.ReadFile(node.FS, path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return node, path, content
 }
 
 func TestFilesMatchGoldenVectors(t *testing.T) {
 	node, _, segment := readActiveSegment(t)
 	checkpoint, err := storage.ReadFile(node.FS, filepath.Join(historytest.Directory, "checkpoint"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	chaintest.CheckGolden(t, "segment", segment)
 	chaintest.CheckGolden(t, "checkpoint", checkpoint)
 }
@@ -185,12 +186,12 @@ func FuzzOpen(f *testing.F) {
 	original, path, segment := readActiveSegment(f)
 	checkpointPath := filepath.Join(historytest.Directory, "checkpoint")
 	checkpoint, err := storage.ReadFile(original.FS, checkpointPath)
-	requireNoError(f, err)
+	testutil.RequireNoError(f, err)
 	f.Add(segment, checkpoint)
 	f.Fuzz(func(t *testing.T, segment, checkpoint []byte) {
 		node := *original
 		node.FS = original.FS.Clone()
-		requireNoError(t, errors.Join(storage.WriteFile(node.FS, path, segment), storage.WriteFile(node.FS, checkpointPath, checkpoint)))
+		testutil.RequireNoError(t, errors.Join(storage.WriteFile(node.FS, path, segment), storage.WriteFile(node.FS, checkpointPath, checkpoint)))
 		if node.Open() == nil {
 			node.RequireConsistent(t)
 		}

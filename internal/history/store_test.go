@@ -8,25 +8,23 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
 	"github.com/bulrush-network/bulrush/internal/history"
 	"github.com/bulrush-network/bulrush/internal/history/historytest"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 // smallDiskCap gives segments of 2 KiB, or about 4 blocks with 200 bytes of padding.
 const smallDiskCap = 64 << 10
-
-var requireNoError = chaintest.RequireNoError
 
 func openNode(t testing.TB, node historytest.Node, height chain.Height) *historytest.Node {
 	t.Helper()
 	if node.FS == nil {
 		node.FS = storage.NewMemFS(1)
 	}
-	requireNoError(t, node.Open())
-	requireNoError(t, node.AppendUntil(height))
+	testutil.RequireNoError(t, node.Open())
+	testutil.RequireNoError(t, node.AppendUntil(height))
 	return &node
 }
 
@@ -63,13 +61,13 @@ func fillGap(node *historytest.Node) error {
 func TestPruningKeepsTheDiskUnderItsCap(t *testing.T) {
 	node := openNode(t, historytest.Node{Chain: historytest.NewChain(t, 4, 600, 200), DiskCap: smallDiskCap}, 0)
 	for height := chain.Height(1); height <= 600; height++ {
-		requireNoError(t, node.AppendUntil(height))
+		testutil.RequireNoError(t, node.AppendUntil(height))
 		if usage := node.FS.GetUsage(); usage > smallDiskCap || (height > 200 && usage < smallDiskCap/2) {
 			t.Fatalf("usage at height %d is %d bytes, expected half to all of the cap of %d", height, usage, smallDiskCap)
 		}
 		if height%97 == 0 {
 			node.FS.Restart()
-			requireNoError(t, node.Open())
+			testutil.RequireNoError(t, node.Open())
 		}
 	}
 	node.RequireConsistent(t)
@@ -84,7 +82,7 @@ func TestPruningKeepsTheDiskUnderItsCap(t *testing.T) {
 func TestPruningKeepsWhatRecoveryAndCatchUpNeedWhateverTheCap(t *testing.T) {
 	node := openNode(t, historytest.Node{Chain: historytest.NewChain(t, 4, 120, 200), DiskCap: 1}, historytest.EraLength)
 	for height := node.GetHeight(); height <= 120; height++ {
-		requireNoError(t, node.AppendUntil(height))
+		testutil.RequireNoError(t, node.AppendUntil(height))
 		needed := min(node.App.GetRetainedHeight(), node.Store.GetLatestCheckpoint().Block.Height) + 1
 		if earliest := node.Store.GetEarliestHeight(); earliest > needed {
 			t.Fatalf("earliest height is %d at height %d, but block %d is needed", earliest, height, needed)
@@ -98,11 +96,11 @@ func TestPruningKeepsWhatRecoveryAndCatchUpNeedWhateverTheCap(t *testing.T) {
 func TestArchiveIgnoresTheCapAndFillsItsGapAfterARestore(t *testing.T) {
 	blocks := historytest.NewChain(t, 4, 300, 200)
 	source, node := openNode(t, historytest.Node{Chain: blocks}, 290), openNode(t, historytest.Node{Chain: blocks, DiskCap: 1, Archive: true}, 25)
-	requireNoError(t, restoreSnapshot(node, source))
+	testutil.RequireNoError(t, restoreSnapshot(node, source))
 	if !node.Store.HasEraGap() {
 		t.Error("HasEraGap is false after a restore, although the checkpoint is old")
 	}
-	requireNoError(t, node.AppendUntil(300))
+	testutil.RequireNoError(t, node.AppendUntil(300))
 	if first, last := node.Store.GetGap(); first != 26 || last != 288 || node.Store.GetEarliestHeight() != 289 || node.Store.HasEraGap() {
 		t.Fatalf("gap is %d to %d, expected 26 to 288 and a current checkpoint", first, last)
 	}
@@ -110,7 +108,7 @@ func TestArchiveIgnoresTheCapAndFillsItsGapAfterARestore(t *testing.T) {
 		t.Error("Prepend accepted blocks that do not end the gap")
 	}
 	// The 38 segments of the gap exceed the index cache.
-	requireNoError(t, fillGap(node))
+	testutil.RequireNoError(t, fillGap(node))
 	for range 2 {
 		node.RequireConsistent(t)
 		commits, err := node.Store.ReadCommits(1, 300)
@@ -118,7 +116,7 @@ func TestArchiveIgnoresTheCapAndFillsItsGapAfterARestore(t *testing.T) {
 			t.Fatalf("read %d commits with error %v, expected all 300", len(commits), err)
 		}
 		node.FS.Crash()
-		requireNoError(t, node.Open())
+		testutil.RequireNoError(t, node.Open())
 	}
 }
 
@@ -134,10 +132,10 @@ func TestEveryHeightHasANearbyCertificate(t *testing.T) {
 		t.Fatalf("error is %v, expected ErrNotFound", err)
 	}
 	node.FS.Crash()
-	requireNoError(t, node.Open())
+	testutil.RequireNoError(t, node.Open())
 	for height := chain.Height(1); height <= 200; height++ {
 		certificate, err := node.Store.FindCertificate(height, chain.NetworkThreshold)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if _, err := certificate.Verify(blocks.Network, testkit.Verifier{}); err != nil || certificate.Commit.Height-height >= historytest.EraLength {
 			t.Fatalf("certificate for height %d is at height %d, with error %v", height, certificate.Commit.Height, err)
 		}
@@ -158,7 +156,7 @@ func TestStoreOfAnotherChainIsRefusedAndKept(t *testing.T) {
 	if err := other.Open(); err == nil || !strings.Contains(err.Error(), "belongs to chain") {
 		t.Fatalf("error is %v, expected a chain id mismatch", err)
 	}
-	if requireNoError(t, node.Open()); node.GetHeight() != 10 {
+	if testutil.RequireNoError(t, node.Open()); node.GetHeight() != 10 {
 		t.Fatalf("height is %d, expected 10", node.GetHeight())
 	}
 }
@@ -188,5 +186,5 @@ func TestReadsAreConcurrentWithAppendingAndPruning(t *testing.T) {
 	err := node.AppendUntil(500)
 	isDone.Store(true)
 	readers.Wait()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 // fileVersions holds the content of one inode, as written and as last synced.
@@ -104,16 +105,16 @@ func (r *crashRecorder) raiseHeight(field *chain.Height, height chain.Height) {
 func (r *crashRecorder) checkImages(t *testing.T, checkLedger func(recovered *Ledger)) {
 	directory := filepath.Join(t.TempDir(), "image")
 	for _, image := range r.images {
-		requireNoError(t, os.Mkdir(directory, 0o700))
+		testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
 		for name, content := range image.contentByName {
-			requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+			testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 		}
 		recovered := openInDirectory(t, directory)
 		if height := recovered.GetLastCommit().Height; height < image.minHeight || height > image.maxHeight {
 			t.Fatalf("recovered height is %d, expected %d to %d", height, image.minHeight, image.maxHeight)
 		}
 		checkLedger(recovered)
-		requireNoError(t, errors.Join(recovered.Close(), os.RemoveAll(directory)))
+		testutil.RequireNoError(t, errors.Join(recovered.Close(), os.RemoveAll(directory)))
 	}
 	t.Logf("checked %d images of the operations %v", len(r.images), r.countByOperation)
 }
@@ -129,7 +130,7 @@ func TestPowerLossAfterEveryFlushOperation(t *testing.T) {
 	}
 	l = openTestLedger(t, config, getTestLimits(), recorder.recordOperation)
 	for _, height := range []chain.Height{3, 17} {
-		requireNoError(t, errors.Join(blocks.executeThrough(t, l, height), l.Flush()))
+		testutil.RequireNoError(t, errors.Join(blocks.executeThrough(t, l, height), l.Flush()))
 		recorder.raiseHeight(&recorder.minHeight, height)
 	}
 	if count := recorder.countByOperation[operationRename]; count < 5 {
@@ -144,7 +145,7 @@ func TestPowerLossAfterEveryRestoreOperation(t *testing.T) {
 	recorder := newCrashRecorder(config.Directory)
 	recorder.maxHeight = 16
 	l := openTestLedger(t, config, getTestLimits(), recorder.recordOperation)
-	requireNoError(t, errors.Join(blocks.executeThrough(t, l, 2), l.Flush()))
+	testutil.RequireNoError(t, errors.Join(blocks.executeThrough(t, l, 2), l.Flush()))
 	restoreSnapshot(t, l, source)
 	recorder.raiseHeight(&recorder.minHeight, 16)
 	restoreCount := 0
@@ -177,12 +178,12 @@ func TestFailedOperationStopsExecutionAndLosesNothing(t *testing.T) {
 			_ = l.Close()
 		}
 		if operationCount.Load() < failedOperation {
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			return
 		}
 		requireErrorIs(t, err, syscall.ENOSPC)
 		recovered := openInDirectory(t, config.Directory)
 		blocks.checkContinuation(t, recovered)
-		requireNoError(t, recovered.Close())
+		testutil.RequireNoError(t, recovered.Close())
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/genesis"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
@@ -35,12 +36,12 @@ func TestExecutionMatchesModelAcrossFlushesAndRestarts(t *testing.T) {
 			l := openTestLedger(t, config, limits, skipSyncs)
 			blocks.checkState(t, l)
 			height = min(height+chain.Height(random.IntN(20)), blocks.getLastHeight())
-			requireNoError(t, blocks.executeThrough(t, l, height))
+			testutil.RequireNoError(t, blocks.executeThrough(t, l, height))
 			if random.IntN(3) == 0 {
-				requireNoError(t, l.Flush())
+				testutil.RequireNoError(t, l.Flush())
 			}
 			blocks.checkState(t, l)
-			requireNoError(t, l.Close())
+			testutil.RequireNoError(t, l.Close())
 			config.GenesisAccounts = nil
 		}
 		for _, executed := range blocks {
@@ -69,7 +70,7 @@ func TestExecuteRejectsBlockWithWrongParent(t *testing.T) {
 func TestVerifyOutcomesRejectsEveryChangedOutcome(t *testing.T) {
 	blocks, l := generateChain(t, 2, 20)
 	for _, executed := range blocks[1:] {
-		requireNoError(t, l.VerifyOutcomes(&executed.commit, executed.payload, executed.outcomes))
+		testutil.RequireNoError(t, l.VerifyOutcomes(&executed.commit, executed.payload, executed.outcomes))
 		ordered, err := l.DecodeOrdered(executed.payload, executed.outcomes)
 		if err != nil || len(ordered) != int(executed.commit.OutcomeCount) {
 			t.Fatalf("decoded %d transfers with error %v, expected %d", len(ordered), err, executed.commit.OutcomeCount)
@@ -110,7 +111,7 @@ func TestReadersSeeWholeBlocksDuringFlushes(t *testing.T) {
 		})
 	}
 	blocks.checkContinuation(t, l)
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 	readers.Wait()
 	if readCount.Load() == 0 {
 		t.Fatal("no read ran during execution")
@@ -138,21 +139,21 @@ func TestOpenRejectsInvalidGenesis(t *testing.T) {
 
 func TestOpenDetectsDamagedFiles(t *testing.T) {
 	blocks, l := generateChain(t, 4, 7)
-	requireNoError(t, errors.Join(l.Flush(), l.Close()))
+	testutil.RequireNoError(t, errors.Join(l.Flush(), l.Close()))
 	for _, name := range []string{addressFileName, getStateFileName(7)} {
 		path := filepath.Join(l.config.Directory, name)
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for offset := 0; offset < len(content); offset += 13 {
 			changed := slices.Clone(content)
 			changed[offset] ^= 1
 			for _, damaged := range [][]byte{changed, content[:offset]} {
-				requireNoError(t, os.WriteFile(path, damaged, 0o600))
+				testutil.RequireNoError(t, os.WriteFile(path, damaged, 0o600))
 				_, err := openLedger(l.config, getTestLimits(), skipSyncs)
 				requireErrorIs(t, err, ErrCorrupt)
 			}
 		}
-		requireNoError(t, os.WriteFile(path, content, 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	}
 	otherChain := newTestConfig(l.config.Directory)
 	otherChain.Network.ChainID[0]++

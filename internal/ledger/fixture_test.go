@@ -10,6 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/genesis"
 	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
@@ -58,17 +59,10 @@ func skipSyncs(operation operation, _ string, perform func() error) error {
 	return perform()
 }
 
-func requireNoError(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
-}
-
 func openTestLedger(tb testing.TB, config Config, limits limits, hook operationHook) *Ledger {
 	tb.Helper()
 	opened, err := openLedger(config, limits, hook)
-	requireNoError(tb, err)
+	testutil.RequireNoError(tb, err)
 	tb.Cleanup(func() { _ = opened.Close() })
 	return opened
 }
@@ -163,7 +157,7 @@ func generateChain(tb testing.TB, seed uint64, lastHeight chain.Height) (testCha
 		payload, previous := buildTestPayload(tb, l, transfers...), l.GetLastCommit()
 		block := testkit.NewBlock(l.config.Network, previous, 0, payload.GetBytes(), height%eraBlocks == 0)
 		commit, outcomes, err := l.Execute(block, payload)
-		requireNoError(tb, err)
+		testutil.RequireNoError(tb, err)
 		if !bytes.Equal(outcomes, expectedOutcomes) {
 			tb.Fatalf("outcomes at height %d are %v, expected %v", height, outcomes, expectedOutcomes)
 		}
@@ -183,7 +177,7 @@ func (c testChain) executeThrough(tb testing.TB, l *Ledger, height chain.Height)
 	tb.Helper()
 	for _, expected := range c[l.GetLastCommit().Height+1 : height+1] {
 		payload, err := l.ValidatePayload(expected.payload)
-		requireNoError(tb, err)
+		testutil.RequireNoError(tb, err)
 		commit, outcomes, err := l.Execute(expected.block, payload)
 		if err != nil {
 			return err
@@ -206,7 +200,7 @@ func (c testChain) checkState(tb testing.TB, l *Ledger) {
 	var addresses []chain.PublicKey
 	var supply uint64
 	for account, err := range l.StreamAccounts() {
-		requireNoError(tb, err)
+		testutil.RequireNoError(tb, err)
 		addresses, supply = append(addresses, account.Address), supply+account.Balance
 	}
 	if len(addresses) != len(expected.accounts) || supply != genesisCount*genesisBalance {
@@ -226,6 +220,6 @@ func (c testChain) checkState(tb testing.TB, l *Ledger) {
 func (c testChain) checkContinuation(tb testing.TB, l *Ledger) {
 	tb.Helper()
 	c.checkState(tb, l)
-	requireNoError(tb, c.executeThrough(tb, l, c.getLastHeight()))
+	testutil.RequireNoError(tb, c.executeThrough(tb, l, c.getLastHeight()))
 	c.checkState(tb, l)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
@@ -35,12 +36,12 @@ func TestAccountIndexIsValidOnlyAfterCheckpoint(t *testing.T) {
 	creation, spending := buildTestPayload(t, ahead, newSignedTransfer(0, 50, 5000, 0)), newSignedTransfer(50, 0, 1, 0)
 	executePayload := func(l *Ledger, payload *Payload, isLastOfEra bool) {
 		_, _, err := l.Execute(testkit.NewBlock(l.config.Network, l.GetLastCommit(), 0, payload.GetBytes(), isLastOfEra), payload)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	executePayload(ahead, creation, false)
 	byAddress := buildTestPayload(t, ahead, spending).GetBytes()
 	_, err := behind.ValidatePayload(byAddress)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	executePayload(behind, creation, false)
 	executePayload(ahead, &Payload{}, true)
@@ -50,7 +51,7 @@ func TestAccountIndexIsValidOnlyAfterCheckpoint(t *testing.T) {
 	executePayload(behind, &Payload{}, true)
 	for _, encoded := range [][]byte{byAddress, byIndex} {
 		_, err = behind.ValidatePayload(encoded)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 }
 
@@ -91,11 +92,11 @@ func FuzzPayload(f *testing.F) {
 			t.Fatalf("payload %x encodes as %x", encoded, reencoded)
 		}
 		commit, outcomes, err := l.Execute(testkit.NewBlock(l.config.Network, l.GetLastCommit(), 0, encoded, false), decoded)
-		requireNoError(t, err)
-		requireNoError(t, l.VerifyOutcomes(&commit, encoded, outcomes))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, l.VerifyOutcomes(&commit, encoded, outcomes))
 		var supply uint64
 		for account, err := range l.StreamAccounts() {
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			supply += account.Balance
 		}
 		if supply != genesisCount*genesisBalance {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
@@ -77,8 +78,8 @@ func TestChosenAddressesDoNotLengthenProbes(t *testing.T) {
 			addresses = append(addresses, address[:]...)
 		}
 		index, err := newAddressIndex(l.directory, count)
-		requireNoError(t, err)
-		requireNoError(t, index.insertAddresses(addresses, 0))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, index.insertAddresses(addresses, 0))
 		runLength, longestRun := 0, 0
 		for _, slot := range index.slots {
 			if runLength++; slot == 0 {
@@ -95,11 +96,11 @@ func TestChosenAddressesDoNotLengthenProbes(t *testing.T) {
 
 func TestFindAccountsAndItsPrefetch(t *testing.T) {
 	blocks, l := generateChain(t, 14, 40)
-	requireNoError(t, l.Flush())
+	testutil.RequireNoError(t, l.Flush())
 	var addresses []*chain.PublicKey
 	var transfers []*transfer.Transfer
 	for account, err := range l.StreamAccounts() {
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		addresses, transfers = append(addresses, &account.Address), append(transfers, &transfer.Transfer{Sender: account.Address})
 	}
 	correctCount := 0

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 // beginRestore starts to restore the snapshot that the last commit of source names.
@@ -15,23 +16,23 @@ func beginRestore(tb testing.TB, destination, source *Ledger) application.Restor
 	tb.Helper()
 	commit := source.GetLastCommit()
 	encoded, err := source.ReadSnapshotManifest(commit.SnapshotHeight)
-	requireNoError(tb, err)
+	testutil.RequireNoError(tb, err)
 	restorer, err := destination.BeginRestore(commit.SnapshotHeight, commit.SnapshotRoot, encoded)
-	requireNoError(tb, err)
+	testutil.RequireNoError(tb, err)
 	return restorer
 }
 
 func readChunk(tb testing.TB, source *Ledger, index int) []byte {
 	tb.Helper()
 	chunk, err := source.ReadSnapshotChunk(source.GetLastCommit().SnapshotHeight, index)
-	requireNoError(tb, err)
+	testutil.RequireNoError(tb, err)
 	return chunk
 }
 
 func copyChunks(tb testing.TB, restorer application.Restorer, source *Ledger, indexes []int) {
 	tb.Helper()
 	for _, index := range slices.Backward(indexes) {
-		requireNoError(tb, restorer.WriteChunk(index, readChunk(tb, source, index)))
+		testutil.RequireNoError(tb, restorer.WriteChunk(index, readChunk(tb, source, index)))
 	}
 }
 
@@ -39,22 +40,22 @@ func restoreSnapshot(tb testing.TB, destination, source *Ledger) {
 	tb.Helper()
 	restorer := beginRestore(tb, destination, source)
 	copyChunks(tb, restorer, source, restorer.ListMissingChunks())
-	requireNoError(tb, restorer.Finish())
+	testutil.RequireNoError(tb, restorer.Finish())
 }
 
 func TestRestoreFromEveryEarlierHeight(t *testing.T) {
 	blocks, _ := generateChain(t, 8, 50)
 	source := openInDirectory(t, t.TempDir())
-	requireNoError(t, blocks.executeThrough(t, source, 28))
+	testutil.RequireNoError(t, blocks.executeThrough(t, source, 28))
 	for height := range chain.Height(24) {
 		l := openInDirectory(t, t.TempDir())
-		requireNoError(t, blocks.executeThrough(t, l, height))
+		testutil.RequireNoError(t, blocks.executeThrough(t, l, height))
 		restoreSnapshot(t, l, source)
 		if restored := l.GetLastCommit().Height; restored != 24 {
 			t.Fatalf("height after the restore is %d, expected 24", restored)
 		}
 		for _, earlier := range blocks[1:24] {
-			requireNoError(t, l.VerifyOutcomes(&earlier.commit, earlier.payload, earlier.outcomes))
+			testutil.RequireNoError(t, l.VerifyOutcomes(&earlier.commit, earlier.payload, earlier.outcomes))
 		}
 		blocks.checkContinuation(t, l)
 	}
@@ -65,7 +66,7 @@ func TestRestoreResumesAndRejectsWrongData(t *testing.T) {
 	l, commit := openInDirectory(t, t.TempDir()), source.GetLastCommit()
 	for _, height := range []chain.Height{16, 24} {
 		encoded, err := source.ReadSnapshotManifest(height)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = l.BeginRestore(16, commit.SnapshotRoot, encoded)
 		requireErrorIs(t, err, chain.ErrInvalid)
 	}
@@ -92,7 +93,7 @@ func TestRestoreResumesAndRejectsWrongData(t *testing.T) {
 	}
 	restorer.Abort()
 	blocks.checkState(t, l)
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 
 	l = openInDirectory(t, l.config.Directory)
 	restorer = beginRestore(t, l, source)
@@ -100,9 +101,9 @@ func TestRestoreResumesAndRejectsWrongData(t *testing.T) {
 		t.Fatalf("missing chunks after a restart are %v, expected %v", remaining, missing[:3])
 	}
 	// Execution and flushes may continue while a restore is open.
-	requireNoError(t, blocks.executeThrough(t, l, 18))
+	testutil.RequireNoError(t, blocks.executeThrough(t, l, 18))
 	copyChunks(t, restorer, source, missing)
-	requireNoError(t, restorer.Finish())
+	testutil.RequireNoError(t, restorer.Finish())
 	blocks.checkContinuation(t, l)
 }
 
@@ -113,7 +114,7 @@ func TestAbortedRestoreLeavesExecutionIntact(t *testing.T) {
 	copyChunks(t, restorer, source, restorer.ListMissingChunks()[2:])
 	restorer.Abort()
 	blocks.checkContinuation(t, l)
-	requireNoError(t, l.Flush())
+	testutil.RequireNoError(t, l.Flush())
 	_, err := os.Stat(l.directory.getPath(formatFileName(restoreFilePrefix, 24)))
 	requireErrorIs(t, err, os.ErrNotExist)
 }
@@ -123,7 +124,7 @@ func TestCommittedSnapshotsAreServedAndOldFilesRemoved(t *testing.T) {
 	l := openInDirectory(t, t.TempDir())
 	var checkpoint chain.Commit
 	for height := chain.Height(1); height <= blocks.getLastHeight(); height++ {
-		requireNoError(t, errors.Join(blocks.executeThrough(t, l, height), l.Flush()))
+		testutil.RequireNoError(t, errors.Join(blocks.executeThrough(t, l, height), l.Flush()))
 		commit := l.GetLastCommit()
 		if expected := (max(height, 4) - 4) / snapshotInterval * snapshotInterval; commit.SnapshotHeight != expected {
 			t.Fatalf("height %d commits to the snapshot at %d, expected %d", height, commit.SnapshotHeight, expected)
@@ -140,11 +141,11 @@ func TestCommittedSnapshotsAreServedAndOldFilesRemoved(t *testing.T) {
 			}
 		}
 		entries, err := os.ReadDir(l.config.Directory)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		var size int64
 		for _, entry := range entries {
 			information, err := entry.Info()
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			size += information.Size()
 		}
 		if len(entries) > 5 || size > l.GetDiskUsage() {
@@ -169,7 +170,7 @@ func TestCommitGoldenVector(t *testing.T) {
 func FuzzDecodeManifest(f *testing.F) {
 	_, l := generateChain(f, 12, 12)
 	valid, err := l.ReadSnapshotManifest(8)
-	requireNoError(f, err)
+	testutil.RequireNoError(f, err)
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		m, err := decodeManifest(encoded, hashManifest(encoded), l.config.Network.ChainID, 8, l.limits.chunkSize)

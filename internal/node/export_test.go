@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/home"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 // A power loss may leave a reported block in the write-ahead log only.
@@ -16,15 +17,15 @@ func TestExportIncludesBlocksThatOnlyTheLogHolds(t *testing.T) {
 	stopNode := only.startNode(t)
 	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
 	stopNode()
-	requireSuccess(t, os.CopyFS(backup, os.DirFS(only.directory)))
+	testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(only.directory)))
 	stopNode = only.startNode(t)
 	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
 	result := requireFinalTransfer(t, only.newClient(t, "http", nil), only.key)
 	stopNode()
 	for _, name := range []string{home.BlocksDirectory, home.LedgerDirectory} {
 		path := filepath.Join(only.directory, name)
-		requireSuccess(t, os.RemoveAll(path))
-		requireSuccess(t, os.CopyFS(path, os.DirFS(filepath.Join(backup, name))))
+		testutil.RequireNoError(t, os.RemoveAll(path))
+		testutil.RequireNoError(t, os.CopyFS(path, os.DirFS(filepath.Join(backup, name))))
 	}
 	summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
 	if err != nil || summary.Commit.Height < result.Height || summary.AccountCount != 2 {

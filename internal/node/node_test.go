@@ -29,6 +29,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/genesis"
 	"github.com/bulrush-network/bulrush/internal/home"
 	"github.com/bulrush-network/bulrush/internal/keys"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 const testTimeout = 2 * time.Minute
@@ -41,17 +42,10 @@ type testNode struct {
 	network   *chain.Network
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func createNodes(t *testing.T, count int) (nodes []*testNode) {
 	t.Helper()
 	basePort, err := devnet.FindFreePorts(3 * count)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	var validators []genesis.Validator
 	var accounts []genesis.Account
 	for index := range count {
@@ -64,12 +58,12 @@ func createNodes(t *testing.T, count int) (nodes []*testNode) {
 	}
 	genesisPath := filepath.Join(t.TempDir(), genesis.FileName)
 	document, err := genesis.Build(genesisPath, "test", chain.GetDefaultParameters(), validators, genesis.StreamAccounts(accounts))
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	for _, created := range nodes {
 		created.network, err = document.BuildNetwork()
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = home.Create(created.directory, home.CreateOptions{GenesisPath: genesisPath, Key: created.key})
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	return nodes
 }
@@ -123,7 +117,7 @@ func (n *testNode) waitForMetricsPage(t *testing.T, path string, statusCode int,
 func (n *testNode) newClient(t *testing.T, scheme string, tlsConfig *tls.Config) *client.Client {
 	t.Helper()
 	created, err := client.New(client.Config{Nodes: []string{scheme + "://" + n.settings.API.ListenAddress}, Network: n.network, TLSConfig: tlsConfig})
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(created.Close)
 	return created
 }
@@ -166,7 +160,7 @@ func TestDeployFilesNameOnlyExistingMetrics(t *testing.T) {
 	matcherPattern := regexp.MustCompile(`(\w+)=~?\\?"([^"\\]*)`)
 	for _, path := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/operations.md"} {
 		content, err := os.ReadFile(filepath.Join("../..", path))
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		selectors := selectorPattern.FindAllStringSubmatch(string(content), -1)
 		if len(selectors) < 5 || (strings.HasSuffix(path, ".json") && !json.Valid(content)) {
 			t.Errorf("%s is malformed or names only %d metrics", path, len(selectors))
@@ -197,7 +191,7 @@ func TestAPIAndStatusPageUseTLS(t *testing.T) {
 	defer certificateSource.Close()
 	certificate, only := certificateSource.TLS.Certificates[0], createNodes(t, 1)[0]
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	requireSuccess(t, errors.Join(err,
+	testutil.RequireNoError(t, errors.Join(err,
 		os.WriteFile(filepath.Join(only.directory, "api.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}), 0o600),
 		os.WriteFile(filepath.Join(only.directory, "api.key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600)))
 	only.settings.API.TLSCertificateFile, only.settings.API.TLSKeyFile = "api.crt", "api.key"
@@ -213,7 +207,7 @@ func TestAPIAndStatusPageUseTLS(t *testing.T) {
 func TestFailedStartNamesTheKeyAndReleasesTheHome(t *testing.T) {
 	t.Parallel()
 	occupied, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	defer occupied.Close()
 	only := createNodes(t, 1)[0]
 	validSettings := only.settings
@@ -239,7 +233,7 @@ func TestLogLimitsRepeatedMessages(t *testing.T) {
 	var output bytes.Buffer
 	handler, startTime := newLogger(&output, config.Log{Level: "info", Format: "json"}).With("peer", 1).Handler(), time.Now()
 	logMessage := func(offset time.Duration, message string) {
-		requireSuccess(t, handler.Handle(t.Context(), slog.NewRecord(startTime.Add(offset), slog.LevelWarn, message, 0)))
+		testutil.RequireNoError(t, handler.Handle(t.Context(), slog.NewRecord(startTime.Add(offset), slog.LevelWarn, message, 0)))
 	}
 	for range logBurst + 1000 {
 		logMessage(0, "invalid message")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/keys"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
@@ -42,7 +43,7 @@ func BenchmarkRelay(b *testing.B) {
 				receiver.peers[0].budget.limits[0].bytes.SetLimit(rate.Inf)
 				receiver.peers[0].budget.limits[0].messages.SetLimit(rate.Inf)
 				receivers = append(receivers, receiver)
-				waitUntil(b, "its dials have failed", func() bool { return receiver.GetStats().FailedDialCount == peerCount })
+				testutil.WaitUntil(b, testTimeout, "its dials have failed", func() bool { return receiver.GetStats().FailedDialCount == peerCount })
 			}
 			config := f.buildConfig(0)
 			config.Dial = dial
@@ -70,9 +71,11 @@ func BenchmarkRelay(b *testing.B) {
 			memoryPerEnd := (measureLiveMemory() - memoryBefore) / (2 * peerCount)
 			shard := make([]byte, 8000)
 			b.ReportAllocs()
+			startTime := testutil.GetProcessTime(b)
 			for b.Loop() {
 				relayMessage(shard)
 			}
+			b.ReportMetric(float64(testutil.GetProcessTime(b)-startTime)/float64(b.N), "cpu-ns/op")
 			b.ReportMetric(memoryPerEnd/1024, "KiB/connection-end")
 		})
 	}
@@ -89,7 +92,7 @@ func BenchmarkHandshake(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			config, err := buildTLSConfig(keys.Generate(), chain.Hash{})
-			requireNoError(b, err)
+			testutil.RequireNoError(b, err)
 			adjustConfig(config)
 			listener, results := openListener(b), make(chan error)
 			go func() {
@@ -101,10 +104,10 @@ func BenchmarkHandshake(b *testing.B) {
 			resumedCount := 0
 			for b.Loop() {
 				conn, err := net.Dial("tcp", listener.Addr().String())
-				requireNoError(b, err)
+				testutil.RequireNoError(b, err)
 				client := tls.Client(conn, config)
 				_, err = client.Read(make([]byte, 1))
-				requireNoError(b, errors.Join(err, <-results, conn.Close()))
+				testutil.RequireNoError(b, errors.Join(err, <-results, conn.Close()))
 				if client.ConnectionState().DidResume {
 					resumedCount++
 				}
@@ -118,6 +121,6 @@ func BenchmarkDerivePreambleKey(b *testing.B) {
 	own, other := keys.Generate(), keys.Generate().GetPublicKey()
 	for b.Loop() {
 		_, err := derivePreambleKey(own, other)
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/keys"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
@@ -42,7 +43,7 @@ func TestOneWayFirewallInEitherDirection(t *testing.T) {
 		blockedConfig := f.buildConfig(blockedIndex)
 		blockedConfig.Dial = refuseDials
 		blocked, other := f.startMesh(blockedConfig), transport.PeerID(1-blockedIndex)
-		waitUntil(t, "a dial has failed", func() bool { return errors.Is(findPeerStats(blocked, other).DialError, errFirewall) })
+		testutil.WaitUntil(t, testTimeout, "a dial has failed", func() bool { return errors.Is(findPeerStats(blocked, other).DialError, errFirewall) })
 		waitUntilSettled(t, blocked, f.startMesh(f.buildConfig(int(other))))
 		if stats := findPeerStats(blocked, other); stats.IsOutbound || !errors.Is(stats.DialError, errFirewall) {
 			t.Errorf("stats are %+v, expected an inbound connection and the dial error", stats)
@@ -83,7 +84,7 @@ func TestPinnedAddressIgnoresAdvertisements(t *testing.T) {
 	configs[2].Listener = openListener(t)
 	moved := configs[2].Listener.Addr().String()
 	configs[2].Addresses[2].HostPort = moved
-	requireNoError(t, f.listeners[2].Close())
+	testutil.RequireNoError(t, f.listeners[2].Close())
 	meshes := []*Mesh{f.startMesh(configs[0]), f.startMesh(configs[1]), f.startMesh(configs[2])}
 	waitUntilSettled(t, meshes...)
 	if address := <-learned; address != moved || findPeerStats(meshes[0], 2).Address != f.addresses[2].HostPort {
@@ -99,10 +100,10 @@ func TestProbesDetectASilentPathAndRedialAfterItHeals(t *testing.T) {
 		durations.unresponsiveAfter, durations.probeTimeout = 100*time.Millisecond, time.Second
 	})
 	dialer.SetUrgent(true)
-	waitUntil(t, "several probes are answered", func() bool { return dialer.GetStats().ProbeCount >= 3 })
+	testutil.WaitUntil(t, testTimeout, "several probes are answered", func() bool { return dialer.GetStats().ProbeCount >= 3 })
 	link.isDropping.Store(true)
-	waitUntil(t, "the peer is unresponsive", func() bool { stats := findPeerStats(dialer, 1); return stats.IsConnected && !stats.IsResponsive })
-	waitUntil(t, "the probe times out", func() bool { return errors.Is(findPeerStats(dialer, 1).DisconnectError, errProbeTimeout) })
+	testutil.WaitUntil(t, testTimeout, "the peer is unresponsive", func() bool { stats := findPeerStats(dialer, 1); return stats.IsConnected && !stats.IsResponsive })
+	testutil.WaitUntil(t, testTimeout, "the probe times out", func() bool { return errors.Is(findPeerStats(dialer, 1).DisconnectError, errProbeTimeout) })
 	link.isDropping.Store(false)
 	waitUntilSettled(t, dialer, acceptor)
 }
@@ -111,17 +112,17 @@ func TestPenaltyEndsAndBlockDoesNot(t *testing.T) {
 	t.Parallel()
 	meshes := newFixture(t, 2).startValidators()
 	meshes[1].Send(0, transport.LaneLive, []byte{1})
-	waitUntil(t, "the message is queued", func() bool { return meshes[0].Live.GetStats().QueuedBytes == 1 })
+	testutil.WaitUntil(t, testTimeout, "the message is queued", func() bool { return meshes[0].Live.GetStats().QueuedBytes == 1 })
 	meshes[0].Penalize(1, errors.New("bad unit"))
 	if _, found := meshes[0].Live.Receive(); found || meshes[0].IsConnected(1) {
 		t.Fatal("a penalized peer kept its connection or its queued message")
 	}
-	waitUntil(t, "the peer learns of its penalty", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalPenalized) })
+	testutil.WaitUntil(t, testTimeout, "the peer learns of its penalty", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalPenalized) })
 	waitUntilSettled(t, meshes...)
 
 	meshes[0].Block(1)
 	handshakeCount := meshes[0].GetStats().HandshakeCount
-	waitUntil(t, "the peer learns that it is blocked", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalBlocked) })
+	testutil.WaitUntil(t, testTimeout, "the peer learns that it is blocked", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalBlocked) })
 	if count := meshes[0].GetStats().HandshakeCount; count != handshakeCount || meshes[0].IsConnected(1) {
 		t.Errorf("a blocked peer caused %d TLS handshakes", count-handshakeCount)
 	}
@@ -135,7 +136,7 @@ func TestObserversShareBoundedSlots(t *testing.T) {
 	for expectedID := transport.PeerID(1); expectedID <= 2; expectedID++ {
 		observer := f.startMesh(f.buildObserverConfig())
 		observers = append(observers, observer)
-		waitUntil(t, "the observer is connected", func() bool { return observer.IsConnected(0) })
+		testutil.WaitUntil(t, testTimeout, "the observer is connected", func() bool { return observer.IsConnected(0) })
 		observer.Send(0, transport.LaneBulk, []byte{transport.FirstCatchUpRequestKind})
 		if request := receiveData(t, validator.Requests); request.Peer != expectedID {
 			t.Fatalf("observer has id %d, expected %d", request.Peer, expectedID)
@@ -144,9 +145,9 @@ func TestObserversShareBoundedSlots(t *testing.T) {
 		receiveData(t, observer.Bulk)
 	}
 	late := f.startMesh(f.buildObserverConfig())
-	waitUntil(t, "the third observer is refused", func() bool { return errors.Is(findPeerStats(late, 0).DialError, refusalObserverLimit) })
+	testutil.WaitUntil(t, testTimeout, "the third observer is refused", func() bool { return errors.Is(findPeerStats(late, 0).DialError, refusalObserverLimit) })
 	observers[0].Close()
-	waitUntil(t, "the third observer gets the free slot", func() bool { return late.IsConnected(0) })
+	testutil.WaitUntil(t, testTimeout, "the third observer gets the free slot", func() bool { return late.IsConnected(0) })
 }
 
 func TestObserverConnectsToFewValidatorsAndRotatesThem(t *testing.T) {
@@ -157,7 +158,7 @@ func TestObserverConnectsToFewValidatorsAndRotatesThem(t *testing.T) {
 		durations.rotationInterval, durations.maxSleep = 50*time.Millisecond, 50*time.Millisecond
 	})
 	observer.SetUrgent(true)
-	waitUntil(t, "every validator was connected once", func() bool {
+	testutil.WaitUntil(t, testTimeout, "every validator was connected once", func() bool {
 		connectedCount, visitedCount := 0, 0
 		for _, stats := range observer.ListPeers() {
 			visitedCount += int(min(stats.ConnectCount, 1))
@@ -176,14 +177,14 @@ func TestSecondProcessWithTheSameKeyIsReported(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	original := f.startValidators()[0]
-	waitUntil(t, "the dial of the node's own address is refused", func() bool { return original.GetStats().RejectedCount == 1 })
+	testutil.WaitUntil(t, testTimeout, "the dial of the node's own address is refused", func() bool { return original.GetStats().RejectedCount == 1 })
 	if address := original.GetStats().DuplicateKeyAddress; address != "" {
 		t.Fatalf("a node reported itself, at %s", address)
 	}
 	twinConfig := f.buildConfig(0)
 	twinConfig.Listener = nil
 	twin := f.startMesh(twinConfig)
-	waitUntil(t, "both processes report the other", func() bool {
+	testutil.WaitUntil(t, testTimeout, "both processes report the other", func() bool {
 		return original.GetStats().DuplicateKeyAddress != "" && twin.GetStats().DuplicateKeyAddress != ""
 	})
 }
@@ -194,12 +195,12 @@ func TestWrongKeyFailsTheHandshakeInBothDirections(t *testing.T) {
 	f := newFixture(t, 2)
 	honest := f.startMesh(f.buildConfig(0))
 	impostor, err := New(f.buildConfig(1))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	impostor.tlsConfig, err = buildTLSConfig(keys.Generate(), f.network.ChainID)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	impostor.Start()
 	defer impostor.Close()
-	waitUntil(t, "both directions have failed", func() bool {
+	testutil.WaitUntil(t, testTimeout, "both directions have failed", func() bool {
 		stats := findPeerStats(honest, 1)
 		isKeyError := func(err error) bool { return err != nil && strings.Contains(err.Error(), "peer has key") }
 		return isKeyError(stats.DialError) && isKeyError(stats.InboundError)
@@ -225,9 +226,9 @@ func TestBadPreamblesAreRefusedBeforeTLS(t *testing.T) {
 		refusalTag:       (&preamble{chainID: f.network.ChainID, dialer: 1}).encode(),
 	} {
 		conn, err := Dial(context.Background(), 0, f.addresses[0].HostPort)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = conn.Write(encoded)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if answer, _ := io.ReadAll(conn); len(answer) != 1 || refusal(answer[0]) != expected {
 			t.Errorf("answer is %x, expected %q", answer, expected)
 		}
@@ -247,14 +248,14 @@ func TestConnectionFloodFromTheSameAddressDoesNotLockOutAValidator(t *testing.T)
 	const floodCount = 3 * extraPendingCount
 	for index := range floodCount {
 		conn, err := net.Dial("tcp", f.addresses[0].HostPort)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		defer conn.Close()
 		// Half are silent; the others claim to be the validator or an observer.
 		if index%2 == 0 {
 			_, _ = conn.Write((&preamble{chainID: f.network.ChainID, dialer: []uint16{1, observerIndex}[index/2%2]}).encode())
 		}
 	}
-	waitUntil(t, "the flood is accepted", func() bool { return target.GetStats().AcceptedCount == floodCount })
+	testutil.WaitUntil(t, testTimeout, "the flood is accepted", func() bool { return target.GetStats().AcceptedCount == floodCount })
 	waitUntilSettled(t, target, f.startMesh(f.buildConfig(1)))
 	if stats := target.GetStats(); stats.PendingCount > extraPendingCount+2 || stats.HandshakeCount > 2*observerHandshakeBurst {
 		t.Errorf("%d connections are pending after %d handshakes, expected both to be bounded", stats.PendingCount, stats.HandshakeCount)
@@ -264,7 +265,7 @@ func TestConnectionFloodFromTheSameAddressDoesNotLockOutAValidator(t *testing.T)
 func TestHandshakeLayouts(t *testing.T) {
 	first, second := keys.FromSeed([32]byte{1}), keys.FromSeed([32]byte{2})
 	key, err := derivePreambleKey(first, second.GetPublicKey())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	sent := preamble{chainID: chain.Hash{7}, dialer: 1, target: 2, session: 3}
 	sent.tag = sent.computeTag(key)
 	const expectedPreamble = "424c52530001" + "0700000000000000000000000000000000000000000000000000000000000000" +

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/keys"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
@@ -38,14 +39,14 @@ func newFixture(t testing.TB, validatorCount int) *fixture {
 		f.addresses = append(f.addresses, Address{HostPort: f.listeners[index].Addr().String()})
 	}
 	validators, err := chain.NewValidatorSet(publicKeys, weights)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	f.network = &chain.Network{ChainID: chain.Hash{1}, Validators: validators}
 	return f
 }
 
 func openListener(t testing.TB) net.Listener {
 	listener, err := Listen("127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
@@ -60,7 +61,7 @@ func (f *fixture) buildObserverConfig() Config {
 
 func (f *fixture) startMesh(config Config, adjustments ...func(*timing)) *Mesh {
 	mesh, err := New(config)
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	mesh.timing.secondDialerDelay, mesh.timing.minBackoff, mesh.timing.maxBackoff = 50*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond
 	for _, adjustTiming := range adjustments {
 		adjustTiming(&mesh.timing)
@@ -81,7 +82,7 @@ func (f *fixture) startValidators(adjustments ...func(*timing)) (meshes []*Mesh)
 
 func waitUntilSettled(t testing.TB, meshes ...*Mesh) {
 	t.Helper()
-	waitUntil(t, "both ends of every pair use one connection", func() bool {
+	testutil.WaitUntil(t, testTimeout, "both ends of every pair use one connection", func() bool {
 		for _, first := range meshes {
 			for _, second := range meshes {
 				if first != second && !isSettled(first, second) {
@@ -103,22 +104,6 @@ func isSettled(local, remote *Mesh) bool {
 
 func refuseDials(context.Context, transport.PeerID, string) (net.Conn, error) {
 	return nil, errFirewall
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, isReached func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isReached(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
 }
 
 // receiveData returns the next message that is not a notification.
@@ -192,6 +177,6 @@ func startFaultyPair(t testing.TB, link *faultyLink, adjustments ...func(*timing
 	dialerConfig.Dial, acceptorConfig.Dial = link.dialPeer, refuseDials
 	dialer, acceptor = f.startMesh(dialerConfig, adjustments...), f.startMesh(acceptorConfig, adjustments...)
 	waitUntilSettled(t, dialer, acceptor)
-	waitUntil(t, "the dial of the node's own address is refused", func() bool { return dialer.GetStats().RejectedCount == 1 })
+	testutil.WaitUntil(t, testTimeout, "the dial of the node's own address is refused", func() bool { return dialer.GetStats().RejectedCount == 1 })
 	return dialer, acceptor
 }

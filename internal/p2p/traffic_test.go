@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
@@ -22,7 +23,7 @@ func generateMessage(random *rand.ChaCha8, kind byte, size int) []byte {
 func writeRawFrames(t *testing.T, sender *Mesh, target transport.PeerID, frames []byte) {
 	link := sender.peers[target].connection.Load()
 	_, err := link.tls.Write(frames)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	sender.outbox.enqueueControl(link, 0)
 }
 
@@ -62,7 +63,7 @@ func TestQueuedMessagesLeaveInOneWriteAndLiveOvertakesBulk(t *testing.T) {
 		link.writeGate.Lock()
 		writeCount := link.writeCount.Load()
 		sender.Send(1, lane, message)
-		waitUntil(t, "a write is stalled", func() bool { return link.writeCount.Load() > writeCount })
+		testutil.WaitUntil(t, testTimeout, "a write is stalled", func() bool { return link.writeCount.Load() > writeCount })
 		return link.writeCount.Load()
 	}
 	writeCount := stallWrites(transport.LaneLive, []byte{1})
@@ -95,9 +96,9 @@ func TestFloodingPeerIsPausedAndDelaysNobody(t *testing.T) {
 	for index := range floodCount {
 		meshes[1].Send(0, transport.LaneLive, []byte{1, byte(index)})
 	}
-	waitUntil(t, "reading is paused", meshes[0].peers[1].connection.Load().isPaused.Load)
+	testutil.WaitUntil(t, testTimeout, "reading is paused", meshes[0].peers[1].connection.Load().isPaused.Load)
 	meshes[2].Send(0, transport.LaneLive, []byte{1})
-	waitUntil(t, "the other peer's message is queued", func() bool { return meshes[0].Live.GetStats().QueuedCount == liveInboxLimit.count+1 })
+	testutil.WaitUntil(t, testTimeout, "the other peer's message is queued", func() bool { return meshes[0].Live.GetStats().QueuedCount == liveInboxLimit.count+1 })
 	if first, second := receiveData(t, meshes[0].Live), receiveData(t, meshes[0].Live); first.Peer != 1 || second.Peer != 2 {
 		t.Fatalf("messages came from peers %d and %d, expected 1 and 2", first.Peer, second.Peer)
 	}
@@ -112,7 +113,7 @@ func TestByteRatePausesAnObserverButNotRequestedResponses(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	validator, observer := f.startValidators()[0], f.startMesh(f.buildObserverConfig())
-	waitUntil(t, "the observer is connected", func() bool { return observer.IsConnected(0) })
+	testutil.WaitUntil(t, testTimeout, "the observer is connected", func() bool { return observer.IsConnected(0) })
 	response := make([]byte, transport.MaxMessageSize)
 	for range 3 {
 		observer.Send(0, transport.LaneBulk, []byte{transport.FirstCatchUpRequestKind})
@@ -125,7 +126,7 @@ func TestByteRatePausesAnObserverButNotRequestedResponses(t *testing.T) {
 	observer.Send(0, transport.LaneLive, response[:len(response)-1024])
 	observer.Send(0, transport.LaneLive, response)
 	receiveData(t, validator.Live)
-	waitUntil(t, "the byte rate pauses reading", func() bool { return findPeerStats(validator, 1).BudgetUsage == 1 })
+	testutil.WaitUntil(t, testTimeout, "the byte rate pauses reading", func() bool { return findPeerStats(validator, 1).BudgetUsage == 1 })
 	if pooled := validator.GetStats().ReceivePoolBytes[transport.LaneLive]; pooled != 0 {
 		t.Errorf("%d bytes are allocated for a message that is over the budget", pooled)
 	}
@@ -138,13 +139,13 @@ func TestStalledLargeMessagesAreEvicted(t *testing.T) {
 	for _, staller := range meshes[2:] {
 		writeRawFrames(t, staller, 0, appendFrameHeader(nil, frameLive, transport.MaxMessageSize))
 	}
-	waitUntil(t, "the pool is full", func() bool { return meshes[0].GetStats().ReceivePoolBytes[transport.LaneLive] == liveMemoryCapacity })
+	testutil.WaitUntil(t, testTimeout, "the pool is full", func() bool { return meshes[0].GetStats().ReceivePoolBytes[transport.LaneLive] == liveMemoryCapacity })
 	meshes[1].Send(0, transport.LaneLive, make([]byte, 300<<10))
 	receiveData(t, meshes[0].Live)
 	if paused := findPeerStats(meshes[0], 1).PausedTime; paused != 0 {
 		t.Errorf("the honest peer was paused for %s", paused)
 	}
-	waitUntil(t, "one staller is evicted", func() bool {
+	testutil.WaitUntil(t, testTimeout, "one staller is evicted", func() bool {
 		return slices.ContainsFunc(meshes[0].ListPeers(), func(stats PeerStats) bool { return errors.Is(stats.DisconnectError, errEvicted) })
 	})
 }
@@ -158,7 +159,7 @@ func TestSendQueuesAreBoundedAndShedTheLargestBacklog(t *testing.T) {
 		config := f.buildConfig(index)
 		if config.Dial = Dial; index == 0 {
 			config.Dial, config.Listener = link.dialPeer, nil
-			requireNoError(t, f.listeners[0].Close())
+			testutil.RequireNoError(t, f.listeners[0].Close())
 		}
 		meshes = append(meshes, f.startMesh(config))
 	}
@@ -200,7 +201,7 @@ func TestMalformedFramesArePenalized(t *testing.T) {
 	} {
 		meshes := newFixture(t, 2).startValidators()
 		writeRawFrames(t, meshes[1], 0, frames)
-		waitUntil(t, name+" is penalized", func() bool { return errors.Is(findPeerStats(meshes[0], 1).DisconnectError, errProtocol) })
+		testutil.WaitUntil(t, testTimeout, name+" is penalized", func() bool { return errors.Is(findPeerStats(meshes[0], 1).DisconnectError, errProtocol) })
 		if stats := meshes[0].GetStats(); findPeerStats(meshes[0], 1).PenaltyCount != 1 || stats.ReceivePoolBytes != [laneCount]int{} {
 			t.Errorf("%s: expected one penalty and no reserved memory, got %+v", name, stats)
 		}
@@ -212,7 +213,7 @@ func TestTinyTLSRecordsCannotBypassTheBudget(t *testing.T) {
 	meshes := newFixture(t, 2).startValidators(func(durations *timing) { durations.probeInterval = time.Hour })
 	link := meshes[1].peers[0].connection.Load()
 	meshes[1].outbox.discardConnection(link)
-	waitUntil(t, "the outbox has released the socket", func() bool {
+	testutil.WaitUntil(t, testTimeout, "the outbox has released the socket", func() bool {
 		meshes[1].outbox.mutex.Lock()
 		defer meshes[1].outbox.mutex.Unlock()
 		return !link.isScheduled
@@ -222,7 +223,7 @@ func TestTinyTLSRecordsCannotBypassTheBudget(t *testing.T) {
 			break
 		}
 	}
-	waitUntil(t, "the peer is penalized", func() bool { return findPeerStats(meshes[0], 1).PenaltyCount == 1 })
+	testutil.WaitUntil(t, testTimeout, "the peer is penalized", func() bool { return findPeerStats(meshes[0], 1).PenaltyCount == 1 })
 }
 
 func FuzzReadFrames(f *testing.F) {
@@ -232,7 +233,7 @@ func FuzzReadFrames(f *testing.F) {
 	config := newFixture(f, 2).buildConfig(0)
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		mesh, err := New(config)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		link := &connection{socket: &socket{}, peer: mesh.peers[1], ctx: t.Context(), cancel: func(error) {}}
 		// A pause would wait for a consumer, so the input is cut below every limit.
 		frames = frames[:min(len(frames), 4*requestInboxLimit.count)]

@@ -13,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/history"
 	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 // BenchmarkFollower measures what every validator does for every transfer, apart
@@ -37,7 +38,7 @@ func BenchmarkFollower(b *testing.B) {
 			node.check(node.Start(store))
 			defer node.close()
 
-			durations, startTime := make([]time.Duration, b.N), pooltest.GetProcessTime(b)
+			durations, startTime := make([]time.Duration, b.N), testutil.GetProcessTime(b)
 			b.ReportAllocs()
 			b.ResetTimer()
 			for index, encoded := range payloads {
@@ -50,7 +51,7 @@ func BenchmarkFollower(b *testing.B) {
 			}
 			node.check(errors.Join(store.Sync(), executor.Flush()))
 			b.StopTimer()
-			b.ReportMetric(float64(pooltest.GetProcessTime(b)-startTime)/float64(b.N*blockSize), "cpu-ns/transfer")
+			b.ReportMetric(float64(testutil.GetProcessTime(b)-startTime)/float64(b.N*blockSize), "cpu-ns/transfer")
 			slices.Sort(durations)
 			b.ReportMetric(float64(durations[b.N*99/100].Microseconds()), "p99-µs/block")
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
@@ -143,20 +144,11 @@ func (p *pendingResults) expectResult(status api.Status, reason api.Reason) api.
 // expectWithheld waits until the dispatcher holds a settlement, and fails if it delivered a result.
 func (n *testNode) expectWithheld(pending *pendingResults) {
 	n.tb.Helper()
-	waitUntil(n.tb, n.waiters.hasSettlements.Load)
+	testutil.WaitUntil(n.tb, testTimeout, "a settlement is queued", n.waiters.hasSettlements.Load)
 	select {
 	case result := <-pending.results:
 		n.tb.Fatalf("the result %+v was delivered before its threshold", result)
 	case <-time.After(20 * time.Millisecond):
-	}
-}
-
-func waitUntil(tb testing.TB, condition func() bool) {
-	tb.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			tb.Fatal("the condition did not become true")
-		}
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/proof"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
@@ -107,7 +108,7 @@ func TestFinalTransferIsResubmittedAfterRestarts(t *testing.T) {
 		node.appendTransfers(transfers[block*blockSize:]...)
 	}
 	for _, losesIndex := range []bool{false, true} {
-		waitUntil(t, func() bool { return node.GetStats().TransferIndex.SegmentCount > 0 })
+		testutil.WaitUntil(t, testTimeout, "the index has a segment", func() bool { return node.GetStats().TransferIndex.SegmentCount > 0 })
 		node.close()
 		if losesIndex {
 			node.check(storage.RemoveFiles(node.fileSystem, filepath.Join(indexDirectory, "transfers")))
@@ -132,7 +133,7 @@ func TestCancellationAndCloseReleaseWaiters(t *testing.T) {
 	node.submitRequest(ctx, api.SubmitRequest{Transfers: pooltest.NewSequence(1, 0, 10), Threshold: 33, Timeout: time.Hour})
 	pending := node.submit(33, pooltest.NewTransfer(1, 0, 1, 0))
 	cancel()
-	waitUntil(t, func() bool { return node.GetStats().WaiterCount == 1 })
+	testutil.WaitUntil(t, testTimeout, "one waiter is left", func() bool { return node.GetStats().WaiterCount == 1 })
 	if count := node.GetStats().Pool.ReadyCount; count != 10 {
 		t.Errorf("the pool holds %d transfers after the cancellation, expected 10", count)
 	}
@@ -152,7 +153,7 @@ func TestWaitersAreBounded(t *testing.T) {
 		node.reportFinal(33)
 		pending.expectResult(api.StatusFinal, "")
 	}
-	waitUntil(t, func() bool { return node.GetStats().WaiterCount <= maxSettlements })
+	testutil.WaitUntil(t, testTimeout, "at most maxSettlements waiters are left", func() bool { return node.GetStats().WaiterCount <= maxSettlements })
 }
 
 // TestConcurrentClients races resubmissions, double spends and timeouts against

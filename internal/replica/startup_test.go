@@ -7,18 +7,16 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/history/historytest"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
 const signingDirectory = "signing"
-
-var requireNoError = chaintest.RequireNoError
 
 // testHost is the transport and listener of validator 0. It keeps the last message of each kind.
 type testHost struct {
@@ -40,8 +38,8 @@ func (*testHost) OnState(State)                      {}
 // newConfig returns the configuration of validator 0, with a store up to height and no signing state.
 func newConfig(t testing.TB, blocks *historytest.Chain, height chain.Height) (Config, *testHost) {
 	node, host, signer := &historytest.Node{Chain: blocks, FS: storage.NewMemFS(1)}, &testHost{sent: map[wire.Kind][]byte{}}, testkit.NewSigner(0)
-	requireNoError(t, node.Open())
-	requireNoError(t, node.AppendUntil(height))
+	testutil.RequireNoError(t, node.Open())
+	testutil.RequireNoError(t, node.AppendUntil(height))
 	return Config{
 		Network: blocks.Network, PublicKey: signer.PublicKey, Signer: signer, Verifier: testkit.Verifier{}, FS: node.FS, Directory: signingDirectory,
 		Store: node.Store, Application: node.App, Transport: host, Listener: host,
@@ -50,19 +48,19 @@ func newConfig(t testing.TB, blocks *historytest.Chain, height chain.Height) (Co
 }
 
 func createLog(t testing.TB, config Config, state signingState) {
-	requireNoError(t, storage.CreateLog(config.FS, signingDirectory, state.encodeEraRecord(config.Network, config.PublicKey)))
+	testutil.RequireNoError(t, storage.CreateLog(config.FS, signingDirectory, state.encodeEraRecord(config.Network, config.PublicKey)))
 }
 
 func openReplica(t testing.TB, config Config) *Replica {
 	opened, err := Open(config, 0)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return opened
 }
 
 func deliverMessage(t testing.TB, receiver *Replica, peer transport.PeerID, era chain.Era, message wire.Message) {
-	requireNoError(t, receiver.HandleMessage(time.Millisecond, peer, wire.Encode(era, message)))
+	testutil.RequireNoError(t, receiver.HandleMessage(time.Millisecond, peer, wire.Encode(era, message)))
 	_, err := receiver.Advance(time.Millisecond)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 // A peer that lost its signing state derives its first era from these answers, so they must not understate the era.
@@ -115,7 +113,7 @@ func TestLostOrRolledBackSigningStateDurablySitsOutTwoEras(t *testing.T) {
 		"missing log": {func(Config) {}, nil, 4},
 		"damaged log": {func(config Config) {
 			createLog(t, config, intact)
-			requireNoError(t, storage.WriteFile(config.FS, signingDirectory+"/log", []byte("damaged")))
+			testutil.RequireNoError(t, storage.WriteFile(config.FS, signingDirectory+"/log", []byte("damaged")))
 		}, nil, 4},
 		"unit of this era is missing":       {func(config Config) { createLog(t, config, intact) }, signOwnHeader(2), 4},
 		"unit of a later era is missing":    {func(config Config) { createLog(t, config, intact) }, signOwnHeader(7), 9},
@@ -129,7 +127,7 @@ func TestLostOrRolledBackSigningStateDurablySitsOutTwoEras(t *testing.T) {
 			deliverMessage(t, starting, 2, 2, &wire.StartupAnswer{Nonce: starting.nonce})
 			for now := time.Second; now < time.Minute; now += time.Second {
 				_, err := starting.Advance(now)
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 			}
 			config.FS.(*storage.MemFS).Crash()
 			restarted, _ := newConfig(t, blocks, 20)
@@ -143,7 +141,7 @@ func TestLostOrRolledBackSigningStateDurablySitsOutTwoEras(t *testing.T) {
 
 func TestSigningStateIsCreatedOnceAndBelongsToOneKey(t *testing.T) {
 	config, _ := newConfig(t, historytest.NewChain(t, 4, 0, 1), 0)
-	requireNoError(t, Initialize(config.FS, signingDirectory, config.Network, testkit.NewSigner(1).PublicKey))
+	testutil.RequireNoError(t, Initialize(config.FS, signingDirectory, config.Network, testkit.NewSigner(1).PublicKey))
 	if err := Initialize(config.FS, signingDirectory, config.Network, config.PublicKey); err == nil {
 		t.Error("Initialize replaced existing signing state")
 	}
@@ -162,7 +160,7 @@ func FuzzReplayLog(f *testing.F) {
 		deliverMessage(f, signing, peer+1, 0, &wire.StartupAnswer{Nonce: signing.nonce})
 	}
 	_, err := signing.Advance(time.Minute)
-	requireNoError(f, err)
+	testutil.RequireNoError(f, err)
 	var records [][]byte
 	_, err = storage.OpenLog(config.FS, signingDirectory, func(record []byte) error {
 		records = append(records, record)
@@ -176,10 +174,10 @@ func FuzzReplayLog(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		config, _ := newConfig(t, blocks, 0)
-		requireNoError(t, storage.CreateLog(config.FS, signingDirectory, nil))
+		testutil.RequireNoError(t, storage.CreateLog(config.FS, signingDirectory, nil))
 		log, err := storage.OpenLog(config.FS, signingDirectory, func([]byte) error { return nil })
-		requireNoError(t, err)
-		requireNoError(t, log.Rotate(first, second))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, log.Rotate(first, second))
 		if opened, err := Open(config, 0); err == nil && (opened.log == nil || opened.isStarted) {
 			t.Fatal("a readable log counts as lost, or skips the start-up query")
 		}

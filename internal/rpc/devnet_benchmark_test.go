@@ -18,6 +18,7 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/devnet"
 	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
@@ -40,24 +41,17 @@ type benchmarkNetwork struct {
 	finalID        client.Hash
 }
 
-func requireNoError(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
-}
-
 func startBenchmarkNetwork(b *testing.B) *benchmarkNetwork {
 	directory := b.TempDir()
 	n := &benchmarkNetwork{executable: filepath.Join(directory, "bulrush")}
-	requireNoError(b, exec.Command("go", "build", "-o", n.executable, "../../cmd/bulrush").Run())
+	testutil.RequireNoError(b, exec.Command("go", "build", "-o", n.executable, "../../cmd/bulrush").Run())
 	basePort, err := devnet.FindFreePorts(3 * (devnet.DefaultValidatorCount + 1))
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	process := exec.Command(n.executable, "devnet", "--dir", directory, "--base-port", fmt.Sprint(basePort))
 	process.Stderr = os.Stderr
-	requireNoError(b, process.Start())
+	testutil.RequireNoError(b, process.Start())
 	b.Cleanup(func() { _ = errors.Join(process.Process.Signal(os.Interrupt), process.Wait()) })
-	waitUntil(b, "the devnet is ready", func() bool {
+	testutil.WaitUntil(b, time.Minute, "the devnet is ready", func() bool {
 		contents, err := os.ReadFile(filepath.Join(directory, devnet.ManifestFileName))
 		return err == nil && json.Unmarshal(contents, &n.manifest) == nil
 	})
@@ -65,18 +59,18 @@ func startBenchmarkNetwork(b *testing.B) *benchmarkNetwork {
 	n.url = n.manifest.Validators[1].APIURL
 	n.network, genesisErr = client.LoadGenesis(n.manifest.GenesisFile)
 	n.key, keyErr = client.LoadKey(n.manifest.Accounts[0].KeyFile)
-	requireNoError(b, errors.Join(genesisErr, keyErr))
+	testutil.RequireNoError(b, errors.Join(genesisErr, keyErr))
 	loader := n.buildClientMethods(b, false)
 	for range streamedCount / benchmarkBatchCount / 4 {
 		transfers := n.signTransfers(4 * benchmarkBatchCount)
-		requireNoError(b, loader.submit(transfers))
+		testutil.RequireNoError(b, loader.submit(transfers))
 		n.finalID = transfers[0].ComputeID(n.network.ChainID)
 	}
 	inspector, err := client.NewInspector(client.Config{Nodes: []string{n.url}})
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	defer inspector.Close()
 	status, err := inspector.GetStatus(b.Context())
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	n.streamedHeight = uint64(status.FinalizedHeight)
 	return n
 }
@@ -141,7 +135,7 @@ func (n *benchmarkNetwork) buildServiceMethods(b *testing.B, name string, isHTTP
 
 func (n *benchmarkNetwork) buildClientMethods(b *testing.B, skipProofs bool) interfaceMethods {
 	connected, err := client.New(client.Config{Nodes: []string{n.url}, Network: n.network, SkipProofs: skipProofs})
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	b.Cleanup(connected.Close)
 	ctx := b.Context()
 	return interfaceMethods{
@@ -186,7 +180,7 @@ func reportLatency(b *testing.B, name string, prepare func() func() error) {
 		var latencies []time.Duration
 		for b.Loop() {
 			operation, start := prepare(), time.Now()
-			requireNoError(b, operation())
+			testutil.RequireNoError(b, operation())
 			latencies = append(latencies, time.Since(start))
 		}
 		slices.Sort(latencies)

@@ -21,6 +21,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
@@ -47,15 +48,6 @@ func expectContains(t *testing.T, text string, parts ...string) {
 	for _, part := range parts {
 		if !strings.Contains(text, part) {
 			t.Errorf("response is %.300s, expected it to contain %s", text, part)
-		}
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("timeout while waiting until " + description)
 		}
 	}
 }
@@ -111,7 +103,7 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 	if height := ledger.GetFinalHeight(1); height != 0 {
 		t.Errorf("invalid requests ordered %d blocks", height)
 	}
-	waitUntil(t, "no request bytes are held", func() bool { return server.Handler.GetStats().BufferedBytes == 0 })
+	testutil.WaitUntil(t, time.Minute, "no request bytes are held", func() bool { return server.Handler.GetStats().BufferedBytes == 0 })
 }
 
 func TestOversizedRequestsAreRefused(t *testing.T) {
@@ -208,19 +200,19 @@ func TestLimits(t *testing.T) {
 	}
 
 	server := ledger.StartServer(t, rpc.Config{Limits: rpc.Limits{RequestsPerSecond: 1}})
-	waitUntil(t, "the rate limit refuses a call", func() bool { return strings.Contains(postJSON(t, server, "GetStatus", "{}"), "requests per second") })
+	testutil.WaitUntil(t, time.Minute, "the rate limit refuses a call", func() bool { return strings.Contains(postJSON(t, server, "GetStatus", "{}"), "requests per second") })
 
 	server = ledger.StartServer(t, rpc.Config{Limits: rpc.Limits{MaxCalls: 1, MaxConnections: 2, IOTimeout: time.Hour}})
 	sendPartialRequest(server)
-	waitUntil(t, "one call is open", func() bool { return server.Handler.GetStats().OpenCalls == 1 })
+	testutil.WaitUntil(t, time.Minute, "one call is open", func() bool { return server.Handler.GetStats().OpenCalls == 1 })
 	expectContains(t, postJSON(t, server, "GetStatus", "{}"), "limit of 1 open calls")
 	sendPartialRequest(server)
 	sendPartialRequest(server)
-	waitUntil(t, "a connection is refused", func() bool { return server.Handler.GetStats().RefusedConnections > 0 })
+	testutil.WaitUntil(t, time.Minute, "a connection is refused", func() bool { return server.Handler.GetStats().RefusedConnections > 0 })
 
 	server = ledger.StartServer(t, rpc.Config{Limits: rpc.Limits{IOTimeout: 20 * time.Millisecond}})
 	sendPartialRequest(server)
-	waitUntil(t, "the slow client is dropped", func() bool {
+	testutil.WaitUntil(t, time.Minute, "the slow client is dropped", func() bool {
 		stats := server.Handler.GetStats()
 		return stats.SlowClientsDropped == 1 && stats.OpenCalls == 0 && stats.BufferedBytes == 0
 	})

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 // The crash tests are evidence about OSFS only as far as MemFS behaves like it.
@@ -24,20 +26,20 @@ func TestBothFileSystemsMeetTheContract(t *testing.T) {
 					t.Errorf("operation %d on a missing path: error is %v", index, err)
 				}
 			}
-			requireNoError(t, errors.Join(fileSystem.CreateDirectory(directory), fileSystem.CreateDirectory(directory)))
-			requireNoError(t, WriteFile(fileSystem, path, []byte("old")))
+			testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory(directory), fileSystem.CreateDirectory(directory)))
+			testutil.RequireNoError(t, WriteFile(fileSystem, path, []byte("old")))
 			file, err := fileSystem.Open(path)
-			requireNoError(t, err)
-			requireNoError(t, errors.Join(WriteFile(fileSystem, path, []byte("new")), WriteFile(fileSystem, filepath.Join(directory, "a"), nil)))
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, errors.Join(WriteFile(fileSystem, path, []byte("new")), WriteFile(fileSystem, filepath.Join(directory, "a"), nil)))
 
 			_, err = file.WriteAt([]byte("xyz"), 5)
 			file.StartWriteback(0, 8)
-			requireNoError(t, errors.Join(err, file.Truncate(7), file.Sync()))
+			testutil.RequireNoError(t, errors.Join(err, file.Truncate(7), file.Sync()))
 			buffer := make([]byte, 10)
 			if count, err := file.ReadAt(buffer, 0); !errors.Is(err, io.EOF) || string(buffer[:count]) != "old\x00\x00xy" {
 				t.Errorf("handle of the replaced file read %q with error %v", buffer[:count], err)
 			}
-			requireNoError(t, file.Close())
+			testutil.RequireNoError(t, file.Close())
 			if _, err := file.ReadAt(buffer, 0); !errors.Is(err, fs.ErrClosed) {
 				t.Errorf("read after Close: error is %v", err)
 			}
@@ -47,17 +49,17 @@ func TestBothFileSystemsMeetTheContract(t *testing.T) {
 
 			logDirectory := filepath.Join(directory, testDirectory)
 			log, _ := createTestLog(t, fileSystem, logDirectory)
-			requireNoError(t, errors.Join(log.Rotate([]byte("rotated")), syncRecords(log, "appended"), log.Close()))
+			testutil.RequireNoError(t, errors.Join(log.Rotate([]byte("rotated")), syncRecords(log, "appended"), log.Close()))
 			log, records, err := openAndReplay(fileSystem, logDirectory)
 			if err != nil || !slices.Equal(records, []string{"rotated", "appended"}) {
 				t.Fatalf("replayed %q with error %v", records, err)
 			}
-			requireNoError(t, log.Close())
+			testutil.RequireNoError(t, log.Close())
 
 			if names, err := fileSystem.List(directory); err != nil || !slices.Equal(names, []string{"a", "b"}) {
 				t.Errorf("listed %q with error %v, expected a and b", names, err)
 			}
-			requireNoError(t, RemoveFiles(fileSystem, directory))
+			testutil.RequireNoError(t, RemoveFiles(fileSystem, directory))
 			if names, err := fileSystem.List(directory); err != nil || len(names) != 0 {
 				t.Errorf("listed %q with error %v after RemoveFiles", names, err)
 			}
@@ -71,10 +73,10 @@ func TestPowerLossKeepsSyncedDataAndProducesEveryKindOfTornWrite(t *testing.T) {
 	for seed := range uint64(200) {
 		fileSystem := NewMemFS(seed)
 		file, err := ReplaceFile(fileSystem, "synced", synced)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, writeError := file.WriteAt(unsynced, int64(len(synced)))
 		_, createError := fileSystem.Create("unsynced")
-		requireNoError(t, errors.Join(writeError, createError))
+		testutil.RequireNoError(t, errors.Join(writeError, createError))
 		clone := fileSystem.Clone()
 		fileSystem.Crash()
 		clone.Crash()
@@ -83,7 +85,7 @@ func TestPowerLossKeepsSyncedDataAndProducesEveryKindOfTornWrite(t *testing.T) {
 		}
 		content, err := ReadFile(fileSystem, "synced")
 		clonedContent, cloneError := ReadFile(clone, "synced")
-		requireNoError(t, errors.Join(err, cloneError))
+		testutil.RequireNoError(t, errors.Join(err, cloneError))
 		tail, hasSyncedData := bytes.CutPrefix(content, synced)
 		if !hasSyncedData || !bytes.Equal(content, clonedContent) {
 			t.Fatalf("seed %d: synced data was lost, or the clone's crash differs", seed)

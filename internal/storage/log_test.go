@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 const (
@@ -23,13 +25,6 @@ var testBatches = [][]string{
 	{strings.Repeat("d", 700), "e"},
 	{"f"},
 	{strings.Repeat("g", 300), strings.Repeat("h", 400)},
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func openAndReplay(fileSystem FS, directory string) (log *Log, records []string, err error) {
@@ -50,12 +45,12 @@ func syncRecords(log *Log, records ...string) error {
 // createTestLog returns an open log that holds testBatches, and the end offset of each batch.
 func createTestLog(t testing.TB, fileSystem FS, directory string) (log *Log, endOffsets []int) {
 	t.Helper()
-	requireNoError(t, CreateLog(fileSystem, directory, []byte(testBatches[0][0])))
+	testutil.RequireNoError(t, CreateLog(fileSystem, directory, []byte(testBatches[0][0])))
 	log, _, err := openAndReplay(fileSystem, directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	endOffsets = append(endOffsets, int(log.endOffset))
 	for _, batch := range testBatches[1:] {
-		requireNoError(t, syncRecords(log, batch...))
+		testutil.RequireNoError(t, syncRecords(log, batch...))
 		endOffsets = append(endOffsets, int(log.endOffset))
 	}
 	return log, endOffsets
@@ -66,15 +61,15 @@ func encodeTestLog(t testing.TB) (content []byte, endOffsets []int) {
 	fileSystem := NewMemFS(1)
 	_, endOffsets = createTestLog(t, fileSystem, testDirectory)
 	content, err := ReadFile(fileSystem, testLogPath)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return content, endOffsets
 }
 
 func createFSWithLog(t testing.TB, seed uint64, content []byte) *MemFS {
 	t.Helper()
 	fileSystem := NewMemFS(seed)
-	requireNoError(t, fileSystem.CreateDirectory(testDirectory))
-	requireNoError(t, WriteFile(fileSystem, testLogPath, content))
+	testutil.RequireNoError(t, fileSystem.CreateDirectory(testDirectory))
+	testutil.RequireNoError(t, WriteFile(fileSystem, testLogPath, content))
 	return fileSystem
 }
 
@@ -104,7 +99,7 @@ func TestLogCutAtEveryByteKeepsItsWholeBatches(t *testing.T) {
 		}
 		expected := slices.Concat(testBatches[:batchCount]...)
 		log, _ := requireRecords(t, fileSystem, fmt.Sprintf("size %d", size), expected)
-		requireNoError(t, syncRecords(log, "appended"))
+		testutil.RequireNoError(t, syncRecords(log, "appended"))
 		fileSystem.Crash()
 		requireRecords(t, fileSystem, fmt.Sprintf("size %d, after an append", size), append(expected, "appended"))
 	}
@@ -134,9 +129,9 @@ func TestDamageIsFoundWhenTheNextHeaderStraddlesScanWindows(t *testing.T) {
 	for size := maxScanBuffer - 2*batchHeaderSize - 8; size < maxScanBuffer; size++ {
 		fileSystem := NewMemFS(1)
 		log, endOffsets := createTestLog(t, fileSystem, testDirectory)
-		requireNoError(t, syncRecords(log, string(make([]byte, size))))
+		testutil.RequireNoError(t, syncRecords(log, string(make([]byte, size))))
 		_, err := log.file.WriteAt([]byte{1}, int64(endOffsets[len(endOffsets)-1]+100))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if _, _, err := openAndReplay(fileSystem, testDirectory); !errors.Is(err, ErrLogDamaged) {
 			t.Fatalf("record of %d bytes: error is %v, expected ErrLogDamaged", size, err)
 		}
@@ -147,11 +142,11 @@ func TestTornRecordThatContainsBatchHeadersIsNotDamage(t *testing.T) {
 	fileSystem := NewMemFS(1)
 	log, _ := createTestLog(t, fileSystem, testDirectory)
 	ownContent, err := ReadFile(fileSystem, testLogPath)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	forgedHeader := make([]byte, batchHeaderSize)
 	(&Log{salt: log.salt + 1}).sealBatch(forgedHeader, log.endOffset+batchHeaderSize+4)
-	requireNoError(t, syncRecords(log, string(forgedHeader), string(ownContent), "last"))
-	requireNoError(t, log.file.Truncate(log.endOffset-1))
+	testutil.RequireNoError(t, syncRecords(log, string(forgedHeader), string(ownContent), "last"))
+	testutil.RequireNoError(t, log.file.Truncate(log.endOffset-1))
 	requireRecords(t, fileSystem, "torn batch", slices.Concat(testBatches...))
 }
 
@@ -221,7 +216,7 @@ func TestCrashDuringRepairLosesNothingSynced(t *testing.T) {
 		}
 	}, func(fileSystem *MemFS, description string, _ bool) {
 		log, records := requireRecords(t, fileSystem, description, synced, append(slices.Clip(synced), strings.Repeat("x", 1500)))
-		requireNoError(t, syncRecords(log, "appended"))
+		testutil.RequireNoError(t, syncRecords(log, "appended"))
 		fileSystem.Crash()
 		requireRecords(t, fileSystem, description, append(records, "appended"))
 	})
@@ -278,7 +273,7 @@ func TestLogErrors(t *testing.T) {
 		t.Error("Sync accepted a record above MaxRecordSize")
 	}
 	log, _ = requireRecords(t, fileSystem, "after an oversized record", slices.Concat(testBatches...))
-	requireNoError(t, log.Close())
+	testutil.RequireNoError(t, log.Close())
 	if err := syncRecords(log, "x"); !errors.Is(err, fs.ErrClosed) {
 		t.Errorf("closed log: error is %v", err)
 	}

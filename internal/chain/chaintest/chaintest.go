@@ -14,6 +14,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 // Era is the era of all sample values.
@@ -21,14 +22,6 @@ const Era chain.Era = 3
 
 // Network has four validators of weights 1, 2, 3 and 4. A quorum has weight 7 or more.
 var Network, _ = testkit.NewNetwork([]chain.Weight{1, 2, 3, 4}, chain.GetDefaultParameters())
-
-// RequireNoError stops the test if err is not nil.
-func RequireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // NewHash returns the hash whose bytes all equal value.
 func NewHash(value byte) chain.Hash {
@@ -96,11 +89,11 @@ func CheckGolden(t testing.TB, name string, encoded []byte) {
 	path := filepath.Join("testdata", name+".hex")
 	expected, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		RequireNoError(t, errors.Join(os.MkdirAll("testdata", 0o755), os.WriteFile(path, []byte(text.String()), 0o644)))
+		testutil.RequireNoError(t, errors.Join(os.MkdirAll("testdata", 0o755), os.WriteFile(path, []byte(text.String()), 0o644)))
 		t.Errorf("golden file %s was missing and has been written; review it", path)
 		return
 	}
-	RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if text.String() != string(expected) {
 		t.Errorf("encoding differs from %s, so the format needs a new version:\n%s", path, text.String())
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag/dagtest"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 func newPending(peer, creator chain.ValidatorIndex, sequence uint32, citations *dag.Citations) *Pending {
@@ -140,7 +141,7 @@ func TestProofAdmitsExactlyTheChainUpToTheEndorsedTip(t *testing.T) {
 	forks.SetOwnEndorsements(request.Set, nil)
 	proofs := BuildProofs(ownChain[1:2], func(*dag.Unit) *Grant { return forks.GetOwnGrant(3) })
 	receiver, grants := NewForks(dagtest.NewBuilder(t, 1, 1, 1, 1).Graph), Grants{}
-	chaintest.RequireNoError(t, receiver.AddProof(grants, proofs[0]))
+	testutil.RequireNoError(t, receiver.AddProof(grants, proofs[0]))
 	if len(grants) != 2 || grants[ownChain[1].ID] == nil || grants[ownChain[2].ID] == nil || forks.BuildTipRequest(0) != nil {
 		t.Fatalf("proof admits %d units, expected sequences 1 and 2", len(grants))
 	}

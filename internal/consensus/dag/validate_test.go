@@ -11,6 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag/dagtest"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 const (
@@ -113,7 +114,7 @@ func TestMissingAndAmbiguousCitationsAreNotInvalid(t *testing.T) {
 	compactOriginal.Citations.IDs, compactFork.Citations.IDs = nil, nil
 	b.Graph.MarkFaulty(3)
 	_, err := b.Graph.Add(forkCandidate)
-	chaintest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if _, err := b.Graph.Add(compactFork); !errors.Is(err, dag.ErrAmbiguous) {
 		t.Errorf("citation of a fork by sequence: error is %v, expected ErrAmbiguous", err)
 	}

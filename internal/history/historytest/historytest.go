@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
 	"github.com/bulrush-network/bulrush/internal/history"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
 const (
@@ -45,7 +45,7 @@ func NewChain(t testing.TB, validatorCount, blockCount, paddingSize int) *Chain 
 		payload := testkit.NewPayload(fmt.Sprint("entry ", height), strings.Repeat("x", paddingSize))
 		block := testkit.NewBlock(network, app.GetLastCommit(), chain.Era((height-1)/EraLength), payload.GetBytes(), height%EraLength == 0)
 		commit, outcomes, err := app.Execute(block, payload)
-		chaintest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		built.Records = append(built.Records, &history.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes})
 	}
 	return built

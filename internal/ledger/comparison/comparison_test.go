@@ -17,6 +17,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/ledger"
 	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
@@ -34,12 +35,6 @@ type store interface {
 	closeStore()
 }
 
-func requireNoError(tb testing.TB, err error) {
-	if err != nil {
-		tb.Fatal(err)
-	}
-}
-
 // ledgerStore also decodes payloads and computes ids, outcome trees and snapshot roots; pebbleStore does not.
 type ledgerStore struct {
 	tb     testing.TB
@@ -48,7 +43,7 @@ type ledgerStore struct {
 
 func openLedger(tb testing.TB, directory string, accountCount int, _ bool) store {
 	opened, err := ledger.Open(pooltest.NewLedgerConfig(directory, pooltest.NewNetwork(tb, 1), nil, accountCount))
-	requireNoError(tb, err)
+	testutil.RequireNoError(tb, err)
 	return ledgerStore{tb, opened}
 }
 
@@ -56,26 +51,26 @@ func (s ledgerStore) prepareBlock(transfers []transfer.Transfer) func() {
 	encoded := pooltest.BuildPayload(s.tb, s.ledger, transfers...).GetBytes()
 	return func() {
 		payload, err := s.ledger.DecodePayload(encoded)
-		requireNoError(s.tb, err)
+		testutil.RequireNoError(s.tb, err)
 		_, _, err = s.ledger.Execute(pooltest.NewBlock(s.ledger.GetLastCommit(), nil), payload)
-		requireNoError(s.tb, err)
+		testutil.RequireNoError(s.tb, err)
 	}
 }
 
 func (s ledgerStore) getAccount(address chain.PublicKey) account {
 	state, err := s.ledger.GetAccount(address)
-	requireNoError(s.tb, err)
+	testutil.RequireNoError(s.tb, err)
 	return account{state.Balance, state.Nonce}
 }
 
-func (s ledgerStore) flushChanges() { requireNoError(s.tb, s.ledger.Flush()) }
+func (s ledgerStore) flushChanges() { testutil.RequireNoError(s.tb, s.ledger.Flush()) }
 
-func (s ledgerStore) closeStore() { requireNoError(s.tb, s.ledger.Close()) }
+func (s ledgerStore) closeStore() { testutil.RequireNoError(s.tb, s.ledger.Close()) }
 
 // evictFiles removes the files of directory from this process's mappings and from the page cache.
 func evictFiles(tb testing.TB, directory string) {
 	mappings, err := os.ReadFile("/proc/self/maps")
-	requireNoError(tb, err)
+	testutil.RequireNoError(tb, err)
 	for line := range strings.Lines(string(mappings)) {
 		var start, end uintptr
 		if _, err := fmt.Sscanf(line, "%x-%x", &start, &end); err == nil && strings.Contains(line, directory) {
@@ -85,17 +80,17 @@ func evictFiles(tb testing.TB, directory string) {
 		}
 	}
 	entries, err := os.ReadDir(directory)
-	requireNoError(tb, err)
+	testutil.RequireNoError(tb, err)
 	for _, entry := range entries {
 		file, err := os.Open(filepath.Join(directory, entry.Name()))
-		requireNoError(tb, err)
-		requireNoError(tb, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+		testutil.RequireNoError(tb, err)
+		testutil.RequireNoError(tb, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
 	}
 }
 
 func getReadBytes(tb testing.TB) int64 {
 	var usage unix.Rusage
-	requireNoError(tb, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	testutil.RequireNoError(tb, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	return usage.Inblock * 512
 }
 
@@ -130,7 +125,7 @@ func measureStore(b *testing.B, openStore func(testing.TB, string, int, bool) st
 	if runtime.GC(); isCold {
 		evictFiles(b, directory)
 	}
-	startTime, startBytes := pooltest.GetProcessTime(b), getReadBytes(b)
+	startTime, startBytes := testutil.GetProcessTime(b), getReadBytes(b)
 	b.ResetTimer()
 	for index, executeBlock := range blocks {
 		if executeBlock(); index == firstBlockCount-1 {
@@ -140,7 +135,7 @@ func measureStore(b *testing.B, openStore func(testing.TB, string, int, bool) st
 	measured.flushChanges()
 	b.StopTimer()
 	readBytes, transferCount := getReadBytes(b)-startBytes, float64(b.N*blockSize)
-	b.ReportMetric(float64(pooltest.GetProcessTime(b)-startTime)/transferCount, "cpu-ns/transfer")
+	b.ReportMetric(float64(testutil.GetProcessTime(b)-startTime)/transferCount, "cpu-ns/transfer")
 	b.ReportMetric(float64(b.Elapsed())/transferCount, "ns/transfer")
 	b.ReportMetric(float64(readBytes>>20), "read-MiB")
 	b.ReportMetric(createTime.Seconds(), "create-s")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/testutil"
 	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
@@ -35,7 +36,7 @@ func openPebble(tb testing.TB, directory string, accountCount int, isNew bool) s
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	database, err := pebble.Open(directory, options)
-	requireNoError(tb, err)
+	testutil.RequireNoError(tb, err)
 	opened := &pebbleStore{tb, database, map[chain.PublicKey]account{}}
 	if isNew {
 		for number := range accountCount {
@@ -43,7 +44,7 @@ func openPebble(tb testing.TB, directory string, accountCount int, isNew bool) s
 		}
 		opened.flushChanges()
 		opened.changed = map[chain.PublicKey]account{}
-		requireNoError(tb, database.Compact(tb.Context(), []byte{0}, bytes.Repeat([]byte{0xff}, 33), false))
+		testutil.RequireNoError(tb, database.Compact(tb.Context(), []byte{0}, bytes.Repeat([]byte{0xff}, 33), false))
 	}
 	return opened
 }
@@ -53,7 +54,7 @@ func (s *pebbleStore) getAccount(address chain.PublicKey) account {
 		return cached
 	}
 	value, closer, err := s.database.Get(slices.Clone(address[:]))
-	requireNoError(s.tb, err)
+	testutil.RequireNoError(s.tb, err)
 	defer closer.Close()
 	return account{binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:])}
 }
@@ -92,12 +93,12 @@ func (s *pebbleStore) flushChanges() {
 		batch := s.database.NewBatch()
 		for index := range chunk {
 			written := s.changed[chunk[index]]
-			requireNoError(s.tb, batch.Set(chunk[index][:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, written.balance), written.nonce), nil))
+			testutil.RequireNoError(s.tb, batch.Set(chunk[index][:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, written.balance), written.nonce), nil))
 		}
-		requireNoError(s.tb, errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+		testutil.RequireNoError(s.tb, errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
 	}
-	requireNoError(s.tb, s.database.Flush())
+	testutil.RequireNoError(s.tb, s.database.Flush())
 	clear(s.changed)
 }
 
-func (s *pebbleStore) closeStore() { requireNoError(s.tb, s.database.Close()) }
+func (s *pebbleStore) closeStore() { testutil.RequireNoError(s.tb, s.database.Close()) }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -55,13 +54,4 @@ func (t *Traffic) GeneratePayloads(tb testing.TB, executor *ledger.Ledger, block
 		payloads[index], remaining = remaining[:size:size], remaining[size:]
 	}
 	return payloads
-}
-
-// GetProcessTime returns the user and system CPU time of all threads of this process.
-func GetProcessTime(tb testing.TB) time.Duration {
-	var usage unix.Rusage
-	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
-		tb.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

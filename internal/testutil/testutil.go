@@ -1,0 +1,48 @@
+// Package testutil provides the assertions and measurements that the tests of several packages share.
+// It imports no package of this module, so every test can import it.
+package testutil
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const pollInterval = 2 * time.Millisecond
+
+// RequireNoError stops the test if err is not nil.
+func RequireNoError(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+// CheckErrorContains fails the test unless the message of err contains every one of expectedTexts.
+func CheckErrorContains(tb testing.TB, err error, expectedTexts ...string) {
+	tb.Helper()
+	for _, text := range expectedTexts {
+		if err == nil || !strings.Contains(err.Error(), text) {
+			tb.Errorf("error is %v, expected it to contain %q", err, text)
+		}
+	}
+}
+
+// WaitUntil polls condition until it returns true, and stops the test after timeout.
+func WaitUntil(tb testing.TB, timeout time.Duration, description string, condition func() bool) {
+	tb.Helper()
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			tb.Fatalf("timeout after %s while waiting until %s", timeout, description)
+		}
+	}
+}
+
+// GetProcessTime returns the user and system CPU time of all threads of this process.
+func GetProcessTime(tb testing.TB) time.Duration {
+	var usage unix.Rusage
+	RequireNoError(tb, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
