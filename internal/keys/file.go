@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/fileio"
 )
 
 const (
@@ -96,11 +97,7 @@ func (k *PrivateKey) Save(path string) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write key file: %w", errors.Join(err, os.Remove(path)))
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	if err != nil {
+	if err := fileio.SyncDirectory(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("sync directory of key file: %w", err)
 	}
 	return nil

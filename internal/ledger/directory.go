@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bulrush-network/bulrush/internal/fileio"
 )
 
 const (
@@ -57,22 +59,13 @@ func openDirectory(path string, hook operationHook) (*directory, error) {
 	}
 	// A killed process may have left a rename that is visible but not durable.
 	d := &directory{path: path, hook: hook}
-	return d, errors.Join(syncPath(filepath.Dir(filepath.Clean(path))), d.syncEntries())
+	return d, errors.Join(fileio.SyncDirectory(filepath.Dir(filepath.Clean(path))), d.syncEntries())
 }
 
 func (d *directory) getPath(name string) string { return filepath.Join(d.path, name) }
 
-func syncPath(path string) error {
-	handle, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer handle.Close()
-	return handle.Sync()
-}
-
 func (d *directory) syncEntries() error {
-	return d.hook(operationSyncDirectory, "", func() error { return syncPath(d.path) })
+	return d.hook(operationSyncDirectory, "", func() error { return fileio.SyncDirectory(d.path) })
 }
 
 func (d *directory) removeFile(name string) error {
