@@ -20,13 +20,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
-// Process is the event interface of a node. The wrapped one must also have replica.Replica's GetCore.
-type Process = interface {
-	HandleMessage(now time.Duration, peer transport.PeerID, message []byte) error
-	HandleConnected(now time.Duration, peer transport.PeerID)
-	Advance(now time.Duration) (deadline time.Duration, err error)
-}
-
 // Config describes one attacker.
 type Config struct {
 	Network  *chain.Network
@@ -133,7 +126,7 @@ type Attacker struct {
 	corruptsBulk bool
 
 	transport transport.Transport
-	process   Process
+	process   transport.Process
 	getCore   func() *consensus.Core
 
 	now, deadline time.Duration
@@ -165,7 +158,8 @@ func New(config Config) (*Attacker, error) {
 }
 
 // WrapProcess returns the event interface of the attacking node.
-func (a *Attacker) WrapProcess(inner Process) Process {
+// inner must also have replica.Replica's GetCore.
+func (a *Attacker) WrapProcess(inner transport.Process) transport.Process {
 	a.process, a.getCore = inner, inner.(interface{ GetCore() *consensus.Core }).GetCore
 	return wrappedProcess{a}
 }

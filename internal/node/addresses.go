@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -121,14 +120,4 @@ func (b *addressBook) runSaver(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// deriveListenAddress returns the port of a validator's own address on all
-// interfaces, or that address itself if only local peers can dial it.
-func deriveListenAddress(ownAddress string) string {
-	if p2p.IsLocalAddress(ownAddress) {
-		return ownAddress
-	}
-	_, port, _ := net.SplitHostPort(ownAddress)
-	return ":" + port
 }

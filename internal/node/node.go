@@ -45,13 +45,6 @@ type Options struct {
 	Hooks     Hooks
 }
 
-// Process is the part of *replica.Replica that the loop drives.
-type Process interface {
-	HandleMessage(now time.Duration, peer transport.PeerID, message []byte) error
-	HandleConnected(now time.Duration, peer transport.PeerID)
-	Advance(now time.Duration) (deadline time.Duration, err error)
-}
-
 // Environment tells a hook which node it runs in.
 type Environment struct {
 	Network *chain.Network
@@ -80,7 +73,7 @@ type Hooks struct {
 	WrapTransport   Hook[transport.Transport]
 	WrapApplication Hook[application.Application]
 	// WrapProcess is given the *replica.Replica.
-	WrapProcess Hook[Process]
+	WrapProcess Hook[transport.Process]
 	WrapBackend Hook[api.Backend]
 }
 
@@ -97,7 +90,7 @@ type node struct {
 	store         *history.Store
 	payments      *payments.Service
 	replica       *replica.Replica
-	process       Process
+	process       transport.Process
 	catchUpServer *catchup.Server
 	rpcHandler    *rpc.Handler
 	profiler      *stageProfiler
@@ -189,7 +182,7 @@ func (n *node) openMesh() (err error) {
 		MaxObservers: n.home.Config.Peers.MaxObservers, Logger: n.logger,
 	}
 	if n.environment.IsValidator {
-		address := cmp.Or(n.home.Config.Peers.ListenAddress, deriveListenAddress(meshConfig.Addresses[n.environment.Index].HostPort))
+		address := cmp.Or(n.home.Config.Peers.ListenAddress, p2p.DeriveListenAddress(meshConfig.Addresses[n.environment.Index].HostPort))
 		listener, err := p2p.Listen(address)
 		if err != nil {
 			return fmt.Errorf("peers.listen_address: %w", err)

@@ -32,6 +32,16 @@ func Listen(address string) (net.Listener, error) {
 	return listenConfig.Listen(context.Background(), "tcp", address)
 }
 
+// DeriveListenAddress returns the port of ownAddress on all interfaces, or
+// ownAddress itself if only local peers can dial it.
+func DeriveListenAddress(ownAddress string) string {
+	if IsLocalAddress(ownAddress) {
+		return ownAddress
+	}
+	_, port, _ := net.SplitHostPort(ownAddress)
+	return ":" + port
+}
+
 // Dial is the default DialFunc.
 func Dial(ctx context.Context, _ transport.PeerID, address string) (net.Conn, error) {
 	dialer := net.Dialer{Control: setSocketOptions, KeepAlive: -1}

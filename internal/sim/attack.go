@@ -10,6 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
 // Attack describes one attacker from package adversary.
@@ -39,7 +40,9 @@ type attackRecord struct{ attackStats adversary.Stats }
 // attackBehavior adapts an attacker to Behavior.
 type attackBehavior struct{ *adversary.Attacker }
 
-func (b attackBehavior) WrapProcess(inner Process) Process { return b.Attacker.WrapProcess(inner) }
+func (b attackBehavior) WrapProcess(inner transport.Process) transport.Process {
+	return b.Attacker.WrapProcess(inner)
+}
 
 // AddAttacker makes validator index run attack. The network does not count as healed before attack.Start.
 func (s *Scenario) AddAttacker(index int, attack Attack) {

@@ -63,7 +63,7 @@ type node struct {
 // incarnation is the state of one process.
 type incarnation struct {
 	startTime   time.Duration
-	process     Process
+	process     transport.Process
 	replica     *replica.Replica
 	store       *history.Store
 	application *testkit.Application
@@ -153,7 +153,7 @@ func (n *node) openComponents() (err error) {
 type honestBehavior struct{}
 
 func (honestBehavior) WrapTransport(inner transport.Transport) transport.Transport { return inner }
-func (honestBehavior) WrapProcess(inner Process) Process                           { return inner }
+func (honestBehavior) WrapProcess(inner transport.Process) transport.Process       { return inner }
 func (honestBehavior) WrapApplication(inner application.Application) application.Application {
 	return inner
 }

@@ -55,13 +55,6 @@ type NodeSpec struct {
 	Attack *Attack
 }
 
-// Process is the event interface of one node: its replica and its catch-up server.
-type Process interface {
-	HandleMessage(now time.Duration, peer transport.PeerID, message []byte) error
-	HandleConnected(now time.Duration, peer transport.PeerID)
-	Advance(now time.Duration) (deadline time.Duration, err error)
-}
-
 // Environment is what an attacker knows about its node.
 type Environment struct {
 	Network  *chain.Network
@@ -78,7 +71,7 @@ type Environment struct {
 type Behavior interface {
 	WrapTransport(inner transport.Transport) transport.Transport
 	WrapApplication(inner application.Application) application.Application
-	WrapProcess(inner Process) Process
+	WrapProcess(inner transport.Process) transport.Process
 }
 
 // NewScenario returns a fault-free scenario with equal weights, short eras and a steady load.

@@ -100,9 +100,6 @@ func OpenApplication(network *chain.Network, fileSystem storage.FS, directory st
 	return app, app.loadState(state)
 }
 
-// GetExecuted returns the executed entries in order. The caller must not modify them.
-func (a *Application) GetExecuted() []string { return a.executed }
-
 // IsExecuted reports whether entry was executed.
 func (a *Application) IsExecuted(entry string) bool { return a.isExecuted[entry] }
 

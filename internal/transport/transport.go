@@ -2,6 +2,8 @@
 // Package p2p implements it over TLS, and the simulator over a virtual network.
 package transport
 
+import "time"
+
 // PeerID identifies an authenticated peer. A validator's PeerID is its
 // validator index; observers have values from the validator count upward.
 type PeerID uint32
@@ -40,4 +42,12 @@ type Transport interface {
 	Penalize(peer PeerID, cause error)
 	// Block disconnects an equivocator and refuses it from now on.
 	Block(peer PeerID)
+}
+
+// Process receives one node's messages and timer events. The node's loop and the
+// simulator drive it. A replica implements it, and so does an attacker that wraps one.
+type Process interface {
+	HandleMessage(now time.Duration, peer PeerID, message []byte) error
+	HandleConnected(now time.Duration, peer PeerID)
+	Advance(now time.Duration) (deadline time.Duration, err error)
 }

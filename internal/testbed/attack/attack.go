@@ -130,7 +130,9 @@ func (a *attacker) buildHooks(network *chain.Network, key *keys.PrivateKey) (nod
 			payloads.executor = inner
 			return protocolAttacker.WrapApplication(inner)
 		},
-		WrapProcess: func(_ node.Environment, inner node.Process) node.Process { return protocolAttacker.WrapProcess(inner) },
+		WrapProcess: func(_ node.Environment, inner transport.Process) transport.Process {
+			return protocolAttacker.WrapProcess(inner)
+		},
 	}
 	if slices.Contains(a.config.Behaviors, behaviorFalseFinality) {
 		hooks.WrapBackend = func(_ node.Environment, inner api.Backend) api.Backend {

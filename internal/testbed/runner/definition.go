@@ -15,7 +15,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/fileio"
 	"github.com/bulrush-network/bulrush/internal/genesis"
-	"github.com/bulrush-network/bulrush/internal/p2p"
 	"github.com/bulrush-network/bulrush/internal/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testbed/scenario"
 	"github.com/bulrush-network/bulrush/internal/testbed/workload"
@@ -151,15 +150,6 @@ func (l layout) getNodeAddress(node, port int) string {
 
 func (l layout) getProxyAddress(hostIndex int) string {
 	return l.formatAddress(l.Hosts[hostIndex], len(l.plan.Nodes)*portsPerNode+hostIndex)
-}
-
-// deriveListenAddress returns a loopback address unchanged, and the port of any other on all interfaces.
-func deriveListenAddress(address string) string {
-	if p2p.IsLocalAddress(address) {
-		return address
-	}
-	_, port, _ := net.SplitHostPort(address)
-	return net.JoinHostPort("0.0.0.0", port)
 }
 
 // PrepareAccounts returns the genesis accounts of plan from cacheDirectory, and first derives them if they are missing.

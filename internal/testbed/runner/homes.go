@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/fileio"
 	"github.com/bulrush-network/bulrush/internal/genesis"
 	"github.com/bulrush-network/bulrush/internal/home"
+	"github.com/bulrush-network/bulrush/internal/p2p"
 	"github.com/bulrush-network/bulrush/internal/testbed/scenario"
 	"github.com/bulrush-network/bulrush/internal/testbed/workload"
 )
@@ -42,8 +43,8 @@ func (h *host) buildConfig(node *scenario.Node) (config.Config, error) {
 		return config.Config{}, fmt.Errorf("--set: %w", err)
 	}
 	settings.Storage.Archive = node.IsArchive()
-	settings.Peers.ListenAddress = deriveListenAddress(h.getNodeAddress(node.Index, peerPort))
-	settings.API.ListenAddress = deriveListenAddress(h.getNodeAddress(node.Index, apiPort))
+	settings.Peers.ListenAddress = p2p.DeriveListenAddress(h.getNodeAddress(node.Index, peerPort))
+	settings.API.ListenAddress = p2p.DeriveListenAddress(h.getNodeAddress(node.Index, apiPort))
 	settings.Metrics.ListenAddress = h.getNodeAddress(node.Index, metricsPort)
 	settings.Peers.Addresses = map[string]string{}
 	for _, target := range h.plan.ListValidators() {

@@ -19,6 +19,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/devnet"
 	"github.com/bulrush-network/bulrush/internal/fileio"
 	"github.com/bulrush-network/bulrush/internal/home"
+	"github.com/bulrush-network/bulrush/internal/p2p"
 	"github.com/bulrush-network/bulrush/internal/testbed/attack"
 	"github.com/bulrush-network/bulrush/internal/testbed/linkfault"
 	"github.com/bulrush-network/bulrush/internal/testbed/load"
@@ -193,7 +194,7 @@ func (h *host) waitUntil(ctx context.Context, offset time.Duration) bool {
 
 // superviseNodes starts the proxy and the nodes, executes the scenario and stops them.
 func (h *host) superviseNodes(ctx context.Context) error {
-	listener, err := net.Listen("tcp", deriveListenAddress(h.getProxyAddress(h.options.HostIndex)))
+	listener, err := net.Listen("tcp", p2p.DeriveListenAddress(h.getProxyAddress(h.options.HostIndex)))
 	if err != nil {
 		return fmt.Errorf("open the port of the proxy: %w", err)
 	}
