@@ -103,6 +103,7 @@ func (n *node) collectPayments(w *metricWriter) {
 		writeMetric(w, "pool_transfers", "Transfers in the pool.", count, "class", class)
 	}
 	writeMetric(w, "pool_capacity", "Current limit on ready transfers.", pool.Capacity)
+	writeMetric(w, "pool_forward_limit", "Current limit on the ready transfers in one forwarded batch.", pool.ForwardLimit)
 	writeMetric(w, "pool_payload_limit_bytes", "Current limit on the size of an own payload.", pool.PayloadLimit)
 	for event, count := range map[string]uint64{
 		"accepted": pool.AcceptedTotal, "superseded": pool.SupersededTotal, "expired": pool.ExpiredTotal,
@@ -147,6 +148,7 @@ func (n *node) collectStorage(w *metricWriter) {
 	writeMetric(w, "ledger_durable_height", "Height from which a restart would replay blocks.", stats.DurableHeight)
 	writeMetric(w, "ledger_overlay_accounts", "Account states held in memory.", stats.OverlayAccounts)
 	writeMetric(w, "ledger_pending_flushes", "Ledger flushes in progress or queued.", stats.PendingFlushes)
+	writeMetric(w, "ledger_flushes_total", "Completed ledger flushes.", stats.FlushCount)
 	writeMetric(w, "ledger_flushed_bytes_total", "Bytes written by ledger flushes.", stats.FlushedBytes)
 	writeMetric(w, "ledger_flush_wait_seconds_total", "Time for which execution waited for a flush.", stats.FlushWaitTime.Seconds())
 }

@@ -25,7 +25,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/history"
 	"github.com/bulrush-network/bulrush/internal/home"
-	"github.com/bulrush-network/bulrush/internal/keys"
 	"github.com/bulrush-network/bulrush/internal/ledger"
 	"github.com/bulrush-network/bulrush/internal/p2p"
 	"github.com/bulrush-network/bulrush/internal/payments"
@@ -45,30 +44,18 @@ type Options struct {
 	Hooks     Hooks
 }
 
-// Environment tells a hook which node it runs in.
-type Environment struct {
-	Network *chain.Network
-	Key     *keys.PrivateKey
-	// Index is meaningful only if IsValidator.
-	Index       chain.ValidatorIndex
-	IsValidator bool
-	Logger      *slog.Logger
-}
-
 // Hook replaces a component by a wrapper around it. A nil Hook changes nothing.
-type Hook[Component any] func(environment Environment, component Component) Component
+type Hook[Component any] func(component Component) Component
 
-func (h Hook[Component]) wrapComponent(environment Environment, component Component) Component {
+func (h Hook[Component]) wrapComponent(component Component) Component {
 	if h == nil {
 		return component
 	}
-	return h(environment, component)
+	return h(component)
 }
 
 // Hooks let the testbed inject faults. Each is called once, in the order of the fields.
 type Hooks struct {
-	WrapListener Hook[net.Listener]
-	WrapDial     Hook[p2p.DialFunc]
 	// WrapTransport is given the *p2p.Mesh. The replica and the catch-up server use its result concurrently.
 	WrapTransport   Hook[transport.Transport]
 	WrapApplication Hook[application.Application]
@@ -78,11 +65,13 @@ type Hooks struct {
 }
 
 type node struct {
-	home        *home.Home
-	hooks       Hooks
-	environment Environment
-	logger      *slog.Logger
-	startTime   time.Time
+	home      *home.Home
+	hooks     Hooks
+	logger    *slog.Logger
+	startTime time.Time
+	// validatorIndex is meaningful only if isValidator.
+	validatorIndex chain.ValidatorIndex
+	isValidator    bool
 
 	mesh          *p2p.Mesh
 	addressBook   *addressBook
@@ -144,10 +133,9 @@ func Run(ctx context.Context, options Options) (err error) {
 // openComponents binds the listeners before it opens the stores, which may take long.
 func (n *node) openComponents() error {
 	network, key := n.home.Network, n.home.Key
-	n.environment = Environment{Network: network, Key: key, Logger: n.logger}
-	n.environment.Index, n.environment.IsValidator = network.Validators.FindIndex(key.GetPublicKey())
+	n.validatorIndex, n.isValidator = network.Validators.FindIndex(key.GetPublicKey())
 	n.logger.Info("starting", "version", GetVersion(), "chain", n.home.Genesis.ChainName, "chain_id", network.ChainID,
-		"public_key", key.GetPublicKey(), "is_validator", n.environment.IsValidator, "verifier", sigverify.GetImplementationName())
+		"public_key", key.GetPublicKey(), "is_validator", n.isValidator, "verifier", sigverify.GetImplementationName())
 	if err := os.MkdirAll(n.home.GetPath(home.DataDirectory), 0o700); err != nil {
 		return err
 	}
@@ -179,19 +167,18 @@ func (n *node) openMesh() (err error) {
 	}
 	meshConfig := p2p.Config{
 		Network: n.home.Network, Key: n.home.Key, Addresses: n.addressBook.initialAddresses, OnAddress: n.addressBook.recordAddress,
-		MaxObservers: n.home.Config.Peers.MaxObservers, Logger: n.logger,
+		MaxObservers: n.home.Config.Peers.MaxObservers, Dial: p2p.Dial, Logger: n.logger,
 	}
-	if n.environment.IsValidator {
-		address := cmp.Or(n.home.Config.Peers.ListenAddress, p2p.DeriveListenAddress(meshConfig.Addresses[n.environment.Index].HostPort))
+	if n.isValidator {
+		address := cmp.Or(n.home.Config.Peers.ListenAddress, p2p.DeriveListenAddress(meshConfig.Addresses[n.validatorIndex].HostPort))
 		listener, err := p2p.Listen(address)
 		if err != nil {
 			return fmt.Errorf("peers.listen_address: %w", err)
 		}
 		n.closeListenerAtExit(listener)
 		n.logger.Info("listening for peers", "address", listener.Addr())
-		meshConfig.Listener = n.hooks.WrapListener.wrapComponent(n.environment, listener)
+		meshConfig.Listener = listener
 	}
-	meshConfig.Dial = n.hooks.WrapDial.wrapComponent(n.environment, p2p.Dial)
 	if n.mesh, err = p2p.New(meshConfig); err != nil {
 		return err
 	}
@@ -207,7 +194,7 @@ func (n *node) closeListenerAtExit(listener net.Listener) {
 func (n *node) openReplica() error {
 	network, settings, verifier := n.home.Network, &n.home.Config, sigverify.New()
 	threshold := chain.Percent(settings.Consensus.ThresholdPercent)
-	peerTransport := n.hooks.WrapTransport.wrapComponent(n.environment, n.mesh)
+	peerTransport := n.hooks.WrapTransport.wrapComponent(n.mesh)
 	state, err := openState(n.home, verifier)
 	if err != nil {
 		return err
@@ -219,7 +206,7 @@ func (n *node) openReplica() error {
 		DiskCap: int64(settings.Storage.DiskCap), Archive: settings.Storage.Archive, Threshold: threshold, Logger: n.logger,
 		OnPending: func() { sendSignal(n.pendingSignal) },
 	})
-	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.environment, n.payments.GetApplication())
+	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
 	if n.store, err = state.openStore(history.Config{Executor: wrappedApplication, Observer: n.payments, ReservedBytes: n.getReservedBytes}); err != nil {
 		return err
 	}
@@ -240,7 +227,7 @@ func (n *node) openReplica() error {
 	n.closers = append(n.closers, n.replica.Close)
 	n.inspector.requestSignal, n.inspector.unitRequests = make(chan struct{}, 1), make(chan chan []consensus.UnitView)
 	n.publishSnapshot()
-	n.process = n.hooks.WrapProcess.wrapComponent(n.environment, n.replica)
+	n.process = n.hooks.WrapProcess.wrapComponent(n.replica)
 	n.catchUpServer = catchup.NewServer(catchup.ServerConfig{Network: network, Store: n.store, Executor: wrappedApplication, Transport: peerTransport})
 	return nil
 }

@@ -77,7 +77,7 @@ func (n *node) newAPIServer() (*http.Server, error) {
 		return nil, err
 	}
 	handlerConfig := rpc.Config{
-		Backend: n.hooks.WrapBackend.wrapComponent(n.environment, backend{n.payments, n}), Network: n.home.Network, Logger: n.logger,
+		Backend: n.hooks.WrapBackend.wrapComponent(backend{n.payments, n}), Network: n.home.Network, Logger: n.logger,
 		Limits:     rpc.Limits{MaxConnections: settings.MaxConnections, RequestsPerSecond: settings.RequestsPerSecond},
 		FindLeader: n.events.leader.Load,
 	}

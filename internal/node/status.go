@@ -33,8 +33,8 @@ type reachability struct {
 // answer. An observer connects to few validators, so it counts the signers of the latest certificate.
 func (n *node) computeReachability(views []replica.ValidatorView, peers []p2p.PeerStats) (result reachability) {
 	isReachable := make([]bool, len(views))
-	if n.environment.IsValidator {
-		isReachable[n.environment.Index] = true
+	if n.isValidator {
+		isReachable[n.validatorIndex] = true
 		for _, peer := range peers {
 			if peer.IsValidator {
 				isReachable[peer.ID] = peer.IsResponsive
@@ -70,7 +70,7 @@ func (n *node) GetStatus() api.NodeStatus {
 	reach := n.computeReachability(current.validators, peers)
 	status := api.NodeStatus{
 		State: string(current.status.State), Version: GetVersion(), ChainID: n.home.Network.ChainID, PublicKey: n.home.Key.GetPublicKey(),
-		IsValidator: n.environment.IsValidator, ValidatorIndex: n.environment.Index, IsArchive: n.home.Config.Storage.Archive,
+		IsValidator: n.isValidator, ValidatorIndex: n.validatorIndex, IsArchive: n.home.Config.Storage.Archive,
 		Era: current.status.Era, Round: current.status.Round, Threshold: n.events.threshold,
 		FinalizedHeight: max(finalHeight, current.status.FinalizedHeight), EarliestHeight: n.store.GetEarliestHeight(), SinceLastFinal: time.Since(lastFinalTime),
 		ReachableWeight: reach.reachableWeight, QuorumWeight: getQuorumWeight(validators), TotalWeight: validators.TotalWeight, MissingValidators: reach.missing,
@@ -159,7 +159,7 @@ func (n *node) describeProblem(peer *p2p.PeerStats) string {
 	case peer.IsConnected:
 		// The error may date from before the peer started.
 		addError("connected inbound; last outbound attempt", peer.DialError)
-	case !n.environment.IsValidator:
+	case !n.isValidator:
 		addError("outbound", peer.DialError)
 	default:
 		addError("outbound", peer.DialError)

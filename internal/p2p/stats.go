@@ -37,8 +37,8 @@ type PeerStats struct {
 
 	IsConnected, IsOutbound bool
 	// IsResponsive is true if the peer is connected and has no overdue probe.
-	IsResponsive           bool
-	IsBlocked, IsPenalized bool
+	IsResponsive bool
+	IsBlocked    bool
 	// DialError is the failure of the last dial, also while the peer is connected inbound.
 	DialError error
 	// InboundError is the failure of the peer's last attempt to connect since it was last connected.
@@ -93,7 +93,7 @@ func (m *Mesh) ListPeers() []PeerStats {
 		}
 		stats := PeerStats{
 			ID: source.id, Key: source.key, IsValidator: source.isValidator, Address: source.address.HostPort,
-			IsBlocked: source.isBlocked, IsPenalized: now < source.penalizedUntil,
+			IsBlocked: source.isBlocked,
 			DialError: source.dialError, InboundError: source.inboundError, DisconnectError: source.disconnectError,
 			SentBytes: source.sentBytes.Load(), ReceivedBytes: source.receivedBytes.Load(), ReceivedCount: source.receivedCount.Load(),
 			DroppedSendCount: source.droppedSendCount.Load(), ConnectCount: source.connectCount, PenaltyCount: source.penaltyCount,

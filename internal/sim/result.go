@@ -90,8 +90,6 @@ type NodeResult struct {
 	// Equivocators lists the validators against which it holds evidence.
 	Equivocators   []chain.ValidatorIndex
 	EarliestHeight chain.Height
-	// DiskOperationCount counts the writes and syncs of its current disk.
-	DiskOperationCount int
 }
 
 func (n *node) summarize() NodeResult {
@@ -101,7 +99,7 @@ func (n *node) summarize() NodeResult {
 	n.collectCounters()
 	return NodeResult{
 		Status: n.replica.GetStatus(), Views: n.replica.GetValidatorViews(n.getLocalTime()), Heights: n.heights,
-		Equivocators: n.evidence, EarliestHeight: n.store.GetEarliestHeight(), DiskOperationCount: n.disk.GetOperationCount(),
+		Equivocators: n.evidence, EarliestHeight: n.store.GetEarliestHeight(),
 	}
 }
 

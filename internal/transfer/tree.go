@@ -108,10 +108,7 @@ func BuildTree(leaves []chain.Hash) *Tree {
 // GetRoot returns the value of chain.Commit.OutcomeRoot.
 func (t *Tree) GetRoot() chain.Hash { return t.root }
 
-// Len returns the number of leaves.
-func (t *Tree) Len() int { return len(t.levels[0]) }
-
-// GetPath returns the siblings of the leaf at index, lowest first. index must be below Len.
+// GetPath returns the siblings of the leaf at index, lowest first. index must be below the leaf count.
 func (t *Tree) GetPath(index int) []chain.Hash {
 	path := make([]chain.Hash, 0, len(t.levels)-1)
 	for _, level := range t.levels {

@@ -25,7 +25,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/sigverify"
 	"github.com/bulrush-network/bulrush/internal/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testbed/workload"
-	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
 const totalsInterval = 500 * time.Millisecond
@@ -123,19 +122,15 @@ func (a *attacker) buildHooks(network *chain.Network, key *keys.PrivateKey) (nod
 		return node.Hooks{}, err
 	}
 	hooks := node.Hooks{
-		WrapTransport: func(_ node.Environment, inner transport.Transport) transport.Transport {
-			return protocolAttacker.WrapTransport(inner)
-		},
-		WrapApplication: func(_ node.Environment, inner application.Application) application.Application {
+		WrapTransport: protocolAttacker.WrapTransport,
+		WrapApplication: func(inner application.Application) application.Application {
 			payloads.executor = inner
 			return protocolAttacker.WrapApplication(inner)
 		},
-		WrapProcess: func(_ node.Environment, inner transport.Process) transport.Process {
-			return protocolAttacker.WrapProcess(inner)
-		},
+		WrapProcess: protocolAttacker.WrapProcess,
 	}
 	if slices.Contains(a.config.Behaviors, behaviorFalseFinality) {
-		hooks.WrapBackend = func(_ node.Environment, inner api.Backend) api.Backend {
+		hooks.WrapBackend = func(inner api.Backend) api.Backend {
 			return &falseFinalityBackend{Backend: inner, attacker: a, chainID: network.ChainID}
 		}
 	}
