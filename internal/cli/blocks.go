@@ -11,32 +11,6 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 )
 
-type accountOutput struct {
-	Balance uint64        `json:"balance"`
-	Nonce   uint64        `json:"nonce"`
-	Height  client.Height `json:"height"`
-	Exists  bool          `json:"exists"`
-}
-
-func newAccountCommand() *cobra.Command {
-	command, current := newNodeCommand("account ADDRESS --node URL", "Print the balance and next nonce that a node reports", defaultQueryTimeout, "ADDRESS")
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		var address client.Address
-		if err := parseHex(&address, arguments[0], "ADDRESS"); err != nil {
-			return err
-		}
-		return current.runWithInspector(func(ctx context.Context, inspector *client.Inspector) error {
-			account, err := inspector.GetAccount(ctx, address)
-			if err != nil {
-				return err
-			}
-			return current.print(accountOutput{account.Balance, account.Nonce, account.Height, account.Exists},
-				"balance  %d\nnonce    %d\nheight   %d\nexists   %t\n", account.Balance, account.Nonce, account.Height, account.Exists)
-		})
-	}
-	return command
-}
-
 type entryOutput struct {
 	ID      client.Hash    `json:"id"`
 	Outcome client.Outcome `json:"outcome"`
@@ -146,43 +120,4 @@ func (i *invocation) printBlocks(ctx context.Context, connected *client.Client, 
 		onPrinted(block.Commit.Height)
 	}
 	return nil
-}
-
-type positionedOutput struct {
-	Height client.Height `json:"height"`
-	Index  uint32        `json:"index"`
-	entryOutput
-	ThresholdPercent client.Percent `json:"threshold_percent,omitempty"`
-}
-
-func newHistoryCommand() *cobra.Command {
-	command, current := newNodeCommand("history ADDRESS --node URL", "List an account's transfers from an archive node, oldest first", defaultQueryTimeout, "ADDRESS")
-	current.addTrustFlags()
-	var request client.HistoryRequest
-	command.Flags().Var(decimalFlag{(*uint64)(&request.From.Height)}, "from", "the first height (default 1)")
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		if err := parseHex(&request.Address, arguments[0], "ADDRESS"); err != nil {
-			return err
-		}
-		return current.runWithClient(func(_ context.Context, connected *client.Client, _ *client.Network) error {
-			for next := &request.From; next != nil; {
-				request.From = *next
-				ctx, cancel := current.createTimeoutContext()
-				page, err := connected.ListAccountTransfers(ctx, request)
-				cancel()
-				if err != nil {
-					return err
-				}
-				for _, entry := range page.Entries {
-					output := positionedOutput{Height: entry.Height, Index: entry.Index, entryOutput: buildEntryOutput(entry.Entry)}
-					if err := current.print(output, "height %d, index %d: %s\n", entry.Height, entry.Index, output.entryOutput); err != nil {
-						return err
-					}
-				}
-				next = page.Next
-			}
-			return nil
-		})
-	}
-	return command
 }

@@ -5,12 +5,9 @@ import (
 	"reflect"
 	"regexp"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
 const (
@@ -77,29 +74,4 @@ func writeEventCounts(writer *metricWriter, name, help string, totals any) {
 			writeMetric(writer, name, help, count.Uint(), "event", strings.ToLower(wordBoundary.ReplaceAllString(field.Name, "${1}_${2}")))
 		}
 	}
-}
-
-// stageProfiler implements replica.Profiler.
-type stageProfiler struct {
-	getTime    func() time.Duration
-	histograms *prometheus.HistogramVec
-	// byStage belongs to the loop.
-	byStage map[replica.Stage]prometheus.Observer
-}
-
-func newStageProfiler(getTime func() time.Duration) *stageProfiler {
-	return &stageProfiler{getTime: getTime, byStage: map[replica.Stage]prometheus.Observer{}, histograms: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name: metricPrefix + "stage_seconds", Help: "Elapsed time of each stage of the consensus loop.", Buckets: prometheus.ExponentialBuckets(250e-6, 4, 7),
-	}, []string{"stage"})}
-}
-
-func (p *stageProfiler) Begin() time.Duration { return p.getTime() }
-
-func (p *stageProfiler) End(stage replica.Stage, begin time.Duration) {
-	histogram := p.byStage[stage]
-	if histogram == nil {
-		histogram = p.histograms.WithLabelValues(string(stage))
-		p.byStage[stage] = histogram
-	}
-	histogram.Observe((p.getTime() - begin).Seconds())
 }
