@@ -26,6 +26,8 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "bulrush", Short: "A validator network that orders payments with the Highway protocol", SilenceUsage: true, SilenceErrors: true}
+	root.Version = describeVersion()
+	root.SetVersionTemplate("{{.Version}}\n")
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
@@ -48,10 +50,14 @@ func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
-			fmt.Fprintf(command.OutOrStdout(), "bulrush %s (peer protocol %d, %s, %s/%s, %s signature verifier)\n",
-				node.GetVersion(), p2p.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH, sigverify.GetImplementationName())
+			fmt.Fprintln(command.OutOrStdout(), describeVersion())
 		},
 	}
+}
+
+func describeVersion() string {
+	return fmt.Sprintf("bulrush %s (peer protocol %d, %s, %s/%s, %s signature verifier)",
+		node.GetVersion(), p2p.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH, sigverify.GetImplementationName())
 }
 
 // createSignalContext returns a context that ends at the first SIGINT or SIGTERM. A second one kills the process.

@@ -48,7 +48,7 @@ type blockOutput struct {
 
 func (b blockOutput) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "block %d %s, %d transfers\n", b.Height, b.Hash, len(b.Transfers))
+	fmt.Fprintf(&text, "block %d %s, %s\n", b.Height, b.Hash, formatCount(len(b.Transfers), "transfer"))
 	for _, entry := range b.Transfers {
 		fmt.Fprintf(&text, "  %s\n", entry)
 	}

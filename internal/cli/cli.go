@@ -44,13 +44,28 @@ type invocation struct {
 func newOfflineCommand(use, short string, argumentNames ...string) (*cobra.Command, *invocation) {
 	command := &cobra.Command{Use: use, Short: short, Args: func(command *cobra.Command, arguments []string) error {
 		if len(arguments) != len(argumentNames) {
-			return fmt.Errorf("%s takes %d arguments %v, but got %d; see `%s --help`", command.Name(), len(argumentNames), argumentNames, len(arguments), command.CommandPath())
+			return fmt.Errorf("%s takes %s, but was given %d; see `%s --help`", command.Name(), describeArguments(argumentNames), len(arguments), command.CommandPath())
 		}
 		return nil
 	}}
 	current := &invocation{command: command, threshold: int(client.DefaultThreshold)}
 	command.Flags().BoolVar(&current.isJSON, "json", false, "print JSON, one object per line")
 	return command, current
+}
+
+func describeArguments(names []string) string {
+	if len(names) == 0 {
+		return "no arguments"
+	}
+	return formatCount(len(names), "argument") + ", " + strings.Join(names, " and ")
+}
+
+// formatCount returns count and noun, which is plural unless count is 1.
+func formatCount(count int, noun string) string {
+	if count == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", count, noun)
 }
 
 // newNodeCommand returns a command with --node, --tls-ca, --timeout and --json.

@@ -194,7 +194,7 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"--node is required":  {"status"},
 		"node URL":            {"status", "--node", "127.0.0.1:1"},
-		"takes 1 arguments":   {"account", "--node", f.url},
+		"1 argument, ADDRESS": {"account", "--node", f.url},
 		"ADDRESS":             {"account", "abc", "--node", f.url},
 		"--amount are":        {"transfer", "--node", f.url, "--key", f.keyPath, "--to", f.payee},
 		"--to":                f.buildTransferArguments(f.url, "--to", strings.Repeat("z", 64)),

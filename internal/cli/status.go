@@ -122,7 +122,7 @@ func newStatusCommand() *cobra.Command {
 			}
 			return current.print(buildStatusOutput(status), "%s", formatTable(append(describeProgress(status, peers),
 				fmt.Sprintf("round\t%d of era %d", status.Round, status.Era), fmt.Sprintf("earliest\theight %d", status.EarliestHeight),
-				fmt.Sprintf("pending\t%d transfers", status.PendingCount), "role\t"+role, "public key\t"+status.PublicKey.String(),
+				"pending\t"+formatCount(status.PendingCount, "transfer"), "role\t"+role, "public key\t"+status.PublicKey.String(),
 				"chain id\t"+status.ChainID.String(), "version\t"+status.Version)))
 		})
 	}

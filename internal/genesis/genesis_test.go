@@ -83,6 +83,7 @@ func TestInvalidDocumentsNameTheCause(t *testing.T) {
 	firstKey, secondKey := document.Validators[0].Key.String(), document.Validators[1].Key.String()
 	for _, change := range []struct{ old, replacement, expected string }{
 		{`"format_version": 1`, `"format_version": 2, "future": 1`, "format_version is 2"},
+		{`"format_version": 1`, `"version": 1`, "format_version is missing"},
 		{`"window"`, `"windows"`, `unknown field "windows"`},
 		{`"window": 6`, `"window": 1`, "parameter window is 1"},
 		{`"weight": 1`, `"weight": -1`, `"validators.weight"`},

@@ -13,6 +13,9 @@ import (
 const maxJSONSize = 4 << 20
 
 func checkFormatVersion(version int) error {
+	if version == 0 {
+		return fmt.Errorf("format_version is missing or 0, expected %d; this may be another kind of file", FormatVersion)
+	}
 	if version != FormatVersion {
 		return fmt.Errorf("format_version is %d, but this build reads version %d", version, FormatVersion)
 	}

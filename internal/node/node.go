@@ -167,7 +167,7 @@ func (n *node) openMesh() (err error) {
 	}
 	meshConfig := p2p.Config{
 		Network: n.home.Network, Key: n.home.Key, Addresses: n.addressBook.initialAddresses, OnAddress: n.addressBook.recordAddress,
-		MaxObservers: n.home.Config.Peers.MaxObservers, Dial: p2p.Dial, Logger: n.logger,
+		MaxObservers: n.home.Config.Peers.MaxObservers, Logger: n.logger,
 	}
 	if n.isValidator {
 		address := cmp.Or(n.home.Config.Peers.ListenAddress, p2p.DeriveListenAddress(meshConfig.Addresses[n.validatorIndex].HostPort))

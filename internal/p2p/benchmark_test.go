@@ -25,7 +25,7 @@ func measureLiveMemory() float64 {
 }
 
 // BenchmarkRelay sends one 8 KB message to 299 peers and includes the cost of
-// receiving it. Run it with -cpu 1. A wrapped connection takes the path with one goroutine per peer.
+// receiving it. Run it with -cpu 1. A wrapped connection takes the path that starts one goroutine per peer for each flush.
 func BenchmarkRelay(b *testing.B) {
 	const peerCount = 299
 	for name, dial := range map[string]DialFunc{"direct": Dial, "goroutine_per_peer": new(faultyLink).dialPeer} {

@@ -88,7 +88,7 @@ func (f *faucet) checkLimits(now time.Time, recipient chain.PublicKey, client ne
 
 func (s *service) RequestFunds(ctx context.Context, request *connect.Request[bulrushv1.RequestFundsRequest]) (*connect.Response[bulrushv1.RequestFundsResponse], error) {
 	if s.faucet == nil {
-		return nil, wire.EncodeError(fmt.Errorf("the faucet is %w", api.ErrUnsupported))
+		return nil, wire.EncodeError(fmt.Errorf("the faucet needs api.faucet_key_file: %w", api.ErrUnsupported))
 	}
 	var recipient chain.PublicKey
 	if err := checkArguments(wire.ParseField(&recipient, request.Msg.GetAddress(), "address")); err != nil {
