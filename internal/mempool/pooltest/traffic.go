@@ -11,7 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/transfer"
 )
 
-// Traffic generates valid transfers whose senders and recipients have a Zipf
+// Traffic generates valid transfers whose senders and recipients approximate a Zipf
 // distribution with exponent 1, scattered over the account table.
 type Traffic struct {
 	random *rand.Rand
