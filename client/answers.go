@@ -41,14 +41,14 @@ func (s *submitter) handleAnswer(answered *attempt, answer *api.Result, leader *
 		s.handleFailure(answered, *answer, nil)
 	case answer.Reason == ReasonInvalidSignature || answer.Reason == ReasonInvalidTransfer:
 		if !s.client.verifier.VerifyAll([]chain.SignatureCheck{current.transfer.GetSignatureCheck(current.id)}) {
-			s.finish(current, api.Result{Status: StatusRefused, Reason: ReasonInvalidSignature}, answered.target)
+			s.finishSubmission(current, api.Result{Status: StatusRefused, Reason: ReasonInvalidSignature}, answered.target)
 			return
 		}
 		s.client.nodes.recordInvalidAnswer(answered.target)
 		s.handleFailure(answered, *answer, fmt.Errorf("the transfer is valid for chain id %s, but was refused with %s; the node may run another chain", s.client.network.ChainID, answer.Reason))
 	default:
 		if answer.Reason == ReasonNoQuorum || answer.Reason == ReasonCatchingUp || answer.Reason == ReasonHalted {
-			answered.target.pause(maxRetryAfter)
+			answered.target.pauseRequests(maxRetryAfter)
 		}
 		s.handleFailure(answered, *answer, nil)
 	}
@@ -71,7 +71,7 @@ func (s *submitter) handleFailure(failed *attempt, answer api.Result, cause erro
 	case len(current.staleNodes) > 0:
 		s.confirmStaleNonce(current, target)
 	case isLimitReached && (!current.mayBeAccepted || answer.Reason == ReasonInvalidProof):
-		s.finish(current, answer, target)
+		s.finishSubmission(current, answer, target)
 	case target == current.route.entry:
 		s.scheduleRetry(current, answer.RetryAfter)
 	}
@@ -113,7 +113,7 @@ func (s *submitter) hedgeConfirmation(current *submission) {
 }
 
 func (s *submitter) finishStale(current *submission) {
-	s.finish(current, api.Result{Status: StatusRefused, Reason: ReasonStaleNonce}, current.staleNodes[0])
+	s.finishSubmission(current, api.Result{Status: StatusRefused, Reason: ReasonStaleNonce}, current.staleNodes[0])
 }
 
 func (s *submitter) handleClaim(claiming *attempt, claim *api.Result, leader *node) {
@@ -123,7 +123,7 @@ func (s *submitter) handleClaim(claiming *attempt, claim *api.Result, leader *no
 		s.acceptClaim(claiming)
 		return
 	}
-	if proved := s.client.commits.find(key.height, key.threshold); proved != nil {
+	if proved := s.client.commits.findCommit(key.height, key.threshold); proved != nil {
 		s.verifyClaim(claiming, proved)
 		return
 	}
@@ -154,7 +154,7 @@ func (s *submitter) leaveClaimGroup(leaving *attempt) {
 func (s *submitter) resolveClaimGroup(ctx context.Context, group *claimGroup, claimant, leader *node) {
 	proved, err := s.client.proveCommit(ctx, group.key.height, group.key.threshold, claimant, leader)
 	s.mutex.Lock()
-	defer s.unlock()
+	defer s.unlockAndDeliverResults()
 	for _, claiming := range group.attempts {
 		switch {
 		case claiming.isClosed:
@@ -182,5 +182,5 @@ func (s *submitter) acceptClaim(claiming *attempt) {
 		refusing.recordFault(lateAvoidance)
 	}
 	s.recordProgress(claiming)
-	s.finish(claiming.submission, *claiming.claim, claiming.target)
+	s.finishSubmission(claiming.submission, *claiming.claim, claiming.target)
 }

@@ -92,7 +92,7 @@ func (c *Client) waitForPage(ctx context.Context, blocks BlockRange, source *ato
 		if err == nil || isPruned || errors.Is(err, errClosed) || (errors.Is(err, ErrInvalid) && len(c.nodes.nodes) == 1) {
 			return page, err
 		}
-		if cause := sleep(ctx, pageRetryDelay); cause != nil {
+		if cause := waitForDuration(ctx, pageRetryDelay); cause != nil {
 			if !errors.Is(err, cause) {
 				err = errors.Join(cause, err)
 			}

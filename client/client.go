@@ -73,7 +73,7 @@ func New(config Config) (*Client, error) {
 
 // Close ends every open submission with ReasonCanceled and closes the connections.
 func (c *Client) Close() {
-	c.submitter.close()
+	c.submitter.closeSubmitter()
 	c.Inspector.Close()
 }
 

@@ -46,8 +46,8 @@ type commitCache struct {
 
 func newCommitCache() *commitCache { return &commitCache{current: map[Height]*provedCommit{}} }
 
-// find returns the commit at height if it is proved at threshold, or nil.
-func (c *commitCache) find(height Height, threshold Percent) *provedCommit {
+// findCommit returns the commit at height if it is proved at threshold, or nil.
+func (c *commitCache) findCommit(height Height, threshold Percent) *provedCommit {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, generation := range [...]map[Height]*provedCommit{c.current, c.previous} {
@@ -58,7 +58,7 @@ func (c *commitCache) find(height Height, threshold Percent) *provedCommit {
 	return nil
 }
 
-func (c *commitCache) add(commit *chain.Commit, threshold Percent) {
+func (c *commitCache) addCommit(commit *chain.Commit, threshold Percent) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if known := c.current[commit.Height]; known != nil && known.threshold >= threshold {
@@ -73,7 +73,7 @@ func (c *commitCache) add(commit *chain.Commit, threshold Percent) {
 // proveCommit returns the commit at height, waiting for its certificate if needed. claimant
 // reported that height as final. leader, which may be nil, is expected to have the certificate first.
 func (c *Client) proveCommit(ctx context.Context, height Height, threshold Percent, claimant, leader *node) (*provedCommit, error) {
-	if proved := c.commits.find(height, threshold); proved != nil {
+	if proved := c.commits.findCommit(height, threshold); proved != nil {
 		return proved, nil
 	}
 	policy := queryPolicy{preferred: new(atomic.Pointer[node]), additional: leader, initialCount: certificateSourceCount, hedgeDelay: certificateHedgeDelay}
@@ -99,7 +99,7 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 func (c *Client) verifyCommitChain(message *bulrushv1.CommitChain, height Height, threshold Percent) (*provedCommit, error) {
 	c.commits.verifyMutex.Lock()
 	defer c.commits.verifyMutex.Unlock()
-	if proved := c.commits.find(height, threshold); proved != nil {
+	if proved := c.commits.findCommit(height, threshold); proved != nil {
 		return proved, nil
 	}
 	commitChain, err := wire.DecodeCommitChain(message, c.network)
@@ -116,9 +116,9 @@ func (c *Client) verifyCommitChain(message *bulrushv1.CommitChain, height Height
 	}
 	c.commits.certificateCount.Add(1)
 	for index := range commitChain.Commits {
-		c.commits.add(&commitChain.Commits[index], reached)
+		c.commits.addCommit(&commitChain.Commits[index], reached)
 	}
-	c.commits.add(&commitChain.Certificate.Commit, reached)
+	c.commits.addCommit(&commitChain.Certificate.Commit, reached)
 	return &provedCommit{commit: *first, threshold: reached}, nil
 }
 

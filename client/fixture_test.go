@@ -68,7 +68,7 @@ func preferFirstNode(client *Client) {
 		if member.index == 0 {
 			client.readNode.Store(member)
 		} else {
-			member.pause(lateAvoidance / 2)
+			member.pauseRequests(lateAvoidance / 2)
 		}
 	}
 }

@@ -83,8 +83,8 @@ func (h *hedgePolicy) hasBudget(reserve float64) bool {
 	return h.budget >= reserve+1
 }
 
-// spend returns copyCount. It may overdraw the budget by a limited amount, because a route moves as a whole.
-func (h *hedgePolicy) spend(copyCount int) int {
+// spendBudget returns copyCount. It may overdraw the budget by a limited amount, because a route moves as a whole.
+func (h *hedgePolicy) spendBudget(copyCount int) int {
 	h.budget = max(h.budget-float64(copyCount), -hedgesPerSecond)
 	return copyCount
 }

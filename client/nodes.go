@@ -67,8 +67,8 @@ func (n *node) recordFault(basePeriod time.Duration) {
 	n.avoidedUntil = now.Add(min(basePeriod<<(2*max(n.faultCount-1, 0)), maxAvoidance))
 }
 
-// pause avoids the node for period without counting a fault.
-func (n *node) pause(period time.Duration) {
+// pauseRequests avoids the node for period without counting a fault.
+func (n *node) pauseRequests(period time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if until := time.Now().Add(period); until.After(n.avoidedUntil) {
@@ -130,7 +130,7 @@ func (s *nodeSet) selectNode(start uint64, excluded ...*node) *node {
 // recordInvalidAnswer avoids a node whose answer failed verification for the longest period.
 func (s *nodeSet) recordInvalidAnswer(faulty *node) {
 	s.invalidAnswerCount.Add(1)
-	faulty.pause(maxAvoidance)
+	faulty.pauseRequests(maxAvoidance)
 }
 
 func (s *nodeSet) countAvoided() (count int) {

@@ -27,7 +27,7 @@ func TestHedgeDelayFollowsLatencyAndIgnoresASlowMinority(t *testing.T) {
 
 func TestHedgeBudgetGrowsWithSubmissions(t *testing.T) {
 	policy := newHedgePolicy()
-	policy.spend(1 << 20)
+	policy.spendBudget(1 << 20)
 	if policy.budget >= 0 {
 		t.Fatalf("budget is %f after an overdraft", policy.budget)
 	}
@@ -68,7 +68,7 @@ func TestSelectionSpreadsSendersOverUsableNodes(t *testing.T) {
 	}
 	for index, member := range set.nodes {
 		if index%8 == 0 {
-			member.pause(time.Hour)
+			member.pauseRequests(time.Hour)
 		}
 	}
 	selected := map[*node]bool{}

@@ -166,8 +166,8 @@ func markMalformed(err error) error {
 	return fmt.Errorf("%w answer: %w", ErrInvalid, err)
 }
 
-// sleep returns after duration, or with the cause of ctx's end.
-func sleep(ctx context.Context, duration time.Duration) error {
+// waitForDuration returns after duration, or with the cause of ctx's end.
+func waitForDuration(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-time.After(duration):
 		return nil

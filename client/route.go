@@ -65,7 +65,7 @@ func (s *submitter) joinRoute(joining *submission) *route {
 		// The route may have reached its entry node while no node could have served it.
 		if now := time.Now(); current.entry.isAvoided(now) && !s.client.nodes.selectNode(current.start).isAvoided(now) && s.hedging.hasBudget(0) {
 			current.recentNodes = nil
-			s.stats.HedgedCount += uint64(s.hedging.spend(s.moveRoute(current)))
+			s.stats.HedgedCount += uint64(s.hedging.spendBudget(s.moveRoute(current)))
 		}
 	}
 	joining.route, current.submissions = current, slices.Insert(current.submissions, index, joining)
@@ -129,7 +129,7 @@ func (s *submitter) getHedgeTime(current *route) time.Time {
 
 func (s *submitter) handleRouteTimer(current *route) {
 	s.mutex.Lock()
-	defer s.unlock()
+	defer s.unlockAndDeliverResults()
 	current.timerAt = time.Time{}
 	for len(current.submissions) > 0 && current.key.isolated == nil && current.submissions[0].transfer.Nonce < current.nextNonce {
 		s.isolateSubmission(current.submissions[0])
@@ -163,7 +163,7 @@ func (s *submitter) hedgeLateRoutes() {
 			s.hasLateTimer = true
 			time.AfterFunc(lateRouteInterval, func() {
 				s.mutex.Lock()
-				defer s.unlock()
+				defer s.unlockAndDeliverResults()
 				s.hasLateTimer = false
 				s.hedgeLateRoutes()
 			})
@@ -189,7 +189,7 @@ func (s *submitter) hedgeRoute(current *route, isNodeSuspected bool) {
 	if first.suspect = nil; isNodeSuspected && !first.followsGap && current.key.isolated == nil && first.threshold <= DefaultThreshold && len(s.client.nodes.nodes) > 1 {
 		first.suspect = current.entry
 	}
-	s.stats.HedgedCount += uint64(s.hedging.spend(s.moveRoute(current)))
+	s.stats.HedgedCount += uint64(s.hedging.spendBudget(s.moveRoute(current)))
 }
 
 // scheduleRetry is called when the entry node's copy of failed has ended without a final result.
@@ -205,7 +205,7 @@ func (s *submitter) scheduleRetry(failed *submission, retryAfter time.Duration) 
 		backoff := s.retryDelay << min(max(current.failureCount-immediateCount, 0), maxBackoffShift)
 		current.retryAt = current.retryAt.Add(addJitter(max(backoff, min(retryAfter, maxRetryAfter))))
 	} else {
-		s.hedging.spend(len(current.submissions))
+		s.hedging.spendBudget(len(current.submissions))
 	}
 	current.failureCount++
 	s.scheduleRoute(current)

@@ -87,7 +87,7 @@ func (s *submitter) runStream(ctx context.Context, stream *submitStream) {
 	_ = call.CloseResponse()
 
 	s.mutex.Lock()
-	defer s.unlock()
+	defer s.unlockAndDeliverResults()
 	if s.streams[stream.target] != stream {
 		return
 	}
@@ -132,7 +132,7 @@ func (s *submitter) writeBatches(ctx context.Context, stream *submitStream, call
 			if isFirst {
 				s.mutex.Lock()
 				stream.isEstablished, isFirst = true, false
-				s.unlock()
+				s.unlockAndDeliverResults()
 			}
 			if len(message.GetTransfers()) < maxBatchCount*transfer.Size {
 				time.Sleep(batchInterval)
@@ -145,7 +145,7 @@ func (s *submitter) writeBatches(ctx context.Context, stream *submitStream, call
 // retireStream ends the stream and returns true if it holds no attempt.
 func (s *submitter) retireStream(stream *submitStream) bool {
 	s.mutex.Lock()
-	defer s.unlock()
+	defer s.unlockAndDeliverResults()
 	if stream.queuedCount > 0 || len(stream.written) > 0 {
 		return false
 	}
@@ -157,7 +157,7 @@ func (s *submitter) retireStream(stream *submitStream) bool {
 // takeBatch moves queued attempts of one threshold into a message. It returns nil if there are none.
 func (s *submitter) takeBatch(stream *submitStream) *bulrushv1.SubmitStreamRequest {
 	s.mutex.Lock()
-	defer s.unlock()
+	defer s.unlockAndDeliverResults()
 	if stream.queuedCount == 0 {
 		stream.queue = nil
 		return nil
@@ -221,6 +221,6 @@ func (s *submitter) readAnswers(stream *submitStream, call *bidiStream) error {
 				s.handleAnswer(answered, &answers[index], leader)
 			}
 		}
-		s.unlock()
+		s.unlockAndDeliverResults()
 	}
 }

@@ -86,7 +86,7 @@ func (c *Client) SubmitMany(ctx context.Context, transfers []Transfer, options S
 			open.Done()
 		})
 	}
-	defer context.AfterFunc(ctx, func() { c.submitter.abandon(ReasonCanceled, started...) })()
+	defer context.AfterFunc(ctx, func() { c.submitter.abandonSubmissions(ReasonCanceled, started...) })()
 	open.Wait()
 	return results
 }
@@ -109,6 +109,6 @@ func (c *Client) startSubmission(signed Transfer, options SubmitOptions, deliver
 		transfer: signed, id: id, threshold: threshold, maxRefusals: options.MaxRefusals, deliver: deliver,
 		deadline: time.Now().Add(cmp.Or(options.Timeout, DefaultTimeout)),
 	}
-	c.submitter.start(started)
+	c.submitter.startSubmission(started)
 	return started
 }

@@ -102,8 +102,8 @@ func newSubmitter(client *Client, config Config) *submitter {
 	}
 }
 
-// unlock releases the mutex and then delivers the results that were decided under it.
-func (s *submitter) unlock() {
+// unlockAndDeliverResults releases the mutex and then delivers the results that were decided under it.
+func (s *submitter) unlockAndDeliverResults() {
 	completions := s.completions
 	s.completions = nil
 	s.mutex.Unlock()
@@ -114,15 +114,15 @@ func (s *submitter) unlock() {
 
 func (s *submitter) getStats() Stats {
 	s.mutex.Lock()
-	defer s.unlock()
+	defer s.unlockAndDeliverResults()
 	stats := s.stats
 	stats.HedgeDelay = s.hedging.delay
 	return stats
 }
 
-func (s *submitter) start(started *submission) {
+func (s *submitter) startSubmission(started *submission) {
 	s.mutex.Lock()
-	defer s.unlock()
+	defer s.unlockAndDeliverResults()
 	if s.isClosed || s.stats.InFlightCount >= s.maxInFlight {
 		refusal := api.Result{ID: started.id, Status: StatusRefused, Reason: ReasonOverloaded}
 		if s.isClosed {
@@ -133,7 +133,7 @@ func (s *submitter) start(started *submission) {
 	}
 	s.stats.InFlightCount++
 	s.hedging.recordSubmission()
-	started.timeoutTimer = time.AfterFunc(time.Until(started.deadline), func() { s.abandon(ReasonTimeout, started) })
+	started.timeoutTimer = time.AfterFunc(time.Until(started.deadline), func() { s.abandonSubmissions(ReasonTimeout, started) })
 	current := s.joinRoute(started)
 	s.sendToEntry(started)
 	if s.fanOut > 1 {
@@ -174,8 +174,8 @@ func (s *submitter) closeAttempt(closed *attempt) {
 	closed.submission.attempts = slices.DeleteFunc(closed.submission.attempts, func(open *attempt) bool { return open == closed })
 }
 
-// finish decides the result of a submission that has none yet.
-func (s *submitter) finish(finished *submission, answer api.Result, source *node) {
+// finishSubmission decides the result of a submission that has none yet.
+func (s *submitter) finishSubmission(finished *submission, answer api.Result, source *node) {
 	finished.timeoutTimer.Stop()
 	for len(finished.attempts) > 0 {
 		s.closeAttempt(finished.attempts[0])
@@ -192,29 +192,29 @@ func (s *submitter) finish(finished *submission, answer api.Result, source *node
 	s.completions = append(s.completions, completion{finished.deliver, result})
 }
 
-// abandon ends submissions with the most that is known about each. It skips nil and finished ones.
-func (s *submitter) abandon(reason Reason, submissions ...*submission) {
+// abandonSubmissions ends submissions with the most that is known about each. It skips nil and finished ones.
+func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission) {
 	s.mutex.Lock()
-	defer s.unlock()
+	defer s.unlockAndDeliverResults()
 	for _, open := range submissions {
 		if open == nil || open.route == nil {
 			continue
 		}
 		if open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool { return other.isWritten }) {
-			s.finish(open, api.Result{Status: StatusUnknown, Reason: reason}, nil)
+			s.finishSubmission(open, api.Result{Status: StatusUnknown, Reason: reason}, nil)
 		} else {
-			s.finish(open, api.Result{Status: StatusRefused, Reason: cmp.Or(open.lastAnswer.Reason, reason)}, open.lastNode)
+			s.finishSubmission(open, api.Result{Status: StatusRefused, Reason: cmp.Or(open.lastAnswer.Reason, reason)}, open.lastNode)
 		}
 	}
 }
 
-func (s *submitter) close() {
+func (s *submitter) closeSubmitter() {
 	s.mutex.Lock()
 	s.isClosed = true
 	var submissions []*submission
 	for open := range maps.Values(s.routes) {
 		submissions = append(submissions, open.submissions...)
 	}
-	s.unlock()
-	s.abandon(ReasonCanceled, submissions...)
+	s.unlockAndDeliverResults()
+	s.abandonSubmissions(ReasonCanceled, submissions...)
 }

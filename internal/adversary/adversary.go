@@ -77,14 +77,14 @@ type attack interface {
 	// interceptReceive sees each message from a peer, and returns true to hide it from the replica.
 	interceptReceive(peer transport.PeerID, message []byte) bool
 	// advance runs after each step of the replica.
-	advance()
+	advanceAttack()
 }
 
 type passive struct{}
 
 func (passive) interceptSend(transport.PeerID, []byte) bool    { return false }
 func (passive) interceptReceive(transport.PeerID, []byte) bool { return false }
-func (passive) advance()                                       {}
+func (passive) advanceAttack()                                 {}
 
 var constructors = map[string]func(*Attacker) attack{
 	"fork_bomb":        newForkBomb,
@@ -189,14 +189,14 @@ func (p wrappedProcess) Advance(now time.Duration) (time.Duration, error) {
 		return deadline, err
 	}
 	p.runHooks(func(each attack) bool {
-		each.advance()
+		each.advanceAttack()
 		return false
 	})
 	p.delayed = slices.DeleteFunc(p.delayed, func(delayed delayedMessage) bool {
 		if !p.hasReached(delayed.at) {
 			return false
 		}
-		p.transmit(delayed.peer, delayed.message)
+		p.transmitMessage(delayed.peer, delayed.message)
 		return true
 	})
 	return min(deadline, p.deadline), nil
@@ -231,17 +231,17 @@ func (a *Attacker) isDue(next *time.Duration, interval time.Duration) bool {
 
 func (a *Attacker) getDAG() *dag.DAG { return a.getCore().GetDAG() }
 
-func (a *Attacker) encode(message wire.Message) []byte {
+func (a *Attacker) encodeMessage(message wire.Message) []byte {
 	return wire.Encode(a.getDAG().Start.Era, message)
 }
 
-// send sends an attack message, which no attack intercepts.
-func (a *Attacker) send(peer transport.PeerID, message []byte) {
+// sendAttackMessage sends an attack message, which no attack intercepts.
+func (a *Attacker) sendAttackMessage(peer transport.PeerID, message []byte) {
 	a.config.Stats.countAction(a.behavior)
-	a.transmit(peer, message)
+	a.transmitMessage(peer, message)
 }
 
-func (a *Attacker) transmit(peer transport.PeerID, message []byte) {
+func (a *Attacker) transmitMessage(peer transport.PeerID, message []byte) {
 	if a.transport.IsConnected(peer) {
 		a.config.Stats.BytesDelivered.Add(uint64(len(message)))
 	}
@@ -266,7 +266,7 @@ func (a *Attacker) pickTarget() transport.PeerID {
 
 func (a *Attacker) sendToTargets(message []byte) {
 	for _, peer := range a.listTargets() {
-		a.send(peer, message)
+		a.sendAttackMessage(peer, message)
 	}
 }
 

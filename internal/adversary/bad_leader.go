@@ -78,7 +78,7 @@ func (l *badLeader) interceptSend(peer transport.PeerID, message []byte) bool {
 	case tacticWithheldPayload:
 		if own := l.getDAG().GetLatest(l.config.Index); !l.hasRevealed && own != nil && own.Body.HasBlock {
 			l.hasRevealed = true
-			l.sendToTargets(l.encode(&wire.Proposal{Batch: toBatch(l.getCandidate(own))}))
+			l.sendToTargets(l.encodeMessage(&wire.Proposal{Batch: toBatch(l.getCandidate(own))}))
 		}
 	default:
 		return false

@@ -24,16 +24,16 @@ func (b *badSignatures) interceptSend(peer transport.PeerID, message []byte) boo
 	// The forged copy follows the real batch's layout, whose last bytes are a signature.
 	forged := slices.Clone(message)
 	forged[len(forged)-1] ^= 0x80
-	b.send(peer, forged)
+	b.sendAttackMessage(peer, forged)
 	return true
 }
 
-func (b *badSignatures) advance() {
+func (b *badSignatures) advanceAttack() {
 	own := b.getDAG().GetLatest(b.config.Index)
 	if own == nil || !b.isDue(&b.nextAt, 4*floodInterval) {
 		return
 	}
 	unit := b.getCandidate(own)
 	unit.Header.Sequence++
-	b.send(b.pickTarget(), encodeUnits(unit))
+	b.sendAttackMessage(b.pickTarget(), encodeUnits(unit))
 }

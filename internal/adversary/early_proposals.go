@@ -18,7 +18,7 @@ type earlyProposals struct {
 
 func newEarlyProposals(attacker *Attacker) attack { return &earlyProposals{Attacker: attacker} }
 
-func (e *earlyProposals) advance() {
+func (e *earlyProposals) advanceAttack() {
 	graph, round := e.getDAG(), e.getCore().GetRound()
 	own := graph.GetLatest(e.config.Index)
 	if own == nil || own.Body.Round >= round || (graph == e.graph && round == e.lastRound) || !schedule.New(e.config.Network, graph.Start).IsLeader(round, e.config.Index) {
@@ -29,7 +29,7 @@ func (e *earlyProposals) advance() {
 		if validator := chain.ValidatorIndex(index); graph.IsFaulty(validator) {
 			citations.markFaulty(validator)
 		} else if latest := graph.GetLatest(validator); latest != nil {
-			citations.cite(&latest.Header)
+			citations.citeHeader(&latest.Header)
 		}
 	}
 	panorama, err := graph.Resolve(&dag.Citations{Entries: citations.entries})
@@ -39,5 +39,5 @@ func (e *earlyProposals) advance() {
 	e.graph, e.lastRound = graph, round
 	body := *own.Body
 	body.Round, body.Phase, body.HasBlock, body.Vote = round, chain.PhaseProposal, false, panorama.Majority.ID
-	e.sendToTargets(e.encode(&wire.Proposal{Batch: toBatch(e.forgeUnit(e.config.Index, citations, body))}))
+	e.sendToTargets(e.encodeMessage(&wire.Proposal{Batch: toBatch(e.forgeUnit(e.config.Index, citations, body))}))
 }

@@ -27,7 +27,7 @@ func copyView(graph *dag.DAG, panorama *dag.Panorama) view {
 	return copied
 }
 
-func (v view) cite(header *chain.Header) {
+func (v view) citeHeader(header *chain.Header) {
 	v.entries[header.Creator], v.ids[header.Creator] = dag.Entry(header.Sequence+1), &header.ID
 }
 

@@ -18,7 +18,7 @@ type forkBomb struct {
 
 func newForkBomb(attacker *Attacker) attack { return &forkBomb{Attacker: attacker} }
 
-func (b *forkBomb) advance() {
+func (b *forkBomb) advanceAttack() {
 	if b.nextAt == 0 {
 		b.nextAt = b.now
 	}
@@ -56,5 +56,5 @@ func (a *Attacker) getLatestCandidate() *dag.Candidate {
 
 func (a *Attacker) sendFork(peer transport.PeerID, units ...*dag.Candidate) {
 	a.config.Stats.ForksSent.Add(uint64(len(units)))
-	a.send(peer, encodeUnits(units...))
+	a.sendAttackMessage(peer, encodeUnits(units...))
 }

@@ -55,7 +55,7 @@ func (f *forkedProposals) sendVariants(proposal *dag.Unit) {
 		encoded := f.encodeVariant(proposal, bundle, []application.Payload{stuffed, nil}[variant%2])
 		f.config.Stats.ForksSent.Add(1)
 		for index := variant; index < min(len(targets), maxDirectVariants); index += proposalVariantCount {
-			f.send(targets[index], encoded)
+			f.sendAttackMessage(targets[index], encoded)
 		}
 		if first := maxDirectVariants + variant*variantRelayCount; first+variantRelayCount <= len(targets) {
 			f.broadcastVariant(proposal, encoded, targets[first:first+variantRelayCount])
@@ -72,7 +72,7 @@ func (f *forkedProposals) encodeVariant(proposal *dag.Unit, bundle []*dag.Candid
 	original.Block.PayloadHash, original.Block.PayloadSize = chain.HashPayload(message.Payload), uint32(len(message.Payload))
 	original.Header.Body.Vote = original.Block.Seal().ID
 	message.Batch = append(toBatch(bundle...), wire.Item{Unit: f.forkUnit(original)})
-	return f.encode(message)
+	return f.encodeMessage(message)
 }
 
 func (f *forkedProposals) broadcastVariant(proposal *dag.Unit, encoded []byte, peers []transport.PeerID) {
@@ -86,6 +86,6 @@ func (f *forkedProposals) broadcastVariant(proposal *dag.Unit, encoded []byte, p
 		panic(err)
 	}
 	for index, shard := range shards {
-		f.send(peers[index], shard)
+		f.sendAttackMessage(peers[index], shard)
 	}
 }

@@ -18,7 +18,7 @@ type inventedTips struct {
 
 func newInventedTips(attacker *Attacker) attack { return &inventedTips{Attacker: attacker} }
 
-func (i *inventedTips) advance() {
+func (i *inventedTips) advanceAttack() {
 	records := i.getCore().ListEvidence()
 	if len(records) == 0 || !i.isDue(&i.nextAt, 2*floodInterval) {
 		return
@@ -28,5 +28,5 @@ func (i *inventedTips) advance() {
 	for _, evidence := range request.Evidence {
 		request.Set.Tips = append(request.Set.Tips, wire.Tip{Equivocator: evidence.GetValidator(), UnitID: i.generateHash()})
 	}
-	i.sendToTargets(i.encode(request))
+	i.sendToTargets(i.encodeMessage(request))
 }

@@ -12,7 +12,7 @@ type lateForks struct {
 
 func newLateForks(attacker *Attacker) attack { return &lateForks{Attacker: attacker} }
 
-func (l *lateForks) advance() {
+func (l *lateForks) advanceAttack() {
 	units := l.getDAG().GetChain(l.config.Index)
 	if l.forkedGraph == l.getDAG() || len(units) < 3 {
 		return

@@ -53,11 +53,11 @@ func (b *layeredBomb) interceptReceive(peer transport.PeerID, message []byte) bo
 	page = page[:min(len(page), bombPageSize)]
 	b.served[peer] += len(page)
 	b.config.Stats.ForksSent.Add(uint64(len(page)))
-	b.send(peer, b.encode(&wire.UnitResponse{Batch: toBatch(page...)}))
+	b.sendAttackMessage(peer, b.encodeMessage(&wire.UnitResponse{Batch: toBatch(page...)}))
 	return true
 }
 
-func (b *layeredBomb) advance() {
+func (b *layeredBomb) advanceAttack() {
 	graph := b.getDAG()
 	accomplices := slices.Sorted(maps.Keys(b.config.Accomplices))
 	if b.graph != nil || len(accomplices) == 0 || accomplices[len(accomplices)-1] > b.config.Index || !b.chooseTemplate(graph) {
@@ -97,7 +97,7 @@ func (b *layeredBomb) sendBaitProposal(top *dag.Candidate, round chain.Round) {
 	bait.Header.Sequence, bait.Header.Previous = top.Header.Sequence+1, top.Header.ID
 	bait.Citations.Entries[b.config.Index]++
 	b.signUnit(bait)
-	b.sendToTargets(b.encode(&wire.Proposal{Batch: toBatch(top, bait)}))
+	b.sendToTargets(b.encodeMessage(&wire.Proposal{Batch: toBatch(top, bait)}))
 }
 
 // chooseTemplate selects the witness slot of the latest round, if this validator has not used it.
@@ -124,7 +124,7 @@ func (b *layeredBomb) buildUnit(layer int, creator chain.ValidatorIndex, size in
 		if validator := chain.ValidatorIndex(index); b.graph.IsFaulty(validator) {
 			citations.markFaulty(validator)
 		} else if latest := b.graph.GetLatest(validator); latest != nil {
-			citations.cite(&latest.Header)
+			citations.citeHeader(&latest.Header)
 		}
 	}
 	if latest := b.graph.GetLatest(creator); latest != nil {
@@ -132,14 +132,14 @@ func (b *layeredBomb) buildUnit(layer int, creator chain.ValidatorIndex, size in
 	}
 	if layer > 0 && size > 1 {
 		for _, below := range b.layers[layer-1] {
-			citations.cite(&b.buildUnit(layer-1, below, size/len(b.layers[layer-1])).Header)
+			citations.citeHeader(&b.buildUnit(layer-1, below, size/len(b.layers[layer-1])).Header)
 		}
 		// Deeper layers have a different fork under each cited unit, so only faulty covers them.
 		for _, deeper := range slices.Concat(b.layers[:layer-1]...) {
 			if len(b.siblings[deeper]) == 2 {
 				citations.markFaulty(deeper)
 			} else if len(b.siblings[deeper]) == 1 {
-				citations.cite(&b.siblings[deeper][0].Header)
+				citations.citeHeader(&b.siblings[deeper][0].Header)
 			}
 		}
 	}

@@ -16,7 +16,7 @@ type mutatedUnits struct {
 
 func newMutatedUnits(attacker *Attacker) attack { return &mutatedUnits{Attacker: attacker} }
 
-func (m *mutatedUnits) advance() {
+func (m *mutatedUnits) advanceAttack() {
 	graph := m.getDAG()
 	own := graph.GetLatest(m.config.Index)
 	if own == nil || own == m.lastUnit {
@@ -26,11 +26,11 @@ func (m *mutatedUnits) advance() {
 	units := graph.GetUnits()
 	pickUnit := func() *dag.Unit { return units[len(units)-1-m.random.IntN(min(len(units), 4*graph.Validators.Len()))] }
 	citations, body := copyView(graph, own.Panorama), *own.Body
-	citations.cite(&own.Header)
+	citations.citeHeader(&own.Header)
 	body.Phase, body.HasBlock = chain.PhaseWitness, false
 	switch m.random.IntN(8) {
 	case 0:
-		citations.cite(&pickUnit().Header)
+		citations.citeHeader(&pickUnit().Header)
 	case 1:
 		citations.markFaulty(chain.ValidatorIndex(m.pickTarget()))
 	case 2:
@@ -50,8 +50,8 @@ func (m *mutatedUnits) advance() {
 		m.signUnit(unit)
 	}
 	if body.Phase == chain.PhaseProposal {
-		m.send(m.pickTarget(), m.encode(&wire.Proposal{Batch: toBatch(unit)}))
+		m.sendAttackMessage(m.pickTarget(), m.encodeMessage(&wire.Proposal{Batch: toBatch(unit)}))
 	} else {
-		m.send(m.pickTarget(), encodeUnits(unit))
+		m.sendAttackMessage(m.pickTarget(), encodeUnits(unit))
 	}
 }

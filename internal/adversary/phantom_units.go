@@ -23,7 +23,7 @@ type phantomUnits struct {
 
 func newPhantomUnits(attacker *Attacker) attack { return &phantomUnits{Attacker: attacker} }
 
-func (p *phantomUnits) advance() {
+func (p *phantomUnits) advanceAttack() {
 	own := p.getDAG().GetLatest(p.config.Index)
 	if own == nil || !p.isDue(&p.nextAt, floodInterval) {
 		return

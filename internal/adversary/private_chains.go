@@ -23,7 +23,7 @@ func (p *privateChains) interceptSend(_ transport.PeerID, message []byte) bool {
 	return p.graph != nil && p.revealsOwnUnits(message)
 }
 
-func (p *privateChains) advance() {
+func (p *privateChains) advanceAttack() {
 	graph := p.getDAG()
 	units := graph.GetChain(p.config.Index)
 	if p.graph == nil {
@@ -55,7 +55,7 @@ func (p *privateChains) advance() {
 		for _, unit := range withheld[:min(len(withheld), int(p.config.Network.Parameters.Window))] {
 			citations, body := copyView(graph, unit.Panorama), *unit.Body
 			if len(private) != 0 {
-				citations.cite(&private[len(private)-1].Header)
+				citations.citeHeader(&private[len(private)-1].Header)
 			}
 			body.CommitHash = p.generateHash()
 			fork := p.forgeUnit(p.config.Index, citations, body)

@@ -23,21 +23,21 @@ func (f *requestFlood) interceptReceive(_ transport.PeerID, message []byte) bool
 	return message[0] == wire.KindUnitResponse && f.random.IntN(8) != 0
 }
 
-func (f *requestFlood) advance() {
+func (f *requestFlood) advanceAttack() {
 	if !f.isDue(&f.nextAt, floodInterval) {
 		return
 	}
 	graph := f.getDAG()
 	requests := [][]byte{
-		f.encode(&wire.UnitRequest{Have: make([]dag.Entry, graph.Validators.Len()), IsPrecise: f.random.IntN(2) == 0}),
+		f.encodeMessage(&wire.UnitRequest{Have: make([]dag.Entry, graph.Validators.Len()), IsPrecise: f.random.IntN(2) == 0}),
 		wire.Encode(0, &wire.CheckpointRequest{}),
-		f.encode(&wire.StartupQuery{}),
+		f.encodeMessage(&wire.StartupQuery{}),
 		wire.Encode(graph.Start.Era+1+chain.Era(f.random.IntN(2)), &wire.CheckpointRequest{}),
 	}
 	if own := graph.GetLatest(f.config.Index); own != nil {
 		requests = append(requests,
-			f.encode(&wire.PayloadRequest{Height: own.Vote.Height, BlockID: own.Vote.ID}),
-			f.encode(&wire.WindowRequest{Sequence: own.Sequence, UnitID: own.ID}))
+			f.encodeMessage(&wire.PayloadRequest{Height: own.Vote.Height, BlockID: own.Vote.ID}),
+			f.encodeMessage(&wire.WindowRequest{Sequence: own.Sequence, UnitID: own.ID}))
 	}
 	f.sendToTargets(requests[f.random.IntN(len(requests))])
 }

@@ -101,7 +101,7 @@ func (s *script) joinViews(parents []*scriptedUnit) view {
 	}
 	for _, parent := range parents {
 		if dag.Entry(parent.Header.Sequence+1) >= joined.entries[parent.Header.Creator] {
-			joined.cite(&parent.Header)
+			joined.citeHeader(&parent.Header)
 		}
 	}
 	return joined

@@ -20,7 +20,7 @@ type stubbornVoter struct {
 
 func newStubbornVoter(attacker *Attacker) attack { return &stubbornVoter{Attacker: attacker} }
 
-func (v *stubbornVoter) advance() {
+func (v *stubbornVoter) advanceAttack() {
 	graph := v.getDAG()
 	if graph != v.graph {
 		own := graph.GetLatest(v.config.Index)
@@ -32,13 +32,13 @@ func (v *stubbornVoter) advance() {
 	}
 	for units := graph.GetUnits(); v.scanned < len(units); v.scanned++ {
 		if unit := units[v.scanned]; unit.Body.Phase == chain.PhaseProposal && unit.Body.Round > v.previous.Body.Round {
-			v.follow(unit)
+			v.extendProposal(unit)
 		}
 	}
 }
 
-// follow signs two units on top of proposal, if it cites this validator's latest unit, which keeps them closed.
-func (v *stubbornVoter) follow(proposal *dag.Unit) {
+// extendProposal signs two units on top of proposal, if it cites this validator's latest unit, which keeps them closed.
+func (v *stubbornVoter) extendProposal(proposal *dag.Unit) {
 	if cited := v.graph.GetCited(proposal.Panorama, v.config.Index); cited == nil || cited.ID != v.previous.ID {
 		return
 	}
@@ -48,8 +48,8 @@ func (v *stubbornVoter) follow(proposal *dag.Unit) {
 	var units []*dag.Candidate
 	for _, body.Phase = range []chain.Phase{chain.PhaseConfirmation, chain.PhaseWitness} {
 		citations := copyView(v.graph, proposal.Panorama)
-		citations.cite(&proposal.Header)
-		citations.cite(v.previous)
+		citations.citeHeader(&proposal.Header)
+		citations.citeHeader(v.previous)
 		units = append(units, v.forgeUnit(v.config.Index, citations, body))
 		v.previous = &units[len(units)-1].Header
 	}

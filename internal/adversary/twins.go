@@ -49,7 +49,7 @@ func (t *twins) interceptReceive(peer transport.PeerID, encoded []byte) bool {
 	return !isProposal
 }
 
-func (t *twins) advance() {
+func (t *twins) advanceAttack() {
 	if graph := t.getDAG(); graph != t.graph && !t.startTwin(graph) {
 		return
 	}
@@ -67,14 +67,14 @@ func (t *twins) advance() {
 	}
 	for _, send := range output.Sends {
 		if peer := transport.PeerID(send.Peer); t.isTwinPeer(peer) {
-			t.send(peer, send.Message)
+			t.sendAttackMessage(peer, send.Message)
 		}
 	}
 	for _, proposal := range output.Proposals {
-		encoded := t.encode(proposal)
+		encoded := t.encodeMessage(proposal)
 		for _, peer := range t.listTargets() {
 			if t.isTwinPeer(peer) {
-				t.send(peer, encoded)
+				t.sendAttackMessage(peer, encoded)
 			}
 		}
 	}

@@ -286,7 +286,7 @@ func (c *Client) updateIsCurrent(hasTarget bool) {
 		if peer := transport.PeerID(index); c.isConnected(peer) {
 			if connectedWeight += weight; mustProbe {
 				c.peers[index].hasClaim = false
-				c.config.Transport.Send(peer, transport.LaneBulk, request{query: queryRange}.encode())
+				c.config.Transport.Send(peer, transport.LaneBulk, request{query: queryRange}.encodeMessage())
 			} else if state := c.peers[index]; state.hasClaim && state.last <= progress.Height+currentDistance {
 				agreeingWeight += weight
 			}

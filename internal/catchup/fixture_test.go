@@ -78,14 +78,14 @@ func (f *fixture) Send(peer transport.PeerID, _ transport.Lane, encoded []byte) 
 	answer := NewServer(ServerConfig{Network: source.Chain.Network, Store: source.Store, Executor: source.App}).buildResponse(asked)
 	if f.behaviors[peer] != nil {
 		// A decoded copy shares no memory with the source's store.
-		answer, err = decodeResponse(source.Chain.Network, answer.encode())
+		answer, err = decodeResponse(source.Chain.Network, answer.encodeMessage())
 		testutil.RequireNoError(f.t, err)
 		arrival += f.behaviors[peer](asked, answer)
 	}
 	if arrival >= noDeadline {
 		return
 	}
-	encoded = answer.encode()
+	encoded = answer.encodeMessage()
 	if f.bytesPerSecond != 0 {
 		arrival = max(arrival, f.linkFreeAt) + time.Duration(len(encoded))*time.Second/time.Duration(f.bytesPerSecond)
 		f.linkFreeAt = arrival

@@ -53,7 +53,7 @@ type request struct {
 	argument uint64
 }
 
-func (r request) encode() []byte {
+func (r request) encodeMessage() []byte {
 	buffer := binary.BigEndian.AppendUint32([]byte{transport.FirstCatchUpRequestKind + byte(r.query)}, r.id)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(r.height)), r.argument)
 }
@@ -89,7 +89,7 @@ type response struct {
 	content []byte
 }
 
-func (r *response) encode() []byte {
+func (r *response) encodeMessage() []byte {
 	size := 128 + len(r.content) + len(r.commits)*chain.CommitSize
 	for _, record := range r.records {
 		size += getRecordSize(record)

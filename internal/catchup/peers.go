@@ -82,7 +82,7 @@ func (c *Client) sendRequest(asked request) bool {
 	c.peers[chosen].requestCount++
 	c.pending = append(c.pending, pendingRequest{asked, transport.PeerID(chosen), c.now})
 	c.hasReached(c.now + c.timeout)
-	c.config.Transport.Send(transport.PeerID(chosen), transport.LaneBulk, asked.encode())
+	c.config.Transport.Send(transport.PeerID(chosen), transport.LaneBulk, asked.encodeMessage())
 	return true
 }
 

@@ -87,7 +87,7 @@ func (s *Server) Advance(now time.Duration) time.Duration {
 		if allowedAt := max(s.repaidAt, next.repaidAt) - servingBurst; allowedAt > now {
 			return allowedAt
 		}
-		encoded := s.buildResponse(next.requests[0]).encode()
+		encoded := s.buildResponse(next.requests[0]).encodeMessage()
 		next.requests = slices.Delete(next.requests, 0, 1)
 		s.config.Transport.Send(next.peer, transport.LaneBulk, encoded)
 		cost := time.Duration(int64(len(encoded)+requestCost) * int64(time.Second) / s.bytesPerSecond)

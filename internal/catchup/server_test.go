@@ -36,7 +36,7 @@ func newRecordedServer(source *historytest.Node) (*Server, *recordingTransport) 
 func TestLeechingPeersAreLimitedAndDoNotStarveAnother(t *testing.T) {
 	source := openNode(t, historytest.Node{Chain: historytest.NewChain(t, 64, 9, 100_000)}, 9)
 	const duration, correctPeer = 20 * time.Second, 63
-	flood := request{query: queryBlocks, height: 1, argument: math.MaxUint64}.encode()
+	flood := request{query: queryBlocks, height: 1, argument: math.MaxUint64}.encodeMessage()
 	for leecherCount, expectedRate := range map[int]int{1: minBytesPerSecond / 2, 20: minBytesPerSecond} {
 		server, recorder := newRecordedServer(source)
 		for now := time.Duration(0); now < duration; now += 10 * time.Millisecond {
@@ -69,15 +69,15 @@ func TestMessagesMatchGoldenVectors(t *testing.T) {
 		query: queryBlocks, id: 1, earliest: 2, last: 3, checkpoint: blocks.BuildCheckpoint(10), certificate: blocks.BuildCertificate(9),
 		commits: []chain.Commit{blocks.Records[9].Commit}, records: blocks.Records[9:10], content: []byte("content"),
 	}
-	chaintest.CheckGolden(t, "request", request{query: queryChunk, id: 1, height: 2, argument: 3}.encode())
-	chaintest.CheckGolden(t, "response", answer.encode())
+	chaintest.CheckGolden(t, "request", request{query: queryChunk, id: 1, height: 2, argument: 3}.encodeMessage())
+	chaintest.CheckGolden(t, "response", answer.encodeMessage())
 }
 
 func FuzzServeRequest(f *testing.F) {
 	source := openNode(f, historytest.Node{Chain: historytest.NewChain(f, 4, 65, 1), DiskCap: 1}, 65)
 	for asked := range queryCount + 1 {
 		for _, height := range []chain.Height{0, 1, 64, 66, math.MaxUint64} {
-			f.Add(request{query: asked, height: height, argument: math.MaxUint64}.encode())
+			f.Add(request{query: asked, height: height, argument: math.MaxUint64}.encodeMessage())
 		}
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -98,15 +98,15 @@ func FuzzHandleResponse(f *testing.F) {
 	source := openNode(f, historytest.Node{Chain: historytest.NewChain(f, 4, 22, 1)}, 22)
 	server, _ := newRecordedServer(source)
 	for asked := range queryCount {
-		f.Add(server.buildResponse(request{query: asked, height: 16, argument: 2}).encode())
+		f.Add(server.buildResponse(request{query: asked, height: 16, argument: 2}).encodeMessage())
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		forged, err := decodeResponse(source.Chain.Network, encoded)
 		if err != nil {
 			return
 		}
-		again, err := decodeResponse(source.Chain.Network, forged.encode())
-		if err != nil || !bytes.Equal(again.encode(), forged.encode()) {
+		again, err := decodeResponse(source.Chain.Network, forged.encodeMessage())
+		if err != nil || !bytes.Equal(again.encodeMessage(), forged.encodeMessage()) {
 			t.Fatalf("response changed in a round trip, with error %v", err)
 		}
 		run, isReplaced := newFixture(t, openNode(t, historytest.Node{Chain: source.Chain}, 15), source, 1), false

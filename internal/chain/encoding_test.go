@@ -28,7 +28,7 @@ type format struct {
 	read   func(*codec.Reader) encodable
 }
 
-func (f format) decode(encoded []byte) (encodable, error) {
+func (f format) decodeValue(encoded []byte) (encodable, error) {
 	reader := codec.NewReader(encoded)
 	value := f.read(reader)
 	return value, reader.Finish()
@@ -58,11 +58,11 @@ func TestEncodingsMatchGoldenVectorsAndRoundTrip(t *testing.T) {
 	for _, format := range formats {
 		encoded := format.sample.Append(nil)
 		chaintest.CheckGolden(t, format.name, encoded)
-		if decoded, err := format.decode(encoded); err != nil || !reflect.DeepEqual(decoded, format.sample) {
+		if decoded, err := format.decodeValue(encoded); err != nil || !reflect.DeepEqual(decoded, format.sample) {
 			t.Errorf("%s: decoded %+v with error %v, expected %+v", format.name, decoded, err, format.sample)
 		}
 		for size := range len(encoded) {
-			if _, err := format.decode(encoded[:size]); !errors.Is(err, codec.ErrMalformed) {
+			if _, err := format.decodeValue(encoded[:size]); !errors.Is(err, codec.ErrMalformed) {
 				t.Fatalf("%s cut to %d bytes: error is %v, expected ErrMalformed", format.name, size, err)
 			}
 		}
@@ -133,7 +133,7 @@ func TestDecodersRejectInvalidShapes(t *testing.T) {
 		"repeated signer":          {quorumFormat, chain.QuorumSignatures{signatures[1], signatures[1]}},
 		"signers out of order":     {quorumFormat, chain.QuorumSignatures{signatures[1], signatures[0]}},
 	} {
-		if _, err := testCase.format.decode(testCase.value.Append(nil)); !errors.Is(err, codec.ErrMalformed) {
+		if _, err := testCase.format.decodeValue(testCase.value.Append(nil)); !errors.Is(err, codec.ErrMalformed) {
 			t.Errorf("%s: error is %v, expected ErrMalformed", name, err)
 		}
 	}
@@ -141,7 +141,7 @@ func TestDecodersRejectInvalidShapes(t *testing.T) {
 
 func TestSwappedEvidenceHeadersDecodeToTheSameRecord(t *testing.T) {
 	evidence := chaintest.NewEvidence(1)
-	decoded, err := evidenceFormat.decode(evidence.First.Append(evidence.Second.Append(nil)))
+	decoded, err := evidenceFormat.decodeValue(evidence.First.Append(evidence.Second.Append(nil)))
 	if err != nil || !reflect.DeepEqual(decoded, evidence) {
 		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, evidence)
 	}
@@ -153,11 +153,11 @@ func FuzzDecoders(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, index uint8, encoded []byte) {
 		format := formats[int(index)%len(formats)]
-		value, err := format.decode(encoded)
+		value, err := format.decodeValue(encoded)
 		if err != nil {
 			return
 		}
-		if again, err := format.decode(value.Append(nil)); err != nil || !reflect.DeepEqual(again, value) {
+		if again, err := format.decodeValue(value.Append(nil)); err != nil || !reflect.DeepEqual(again, value) {
 			t.Fatalf("%s changed in a round trip, with error %v", format.name, err)
 		}
 		if checkpoint, isCheckpoint := value.(*chain.Checkpoint); isCheckpoint {

@@ -27,7 +27,7 @@ func newAccountCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return current.print(accountOutput{account.Balance, account.Nonce, account.Height, account.Exists},
+			return current.printOutput(accountOutput{account.Balance, account.Nonce, account.Height, account.Exists},
 				"balance  %d\nnonce    %d\nheight   %d\nexists   %t\n", account.Balance, account.Nonce, account.Height, account.Exists)
 		})
 	}

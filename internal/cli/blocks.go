@@ -114,7 +114,7 @@ func (i *invocation) printBlocks(ctx context.Context, connected *client.Client, 
 		for index, entry := range block.Entries {
 			output.Transfers[index] = buildEntryOutput(entry)
 		}
-		if err := i.print(output, "%s", output); err != nil {
+		if err := i.printOutput(output, "%s", output); err != nil {
 			return err
 		}
 		onPrinted(block.Commit.Height)

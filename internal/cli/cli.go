@@ -156,8 +156,8 @@ func (i *invocation) runWithClient(action func(context.Context, *client.Client, 
 	})
 }
 
-// print writes value as one line of JSON, or else the formatted text.
-func (i *invocation) print(value any, format string, arguments ...any) error {
+// printOutput writes value as one line of JSON, or else the formatted text.
+func (i *invocation) printOutput(value any, format string, arguments ...any) error {
 	if i.isJSON {
 		return json.NewEncoder(i.command.OutOrStdout()).Encode(value)
 	}

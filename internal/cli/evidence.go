@@ -28,14 +28,14 @@ func newEvidenceCommand() *cobra.Command {
 				return err
 			}
 			if len(records) == 0 && !current.isJSON {
-				return current.print(nil, "no evidence of equivocation\n")
+				return current.printOutput(nil, "no evidence of equivocation\n")
 			}
 			for _, record := range records {
 				output := evidenceOutput{Validator: record.Validator, Era: record.Era, ValidatorIndex: record.ValidatorIndex}
 				if *withRecords {
 					output.Record = record.Record
 				}
-				if err := current.print(output, "validator %d (%s) equivocated in era %d\n", record.ValidatorIndex, record.Validator, record.Era); err != nil {
+				if err := current.printOutput(output, "validator %d (%s) equivocated in era %d\n", record.ValidatorIndex, record.Validator, record.Era); err != nil {
 					return err
 				}
 			}

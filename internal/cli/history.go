@@ -35,7 +35,7 @@ func newHistoryCommand() *cobra.Command {
 				}
 				for _, entry := range page.Entries {
 					output := positionedOutput{Height: entry.Height, Index: entry.Index, entryOutput: buildEntryOutput(entry.Entry)}
-					if err := current.print(output, "height %d, index %d: %s\n", entry.Height, entry.Index, output.entryOutput); err != nil {
+					if err := current.printOutput(output, "height %d, index %d: %s\n", entry.Height, entry.Index, output.entryOutput); err != nil {
 						return err
 					}
 				}

@@ -60,7 +60,7 @@ func newPeersCommand() *cobra.Command {
 			rows := []string{"INDEX\tNAME\tKEY\tWEIGHT\tADDRESS\tLINK\tLAST ROUND\tPROBLEM"}
 			for _, peer := range peers {
 				rows = append(rows, formatPeer(peer))
-				if err := current.print(peerOutput(peer), ""); err != nil {
+				if err := current.printOutput(peerOutput(peer), ""); err != nil {
 					return err
 				}
 			}
@@ -71,7 +71,7 @@ func newPeersCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return current.print(nil, "%s\n%s", formatTable(describeProgress(status, peers)), formatTable(rows))
+			return current.printOutput(nil, "%s\n%s", formatTable(describeProgress(status, peers)), formatTable(rows))
 		})
 	}
 	return command

@@ -15,7 +15,7 @@ import (
 
 func (i *invocation) printProof(verified *client.Proof, threshold client.Percent) error {
 	output := positionedOutput{Height: verified.Height, Index: verified.Index, entryOutput: buildEntryOutput(verified.Entry), ThresholdPercent: threshold}
-	return i.print(output, "valid proof: final at %d%% at height %d, index %d\n%s\n", threshold, verified.Height, verified.Index, output.entryOutput)
+	return i.printOutput(output, "valid proof: final at %d%% at height %d, index %d\n%s\n", threshold, verified.Height, verified.Index, output.entryOutput)
 }
 
 func newProofCommand() *cobra.Command {

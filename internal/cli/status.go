@@ -120,7 +120,7 @@ func newStatusCommand() *cobra.Command {
 			if status.IsArchive {
 				role += ", archive"
 			}
-			return current.print(buildStatusOutput(status), "%s", formatTable(append(describeProgress(status, peers),
+			return current.printOutput(buildStatusOutput(status), "%s", formatTable(append(describeProgress(status, peers),
 				fmt.Sprintf("round\t%d of era %d", status.Round, status.Era), fmt.Sprintf("earliest\theight %d", status.EarliestHeight),
 				"pending\t"+formatCount(status.PendingCount, "transfer"), "role\t"+role, "public key\t"+status.PublicKey.String(),
 				"chain id\t"+status.ChainID.String(), "version\t"+status.Version)))

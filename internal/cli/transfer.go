@@ -40,13 +40,13 @@ func buildResultOutput(result client.Result) resultOutput {
 // printResult prints output and returns an error, with cause if there is one, unless the status is final.
 func (i *invocation) printResult(output resultOutput, cause error) error {
 	if output.Status == client.StatusFinal {
-		return i.print(output, "final at %d%%: %s at height %d, index %d\nid %s\n", output.ThresholdPercent, output.Outcome, output.Height, output.Index, output.ID)
+		return i.printOutput(output, "final at %d%%: %s at height %d, index %d\nid %s\n", output.ThresholdPercent, output.Outcome, output.Height, output.Index, output.ID)
 	}
 	text := fmt.Sprintf("%s: %s\n", output.Status, output.Reason)
 	if output.ID != "" {
 		text += "id " + output.ID + "\n"
 	}
-	return errors.Join(i.print(output, "%s", text), fmt.Errorf("the transfer is not final: status %s, reason %s", output.Status, output.Reason), cause)
+	return errors.Join(i.printOutput(output, "%s", text), fmt.Errorf("the transfer is not final: status %s, reason %s", output.Status, output.Reason), cause)
 }
 
 func newTransferCommand() *cobra.Command {

@@ -197,7 +197,7 @@ func (c *Core) hasReached(deadline time.Duration) bool {
 	return false
 }
 
-func (c *Core) halt(reason string) {
+func (c *Core) haltCore(reason string) {
 	if c.haltReason == "" {
 		c.haltReason = reason
 		c.config.Logger.Error("stopped signing", "reason", reason)
@@ -208,9 +208,11 @@ func (c *Core) canSign() bool {
 	return c.config.Signer != nil && c.haltReason == "" && !c.graph.IsFaulty(c.config.Self)
 }
 
-func (c *Core) encode(message wire.Message) []byte { return wire.Encode(c.config.Start.Era, message) }
+func (c *Core) encodeMessage(message wire.Message) []byte {
+	return wire.Encode(c.config.Start.Era, message)
+}
 
-func (c *Core) send(peer chain.ValidatorIndex, message []byte) {
+func (c *Core) sendMessage(peer chain.ValidatorIndex, message []byte) {
 	if peer != c.config.Self {
 		c.output.Sends = append(c.output.Sends, Send{peer, message})
 	}
@@ -221,11 +223,11 @@ func (c *Core) sendToAll(message []byte) {
 	count := c.validators.Len()
 	for offset := 1; offset < count; offset++ {
 		if peer := chain.ValidatorIndex((int(c.config.Self) + offset) % count); !c.isExposed(peer) {
-			c.send(peer, message)
+			c.sendMessage(peer, message)
 		}
 	}
 }
 
-func (c *Core) penalize(peer chain.ValidatorIndex, cause error) {
+func (c *Core) penalizePeer(peer chain.ValidatorIndex, cause error) {
 	c.output.Penalties = append(c.output.Penalties, Penalty{peer, cause})
 }

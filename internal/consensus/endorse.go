@@ -56,7 +56,7 @@ func (c *Core) signEndorsement(digest chain.Hash) chain.Signature {
 }
 
 func (c *Core) startCollection(digest chain.Hash, request wire.Message) *collection {
-	started := &collection{Collector: admission.NewCollector(c.validators, digest), request: c.encode(request), repeatAt: c.now, interval: c.getTimeout()}
+	started := &collection{Collector: admission.NewCollector(c.validators, digest), request: c.encodeMessage(request), repeatAt: c.now, interval: c.getTimeout()}
 	started.Add(c.config.Self, c.signEndorsement(digest))
 	return started
 }
@@ -79,7 +79,7 @@ func (c *Core) startTipCollection() {
 	if request := c.forks.BuildTipRequest(c.config.Self); request != nil {
 		c.config.Counters.TipCollections++
 		// Evidence is 16 times the size of a tip, so the first request omits what the base shows the peers to hold.
-		fullRequest := c.encode(request)
+		fullRequest := c.encodeMessage(request)
 		request.Evidence = slices.DeleteFunc(request.Evidence, func(evidence *chain.Evidence) bool {
 			return c.base != nil && c.base.Panorama.Entries[evidence.GetValidator()] == dag.Faulty
 		})
@@ -134,9 +134,9 @@ func (c *Core) repeatRequest(active *collection) {
 	for index := range c.validators.Len() {
 		if peer := chain.ValidatorIndex(index); active.Needs(peer) && !c.isExposed(peer) {
 			if ownUnits != nil {
-				c.send(peer, ownUnits)
+				c.sendMessage(peer, ownUnits)
 			}
-			c.send(peer, active.request)
+			c.sendMessage(peer, active.request)
 		}
 	}
 	if active.fullRequest != nil {
@@ -180,5 +180,5 @@ func (c *Core) endorseWindow(peer chain.ValidatorIndex, request *wire.WindowRequ
 }
 
 func (c *Core) sendEndorsement(peer chain.ValidatorIndex, digest chain.Hash) {
-	c.send(peer, c.encode(&wire.Endorsement{Digest: digest, Signature: c.signEndorsement(digest)}))
+	c.sendMessage(peer, c.encodeMessage(&wire.Endorsement{Digest: digest, Signature: c.signEndorsement(digest)}))
 }

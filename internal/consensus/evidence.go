@@ -81,7 +81,7 @@ func (c *Core) recordSuspect(validator chain.ValidatorIndex) bool {
 	c.output.Evidence = append(c.output.Evidence, suspect.evidence)
 	c.unblocked = c.pending.TakeWaiters(c.unblocked, validator, dag.Faulty)
 	if validator == c.config.Self {
-		c.halt(fmt.Sprintf("this validator's key signed two units with one sequence in era %d", suspect.evidence.GetEra()))
+		c.haltCore(fmt.Sprintf("this validator's key signed two units with one sequence in era %d", suspect.evidence.GetEra()))
 	}
 	return true
 }

@@ -76,7 +76,7 @@ func (c *Core) advanceFetch() {
 	interval := min(2*c.getFetchInterval()<<(overdueCount/2), 2*maxFetchInterval)
 	if peer, found := c.choosePeer(blocked); found {
 		isPrecise := len(blocked) != 0 && (c.fruitlessCount >= 2 || slices.ContainsFunc(blocked, c.isBlockedOnFork))
-		c.send(peer, c.encode(c.buildUnitRequest(isPrecise)))
+		c.sendMessage(peer, c.encodeMessage(c.buildUnitRequest(isPrecise)))
 		c.requestDeadlines[peer] = c.now + requestTimeout
 		c.config.Counters.UnitRequestsSent++
 		c.fruitlessCounts[peer]++

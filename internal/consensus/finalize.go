@@ -143,9 +143,9 @@ func (c *Core) getUnsafeThreshold() chain.Percent {
 	return threshold
 }
 
-func (c *Core) diverge(format string, arguments ...any) {
+func (c *Core) haltOnDivergence(format string, arguments ...any) {
 	c.isDiverged = true
-	c.halt(fmt.Sprintf(format, arguments...))
+	c.haltCore(fmt.Sprintf(format, arguments...))
 }
 
 // findExecutedBlock sets c.executed, and reports whether the DAG has that block.
@@ -164,11 +164,11 @@ func (c *Core) executeFinalBlocks() {
 		return
 	}
 	if conflict := c.detector.GetConflict(); conflict != nil && min(conflict.FirstThreshold, conflict.SecondThreshold) >= chain.NetworkThreshold {
-		c.diverge("conflicting blocks %s and %s are both final at the network threshold", conflict.First.ID, conflict.Second.ID)
+		c.haltOnDivergence("conflicting blocks %s and %s are both final at the network threshold", conflict.First.ID, conflict.Second.ID)
 	}
 	target := c.detector.GetFinalBlock(chain.NetworkThreshold)
 	if !target.Supports(c.executed) && !c.executed.Supports(target) {
-		c.diverge("executed block %s conflicts with block %s, which is final at the network threshold", c.executed.ID, target.ID)
+		c.haltOnDivergence("executed block %s conflicts with block %s, which is final at the network threshold", c.executed.ID, target.ID)
 	}
 	if own := c.config.Threshold; own < chain.NetworkThreshold && own > c.getUnsafeThreshold() && c.detector.GetFinalBlock(own).Supports(target) {
 		target = c.detector.GetFinalBlock(own)
@@ -206,7 +206,7 @@ func (c *Core) buildCertificates() {
 			continue
 		}
 		if hash := commit.ComputeHash(); hash != counted.commitHash {
-			c.diverge("a quorum certified commit hash %s at height %d, but this node computed %s", counted.commitHash, commit.Height, hash)
+			c.haltOnDivergence("a quorum certified commit hash %s at height %d, but this node computed %s", counted.commitHash, commit.Height, hash)
 			return
 		}
 		counted.reportedThreshold = threshold

@@ -54,7 +54,7 @@ func (c *Core) Handle(now time.Duration, verified Verified) {
 		}
 	}
 	if err != nil {
-		c.penalize(peer, err)
+		c.penalizePeer(peer, err)
 	}
 }
 
@@ -96,7 +96,7 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 		return false, nil
 	}
 	if header.Creator == c.config.Self && origin != sourceLog && c.config.Signer != nil {
-		c.halt(fmt.Sprintf("another process signed sequence %d of era %d with this validator's key", header.Sequence, header.Body.Era))
+		c.haltCore(fmt.Sprintf("another process signed sequence %d of era %d with this validator's key", header.Sequence, header.Body.Era))
 	}
 	c.detectEquivocation(header, origin)
 	if origin == sourceDirect && c.isExposed(header.Creator) {
@@ -106,7 +106,7 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 	// them, so an attacker cannot choose the first chain that each node follows.
 	if pending.IsDeferred = origin == sourceDirect && !c.isCollecting(); !pending.IsDeferred {
 		var unit *dag.Unit
-		unit, err = c.admit(pending.Candidate, grant)
+		unit, err = c.admitCandidate(pending.Candidate, grant)
 		switch {
 		case err == nil:
 			c.retryPending(c.pending.TakeWaiters(nil, unit.Creator, unit.GetEntry()))
@@ -127,8 +127,8 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 	return true, nil
 }
 
-// admit applies rules A1 and A2 and then adds the unit to the DAG.
-func (c *Core) admit(candidate *dag.Candidate, grant *admission.Grant) (*dag.Unit, error) {
+// admitCandidate applies rules A1 and A2 and then adds the unit to the DAG.
+func (c *Core) admitCandidate(candidate *dag.Candidate, grant *admission.Grant) (*dag.Unit, error) {
 	header := &candidate.Header
 	if int(header.Sequence) < len(c.graph.GetChain(header.Creator)) || c.isBeyondFork(header) {
 		c.recordSuspect(header.Creator)
@@ -189,13 +189,13 @@ func (c *Core) retryPending(ready []*admission.Pending) {
 			continue
 		}
 		pending.IsDeferred = false
-		unit, err := c.admit(pending.Candidate, nil)
+		unit, err := c.admitCandidate(pending.Candidate, nil)
 		switch {
 		case err == nil:
 			ready = c.pending.TakeWaiters(ready, unit.Creator, unit.GetEntry())
 			c.mustDetect = c.mustDetect || pending.IsBundled
 		case errors.Is(err, chain.ErrInvalid):
-			c.penalize(pending.Peer, err)
+			c.penalizePeer(pending.Peer, err)
 			c.pending.Remove(pending)
 		case errors.Is(err, errNotAdmitted):
 			c.pending.Remove(pending)

@@ -251,17 +251,17 @@ func (c *Core) advanceRound() bool {
 	// More than a third includes an honest validator that has timed out, so this one need not wait for its own timeouts.
 	mayBeStalled := c.wasStalled || (c.round < c.witnessedRoundCount && !c.isFullByDefault())
 	if mayBeStalled && !c.isStalled && c.validators.ExceedsOneThird(c.sumWeightFrom(c.round, chain.PhaseWitness)) {
-		c.stall()
+		c.switchToFullRound()
 		return true
 	}
 	if c.isFullMode() && c.advanceWitness() {
 		return true
 	}
-	return c.escalate()
+	return c.handleRoundTimeout()
 }
 
-// escalate handles the round's timeout.
-func (c *Core) escalate() bool {
+// handleRoundTimeout handles the round's timeout.
+func (c *Core) handleRoundTimeout() bool {
 	if c.isStalled || !c.hasReached(c.escalateAt) {
 		return false
 	}
@@ -273,7 +273,7 @@ func (c *Core) escalate() bool {
 	}
 	c.escalateAt = c.now + c.getTimeout()
 	if c.escalation >= min(maxEscalations, len(c.leaders)) {
-		c.stall()
+		c.switchToFullRound()
 		return true
 	}
 	if !c.isConfirmed {
@@ -287,8 +287,8 @@ func (c *Core) escalate() bool {
 	return true
 }
 
-// stall switches the current round to full mode.
-func (c *Core) stall() {
+// switchToFullRound switches the current round to full mode.
+func (c *Core) switchToFullRound() {
 	wasFull := c.isFullMode() || c.wasStalled
 	c.config.Counters.Stalls++
 	c.config.Estimator.NoteCongestion()

@@ -55,10 +55,10 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 	if probes := c.listProbes(request); len(probes) != 0 {
 		batch, isComplete = c.buildBatch(probes[:c.countPageUnits(probes, c.forks.GetGrant)], nil, c.forks.GetGrant), false
 	}
-	response := c.encode(&wire.UnitResponse{Batch: batch, IsComplete: isComplete})
+	response := c.encodeMessage(&wire.UnitResponse{Batch: batch, IsComplete: isComplete})
 	c.config.Budgets.Charge(c.now, int(peer), len(response)+len(request.KnownIDs)*len(chain.Hash{}))
 	c.config.Counters.UnitRequestsServed++
-	c.send(peer, response)
+	c.sendMessage(peer, response)
 }
 
 // listProbes returns this node's units that conflict with a head of the requester. They give it evidence.

@@ -31,10 +31,10 @@ func (c *Core) tryPropose() bool {
 	if isIncomplete && c.head != nil && !panorama.Majority.Supports(c.head) && !c.hasReached(c.enteredAt+c.getTimeout()/2) {
 		return false
 	}
-	return c.propose(panorama)
+	return c.proposeBlock(panorama)
 }
 
-func (c *Core) propose(panorama *dag.Panorama) bool {
+func (c *Core) proposeBlock(panorama *dag.Panorama) bool {
 	parent := panorama.Majority
 	c.detectAndExecute()
 	draft, ok := c.draftUnit(c.round, chain.PhaseProposal, panorama, parent)
@@ -73,7 +73,7 @@ func (c *Core) propose(panorama *dag.Panorama) bool {
 // finishEra broadcasts the units that complete the checkpoint, if this node collected them as leader.
 func (c *Core) finishEra() {
 	if c.round > 0 && !c.isConfirmed && c.isActingLeader() && c.canOccupy(c.round, chain.PhaseProposal) {
-		c.propose(c.buildLatestPanorama(c.round, chain.PhaseProposal))
+		c.proposeBlock(c.buildLatestPanorama(c.round, chain.PhaseProposal))
 	}
 	c.recordSuspects(0)
 }
@@ -253,7 +253,7 @@ func (c *Core) signUnit(draft *dag.Candidate) *dag.Unit {
 	draft.Header.Sign(c.config.Signer)
 	unit, err := c.graph.Add(draft)
 	if err != nil {
-		c.halt(fmt.Sprintf("own unit at sequence %d is not valid: %v", draft.Header.Sequence, err))
+		c.haltCore(fmt.Sprintf("own unit at sequence %d is not valid: %v", draft.Header.Sequence, err))
 		return nil
 	}
 	c.noteAccepted(unit)

@@ -44,7 +44,7 @@ type AccountsSummary struct {
 	SHA256 chain.Hash `json:"sha256"`
 }
 
-func (s AccountsSummary) validate() error {
+func (s AccountsSummary) validateFields() error {
 	if s.Count == 0 || s.Count > MaxAccounts {
 		return fmt.Errorf("accounts.count is %d, expected 1 to %d", s.Count, MaxAccounts)
 	}

@@ -109,7 +109,7 @@ func (d *Document) BuildNetwork() (*chain.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := d.Accounts.validate(); err != nil {
+	if err := d.Accounts.validateFields(); err != nil {
 		return nil, err
 	}
 	chainID, err := d.computeChainID()
@@ -155,7 +155,7 @@ func buildValidatorSet(validators []Validator) (*chain.ValidatorSet, error) {
 	}
 	indexByName := make(map[string]int, len(validators))
 	for index, validator := range validators {
-		if err := validator.validate(); err != nil {
+		if err := validator.validateFields(); err != nil {
 			return nil, fmt.Errorf("validator %d: %w", index, err)
 		}
 		foldedName := strings.ToLower(validator.Name)
@@ -167,7 +167,7 @@ func buildValidatorSet(validators []Validator) (*chain.ValidatorSet, error) {
 	return set, nil
 }
 
-func (v Validator) validate() error {
+func (v Validator) validateFields() error {
 	if err := ValidateName(v.Name); err != nil {
 		return fmt.Errorf("name: %w", err)
 	}

@@ -26,7 +26,7 @@ func SignRegistration(key *keys.PrivateKey, chainName string, validator Validato
 	validator.Key = key.GetPublicKey()
 	registration := &Registration{FormatVersion: FormatVersion, ChainName: chainName, Validator: validator}
 	registration.Signature = key.Sign(registration.buildSigningMessage())
-	return registration, registration.verify()
+	return registration, registration.verifyRegistration()
 }
 
 // ParseRegistration decodes a registration and checks its fields and signature.
@@ -35,7 +35,7 @@ func ParseRegistration(encoded []byte) (*Registration, error) {
 	if err := decodeVersionedJSON(encoded, &registration); err != nil {
 		return nil, err
 	}
-	return &registration, registration.verify()
+	return &registration, registration.verifyRegistration()
 }
 
 // LoadRegistrations returns the validators that the files at paths register for chainName, in that order.
@@ -69,11 +69,11 @@ func (r *Registration) buildSigningMessage() []byte {
 	return chain.BuildSigningMessage(chain.DomainRegistration, chain.HashParts(chain.DomainRegistration, content))
 }
 
-func (r *Registration) verify() error {
+func (r *Registration) verifyRegistration() error {
 	if err := ValidateName(r.ChainName); err != nil {
 		return fmt.Errorf("chain_name: %w", err)
 	}
-	if err := r.Validator.validate(); err != nil {
+	if err := r.Validator.validateFields(); err != nil {
 		return err
 	}
 	check := chain.SignatureCheck{Key: &r.Validator.Key, Message: r.buildSigningMessage(), Signature: &r.Signature}

@@ -19,7 +19,7 @@ func (l *Ledger) mapBase(m *manifest, recordFileName string, previous *baseState
 	base := &baseState{manifest: m}
 	defer func() {
 		if err != nil {
-			base.release(previous)
+			base.releaseMappings(previous)
 		}
 	}()
 	if base.addresses, err = l.directory.mapFile(addressFileName, m.getAddressBytes()); err != nil {
@@ -40,15 +40,15 @@ func (l *Ledger) mapBase(m *manifest, recordFileName string, previous *baseState
 	return base, nil
 }
 
-// release unmaps what b does not share with survivor. Either may be nil.
-func (b *baseState) release(survivor *baseState) {
+// releaseMappings unmaps what b does not share with survivor. Either may be nil.
+func (b *baseState) releaseMappings(survivor *baseState) {
 	if b == nil {
 		return
 	}
-	unmap(b.addresses)
-	unmap(b.records)
+	releaseMapping(b.addresses)
+	releaseMapping(b.records)
 	if b.index != nil && (survivor == nil || survivor.index != b.index) {
-		unmap(b.index.mapping)
+		releaseMapping(b.index.mapping)
 	}
 }
 
@@ -76,7 +76,7 @@ func (l *Ledger) publishBase(stateFile *file, m *manifest, previous *baseState) 
 		err = l.catalog.addState(m)
 	}
 	if err != nil {
-		base.release(previous)
+		base.releaseMappings(previous)
 		return nil, fmt.Errorf("publish the state at height %d: %w", m.commit.Height, err)
 	}
 	return base, nil
@@ -94,7 +94,7 @@ func openStateFiles(directory *directory, recordFileName string) (stateFiles, er
 	}
 	records, err := directory.openFile(recordFileName)
 	if err != nil {
-		addresses.close()
+		addresses.closeFile()
 		return stateFiles{}, err
 	}
 	return stateFiles{addresses: addresses, records: records}, nil
@@ -107,7 +107,7 @@ func (f stateFiles) selectFile(location chunkRange) *file {
 	return f.records
 }
 
-func (f stateFiles) close() {
-	f.addresses.close()
-	f.records.close()
+func (f stateFiles) closeFiles() {
+	f.addresses.closeFile()
+	f.records.closeFile()
 }

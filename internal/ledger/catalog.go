@@ -178,7 +178,7 @@ func (l *Ledger) ReadSnapshotManifest(height chain.Height) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m.encode(), nil
+	return m.encodeManifest(), nil
 }
 
 // ReadSnapshotChunk returns one chunk of the snapshot at height. An index out of

@@ -123,7 +123,7 @@ func (d *directory) mapScratchFile(size int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer scratch.close()
+	defer scratch.closeFile()
 	if err := d.removeFile(scratchFileName); err != nil {
 		return nil, err
 	}
@@ -144,8 +144,8 @@ func mapHandle(handle *os.File, size, protection int) ([]byte, error) {
 	return mapping, nil
 }
 
-// unmap releases a mapping, which may be nil. munmap fails only for a range that is not a mapping.
-func unmap(mapping []byte) {
+// releaseMapping releases a mapping, which may be nil. munmap fails only for a range that is not a mapping.
+func releaseMapping(mapping []byte) {
 	if mapping == nil {
 		return
 	}
@@ -181,11 +181,11 @@ func (f *file) writeAt(content []byte, offset int64) error {
 	})
 }
 
-func (f *file) truncate(size int64) error {
+func (f *file) truncateFile(size int64) error {
 	return f.hook(operationTruncate, f.name, func() error { return f.handle.Truncate(size) })
 }
 
-func (f *file) sync() error { return f.hook(operationSync, f.name, f.handle.Sync) }
+func (f *file) syncFile() error { return f.hook(operationSync, f.name, f.handle.Sync) }
 
-// close ignores errors, because everything that must be durable has passed sync.
-func (f *file) close() { _ = f.handle.Close() }
+// closeFile ignores errors, because everything that must be durable has passed sync.
+func (f *file) closeFile() { _ = f.handle.Close() }

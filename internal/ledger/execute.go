@@ -90,7 +90,7 @@ func (l *Ledger) commitSnapshot(commit *chain.Commit) error {
 	if err != nil {
 		return fmt.Errorf("%w: %s is missing; remove the directory %s to rebuild the ledger", ErrCorrupt, getStateFileName(height), l.directory.path)
 	}
-	commit.SnapshotHeight, commit.SnapshotRoot = height, hashManifest(m.encode())
+	commit.SnapshotHeight, commit.SnapshotRoot = height, hashManifest(m.encodeManifest())
 	return nil
 }
 

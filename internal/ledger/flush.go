@@ -173,7 +173,7 @@ func (l *Ledger) runFlush(f *flush) error {
 	if err != nil {
 		return err
 	}
-	defer files.close()
+	defer files.closeFiles()
 	if err := l.writeChunks(f, previous, files); err != nil {
 		return err
 	}
@@ -189,7 +189,7 @@ func (l *Ledger) runFlush(f *flush) error {
 	l.tableLock.Lock()
 	l.table.base, l.table.overlays = base, slices.Delete(l.table.overlays, 0, 1)
 	l.tableLock.Unlock()
-	previous.release(base)
+	previous.releaseMappings(base)
 	l.flushCount.Add(1)
 	return nil
 }
@@ -219,7 +219,7 @@ func (l *Ledger) writeChunks(f *flush, previous *baseState, files stateFiles) er
 			if err := destination.writeAt(content, offset); err != nil {
 				return err
 			}
-			if err := destination.sync(); err != nil {
+			if err := destination.syncFile(); err != nil {
 				return err
 			}
 			l.flushedBytes.Add(int64(len(content)))

@@ -26,12 +26,12 @@ func (l *Ledger) createGenesisBase() (*baseState, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer files.close()
+	defer files.closeFiles()
 	if err := l.writeGenesisAccounts(files, m); err != nil {
 		return nil, err
 	}
 	// The address file must be durable, with its directory entry, before a state file refers to it.
-	if err := errors.Join(files.addresses.sync(), l.directory.syncEntries()); err != nil {
+	if err := errors.Join(files.addresses.syncFile(), l.directory.syncEntries()); err != nil {
 		return nil, err
 	}
 	return l.publishBase(files.records, m, nil)
@@ -53,7 +53,7 @@ func (l *Ledger) writeGenesisAccounts(files stateFiles, m *manifest) error {
 		}
 		supply += account.Balance
 		var encoded [recordSize]byte
-		record{balance: account.Balance}.encode(encoded[:])
+		record{balance: account.Balance}.encodeRecord(encoded[:])
 		isLast := count == l.config.GenesisCount
 		if err := errors.Join(addresses.appendItem(account.Address[:], isLast), records.appendItem(encoded[:], isLast)); err != nil {
 			return err

@@ -58,9 +58,9 @@ func (x *addressIndex) hashAddress(address *chain.PublicKey) (position uint64, t
 	return position, (1 + uint32(uint16(hash))%tagCount) << slotIndexBits
 }
 
-// probe returns the index of address among addresses, or NoAccount with the
+// probeSlots returns the index of address among addresses, or NoAccount with the
 // empty slot and the tag for inserting it. It skips the accounts beyond addresses.
-func (x *addressIndex) probe(addresses []byte, address *chain.PublicKey) (index AccountIndex, emptySlot *uint32, tag uint32) {
+func (x *addressIndex) probeSlots(addresses []byte, address *chain.PublicKey) (index AccountIndex, emptySlot *uint32, tag uint32) {
 	position, tag := x.hashAddress(address)
 	for {
 		slot := atomic.LoadUint32(&x.slots[position])
@@ -78,7 +78,7 @@ func (x *addressIndex) probe(addresses []byte, address *chain.PublicKey) (index 
 }
 
 func (x *addressIndex) findAddress(addresses []byte, address *chain.PublicKey) AccountIndex {
-	index, _, _ := x.probe(addresses, address)
+	index, _, _ := x.probeSlots(addresses, address)
 	return index
 }
 
@@ -86,7 +86,7 @@ func (x *addressIndex) findAddress(addresses []byte, address *chain.PublicKey) A
 func (x *addressIndex) insertAddresses(addresses []byte, first AccountIndex) error {
 	for index := first; int(index)*addressSize < len(addresses); index++ {
 		address := getAddressAt(addresses, index)
-		existing, emptySlot, tag := x.probe(addresses, address)
+		existing, emptySlot, tag := x.probeSlots(addresses, address)
 		if existing != NoAccount {
 			return &genesis.DuplicateAccountError{Address: *address}
 		}

@@ -135,7 +135,7 @@ func (l *Ledger) recoverBase() (base *baseState, err error) {
 		return nil, err
 	}
 	if err := l.catalog.addState(base.manifest); err != nil {
-		base.release(nil)
+		base.releaseMappings(nil)
 		return nil, err
 	}
 	return base, nil
@@ -149,7 +149,7 @@ func (l *Ledger) resetState(base *baseState) {
 	l.lastCommit.Store(&base.manifest.commit)
 	l.tableLock.Unlock()
 	l.checkpointSnapshotHeight = base.manifest.checkpointSnapshotHeight
-	previous.release(base)
+	previous.releaseMappings(base)
 }
 
 // Close abandons the flushes in progress and unmaps the files. It writes
@@ -165,7 +165,7 @@ func (l *Ledger) Close() error {
 	l.flushes, l.failure = nil, ErrClosed
 	l.tableLock.Lock()
 	defer l.tableLock.Unlock()
-	l.table.base.release(nil)
+	l.table.base.releaseMappings(nil)
 	l.table = accountTable{}
 	return flushError
 }

@@ -81,7 +81,7 @@ func (m *manifest) getFullAddressHashes() []chain.Hash {
 	return m.chunkHashes[:m.getAddressBytes()/m.chunkSize]
 }
 
-func (m *manifest) encode() []byte {
+func (m *manifest) encodeManifest() []byte {
 	encoded := make([]byte, 0, manifestHeaderSize+len(m.chunkHashes)*hashSize+trailerSize)
 	encoded = m.commit.Append(append(append(encoded, manifestVersion), m.chainID[:]...))
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(m.accountCount))
@@ -127,16 +127,16 @@ func decodeManifest(encoded []byte, root, chainID chain.Hash, height chain.Heigh
 
 // finishStateFile writes the manifest after the records in stateFile and syncs it.
 func finishStateFile(stateFile *file, m *manifest) error {
-	encoded := m.encode()
+	encoded := m.encodeManifest()
 	root, size := hashManifest(encoded), len(encoded)
 	encoded = binary.BigEndian.AppendUint32(append(encoded, root[:]...), uint32(size))
 	if err := stateFile.writeAt(encoded, int64(m.getRecordBytes())); err != nil {
 		return err
 	}
-	if err := stateFile.truncate(m.getStateFileSize()); err != nil {
+	if err := stateFile.truncateFile(m.getStateFileSize()); err != nil {
 		return err
 	}
-	return stateFile.sync()
+	return stateFile.syncFile()
 }
 
 // readManifest reads the manifest of the state file at height.

@@ -24,7 +24,7 @@ func decodeRecord(encoded []byte) record {
 	return record{balance: binary.BigEndian.Uint64(encoded), nonce: binary.BigEndian.Uint64(encoded[8:])}
 }
 
-func (r record) encode(destination []byte) {
+func (r record) encodeRecord(destination []byte) {
 	binary.BigEndian.PutUint64(destination, r.balance)
 	binary.BigEndian.PutUint64(destination[8:], r.nonce)
 }
@@ -70,8 +70,8 @@ func (m *recordMap) getFirstPosition(index AccountIndex, slotCount int) int {
 	return int(position)
 }
 
-// probe returns the slot of index, or the empty slot for inserting it. slots must not be full.
-func (m *recordMap) probe(slots []recordSlot, index AccountIndex) *recordSlot {
+// probeSlots returns the slot of index, or the empty slot for inserting it. slots must not be full.
+func (m *recordMap) probeSlots(slots []recordSlot, index AccountIndex) *recordSlot {
 	for position := m.getFirstPosition(index, len(slots)); ; {
 		if slot := &slots[position]; slot.key == index+1 || slot.key == 0 {
 			return slot
@@ -103,7 +103,7 @@ func (m *recordMap) getRecord(index AccountIndex) (record, bool) {
 	if len(slots) == 0 {
 		return record{}, false
 	}
-	slot := m.probe(slots, index)
+	slot := m.probeSlots(slots, index)
 	return decodeRecord(slot.encoded[:]), slot.key != 0
 }
 
@@ -115,20 +115,20 @@ func (m *recordMap) setRecord(index AccountIndex, value record) {
 	if 4*partition.count >= 3*len(partition.slots) {
 		m.growPartition(partition)
 	}
-	slot := m.probe(partition.slots, index)
+	slot := m.probeSlots(partition.slots, index)
 	if slot.key == 0 {
 		slot.key = index + 1
 		partition.count++
 		m.count++
 	}
-	value.encode(slot.encoded[:])
+	value.encodeRecord(slot.encoded[:])
 }
 
 func (m *recordMap) growPartition(partition *recordPartition) {
 	slots := make([]recordSlot, max(2*len(partition.slots), minPartitionSlots+rand.IntN(minPartitionSlots)))
 	for _, moved := range partition.slots {
 		if moved.key != 0 {
-			*m.probe(slots, moved.key-1) = moved
+			*m.probeSlots(slots, moved.key-1) = moved
 		}
 	}
 	partition.slots = slots

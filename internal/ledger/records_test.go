@@ -87,7 +87,7 @@ func TestChosenAddressesDoNotLengthenProbes(t *testing.T) {
 			}
 			longestRun = max(longestRun, runLength)
 		}
-		unmap(index.mapping)
+		releaseMapping(index.mapping)
 		if longestRun > 200 {
 			t.Errorf("addresses that differ only at offset %d fill %d consecutive slots", offset, longestRun)
 		}

@@ -152,7 +152,7 @@ func (r *restorer) WriteChunk(index int, chunk []byte) error {
 	}
 	r.isMissing[index] = false
 	if r.writeCount++; r.writeCount%restoreSyncInterval == 0 {
-		return errors.Join(r.files.addresses.sync(), r.files.records.sync())
+		return errors.Join(r.files.addresses.syncFile(), r.files.records.syncFile())
 	}
 	return nil
 }
@@ -169,7 +169,7 @@ func (r *restorer) Finish() error {
 		return err
 	}
 	l := r.ledger
-	if l.failure = r.files.addresses.sync(); l.failure != nil {
+	if l.failure = r.files.addresses.syncFile(); l.failure != nil {
 		return l.failure
 	}
 	// No flush is in progress, so this goroutine is the only one that replaces the base.
@@ -184,6 +184,6 @@ func (r *restorer) Finish() error {
 func (r *restorer) Abort() {
 	if !r.isReleased {
 		r.isReleased = true
-		r.files.close()
+		r.files.closeFiles()
 	}
 }

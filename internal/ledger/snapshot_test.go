@@ -174,8 +174,8 @@ func FuzzDecodeManifest(f *testing.F) {
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		m, err := decodeManifest(encoded, hashManifest(encoded), l.config.Network.ChainID, 8, l.limits.chunkSize)
-		if err == nil && !slices.Equal(m.encode(), encoded) {
-			t.Fatalf("manifest %x encodes as %x", encoded, m.encode())
+		if err == nil && !slices.Equal(m.encodeManifest(), encoded) {
+			t.Fatalf("manifest %x encodes as %x", encoded, m.encodeManifest())
 		}
 	})
 }

@@ -54,10 +54,10 @@ type Submission struct {
 // for each. Every check that can refuse a transfer runs before its signature
 // check. It is safe for concurrent use.
 func (p *Pool) Admit(submission Submission) []Decision {
-	return p.admit(&submission, p.config.Budget.Run)
+	return p.admitSubmission(&submission, p.config.Budget.Run)
 }
 
-func (p *Pool) admit(submission *Submission, runCharged func(connectionID uint64, itemCount int, work func()) bool) []Decision {
+func (p *Pool) admitSubmission(submission *Submission, runCharged func(connectionID uint64, itemCount int, work func()) bool) []Decision {
 	decisions := make([]Decision, len(submission.Transfers))
 	for start := 0; start < len(decisions); start += admissionChunkSize {
 		end := min(start+admissionChunkSize, len(decisions))
@@ -131,7 +131,7 @@ func (a *admission) decideAll() (undecidedCount int) {
 		if decision.Verdict != verdictUndecided {
 			continue
 		}
-		switch decision.Verdict, decision.Reason = a.decide(&a.transfers[index], decision); {
+		switch decision.Verdict, decision.Reason = a.decideAdmission(&a.transfers[index], decision); {
 		case decision.Verdict == verdictUndecided:
 			undecidedCount++
 		case decision.Verdict == VerdictQueued && a.OnQueued != nil:
@@ -140,14 +140,14 @@ func (a *admission) decideAll() (undecidedCount int) {
 			decision.Verdict = VerdictRefusedAfterExpiry
 		}
 	}
-	if pool.unlock() && pool.config.OnPending != nil {
+	if pool.unlockAndPublishCount() && pool.config.OnPending != nil {
 		pool.config.OnPending()
 	}
 	return undecidedCount
 }
 
-// decide requires the pool's lock.
-func (a *admission) decide(offered *transfer.Transfer, decision *Decision) (Verdict, api.Reason) {
+// decideAdmission requires the pool's lock.
+func (a *admission) decideAdmission(offered *transfer.Transfer, decision *Decision) (Verdict, api.Reason) {
 	account := &decision.Account
 	if _, isQueued := a.pool.ids[decision.ID]; isQueued {
 		return VerdictQueued, ""

@@ -25,7 +25,7 @@ func TestRefusalsNeedNoSignatureCheck(t *testing.T) {
 		api.ReasonNonceTooHigh:    pooltest.NewTransfer(1, 0, 1, NonceWindow),
 		api.ReasonNonceConflict:   pooltest.NewTransfer(1, 0, 6, 0),
 	} {
-		checkRefused(t, c.submit(0, 1, refused)[0], reason)
+		checkRefused(t, c.submitTransfers(0, 1, refused)[0], reason)
 	}
 	decisions := c.pools[0].Admit(Submission{
 		Transfers: []transfer.Transfer{queued, pooltest.NewTransfer(2, 0, 1, 0), pooltest.NewTransfer(3, 0, 1, 0)}, RefusalReason: api.ReasonNoQuorum,
@@ -60,16 +60,16 @@ func TestOneSubmissionWithForgeriesDuplicatesAndConflicts(t *testing.T) {
 
 func TestFloodLeavesCapacityForOthers(t *testing.T) {
 	for name, flood := range map[string]func(c *cluster) []Decision{
-		"one connection": func(c *cluster) []Decision { return c.submit(0, 1, pooltest.NewFirstTransfers(10, 2000)...) },
+		"one connection": func(c *cluster) []Decision { return c.submitTransfers(0, 1, pooltest.NewFirstTransfers(10, 2000)...) },
 		"one sender": func(c *cluster) (decisions []Decision) {
 			for nonce := range uint64(2000) {
-				decisions = append(decisions, c.submit(0, 10+nonce, pooltest.NewTransfer(10, 0, 1, nonce))...)
+				decisions = append(decisions, c.submitTransfers(0, 10+nonce, pooltest.NewTransfer(10, 0, 1, nonce))...)
 			}
 			return decisions
 		},
 		"nonce gaps": func(c *cluster) (decisions []Decision) {
 			for sender := 10; sender < 2010; sender++ {
-				decisions = append(decisions, c.submit(0, uint64(sender), pooltest.NewTransfer(sender, 0, 1, 5))...)
+				decisions = append(decisions, c.submitTransfers(0, uint64(sender), pooltest.NewTransfer(sender, 0, 1, 5))...)
 			}
 			return decisions
 		},
@@ -83,7 +83,7 @@ func TestFloodLeavesCapacityForOthers(t *testing.T) {
 			if checkCount, queuedCount := c.verifier.CheckCount.Load(), countQueued(decisions); checkCount != int64(queuedCount) {
 				t.Errorf("%d signatures were checked for %d queued transfers", checkCount, queuedCount)
 			}
-			if count := countQueued(c.submit(0, 2, pooltest.NewSequence(1, 0, 50)...)); count != 50 {
+			if count := countQueued(c.submitTransfers(0, 2, pooltest.NewSequence(1, 0, 50)...)); count != 50 {
 				t.Errorf("another client had %d transfers queued, expected 50", count)
 			}
 		})
@@ -105,7 +105,7 @@ func TestBlockExecutedDuringSignatureCheck(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
 	transfers := pooltest.NewSequence(1, 0, 2)
 	c.pools[0].config.Verifier = hookVerifier{c.verifier, func() { c.executeBlock(pooltest.BuildPayload(t, c.ledger, transfers[0])) }}
-	decisions := c.submit(0, 1, transfers...)
+	decisions := c.submitTransfers(0, 1, transfers...)
 	if decisions[0].Verdict != VerdictConsumed || decisions[0].Account.Height != 1 || decisions[1].Verdict != VerdictQueued {
 		t.Fatalf("decisions are %+v, expected consumed at height 1 and queued", decisions)
 	}
@@ -157,8 +157,8 @@ func TestBudgetLimitsAFloodAndServesOthers(t *testing.T) {
 
 func TestExhaustedBudgetRefusesBeforeSignatureChecks(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
-	c.pools[0].config.Budget.charge(1, time.Hour)
-	checkRefused(t, c.submit(0, 1, pooltest.NewTransfer(1, 0, 1, 0))[0], api.ReasonOverloaded)
+	c.pools[0].config.Budget.chargeConnection(1, time.Hour)
+	checkRefused(t, c.submitTransfers(0, 1, pooltest.NewTransfer(1, 0, 1, 0))[0], api.ReasonOverloaded)
 	if count := c.verifier.CheckCount.Load(); count != 0 {
 		t.Errorf("%d signatures were checked, expected 0", count)
 	}

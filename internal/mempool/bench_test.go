@@ -54,7 +54,7 @@ func BenchmarkLeader(b *testing.B) {
 		}
 		b.StartTimer()
 		for peer, encoded := range batches {
-			c.forward(0, peer, encoded)
+			c.forwardBatch(0, peer, encoded)
 		}
 		if payload, _ := c.pools[0].BuildPayload(c.unexecuted); len(payload.(*ledger.Payload).GetEntries()) != benchmarkBlockSize {
 			b.Fatal("the payload is incomplete")
@@ -66,10 +66,10 @@ func BenchmarkLeader(b *testing.B) {
 // BenchmarkRefusal times the overloaded answer of a full pool.
 func BenchmarkRefusal(b *testing.B) {
 	c := newCluster(b, pooltest.NewNetwork(b, 4), 100_000)
-	c.submit(0, 1, pooltest.NewFirstTransfers(benchmarkBlockSize, 50_000)...)
+	c.submitTransfers(0, 1, pooltest.NewFirstTransfers(benchmarkBlockSize, 50_000)...)
 	transfers := pooltest.NewFirstTransfers(0, benchmarkBlockSize)
 	for b.Loop() {
-		if countQueued(c.submit(0, 1, transfers...)) != 0 {
+		if countQueued(c.submitTransfers(0, 1, transfers...)) != 0 {
 			b.Fatal("the pool is not full")
 		}
 	}

@@ -55,7 +55,7 @@ func NewBudget(getTime func() time.Time) *Budget {
 // charges its duration. It returns false without running work if the budget or
 // the connection's share of it is used up.
 func (b *Budget) Run(connectionID uint64, itemCount int, work func()) bool {
-	if !b.charge(connectionID, 0) {
+	if !b.chargeConnection(connectionID, 0) {
 		return false
 	}
 	b.slots <- struct{}{}
@@ -65,17 +65,17 @@ func (b *Budget) Run(connectionID uint64, itemCount int, work func()) bool {
 
 // runWithoutSlot is Run for the loop, which must not wait for a client's goroutine.
 func (b *Budget) runWithoutSlot(connectionID uint64, itemCount int, work func()) bool {
-	if !b.charge(connectionID, 0) {
+	if !b.chargeConnection(connectionID, 0) {
 		return false
 	}
 	start := b.getTime()
 	work()
-	b.charge(connectionID, min(b.getTime().Sub(start), time.Duration(itemCount)*maxItemCost, burstWindow/2))
+	b.chargeConnection(connectionID, min(b.getTime().Sub(start), time.Duration(itemCount)*maxItemCost, burstWindow/2))
 	return true
 }
 
-// charge spends cost and reports whether the connection may spend more.
-func (b *Budget) charge(connectionID uint64, cost time.Duration) bool {
+// chargeConnection spends cost and reports whether the connection may spend more.
+func (b *Budget) chargeConnection(connectionID uint64, cost time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := b.getTime()

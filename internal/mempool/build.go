@@ -213,12 +213,12 @@ func (a *blockAssembly) verifySelection() bool {
 		for index := range offering.candidates {
 			selected := &offering.candidates[index]
 			if selected.isSelected && !selected.isVerified && !offering.isInvalid {
-				batch.add(offering, selected, a.candidateCount)
+				batch.addCandidate(offering, selected, a.candidateCount)
 			}
 			selected.isSelected = false
 		}
 	}
-	batch.verify()
+	batch.verifySignatures()
 	return !batch.hasFailed
 }
 
@@ -235,8 +235,8 @@ type signatureBatch struct {
 	groupSources []*source
 }
 
-// add marks selected as verified at once: if its check fails, its source is never visited again.
-func (b *signatureBatch) add(offering *source, selected *candidate, maxCount int) {
+// addCandidate marks selected as verified at once: if its check fails, its source is never visited again.
+func (b *signatureBatch) addCandidate(offering *source, selected *candidate, maxCount int) {
 	if size := min(b.limit, maxCount); len(b.messages) < size {
 		b.checks, b.messages = make([]chain.SignatureCheck, 0, size), make([]transfer.SigningMessage, size)
 	}
@@ -248,11 +248,11 @@ func (b *signatureBatch) add(offering *source, selected *candidate, maxCount int
 	*group = (*group)[:len(*group)+1]
 	selected.isVerified = true
 	if len(b.checks) == b.limit {
-		b.verify()
+		b.verifySignatures()
 	}
 }
 
-func (b *signatureBatch) verify() {
+func (b *signatureBatch) verifySignatures() {
 	if len(b.checks) == 0 {
 		return
 	}

@@ -45,7 +45,7 @@ func TestOnlySelectedTransfersAreVerified(t *testing.T) {
 	// Execution will take nonces 0 and 1 from this block and drop the others.
 	c.appendBlock(pooltest.BuildPayload(t, c.ledger, sequence[2], sequence[0], sequence[0], sequence[3], sequence[1]))
 	for peer := 1; peer < 8; peer++ {
-		c.forward(0, peer, encodeTransfers(append(sequence[:6:6], sequence[9], pooltest.NewTransfer(99, 0, 1, 0))...))
+		c.forwardBatch(0, peer, encodeTransfers(append(sequence[:6:6], sequence[9], pooltest.NewTransfer(99, 0, 1, 0))...))
 	}
 	if payload, _ := c.buildPayload(0); !slices.Equal(listTransfers(payload), sequence[2:6]) {
 		t.Errorf("the block has %v, expected nonces 2 to 5", listTransfers(payload))
@@ -59,14 +59,14 @@ func TestForgeryDoesNotDisplaceTheRealTransfer(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
 	sequence := pooltest.NewSequence(1, 0, 3)
 	forged := encodeTransfers(pooltest.Forge(sequence[0]))
-	c.forward(0, 1, forged)
-	c.forward(0, 2, encodeTransfers(sequence...))
+	c.forwardBatch(0, 1, forged)
+	c.forwardBatch(0, 2, encodeTransfers(sequence...))
 	payload, invalid := c.buildPayload(0)
 	if !slices.Equal(listTransfers(payload), sequence) || !slices.Equal(invalid, []transport.PeerID{1}) {
 		t.Fatalf("the block has %d transfers and the invalid forwarders are %v, expected 3 and [1]", len(payload.GetEntries()), invalid)
 	}
 	for turn := range suspensionTurns + 1 {
-		c.forward(0, 1, forged)
+		c.forwardBatch(0, 1, forged)
 		if _, invalid := c.buildPayload(0); (len(invalid) > 0) != (turn == suspensionTurns) {
 			t.Fatalf("turn %d after the forgery reported %v", turn, invalid)
 		}
@@ -78,7 +78,7 @@ func TestHostileBatchesHaveBoundedCost(t *testing.T) {
 	for _, sharesSenders := range []bool{false, true} {
 		c := newCluster(t, pooltest.NewNetwork(t, honestCount+hostileCount), 1000)
 		for peer := range honestCount {
-			c.forward(0, peer, encodeTransfers(pooltest.NewSequence(peer, 0, 2)...))
+			c.forwardBatch(0, peer, encodeTransfers(pooltest.NewSequence(peer, 0, 2)...))
 		}
 		for peer := honestCount; peer < honestCount+hostileCount; peer++ {
 			batch := pooltest.NewSequence(peer, 0, batchSize)
@@ -88,7 +88,7 @@ func TestHostileBatchesHaveBoundedCost(t *testing.T) {
 			for index := range batch {
 				batch[index] = pooltest.Forge(batch[index])
 			}
-			c.forward(0, peer, encodeTransfers(batch...))
+			c.forwardBatch(0, peer, encodeTransfers(batch...))
 		}
 		payload, invalid := c.buildPayload(0)
 		if len(payload.GetEntries()) != 2*honestCount || len(invalid) == 0 || slices.Min(invalid) < honestCount {
@@ -105,7 +105,7 @@ func TestBlockSpaceIsSharedAmongForwardersAndSenders(t *testing.T) {
 	network := pooltest.NewNetwork(t, 4)
 	network.Parameters.MaxPayloadBytes = 100 * typicalEntryBytes
 	c := newCluster(t, network, 10)
-	c.forward(1, 2, encodeTransfers(pooltest.NewSequence(1, 0, 5000)...))
+	c.forwardBatch(1, 2, encodeTransfers(pooltest.NewSequence(1, 0, 5000)...))
 	c.submitQueued(3, pooltest.NewSequence(2, 0, 200)...)
 	c.submitQueued(3, pooltest.NewSequence(3, 0, 100)...)
 	c.submitQueued(0, pooltest.NewSequence(4, 0, 5)...)
@@ -126,8 +126,8 @@ func TestBlockSpaceIsSharedAmongForwardersAndSenders(t *testing.T) {
 
 func TestBatchIsReplacedAndExpires(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
-	c.forward(0, 1, encodeTransfers(pooltest.NewSequence(1, 0, 5)...))
-	c.forward(0, 1, encodeTransfers(pooltest.NewSequence(2, 0, 2)...))
+	c.forwardBatch(0, 1, encodeTransfers(pooltest.NewSequence(1, 0, 5)...))
+	c.forwardBatch(0, 1, encodeTransfers(pooltest.NewSequence(2, 0, 2)...))
 	for range BatchLifetimeBlocks {
 		if count := c.pools[0].GetStats().InboxCount; count != 2 || !c.pools[0].HasPending() {
 			t.Fatalf("the inbox holds %d transfers, expected 2", count)
@@ -139,7 +139,7 @@ func TestBatchIsReplacedAndExpires(t *testing.T) {
 
 func TestObserverBatchIsASubmission(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
-	c.forward(0, 4, encodeTransfers(pooltest.NewSequence(1, 0, 3)...))
+	c.forwardBatch(0, 4, encodeTransfers(pooltest.NewSequence(1, 0, 3)...))
 	if err := c.pools[0].HandleForward(5, encodeTransfers(pooltest.Forge(pooltest.NewTransfer(2, 0, 1, 0)))); !errors.Is(err, chain.ErrInvalid) {
 		t.Errorf("a forged batch gave the error %v, expected %v", err, chain.ErrInvalid)
 	}
@@ -188,7 +188,7 @@ func TestFloodingForwardersLeaveTheReservedShare(t *testing.T) {
 		if peer < flooderCount {
 			count = maxBatchCount
 		}
-		c.forward(0, peer, encodeTransfers(pooltest.NewSequence(peer, 0, count)...))
+		c.forwardBatch(0, peer, encodeTransfers(pooltest.NewSequence(peer, 0, count)...))
 	}
 	payload, _ := c.buildPayload(0)
 	countBySender := map[chain.PublicKey]int{}

@@ -69,7 +69,7 @@ func (m burstModel) runBurst(tb testing.TB) (result burstResult) {
 	var resends []resend
 	arrivalByID, arrivedCount, largestBlock := map[chain.Hash]time.Duration{}, 0, 0
 	submitTransfer := func(offered transfer.Transfer, at time.Duration) chain.Hash {
-		decision := c.submit((int(offered.Sender[0])<<8+int(offered.Sender[1]))%m.validatorCount, 1, offered)[0]
+		decision := c.submitTransfers((int(offered.Sender[0])<<8+int(offered.Sender[1]))%m.validatorCount, 1, offered)[0]
 		if decision.Verdict != VerdictQueued {
 			resends = append(resends, resend{offered, at + 500*time.Millisecond})
 			result.refusalCount++

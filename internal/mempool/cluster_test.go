@@ -44,13 +44,13 @@ func newCluster(tb testing.TB, network *chain.Network, accountCount int) *cluste
 	return c
 }
 
-func (c *cluster) submit(node int, connectionID uint64, transfers ...transfer.Transfer) []Decision {
+func (c *cluster) submitTransfers(node int, connectionID uint64, transfers ...transfer.Transfer) []Decision {
 	return c.pools[node].Admit(Submission{Transfers: transfers, ConnectionID: connectionID})
 }
 
 func (c *cluster) submitQueued(node int, transfers ...transfer.Transfer) {
 	c.tb.Helper()
-	if count := countQueued(c.submit(node, 1, transfers...)); count != len(transfers) {
+	if count := countQueued(c.submitTransfers(node, 1, transfers...)); count != len(transfers) {
 		c.tb.Fatalf("node %d queued %d transfers, expected %d", node, count, len(transfers))
 	}
 }
@@ -79,7 +79,7 @@ func encodeTransfers(transfers ...transfer.Transfer) []byte {
 	return encodeBatch(entries)
 }
 
-func (c *cluster) forward(leader, peer int, encoded []byte) {
+func (c *cluster) forwardBatch(leader, peer int, encoded []byte) {
 	c.tb.Helper()
 	if err := c.pools[leader].HandleForward(transport.PeerID(peer), encoded); err != nil {
 		c.tb.Fatal(err)
@@ -111,7 +111,7 @@ func (c *cluster) proposeHonestly() *ledger.Payload {
 		}
 		if encoded := pool.CollectForward(c.unexecuted); encoded != nil {
 			c.forwardedCount += len(encoded) / transfer.Size
-			c.forward(leader, node, encoded)
+			c.forwardBatch(leader, node, encoded)
 		}
 	}
 	payload, invalid := c.buildPayload(leader)

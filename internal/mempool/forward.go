@@ -69,7 +69,7 @@ func (p *Pool) NoteLeaderTimeout() {
 // Early transfers take the part of the limit that is left, and at least half of it.
 func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool) []*entry {
 	p.mutex.Lock()
-	defer p.unlock()
+	defer p.unlockAndPublishCount()
 	p.congestion.updateLimits(unexecuted)
 	p.refreshQueues(unexecuted)
 	var readyRuns, earlyRuns [][]*entry

@@ -40,7 +40,7 @@ type forwarder struct {
 	resumeTurn uint64
 }
 
-func (i *inbox) initialize(validatorCount, capacity int) {
+func (i *inbox) initializeInbox(validatorCount, capacity int) {
 	i.forwarders, i.capacity = make([]forwarder, validatorCount), int64(capacity)
 }
 
@@ -49,9 +49,9 @@ func (i *inbox) replaceBatch(source *forwarder, batch []transfer.Transfer) {
 	source.batch = batch
 }
 
-// store halves the longest batch while the inbox is over its capacity, so a
+// storeBatch halves the longest batch while the inbox is over its capacity, so a
 // forwarder can displace only those that sent more than it keeps.
-func (i *inbox) store(source *forwarder, batch []transfer.Transfer, height chain.Height) {
+func (i *inbox) storeBatch(source *forwarder, batch []transfer.Transfer, height chain.Height) {
 	source.receivedHeight = height
 	i.replaceBatch(source, batch)
 	for i.count.Load() > i.capacity {
@@ -65,7 +65,7 @@ func (i *inbox) store(source *forwarder, batch []transfer.Transfer, height chain
 	}
 }
 
-func (i *inbox) expire(height chain.Height) {
+func (i *inbox) expireBatches(height chain.Height) {
 	for index := 0; index < len(i.forwarders) && i.count.Load() > 0; index++ {
 		if source := &i.forwarders[index]; height >= source.receivedHeight+BatchLifetimeBlocks {
 			i.replaceBatch(source, nil)
@@ -85,12 +85,12 @@ func (p *Pool) HandleForward(peer transport.PeerID, encoded []byte) error {
 	}
 	if isValidator {
 		// Only the loop writes executedHeight, so the loop reads it without the lock.
-		p.inbox.store(&p.inbox.forwarders[peer], batch, p.executedHeight)
+		p.inbox.storeBatch(&p.inbox.forwarders[peer], batch, p.executedHeight)
 		return nil
 	}
 	// Connection ids of clients count up from zero, and those of observers down from the maximum.
 	submission := Submission{Transfers: batch, ConnectionID: math.MaxUint64 - uint64(peer)}
-	for _, decision := range p.admit(&submission, p.config.Budget.runWithoutSlot) {
+	for _, decision := range p.admitSubmission(&submission, p.config.Budget.runWithoutSlot) {
 		if decision.Reason == api.ReasonInvalidSignature {
 			p.inbox.invalidBatchesTotal.Add(1)
 			return fmt.Errorf("%w forwarded batch: transfer %s has a bad signature", chain.ErrInvalid, decision.ID)

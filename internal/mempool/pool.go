@@ -109,7 +109,7 @@ func New(config Config) *Pool {
 		congestion:     newCongestion(config.Network),
 		executedHeight: config.Ledger.GetLastCommit().Height,
 	}
-	pool.inbox.initialize(config.Network.Validators.Len(), inboxBlocks*blockCapacity)
+	pool.inbox.initializeInbox(config.Network.Validators.Len(), inboxBlocks*blockCapacity)
 	for class := range pool.quotas {
 		pool.quotas[class].countByConnection = map[uint64]int{}
 	}
@@ -140,8 +140,8 @@ func (p *Pool) GetStats() Stats {
 	return stats
 }
 
-// unlock publishes activeCount and releases the mutex. It reports whether activeCount left zero.
-func (p *Pool) unlock() (becameActive bool) {
+// unlockAndPublishCount publishes activeCount and releases the mutex. It reports whether activeCount left zero.
+func (p *Pool) unlockAndPublishCount() (becameActive bool) {
 	count := int64(p.quotas[classReady].count + p.quotas[classEarly].count)
 	previous := p.activeCount.Swap(count)
 	p.mutex.Unlock()
@@ -173,9 +173,9 @@ type Removal struct {
 // RemoveExecuted removes the transfers whose nonces the block at height consumed,
 // and those that expired. The ledger must have executed the block.
 func (p *Pool) RemoveExecuted(height chain.Height, payload *ledger.Payload, outcomes []byte) []Removal {
-	p.inbox.expire(height)
+	p.inbox.expireBatches(height)
 	p.mutex.Lock()
-	defer p.unlock()
+	defer p.unlockAndPublishCount()
 	p.executedHeight = height
 	if p.activeCount.Load() == 0 {
 		// Nothing needs to be offered, so CollectForward may not be called.
@@ -209,7 +209,7 @@ func (p *Pool) RemoveExecuted(height chain.Height, payload *ledger.Payload, outc
 // RemoveRestored removes the transfers whose nonces the snapshot at height consumed.
 func (p *Pool) RemoveRestored(height chain.Height) []Removal {
 	p.mutex.Lock()
-	defer p.unlock()
+	defer p.unlockAndPublishCount()
 	p.executedHeight = height
 	var removals []Removal
 	for _, queue := range p.queues {

@@ -53,7 +53,7 @@ func runHostileNetwork(t *testing.T, random *rand.Rand, totals map[string]int) {
 				nextNonces[sender]++
 			}
 			signed = append(signed, submitted)
-			if node := random.IntN(len(c.pools)); countQueued(c.submit(node, random.Uint64N(3), submitted)) == 1 {
+			if node := random.IntN(len(c.pools)); countQueued(c.submitTransfers(node, random.Uint64N(3), submitted)) == 1 {
 				accepted = append(accepted, acceptance{node, submitted})
 			}
 		}
@@ -181,7 +181,7 @@ func TestParkedTransfersAreBounded(t *testing.T) {
 	c := newCluster(t, network, 10)
 	for sender := range 10 {
 		c.submitQueued(0, pooltest.NewSequence(sender, 1, 30)...)
-		c.submit(0, uint64(10+sender), pooltest.NewSequence(sender, 31, 150)...)
+		c.submitTransfers(0, uint64(10+sender), pooltest.NewSequence(sender, 31, 150)...)
 		c.runRounds(ParkRounds + pipelineDepth + 2)
 	}
 	if stats := c.pools[0].GetStats(); stats.ParkedCount > minCapacity || stats.ExpiredTotal < 1000 {
@@ -219,7 +219,7 @@ func TestOverload(t *testing.T) {
 			for round := range roundCount {
 				for sender := range senderCount {
 					submitted := pooltest.NewTransfer(sender, 0, 1, nextNonces[sender])
-					if decision := c.submit(sender%shape.entryNodeCount, 1, submitted)[0]; decision.Verdict == VerdictQueued {
+					if decision := c.submitTransfers(sender%shape.entryNodeCount, 1, submitted)[0]; decision.Verdict == VerdictQueued {
 						acceptedRounds[decision.ID] = round
 						nextNonces[sender]++
 					}

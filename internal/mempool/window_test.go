@@ -20,7 +20,7 @@ func newSaturatedCluster(t *testing.T) *saturatedCluster {
 func (c *saturatedCluster) runRound(capacityBytes int) int {
 	for node, pool := range c.pools {
 		count := min(3000, max(0, pool.GetStats().Capacity*3/4-pool.GetStats().ReadyCount))
-		c.nextNonces[node] += uint64(countQueued(c.submit(node, 1, pooltest.NewSequence(node, c.nextNonces[node], count)...)))
+		c.nextNonces[node] += uint64(countQueued(c.submitTransfers(node, 1, pooltest.NewSequence(node, c.nextNonces[node], count)...)))
 	}
 	payload := c.proposeHonestly()
 	if len(payload.GetBytes()) > capacityBytes {

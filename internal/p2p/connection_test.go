@@ -216,14 +216,14 @@ func TestBadPreamblesAreRefusedBeforeTLS(t *testing.T) {
 	config := f.buildConfig(0)
 	config.Dial = refuseDials
 	mesh := f.startMesh(config)
-	otherVersion := (&preamble{}).encode()
+	otherVersion := (&preamble{}).encodePreamble()
 	otherVersion[len(preambleMagic)] = 9
 	for expected, encoded := range map[refusal][]byte{
-		refusalMalformed: (&preamble{chainID: f.network.ChainID, dialer: 2}).encode(),
+		refusalMalformed: (&preamble{chainID: f.network.ChainID, dialer: 2}).encodePreamble(),
 		refusalVersion:   otherVersion,
-		refusalChain:     (&preamble{dialer: 1}).encode(),
-		refusalTarget:    (&preamble{chainID: f.network.ChainID, dialer: 1, target: 1}).encode(),
-		refusalTag:       (&preamble{chainID: f.network.ChainID, dialer: 1}).encode(),
+		refusalChain:     (&preamble{dialer: 1}).encodePreamble(),
+		refusalTarget:    (&preamble{chainID: f.network.ChainID, dialer: 1, target: 1}).encodePreamble(),
+		refusalTag:       (&preamble{chainID: f.network.ChainID, dialer: 1}).encodePreamble(),
 	} {
 		conn, err := Dial(context.Background(), 0, f.addresses[0].HostPort)
 		testutil.RequireNoError(t, err)
@@ -252,7 +252,7 @@ func TestConnectionFloodFromTheSameAddressDoesNotLockOutAValidator(t *testing.T)
 		defer conn.Close()
 		// Half are silent; the others claim to be the validator or an observer.
 		if index%2 == 0 {
-			_, _ = conn.Write((&preamble{chainID: f.network.ChainID, dialer: []uint16{1, observerIndex}[index/2%2]}).encode())
+			_, _ = conn.Write((&preamble{chainID: f.network.ChainID, dialer: []uint16{1, observerIndex}[index/2%2]}).encodePreamble())
 		}
 	}
 	testutil.WaitUntil(t, testTimeout, "the flood is accepted", func() bool { return target.GetStats().AcceptedCount == floodCount })
@@ -270,7 +270,7 @@ func TestHandshakeLayouts(t *testing.T) {
 	sent.tag = sent.computeTag(key)
 	const expectedPreamble = "424c52530001" + "0700000000000000000000000000000000000000000000000000000000000000" +
 		"00010002" + "0000000000000003" + "53b25434fa11df01243d9ab101c9f779"
-	if encoded := hex.EncodeToString(sent.encode()); encoded != expectedPreamble {
+	if encoded := hex.EncodeToString(sent.encodePreamble()); encoded != expectedPreamble {
 		t.Errorf("preamble is %s, expected %s", encoded, expectedPreamble)
 	}
 	const expectedHello = "0100000c" + "0000000000000005" + "03613a31"

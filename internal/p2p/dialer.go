@@ -236,7 +236,7 @@ func (m *Mesh) handleOutbound(link *connection, target *peer) error {
 		sent.tag = sent.computeTag(key)
 	}
 	link.socket.expectsRefusal = true
-	_, err := link.socket.Write(sent.encode())
+	_, err := link.socket.Write(sent.encodePreamble())
 	if err = errors.Join(err, link.socket.SetDeadline(time.Now().Add(m.timing.handshakeTimeout))); err != nil {
 		return fmt.Errorf("send preamble: %w", err)
 	}

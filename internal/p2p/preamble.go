@@ -43,7 +43,7 @@ func (p *preamble) appendFields(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(buffer, p.session)
 }
 
-func (p *preamble) encode() []byte { return append(p.appendFields(nil), p.tag[:]...) }
+func (p *preamble) encodePreamble() []byte { return append(p.appendFields(nil), p.tag[:]...) }
 
 func (p *preamble) computeTag(key []byte) [tagSize]byte {
 	mac := hmac.New(sha256.New, key)

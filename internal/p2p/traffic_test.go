@@ -250,11 +250,11 @@ func FuzzReadFrames(f *testing.F) {
 }
 
 func FuzzDecodeHandshake(f *testing.F) {
-	f.Add((&preamble{dialer: 1}).encode())
+	f.Add((&preamble{dialer: 1}).encodePreamble())
 	f.Add(hello{generation: 1, address: "host:1"}.encodeFrame())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if decoded, reason := decodePreamble(encoded); reason == 0 && !bytes.Equal(decoded.encode(), encoded) {
-			t.Fatalf("preamble %x is encoded as %x", encoded, decoded.encode())
+		if decoded, reason := decodePreamble(encoded); reason == 0 && !bytes.Equal(decoded.encodePreamble(), encoded) {
+			t.Fatalf("preamble %x is encoded as %x", encoded, decoded.encodePreamble())
 		}
 		if decoded, err := readHello(bytes.NewReader(encoded)); err == nil && !bytes.HasPrefix(encoded, decoded.encodeFrame()) {
 			t.Fatalf("hello %x is encoded as %x", encoded, decoded.encodeFrame())

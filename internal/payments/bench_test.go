@@ -34,9 +34,9 @@ func BenchmarkFollower(b *testing.B) {
 			store, err := history.Open(history.Config{
 				FS: storage.OSFS{}, Directory: b.TempDir(), Network: network, Executor: node.GetApplication(), DiskCap: 8 << 30, Observer: node.Service,
 			})
-			node.check(err)
-			node.check(node.Start(store))
-			defer node.close()
+			node.checkError(err)
+			node.checkError(node.Start(store))
+			defer node.closeNode()
 
 			durations, startTime := make([]time.Duration, b.N), testutil.GetProcessTime(b)
 			b.ReportAllocs()
@@ -44,12 +44,12 @@ func BenchmarkFollower(b *testing.B) {
 			for index, encoded := range payloads {
 				start := time.Now()
 				payload, err := executor.ValidatePayload(encoded)
-				node.check(err)
+				node.checkError(err)
 				height := node.appendPayload(payload).Height
 				durations[index] = time.Since(start)
-				node.check(node.transferIndex.WaitUntilCovered(b.Context(), height, height))
+				node.checkError(node.transferIndex.WaitUntilCovered(b.Context(), height, height))
 			}
-			node.check(errors.Join(store.Sync(), executor.Flush()))
+			node.checkError(errors.Join(store.Sync(), executor.Flush()))
 			b.StopTimer()
 			b.ReportMetric(float64(testutil.GetProcessTime(b)-startTime)/float64(b.N*blockSize), "cpu-ns/transfer")
 			slices.Sort(durations)

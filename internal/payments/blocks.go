@@ -73,7 +73,7 @@ type blockCache struct {
 	size     int
 }
 
-func (c *blockCache) get(height chain.Height) *orderedBlock {
+func (c *blockCache) getBlock(height chain.Height) *orderedBlock {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.byHeight[height]
@@ -85,7 +85,7 @@ func (c *blockCache) getSize() int {
 	return c.size
 }
 
-func (c *blockCache) put(block *orderedBlock) {
+func (c *blockCache) putBlock(block *orderedBlock) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	height := block.header.Commit.Height
@@ -139,10 +139,10 @@ func (s *Service) readTransfers(height chain.Height) (*history.Record, []ledger.
 }
 
 func (s *Service) findCachedBlock(height chain.Height) *orderedBlock {
-	if block := s.recentBlocks.get(height); block != nil {
+	if block := s.recentBlocks.getBlock(height); block != nil {
 		return block
 	}
-	return s.loadedBlocks.get(height)
+	return s.loadedBlocks.getBlock(height)
 }
 
 // loadBlock returns the block at height from a cache or from the store.
@@ -158,7 +158,7 @@ func (s *Service) loadBlock(height chain.Height) (*orderedBlock, error) {
 	for index := range transfers {
 		block.addEntry(transfers[index].ID, byte(transfers[index].Outcome))
 	}
-	s.loadedBlocks.put(block)
+	s.loadedBlocks.putBlock(block)
 	return block, nil
 }
 

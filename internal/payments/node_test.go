@@ -35,13 +35,13 @@ type testNode struct {
 
 func newTestNode(tb testing.TB, isArchive bool) *testNode {
 	node := &testNode{tb: tb, network: pooltest.NewNetwork(tb, 4), fileSystem: storage.NewMemFS(1), isArchive: isArchive}
-	node.open()
-	tb.Cleanup(func() { node.close() })
+	node.openNode()
+	tb.Cleanup(func() { node.closeNode() })
 	return node
 }
 
-// open starts from a genesis ledger, so the store replays every block.
-func (n *testNode) open() {
+// openNode starts from a genesis ledger, so the store replays every block.
+func (n *testNode) openNode() {
 	verifier := new(pooltest.Verifier)
 	n.Service = New(Config{
 		Network: n.network, Ledger: pooltest.OpenLedger(n.tb, n.network, verifier, testAccounts), Verifier: verifier,
@@ -51,22 +51,22 @@ func (n *testNode) open() {
 		FS: n.fileSystem, Directory: "/blocks", Network: n.network, Executor: n.GetApplication(),
 		DiskCap: 1 << 30, Archive: n.isArchive, ReservedBytes: n.GetDiskUsage, Observer: n.Service,
 	})
-	n.check(err)
-	n.check(n.Start(store))
+	n.checkError(err)
+	n.checkError(n.Start(store))
 	n.OnFinality(new(chain.FinalHeights))
 	n.OnState(replica.StateVoting)
 }
 
-func (n *testNode) close() {
-	n.check(errors.Join(n.Close(), n.store.Sync(), n.store.Close()))
+func (n *testNode) closeNode() {
+	n.checkError(errors.Join(n.Close(), n.store.Sync(), n.store.Close()))
 }
 
-func (n *testNode) restart() {
-	n.close()
-	n.open()
+func (n *testNode) restartNode() {
+	n.closeNode()
+	n.openNode()
 }
 
-func (n *testNode) check(err error) {
+func (n *testNode) checkError(err error) {
 	n.tb.Helper()
 	if err != nil {
 		n.tb.Fatal(err)
@@ -76,7 +76,7 @@ func (n *testNode) check(err error) {
 func (n *testNode) appendPayload(payload application.Payload) chain.Commit {
 	n.tb.Helper()
 	commit, err := n.store.Append(pooltest.NewBlock(n.store.GetLastCommit(), payload.GetBytes()), payload)
-	n.check(err)
+	n.checkError(err)
 	return commit
 }
 
@@ -115,7 +115,7 @@ func (n *testNode) submitRequest(ctx context.Context, request api.SubmitRequest)
 	return pending
 }
 
-func (n *testNode) submit(threshold chain.Percent, transfers ...transfer.Transfer) *pendingResults {
+func (n *testNode) submitTransfers(threshold chain.Percent, transfers ...transfer.Transfer) *pendingResults {
 	return n.submitRequest(context.Background(), api.SubmitRequest{
 		Transfers: transfers, Threshold: threshold, Timeout: 2 * testTimeout, WithInclusion: true, ConnectionID: 1,
 	})

@@ -45,8 +45,8 @@ func (s *Service) runQuery(ctx context.Context, work func() error) (err error) {
 	return err
 }
 
-// waitBriefly runs wait for at most briefTimeout, and returns expired if that is too short.
-func waitBriefly(ctx context.Context, expired error, wait func(context.Context) error) error {
+// waitWithTimeout runs wait for at most briefTimeout, and returns expired if that is too short.
+func waitWithTimeout(ctx context.Context, expired error, wait func(context.Context) error) error {
 	waitContext, cancel := context.WithTimeout(ctx, briefTimeout)
 	defer cancel()
 	err := wait(waitContext)
@@ -57,7 +57,7 @@ func waitBriefly(ctx context.Context, expired error, wait func(context.Context) 
 }
 
 func waitForIndex(ctx context.Context, index *blockindex.Index, from, through chain.Height) error {
-	return waitBriefly(ctx, errIndexIncomplete, func(ctx context.Context) error { return index.WaitUntilCovered(ctx, from, through) })
+	return waitWithTimeout(ctx, errIndexIncomplete, func(ctx context.Context) error { return index.WaitUntilCovered(ctx, from, through) })
 }
 
 // findTransfer returns the result of id, without its threshold, or a zero result
@@ -121,7 +121,7 @@ func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.
 	if err != nil {
 		return api.Account{}, &api.UnavailableError{Reason: api.ReasonHalted}
 	}
-	if err := waitBriefly(ctx, &api.UnavailableError{Reason: api.ReasonNoQuorum}, func(ctx context.Context) error {
+	if err := waitWithTimeout(ctx, &api.UnavailableError{Reason: api.ReasonNoQuorum}, func(ctx context.Context) error {
 		return s.WaitUntilFinal(ctx, state.Height, s.config.Threshold)
 	}); err != nil {
 		return api.Account{}, err
@@ -309,7 +309,7 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 // readCommits fills commits from height upward. The proofs of new blocks need no budget.
 func (s *Service) readCommits(ctx context.Context, height chain.Height, commits []chain.Commit) error {
 	for ; len(commits) > 0; height, commits = height+1, commits[1:] {
-		cached := s.recentBlocks.get(height)
+		cached := s.recentBlocks.getBlock(height)
 		if cached == nil {
 			break
 		}

@@ -42,7 +42,7 @@ func TestReadsShowNothingBeforeItIsFinal(t *testing.T) {
 	}
 	_, err := node.LookupTransfer(t.Context(), id, 33, false)
 	checkErrorIs(t, err, api.ErrNotFound)
-	node.submit(33, sent)
+	node.submitTransfers(33, sent)
 	checkPending(33)
 	node.appendOwnBlock()
 	node.reportFinal(10)
@@ -56,7 +56,7 @@ func TestReadsShowNothingBeforeItIsFinal(t *testing.T) {
 	node.reportFinal(40)
 	checkPending(41)
 	result, err := node.LookupTransfer(t.Context(), id, 33, true)
-	if node.check(err); result.Status != api.StatusFinal || result.Threshold != 40 {
+	if node.checkError(err); result.Status != api.StatusFinal || result.Threshold != 40 {
 		t.Fatalf("the look-up is %+v, expected final at 40%%", result)
 	}
 	checkInclusion(t, result)
@@ -108,18 +108,18 @@ func (n *testNode) appendMixedBlocks() (order []api.HistoryEntry) {
 func TestBlocksAndLookupsMatchTheOrder(t *testing.T) {
 	node := newTestNode(t, false)
 	order := node.appendMixedBlocks()
-	if node.recentBlocks.get(1) != nil {
+	if node.recentBlocks.getBlock(1) != nil {
 		t.Fatal("block 1 is still cached")
 	}
 	for _, expected := range order {
 		result, err := node.LookupTransfer(t.Context(), expected.ID, 33, true)
-		if node.check(err); result.Height != expected.Height || result.Index != expected.Index {
+		if node.checkError(err); result.Height != expected.Height || result.Index != expected.Index {
 			t.Fatalf("the look-up is %+v, expected position %+v", result, expected.Position)
 		}
 		checkInclusion(t, result)
 		for _, withTransfers := range []bool{false, true} {
 			block, err := node.ReadBlock(t.Context(), expected.Height, 33, withTransfers)
-			node.check(err)
+			node.checkError(err)
 			entry := block.Entries[expected.Index]
 			if block.Commit != *result.Inclusion.Commit || entry.ID != expected.ID || (entry.Transfer != nil) != withTransfers || withTransfers && *entry.Transfer != *expected.Transfer {
 				t.Fatalf("the entry at %+v is %+v, expected %+v", expected.Position, entry, expected.Entry)
@@ -139,7 +139,7 @@ func TestHistoryPagesListEachTransferOnce(t *testing.T) {
 		var listed []api.HistoryEntry
 		for next := new(api.Position); next != nil; {
 			page, err := node.ListAccountTransfers(t.Context(), api.HistoryRequest{Address: address, From: *next, Limit: limit})
-			if node.check(err); len(page.Entries) > limit || page.Next != nil && !next.IsBefore(*page.Next) {
+			if node.checkError(err); len(page.Entries) > limit || page.Next != nil && !next.IsBefore(*page.Next) {
 				t.Fatalf("the page from %+v with limit %d has %d entries and continues at %+v", next, limit, len(page.Entries), page.Next)
 			}
 			listed, next = append(listed, page.Entries...), page.Next
@@ -160,7 +160,7 @@ func TestCommitChainLeadsToACertificate(t *testing.T) {
 	node.OnCertificate(certificate)
 	for _, height := range []chain.Height{2, certificate.Commit.Height - 3, certificate.Commit.Height} {
 		commitChain, err := node.WaitForCommitChain(t.Context(), height, 33)
-		node.check(err)
+		node.checkError(err)
 		commits := append(commitChain.Commits, commitChain.Certificate.Commit)
 		for index, commit := range commits {
 			if commit.Height != height+chain.Height(index) || index > 0 && commit.Previous != commits[index-1].ComputeHash() {

@@ -165,7 +165,7 @@ func (s *Service) Start(store *history.Store) (err error) {
 	if certificate := store.GetLatestCertificate(); certificate != nil {
 		s.OnCertificate(certificate)
 	}
-	s.waiters.start()
+	s.waiters.startDispatcher()
 	return nil
 }
 
@@ -193,7 +193,7 @@ func (s *Service) forEachIndex(visit func(index *blockindex.Index)) {
 // must precede the closing of the store and the ledger.
 func (s *Service) Close() (err error) {
 	s.OnState(replica.StateHalted)
-	s.waiters.stop()
+	s.waiters.stopDispatcher()
 	s.forEachIndex(func(index *blockindex.Index) { err = errors.Join(err, index.Close()) })
 	return err
 }
@@ -233,7 +233,7 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 	for index, entries := 0, executed.GetEntries(); index < len(entries); index++ {
 		ordered.addEntry(entries[index].ID, outcomes[index])
 	}
-	a.service.recentBlocks.put(ordered)
+	a.service.recentBlocks.putBlock(ordered)
 	a.service.waiters.queueRemovals(ordered, a.service.pool.RemoveExecuted(block.Height, executed, outcomes))
 	return commit, outcomes, nil
 }

@@ -31,7 +31,7 @@ func checkInclusion(t *testing.T, result api.Result) {
 func TestResultWaitsForItsThreshold(t *testing.T) {
 	node := newTestNode(t, false)
 	overdraft := pooltest.NewTransfer(1, 2, pooltest.InitialBalance+1, 0)
-	low, high := node.submit(33, overdraft), node.submit(50, overdraft)
+	low, high := node.submitTransfers(33, overdraft), node.submitTransfers(50, overdraft)
 	// The first entry is dropped, so the index of the overdraft is 1.
 	node.appendTransfers(pooltest.NewTransfer(3, 0, 1, 7), pooltest.NewTransfer(3, 0, 1, 0), overdraft)
 	node.expectWithheld(low)
@@ -40,7 +40,7 @@ func TestResultWaitsForItsThreshold(t *testing.T) {
 	if checkInclusion(t, result); result.Outcome != transfer.InsufficientFunds || result.Height != 1 || result.Index != 1 || result.Threshold != 40 {
 		t.Errorf("the result is %+v, expected insufficient_funds at height 1, index 1 and threshold 40", result)
 	}
-	late := node.submit(50, overdraft)
+	late := node.submitTransfers(50, overdraft)
 	node.expectWithheld(high)
 	node.expectWithheld(late)
 	node.reportFinal(50)
@@ -51,10 +51,10 @@ func TestResultWaitsForItsThreshold(t *testing.T) {
 func TestLoserOfADoubleSpendIsToldOnceTheWinnerIsFinal(t *testing.T) {
 	node := newTestNode(t, false)
 	loser, winner := pooltest.NewTransfer(1, 2, 5, 0), pooltest.NewTransfer(1, 3, 5, 0)
-	pending := node.submit(33, loser)
-	node.submit(33, winner).expectResult(api.StatusRefused, api.ReasonNonceConflict)
+	pending := node.submitTransfers(33, loser)
+	node.submitTransfers(33, winner).expectResult(api.StatusRefused, api.ReasonNonceConflict)
 	node.appendTransfers(winner)
-	resubmitted := node.submit(33, loser)
+	resubmitted := node.submitTransfers(33, loser)
 	node.expectWithheld(pending)
 	node.expectWithheld(resubmitted)
 	node.reportFinal(33)
@@ -72,16 +72,16 @@ func TestTakenTransferIsNeverRefused(t *testing.T) {
 
 	for state, reason := range map[replica.State]api.Reason{replica.StateCatchingUp: api.ReasonCatchingUp, replica.StateHalted: api.ReasonHalted} {
 		node.OnState(state)
-		node.submit(33, fresh).expectResult(api.StatusRefused, reason)
-		node.submit(33, queued).expectResult(api.StatusUnknown, reason)
-		node.submit(33, final).expectResult(api.StatusUnknown, reason)
+		node.submitTransfers(33, fresh).expectResult(api.StatusRefused, reason)
+		node.submitTransfers(33, queued).expectResult(api.StatusUnknown, reason)
+		node.submitTransfers(33, final).expectResult(api.StatusUnknown, reason)
 	}
 	node.OnState(replica.StateNoQuorum)
-	if result := node.submit(33, fresh).expectResult(api.StatusRefused, api.ReasonNoQuorum); result.RetryAfter == 0 {
+	if result := node.submitTransfers(33, fresh).expectResult(api.StatusRefused, api.ReasonNoQuorum); result.RetryAfter == 0 {
 		t.Error("the refusal has no retry hint")
 	}
-	node.submit(33, final).expectResult(api.StatusFinal, "")
-	pending := node.submit(33, queued)
+	node.submitTransfers(33, final).expectResult(api.StatusFinal, "")
+	pending := node.submitTransfers(33, queued)
 	node.appendOwnBlock()
 	node.reportFinal(33)
 	pending.expectResult(api.StatusFinal, "")
@@ -90,13 +90,13 @@ func TestTakenTransferIsNeverRefused(t *testing.T) {
 func TestExpiredTransferIsUnknown(t *testing.T) {
 	node := newTestNode(t, false)
 	early := pooltest.NewTransfer(1, 0, 1, 1)
-	pending := node.submit(33, early)
+	pending := node.submitTransfers(33, early)
 	for range mempool.ExpiryRounds + 20 {
 		node.appendOwnBlock()
 	}
 	pending.expectResult(api.StatusUnknown, api.ReasonNonceTooHigh)
 	node.OnState(replica.StateNoQuorum)
-	node.submit(33, early).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+	node.submitTransfers(33, early).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
 }
 
 func TestFinalTransferIsResubmittedAfterRestarts(t *testing.T) {
@@ -109,14 +109,14 @@ func TestFinalTransferIsResubmittedAfterRestarts(t *testing.T) {
 	}
 	for _, losesIndex := range []bool{false, true} {
 		testutil.WaitUntil(t, testTimeout, "the index has a segment", func() bool { return node.GetStats().TransferIndex.SegmentCount > 0 })
-		node.close()
+		node.closeNode()
 		if losesIndex {
-			node.check(storage.RemoveFiles(node.fileSystem, filepath.Join(indexDirectory, "transfers")))
+			node.checkError(storage.RemoveFiles(node.fileSystem, filepath.Join(indexDirectory, "transfers")))
 		}
-		node.open()
+		node.openNode()
 		node.reportFinal(33)
 		for _, position := range []int{0, 777, len(transfers) - 1} {
-			result := node.submit(33, transfers[position]).expectResult(api.StatusFinal, "")
+			result := node.submitTransfers(33, transfers[position]).expectResult(api.StatusFinal, "")
 			if checkInclusion(t, result); int(result.Height) != 1+position/blockSize || int(result.Index) != position%blockSize {
 				t.Errorf("transfer %d is at height %d and index %d", position, result.Height, result.Index)
 			}
@@ -131,24 +131,24 @@ func TestCancellationAndCloseReleaseWaiters(t *testing.T) {
 	node := newTestNode(t, false)
 	ctx, cancel := context.WithCancel(t.Context())
 	node.submitRequest(ctx, api.SubmitRequest{Transfers: pooltest.NewSequence(1, 0, 10), Threshold: 33, Timeout: time.Hour})
-	pending := node.submit(33, pooltest.NewTransfer(1, 0, 1, 0))
+	pending := node.submitTransfers(33, pooltest.NewTransfer(1, 0, 1, 0))
 	cancel()
 	testutil.WaitUntil(t, testTimeout, "one waiter is left", func() bool { return node.GetStats().WaiterCount == 1 })
 	if count := node.GetStats().Pool.ReadyCount; count != 10 {
 		t.Errorf("the pool holds %d transfers after the cancellation, expected 10", count)
 	}
-	node.restart()
+	node.restartNode()
 	pending.expectResult(api.StatusUnknown, api.ReasonHalted)
 }
 
 func TestWaitersAreBounded(t *testing.T) {
 	node := newTestNode(t, false)
 	repeated := slices.Repeat(pooltest.NewSequence(0, 0, 1), maxRepeatedWaiters+1)
-	node.submit(66, repeated...).expectResult(api.StatusUnknown, api.ReasonOverloaded)
+	node.submitTransfers(66, repeated...).expectResult(api.StatusUnknown, api.ReasonOverloaded)
 	// The threshold 66 is never reached, and new transfers still get their results.
 	for sender := 1; sender <= 3; sender++ {
-		node.submit(66, pooltest.NewSequence(sender, 0, 1000)...)
-		pending := node.submit(33, pooltest.NewTransfer(100+sender, 0, 1, 0))
+		node.submitTransfers(66, pooltest.NewSequence(sender, 0, 1000)...)
+		pending := node.submitTransfers(33, pooltest.NewTransfer(100+sender, 0, 1, 0))
 		node.appendOwnBlock()
 		node.reportFinal(33)
 		pending.expectResult(api.StatusFinal, "")

@@ -92,10 +92,10 @@ func newWaiterSet(getHeights func() *chain.FinalHeights) *waiterSet {
 	}
 }
 
-func (w *waiterSet) start() { w.dispatcher.Go(w.runDispatcher) }
+func (w *waiterSet) startDispatcher() { w.dispatcher.Go(w.runDispatcher) }
 
-// stop ends the dispatcher and every submission.
-func (w *waiterSet) stop() {
+// stopDispatcher ends the dispatcher and every submission.
+func (w *waiterSet) stopDispatcher() {
 	w.mutex.Lock()
 	wasStopped, submissions := w.isStopped, slices.Collect(maps.Keys(w.submissions))
 	w.isStopped = true

@@ -72,7 +72,7 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	key := broadcast.Key{Era: r.era, Round: proposal.GetUnit().Header.Body.Round, Leader: r.self}
 	shards, err := broadcast.Encode(r.config.Network, r.config.Signer, key, encoded, shape.dataShards, relays, wire.KindShard)
 	if err != nil {
-		r.fail(fmt.Errorf("encode the proposal of round %d: %w", key.Round, err))
+		r.recordFailure(fmt.Errorf("encode the proposal of round %d: %w", key.Round, err))
 		return
 	}
 	for index, relay := range relays {
@@ -83,7 +83,7 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	shard, err := broadcast.DecodeShard(r.config.Network, encoded)
 	if err != nil {
-		r.penalize(transport.PeerID(peer), err)
+		r.penalizePeer(transport.PeerID(peer), err)
 		return
 	}
 	key := shard.Key
@@ -104,13 +104,13 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	r.endStage(StageShards, begin)
 	switch {
 	case errors.Is(err, broadcast.ErrInvalidShard):
-		r.penalize(transport.PeerID(peer), err)
+		r.penalizePeer(transport.PeerID(peer), err)
 	case errors.Is(err, broadcast.ErrInconsistent):
-		r.penalize(transport.PeerID(key.Leader), err)
+		r.penalizePeer(transport.PeerID(key.Leader), err)
 	case err != nil:
-		r.fail(err)
+		r.recordFailure(err)
 	case result.Data != nil:
-		era, message := r.decode(transport.PeerID(key.Leader), result.Data)
+		era, message := r.decodeMessage(transport.PeerID(key.Leader), result.Data)
 		if proposal, isProposal := message.(*wire.Proposal); isProposal && era == key.Era {
 			r.handleProposal(key.Leader, proposal)
 		}

@@ -70,8 +70,8 @@ func (r *Replica) createCore(wasInactive []bool) {
 	r.core = consensus.New(config)
 }
 
-// resume starts the core once the start-up query and catch-up are complete.
-func (r *Replica) resume() {
+// resumeCore starts the core once the start-up query and catch-up are complete.
+func (r *Replica) resumeCore() {
 	if r.err != nil || r.isRunning || !r.isStarted || r.catchUp.IsActive() {
 		return
 	}
@@ -81,7 +81,7 @@ func (r *Replica) resume() {
 	}
 	// The blocks that catch-up appended are in no log record.
 	if err := r.config.Store.Sync(); err != nil {
-		r.fail(fmt.Errorf("sync the block store: %w", err))
+		r.recordFailure(fmt.Errorf("sync the block store: %w", err))
 	} else if r.getStoreEra() > r.era {
 		r.startEra(r.config.Store.GetLatestCheckpoint(), false)
 	} else {
@@ -93,7 +93,7 @@ func (r *Replica) beginCore(isSynchronized bool) {
 	r.isRunning = true
 	for index, standing := range r.core.GetDAG().Start.Standings {
 		if standing.Banned {
-			r.block(chain.ValidatorIndex(index))
+			r.blockValidator(chain.ValidatorIndex(index))
 		}
 	}
 	r.core.Begin(r.now, r.config.Store.GetLastCommit(), isSynchronized)
@@ -109,7 +109,7 @@ func (r *Replica) beginCore(isSynchronized bool) {
 func (r *Replica) finishEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	defer r.endStage(StageEraChange, r.beginStage())
 	if err := r.config.Store.SaveCheckpoint(checkpoint); err != nil {
-		r.fail(fmt.Errorf("save the checkpoint of era %d: %w", checkpoint.Block.Era, err))
+		r.recordFailure(fmt.Errorf("save the checkpoint of era %d: %w", checkpoint.Block.Era, err))
 		return
 	}
 	r.startEra(checkpoint, isSynchronized)
@@ -157,7 +157,7 @@ func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.K
 		}
 	case era < r.getStoreEra() && (kind == wire.KindUnits || kind == wire.KindUnitRequest):
 		// The era in the envelope is the news. The peer asks for the checkpoint if it does not complete it itself.
-		r.serve(peer, func() wire.Message { return &wire.CheckpointRequest{} })
+		r.serveRequest(peer, func() wire.Message { return &wire.CheckpointRequest{} })
 	}
 	return era == r.era && r.isRunning
 }
@@ -183,7 +183,7 @@ func (r *Replica) requestCheckpoint() {
 		return
 	}
 	index := r.random.IntN(len(r.peersAhead))
-	r.send(r.peersAhead[index], r.getProvenEra(), &wire.CheckpointRequest{})
+	r.sendMessage(r.peersAhead[index], r.getProvenEra(), &wire.CheckpointRequest{})
 	r.peersAhead, r.checkpointRequestAt = slices.Delete(r.peersAhead, index, index+1), r.now+r.getCheckpointInterval()
 	if len(r.peersAhead) != 0 {
 		r.hasReached(r.checkpointRequestAt)
@@ -193,7 +193,7 @@ func (r *Replica) requestCheckpoint() {
 func (r *Replica) serveCheckpoint(peer chain.ValidatorIndex, peerEra chain.Era) {
 	r.notePeerEra(peer, peerEra)
 	if checkpoint := r.getDurableCheckpoint(); peerEra < getEraAfter(checkpoint) {
-		r.serve(peer, func() wire.Message { return &wire.Checkpoint{Checkpoint: checkpoint} })
+		r.serveRequest(peer, func() wire.Message { return &wire.Checkpoint{Checkpoint: checkpoint} })
 	}
 }
 
@@ -202,7 +202,7 @@ func (r *Replica) handleCheckpoint(peer chain.ValidatorIndex, checkpoint *chain.
 		return
 	}
 	if _, err := checkpoint.Verify(r.config.Network, r.config.Verifier); err != nil {
-		r.penalize(transport.PeerID(peer), err)
+		r.penalizePeer(transport.PeerID(peer), err)
 		return
 	}
 	r.peersAhead = nil

@@ -191,7 +191,7 @@ func (r *Replica) rewriteLog() {
 		r.log, err = storage.OpenLog(r.config.FS, r.config.Directory, func([]byte) error { return nil })
 	}
 	if err != nil {
-		r.fail(fmt.Errorf("write the era record: %w", err))
+		r.recordFailure(fmt.Errorf("write the era record: %w", err))
 		return
 	}
 	r.syncedHeights = r.finalHeights
@@ -204,7 +204,7 @@ func (r *Replica) syncLog() {
 		r.log.Append(encodeHeightsRecord(&r.finalHeights))
 	}
 	if err := r.log.Sync(); err != nil {
-		r.fail(fmt.Errorf("sync the write-ahead log: %w", err))
+		r.recordFailure(fmt.Errorf("sync the write-ahead log: %w", err))
 		return
 	}
 	r.syncedHeights = r.finalHeights

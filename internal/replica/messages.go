@@ -24,27 +24,27 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	switch {
 	case r.err != nil:
 	case len(encoded) == 0:
-		r.penalize(peer, fmt.Errorf("%w: empty message", codec.ErrMalformed))
+		r.penalizePeer(peer, fmt.Errorf("%w: empty message", codec.ErrMalformed))
 	case encoded[0] >= transport.FirstCatchUpResponseKind:
-		r.fail(r.catchUp.HandleMessage(now, peer, encoded))
+		r.recordFailure(r.catchUp.HandleMessage(now, peer, encoded))
 	case !r.isValidator:
 	case int(peer) < r.validators.Len():
 		r.traffic[peer].ReceivedBytes += uint64(len(encoded))
 		r.handleValidatorMessage(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == wire.KindForward:
-		if _, message := r.decode(peer, encoded); message != nil {
+		if _, message := r.decodeMessage(peer, encoded); message != nil {
 			r.handleForward(peer, message.(*wire.Forward))
 		}
 	}
 	return r.err
 }
 
-// decode returns nil, and penalizes peer, if encoded is malformed.
-func (r *Replica) decode(peer transport.PeerID, encoded []byte) (chain.Era, wire.Message) {
+// decodeMessage returns nil, and penalizes peer, if encoded is malformed.
+func (r *Replica) decodeMessage(peer transport.PeerID, encoded []byte) (chain.Era, wire.Message) {
 	defer r.endStage(StageDecode, r.beginStage())
 	era, message, err := wire.Decode(r.config.Network, encoded)
 	if err != nil {
-		r.penalize(peer, err)
+		r.penalizePeer(peer, err)
 	}
 	return era, message
 }
@@ -63,7 +63,7 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 	if isBoundToEra && !r.admitEra(peer, era, kind, encoded) {
 		return
 	}
-	_, message := r.decode(transport.PeerID(peer), encoded)
+	_, message := r.decodeMessage(transport.PeerID(peer), encoded)
 	switch message := message.(type) {
 	case nil:
 	case *wire.StartupQuery:
@@ -93,11 +93,11 @@ func (r *Replica) handleForward(peer transport.PeerID, message *wire.Forward) {
 	}
 	defer r.endStage(StageForward, r.beginStage())
 	if err := r.config.Application.HandleForward(peer, message.Entries); err != nil {
-		r.penalize(peer, err)
+		r.penalizePeer(peer, err)
 	}
 }
 
-func (r *Replica) send(peer chain.ValidatorIndex, era chain.Era, message wire.Message) int {
+func (r *Replica) sendMessage(peer chain.ValidatorIndex, era chain.Era, message wire.Message) int {
 	encoded := wire.Encode(era, message)
 	r.sendEncoded(peer, encoded)
 	return len(encoded)
@@ -110,9 +110,9 @@ func (r *Replica) sendEncoded(peer chain.ValidatorIndex, encoded []byte) {
 	r.config.Transport.Send(transport.PeerID(peer), transport.LaneLive, encoded)
 }
 
-// serve answers a request of peer within its budget. build is not called if the budget is exhausted.
-func (r *Replica) serve(peer chain.ValidatorIndex, build func() wire.Message) {
+// serveRequest answers a request of peer within its budget. build is not called if the budget is exhausted.
+func (r *Replica) serveRequest(peer chain.ValidatorIndex, build func() wire.Message) {
 	if !r.budgets.IsExhausted(r.now, int(peer)) {
-		r.budgets.Charge(r.now, int(peer), r.send(peer, getEraAfter(r.getDurableCheckpoint()), build()))
+		r.budgets.Charge(r.now, int(peer), r.sendMessage(peer, getEraAfter(r.getDurableCheckpoint()), build()))
 	}
 }

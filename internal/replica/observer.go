@@ -42,7 +42,7 @@ func (r *Replica) advanceObserver() {
 func (r *Replica) followCertificate(certificate *chain.Certificate) {
 	store := r.config.Store
 	if err := store.Sync(); err != nil {
-		r.fail(fmt.Errorf("sync the block store: %w", err))
+		r.recordFailure(fmt.Errorf("sync the block store: %w", err))
 		return
 	}
 	hasNewEvidence := false
@@ -52,7 +52,7 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 		if errors.Is(err, history.ErrPruned) {
 			continue
 		} else if err != nil {
-			r.fail(fmt.Errorf("read block %d: %w", r.scannedHeight+1, err))
+			r.recordFailure(fmt.Errorf("read block %d: %w", r.scannedHeight+1, err))
 			return
 		}
 		for _, evidence := range record.Block.Evidence {
@@ -76,7 +76,7 @@ func (r *Replica) forwardToValidator() {
 	for offset, first := 0, r.random.IntN(count); offset < count; offset++ {
 		if peer := chain.ValidatorIndex((first + offset) % count); r.isConnected(peer) {
 			if entries := r.config.Application.CollectForward(nil); entries != nil {
-				r.send(peer, r.era, &wire.Forward{Entries: entries})
+				r.sendMessage(peer, r.era, &wire.Forward{Entries: entries})
 			}
 			return
 		}

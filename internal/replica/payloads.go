@@ -81,7 +81,7 @@ func (h host) BuildPayload(unexecuted []*dag.Block) []byte {
 	defer h.endStage(StageBuildPayload, h.beginStage())
 	payload, invalidForwarders := h.config.Application.BuildPayload(h.listPayloads(unexecuted))
 	for _, peer := range invalidForwarders {
-		h.penalize(peer, fmt.Errorf("%w: forwarded entry with a bad signature", chain.ErrInvalid))
+		h.penalizePeer(peer, fmt.Errorf("%w: forwarded entry with a bad signature", chain.ErrInvalid))
 	}
 	h.built = payload
 	return payload.GetBytes()
@@ -94,7 +94,7 @@ func (h host) Execute(block *dag.Block) (chain.Commit, bool) {
 	defer h.endStage(StageExecute, h.beginStage())
 	commit, err := h.config.Store.Append(block.Header, h.payloads[block.ID].payload)
 	if err != nil {
-		h.fail(fmt.Errorf("execute block %d: %w", block.Height, err))
+		h.recordFailure(fmt.Errorf("execute block %d: %w", block.Height, err))
 		return chain.Commit{}, false
 	}
 	for id, entry := range h.payloads {
@@ -172,14 +172,14 @@ func (r *Replica) validatePayload(entry *payloadEntry) {
 	if entry.isLogged {
 		var err error
 		if entry.payload, err = r.config.Application.DecodePayload(entry.encoded); err != nil {
-			r.fail(fmt.Errorf("decode the logged payload of block %d: %w", entry.height, err))
+			r.recordFailure(fmt.Errorf("decode the logged payload of block %d: %w", entry.height, err))
 		}
 		return
 	}
 	payload, err := r.config.Application.ValidatePayload(entry.encoded)
 	if err != nil {
 		entry.encoded, entry.isInvalid = nil, true
-		r.penalize(transport.PeerID(entry.header.Proposer), fmt.Errorf("payload of block %d: %w", entry.height, err))
+		r.penalizePeer(transport.PeerID(entry.header.Proposer), fmt.Errorf("payload of block %d: %w", entry.height, err))
 		return
 	}
 	r.storePayload(entry, payload)
@@ -197,7 +197,7 @@ func (r *Replica) requestPayload(block *dag.Block, entry *payloadEntry) {
 		return
 	}
 	if voter, found := r.core.FindVoter(block); found {
-		r.send(voter, r.era, &wire.PayloadRequest{Height: block.Height, BlockID: block.ID})
+		r.sendMessage(voter, r.era, &wire.PayloadRequest{Height: block.Height, BlockID: block.ID})
 	}
 	entry.requestAt = r.now + min(max(r.estimator.GetEstimate(), minPayloadRetry)<<min(entry.requestCount/2, 4), maxPayloadRetry)
 	entry.requestCount++
@@ -212,12 +212,12 @@ func (r *Replica) handlePayloadResponse(peer chain.ValidatorIndex, response *wir
 		entry.encoded = response.Payload
 		r.counters.PayloadsFetched++
 	default:
-		r.penalize(transport.PeerID(peer), fmt.Errorf("%w: payload does not match block %s", chain.ErrInvalid, response.BlockID))
+		r.penalizePeer(transport.PeerID(peer), fmt.Errorf("%w: payload does not match block %s", chain.ErrInvalid, response.BlockID))
 	}
 }
 
 func (r *Replica) servePayload(peer chain.ValidatorIndex, request *wire.PayloadRequest) {
-	r.serve(peer, func() wire.Message {
+	r.serveRequest(peer, func() wire.Message {
 		response := &wire.PayloadResponse{BlockID: request.BlockID}
 		if entry := r.payloads[request.BlockID]; entry != nil {
 			response.Payload = entry.encoded

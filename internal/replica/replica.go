@@ -151,11 +151,11 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	if r.err == nil {
 		deadline, err := r.catchUp.Advance(now)
 		r.deadline = deadline
-		r.fail(err)
+		r.recordFailure(err)
 	}
 	if r.err == nil && r.isValidator {
 		r.advanceStartup()
-		r.resume()
+		r.resumeCore()
 		for r.err == nil && r.isRunning && r.advanceCore() {
 		}
 		r.requestCheckpoint()
@@ -163,7 +163,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.advanceObserver()
 	}
 	if r.err == nil {
-		r.report()
+		r.reportChanges()
 	}
 	return r.deadline, r.err
 }
@@ -194,10 +194,10 @@ func (r *Replica) advanceCore() bool {
 		r.sendEncoded(send.Peer, send.Message)
 	}
 	for _, penalty := range output.Penalties {
-		r.penalize(transport.PeerID(penalty.Peer), penalty.Cause)
+		r.penalizePeer(transport.PeerID(penalty.Peer), penalty.Cause)
 	}
 	for _, validator := range output.Exposed {
-		r.block(validator)
+		r.blockValidator(validator)
 	}
 	for _, evidence := range output.Evidence {
 		r.addEvidence(evidence)
@@ -223,7 +223,7 @@ func (r *Replica) handleInbox() {
 	screened := make([]consensus.Screened, 0, len(r.inbox))
 	for _, inbound := range r.inbox {
 		if message, err := r.core.Screen(inbound.peer, inbound.message); err != nil {
-			r.penalize(transport.PeerID(inbound.peer), err)
+			r.penalizePeer(transport.PeerID(inbound.peer), err)
 		} else {
 			screened = append(screened, message)
 		}
@@ -233,7 +233,7 @@ func (r *Replica) handleInbox() {
 	verified, penalties := consensus.Verify(r.config.Verifier, screened)
 	r.endStage(StageVerifyUnits, begin)
 	for _, penalty := range penalties {
-		r.penalize(transport.PeerID(penalty.Peer), penalty.Cause)
+		r.penalizePeer(transport.PeerID(penalty.Peer), penalty.Cause)
 	}
 	begin = r.beginStage()
 	for _, message := range verified {
@@ -242,7 +242,7 @@ func (r *Replica) handleInbox() {
 	r.endStage(StageConsensus, begin)
 }
 
-func (r *Replica) fail(err error) {
+func (r *Replica) recordFailure(err error) {
 	if r.err == nil {
 		r.err = err
 	}
@@ -257,12 +257,12 @@ func (r *Replica) hasReached(deadline time.Duration) bool {
 	return false
 }
 
-func (r *Replica) penalize(peer transport.PeerID, cause error) {
+func (r *Replica) penalizePeer(peer transport.PeerID, cause error) {
 	r.counters.Penalties++
 	r.config.Transport.Penalize(peer, cause)
 }
 
-func (r *Replica) block(validator chain.ValidatorIndex) {
+func (r *Replica) blockValidator(validator chain.ValidatorIndex) {
 	if !r.isValidator || validator != r.self {
 		r.config.Transport.Block(transport.PeerID(validator))
 	}

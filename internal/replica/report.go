@@ -50,11 +50,11 @@ func (r *Replica) noteHalt() {
 	}
 }
 
-// report tells the listener what has changed and is durable.
-func (r *Replica) report() {
+// reportChanges tells the listener what has changed and is durable.
+func (r *Replica) reportChanges() {
 	listener := r.config.Listener
 	for _, evidence := range r.evidence[r.reportedEvidenceCount:] {
-		r.block(evidence.GetValidator())
+		r.blockValidator(evidence.GetValidator())
 		listener.OnEvidence(evidence)
 	}
 	r.reportedEvidenceCount = len(r.evidence)

@@ -42,7 +42,7 @@ func (r *Replica) beginStartup() {
 
 func (r *Replica) queryPeer(peer chain.ValidatorIndex) {
 	if !r.isStarted && r.answers[peer] == nil {
-		r.send(peer, r.getStoreEra(), &wire.StartupQuery{Nonce: r.nonce})
+		r.sendMessage(peer, r.getStoreEra(), &wire.StartupQuery{Nonce: r.nonce})
 	}
 }
 
@@ -59,7 +59,7 @@ func (r *Replica) getHighestHeader(validator chain.ValidatorIndex) *chain.Header
 // answerStartupQuery answers at once, also during this node's own start-up, unless its records are lost.
 func (r *Replica) answerStartupQuery(peer chain.ValidatorIndex, query *wire.StartupQuery) {
 	if r.log != nil {
-		r.serve(peer, func() wire.Message { return &wire.StartupAnswer{Nonce: query.Nonce, Header: r.getHighestHeader(peer)} })
+		r.serveRequest(peer, func() wire.Message { return &wire.StartupAnswer{Nonce: query.Nonce, Header: r.getHighestHeader(peer)} })
 	}
 }
 
@@ -69,7 +69,7 @@ func (r *Replica) handleStartupAnswer(peer chain.ValidatorIndex, era chain.Era, 
 	}
 	if header := answer.Header; header != nil && r.isUnknownOwnHeader(header) {
 		if header.Creator != r.self || !r.config.Verifier.VerifyAll([]chain.SignatureCheck{header.GetSignatureCheck(r.validators)}) {
-			r.penalize(transport.PeerID(peer), fmt.Errorf("%w: start-up answer has a header that this validator did not sign", chain.ErrInvalid))
+			r.penalizePeer(transport.PeerID(peer), fmt.Errorf("%w: start-up answer has a header that this validator did not sign", chain.ErrInvalid))
 			return
 		}
 		r.unknownHeader = header

@@ -47,16 +47,16 @@ func (h *Handler) newCall(writer http.ResponseWriter, request *http.Request) *ca
 		isSubmitStream: request.URL.Path == bulrushv1connect.BulrushServiceSubmitStreamProcedure,
 	}
 	current.limiter = h.rateBuckets[maphash.Comparable(h.rateSeed, current.clientPrefix)%rateBucketCount]
-	current.readTimer = time.AfterFunc(h.limits.IOTimeout, current.abort)
-	current.writeTimer = time.AfterFunc(h.limits.IOTimeout, current.abort)
+	current.readTimer = time.AfterFunc(h.limits.IOTimeout, current.abortCall)
+	current.writeTimer = time.AfterFunc(h.limits.IOTimeout, current.abortCall)
 	current.writeTimer.Stop()
 	return current
 }
 
 func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 
-// abort fails the pending and all later reads and writes.
-func (c *call) abort() {
+// abortCall fails the pending and all later reads and writes.
+func (c *call) abortCall() {
 	c.interruptReads()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -76,9 +76,9 @@ func (c *call) interruptReads() {
 	}
 }
 
-// finish releases the call and bounds the time that net/http spends on the
+// finishCall releases the call and bounds the time that net/http spends on the
 // buffered response and on the unread part of the request.
-func (c *call) finish() {
+func (c *call) finishCall() {
 	isBodyUnread := c.readTimer.Stop()
 	c.writeTimer.Stop()
 	c.releaseRequest()

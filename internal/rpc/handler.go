@@ -62,7 +62,7 @@ type Handler struct {
 
 // NewHandler returns a handler for config.Backend.
 func NewHandler(config Config) (*Handler, error) {
-	if err := config.Limits.validate(); err != nil {
+	if err := config.Limits.validateLimits(); err != nil {
 		return nil, err
 	}
 	defaults := GetDefaultLimits()
@@ -106,7 +106,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer context.AfterFunc(h.lifetime, cancel)()
 
 	current := h.newCall(writer, request)
-	defer current.finish()
+	defer current.finishCall()
 	if err := h.admitCall(current, request, openCount); err != nil {
 		h.counters.refusedCalls.Add(1)
 		_ = h.errorWriter.Write(current, request, err)

@@ -88,7 +88,7 @@ func GetDefaultLimits() Limits {
 	return Limits{MaxConnections: 512, MaxCalls: 1024, RequestsPerSecond: 5000, IOTimeout: 10 * time.Second}
 }
 
-func (l Limits) validate() error {
+func (l Limits) validateLimits() error {
 	if l.MaxConnections < 0 || l.MaxCalls < 0 || l.RequestsPerSecond < 0 || l.IOTimeout < 0 {
 		return fmt.Errorf("API limits %+v have a negative value", l)
 	}

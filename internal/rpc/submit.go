@@ -99,7 +99,7 @@ type taggedResult struct {
 	result api.Result
 }
 
-func (q *resultQueue) push(firstTag uint64, results []api.Result) {
+func (q *resultQueue) pushResults(firstTag uint64, results []api.Result) {
 	q.undecidedCount.Add(-int64(len(results)))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -194,9 +194,9 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 		}
 		firstTag := message.GetFirstTag()
 		if queue.undecidedCount.Add(int64(len(transfers))) > MaxUndecidedPerStream {
-			queue.push(firstTag, buildOverloadRefusals(len(transfers)))
+			queue.pushResults(firstTag, buildOverloadRefusals(len(transfers)))
 		} else {
-			s.backend.Submit(ctx, request, func(results []api.Result) { queue.push(firstTag, results) })
+			s.backend.Submit(ctx, request, func(results []api.Result) { queue.pushResults(firstTag, results) })
 		}
 	}
 }

@@ -39,10 +39,10 @@ type clock struct {
 }
 
 func (c *clock) scheduleAction(at time.Duration, action func()) {
-	c.schedule(at, event{action: action})
+	c.scheduleEvent(at, event{action: action})
 }
 
-func (c *clock) schedule(at time.Duration, scheduled event) {
+func (c *clock) scheduleEvent(at time.Duration, scheduled event) {
 	if len(c.freeSlots) == 0 {
 		c.freeSlots, c.events = append(c.freeSlots, uint32(len(c.events))), append(c.events, event{})
 	}

@@ -71,7 +71,7 @@ func (f *activeFault) damageLog(target *node) {
 		err = storage.WriteFile(target.disk, path, content)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		f.run.failf(CheckFaultEffect, "damage %s: %v", path, err)
+		f.run.recordViolation(CheckFaultEffect, "damage %s: %v", path, err)
 	}
 	target.forgetDurableState()
 }
@@ -85,7 +85,7 @@ func (f *activeFault) wipeDisk(target *node) {
 	for kind, directory := range map[FaultKind]string{FaultWipeLog: logDirectory, FaultWipeBlocks: blockDirectory, FaultWipeLedger: ledgerDirectory} {
 		if f.Kind == kind {
 			if err := storage.RemoveFiles(target.disk, directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				f.run.failf(CheckFaultEffect, "wipe %s: %v", directory, err)
+				f.run.recordViolation(CheckFaultEffect, "wipe %s: %v", directory, err)
 			}
 		}
 	}
@@ -121,7 +121,7 @@ func (f *activeFault) copyDisk(target *node) func() {
 		if isDetectable || !target.isValidator() {
 			f.run.result.DetectedRollbackCount++
 		} else if err := replica.DiscardSigningState(target.disk, logDirectory); err != nil {
-			f.run.failf(CheckFatalError, "discard the signing state of node %d: %v", target.id, err)
+			f.run.recordViolation(CheckFatalError, "discard the signing state of node %d: %v", target.id, err)
 		}
 	}
 }

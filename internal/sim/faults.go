@@ -101,22 +101,22 @@ func (r *run) beginFault(fault Fault) {
 	for _, index := range fault.Nodes {
 		active.targets = append(active.targets, r.nodes[index])
 	}
-	if !active.apply() {
+	if !active.applyFault() {
 		r.scheduleAction(r.now+effectPollInterval, func() { r.beginFault(fault) })
 		return
 	}
 	r.logger.Info("simulator: fault begins", "kind", fault.Kind, "nodes", fault.Nodes)
 	r.noteTopologyChange()
-	r.scheduleAction(r.now+fault.Duration, active.end)
+	r.scheduleAction(r.now+fault.Duration, active.endFault)
 }
 
-func (f *activeFault) end() {
+func (f *activeFault) endFault() {
 	run := f.run
 	if !f.hasEffect() {
 		if run.now > f.Start+f.Duration+maxExtension {
-			run.failf(CheckFaultEffect, "fault %+v took no effect", f.Fault)
+			run.recordViolation(CheckFaultEffect, "fault %+v took no effect", f.Fault)
 		}
-		run.scheduleAction(run.now+effectPollInterval, f.end)
+		run.scheduleAction(run.now+effectPollInterval, f.endFault)
 		return
 	}
 	run.logger.Info("simulator: fault ends", "kind", f.Kind, "nodes", f.Nodes)
@@ -131,8 +131,8 @@ func (f *activeFault) end() {
 	run.noteTopologyChange()
 }
 
-// apply starts the fault. It returns false if another fault must end first.
-func (f *activeFault) apply() bool {
+// applyFault starts the fault. It returns false if another fault must end first.
+func (f *activeFault) applyFault() bool {
 	switch f.Kind {
 	case FaultPartition, FaultCutInbound, FaultCutOutbound, FaultDropInbound, FaultDropOutbound, FaultFlap:
 		f.applyCut()

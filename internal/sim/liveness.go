@@ -101,7 +101,7 @@ func (n *node) checkPosition() {
 		limit = position{current.era, isolationSlack}
 	}
 	if current.isAfter(limit) {
-		n.failf(CheckIsolation, "reached %+v without a quorum; the network was at %+v", current, frontier)
+		n.recordViolation(CheckIsolation, "reached %+v without a quorum; the network was at %+v", current, frontier)
 	}
 }
 
@@ -112,7 +112,7 @@ func (n *node) checkIsolatedFinality() {
 	}
 	if record, err := n.store.ReadRecord(n.heights[1]); err == nil && record.Block != nil {
 		if proposed := (position{record.Block.Era, record.Block.Round}); proposed.isAfter(n.isolation.frontier) {
-			n.failf(CheckIsolation, "finalized a block of %+v without a quorum; the network was at %+v", proposed, n.isolation.frontier)
+			n.recordViolation(CheckIsolation, "finalized a block of %+v without a quorum; the network was at %+v", proposed, n.isolation.frontier)
 		}
 	}
 }
@@ -127,10 +127,10 @@ func (n *node) checkLongIsolation() {
 		n.run.result.LongIsolationCount++
 	}
 	if count := n.disk.GetOperationCount(); count != n.isolation.operationCount {
-		n.failf(CheckIsolation, "wrote to its disk after %s without a quorum", n.run.now-n.isolation.since)
+		n.recordViolation(CheckIsolation, "wrote to its disk after %s without a quorum", n.run.now-n.isolation.since)
 	}
 	if n.state == replica.StateVoting {
-		n.failf(CheckIsolation, "is in state %s after %s without a quorum", n.state, n.run.now-n.isolation.since)
+		n.recordViolation(CheckIsolation, "is in state %s after %s without a quorum", n.state, n.run.now-n.isolation.since)
 	}
 }
 
@@ -151,14 +151,14 @@ func (r *run) noteFinality(reporter *node) {
 func (r *run) checkResumption() {
 	r.result.ResumeRounds, r.result.ResumeTime = r.roundCount-r.heal.roundCount, r.now-r.heal.time
 	if r.result.ResumeRounds > MaxResumeRounds || r.result.ResumeTime > MaxResumeTime {
-		r.failf(CheckResumption, "no block above height %d is final %d rounds and %s after the heal\n%s",
+		r.recordViolation(CheckResumption, "no block above height %d is final %d rounds and %s after the heal\n%s",
 			r.heal.finalHeight, r.result.ResumeRounds, r.result.ResumeTime, r.describeNodes())
 	}
 }
 
-// poll runs the periodic checks and moves the run through its phases.
-func (r *run) poll() {
-	r.scheduleAction(r.now+pollInterval, r.poll)
+// runPeriodicChecks runs the periodic checks and moves the run through its phases.
+func (r *run) runPeriodicChecks() {
+	r.scheduleAction(r.now+pollInterval, r.runPeriodicChecks)
 	if r.isTopologyChanged {
 		r.updateIsolation()
 	}
@@ -173,14 +173,14 @@ func (r *run) poll() {
 		r.heal = &healState{time: r.now, era: r.frontier.era, roundCount: r.roundCount, finalHeight: r.finalHeight}
 		r.isFinished = r.scenario.StopsAtHeal
 	case r.heal == nil && r.remainingFaults > 0 && r.now > r.getScheduleEnd()+2*maxExtension:
-		r.failf(CheckFaultEffect, "%d faults have not ended", r.remainingFaults)
+		r.recordViolation(CheckFaultEffect, "%d faults have not ended", r.remainingFaults)
 	case r.heal == nil:
 	case !r.heal.hasResumed:
 		r.checkResumption()
 	default:
 		obstacle := r.findObstacle()
 		if r.isFinished = obstacle == ""; !r.isFinished && r.now > r.heal.time+maxSettleTime {
-			r.failf(CheckProgress, "%s after the heal, %s\n%s", maxSettleTime, obstacle, r.describeNodes())
+			r.recordViolation(CheckProgress, "%s after the heal, %s\n%s", maxSettleTime, obstacle, r.describeNodes())
 		}
 	}
 }

@@ -43,7 +43,7 @@ type endpoint struct{ *node }
 func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byte) {
 	run := e.run
 	if len(message) == 0 || len(message) > transport.MaxMessageSize || peer == e.id || int(peer) >= len(e.links) {
-		e.failf(CheckPeerProtocol, "sent %d bytes to peer %d", len(message), peer)
+		e.recordViolation(CheckPeerProtocol, "sent %d bytes to peer %d", len(message), peer)
 		return
 	}
 	e.inspectOutgoing(message[0])
@@ -65,7 +65,7 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 		receiver.delayedCount++
 	}
 	outgoing.lastArrivals[lane] = max(outgoing.lastArrivals[lane], e.uplinkFreeAt[lane]+delay)
-	run.schedule(outgoing.lastArrivals[lane], event{node: receiver, message: message, sender: e.id, id: outgoing.connectionID})
+	run.scheduleEvent(outgoing.lastArrivals[lane], event{node: receiver, message: message, sender: e.id, id: outgoing.connectionID})
 }
 
 // IsConnected implements transport.Transport.
@@ -78,7 +78,7 @@ func (e endpoint) Penalize(peer transport.PeerID, cause error) {
 	e.run.result.PenaltyCount++
 	e.logger.Info("simulator: penalized peer", "peer", peer, "cause", cause)
 	if e.run.nodes[peer].isHonest() {
-		e.failf(CheckHonestPeer, "penalized honest node %d: %v", peer, cause)
+		e.recordViolation(CheckHonestPeer, "penalized honest node %d: %v", peer, cause)
 	}
 	e.links[peer].refusedUntil = e.run.now + penaltyDuration
 	e.run.closeConnection(e.node, e.run.nodes[peer], 0)
@@ -87,7 +87,7 @@ func (e endpoint) Penalize(peer transport.PeerID, cause error) {
 // Block implements transport.Transport.
 func (e endpoint) Block(peer transport.PeerID) {
 	if e.run.nodes[peer].isHonest() {
-		e.failf(CheckHonestPeer, "blocked honest node %d", peer)
+		e.recordViolation(CheckHonestPeer, "blocked honest node %d", peer)
 	}
 	e.links[peer].isBlocked = true
 	e.run.closeConnection(e.node, e.run.nodes[peer], 0)

@@ -187,7 +187,7 @@ func (n *node) handleError(err error) {
 	if n.handleDiskError(err) {
 		return
 	}
-	n.failf(CheckFatalError, "%v", err)
+	n.recordViolation(CheckFatalError, "%v", err)
 	n.stopProcess(false)
 }
 
@@ -221,7 +221,7 @@ func (n *node) scheduleBatchEnd() {
 func (n *node) scheduleAdvance(at time.Duration) {
 	n.run.lastTimerID++
 	n.timerAt, n.timerID = at, n.run.lastTimerID
-	n.run.schedule(at, event{node: n, id: n.timerID})
+	n.run.scheduleEvent(at, event{node: n, id: n.timerID})
 }
 
 func (n *node) handleTimer(id uint32) {

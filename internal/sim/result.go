@@ -92,7 +92,7 @@ type NodeResult struct {
 	EarliestHeight chain.Height
 }
 
-func (n *node) summarize() NodeResult {
+func (n *node) buildNodeResult() NodeResult {
 	if !n.isRunning() || n.replica == nil {
 		return NodeResult{}
 	}

@@ -65,7 +65,7 @@ func Run(scenario *Scenario, options Options) (result *Result) {
 	current := newRun(scenario, options)
 	defer func() {
 		if cause := recover(); cause != nil {
-			current.failf(CheckPanic, "%v\n%s", cause, debug.Stack())
+			current.recordViolation(CheckPanic, "%v\n%s", cause, debug.Stack())
 		}
 		result = current.result
 		result.Duration, result.RoundCount, result.Era, result.Height = current.now, current.roundCount, current.frontier.era, current.finalHeight
@@ -82,7 +82,7 @@ func Run(scenario *Scenario, options Options) (result *Result) {
 		}
 	}
 	for _, subject := range current.nodes {
-		current.result.Nodes = append(current.result.Nodes, subject.summarize())
+		current.result.Nodes = append(current.result.Nodes, subject.buildNodeResult())
 	}
 	current.countAttacks()
 	return current.result
@@ -131,7 +131,7 @@ func (r *run) newLogger() *slog.Logger {
 func (r *run) scheduleScenario() {
 	for _, subject := range r.nodes {
 		if err := replica.Initialize(subject.disk, logDirectory, r.network, subject.signer.PublicKey); err != nil {
-			r.failf(CheckFatalError, "initialize node %d: %v", subject.id, err)
+			r.recordViolation(CheckFatalError, "initialize node %d: %v", subject.id, err)
 		}
 		r.scheduleAction(0, subject.startProcess)
 	}
@@ -142,7 +142,7 @@ func (r *run) scheduleScenario() {
 	if r.scenario.SubmitInterval > 0 {
 		r.scheduleAction(0, r.submitEntry)
 	}
-	r.scheduleAction(pollInterval, r.poll)
+	r.scheduleAction(pollInterval, r.runPeriodicChecks)
 	if r.scenario.script != nil {
 		r.scenario.script(r)
 	}
@@ -159,8 +159,8 @@ func (r *run) updateDigest(value uint64) {
 	r.result.Digest = (r.result.Digest*multiplier+value)*multiplier + uint64(r.now)
 }
 
-// failf ends the run. Only the first violation is kept, because later ones follow from it.
-func (r *run) failf(check Check, format string, arguments ...any) {
+// recordViolation ends the run. Only the first violation is kept, because later ones follow from it.
+func (r *run) recordViolation(check Check, format string, arguments ...any) {
 	if r.isFinished = true; r.result.Violation == nil {
 		r.result.Violation = &Violation{Check: check, Time: r.now, Detail: fmt.Sprintf(format, arguments...)}
 	}

@@ -54,10 +54,10 @@ func (n *node) forgetDurableState() {
 	n.reportedHeights, n.reportedCommit, n.knownEvidence = chain.FinalHeights{}, chain.Commit{}, nil
 }
 
-// failf records a violation, if the node is honest.
-func (n *node) failf(check Check, format string, arguments ...any) {
+// recordViolation records a violation, if the node is honest.
+func (n *node) recordViolation(check Check, format string, arguments ...any) {
 	if n.isHonest() {
-		n.run.failf(check, "node %d: %s", n.id, fmt.Sprintf(format, arguments...))
+		n.run.recordViolation(check, "node %d: %s", n.id, fmt.Sprintf(format, arguments...))
 	}
 }
 
@@ -83,7 +83,7 @@ func (n *node) inspectOutgoing(kind wire.Kind) {
 	}
 	for _, unit := range n.unpublishedUnits {
 		if earlier, found := n.publishedUnits[unit.unitPosition]; found && earlier != unit.id {
-			n.failf(CheckDoubleSigning, "signed and sent units %s and %s at era %d, sequence %d", earlier, unit.id, unit.era, unit.sequence)
+			n.recordViolation(CheckDoubleSigning, "signed and sent units %s and %s at era %d, sequence %d", earlier, unit.id, unit.era, unit.sequence)
 		}
 		n.publishedUnits[unit.unitPosition], n.lastPublished = unit.id, unit.unitPosition
 	}
@@ -100,14 +100,14 @@ func (l listener) OnFinality(heights *chain.FinalHeights) {
 	}
 	for threshold, height := range heights {
 		if height < l.heights[threshold] || (threshold > 0 && height > heights[threshold-1]) {
-			l.failf(CheckRetraction, "reported heights %v after %v", *heights, l.heights)
+			l.recordViolation(CheckRetraction, "reported heights %v after %v", *heights, l.heights)
 			return
 		}
 		l.reportedHeights[threshold] = max(l.reportedHeights[threshold], height)
 	}
 	l.heights = *heights
 	if last := l.store.GetLastCommit(); heights[1] > last.Height {
-		l.failf(CheckDurability, "reported height %d, but its store ends at height %d", heights[1], last.Height)
+		l.recordViolation(CheckDurability, "reported height %d, but its store ends at height %d", heights[1], last.Height)
 		return
 	}
 	if heights[1] > l.reportedCommit.Height {
@@ -134,7 +134,7 @@ func (n *node) readCommit(height chain.Height) (commit chain.Commit, found bool)
 	}
 	commit, err := n.store.ReadCommit(height)
 	if err != nil && !n.hasFailedOperation() && !errors.Is(err, history.ErrPruned) {
-		n.failf(CheckDurability, "read the reported block at height %d: %v", height, err)
+		n.recordViolation(CheckDurability, "read the reported block at height %d: %v", height, err)
 	}
 	return commit, err == nil
 }
@@ -144,7 +144,7 @@ func (n *node) checkCommit(commit chain.Commit) {
 	if expected, found := n.run.commits[commit.Height]; !found {
 		n.run.commits[commit.Height] = commit
 	} else if commit != expected {
-		n.failf(CheckOrder, "block %s at height %d has commit %s, but another node has block %s with commit %s",
+		n.recordViolation(CheckOrder, "block %s at height %d has commit %s, but another node has block %s with commit %s",
 			commit.BlockID, commit.Height, commit.ComputeHash(), expected.BlockID, expected.ComputeHash())
 	}
 }
@@ -155,7 +155,7 @@ func (l listener) OnCertificate(certificate *chain.Certificate) {
 		return
 	}
 	if threshold, err := certificate.Verify(l.run.network, testkit.Verifier{}); err != nil {
-		l.failf(CheckCertificate, "%v", err)
+		l.recordViolation(CheckCertificate, "%v", err)
 	} else if threshold >= l.run.safeThreshold {
 		l.checkCommit(certificate.Commit)
 	}
@@ -165,12 +165,12 @@ func (l listener) OnCertificate(certificate *chain.Certificate) {
 func (l listener) OnEvidence(evidence *chain.Evidence) {
 	validator := evidence.GetValidator()
 	if err := evidence.Verify(l.run.network, testkit.Verifier{}); err != nil {
-		l.failf(CheckEvidence, "%v", err)
+		l.recordViolation(CheckEvidence, "%v", err)
 	} else if l.run.nodes[validator].isHonest() {
-		l.run.failf(CheckDoubleSigning, "node %d holds evidence against honest validator %d at era %d, sequence %d", l.id, validator, evidence.GetEra(), evidence.First.Sequence)
+		l.run.recordViolation(CheckDoubleSigning, "node %d holds evidence against honest validator %d at era %d, sequence %d", l.id, validator, evidence.GetEra(), evidence.First.Sequence)
 	}
 	if slices.Contains(l.evidence, validator) {
-		l.failf(CheckEvidence, "reported a second record against validator %d", validator)
+		l.recordViolation(CheckEvidence, "reported a second record against validator %d", validator)
 	}
 	if l.evidence = append(l.evidence, validator); !slices.Contains(l.knownEvidence, validator) {
 		l.knownEvidence = append(l.knownEvidence, validator)
@@ -190,12 +190,12 @@ func (n *node) checkRecovery() {
 		return
 	}
 	if height := n.replica.GetStatus().FinalizedHeight; height < n.reportedHeights[n.spec.Threshold] {
-		n.failf(CheckRetraction, "status has height %d after a restart, and had %d before it", height, n.reportedHeights[n.spec.Threshold])
+		n.recordViolation(CheckRetraction, "status has height %d after a restart, and had %d before it", height, n.reportedHeights[n.spec.Threshold])
 	}
 	if last := n.store.GetLastCommit(); last.Height < expected.Height {
-		n.failf(CheckDurability, "restarted at height %d after it had reported height %d", last.Height, expected.Height)
+		n.recordViolation(CheckDurability, "restarted at height %d after it had reported height %d", last.Height, expected.Height)
 	} else if commit, found := n.readCommit(expected.Height); found && commit != expected {
-		n.failf(CheckRetraction, "restarted with block %s at height %d after it had reported block %s", commit.BlockID, commit.Height, expected.BlockID)
+		n.recordViolation(CheckRetraction, "restarted with block %s at height %d after it had reported block %s", commit.BlockID, commit.Height, expected.BlockID)
 	}
 }
 
@@ -208,16 +208,16 @@ func (n *node) checkStep() {
 		return
 	}
 	if n.hasFailedOperation() {
-		n.failf(CheckDurability, "kept running after a failed disk operation")
+		n.recordViolation(CheckDurability, "kept running after a failed disk operation")
 	}
 	if n.timerStreak++; n.timerStreak > maxTimerStreak {
-		n.failf(CheckIsolation, "ran %d steps without receiving a message", n.timerStreak)
+		n.recordViolation(CheckIsolation, "ran %d steps without receiving a message", n.timerStreak)
 	}
 	if n.state == replica.StateHalted && min(n.spec.Threshold, chain.NetworkThreshold) >= n.run.safeThreshold {
-		n.failf(CheckHalt, "halted: %s", n.replica.GetStatus().Reason)
+		n.recordViolation(CheckHalt, "halted: %s", n.replica.GetStatus().Reason)
 	}
 	if len(n.evidence) < len(n.knownEvidence) {
-		n.failf(CheckEvidence, "holds evidence against %v after a restart, expected %v", n.evidence, n.knownEvidence)
+		n.recordViolation(CheckEvidence, "holds evidence against %v after a restart, expected %v", n.evidence, n.knownEvidence)
 	}
 	n.checkRestartedHeights()
 	n.checkPosition()
@@ -228,7 +228,7 @@ func (n *node) checkRestartedHeights() {
 	if (n.state != replica.StateVoting && n.state != replica.StateObserving) || n.heights == n.reportedHeights {
 		return
 	}
-	n.failf(CheckRetraction, "reports heights %v after a restart, and %v before it", n.heights, n.reportedHeights)
+	n.recordViolation(CheckRetraction, "reports heights %v after a restart, and %v before it", n.heights, n.reportedHeights)
 }
 
 // collectCounters checks P5 and adds the counters of a process that ends to the result.
@@ -247,7 +247,7 @@ func (n *node) collectCounters() {
 	for index, view := range n.replica.GetValidatorViews(n.getLocalTime()) {
 		result.MaxStoredForks = max(result.MaxStoredForks, view.PeakStoredForks)
 		if view.PeakStoredForks > bound && n.run.safeThreshold <= chain.NetworkThreshold+1 {
-			n.failf(CheckForkBound, "stored %d forks of validator %d, the bound is %d", view.PeakStoredForks, index, bound)
+			n.recordViolation(CheckForkBound, "stored %d forks of validator %d, the bound is %d", view.PeakStoredForks, index, bound)
 		}
 	}
 }

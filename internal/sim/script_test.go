@@ -24,7 +24,7 @@ func (r *run) addFault(fault Fault) {
 
 // sendMessage sends encoded on behalf of sender.
 func (r *run) sendMessage(sender, receiver *node, encoded []byte) {
-	r.schedule(r.now, event{node: receiver, message: encoded, sender: sender.id, id: receiver.links[sender.id].connectionID})
+	r.scheduleEvent(r.now, event{node: receiver, message: encoded, sender: sender.id, id: receiver.links[sender.id].connectionID})
 }
 
 // getStatus returns the zero status for a stopped node.

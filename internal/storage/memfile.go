@@ -25,17 +25,17 @@ type undoRecord struct {
 	previousBytes []byte
 }
 
-func (n *memInode) clone() *memInode {
+func (n *memInode) cloneInode() *memInode {
 	return &memInode{content: slices.Clone(n.content), undoRecords: slices.Clone(n.undoRecords)}
 }
 
-func (n *memInode) resize(size int) {
+func (n *memInode) resizeContent(size int) {
 	n.content = append(n.content[:min(size, len(n.content))], make([]byte, max(0, size-len(n.content)))...)
 }
 
-func (n *memInode) overwrite(offset int, content []byte) {
+func (n *memInode) overwriteContent(offset int, content []byte) {
 	if len(content) > 0 {
-		n.resize(max(len(n.content), offset+len(content)))
+		n.resizeContent(max(len(n.content), offset+len(content)))
 		copy(n.content[offset:], content)
 	}
 }
@@ -45,17 +45,17 @@ func (n *memInode) recordUndo(offset, length, end int) {
 	n.undoRecords = append(n.undoRecords, undoRecord{offset, length, size, slices.Clone(n.content[min(offset, size):min(end, size)])})
 }
 
-func (n *memInode) write(offset int, content []byte) {
+func (n *memInode) writeContent(offset int, content []byte) {
 	if len(content) > 0 {
 		n.recordUndo(offset, len(content), offset+len(content))
-		n.overwrite(offset, content)
+		n.overwriteContent(offset, content)
 	}
 }
 
-func (n *memInode) truncate(size int) {
+func (n *memInode) truncateContent(size int) {
 	if size != len(n.content) {
 		n.recordUndo(size, 0, len(n.content))
-		n.resize(size)
+		n.resizeContent(size)
 	}
 }
 
@@ -70,8 +70,8 @@ func (n *memInode) losePower(random *rand.Rand) {
 	written := make([][]byte, len(records))
 	for index, record := range slices.Backward(records) {
 		written[index] = slices.Clone(n.content[record.offset : record.offset+record.length])
-		n.resize(record.previousSize)
-		n.overwrite(record.offset, record.previousBytes)
+		n.resizeContent(record.previousSize)
+		n.overwriteContent(record.offset, record.previousBytes)
 	}
 	keptCount, losesSectors := len(records), false
 	switch random.IntN(5) {
@@ -85,12 +85,12 @@ func (n *memInode) losePower(random *rand.Rand) {
 	}
 	for index, record := range records[:keptCount] {
 		if record.length == 0 && (!losesSectors || random.IntN(2) == 0) {
-			n.resize(record.offset)
+			n.resizeContent(record.offset)
 		}
 		for offset, remaining := record.offset, written[index]; len(remaining) > 0; {
 			length := min(len(remaining), sectorSize-offset%sectorSize)
 			if !losesSectors || random.IntN(3) != 0 {
-				n.overwrite(offset, remaining[:length])
+				n.overwriteContent(offset, remaining[:length])
 			}
 			offset, remaining = offset+length, remaining[length:]
 		}
@@ -144,7 +144,7 @@ func (f *memFile) WriteAt(content []byte, offset int64) (count int, err error) {
 				count, fault = int(max(0, sizeLimit-offset)), syscall.ENOSPC
 			}
 		}
-		f.inode.write(int(offset), content[:count])
+		f.inode.writeContent(int(offset), content[:count])
 		return fault
 	})
 	return count, err
@@ -162,7 +162,7 @@ func (f *memFile) Truncate(size int64) error {
 	return f.runLocked(func() error {
 		err := f.owner.countOperation()
 		if err == nil {
-			f.inode.truncate(int(size))
+			f.inode.truncateContent(int(size))
 		}
 		return err
 	})

@@ -43,7 +43,7 @@ type directoryChange struct {
 	inode                             *memInode
 }
 
-func (c directoryChange) apply(files map[string]*memInode) {
+func (c directoryChange) applyChange(files map[string]*memInode) {
 	delete(files, c.removedPath)
 	if c.addedPath != "" {
 		files[c.addedPath] = c.inode
@@ -127,7 +127,7 @@ func (m *MemFS) Crash() {
 	m.terminateProcess()
 	for _, change := range m.directoryChanges {
 		if m.random.IntN(2) == 0 {
-			change.apply(m.durableFiles)
+			change.applyChange(m.durableFiles)
 		}
 	}
 	m.directoryChanges = nil
@@ -136,7 +136,7 @@ func (m *MemFS) Crash() {
 	for _, path := range slices.Sorted(maps.Keys(m.durableFiles)) {
 		inode := m.durableFiles[path]
 		inode.losePower(m.random)
-		m.files[path] = inode.clone()
+		m.files[path] = inode.cloneInode()
 	}
 	m.durableFiles = maps.Clone(m.files)
 }
@@ -150,7 +150,7 @@ func (m *MemFS) Clone() *MemFS {
 	copies := map[*memInode]*memInode{}
 	getCopy := func(inode *memInode) *memInode {
 		if inode != nil && copies[inode] == nil {
-			copies[inode] = inode.clone()
+			copies[inode] = inode.cloneInode()
 		}
 		return copies[inode]
 	}
@@ -194,7 +194,7 @@ func (m *MemFS) runOperation(name, path string, operation func(cleanPath string)
 }
 
 func (m *MemFS) changeDirectory(change directoryChange) {
-	change.apply(m.files)
+	change.applyChange(m.files)
 	m.directoryChanges = append(m.directoryChanges, change)
 }
 
@@ -217,7 +217,7 @@ func (m *MemFS) Create(path string) (file File, err error) {
 		if m.files[path] == nil {
 			m.changeDirectory(directoryChange{directory: filepath.Dir(path), addedPath: path, inode: &memInode{}})
 		}
-		m.files[path].truncate(0)
+		m.files[path].truncateContent(0)
 		file = &memFile{owner: m, inode: m.files[path], generation: m.generation}
 		return nil
 	})
@@ -285,7 +285,7 @@ func (m *MemFS) SyncDirectory(directory string) error {
 		}
 		m.directoryChanges = slices.DeleteFunc(m.directoryChanges, func(change directoryChange) bool {
 			if change.directory == directory {
-				change.apply(m.durableFiles)
+				change.applyChange(m.durableFiles)
 			}
 			return change.directory == directory
 		})

@@ -185,8 +185,8 @@ func (d *DAG) CollectDownset(roots []*Unit, skip func(*Unit) bool) []*Unit {
 	return collected
 }
 
-// insert stores a unit whose rules were checked.
-func (d *DAG) insert(unit *Unit) {
+// insertUnit stores a unit whose rules were checked.
+func (d *DAG) insertUnit(unit *Unit) {
 	creator := unit.Creator
 	unit.Position = uint32(len(d.units))
 	unit.IsFork = unit.PreviousUnit != d.GetLatest(creator)

@@ -135,12 +135,12 @@ func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
 	if stored := d.panoramas[panorama.Hash]; stored != nil {
 		return stored, nil
 	}
-	d.summarize(panorama)
+	d.summarizePanorama(panorama)
 	return panorama, nil
 }
 
-// summarize sets the fields of panorama that follow from the cited units.
-func (d *DAG) summarize(panorama *Panorama) {
+// summarizePanorama sets the fields of panorama that follow from the cited units.
+func (d *DAG) summarizePanorama(panorama *Panorama) {
 	supports := make([]blockSupport, 0, 16)
 	total := d.Validators.TotalWeight
 	for index, weight := range d.Validators.Weights {
@@ -171,8 +171,8 @@ func (d *DAG) AllowsRound(panorama *Panorama, round chain.Round) bool {
 	return round == panorama.MaxRound || (round == panorama.MaxRound+1 && d.Validators.IsQuorum(panorama.MaxRoundWeight))
 }
 
-// covers reports whether every entry of upper covers the same entry of lower.
-func (d *DAG) covers(upper, lower *Panorama) bool {
+// coversPanorama reports whether every entry of upper covers the same entry of lower.
+func (d *DAG) coversPanorama(upper, lower *Panorama) bool {
 	upperEntries := upper.Entries[:len(lower.Entries)]
 	for index, entry := range lower.Entries {
 		if upperEntries[index] < entry {
@@ -197,7 +197,7 @@ func (d *DAG) isClosed(panorama *Panorama) bool {
 		return true
 	}
 	base := panorama.newest.Panorama
-	if !d.covers(panorama, base) {
+	if !d.coversPanorama(panorama, base) {
 		return false
 	}
 	d.stamp++
@@ -209,7 +209,7 @@ func (d *DAG) isClosed(panorama *Panorama) bool {
 			continue
 		}
 		unit.Panorama.stamp = d.stamp
-		if !d.covers(panorama, unit.Panorama) {
+		if !d.coversPanorama(panorama, unit.Panorama) {
 			return false
 		}
 	}

@@ -84,7 +84,7 @@ func (d *DAG) Add(candidate *Candidate) (*Unit, error) {
 	}
 	d.bodies[unit.Body.Hash] = checked
 	d.blocks[unit.Vote.ID] = unit.Vote
-	d.insert(unit)
+	d.insertUnit(unit)
 	return unit, nil
 }
 

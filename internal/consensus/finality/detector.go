@@ -143,5 +143,5 @@ func (d *Detector) DetectAll() {
 // beginSearch reads the new units and returns the highest block that a quorum supports.
 func (d *Detector) beginSearch() *dag.Block {
 	d.candidateCount = 0
-	return d.votes.update()
+	return d.votes.updateVotes()
 }

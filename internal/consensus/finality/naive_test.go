@@ -98,8 +98,8 @@ func (n *naiveDetector) computeThreshold(block *dag.Block) (best chain.Percent) 
 	return best
 }
 
-// update latches the current thresholds and returns the highest block that now has a summit at threshold.
-func (n *naiveDetector) update(threshold chain.Percent) *dag.Block {
+// updateFinality latches the current thresholds and returns the highest block that now has a summit at threshold.
+func (n *naiveDetector) updateFinality(threshold chain.Percent) *dag.Block {
 	highest := n.graph.Genesis
 	for _, unit := range n.graph.GetUnits() {
 		if block := unit.Vote; unit.Body.HasBlock {
@@ -141,7 +141,7 @@ type comparison struct {
 }
 
 func (c *comparison) compareLatches() {
-	expected := c.naive.update(c.threshold)
+	expected := c.naive.updateFinality(c.threshold)
 	c.detector.DetectAll()
 	for threshold := chain.Percent(1); threshold <= chain.MaxThreshold; threshold++ {
 		final := c.naive.getFinalBlock(threshold)

@@ -49,9 +49,9 @@ func (v *voteIndex) getDepth(block *dag.Block) uint32 {
 	return uint32(block.Height - v.graph.Genesis.Height)
 }
 
-// update reads the units that were added since the last call, and returns the
+// updateVotes reads the units that were added since the last call, and returns the
 // highest block that the latest votes of a quorum support, or the era's genesis.
-func (v *voteIndex) update() *dag.Block {
+func (v *voteIndex) updateVotes() *dag.Block {
 	v.groups = v.groups[:0]
 	var total chain.Weight
 	for index, weight := range v.graph.Validators.Weights {

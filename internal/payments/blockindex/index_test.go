@@ -267,14 +267,14 @@ func TestSegmentGoldenVector(t *testing.T) {
 func FuzzSegment(f *testing.F) {
 	for _, entryCount := range []int64{0, 1, entriesPerPage, 2 * entriesPerPage} {
 		header := segmentHeader{heightRange: heightRange{1, 9}, entryCount: entryCount}
-		f.Add(header.append(nil), []byte{0, 0, 0, 0, 0, 0, 0, 3, 0xff}, uint64(0))
+		f.Add(header.appendHeader(nil), []byte{0, 0, 0, 0, 0, 0, 0, 3, 0xff}, uint64(0))
 	}
 	f.Fuzz(func(t *testing.T, header, entries []byte, hash uint64) {
 		var pages [2]page
 		copy(pages[0][:], header)
 		copy(pages[1][:], entries)
-		pages[0].seal(0, 0)
-		pages[1].seal(0, 1)
+		pages[0].sealPage(0, 0)
+		pages[1].sealPage(0, 1)
 		fileSystem, path := storage.NewMemFS(0), filepath.Join(testDirectory, "fuzz")
 		if err := errors.Join(fileSystem.CreateDirectory(testDirectory), storage.WriteFile(fileSystem, path, slices.Concat(pages[0][:], pages[1][:]))); err != nil {
 			t.Fatal(err)

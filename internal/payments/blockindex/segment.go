@@ -39,7 +39,7 @@ func (p *page) computeChecksum(seed uint32, pageNumber int64) uint32 {
 	return storage.UpdateChecksum(seed^uint32(pageNumber), p[:checksumOffset])
 }
 
-func (p *page) seal(seed uint32, pageNumber int64) {
+func (p *page) sealPage(seed uint32, pageNumber int64) {
 	binary.BigEndian.PutUint32(p[checksumOffset:], p.computeChecksum(seed, pageNumber))
 }
 
@@ -51,7 +51,7 @@ type segmentHeader struct {
 	entryCount int64
 }
 
-func (h *segmentHeader) append(buffer []byte) []byte {
+func (h *segmentHeader) appendHeader(buffer []byte) []byte {
 	buffer = append(append(buffer, formatVersion, h.level), h.key[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.first))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.end))
@@ -127,10 +127,10 @@ type segmentCursor struct {
 	entryIndex, entryCount int
 }
 
-// seek positions the cursor at the first entry that is at least target. Hashes
+// seekToKey positions the cursor at the first entry that is at least target. Hashes
 // are uniform, so interpolation finds the page in two or three reads. A key with
 // very many entries defeats it, so later steps bisect.
-func (c *segmentCursor) seek(target uint64) (err error) {
+func (c *segmentCursor) seekToKey(target uint64) (err error) {
 	const interpolationSteps = 6
 	lowPage, endPage := int64(1), 1+c.segment.getDataPageCount()
 	lowEntry, highEntry := uint64(0), uint64(math.MaxUint64)
@@ -177,7 +177,7 @@ func (c *segmentCursor) readEntry() (entry uint64, found bool, err error) {
 func (s *segment) appendHeights(heights []chain.Height, hash uint64, from chain.Height, limit int) ([]chain.Height, error) {
 	cursor := segmentCursor{segment: s, page: pagePool.Get().(*page)}
 	defer pagePool.Put(cursor.page)
-	if err := cursor.seek(hash | uint64(max(from, s.first)-s.first)); err != nil {
+	if err := cursor.seekToKey(hash | uint64(max(from, s.first)-s.first)); err != nil {
 		return heights, err
 	}
 	for len(heights) < limit {
@@ -254,14 +254,14 @@ func writeSegment(fileSystem storage.FS, directory string, checksumSeed uint32, 
 }
 
 func (s *segment) writePages(entries iter.Seq2[uint64, error], afterWrite func() error) error {
-	buffer := s.append(make([]byte, 0, min(writeBufferSize, s.getFileSize())))
+	buffer := s.appendHeader(make([]byte, 0, min(writeBufferSize, s.getFileSize())))
 	var offset int64
 	// finishPage pads and seals the last page of buffer, and writes a full or final buffer.
 	finishPage := func() error {
 		pageStart := len(buffer) / pageSize * pageSize
 		clear(buffer[len(buffer) : pageStart+pageSize])
 		buffer = buffer[:pageStart+pageSize]
-		(*page)(buffer[pageStart:]).seal(s.checksumSeed, (offset+int64(pageStart))/pageSize)
+		(*page)(buffer[pageStart:]).sealPage(s.checksumSeed, (offset+int64(pageStart))/pageSize)
 		if len(buffer) < cap(buffer) && offset+int64(len(buffer)) < s.getFileSize() {
 			return nil
 		}

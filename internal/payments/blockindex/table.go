@@ -65,8 +65,8 @@ func newTable(first chain.Height, entryCount int) *table {
 	}
 }
 
-// reset empties the table and keeps its memory.
-func (t *table) reset(first chain.Height) {
+// resetTable empties the table and keeps its memory.
+func (t *table) resetTable(first chain.Height) {
 	t.heightRange, t.entries, t.links = heightRange{first, first}, t.entries[:0], t.links[:0]
 	clear(t.heads)
 }

@@ -111,7 +111,7 @@ func (x *Index) flushTable(limiter *throttle, next chain.Height) error {
 	if written != nil {
 		x.insertSegment(written)
 	}
-	x.table.reset(next)
+	x.table.resetTable(next)
 	x.mutex.Unlock()
 	x.tableEntries.Store(0)
 	x.NotifyChanged()

@@ -30,7 +30,7 @@ func (b *Broadcaster) WaitUntil(ctx context.Context, condition func() bool) erro
 		return nil
 	}
 	for {
-		changed := b.subscribe()
+		changed := b.addSubscriber()
 		if condition() {
 			return nil
 		}
@@ -42,7 +42,7 @@ func (b *Broadcaster) WaitUntil(ctx context.Context, condition func() bool) erro
 	}
 }
 
-func (b *Broadcaster) subscribe() <-chan struct{} {
+func (b *Broadcaster) addSubscriber() <-chan struct{} {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.changed == nil {

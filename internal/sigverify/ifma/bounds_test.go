@@ -23,7 +23,7 @@ const boundUnit = 1 << 52
 // interval holds the least and the greatest value of any lane of a register.
 type interval struct{ low, high uint64 }
 
-func (i interval) join(other interval) interval {
+func (i interval) joinInterval(other interval) interval {
 	return interval{min(i.low, other.low), max(i.high, other.high)}
 }
 
@@ -41,7 +41,7 @@ type boundChecker struct {
 	biases []uint64
 }
 
-func (c *boundChecker) require(condition bool, format string, arguments ...any) {
+func (c *boundChecker) requireCondition(condition bool, format string, arguments ...any) {
 	if !condition && c.err == nil {
 		c.err = fmt.Errorf(format, arguments...)
 	}
@@ -63,13 +63,13 @@ func (c *boundChecker) readOperand(operand string) interval {
 		return interval{0, boundUnit - 1}
 	}
 	value, isDefined := source[name]
-	c.require(isDefined, "%s is undefined", operand)
+	c.requireCondition(isDefined, "%s is undefined", operand)
 	return value
 }
 
 func (c *boundChecker) addIntervals(a, b interval) interval {
 	high, carry := bits.Add64(a.high, b.high, 0)
-	c.require(carry == 0, "sum of %#x and %#x overflows", a.high, b.high)
+	c.requireCondition(carry == 0, "sum of %#x and %#x overflows", a.high, b.high)
 	return interval{a.low + b.low, high}
 }
 
@@ -85,7 +85,7 @@ func (c *boundChecker) executeInstruction(opcode string, operands []string, prev
 	var result interval
 	switch opcode {
 	case "VPXORQ":
-		c.require(operands[0] == operands[1], "exclusive or of different registers")
+		c.requireCondition(operands[0] == operands[1], "exclusive or of different registers")
 	case "VPADDQ", "VPADDQ.BCST":
 		if result = c.addIntervals(sources[0], sources[1]); opcode == "VPADDQ.BCST" {
 			c.biases = append(c.biases, sources[0].low)
@@ -93,25 +93,25 @@ func (c *boundChecker) executeInstruction(opcode string, operands []string, prev
 			c.columns[index], c.folded[index] = max(c.columns[index], sources[0].high), max(c.folded[index], result.high)
 		}
 	case "VPSUBQ":
-		c.require(sources[1].low >= sources[0].high, "difference of %#x and %#x underflows", sources[1].low, sources[0].high)
+		c.requireCondition(sources[1].low >= sources[0].high, "difference of %#x and %#x underflows", sources[1].low, sources[0].high)
 		result = interval{sources[1].low - sources[0].high, sources[1].high - sources[0].low}
 	case "VPANDQ":
 		result.high = min(sources[0].high, sources[1].high)
 	case "VPSRLQ":
 		count, err := strconv.ParseUint(operands[0][1:], 0, 6)
-		c.require(err == nil, "shift count %s", operands[0])
+		c.requireCondition(err == nil, "shift count %s", operands[0])
 		result = interval{sources[0].low >> count, sources[0].high >> count}
 	case "VPMULLQ":
 		overflow, high := bits.Mul64(sources[0].high, sources[1].high)
-		c.require(overflow == 0, "product of %#x and %#x overflows", sources[0].high, sources[1].high)
+		c.requireCondition(overflow == 0, "product of %#x and %#x overflows", sources[0].high, sources[1].high)
 		c.columns[5+c.foldCount%5], result.high = max(c.columns[5+c.foldCount%5], sources[0].high), high
 		c.foldCount++
 	case "VPMADD52LUQ", "VPMADD52HUQ":
-		c.require(max(sources[0].high, sources[1].high) < boundUnit, "factor %#x or %#x is truncated", sources[0].high, sources[1].high)
+		c.requireCondition(max(sources[0].high, sources[1].high) < boundUnit, "factor %#x or %#x is truncated", sources[0].high, sources[1].high)
 		upper, lower := bits.Mul64(sources[0].high, sources[1].high)
 		part := upper<<12 | lower>>52
 		// A multiplication by the constant 19 has no instruction for its high part.
-		c.require(part == 0 || sources[1] != interval{19, 19}, "carry %#x times 19 is truncated", sources[0].high)
+		c.requireCondition(part == 0 || sources[1] != interval{19, 19}, "carry %#x times 19 is truncated", sources[0].high)
 		if opcode == "VPMADD52LUQ" && part != 0 {
 			part = boundUnit - 1
 		} else if opcode == "VPMADD52LUQ" {
@@ -120,18 +120,18 @@ func (c *boundChecker) executeInstruction(opcode string, operands []string, prev
 		result = c.addIntervals(c.readOperand(destination), interval{0, part})
 	case "VMOVDQU", "VMOVDQU64", "VMOVDQA64", "VPBROADCASTQ", "VPBROADCASTW", "VBROADCASTI64X4", "VINSERTI64X4", "VEXTRACTI64X4",
 		"VPUNPCKLQDQ", "VPUNPCKHQDQ", "VSHUFI64X2", "VPERMI2Q":
-		result = sources[0].join(sources[len(sources)-1])
+		result = sources[0].joinInterval(sources[len(sources)-1])
 		if isMasked := operands[len(operands)-2][0] == 'K'; isMasked {
-			result = result.join(c.readOperand(destination))
+			result = result.joinInterval(c.readOperand(destination))
 		}
 	case "VPTESTMQ.BCST", "VPTESTNMQ", "VPTESTNMW":
 		return
 	default:
-		c.require(false, "instruction is not modeled")
+		c.requireCondition(false, "instruction is not modeled")
 	}
 	if name := getRegisterName(destination); name != "" {
 		c.registers[name], c.maxRegister = result, max(c.maxRegister, result.high)
-	} else if c.require(result.high < boundUnit, "stored limb %#x exceeds 52 bits", result.high); result.high < boundUnit-1 {
+	} else if c.requireCondition(result.high < boundUnit, "stored limb %#x exceeds 52 bits", result.high); result.high < boundUnit-1 {
 		c.maxCarried = max(c.maxCarried, result.high)
 	}
 }
@@ -150,7 +150,7 @@ func (c *boundChecker) checkKernel(lines []string) error {
 		case fields[0][0] == 'J':
 			isStable := true
 			for name, before := range atLabel {
-				atLabel[name] = before.join(c.registers[name])
+				atLabel[name] = before.joinInterval(c.registers[name])
 				isStable = isStable && atLabel[name] == before
 			}
 			if !isStable {
@@ -178,7 +178,7 @@ func checkAssembly(assembly string) (*boundChecker, error) {
 			}
 			bounds, isKnown := checker.constants[symbol]
 			if checker.constants[symbol] = (interval{value, value}); isKnown {
-				checker.constants[symbol] = bounds.join(interval{value, value})
+				checker.constants[symbol] = bounds.joinInterval(interval{value, value})
 			}
 		}
 	}

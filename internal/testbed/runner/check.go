@@ -36,7 +36,7 @@ func CheckRecords(directories []string, cacheDirectory, outputDirectory string, 
 		return err
 	}
 	addresses := layout{definition, plan}
-	if err := addresses.validate(); err != nil {
+	if err := addresses.validateLayout(); err != nil {
 		return err
 	}
 	accounts, err := PrepareAccounts(plan, cacheDirectory)

@@ -120,7 +120,7 @@ type layout struct {
 
 func countPorts(plan *scenario.Plan) int { return len(plan.Nodes)*portsPerNode + len(plan.HostList) }
 
-func (l layout) validate() error {
+func (l layout) validateLayout() error {
 	if len(l.Hosts) != len(l.plan.HostList) {
 		return fmt.Errorf("--hosts lists %d hosts, expected %d; the plan command prints their roles", len(l.Hosts), len(l.plan.HostList))
 	}

@@ -119,7 +119,7 @@ func newHost(definition Definition, options Options) (*host, error) {
 }
 
 func (h *host) validateOptions() error {
-	if err := h.validate(); err != nil {
+	if err := h.validateLayout(); err != nil {
 		return err
 	}
 	if index := h.options.HostIndex; index < 0 || index >= len(h.Hosts) {

@@ -242,15 +242,15 @@ func Parse(encoded []byte) (*Scenario, error) {
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
 		return nil, errors.New("the file has content after its first YAML document")
 	}
-	scenario.normalize()
+	scenario.normalizeFields()
 	if err := scenario.Validate(); err != nil {
 		return nil, err
 	}
 	return scenario, nil
 }
 
-// normalize fills the defaults of list elements and folds the case of enumerations.
-func (s *Scenario) normalize() {
+// normalizeFields fills the defaults of list elements and folds the case of enumerations.
+func (s *Scenario) normalizeFields() {
 	s.Clients.OnRefusal = strings.ToLower(s.Clients.OnRefusal)
 	for index := range s.Groups {
 		group := &s.Groups[index]

@@ -34,18 +34,18 @@ var namePattern = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,31}$`)
 // validation collects the errors of one scenario.
 type validation struct{ failures []error }
 
-func (v *validation) require(condition bool, format string, arguments ...any) {
+func (v *validation) requireCondition(condition bool, format string, arguments ...any) {
 	if !condition {
 		v.failures = append(v.failures, fmt.Errorf(format, arguments...))
 	}
 }
 
 func (v *validation) requireName(key, name string) {
-	v.require(namePattern.MatchString(name), "%s is %.40q, expected 1 to 32 lower-case letters, digits, '_' or '-' starting with a letter", key, name)
+	v.requireCondition(namePattern.MatchString(name), "%s is %.40q, expected 1 to 32 lower-case letters, digits, '_' or '-' starting with a letter", key, name)
 }
 
 func requireRange[Value cmp.Ordered](v *validation, key string, value, minimum, maximum Value) {
-	v.require(value >= minimum && value <= maximum, "%s is %v, expected %v to %v", key, value, minimum, maximum)
+	v.requireCondition(value >= minimum && value <= maximum, "%s is %v, expected %v to %v", key, value, minimum, maximum)
 }
 
 // Validate returns an error that names every key with a bad value.
@@ -86,11 +86,11 @@ func (s *Scenario) validateSites(v *validation) {
 	requireRange(v, "the number of sites", len(s.Sites), 1, 16)
 	for index, site := range s.Sites {
 		v.requireName(fmt.Sprintf("sites[%d]", index), site)
-		v.require(slices.Index(s.Sites, site) == index, "sites[%d] repeats %q", index, site)
+		v.requireCondition(slices.Index(s.Sites, site) == index, "sites[%d] repeats %q", index, site)
 	}
 	for index, roundTrip := range s.RoundTrips {
 		between := roundTrip.Between
-		v.require(len(between) == 2 && slices.Contains(s.Sites, between[0]) && slices.Contains(s.Sites, between[1]),
+		v.requireCondition(len(between) == 2 && slices.Contains(s.Sites, between[0]) && slices.Contains(s.Sites, between[1]),
 			"round_trips[%d].between is %q, expected two of the sites %q", index, between, s.Sites)
 		requireRange(v, fmt.Sprintf("round_trips[%d].time", index), roundTrip.Time, time.Millisecond, 10*time.Second)
 	}
@@ -104,14 +104,14 @@ func (s *Scenario) validateGroups(v *validation) {
 	for index, group := range s.Groups {
 		key := fmt.Sprintf("groups[%d]", index)
 		v.requireName(key+".name", group.Name)
-		v.require(s.findGroup(group.Name) == index, "%s.name repeats %q", key, group.Name)
+		v.requireCondition(s.findGroup(group.Name) == index, "%s.name repeats %q", key, group.Name)
 		requireRange(v, key+".count", group.Count, 1, chain.MaxValidators)
 		requireRange(v, key+".weight", group.Weight, 1, 1<<32)
 		requireRange(v, key+".threshold", group.Threshold, 1, chain.MaxThreshold)
-		v.require(group.Site == "" || slices.Contains(s.Sites, group.Site), "%s.site is %q, expected one of the sites %q", key, group.Site, s.Sites)
+		v.requireCondition(group.Site == "" || slices.Contains(s.Sites, group.Site), "%s.site is %q, expected one of the sites %q", key, group.Site, s.Sites)
 		requireRange(v, key+".start", group.Start, 0, s.Duration)
 		requireRange(v, key+".stagger", group.Stagger, 0, s.Duration-group.Start)
-		v.require(group.IsHostile() || (len(group.Options) == 0 && group.Start+group.Stagger == 0 && !group.AttackerHosts),
+		v.requireCondition(group.IsHostile() || (len(group.Options) == 0 && group.Start+group.Stagger == 0 && !group.AttackerHosts),
 			"%s has options, start, stagger or attacker_hosts but no behaviors", key)
 		for _, behavior := range group.Behaviors {
 			v.requireName(key+".behaviors", behavior)
@@ -123,7 +123,7 @@ func (s *Scenario) validateGroups(v *validation) {
 	requireRange(v, "the number of validators", s.CountValidators(), 1, chain.MaxValidators)
 	if len(v.failures) == 0 {
 		hostileWeight, totalWeight := s.sumWeights((*Group).IsHostile)
-		v.require(3*hostileWeight < totalWeight, "groups with behaviors have weight %d of %d, expected less than a third", hostileWeight, totalWeight)
+		v.requireCondition(3*hostileWeight < totalWeight, "groups with behaviors have weight %d of %d, expected less than a third", hostileWeight, totalWeight)
 	}
 }
 
@@ -149,18 +149,18 @@ func (s *Scenario) validateClients(v *validation) {
 	}
 	requireRange(v, "clients.fan_out", s.Clients.FanOut, 1, 8)
 	requireRange(v, "clients.retry_delay", s.Clients.RetryDelay, time.Millisecond, time.Minute)
-	v.require(s.Clients.OnRefusal == RefusalRetry || s.Clients.OnRefusal == RefusalAbandon,
+	v.requireCondition(s.Clients.OnRefusal == RefusalRetry || s.Clients.OnRefusal == RefusalAbandon,
 		"clients.on_refusal is %q, expected %s or %s", s.Clients.OnRefusal, RefusalRetry, RefusalAbandon)
 	for _, percentage := range s.Clients.Misbehavior.ListPercentages() {
 		requireRange(v, "a percentage in clients.misbehavior", percentage, 0, 10)
 	}
-	v.require(s.Clients.OnRefusal != RefusalAbandon || s.Clients.Misbehavior.Replays+s.Clients.Misbehavior.DoubleSpends == 0,
+	v.requireCondition(s.Clients.OnRefusal != RefusalAbandon || s.Clients.Misbehavior.Replays+s.Clients.Misbehavior.DoubleSpends == 0,
 		"clients.on_refusal is %s, which reuses nonces, so replays_percent and double_spends_percent must be 0", RefusalAbandon)
 	for index, readers := range s.Readers {
 		requireRange(v, fmt.Sprintf("readers[%d].threshold", index), readers.Threshold, 1, chain.MaxThreshold)
 		requireRange(v, fmt.Sprintf("readers[%d].count", index), readers.Count, 1, 64)
 	}
-	v.require(slices.ContainsFunc(s.Readers, func(readers ReaderGroup) bool { return readers.Threshold == chain.NetworkThreshold }),
+	v.requireCondition(slices.ContainsFunc(s.Readers, func(readers ReaderGroup) bool { return readers.Threshold == chain.NetworkThreshold }),
 		"readers has no entry with threshold %d, which measures the finality gap", chain.NetworkThreshold)
 }
 
@@ -180,7 +180,7 @@ var faultKeys = map[FaultKind][]string{
 func (s *Scenario) validateFault(v *validation, key string, fault *Fault) {
 	acceptedKeys, found := faultKeys[fault.Kind]
 	if !found {
-		v.require(false, "%s.kind is %q, expected one of %v", key, fault.Kind, slices.Sorted(maps.Keys(faultKeys)))
+		v.requireCondition(false, "%s.kind is %q, expected one of %v", key, fault.Kind, slices.Sorted(maps.Keys(faultKeys)))
 		return
 	}
 	isKeySet := map[string]bool{
@@ -188,7 +188,7 @@ func (s *Scenario) validateFault(v *validation, key string, fault *Fault) {
 		"period": fault.Period != 0, "downtime": fault.Downtime != 0, "sides": fault.Sides != nil, "one_way": fault.OneWay, "link": fault.Link != LinkShape{},
 	}
 	for _, name := range slices.Sorted(maps.Keys(isKeySet)) {
-		v.require(!isKeySet[name] || slices.Contains(acceptedKeys, name), "%s.%s does not apply to the kind %s", key, name, fault.Kind)
+		v.requireCondition(!isKeySet[name] || slices.Contains(acceptedKeys, name), "%s.%s does not apply to the kind %s", key, name, fault.Kind)
 	}
 	requireRange(v, key+".at", fault.At, 0, s.Duration)
 	if fault.Kind != FaultKill || fault.Duration != 0 {
@@ -203,12 +203,12 @@ func (s *Scenario) validateFault(v *validation, key string, fault *Fault) {
 			requireRange(v, "an element of "+key+".sides", side, 1, 99)
 			sum += side
 		}
-		v.require(sum == 100, "%s.sides is %v, expected two or more percentages that add up to 100", key, fault.Sides)
+		v.requireCondition(sum == 100, "%s.sides is %v, expected two or more percentages that add up to 100", key, fault.Sides)
 		return
 	}
-	v.require(isKeySet["group"] != isKeySet["percent"], "%s needs either group or percent", key)
-	v.require(fault.Group == "" || s.findGroup(fault.Group) >= 0, "%s.group is %q, which is not in groups", key, fault.Group)
-	v.require(fault.Group == "" || !fault.External, "%s is external and affects whole hosts, so it needs percent instead of group", key)
+	v.requireCondition(isKeySet["group"] != isKeySet["percent"], "%s needs either group or percent", key)
+	v.requireCondition(fault.Group == "" || s.findGroup(fault.Group) >= 0, "%s.group is %q, which is not in groups", key, fault.Group)
+	v.requireCondition(fault.Group == "" || !fault.External, "%s is external and affects whole hosts, so it needs percent instead of group", key)
 	requireRange(v, key+".percent", fault.Percent, 0, 100)
 	switch fault.Kind {
 	case FaultRestoreDisk:
@@ -216,7 +216,7 @@ func (s *Scenario) validateFault(v *validation, key string, fault *Fault) {
 	case FaultCrashLoop:
 		requireRange(v, key+".downtime", fault.Downtime, time.Millisecond, fault.Period/2)
 	case FaultSlowLink:
-		v.require(isKeySet["link"], "%s.link is missing", key)
+		v.requireCondition(isKeySet["link"], "%s.link is missing", key)
 		requireRange(v, key+".link.delay", fault.Link.Delay, 0, time.Minute)
 		requireRange(v, key+".link.jitter", fault.Link.Jitter, 0, time.Minute)
 		requireRange(v, key+".link.loss_percent", fault.Link.LossPercent, 0, 50)
