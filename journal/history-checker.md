@@ -21,7 +21,7 @@ signing from the seed and the stored address with no cache.
 
 - Balances are compared for the 10 busiest senders and payees on each validator and the 1,000 busiest on the archive. For the other accounts,
   the evidence is every outcome and the agreement of all nodes on the snapshot roots.
-- A node's state is polled once per second, and every 50 ms around the end of a fault. `rounds_to_resume` and `catch_up_ms` include that delay.
+- A node's state is polled once per second, and around the end of a fault every 50 ms (300 ms at 300 validators). `rounds_to_resume` and `catch_up_ms` include that delay.
 - P5 and P6 are checked through the nodes' own count of stored forks. The simulator checks them on the DAG.
 
 ## Wrong guesses
@@ -31,3 +31,5 @@ signing from the seed and the stored address with no cache.
 - Reading 20 accounts in a row looked free. A node with a threshold of 50% holds each answer for several rounds, and at 300 validators the
   other machines had stopped before it finished. The reads are now concurrent.
 - The first test of whether a threshold is reachable used only the summit bound. The cap `q - W/3` is tighter: 50% needs 84% of the weight.
+- Fast polls first lasted for a minute after each fault whenever a node's height had not changed. In a partition run at 300 validators that made
+  5,000 status calls per second during the next stall, on the cores being measured. They now end when the node first advances.

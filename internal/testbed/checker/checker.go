@@ -63,10 +63,12 @@ func Check(run *record.Run, hosts []*record.Host) *report.Report {
 		DurationSeconds: plan.Duration.Seconds(), Violations: []report.Violation{},
 		Results: map[string]int{}, ClientCounters: map[string]int{}, Counters: map[string]float64{},
 	}}
-	c.mergeRecords(hosts)
-	c.replayOrder()
-	c.checkSubmissions()
-	c.checkOrders()
+	// Without the record of a client or of the archive, these checks would blame the nodes for every transfer.
+	if hasAllTransfers := c.mergeRecords(hosts); hasAllTransfers {
+		c.replayOrder()
+		c.checkSubmissions()
+		c.checkOrders()
+	}
 	c.checkEvidence()
 	c.checkResources()
 	c.checkAttackers()
@@ -88,7 +90,8 @@ func (c *checker) addViolation(promise, rule, format string, arguments ...any) {
 	}
 }
 
-func (c *checker) mergeRecords(hosts []*record.Host) {
+// mergeRecords reports whether the archive's host and every client host have a record.
+func (c *checker) mergeRecords(hosts []*record.Host) (hasAllTransfers bool) {
 	for index := range c.Plan.Nodes {
 		c.nodes = append(c.nodes, nodeRecord{Node: &c.Plan.Nodes[index]})
 	}
@@ -107,8 +110,10 @@ func (c *checker) mergeRecords(hosts []*record.Host) {
 			c.order = host.Order
 		}
 	}
+	hasAllTransfers = isPresent[c.Plan.GetArchive().Host]
 	for index := range isPresent {
 		if !isPresent[index] {
+			hasAllTransfers = hasAllTransfers && c.Plan.HostList[index].ClientIndex < 0
 			c.addViolation(promiseInvalidRun, "missing_record", "host %d (%s) has no record", index, c.Plan.HostList[index].Role)
 		}
 	}
@@ -129,6 +134,7 @@ func (c *checker) mergeRecords(hosts []*record.Host) {
 			c.progress = append(c.progress, status)
 		}
 	}
+	return hasAllTransfers
 }
 
 func compareStatusTimes(first, second record.Status) int { return cmp.Compare(first.At, second.At) }

@@ -18,8 +18,11 @@ import (
 const (
 	slowPollInterval = time.Second
 	fastPollInterval = 50 * time.Millisecond
+	// pollIntervalPerNode slows the fast polls of a large network, whose statuses
+	// cost more, whose rounds are longer, and whose nodes together give the resolution.
+	pollIntervalPerNode = time.Millisecond
 	// Polls are fast from slowPollInterval before the end of a fault until
-	// minFastPeriod after it, and up to maxFastPeriod while the node does not advance.
+	// minFastPeriod after it, and up to maxFastPeriod until the node advances.
 	minFastPeriod  = 2 * time.Second
 	maxFastPeriod  = time.Minute
 	requestTimeout = 3 * time.Second
@@ -85,18 +88,27 @@ func (n *watchedNode) getPhase(interval time.Duration) time.Duration {
 }
 
 func (m *Monitor) pollStatus(ctx context.Context, node *watchedNode) {
+	fastInterval := min(max(fastPollInterval, time.Duration(len(m.run.Plan.Nodes))*pollIntervalPerNode), slowPollInterval)
+	advancedAt := -scenario.Never
 	for next := max(m.run.GetOffset(), -m.run.Plan.WarmUp) + node.getPhase(slowPollInterval); m.run.SleepUntil(ctx, next); {
 		previous := node.status.Load()
-		current := m.recordStatus(ctx, node)
-		isAdvancing := current != nil && previous != nil && current.Height > previous.Height && record.IsServingState(current.State)
+		if current := m.recordStatus(ctx, node); current != nil && previous != nil && current.Height > previous.Height && record.IsServingState(current.State) {
+			advancedAt = current.At
+		}
 		now := m.run.GetOffset()
 		next = now + slowPollInterval
-		if slices.ContainsFunc(node.faultEnds, func(end time.Duration) bool {
-			return now > end-slowPollInterval && (now < end+minFastPeriod || (now < end+maxFastPeriod && !isAdvancing))
-		}) {
-			next = now + fastPollInterval
+		if node.isRecovering(now, advancedAt) {
+			next = now + fastInterval
 		}
 	}
+}
+
+// isRecovering reports whether a fault is about to end, or has ended and the node,
+// which last advanced at advancedAt, has yet to advance.
+func (n *watchedNode) isRecovering(now, advancedAt time.Duration) bool {
+	return slices.ContainsFunc(n.faultEnds, func(end time.Duration) bool {
+		return now > end-slowPollInterval && (now < end+minFastPeriod || (now < end+maxFastPeriod && advancedAt < end))
+	})
 }
 
 // recordStatus returns the node's status, or nil if it does not answer.

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/sigverify"
@@ -38,6 +39,18 @@ func TestCompactBlockExposesAlteredTransfers(t *testing.T) {
 	}
 	if entries := reader.compactBlock(block, sigverify.New()).Entries; !reflect.DeepEqual(entries, expected) {
 		t.Errorf("entries are %+v, expected %+v", entries, expected)
+	}
+}
+
+func TestFastPollsEndOnceTheNodeHasAdvanced(t *testing.T) {
+	node := &watchedNode{faultEnds: []time.Duration{100 * time.Second}}
+	for _, test := range []struct {
+		nowSeconds, advancedAtSeconds int
+		expected                      bool
+	}{{90, 10, false}, {100, 10, true}, {130, 10, true}, {130, 105, false}, {170, 10, false}} {
+		if actual := node.isRecovering(time.Duration(test.nowSeconds)*time.Second, time.Duration(test.advancedAtSeconds)*time.Second); actual != test.expected {
+			t.Errorf("isRecovering(%d s, %d s) is %t, expected %t", test.nowSeconds, test.advancedAtSeconds, actual, test.expected)
+		}
 	}
 }
 
