@@ -18,6 +18,8 @@ const (
 	// minFetchInterval and maxFetchInterval bound the pause between requests without progress.
 	minFetchInterval = 20 * time.Millisecond
 	maxFetchInterval = 500 * time.Millisecond
+	// maxDelayedRequests is the number of fruitless requests up to which a peer that delays its collection is preferred.
+	maxDelayedRequests = 4
 	// maxRefusedPerResponse is the number of unadmitted forks in one answer beyond which its sender is avoided.
 	maxRefusedPerResponse = 64
 )
@@ -37,6 +39,9 @@ type fetchState struct {
 	fruitlessCount int
 	// fruitlessCounts has, for each peer, the requests since its last answer that made progress.
 	fruitlessCounts []int
+	// delayingPeer, if hasDelayingPeer, holds a fork and waits before it collects the endorsements for it.
+	delayingPeer    chain.ValidatorIndex
+	hasDelayingPeer bool
 	// avoidances has the peers whose answers were full of forks without a proof.
 	avoidances map[chain.ValidatorIndex]avoidance
 	// isSynchronized is set once the node holds the era's units and may sign.
@@ -49,7 +54,7 @@ type fetchState struct {
 type avoidance struct{ until, duration time.Duration }
 
 func (c *Core) getFetchInterval() time.Duration {
-	return min(max(c.config.Estimator.GetEstimate()/2, minFetchInterval), maxFetchInterval)
+	return min(max(c.getRoundEstimate()/2, minFetchInterval), maxFetchInterval)
 }
 
 // scheduleFetch gives dependencies that are in transit one interval to arrive.
@@ -131,6 +136,9 @@ func (c *Core) choosePeer(blocked []*admission.Pending) (chain.ValidatorIndex, b
 		if c.fruitlessCount%2 == 0 && pending.IsBundled && c.isBlockedOnFork(pending) && isUsable(pending.Peer) {
 			return pending.Peer, true
 		}
+	}
+	if c.hasDelayingPeer = c.hasDelayingPeer && c.fruitlessCounts[c.delayingPeer] < maxDelayedRequests; c.hasDelayingPeer && c.fruitlessCount%2 == 1 && isUsable(c.delayingPeer) {
+		return c.delayingPeer, true
 	}
 	var holders []chain.ValidatorIndex
 	if c.fruitlessCount%4 != 3 {
@@ -226,8 +234,11 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 	c.mustDetect = c.mustDetect || fetchedCount > 0
 	hasProgress := fetchedCount > 0 || len(c.forks.ListEquivocators()) > evidenceCount
 	isBlocked := len(c.pending.GetUnits(peer)) != 0
+	if !hasProgress && !response.IsComplete && !c.hasDelayingPeer {
+		c.delayingPeer, c.hasDelayingPeer = peer, true
+	}
 	if hasProgress {
-		c.fruitlessCount, c.fruitlessCounts[peer] = 0, 0
+		c.fruitlessCount, c.fruitlessCounts[peer], c.hasDelayingPeer = 0, 0, false
 		// Each peer holds other forks, and no missing fork is in transit.
 		if c.graph.GetFaultyWeight() > 0 && len(c.pending.Filter(c.isBlockedOnFork)) != 0 {
 			c.fetchAt = c.now

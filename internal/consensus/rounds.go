@@ -108,11 +108,16 @@ func (c *Core) getBackoffShift() chain.Round {
 
 func (c *Core) getMinRound() time.Duration { return c.config.Timing.MinRound << c.getBackoffShift() }
 
+// getRoundEstimate returns the estimate of a round's duration, with a limit on the effect of congestion.
+func (c *Core) getRoundEstimate() time.Duration {
+	limit := max(c.config.Estimator.GetMedian(), minCongestedRound, congestedRoundPerValidator*time.Duration(c.validators.Len()))
+	return min(c.config.Estimator.GetEstimate(), limit)
+}
+
 // getTimeout returns the wait for one leader.
 func (c *Core) getTimeout() time.Duration {
 	timing := &c.config.Timing
-	limit := max(c.config.Estimator.GetMedian(), minCongestedRound, congestedRoundPerValidator*time.Duration(c.validators.Len()))
-	timeout := max(2*min(c.config.Estimator.GetEstimate(), limit), timing.MinTimeout) << c.getBackoffShift()
+	timeout := max(2*c.getRoundEstimate(), timing.MinTimeout) << c.getBackoffShift()
 	return max(min(timeout, timing.MaxTimeout), 2*c.getMinRound())
 }
 
