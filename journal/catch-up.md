@@ -19,7 +19,7 @@ it discard its history.
 
 ## Serving
 
-A first draft served peers in rotation. With 40 leeching peers and responses of 512 KiB at 2 MiB a second, an honest request would wait 10 s, past its
+A first draft served peers in rotation. With 40 flooding peers and responses of 512 KiB at 2 MiB a second, an honest request would wait 10 s, past its
 timeout. The server now answers the peer that it served least recently. A returning node spreads its requests over all validators, so it is nearly always first.
 
 ## The store is not synced per block

@@ -138,7 +138,7 @@ drain: 2m
 groups:
   - {name: honest, count: 5}
   - {name: bomber, count: 1, behaviors: [fork_bomb], options: {forks_per_round: 20, round_ms: 1000}}
-  - {name: liar, count: 1, behaviors: [false_finality, connection_flood], options: {connections_per_second: 20}}
+  - {name: false-finality, count: 1, behaviors: [false_finality, connection_flood], options: {connections_per_second: 20}}
 `)
 	if result := f.requireSuccess(f.buildRunCommand()); result.ForksSent == 0 {
 		t.Error("the report has no sent forks")

@@ -107,7 +107,7 @@ func newDiscardCommand() *cobra.Command {
 		if err := opened.DiscardSigningState(); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Discarded the signing state of %s. The validator will sit out until the era after next.\n", *directory)
+		fmt.Fprintf(command.OutOrStdout(), "Discarded the signing state of %s. The validator will sign nothing until the era after next.\n", *directory)
 		return nil
 	}
 	return command

@@ -76,7 +76,7 @@ type attack interface {
 	interceptSend(peer transport.PeerID, message []byte) bool
 	// interceptReceive sees each message from a peer, and returns true to hide it from the replica.
 	interceptReceive(peer transport.PeerID, message []byte) bool
-	// advance runs after each step of the replica.
+	// advanceAttack runs after each step of the replica.
 	advanceAttack()
 }
 

@@ -168,15 +168,15 @@ func newBulkFixture(t *testing.T, source *historytest.Node, seed uint64) *fixtur
 func TestBulkTransfer(t *testing.T) {
 	source := openNode(t, historytest.Node{Chain: historytest.NewChain(t, 31, 400, 100_000)}, 400)
 	// A third of the peers send one valid block per response, just before the client's timeout.
-	t.Run("trickling peers", func(t *testing.T) {
+	t.Run("peers that answer with one block", func(t *testing.T) {
 		for seed := range uint64(3) {
-			f, trickledCount := newBulkFixture(t, source, seed), 0
+			f, truncatedCount := newBulkFixture(t, source, seed), 0
 			f.setHostileThird(func(_ request, answer *response) time.Duration {
-				answer.records, trickledCount = answer.records[:min(1, len(answer.records))], trickledCount+1
+				answer.records, truncatedCount = answer.records[:min(1, len(answer.records))], truncatedCount+1
 				return f.client.timeout - roundTrip - time.Millisecond
 			})
 			f.requireCaughtUp(15 * time.Second)
-			if t.Logf("%d trickled responses, finished after %v", trickledCount, f.now); trickledCount == 0 {
+			if t.Logf("%d truncated responses, finished after %v", truncatedCount, f.now); truncatedCount == 0 {
 				t.Fatal("no hostile peer was asked")
 			}
 		}

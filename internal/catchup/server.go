@@ -42,7 +42,7 @@ type peerQueue struct {
 }
 
 // Server answers catch-up requests at a limited rate, of which one peer gets at
-// most half. The peer that was served least recently goes first, so leeching
+// most half. The peer that was served least recently goes first, so flooding
 // peers cannot delay another. One goroutine, which need not be the replica's, calls all methods.
 type Server struct {
 	config         ServerConfig

@@ -33,32 +33,32 @@ func newRecordedServer(source *historytest.Node) (*Server, *recordingTransport) 
 	return NewServer(ServerConfig{Network: source.Chain.Network, Store: source.Store, Executor: source.App, Transport: recorder}), recorder
 }
 
-func TestLeechingPeersAreLimitedAndDoNotStarveAnother(t *testing.T) {
+func TestFloodingPeersAreLimitedAndDoNotStarveAnother(t *testing.T) {
 	source := openNode(t, historytest.Node{Chain: historytest.NewChain(t, 64, 9, 100_000)}, 9)
 	const duration, correctPeer = 20 * time.Second, 63
 	flood := request{query: queryBlocks, height: 1, argument: math.MaxUint64}.encodeMessage()
-	for leecherCount, expectedRate := range map[int]int{1: minBytesPerSecond / 2, 20: minBytesPerSecond} {
+	for floodingPeerCount, expectedRate := range map[int]int{1: minBytesPerSecond / 2, 20: minBytesPerSecond} {
 		server, recorder := newRecordedServer(source)
 		for now := time.Duration(0); now < duration; now += 10 * time.Millisecond {
-			for peer := range leecherCount {
+			for peer := range floodingPeerCount {
 				server.HandleMessage(now, transport.PeerID(peer), flood)
 			}
 			if now == duration/2 {
 				server.HandleMessage(now, correctPeer, flood)
 			}
 			if deadline := server.Advance(now); deadline <= now || (now >= duration/2+minRequestTimeout/2 && recorder.sentBytes[correctPeer] == 0) {
-				t.Fatalf("%d leechers: at %v the deadline is %v and the correct peer has %d bytes", leecherCount, now, deadline, recorder.sentBytes[correctPeer])
+				t.Fatalf("%d flooding peers: at %v the deadline is %v and the correct peer has %d bytes", floodingPeerCount, now, deadline, recorder.sentBytes[correctPeer])
 			}
 		}
-		leechedBytes := 0
-		for peer := range leecherCount {
-			leechedBytes += recorder.sentBytes[transport.PeerID(peer)]
+		servedBytes := 0
+		for peer := range floodingPeerCount {
+			servedBytes += recorder.sentBytes[transport.PeerID(peer)]
 			if count := len(server.queues[peer].requests); count > maxQueuedRequests {
 				t.Fatalf("peer %d has %d queued requests", peer, count)
 			}
 		}
-		if rate := leechedBytes / int(duration.Seconds()); rate > expectedRate*11/10 || rate < expectedRate*9/10 {
-			t.Errorf("%d leechers got %d bytes a second, expected %d", leecherCount, rate, expectedRate)
+		if rate := servedBytes / int(duration.Seconds()); rate > expectedRate*11/10 || rate < expectedRate*9/10 {
+			t.Errorf("%d flooding peers got %d bytes a second, expected %d", floodingPeerCount, rate, expectedRate)
 		}
 	}
 }

@@ -116,7 +116,7 @@ type CreateOptions struct {
 	// EditConfig, if set, changes that configuration before it is saved.
 	EditConfig func(*config.Config)
 	// OmitSigningState is for a key that may have signed on this chain before.
-	// The validator then sits out until the era after next.
+	// The validator then signs nothing until the era after next.
 	OmitSigningState bool
 }
 

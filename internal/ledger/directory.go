@@ -187,5 +187,5 @@ func (f *file) truncateFile(size int64) error {
 
 func (f *file) syncFile() error { return f.hook(operationSync, f.name, f.handle.Sync) }
 
-// closeFile ignores errors, because everything that must be durable has passed sync.
+// closeFile ignores errors, because everything that must be durable has passed syncFile.
 func (f *file) closeFile() { _ = f.handle.Close() }

@@ -61,7 +61,7 @@ func Initialize(fileSystem storage.FS, directory string, network *chain.Network,
 }
 
 // DiscardSigningState deletes the signing state, as a restore from a backup
-// requires. At its next start the validator sits out until the era after next.
+// requires. At its next start the validator signs nothing until the era after next.
 func DiscardSigningState(fileSystem storage.FS, directory string) error {
 	if err := storage.RemoveFiles(fileSystem, directory); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -166,7 +166,7 @@ func (r *Replica) openLog() error {
 	if errors.Is(err, storage.ErrLogMissing) || errors.Is(err, storage.ErrLogDamaged) {
 		r.signingState, r.core = signingState{highestHeaders: make([]*chain.Header, r.validators.Len())}, nil
 		if r.isValidator {
-			r.config.Logger.Warn("signing state is lost; the validator sits out until the era after next", "cause", err)
+			r.config.Logger.Warn("signing state is lost; the validator signs nothing until the era after next", "cause", err)
 		}
 		return nil
 	}

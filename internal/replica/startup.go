@@ -17,7 +17,7 @@ const startupQueryInterval = time.Second
 //  1. An answer counts once a checkpoint proves the era that it claims.
 //  2. With a quorum of answers, itself included, the start-up is complete.
 //  3. If the signing state is lost, or an answer has a header that the log lacks,
-//     the validator durably sits out the highest proven era and the next. A
+//     the validator durably refuses to sign in the highest proven era and the next. A
 //     quorum has not left that era, so it cannot have signed in a later one.
 type startupState struct {
 	isStarted bool

@@ -39,7 +39,7 @@ func TestPowerLossEverywhereKeepsSigningState(t *testing.T) {
 			}
 			for index, subject := range runChecked(t, scenario).Nodes {
 				if subject.Status.FirstEra != 0 {
-					t.Errorf("seed %d: validator %d sat out until era %d", seed, index, subject.Status.FirstEra)
+					t.Errorf("seed %d: validator %d signed nothing until era %d", seed, index, subject.Status.FirstEra)
 				}
 			}
 		}
@@ -118,15 +118,15 @@ func TestKillDuringStateFlushNeedsNoPeer(t *testing.T) {
 
 func TestLostDataNeverCausesDoubleSigning(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		for kind, sitsOut := range map[FaultKind]bool{
+		for kind, skipsEras := range map[FaultKind]bool{
 			FaultWipeDisk: true, FaultWipeLog: true, FaultDamageLog: true, FaultRestoreDisk: true,
 			FaultWipeBlocks: false, FaultWipeLedger: false, FaultDiskFull: false, FaultDiskError: false,
 		} {
 			scenario := NewScenario(1, 4, mode)
 			scenario.Faults = []Fault{{Kind: kind, Nodes: []int{2}, Start: 1500 * time.Millisecond, Duration: 2 * time.Second, Operation: 2}}
 			result := runChecked(t, scenario)
-			if requireFault(t, result, kind); (result.Nodes[2].Status.FirstEra != 0) != sitsOut {
-				t.Errorf("%s: first era %d, expected sitting out: %t", kind, result.Nodes[2].Status.FirstEra, sitsOut)
+			if requireFault(t, result, kind); (result.Nodes[2].Status.FirstEra != 0) != skipsEras {
+				t.Errorf("%s: first era %d, expected skipped eras: %t", kind, result.Nodes[2].Status.FirstEra, skipsEras)
 			}
 			if kind == FaultRestoreDisk && result.DetectedRollbackCount == 0 {
 				t.Error("the restored disk did not keep its signing state")
