@@ -74,6 +74,9 @@ func newRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if seedCount == 0 {
+			return errors.New("--count is 0, expected at least 1")
+		}
 		if workerCount < 1 {
 			return fmt.Errorf("--workers is %d, expected at least 1", workerCount)
 		}

@@ -25,6 +25,7 @@ func TestCommandsPrintTheirResults(t *testing.T) {
 func TestBadFlagsAreNamed(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"run --suite unknown":       "--suite",
+		"run --count 0":             "--count",
 		"run --workers 0":           "--workers",
 		"trace --validators 1":      "--validators",
 		"traffic --validators 2000": "--validators",
