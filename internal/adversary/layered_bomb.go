@@ -74,7 +74,7 @@ func (b *layeredBomb) advanceAttack() {
 	b.config.Stats.ForksSigned.Add(uint64(len(b.units) - 1))
 	b.sendToTargets(encodeUnits(top))
 	if leadRound, isLeader := b.findLeadRound(); isLeader {
-		b.sendBaitProposal(top, leadRound)
+		b.sendCitingProposal(top, leadRound)
 	}
 }
 
@@ -89,15 +89,15 @@ func (b *layeredBomb) findLeadRound() (chain.Round, bool) {
 	return 0, false
 }
 
-// sendBaitProposal sends a proposal that follows top, so that every node requests the bomb.
-func (b *layeredBomb) sendBaitProposal(top *dag.Candidate, round chain.Round) {
-	bait := &dag.Candidate{Header: top.Header, Citations: &dag.Citations{Entries: slices.Clone(top.Citations.Entries)}}
-	bait.Header.Body = new(*top.Header.Body)
-	bait.Header.Body.Round, bait.Header.Body.Phase, bait.Header.Body.PanoramaHash = round, chain.PhaseProposal, b.generateHash()
-	bait.Header.Sequence, bait.Header.Previous = top.Header.Sequence+1, top.Header.ID
-	bait.Citations.Entries[b.config.Index]++
-	b.signUnit(bait)
-	b.sendToTargets(b.encodeMessage(&wire.Proposal{Batch: toBatch(top, bait)}))
+// sendCitingProposal sends a proposal that follows top, so that every node requests the bomb.
+func (b *layeredBomb) sendCitingProposal(top *dag.Candidate, round chain.Round) {
+	proposal := &dag.Candidate{Header: top.Header, Citations: &dag.Citations{Entries: slices.Clone(top.Citations.Entries)}}
+	proposal.Header.Body = new(*top.Header.Body)
+	proposal.Header.Body.Round, proposal.Header.Body.Phase, proposal.Header.Body.PanoramaHash = round, chain.PhaseProposal, b.generateHash()
+	proposal.Header.Sequence, proposal.Header.Previous = top.Header.Sequence+1, top.Header.ID
+	proposal.Citations.Entries[b.config.Index]++
+	b.signUnit(proposal)
+	b.sendToTargets(b.encodeMessage(&wire.Proposal{Batch: toBatch(top, proposal)}))
 }
 
 // chooseTemplate selects the witness slot of the latest round, if this validator has not used it.

@@ -148,15 +148,15 @@ func TestRuleV2Clock(t *testing.T) {
 	b.Add(draft{Creator: 0, Round: 1, Phase: confirmation, Cited: units{first[0], first[1], first[3]}})
 }
 
-// addRivals returns round 0, and proposals of validators 1 and 2 for two blocks at height 1.
-func addRivals(b *dagtest.Builder) (first units, left, right *dag.Unit) {
+// addConflictingProposals returns round 0, and proposals of validators 1 and 2 for two blocks at height 1.
+func addConflictingProposals(b *dagtest.Builder) (first units, left, right *dag.Unit) {
 	first = b.AddRound(0, 0, 1, 2, 3)
 	return first, b.Add(draft{Creator: 1, Round: 1, Phase: proposal, Cited: first}), b.Add(draft{Creator: 2, Round: 1, Phase: proposal, Cited: first})
 }
 
 func TestRuleV3Vote(t *testing.T) {
 	b := dagtest.NewBuilder(t, 1, 1, 1, 1)
-	first, left, right := addRivals(b)
+	first, left, right := addConflictingProposals(b)
 	seesLeft := units{first[0], left, first[2], first[3]}
 	requireRuleViolation(t, b, "V3", "vote that no cited unit supports", b.Build(draft{Round: 1, Phase: confirmation, Cited: seesLeft, Vote: right.Vote}))
 	requireRuleViolation(t, b, "V3", "unknown block", b.Build(draft{Round: 1, Phase: confirmation, Cited: seesLeft, Vote: &dag.Block{ID: chain.Hash{1}}}))
@@ -199,7 +199,7 @@ func TestRuleV3NoBlockExtendsTheLastOfTheEra(t *testing.T) {
 
 func TestRuleV4Finalized(t *testing.T) {
 	b := dagtest.NewBuilder(t, 1, 1, 1, 1)
-	first, left, right := addRivals(b)
+	first, left, right := addConflictingProposals(b)
 	cited := units{first[0], left, right, first[3]}
 	for description, finalized := range map[string]*dag.Block{"unknown block": {ID: chain.Hash{1}}, "block beside the vote": right.Vote} {
 		requireRuleViolation(t, b, "V4", description, b.Build(draft{Round: 1, Phase: confirmation, Cited: cited, Vote: left.Vote, Finalized: finalized}))

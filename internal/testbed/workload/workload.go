@@ -51,8 +51,8 @@ const (
 	// Nonce gaps come from the least active hundredth of the senders, which send nothing else.
 	gapSenderDivisor = 100
 	maxReplayLag     = 1 << 16
-	// dustDivisor is the number of distinct amounts below the minimum balance.
-	dustDivisor = 500
+	// smallAmountCount is the number of distinct amounts below the minimum balance.
+	smallAmountCount = 500
 )
 
 // The streams of random numbers that belong to one submission.
@@ -139,7 +139,7 @@ func (w *Workload) GetSubmission(index int) Submission {
 	case KindNewAccount:
 		submission.Recipient = w.AccountCount + index
 		if variant&1 == 0 {
-			submission.Amount = 1 + variant%min(dustDivisor, w.minimumBalance)
+			submission.Amount = 1 + variant%min(smallAmountCount, w.minimumBalance)
 		}
 	}
 	return submission
