@@ -150,9 +150,21 @@ func (c *Core) sendOwnUnits(peer chain.ValidatorIndex) {
 	}
 }
 
-// sendToLeaders sends the unshared own units to the first two leaders of the
-// round. A validator that missed the last bundle also sends them to the next
-// round's leader, or one that is always late would never be cited.
+// findLaterLeader returns, for a validator whose units missed the last bundles, the leader
+// that many rounds ahead. Without it, the units and entries of one that is always late would be in no block.
+func (c *Core) findLaterLeader() (leader chain.ValidatorIndex, found bool) {
+	units := c.listUnsharedUnits()
+	if len(units) == 0 || units[0].Body.Round+1 >= c.round || isBelow(units[0], c.base) || c.isFullMode() {
+		return 0, false
+	}
+	leaders := c.listActiveLeaders(c.round + min(c.round-1-units[0].Body.Round, pendingRounds-1))
+	if len(leaders) == 0 {
+		return 0, false
+	}
+	return leaders[0], true
+}
+
+// sendToLeaders sends the unshared own units to the first two leaders of the round, and to a later one if they are late.
 func (c *Core) sendToLeaders() {
 	units := c.listUnsharedUnits()
 	if len(units) == 0 || isBelow(units[len(units)-1], c.base) || !c.isSynchronized {
@@ -160,8 +172,8 @@ func (c *Core) sendToLeaders() {
 	}
 	message := c.encodeUnits(units)
 	recipients := slices.Clone(c.leaders[:min(2, len(c.leaders))])
-	if next := c.listActiveLeaders(c.round + 1); units[0].Body.Round+1 < c.round && len(next) != 0 && !slices.Contains(recipients, next[0]) {
-		recipients = append(recipients, next[0])
+	if later, found := c.findLaterLeader(); found && !slices.Contains(recipients, later) {
+		recipients = append(recipients, later)
 	}
 	for _, leader := range recipients {
 		c.sendMessage(leader, message)
@@ -174,7 +186,11 @@ func (c *Core) forwardEntries() {
 		return
 	}
 	if entries := c.config.Host.CollectForward(c.listUnexecuted(c.head)); entries != nil {
-		c.sendMessage(c.leaders[c.escalation], c.encodeMessage(&wire.Forward{Entries: entries}))
+		message := c.encodeMessage(&wire.Forward{Entries: entries})
+		c.sendMessage(c.leaders[c.escalation], message)
+		if later, found := c.findLaterLeader(); found && c.escalation == 0 && later != c.leaders[0] {
+			c.sendMessage(later, message)
+		}
 		c.hasForwarded = true
 	}
 }
