@@ -42,6 +42,8 @@ type node struct {
 	mutex        sync.Mutex
 	faultCount   int
 	avoidedUntil time.Time
+	// isOnlyLate is set if the last fault was a late result, which a stall of the network also causes.
+	isOnlyLate atomic.Bool
 }
 
 func (n *node) getAvoidedUntil() time.Time {
@@ -54,6 +56,7 @@ func (n *node) isAvoided(now time.Time) bool { return n.getAvoidedUntil().After(
 
 // recordFault avoids the node for a period that grows with each fault. Faults within one period count once.
 func (n *node) recordFault(basePeriod time.Duration) {
+	n.isOnlyLate.Store(false)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now := time.Now()
@@ -67,8 +70,15 @@ func (n *node) recordFault(basePeriod time.Duration) {
 	n.avoidedUntil = now.Add(min(basePeriod<<(2*max(n.faultCount-1, 0)), maxAvoidance))
 }
 
+// recordLateness records the fault of a node whose transfer another node finalized first.
+func (n *node) recordLateness() {
+	n.recordFault(lateAvoidance)
+	n.isOnlyLate.Store(true)
+}
+
 // pauseRequests avoids the node for period without counting a fault.
 func (n *node) pauseRequests(period time.Duration) {
+	n.isOnlyLate.Store(false)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if until := time.Now().Add(period); until.After(n.avoidedUntil) {
@@ -107,6 +117,7 @@ func newNodeSet(urls []string, httpClient connect.HTTPClient) (*nodeSet, error) 
 
 // selectNode returns the first node from start on that is neither excluded nor
 // avoided, or else the candidate whose avoidance ends first, or nil if all are excluded.
+// A node that was only late goes before one that refused or was unreachable.
 func (s *nodeSet) selectNode(start uint64, excluded ...*node) *node {
 	var best *node
 	var bestUntil time.Time
@@ -119,6 +130,9 @@ func (s *nodeSet) selectNode(start uint64, excluded ...*node) *node {
 		until := candidate.getAvoidedUntil()
 		if !until.After(now) {
 			return candidate
+		}
+		if candidate.isOnlyLate.Load() {
+			until = until.Add(-maxAvoidance)
 		}
 		if examinedCount++; best == nil || until.Before(bestUntil) {
 			best, bestUntil = candidate, until

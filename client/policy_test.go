@@ -91,3 +91,17 @@ func TestInvalidConfigurationIsRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestLateNodeIsPreferredToUnreachableNode(t *testing.T) {
+	set, err := newNodeSet([]string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	set.nodes[0].recordFault(unreachableAvoidance)
+	set.nodes[1].recordLateness()
+	for start := range uint64(2) {
+		if selected := set.selectNode(start); selected != set.nodes[1] {
+			t.Errorf("search from %d selected %s, expected the late node %s", start, selected.url, set.nodes[1].url)
+		}
+	}
+}

@@ -255,7 +255,7 @@ func (s *submitter) recordProgress(successful *attempt) {
 	current := finished.route
 	current.nextNonce = max(current.nextNonce, finished.transfer.Nonce+1)
 	if finished.suspect != nil && now.Sub(finished.sentAt) < 2*s.hedging.delay {
-		finished.suspect.recordFault(lateAvoidance)
+		finished.suspect.recordLateness()
 	}
 	if successful.claim.Height <= successful.knownHeight {
 		return // The transfer was final before this attempt began, so the attempt measures nothing.

@@ -50,3 +50,4 @@ About 1% of these short runs is hedged while the client learns the faulty nodes,
 | p99 6.9 s with one of 7 nodes paused and 9% replays, double spends, nonce gaps and bad signatures | Each irregular transfer moved its whole sender, which drained the hedge budget and blamed healthy nodes. A valid transfer inherited the backoff of a nonce gap. | A used or contested nonce gets its own route, the backoff belongs to the transfer, and retries leave half the budget to hedges. | p99 309 ms, in a run of half the length |
 | In a stall with about 50,000 open senders, the client sent 47% of its schedule | Every late sender polled with its own timer, under one mutex. | One queue and one timer. | 100% |
 | In that stall, refusals took 12 s at p50 | The server stopped reading a stream with 32,768 open transfers. | It refuses further ones as `overloaded`. | 16 ms |
+| With 30% of the nodes refusing, a stall of 1.5 s was followed by 6 s of slow results | The stall marked the healthy nodes late for 8 s, and the refusing ones were avoided for less. | A node that was only late ranks first among the avoided. | p99 1.5 s instead of 3.3 s |
