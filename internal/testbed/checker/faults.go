@@ -23,10 +23,6 @@ const (
 	maxResumeTime = 10 * time.Second
 )
 
-func losesData(fault *scenario.Fault) bool {
-	return fault.Kind == scenario.FaultWipe || fault.Kind == scenario.FaultRestoreDisk
-}
-
 // getNetworkHeight returns the highest height that an honest node reported up to at.
 func (c *checker) getNetworkHeight(at time.Duration) chain.Height {
 	if count := sort.Search(len(c.progress), func(index int) bool { return c.progress[index].At > at }); count > 0 {

@@ -34,7 +34,7 @@ func (c *checker) checkStatuses(node *nodeRecord) {
 
 func hasLostData(outages []scenario.Outage, from, to time.Duration) bool {
 	return slices.ContainsFunc(outages, func(outage scenario.Outage) bool {
-		return losesData(outage.Fault) && outage.End > from && outage.Start <= to
+		return record.LosesData(outage) && outage.End > from && outage.Start <= to
 	})
 }
 

@@ -5,6 +5,7 @@ package record
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,12 +39,17 @@ func (r *Run) SleepUntil(ctx context.Context, at time.Duration) bool {
 	}
 }
 
-// IsThresholdReachable reports whether the honest validators that run at the end
+// LosesData reports whether a validator returns from outage without its signing state, and so abstains for some eras.
+func LosesData(outage scenario.Outage) bool {
+	return outage.Fault.Kind == scenario.FaultWipe || outage.Fault.Kind == scenario.FaultRestoreDisk
+}
+
+// IsThresholdReachable reports whether the honest validators that are certain to vote at the end
 // suffice for threshold. Weight q of a total W reaches at most q - W/3.
 func (r *Run) IsThresholdReachable(threshold chain.Percent) bool {
 	var weight chain.Weight
 	for _, node := range r.Plan.Nodes {
-		if !node.Group.IsHostile() && r.Plan.IsRunningAtEnd(node.Index) {
+		if !node.Group.IsHostile() && r.Plan.IsRunningAtEnd(node.Index) && !slices.ContainsFunc(r.Plan.ListOutages(node.Index), LosesData) {
 			weight += node.Group.Weight
 		}
 	}
