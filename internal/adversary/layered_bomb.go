@@ -3,6 +3,7 @@ package adversary
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
@@ -14,6 +15,8 @@ import (
 const (
 	// bombPageSize is the number of units in one answer of the layered bomb.
 	bombPageSize = 512
+	// bombPushDelay is the time for which the layered bomb waits for requests.
+	bombPushDelay = 20 * time.Second
 	// maxLeadRoundSearch limits the search for a round that the attacker may propose in.
 	maxLeadRoundSearch = 1000
 )
@@ -23,6 +26,7 @@ const (
 // downset doubles with every layer. The attacker reveals only the top unit, as
 // its own witness, and answers requests with the valid forks below it. It adds a
 // proposal on top, because nodes fetch what a proposal lacks.
+// Nodes stop asking after a page, so it finally sends the whole bomb unasked.
 // Of several accomplices with this behavior, the one with the highest index attacks.
 type layeredBomb struct {
 	*Attacker
@@ -33,6 +37,9 @@ type layeredBomb struct {
 	// units are in topological order. served is the number that each peer has received.
 	units  []*dag.Candidate
 	served map[transport.PeerID]int
+	// pushedCount units were sent unasked, starting at pushAt.
+	pushedCount int
+	pushAt      time.Duration
 	// siblings holds up to two forks of each accomplice, which are the evidence against it.
 	siblings map[chain.ValidatorIndex][]*dag.Candidate
 }
@@ -57,13 +64,23 @@ func (b *layeredBomb) interceptReceive(peer transport.PeerID, message []byte) bo
 	return true
 }
 
+// pushPage sends the next page to a random validator.
+func (b *layeredBomb) pushPage() {
+	page := b.units[b.pushedCount:min(len(b.units), b.pushedCount+bombPageSize)]
+	b.pushedCount += len(page)
+	b.sendFork(transport.PeerID(b.random.IntN(b.graph.Validators.Len())), page...)
+}
+
 func (b *layeredBomb) advanceAttack() {
+	if b.pushedCount < len(b.units) && b.now >= b.pushAt {
+		b.pushPage()
+	}
 	graph := b.getDAG()
 	accomplices := slices.Sorted(maps.Keys(b.config.Accomplices))
 	if b.graph != nil || len(accomplices) == 0 || accomplices[len(accomplices)-1] > b.config.Index || !b.chooseTemplate(graph) {
 		return
 	}
-	b.graph = graph
+	b.graph, b.pushAt = graph, b.now+bombPushDelay
 	accomplices = slices.DeleteFunc(accomplices, func(validator chain.ValidatorIndex) bool {
 		return validator == b.config.Index || graph.IsFaulty(validator) || !dag.IsSlotOpen(graph.GetLatest(validator), b.template.Round, chain.PhaseWitness)
 	})
