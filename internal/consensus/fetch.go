@@ -66,7 +66,7 @@ func (c *Core) advanceFetch() {
 	}
 	c.fetchAt = NoDeadline
 	blocked := c.listBlockedUnits()
-	isStuck := c.isStalled || c.escalation >= 2
+	isStuck := c.isStalled || c.escalation > 0
 	if len(blocked) == 0 && !c.mustPull && !isStuck {
 		c.fruitlessCount = 0
 		return

@@ -288,7 +288,10 @@ func (c *Core) handleRoundTimeout() bool {
 		c.sendOwnUnits(c.leaders[next])
 	}
 	c.releaseDeferred()
-	c.scheduleFetch()
+	// A leader that sent only some shards may have moved other validators to the next round, where they lack a quorum.
+	if c.scheduleFetch(); c.isExtended {
+		c.fetchAt = c.now
+	}
 	return true
 }
 

@@ -172,6 +172,10 @@ func TestPartialBundleIsFollowedByFullRounds(t *testing.T) {
 		scenario.script = func(r *run) {
 			// Round 5 reaches some validators, and nobody gets the proposals of rounds 6 and 7.
 			r.dropsMessage = func(_, receiver *node, message []byte) bool {
+				if message[0] == wire.KindUnitResponse {
+					// A fetch after the first timeout would repair the round without a switch of modes.
+					return r.frontier.era == 0 && r.frontier.round >= 5 && r.frontier.round <= 7 && receiver.replica.GetStatus().Mode != consensus.ModeFull
+				}
 				round := r.getProposalRound(message)
 				return r.frontier.era == 0 && ((round == 5 && int(receiver.id) >= receiverCount) || round == 6 || round == 7)
 			}
