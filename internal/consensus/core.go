@@ -140,7 +140,7 @@ func New(config Config) *Core {
 	core.certifiedHeight = graph.Genesis.Height
 	core.suspects = make([]*suspect, count)
 	core.requestDeadlines = make([]time.Duration, count)
-	core.fruitlessCounts = make([]int, count)
+	core.unproductiveCounts = make([]int, count)
 	core.waitingRequests = make([]*wire.UnitRequest, count)
 	core.avoidances = map[chain.ValidatorIndex]avoidance{}
 	core.fetchAt = NoDeadline

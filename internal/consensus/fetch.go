@@ -18,7 +18,7 @@ const (
 	// minFetchInterval and maxFetchInterval bound the pause between requests without progress.
 	minFetchInterval = 20 * time.Millisecond
 	maxFetchInterval = 500 * time.Millisecond
-	// maxDelayedRequests is the number of fruitless requests up to which a peer that delays its collection is preferred.
+	// maxDelayedRequests is the number of unproductive requests up to which a peer that delays its collection is preferred.
 	maxDelayedRequests = 4
 	// maxRefusedPerResponse is the number of unadmitted forks in one answer beyond which its sender is avoided.
 	maxRefusedPerResponse = 64
@@ -35,10 +35,10 @@ type fetchState struct {
 	requestDeadlines []time.Duration
 	// mustPull is set while the node is known to be behind its peers.
 	mustPull bool
-	// fruitlessCount is the number of requests since the last one that made progress.
-	fruitlessCount int
-	// fruitlessCounts has, for each peer, the requests since its last answer that made progress.
-	fruitlessCounts []int
+	// unproductiveCount is the number of requests since the last one that made progress.
+	unproductiveCount int
+	// unproductiveCounts has, for each peer, the requests since its last answer that made progress.
+	unproductiveCounts []int
 	// delayingPeer, if hasDelayingPeer, holds a fork and waits before it collects the endorsements for it.
 	delayingPeer    chain.ValidatorIndex
 	hasDelayingPeer bool
@@ -68,7 +68,7 @@ func (c *Core) advanceFetch() {
 	blocked := c.listBlockedUnits()
 	isStuck := c.isStalled || c.escalation > 0
 	if len(blocked) == 0 && !c.mustPull && !isStuck {
-		c.fruitlessCount = 0
+		c.unproductiveCount = 0
 		return
 	}
 	// Answers that are overdue may still be queued, and asking others as well would multiply the traffic.
@@ -80,16 +80,16 @@ func (c *Core) advanceFetch() {
 	}
 	interval := min(2*c.getFetchInterval()<<(overdueCount/2), 2*maxFetchInterval)
 	if peer, found := c.choosePeer(blocked); found {
-		isPrecise := len(blocked) != 0 && (c.fruitlessCount >= 2 || slices.ContainsFunc(blocked, c.isBlockedOnFork))
+		isPrecise := len(blocked) != 0 && (c.unproductiveCount >= 2 || slices.ContainsFunc(blocked, c.isBlockedOnFork))
 		c.sendMessage(peer, c.encodeMessage(c.buildUnitRequest(isPrecise)))
 		c.requestDeadlines[peer] = c.now + requestTimeout
 		c.config.Counters.UnitRequestsSent++
-		c.fruitlessCounts[peer]++
-		if c.fruitlessCount++; c.isStalled {
+		c.unproductiveCounts[peer]++
+		if c.unproductiveCount++; c.isStalled {
 			c.sendOwnUnits(peer)
 		}
 	}
-	if len(blocked) == 0 && c.fruitlessCount > 4 {
+	if len(blocked) == 0 && c.unproductiveCount > 4 {
 		interval = max(interval, maxFetchInterval)
 	}
 	c.fetchAt = c.now + interval
@@ -125,7 +125,7 @@ func (c *Core) isBlockedOnFork(pending *admission.Pending) bool {
 
 // choosePeer prefers a peer that is known to hold the dependencies of a blocked
 // unit: its sender, or its creator, which spreads the requests for one bundle.
-// Every fourth fruitless request goes to any peer, and the candidates take
+// Every fourth unproductive request goes to any peer, and the candidates take
 // turns, so that hostile senders cannot take all of them.
 func (c *Core) choosePeer(blocked []*admission.Pending) (chain.ValidatorIndex, bool) {
 	isUsable := func(peer chain.ValidatorIndex) bool {
@@ -133,15 +133,15 @@ func (c *Core) choosePeer(blocked []*admission.Pending) (chain.ValidatorIndex, b
 	}
 	// A leader collects the endorsements for a fork in its bundle at once, and for all requesters.
 	for _, pending := range blocked {
-		if c.fruitlessCount%2 == 0 && pending.IsBundled && c.isBlockedOnFork(pending) && isUsable(pending.Peer) {
+		if c.unproductiveCount%2 == 0 && pending.IsBundled && c.isBlockedOnFork(pending) && isUsable(pending.Peer) {
 			return pending.Peer, true
 		}
 	}
-	if c.hasDelayingPeer = c.hasDelayingPeer && c.fruitlessCounts[c.delayingPeer] < maxDelayedRequests; c.hasDelayingPeer && c.fruitlessCount%2 == 1 && isUsable(c.delayingPeer) {
+	if c.hasDelayingPeer = c.hasDelayingPeer && c.unproductiveCounts[c.delayingPeer] < maxDelayedRequests; c.hasDelayingPeer && c.unproductiveCount%2 == 1 && isUsable(c.delayingPeer) {
 		return c.delayingPeer, true
 	}
 	var holders []chain.ValidatorIndex
-	if c.fruitlessCount%4 != 3 {
+	if c.unproductiveCount%4 != 3 {
 		isHolder := make([]bool, c.validators.Len())
 		for _, pending := range blocked {
 			for _, holder := range []chain.ValidatorIndex{pending.Peer, pending.Candidate.Header.Creator} {
@@ -161,11 +161,11 @@ func (c *Core) choosePeer(blocked []*admission.Pending) (chain.ValidatorIndex, b
 	if len(holders) == 0 {
 		return 0, false
 	}
-	lowestCount := c.fruitlessCounts[holders[0]]
+	lowestCount := c.unproductiveCounts[holders[0]]
 	for _, holder := range holders {
-		lowestCount = min(lowestCount, c.fruitlessCounts[holder])
+		lowestCount = min(lowestCount, c.unproductiveCounts[holder])
 	}
-	holders = slices.DeleteFunc(holders, func(holder chain.ValidatorIndex) bool { return c.fruitlessCounts[holder] > lowestCount })
+	holders = slices.DeleteFunc(holders, func(holder chain.ValidatorIndex) bool { return c.unproductiveCounts[holder] > lowestCount })
 	return holders[c.config.Random.IntN(len(holders))], true
 }
 
@@ -238,7 +238,7 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 		c.delayingPeer, c.hasDelayingPeer = peer, true
 	}
 	if hasProgress {
-		c.fruitlessCount, c.fruitlessCounts[peer], c.hasDelayingPeer = 0, 0, false
+		c.unproductiveCount, c.unproductiveCounts[peer], c.hasDelayingPeer = 0, 0, false
 		// Each peer holds other forks, and no missing fork is in transit.
 		if c.graph.GetFaultyWeight() > 0 && len(c.pending.Filter(c.isBlockedOnFork)) != 0 {
 			c.fetchAt = c.now
@@ -248,7 +248,7 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 		}
 	}
 	if response.IsComplete && err == nil && (!isBlocked || c.isSynchronized) {
-		c.mustPull, c.isSynchronized = c.lacksEvidenceForBan() && c.fruitlessCount < 8, true
+		c.mustPull, c.isSynchronized = c.lacksEvidenceForBan() && c.unproductiveCount < 8, true
 	}
 	return err
 }
