@@ -2,8 +2,8 @@
 
 ## Problem
 
-The simulator's networks have no CPU limit, and every one of its runs recovered. On 60 one-core machines, a `fork-bomb` run did not. A network hiccup
-made one round time out, and no block was final for the remaining 85 s. Our independent checker found the same with 5 validators on 6 Mbit/s links:
+The simulator's networks have no CPU limit, and every one of its runs recovered. On 60 one-core machines, a `fork-bomb` run did not. A hostile leader's partial
+broadcast, at about the time of a network reconfiguration, made one round time out, and no block was final for the remaining 85 s. Our independent checker found the same with 5 validators on 6 Mbit/s links:
 at 12,000 transfers a second, throughput fell to zero, not to the peak.
 
 The per-round trace showed four loops, each of which turned a timeout into more work:

@@ -38,6 +38,18 @@ Each machine works for all five validators at the same moment and then idles, so
 - **Preallocating the log.** A 70 KB append with fdatasync costs 0.35 to 0.6 ms of CPU and an overwrite 0.2, so at most 2 ms a round. Not built.
   We had suspected the sync because its stage timer showed 14 ms. That was time spent waiting for the core.
 
+## The tail under attack
+
+The first clean `fork-bomb` run had a p99 of 3,166 ms. Per second, its p99 was often 3 s while its p90 was 1.2 s, so part of the tail was not consensus at all.
+
+| cause | change |
+| --- | --- |
+| The five validators behind slow links take 1.8% of the transfers, and their forwards always reached a leader that had already proposed. Those transfers waited for the client's hedge. | A late validator also forwards to a later leader. |
+| After a stall, clients avoided the healthy nodes ([client-proofs.md](client-proofs.md)). | A late node ranks above a refusing one. |
+| A leader that reaches 40% of the validators strands them in the next round without a quorum. The others fetched only after two timeouts. The same turn of the same attacker began the worst period of three runs. | Fetch after the first timeout. |
+
+The first two together brought the same seed to 2,109 ms, on other machines, with a sixth of the hedges. The third came after that run.
+
 ## What is left
 
 The 65 ms between two-thirds having sent and the leader holding them is the largest item, and we did not explain it. The same fan-in takes 25 ms on idle
