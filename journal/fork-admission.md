@@ -35,15 +35,39 @@ With admission no fork is stored. Each node fetches about one page of 512 forks,
 | `hostile-mix` | 300 | 45 | 0 | 1 | 0.44 s / 1.1 s |
 | `deep-forks` | 300 | 45 | 0 | 640, of a bound of 1,800 | 0.55 s / 7.2 s |
 
-The first 100,000 seeds took 14 minutes on 6 cores. Each of the 17 behaviors took effect in at least 6,300 of them. No run broke a safety check. The 16 failures are open:
+The first 100,000 seeds took 14 minutes on 6 cores. Each of the 17 behaviors took effect in at least 6,300 of them. No run broke a safety check.
 
-| seeds | failure | cause |
+### Resumption failures
+
+Later changes to fetching altered the schedules, so `--suite attacks --count 101000` was run again, before and after the four changes below.
+
+| failure | at commit 6d86c68 | with the changes |
+| --- | ---: | ---: |
+| No new final block within 10 rounds | 13 | 3 |
+| No new final block within 10 s | 8 | 7 |
+| Deadlock after the first new final block | 1 | 0 |
+| An attack left no evidence | 3 | 0 |
+| total | 25 | 10 |
+
+No run broke a safety check. With the changes, `--suite faults --count 20000` has no failure.
+
+| seeds | cause | change |
 | --- | --- | --- |
-| 13317, 13924, 21872, 38970, 43412, 54764, 60037, 80205, 85999, 86144, 92294 | Finality resumed after 11 to 13 rounds instead of 10, within 5.5 s. | In the traced seeds, a bare quorum healed at an era's last block. It needs one summit of up to seven levels for the checkpoint, and another for the next block. |
-| 18207, 83623, 78775 | Finality resumed after 10.2, 10.04 and 19.7 s instead of 10. | Not traced. |
-| 81302, 98010 | `forked_proposals` left no evidence. | The attack failed, not the network: in 81302 its replica halted before an honest node saw two variants. |
+| 13317, 21872, 43412 and others | A bare quorum healed at an era's last block. It needs one summit of up to seven levels for the checkpoint, and another for the next block. | Full rounds across the era change, below 72% active weight and up to 64 validators. |
+| 74374 | Validators waited for an incomplete window collection for an earlier unit, whose request was never repeated. | It is repeated after 4 s without a quorum. This change alone fixes the seed. So does the first, so no test covers it. |
+| 15354 | Payload requests went to random voters, 2 s apart, and attackers withheld the payload. | After 4 s without a quorum the voters are asked in rotation. |
+| 8558, 81302, 98010 | The attacker's replica halted before an honest node held evidence. | A halted `late_forks` or `forked_proposals` attacker sends two forks of a round-0 unit in each later era until it is banned. |
 
-With the two resumption limits raised, the first 14 pass every other check.
+The limit of 64 validators is an estimate, not a measured optimum. At 300, a full round takes about 2.5 s on real machines and a pipelined one 0.25 s,
+so full rounds would meet the round limit and exceed the time limit. Larger networks can therefore still need more than 10 rounds at an era's end.
+
+Ten failures are open, and their causes are not established:
+
+| seeds | failure |
+| --- | --- |
+| 23303, 67116, 84458 | No new final block after 11 rounds, within 4 s. |
+| 5439, 9428, 55591, 68581, 98629 | No new final block after 10 s. In 5439 and 98629, rounds wait for several successive timeouts while equivocators are exposed. |
+| 67082, 72716 | The same failure, before the first final block of era 0. These two passed before the changes. |
 
 ## Bugs
 

@@ -25,6 +25,7 @@ type forkedProposals struct {
 	passive
 	*Attacker
 	lastForked *dag.Unit
+	fallback   haltFallback
 }
 
 func newForkedProposals(attacker *Attacker) attack { return &forkedProposals{Attacker: attacker} }
@@ -39,6 +40,12 @@ func (f *forkedProposals) interceptSend(_ transport.PeerID, message []byte) bool
 		f.sendVariants(own)
 	}
 	return true
+}
+
+func (f *forkedProposals) advanceAttack() {
+	if f.lastForked != nil {
+		f.fallback.sendForks(f.Attacker)
+	}
 }
 
 func (f *forkedProposals) sendVariants(proposal *dag.Unit) {

@@ -8,11 +8,15 @@ type lateForks struct {
 	*Attacker
 	// forkedGraph belongs to the last era in which it attacked.
 	forkedGraph *dag.DAG
+	fallback    haltFallback
 }
 
 func newLateForks(attacker *Attacker) attack { return &lateForks{Attacker: attacker} }
 
 func (l *lateForks) advanceAttack() {
+	if l.forkedGraph != nil {
+		l.fallback.sendForks(l.Attacker)
+	}
 	units := l.getDAG().GetChain(l.config.Index)
 	if l.forkedGraph == l.getDAG() || len(units) < 3 {
 		return

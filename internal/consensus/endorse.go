@@ -117,7 +117,8 @@ func (c *Core) advanceCollections() {
 		}
 	}
 	c.repeatRequest(c.tipCollection)
-	if c.isFullMode() && c.windowUnit == c.graph.GetLatest(c.config.Self) {
+	// A collection for an earlier unit is normally obsolete, but getWindowCertificate may still wait for it.
+	if c.isFullMode() && (c.windowUnit == c.graph.GetLatest(c.config.Self) || c.hasLostQuorum()) {
 		c.repeatRequest(c.windowCollection)
 	}
 }

@@ -50,7 +50,8 @@ func (c *Core) ListEvidence() []*chain.Evidence {
 }
 
 // FindVoter returns a random connected peer whose latest vote supports block, and so holds its payload if it is honest.
-func (c *Core) FindVoter(block *dag.Block) (chain.ValidatorIndex, bool) {
+// After a loss of quorum, requestCount selects the voters in rotation, so that withholding ones cannot receive every request.
+func (c *Core) FindVoter(block *dag.Block, requestCount int) (chain.ValidatorIndex, bool) {
 	var voters []chain.ValidatorIndex
 	for index := range c.validators.Len() {
 		peer := chain.ValidatorIndex(index)
@@ -68,6 +69,9 @@ func (c *Core) FindVoter(block *dag.Block) (chain.ValidatorIndex, bool) {
 	}
 	if len(voters) == 0 {
 		return 0, false
+	}
+	if c.hasLostQuorum() {
+		return voters[(int(c.config.Self)+requestCount)%len(voters)], true
 	}
 	return voters[c.config.Random.IntN(len(voters))], true
 }

@@ -25,6 +25,11 @@ const (
 	// maxUncertifiedRounds is M: rounds without a certificate before full mode.
 	// A bare quorum needs nine pipelined rounds for one.
 	maxUncertifiedRounds = 12
+	// bareQuorumPercent is the active weight below which a summit at the network threshold needs more than two levels.
+	bareQuorumPercent = 72
+	// maxFullEraChangeValidators limits full era changes to networks whose full rounds are short:
+	// at 300 validators, one takes as long as ten pipelined rounds.
+	maxFullEraChangeValidators = 64
 	// backoffRounds is the number of further such rounds that double the minimum round duration.
 	backoffRounds = 4
 	// maxBackoffShift limits the doubling.
@@ -50,6 +55,8 @@ type roundState struct {
 	isExtended bool
 	// isStalled is set if the round has timed out for good; wasStalled if the last one had.
 	isStalled, wasStalled bool
+	// isFullEraChange is the result of needsFullEraChange when the round began.
+	isFullEraChange bool
 	// isIdle is set if there was nothing to order when the round began.
 	isIdle, hasForwarded bool
 	// isConfirmed is set once the round's proposal was made or followed.
@@ -87,7 +94,21 @@ func (c *Core) isFullMode() bool {
 }
 
 func (c *Core) isFullByDefault() bool {
-	return c.config.Timing.Mode == ModeFull || c.round > c.certifiedRound+maxUncertifiedRounds
+	return c.config.Timing.Mode == ModeFull || c.isFullEraChange || c.round > c.certifiedRound+maxUncertifiedRounds
+}
+
+// needsFullEraChange reports whether a bare quorum is between the proposal of an era's last block and
+// the next era's first certificate. That takes two successive summits of up to seven levels each,
+// and a full round adds two levels where a pipelined round adds one.
+func (c *Core) needsFullEraChange() bool {
+	isEraChange := c.certifiedHeight == c.graph.Genesis.Height || (c.head != nil && c.head.IsLastOfEra())
+	return isEraChange && c.config.Timing.Mode == ModePipelined && c.validators.Len() <= maxFullEraChangeValidators &&
+		c.validators.ToPercent(c.sumActiveWeight(c.round)) < bareQuorumPercent
+}
+
+// hasLostQuorum reports whether the round is stalled and has had no quorum of units for Timing.MaxTimeout.
+func (c *Core) hasLostQuorum() bool {
+	return c.isStalled && c.now >= c.enteredAt+c.config.Timing.MaxTimeout && !c.validators.IsQuorum(c.sumWeightFrom(c.round, chain.PhaseProposal))
 }
 
 // isCollecting reports whether the node accepts unsolicited units.
@@ -206,7 +227,7 @@ func (c *Core) enterRound(round chain.Round) {
 	}
 	c.config.Counters.Rounds++
 	c.round, c.enteredAt, c.leaders = round, c.now, c.listActiveLeaders(round)
-	c.wasStalled = c.isStalled
+	c.wasStalled, c.isFullEraChange = c.isStalled, c.needsFullEraChange()
 	c.escalation, c.isExtended, c.isStalled, c.isConfirmed, c.hasQuorum, c.hasForwarded = 0, false, false, false, false, false
 	c.isIdle = c.hasNothingToOrder()
 	c.escalateAt = c.now + c.getTimeout()
@@ -216,7 +237,8 @@ func (c *Core) enterRound(round chain.Round) {
 	c.releaseDeferred()
 	c.pending.RemoveMatching(func(pending *admission.Pending) bool { return pending.ArrivalRound+pendingRounds < round })
 	c.forwardEntries()
-	if !c.isFullMode() && !c.wasStalled {
+	// The first round of a full era change needs the confirmations of the pipelined round before it.
+	if (!c.isFullMode() || c.isFullEraChange) && !c.wasStalled {
 		c.sendToLeaders()
 	}
 }
@@ -356,10 +378,14 @@ func (c *Core) hasEnoughUnits(round chain.Round) bool {
 	return c.hasReached(c.quorumAt + min(grace, c.getTimeout()/4))
 }
 
-func (c *Core) sumExpectedWeight(round chain.Round) (weight chain.Weight) {
+func (c *Core) sumExpectedWeight(round chain.Round) chain.Weight {
 	if round > 0 {
 		return c.sumWeightFrom(round-1, chain.PhaseProposal)
 	}
+	return c.sumActiveWeight(round)
+}
+
+func (c *Core) sumActiveWeight(round chain.Round) (weight chain.Weight) {
 	for index, validatorWeight := range c.validators.Weights {
 		if c.isActive(chain.ValidatorIndex(index), round) {
 			weight += validatorWeight

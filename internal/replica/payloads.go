@@ -196,7 +196,7 @@ func (r *Replica) requestPayload(block *dag.Block, entry *payloadEntry) {
 	if !r.hasReached(entry.requestAt) {
 		return
 	}
-	if voter, found := r.core.FindVoter(block); found {
+	if voter, found := r.core.FindVoter(block, entry.requestCount); found {
 		r.sendMessage(voter, r.era, &wire.PayloadRequest{Height: block.Height, BlockID: block.ID})
 	}
 	entry.requestAt = r.now + min(max(r.estimator.GetEstimate(), minPayloadRetry)<<min(entry.requestCount/2, 4), maxPayloadRetry)

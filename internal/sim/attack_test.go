@@ -53,6 +53,22 @@ func TestRandomAttacksKeepPromises(t *testing.T) {
 	}
 }
 
+// In these seeds a bare quorum heals at an era's last block. With pipelined rounds only, each exceeds MaxResumeRounds.
+func TestBareQuorumResumesAcrossEraChange(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{13317, 21872, 43412, 54764, 86144} {
+		runChecked(t, GenerateAttackScenario(seed, 0))
+	}
+}
+
+// In these seeds an attacker's replica halts before any honest node holds evidence against it.
+func TestHaltedAttackerStillEquivocates(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{8558, 81302, 98010} {
+		runChecked(t, GenerateAttackScenario(seed, 0))
+	}
+}
+
 func TestHostileMixAndDeepForksLeaveShortGaps(t *testing.T) {
 	t.Parallel()
 	for maxGap, scenario := range map[time.Duration]*Scenario{3 * time.Second: GenerateHostileMix(1, 45), 2 * time.Second: GenerateDeepForks(1, 45)} {
