@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
 // Open recovers the store and executes the stored blocks that the executor
@@ -90,10 +92,25 @@ func (s *Store) loadSegment(found *segment) (err error) {
 		return err
 	}
 	found.last, s.writebackOffset = found.first+chain.Height(len(found.index.blocks))-1, found.size
+	if err := s.rewriteUnsyncedFrames(file, found); err != nil {
+		return err
+	}
 	if err := file.Truncate(found.size); err != nil {
 		return err
 	}
 	return s.Sync()
+}
+
+// rewriteUnsyncedFrames writes again what follows the executor's durable block. The previous
+// process may have stopped at a failed sync, after which Linux marks the unwritten pages clean.
+func (s *Store) rewriteUnsyncedFrames(file storage.File, active *segment) error {
+	offset := int64(fileHeaderSize)
+	if synced := min(s.config.Executor.GetLastCommit().Height, active.last); synced >= active.first {
+		location := active.index.blocks[synced-active.first]
+		offset = location.offset + frameHeaderSize + int64(location.size)
+	}
+	_, err := io.CopyBuffer(io.NewOffsetWriter(file, offset), io.NewSectionReader(file, offset, active.size-offset), make([]byte, min(active.size, writebackBytes)))
+	return err
 }
 
 // replayBlocks brings the executor to the last stored block. The error wraps

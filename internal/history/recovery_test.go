@@ -118,6 +118,28 @@ func TestFailedSyncIsPermanent(t *testing.T) {
 	}
 }
 
+// After a failed sync the blocks are readable from the page cache, although the device may lack them.
+func TestBlocksRecoveredAfterAFailedSyncSurviveAPowerLoss(t *testing.T) {
+	blocks := historytest.NewChain(t, 4, 45, 1000)
+	for seed := range uint64(20) {
+		node := &historytest.Node{Chain: blocks, FS: storage.NewMemFS(seed), Archive: true}
+		testutil.RequireNoError(t, node.Open())
+		testutil.RequireNoError(t, node.AppendUntil(29))
+		node.FS.FailAt(1, syscall.EIO)
+		if err := node.Store.Sync(); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("error is %v, expected EIO", err)
+		}
+		node.FS.Restart()
+		testutil.RequireNoError(t, node.Open())
+		testutil.RequireNoError(t, errors.Join(node.AppendUntil(45), node.Store.Sync()))
+		node.FS.Crash()
+		testutil.RequireNoError(t, node.Open())
+		if node.RequireConsistent(t); node.Store.GetEarliestHeight() != 1 || node.GetHeight() != 45 {
+			t.Fatalf("seed %d: store has blocks %d to %d, expected 1 to 45", seed, node.Store.GetEarliestHeight(), node.GetHeight())
+		}
+	}
+}
+
 // Damage to any file must not stop the node or make it return a wrong block.
 func TestDamagedOrMissingFileCostsOnlyBlocks(t *testing.T) {
 	original := openNode(t, historytest.Node{Chain: historytest.NewChain(t, 4, 50, 200), DiskCap: smallDiskCap}, 43)

@@ -41,7 +41,8 @@ type File interface {
 	GetSize() (int64, error)
 	// Truncate sets the length of the file.
 	Truncate(size int64) error
-	// Sync makes the content and length of the file durable.
+	// Sync makes the content and length of the file durable. After a failure, even in an
+	// earlier process, it covers only what was written since, although the rest is readable.
 	Sync() error
 	// StartWriteback begins to write a range to the device, so that a later Sync
 	// is short. It does not wait and guarantees nothing.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/testutil"
@@ -108,5 +109,38 @@ func TestPowerLossKeepsSyncedDataAndProducesEveryKindOfTornWrite(t *testing.T) {
 	}
 	if len(outcomes) != 6 {
 		t.Fatalf("outcomes are %v, expected 6 kinds", outcomes)
+	}
+}
+
+func TestFailedSyncLeavesDataReadableButNotDurable(t *testing.T) {
+	content, lossCount := bytes.Repeat([]byte{1}, 4*sectorSize), 0
+	for seed := range uint64(20) {
+		for _, isRewritten := range []bool{false, true} {
+			fileSystem := NewMemFS(seed)
+			file, err := ReplaceFile(fileSystem, "file", nil)
+			testutil.RequireNoError(t, err)
+			_, err = file.WriteAt(content, 0)
+			testutil.RequireNoError(t, err)
+			fileSystem.FailAt(1, syscall.EIO)
+			if err := file.Sync(); !errors.Is(err, syscall.EIO) {
+				t.Fatalf("error is %v, expected EIO", err)
+			}
+			if cached, err := ReadFile(fileSystem, "file"); !bytes.Equal(cached, content) {
+				t.Fatalf("seed %d: content changed before the power loss, with error %v", seed, err)
+			}
+			if isRewritten {
+				_, err = file.WriteAt(content, 0)
+			}
+			testutil.RequireNoError(t, errors.Join(err, file.Sync()))
+			fileSystem.Crash()
+			if durable, err := ReadFile(fileSystem, "file"); !bytes.Equal(durable, content) {
+				if lossCount++; isRewritten || err != nil {
+					t.Fatalf("seed %d: rewritten content is lost, with error %v", seed, err)
+				}
+			}
+		}
+	}
+	if lossCount == 0 {
+		t.Fatal("a second sync always made the content durable without a rewrite")
 	}
 }

@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -15,6 +18,8 @@ type memInode struct {
 	content []byte
 	// undoRecords lists the unsynced changes, oldest first.
 	undoRecords []undoRecord
+	// staleSectors holds, by offset, the device's content of each sector that a failed sync marked clean.
+	staleSectors map[int][]byte
 }
 
 // undoRecord describes a write of length bytes at offset or, if length is 0, a truncation to offset.
@@ -26,7 +31,7 @@ type undoRecord struct {
 }
 
 func (n *memInode) cloneInode() *memInode {
-	return &memInode{content: slices.Clone(n.content), undoRecords: slices.Clone(n.undoRecords)}
+	return &memInode{content: slices.Clone(n.content), undoRecords: slices.Clone(n.undoRecords), staleSectors: maps.Clone(n.staleSectors)}
 }
 
 func (n *memInode) resizeContent(size int) {
@@ -59,9 +64,42 @@ func (n *memInode) truncateContent(size int) {
 	}
 }
 
-// losePower reverts the unsynced changes and applies again none of them, all of
-// them, a prefix that ends at any byte, or a random subset of their sectors.
+// completeSync makes the sectors durable that changed since the last sync, successful or not.
+func (n *memInode) completeSync() {
+	for _, record := range n.undoRecords {
+		maps.DeleteFunc(n.staleSectors, func(offset int, _ []byte) bool {
+			return offset+sectorSize > record.offset && (record.length == 0 || offset < record.offset+record.length)
+		})
+	}
+	n.undoRecords = nil
+}
+
+// failSync writes a random part of the unsynced changes to the device and, as Linux does,
+// marks all of them clean: they stay readable, but no later sync writes them.
+func (n *memInode) failSync(random *rand.Rand) {
+	device := n.cloneInode()
+	device.losePower(random)
+	device.resizeContent(len(n.content))
+	n.undoRecords, n.staleSectors = nil, map[int][]byte{}
+	for offset := 0; offset < len(n.content); offset += sectorSize {
+		if end := min(offset+sectorSize, len(n.content)); !bytes.Equal(device.content[offset:end], n.content[offset:end]) {
+			n.staleSectors[offset] = slices.Clone(device.content[offset:end])
+		}
+	}
+}
+
+// losePower replaces the content by that of the device.
 func (n *memInode) losePower(random *rand.Rand) {
+	n.tearUnsyncedChanges(random)
+	for offset, sector := range n.staleSectors {
+		copy(n.content[min(offset, len(n.content)):], sector)
+	}
+	n.staleSectors = nil
+}
+
+// tearUnsyncedChanges reverts the unsynced changes and applies again none of them,
+// all of them, a prefix that ends at any byte, or a random subset of their sectors.
+func (n *memInode) tearUnsyncedChanges(random *rand.Rand) {
 	records := n.undoRecords
 	if len(records) == 0 {
 		return
@@ -172,7 +210,9 @@ func (f *memFile) Sync() error {
 	return f.runLocked(func() error {
 		err := f.owner.countOperation()
 		if err == nil {
-			f.inode.undoRecords = nil
+			f.inode.completeSync()
+		} else if !errors.Is(err, ErrCrashed) {
+			f.inode.failSync(f.owner.random)
 		}
 		return err
 	})

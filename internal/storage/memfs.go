@@ -67,7 +67,8 @@ func (m *MemFS) GetOperationCount() int {
 }
 
 // FailAt makes the count-th next counted operation (1 is the next) return err. A
-// failed write stores a prefix of its bytes. Later operations succeed.
+// failed write stores a prefix of its bytes. After a failed sync, the file's unsynced
+// sectors become durable only if they are written again. Later operations succeed.
 func (m *MemFS) FailAt(count int, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
