@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/history/historytest"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
+)
+
+// The block store keeps only some certificates, so only the log can prove the other heights after a restart.
+func TestArchiveKeepsItsReportedHeightAfterAPowerLoss(t *testing.T) {
+	blocks := historytest.NewChain(t, 4, 35, 1)
+	for last := chain.Height(21); last <= 35; last++ {
+		node := &historytest.Node{Chain: blocks, FS: storage.NewMemFS(uint64(last)), Archive: true}
+		openArchive := func() *Replica {
+			testutil.RequireNoError(t, node.Open())
+			config, _ := newConfig(t, blocks, 0)
+			config.PublicKey, config.FS, config.Store, config.Application = testkit.NewSigner(4).PublicKey, node.FS, node.Store, node.App
+			return openReplica(t, config)
+		}
+		archive := openArchive()
+		for height := range last {
+			testutil.RequireNoError(t, node.AppendUntil(height+1))
+			_, err := archive.Advance(0)
+			testutil.RequireNoError(t, err)
+		}
+		reportedHeight := archive.GetStatus().FinalizedHeight
+		node.FS.Crash()
+		if height := openArchive().GetStatus().FinalizedHeight; reportedHeight != last || height != last {
+			t.Fatalf("height is %d before the power loss and %d after it, expected %d", reportedHeight, height, last)
+		}
+	}
+}
