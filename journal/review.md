@@ -33,8 +33,5 @@ These come from reading and were not measured.
 - In full rounds, a hostile validator that collects a new window certificate for each unit still makes every node store each of them until the era ends.
   Only the rate of endorsements limits this.
 - The limit on tip links refuses an honest proof for a unit more than 1,024 units below its tip. That takes an era that overruns by at least 256 rounds.
-- A catch-up request for a segment whose index is not cached costs up to 4,096 reads, but is charged only for its response.
 - `TCP_USER_TIMEOUT` also applies to a zero window. A peer whose budget pauses reading for over 5 s is disconnected and redialed, and loses its queued messages.
-- The in-memory file system keeps data dirty after a failed sync, whereas Linux marks it clean. The log's rewrite of its last batch handles that case, but no test
-  can tell. The block store does not rewrite, so it may later find such blocks damaged.
 - No test cuts the power of a real disk at chosen points. The crash tests assume that a torn write leaves the other bytes of its sector intact.

@@ -22,6 +22,8 @@ const (
 	servingBurst = 250 * time.Millisecond
 	// requestCost is charged for any request, beside the bytes of its response.
 	requestCost = 8 << 10
+	// indexReadCost is charged for each read that rebuilds a segment's index: at most 1 MiB per segment.
+	indexReadCost = 256
 	// maxQueuedRequests limits one peer's waiting requests. The oldest is dropped.
 	maxQueuedRequests = 4
 )
@@ -46,6 +48,7 @@ type peerQueue struct {
 // peers cannot delay another. One goroutine, which need not be the replica's, calls all methods.
 type Server struct {
 	config         ServerConfig
+	reader         *history.Reader
 	bytesPerSecond int64
 	repaidAt       time.Duration
 	// queues has one entry per peer that ever asked. The transport bounds the number of peer ids.
@@ -54,7 +57,10 @@ type Server struct {
 
 // NewServer returns an idle server.
 func NewServer(config ServerConfig) *Server {
-	return &Server{config: config, bytesPerSecond: max(minBytesPerSecond, networkBytesPerSecond/int64(config.Network.Validators.Len()))}
+	return &Server{
+		config: config, reader: config.Store.NewReader(),
+		bytesPerSecond: max(minBytesPerSecond, networkBytesPerSecond/int64(config.Network.Validators.Len())),
+	}
 }
 
 // HandleMessage queues one request. Call Advance afterwards.
@@ -87,10 +93,11 @@ func (s *Server) Advance(now time.Duration) time.Duration {
 		if allowedAt := max(s.repaidAt, next.repaidAt) - servingBurst; allowedAt > now {
 			return allowedAt
 		}
+		s.reader.IndexReadCount = 0
 		encoded := s.buildResponse(next.requests[0]).encodeMessage()
 		next.requests = slices.Delete(next.requests, 0, 1)
 		s.config.Transport.Send(next.peer, transport.LaneBulk, encoded)
-		cost := time.Duration(int64(len(encoded)+requestCost) * int64(time.Second) / s.bytesPerSecond)
+		cost := time.Duration(int64(len(encoded)+requestCost+indexReadCost*s.reader.IndexReadCount) * int64(time.Second) / s.bytesPerSecond)
 		s.repaidAt, next.repaidAt = max(s.repaidAt, now)+cost, max(next.repaidAt, now)+2*cost
 	}
 }
@@ -123,17 +130,16 @@ func (s *Server) buildResponse(asked request) *response {
 }
 
 func (s *Server) readCommits(first chain.Height) (*chain.Certificate, []chain.Commit) {
-	store := s.config.Store
-	certificate := store.GetLatestCertificate()
+	certificate := s.config.Store.GetLatestCertificate()
 	if certificate == nil || certificate.Commit.Height < first {
 		return nil, nil
 	}
 	if certificate.Commit.Height-first > targetCommitCount {
-		if certificate, _ = store.FindCertificate(first+targetCommitCount, 1); certificate == nil || certificate.Commit.Height-first >= maxCommitCount {
+		if certificate, _ = s.reader.FindCertificate(first+targetCommitCount, 1); certificate == nil || certificate.Commit.Height-first >= maxCommitCount {
 			return nil, nil
 		}
 	}
-	commits, err := store.ReadCommits(first, certificate.Commit.Height)
+	commits, err := s.reader.ReadCommits(first, certificate.Commit.Height)
 	if err != nil {
 		return nil, nil
 	}
@@ -143,7 +149,7 @@ func (s *Server) readCommits(first chain.Height) (*chain.Certificate, []chain.Co
 func (s *Server) readRecords(asked request, answer *response) {
 	height, size := asked.height, 0
 	for range min(asked.argument, maxRecordCount) {
-		record, err := s.config.Store.ReadRecord(height)
+		record, err := s.reader.ReadRecord(height)
 		if err != nil {
 			break
 		}
@@ -159,7 +165,7 @@ func (s *Server) readRecords(asked request, answer *response) {
 		}
 	}
 	if asked.query == queryBackfill && len(answer.records) != 0 {
-		if certificate, err := s.config.Store.FindCertificate(height+1, 1); err == nil && certificate.Commit.Height <= asked.height {
+		if certificate, err := s.reader.FindCertificate(height+1, 1); err == nil && certificate.Commit.Height <= asked.height {
 			answer.certificate = certificate
 		}
 	}

@@ -63,6 +63,27 @@ func TestFloodingPeersAreLimitedAndDoNotStarveAnother(t *testing.T) {
 	}
 }
 
+func TestRebuildingASegmentIndexIsCharged(t *testing.T) {
+	const segmentBlockCount = 4096
+	source := openNode(t, historytest.Node{Chain: historytest.NewChain(t, 64, segmentBlockCount+1, 1), Archive: true}, segmentBlockCount+1)
+	testutil.RequireNoError(t, source.Store.Sync())
+	for _, asked := range []query{queryCommits, queryBlocks, queryBackfill} {
+		// A restart empties the cache of indexes.
+		testutil.RequireNoError(t, source.Open())
+		var charges [2]time.Duration
+		for attempt := range charges {
+			server, _ := newRecordedServer(source)
+			server.HandleMessage(0, 1, request{query: asked, height: 1, argument: 1}.encodeMessage())
+			server.Advance(0)
+			charges[attempt] = server.repaidAt
+		}
+		expected := segmentBlockCount * indexReadCost * time.Second / minBytesPerSecond
+		if difference := charges[0] - charges[1]; (difference - expected).Abs() > time.Microsecond {
+			t.Errorf("query %d: charge is %v without the index and %v with it, expected a difference of %v", asked, charges[0], charges[1], expected)
+		}
+	}
+}
+
 func TestMessagesMatchGoldenVectors(t *testing.T) {
 	blocks := historytest.NewChain(t, 1, 10, 1)
 	answer := &response{

@@ -74,6 +74,12 @@ func (s *Store) GetLatestCertificate() *chain.Certificate {
 // FindCertificate returns a certificate of at least threshold for a block at or
 // shortly above height. The error wraps ErrNotFound if there is none yet.
 func (s *Store) FindCertificate(height chain.Height, threshold chain.Percent) (*chain.Certificate, error) {
+	return s.NewReader().FindCertificate(height, threshold)
+}
+
+// FindCertificate is Store.FindCertificate.
+func (r *Reader) FindCertificate(height chain.Height, threshold chain.Percent) (*chain.Certificate, error) {
+	s := r.store
 	var nearest *chain.Certificate
 	s.mutex.RLock()
 	isRecent := len(s.recentCertificates) != 0 && s.recentCertificates[0].Commit.Height <= height
@@ -86,7 +92,7 @@ func (s *Store) FindCertificate(height chain.Height, threshold chain.Percent) (*
 	last := min(s.lastCommit.Height, height+maxCertificateDistance)
 	s.mutex.RUnlock()
 	for next := max(height, 1); !isRecent && next <= last; {
-		view, err := s.openSegment(next)
+		view, err := r.openSegment(next)
 		if err != nil {
 			return nil, err
 		}

@@ -51,13 +51,25 @@ type segmentView struct {
 	first, last chain.Height
 }
 
+// Reader reads a store and counts the work that the size of its results does not show. It belongs to one goroutine.
+type Reader struct {
+	store *Store
+	// IndexReadCount is the number of blocks in the segments whose indexes were rebuilt, at one read each.
+	IndexReadCount int
+}
+
+// NewReader returns a Reader with a count of 0.
+func (s *Store) NewReader() *Reader { return &Reader{store: s} }
+
 // openSegment returns a view, which the caller must close, of the segment that holds height.
-func (s *Store) openSegment(height chain.Height) (*segmentView, error) {
+func (r *Reader) openSegment(height chain.Height) (*segmentView, error) {
+	s := r.store
 	view, target, size, err := s.openSegmentFile(height)
 	if err != nil || view.blocks != nil {
 		return view, err
 	}
 	index, _, err := scanFrames(view, size, view.first, false)
+	r.IndexReadCount += int(view.last - view.first + 1)
 	if err == nil && chain.Height(len(index.blocks)) != view.last-view.first+1 {
 		err = fmt.Errorf("%w: segment from height %d to %d has %d readable blocks", ErrDamaged, view.first, view.last, len(index.blocks))
 	}
@@ -94,7 +106,12 @@ func (s *Store) openSegmentFile(height chain.Height) (view *segmentView, target 
 
 // ReadRecord returns the block at height. The error wraps ErrPruned or ErrNotFound if it is not stored.
 func (s *Store) ReadRecord(height chain.Height) (*Record, error) {
-	view, err := s.openSegment(height)
+	return s.NewReader().ReadRecord(height)
+}
+
+// ReadRecord is Store.ReadRecord.
+func (r *Reader) ReadRecord(height chain.Height) (*Record, error) {
+	view, err := r.openSegment(height)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +121,7 @@ func (s *Store) ReadRecord(height chain.Height) (*Record, error) {
 		return nil, fmt.Errorf("read block %d: %w", height, err)
 	}
 	reader := codec.NewReader(body)
-	record := ReadRecord(reader, s.config.Network)
+	record := ReadRecord(reader, r.store.config.Network)
 	return record, reader.Finish()
 }
 
@@ -124,9 +141,14 @@ func (s *Store) ReadCommit(height chain.Height) (chain.Commit, error) {
 
 // ReadCommits returns the commits from first to last. It skips the payloads and
 // therefore the checksums: the commits' hash chain protects their readers.
-func (s *Store) ReadCommits(first, last chain.Height) (commits []chain.Commit, err error) {
+func (s *Store) ReadCommits(first, last chain.Height) ([]chain.Commit, error) {
+	return s.NewReader().ReadCommits(first, last)
+}
+
+// ReadCommits is Store.ReadCommits.
+func (r *Reader) ReadCommits(first, last chain.Height) (commits []chain.Commit, err error) {
 	for first <= last {
-		view, err := s.openSegment(first)
+		view, err := r.openSegment(first)
 		if err != nil {
 			return nil, err
 		}
