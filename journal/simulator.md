@@ -31,7 +31,8 @@ Fault-free networks worked on the first run. Each bug below needed a fault.
 | A node never tried a snapshot. | Later blocks arrived and reset the failure count while the next block was pruned. | Only requests for the next block count. |
 
 Two seeds of 20,000 failed because a single slow peer held a snapshot that lived for less than its download. The ledger keeps a snapshot that is being
-read for one more interval, and the test application did not; it now does. A snapshot that takes longer than that to download, with the blocks pruned, still cannot be restored.
+read for one more interval, and the test application did not; it now does. A snapshot that takes longer than that to download, with the blocks pruned, could not be restored
+until restores [rolled forward](catch-up.md#a-snapshot-that-outlasts-its-retention).
 
 With a bare quorum a summit needs six or seven levels, and a pipelined round adds one. So a heal that leaves a third of the weight sitting out takes 7 to 10 rounds
 to the next final block, at the limit of the promise. Full rounds would halve the count and take longer in time at 300 validators, so we left it.

@@ -77,6 +77,21 @@ type Restorer interface {
 	Abort()
 }
 
+// RollingRestorer is a Restorer that keeps its chunks when peers replace the
+// snapshot, by applying the blocks between the two snapshots to them. An error
+// that wraps chain.ErrInvalid leaves it unchanged; any other error is fatal.
+type RollingRestorer interface {
+	Restorer
+	// RollForward changes to the later snapshot at height, with the checks of
+	// BeginRestore. It must not be called while blocks are missing.
+	RollForward(height chain.Height, root chain.Hash, manifest []byte) error
+	// GetMissingBlocks returns the number of blocks that must still be applied,
+	// and the height of the highest. ListMissingChunks may list more once count is 0.
+	GetMissingBlocks() (last chain.Height, count uint64)
+	// ApplyBlock checks and applies the highest missing block. No chunk may be missing.
+	ApplyBlock(commit *chain.Commit, payload, outcomes []byte) error
+}
+
 // Pool holds pending entries. The parameter unexecuted lists the payloads of the
 // blocks between the last executed block and the block being extended, oldest first.
 type Pool interface {

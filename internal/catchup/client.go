@@ -185,7 +185,7 @@ func (c *Client) handleResponse(asked request, answer *response) error {
 		}
 		c.raiseTarget(checkpoint)
 	}
-	// A peer that lacks the requested data sends its latest certificate, which names a snapshot that it serves.
+	// A peer that lacks the requested data, or has a later snapshot, sends its latest certificate, which names a snapshot that it serves.
 	if hint := answer.certificate; hint != nil && len(answer.commits) == 0 && asked.query != queryBackfill {
 		if hint.Commit.SnapshotHeight > c.latestSnapshot.SnapshotHeight {
 			if _, err := hint.Verify(c.config.Network, c.config.Verifier); err != nil {
@@ -193,7 +193,9 @@ func (c *Client) handleResponse(asked request, answer *response) error {
 			}
 			c.latestSnapshot = hint.Commit
 		}
-		return errUnavailable
+		if asked.query != queryChunk {
+			return errUnavailable
+		}
 	}
 	switch asked.query {
 	case queryCommits:
@@ -201,6 +203,9 @@ func (c *Client) handleResponse(asked request, answer *response) error {
 	case queryBlocks:
 		return c.handleBlocks(asked, answer)
 	case queryBackfill:
+		if c.snapshot != nil {
+			return c.handleRedoBlocks(asked, answer)
+		}
 		return c.handleBackfill(asked, answer)
 	case queryManifest:
 		return c.handleManifest(answer)
@@ -217,7 +222,11 @@ func (c *Client) noteFailure(failed request) {
 	case queryManifest, queryChunk:
 		c.snapshotFailureCount++
 	case queryBackfill:
-		c.backfillAt = c.now + backfillRetryInterval
+		if c.snapshot != nil {
+			c.snapshotFailureCount++
+		} else {
+			c.backfillAt = c.now + backfillRetryInterval
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/history/historytest"
 	"github.com/bulrush-network/bulrush/internal/storage"
@@ -35,6 +36,8 @@ type fixture struct {
 	// sources and behaviors are indexed by peer. A peer without a source is disconnected.
 	sources   []*historytest.Node
 	behaviors []behavior
+	// sourceExecutor, if set, replaces the application of every source.
+	sourceExecutor application.Executor
 	// bytesPerSecond, if not 0, limits the client's downlink, which is busy until linkFreeAt.
 	bytesPerSecond int
 	linkFreeAt     time.Duration
@@ -75,7 +78,7 @@ func (f *fixture) Send(peer transport.PeerID, _ transport.Lane, encoded []byte) 
 	testutil.RequireNoError(f.t, err)
 	f.requestCounts[asked.query]++
 	source, arrival := f.sources[peer], f.now+roundTrip
-	answer := NewServer(ServerConfig{Network: source.Chain.Network, Store: source.Store, Executor: source.App}).buildResponse(asked)
+	answer := NewServer(ServerConfig{Network: source.Chain.Network, Store: source.Store, Executor: cmp.Or(f.sourceExecutor, application.Executor(source.App))}).buildResponse(asked)
 	if f.behaviors[peer] != nil {
 		// A decoded copy shares no memory with the source's store.
 		answer, err = decodeResponse(source.Chain.Network, answer.encodeMessage())

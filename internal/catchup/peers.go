@@ -14,6 +14,9 @@ const (
 	// The timeout doubles while no peer answers in time, so a slow link still makes progress.
 	minRequestTimeout = time.Second
 	maxRequestTimeout = 16 * time.Second
+	// fullWindowTimeout is the timeout up to which maxRequests are in transit. Beyond it
+	// their number falls in proportion, or a slow link could deliver none of them in time.
+	fullWindowTimeout = 2 * time.Second
 	// A peer that failed is avoided for a time that doubles with each further failure.
 	minAvoidance = 100 * time.Millisecond
 	maxAvoidance = 3200 * time.Millisecond
@@ -58,7 +61,7 @@ func (c *Client) drawPeer() int {
 // sendRequest asks a random usable peer, preferably one that does not claim to
 // have pruned the requested blocks. It returns false if there is none.
 func (c *Client) sendRequest(asked request) bool {
-	if len(c.pending) >= maxRequests {
+	if len(c.pending) >= min(maxRequests, int(maxRequests*fullWindowTimeout/c.timeout)) {
 		return false
 	}
 	chosen, first := -1, c.drawPeer()
@@ -118,6 +121,10 @@ func (c *Client) avoidPeer(peer transport.PeerID, duration time.Duration) {
 
 // recordLatency sets the timeout from the median over the peers, which a minority of slow peers cannot raise.
 func (c *Client) recordLatency(answered pendingRequest) {
+	// The few small responses of a restore say nothing of the time that a chunk takes.
+	if c.snapshot != nil && answered.query != queryChunk {
+		return
+	}
 	c.peers[answered.peer].latency = max(c.now-answered.sentAt, 1)
 	var latencies []time.Duration
 	for index := range c.peers {
@@ -138,11 +145,14 @@ func (c *Client) expireRequests() {
 		}
 		c.expired = append(c.expired[max(0, len(c.expired)+1-2*maxRequests):], c.takeRequest(position))
 		c.avoidPeer(pending.peer, minRequestTimeout)
+		// A timeout that may still grow is no reason to give up the restored chunks.
+		if pending.query != queryChunk || !isConnected || c.timeout == maxRequestTimeout {
+			c.noteFailure(pending.request)
+		}
 		if isConnected && c.answeredAt <= pending.sentAt {
 			if c.silentCount++; c.silentCount >= 3 {
 				c.timeout, c.silentCount = min(2*c.timeout, maxRequestTimeout), 0
 			}
 		}
-		c.noteFailure(pending.request)
 	}
 }

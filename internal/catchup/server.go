@@ -123,8 +123,11 @@ func (s *Server) buildResponse(asked request) *response {
 	}
 	isPruned := (asked.query == queryCommits || asked.query == queryBlocks) && asked.height < answer.earliest
 	isReplaced := (asked.query == queryManifest || asked.query == queryChunk) && len(answer.content) == 0
-	if certificate := store.GetLatestCertificate(); (isPruned || isReplaced) && certificate != nil && certificate.Commit.SnapshotHeight >= asked.height {
-		answer.certificate = certificate
+	if certificate := store.GetLatestCertificate(); certificate != nil && certificate.Commit.SnapshotHeight >= asked.height {
+		// A client must learn of a later snapshot while the blocks up to it are still stored.
+		if isPruned || isReplaced || (asked.query == queryChunk && certificate.Commit.SnapshotHeight > asked.height) {
+			answer.certificate = certificate
+		}
 	}
 	return answer
 }

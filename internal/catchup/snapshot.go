@@ -23,6 +23,8 @@ const (
 type snapshotState struct {
 	// snapshot is the certified commit that names the snapshot being restored, or nil.
 	snapshot *chain.Commit
+	// requestedSnapshot is the commit for the last manifest request.
+	requestedSnapshot chain.Commit
 	// restorer is nil until the manifest has arrived.
 	restorer             application.Restorer
 	missingChunks        []int
@@ -63,22 +65,28 @@ func (c *Client) advanceSnapshot() error {
 		c.snapshot = &latest
 	}
 	height := c.snapshot.SnapshotHeight
+	lastBlock, blockCount := c.getRedoBlocks()
 	switch {
-	case c.restorer != nil && len(c.missingChunks) == 0:
+	case c.restorer != nil && len(c.missingChunks) == 0 && blockCount == 0:
 		restorer := c.restorer
 		c.snapshotState = snapshotState{}
 		return c.config.Store.FinishRestore(restorer)
 	case c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)):
 		// The peers have probably moved on to a later snapshot.
-		if c.cancelRequests(queryManifest, queryChunk); c.restorer != nil {
+		if c.cancelRequests(queryManifest, queryChunk, queryBackfill); c.restorer != nil {
 			c.restorer.Abort()
 		}
 		distance := c.config.Network.Parameters.SnapshotInterval << min(c.abandonCount, maxRetryShift)
 		c.snapshotState, c.deadline = snapshotState{retryHeight: height + distance, abandonCount: c.abandonCount + 1}, c.now
-	case c.restorer == nil:
-		if !c.isPending(queryManifest) {
-			c.sendRequest(request{query: queryManifest, height: height})
+	case c.isPending(queryManifest) || c.isPending(queryBackfill):
+	case c.restorer == nil || (blockCount == 0 && c.canRollForward()):
+		// The chunks in transit are of use only before the change.
+		if !c.isPending(queryChunk) {
+			c.requestedSnapshot = c.latestSnapshot
+			c.sendRequest(request{query: queryManifest, height: c.requestedSnapshot.SnapshotHeight})
 		}
+	case len(c.missingChunks) == 0:
+		c.sendRequest(request{query: queryBackfill, height: lastBlock, argument: blockCount})
 	default:
 		for _, index := range c.missingChunks {
 			isRequested := slices.ContainsFunc(c.pending, func(pending pendingRequest) bool {
@@ -92,16 +100,57 @@ func (c *Client) advanceSnapshot() error {
 	return nil
 }
 
-func (c *Client) handleManifest(answer *response) error {
+// canRollForward reports whether a later snapshot is certified, and near enough for its blocks to be cheaper than a new download.
+func (c *Client) canRollForward() bool {
+	_, isRolling := c.restorer.(application.RollingRestorer)
+	distance := c.latestSnapshot.SnapshotHeight - c.snapshot.SnapshotHeight
+	return isRolling && distance > 0 && distance <= snapshotDistance*c.config.Network.Parameters.SnapshotInterval
+}
+
+// getRedoBlocks returns the blocks that the restorer needs to update its chunks.
+func (c *Client) getRedoBlocks() (last chain.Height, count uint64) {
+	if rolling, isRolling := c.restorer.(application.RollingRestorer); isRolling {
+		return rolling.GetMissingBlocks()
+	}
+	return 0, 0
+}
+
+func (c *Client) handleRedoBlocks(asked request, answer *response) error {
+	if len(answer.records) == 0 {
+		return errUnavailable
+	}
+	if uint64(len(answer.records)) > asked.argument {
+		return fmt.Errorf("%w: response has more than the %d requested blocks", chain.ErrInvalid, asked.argument)
+	}
+	for _, record := range answer.records {
+		if err := c.restorer.(application.RollingRestorer).ApplyBlock(&record.Commit, record.Payload, record.Outcomes); err != nil {
+			return fmt.Errorf("apply block %d to the snapshot at height %d: %w", record.Commit.Height, c.snapshot.SnapshotHeight, err)
+		}
+	}
+	c.updateMissingChunks()
+	return nil
+}
+
+func (c *Client) updateMissingChunks() {
+	c.missingChunks, c.snapshotFailureCount = slices.Clone(c.restorer.ListMissingChunks()), 0
+	c.chunkCount = max(c.chunkCount, len(c.missingChunks))
+}
+
+func (c *Client) handleManifest(answer *response) (err error) {
 	if len(answer.content) == 0 {
 		return errUnavailable
 	}
-	restorer, err := c.config.Executor.BeginRestore(c.snapshot.SnapshotHeight, c.snapshot.SnapshotRoot, answer.content)
-	if err != nil {
-		return fmt.Errorf("manifest of the snapshot at height %d: %w", c.snapshot.SnapshotHeight, err)
+	restorer, commit := c.restorer, c.requestedSnapshot
+	if restorer == nil {
+		restorer, err = c.config.Executor.BeginRestore(commit.SnapshotHeight, commit.SnapshotRoot, answer.content)
+	} else if err = restorer.(application.RollingRestorer).RollForward(commit.SnapshotHeight, commit.SnapshotRoot, answer.content); err == nil {
+		c.config.Logger.Info("continuing with a later snapshot", "height", commit.SnapshotHeight)
 	}
-	c.restorer, c.missingChunks, c.snapshotFailureCount = restorer, slices.Clone(restorer.ListMissingChunks()), 0
-	c.chunkCount = len(c.missingChunks)
+	if err != nil {
+		return fmt.Errorf("manifest of the snapshot at height %d: %w", commit.SnapshotHeight, err)
+	}
+	c.restorer, c.snapshot = restorer, &commit
+	c.updateMissingChunks()
 	return nil
 }
 

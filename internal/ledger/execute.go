@@ -66,6 +66,10 @@ func (l *Ledger) VerifyOutcomes(commit *chain.Commit, encodedPayload, outcomes [
 	if err != nil {
 		return err
 	}
+	return l.verifyEntryOutcomes(commit, payload, outcomes)
+}
+
+func (l *Ledger) verifyEntryOutcomes(commit *chain.Commit, payload *Payload, outcomes []byte) error {
 	if err := payload.checkOutcomes(outcomes); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 //  3. Finish syncs both and renames the restore file to a state file.
 //
 // No progress is recorded: BeginRestore hashes what the two files already hold.
+// rollforward.go changes a restore in progress to a later snapshot.
 type restorer struct {
 	ledger   *Ledger
 	manifest *manifest
@@ -27,6 +28,8 @@ type restorer struct {
 	isMissing  []bool
 	writeCount int
 	isReleased bool
+	// redo is nil unless blocks must be applied to the record chunks.
+	redo *redoState
 }
 
 // restoreSyncInterval is the number of chunks between syncs, which bounds the dirty data.
@@ -52,19 +55,24 @@ func (l *Ledger) BeginRestore(height chain.Height, root chain.Hash, encodedManif
 	if err := r.checkAddressPrefix(); err != nil {
 		return nil, err
 	}
-	// The reservation covers the restore file, the new addresses and a new index.
-	reservedBytes := m.getStateFileSize() + int64(m.getAddressBytes()-r.durable.getAddressBytes()+getSlotCount(m.accountCount)*slotSize)
-	if err := l.catalog.setRestore(height, reservedBytes); err != nil {
+	if err := r.reserveSpace(); err != nil {
 		return nil, err
 	}
 	if r.files, err = openStateFiles(l.directory, formatFileName(restoreFilePrefix, height)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(l.directory.syncEntries(), r.findMissingChunks()); err != nil {
+	if err := errors.Join(l.directory.syncEntries(), r.findMissingChunks(len(r.durable.getFullAddressHashes()), len(r.isMissing), true)); err != nil {
 		r.Abort()
 		return nil, err
 	}
 	return r, nil
+}
+
+// reserveSpace covers the restore file, the new addresses and a new index.
+func (r *restorer) reserveSpace() error {
+	m := r.manifest
+	reservedBytes := m.getStateFileSize() + int64(m.getAddressBytes()-r.durable.getAddressBytes()+getSlotCount(m.accountCount)*slotSize)
+	return r.ledger.catalog.setRestore(m.commit.Height, reservedBytes)
 }
 
 // prepareLedger checks that the snapshot is ahead of the ledger and finishes all flushes.
@@ -93,10 +101,15 @@ func (r *restorer) newPrefixError() error {
 		ErrCorrupt, r.durable.accountCount, r.manifest.accountCount, r.manifest.commit.Height)
 }
 
-func (r *restorer) findMissingChunks() error {
+// findMissingChunks hashes the chunks from first up to end. If mustRewrite is set it writes the present
+// ones again, because an earlier process may have stopped at a failed sync, which marks their pages clean.
+func (r *restorer) findMissingChunks(first, end int, mustRewrite bool) error {
 	buffer := make([]byte, r.manifest.chunkSize)
-	for index := len(r.durable.getFullAddressHashes()); index < len(r.isMissing); index++ {
+	for index := first; index < end; index++ {
 		isPresent, err := r.isChunkPresent(index, buffer)
+		if location := r.manifest.locateChunk(index); isPresent && mustRewrite {
+			err = r.storeChunk(buffer[:location.size], location)
+		}
 		if err != nil {
 			return err
 		}
@@ -118,7 +131,7 @@ func (r *restorer) isChunkPresent(index int, buffer []byte) (bool, error) {
 func (r *restorer) ListMissingChunks() []int {
 	var indexes []int
 	for index, isMissing := range r.isMissing {
-		if isMissing {
+		if isMissing && (r.redo == nil || index < r.manifest.getAddressChunkCount()) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -139,11 +152,13 @@ func (r *restorer) WriteChunk(index int, chunk []byte) error {
 	if !r.isMissing[index] {
 		return nil
 	}
-	content, offset := trimDurablePrefix(chunk, location, r.durable)
-	if err := r.files.selectFile(location).writeAt(content, offset); err != nil {
+	if r.redo != nil && !location.isAddresses {
+		return fmt.Errorf("record chunk %d was written while %d blocks are missing", index, r.redo.blockCount)
+	}
+	if err := r.storeChunk(chunk, location); err != nil {
 		return err
 	}
-	if len(content) < len(chunk) {
+	if location.isAddresses && location.offset < r.durable.getAddressBytes() {
 		if isPresent, err := r.isChunkPresent(index, make([]byte, len(chunk))); err != nil {
 			return err
 		} else if !isPresent {
@@ -151,6 +166,13 @@ func (r *restorer) WriteChunk(index int, chunk []byte) error {
 		}
 	}
 	r.isMissing[index] = false
+	return nil
+}
+
+func (r *restorer) storeChunk(chunk []byte, location chunkRange) error {
+	if err := r.files.selectFile(location).writeAt(trimDurablePrefix(chunk, location, r.durable)); err != nil {
+		return err
+	}
 	if r.writeCount++; r.writeCount%restoreSyncInterval == 0 {
 		return errors.Join(r.files.addresses.syncFile(), r.files.records.syncFile())
 	}
@@ -163,6 +185,9 @@ func (r *restorer) Finish() error {
 	}
 	if missing := r.ListMissingChunks(); len(missing) > 0 {
 		return fmt.Errorf("%d snapshot chunks are missing, the first at index %d", len(missing), missing[0])
+	}
+	if r.redo != nil {
+		return fmt.Errorf("%d blocks up to height %d are missing", r.redo.blockCount, r.redo.height)
 	}
 	defer r.Abort()
 	if err := r.prepareLedger(); err != nil {
@@ -185,5 +210,6 @@ func (r *restorer) Abort() {
 	if !r.isReleased {
 		r.isReleased = true
 		r.files.closeFiles()
+		r.releaseRedo()
 	}
 }

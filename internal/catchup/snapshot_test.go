@@ -1,0 +1,105 @@
+package catchup
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/genesis"
+	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/history/historytest"
+	"github.com/bulrush-network/bulrush/internal/ledger"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/transfer"
+)
+
+// ledgerAccountCount gives a snapshot of 48 record chunks, 24 MiB.
+const ledgerAccountCount = 3 << 19
+
+func getAddress(number int) (address chain.PublicKey) {
+	binary.BigEndian.PutUint64(address[:], uint64(number)+1)
+	return address
+}
+
+// openLedgerNode returns a node that executes with the real ledger and prunes all that it may.
+func openLedgerNode(t *testing.T, network *chain.Network) (*historytest.Node, *ledger.Ledger) {
+	accounts := make([]genesis.Account, ledgerAccountCount)
+	for number := range accounts {
+		accounts[number] = genesis.Account{Address: getAddress(number), Balance: 1 << 30}
+	}
+	opened, err := ledger.Open(ledger.Config{Directory: t.TempDir(), Network: network, GenesisAccounts: genesis.StreamAccounts(accounts), GenesisCount: ledgerAccountCount})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = opened.Close() })
+	store, err := history.Open(history.Config{FS: storage.NewMemFS(1), Directory: historytest.Directory, Network: network, Executor: opened, DiskCap: 1})
+	testutil.RequireNoError(t, err)
+	return &historytest.Node{Chain: &historytest.Chain{Network: network}, Store: store}, opened
+}
+
+// appendTransfers appends a certified block that changes every chunk and creates an account.
+func appendTransfers(t *testing.T, node *historytest.Node, executor *ledger.Ledger, random *rand.Rand) {
+	const transferCount = 400
+	previous, network := executor.GetLastCommit(), node.Chain.Network
+	height, builder := previous.Height+1, executor.NewPayloadBuilder(chain.MaxPayloadLimit, transferCount)
+	for index := range transferCount {
+		entry := transfer.Transfer{Sender: getAddress(random.IntN(ledgerAccountCount)), Recipient: getAddress(random.IntN(ledgerAccountCount)), Amount: 1 << 20}
+		if index == 0 {
+			entry.Recipient = getAddress(ledgerAccountCount + int(height))
+		}
+		builder.Add(&entry, entry.ComputeID(network.ChainID))
+	}
+	payload := builder.Build()
+	block := testkit.NewBlock(network, previous, chain.Era(previous.Height/historytest.EraLength), payload.GetBytes(), height%historytest.EraLength == 0)
+	commit, err := node.Store.Append(block, payload)
+	testutil.RequireNoError(t, err)
+	certificate := testkit.NewCertificate(network, block.Era, commit, network.Validators.Len())
+	if node.Store.SetCertificate(certificate); block.IsLastOfEra() {
+		testutil.RequireNoError(t, node.Store.SaveCheckpoint(&chain.Checkpoint{Block: block, Certificate: certificate}))
+	}
+}
+
+// The link needs 126 s for the snapshot. Peers keep one for at most 112 s, and no block below it.
+func TestSnapshotThatOutlastsItsRetentionIsRestored(t *testing.T) {
+	const blockTime, bytesPerSecond, timeout = 2 * time.Second, 200_000, 10 * time.Minute
+	network, random := historytest.NewChain(t, 7, 0, 0).Network, rand.New(rand.NewPCG(1, 0))
+	source, sourceLedger := openLedgerNode(t, network)
+	node, nodeLedger := openLedgerNode(t, network)
+	for range 80 {
+		appendTransfers(t, source, sourceLedger, random)
+	}
+	f := newFixture(t, node, source, 1)
+	f.bytesPerSecond, f.sourceExecutor = bytesPerSecond, sourceLedger
+	f.client.config.Executor = nodeLedger
+	f.setHostileThird(func(asked request, answer *response) time.Duration {
+		if asked.query == queryBackfill && len(answer.records) > 1 {
+			answer.records[1].Outcomes[1] ^= 1
+			answer.records = answer.records[:2]
+		}
+		return 0
+	})
+	snapshotHeights := map[chain.Height]bool{}
+	testutil.RequireNoError(t, f.runUntil(timeout, func() bool {
+		for source.GetHeight() < 80+chain.Height(f.now/blockTime) {
+			appendTransfers(t, source, sourceLedger, random)
+		}
+		if f.client.snapshot != nil {
+			snapshotHeights[f.client.snapshot.SnapshotHeight] = true
+		}
+		return !f.client.IsActive()
+	}))
+	t.Logf("height %d of %d after %v, %d snapshots and %d bytes", node.GetHeight(), source.GetHeight(), f.now, len(snapshotHeights), f.receivedBytes)
+	if expected, err := source.Store.ReadCommit(node.GetHeight()); err != nil || nodeLedger.GetLastCommit() != expected {
+		t.Fatalf("commit at height %d differs from the source's at height %d, with error %v", node.GetHeight(), source.GetHeight(), err)
+	}
+	if len(snapshotHeights) < 4 || len(f.penalized) == 0 {
+		t.Fatalf("restore used %d snapshots and penalized %d peers, expected at least 4 and 1", len(snapshotHeights), len(f.penalized))
+	}
+	for peer := range f.penalized {
+		if f.behaviors[peer] == nil {
+			t.Fatalf("correct peer %d was penalized", peer)
+		}
+	}
+}
