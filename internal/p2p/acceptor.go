@@ -40,7 +40,8 @@ var errPendingLimit = errors.New("too many unauthenticated connections")
 //
 //  1. A connection that has not proved a validator's preamble tag is pending.
 //     Beyond the limit the oldest is closed; an honest one is pending for a moment only.
-//  2. Each validator has one inbound TLS handshake at a time and its own rate.
+//  2. Each validator has one inbound TLS handshake at a time and its own rate,
+//     and then waits for the rate of all validators (pacing.go).
 //  3. Observers' handshakes have a rate per source address and a common one.
 type admission struct {
 	maxPendingCount int
@@ -115,6 +116,8 @@ func (m *Mesh) acceptConnections() {
 				m.counters.rejectedCount.Add(1)
 				if reason, found := errors.AsType[refusal](err); found && link.tls == nil {
 					_, _ = conn.Write([]byte{byte(reason)}) // The reason is a courtesy.
+					// A reset takes one packet instead of three, and leaves no socket in TIME_WAIT.
+					link.abortConnection(err)
 				}
 				link.cancel(err)
 			}
@@ -123,7 +126,7 @@ func (m *Mesh) acceptConnections() {
 }
 
 func (m *Mesh) handleInbound(link *connection, pendingElement *list.Element) error {
-	if err := link.socket.SetDeadline(time.Now().Add(m.timing.handshakeTimeout)); err != nil {
+	if err := link.socket.SetDeadline(time.Now().Add(m.timing.pendingTimeout)); err != nil {
 		return err
 	}
 	received, err := m.readPreamble(link.socket)
@@ -137,11 +140,21 @@ func (m *Mesh) handleInbound(link *connection, pendingElement *list.Element) err
 		return m.authenticateObserver(link)
 	}
 	dialer := m.peers[received.dialer]
-	if err := m.admitValidator(link, dialer, &received); err != nil {
+	grantSignal := make(chan struct{})
+	if err := m.admitValidator(link, dialer, &received, grantSignal); err != nil {
 		return err
 	}
 	m.admission.removePending(pendingElement)
-	if err = m.authenticateValidator(link, dialer); err != nil {
+	select {
+	case <-grantSignal:
+		err = link.socket.SetDeadline(time.Now().Add(m.timing.handshakeTimeout))
+	case <-link.ctx.Done():
+		err = link.ctx.Err()
+	}
+	if err == nil {
+		err = m.authenticateValidator(link, dialer)
+	}
+	if err != nil {
 		err = link.closeWithError(err)
 	}
 	m.mutex.Lock()
@@ -193,7 +206,8 @@ func (m *Mesh) admitObserver(link *connection) error {
 	return nil
 }
 
-func (m *Mesh) admitValidator(link *connection, dialer *peer, received *preamble) error {
+// admitValidator queues link for its handshake, which may start once grantSignal is closed.
+func (m *Mesh) admitValidator(link *connection, dialer *peer, received *preamble, grantSignal chan struct{}) error {
 	key, err := dialer.getPreambleKey()
 	if err != nil {
 		return err
@@ -214,6 +228,7 @@ func (m *Mesh) admitValidator(link *connection, dialer *peer, received *preamble
 	if dialer.inboundHandshake != nil {
 		dialer.inboundHandshake.cancel(errReplaced)
 	}
-	dialer.inboundHandshake = link
+	dialer.inboundHandshake, link.grantSignal, link.admitted = link, grantSignal, m.getTime()
+	sendSignal(m.maintenanceSignal)
 	return nil
 }

@@ -33,7 +33,7 @@ func BenchmarkRelay(b *testing.B) {
 			f := newFixture(b, peerCount+1)
 			disableTimers := func(durations *timing) {
 				durations.probeInterval, durations.secondDialerDelay, durations.minBackoff = time.Hour, 0, time.Hour
-				durations.maxBackoff = time.Hour
+				durations.maxBackoff, durations.handshakeRate = time.Hour, eventRate{}
 			}
 			var receivers []*Mesh
 			for index := 1; index <= peerCount; index++ {

@@ -4,31 +4,30 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"sync"
 	"time"
 )
 
-const (
-	// maxOutboundHandshakes keeps a reconnection storm from filling the run queue ahead of live traffic.
-	maxOutboundHandshakes = 32
-	// observerConnectionCount is the number of validators that an observer connects to.
-	observerConnectionCount = 4
-)
+// observerConnectionCount is the number of validators that an observer connects to.
+const observerConnectionCount = 4
 
-var (
-	errProbeTimeout = errors.New("peer did not answer a probe")
-	errRotated      = errors.New("observer is trying another validator")
-)
+var errRotated = errors.New("observer is trying another validator")
 
 // timing holds the durations of connection management. Tests shorten them.
 type timing struct {
-	// dialTimeout is short, so that a new attempt replaces the kernel's SYN backoff.
-	dialTimeout      time.Duration
-	handshakeTimeout time.Duration
-	// handshakeSlotTime is how long a slow peer can hold an outbound handshake slot.
+	// dialTimeout is short, so that a new attempt replaces the kernel's SYN backoff. It grows with the network delay.
+	dialTimeout time.Duration
+	// pendingTimeout applies to an inbound connection without a validator's preamble tag.
+	// handshakeTimeout is longer, since giving up on a slow validator only repeats the work.
+	pendingTimeout, handshakeTimeout time.Duration
+	// handshakeSlotTime is how long a slow peer counts toward maxOutboundHandshakes. It grows with the network delay.
 	handshakeSlotTime time.Duration
-	// The delay between dials doubles from minBackoff to maxBackoff or maxUrgentBackoff.
+	// handshakeRate or urgentHandshakeRate limits the sum of dials and validators' inbound handshakes.
+	handshakeRate, urgentHandshakeRate eventRate
+	// retryRate limits the repeated dials of all peers together.
+	retryRate eventRate
+	// retryCreditTime is how long retries may exceed retryRate after an unreachable peer has connected.
+	retryCreditTime time.Duration
+	// The delay between dials of one peer doubles from minBackoff to maxBackoff or maxUrgentBackoff.
 	minBackoff, maxBackoff, maxUrgentBackoff time.Duration
 	// secondDialerDelay is added at the end of the pair that is not the arbiter.
 	secondDialerDelay time.Duration
@@ -36,9 +35,14 @@ type timing struct {
 	blockedBackoff time.Duration
 	// stableDuration is how long a connection must last to reset the backoff.
 	stableDuration time.Duration
-	// A connection is probed after probeInterval or urgentProbeInterval of silence.
+	// Connections with unacknowledged data are checked every pathCheckInterval. One is closed
+	// after retransmitting without progress for pathTimeout, which grows with the network delay.
+	pathCheckInterval, pathTimeout time.Duration
+	// A connection may be probed after probeInterval or urgentProbeInterval of silence.
 	probeInterval, urgentProbeInterval time.Duration
-	// Without an answer, it is reported after unresponsiveAfter and closed after probeTimeout.
+	// probeRate limits the probes of all connections together.
+	probeRate eventRate
+	// Without an answer, a connection is reported after unresponsiveAfter and closed after probeTimeout.
 	unresponsiveAfter, probeTimeout time.Duration
 	// rotationInterval is how often an observer in the urgent state replaces one validator.
 	rotationInterval time.Duration
@@ -46,17 +50,18 @@ type timing struct {
 	minSleep, maxSleep time.Duration
 }
 
-// getDefaultTiming scales the probe intervals with the number of validators,
-// so that the probes per second of one node stay about constant.
 func getDefaultTiming(validatorCount int) timing {
 	count := time.Duration(validatorCount)
 	return timing{
-		dialTimeout: 2 * time.Second, handshakeTimeout: 8 * time.Second, handshakeSlotTime: 500 * time.Millisecond,
+		dialTimeout: 2 * time.Second, pendingTimeout: 8 * time.Second, handshakeTimeout: 20 * time.Second, handshakeSlotTime: 500 * time.Millisecond,
+		handshakeRate: eventRate{time.Second / 25, 200 * time.Millisecond}, urgentHandshakeRate: eventRate{time.Second / 100, 200 * time.Millisecond},
+		retryRate: eventRate{time.Second / 5, time.Second}, retryCreditTime: 2 * time.Second,
 		minBackoff: 100 * time.Millisecond, maxBackoff: 5 * time.Second, maxUrgentBackoff: time.Second,
 		secondDialerDelay: 500 * time.Millisecond, blockedBackoff: time.Minute, stableDuration: 3 * time.Second,
+		pathCheckInterval: time.Second, pathTimeout: 4 * time.Second,
 		probeInterval: max(count*50*time.Millisecond, 2*time.Second), urgentProbeInterval: max(count*10*time.Millisecond, 500*time.Millisecond),
-		unresponsiveAfter: 2 * time.Second, probeTimeout: 6 * time.Second, rotationInterval: 10 * time.Second,
-		minSleep: 20 * time.Millisecond, maxSleep: time.Second,
+		probeRate: eventRate{time.Second / 2, 4 * time.Second}, unresponsiveAfter: 2 * time.Second, probeTimeout: 30 * time.Second,
+		rotationInterval: 10 * time.Second, minSleep: 20 * time.Millisecond, maxSleep: time.Second,
 	}
 }
 
@@ -79,37 +84,17 @@ func (m *Mesh) runMaintenance() {
 	}
 }
 
-// maintainPeers starts the probes and dials that are due, and returns the time of the next one.
+// maintainPeers starts the checks, probes and handshakes that are due, and returns the time of the next one.
 func (m *Mesh) maintainPeers(now time.Duration, wasSuspended bool) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	next := now + m.timing.maxSleep
-	dialBudget := len(m.peers)
-	if m.isObserver() {
-		dialBudget = m.countObserverDials(now)
+	checkTime := min(m.checkPaths(now), m.probeConnections(now, wasSuspended))
+	dials, handshakeTime := m.scheduleHandshakes(now)
+	for _, target := range dials {
+		address, timeout := target.address.HostPort, m.timing.dialTimeout+2*m.networkDelay
+		m.goroutines.Go(func() { m.finishDial(target, m.dialValidator(target, address, timeout)) })
 	}
-	// A random start spreads the first dials of many nodes, and selects an observer's validators.
-	start := rand.IntN(len(m.peers))
-	for offset := range m.peers {
-		target := m.peers[(start+offset)%len(m.peers)]
-		if link := target.connection.Load(); link != nil {
-			next = min(next, m.probeConnection(link, now, wasSuspended))
-			continue
-		}
-		if !target.isValidator || uint16(target.id) == m.selfIndex || target.isBlocked || target.isDialing || dialBudget <= 0 {
-			continue
-		}
-		if due := m.getDialTime(target); due > now {
-			next = min(next, due)
-		} else if target.inboundHandshake == nil {
-			dialBudget--
-			target.isDialing, target.backoffStart = true, now
-			target.failureCount++
-			address := target.address.HostPort
-			m.goroutines.Go(func() { m.finishDial(target, m.dialValidator(target, address)) })
-		}
-	}
-	return next
+	return min(checkTime, handshakeTime)
 }
 
 // countObserverDials returns how many more validators an observer should dial.
@@ -153,42 +138,12 @@ func (m *Mesh) getDialTime(target *peer) time.Duration {
 	return max(target.backoffStart+delay, target.penalizedUntil, target.refusedUntil)
 }
 
-// probeConnection returns the time at which link needs attention again.
-func (m *Mesh) probeConnection(link *connection, now time.Duration, wasSuspended bool) time.Duration {
-	lastReceived := time.Duration(link.lastReceived.Load())
-	if link.isPaused.Load() {
-		lastReceived = now
-	}
-	if lastReceived >= link.probeSent || wasSuspended {
-		link.probeSent = 0
-	}
-	if link.probeSent == 0 {
-		interval := m.timing.probeInterval
-		if m.isUrgent.Load() {
-			interval = m.timing.urgentProbeInterval
-		}
-		if due := lastReceived + interval + time.Duration(link.peer.jitter*float64(interval/2)); due > now {
-			return due
-		}
-		link.probeSent = now
-		m.counters.probeCount.Add(1)
-		m.outbox.enqueueControl(link, framePing)
-	}
-	if now >= link.probeSent+m.timing.probeTimeout {
-		link.cancel(errProbeTimeout)
-	}
-	return link.probeSent + m.timing.probeTimeout
-}
-
 func (m *Mesh) finishDial(target *peer, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	target.isDialing = false
-	if err == nil && target.connection.Load() != nil {
-		return
-	}
 	if err != nil && !errors.Is(err, errRedundant) {
-		target.dialError = err
+		target.dialError, target.isUnreachable = err, target.connection.Load() == nil
 		m.counters.failedDialCount.Add(1)
 	}
 	if errors.Is(err, refusalBlocked) {
@@ -197,13 +152,15 @@ func (m *Mesh) finishDial(target *peer, err error) {
 	sendSignal(m.maintenanceSignal)
 }
 
-func (m *Mesh) dialValidator(target *peer, address string) error {
-	ctx, cancel := context.WithTimeout(m.ctx, m.timing.dialTimeout)
+func (m *Mesh) dialValidator(target *peer, address string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(m.ctx, timeout)
+	start := m.getTime()
 	conn, err := m.config.Dial(ctx, target.id, address)
 	cancel()
 	if err != nil {
 		return err
 	}
+	target.recordRoundTrip(start, m.getTime())
 	link := m.newConnection(conn, true)
 	if err := m.handleOutbound(link, target); err != nil {
 		return link.closeWithError(err)
@@ -212,16 +169,8 @@ func (m *Mesh) dialValidator(target *peer, address string) error {
 }
 
 func (m *Mesh) handleOutbound(link *connection, target *peer) error {
-	select {
-	case m.handshakeSlots <- struct{}{}:
-	case <-link.ctx.Done():
-		return errShutdown
-	}
-	releaseSlot := sync.OnceFunc(func() { <-m.handshakeSlots })
-	defer releaseSlot()
-	defer time.AfterFunc(m.timing.handshakeSlotTime, releaseSlot).Stop()
-
 	m.mutex.Lock()
+	m.renewHandshakeSlot(target, m.getTime())
 	isRedundant := target.connection.Load() != nil || target.inboundHandshake != nil
 	m.mutex.Unlock()
 	if isRedundant {
@@ -246,7 +195,7 @@ func (m *Mesh) handleOutbound(link *connection, target *peer) error {
 // detectDuplicateKey dials the node's own address once. If another process
 // answers there with the same key, the handshake reports it at both ends.
 func (m *Mesh) detectDuplicateKey() {
-	err := m.dialValidator(m.peers[m.selfIndex], m.config.Addresses[m.selfIndex].HostPort)
+	err := m.dialValidator(m.peers[m.selfIndex], m.config.Addresses[m.selfIndex].HostPort, m.timing.dialTimeout)
 	if !errors.Is(err, refusalSelf) {
 		m.config.Logger.Debug("the node's own address did not lead to this process", "error", err)
 	}

@@ -12,7 +12,8 @@
 //  3. outbox.go: Send queues a message, and Flush encrypts and writes without blocking.
 //  4. reader.go, inbox.go: one goroutine per connection reads within the
 //     peer's budget, and Receive takes the messages of all peers in turn.
-//  5. dialer.go: one goroutine probes silent connections and redials lost ones.
+//  5. dialer.go: one goroutine closes dead connections (liveness.go) and starts
+//     dials and inbound handshakes at limited rates (pacing.go).
 //
 // Lock order: Mesh.mutex, then outbox.mutex or Inbox.mutex or memoryPool.mutex.
 package p2p
@@ -97,13 +98,12 @@ type Mesh struct {
 	// peers holds the validators and then the observer slots. It never changes.
 	peers []*peer
 
-	outbox         *outbox
-	memoryPools    [laneCount]*memoryPool
-	sharedBudgets  *sharedBudgets
-	admission      *admission
-	handshakeSlots chan struct{}
-	counters       counters
-	isUrgent       atomic.Bool
+	outbox        *outbox
+	memoryPools   [laneCount]*memoryPool
+	sharedBudgets *sharedBudgets
+	admission     *admission
+	counters      counters
+	isUrgent      atomic.Bool
 	// maintenanceSignal wakes runMaintenance.
 	maintenanceSignal chan struct{}
 
@@ -116,6 +116,10 @@ type Mesh struct {
 	generation          uint64
 	duplicateKeyAddress string
 	nextRotation        time.Duration
+	nextPathCheck       time.Duration
+	// networkDelay is the last result of computeNetworkDelay.
+	networkDelay time.Duration
+	pacingState
 }
 
 // New returns a Mesh that does nothing until Start.
@@ -139,7 +143,7 @@ func New(config Config) (*Mesh, error) {
 		session: generateUint64(), generation: generateUint64(), tlsConfig: tlsConfig,
 		memoryPools:   [laneCount]*memoryPool{newMemoryPool(liveMemoryCapacity), newMemoryPool(bulkMemoryCapacity)},
 		sharedBudgets: newSharedBudgets(), admission: newAdmission(validators.Len()),
-		handshakeSlots: make(chan struct{}, maxOutboundHandshakes), maintenanceSignal: make(chan struct{}, 1),
+		maintenanceSignal: make(chan struct{}, 1),
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
 	peerCount := validators.Len()
@@ -245,7 +249,7 @@ func (m *Mesh) Block(id transport.PeerID) {
 	m.disconnectPeer(target, errBlocked)
 }
 
-// SetUrgent selects faster probes and redials, for a node that lacks a quorum or is catching up.
+// SetUrgent selects a higher handshake rate and shorter backoffs, for a node that lacks a quorum or is catching up.
 func (m *Mesh) SetUrgent(isUrgent bool) {
 	if m.isUrgent.Swap(isUrgent) != isUrgent {
 		sendSignal(m.maintenanceSignal)
@@ -255,7 +259,7 @@ func (m *Mesh) SetUrgent(isUrgent bool) {
 // disconnectPeer closes the connection and discards the messages not yet delivered. The caller holds m.mutex.
 func (m *Mesh) disconnectPeer(target *peer, cause error) {
 	if link := target.connection.Load(); link != nil {
-		link.cancel(cause)
+		link.abortConnection(cause)
 		m.detachConnection(link)
 	}
 	m.discardReceived(target)

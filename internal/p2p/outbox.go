@@ -34,6 +34,8 @@ type sendState struct {
 	// isScheduled is true while the connection is in outbox.scheduled or a goroutine is writing to it.
 	isScheduled bool
 	isDiscarded bool
+	// hasWritten is true if the connection has been scheduled since the last takeWriteFlag.
+	hasWritten bool
 }
 
 type sendLane struct {
@@ -130,10 +132,19 @@ func (o *outbox) enqueueControl(link *connection, kind frameType) {
 
 func (o *outbox) scheduleConnection(link *connection) {
 	if !link.isScheduled {
-		link.isScheduled = true
+		link.isScheduled, link.hasWritten = true, true
 		o.scheduled.pushBack(link)
 		sendSignal(o.signal)
 	}
+}
+
+// takeWriteFlag reports whether bytes may have been written to link since the last call.
+func (o *outbox) takeWriteFlag(link *connection) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	hasWritten := link.hasWritten
+	link.hasWritten = link.isScheduled
+	return hasWritten
 }
 
 // shedLargestBacklog drops the newest message of the longest queue, or its
@@ -152,7 +163,7 @@ func (o *outbox) shedLargestBacklog(lane transport.Lane) bool {
 	if backlog := &largest.lanes[lane]; backlog.messages.length > 1 || backlog.offset == 0 {
 		o.releaseMessage(largest, lane, backlog.messages.popBack())
 	} else {
-		largest.cancel(errSendBacklog)
+		largest.abortConnection(errSendBacklog)
 		o.discardQueues(largest)
 	}
 	return true

@@ -42,6 +42,8 @@ type peer struct {
 	connection atomic.Pointer[connection]
 
 	sentBytes, receivedBytes, receivedCount, droppedSendCount atomic.Uint64
+	// roundTrip is the latest round-trip time, measured at roundTripEnd.
+	roundTrip, roundTripEnd atomic.Int64
 
 	peerState
 }
@@ -57,13 +59,17 @@ type peerState struct {
 	penaltyCount   uint64
 
 	isDialing bool
+	// handshakeSlotExpiry is when the current dial stops counting toward maxOutboundHandshakes.
+	handshakeSlotExpiry time.Duration
+	// isUnreachable is true from a failed dial to the next connection.
+	isUnreachable bool
 	// failureCount counts the dials since the last connection that lasted.
 	failureCount int
 	// backoffStart is when the last dial began or the last connection ended.
 	backoffStart time.Duration
 	// refusedUntil delays the next dial after the peer has refused this node.
 	refusedUntil time.Duration
-	// inboundHandshake is the inbound connection that is in its TLS handshake.
+	// inboundHandshake is the inbound connection that waits for or is in its TLS handshake.
 	inboundHandshake *connection
 
 	connectCount                             uint64
@@ -105,9 +111,15 @@ type connection struct {
 	lastReceived atomic.Int64
 	// isPaused is true while the reader waits for a budget, so silence is not the peer's.
 	isPaused atomic.Bool
-	// probeSent is the time of the unanswered probe, or 0. Mesh.mutex guards it.
-	probeSent time.Duration
+	// pingSent is the Mesh.getTime of the last ping until its pong arrives, and otherwise 0.
+	pingSent atomic.Int64
 
+	// grantSignal is closed and set to nil when an inbound handshake, which has
+	// waited since admitted, may start. Mesh.mutex guards both.
+	grantSignal chan struct{}
+	admitted    time.Duration
+
+	livenessState
 	sendState
 }
 
@@ -122,6 +134,14 @@ func (m *Mesh) newConnection(conn net.Conn, isOutbound bool) *connection {
 func (c *connection) closeWithError(err error) error {
 	c.cancel(err)
 	return context.Cause(c.ctx)
+}
+
+// abortConnection closes the connection with a reset, so that the kernel does not keep retransmitting its data.
+func (c *connection) abortConnection(cause error) {
+	if tcpConn, isTCP := c.socket.Conn.(*net.TCPConn); isTCP {
+		_ = tcpConn.SetLinger(0) // It fails only if the socket is closed.
+	}
+	c.cancel(cause)
 }
 
 // installConnection makes an authenticated connection the current one of
@@ -154,7 +174,7 @@ func (m *Mesh) installConnection(target *peer, link *connection, received hello)
 		return errRedundant
 	}
 	if current != nil {
-		current.cancel(errReplaced)
+		current.abortConnection(errReplaced)
 		m.detachConnection(current)
 	}
 	link.peer, link.generation, link.installed = target, received.generation, now
@@ -162,6 +182,7 @@ func (m *Mesh) installConnection(target *peer, link *connection, received hello)
 	link.socket.finishHandshake()
 	target.connection.Store(link)
 	target.connectCount++
+	m.recordConnection(target, now)
 	target.inboundError = nil
 	if link.isOutbound {
 		target.dialError = nil

@@ -81,6 +81,8 @@ func (r *frameReader) readFrame() error {
 	case (kind == framePing || kind == framePong) && size == 0:
 		if kind == framePing {
 			r.mesh.outbox.enqueueControl(r.link, framePong)
+		} else if sent := r.link.pingSent.Swap(0); sent != 0 {
+			r.link.peer.recordRoundTrip(time.Duration(sent), now.Sub(r.mesh.startTime))
 		}
 		return r.link.peer.budget.chargeFrame(r.link, now, frameHeaderSize)
 	}

@@ -89,6 +89,9 @@ func newSocket(conn net.Conn) *socket {
 func (s *socket) finishHandshake() {
 	s.isHandshaking, s.readAllowance, s.prefetched = false, readAheadAllowance, nil
 	_ = s.SetDeadline(time.Time{}) // It fails only if the socket is closed, which the reader then reports.
+	if s.rawConn != nil {
+		setEstablishedOptions(s.rawConn)
+	}
 }
 
 // getSource returns the remote IP address, or the zero value if there is none.

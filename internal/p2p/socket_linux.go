@@ -3,17 +3,21 @@ package p2p
 import (
 	"errors"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// userTimeoutMilliseconds closes a connection whose data stays unacknowledged
-	// that long, so real traffic detects a dead path without heartbeats.
-	userTimeoutMilliseconds = 5000
+	// handshakeUserTimeoutMilliseconds closes a connection whose handshake data stays unacknowledged that long.
+	handshakeUserTimeoutMilliseconds = 8000
+	// userTimeoutMilliseconds applies afterwards. It is long because it also ends a zero
+	// window, which is no failure. Mesh.checkPaths detects a dead path much sooner.
+	userTimeoutMilliseconds = 120_000
 	// maxRetransmissionTimeoutMilliseconds (Linux 6.15 and later) stops the
 	// retransmission backoff from delaying a connection that survives a partition.
+	// On an older kernel timing.pathTimeout bounds the backoff instead.
 	maxRetransmissionTimeoutMilliseconds = 1000
 	unsentLimitBytes                     = 32 << 10
 )
@@ -21,30 +25,54 @@ const (
 func setSocketOptions(_, _ string, rawConn syscall.RawConn) error {
 	var optionError error
 	err := rawConn.Control(func(descriptor uintptr) {
-		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMilliseconds)
-		// On an older kernel the user timeout bounds the backoff instead.
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, maxRetransmissionTimeoutMilliseconds)
+		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, handshakeUserTimeoutMilliseconds)
 	})
 	return errors.Join(err, optionError)
 }
 
-// setUnsentLimit ignores failures, which cost only latency.
+// setTCPOption ignores failures, which cost only latency.
+func setTCPOption(rawConn syscall.RawConn, option, value int) {
+	_ = rawConn.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
+	})
+}
+
+func setEstablishedOptions(rawConn syscall.RawConn) {
+	extendRetransmissionLimit(rawConn, 0)
+	setTCPOption(rawConn, unix.TCP_USER_TIMEOUT, userTimeoutMilliseconds)
+}
+
+func extendRetransmissionLimit(rawConn syscall.RawConn, extension time.Duration) {
+	setTCPOption(rawConn, unix.TCP_RTO_MAX_MS, maxRetransmissionTimeoutMilliseconds+int(extension.Milliseconds()))
+}
+
 func setUnsentLimit(rawConn syscall.RawConn, isLimited bool) {
 	limit := 0 // The system default.
 	if isLimited {
 		limit = unsentLimitBytes
 	}
-	_ = rawConn.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
-	})
+	setTCPOption(rawConn, unix.TCP_NOTSENT_LOWAT, limit)
 }
 
-// delayAcknowledgment ignores failures, which cost only latency. The kernel
-// leaves this mode by itself once a delayed acknowledgment has been sent alone.
-func delayAcknowledgment(rawConn syscall.RawConn) {
+// delayAcknowledgment selects a mode that the kernel leaves by itself once a delayed acknowledgment has been sent alone.
+func delayAcknowledgment(rawConn syscall.RawConn) { setTCPOption(rawConn, unix.TCP_QUICKACK, 0) }
+
+func readPathStatus(rawConn syscall.RawConn) (status pathStatus, isAvailable bool) {
 	_ = rawConn.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			status, isAvailable = convertTCPInfo(info), true
+		}
 	})
+	return status, isAvailable
+}
+
+func convertTCPInfo(info *unix.TCPInfo) pathStatus {
+	return pathStatus{
+		isDrained: info.Unacked == 0 && info.Notsent_bytes == 0,
+		// Every acknowledgment resets Probes, so one window probe may simply be in flight.
+		isRetransmitting:  info.Retransmits > 0 || info.Probes > 1,
+		acknowledgedBytes: info.Bytes_acked,
+	}
 }
 
 // writeDescriptor writes to a non-blocking socket without telling the Go

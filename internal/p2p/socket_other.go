@@ -2,7 +2,10 @@
 
 package p2p
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // Outside Linux, probes alone detect dead connections, and a live message may
 // wait behind the bulk data in the kernel's send buffer.
@@ -16,3 +19,9 @@ func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
 }
 
 func delayAcknowledgment(syscall.RawConn) {}
+
+func setEstablishedOptions(syscall.RawConn) {}
+
+func extendRetransmissionLimit(syscall.RawConn, time.Duration) {}
+
+func readPathStatus(syscall.RawConn) (pathStatus, bool) { return pathStatus{}, false }

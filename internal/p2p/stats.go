@@ -36,7 +36,7 @@ type PeerStats struct {
 	Address     string
 
 	IsConnected, IsOutbound bool
-	// IsResponsive is true if the peer is connected and has no overdue probe.
+	// IsResponsive is true if the peer is connected and has no overdue probe or acknowledgment.
 	IsResponsive bool
 	IsBlocked    bool
 	// DialError is the failure of the last dial, also while the peer is connected inbound.
@@ -101,7 +101,8 @@ func (m *Mesh) ListPeers() []PeerStats {
 		}
 		if link != nil {
 			isProbeOverdue := link.probeSent > time.Duration(link.lastReceived.Load()) && now-link.probeSent > m.timing.unresponsiveAfter
-			stats.IsConnected, stats.IsOutbound, stats.IsResponsive = true, link.isOutbound, !isProbeOverdue
+			isPathStalled := link.stallStart != 0 && now-link.stallStart > m.timing.unresponsiveAfter
+			stats.IsConnected, stats.IsOutbound, stats.IsResponsive = true, link.isOutbound, !isProbeOverdue && !isPathStalled
 			stats.SendQueueBytes = m.GetQueuedBytes(source.id, transport.LaneLive) + m.GetQueuedBytes(source.id, transport.LaneBulk)
 		}
 		listed = append(listed, stats)

@@ -1,0 +1,62 @@
+package p2p
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/transport"
+)
+
+func shortenPathTimeout(durations *timing) {
+	durations.pathCheckInterval, durations.pathTimeout = 50*time.Millisecond, time.Second
+}
+
+// dropInboundPackets makes the kernel discard every packet for the socket of link.
+func dropInboundPackets(t *testing.T, link *connection) {
+	filter := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	testutil.RequireNoError(t, link.socket.rawConn.Control(func(descriptor uintptr) {
+		testutil.RequireNoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter))
+	}))
+}
+
+func TestDroppedPacketsEndTheConnectionFromEitherEnd(t *testing.T) {
+	t.Parallel()
+	for senderIndex := range 2 {
+		for _, isDataDropped := range []bool{true, false} {
+			meshes := newFixture(t, 2).startValidators(shortenPathTimeout, func(durations *timing) { durations.probeInterval = time.Hour })
+			sender, receiver, receiverID := meshes[senderIndex], meshes[1-senderIndex], transport.PeerID(1-senderIndex)
+			if isDataDropped {
+				dropInboundPackets(t, receiver.peers[senderIndex].connection.Load())
+			} else {
+				dropInboundPackets(t, sender.peers[receiverID].connection.Load())
+			}
+			sender.Send(receiverID, transport.LaneLive, []byte{1})
+			testutil.WaitUntil(t, testTimeout, "the path times out", func() bool { return errors.Is(findPeerStats(sender, receiverID).DisconnectError, errPathTimeout) })
+			waitUntilSettled(t, meshes...)
+		}
+	}
+}
+
+// The pause exceeds every timeout of an established connection, and the user timeout of its handshake.
+func TestPausedReaderKeepsItsConnectionAndMessages(t *testing.T) {
+	t.Parallel()
+	meshes := newFixture(t, 2).startValidators(func(durations *timing) {
+		durations.probeInterval, durations.probeTimeout = 100*time.Millisecond, 5*time.Second
+	})
+	const messageCount = 112
+	for range messageCount {
+		meshes[0].Send(1, transport.LaneLive, make([]byte, 64<<10))
+	}
+	testutil.WaitUntil(t, testTimeout, "reading is paused", meshes[1].peers[0].connection.Load().isPaused.Load)
+	time.Sleep(handshakeUserTimeoutMilliseconds*time.Millisecond + 2*time.Second)
+	if stats := findPeerStats(meshes[0], 1); !stats.IsConnected || stats.SendQueueBytes == 0 {
+		t.Fatalf("stats are %+v, expected a connection with a backlog", stats)
+	}
+	for range messageCount {
+		receiveData(t, meshes[1].Live)
+	}
+}
