@@ -182,13 +182,14 @@ func (c *Core) sendToLeaders() {
 
 // forwardEntries sends the entries that no block has yet to the awaited leader.
 func (c *Core) forwardEntries() {
-	if c.escalation >= len(c.leaders) || c.leaders[c.escalation] == c.config.Self || !c.isSynchronized {
+	leader, found := c.FindLeader()
+	if !found || leader == c.config.Self || !c.isSynchronized {
 		return
 	}
 	if entries := c.config.Host.CollectForward(c.listUnexecuted(c.head)); entries != nil {
 		message := c.encodeMessage(&wire.Forward{Entries: entries})
-		c.sendMessage(c.leaders[c.escalation], message)
-		if later, found := c.findLaterLeader(); found && c.escalation == 0 && later != c.leaders[0] {
+		c.sendMessage(leader, message)
+		if later, found := c.findLaterLeader(); found && c.escalation == 0 && later != leader {
 			c.sendMessage(later, message)
 		}
 		c.hasForwarded = true
@@ -197,7 +198,10 @@ func (c *Core) forwardEntries() {
 
 // HandleConnected resends the latest own units to a peer that may have missed them.
 func (c *Core) HandleConnected(peer chain.ValidatorIndex) {
-	c.requestDeadlines[peer] = 0
+	c.peers[peer].requestDeadline, c.peers[peer].unproductiveCount = 0, 0
+	if c.isStalled || c.escalation > 0 {
+		c.unproductiveCount, c.fetchAt = 0, min(c.fetchAt, c.now+c.getRequestSpacing())
+	}
 	if c.isFullMode() || c.wasStalled || slices.Contains(c.leaders, peer) {
 		c.sendOwnUnits(peer)
 	}

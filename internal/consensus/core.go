@@ -60,6 +60,8 @@ type Config struct {
 	Evidence []*chain.Evidence
 	// WasInactive marks the validators that were absent when the last era ended. It may be nil.
 	WasInactive []bool
+	// WasRecovering is the result of IsRecovering when the last era ended.
+	WasRecovering bool
 
 	Random    *rand.Rand
 	Estimator *schedule.DelayEstimator
@@ -139,10 +141,9 @@ func New(config Config) *Core {
 	core.commits = map[*dag.Block]chain.Commit{}
 	core.certifiedHeight = graph.Genesis.Height
 	core.suspects = make([]*suspect, count)
-	core.requestDeadlines = make([]time.Duration, count)
-	core.unproductiveCounts = make([]int, count)
+	core.peers = make([]peerState, count)
 	core.waitingRequests = make([]*wire.UnitRequest, count)
-	core.avoidances = map[chain.ValidatorIndex]avoidance{}
+	core.payloadRequests = map[*dag.Block]chain.ValidatorIndex{}
 	core.fetchAt = NoDeadline
 	for _, evidence := range config.Evidence {
 		core.forks.Record(evidence)
@@ -157,6 +158,7 @@ func New(config Config) *Core {
 func (c *Core) Begin(now time.Duration, executed chain.Commit, isSynchronized bool) {
 	c.now, c.lastCommit, c.isSynchronized = now, executed, isSynchronized
 	c.mustDetect = true
+	c.limitCongestion(0)
 	c.enterRound(c.getResumeRound())
 	if !isSynchronized || c.lacksEvidenceForBan() {
 		c.mustPull, c.fetchAt = true, now

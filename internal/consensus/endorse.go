@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	// maxCollectionInterval limits the backoff between repeats of an endorsement request.
+	// The backoff between repeats of an endorsement request ends at a multiple of the request spacing, within these limits.
+	minCollectionInterval = 500 * time.Millisecond
 	maxCollectionInterval = 4 * time.Second
-	// collectionSpacing, times the validator count, is the longest delay of a tip collection.
-	collectionSpacing = 10 * time.Millisecond
+	// The longest delay of a tip collection is the validator count times a spacing. The spacing covers
+	// the work of one collection, which is endorsementTime for each validator, up to maxCollectionSpacing.
+	endorsementTime      = 40 * time.Microsecond
+	maxCollectionSpacing = 10 * time.Millisecond
 )
 
 // collection is a request for a quorum's endorsements, repeated until it is answered.
@@ -55,8 +58,13 @@ func (c *Core) signEndorsement(digest chain.Hash) chain.Signature {
 	return c.config.Signer.Sign(chain.BuildSigningMessage(chain.DomainEndorsement, digest))
 }
 
+// getMaxCollectionInterval bounds the time for which a collection stays incomplete after a needed endorser has returned.
+func (c *Core) getMaxCollectionInterval() time.Duration {
+	return min(max(4*c.getRequestSpacing(), minCollectionInterval), maxCollectionInterval)
+}
+
 func (c *Core) startCollection(digest chain.Hash, request wire.Message) *collection {
-	started := &collection{Collector: admission.NewCollector(c.validators, digest), request: c.encodeMessage(request), repeatAt: c.now, interval: c.getTimeout()}
+	started := &collection{Collector: admission.NewCollector(c.validators, digest), request: c.encodeMessage(request), repeatAt: c.now, interval: min(c.getTimeout(), c.getMaxCollectionInterval())}
 	started.Add(c.config.Self, c.signEndorsement(digest))
 	return started
 }
@@ -68,7 +76,8 @@ func (c *Core) startTipCollection() {
 		return
 	}
 	if c.tipCollectionAt == 0 {
-		c.tipCollectionAt = c.now + 1 + time.Duration(c.config.Random.Int64N(int64(collectionSpacing)*int64(c.validators.Len())))
+		count := time.Duration(c.validators.Len())
+		c.tipCollectionAt = c.now + 1 + time.Duration(c.config.Random.Int64N(int64(count*min(count*endorsementTime, maxCollectionSpacing))))
 	}
 	units := c.graph.GetChain(c.config.Self)
 	hasLed := slices.ContainsFunc(units[max(0, len(units)-pendingRounds):], func(unit *dag.Unit) bool { return unit.Body.Phase == chain.PhaseProposal })
@@ -143,7 +152,7 @@ func (c *Core) repeatRequest(active *collection) {
 	if active.fullRequest != nil {
 		active.request = active.fullRequest
 	}
-	active.repeatAt, active.interval = c.now+active.interval, min(2*active.interval, maxCollectionInterval)
+	active.repeatAt, active.interval = c.now+active.interval, min(2*active.interval, c.getMaxCollectionInterval())
 	c.hasReached(active.repeatAt)
 }
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,13 +14,17 @@ import (
 const (
 	// synchronizationTimeout ends the wait for a complete answer if none makes progress.
 	synchronizationTimeout = 3 * time.Second
-	// requestTimeout is the time for which a peer with an unanswered request is not asked again.
-	requestTimeout = 2 * time.Second
+	// minRequestTimeout and maxRequestTimeout bound the time for which a peer with an unanswered request is not asked again.
+	minRequestTimeout = 500 * time.Millisecond
+	maxRequestTimeout = 2 * time.Second
 	// minFetchInterval and maxFetchInterval bound the pause between requests without progress.
 	minFetchInterval = 20 * time.Millisecond
 	maxFetchInterval = 500 * time.Millisecond
-	// maxDelayedRequests is the number of unproductive requests up to which a peer that delays its collection is preferred.
-	maxDelayedRequests = 4
+	// requestSpacing, times the validator count, is the pause between an answer without progress and the
+	// next request. The size of a request and the number of requesters both grow with that count.
+	requestSpacing = 4 * time.Millisecond
+	// requestsPerDoubling is the number of unproductive requests that double that pause.
+	requestsPerDoubling = 8
 	// maxRefusedPerResponse is the number of unadmitted forks in one answer beyond which its sender is avoided.
 	maxRefusedPerResponse = 64
 )
@@ -31,30 +36,57 @@ const (
 type fetchState struct {
 	// fetchAt is the time at which the need for a request is evaluated next.
 	fetchAt time.Duration
-	// requestDeadlines is nonzero for each peer that owes an answer.
-	requestDeadlines []time.Duration
+	peers   []peerState
 	// mustPull is set while the node is known to be behind its peers.
 	mustPull bool
 	// unproductiveCount is the number of requests since the last one that made progress.
 	unproductiveCount int
-	// unproductiveCounts has, for each peer, the requests since its last answer that made progress.
-	unproductiveCounts []int
-	// delayingPeer, if hasDelayingPeer, holds a fork and waits before it collects the endorsements for it.
-	delayingPeer    chain.ValidatorIndex
-	hasDelayingPeer bool
-	// avoidances has the peers whose answers were full of forks without a proof.
-	avoidances map[chain.ValidatorIndex]avoidance
+	// payloadRequests has the peer that was last asked for the payload of each block.
+	payloadRequests map[*dag.Block]chain.ValidatorIndex
 	// isSynchronized is set once the node holds the era's units and may sign.
 	isSynchronized bool
 	synchronizeBy  time.Duration
 }
 
-// avoidance keeps requests from one peer for a time that doubles with each occurrence.
-// An honest peer causes one only if evidence arrives between the request and the answer.
-type avoidance struct{ until, duration time.Duration }
+// peerState is the record of the requests to one peer.
+type peerState struct {
+	// requestDeadline is nonzero while the peer owes an answer, which it has since requestedAt.
+	requestDeadline, requestedAt time.Duration
+	// unproductiveCount is the number of requests in the current fetch since its last answer that made progress.
+	unproductiveCount int
+	// isDelaying is set if its last answer withheld a fork, as it does before it collects the endorsements.
+	isDelaying bool
+	// payloadFailureCount is the number of payload requests to it that had to be repeated.
+	payloadFailureCount int
+	// avoidUntil keeps requests from a peer whose answer was full of forks without a proof, for an avoidDuration
+	// that doubles each time. An honest peer causes this only if evidence arrives between the request and the answer.
+	avoidUntil, avoidDuration time.Duration
+}
 
+// The cost of a request to a peer, by what the peer is known to hold. A peer of half the cost is asked twice as often.
+const (
+	// costCollector is for a peer that collects the endorsements for a missing fork: the leader
+	// whose bundle needs it, or a peer that has begun its delay. One collection serves all requesters.
+	costCollector = 1
+	// costHolder is for the sender or the creator of a blocked unit.
+	costHolder = 4
+	costOther  = 12
+	// unansweredPenalty is the number of unproductive requests that an unanswered one counts for.
+	unansweredPenalty = 3
+)
+
+func (c *Core) getRequestSpacing() time.Duration {
+	return requestSpacing * time.Duration(c.validators.Len())
+}
+
+func (c *Core) getRequestTimeout() time.Duration {
+	return min(max(2*c.config.Estimator.GetEstimate(), 2*c.getRequestSpacing(), minRequestTimeout), maxRequestTimeout)
+}
+
+// getFetchInterval returns half a round. Congestion lengthens it only as far as the requests can be its cause.
 func (c *Core) getFetchInterval() time.Duration {
-	return min(max(c.getRoundEstimate()/2, minFetchInterval), maxFetchInterval)
+	round := min(c.config.Estimator.GetEstimate(), max(c.config.Estimator.GetMedian(), c.getRequestSpacing()))
+	return min(max(round/2, minFetchInterval), maxFetchInterval)
 }
 
 // scheduleFetch gives dependencies that are in transit one interval to arrive.
@@ -69,12 +101,15 @@ func (c *Core) advanceFetch() {
 	isStuck := c.isStalled || c.escalation > 0
 	if len(blocked) == 0 && !c.mustPull && !isStuck {
 		c.unproductiveCount = 0
+		for index := range c.peers {
+			c.peers[index].unproductiveCount, c.peers[index].isDelaying = 0, false
+		}
 		return
 	}
 	// Answers that are overdue may still be queued, and asking others as well would multiply the traffic.
 	overdueCount := 0
-	for _, deadline := range c.requestDeadlines {
-		if deadline > c.now {
+	for index := range c.peers {
+		if c.peers[index].requestDeadline > c.now {
 			overdueCount++
 		}
 	}
@@ -82,9 +117,13 @@ func (c *Core) advanceFetch() {
 	if peer, found := c.choosePeer(blocked); found {
 		isPrecise := len(blocked) != 0 && (c.unproductiveCount >= 2 || slices.ContainsFunc(blocked, c.isBlockedOnFork))
 		c.sendMessage(peer, c.encodeMessage(c.buildUnitRequest(isPrecise)))
-		c.requestDeadlines[peer] = c.now + requestTimeout
+		state := &c.peers[peer]
+		if state.requestDeadline == 0 {
+			state.requestedAt = c.now
+		}
+		state.requestDeadline = c.now + c.getRequestTimeout()
 		c.config.Counters.UnitRequestsSent++
-		c.unproductiveCounts[peer]++
+		state.unproductiveCount++
 		if c.unproductiveCount++; c.isStalled {
 			c.sendOwnUnits(peer)
 		}
@@ -123,50 +162,78 @@ func (c *Core) isBlockedOnFork(pending *admission.Pending) bool {
 	return missing.Entry.IsCorrect() && (c.graph.IsFaulty(missing.Validator) || int(missing.Entry) <= len(c.graph.GetChain(missing.Validator)))
 }
 
-// choosePeer prefers a peer that is known to hold the dependencies of a blocked
-// unit: its sender, or its creator, which spreads the requests for one bundle.
-// Every fourth unproductive request goes to any peer, and the candidates take
-// turns, so that hostile senders cannot take all of them.
+// choosePeer returns the peer for the next unit request. A peer's cost grows with each
+// unproductive request, so hostile peers cannot take all of them, whatever they claim to hold.
 func (c *Core) choosePeer(blocked []*admission.Pending) (chain.ValidatorIndex, bool) {
-	isUsable := func(peer chain.ValidatorIndex) bool {
-		return peer != c.config.Self && max(c.requestDeadlines[peer], c.avoidances[peer].until) <= c.now && !c.isExposed(peer) && c.config.Host.IsConnected(peer)
-	}
-	// A leader collects the endorsements for a fork in its bundle at once, and for all requesters.
+	costs := slices.Repeat([]int{costOther}, c.validators.Len())
 	for _, pending := range blocked {
-		if c.unproductiveCount%2 == 0 && pending.IsBundled && c.isBlockedOnFork(pending) && isUsable(pending.Peer) {
-			return pending.Peer, true
+		for _, holder := range []chain.ValidatorIndex{pending.Peer, pending.Candidate.Header.Creator} {
+			costs[holder] = min(costs[holder], costHolder)
+		}
+		if pending.IsBundled && c.isBlockedOnFork(pending) {
+			costs[pending.Peer] = costCollector
 		}
 	}
-	if c.hasDelayingPeer = c.hasDelayingPeer && c.unproductiveCounts[c.delayingPeer] < maxDelayedRequests; c.hasDelayingPeer && c.unproductiveCount%2 == 1 && isUsable(c.delayingPeer) {
-		return c.delayingPeer, true
-	}
-	var holders []chain.ValidatorIndex
-	if c.unproductiveCount%4 != 3 {
-		isHolder := make([]bool, c.validators.Len())
-		for _, pending := range blocked {
-			for _, holder := range []chain.ValidatorIndex{pending.Peer, pending.Candidate.Header.Creator} {
-				if !isHolder[holder] && isUsable(holder) {
-					isHolder[holder], holders = true, append(holders, holder)
-				}
-			}
+	return c.findCheapestPeer(func(peer chain.ValidatorIndex) (int, bool) {
+		state := &c.peers[peer]
+		cost, requestCount := costs[peer], 1+state.unproductiveCount
+		if state.isDelaying {
+			cost = costCollector
+		}
+		if state.requestDeadline != 0 {
+			requestCount += unansweredPenalty
+		}
+		return cost * requestCount, max(state.requestDeadline, state.avoidUntil) <= c.now
+	})
+}
+
+// findCheapestPeer returns the connected, unexposed peer with the lowest cost. It draws among
+// equals by weight, because hostile validators may be most of the peers but not most of the weight.
+func (c *Core) findCheapestPeer(getCost func(chain.ValidatorIndex) (cost int, isUsable bool)) (cheapest chain.ValidatorIndex, found bool) {
+	lowestCost := math.MaxInt
+	var tiedWeight chain.Weight
+	for index, weight := range c.validators.Weights {
+		peer := chain.ValidatorIndex(index)
+		if peer == c.config.Self || c.isExposed(peer) || !c.config.Host.IsConnected(peer) {
+			continue
+		}
+		cost, isUsable := getCost(peer)
+		if !isUsable || cost > lowestCost {
+			continue
+		}
+		if cost < lowestCost {
+			lowestCost, tiedWeight = cost, 0
+		}
+		if tiedWeight += weight; c.config.Random.Uint64N(uint64(tiedWeight)) < uint64(weight) {
+			cheapest = peer
 		}
 	}
-	if len(holders) == 0 {
-		for index := range c.validators.Len() {
-			if peer := chain.ValidatorIndex(index); isUsable(peer) {
-				holders = append(holders, peer)
-			}
+	return cheapest, tiedWeight > 0
+}
+
+// FindVoter returns the peer to ask for the payload of block: one whose latest vote supports block, and so holds the
+// payload if it is honest. requestCount is the number of earlier requests, the last of which has therefore failed.
+func (c *Core) FindVoter(block *dag.Block, requestCount int) (chain.ValidatorIndex, bool) {
+	if previous, wasAsked := c.payloadRequests[block]; wasAsked && requestCount > 0 {
+		c.peers[previous].payloadFailureCount++
+		delete(c.payloadRequests, block)
+	}
+	voter, found := c.findCheapestPeer(func(peer chain.ValidatorIndex) (int, bool) {
+		// A vote for a block that is orphaned now may be a few units back.
+		unit := c.graph.GetLatest(peer)
+		for unit != nil && unit.Body.Round >= block.Header.Round && !unit.Vote.Supports(block) {
+			unit = unit.PreviousUnit
 		}
+		cost := c.peers[peer].payloadFailureCount
+		if c.peers[peer].requestDeadline != 0 {
+			cost++
+		}
+		return cost, unit != nil && unit.Vote.Supports(block)
+	})
+	if found {
+		c.payloadRequests[block] = voter
 	}
-	if len(holders) == 0 {
-		return 0, false
-	}
-	lowestCount := c.unproductiveCounts[holders[0]]
-	for _, holder := range holders {
-		lowestCount = min(lowestCount, c.unproductiveCounts[holder])
-	}
-	holders = slices.DeleteFunc(holders, func(holder chain.ValidatorIndex) bool { return c.unproductiveCounts[holder] > lowestCount })
-	return holders[c.config.Random.IntN(len(holders))], true
+	return voter, found
 }
 
 func (c *Core) buildUnitRequest(isPrecise bool) *wire.UnitRequest {
@@ -218,27 +285,27 @@ func appendForkIDs(ids []chain.Hash, forks []*dag.Unit, limit int) []chain.Hash 
 }
 
 func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitResponse) error {
-	if c.requestDeadlines[peer] == 0 {
+	state := &c.peers[peer]
+	if state.requestDeadline == 0 {
 		return nil
 	}
-	c.requestDeadlines[peer] = 0
+	c.limitCongestion(c.now - state.requestedAt)
+	state.requestDeadline = 0
 	unitCount, evidenceCount := len(c.graph.GetUnits()), len(c.forks.ListEquivocators())
 	refusedCount := c.config.Counters.ForksRefused
 	err := c.receiveBatch(peer, response.Batch, sourceResponse)
 	if c.config.Counters.ForksRefused-refusedCount > maxRefusedPerResponse {
-		duration := max(2*c.avoidances[peer].duration, requestTimeout)
-		c.avoidances[peer] = avoidance{c.now + duration, duration}
+		state.avoidDuration = max(2*state.avoidDuration, maxRequestTimeout)
+		state.avoidUntil = c.now + state.avoidDuration
 	}
 	fetchedCount := len(c.graph.GetUnits()) - unitCount
 	c.config.Counters.UnitsFetched += uint64(fetchedCount)
 	c.mustDetect = c.mustDetect || fetchedCount > 0
 	hasProgress := fetchedCount > 0 || len(c.forks.ListEquivocators()) > evidenceCount
 	isBlocked := len(c.pending.GetUnits(peer)) != 0
-	if !hasProgress && !response.IsComplete && !c.hasDelayingPeer {
-		c.delayingPeer, c.hasDelayingPeer = peer, true
-	}
+	state.isDelaying = !hasProgress && !response.IsComplete
 	if hasProgress {
-		c.unproductiveCount, c.unproductiveCounts[peer], c.hasDelayingPeer = 0, 0, false
+		c.unproductiveCount, state.unproductiveCount = 0, 0
 		// Each peer holds other forks, and no missing fork is in transit.
 		if c.graph.GetFaultyWeight() > 0 && len(c.pending.Filter(c.isBlockedOnFork)) != 0 {
 			c.fetchAt = c.now
@@ -246,6 +313,10 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 		if !response.IsComplete {
 			c.mustPull, c.fetchAt, c.synchronizeBy = true, c.now, c.now+synchronizationTimeout
 		}
+	}
+	// An answer shows that the last request is in no queue, so the next one need not wait for the interval.
+	if doublingCount := c.unproductiveCount / requestsPerDoubling; doublingCount < maxBackoffShift {
+		c.fetchAt = min(c.fetchAt, c.now+c.getRequestSpacing()<<doublingCount)
 	}
 	if response.IsComplete && err == nil && (!isBlocked || c.isSynchronized) {
 		c.mustPull, c.isSynchronized = c.lacksEvidenceForBan() && c.unproductiveCount < 8, true

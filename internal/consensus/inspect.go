@@ -49,33 +49,6 @@ func (c *Core) ListEvidence() []*chain.Evidence {
 	return records
 }
 
-// FindVoter returns a random connected peer whose latest vote supports block, and so holds its payload if it is honest.
-// After a loss of quorum, requestCount selects the voters in rotation, so that withholding ones cannot receive every request.
-func (c *Core) FindVoter(block *dag.Block, requestCount int) (chain.ValidatorIndex, bool) {
-	var voters []chain.ValidatorIndex
-	for index := range c.validators.Len() {
-		peer := chain.ValidatorIndex(index)
-		if peer == c.config.Self || c.isExposed(peer) || !c.config.Host.IsConnected(peer) {
-			continue
-		}
-		// A vote for a block that is orphaned now may be a few units back.
-		unit := c.graph.GetLatest(peer)
-		for unit != nil && unit.Body.Round >= block.Header.Round && !unit.Vote.Supports(block) {
-			unit = unit.PreviousUnit
-		}
-		if unit != nil && unit.Vote.Supports(block) {
-			voters = append(voters, peer)
-		}
-	}
-	if len(voters) == 0 {
-		return 0, false
-	}
-	if c.hasLostQuorum() {
-		return voters[(int(c.config.Self)+requestCount)%len(voters)], true
-	}
-	return voters[c.config.Random.IntN(len(voters))], true
-}
-
 // GetStatus returns a summary.
 func (c *Core) GetStatus() Status {
 	status := Status{

@@ -25,20 +25,23 @@ const (
 	// maxUncertifiedRounds is M: rounds without a certificate before full mode.
 	// A bare quorum needs nine pipelined rounds for one.
 	maxUncertifiedRounds = 12
-	// bareQuorumPercent is the active weight below which a summit at the network threshold needs more than two levels.
-	bareQuorumPercent = 72
-	// maxFullEraChangeValidators limits full era changes to networks whose full rounds are short:
-	// at 300 validators, one takes as long as ten pipelined rounds.
-	maxFullEraChangeValidators = 64
+	// oneLevelPercent is the active weight from which a summit at the network threshold needs only one level.
+	oneLevelPercent = 84
+	// maxSmallNetwork is the highest validator count at which a full round is cheap. Its cost grows
+	// with the square of the count: at 300 validators, one takes as long as ten pipelined rounds.
+	maxSmallNetwork = 64
+	// maxSmallUncertifiedRounds is M in a small network: the rounds from a proposal to its certificate if nothing fails.
+	maxSmallUncertifiedRounds = 3
 	// backoffRounds is the number of further such rounds that double the minimum round duration.
 	backoffRounds = 4
 	// maxBackoffShift limits the doubling.
 	maxBackoffShift = 12
 	// pendingRounds is the number of rounds after which a pending unit is dropped.
 	pendingRounds = 4
-	// Partitions and hostile leaders look like congestion too, so it raises the estimate behind a
-	// timeout only as far as the work of retries can explain, which grows with the validator count.
-	minCongestedRound          = 500 * time.Millisecond
+	// Partitions and hostile leaders look like congestion too, so it raises the estimate behind a timeout only as far
+	// as slow answers show queues, or as the work of retries can explain, which grows with the validator count.
+	minCongestedRound          = 250 * time.Millisecond
+	maxQueuedRound             = 500 * time.Millisecond
 	congestedRoundPerValidator = 7 * time.Millisecond
 )
 
@@ -55,8 +58,11 @@ type roundState struct {
 	isExtended bool
 	// isStalled is set if the round has timed out for good; wasStalled if the last one had.
 	isStalled, wasStalled bool
-	// isFullEraChange is the result of needsFullEraChange when the round began.
-	isFullEraChange bool
+	// isFullPreferred is the result of prefersFullRound when the round began.
+	isFullPreferred bool
+	// isCheckpointOverdue is set if the node had repeated its vote for the checkpoint when the round began. Such a round
+	// carries no block and runs at the idle pace, because the checkpoint lacks validators that are still fetching.
+	isCheckpointOverdue bool
 	// isIdle is set if there was nothing to order when the round began.
 	isIdle, hasForwarded bool
 	// isConfirmed is set once the round's proposal was made or followed.
@@ -94,16 +100,28 @@ func (c *Core) isFullMode() bool {
 }
 
 func (c *Core) isFullByDefault() bool {
-	return c.config.Timing.Mode == ModeFull || c.isFullEraChange || c.round > c.certifiedRound+maxUncertifiedRounds
+	return c.config.Timing.Mode == ModeFull || c.isFullPreferred || c.round > c.certifiedRound+maxUncertifiedRounds
 }
 
-// needsFullEraChange reports whether a bare quorum is between the proposal of an era's last block and
-// the next era's first certificate. That takes two successive summits of up to seven levels each,
-// and a full round adds two levels where a pipelined round adds one.
-func (c *Core) needsFullEraChange() bool {
-	isEraChange := c.certifiedHeight == c.graph.Genesis.Height || (c.head != nil && c.head.IsLastOfEra())
-	return isEraChange && c.config.Timing.Mode == ModePipelined && c.validators.Len() <= maxFullEraChangeValidators &&
-		c.validators.ToPercent(c.sumActiveWeight(c.round)) < bareQuorumPercent
+// prefersFullRound reports whether a small network lacks summit levels, of which a full round adds two and a
+// pipelined round one: certificates are overdue, or the era changes in a network that is not healthy.
+// A bare quorum needs seven levels for a block, and an era change needs two such summits in succession.
+func (c *Core) prefersFullRound() bool {
+	if c.config.Timing.Mode != ModePipelined || c.validators.Len() > maxSmallNetwork {
+		return false
+	}
+	isEraStart, isEraEnd := c.certifiedHeight == c.graph.Genesis.Height, c.head != nil && c.head.IsLastOfEra()
+	// Round 0 has no block.
+	if c.round > max(1, c.certifiedRound)+maxSmallUncertifiedRounds || (isEraStart && c.config.WasRecovering) {
+		return true
+	}
+	return (isEraStart || isEraEnd) && c.validators.ToPercent(c.sumActiveWeight(c.round)) < oneLevelPercent
+}
+
+// IsRecovering reports whether a round has just stalled, or a certificate or the checkpoint is overdue.
+// A leader that completes the checkpoint on time has named the last block twice.
+func (c *Core) IsRecovering() bool {
+	return c.isStalled || c.wasStalled || c.countLastBlockUnits() > 2 || c.round > c.certifiedRound+maxSmallUncertifiedRounds
 }
 
 // hasLostQuorum reports whether the round is stalled and has had no quorum of units for Timing.MaxTimeout.
@@ -127,18 +145,32 @@ func (c *Core) getBackoffShift() chain.Round {
 	return min((max(c.round, from)-from)/backoffRounds, maxBackoffShift)
 }
 
-func (c *Core) getMinRound() time.Duration { return c.config.Timing.MinRound << c.getBackoffShift() }
+func (c *Core) getMinRound() time.Duration {
+	minRound := c.config.Timing.MinRound << c.getBackoffShift()
+	if c.isCheckpointOverdue {
+		return max(minRound, c.config.Timing.IdleRound)
+	}
+	return minRound
+}
 
-// getRoundEstimate returns the estimate of a round's duration, with a limit on the effect of congestion.
-func (c *Core) getRoundEstimate() time.Duration {
-	limit := max(c.config.Estimator.GetMedian(), minCongestedRound, congestedRoundPerValidator*time.Duration(c.validators.Len()))
-	return min(c.config.Estimator.GetEstimate(), limit)
+// countLastBlockUnits returns the number of own units that name the era's last block as finalized.
+func (c *Core) countLastBlockUnits() (count int) {
+	for unit := c.graph.GetLatest(c.config.Self); unit != nil && unit.Finalized.IsLastOfEra(); unit = unit.PreviousUnit {
+		count++
+	}
+	return count
+}
+
+// limitCongestion sets how far timeouts may raise the round estimate. answerTime is the round trip of the last unit request.
+func (c *Core) limitCongestion(answerTime time.Duration) {
+	queueLimit := min(max(2*answerTime, minCongestedRound), maxQueuedRound)
+	c.config.Estimator.SetCongestionLimit(max(queueLimit, congestedRoundPerValidator*time.Duration(c.validators.Len())))
 }
 
 // getTimeout returns the wait for one leader.
 func (c *Core) getTimeout() time.Duration {
 	timing := &c.config.Timing
-	timeout := max(2*c.getRoundEstimate(), timing.MinTimeout) << c.getBackoffShift()
+	timeout := max(2*c.config.Estimator.GetEstimate(), timing.MinTimeout) << c.getBackoffShift()
 	return max(min(timeout, timing.MaxTimeout), 2*c.getMinRound())
 }
 
@@ -183,7 +215,25 @@ func (c *Core) findProposal(round chain.Round, leaders []chain.ValidatorIndex, e
 			return proposal
 		}
 	}
+	// More than a third includes an honest validator that has timed out, so this one need not wait for its own timeouts.
+	for _, proposal := range c.proposals[round] {
+		if !c.graph.IsFaulty(proposal.Creator) && c.validators.ExceedsOneThird(c.sumCitingWeight(proposal)) {
+			return proposal
+		}
+	}
 	return nil
+}
+
+// sumCitingWeight returns the weight of the validators, equivocators aside, whose latest unit is or cites unit.
+func (c *Core) sumCitingWeight(unit *dag.Unit) (weight chain.Weight) {
+	for index, validatorWeight := range c.validators.Weights {
+		validator := chain.ValidatorIndex(index)
+		latest := c.graph.GetLatest(validator)
+		if latest != nil && !c.graph.IsFaulty(validator) && (latest == unit || latest.Panorama.Entries[unit.Creator] >= unit.GetEntry()) {
+			weight += validatorWeight
+		}
+	}
+	return weight
 }
 
 // sumWeightFrom returns the weight of the validators, equivocators aside, whose latest unit is at or after a slot.
@@ -227,9 +277,9 @@ func (c *Core) enterRound(round chain.Round) {
 	}
 	c.config.Counters.Rounds++
 	c.round, c.enteredAt, c.leaders = round, c.now, c.listActiveLeaders(round)
-	c.wasStalled, c.isFullEraChange = c.isStalled, c.needsFullEraChange()
+	c.wasStalled, c.isFullPreferred = c.isStalled, c.prefersFullRound()
 	c.escalation, c.isExtended, c.isStalled, c.isConfirmed, c.hasQuorum, c.hasForwarded = 0, false, false, false, false, false
-	c.isIdle = c.hasNothingToOrder()
+	c.isIdle, c.isCheckpointOverdue = c.hasNothingToOrder(), c.countLastBlockUnits() > 1
 	c.escalateAt = c.now + c.getTimeout()
 	if c.isIdle {
 		c.escalateAt += c.config.Timing.IdleRound
@@ -237,8 +287,8 @@ func (c *Core) enterRound(round chain.Round) {
 	c.releaseDeferred()
 	c.pending.RemoveMatching(func(pending *admission.Pending) bool { return pending.ArrivalRound+pendingRounds < round })
 	c.forwardEntries()
-	// The first round of a full era change needs the confirmations of the pipelined round before it.
-	if (!c.isFullMode() || c.isFullEraChange) && !c.wasStalled {
+	// The first preferred full round needs the confirmations of the pipelined round before it.
+	if (!c.isFullMode() || c.isFullPreferred) && !c.wasStalled {
 		c.sendToLeaders()
 	}
 }
@@ -267,6 +317,7 @@ func (c *Core) advanceRound() bool {
 	if c.isIdle && !c.hasForwarded && c.config.Host.HasPending() {
 		c.forwardEntries()
 	}
+	c.skipFaultyLeaders()
 	if !c.isConfirmed && (c.tryPropose() || c.tryConfirm()) {
 		c.isConfirmed, c.hasQuorum = true, false
 		if !c.isFullByDefault() {
@@ -276,7 +327,8 @@ func (c *Core) advanceRound() bool {
 		return true
 	}
 	// More than a third includes an honest validator that has timed out, so this one need not wait for its own timeouts.
-	mayBeStalled := c.wasStalled || (c.round < c.witnessedRoundCount && !c.isFullByDefault())
+	// In a round that is full anyway, witnesses after a confirmation are no sign of a timeout.
+	mayBeStalled := (c.wasStalled && !c.isConfirmed) || (c.round < c.witnessedRoundCount && !c.isFullByDefault())
 	if mayBeStalled && !c.isStalled && c.validators.ExceedsOneThird(c.sumWeightFrom(c.round, chain.PhaseWitness)) {
 		c.switchToFullRound()
 		return true
@@ -285,6 +337,38 @@ func (c *Core) advanceRound() bool {
 		return true
 	}
 	return c.handleRoundTimeout()
+}
+
+// skipFaultyLeaders drops the leaders whose evidence was recorded during the round. Their proposals
+// are not eligible, so a wait for one would be a whole timeout and could not succeed.
+func (c *Core) skipFaultyLeaders() {
+	if c.isConfirmed || c.isStalled {
+		return
+	}
+	awaited := c.leaders[min(c.escalation, len(c.leaders)):]
+	if !slices.ContainsFunc(awaited, c.graph.IsFaulty) {
+		return
+	}
+	remaining := slices.DeleteFunc(slices.Clone(awaited), c.graph.IsFaulty)
+	if len(remaining) == 0 {
+		return
+	}
+	c.leaders = slices.Concat(c.leaders[:c.escalation], remaining)
+	if remaining[0] != awaited[0] {
+		c.escalateAt = max(c.escalateAt, c.now+c.getTimeout())
+		c.awaitNextLeader()
+	}
+}
+
+// awaitNextLeader gives the leader that has just become eligible the entries, and the one after it the own units.
+func (c *Core) awaitNextLeader() {
+	if !c.isConfirmed {
+		c.forwardEntries()
+	}
+	if next := c.escalation + 1; !c.isFullMode() && next < len(c.leaders) {
+		c.sendOwnUnits(c.leaders[next])
+	}
+	c.releaseDeferred()
 }
 
 // handleRoundTimeout handles the round's timeout.
@@ -303,13 +387,7 @@ func (c *Core) handleRoundTimeout() bool {
 		c.switchToFullRound()
 		return true
 	}
-	if !c.isConfirmed {
-		c.forwardEntries()
-	}
-	if next := c.escalation + 1; !c.isFullMode() && next < len(c.leaders) {
-		c.sendOwnUnits(c.leaders[next])
-	}
-	c.releaseDeferred()
+	c.awaitNextLeader()
 	// A leader that sent only some shards may have moved other validators to the next round, where they lack a quorum.
 	if c.scheduleFetch(); c.isExtended {
 		c.fetchAt = c.now
@@ -348,12 +426,22 @@ func (c *Core) advanceWitness() bool {
 	// the round in pipelined mode never witness it.
 	hasTimedOut := c.isStalled && (c.highestRound > c.round || c.validators.IsQuorum(c.sumWeightFrom(c.round, chain.PhaseProposal))) &&
 		c.hasReached(c.escalateAt)
-	if !c.validators.IsQuorum(witnessWeight) && !hasTimedOut {
+	if !c.validators.IsQuorum(witnessWeight) && !hasTimedOut && !c.isAwaitedAsLeader(witnessWeight) {
 		return false
 	}
 	c.mustDetect = true
 	c.enterRound(c.round + 1)
 	return true
+}
+
+// isAwaitedAsLeader reports whether this node leads the next round and a quorum has confirmed the current one, but
+// hardly any has witnessed it. Those validators have not chosen a full round, and wait for this node's proposal.
+func (c *Core) isAwaitedAsLeader(witnessWeight chain.Weight) bool {
+	if !c.isFullPreferred || !c.isConfirmed || !c.hasQuorum || c.validators.ExceedsOneThird(witnessWeight-min(witnessWeight, c.validators.Weights[c.config.Self])) {
+		return false
+	}
+	leaders := c.listActiveLeaders(c.round + 1)
+	return len(leaders) != 0 && leaders[0] == c.config.Self && c.hasReached(c.quorumAt+c.getTimeout()/2)
 }
 
 // hasEnoughUnits reports whether to stop waiting for the units of round: a

@@ -100,6 +100,10 @@ func (c *Core) tryConfirm() bool {
 		var preferred *dag.Block
 		if proposal != nil {
 			preferred = proposal.Vote
+			// A proposal that adds nothing to the previous vote must not take it back, which would discard its summit levels.
+			if own := c.graph.GetLatest(c.config.Self); own != nil && own.Vote.Supports(preferred) && c.graph.AllowsVote(panorama, own.Vote) {
+				preferred = own.Vote
+			}
 		}
 		if draft, ok := c.draftUnit(c.round, chain.PhaseConfirmation, panorama, preferred); ok {
 			if unit := c.signUnit(draft); unit != nil && c.isFullByDefault() {

@@ -49,7 +49,7 @@ func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened
 		}
 		message.Batch = c.screenBatch(&screened, message.Batch)
 	case *wire.UnitResponse:
-		if c.requestDeadlines[peer] == 0 {
+		if c.peers[peer].requestDeadline == 0 {
 			return Screened{}, nil
 		}
 		message.Batch = c.screenBatch(&screened, message.Batch)

@@ -51,18 +51,31 @@ func (r *Replica) getDurableCheckpoint() *chain.Checkpoint {
 	return r.config.Store.GetLatestCheckpoint()
 }
 
+// getProvenCheckpoint returns the latest verified checkpoint, which may be the target of catch-up. Hostile
+// validators can complete a checkpoint for one node alone, and no honest peer serves its blocks before it holds it too.
+func (r *Replica) getProvenCheckpoint() *chain.Checkpoint {
+	if durable := r.getDurableCheckpoint(); getEraAfter(durable) >= getEraAfter(r.target) {
+		return durable
+	}
+	return r.target
+}
+
 // getProvenEra returns the highest era for which this node has verified a checkpoint.
 func (r *Replica) getProvenEra() chain.Era { return max(r.getStoreEra(), r.era, getEraAfter(r.target)) }
 
 // createCore replaces the core by an empty one for the era after r.checkpoint.
-func (r *Replica) createCore(wasInactive []bool) {
+// previous is the core of the era before if it ran to that era's end, or nil.
+func (r *Replica) createCore(previous *consensus.Core) {
 	start := r.config.Network.GetEraStart(r.checkpoint)
 	r.era, r.isRunning, r.inbox = start.Era, false, nil
 	r.payloadState = payloadState{payloads: map[chain.Hash]*payloadEntry{}}
 	config := consensus.Config{
 		Network: r.config.Network, Start: start, Self: r.self, Threshold: r.config.Threshold, Timing: r.config.Timing,
-		Host: host{r}, Logger: r.config.Logger.With("era", start.Era), Evidence: r.evidence, WasInactive: wasInactive,
+		Host: host{r}, Logger: r.config.Logger.With("era", start.Era), Evidence: r.evidence,
 		Random: r.random, Estimator: r.estimator, Budgets: r.budgets, Counters: &r.counters.Counters,
+	}
+	if previous != nil {
+		config.WasInactive, config.WasRecovering = previous.ListInactive(), previous.IsRecovering()
 	}
 	if r.isValidator && start.Era >= r.firstEra && r.haltReason == "" {
 		config.Signer = r.config.Signer
@@ -117,9 +130,9 @@ func (r *Replica) finishEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 
 // startEra deletes the old DAG from memory and disk, keeps what outlives it, and begins the era after checkpoint.
 func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
-	var wasInactive []bool
+	var previous *consensus.Core
 	if isSynchronized {
-		wasInactive = r.core.ListInactive()
+		previous = r.core
 	}
 	graph := r.core.GetDAG()
 	for index := range r.highestHeaders {
@@ -141,7 +154,7 @@ func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	r.counters.Eras++
 	r.config.Logger.Info("started era", "era", getEraAfter(checkpoint), "height", checkpoint.Block.Height)
 	r.peersAhead = nil
-	r.createCore(wasInactive)
+	r.createCore(previous)
 	r.beginCore(isSynchronized)
 }
 
@@ -155,9 +168,9 @@ func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.K
 		if r.isRunning && era == r.era+1 && len(waiting.messages) < maxFutureMessages && waiting.bytes+len(encoded) <= maxFutureBytes {
 			waiting.messages, waiting.bytes = append(waiting.messages, encoded), waiting.bytes+len(encoded)
 		}
-	case era < r.getStoreEra() && (kind == wire.KindUnits || kind == wire.KindUnitRequest):
+	case era < r.getProvenEra() && (kind == wire.KindUnits || kind == wire.KindUnitRequest) && !r.budgets.IsExhausted(r.now, int(peer)):
 		// The era in the envelope is the news. The peer asks for the checkpoint if it does not complete it itself.
-		r.serveRequest(peer, func() wire.Message { return &wire.CheckpointRequest{} })
+		r.budgets.Charge(r.now, int(peer), r.sendMessage(peer, r.getProvenEra(), &wire.CheckpointRequest{}))
 	}
 	return era == r.era && r.isRunning
 }
@@ -192,7 +205,7 @@ func (r *Replica) requestCheckpoint() {
 
 func (r *Replica) serveCheckpoint(peer chain.ValidatorIndex, peerEra chain.Era) {
 	r.notePeerEra(peer, peerEra)
-	if checkpoint := r.getDurableCheckpoint(); peerEra < getEraAfter(checkpoint) {
+	if checkpoint := r.getProvenCheckpoint(); peerEra < getEraAfter(checkpoint) {
 		r.serveRequest(peer, func() wire.Message { return &wire.Checkpoint{Checkpoint: checkpoint} })
 	}
 }

@@ -269,7 +269,8 @@ func TestRestartKeepsBlocksThatWereReportedBeforeTheEvidence(t *testing.T) {
 	scenario.script = func(r *run) {
 		subject := r.nodes[9]
 		r.runWhen(func() bool {
-			return r.now > attackStart && subject.heights[10] > subject.heights[chain.NetworkThreshold]
+			// Only pipelined rounds leave a block between the two thresholds for a whole round.
+			return r.now > attackStart && r.finalHeight > 8 && subject.getStatus().Mode == consensus.ModePipelined && subject.heights[10] > subject.heights[chain.NetworkThreshold]
 		}, func() {
 			for creator := range chain.ValidatorIndex(2) {
 				r.sendMessage(r.nodes[creator], subject, encodeFork(subject, creator))

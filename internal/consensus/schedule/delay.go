@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -20,11 +21,13 @@ type DelayEstimator struct {
 	median  time.Duration
 	// congestionShift is the number of doublings that rounds on time have not undone yet.
 	congestionShift int
+	// congestionLimit is the highest estimate that doubling can cause.
+	congestionLimit time.Duration
 }
 
 // NewDelayEstimator returns an estimator that starts at initial.
 func NewDelayEstimator(initial time.Duration) *DelayEstimator {
-	return &DelayEstimator{samples: []time.Duration{initial, initial}, median: initial}
+	return &DelayEstimator{samples: []time.Duration{initial, initial}, median: initial, congestionLimit: math.MaxInt64}
 }
 
 // NoteCongestion doubles the estimate. Rounds that time out yield no samples, and the work that
@@ -33,9 +36,12 @@ func (e *DelayEstimator) NoteCongestion() {
 	e.congestionShift = min(e.congestionShift+1, maxCongestionShift)
 }
 
+// SetCongestionLimit limits the estimate that congestion can cause. It does not limit the median.
+func (e *DelayEstimator) SetCongestionLimit(limit time.Duration) { e.congestionLimit = limit }
+
 // NoteTimelyRound undoes one doubling if a round of duration would have met the halved timeout.
 func (e *DelayEstimator) NoteTimelyRound(duration time.Duration) {
-	if e.congestionShift > 0 && duration < e.GetEstimate() {
+	if e.congestionShift > 0 && duration < e.median<<e.congestionShift {
 		e.congestionShift--
 	}
 }
@@ -54,5 +60,7 @@ func (e *DelayEstimator) AddSample(duration time.Duration) {
 // GetMedian returns the median duration.
 func (e *DelayEstimator) GetMedian() time.Duration { return e.median }
 
-// GetEstimate returns the median duration, doubled for each sign of congestion.
-func (e *DelayEstimator) GetEstimate() time.Duration { return e.median << e.congestionShift }
+// GetEstimate returns the median duration, doubled for each sign of congestion up to the limit.
+func (e *DelayEstimator) GetEstimate() time.Duration {
+	return max(e.median, min(e.median<<e.congestionShift, e.congestionLimit))
+}
