@@ -34,3 +34,22 @@ Times are µs per broadcast, as minimum / median of nine alternating runs. Assem
 BLAKE3 is four times faster than SHA-256 in bulk, but gains little on 4 KB bodies, which fill only a quarter of its 16 lanes. It wins as
 the payload grows. The matrix makes no clear difference to a decoder with a cached codec. Cauchy needs no inversion to construct, which helps
 the encoder and limits the cost of a leader that varies its shard counts.
+
+## All groups share one set of shards
+
+Format version 1 had one shard per relay, so 5 groups of 7 relays made a 4-of-35 code, and the re-encoding check hashed 8.75 times the data. It was 5% of
+a validator's CPU time. A receiver only ever sees its own group's 7 shards, so version 2 lists several relays per shard and the code is 4 of 7.
+
+µs per broadcast, lowest and highest of three alternating runs on the same busy machine:
+
+| proposal | assemble, version 1 | version 2 | encode, version 1 | version 2 | leader's allocation |
+| --- | --- | --- | --- | --- | --- |
+| 70 KB, 4 of 7, 5 groups | 320 to 391 | 96 to 203 | 319 to 425 | 100 to 172 | 663 KB, now 132 KB |
+| 300 KB, 8 of 12, 4 groups | 738 to 1,036 | 216 to 309 | 896 to 1,162 | 209 to 331 | 2.0 MB, now 0.5 MB |
+| 700 KB, 14 of 21, 3 groups | 1,364 to 1,807 | 444 to 741 | 1,687 to 2,422 | 463 to 789 | 4.9 MB, now 1.6 MB |
+
+- **The message does not name its relay**, so the leader sends the same bytes to every group, and a relay looks itself up in the list.
+- **A relay forwards only what the leader itself delivered.** Forwarding the first authentic copy looked more robust, but then every hostile relay of the same
+  index could hand an honest one another variant of an equivocating leader, and "one shard per relay and round" would be lost.
+- **The leader's copy is verified even if the index is known**, because the relay's own group may have delivered that index first.
+- The cost: a relay's own shard used to be an eighth distinct one for its own decoding, and is now a copy of one of its seven.

@@ -88,7 +88,7 @@ func (f *forkedProposals) broadcastVariant(proposal *dag.Unit, encoded []byte, p
 		relays[index] = chain.ValidatorIndex(peer)
 	}
 	key := broadcast.Key{Era: proposal.Body.Era, Round: proposal.Body.Round, Leader: f.config.Index}
-	shards, err := broadcast.Encode(f.config.Network, f.config.Signer, key, encoded, variantDataShards, relays, wire.KindShard)
+	shards, err := broadcast.Encode(f.config.Network, f.config.Signer, key, encoded, variantDataShards, len(relays), relays, wire.KindShard)
 	if err != nil {
 		panic(err)
 	}

@@ -44,11 +44,11 @@ type assembly struct {
 	header    []byte
 	signature chain.Signature
 	senders   []chain.ValidatorIndex
-	// verifiedIndexes has a bit for each shard that was reported as verified.
-	verifiedIndexes uint64
-	received        []verifiedBody
-	receivedBytes   int
-	state           assemblyState
+	// verifiedIndexes has a bit for each verified shard, and leaderIndexes for each that the leader delivered.
+	verifiedIndexes, leaderIndexes uint64
+	received                       []verifiedBody
+	receivedBytes                  int
+	state                          assemblyState
 }
 
 type assemblyState uint8
@@ -62,7 +62,9 @@ const (
 
 // Result is the outcome of adding a shard. It is zero for a dropped shard.
 type Result struct {
-	// Verified means that the shard is new and authentic, so its relay may forward it.
+	// Verified means that the shard is authentic, and either new or the leader's first
+	// delivery of its index. A relay forwards only a verified shard that the leader
+	// delivered, which by invariant 2 is one shard per key.
 	Verified bool
 	// Data is the broadcast data. It is non-nil once per root and must not be modified.
 	Data []byte
@@ -93,8 +95,8 @@ func (a *Assembler) GetStats() Stats { return a.stats }
 // Add processes a shard that sender delivered, and may keep a reference to its
 // message. An error wraps ErrInvalidShard or ErrInconsistent; any other is a bug.
 func (a *Assembler) Add(shard *Shard, sender chain.ValidatorIndex) (Result, error) {
-	if sender != shard.Relay && sender != shard.Key.Leader {
-		return Result{}, fmt.Errorf("%w: sender %d is neither relay %d nor leader %d", ErrInvalidShard, sender, shard.Relay, shard.Key.Leader)
+	if _, isRelay := shard.FindGroup(sender); !isRelay && sender != shard.Key.Leader {
+		return Result{}, fmt.Errorf("%w: sender %d is neither a relay of index %d nor leader %d", ErrInvalidShard, sender, shard.Index, shard.Key.Leader)
 	}
 	target, isNeeded := a.findAssembly(shard, sender)
 	if !isNeeded {
@@ -108,18 +110,22 @@ func (a *Assembler) Add(shard *Shard, sender chain.ValidatorIndex) (Result, erro
 	if target == nil {
 		target = a.createAssembly(shard)
 	}
+	isNew := target.verifiedIndexes&(1<<shard.Index) == 0
 	target.verifiedIndexes |= 1 << shard.Index
+	if sender == shard.Key.Leader {
+		target.leaderIndexes |= 1 << shard.Index
+	}
 	if !slices.Contains(target.senders, sender) {
 		target.senders = append(target.senders, sender)
 	}
-	if target.state == stateDecoded {
+	if target.state == stateDecoded || !isNew {
 		return Result{Verified: true}, nil
 	}
 	target.received = append(target.received, verifiedBody{shard.Index, leaf, shard.body})
 	if len(target.received) == shard.DataShards {
 		return a.decodeAssembly(target, shard)
 	}
-	a.chargeBytes(target, getBodyOffset(shard.TotalShards)+len(shard.body))
+	a.chargeBytes(target, getBodyOffset(shard.TotalShards, shard.GroupCount*shard.TotalShards)+len(shard.body))
 	a.enforceByteLimits(shard.Key.Leader)
 	return Result{Verified: true}, nil
 }
@@ -166,9 +172,12 @@ func (a *Assembler) findAssembly(shard *Shard, sender chain.ValidatorIndex) (tar
 	if target == nil {
 		return nil, true
 	}
-	// After decoding, a relay still has to verify and forward the shard that the leader sends it.
-	isOpen := target.state == stateCollecting || (target.state == stateDecoded && sender == shard.Key.Leader)
-	return target, isOpen && target.verifiedIndexes&(1<<shard.Index) == 0
+	// A relay has to verify and forward the shard that the leader sends it, even after
+	// decoding or after another group's relay has delivered the same index.
+	if sender == shard.Key.Leader {
+		return target, target.state != stateDiscarded && target.leaderIndexes&(1<<shard.Index) == 0
+	}
+	return target, target.state == stateCollecting && target.verifiedIndexes&(1<<shard.Index) == 0
 }
 
 // verifyShard returns the shard's leaf. It skips the signature check only for the

@@ -3,6 +3,7 @@ package broadcast
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -66,14 +67,23 @@ func makeData(size int, seed byte) []byte {
 
 func (f *fixture) encodeData(key Key, data []byte, dataShards, totalShards int) [][]byte {
 	f.Helper()
-	messages, err := Encode(f.network, f.signers[key.Leader], key, data, dataShards, makeRelays(totalShards), testKind)
+	return f.encodeForGroups(key, data, dataShards, totalShards, 1)
+}
+
+func (f *fixture) encodeForGroups(key Key, data []byte, dataShards, totalShards, groupCount int) [][]byte {
+	f.Helper()
+	messages, err := Encode(f.network, f.signers[key.Leader], key, data, dataShards, totalShards, makeRelays(groupCount*totalShards), testKind)
 	if err != nil {
 		f.Fatal(err)
 	}
 	return messages
 }
 
-// addMessage delivers message from its leader or its relay.
+func getFirstRelay(shard *Shard) chain.ValidatorIndex {
+	return chain.ValidatorIndex(binary.BigEndian.Uint16(shard.encodedRelays[2*shard.Index:]))
+}
+
+// addMessage delivers message from its leader or from its relay of the first group.
 func (f *fixture) addMessage(message []byte, fromLeader bool) (Result, error) {
 	shard, err := DecodeShard(f.network, message)
 	if err != nil {
@@ -82,7 +92,7 @@ func (f *fixture) addMessage(message []byte, fromLeader bool) (Result, error) {
 	if fromLeader {
 		return f.assembler.Add(shard, shard.Key.Leader)
 	}
-	return f.assembler.Add(shard, shard.Relay)
+	return f.assembler.Add(shard, getFirstRelay(shard))
 }
 
 func (f *fixture) expectResult(message []byte, fromLeader, verified bool, data []byte) {
@@ -124,11 +134,11 @@ func TestLargestDataDecodes(t *testing.T) {
 
 func TestGoldenVector(t *testing.T) {
 	messages := newFixture(t).encodeData(testKey, []byte("coded broadcast"), 2, 3)
-	const expectedPrefix = "07" + "01" + "0000000000000003" + "00000009" + "0000" + "0000000f" + "02" + "03" + "000100020003"
+	const expectedPrefix = "07" + "02" + "0000000000000003" + "00000009" + "0000" + "0000000f" + "02" + "03" + "01" + "000100020003"
 	if actual := hex.EncodeToString(messages[2]); !strings.HasPrefix(actual, expectedPrefix) {
 		t.Errorf("message is %s, expected prefix %s", actual, expectedPrefix)
 	}
-	const expectedDigest = "e37726d88da2b59db8071b3b5b0b459b91579a78dfbdaf6d1c379ec8cc8419f2"
+	const expectedDigest = "2f0f63da8b0fc137161d5a91fbb9ed4cb3e8b825cd37580fb4fc8d8578e8a280"
 	if actual := chain.Hash(sha256.Sum256(bytes.Join(messages, nil))).String(); actual != expectedDigest {
 		t.Errorf("digest of the messages is %s, expected %s", actual, expectedDigest)
 	}
@@ -140,6 +150,29 @@ func TestRelayVerifiesItsShardAfterDecoding(t *testing.T) {
 	f.expectResult(messages[0], false, true, data)
 	f.expectResult(messages[1], true, true, nil)
 	f.expectResult(messages[1], true, false, nil)
+}
+
+func TestGroupsShareShards(t *testing.T) {
+	f, data := newFixture(t), makeData(100, 0)
+	messages := f.encodeForGroups(testKey, data, 2, 3, 4)
+	shard, err := DecodeShard(f.network, messages[1])
+	if err != nil || len(messages) != 3 {
+		t.Fatalf("%d messages, error %v", len(messages), err)
+	}
+	for position, relay := range makeRelays(12) {
+		group, found := shard.FindGroup(relay)
+		if found != (position%3 == 1) || (found && group != position/3) {
+			t.Fatalf("relay %d has group %d, found %t", relay, group, found)
+		}
+		result, err := f.assembler.Add(shard, relay)
+		if errors.Is(err, ErrInvalidShard) == found || result.Verified != (position == 1) || result.Data != nil {
+			t.Fatalf("relay %d: result %+v, error %v", relay, result, err)
+		}
+	}
+	// The leader's copy of a known index is verified once, and is no second data shard.
+	f.expectResult(messages[1], true, true, nil)
+	f.expectResult(messages[1], true, false, nil)
+	f.expectResult(messages[2], false, true, data)
 }
 
 func TestEveryModifiedByteIsRejected(t *testing.T) {
@@ -173,7 +206,7 @@ func TestWrongSenderAndChainAreRejected(t *testing.T) {
 		t.Errorf("wrong sender: error %v", err)
 	}
 	f.network.ChainID[0]++
-	if _, err := f.assembler.Add(shard, shard.Relay); !errors.Is(err, ErrInvalidShard) {
+	if _, err := f.assembler.Add(shard, getFirstRelay(shard)); !errors.Is(err, ErrInvalidShard) {
 		t.Errorf("wrong chain: error %v", err)
 	}
 }
@@ -185,14 +218,14 @@ func TestInconsistentCodeWordFailsForEverySubset(t *testing.T) {
 		var bodies [][]byte
 		var leaves []chain.Hash
 		for _, message := range f.encodeData(testKey, makeData(120, 0), dataShards, totalShards) {
-			bodies = append(bodies, message[getBodyOffset(totalShards):])
+			bodies = append(bodies, message[getBodyOffset(totalShards, totalShards):])
 		}
 		bodies[3][0] ^= 1
 		for _, body := range bodies {
 			leaves = append(leaves, hashBody(body))
 		}
 		tree := buildTree(leaves)
-		header := appendHeader(nil, testKind, testKey, 120, dataShards, makeRelays(totalShards), tree.getRoot())
+		header := appendHeader(nil, testKind, testKey, 120, dataShards, totalShards, makeRelays(totalShards), tree.getRoot())
 		signature := f.signers[0].Sign(buildSigningMessage(f.network, header))
 		for seed := range uint64(30) {
 			f.assembler = NewAssembler(f.network, f)
@@ -275,16 +308,22 @@ func TestEncodeRejectsBadShapes(t *testing.T) {
 		{transport.MaxMessageSize, 1, makeRelays(2), "shard message"},
 		{transport.MaxMessageSize, 2, makeRelays(9), "coded bytes"},
 	} {
-		_, err := Encode(f.network, f.signers[0], testKey, make([]byte, test.size), test.dataShards, test.relays, testKind)
+		_, err := Encode(f.network, f.signers[0], testKey, make([]byte, test.size), test.dataShards, len(test.relays), test.relays, testKind)
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("error %v, expected %q", err, test.expected)
+		}
+	}
+	for _, relayCount := range []int{0, 3, MaxRelays + 2} {
+		_, err := Encode(f.network, f.signers[0], testKey, nil, 1, 2, make([]chain.ValidatorIndex, relayCount), testKind)
+		if err == nil || !strings.Contains(err.Error(), "multiple of 2 shards") {
+			t.Errorf("%d relays: error %v", relayCount, err)
 		}
 	}
 }
 
 func FuzzAddShard(fuzz *testing.F) {
 	f, data := newFixture(fuzz), makeData(40, 0)
-	for _, message := range slices.Concat(f.encodeData(testKey, data, 1, 3), f.encodeData(testKey, data, 2, 5)) {
+	for _, message := range slices.Concat(f.encodeData(testKey, data, 1, 3), f.encodeForGroups(testKey, data, 2, 5, 3)) {
 		fuzz.Add(message)
 	}
 	fuzz.Fuzz(func(t *testing.T, message []byte) {
@@ -297,16 +336,17 @@ func FuzzAddShard(fuzz *testing.F) {
 }
 
 func BenchmarkBroadcast(b *testing.B) {
-	for _, shape := range [][3]int{{70_000, 8, 12}, {70_000, 16, 24}, {300_000, 16, 24}} {
+	for _, shape := range [][4]int{{70_000, 4, 7, 5}, {300_000, 8, 12, 4}, {700_000, 14, 21, 3}} {
 		f, data := newFixture(b), makeData(shape[0], 0)
 		name := fmt.Sprintf("%dKB-%dof%d", shape[0]/1000, shape[1], shape[2])
 		b.Run("encode/"+name, func(b *testing.B) {
+			b.ReportAllocs()
 			for b.Loop() {
-				f.encodeData(testKey, data, shape[1], shape[2])
+				f.encodeForGroups(testKey, data, shape[1], shape[2], shape[3])
 			}
 		})
 		b.Run("assemble/"+name, func(b *testing.B) {
-			messages, random := f.encodeData(testKey, data, shape[1], shape[2]), rand.New(rand.NewPCG(1, 1))
+			messages, random := f.encodeForGroups(testKey, data, shape[1], shape[2], shape[3]), rand.New(rand.NewPCG(1, 1))
 			b.ReportAllocs()
 			for b.Loop() {
 				f.assembler.assemblies[0] = nil

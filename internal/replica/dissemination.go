@@ -18,8 +18,9 @@ const (
 	prunedShardRounds = 4
 )
 
-// codeShape is the Reed-Solomon code of one broadcast.
-type codeShape struct{ dataShards, totalShards int }
+// codeShape is the Reed-Solomon code of one broadcast, and the number of groups into
+// which the receivers are split. Each group gets all shards, from relays of its own.
+type codeShape struct{ dataShards, totalShards, groupCount int }
 
 // chooseShape returns the code for size bytes. Small data takes few shards,
 // because each message costs as much as about 8 KB; large data takes more, so
@@ -27,16 +28,14 @@ type codeShape struct{ dataShards, totalShards int }
 func chooseShape(size int) codeShape {
 	switch {
 	case size <= 128<<10:
-		return codeShape{4, 35}
+		return codeShape{4, 7, 5}
 	case size <= 320<<10:
-		return codeShape{8, 48}
+		return codeShape{8, 12, 4}
 	}
-	return codeShape{14, 63}
+	return codeShape{14, 21, 3}
 }
 
-// getGroupCount returns the number of groups into which the receivers are split.
-// Each relay serves one group, and each group gets at least 1.5 times the data.
-func (s codeShape) getGroupCount() int { return max(1, 2*s.totalShards/(3*s.dataShards)) }
+func (s codeShape) getRelayCount() int { return s.totalShards * s.groupCount }
 
 // broadcastProposal sends a proposal to every validator: directly if that is cheap, else through relays.
 func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
@@ -52,9 +51,9 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 		}
 	}
 	shape := chooseShape(len(encoded))
-	if len(relays) < shape.totalShards {
+	if len(relays) < shape.getRelayCount() {
 		// A smaller network forms one group, which tolerates the loss of a third of its relays.
-		shape.totalShards = min(len(relays), shape.totalShards/shape.getGroupCount())
+		shape.totalShards, shape.groupCount = min(len(relays), shape.totalShards), 1
 		shape.dataShards = 2 * shape.totalShards / 3
 	}
 	if r.config.Timing.Mode == consensus.ModeFull || len(peers)*len(encoded) <= maxDirectBytes || shape.dataShards < 4 {
@@ -68,15 +67,15 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 		r.sendEncoded(nextLeader, encoded)
 	}
 	r.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
-	relays = relays[:shape.totalShards]
+	relays = relays[:shape.getRelayCount()]
 	key := broadcast.Key{Era: r.era, Round: proposal.GetUnit().Header.Body.Round, Leader: r.self}
-	shards, err := broadcast.Encode(r.config.Network, r.config.Signer, key, encoded, shape.dataShards, relays, wire.KindShard)
+	shards, err := broadcast.Encode(r.config.Network, r.config.Signer, key, encoded, shape.dataShards, shape.totalShards, relays, wire.KindShard)
 	if err != nil {
 		r.recordFailure(fmt.Errorf("encode the proposal of round %d: %w", key.Round, err))
 		return
 	}
 	for index, relay := range relays {
-		r.sendEncoded(relay, shards[index])
+		r.sendEncoded(relay, shards[index%len(shards)])
 	}
 }
 
@@ -90,14 +89,16 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	if !r.admitEra(peer, key.Era, wire.KindShard, encoded) || !r.core.ExpectsBroadcast(key.Round, key.Leader) {
 		return
 	}
-	if key == r.lastProposalKey && shard.Relay != r.self {
+	group, isRelay := shard.FindGroup(r.self)
+	mustRelay := isRelay && peer == key.Leader
+	if key == r.lastProposalKey && !mustRelay {
 		return
 	}
 	begin := r.beginStage()
 	result, err := r.assembler.Add(shard, peer)
 	if result.Verified {
-		if shard.Relay == r.self {
-			r.relayShard(shard, encoded)
+		if mustRelay {
+			r.relayShard(shard, group, encoded)
 		}
 		r.core.NoteBroadcast(r.now, key.Round, key.Leader)
 	}
@@ -117,13 +118,13 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	}
 }
 
-// relayShard forwards this node's shard to its group, starting after its own index.
-func (r *Replica) relayShard(shard *broadcast.Shard, encoded []byte) {
+// relayShard forwards this node's shard to group, starting after its own index.
+func (r *Replica) relayShard(shard *broadcast.Shard, group int, encoded []byte) {
 	r.counters.ShardsRelayed++
-	count, groupCount := r.validators.Len(), codeShape{shard.DataShards, shard.TotalShards}.getGroupCount()
+	count := r.validators.Len()
 	for offset := 1; offset < count; offset++ {
 		index := (int(r.self) + offset) % count
-		if peer := chain.ValidatorIndex(index); index%groupCount == shard.Index%groupCount && peer != shard.Key.Leader {
+		if peer := chain.ValidatorIndex(index); index%shard.GroupCount == group && peer != shard.Key.Leader {
 			r.sendEncoded(peer, encoded)
 			r.traffic[shard.Key.Leader].RelayedBytes += uint64(len(encoded))
 		}
