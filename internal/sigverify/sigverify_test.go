@@ -27,14 +27,14 @@ func signMessages(count int, chooseKey func(index int) uint64) (checks []chain.S
 func chooseDistinctKey(index int) uint64 { return uint64(index) }
 
 func TestLargeBatchesCoverEveryPart(t *testing.T) {
-	checks := signMessages(8193, func(index int) uint64 { return uint64(index % 5000) })
+	checks := signMessages(20481, func(index int) uint64 { return uint64(index % 5000) })
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
 	runOnBothPaths(t, func(t *testing.T, base chain.Verifier) {
 		for _, minPartSize := range []int{128, 1 << 30} {
 			split := &verifier{verifyBatch: base.(*verifier).verifyBatch, minPartSize: minPartSize}
 			expectVerdict(t, split, true, checks...)
-			expectVerdict(t, split, true, checks[:4096]...)
-			for _, index := range []int{0, 2730, 2731, 5461, 5462, 8192} {
+			expectVerdict(t, split, true, checks[:10240]...)
+			for _, index := range []int{0, 6826, 6827, 13653, 13654, 20480} {
 				modified := slices.Clone(checks)
 				modified[index].Message = nil
 				expectVerdict(t, split, false, modified...)

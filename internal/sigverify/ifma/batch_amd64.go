@@ -15,8 +15,13 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
-// maxBatchSize bounds a workspace at about 2.3 MB. Longer inputs are split evenly.
-const maxBatchSize = 4096
+const (
+	// maxBatchSize holds a full block of the default size, so that each of its keys is
+	// one term. It bounds a workspace at about 5 MB. Longer inputs are split evenly.
+	maxBatchSize = 10240
+	// maxSmallBatchSize separates the workspaces of blocks from those of the many small batches, which then stay small.
+	maxSmallBatchSize = 512
+)
 
 // negativeBasePoint encodes -B: y = 4/5, with the sign bit set.
 var negativeBasePoint = func() *[32]byte {
@@ -63,13 +68,20 @@ type workspace struct {
 	longHash hash.Hash
 }
 
-var workspaces = sync.Pool{New: func() any { return newWorkspace() }}
+var (
+	smallWorkspaces = sync.Pool{New: func() any { return newWorkspace() }}
+	largeWorkspaces = sync.Pool{New: func() any { return newWorkspace() }}
+)
 
 func newWorkspace() *workspace {
 	return &workspace{keySeed: maphash.MakeSeed(), longHash: sha512.New()}
 }
 
 func verifyChecks(checks []chain.SignatureCheck) bool {
+	workspaces := &smallWorkspaces
+	if len(checks) > maxSmallBatchSize {
+		workspaces = &largeWorkspaces
+	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	for partCount := (len(checks) + maxBatchSize - 1) / maxBatchSize; partCount > 0; partCount-- {

@@ -2902,7 +2902,7 @@ TEXT ·loadBucketRow(SB), $0-16
 	RET
 
 // func accumulateTerms(rows *uint64, window *uint64, points *uint64, scalars *uint64, first int, end int)
-// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512IFMA, AVX512VL, BMI
+// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512IFMA, AVX512VL, BMI, MMX+
 TEXT ·accumulateTerms(SB), $2624-48
 	LEAQ         63(SP), AX
 	ANDQ         $-64, AX
@@ -3051,6 +3051,10 @@ loop:
 	ADDQ            DI, SI
 	MOVQ            DX, DI
 	ANDQ            $0x0f, DI
+	IMUL3Q          $0x000000a0, DI, R15
+	PREFETCHT0      2560(SI)(R15*1)
+	PREFETCHT0      2624(SI)(R15*1)
+	PREFETCHT0      2688(SI)(R15*1)
 	LEAQ            (SI)(DI*8), SI
 	VPBROADCASTQ    (SI), Z2
 	VPBROADCASTQ    640(SI), K1, Z2

@@ -13,7 +13,7 @@ const (
 )
 
 // wideScalar is a little-endian sum of at most maxBatchSize products of a 126-bit
-// and a 512-bit integer, so it is below 2^650.
+// and a 512-bit integer, so it is below 2^652.
 type wideScalar [11]uint64
 
 var (

@@ -91,6 +91,18 @@ func locateBuckets(rows, scalar operand.Mem) (buckets bucketAddresses, negativeL
 	return buckets, negativeLanes
 }
 
+// prefetchNextBatch prefetches the 16th part, selected by lane, of the affineBatch after the one at
+// address. A point has one limb in each of 20 cache lines, a pattern that the hardware does not
+// predict. A prefetch beyond the array cannot fault.
+func prefetchNextBatch(address, lane reg.Register) {
+	const partBytes, cacheLineBytes = affineBatchBytes / 16, 64
+	offset := asm.GP64()
+	asm.IMUL3Q(operand.U32(partBytes), lane, offset)
+	for line := 0; line < partBytes; line += cacheLineBytes {
+		asm.PREFETCHT0(operand.Mem{Base: address, Index: offset, Scale: 1, Disp: affineBatchBytes + line})
+	}
+}
+
 // locateTerm returns the address of the first limb of the point at index.
 func locateTerm(index reg.Register) operand.Mem {
 	address, lane := asm.GP64(), asm.GP64()
@@ -100,6 +112,7 @@ func locateTerm(index reg.Register) operand.Mem {
 	asm.ADDQ(loadParameter("points"), address)
 	asm.MOVQ(index, lane)
 	asm.ANDQ(operand.U8(15), lane)
+	prefetchNextBatch(address, lane)
 	asm.LEAQ(operand.Mem{Base: address, Index: lane, Scale: 8}, address)
 	return operand.Mem{Base: address}
 }
