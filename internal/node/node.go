@@ -116,9 +116,7 @@ func Run(ctx context.Context, options Options) (err error) {
 			n.logger.Info("stopped")
 		}
 	}()
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(opened.Config.Runtime.MemoryLimit))
-	}
+	configureHeap(int64(opened.Config.Runtime.MemoryLimit))
 	if err := n.openComponents(); err != nil {
 		return err
 	}

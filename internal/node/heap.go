@@ -1,0 +1,54 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+)
+
+// By default the heap goal is twice the live heap, which grows through an era and then drops. The
+// runtime releases the difference and faults it in again, at several microseconds a page on a
+// virtual machine. A constant goal keeps the same pages in use (journal/transfer-cost.md).
+const (
+	// defaultHeapGoal leaves room for stacks, runtime metadata and the executable within 128 MiB.
+	defaultHeapGoal = 96 << 20
+	// minGCPercent applies once the live heap is too large for the constant goal.
+	minGCPercent = 50
+	// runtimeHeapMinimum is the smallest live heap that the runtime applies the percentage to.
+	runtimeHeapMinimum = 4 << 20
+)
+
+var heapGoalOnce sync.Once
+
+// configureHeap sets the memory limit and the heap goal of the process, except
+// where the environment variables GOMEMLIMIT and GOGC do.
+func configureHeap(memoryLimit int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimit)
+	}
+	if os.Getenv("GOGC") == "" {
+		heapGoalOnce.Do(func() {
+			goal := uint64(min(defaultHeapGoal, debug.SetMemoryLimit(-1)/3*2))
+			// The runtime never unmaps heap memory, so the advice outlasts this allocation, which is not touched.
+			adviseHugePages(make([]byte, goal))
+			runtime.GC()
+			maintainHeapGoal(goal)
+		})
+	}
+}
+
+// maintainHeapGoal sets the collector's percentage for goal, now and after every collection.
+func maintainHeapGoal(goal uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
+	metrics.Read(samples)
+	debug.SetGCPercent(computeGCPercent(goal, samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()))
+	// An object with a pointer is never batched with others, so the next collection frees it.
+	runtime.AddCleanup(new(*byte), maintainHeapGoal, goal)
+}
+
+// computeGCPercent solves goal = liveBytes + (liveBytes + rootBytes) * percent / 100.
+func computeGCPercent(goal, liveBytes, rootBytes uint64) int {
+	return max(minGCPercent, int(100*(goal-min(goal, liveBytes))/max(liveBytes+rootBytes, runtimeHeapMinimum)))
+}

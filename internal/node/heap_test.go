@@ -1,0 +1,31 @@
+package node
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"testing"
+	"time"
+)
+
+func TestHeapGoalIsConstantUntilTheLiveHeapNeedsMore(t *testing.T) {
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
+	configureHeap(192 << 20)
+	for _, liveBytes := range []int{0, 30 << 20, 90 << 20, 10 << 20} {
+		retained := make([]byte, liveBytes)
+		samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
+		for deadline := time.Now().Add(10 * time.Second); ; {
+			runtime.GC()
+			time.Sleep(10 * time.Millisecond)
+			metrics.Read(samples)
+			actual, expected := samples[0].Value.Uint64(), max(defaultHeapGoal, samples[1].Value.Uint64()*(100+minGCPercent)/100)
+			if max(actual, expected)-min(actual, expected) < expected/20 {
+				break
+			}
+			if time.Now().After(deadline) {
+				t.Fatalf("heap goal is %d with %d retained bytes, expected about %d", actual, liveBytes, expected)
+			}
+		}
+		runtime.KeepAlive(retained)
+	}
+}
