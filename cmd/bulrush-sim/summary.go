@@ -16,7 +16,9 @@ type summary struct {
 	faults                 map[sim.FaultKind]int
 	events                 map[string]uint64
 	// resumeRounds counts the passed runs by the rounds from their heal to the next final block.
-	resumeRounds   [sim.MaxResumeRounds + 1]int
+	resumeRounds [sim.MaxResumeRounds + 1]int
+	// resumeSeconds counts them by the whole seconds.
+	resumeSeconds  [sim.MaxResumeTime/time.Second + 1]int
 	maxResumeTime  time.Duration
 	maxStoredForks int
 	longestGap     time.Duration
@@ -45,12 +47,13 @@ func (s *summary) addResult(result *sim.Result) {
 	}
 	s.longestGap = max(s.longestGap, result.LongestGap)
 	s.resumeRounds[result.ResumeRounds]++
+	s.resumeSeconds[result.ResumeTime/time.Second]++
 	s.maxResumeTime, s.maxStoredForks = max(s.maxResumeTime, result.ResumeTime), max(s.maxStoredForks, result.MaxStoredForks)
 }
 
 func (s *summary) writeTo(output io.Writer) {
 	fmt.Fprintf(output, "%d runs in %s, %d failed %v\n", s.runCount, time.Since(s.startTime).Round(time.Millisecond), s.failureCount, s.failures)
 	fmt.Fprintf(output, "faults: %v\nevents: %v\n", s.faults, s.events)
-	fmt.Fprintf(output, "runs by rounds to resume, from 0: %v; longest time to resume: %s; longest finality gap: %s; most stored forks: %d\n",
-		s.resumeRounds, s.maxResumeTime.Round(time.Millisecond), s.longestGap.Round(time.Millisecond), s.maxStoredForks)
+	fmt.Fprintf(output, "runs by rounds to resume, from 0: %v; by seconds: %v; longest time to resume: %s; longest finality gap: %s; most stored forks: %d\n",
+		s.resumeRounds, s.resumeSeconds, s.maxResumeTime.Round(time.Millisecond), s.longestGap.Round(time.Millisecond), s.maxStoredForks)
 }

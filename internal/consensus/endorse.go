@@ -35,6 +35,8 @@ type endorsementState struct {
 	tipCollection, windowCollection *collection
 	tipSet                          wire.TipSet
 	windowUnit                      *dag.Unit
+	// isWindowAwaited is set while the next own unit lacks only the certificate from windowCollection.
+	isWindowAwaited bool
 	// tipCollectionAt is the time from which a request may start the next tip collection, or 0.
 	tipCollectionAt time.Duration
 	// waitingRequests has, for each peer, the request that is answered when tipCollection is complete, or nil.
@@ -112,6 +114,7 @@ func (c *Core) getWindowCertificate(previous *dag.Unit) *dag.WindowCertificate {
 	if signatures := c.windowCollection.GetQuorum(); signatures != nil {
 		return &dag.WindowCertificate{Sequence: c.windowUnit.Sequence, UnitID: c.windowUnit.ID, Signatures: signatures}
 	}
+	c.isWindowAwaited = true
 	return nil
 }
 
@@ -126,8 +129,7 @@ func (c *Core) advanceCollections() {
 		}
 	}
 	c.repeatRequest(c.tipCollection)
-	// A collection for an earlier unit is normally obsolete, but getWindowCertificate may still wait for it.
-	if c.isFullMode() && (c.windowUnit == c.graph.GetLatest(c.config.Self) || c.hasLostQuorum()) {
+	if c.isFullMode() && c.isWindowAwaited {
 		c.repeatRequest(c.windowCollection)
 	}
 }

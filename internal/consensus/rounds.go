@@ -124,11 +124,6 @@ func (c *Core) IsRecovering() bool {
 	return c.isStalled || c.wasStalled || c.countLastBlockUnits() > 2 || c.round > c.certifiedRound+maxSmallUncertifiedRounds
 }
 
-// hasLostQuorum reports whether the round is stalled and has had no quorum of units for Timing.MaxTimeout.
-func (c *Core) hasLostQuorum() bool {
-	return c.isStalled && c.now >= c.enteredAt+c.config.Timing.MaxTimeout && !c.validators.IsQuorum(c.sumWeightFrom(c.round, chain.PhaseProposal))
-}
-
 // isCollecting reports whether the node accepts unsolicited units.
 func (c *Core) isCollecting() bool {
 	return c.wasStalled || c.isFullMode() || c.isActingLeader()

@@ -261,7 +261,7 @@ func (c *Core) signUnit(draft *dag.Candidate) *dag.Unit {
 		return nil
 	}
 	c.noteAccepted(unit)
-	c.hasUnsyncedUnit = true
+	c.hasUnsyncedUnit, c.isWindowAwaited = true, false
 	c.head, c.output.MustSync = unit.Vote, true
 	c.config.Logger.Debug("signed unit", "round", unit.Body.Round, "phase", unit.Body.Phase, "vote", unit.Vote.Height, "finalized", unit.Finalized.Height)
 	return unit
