@@ -1,0 +1,101 @@
+# Resumption after a heal
+
+Times are virtual. Wall times are from 16 cores of a 32-core AMD EPYC (Zen 5) VM that other jobs shared.
+
+## Problem
+
+P8 promises a new final block within 10 rounds and 10 s of a heal. Ten of the first 101,000 `attacks` seeds missed it ([fork-admission.md](fork-admission.md#resumption-failures)).
+They were the end of a long tail, and any change to the code draws new schedules, so the tail had to move.
+
+We measured with runs that stop at the first new final block, which take a fifth of the time. The *hard set* is the 243 scenarios that came near a limit
+in any version, each with 6 message schedules.
+
+## Causes
+
+| seeds | cause |
+| --- | --- |
+| 5439, 98629, 9428 | Timeouts had raised the round estimate, and with it the fetch interval, to a request a second. A node that needed forks from several peers, or one whose requests went to withholding attackers, took seconds, and every further timeout took 1 s. 67082, 68581 and 72716 show the same chains of 3 s rounds; we did not read their messages. |
+| 55591 | Three payload requests in a row, 2 s apart, went to the same withholding voter. |
+| 23303, 84458 | The checkpoint needed a validator that was still fetching. The others ran ten rounds without a block meanwhile, in as little as 0.45 s. |
+| 67116 | A bare quorum ran pipelined rounds at an era's start, and split its votes in the first two. |
+
+The hard set showed four more, the first two of which break the promise:
+
+| seed | cause |
+| --- | --- |
+| 16257 | Attackers completed a checkpoint for one validator that the quorum needed. It stopped its core to catch up, and no honest peer could serve the blocks without that checkpoint. |
+| 29700 | A window request for an earlier unit was repeated only after 4 s without a quorum. |
+| 9596 | A returning validator waited out, round after round, the timeouts that the others had already been through. |
+| 14347 | In full mode one stall made every later round count as a stall, and so as congestion. A tip request that a returning endorser had missed was repeated only after up to 4 s. |
+
+## What each rule gains
+
+Each row removes one rule from the final code. The 1,458 runs of the hard set; differences under about 10 runs are noise.
+
+| without | 7 rounds or more | 4 s or more | most rounds | longest | stalls |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| (nothing removed) | 17 | 49 | 7 | 8.4 s | 7,840 |
+| The next request follows an answer | 14 | 85 | 10 | 9.0 s | 8,574 |
+| The fetch interval ignores congestion in small networks | 20 | 57 | 7 | 7.1 s | 8,073 |
+| A request timeout from 0.5 s, not always 2 s | 24 | 67 | 9 | 7.1 s | 7,870 |
+| The fetch after the first timeout (an older rule) | 15 | 89 | 9 | 7.1 s | 9,086 |
+| Payload requests avoid voters that failed | 14 | 47 | 7 | 8.4 s | 7,967 |
+| Endorsement requests repeat within 0.5 s in small networks | 16 | 63 | 7 | 7.4 s | 7,868 |
+| The delay of a tip collection grows with the square of the size | 17 | 69 | 8 | 8.1 s | 8,238 |
+| A window request repeats while a unit waits for it | 17 | 53 | 7 | 4 failures | 7,864 |
+| A node in catch-up shares its target | 17 | 50 | 7 | 1 failure | 7,856 |
+| Timeouts double to 0.5 s, not 1 s, while answers are quick | 10 | 122 | 8 | 8.3 s | 5,750 |
+| Leaders exposed during their round are skipped | 16 | 51 | 7 | 7.9 s | 8,146 |
+| A proposal that over a third has cited is eligible | 10 | 50 | 7 | 8.4 s | 8,085 |
+| A confirmed full round joins no stall | 17 | 46 | 7 | 8.4 s | 11,277 |
+| A confirmation keeps a vote that extends the proposal's | 17 | 49 | 7 | 8.4 s | 7,840 |
+| The idle pace while a checkpoint is overdue | 21 | 48 | 8 | 8.4 s | 7,849 |
+| Full rounds after 3 uncertified ones in small networks | 28 | 50 | 9 | 8.4 s | 7,769 |
+| Full era changes below 84% active weight, not 72% | 37 | 53 | 9 | 7.1 s | 7,893 |
+| A full era start after a late or stalled end | 25 | 44 | 8 | 8.4 s | 7,760 |
+| A leader leaves a full round that its peers ran pipelined | 20 | 58 | 8 | 8.4 s | 8,285 |
+
+Several rules gain nothing in these totals and stay for single scenarios, in which they save 1.5 to 2 s: the payload ranking, the skipped leader and the cited proposal.
+The kept vote took seed 9672 off 10 rounds before the rule of 3 uncertified rounds existed. The shorter timeouts are a trade: 60% fewer slow runs for 36% more stalls.
+Only networks of under 72 validators make it, and it was not measured on real slow links.
+
+## Era changes in small networks
+
+Seeds 0 to 49,999 (the first row: 0 to 39,999), by rounds to resume:
+
+| full rounds across an era change | 6 | 7 | 8 | 9 | 10 or more | stalls |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Before all changes: below 72% active weight | 110 | 29 | 10 | 4 | 4 | 67,838 |
+| Below 84% | 67 | 22 | 4 | 1 | 0 | 61,221 |
+| Always | 22 | 2 | 1 | 0 | 2 | 73,872 |
+| Always, and after 3 uncertified rounds | 8 | 2 | 0 | 0 | 0 | 73,130 |
+| Below 84%, and after 3 uncertified rounds | 72 | 14 | 0 | 0 | 0 | 60,158 |
+| The same, and after a late or stalled end (chosen) | 58 | 13 | 0 | 0 | 0 | 59,233 |
+
+"Always" has the shortest tail. We rejected it because a healthy network would send all-to-all in every era, and because the small random networks
+would no longer test the pipelined era change that 300 validators use. It is one condition in `prefersFullRound`, and was not committed.
+
+## At 300 validators
+
+The request spacing, request timeout, collection intervals and congestion limit all reach their old values at 250 validators or fewer, and the new full rounds stop at 64.
+Four seeds of each suite, in the simulator only:
+
+| suite | stalls, before / after | tip collections, before / after | longest finality gap, before / after |
+| --- | --- | --- | --- |
+| `hostile-mix` | 0 / 0 | 2 / 1 | 0.84 s / 0.60 s |
+| `deep-forks` | 4 / 6 | 22 / 38 | 0.77 s / 0.71 s |
+
+A stall here is one validator's, of 300, in about 340 rounds. Four seeds cannot tell whether the tip collections have really risen.
+
+## Wrong guesses
+
+- Skipping exposed leaders looked like the cure for the rounds of three timeouts. It gained almost nothing: the nodes were waiting for forks, not for leaders.
+- We expected the ten seeds to show all causes. The two worst bugs appeared only when near misses were run with other schedules.
+- A first test for a late era end counted two own units that name the last block. The leader that completes the checkpoint always has two, so it alone began the next era with full rounds, and healthy networks timed out.
+
+## What is left
+
+- Above 64 validators, a bare quorum that heals at an era's end can still need over 10 rounds: two for the checkpoint, round 0, a proposal and up to seven levels.
+  Full rounds would meet that limit and, at 2.5 s each, miss the other. It takes a cheaper way to add two levels in a round.
+- The slowest runs have about 20 equivocators with a private chain for each of 20 honest validators, on uplinks of 2 MB/s. Each node downloads megabytes of forks, which takes 6 to 8 s.
+- In `faults` seed 10690 a needed validator spent 4.5 s in catch-up before it began its snapshot. We did not look into it.
