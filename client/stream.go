@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	// batchInterval is the shortest time between two messages to one node. A
-	// message costs the node far more than a further transfer in it.
-	batchInterval = 5 * time.Millisecond
-	maxBatchCount = 1024
+	// The shortest time between two messages to one node is a fraction of the hedge delay, which follows the
+	// latency, within these limits. A message costs the node far more than a further transfer in it.
+	minBatchInterval       = 5 * time.Millisecond
+	maxBatchInterval       = 100 * time.Millisecond
+	batchIntervalsPerHedge = 50
+	maxBatchCount          = 1024
 	// streamIdleTimeout closes a stream that has nothing to send or receive.
 	streamIdleTimeout = time.Minute
 )
@@ -135,11 +137,17 @@ func (s *submitter) writeBatches(ctx context.Context, stream *submitStream, call
 				s.unlockAndDeliverResults()
 			}
 			if len(message.GetTransfers()) < maxBatchCount*transfer.Size {
-				time.Sleep(batchInterval)
+				time.Sleep(s.getBatchInterval())
 			}
 		}
 		idleTimer.Reset(streamIdleTimeout)
 	}
+}
+
+func (s *submitter) getBatchInterval() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(max(s.hedging.delay/batchIntervalsPerHedge, minBatchInterval), maxBatchInterval)
 }
 
 // retireStream ends the stream and returns true if it holds no attempt.
