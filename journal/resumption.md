@@ -30,7 +30,7 @@ The hard set showed four more, the first two of which break the promise:
 
 ## What each rule gains
 
-Each row removes one rule from the final code. The 1,458 runs of the hard set; differences under about 10 runs are noise.
+Each row removes one rule from the code before the last fix under "Wrong guesses". The 1,458 runs of the hard set; differences under about 10 runs are noise.
 
 | without | 7 rounds or more | 4 s or more | most rounds | longest | stalls |
 | --- | ---: | ---: | ---: | ---: | ---: |
@@ -55,8 +55,8 @@ Each row removes one rule from the final code. The 1,458 runs of the hard set; d
 | A full era start after a late or stalled end | 25 | 44 | 8 | 8.4 s | 7,760 |
 | A leader leaves a full round that its peers ran pipelined | 20 | 58 | 8 | 8.4 s | 8,285 |
 
-Several rules gain nothing in these totals and stay for single scenarios, in which they save 1.5 to 2 s: the payload ranking, the skipped leader and the cited proposal.
-The kept vote took seed 9672 off 10 rounds before the rule of 3 uncertified rounds existed. The shorter timeouts are a trade: 60% fewer slow runs for 36% more stalls.
+Several rules gain nothing in these totals and stay for single scenarios, in which they save about 2 s: the payload ranking, the skipped leader and the cited proposal.
+The kept vote answers seed 9672, where proposals without a block undid the votes round after round. The shorter timeouts are a trade: 60% fewer slow runs for 36% more stalls.
 Only networks of under 72 validators make it, and it was not measured on real slow links.
 
 ## Era changes in small networks
@@ -92,6 +92,9 @@ A stall here is one validator's, of 300, in about 340 rounds. Four seeds cannot 
 - Skipping exposed leaders looked like the cure for the rounds of three timeouts. It gained almost nothing: the nodes were waiting for forks, not for leaders.
 - We expected the ten seeds to show all causes. The two worst bugs appeared only when near misses were run with other schedules.
 - A first test for a late era end counted two own units that name the last block. The leader that completes the checkpoint always has two, so it alone began the next era with full rounds, and healthy networks timed out.
+- The first single ranking of peers dropped the rule that every fourth request goes to anyone, because a cost that grows with each request seemed to cover it.
+  Seed 229588, one of about 75,000 fresh ones, showed that it does not: lost messages had given every honest peer a bad record, and an attacker that had just restarted took all requests.
+  The rule is back, and a lower cost is now worth at most four requests. The hard set then had at most 7 rounds and 6.9 s.
 
 ## What is left
 

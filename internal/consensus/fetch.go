@@ -73,6 +73,11 @@ const (
 	costOther  = 12
 	// unansweredPenalty is the number of unproductive requests that an unanswered one counts for.
 	unansweredPenalty = 3
+	// maxPreferredRequests is the number of requests by which a lower cost lets a peer lead the others.
+	maxPreferredRequests = 4
+	// unrankedPeriod is the number of unproductive requests of which one ignores all costs. After lost
+	// messages every honest peer has a bad record, and a hostile one that has just connected has none.
+	unrankedPeriod = 4
 )
 
 func (c *Core) getRequestSpacing() time.Duration {
@@ -183,7 +188,10 @@ func (c *Core) choosePeer(blocked []*admission.Pending) (chain.ValidatorIndex, b
 		if state.requestDeadline != 0 {
 			requestCount += unansweredPenalty
 		}
-		return cost * requestCount, max(state.requestDeadline, state.avoidUntil) <= c.now
+		if cost = max(cost*requestCount, costOther*(requestCount-maxPreferredRequests)); c.unproductiveCount%unrankedPeriod == unrankedPeriod-1 {
+			cost = 0
+		}
+		return cost, max(state.requestDeadline, state.avoidUntil) <= c.now
 	})
 }
 

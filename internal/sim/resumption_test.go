@@ -41,7 +41,6 @@ func TestResumptionKeepsItsMargin(t *testing.T) {
 	}{
 		{"an answer without progress is followed by the next request", 17734, MaxResumeRounds, 3500 * time.Millisecond},
 		{"a lost request blocks its peer only briefly", 15949, 7, MaxResumeTime},
-		{"a leader that is exposed during its round is skipped", 18781, MaxResumeRounds, 2200 * time.Millisecond},
 		{"rounds slow down while the checkpoint is overdue", 18861, 7, MaxResumeTime},
 		{"a proposal that over a third has followed is eligible", 18060, MaxResumeRounds, 2800 * time.Millisecond},
 		{"timeouts stay short while answers are quick", 13855, MaxResumeRounds, 5500 * time.Millisecond},
@@ -49,6 +48,7 @@ func TestResumptionKeepsItsMargin(t *testing.T) {
 		{"an era change with two summit levels uses full rounds", 3187, 6, MaxResumeTime},
 		{"a tip request is repeated soon after an endorser returns", 23229, MaxResumeRounds, 4 * time.Second},
 		{"a window request for an earlier unit is repeated", 29700, MaxResumeRounds, 6 * time.Second},
+		{"a hostile peer with a clean record cannot take all requests", 229588, MaxResumeRounds, 6 * time.Second},
 		{"a validator in catch-up shares its target checkpoint", 16257, MaxResumeRounds, 6 * time.Second},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -165,4 +165,27 @@ func TestProposalWithoutBlockTakesNoVoteBack(t *testing.T) {
 		}
 		runChecked(t, scenario)
 	}
+}
+
+func TestLeaderExposedDuringItsRoundIsSkipped(t *testing.T) {
+	t.Parallel()
+	scenario := newLongEraScenario(7, consensus.ModeFull)
+	scenario.markByzantine(0)
+	scenario.script = func(r *run) {
+		subject := r.nodes[1]
+		awaitsHostileLeader := func() bool {
+			leader, found := subject.replica.GetCore().FindLeader()
+			return found && leader == 0
+		}
+		r.dropsMessage = func(sender, _ *node, message []byte) bool { return sender.id == 0 && message[0] == wire.KindProposal }
+		r.runWhen(func() bool { return subject.getStatus().Round >= 2 && awaitsHostileLeader() }, func() {
+			r.sendMessage(r.nodes[0], subject, encodeFork(subject, 0))
+			r.runAt(r.now+20*time.Millisecond, func() {
+				if awaitsHostileLeader() {
+					t.Error("validator 1 still waits for leader 0, expected the next leader 20 ms after the evidence")
+				}
+			})
+		})
+	}
+	runChecked(t, scenario)
 }
