@@ -101,7 +101,10 @@ func (c *Client) markRequested(asked request, isRequested bool) {
 
 // requestBlocks asks for the lowest missing ranges, as far as the buffer allows.
 func (c *Client) requestBlocks() {
-	bufferedBytes := 0
+	bufferedBytes, responseBytes := 0, targetResponseBytes
+	if c.isPaced() {
+		responseBytes = pacedResponseBytes
+	}
 	for index := 0; index < len(c.queue) && bufferedBytes < maxBufferedBytes; index++ {
 		queued := &c.queue[index]
 		if queued.record != nil {
@@ -111,12 +114,12 @@ func (c *Client) requestBlocks() {
 		if bufferedBytes += c.averageRecordSize; queued.isRequested {
 			continue
 		}
-		count, limit := 1, min(targetResponseBytes/c.averageRecordSize, maxRecordCount, len(c.queue)-index)
+		count, limit := 1, min(responseBytes/c.averageRecordSize, maxRecordCount, len(c.queue)-index)
 		for count < limit && c.queue[index+count].record == nil && !c.queue[index+count].isRequested {
 			count++
 		}
 		asked := request{query: queryBlocks, height: queued.commit.Height, argument: uint64(count)}
-		if !c.sendRequest(asked) {
+		if !c.sendPacedRequest(asked, count*c.averageRecordSize) {
 			return
 		}
 		c.markRequested(asked, true)

@@ -80,6 +80,7 @@ type Client struct {
 
 	blockState
 	snapshotState
+	pacingState
 	backfillAt time.Duration
 }
 
@@ -94,7 +95,10 @@ func NewClient(config ClientConfig) *Client {
 // Start activates the client until the store holds target, which is verified or
 // nil, and most certified blocks after it. It may be called again with a later target.
 func (c *Client) Start(now time.Duration, target *chain.Checkpoint) {
-	c.now, c.isActive, c.isNearEnd, c.pollAt = now, true, false, now
+	if c.now = now; !c.isActive {
+		c.startPacing()
+	}
+	c.isActive, c.isNearEnd, c.pollAt = true, false, now
 	c.raiseTarget(c.config.Store.GetLatestCheckpoint())
 	c.raiseTarget(target)
 }
@@ -143,6 +147,7 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 	}
 	state := &c.peers[peer]
 	state.hasClaim, state.earliest, state.last = true, answer.earliest, answer.last
+	c.updateClaimedHeight()
 	isAnswered := func(pending pendingRequest) bool {
 		return pending.id == answer.id && pending.peer == peer && pending.query == answer.query
 	}

@@ -26,10 +26,12 @@ type snapshotState struct {
 	// requestedSnapshot is the commit for the last manifest request.
 	requestedSnapshot chain.Commit
 	// restorer is nil until the manifest has arrived.
-	restorer             application.Restorer
-	missingChunks        []int
-	chunkCount           int
-	snapshotFailureCount int
+	restorer      application.Restorer
+	missingChunks []int
+	chunkCount    int
+	// largestChunkSize is that of the receivedChunkCount chunks so far.
+	largestChunkSize, receivedChunkCount int
+	snapshotFailureCount                 int
 	// After a snapshot that peers did not serve to the end, only failing blocks lead to one at or
 	// below retryHeight. The distance doubles with abandonCount, so that the blocks get their turn.
 	retryHeight  chain.Height
@@ -92,7 +94,7 @@ func (c *Client) advanceSnapshot() error {
 			isRequested := slices.ContainsFunc(c.pending, func(pending pendingRequest) bool {
 				return pending.query == queryChunk && pending.argument == uint64(index)
 			})
-			if !isRequested && !c.sendRequest(request{query: queryChunk, height: height, argument: uint64(index)}) {
+			if !isRequested && !c.sendPacedRequest(request{query: queryChunk, height: height, argument: uint64(index)}, c.estimateChunkSize()) {
 				break
 			}
 		}
@@ -162,6 +164,6 @@ func (c *Client) handleChunk(asked request, answer *response) error {
 		return fmt.Errorf("chunk %d of the snapshot at height %d: %w", asked.argument, asked.height, err)
 	}
 	c.missingChunks = slices.DeleteFunc(c.missingChunks, func(index int) bool { return index == int(asked.argument) })
-	c.snapshotFailureCount = 0
+	c.snapshotFailureCount, c.largestChunkSize, c.receivedChunkCount = 0, max(c.largestChunkSize, len(answer.content)), c.receivedChunkCount+1
 	return nil
 }
