@@ -31,6 +31,8 @@ type blockState struct {
 	// queue starts at the height after the store's last commit.
 	queue             []queuedBlock
 	averageRecordSize int
+	// isQueueLong is set if many blocks were queued at the last answer with commits. That answer is stale once they are executed.
+	isQueueLong bool
 	// blockFailureCount counts the failed requests for the next block.
 	blockFailureCount int
 }
@@ -52,6 +54,7 @@ func (c *Client) findQueued(height chain.Height) *queuedBlock {
 }
 
 func (c *Client) handleCommits(asked request, answer *response) error {
+	c.isQueueLong = len(c.queue)+len(answer.commits) > currentDistance
 	if answer.certificate == nil {
 		if answer.earliest > asked.height || (c.target != nil && c.target.Block.Height >= asked.height) {
 			return errUnavailable
@@ -189,6 +192,9 @@ func (c *Client) executeBlocks() error {
 				c.raiseTarget(&chain.Checkpoint{Block: block, Certificate: queued.certificate})
 			}
 		}
+	}
+	if len(c.queue) == 0 && c.isQueueLong {
+		c.isNearEnd, c.isQueueLong = false, false
 	}
 	return nil
 }
