@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,9 @@ import (
 	"github.com/bulrush-network/bulrush/internal/devnet"
 	"github.com/bulrush-network/bulrush/internal/node"
 )
+
+// maxLowPriorityTime bounds the delay of a start on a machine that has no idle time.
+const maxLowPriorityTime = 45 * time.Second
 
 func newStartCommand() *cobra.Command {
 	command := &cobra.Command{Use: "start --home DIR", Short: "Run a validator or an observer until it is interrupted", Args: cobra.NoArgs}
@@ -29,7 +33,7 @@ func newStartCommand() *cobra.Command {
 				stop()
 			}()
 		}
-		return node.Run(ctx, node.Options{Home: *directory, LogOutput: command.ErrOrStderr()})
+		return node.Run(ctx, node.Options{Home: *directory, LogOutput: command.ErrOrStderr(), OnCaughtUp: lowerPriority(maxLowPriorityTime)})
 	}
 	return command
 }

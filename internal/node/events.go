@@ -29,6 +29,7 @@ type eventLog struct {
 	threshold chain.Percent
 	// certificateSignal wakes the catch-up server, whose followers wait for certificates.
 	certificateSignal chan struct{}
+	onCaughtUp        func()
 	// getCore returns the replica's core, or nil. leader is the validator that it awaited at the last OnFinality.
 	getCore func() *consensus.Core
 	leader  atomic.Pointer[chain.ValidatorIndex]
@@ -69,6 +70,9 @@ func (e *eventLog) OnEvidence(evidence *chain.Evidence) {
 }
 
 func (e *eventLog) OnState(state replica.State) {
+	if e.onCaughtUp != nil && state != replica.StateCatchingUp {
+		e.onCaughtUp()
+	}
 	e.Service.OnState(state)
 	e.mesh.SetUrgent(state == replica.StateNoQuorum || state == replica.StateCatchingUp)
 	e.mutex.Lock()

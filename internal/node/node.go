@@ -42,6 +42,8 @@ type Options struct {
 	// LogOutput defaults to standard error.
 	LogOutput io.Writer
 	Hooks     Hooks
+	// OnCaughtUp, if set, is called on the loop whenever the node enters a state other than catching_up.
+	OnCaughtUp func()
 }
 
 // Hook replaces a component by a wrapper around it. A nil Hook changes nothing.
@@ -88,6 +90,7 @@ type node struct {
 	// pendingSignal wakes the loop when the pool becomes non-empty.
 	pendingSignal chan struct{}
 	genesisJSON   []byte
+	onCaughtUp    func()
 	// peakLogBytes belongs to the loop.
 	peakLogBytes int64
 
@@ -117,6 +120,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	configureHeap(int64(opened.Config.Runtime.MemoryLimit))
+	n.onCaughtUp = options.OnCaughtUp
 	if err := n.openComponents(); err != nil {
 		return err
 	}
@@ -215,6 +219,7 @@ func (n *node) openReplica() error {
 
 	n.profiler = newStageProfiler(n.getTime)
 	n.events = eventLog{Service: n.payments, mesh: n.mesh, threshold: threshold, state: replica.StateCatchingUp, lastFinalTime: n.startTime, certificateSignal: make(chan struct{}, 1)}
+	n.events.onCaughtUp = n.onCaughtUp
 	n.events.getCore = func() *consensus.Core { return n.replica.GetCore() }
 	n.mesh.SetUrgent(true)
 	replicaConfig := state.buildReplicaConfig(n.store, wrappedApplication, peerTransport, n.logger)
