@@ -43,6 +43,9 @@ type livenessState struct {
 	path pathStatus
 	// stallStart is when retransmissions without progress were first seen, or 0.
 	stallStart time.Duration
+	// stallDelay is the highest network delay since stallStart. The kernel's
+	// next retransmission stays late after the network delay has fallen.
+	stallDelay time.Duration
 	// retransmissionExtension is what has been added to the limit on the retransmission timeout.
 	retransmissionExtension time.Duration
 }
@@ -53,7 +56,7 @@ func (s *livenessState) recordPathStatus(now time.Duration, status pathStatus) {
 	if !status.isRetransmitting {
 		s.stallStart = 0
 	} else if hasProgress || s.stallStart == 0 {
-		s.stallStart = now
+		s.stallStart, s.stallDelay = now, 0
 	}
 }
 
@@ -84,7 +87,8 @@ func (m *Mesh) checkPaths(now time.Duration) time.Duration {
 		if link.stallStart == 0 {
 			continue
 		}
-		if deadline := link.stallStart + m.timing.pathTimeout + 4*m.networkDelay; now >= deadline {
+		link.stallDelay = max(link.stallDelay, m.networkDelay)
+		if deadline := link.stallStart + m.timing.pathTimeout + 4*link.stallDelay; now >= deadline {
 			link.abortConnection(errPathTimeout)
 		} else {
 			m.nextPathCheck = min(m.nextPathCheck, deadline)

@@ -60,3 +60,25 @@ func TestPausedReaderKeepsItsConnectionAndMessages(t *testing.T) {
 		receiveData(t, meshes[1].Live)
 	}
 }
+
+func TestPathTimeoutGrowsWithTheHighestDelayOfTheStall(t *testing.T) {
+	t.Parallel()
+	mesh := newPacedMesh(t, false)
+	conn, err := Dial(t.Context(), 0, openListener(t).Addr().String())
+	testutil.RequireNoError(t, err)
+	link := mesh.newConnection(conn, true)
+	defer link.cancel(nil)
+	link.peer = mesh.peers[1]
+	link.peer.connection.Store(link)
+	// isDrained keeps checkPaths from reading the kernel's status.
+	link.recordPathStatus(mesh.now, pathStatus{isDrained: true, isRetransmitting: true})
+	link.peer.recordRoundTrip(0, time.Second)
+	expectedTime := mesh.now + mesh.timing.pathTimeout + 4*time.Second
+	for nextTime := mesh.now; link.ctx.Err() == nil && mesh.now < time.Minute; {
+		mesh.now = nextTime
+		nextTime = mesh.checkPaths(mesh.now)
+	}
+	if mesh.now != expectedTime {
+		t.Errorf("connection was closed at %s, expected %s", mesh.now, expectedTime)
+	}
+}

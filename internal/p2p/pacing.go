@@ -139,6 +139,10 @@ func (m *Mesh) scheduleHandshakes(now time.Duration) (dials []*peer, nextTime ti
 			source = &queues.firstDials
 		case m.retryCredit > 0:
 			m.retryCredit--
+			// Both ends retry after a heal, so each takes its own half first.
+			if index := slices.IndexFunc(queues.retries, func(retry candidate) bool { return retry.target.isLocalArbiter }); index > 0 {
+				queues.retries[0], queues.retries[index] = queues.retries[index], queues.retries[0]
+			}
 		default:
 			m.retryPacer.recordEvent(now, m.timing.retryRate)
 		}

@@ -195,3 +195,20 @@ func TestStallStartsWithRetransmissionAndEndsWithProgress(t *testing.T) {
 		}
 	}
 }
+
+func TestFanOutPrefersThePeersThatThisNodeArbitrates(t *testing.T) {
+	t.Parallel()
+	mesh := newPacedMesh(t, true)
+	mesh.runDials(time.Minute, reachNone)
+	mesh.connectPeer(mesh.peers[1])
+	otherCount := 0
+	dialCount := mesh.runDials(time.Second, func(target *peer) bool {
+		if !target.isLocalArbiter {
+			otherCount++
+		}
+		return true
+	})
+	if limit := getEventLimit(mesh.timing.retryRate, time.Second); otherCount > limit || dialCount < 100 {
+		t.Errorf("%d of %d dials went to the other half, expected at most the %d of retryRate", otherCount, dialCount, limit)
+	}
+}
