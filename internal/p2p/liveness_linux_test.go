@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -29,13 +30,22 @@ func TestDroppedPacketsEndTheConnectionFromEitherEnd(t *testing.T) {
 		for _, isDataDropped := range []bool{true, false} {
 			meshes := newFixture(t, 2).startValidators(shortenPathTimeout, func(durations *timing) { durations.probeInterval = time.Hour })
 			sender, receiver, receiverID := meshes[senderIndex], meshes[1-senderIndex], transport.PeerID(1-senderIndex)
+			link, reverse := sender.peers[receiverID].connection.Load(), receiver.peers[senderIndex].connection.Load()
+			// With an unacknowledged hello, the receiver could time out first.
+			testutil.WaitUntil(t, testTimeout, "the receiver's handshake is acknowledged", func() bool {
+				status, _ := readPathStatus(reverse.socket.rawConn)
+				return status.isDrained
+			})
 			if isDataDropped {
-				dropInboundPackets(t, receiver.peers[senderIndex].connection.Load())
+				dropInboundPackets(t, reverse)
 			} else {
-				dropInboundPackets(t, sender.peers[receiverID].connection.Load())
+				dropInboundPackets(t, link)
 			}
 			sender.Send(receiverID, transport.LaneLive, []byte{1})
-			testutil.WaitUntil(t, testTimeout, "the path times out", func() bool { return errors.Is(findPeerStats(sender, receiverID).DisconnectError, errPathTimeout) })
+			testutil.WaitUntil(t, testTimeout, "the connection ends", func() bool { return link.ctx.Err() != nil })
+			if cause := context.Cause(link.ctx); !errors.Is(cause, errPathTimeout) {
+				t.Fatalf("cause is %v, expected a path timeout; the receiver's is %v", cause, context.Cause(reverse.ctx))
+			}
 			waitUntilSettled(t, meshes...)
 		}
 	}
