@@ -45,11 +45,6 @@ type source struct {
 	isInvalid  bool
 }
 
-type nonceSlot struct {
-	senderSlot int32
-	nonce      uint64
-}
-
 // blockAssembly builds one payload:
 //
 //  1. Find each sender's next nonce after the ledger and the unexecuted blocks.
@@ -65,6 +60,9 @@ type blockAssembly struct {
 	sources        []*source
 	candidateCount int
 	firstNonces    []uint64
+	// A sender with n candidates can use only its next n nonces. Those of the sender in
+	// slot s are numbered from nonceOffsets[s], and end before nonceOffsets[s+1].
+	nonceOffsets []int
 }
 
 // BuildPayload implements application.Pool. It empties the inbox.
@@ -134,7 +132,7 @@ func (a *blockAssembly) findFirstNonces(unexecuted []application.Payload) {
 		return
 	}
 	slots := make(map[chain.PublicKey]int32, a.candidateCount)
-	a.firstNonces = make([]uint64, 0, a.candidateCount)
+	a.firstNonces, a.nonceOffsets = make([]uint64, 0, a.candidateCount), make([]int, a.candidateCount+1)
 	for _, scanned := range a.sources {
 		for index := range scanned.candidates {
 			offered := &scanned.candidates[index]
@@ -148,7 +146,11 @@ func (a *blockAssembly) findFirstNonces(unexecuted []application.Payload) {
 				slots[offered.Sender], a.firstNonces = slot, append(a.firstNonces, nonce)
 			}
 			offered.senderSlot = slot
+			a.nonceOffsets[slot+1]++
 		}
+	}
+	for slot := range a.firstNonces {
+		a.nonceOffsets[slot+1] += a.nonceOffsets[slot]
 	}
 	advanceNonces(unexecuted, func(sender *chain.PublicKey) *uint64 {
 		if slot, found := slots[*sender]; found {
@@ -161,19 +163,22 @@ func (a *blockAssembly) findFirstNonces(unexecuted []application.Payload) {
 func (a *blockAssembly) selectCandidates(isVerifiedOnly bool) *ledger.Payload {
 	builder := a.config.Ledger.NewPayloadBuilder(a.payloadLimit, a.candidateCount)
 	nextNonces := append([]uint64(nil), a.firstNonces...)
-	early := map[nonceSlot]*candidate{}
+	visited := make([]*candidate, a.candidateCount)
 	for offered := range a.iterateCandidates() {
 		nextNonce := &nextNonces[offered.senderSlot]
 		if offered.Nonce < *nextNonce || (isVerifiedOnly && !offered.isVerified) {
 			continue
 		}
-		if slot := (nonceSlot{offered.senderSlot, offered.Nonce}); offered.Nonce > *nextNonce {
-			if early[slot] == nil {
-				early[slot] = offered
-			}
+		firstNonce, waiting := a.firstNonces[offered.senderSlot], visited[a.nonceOffsets[offered.senderSlot]:a.nonceOffsets[offered.senderSlot+1]]
+		distance := offered.Nonce - firstNonce
+		if distance >= uint64(len(waiting)) || waiting[distance] != nil {
 			continue
 		}
-		for ; offered != nil; offered = early[nonceSlot{offered.senderSlot, *nextNonce}] {
+		waiting[distance] = offered
+		for _, offered := range waiting[*nextNonce-firstNonce:] {
+			if offered == nil {
+				break
+			}
 			if !builder.AddWithAccounts(offered.Transfer, offered.id, offered.accounts) {
 				return builder.Build()
 			}

@@ -126,10 +126,15 @@ func (p *Pool) refreshQueues(unexecuted []application.Payload) {
 	if len(p.queues) == 0 {
 		return
 	}
+	var filter senderFilter
 	for _, queue := range p.queues {
 		queue.scannedNonce = queue.ledgerNonce
+		filter.addSender(&queue.sender)
 	}
 	advanceNonces(unexecuted, func(sender *chain.PublicKey) *uint64 {
+		if !filter.mayContain(sender) {
+			return nil
+		}
 		if queue := p.senders[*sender]; queue != nil {
 			return &queue.scannedNonce
 		}
@@ -142,6 +147,18 @@ func (p *Pool) refreshQueues(unexecuted []application.Payload) {
 			p.setParked(queue, true)
 		}
 	}
+}
+
+// senderFilter is a set of the first two bytes of addresses. It saves the map
+// look-up for most entries of a block. A chosen address only costs that look-up.
+type senderFilter [256][256 / 8]uint8
+
+func (f *senderFilter) addSender(sender *chain.PublicKey) {
+	f[sender[0]][sender[1]/8] |= 1 << (sender[1] % 8)
+}
+
+func (f *senderFilter) mayContain(sender *chain.PublicKey) bool {
+	return f[sender[0]][sender[1]/8]&(1<<(sender[1]%8)) != 0
 }
 
 // advanceNonces applies the ledger's nonce rule to the next nonces of the senders
