@@ -29,7 +29,7 @@ func (l *Ledger) NewPayloadBuilder(maxBytes, expectedCount int) *PayloadBuilder 
 	defer l.tableLock.RUnlock()
 	return &PayloadBuilder{
 		ledger: l, maxBytes: maxBytes, checkpointAccountCount: l.table.checkpointAccountCount,
-		payload: Payload{encoded: encoded, entries: make([]Entry, 0, expectedCount)},
+		payload: Payload{encoded: encoded, entries: allocateEntries(expectedCount)[:0]},
 	}
 }
 

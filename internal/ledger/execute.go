@@ -22,6 +22,9 @@ func (l *Ledger) Execute(block *chain.Block, payload application.Payload) (commi
 	if !isLedgerPayload {
 		return chain.Commit{}, nil, fmt.Errorf("payload has type %T, expected %T", payload, decoded)
 	}
+	if len(decoded.entries) == 0 && len(decoded.encoded) != 0 {
+		return chain.Commit{}, nil, fmt.Errorf("payload of block %d was released", block.Height)
+	}
 	previous := l.GetLastCommit()
 	if block.Height != previous.Height+1 || block.Parent != previous.BlockID {
 		return chain.Commit{}, nil, fmt.Errorf("block has height %d and parent %s, expected height %d and parent %s",
@@ -49,14 +52,22 @@ func (l *Ledger) Execute(block *chain.Block, payload application.Payload) (commi
 }
 
 func (l *Ledger) computeOutcomeRoot(entries []Entry, outcomes []byte) (count uint32, root chain.Hash) {
-	l.leaves, l.leafOutcomes = l.leaves[:0], l.leafOutcomes[:0]
+	l.leafIDs, l.leafOutcomes = l.leafIDs[:0], l.leafOutcomes[:0]
 	for index, outcome := range outcomes {
 		if outcome != Dropped {
-			l.leaves, l.leafOutcomes = append(l.leaves, entries[index].ID), append(l.leafOutcomes, transfer.Outcome(outcome))
+			l.leafIDs, l.leafOutcomes = append(l.leafIDs, entries[index].ID), append(l.leafOutcomes, transfer.Outcome(outcome))
 		}
 	}
-	transfer.HashLeaves(l.leaves, l.leaves, l.leafOutcomes)
-	return uint32(len(l.leaves)), transfer.ReduceToRoot(l.leaves)
+	l.outcomeTree.Rebuild(l.leafIDs, l.leafOutcomes)
+	return uint32(len(l.leafIDs)), l.outcomeTree.GetRoot()
+}
+
+// TakeOutcomeTree returns the outcome tree of the block that Execute has just
+// applied. The ledger reuses the memory of a tree that nobody takes.
+func (l *Ledger) TakeOutcomeTree() *transfer.Tree {
+	taken := l.outcomeTree
+	l.outcomeTree = transfer.Tree{}
+	return &taken
 }
 
 // VerifyOutcomes checks, without executing, that the payload and outcomes of a

@@ -70,7 +70,7 @@ func getDefaultLimits() limits {
 	}
 }
 
-// Ledger implements application.Executor. Execute, VerifyOutcomes, Flush, BeginRestore, the
+// Ledger implements application.Executor. Execute, TakeOutcomeTree, VerifyOutcomes, Flush, BeginRestore, the
 // restorer and Close belong to one goroutine; all other methods are safe for concurrent use.
 type Ledger struct {
 	config    Config
@@ -86,7 +86,8 @@ type Ledger struct {
 	lastCommit atomic.Pointer[chain.Commit]
 	// checkpointSnapshotHeight is Commit.SnapshotHeight at the last checkpoint.
 	checkpointSnapshotHeight chain.Height
-	leaves                   []chain.Hash
+	outcomeTree              transfer.Tree
+	leafIDs                  []chain.Hash
 	leafOutcomes             []transfer.Outcome
 	flushes                  []*flush
 	flushContext             context.Context

@@ -37,7 +37,7 @@ type Entry struct {
 	SenderIndex, RecipientIndex AccountIndex
 }
 
-// Payload is a decoded payload. It is immutable and holds no mapped memory. The zero value is the empty payload.
+// Payload is a decoded payload. It is immutable until Release and holds no mapped memory. The zero value is the empty payload.
 type Payload struct {
 	encoded []byte
 	entries []Entry
@@ -48,6 +48,32 @@ func (p *Payload) GetBytes() []byte { return p.encoded }
 
 // GetEntries returns the entries in payload order. The caller must not modify them.
 func (p *Payload) GetEntries() []Entry { return p.entries }
+
+// Release lets a later payload reuse the memory of the entries. Nothing may
+// refer to them any more. Afterwards only GetBytes may be called.
+func (p *Payload) Release() {
+	if entries := p.entries; cap(entries) >= minRecycledEntries {
+		entryBuffers.Put(&entries)
+	}
+	p.entries = nil
+}
+
+// minRecycledEntries is the capacity from which entries are worth recycling.
+const minRecycledEntries = 256
+
+var entryBuffers sync.Pool
+
+// allocateEntries returns count entries with unspecified content.
+func allocateEntries(count int) []Entry {
+	if count < minRecycledEntries {
+		return make([]Entry, count)
+	}
+	if buffer, found := entryBuffers.Get().(*[]Entry); found && cap(*buffer) >= count {
+		return (*buffer)[:count]
+	}
+	// The spare capacity lets the buffer serve the next blocks, whose sizes vary.
+	return make([]Entry, count, count+count/8)
+}
 
 // signatureBatch is the reusable memory of ValidatePayload.
 type signatureBatch struct {
@@ -124,7 +150,8 @@ func parseEntries(encoded []byte) ([]Entry, error) {
 		reader.Failf("entry count is %d, expected 1 to %d for %d bytes", count, reader.Len()/minEntrySize, len(encoded))
 		return nil, reader.Err()
 	}
-	entries := make([]Entry, count)
+	// The loop and decodePayload overwrite every field.
+	entries := allocateEntries(count)
 	for index := 0; index < count && reader.Err() == nil; index++ {
 		entry := &entries[index]
 		entry.SenderIndex = readAccount(reader, &entry.Sender)

@@ -55,6 +55,26 @@ func TestAccountIndexIsValidOnlyAfterCheckpoint(t *testing.T) {
 	}
 }
 
+func TestReleasedEntriesDoNotAffectLaterPayloads(t *testing.T) {
+	l := openInDirectory(t, t.TempDir())
+	for round := range 6 {
+		// Odd rounds spell out the addresses, and even rounds use indexes.
+		signed := newSignedTransfer(50*(round%2), 1+50*(round%2), uint64(round), uint64(round))
+		built := buildTestPayload(t, l, slices.Repeat([]transfer.Transfer{signed}, minRecycledEntries+10-round)...)
+		expected := slices.Clone(built.GetEntries())
+		validated, err := l.ValidatePayload(built.GetBytes())
+		testutil.RequireNoError(t, err)
+		payload := validated.(*Payload)
+		if !slices.Equal(payload.GetEntries(), expected) || !slices.Equal(built.GetEntries(), expected) {
+			t.Fatalf("round %d: decoded entries differ from the built ones", round)
+		}
+		payload.Release()
+		if _, _, err := l.Execute(testkit.NewBlock(l.config.Network, l.GetLastCommit(), 0, payload.GetBytes(), false), payload); err == nil {
+			t.Fatal("a released payload was executed")
+		}
+	}
+}
+
 func TestBuilderRespectsLimits(t *testing.T) {
 	l, signed := openInDirectory(t, t.TempDir()), newSignedTransfer(0, 1, 1, 0)
 	builder := l.NewPayloadBuilder(payloadHeaderSize+2*minEntrySize, 0)

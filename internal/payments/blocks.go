@@ -28,7 +28,8 @@ type orderedBlock struct {
 	outcomes []transfer.Outcome
 
 	treeOnce sync.Once
-	tree     *transfer.Tree
+	// tree comes from the ledger if this node had pending transfers, and is otherwise built on demand.
+	tree *transfer.Tree
 	// commit is a copy for results, so that they do not keep the block in memory.
 	commit *chain.Commit
 }
@@ -56,9 +57,10 @@ func (b *orderedBlock) buildResult(index uint32, withInclusion bool) api.Result 
 	result := api.Result{ID: b.ids[index], Status: api.StatusFinal, Outcome: b.outcomes[index], Height: b.header.Commit.Height, Index: index}
 	if withInclusion {
 		b.treeOnce.Do(func() {
-			leaves := make([]chain.Hash, len(b.ids))
-			transfer.HashLeaves(leaves, b.ids, b.outcomes)
-			b.tree, b.commit = transfer.BuildTree(leaves), new(b.header.Commit)
+			if b.commit = new(b.header.Commit); b.tree == nil {
+				b.tree = new(transfer.Tree)
+				b.tree.Rebuild(b.ids, b.outcomes)
+			}
 		})
 		result.Inclusion = api.Inclusion{Commit: b.commit, Path: b.tree.GetPath(int(index))}
 	}

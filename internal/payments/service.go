@@ -233,6 +233,9 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 	for index, entries := 0, executed.GetEntries(); index < len(entries); index++ {
 		ordered.addEntry(entries[index].ID, outcomes[index])
 	}
+	if a.service.pool.HasPending() {
+		ordered.tree = a.service.config.Ledger.TakeOutcomeTree()
+	}
 	a.service.recentBlocks.putBlock(ordered)
 	a.service.waiters.queueRemovals(ordered, a.service.pool.RemoveExecuted(block.Height, executed, outcomes))
 	return commit, outcomes, nil

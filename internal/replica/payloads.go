@@ -36,6 +36,9 @@ type payloadEntry struct {
 	requestCount        int
 }
 
+// releasablePayload is a payload whose memory the application can reuse. Only GetBytes works after Release.
+type releasablePayload interface{ Release() }
+
 type payloadOffer struct {
 	leader  chain.ValidatorIndex
 	blockID chain.Hash
@@ -99,6 +102,9 @@ func (h host) Execute(block *dag.Block) (chain.Commit, bool) {
 	}
 	for id, entry := range h.payloads {
 		if entry.height <= block.Height {
+			if payload, isReleasable := entry.payload.(releasablePayload); isReleasable {
+				payload.Release()
+			}
 			delete(h.payloads, id)
 		}
 	}

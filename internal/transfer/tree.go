@@ -3,6 +3,7 @@ package transfer
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/transfer/shabatch"
@@ -84,25 +85,43 @@ func ReduceToRoot(leaves []chain.Hash) chain.Hash {
 }
 
 // Tree holds every level of one block's outcome tree, so that a path costs no
-// hashing. It is immutable and safe for concurrent use.
+// hashing. Except for Rebuild, its methods are safe for concurrent use.
 type Tree struct {
+	// nodes is the memory of the levels after Rebuild.
+	nodes  []chain.Hash
 	levels [][]chain.Hash
 	root   chain.Hash
 }
 
 // BuildTree returns the tree over leaves, which it retains.
 func BuildTree(leaves []chain.Hash) *Tree {
-	tree := &Tree{levels: [][]chain.Hash{leaves}}
-	if len(leaves) == 0 {
-		return tree
+	tree := new(Tree)
+	tree.computeLevels(leaves, make([]chain.Hash, len(leaves)+MaxPathLength))
+	return tree
+}
+
+// Rebuild makes t the tree of the ordered transfers with the given ids and outcomes. It reuses
+// the memory of t, unless that is more than twice the size needed.
+func (t *Tree) Rebuild(ids []chain.Hash, outcomes []Outcome) {
+	nodeCount := 2*len(ids) + bits.Len(uint(len(ids)))
+	if len(t.nodes) < nodeCount || len(t.nodes) > 2*nodeCount {
+		t.nodes = make([]chain.Hash, nodeCount)
 	}
+	HashLeaves(t.nodes[:len(ids)], ids, outcomes)
+	t.computeLevels(t.nodes[:len(ids)], t.nodes[len(ids):])
+}
+
+// computeLevels stores the levels above leaves in buffer. They have fewer nodes than there are leaves and levels together.
+func (t *Tree) computeLevels(leaves, buffer []chain.Hash) {
+	t.levels, t.root = append(t.levels[:0], leaves), chain.Hash{}
 	level := leaves
 	for len(level) > 1 {
-		level = computeParentLevel(make([]chain.Hash, (len(level)+1)/2), level)
-		tree.levels = append(tree.levels, level)
+		level = computeParentLevel(buffer, level)
+		t.levels, buffer = append(t.levels, level), buffer[len(level):]
 	}
-	tree.root = hashRoot(uint32(len(leaves)), level[0])
-	return tree
+	if len(leaves) > 0 {
+		t.root = hashRoot(uint32(len(leaves)), level[0])
+	}
 }
 
 // GetRoot returns the value of chain.Commit.OutcomeRoot.

@@ -46,6 +46,22 @@ func TestRootMatchesRecursiveDefinition(t *testing.T) {
 	}
 }
 
+func TestRebuiltTreeMatchesNewTree(t *testing.T) {
+	var reused Tree
+	for _, count := range []int{0, 1, 2, 3, 129, 128, 65, 0, 33, 17, 1025, 5} {
+		ids, outcomes, leaves := generateLeaves(count), slices.Repeat([]Outcome{Applied}, count), make([]chain.Hash, count)
+		HashLeaves(leaves, ids, outcomes)
+		if reused.Rebuild(ids, outcomes); reused.GetRoot() != BuildTree(leaves).GetRoot() {
+			t.Fatalf("rebuilt tree of %d leaves has the wrong root", count)
+		}
+		for index, leaf := range leaves {
+			if !VerifyPath(reused.GetRoot(), leaf, uint32(index), uint32(count), reused.GetPath(index)) {
+				t.Fatalf("path of leaf %d of %d is invalid", index, count)
+			}
+		}
+	}
+}
+
 func TestPathIsValidForOneIndexAndCount(t *testing.T) {
 	for count := uint32(1); count <= 20; count++ {
 		leaves := generateLeaves(int(count))
