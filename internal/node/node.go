@@ -148,9 +148,14 @@ func (n *node) openComponents() error {
 	if err != nil {
 		return err
 	}
-	if err := n.openReplica(); err != nil {
+	// While the stores open, clients must get a refused connection instead of a wait in the listener's backlog.
+	if err := errors.Join(apiListener.Close(), n.openReplica()); err != nil {
 		return err
 	}
+	if apiListener, err = net.Listen("tcp", n.home.Config.API.ListenAddress); err != nil {
+		return fmt.Errorf("api.listen_address: %w", err)
+	}
+	n.closeListenerAtExit(apiListener)
 	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.addressBook.runSaver)
 	if metricsListener != nil {
 		n.addHTTPService("metrics", n.newMetricsServer(), metricsListener)
