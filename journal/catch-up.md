@@ -27,3 +27,79 @@ timeout. The server now answers the peer that it served least recently. A return
 The write-ahead log already holds each payload of the current era and is synced before a vote. The block store therefore writes to the page cache, starts
 writeback every 256 KiB, and syncs at checkpoints and before a ledger flush. A second sync per round would have cost 1.2 ms on each of five validators of a core.
 Segment indexes are rebuilt from frame headers on demand and at most 16 are kept, so an archive's memory does not grow with its age.
+
+## A snapshot that outlasts its retention
+
+Peers keep a snapshot for two or three intervals, 7 to 10 minutes at 300 validators. The balances of 10 million accounts are 160 MB, and Zipf traffic
+changes every chunk in every interval. A slower download started again for ever.
+
+| option | verdict |
+| --- | --- |
+| Peers keep a snapshot for as long as it is read | Rejected, not built. They must keep every later block too, which the disk cap forbids. A leech can hold the one spare slot with a useless snapshot, and each of 300 peers is read too rarely to notice a slow client. |
+| The client stores the later blocks while it downloads | Rejected, not built. It still needs the peers to keep the snapshot. |
+| Reuse the chunks whose hashes did not change | Keeps only the addresses, as before. |
+| Apply the blocks between two snapshots to the chunks already held | Chosen. Peers keep nothing extra. |
+
+Execution needs all accounts, but a transfer with its certified outcome only adds known amounts to two records. So the blocks can be applied to any subset
+of the chunks and in any order, and the archive's downward request already carried the outcomes. The later manifest checks the result, so an error in
+this code costs a download and never a wrong balance.
+
+`go test -v -run Outlasts ./internal/catchup` restores 24 MiB of the real ledger over 200 KB/s, in virtual time, from peers that keep a snapshot for at most 112 s.
+The first version still lost its chunks twice, for reasons that any slow link has:
+
+| version | time | received |
+| --- | ---: | ---: |
+| Rolling forward, with fewer requests in transit once the timeout exceeds 2 s | 376 s | 74 MB |
+| Small responses do not shorten the timeout during a restore; chunk timeouts count as failures only at the longest timeout (measured together) | 221 s | 43 MB |
+| With pacing, which shrinks the first burst of requests | 189 s | 37 MB |
+
+A manifest and a short address chunk had brought the timeout down to 2 s. Twelve requests then expired twice, and 24 failures abandoned the restore.
+
+## A failed sync
+
+Linux marks pages clean after a failed sync, so a restarted node reads blocks that are not on the device. With that in the in-memory file system,
+the block store lost blocks that a later sync had reported durable. The log's rewrite of its last batch, untested until then, turned out to be right: its test now fails without it.
+
+The store writes the active segment again from the ledger's durable height, at most 32 MiB per start. Truncating at the failure would cost nothing at start,
+but a process can be killed in between. A resumed snapshot restore had the same flaw, and now writes its chunks again.
+
+## Many validators return together
+
+With 51 of 300 validators returning, the live p99 rose 1.8 to 3.8 times on the testbed, against a target of 1.5. **The changes below were measured only on a small
+network that does not reproduce that miss.** It has 10 validators and the archive on two cores, 1 million accounts and no tunnel. Two validators, one on each core,
+miss 1.65 million transfers and return at 3,000 a second. Other jobs shared the machine.
+
+| candidate | finding |
+| --- | --- |
+| Signatures of certified blocks | Wrong guess: they are not checked. |
+| The returning node's CPU | About 1.3 µs per transfer, and flat: execution 32%, decoding and ids 20%, the index 12%, the block store 7%, TLS 5%. Nothing worth removing. |
+| A storm of consensus messages | Not in the simulator, where computation is free. With 20 of 120 validators returning under the hostile mix, two seeds had no burst of units, endorsements or timeouts. |
+| Clients at a returning node | They are refused at once, except that they waited in the listener's backlog while the stores opened: 0.8 s here. The port is now closed for that time. Its gain was not measured. |
+| Snapshots at one height on all nodes | They also happen while the validators are away. Not changed. |
+| The sum of the work | 2 million transfers are 160 MB. By calculation a machine spends 3 s executing them and 3 s in its tunnel, as client and server, and it did so as fast as it could. |
+| Leaving catch-up too early | A bug. The client ended on an answer from before its download, 41 blocks behind in a paced test. The core then fetched those payloads one at a time and checked their signatures. It now asks again. |
+
+The work cannot shrink much, but the target allows 60 s for it. A fixed rate would never catch a faster chain, so the client plans an end time instead and derives the rate
+from what remains. Pacing cannot reach the start itself (checking the ledger, replay, handshakes) or the current era's units, so those run at nice 10.
+`SCHED_IDLE` was not tried: a busy machine would starve the node. An unprivileged process cannot undo either, so it keeps its priority.
+
+Milliseconds: the mean of each second's p50, and the median of each second's p99. One run per row.
+
+| version | away | first 3 s | whole download | voting after | p99 of 60 s against away |
+| --- | --- | --- | --- | ---: | --- |
+| before | 160, 196 | 176, 263 | 183, 281 | 7.3 s | 299 against 224 |
+| before, second run | 152, 199 | 166, 233 | 167, 233 | 5.3 s | 230 against 214 |
+| paced, with the repeated request for commits | 154, 195 | 167, 221 | 156, 202 | 26.7 s | 231 against 211 |
+| and nice 10 | 149, 175 | 150, 175 | 150, 180 | 20.3 s | 243 against 239 |
+
+The last column hardly moves, because of the readers below and because other jobs cause spikes of the same size. The price is the time until the validators vote,
+which gives up the goal of 20 s for large gaps.
+
+Priority by itself showed no gain in a second experiment: one of 7 validators on one core restarts every 4 s. In three concurrent pairs of runs the p99 was 216, 789 and 235 ms
+without it, and 266, 216 and 257 ms with it. It stays for the first 3 s above, which is weak evidence. It has a price on a core without idle time:
+in a run that other jobs saturated, opening the stores took 14 s and voting 49 s.
+
+**Readers.** In every run above, latency rose by about 15% for 7 to 9 s *after* the validators voted again, while they used 4% of a core. We suspected their index and their syncs.
+The profile of a live node showed `ReadBlocks` instead. The testbed's two readers at 50% get nothing while a fifth of the weight is away, and then read the whole backlog at the
+API's rate limit of 320,000 entries a second. With those readers at 33% instead, as a diagnosis, the rise was gone and the p99 was 192 ms against 232 while away.
+At 300 validators the active 76% reach no 50% either, so the same should happen there on two machines. Neither the scenarios nor the rate limit were changed.

@@ -34,4 +34,7 @@ These come from reading and were not measured.
   Only the rate of endorsements limits this.
 - The limit on tip links refuses an honest proof for a unit more than 1,024 units below its tip. That takes an era that overruns by at least 256 rounds.
 - `TCP_USER_TIMEOUT` also applies to a zero window. A peer whose budget pauses reading for over 5 s is disconnected and redialed, and loses its queued messages.
+- A restore [rolls forward](catch-up.md#a-snapshot-that-outlasts-its-retention) with one request at a time, so peers that answer slowly with one block each reduce the rate of transfers that it can follow.
+  The simulator's application does not roll forward; only the tests of `ledger` and `catchup` cover it.
+- The in-memory file system never evicts a page. After a failed sync, Linux may also return the device's old content without a power loss.
 - No test cuts the power of a real disk at chosen points. The crash tests assume that a torn write leaves the other bytes of its sector intact.
