@@ -82,10 +82,19 @@ Four seeds of each suite, in the simulator only:
 
 | suite | stalls, before / after | tip collections, before / after | longest finality gap, before / after |
 | --- | --- | --- | --- |
-| `hostile-mix` | 0 / 0 | 2 / 1 | 0.84 s / 0.60 s |
-| `deep-forks` | 4 / 6 | 22 / 38 | 0.77 s / 0.71 s |
+| `hostile-mix` | 0 / 0 | 2 / 3 | 0.84 s / 0.62 s |
+| `deep-forks` | 4 / 7 | 22 / 33 | 0.77 s / 0.73 s |
 
-A stall here is one validator's, of 300, in about 340 rounds. Four seeds cannot tell whether the tip collections have really risen.
+A stall here is one validator's, of 300, in about 340 rounds. Four seeds cannot tell whether the tip collections have really risen; the version before the last fix had 38.
+
+## Result
+
+Seeds that no tuning had seen, against the first 40,000 before the changes:
+
+| `attacks` | seeds | failed | 7 rounds or more | 4 s or more | most rounds | longest |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| before | 40,000 | 3 | 47 | 223 | over 10 | over 10 s |
+| after, from seed 300,000 | 100,000 | 0 | 18 | 34 | 8 | 6.7 s |
 
 ## Wrong guesses
 
@@ -93,7 +102,7 @@ A stall here is one validator's, of 300, in about 340 rounds. Four seeds cannot 
 - We expected the ten seeds to show all causes. The two worst bugs appeared only when near misses were run with other schedules.
 - A first test for a late era end counted two own units that name the last block. The leader that completes the checkpoint always has two, so it alone began the next era with full rounds, and healthy networks timed out.
 - The first single ranking of peers dropped the rule that every fourth request goes to anyone, because a cost that grows with each request seemed to cover it.
-  Seed 229588, one of about 75,000 fresh ones, showed that it does not: lost messages had given every honest peer a bad record, and an attacker that had just restarted took all requests.
+  Seed 229588, the only failure in a campaign of fresh seeds that we stopped at roughly three-quarters of 100,000, showed that it does not: lost messages had given every honest peer a bad record, and an attacker that had just restarted took all requests.
   The rule is back, and a lower cost is now worth at most four requests. The hard set then had at most 7 rounds and 6.9 s.
 
 ## What is left
