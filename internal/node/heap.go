@@ -31,12 +31,24 @@ func configureHeap(memoryLimit int64) {
 	if os.Getenv("GOGC") == "" {
 		heapGoalOnce.Do(func() {
 			goal := uint64(min(defaultHeapGoal, debug.SetMemoryLimit(-1)/3*2))
-			// The runtime never unmaps heap memory, so the advice outlasts this allocation, which is not touched.
-			adviseHugePages(make([]byte, goal))
-			runtime.GC()
+			prefaultHeap(goal)
 			maintainHeapGoal(goal)
 		})
 	}
+}
+
+// prefaultHeap makes size bytes of free heap resident, so that the first load does not wait for page
+// faults. The runtime never unmaps heap memory, so the advice outlasts the allocation.
+func prefaultHeap(size uint64) {
+	// The runtime releases free memory in proportion to a drop of the heap goal.
+	// With 0 percent, the goal of the second collection is size, as it is afterwards.
+	debug.SetGCPercent(0)
+	memory := make([]byte, size)
+	adviseHugePages(memory)
+	clear(memory)
+	runtime.GC()
+	runtime.KeepAlive(memory)
+	runtime.GC()
 }
 
 // maintainHeapGoal sets the collector's percentage for goal, now and after every collection.
