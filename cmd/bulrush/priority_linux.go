@@ -10,20 +10,76 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startUpNiceIncrement gives a starting node about a tenth of the scheduler weight of its neighbours (journal/catch-up.md).
-const startUpNiceIncrement = 10
+// These settings matter only on a core that several nodes share.
+const (
+	// startUpNiceOffset gives a starting node about a tenth of the scheduler weight of its neighbours (journal/catch-up.md).
+	startUpNiceOffset = 10
+	// leaderNiceOffset gives a leader, for which the whole network waits, about nine times their weight (journal/round-latency.md).
+	leaderNiceOffset = -10
+	minNice, maxNice = -20, 19
+	// timeSlice lets a validator finish its work for a round before a neighbour evicts its caches. Linux 6.12 and later honor it.
+	timeSlice = 20 * time.Millisecond
+	// priorityRetryDelay applies if the threads cannot be listed, as when the process is out of file descriptors.
+	priorityRetryDelay = 10 * time.Millisecond
+)
 
-// lowerPriority lowers the priority of the process until restore is called or timeout has passed, so that the replay, handshakes
-// and catch-up after a start yield to running nodes on the same machine. It does nothing unless the process may raise its priority again.
-func lowerPriority(timeout time.Duration) (restore func()) {
-	original, err := getNice(0)
-	if err != nil || !canRestoreNice(original) {
-		return func() {}
+// priorityController keeps the nice value of every thread at the offset for the node's current role.
+type priorityController struct {
+	// isEnabled is set if the process may lower its nice value to originalNice.
+	isEnabled    bool
+	originalNice int
+
+	mutex                 sync.Mutex
+	isStarting, isLeading bool
+}
+
+// newPriorityController sets the time slice, and lowers the priority until NoteCaughtUp is called or startUpTimeout
+// has passed, so that the replay, handshakes and catch-up after a start yield to running nodes on the same machine.
+func newPriorityController(startUpTimeout time.Duration) *priorityController {
+	threadIDs, listErr := listThreads()
+	for _, threadID := range threadIDs {
+		if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
+			attributes.Runtime = uint64(timeSlice)
+			_ = unix.SchedSetAttr(threadID, attributes, 0) // A failure costs only latency.
+		}
 	}
-	setProcessNice(min(original+startUpNiceIncrement, 19))
-	restore = sync.OnceFunc(func() { setProcessNice(original) })
-	time.AfterFunc(timeout, restore)
-	return restore
+	original, err := getNice(0)
+	controller := &priorityController{isEnabled: listErr == nil && err == nil && canRestoreNice(original), originalNice: original}
+	controller.updateRole(&controller.isStarting, true)
+	time.AfterFunc(startUpTimeout, controller.NoteCaughtUp)
+	return controller
+}
+
+// NoteCaughtUp implements node.RoleListener.
+func (p *priorityController) NoteCaughtUp() { p.updateRole(&p.isStarting, false) }
+
+// NoteLeading implements node.RoleListener.
+func (p *priorityController) NoteLeading(isLeading bool) { p.updateRole(&p.isLeading, isLeading) }
+
+func (p *priorityController) updateRole(flag *bool, value bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isEnabled && *flag != value {
+		*flag = value
+		p.applyNice()
+	}
+}
+
+// applyNice requires the mutex. Without the right to go below originalNice, a leader keeps its value.
+func (p *priorityController) applyNice() {
+	nice := p.originalNice
+	if p.isStarting {
+		nice = min(nice+startUpNiceOffset, maxNice)
+	} else if p.isLeading {
+		nice = max(nice+leaderNiceOffset, minNice)
+	}
+	if setProcessNice(nice) != nil {
+		time.AfterFunc(priorityRetryDelay, func() {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.applyNice()
+		})
+	}
 }
 
 // getNice returns the nice value of a thread, or of the calling one if threadID is 0. The system call returns 20 minus that value.
@@ -38,25 +94,33 @@ func canRestoreNice(original int) bool {
 	go func() {
 		// The goroutine ends without unlocking, so the runtime never uses the thread again.
 		runtime.LockOSThread()
-		_, err := os.ReadDir("/proc/self/task")
-		result <- err == nil && unix.Setpriority(unix.PRIO_PROCESS, 0, original+1) == nil && unix.Setpriority(unix.PRIO_PROCESS, 0, original) == nil
+		result <- unix.Setpriority(unix.PRIO_PROCESS, 0, original+1) == nil && unix.Setpriority(unix.PRIO_PROCESS, 0, original) == nil
 	}()
 	return <-result
 }
 
+func listThreads() (threadIDs []int, err error) {
+	entries, err := os.ReadDir("/proc/self/task")
+	for _, entry := range entries {
+		threadID, _ := strconv.Atoi(entry.Name()) // Every name is a number.
+		threadIDs = append(threadIDs, threadID)
+	}
+	return threadIDs, err
+}
+
 // setProcessNice sets the value of each thread. A new thread inherits that of its creator, so it repeats until no thread differs.
-func setProcessNice(nice int) {
+func setProcessNice(nice int) error {
 	for hasChanged := true; hasChanged; {
-		threads, err := os.ReadDir("/proc/self/task")
-		// The process may be out of file descriptors for a moment.
-		if hasChanged = err != nil; hasChanged {
-			time.Sleep(10 * time.Millisecond)
+		threadIDs, err := listThreads()
+		if err != nil {
+			return err
 		}
-		for _, thread := range threads {
-			threadID, _ := strconv.Atoi(thread.Name()) // Every name is a number.
+		hasChanged = false
+		for _, threadID := range threadIDs {
 			if current, err := getNice(threadID); err == nil && current != nice && unix.Setpriority(unix.PRIO_PROCESS, threadID, nice) == nil {
 				hasChanged = true
 			}
 		}
 	}
+	return nil
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"os"
-	"strconv"
 	"testing"
 	"time"
 
@@ -11,10 +9,9 @@ import (
 
 // hasNice reports whether every thread has the nice value expected.
 func hasNice(t *testing.T, expected int) bool {
-	threads, err := os.ReadDir("/proc/self/task")
+	threadIDs, err := listThreads()
 	testutil.RequireNoError(t, err)
-	for _, thread := range threads {
-		threadID, _ := strconv.Atoi(thread.Name())
+	for _, threadID := range threadIDs {
 		if nice, err := getNice(threadID); err == nil && nice != expected {
 			return false
 		}
@@ -26,21 +23,37 @@ func TestPriorityIsLoweredOnlyIfItCanBeRestored(t *testing.T) {
 	original, err := getNice(0)
 	testutil.RequireNoError(t, err)
 	if !canRestoreNice(original) {
-		lowerPriority(time.Minute)
+		newPriorityController(time.Minute)
 		if nice, _ := getNice(0); nice != original {
 			t.Fatalf("nice value is %d without the right to restore it, expected %d", nice, original)
 		}
 		return
 	}
-	restore := lowerPriority(time.Minute)
-	isLowered := hasNice(t, min(original+startUpNiceIncrement, 19))
-	if restore(); !isLowered || !hasNice(t, original) {
+	controller := newPriorityController(time.Minute)
+	isLowered := hasNice(t, min(original+startUpNiceOffset, maxNice))
+	if controller.NoteCaughtUp(); !isLowered || !hasNice(t, original) {
 		t.Fatalf("all threads were lowered: %t; all were restored: %t", isLowered, hasNice(t, original))
 	}
-	lowerPriority(10 * time.Millisecond)
+	newPriorityController(10 * time.Millisecond)
 	for deadline := time.Now().Add(10 * time.Second); !hasNice(t, original); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the priority was not restored at the timeout")
 		}
+	}
+}
+
+func TestLeaderRunsAtAHigherPriorityDuringItsTurn(t *testing.T) {
+	original, err := getNice(0)
+	testutil.RequireNoError(t, err)
+	raised := max(original+leaderNiceOffset, minNice)
+	if !canRestoreNice(raised) {
+		t.Skipf("the process may not set the nice value %d", raised)
+	}
+	controller := newPriorityController(time.Minute)
+	controller.NoteCaughtUp()
+	controller.NoteLeading(true)
+	isRaised := hasNice(t, raised)
+	if controller.NoteLeading(false); !isRaised || !hasNice(t, original) {
+		t.Fatalf("all threads were raised: %t; all were restored: %t", isRaised, hasNice(t, original))
 	}
 }

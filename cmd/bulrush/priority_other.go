@@ -2,7 +2,11 @@
 
 package main
 
-import "time"
+import (
+	"time"
 
-// lowerPriority does nothing, because it relies on the per-thread priorities of Linux.
-func lowerPriority(time.Duration) (restore func()) { return func() {} }
+	"github.com/bulrush-network/bulrush/internal/node"
+)
+
+// newPriorityController returns nil, because the controller relies on the per-thread priorities of Linux.
+func newPriorityController(time.Duration) node.RoleListener { return nil }

@@ -33,7 +33,7 @@ func newStartCommand() *cobra.Command {
 				stop()
 			}()
 		}
-		return node.Run(ctx, node.Options{Home: *directory, LogOutput: command.ErrOrStderr(), OnCaughtUp: lowerPriority(maxLowPriorityTime)})
+		return node.Run(ctx, node.Options{Home: *directory, LogOutput: command.ErrOrStderr(), RoleListener: newPriorityController(maxLowPriorityTime)})
 	}
 	return command
 }

@@ -29,7 +29,7 @@ type eventLog struct {
 	threshold chain.Percent
 	// certificateSignal wakes the catch-up server, whose followers wait for certificates.
 	certificateSignal chan struct{}
-	onCaughtUp        func()
+	roleListener      RoleListener
 	// getCore returns the replica's core, or nil. leader is the validator that it awaited at the last OnFinality.
 	getCore func() *consensus.Core
 	leader  atomic.Pointer[chain.ValidatorIndex]
@@ -70,8 +70,8 @@ func (e *eventLog) OnEvidence(evidence *chain.Evidence) {
 }
 
 func (e *eventLog) OnState(state replica.State) {
-	if e.onCaughtUp != nil && state != replica.StateCatchingUp {
-		e.onCaughtUp()
+	if e.roleListener != nil && state != replica.StateCatchingUp {
+		e.roleListener.NoteCaughtUp()
 	}
 	e.Service.OnState(state)
 	e.mesh.SetUrgent(state == replica.StateNoQuorum || state == replica.StateCatchingUp)

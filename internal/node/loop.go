@@ -29,7 +29,7 @@ const (
 func (n *node) runLoop(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for wasLeader := false; ; {
+	for wasLeading := false; ; {
 		hasBacklog, err := n.deliverBatch()
 		if err != nil {
 			return fmt.Errorf("handle a message: %w", err)
@@ -40,8 +40,11 @@ func (n *node) runLoop(ctx context.Context) error {
 			return fmt.Errorf("advance the replica: %w", err)
 		}
 		n.mesh.Flush()
-		if isLeader := n.replica.IsLeader(); isLeader != wasLeader {
-			if wasLeader = isLeader; isLeader {
+		if isLeading := n.replica.IsLeading(); isLeading != wasLeading {
+			if n.roleListener != nil {
+				n.roleListener.NoteLeading(isLeading)
+			}
+			if wasLeading = isLeading; isLeading {
 				n.mesh.ExpectMessages()
 			}
 		}

@@ -42,8 +42,16 @@ type Options struct {
 	// LogOutput defaults to standard error.
 	LogOutput io.Writer
 	Hooks     Hooks
-	// OnCaughtUp, if set, is called on the loop whenever the node enters a state other than catching_up.
-	OnCaughtUp func()
+	// RoleListener may be nil.
+	RoleListener RoleListener
+}
+
+// RoleListener learns how urgent the node's work is. The loop calls it.
+type RoleListener interface {
+	// NoteCaughtUp reports that the node has entered a state other than catching_up.
+	NoteCaughtUp()
+	// NoteLeading reports that the other validators have begun or ceased to depend on this node's next proposal.
+	NoteLeading(isLeading bool)
 }
 
 // Hook replaces a component by a wrapper around it. A nil Hook changes nothing.
@@ -90,7 +98,7 @@ type node struct {
 	// pendingSignal wakes the loop when the pool becomes non-empty.
 	pendingSignal chan struct{}
 	genesisJSON   []byte
-	onCaughtUp    func()
+	roleListener  RoleListener
 	// peakLogBytes belongs to the loop.
 	peakLogBytes int64
 
@@ -120,7 +128,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	configureHeap(int64(opened.Config.Runtime.MemoryLimit))
-	n.onCaughtUp = options.OnCaughtUp
+	n.roleListener = options.RoleListener
 	if err := n.openComponents(); err != nil {
 		return err
 	}
@@ -224,7 +232,7 @@ func (n *node) openReplica() error {
 
 	n.profiler = newStageProfiler(n.getTime)
 	n.events = eventLog{Service: n.payments, mesh: n.mesh, threshold: threshold, state: replica.StateCatchingUp, lastFinalTime: n.startTime, certificateSignal: make(chan struct{}, 1)}
-	n.events.onCaughtUp = n.onCaughtUp
+	n.events.roleListener = n.roleListener
 	n.events.getCore = func() *consensus.Core { return n.replica.GetCore() }
 	n.mesh.SetUrgent(true)
 	replicaConfig := state.buildReplicaConfig(n.store, wrappedApplication, peerTransport, n.logger)

@@ -139,11 +139,5 @@ func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Pro
 	r.inbox = append(r.inbox, inboundMessage{leader, proposal})
 }
 
-// IsLeader reports whether the other validators are waiting for this node's proposal.
-func (r *Replica) IsLeader() bool {
-	if !r.isRunning {
-		return false
-	}
-	leader, found := r.core.FindLeader()
-	return found && leader == r.self
-}
+// IsLeading reports whether the other validators are about to send their confirmations to this node, or wait for its proposal.
+func (r *Replica) IsLeading() bool { return r.isRunning && r.core.IsLeading() }
