@@ -164,14 +164,23 @@ func (c *Core) findLaterLeader() (leader chain.ValidatorIndex, found bool) {
 	return leaders[0], true
 }
 
-// sendToLeaders sends the unshared own units to the first two leaders of the round, and to a later one if they are late.
+// getStandbyCount returns the number of leaders after the awaited one that get the own units before their turn. A copy saves
+// them a collection after a timeout, but in a large network collecting makes the validators on their machine late in every round.
+func (c *Core) getStandbyCount() int {
+	if c.validators.Len() > maxSmallNetwork {
+		return 0
+	}
+	return 1
+}
+
+// sendToLeaders sends the unshared own units to the round's first leader and its standby, and to a later leader if they are late.
 func (c *Core) sendToLeaders() {
 	units := c.listUnsharedUnits()
 	if len(units) == 0 || isBelow(units[len(units)-1], c.base) || !c.isSynchronized {
 		return
 	}
 	message := c.encodeUnits(units)
-	recipients := slices.Clone(c.leaders[:min(2, len(c.leaders))])
+	recipients := slices.Clone(c.leaders[:min(1+c.getStandbyCount(), len(c.leaders))])
 	if later, found := c.findLaterLeader(); found && !slices.Contains(recipients, later) {
 		recipients = append(recipients, later)
 	}

@@ -16,7 +16,7 @@ import (
 //     the round is stalled, and finishes as a full round.
 //  3. A validator confirms one eligible proposal.
 //  4. In pipelined mode it then enters the next round, and sends the confirmation
-//     to that round's first two leaders. In full mode it sends the confirmation
+//     to that round's first leader. In full mode it sends the confirmation
 //     and then a witness to everyone, and waits for a quorum of witnesses.
 const (
 	maxEscalations = 3
@@ -355,12 +355,12 @@ func (c *Core) skipFaultyLeaders() {
 	}
 }
 
-// awaitNextLeader gives the leader that has just become eligible the entries, and the one after it the own units.
+// awaitNextLeader gives the leader that has just become eligible the entries, and it or its standby the own units.
 func (c *Core) awaitNextLeader() {
 	if !c.isConfirmed {
 		c.forwardEntries()
 	}
-	if next := c.escalation + 1; !c.isFullMode() && next < len(c.leaders) {
+	if next := c.escalation + c.getStandbyCount(); !c.isFullMode() && next < len(c.leaders) {
 		c.sendOwnUnits(c.leaders[next])
 	}
 	c.releaseDeferred()
