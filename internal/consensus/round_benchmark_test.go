@@ -1,0 +1,233 @@
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/keys"
+	"github.com/bulrush-network/bulrush/internal/sigverify"
+	"github.com/bulrush-network/bulrush/internal/testutil"
+)
+
+const (
+	benchmarkValidatorCount = 300
+	// Of the late validators, the first benchmarkSlowCount miss every bundle and the others are drawn each round.
+	benchmarkLateCount = 30
+	benchmarkSlowCount = 10
+	benchmarkRounds    = 200
+	benchmarkRoundTime = 170 * time.Millisecond
+	// evictionBytes exceeds the last-level cache.
+	evictionBytes = 64 << 20
+)
+
+// benchmarkHost has every payload and executes nothing.
+type benchmarkHost struct{}
+
+func (benchmarkHost) LoadPayload(*dag.Block) bool           { return true }
+func (benchmarkHost) BuildPayload([]*dag.Block) []byte      { return nil }
+func (benchmarkHost) CollectForward([]*dag.Block) []byte    { return nil }
+func (benchmarkHost) NoteLeaderTimeout()                    {}
+func (benchmarkHost) HasPending() bool                      { return true }
+func (benchmarkHost) IsConnected(chain.ValidatorIndex) bool { return true }
+func (benchmarkHost) Execute(block *dag.Block) (chain.Commit, bool) {
+	return chain.Commit{Height: block.Height, BlockID: block.ID}, true
+}
+
+// roundGenerator signs the units of every validator but the measured one, in a DAG of its own.
+type roundGenerator struct {
+	testing.TB
+	*Core
+	signers []*keys.PrivateKey
+	// peerIndexes are the correct validators other than the measured one.
+	peerIndexes []chain.ValidatorIndex
+	// proposalUnits and measuredUnits are indexed by round. Round 0 has no proposal.
+	proposalUnits, measuredUnits []*dag.Unit
+}
+
+// newRoundGenerator returns a generator and the measured core, which never leads and has confirmed round 0.
+func newRoundGenerator(t testing.TB, faultyCount int) (*roundGenerator, *Core) {
+	g := &roundGenerator{TB: t, proposalUnits: []*dag.Unit{nil}}
+	var publicKeys []chain.PublicKey
+	for index := range benchmarkValidatorCount {
+		g.signers = append(g.signers, keys.FromSeed([32]byte{byte(index), byte(index >> 8)}))
+		publicKeys = append(publicKeys, g.signers[index].GetPublicKey())
+	}
+	validators, err := chain.NewValidatorSet(publicKeys, slices.Repeat([]chain.Weight{1}, len(publicKeys)))
+	testutil.RequireNoError(t, err)
+	network := &chain.Network{ChainID: chain.Hash{1}, Validators: validators, Parameters: chain.GetDefaultParameters()}
+	config := Config{
+		Network: network, Start: network.GetEraStart(nil), Threshold: chain.NetworkThreshold, Timing: GetDefaultTiming(),
+		Host: benchmarkHost{}, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
+		Estimator: schedule.NewDelayEstimator(benchmarkRoundTime), Budgets: admission.NewBudgets(len(publicKeys)), Counters: new(Counters),
+	}
+	for _, index := range config.Random.Perm(len(publicKeys)) {
+		validator := chain.ValidatorIndex(index)
+		if len(config.Evidence) == faultyCount {
+			g.peerIndexes = append(g.peerIndexes, validator)
+			continue
+		}
+		var forks [2]chain.Header
+		for round := range forks {
+			forks[round] = chain.Header{Creator: validator, Body: (&chain.HeaderBody{Round: chain.Round(round)}).Seal(network.ChainID)}
+			forks[round].Sign(g.signers[index])
+		}
+		config.Evidence = append(config.Evidence, chain.NewEvidence(forks[0], forks[1]))
+	}
+	g.Core = New(config)
+	for round := range chain.Round(benchmarkRounds + 1) {
+		leader := g.getLeader(round + 1)
+		g.peerIndexes = append([]chain.ValidatorIndex{leader}, slices.DeleteFunc(g.peerIndexes, func(peer chain.ValidatorIndex) bool { return peer == leader })...)
+	}
+	last := len(g.peerIndexes) - 1
+	config.Self, config.Signer, g.peerIndexes = g.peerIndexes[last], g.signers[g.peerIndexes[last]], g.peerIndexes[:last]
+	measured := New(config)
+	measured.Begin(0, config.Start.Commit, true)
+	measured.Advance(0)
+	return g, measured
+}
+
+func (g *roundGenerator) getLeader(round chain.Round) chain.ValidatorIndex {
+	leaders := g.schedule.GetLeaders(round)
+	return leaders[slices.IndexFunc(leaders, func(leader chain.ValidatorIndex) bool { return !g.graph.IsFaulty(leader) })]
+}
+
+func (g *roundGenerator) addUnit(creator chain.ValidatorIndex, body chain.HeaderBody, panorama *dag.Panorama, block *chain.Block) *dag.Unit {
+	body.PanoramaHash = panorama.Hash
+	header := chain.Header{Body: body.Seal(g.config.Network.ChainID), Creator: creator}
+	if previous := g.graph.GetLatest(creator); previous != nil {
+		header.Sequence, header.Previous = previous.Sequence+1, previous.ID
+	}
+	header.Sign(g.signers[creator])
+	unit, err := g.graph.Add(&dag.Candidate{Header: header, Citations: &dag.Citations{Entries: panorama.Entries}, Block: block})
+	testutil.RequireNoError(g, err)
+	return unit
+}
+
+// addConfirmations adds the missing confirmations of creator below endRound. They vote and finalize as the measured validator did.
+func (g *roundGenerator) addConfirmations(creator chain.ValidatorIndex, endRound chain.Round) {
+	g.config.Self = creator
+	for round := chain.Round(len(g.graph.GetChain(creator))); round < endRound; round++ {
+		g.addUnit(creator, *g.measuredUnits[round].Body, g.buildJoinedPanorama(g.proposalUnits[round]), nil)
+	}
+}
+
+// buildProposal returns the next leader and its message. confirmation is the measured validator's latest unit.
+func (g *roundGenerator) buildProposal(confirmation *dag.Unit) (chain.ValidatorIndex, []byte) {
+	g.measuredUnits = append(g.measuredUnits, confirmation)
+	round, firstPosition := chain.Round(len(g.measuredUnits)), len(g.graph.GetUnits())
+	leader := g.getLeader(round)
+	g.config.Random.Shuffle(len(g.peerIndexes)-benchmarkSlowCount, func(a, b int) {
+		g.peerIndexes[a], g.peerIndexes[b] = g.peerIndexes[b], g.peerIndexes[a]
+	})
+	g.addConfirmations(leader, round)
+	g.addConfirmations(confirmation.Creator, round)
+	// A late unit reaches the leader with its creator's next one, so the units of two rounds are interleaved.
+	for _, index := range g.config.Random.Perm(len(g.peerIndexes)) {
+		if index < len(g.peerIndexes)-benchmarkLateCount {
+			g.addConfirmations(g.peerIndexes[index], round)
+		} else {
+			g.addConfirmations(g.peerIndexes[index], round-1)
+		}
+	}
+	panorama := g.buildLatestPanorama(round, chain.PhaseProposal)
+	payload, parent, body := []byte{1}, panorama.Majority, *confirmation.Body
+	block := &chain.Block{
+		EraID: body.EraID, Height: parent.Height + 1, Parent: parent.ID, Round: round, Proposer: leader,
+		PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload)),
+	}
+	body.Round, body.Phase, body.HasBlock, body.Vote = round, chain.PhaseProposal, true, block.Seal().ID
+	g.proposalUnits = append(g.proposalUnits, g.addUnit(leader, body, panorama, block))
+	batch := g.buildBatch(g.graph.GetUnits()[firstPosition:], nil, g.forks.GetGrant)
+	return leader, g.encodeMessage(&wire.Proposal{Batch: batch, Payload: payload})
+}
+
+func measureLiveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// The steps of handleRound.
+var roundSteps = [...]string{"decode", "screen", "verify", "handle", "advance"}
+
+// handleRound takes core from an encoded proposal to its confirmation, and returns the duration of each step.
+func handleRound(t testing.TB, core *Core, verifier chain.Verifier, leader chain.ValidatorIndex, encoded []byte) (durations [len(roundSteps)]time.Duration) {
+	now, begin, step := core.now+benchmarkRoundTime, time.Now(), 0
+	endStep := func() { durations[step], begin, step = time.Since(begin), time.Now(), step+1 }
+	_, message, decodeErr := wire.Decode(core.config.Network, encoded)
+	endStep()
+	screened, screenErr := core.Screen(leader, message)
+	endStep()
+	verified, _ := Verify(verifier, []Screened{screened})
+	endStep()
+	core.Handle(now, verified[0])
+	endStep()
+	output := core.Advance(now)
+	core.Advance(now)
+	endStep()
+	if decodeErr != nil || screenErr != nil || len(output.Penalties) != 0 || !output.MustSync {
+		t.Fatalf("round %d was not confirmed: errors %v and %v, penalties %v", core.round, decodeErr, screenErr, output.Penalties)
+	}
+	return durations
+}
+
+// BenchmarkRound measures one validator's consensus work for a pipelined round, with cold caches. One
+// iteration is benchmarkRounds rounds. The metrics are per round: medians for times, and otherwise means.
+func BenchmarkRound(b *testing.B) {
+	evictionBuffer := make([]byte, evictionBytes)
+	for _, faultyCount := range []int{0, 20} {
+		b.Run(fmt.Sprintf("faulty=%d", faultyCount), func(b *testing.B) {
+			for b.Loop() {
+				measureRounds(b, faultyCount, evictionBuffer)
+			}
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+func measureRounds(b *testing.B, faultyCount int, evictionBuffer []byte) {
+	generator, core := newRoundGenerator(b, faultyCount)
+	verifier := sigverify.New()
+	var samples [len(roundSteps)][]time.Duration
+	var before, after runtime.MemStats
+	var allocatedBytes, allocationCount uint64
+	for range benchmarkRounds {
+		leader, encoded := generator.buildProposal(core.graph.GetLatest(core.config.Self))
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		for offset := 0; offset < len(evictionBuffer); offset += 64 {
+			evictionBuffer[offset]++
+		}
+		durations := handleRound(b, core, verifier, leader, encoded)
+		runtime.ReadMemStats(&after)
+		allocatedBytes, allocationCount = allocatedBytes+after.TotalAlloc-before.TotalAlloc, allocationCount+after.Mallocs-before.Mallocs
+		for step, duration := range durations {
+			samples[step] = append(samples[step], duration)
+		}
+	}
+	if core.certifiedHeight+6 < benchmarkRounds {
+		b.Fatalf("certified height is %d after %d rounds", core.certifiedHeight, benchmarkRounds)
+	}
+	for step, name := range roundSteps {
+		slices.Sort(samples[step])
+		b.ReportMetric(float64(samples[step][benchmarkRounds/2].Microseconds()), name+"-µs")
+	}
+	b.ReportMetric(float64(allocatedBytes/benchmarkRounds), "allocated-B")
+	b.ReportMetric(float64(allocationCount/benchmarkRounds), "allocations")
+	generator.measuredUnits = nil
+	measureLiveHeap() // This empties the verifier's pools.
+	withCore := measureLiveHeap()
+	runtime.KeepAlive(core)
+	b.ReportMetric(float64((withCore-measureLiveHeap())/benchmarkRounds), "retained-B")
+}
