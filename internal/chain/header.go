@@ -25,6 +25,9 @@ type Slot uint64
 // NewSlot returns the slot of phase in round.
 func NewSlot(round Round, phase Phase) Slot { return Slot(round)<<2 | Slot(phase) }
 
+// GetRound returns the round of the slot.
+func (s Slot) GetRound() Round { return Round(s >> 2) }
+
 // MaxSequence limits the length of a validator's chain in one era.
 const MaxSequence = 1 << 24
 

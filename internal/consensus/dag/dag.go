@@ -16,11 +16,10 @@ import (
 // Unit is an accepted unit.
 type Unit struct {
 	chain.Header
+	// checkedBody provides the fields Panorama, Vote and Finalized.
+	*checkedBody
 	// PreviousUnit is nil at sequence 0.
 	PreviousUnit *Unit
-	Panorama     *Panorama
-	Vote         *Block
-	Finalized    *Block
 	// Position is the unit's index in acceptance order.
 	Position uint32
 	// IsFork is set if the unit is not on its creator's first chain.
@@ -58,7 +57,7 @@ type DAG struct {
 	blocks       map[chain.Hash]*Block
 	windows      map[*Unit]*WindowCertificate
 
-	// stamp marks the panoramas that the current traversal has visited.
+	// stamp marks the panoramas and bodies that the current traversal has visited.
 	stamp       uint32
 	hasher      PanoramaHasher
 	citedGroups citedGroups
@@ -197,7 +196,13 @@ func (d *DAG) insertUnit(unit *Unit) {
 	} else {
 		d.chains[creator] = append(d.chains[creator], unit)
 	}
-	if panorama := unit.Panorama; d.panoramas[panorama.Hash] == nil {
+}
+
+// insertBody stores the body of a valid unit, with its block and its panorama.
+func (d *DAG) insertBody(checked *checkedBody) {
+	d.bodies[checked.body.Hash] = checked
+	d.blocks[checked.Vote.ID] = checked.Vote
+	if panorama := checked.Panorama; d.panoramas[panorama.Hash] == nil {
 		panorama.Index = len(d.panoramas)
 		d.panoramas[panorama.Hash] = panorama
 	}

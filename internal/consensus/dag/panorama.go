@@ -39,9 +39,11 @@ type Panorama struct {
 
 	// forks holds the cited units that are not on a first chain, by ascending creator.
 	forks []*Unit
-	// newest is the cited unit that was accepted last, or nil.
-	newest *Unit
-	stamp  uint32
+	// latest is the body of a cited unit at MaxSlot, or nil.
+	latest *checkedBody
+	// quorumPanorama is nil, or the panorama that cited units of a quorum have.
+	quorumPanorama *Panorama
+	stamp          uint32
 }
 
 // ExplicitID identifies the unit that an entry cites where forks make its sequence ambiguous.
@@ -109,12 +111,17 @@ func (d *DAG) GetCitations(panorama *Panorama) *Citations {
 func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
 	panorama := &Panorama{Entries: citations.Entries}
 	explicit := citations.IDs
+	var faultyWeight chain.Weight
 	d.hasher.Reset()
+	d.resetGroups()
 	for index, entry := range citations.Entries {
 		validator := chain.ValidatorIndex(index)
 		var unit *Unit
 		switch {
-		case entry == None || (entry == Faulty && d.faulty[index]):
+		case entry == Faulty && d.faulty[index]:
+			faultyWeight += d.Validators.Weights[index]
+			fallthrough
+		case entry == None:
 			d.hasher.AddEmpty(entry)
 			continue
 		case entry == Faulty:
@@ -130,40 +137,45 @@ func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
 			panorama.forks = append(panorama.forks, unit)
 		}
 		d.hasher.AddUnit(&unit.ID)
+		d.addToGroup(unit.checkedBody, d.Validators.Weights[index])
 	}
 	panorama.Hash = d.hasher.ComputeHash()
 	if stored := d.panoramas[panorama.Hash]; stored != nil {
 		return stored, nil
 	}
-	d.summarizePanorama(panorama)
+	d.citedGroups.owner = panorama
+	d.summarizePanorama(panorama, faultyWeight)
 	return panorama, nil
 }
 
 // summarizePanorama sets the fields of panorama that follow from the cited units.
-func (d *DAG) summarizePanorama(panorama *Panorama) {
+// faultyWeight is the weight of its Faulty entries.
+func (d *DAG) summarizePanorama(panorama *Panorama, faultyWeight chain.Weight) {
 	supports := make([]blockSupport, 0, 16)
-	total := d.Validators.TotalWeight
-	for index, weight := range d.Validators.Weights {
-		unit := d.GetCited(panorama, chain.ValidatorIndex(index))
-		if unit == nil {
-			if panorama.Entries[index] == Faulty {
-				total -= weight
-			}
-			continue
+	groups := d.groupCitedUnits(panorama)
+	var heaviest citedGroup
+	for _, group := range groups {
+		supports = addSupport(supports, group.Vote, group.weight)
+		if latest := panorama.latest; latest == nil || group.slot > latest.slot || (group.slot == latest.slot && group.Panorama.Index > latest.Panorama.Index) {
+			panorama.latest, panorama.MaxSlot, panorama.MaxRound = group.checkedBody, group.slot, group.slot.GetRound()
 		}
-		supports = addSupport(supports, unit.Vote, weight)
-		panorama.MaxSlot = max(panorama.MaxSlot, unit.Body.GetSlot())
-		if unit.Body.Round > panorama.MaxRound {
-			panorama.MaxRound, panorama.MaxRoundWeight = unit.Body.Round, 0
-		}
-		if unit.Body.Round == panorama.MaxRound {
-			panorama.MaxRoundWeight += weight
-		}
-		if panorama.newest == nil || unit.Position > panorama.newest.Position {
-			panorama.newest = unit
+		if group.weight >= heaviest.weight {
+			heaviest = group
 		}
 	}
-	panorama.Majority = d.findMajorityBlock(supports, total)
+	var sharingWeight chain.Weight
+	for _, group := range groups {
+		if group.slot.GetRound() == panorama.MaxRound {
+			panorama.MaxRoundWeight += group.weight
+		}
+		if group.Panorama == heaviest.Panorama {
+			sharingWeight += group.weight
+		}
+	}
+	if d.Validators.IsQuorum(sharingWeight) {
+		panorama.quorumPanorama = heaviest.Panorama
+	}
+	panorama.Majority = d.findMajorityBlock(supports, d.Validators.TotalWeight-faultyWeight)
 }
 
 // AllowsRound reports whether the citations entitle a unit to round under rule V2.
@@ -191,18 +203,22 @@ func (d *DAG) coversPanorama(upper, lower *Panorama) bool {
 }
 
 // isClosed checks rule V1. A stored panorama is closed, so once panorama covers
-// that of its newest cited unit, only the entries that differ need a check.
+// that of its latest cited unit, only the entries that differ need a check.
 func (d *DAG) isClosed(panorama *Panorama) bool {
-	if panorama.newest == nil || d.panoramas[panorama.Hash] != nil {
+	if panorama.latest == nil || d.panoramas[panorama.Hash] != nil {
 		return true
 	}
-	base := panorama.newest.Panorama
+	base := panorama.latest.Panorama
 	if !d.coversPanorama(panorama, base) {
 		return false
 	}
 	d.stamp++
 	base.stamp = d.stamp
-	for index := range panorama.Entries {
+	hasForks := len(panorama.forks)+len(base.forks) != 0
+	for index, entry := range panorama.Entries {
+		if entry == base.Entries[index] && !hasForks {
+			continue
+		}
 		validator := chain.ValidatorIndex(index)
 		unit := d.GetCited(panorama, validator)
 		if unit == nil || unit.Panorama.stamp == d.stamp || unit == d.GetCited(base, validator) {

@@ -35,9 +35,13 @@ var ErrAmbiguous = errors.New("citations do not match the panorama hash")
 
 // checkedBody is a header body that passed the rules that do not depend on the creator.
 type checkedBody struct {
-	body            *chain.HeaderBody
-	panorama        *Panorama
-	vote, finalized *Block
+	Panorama        *Panorama
+	Vote, Finalized *Block
+
+	body *chain.HeaderBody
+	slot chain.Slot
+	// groupIndex is the body's index in DAG.citedGroups while stamp equals DAG.stamp.
+	stamp, groupIndex uint32
 }
 
 func newRuleError(rule, format string, arguments ...any) error {
@@ -59,16 +63,14 @@ func (d *DAG) GetCandidate(unit *Unit, citations *Citations) *Candidate {
 func (d *DAG) Add(candidate *Candidate) (*Unit, error) {
 	header := &candidate.Header
 	checked := d.bodies[header.Body.Hash]
-	if checked == nil {
+	isNewBody := checked == nil
+	if isNewBody {
 		var err error
 		if checked, err = d.checkBody(candidate); err != nil {
 			return nil, err
 		}
 	}
-	unit := &Unit{
-		Header: *header, PreviousUnit: d.GetCited(checked.panorama, header.Creator),
-		Panorama: checked.panorama, Vote: checked.vote, Finalized: checked.finalized,
-	}
+	unit := &Unit{Header: *header, checkedBody: checked, PreviousUnit: d.GetCited(checked.Panorama, header.Creator)}
 	unit.Body = checked.body
 	if err := d.checkCreator(unit); err != nil {
 		return nil, err
@@ -82,8 +84,9 @@ func (d *DAG) Add(candidate *Candidate) (*Unit, error) {
 			d.windows[unit] = candidate.Window
 		}
 	}
-	d.bodies[unit.Body.Hash] = checked
-	d.blocks[unit.Vote.ID] = unit.Vote
+	if isNewBody {
+		d.insertBody(checked)
+	}
 	d.insertUnit(unit)
 	return unit, nil
 }
@@ -119,7 +122,7 @@ func (d *DAG) checkBody(candidate *Candidate) (*checkedBody, error) {
 	if finalized == nil || !vote.Supports(finalized) {
 		return nil, newRuleError("V4", "vote %s does not support finalized block %s", body.Vote, body.Finalized)
 	}
-	return &checkedBody{body, panorama, vote, finalized}, nil
+	return &checkedBody{Panorama: panorama, Vote: vote, Finalized: finalized, body: body, slot: body.GetSlot()}, nil
 }
 
 // resolveClosed returns the panorama with hash, and checks it if it is new.
@@ -152,6 +155,9 @@ func (d *DAG) AllowsVote(panorama *Panorama, vote *Block) bool {
 	}
 	if !vote.Supports(panorama.Majority) {
 		return false
+	}
+	if panorama.latest != nil && panorama.latest.Vote.Supports(vote) {
+		return true
 	}
 	for index := range panorama.Entries {
 		if unit := d.GetCited(panorama, chain.ValidatorIndex(index)); unit != nil && unit.Vote.Supports(vote) {
