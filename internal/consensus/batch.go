@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -53,24 +54,45 @@ func (c *Core) countPageUnits(units []*dag.Unit, getGrant func(*dag.Unit) *admis
 // Each record of equivocators stands where this node recorded it, so that the
 // receiver can accept the earlier units of that validator without a proof.
 func (c *Core) buildBatch(units []*dag.Unit, equivocators []*admission.Equivocator, getGrant func(*dag.Unit) *admission.Grant) wire.Batch {
-	batch := make(wire.Batch, 0, len(units)+len(equivocators))
-	for _, proof := range admission.BuildProofs(units, getGrant) {
-		batch = append(batch, wire.Item{Proof: proof})
-	}
-	citations := map[*dag.Panorama]*dag.Citations{}
-	for _, unit := range units {
-		for ; len(equivocators) != 0 && equivocators[0].Position <= unit.Position; equivocators = equivocators[1:] {
-			batch = append(batch, wire.Item{Evidence: equivocators[0].Evidence})
+	itemCount, items := c.iterateBatch(units, equivocators, getGrant)
+	batch, candidates := make(wire.Batch, 0, itemCount), make([]dag.Candidate, 0, len(units))
+	for item := range items {
+		if item.Unit != nil {
+			candidates = append(candidates, *item.Unit)
+			item.Unit = &candidates[len(candidates)-1]
 		}
-		if citations[unit.Panorama] == nil {
-			citations[unit.Panorama] = c.graph.GetCitations(unit.Panorama)
-		}
-		batch = append(batch, wire.Item{Unit: c.graph.GetCandidate(unit, citations[unit.Panorama])})
-	}
-	for _, equivocator := range equivocators {
-		batch = append(batch, wire.Item{Evidence: equivocator.Evidence})
+		batch = append(batch, item)
 	}
 	return batch
+}
+
+// iterateBatch yields the items of buildBatch. Each unit overwrites the candidate of the one before.
+func (c *Core) iterateBatch(units []*dag.Unit, equivocators []*admission.Equivocator, getGrant func(*dag.Unit) *admission.Grant) (itemCount int, items iter.Seq[wire.Item]) {
+	proofs := admission.BuildProofs(units, getGrant)
+	return len(proofs) + len(units) + len(equivocators), func(yield func(wire.Item) bool) {
+		for _, proof := range proofs {
+			if !yield(wire.Item{Proof: proof}) {
+				return
+			}
+		}
+		var candidate dag.Candidate
+		citations := map[*dag.Panorama]*dag.Citations{}
+		for units, equivocators := units, equivocators; len(units)+len(equivocators) != 0; {
+			item := wire.Item{Unit: &candidate}
+			if len(equivocators) != 0 && (len(units) == 0 || equivocators[0].Position <= units[0].Position) {
+				item, equivocators = wire.Item{Evidence: equivocators[0].Evidence}, equivocators[1:]
+			} else {
+				panorama := units[0].Panorama
+				if citations[panorama] == nil {
+					citations[panorama] = c.graph.GetCitations(panorama)
+				}
+				candidate, units = *c.graph.GetCandidate(units[0], citations[panorama]), units[1:]
+			}
+			if !yield(item) {
+				return
+			}
+		}
+	}
 }
 
 // buildBundle returns proposal with the part of its downset that the peers do not hold yet.

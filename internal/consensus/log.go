@@ -45,8 +45,10 @@ func (c *Core) appendUnitRecords() {
 		for unitCount < len(units) && evidenceCount > 0 && equivocators[evidenceCount-1].Position > units[unitCount].Position {
 			evidenceCount--
 		}
-		record := append(make([]byte, 0, 512+unitCount*(chain.MinHeaderFieldsSize+16)), recordBatch)
-		c.appendRecord(c.buildBatch(units[:unitCount], equivocators[:evidenceCount], c.forks.GetGrant).Append(record))
+		// The capacity allows a body and citations of its own for about one unit in seven.
+		record := append(make([]byte, 0, 512+unitCount*(chain.MinHeaderFieldsSize+chain.HeaderBodySize/4)), recordBatch)
+		itemCount, items := c.iterateBatch(units[:unitCount], equivocators[:evidenceCount], c.forks.GetGrant)
+		c.appendRecord(wire.AppendItems(record, itemCount, items))
 		units, equivocators = units[unitCount:], equivocators[evidenceCount:]
 	}
 	c.markLogged()

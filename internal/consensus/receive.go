@@ -138,7 +138,7 @@ func (c *Core) admitCandidate(candidate *dag.Candidate, grant *admission.Grant) 
 		return nil, errNotAdmitted
 	}
 	unit, err := c.graph.Add(candidate)
-	for missing := (*dag.MissingError)(nil); errors.As(err, &missing) && missing.Entry == dag.Faulty && c.recordSuspect(missing.Validator); {
+	for c.recordMissingEvidence(err) {
 		if c.graph.IsFaulty(header.Creator) != isFaulty {
 			return nil, errNotAdmitted
 		}
@@ -153,6 +153,12 @@ func (c *Core) admitCandidate(candidate *dag.Candidate, grant *admission.Grant) 
 	}
 	c.noteAccepted(unit)
 	return unit, nil
+}
+
+// recordMissingEvidence reports whether err names missing evidence, and a suspect's evidence was recorded for it.
+func (c *Core) recordMissingEvidence(err error) bool {
+	missing, isMissing := errors.AsType[*dag.MissingError](err)
+	return isMissing && missing.Entry == dag.Faulty && c.recordSuspect(missing.Validator)
 }
 
 // isBeyondFork reports whether header follows another unit than the last of its creator's first chain.

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"encoding/binary"
+	"iter"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/codec"
@@ -35,11 +37,15 @@ const (
 
 // Append appends the encoding. Each body is written once, with its panorama as
 // the difference from the previous body's panorama.
-func (b Batch) Append(buffer []byte) []byte {
-	buffer = codec.AppendCount(buffer, len(b))
+func (b Batch) Append(buffer []byte) []byte { return AppendItems(buffer, len(b), slices.Values(b)) }
+
+// AppendItems appends the encoding of the batch of items, which must yield
+// itemCount of them. It does not keep a unit beyond the next item.
+func AppendItems(buffer []byte, itemCount int, items iter.Seq[Item]) []byte {
+	buffer = codec.AppendCount(buffer, itemCount)
 	bodyIndexes := map[chain.Hash]int{}
 	var previousEntries []dag.Entry
-	for _, item := range b {
+	for item := range items {
 		switch {
 		case item.Evidence != nil:
 			buffer = item.Evidence.Append(append(buffer, tagEvidence))
