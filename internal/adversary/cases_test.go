@@ -186,8 +186,8 @@ func TestStaleProposalDoesNotChangeVoteAfterSummit(t *testing.T) {
 	}
 	s.requireAccepted(true, stale)
 	own := s.core.GetDAG().GetLatest(s.self)
-	if own.Body.Round < 5 || own.Panorama.Entries[3] != 2 || own.Vote.ListAbove(0)[0].ID != proposal.Block.ID {
-		t.Fatalf("own unit of round %d cites entry %d of the stale leader and votes for %s", own.Body.Round, own.Panorama.Entries[3], own.Vote.ID)
+	if own.Body.Round < 5 || own.Panorama.GetEntries()[3] != 2 || own.Vote.ListAbove(0)[0].ID != proposal.Block.ID {
+		t.Fatalf("own unit of round %d cites entry %d of the stale leader and votes for %s", own.Body.Round, own.Panorama.GetEntries()[3], own.Vote.ID)
 	}
 }
 

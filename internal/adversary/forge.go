@@ -17,8 +17,8 @@ func newView(count int) view { return view{make([]dag.Entry, count), make([]*cha
 
 // copyView returns the citations of panorama, in graph.
 func copyView(graph *dag.DAG, panorama *dag.Panorama) view {
-	copied := newView(len(panorama.Entries))
-	for index, entry := range panorama.Entries {
+	copied := newView(len(panorama.GetEntries()))
+	for index, entry := range panorama.GetEntries() {
 		copied.entries[index] = entry
 		if unit := graph.GetCited(panorama, chain.ValidatorIndex(index)); unit != nil {
 			copied.ids[index] = &unit.ID

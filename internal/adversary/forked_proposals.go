@@ -52,7 +52,7 @@ func (f *forkedProposals) sendVariants(proposal *dag.Unit) {
 	graph, stuffed, targets := f.getDAG(), f.stuffPayload(), f.listTargets()
 	var bundle []*dag.Candidate
 	for _, unit := range graph.GetUnits()[max(0, int(proposal.Position)-graph.Validators.Len()):proposal.Position] {
-		if unit.GetEntry() <= proposal.Panorama.Entries[unit.Creator] && !graph.IsFaulty(unit.Creator) {
+		if unit.GetEntry() <= proposal.Panorama.GetEntries()[unit.Creator] && !graph.IsFaulty(unit.Creator) {
 			bundle = append(bundle, f.getCandidate(unit))
 		}
 	}

@@ -35,7 +35,7 @@ func (p *phantomUnits) advanceAttack() {
 		sequence := 1<<20 + uint32(p.config.Seed%64)<<17 + p.count
 		unit := &dag.Candidate{
 			Header:    chain.Header{Body: new(*own.Body), Creator: p.config.Index, Sequence: sequence, Previous: p.generateHash()},
-			Citations: &dag.Citations{Entries: slices.Clone(own.Panorama.Entries)},
+			Citations: &dag.Citations{Entries: slices.Clone(own.Panorama.GetEntries())},
 		}
 		body := unit.Header.Body
 		body.Phase, body.HasBlock, body.PanoramaHash = chain.PhaseWitness, false, p.generateHash()

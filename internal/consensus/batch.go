@@ -118,14 +118,14 @@ func isBelow(unit, base *dag.Unit) bool {
 	if base == nil || unit.Position > base.Position {
 		return false
 	}
-	return unit == base || unit.GetEntry() <= base.Panorama.Entries[unit.Creator]
+	return unit == base || unit.GetEntry() <= base.Panorama.GetEntries()[unit.Creator]
 }
 
 func (c *Core) isCitedByQuorum(unit *dag.Unit, panorama *dag.Panorama) bool {
 	var weight chain.Weight
 	for index, validatorWeight := range c.validators.Weights {
 		cited := c.graph.GetCited(panorama, chain.ValidatorIndex(index))
-		if cited != nil && (cited == unit || cited.Panorama.Entries[unit.Creator] >= unit.GetEntry()) {
+		if cited != nil && (cited == unit || cited.Panorama.GetEntries()[unit.Creator] >= unit.GetEntry()) {
 			weight += validatorWeight
 		}
 	}

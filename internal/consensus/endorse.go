@@ -92,7 +92,7 @@ func (c *Core) startTipCollection() {
 		// Evidence is 16 times the size of a tip, so the first request omits what the base shows the peers to hold.
 		fullRequest := c.encodeMessage(request)
 		request.Evidence = slices.DeleteFunc(request.Evidence, func(evidence *chain.Evidence) bool {
-			return c.base != nil && c.base.Panorama.Entries[evidence.GetValidator()] == dag.Faulty
+			return c.base != nil && c.base.Panorama.GetEntries()[evidence.GetValidator()] == dag.Faulty
 		})
 		c.tipSet, c.tipCollection = request.Set, c.startCollection(request.Set.ComputeDigest(c.config.Start.ID), request)
 		c.tipCollection.fullRequest = fullRequest

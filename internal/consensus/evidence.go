@@ -110,7 +110,7 @@ func (c *Core) recordSuspects(roundCount chain.Round) {
 func (c *Core) listUnsharedEquivocators(base *dag.Unit) []*admission.Equivocator {
 	var equivocators []*admission.Equivocator
 	for _, validator := range c.forks.ListEquivocators() {
-		if !c.config.Start.Standings[validator].Banned && (base == nil || base.Panorama.Entries[validator] != dag.Faulty) {
+		if !c.config.Start.Standings[validator].Banned && (base == nil || base.Panorama.GetEntries()[validator] != dag.Faulty) {
 			equivocators = append(equivocators, c.forks.GetEquivocator(validator))
 		}
 	}

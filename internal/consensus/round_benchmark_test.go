@@ -108,7 +108,7 @@ func (g *roundGenerator) addUnit(creator chain.ValidatorIndex, body chain.Header
 		header.Sequence, header.Previous = previous.Sequence+1, previous.ID
 	}
 	header.Sign(g.signers[creator])
-	unit, err := g.graph.Add(&dag.Candidate{Header: header, Citations: &dag.Citations{Entries: panorama.Entries}, Block: block})
+	unit, err := g.graph.Add(&dag.Candidate{Header: header, Citations: &dag.Citations{Entries: panorama.GetEntries()}, Block: block})
 	testutil.RequireNoError(g, err)
 	return unit
 }

@@ -224,7 +224,7 @@ func (c *Core) sumCitingWeight(unit *dag.Unit) (weight chain.Weight) {
 	for index, validatorWeight := range c.validators.Weights {
 		validator := chain.ValidatorIndex(index)
 		latest := c.graph.GetLatest(validator)
-		if latest != nil && !c.graph.IsFaulty(validator) && (latest == unit || latest.Panorama.Entries[unit.Creator] >= unit.GetEntry()) {
+		if latest != nil && !c.graph.IsFaulty(validator) && (latest == unit || latest.Panorama.GetEntries()[unit.Creator] >= unit.GetEntry()) {
 			weight += validatorWeight
 		}
 	}

@@ -193,7 +193,7 @@ func (c *Core) buildJoinedPanorama(proposal *dag.Unit) *dag.Panorama {
 		if unit == nil {
 			continue
 		}
-		for index, entry := range unit.Panorama.Entries {
+		for index, entry := range unit.Panorama.GetEntries() {
 			entries[index] = max(entries[index], entry)
 		}
 		entries[unit.Creator] = max(entries[unit.Creator], unit.GetEntry())
@@ -221,7 +221,7 @@ func (c *Core) draftUnit(round chain.Round, phase chain.Phase, panorama *dag.Pan
 	if !c.canSign() || !c.graph.AllowsRound(panorama, round) {
 		return nil, false
 	}
-	draft := &dag.Candidate{Header: chain.Header{Creator: c.config.Self}, Citations: &dag.Citations{Entries: panorama.Entries}}
+	draft := &dag.Candidate{Header: chain.Header{Creator: c.config.Self}, Citations: &dag.Citations{Entries: panorama.GetEntries()}}
 	finalized, commitHash := c.graph.Genesis, c.config.Start.Commit.ComputeHash()
 	votes := []*dag.Block{preferred, nil, panorama.Majority}
 	previous := c.graph.GetLatest(c.config.Self)

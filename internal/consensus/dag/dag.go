@@ -57,6 +57,8 @@ type DAG struct {
 	blocks       map[chain.Hash]*Block
 	windows      map[*Unit]*WindowCertificate
 
+	// recentPanoramas is a ring, by Panorama.Index, of the panoramas that are too new to compact.
+	recentPanoramas []*Panorama
 	// stamp marks the panoramas and bodies that the current traversal has visited.
 	stamp       uint32
 	hasher      PanoramaHasher
@@ -73,6 +75,7 @@ func New(network *chain.Network, start *chain.EraStart, schedule LeaderSchedule)
 		chains: make([][]*Unit, count), forkLists: make([][]*Unit, count), faulty: make([]bool, count),
 		forks: map[chain.Hash]*Unit{}, panoramas: map[chain.Hash]*Panorama{}, bodies: map[chain.Hash]*checkedBody{},
 		blocks: map[chain.Hash]*Block{genesis.ID: genesis}, windows: map[*Unit]*WindowCertificate{},
+		recentPanoramas: make([]*Panorama, recentPanoramasPerValidator*count),
 	}
 	for index, standing := range start.Standings {
 		if standing.Banned {
@@ -176,7 +179,7 @@ func (d *DAG) CollectDownset(roots []*Unit, skip func(*Unit) bool) []*Unit {
 	for next := 0; next < len(collected); next++ {
 		if panorama := collected[next].Panorama; panorama.stamp != d.stamp {
 			panorama.stamp = d.stamp
-			for index := range panorama.Entries {
+			for index := range panorama.GetEntries() {
 				visit(d.GetCited(panorama, chain.ValidatorIndex(index)))
 			}
 		}
@@ -205,5 +208,6 @@ func (d *DAG) insertBody(checked *checkedBody) {
 	if panorama := checked.Panorama; d.panoramas[panorama.Hash] == nil {
 		panorama.Index = len(d.panoramas)
 		d.panoramas[panorama.Hash] = panorama
+		d.compactOldest(panorama)
 	}
 }

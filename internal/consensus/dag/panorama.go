@@ -25,8 +25,7 @@ func (e Entry) IsCorrect() bool { return e != None && e != Faulty }
 
 // Panorama is a resolved vector of citations, shared by all units that have it.
 type Panorama struct {
-	Hash    chain.Hash
-	Entries []Entry
+	Hash chain.Hash
 	// Index numbers the panoramas of stored units densely from 0, for memo tables.
 	Index int
 	// Majority is the majority block of rule V3.
@@ -37,6 +36,9 @@ type Panorama struct {
 	// MaxRoundWeight is the weight of the cited units of MaxRound.
 	MaxRoundWeight chain.Weight
 
+	// entries is nil while the panorama is compacted. differences is nil if it never will be.
+	entries     []Entry
+	differences []entryDifference
 	// forks holds the cited units that are not on a first chain, by ascending creator.
 	forks []*Unit
 	// latest is the body of a cited unit at MaxSlot, or nil.
@@ -77,7 +79,7 @@ func (h *PanoramaHasher) ComputeHash() chain.Hash { return sha256.Sum256(h.buffe
 
 // GetCited returns the unit that panorama cites for validator, or nil for None and Faulty.
 func (d *DAG) GetCited(panorama *Panorama, validator chain.ValidatorIndex) *Unit {
-	entry := panorama.Entries[validator]
+	entry := panorama.GetEntries()[validator]
 	if !entry.IsCorrect() {
 		return nil
 	}
@@ -94,11 +96,11 @@ func (d *DAG) GetCited(panorama *Panorama, validator chain.ValidatorIndex) *Unit
 
 // GetCitations returns the compact form of panorama, with ids for the validators that are faulty now.
 func (d *DAG) GetCitations(panorama *Panorama) *Citations {
-	citations := &Citations{Entries: panorama.Entries}
+	citations := &Citations{Entries: panorama.GetEntries()}
 	if d.faultyWeight == 0 {
 		return citations
 	}
-	for index, entry := range panorama.Entries {
+	for index, entry := range panorama.GetEntries() {
 		if validator := chain.ValidatorIndex(index); d.faulty[index] && entry.IsCorrect() {
 			citations.IDs = append(citations.IDs, ExplicitID{validator, d.GetCited(panorama, validator).ID})
 		}
@@ -109,7 +111,7 @@ func (d *DAG) GetCitations(panorama *Panorama) *Citations {
 // Resolve returns the panorama that citations denote in this DAG, or a
 // *MissingError. It takes ownership of citations.Entries.
 func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
-	panorama := &Panorama{Entries: citations.Entries}
+	panorama := &Panorama{entries: citations.Entries}
 	explicit := citations.IDs
 	var faultyWeight chain.Weight
 	d.hasher.Reset()
@@ -185,8 +187,9 @@ func (d *DAG) AllowsRound(panorama *Panorama, round chain.Round) bool {
 
 // coversPanorama reports whether every entry of upper covers the same entry of lower.
 func (d *DAG) coversPanorama(upper, lower *Panorama) bool {
-	upperEntries := upper.Entries[:len(lower.Entries)]
-	for index, entry := range lower.Entries {
+	lowerEntries := lower.GetEntries()
+	upperEntries := upper.GetEntries()[:len(lowerEntries)]
+	for index, entry := range lowerEntries {
 		if upperEntries[index] < entry {
 			return false
 		}
@@ -214,9 +217,9 @@ func (d *DAG) isClosed(panorama *Panorama) bool {
 	}
 	d.stamp++
 	base.stamp = d.stamp
-	hasForks := len(panorama.forks)+len(base.forks) != 0
-	for index, entry := range panorama.Entries {
-		if entry == base.Entries[index] && !hasForks {
+	baseEntries, hasForks := base.GetEntries(), len(panorama.forks)+len(base.forks) != 0
+	for index, entry := range panorama.GetEntries() {
+		if entry == baseEntries[index] && !hasForks {
 			continue
 		}
 		validator := chain.ValidatorIndex(index)

@@ -138,7 +138,7 @@ func (d *DAG) resolveClosed(hash chain.Hash, citations *Citations) (*Panorama, e
 		return nil, ErrAmbiguous
 	}
 	for index, standing := range d.Start.Standings {
-		if standing.Banned && panorama.Entries[index] != Faulty {
+		if standing.Banned && panorama.GetEntries()[index] != Faulty {
 			return nil, newRuleError("V0", "banned validator %d is not marked faulty", index)
 		}
 	}
@@ -159,7 +159,7 @@ func (d *DAG) AllowsVote(panorama *Panorama, vote *Block) bool {
 	if panorama.latest != nil && panorama.latest.Vote.Supports(vote) {
 		return true
 	}
-	for index := range panorama.Entries {
+	for index := range panorama.GetEntries() {
 		if unit := d.GetCited(panorama, chain.ValidatorIndex(index)); unit != nil && unit.Vote.Supports(vote) {
 			return true
 		}
@@ -177,7 +177,7 @@ func (d *DAG) checkBlock(block *chain.Block, body *chain.HeaderBody, panorama *P
 		return newRuleError("V0", "block of era %d and round %d in a proposal of round %d", block.Era, block.Round, body.Round)
 	}
 	for _, evidence := range block.Evidence {
-		if panorama.Entries[evidence.GetValidator()] != Faulty {
+		if panorama.GetEntries()[evidence.GetValidator()] != Faulty {
 			return newRuleError("V0", "block has evidence against validator %d, which the proposal does not mark faulty", evidence.GetValidator())
 		}
 	}
@@ -198,7 +198,7 @@ func (d *DAG) checkCreator(unit *Unit) error {
 	if previous != nil {
 		previousID = previous.ID
 	}
-	if unit.Panorama.Entries[unit.Creator] != Entry(unit.Sequence) || unit.Previous != previousID {
+	if unit.Panorama.GetEntries()[unit.Creator] != Entry(unit.Sequence) || unit.Previous != previousID {
 		return newRuleError("V0", "validator %d at sequence %d does not cite its previous unit", unit.Creator, unit.Sequence)
 	}
 	if body.HasBlock && unit.Vote.Header.Proposer != unit.Creator {

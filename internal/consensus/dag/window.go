@@ -21,16 +21,16 @@ func ComputeWindowDigest(unitID chain.Hash) chain.Hash {
 // satisfies rule V5 without a certificate. Rule V1 puts every citation of
 // creator on the chain of its previous unit, so comparing entries is enough.
 func (d *DAG) IsBackedByCitations(panorama *Panorama, creator chain.ValidatorIndex) bool {
-	sequence, window := panorama.Entries[creator], Entry(d.Network.Parameters.Window)
+	sequence, window := panorama.GetEntries()[creator], Entry(d.Network.Parameters.Window)
 	if sequence < window {
 		return true
 	}
-	if shared := panorama.quorumPanorama; shared != nil && shared.Entries[creator] > sequence-window {
+	if shared := panorama.quorumPanorama; shared != nil && shared.GetEntries()[creator] > sequence-window {
 		return true
 	}
 	var weight chain.Weight
 	for _, group := range d.groupCitedUnits(panorama) {
-		if group.Panorama.Entries[creator] > sequence-window {
+		if group.Panorama.GetEntries()[creator] > sequence-window {
 			weight += group.weight
 		}
 	}

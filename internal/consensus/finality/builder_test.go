@@ -36,7 +36,7 @@ func (b *dagBuilder) joinUnits(units ...*dag.Unit) *dag.Panorama {
 		var highest *dag.Unit
 		for _, unit := range units {
 			cited := b.graph.GetCited(unit.Panorama, validator)
-			if isFaulty = isFaulty || unit.Panorama.Entries[index] == dag.Faulty; unit.Creator == validator {
+			if isFaulty = isFaulty || unit.Panorama.GetEntries()[index] == dag.Faulty; unit.Creator == validator {
 				cited = unit
 			}
 			if highest == nil || (cited != nil && cited.Sequence > highest.Sequence) {
@@ -139,7 +139,7 @@ func (b *dagBuilder) addRandomUnit(random *rand.Rand, process *signingProcess, p
 		}
 	}
 	panorama := b.joinUnits(cited...)
-	if panorama.Entries[process.creator] == dag.Faulty || b.graph.GetCited(panorama, process.creator) != process.latest {
+	if panorama.GetEntries()[process.creator] == dag.Faulty || b.graph.GetCited(panorama, process.creator) != process.latest {
 		return
 	}
 	round, phase := panorama.MaxRound, chain.PhaseWitness

@@ -89,7 +89,7 @@ func (b *levelBuilder) pruneSenders(quorum chain.Weight) bool {
 			}
 			isStable, b.current[index] = false, excluded
 			for _, panorama := range b.latestPanoramas {
-				if int64(panorama.Entries[index]) >= start {
+				if int64(panorama.GetEntries()[index]) >= start {
 					b.memo[panorama.Index].weight -= b.weights[index]
 				}
 			}
@@ -117,9 +117,9 @@ func (b *levelBuilder) advanceLevel(quorum chain.Weight) {
 func (b *levelBuilder) getDownsetWeight(panorama *dag.Panorama, creator int) chain.Weight {
 	memo := &b.memo[panorama.Index]
 	if memo.generation != b.generation {
-		*memo = citedWeight{b.generation, sumCitedWeight(panorama.Entries, b.current, b.weights)}
+		*memo = citedWeight{b.generation, sumCitedWeight(panorama.GetEntries(), b.current, b.weights)}
 	}
-	if int64(panorama.Entries[creator]) < b.current[creator] {
+	if int64(panorama.GetEntries()[creator]) < b.current[creator] {
 		return memo.weight + b.weights[creator]
 	}
 	return memo.weight

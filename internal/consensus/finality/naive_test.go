@@ -28,7 +28,7 @@ type naiveDetector struct {
 func (n *naiveDetector) getDownset(unit *dag.Unit) unitSet {
 	if n.downsets[unit] == nil {
 		downset := unitSet{unit: true}
-		for index := range unit.Panorama.Entries {
+		for index := range unit.Panorama.GetEntries() {
 			if cited := n.graph.GetCited(unit.Panorama, chain.ValidatorIndex(index)); cited != nil {
 				maps.Copy(downset, n.getDownset(cited))
 			}
@@ -167,7 +167,7 @@ func (c *comparison) compareCoverage() {
 	for summit, topLevel := range c.summits {
 		for _, unit := range c.graph.GetUnits() {
 			expected := false
-			for index := range unit.Panorama.Entries {
+			for index := range unit.Panorama.GetEntries() {
 				for cited := c.graph.GetCited(unit.Panorama, chain.ValidatorIndex(index)); cited != nil; cited = cited.PreviousUnit {
 					expected = expected || topLevel[cited]
 				}
