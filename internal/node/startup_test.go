@@ -13,6 +13,12 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testutil"
 )
 
+// caughtUpListener is a RoleListener that calls itself once the node has caught up.
+type caughtUpListener func()
+
+func (l caughtUpListener) NoteCaughtUp()  { l() }
+func (caughtUpListener) NoteLeading(bool) {}
+
 func TestClientsAreRefusedWhileTheStoresOpen(t *testing.T) {
 	subject := createNodes(t, 1)[0]
 	testutil.RequireNoError(t, subject.settings.Save(filepath.Join(subject.directory, home.ConfigFile)))
@@ -25,7 +31,7 @@ func TestClientsAreRefusedWhileTheStoresOpen(t *testing.T) {
 			_ = connection.Close()
 		}
 	}
-	options := Options{Home: subject.directory, LogOutput: t.Output(), OnCaughtUp: func() { dialAPI(); cancel() }}
+	options := Options{Home: subject.directory, LogOutput: t.Output(), RoleListener: caughtUpListener(func() { dialAPI(); cancel() })}
 	options.Hooks.WrapApplication = func(inner application.Application) application.Application { dialAPI(); return inner }
 	testutil.RequireNoError(t, Run(ctx, options))
 	if len(dialErrors) < 2 || !errors.Is(dialErrors[0], syscall.ECONNREFUSED) || dialErrors[1] != nil {
