@@ -41,6 +41,8 @@ const (
 	maxSegmentBlocks   = 4096
 	// writebackBytes is the unsynced size from which the device is asked to start writing.
 	writebackBytes = 256 << 10
+	// cachedSegmentBytes is the end of a segment that stays in the page cache, for proofs and lagging peers.
+	cachedSegmentBytes = 4 << 20
 	// pruneInterval is the number of blocks between checks of the disk cap within one segment.
 	pruneInterval = 32
 )
@@ -142,6 +144,9 @@ func (s *Store) writeFrame(height chain.Height, threshold chain.Percent, appendB
 	s.buffer, written = appendFrame(s.buffer[:0], active.size, height, threshold, appendBody)
 	if _, err := s.activeFile.WriteAt(s.buffer, active.size); err != nil {
 		return fmt.Errorf("write to %s: %w", active.getName(), err)
+	}
+	if !s.config.Archive {
+		storage.TrimCache(s.activeFile, active.size, active.size+int64(len(s.buffer)), cachedSegmentBytes)
 	}
 	s.mutex.Lock()
 	active.size += int64(len(s.buffer))

@@ -110,9 +110,9 @@ func (r *Replica) readEraRecord(reader *codec.Reader) error {
 	return reader.Finish()
 }
 
-func encodePayloadRecord(entry *payloadEntry) []byte {
-	record := binary.BigEndian.AppendUint64(append(make([]byte, 0, 41+len(entry.encoded)), recordPayload), uint64(entry.height))
-	return append(append(record, entry.header.ID[:]...), entry.encoded...)
+// encodePayloadPrefix returns the part of a payload record that precedes the payload.
+func encodePayloadPrefix(entry *payloadEntry) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{recordPayload}, uint64(entry.height)), entry.header.ID[:]...)
 }
 
 func encodeHeightsRecord(heights *chain.FinalHeights) []byte {

@@ -194,7 +194,7 @@ func (r *Replica) validatePayload(entry *payloadEntry) {
 func (r *Replica) storePayload(entry *payloadEntry, payload application.Payload) {
 	entry.payload, entry.encoded = payload, payload.GetBytes()
 	if len(entry.encoded) != 0 {
-		r.log.Append(encodePayloadRecord(entry))
+		r.log.Append(encodePayloadPrefix(entry), entry.encoded)
 	}
 }
 

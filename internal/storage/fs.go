@@ -47,6 +47,9 @@ type File interface {
 	// StartWriteback begins to write a range to the device, so that a later Sync
 	// is short. It does not wait and guarantees nothing.
 	StartWriteback(offset, length int64)
+	// EvictCache begins to remove the clean pages of the first length bytes from the
+	// page cache. It does not wait, and changes neither content nor durability.
+	EvictCache(length int64)
 	// CloseInBackground closes an unlinked file without waiting for the file
 	// system to free its blocks.
 	CloseInBackground()
@@ -57,6 +60,18 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // UpdateChecksum returns the CRC-32C checksum extended by content.
 func UpdateChecksum(checksum uint32, content []byte) uint32 {
 	return crc32.Update(checksum, castagnoliTable, content)
+}
+
+// evictionStep is the growth of a file between two evictions, and a multiple of every page size.
+const evictionStep = 256 << 10
+
+// TrimCache follows an append from oldSize to newSize, and keeps about the last retainedBytes of file
+// cached. The next appends then reuse the evicted pages. On a virtual machine, a page that has long
+// been free costs several times as much (journal/transfer-cost.md).
+func TrimCache(file File, oldSize, newSize, retainedBytes int64) {
+	if length := (newSize - retainedBytes) / evictionStep * evictionStep; length > max(0, oldSize-retainedBytes) {
+		file.EvictCache(length)
+	}
 }
 
 // ReadFile returns the content of a small file.

@@ -35,6 +35,7 @@ func TestBothFileSystemsMeetTheContract(t *testing.T) {
 
 			_, err = file.WriteAt([]byte("xyz"), 5)
 			file.StartWriteback(0, 8)
+			file.EvictCache(evictionStep)
 			testutil.RequireNoError(t, errors.Join(err, file.Truncate(7), file.Sync()))
 			buffer := make([]byte, 10)
 			if count, err := file.ReadAt(buffer, 0); !errors.Is(err, io.EOF) || string(buffer[:count]) != "old\x00\x00xy" {
@@ -142,5 +143,25 @@ func TestFailedSyncLeavesDataReadableButNotDurable(t *testing.T) {
 	}
 	if lossCount == 0 {
 		t.Fatal("a second sync always made the content durable without a rewrite")
+	}
+}
+
+type evictionRecorder struct {
+	File
+	lengths []int64
+}
+
+func (r *evictionRecorder) EvictCache(length int64) { r.lengths = append(r.lengths, length) }
+
+func TestTrimCacheEvictsEachStepOnceAndKeepsTheEnd(t *testing.T) {
+	const retainedBytes = evictionStep + 100
+	var recorder evictionRecorder
+	var oldSize int64
+	for _, newSize := range []int64{1, retainedBytes, retainedBytes + evictionStep - 1, retainedBytes + evictionStep, 3 * evictionStep, 9 * evictionStep} {
+		TrimCache(&recorder, oldSize, newSize, retainedBytes)
+		oldSize = newSize
+	}
+	if expected := []int64{evictionStep, 7 * evictionStep}; !slices.Equal(recorder.lengths, expected) {
+		t.Fatalf("evicted lengths are %v, expected %v", recorder.lengths, expected)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	batchHeaderSize = 8 + 8 + 4 + 4 + 4
 	// maxRetainedBuffer limits the batch buffer that is kept between calls to Sync.
 	maxRetainedBuffer = 1 << 20
+	// cachedLogBytes covers the page that the next batch continues. Only a start reads the log.
+	cachedLogBytes = 64 << 10
 )
 
 var (
@@ -94,14 +96,21 @@ func OpenLog(fileSystem FS, directory string, replay func(record []byte) error) 
 	return log, nil
 }
 
-// Append copies record into the next batch. If it exceeds MaxRecordSize, the next Sync fails.
-func (l *Log) Append(record []byte) {
-	if l.err == nil && (len(record) > MaxRecordSize || len(l.batch) > math.MaxInt32) {
+// Append copies the concatenation of parts into the next batch, as one record. If it exceeds MaxRecordSize, the next Sync fails.
+func (l *Log) Append(parts ...[]byte) {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if l.err == nil && (size > MaxRecordSize || len(l.batch) > math.MaxInt32) {
 		l.err = fmt.Errorf("write-ahead log record of %d bytes after %d unsynced bytes exceeds the limit of %d a record or %d a batch",
-			len(record), len(l.batch), MaxRecordSize, math.MaxInt32)
+			size, len(l.batch), MaxRecordSize, math.MaxInt32)
 	}
 	if l.err == nil {
-		l.batch = append(binary.BigEndian.AppendUint32(l.batch, uint32(len(record))), record...)
+		l.batch = binary.BigEndian.AppendUint32(l.batch, uint32(size))
+		for _, part := range parts {
+			l.batch = append(l.batch, part...)
+		}
 	}
 }
 
@@ -116,6 +125,7 @@ func (l *Log) Sync() error {
 		err = l.file.Sync()
 	}
 	if err == nil {
+		TrimCache(l.file, l.endOffset, l.endOffset+int64(len(l.batch)), cachedLogBytes)
 		l.endOffset += int64(len(l.batch))
 		err = l.writeSyncMarker()
 	}

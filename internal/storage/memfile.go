@@ -227,4 +227,6 @@ func (f *memFile) Close() error {
 
 func (f *memFile) StartWriteback(_, _ int64) {}
 
+func (f *memFile) EvictCache(int64) {}
+
 func (f *memFile) CloseInBackground() { _ = f.Close() }

@@ -24,3 +24,12 @@ func (f osFile) StartWriteback(offset, length int64) {
 	// Without a wait flag the call does not consume a writeback error, so Sync still reports it.
 	_ = unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 }
+
+// EvictCache uses a goroutine, because the call may wait for other processors. Control fails once the file is closed.
+func (f osFile) EvictCache(length int64) {
+	if connection, err := f.SyscallConn(); err == nil {
+		go func() {
+			_ = connection.Control(func(descriptor uintptr) { _ = unix.Fadvise(int(descriptor), 0, length, unix.FADV_DONTNEED) })
+		}()
+	}
+}

@@ -4,3 +4,6 @@ package storage
 
 // StartWriteback does nothing, because only Linux has sync_file_range.
 func (osFile) StartWriteback(_, _ int64) {}
+
+// EvictCache does nothing, because not every system has posix_fadvise.
+func (osFile) EvictCache(int64) {}
