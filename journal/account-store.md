@@ -43,7 +43,7 @@ clients need only a standard library.
   benchmark's figure, because five processes evict each other. Linux maps an aligned 2 MiB write as one page, which cut a cold access from 52 to 30 ns
   in a microbenchmark, so state files are now written that way. Files written by a restore still have small pages.
 
-## Not done
+## Later
 
-Decoded entries (184 bytes each) are allocated per block and not recycled. They are 8% of a validator's allocated bytes, and the replica may
-reuse a payload after its execution.
+Decoded entries (184 bytes each) were at first allocated per block, which was 8% of a validator's allocated bytes.
+[transfer-cost.md](transfer-cost.md) has their later reuse.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/ledger"
 	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testutil"
@@ -46,6 +47,7 @@ func BenchmarkFollower(b *testing.B) {
 				payload, err := executor.ValidatePayload(encoded)
 				node.checkError(err)
 				height := node.appendPayload(payload).Height
+				payload.(*ledger.Payload).Release()
 				durations[index] = time.Since(start)
 				node.checkError(node.transferIndex.WaitUntilCovered(b.Context(), height, height))
 			}
