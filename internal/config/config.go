@@ -80,6 +80,7 @@ type Consensus struct {
 	InitialDelay     Duration       `toml:"initial_delay"`
 	MinTimeout       Duration       `toml:"min_timeout"`
 	MaxTimeout       Duration       `toml:"max_timeout"`
+	WitnessStep      bool           `toml:"witness_step"`
 }
 
 // GetTiming returns the round timing.
@@ -87,6 +88,7 @@ func (c Consensus) GetTiming() consensus.Timing {
 	timing := consensus.GetDefaultTiming()
 	timing.Mode, timing.MinRound, timing.IdleRound = c.Mode, c.MinRound.Duration, c.IdleRound.Duration
 	timing.InitialDelay, timing.MinTimeout, timing.MaxTimeout = c.InitialDelay.Duration, c.MinTimeout.Duration, c.MaxTimeout.Duration
+	timing.WitnessStep = c.WitnessStep
 	return timing
 }
 

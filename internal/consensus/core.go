@@ -121,6 +121,7 @@ type Core struct {
 	haltReason string
 
 	roundState
+	witnessStepState
 	finalityState
 	evidenceState
 	fetchState

@@ -15,6 +15,9 @@ func (c *Core) tryPropose() bool {
 		c.findProposal(c.round, c.leaders, c.escalation) != nil || !c.hasEnoughUnits(c.round-1) {
 		return false
 	}
+	if !c.hasEnoughWitnesses() {
+		return false
+	}
 	wait := c.getMinRound()
 	// A leader holds a new certificate before the others do, and clients wait for it.
 	if c.hasNothingToOrder() && c.round > c.publishRound {
@@ -72,6 +75,9 @@ func (c *Core) proposeBlock(panorama *dag.Panorama) bool {
 
 // finishEra broadcasts the units that complete the checkpoint, if this node collected them as leader.
 func (c *Core) finishEra() {
+	if c.isCollectingConfirmations() {
+		c.broadcastConfirmations()
+	}
 	if c.round > 0 && !c.isConfirmed && c.isActingLeader() && c.canOccupy(c.round, chain.PhaseProposal) {
 		c.proposeBlock(c.buildLatestPanorama(c.round, chain.PhaseProposal))
 	}

@@ -34,6 +34,10 @@ type Timing struct {
 	InitialDelay time.Duration
 	// MinTimeout and MaxTimeout bound the wait for one leader.
 	MinTimeout, MaxTimeout time.Duration
+	// WitnessStep adds a witness to each pipelined round, which gives two summit levels per block.
+	// It is off because entries wait longer for a block. Set it on every validator, and only to
+	// compare the designs (journal/round-alternatives.md).
+	WitnessStep bool
 }
 
 // GetDefaultTiming returns the shipped settings.

@@ -68,7 +68,7 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	}
 	r.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
 	relays = relays[:shape.getRelayCount()]
-	key := broadcast.Key{Era: r.era, Round: proposal.GetUnit().Header.Body.Round, Leader: r.self}
+	key := r.buildBroadcastKey(r.self, proposal)
 	shards, err := broadcast.Encode(r.config.Network, r.config.Signer, key, encoded, shape.dataShards, shape.totalShards, relays, wire.KindShard)
 	if err != nil {
 		r.recordFailure(fmt.Errorf("encode the proposal of round %d: %w", key.Round, err))
@@ -131,8 +131,13 @@ func (r *Replica) relayShard(shard *broadcast.Shard, group int, encoded []byte) 
 	}
 }
 
+func (r *Replica) buildBroadcastKey(leader chain.ValidatorIndex, proposal *wire.Proposal) broadcast.Key {
+	body := proposal.GetUnit().Header.Body
+	return broadcast.Key{Era: r.era, Round: body.Round, Leader: leader, IsWitness: body.Phase == chain.PhaseWitness}
+}
+
 func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Proposal) {
-	r.lastProposalKey = broadcast.Key{Era: r.era, Round: proposal.GetUnit().Header.Body.Round, Leader: leader}
+	r.lastProposalKey = r.buildBroadcastKey(leader, proposal)
 	if block := proposal.GetUnit().Block; block != nil {
 		r.offerPayload(leader, block.ID, proposal.Payload)
 	}
