@@ -81,6 +81,7 @@ type Consensus struct {
 	MinTimeout       Duration       `toml:"min_timeout"`
 	MaxTimeout       Duration       `toml:"max_timeout"`
 	WitnessStep      bool           `toml:"witness_step"`
+	RelayTree        bool           `toml:"relay_tree"`
 }
 
 // GetTiming returns the round timing.
@@ -89,6 +90,7 @@ func (c Consensus) GetTiming() consensus.Timing {
 	timing.Mode, timing.MinRound, timing.IdleRound = c.Mode, c.MinRound.Duration, c.IdleRound.Duration
 	timing.InitialDelay, timing.MinTimeout, timing.MaxTimeout = c.InitialDelay.Duration, c.MinTimeout.Duration, c.MaxTimeout.Duration
 	timing.WitnessStep = c.WitnessStep
+	timing.RelayTree = c.RelayTree
 	return timing
 }
 

@@ -38,6 +38,10 @@ type Timing struct {
 	// It is off because entries wait longer for a block. Set it on every validator, and only to
 	// compare the designs (journal/round-alternatives.md).
 	WitnessStep bool
+	// RelayTree sends whole proposals through a two-level tree, in fewer messages and bytes than shards.
+	// It is off because one withholding relay stalls its subtree. Set it on every validator, and only
+	// to compare the designs (journal/round-alternatives.md).
+	RelayTree bool
 }
 
 // GetDefaultTiming returns the shipped settings.

@@ -66,6 +66,10 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	if hasNextLeader && nextLeader != r.self {
 		r.sendEncoded(nextLeader, encoded)
 	}
+	if r.config.Timing.RelayTree {
+		r.counters.TreeBroadcasts++
+		shape = chooseTreeShape(len(peers), len(relays))
+	}
 	r.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
 	relays = relays[:shape.getRelayCount()]
 	key := r.buildBroadcastKey(r.self, proposal)
@@ -124,7 +128,7 @@ func (r *Replica) relayShard(shard *broadcast.Shard, group int, encoded []byte) 
 	count := r.validators.Len()
 	for offset := 1; offset < count; offset++ {
 		index := (int(r.self) + offset) % count
-		if peer := chain.ValidatorIndex(index); index%shard.GroupCount == group && peer != shard.Key.Leader {
+		if peer := chain.ValidatorIndex(index); index%shard.GroupCount == group && peer != shard.Key.Leader && !isInnerNode(shard, peer) {
 			r.sendEncoded(peer, encoded)
 			r.traffic[shard.Key.Leader].RelayedBytes += uint64(len(encoded))
 		}
