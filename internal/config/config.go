@@ -82,6 +82,7 @@ type Consensus struct {
 	MaxTimeout       Duration       `toml:"max_timeout"`
 	WitnessStep      bool           `toml:"witness_step"`
 	RelayTree        bool           `toml:"relay_tree"`
+	SingleLeader     bool           `toml:"single_leader"`
 }
 
 // GetTiming returns the round timing.
@@ -91,6 +92,7 @@ func (c Consensus) GetTiming() consensus.Timing {
 	timing.InitialDelay, timing.MinTimeout, timing.MaxTimeout = c.InitialDelay.Duration, c.MinTimeout.Duration, c.MaxTimeout.Duration
 	timing.WitnessStep = c.WitnessStep
 	timing.RelayTree = c.RelayTree
+	timing.SingleLeader = c.SingleLeader
 	return timing
 }
 

@@ -206,7 +206,7 @@ func (c *Core) isEligible(proposer chain.ValidatorIndex, round chain.Round, lead
 // findProposal returns the first accepted proposal of round that is eligible, or nil.
 func (c *Core) findProposal(round chain.Round, leaders []chain.ValidatorIndex, escalation int) *dag.Unit {
 	for _, proposal := range c.proposals[round] {
-		if c.isEligible(proposal.Creator, round, leaders, escalation) {
+		if c.isEligible(proposal.Creator, round, leaders, escalation) && !c.isBlockOfBackupRelay(proposal) {
 			return proposal
 		}
 	}

@@ -20,7 +20,7 @@ func (c *Core) tryPropose() bool {
 	}
 	wait := c.getMinRound()
 	// A leader holds a new certificate before the others do, and clients wait for it.
-	if c.hasNothingToOrder() && c.round > c.publishRound {
+	if c.hasNothingToOrder() && c.round > c.publishRound && !c.isBackupRelay(c.config.Self, c.round) {
 		wait = max(wait, c.config.Timing.IdleRound)
 	}
 	if !c.hasReached(c.enteredAt + wait) {
@@ -45,7 +45,9 @@ func (c *Core) proposeBlock(panorama *dag.Panorama) bool {
 		return false
 	}
 	var payload []byte
-	if !parent.IsLastOfEra() {
+	if c.isBackupRelay(c.config.Self, c.round) {
+		c.config.Counters.BackupBundles++
+	} else if !parent.IsLastOfEra() {
 		payload = c.config.Host.BuildPayload(c.listUnexecuted(parent))
 		start := c.config.Start
 		block := &chain.Block{

@@ -15,6 +15,8 @@ type Counters struct {
 	TipCollections, WindowCollections, EndorsementsSigned     uint64
 	// WitnessBundles counts the bundles of confirmations that this node broadcast.
 	WitnessBundles uint64
+	// BackupBundles counts the bundles that this node broadcast as a backup relay.
+	BackupBundles uint64
 }
 
 // Status is a summary of one era's core.

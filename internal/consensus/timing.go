@@ -42,6 +42,10 @@ type Timing struct {
 	// It is off because one withholding relay stalls its subtree. Set it on every validator, and only
 	// to compare the designs (journal/round-alternatives.md).
 	RelayTree bool
+	// SingleLeader lets only the first rank of a round propose a block; the others broadcast the bundle alone.
+	// It is off because a failed leader then costs a block too. Set it on every validator, and only to
+	// compare the designs (journal/round-alternatives.md).
+	SingleLeader bool
 }
 
 // GetDefaultTiming returns the shipped settings.
