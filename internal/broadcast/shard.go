@@ -36,9 +36,6 @@ const (
 	// work and memory that a leader can demand from a decoder.
 	MaxCodedBytes = 4 * transport.MaxMessageSize
 
-	// witnessFlag is the bit of the leader field that encodes Key.IsWitness.
-	witnessFlag = 1 << 15
-
 	formatVersion = 2
 	hashSize      = len(chain.Hash{})
 )
@@ -56,8 +53,6 @@ type Key struct {
 	Era    chain.Era
 	Round  chain.Round
 	Leader chain.ValidatorIndex
-	// IsWitness marks the second broadcast of a round with a witness step.
-	IsWitness bool
 }
 
 // Shard is a parsed but unverified shard message.
@@ -132,8 +127,7 @@ func DecodeShard(network *chain.Network, message []byte) (*Shard, error) {
 	if version := reader.ReadUint8(); version != formatVersion {
 		reader.Failf("version %d, expected %d", version, formatVersion)
 	}
-	era, round, leader := chain.Era(reader.ReadUint64()), chain.Round(reader.ReadUint32()), reader.ReadUint16()
-	shard := &Shard{Key: Key{era, round, chain.ValidatorIndex(leader &^ witnessFlag), leader&witnessFlag != 0}}
+	shard := &Shard{Key: Key{chain.Era(reader.ReadUint64()), chain.Round(reader.ReadUint32()), chain.ValidatorIndex(reader.ReadUint16())}}
 	shard.DataLength = int(reader.ReadUint32())
 	shard.DataShards = int(reader.ReadUint8())
 	shard.TotalShards = int(reader.ReadUint8())
@@ -198,11 +192,7 @@ func appendHeader(buffer []byte, kind byte, key Key, dataLength, dataShards, tot
 	buffer = append(buffer, kind, formatVersion)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(key.Era))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(key.Round))
-	leader := uint16(key.Leader)
-	if key.IsWitness {
-		leader |= witnessFlag
-	}
-	buffer = binary.BigEndian.AppendUint16(buffer, leader)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(key.Leader))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(dataLength))
 	buffer = append(buffer, byte(dataShards), byte(totalShards), byte(len(relays)/totalShards))
 	for _, relay := range relays {

@@ -80,9 +80,6 @@ type Consensus struct {
 	InitialDelay     Duration       `toml:"initial_delay"`
 	MinTimeout       Duration       `toml:"min_timeout"`
 	MaxTimeout       Duration       `toml:"max_timeout"`
-	WitnessStep      bool           `toml:"witness_step"`
-	RelayTree        bool           `toml:"relay_tree"`
-	SingleLeader     bool           `toml:"single_leader"`
 }
 
 // GetTiming returns the round timing.
@@ -90,9 +87,6 @@ func (c Consensus) GetTiming() consensus.Timing {
 	timing := consensus.GetDefaultTiming()
 	timing.Mode, timing.MinRound, timing.IdleRound = c.Mode, c.MinRound.Duration, c.IdleRound.Duration
 	timing.InitialDelay, timing.MinTimeout, timing.MaxTimeout = c.InitialDelay.Duration, c.MinTimeout.Duration, c.MaxTimeout.Duration
-	timing.WitnessStep = c.WitnessStep
-	timing.RelayTree = c.RelayTree
-	timing.SingleLeader = c.SingleLeader
 	return timing
 }
 

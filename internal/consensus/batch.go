@@ -214,7 +214,7 @@ func (c *Core) sendToLeaders() {
 // forwardEntries sends the entries that no block has yet to the awaited leader.
 func (c *Core) forwardEntries() {
 	leader, found := c.FindLeader()
-	if !found || leader == c.config.Self || !c.isSynchronized || c.isBackupRelay(leader, c.round) {
+	if !found || leader == c.config.Self || !c.isSynchronized {
 		return
 	}
 	if entries := c.config.Host.CollectForward(c.listUnexecuted(c.head)); entries != nil {

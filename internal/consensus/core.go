@@ -121,7 +121,6 @@ type Core struct {
 	haltReason string
 
 	roundState
-	witnessStepState
 	finalityState
 	evidenceState
 	fetchState

@@ -96,9 +96,6 @@ func (c *Core) GetRecentUnits(roundCount int) []UnitView {
 
 // IsLeading reports whether the validators wait for this node's proposal, or will after the proposal of the current round.
 func (c *Core) IsLeading() bool {
-	if c.isCollectingConfirmations() {
-		return true
-	}
 	leader, found := c.FindLeader()
 	return (found && leader == c.config.Self && !c.isConfirmed) || slices.Index(c.listActiveLeaders(c.round+1), c.config.Self) == 0
 }

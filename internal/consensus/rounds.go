@@ -206,7 +206,7 @@ func (c *Core) isEligible(proposer chain.ValidatorIndex, round chain.Round, lead
 // findProposal returns the first accepted proposal of round that is eligible, or nil.
 func (c *Core) findProposal(round chain.Round, leaders []chain.ValidatorIndex, escalation int) *dag.Unit {
 	for _, proposal := range c.proposals[round] {
-		if c.isEligible(proposal.Creator, round, leaders, escalation) && !c.isBlockOfBackupRelay(proposal) {
+		if c.isEligible(proposal.Creator, round, leaders, escalation) {
 			return proposal
 		}
 	}
@@ -271,7 +271,6 @@ func (c *Core) enterRound(round chain.Round) {
 		}
 	}
 	c.config.Counters.Rounds++
-	c.witnessStepState = witnessStepState{}
 	c.round, c.enteredAt, c.leaders = round, c.now, c.listActiveLeaders(round)
 	c.wasStalled, c.isFullPreferred = c.isStalled, c.prefersFullRound()
 	c.escalation, c.isExtended, c.isStalled, c.isConfirmed, c.hasQuorum, c.hasForwarded = 0, false, false, false, false, false
@@ -316,14 +315,11 @@ func (c *Core) advanceRound() bool {
 	c.skipFaultyLeaders()
 	if !c.isConfirmed && (c.tryPropose() || c.tryConfirm()) {
 		c.isConfirmed, c.hasQuorum = true, false
-		if !c.isFullByDefault() && !c.beginWitnessStep() {
+		if !c.isFullByDefault() {
 			c.isStalled = false
 			c.enterRound(c.round + 1)
 		}
 		return true
-	}
-	if c.collectedProposal != nil {
-		return c.advanceWitnessStep()
 	}
 	// More than a third includes an honest validator that has timed out, so this one need not wait for its own timeouts.
 	// In a round that is full anyway, witnesses after a confirmation are no sign of a timeout.

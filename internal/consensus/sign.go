@@ -15,12 +15,9 @@ func (c *Core) tryPropose() bool {
 		c.findProposal(c.round, c.leaders, c.escalation) != nil || !c.hasEnoughUnits(c.round-1) {
 		return false
 	}
-	if !c.hasEnoughWitnesses() {
-		return false
-	}
 	wait := c.getMinRound()
 	// A leader holds a new certificate before the others do, and clients wait for it.
-	if c.hasNothingToOrder() && c.round > c.publishRound && !c.isBackupRelay(c.config.Self, c.round) {
+	if c.hasNothingToOrder() && c.round > c.publishRound {
 		wait = max(wait, c.config.Timing.IdleRound)
 	}
 	if !c.hasReached(c.enteredAt + wait) {
@@ -45,9 +42,7 @@ func (c *Core) proposeBlock(panorama *dag.Panorama) bool {
 		return false
 	}
 	var payload []byte
-	if c.isBackupRelay(c.config.Self, c.round) {
-		c.config.Counters.BackupBundles++
-	} else if !parent.IsLastOfEra() {
+	if !parent.IsLastOfEra() {
 		payload = c.config.Host.BuildPayload(c.listUnexecuted(parent))
 		start := c.config.Start
 		block := &chain.Block{
@@ -77,9 +72,6 @@ func (c *Core) proposeBlock(panorama *dag.Panorama) bool {
 
 // finishEra broadcasts the units that complete the checkpoint, if this node collected them as leader.
 func (c *Core) finishEra() {
-	if c.isCollectingConfirmations() {
-		c.broadcastConfirmations()
-	}
 	if c.round > 0 && !c.isConfirmed && c.isActingLeader() && c.canOccupy(c.round, chain.PhaseProposal) {
 		c.proposeBlock(c.buildLatestPanorama(c.round, chain.PhaseProposal))
 	}

@@ -13,10 +13,6 @@ type Counters struct {
 	Rounds, LeaderTimeouts, Stalls, Proposals                 uint64
 	UnitRequestsSent, UnitRequestsServed, UnitRequestsRefused uint64
 	TipCollections, WindowCollections, EndorsementsSigned     uint64
-	// WitnessBundles counts the bundles of confirmations that this node broadcast.
-	WitnessBundles uint64
-	// BackupBundles counts the bundles that this node broadcast as a backup relay.
-	BackupBundles uint64
 }
 
 // Status is a summary of one era's core.

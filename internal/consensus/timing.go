@@ -34,18 +34,6 @@ type Timing struct {
 	InitialDelay time.Duration
 	// MinTimeout and MaxTimeout bound the wait for one leader.
 	MinTimeout, MaxTimeout time.Duration
-	// WitnessStep adds a witness to each pipelined round, which gives two summit levels per block.
-	// It is off because entries wait longer for a block. Set it on every validator, and only to
-	// compare the designs (journal/round-alternatives.md).
-	WitnessStep bool
-	// RelayTree sends whole proposals through a two-level tree, in fewer messages and bytes than shards.
-	// It is off because one withholding relay stalls its subtree. Set it on every validator, and only
-	// to compare the designs (journal/round-alternatives.md).
-	RelayTree bool
-	// SingleLeader lets only the first rank of a round propose a block; the others broadcast the bundle alone.
-	// It is off because a failed leader then costs a block too. Set it on every validator, and only to
-	// compare the designs (journal/round-alternatives.md).
-	SingleLeader bool
 }
 
 // GetDefaultTiming returns the shipped settings.

@@ -44,9 +44,6 @@ func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened
 		if header.Creator != peer || !c.schedule.IsLeader(header.Body.Round, peer) {
 			return Screened{}, fmt.Errorf("%w: validator %d broadcast a proposal of validator %d for round %d", chain.ErrInvalid, peer, header.Creator, header.Body.Round)
 		}
-		if header.Body.Phase != chain.PhaseProposal && !c.config.Timing.WitnessStep {
-			return Screened{}, fmt.Errorf("%w: validator %d broadcast a %s, but witness_step is off", chain.ErrInvalid, peer, header.Body.Phase)
-		}
 		if header.Body.Round > c.highestRound+maxLiveLead {
 			message.Batch = message.Batch[len(message.Batch)-1:]
 		}

@@ -66,13 +66,9 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	if hasNextLeader && nextLeader != r.self {
 		r.sendEncoded(nextLeader, encoded)
 	}
-	if r.config.Timing.RelayTree {
-		r.counters.TreeBroadcasts++
-		shape = chooseTreeShape(len(peers), len(relays))
-	}
 	r.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
 	relays = relays[:shape.getRelayCount()]
-	key := r.buildBroadcastKey(r.self, proposal)
+	key := broadcast.Key{Era: r.era, Round: proposal.GetUnit().Header.Body.Round, Leader: r.self}
 	shards, err := broadcast.Encode(r.config.Network, r.config.Signer, key, encoded, shape.dataShards, shape.totalShards, relays, wire.KindShard)
 	if err != nil {
 		r.recordFailure(fmt.Errorf("encode the proposal of round %d: %w", key.Round, err))
@@ -128,20 +124,15 @@ func (r *Replica) relayShard(shard *broadcast.Shard, group int, encoded []byte) 
 	count := r.validators.Len()
 	for offset := 1; offset < count; offset++ {
 		index := (int(r.self) + offset) % count
-		if peer := chain.ValidatorIndex(index); index%shard.GroupCount == group && peer != shard.Key.Leader && !isInnerNode(shard, peer) {
+		if peer := chain.ValidatorIndex(index); index%shard.GroupCount == group && peer != shard.Key.Leader {
 			r.sendEncoded(peer, encoded)
 			r.traffic[shard.Key.Leader].RelayedBytes += uint64(len(encoded))
 		}
 	}
 }
 
-func (r *Replica) buildBroadcastKey(leader chain.ValidatorIndex, proposal *wire.Proposal) broadcast.Key {
-	body := proposal.GetUnit().Header.Body
-	return broadcast.Key{Era: r.era, Round: body.Round, Leader: leader, IsWitness: body.Phase == chain.PhaseWitness}
-}
-
 func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Proposal) {
-	r.lastProposalKey = r.buildBroadcastKey(leader, proposal)
+	r.lastProposalKey = broadcast.Key{Era: r.era, Round: proposal.GetUnit().Header.Body.Round, Leader: leader}
 	if block := proposal.GetUnit().Block; block != nil {
 		r.offerPayload(leader, block.ID, proposal.Payload)
 	}

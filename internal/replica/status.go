@@ -62,8 +62,6 @@ type Profiler interface {
 type Counters struct {
 	consensus.Counters
 	Eras, CatchUps, PayloadsFetched, ShardsRelayed, Penalties, LogSyncs uint64
-	// TreeBroadcasts counts the proposals that this node sent through a relay tree.
-	TreeBroadcasts uint64
 }
 
 // Status is a summary of a replica.

@@ -41,8 +41,8 @@ func (m *Proposal) appendBody(buffer []byte) []byte {
 
 func (m *Proposal) readBody(reader *codec.Reader, network *chain.Network, era chain.Era) {
 	m.Batch = ReadBatch(reader, network, era)
-	if len(m.Batch) == 0 || m.GetUnit() == nil || m.GetUnit().Header.Body.Phase == chain.PhaseConfirmation {
-		reader.Failf("bundle does not end in a proposal or a witness")
+	if len(m.Batch) == 0 || m.GetUnit() == nil || m.GetUnit().Header.Body.Phase != chain.PhaseProposal {
+		reader.Failf("bundle does not end in a proposal")
 	}
 	m.Payload = reader.ReadPrefixed(int(network.Parameters.MaxPayloadBytes))
 }
