@@ -23,7 +23,8 @@ const (
 // no longer accept without an endorsed tip. So in pipelined rounds a node cuts
 // off the suspect at once and passes the pair to the next leader, and all nodes
 // record it at the same point of that leader's bundle. To the protocol this is
-// evidence that arrived a few rounds later.
+// evidence that arrived a few rounds later. For the same reason, a node that
+// is fetching the era's units records it where the answers have it.
 type suspect struct {
 	evidence *chain.Evidence
 	round    chain.Round
@@ -91,10 +92,17 @@ func (c *Core) recordEvidence(evidence *chain.Evidence) {
 	c.recordSuspect(evidence.GetValidator())
 }
 
-// recordSuspects records the evidence that has waited for at least roundCount rounds.
+// receiveEarlyEvidence takes evidence that need not follow the equivocator's units, which a pulling node still lacks.
+func (c *Core) receiveEarlyEvidence(evidence *chain.Evidence) {
+	if c.addSuspect(evidence); !c.isPulling() {
+		c.recordSuspect(evidence.GetValidator())
+	}
+}
+
+// recordSuspects records the evidence that has waited for at least roundCount rounds, unless the node is pulling.
 func (c *Core) recordSuspects(roundCount chain.Round) {
 	for _, validator := range slices.Clone(c.suspectList) {
-		if c.suspects[validator].round+roundCount <= c.round {
+		if c.suspects[validator].round+roundCount <= c.round && !c.isPulling() {
 			c.recordSuspect(validator)
 		}
 	}

@@ -39,6 +39,8 @@ type fetchState struct {
 	peers   []peerState
 	// mustPull is set while the node is known to be behind its peers.
 	mustPull bool
+	// proposedRound is the round of the last proposal that arrived, accepted or not.
+	proposedRound chain.Round
 	// unproductiveCount is the number of requests since the last one that made progress.
 	unproductiveCount int
 	// payloadRequests has the peer that was last asked for the payload of each block.
@@ -92,6 +94,19 @@ func (c *Core) getRequestTimeout() time.Duration {
 func (c *Core) getFetchInterval() time.Duration {
 	round := min(c.config.Estimator.GetEstimate(), max(c.config.Estimator.GetMedian(), c.getRequestSpacing()))
 	return min(max(round/2, minFetchInterval), maxFetchInterval)
+}
+
+// isPulling reports whether the node is behind its peers and has begun or made progress within synchronizationTimeout.
+// mustPull alone is not enough, because a peer that is behind too ends it with a complete answer.
+func (c *Core) isPulling() bool {
+	return c.now < c.synchronizeBy && (c.mustPull || c.proposedRound > c.highestRound+maxLiveLead)
+}
+
+func (c *Core) noteProposedRound(proposal *wire.Proposal) {
+	// Screening removes the units that the DAG holds.
+	if count := len(proposal.Batch); count != 0 && proposal.Batch[count-1].Unit != nil {
+		c.proposedRound = proposal.Batch[count-1].Unit.Header.Body.Round
+	}
 }
 
 // scheduleFetch gives dependencies that are in transit one interval to arrive.

@@ -38,6 +38,7 @@ func (c *Core) Handle(now time.Duration, verified Verified) {
 	case *wire.Units:
 		err = c.receiveBatch(peer, message.Batch, sourceDirect)
 	case *wire.Proposal:
+		c.noteProposedRound(message)
 		err = c.receiveBatch(peer, message.Batch, sourceBundle)
 		c.mustDetect = true
 	case *wire.UnitResponse:
@@ -66,6 +67,8 @@ func (c *Core) receiveBatch(peer chain.ValidatorIndex, batch wire.Batch, origin 
 		switch {
 		case item.Evidence != nil && origin == sourceDirect:
 			c.addSuspect(item.Evidence)
+		case item.Evidence != nil && origin == sourceBundle:
+			c.receiveEarlyEvidence(item.Evidence)
 		case item.Evidence != nil:
 			c.recordEvidence(item.Evidence)
 		case item.Proof != nil:
@@ -158,7 +161,7 @@ func (c *Core) admitCandidate(candidate *dag.Candidate, grant *admission.Grant) 
 // recordMissingEvidence reports whether err names missing evidence, and a suspect's evidence was recorded for it.
 func (c *Core) recordMissingEvidence(err error) bool {
 	missing, isMissing := errors.AsType[*dag.MissingError](err)
-	return isMissing && missing.Entry == dag.Faulty && c.recordSuspect(missing.Validator)
+	return isMissing && missing.Entry == dag.Faulty && !c.isPulling() && c.recordSuspect(missing.Validator)
 }
 
 // isBeyondFork reports whether header follows another unit than the last of its creator's first chain.

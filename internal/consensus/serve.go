@@ -21,7 +21,7 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 		return
 	}
 	for _, evidence := range request.Evidence {
-		c.recordEvidence(evidence)
+		c.receiveEarlyEvidence(evidence)
 	}
 	// getGrant returns the proof that the requester needs for unit, if this node has it.
 	getGrant := func(unit *dag.Unit) *admission.Grant {

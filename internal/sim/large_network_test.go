@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
@@ -28,5 +29,37 @@ func TestLargeNetworkReplacesASilentLeaderWithoutAStandby(t *testing.T) {
 	}
 	if messageCount, limit := result.Traffic[wire.KindUnits].MessageCount, uint64(result.RoundCount*largeValidatorCount*5/4); messageCount > limit {
 		t.Errorf("%d unit messages in %d rounds, expected at most %d", messageCount, result.RoundCount, limit)
+	}
+}
+
+// A collection costs every validator a sync and two messages.
+func TestValidatorThatMissedAnExposureNeedsNoTips(t *testing.T) {
+	t.Parallel()
+	scenario := newLongEraScenario(largeValidatorCount, consensus.ModePipelined).addAttackers(3, "fork_bomb")
+	// The units before the exposure fill several answers, and a peer offers the evidence before the first.
+	scenario.Parameters.EraRounds, scenario.EraChanges = 100, 1
+	for index := range 3 {
+		scenario.Nodes[index].Attack.Start = 7 * time.Second
+	}
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{20}, Start: 100 * time.Millisecond, Duration: 8 * time.Second}}
+	// Lost requests make the next ones precise, and a precise request lists the recorded evidence.
+	requestCount := 0
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, _ *node, message []byte) bool {
+			if sender.id != 20 || message[0] != wire.KindUnitRequest {
+				return false
+			}
+			if requestCount++; requestCount == 2 {
+				evidence := r.nodes[21].replica.GetCore().ListEvidence()[0]
+				r.sendMessage(r.nodes[21], sender, wire.Encode(0, &wire.Units{Batch: wire.Batch{{Evidence: evidence}}}))
+			}
+			return requestCount >= 2 && requestCount <= 4
+		}
+	}
+	result := runChecked(t, scenario)
+	requireRecords(t, result, 3)
+	if counters := result.Nodes[20].Status.Counters; requestCount < 5 || counters.CatchUps != 0 || counters.UnitsFetched == 0 || result.TipCollectionCount != 0 {
+		t.Errorf("%d requests, %d catch-ups, %d fetched units and %d tip collections, expected over 4 requests and only fetched units",
+			requestCount, counters.CatchUps, counters.UnitsFetched, result.TipCollectionCount)
 	}
 }
