@@ -53,7 +53,7 @@ func sortCandidates(candidates []candidate) {
 	slices.SortStableFunc(candidates, func(first, second candidate) int { return cmp.Compare(first.dueTime, second.dueTime) })
 }
 
-// handshakeQueues holds the work that is due, the oldest first.
+// handshakeQueues holds the work that is due, in the order in which it starts.
 type handshakeQueues struct {
 	// retries holds the dials of peers without a lasting connection since their previous dial.
 	inbound, firstDials, retries []candidate
@@ -94,7 +94,11 @@ func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 	if m.isObserver() {
 		queues.dialBudget = m.countObserverDials(now)
 	}
-	sortCandidates(queues.inbound)
+	// The peer with the oldest grant goes first, so repeated handshakes delay only their own peer,
+	// and a dialer that times out and dials again keeps its rank.
+	slices.SortStableFunc(queues.inbound, func(first, second candidate) int {
+		return cmp.Or(cmp.Compare(first.target.lastGrantTime, second.target.lastGrantTime), cmp.Compare(first.dueTime, second.dueTime))
+	})
 	sortCandidates(queues.firstDials)
 	sortCandidates(queues.retries)
 	return queues
@@ -128,14 +132,15 @@ func (m *Mesh) scheduleHandshakes(now time.Duration) (dials []*peer, nextTime ti
 		}
 		m.handshakePacer.recordEvent(now, limit)
 		if len(queues.inbound) > 0 && (!canDial || m.grantCount%grantCycleLength != 0) {
-			link := takeCandidate(&queues.inbound).inboundHandshake
-			close(link.grantSignal)
-			link.grantSignal = nil
+			dialer := takeCandidate(&queues.inbound)
+			close(dialer.inboundHandshake.grantSignal)
+			dialer.inboundHandshake.grantSignal, dialer.lastGrantTime = nil, now
 			continue
 		}
 		source := &queues.retries
 		switch {
-		case len(queues.firstDials) > 0:
+		// An older retry precedes a first dial, or peers that keep disconnecting could take every dial.
+		case len(queues.firstDials) > 0 && (!canRetry || queues.firstDials[0].dueTime <= queues.retries[0].dueTime):
 			source = &queues.firstDials
 		case m.retryCredit > 0:
 			m.retryCredit--

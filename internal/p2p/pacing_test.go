@@ -212,3 +212,53 @@ func TestFanOutPrefersThePeersThatThisNodeArbitrates(t *testing.T) {
 		t.Errorf("%d of %d dials went to the other half, expected at most the %d of retryRate", otherCount, dialCount, limit)
 	}
 }
+
+// An honest dialer times out after handshakeTimeout and dials again, so it must not have to wait for every hostile one.
+func TestRepeatedInboundHandshakesDoNotStarveAnotherPeer(t *testing.T) {
+	t.Parallel()
+	mesh := newPacedMesh(t, false)
+	mesh.networkDelay = maxNetworkDelay
+	hostilePeers, honestPeer := mesh.peers[1:100], mesh.peers[100]
+	for _, target := range mesh.peers[1:] {
+		mesh.connectPeer(target)
+	}
+	start := mesh.now + time.Minute
+	for ; mesh.now < start+5*time.Minute; mesh.now += mesh.timing.minSleep {
+		for _, target := range hostilePeers {
+			if link := target.inboundHandshake; link == nil || link.grantSignal == nil {
+				mesh.queueInbound(target)
+			}
+		}
+		if link := honestPeer.inboundHandshake; mesh.now >= start && (link == nil || mesh.now-link.admitted >= mesh.timing.handshakeTimeout) {
+			mesh.queueInbound(honestPeer)
+		}
+		mesh.scheduleHandshakes(mesh.now)
+		if link := honestPeer.inboundHandshake; link != nil && link.grantSignal == nil {
+			break
+		}
+	}
+	if wait := mesh.now - start; wait > time.Second {
+		t.Errorf("the handshake waited for %s, expected at most 1s", wait)
+	}
+}
+
+func TestRepeatedFirstDialsDoNotStarveARetry(t *testing.T) {
+	t.Parallel()
+	mesh := newPacedMesh(t, false)
+	hostilePeers, honestPeer := mesh.peers[1:100], mesh.peers[100]
+	mesh.runDials(time.Minute, func(target *peer) bool { return target != honestPeer })
+	start := mesh.now + 10*time.Second
+	for honestPeer.connection.Load() == nil && mesh.now < start+5*time.Minute {
+		// Each hostile peer closes its connection as soon as that resets its backoff.
+		for _, target := range hostilePeers {
+			if link := target.connection.Load(); link != nil && mesh.now-time.Duration(link.lastReceived.Load()) >= mesh.timing.stableDuration {
+				target.connection.Store(nil)
+				target.failureCount, target.backoffStart = 0, mesh.now
+			}
+		}
+		mesh.runDials(mesh.timing.minSleep, func(target *peer) bool { return target != honestPeer || mesh.now >= start })
+	}
+	if wait := mesh.now - start; wait > 2*mesh.timing.maxBackoff {
+		t.Errorf("the retry waited for %s, expected at most %s", wait, 2*mesh.timing.maxBackoff)
+	}
+}

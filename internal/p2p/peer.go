@@ -71,6 +71,8 @@ type peerState struct {
 	refusedUntil time.Duration
 	// inboundHandshake is the inbound connection that waits for or is in its TLS handshake.
 	inboundHandshake *connection
+	// lastGrantTime is when the peer's last inbound handshake was allowed to start.
+	lastGrantTime time.Duration
 
 	connectCount                             uint64
 	dialError, inboundError, disconnectError error
