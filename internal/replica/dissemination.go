@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/broadcast"
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -16,6 +17,15 @@ const (
 	maxDirectBytes = 384 << 10
 	// prunedShardRounds is the age in rounds at which an incomplete broadcast is dropped.
 	prunedShardRounds = 4
+	// maxRelayLead is the number of rounds by which a relayed shard may be ahead. A leader has turns in any number of later rounds.
+	maxRelayLead = 4
+	// relayedBytesPerSecond is divided among the leaders by weight. Receivers charge a shard to its relay, and read
+	// twice this rate from all peers together, so hostile leaders can use at most half of an honest relay's share.
+	relayedBytesPerSecond = 24 << 20
+	// relayedMessageCost is charged for each copy of a shard, beside its bytes.
+	relayedMessageCost = 8 << 10
+	// maxBundleBytes exceeds the size of an honest proposal without its payload.
+	maxBundleBytes = 1 << 20
 )
 
 // codeShape is the Reed-Solomon code of one broadcast, and the number of groups into
@@ -36,6 +46,39 @@ func chooseShape(size int) codeShape {
 }
 
 func (s codeShape) getRelayCount() int { return s.totalShards * s.groupCount }
+
+// relayBudget limits the bytes that this node forwards for one leader.
+type relayBudget struct {
+	bytesPerSecond, burstBytes int64
+	// repaidAt is the time at which the charges are paid off.
+	repaidAt time.Duration
+}
+
+// newRelayBudgets returns a budget for each leader. The burst covers one proposal of the largest size,
+// of which an honest leader's relay sends a 14th to a third of the validators, or to at most 95.
+func newRelayBudgets(network *chain.Network) []relayBudget {
+	validators := network.Validators
+	burstBytes := (int64(network.Parameters.MaxPayloadBytes) + maxBundleBytes) * int64(max(8, validators.Len()/32))
+	budgets := make([]relayBudget, validators.Len())
+	for index, weight := range validators.Weights {
+		share := float64(weight) / float64(validators.TotalWeight)
+		budgets[index] = relayBudget{bytesPerSecond: max(1, int64(relayedBytesPerSecond*share)), burstBytes: burstBytes}
+	}
+	return budgets
+}
+
+// chargeBytes reports whether the budget covers byteCount, and charges it only then.
+func (b *relayBudget) chargeBytes(now time.Duration, byteCount int64) bool {
+	if byteCount > b.burstBytes || b.repaidAt > now+b.getDuration(b.burstBytes-byteCount) {
+		return false
+	}
+	b.repaidAt = max(b.repaidAt, now) + b.getDuration(byteCount)
+	return true
+}
+
+func (b *relayBudget) getDuration(byteCount int64) time.Duration {
+	return time.Duration(byteCount * int64(time.Second) / b.bytesPerSecond)
+}
 
 // broadcastProposal sends a proposal to every validator: directly if that is cheap, else through relays.
 func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
@@ -90,7 +133,7 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 		return
 	}
 	group, isRelay := shard.FindGroup(r.self)
-	mustRelay := isRelay && peer == key.Leader
+	mustRelay := isRelay && peer == key.Leader && key.Round <= r.core.GetRound()+maxRelayLead
 	if key == r.lastProposalKey && !mustRelay {
 		return
 	}
@@ -118,16 +161,24 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	}
 }
 
-// relayShard forwards this node's shard to group, starting after its own index.
+// relayShard forwards this node's shard to group, starting after its own index, if the leader's budget allows.
 func (r *Replica) relayShard(shard *broadcast.Shard, group int, encoded []byte) {
-	r.counters.ShardsRelayed++
-	count := r.validators.Len()
+	count, leader := r.validators.Len(), shard.Key.Leader
+	receivers := make([]chain.ValidatorIndex, 0, count/shard.GroupCount+1)
 	for offset := 1; offset < count; offset++ {
 		index := (int(r.self) + offset) % count
-		if peer := chain.ValidatorIndex(index); index%shard.GroupCount == group && peer != shard.Key.Leader {
-			r.sendEncoded(peer, encoded)
-			r.traffic[shard.Key.Leader].RelayedBytes += uint64(len(encoded))
+		if peer := chain.ValidatorIndex(index); index%shard.GroupCount == group && peer != leader && r.isConnected(peer) {
+			receivers = append(receivers, peer)
 		}
+	}
+	// A small group is charged as a third of the validators, so a leader cannot spend its budget on a few connections.
+	if cost := int64(max(len(receivers), count/3)) * int64(len(encoded)+relayedMessageCost); !r.relayBudgets[leader].chargeBytes(r.now, cost) {
+		return
+	}
+	r.counters.ShardsRelayed++
+	r.traffic[leader].RelayedBytes += uint64(len(receivers) * len(encoded))
+	for _, peer := range receivers {
+		r.sendEncoded(peer, encoded)
 	}
 }
 

@@ -67,6 +67,8 @@ type Replica struct {
 	counters  Counters
 	traffic   []PeerTraffic
 	peakForks []int
+	// relayBudgets is indexed by leader.
+	relayBudgets []relayBudget
 
 	// core belongs to the era of the log. It is nil in an observer and while the signing state is lost.
 	core *consensus.Core
@@ -97,7 +99,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		config: config, validators: config.Network.Validators, now: now,
 		random: rand.New(rand.NewPCG(config.Seed, 0)), estimator: schedule.NewDelayEstimator(config.Timing.InitialDelay),
 		budgets: admission.NewBudgets(count), assembler: broadcast.NewAssembler(config.Network, config.Verifier),
-		traffic: make([]PeerTraffic, count), peakForks: make([]int, count),
+		traffic: make([]PeerTraffic, count), peakForks: make([]int, count), relayBudgets: newRelayBudgets(config.Network),
 	}
 	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
 	selfID := transport.PeerID(count)

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/broadcast"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/history/historytest"
+	"github.com/bulrush-network/bulrush/internal/testkit"
+	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/transport"
+)
+
+const relayValidatorCount = 300
+
+// relayFixture is a running validator 0, and the first leader of round 1.
+type relayFixture struct {
+	*testing.T
+	*Replica
+	leader  chain.ValidatorIndex
+	leaders *schedule.Schedule
+}
+
+func newRelayFixture(t *testing.T) *relayFixture {
+	config, _ := newConfig(t, historytest.NewChain(t, relayValidatorCount, 0, 1), 0)
+	createLog(t, config, signingState{})
+	relay := openReplica(t, config)
+	for peer := transport.PeerID(1); !relay.isRunning; peer++ {
+		deliverMessage(t, relay, peer, 0, &wire.StartupAnswer{Nonce: relay.nonce})
+	}
+	leaders := schedule.New(config.Network, config.Network.GetEraStart(nil))
+	return &relayFixture{t, relay, leaders.GetLeaders(1)[0], leaders}
+}
+
+// deliverShard sends the first shard of size bytes from the leader, and returns the bytes that validator 0 forwards.
+func (f *relayFixture) deliverShard(now time.Duration, round chain.Round, size int, shape codeShape) uint64 {
+	relays := make([]chain.ValidatorIndex, shape.getRelayCount())
+	for index := range relays {
+		relays[index] = chain.ValidatorIndex(index)
+	}
+	key := broadcast.Key{Round: round, Leader: f.leader}
+	shards, err := broadcast.Encode(f.config.Network, testkit.NewSigner(int(f.leader)), key, make([]byte, size), shape.dataShards, shape.totalShards, relays, wire.KindShard)
+	testutil.RequireNoError(f, err)
+	before := f.traffic[f.leader].RelayedBytes
+	testutil.RequireNoError(f, f.HandleMessage(now, transport.PeerID(f.leader), shards[0]))
+	return f.traffic[f.leader].RelayedBytes - before
+}
+
+// deliverDistantShards sends one shard for each of roundCount turns of the leader, from firstRound on.
+func (f *relayFixture) deliverDistantShards(firstRound chain.Round, roundCount int) (relayedBytes uint64) {
+	for round := firstRound; roundCount > 0; round++ {
+		if f.leaders.GetLeaders(round)[0] == f.leader {
+			relayedBytes += f.deliverShard(time.Second, round, 1000, codeShape{2, 2, 1})
+			roundCount--
+		}
+	}
+	return relayedBytes
+}
+
+func TestShardsOfDistantRoundsAreNotRelayed(t *testing.T) {
+	if relayedBytes := newRelayFixture(t).deliverDistantShards(100, 20); relayedBytes != 0 {
+		t.Errorf("relayed %d bytes, expected none", relayedBytes)
+	}
+}
+
+func TestOversizedShardIsNotRelayed(t *testing.T) {
+	// With many groups, a leader would direct every relay at the same few receivers.
+	for _, groupCount := range []int{1, 64} {
+		if relayedBytes := newRelayFixture(t).deliverShard(time.Second, 1, transport.MaxMessageSize, codeShape{2, 2, groupCount}); relayedBytes != 0 {
+			t.Errorf("relayed %d bytes with %d groups, expected none", relayedBytes, groupCount)
+		}
+	}
+}
+
+// A leader that evicts its own root from the assembler can deliver the same round again.
+func TestRelayBudgetCoversTheLargestProposalAndIsRenewed(t *testing.T) {
+	f := newRelayFixture(t)
+	size := int(f.config.Network.Parameters.MaxPayloadBytes) + 700<<10
+	for index, step := range []struct {
+		now       time.Duration
+		isRelayed bool
+	}{{time.Second, true}, {2 * time.Second, false}, {3 * time.Minute, true}} {
+		if relayedBytes := f.deliverShard(step.now, 1, size, chooseShape(size)); (relayedBytes != 0) != step.isRelayed {
+			t.Errorf("relayed %d bytes at %s, expected relaying to be %t", relayedBytes, step.now, step.isRelayed)
+		}
+		f.deliverDistantShards(chain.Round(index+1)*1_000_000, 256)
+	}
+}
