@@ -35,9 +35,11 @@ func (f *requestFlood) advanceAttack() {
 		wire.Encode(graph.Start.Era+1+chain.Era(f.random.IntN(2)), &wire.CheckpointRequest{}),
 	}
 	if own := graph.GetLatest(f.config.Index); own != nil {
+		// Peers endorse only the last unit of each window.
+		backed := graph.GetAncestor(own, own.Sequence-min(own.Sequence, (own.Sequence+1)%graph.Network.Parameters.Window))
 		requests = append(requests,
 			f.encodeMessage(&wire.PayloadRequest{Height: own.Vote.Height, BlockID: own.Vote.ID}),
-			f.encodeMessage(&wire.WindowRequest{Sequence: own.Sequence, UnitID: own.ID}))
+			f.encodeMessage(&wire.WindowRequest{Sequence: backed.Sequence, UnitID: backed.ID}))
 	}
 	f.sendToTargets(requests[f.random.IntN(len(requests))])
 }

@@ -103,11 +103,14 @@ func (c *Core) startTipCollection() {
 // nil. It starts to collect one only in full mode; in pipelined rounds a later
 // bundle brings the citations.
 func (c *Core) getWindowCertificate(previous *dag.Unit) *dag.WindowCertificate {
-	isUseful := c.windowCollection != nil && c.windowUnit.Sequence+c.config.Network.Parameters.Window > previous.Sequence
+	window := c.config.Network.Parameters.Window
+	isUseful := c.windowCollection != nil && c.windowUnit.Sequence+window > previous.Sequence
 	if !isUseful && c.isFullMode() {
 		c.config.Counters.WindowCollections++
-		request := &wire.WindowRequest{Sequence: previous.Sequence, UnitID: previous.ID}
-		c.windowUnit, c.windowCollection = previous, c.startCollection(dag.ComputeWindowDigest(previous.ID), request)
+		// A unit that needs a certificate has at least one window of units below it.
+		c.windowUnit = c.graph.GetAncestor(previous, previous.Sequence-(previous.Sequence+1)%window)
+		request := &wire.WindowRequest{Sequence: c.windowUnit.Sequence, UnitID: c.windowUnit.ID}
+		c.windowCollection = c.startCollection(dag.ComputeWindowDigest(request.UnitID), request)
 	} else if !isUseful {
 		return nil
 	}
@@ -184,8 +187,11 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 	}
 }
 
+// endorseWindow backs only every Kth unit of a chain, where K is the window. Any K successive
+// units include one, and no creator can make the nodes store a certificate for each unit.
 func (c *Core) endorseWindow(peer chain.ValidatorIndex, request *wire.WindowRequest) {
-	isBacked := !c.isExposed(peer) && c.graph.FindUnit(peer, request.Sequence, request.UnitID) != nil
+	isAligned := (request.Sequence+1)%c.config.Network.Parameters.Window == 0
+	isBacked := isAligned && !c.isExposed(peer) && c.graph.FindUnit(peer, request.Sequence, request.UnitID) != nil
 	if isBacked && (c.isFullMode() || c.wasStalled) && c.chargeEndorsement(peer) {
 		c.sendEndorsement(peer, dag.ComputeWindowDigest(request.UnitID))
 	}

@@ -56,6 +56,8 @@ type DAG struct {
 	bodies       map[chain.Hash]*checkedBody
 	blocks       map[chain.Hash]*Block
 	windows      map[*Unit]*WindowCertificate
+	// lastWindows has the certificate that was last stored for each creator, or nil.
+	lastWindows []*WindowCertificate
 
 	// recentPanoramas is a ring, by Panorama.Index, of the panoramas that are too new to compact.
 	recentPanoramas []*Panorama
@@ -75,7 +77,7 @@ func New(network *chain.Network, start *chain.EraStart, schedule LeaderSchedule)
 		chains: make([][]*Unit, count), forkLists: make([][]*Unit, count), faulty: make([]bool, count),
 		forks: map[chain.Hash]*Unit{}, panoramas: map[chain.Hash]*Panorama{}, bodies: map[chain.Hash]*checkedBody{},
 		blocks: map[chain.Hash]*Block{genesis.ID: genesis}, windows: map[*Unit]*WindowCertificate{},
-		recentPanoramas: make([]*Panorama, recentPanoramasPerValidator*count),
+		recentPanoramas: make([]*Panorama, recentPanoramasPerValidator*count), lastWindows: make([]*WindowCertificate, count),
 	}
 	for index, standing := range start.Standings {
 		if standing.Banned {

@@ -79,10 +79,11 @@ func (d *DAG) Add(candidate *Candidate) (*Unit, error) {
 		if !d.IsBackedByCertificate(candidate.Window, unit.PreviousUnit) {
 			return nil, newRuleError("V5", "no quorum backs validator %d within the window below sequence %d", unit.Creator, unit.Sequence)
 		}
-		// Sharing the previous unit's certificate stores one per window instead of one per unit.
-		if d.windows[unit] = d.windows[unit.PreviousUnit]; !d.IsBackedByCertificate(d.windows[unit], unit.PreviousUnit) {
-			d.windows[unit] = candidate.Window
+		// Sharing the creator's last certificate stores one per window instead of one per unit.
+		if !d.IsBackedByCertificate(d.lastWindows[unit.Creator], unit.PreviousUnit) {
+			d.lastWindows[unit.Creator] = candidate.Window
 		}
+		d.windows[unit] = d.lastWindows[unit.Creator]
 	}
 	if isNewBody {
 		d.insertBody(checked)
