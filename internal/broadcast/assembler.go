@@ -13,6 +13,8 @@ const (
 	maxRootsPerLeader = 256
 	maxBytesPerLeader = 2 * transport.MaxMessageSize
 	maxPendingBytes   = 12 * transport.MaxMessageSize
+	// nearRounds is the number of rounds, from the limit of Prune on, in which honest leaders broadcast unless the node lags.
+	nearRounds = 9
 )
 
 // Assembler collects shards and decodes broadcasts. It is not safe for concurrent use.
@@ -24,7 +26,8 @@ const (
 //  3. Stored bytes and roots are charged to the leader that signed them, who loses its
 //     own oldest broadcasts beyond its limits. Charging the sender instead would let a
 //     hostile leader exhaust the budget of an honest relay.
-//  4. Beyond maxPendingBytes in total, the leader with the most bytes loses its oldest.
+//  4. Beyond maxPendingBytes in total, all broadcasts after the near rounds are dropped, because
+//     every leader has turns there. Then the leader with the most bytes loses its oldest.
 type Assembler struct {
 	network  *chain.Network
 	verifier chain.Verifier
@@ -233,8 +236,21 @@ func (a *Assembler) enforceByteLimits(leader chain.ValidatorIndex) {
 	for a.pendingBytes[leader] > maxBytesPerLeader {
 		a.evictOldest(int(leader))
 	}
+	if a.stats.PendingBytes > maxPendingBytes {
+		a.evictDistant()
+	}
 	for a.stats.PendingBytes > maxPendingBytes {
 		a.evictOldest(slices.Index(a.pendingBytes, slices.Max(a.pendingBytes)))
+	}
+}
+
+func (a *Assembler) evictDistant() {
+	for _, assemblies := range a.assemblies {
+		for _, candidate := range assemblies {
+			if candidate.key.Era == a.firstEra && candidate.key.Round-a.firstRound >= nearRounds {
+				a.evictAssembly(candidate)
+			}
+		}
 	}
 }
 

@@ -281,6 +281,20 @@ func TestHostileLeadersCannotEvictHonestShards(t *testing.T) {
 	}
 }
 
+// Each of many hostile leaders holds fewer bytes than the honest one, and pruning does not reach their rounds.
+func TestShardsOfDistantRoundsCannotEvictALargeBroadcast(t *testing.T) {
+	f, data := newFixture(t), makeData(1400<<10, 0)
+	f.assembler.Prune(testKey.Era, testKey.Round-4)
+	for leader := chain.ValidatorIndex(10); leader < 70; leader++ {
+		f.expectResult(f.encodeData(Key{Era: 3, Round: 1000, Leader: leader}, make([]byte, 1630<<10), 2, 2)[0], false, true, nil)
+	}
+	honest := f.encodeData(testKey, data, 14, 21)
+	for _, message := range honest[:13] {
+		f.expectResult(message, false, true, nil)
+	}
+	f.expectResult(honest[13], false, true, data)
+}
+
 func TestPruneDropsOnlyEarlierRounds(t *testing.T) {
 	f, data := newFixture(t), makeData(50, 0)
 	earlier, current := f.encodeData(Key{Era: 3, Round: 8}, data, 2, 2), f.encodeData(testKey, data, 2, 2)

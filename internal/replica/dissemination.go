@@ -17,8 +17,8 @@ const (
 	maxDirectBytes = 384 << 10
 	// prunedShardRounds is the age in rounds at which an incomplete broadcast is dropped.
 	prunedShardRounds = 4
-	// maxRelayLead is the number of rounds by which a relayed shard may be ahead. A leader has turns in any number of later rounds.
-	maxRelayLead = 4
+	// maxRoundLead is the number of rounds by which a relayed shard or an awaited payload may be ahead. A leader has turns in any number of later rounds.
+	maxRoundLead = 4
 	// relayedBytesPerSecond is divided among the leaders by weight. Receivers charge a shard to its relay, and read
 	// twice this rate from all peers together, so hostile leaders can use at most half of an honest relay's share.
 	relayedBytesPerSecond = 24 << 20
@@ -133,7 +133,7 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 		return
 	}
 	group, isRelay := shard.FindGroup(r.self)
-	mustRelay := isRelay && peer == key.Leader && key.Round <= r.core.GetRound()+maxRelayLead
+	mustRelay := isRelay && peer == key.Leader && key.Round <= r.core.GetRound()+maxRoundLead
 	if key == r.lastProposalKey && !mustRelay {
 		return
 	}
@@ -185,7 +185,7 @@ func (r *Replica) relayShard(shard *broadcast.Shard, group int, encoded []byte) 
 func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Proposal) {
 	r.lastProposalKey = broadcast.Key{Era: r.era, Round: proposal.GetUnit().Header.Body.Round, Leader: leader}
 	if block := proposal.GetUnit().Block; block != nil {
-		r.offerPayload(leader, block.ID, proposal.Payload)
+		r.offerPayload(payloadOffer{leader, r.lastProposalKey.Round, block.ID, proposal.Payload})
 	}
 	r.inbox = append(r.inbox, inboundMessage{leader, proposal})
 }

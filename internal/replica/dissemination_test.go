@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/broadcast"
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/history/historytest"
@@ -87,5 +88,22 @@ func TestRelayBudgetCoversTheLargestProposalAndIsRenewed(t *testing.T) {
 			t.Errorf("relayed %d bytes at %s, expected relaying to be %t", relayedBytes, step.now, step.isRelayed)
 		}
 		f.deliverDistantShards(chain.Round(index+1)*1_000_000, 256)
+	}
+}
+
+func TestProposalsOfOtherRoundsDoNotEvictTheAwaitedPayload(t *testing.T) {
+	f, payload := newRelayFixture(t), []byte{1}
+	deliverProposal := func(round chain.Round) *chain.Block {
+		block := (&chain.Block{Round: round, Proposer: f.leaders.GetLeaders(round)[0], PayloadHash: chain.HashPayload(payload), PayloadSize: 1}).Seal()
+		unit := &dag.Candidate{Header: chain.Header{Body: &chain.HeaderBody{Round: round}}, Block: block}
+		f.handleProposal(block.Proposer, &wire.Proposal{Batch: wire.Batch{{Unit: unit}}, Payload: payload})
+		return block
+	}
+	awaited := deliverProposal(1)
+	for offset := range chain.Round(4 * maxOffers) {
+		deliverProposal(100 + offset)
+	}
+	if offerCount := len(f.offers); offerCount > maxOffers || !f.takeOffer(&payloadEntry{header: awaited}) {
+		t.Errorf("%d offers are held, expected at most %d that include the payload of round 1", offerCount, maxOffers)
 	}
 }

@@ -41,6 +41,7 @@ type releasablePayload interface{ Release() }
 
 type payloadOffer struct {
 	leader  chain.ValidatorIndex
+	round   chain.Round
 	blockID chain.Hash
 	encoded []byte
 }
@@ -155,22 +156,32 @@ func (r *Replica) takeOffer(entry *payloadEntry) bool {
 	return entry.encoded != nil
 }
 
-func (r *Replica) offerPayload(leader chain.ValidatorIndex, blockID chain.Hash, encoded []byte) {
-	if len(encoded) == 0 {
+// isOfferAwaited reports whether the node may soon confirm the proposal of offer. Any validator can offer
+// payloads for its turns in other rounds, so those are evicted first.
+func (r *Replica) isOfferAwaited(offer payloadOffer) bool {
+	round := r.core.GetRound()
+	return offer.round >= round && offer.round <= round+maxRoundLead && r.core.ExpectsBroadcast(offer.round, offer.leader)
+}
+
+func (r *Replica) offerPayload(added payloadOffer) {
+	if len(added.encoded) == 0 {
 		return
 	}
 	oldest, ownCount := 0, 0
 	for index, offer := range slices.Backward(r.offers) {
-		if offer.leader == leader {
+		if offer.leader == added.leader {
 			if ownCount++; ownCount == maxOffersPerLeader {
 				oldest = index
 			}
 		}
 	}
+	if ownCount < maxOffersPerLeader && len(r.offers) == maxOffers {
+		oldest = max(0, slices.IndexFunc(r.offers, func(offer payloadOffer) bool { return !r.isOfferAwaited(offer) }))
+	}
 	if ownCount == maxOffersPerLeader || len(r.offers) == maxOffers {
 		r.offers = slices.Delete(r.offers, oldest, oldest+1)
 	}
-	r.offers = append(r.offers, payloadOffer{leader, blockID, encoded})
+	r.offers = append(r.offers, added)
 }
 
 func (r *Replica) validatePayload(entry *payloadEntry) {
