@@ -31,9 +31,9 @@ partition: before, blocks came every 1 to 5 s until the next partition 35 s late
 
 ## What is left
 
-At ten validators a core the connection layer has a loop of its own. In one run the mesh was still forming when the bombers started, and it never settled:
-a validator made 3,153 handshakes and 9,441 probes in 6 minutes, and reached round 7. A node without a quorum probes five times as often and redials sooner,
-which we suspect keeps the machines too busy to answer in time. Not fixed.
+At ten validators a core the connection layer had a loop of its own. In one run the mesh was still forming when the bombers started, and it never settled:
+a validator made 3,153 handshakes and 9,441 probes in 6 minutes, and reached round 7. We suspected the probes.
+The main cause was the dials, which are now paced ([connection-load.md](connection-load.md)).
 
 At 15,000 transfers a second on one core, full blocks take over a second and the network orders about 7,500 a second while validators use a third of
 each core. Broadcast, validation and collection run one after another, so overlapping one block's broadcast with the last one's validation is the next thing to try.

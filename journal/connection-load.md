@@ -27,7 +27,7 @@ The machine, an AMD EPYC VM, ran other jobs on its other cores.
 
 | part | rule |
 | --- | --- |
-| Handshakes | Dials and inbound handshakes share one rate: 25/s, or 100/s for a node that lacks a quorum or is catching up. Inbound ones wait in order and get three grants of four. At most 32 dials are in progress. |
+| Handshakes | Dials and inbound handshakes share one rate: 25/s, or 100/s for a node that lacks a quorum or is catching up. Inbound ones get three grants of four, the peer with the oldest grant first ([review.md](review.md)). At most 32 dials are in progress. |
 | Retries | 5/s for all unreachable peers together. Each one that connects again allows 4 more, so a heal spreads exponentially and a failure allows nothing. |
 | Probes | 2/s for all connections together, with or without a quorum. The timeout is 30 s, and a paused reader sends pongs unasked. |
 | Dead paths | `TCP_INFO` is read once a second for connections with unacknowledged data. Retransmitting without progress for 4 s closes the connection. This costs no packet, and neither a zero window nor an unscheduled process counts. |
@@ -83,7 +83,7 @@ live validators peaked at 25 to 26 handshakes a second. The old code has no figu
 - **A blocked equivocator** costs an accept, a MAC and a reset per attempt, and no TLS. The testbed's bombers obey the backoff of one minute: in `dense`
   at 30 validators, no validator of the `honest` group rejected more than 13 connections in 100 s. One that ignores it still costs its packets, which only a firewall can prevent.
 - **Hostile validators** can raise the network delay while they supply over three-quarters of the recent samples. That is bounded by a path timeout of 20 s and
-  a thirteenth of the handshake rate. It was not tested.
+  a thirteenth of the handshake rate. Only the order of handshakes is tested at that rate.
 - A stopped process whose kernel still acknowledges stays connected until a probe times out, which can take 3 minutes at 300 validators.
 - Outside Linux only probes detect a dead path, now after 30 s instead of 6.
 - One-way loss has a test on one connection. Flapping ran only through the testbed's proxy, at 20 validators.

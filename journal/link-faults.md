@@ -10,7 +10,7 @@ The testbed must partition and slow peer connections on one machine, without pri
 | One proxy port per host, routed by the connection's preamble | Chosen. The cleartext preamble names the dialer and the target, and `peers.addresses` points only the affected pairs at the proxy. |
 
 The proxy holds bytes during a partition and does not reset connections, because a reset tells a node at once what a real partition hides. It closes a
-connection after bytes have waited for 5 s, the node's TCP user timeout. A lost segment is a delay of 200 ms for everything behind it.
+connection after bytes have waited for 5 s, about when the node [detects a dead path](connection-load.md#design). A lost segment is a delay of 200 ms for everything behind it.
 
 Known differences from a real network:
 

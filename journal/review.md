@@ -1,10 +1,12 @@
-# Independent review
+# Independent reviews
+
+## First review
 
 A model that wrote none of the code read `storage`, `p2p`, `history`, `catchup`, the consensus packages `dag`, `admission`, `schedule`, `finality` and `wire`,
 and the restart code of `replica`. It compared them with the protocol rule by rule, and with the known behavior of the system calls and libraries.
 It did not read the round logic, unit fetching or dissemination, which the simulator exercises. Each defect below has a test.
 
-## Defects fixed
+### Defects fixed
 
 | defect | evidence | fix |
 | --- | --- | --- |
@@ -18,7 +20,7 @@ It did not read the round logic, unit fetching or dissemination, which the simul
 The first fix for the timeout was a wrong guess: the median of the last 15 responses. Slow peers come to hold all 12 request slots and then answer together,
 so they fill any short window. One sample per peer bounds their share. The catch-up figures are in virtual time, from `go test -v -run BulkTransfer ./internal/catchup`.
 
-## No defect found
+### No defect found
 
 - **Write-ahead log and block store.** Cuts and bit flips at every byte of the log; crashes and I/O errors at every file operation, also during repair.
 - **Rules V0 to V5, the schedule and the summit detector.** Each rule has units just on either side of it.
@@ -26,15 +28,51 @@ so they fill any short window. One sample per peer bounds their share. The catch
 - **Decoders.** Each fuzzer of these packages ran for 70,000 to 500,000 inputs. That is a smoke test, not a campaign.
 - **Limb bounds of the vectorized verifier.** See [vector-verifier.md](vector-verifier.md).
 
+## Second review
+
+Another model that wrote none of the code read the changes since the first review, and the round logic, unit fetching, endorsements and dissemination.
+It found no wrong answer, data loss or double signature. Each defect below is a resource that hostile validators could take from honest ones,
+and has a test that failed before the fix.
+
+### Defects fixed
+
+| defect | evidence | fix |
+| --- | --- | --- |
+| A relay forwarded a leader's shards for its turns in any later round, of any size, to every validator. Receivers charge them to the relay, so one leader could pause every honest connection. | At 300 validators, one shard of 2 MiB made a relay send 625 MB. | Only rounds at most 4 ahead are relayed, within a byte budget per leader. |
+| Inbound handshakes started in order of arrival. Behind 99 hostile dialers at the lowest rate, the wait exceeded the dialer's timeout, and its next dial started at the end again. | No handshake in 5 min. | The peer with the oldest grant goes first: under 1 s. |
+| First dials always preceded retries, and a peer that disconnects every 3 s always gets a first dial. | With 99 such peers, no retry in 5 min. | The older of the two goes first: under 10 s. |
+| A hostile validator could collect a window certificate for each unit. | 16 of 16 units were endorsed. By calculation, 406 MB for 40 colluders in an era of full rounds. | Only every Kth unit is endorsed: 2 of 16. |
+| Proposals for any round evicted the payload of the awaited proposal, which then had to be fetched. | The payload was gone after 64 such proposals. | Payloads that are not awaited are evicted first. |
+| At the assembler's total limit the leader with the most bytes lost its broadcast. With enough hostile leaders in distant rounds, that is the honest one. | 60 leaders with 815 KiB each stopped a broadcast of 1.4 MB. | Distant rounds are evicted first. |
+
+The first relay budget charged the bytes sent. A leader chooses the group count, so it could still direct every relay at the same few receivers, with 2 MiB each.
+A group is now charged as at least a third of the validators.
+
+An endorser that remembers the last sequence that it backed would also limit the certificates. But a creator that restarts and loses its certificate could then
+not get another. Fixed sequences need no state. In 6,000 simulated attacks the fixes together raised the window collections from 589 to 607, and no run failed.
+
+Times are virtual, from `go test -run Starve ./internal/p2p`.
+
+### No defect found
+
+- **Rules V0 to V5** after the rewrite by cited bodies, and compacted panoramas.
+- **Shared shards**, apart from the limits above.
+- **Roll-forward of a snapshot**, recycled payload entries and outcome trees, and the larger batches of the verifier.
+- **The race detector** passed once on `p2p`, `catchup`, `broadcast`, `ledger`, `payments`, `mempool`, `history`, `storage`, `node`, `rpc`, `sigverify` and `client`.
+- **Decoders.** The fuzzers of shards, consensus messages, payloads, manifests, catch-up messages, forwards, frames and the log ran for 8 s each.
+
 ## Left open
 
 These come from reading and were not measured.
 
-- In full rounds, a hostile validator that collects a new window certificate for each unit still makes every node store each of them until the era ends.
-  Only the rate of endorsements limits this.
 - The limit on tip links refuses an honest proof for a unit more than 1,024 units below its tip. That takes an era that overruns by at least 256 rounds.
-- `TCP_USER_TIMEOUT` also applies to a zero window. A peer whose budget pauses reading for over 5 s is disconnected and redialed, and loses its queued messages.
 - A restore [rolls forward](catch-up.md#a-snapshot-that-outlasts-its-retention) with one request at a time, so peers that answer slowly with one block each reduce the rate of transfers that it can follow.
   The simulator's application does not roll forward; only the tests of `ledger` and `catchup` cover it.
 - The in-memory file system never evicts a page. After a failed sync, Linux may also return the device's old content without a power loss.
 - No test cuts the power of a real disk at chosen points. The crash tests assume that a torn write leaves the other bytes of its sector intact.
+- Window certificates still cost up to 1.7 MB per validator in an era of full rounds, or 68 MB for 40 colluders. The log and unit responses repeat a certificate with each unit.
+- Signature checks have no budget of their own. At 300 validators a peer's bytes allow about 2,500 a second, in window certificates of units that stay pending.
+- Hostile validators that stay silent get most probes, and can then raise the network delay to its limit. That cuts the handshake rate to a thirteenth.
+- Incomplete broadcasts of distant rounds can hold 48 MiB, until the limit is exceeded or the era ends.
+- Forks that are admitted by separate responses each keep their own links to the tip, up to 32 KiB. The threat model's table counts them once per tip.
+- No adversary of the simulator or the testbed sends shards of its own making, so the relay budget has only unit tests.

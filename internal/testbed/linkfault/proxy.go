@@ -17,7 +17,7 @@ const (
 	// A direction of a connection holds at most maxQueuedChunks reads of up to maxChunkSize bytes.
 	maxChunkSize    = 16 << 10
 	maxQueuedChunks = 64
-	// dialTimeout and stallTimeout equal the node's dial timeout and TCP user timeout,
+	// dialTimeout and stallTimeout equal the node's dial timeout and its time to detect a dead path,
 	// so a connection across an emulated partition fails when a real one would.
 	dialTimeout  = 2 * time.Second
 	stallTimeout = 5 * time.Second
