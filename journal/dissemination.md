@@ -16,9 +16,9 @@ and cost the leader more bytes.
 | 4 of 7, in 5 groups | 7 | 60 | 31 | 117 | 990 |
 
 With 5% of the relays withholding, a group of the second shape fails in 0.02% of rounds. With 30% both shapes fail in about 12% of groups, which then fetch.
-The price is the re-encoding check, which now covers 8.75 times the data: 4% of a validator's CPU time. Sending each group the same 7 shards would remove most of that.
+The price was the re-encoding check over 8.75 times the data, 4% of a validator's CPU time, until [all groups got the same shards](coded-broadcast.md).
 
-Larger proposals use 8 of 12 in 4 groups and 14 of 21 in 3. These two shapes come from the measured costs (150 µs a message, 65 MB/s a machine), not from a comparison.
+Larger proposals use 8 of 12 in 4 groups and 14 of 21 in 3. These two shapes come from the measured costs (150 µs a message, 65 MB/s a machine), and [three other shapes](round-latency.md#more-that-did-not-help) were no better for full blocks.
 
 ## Relays are the leader's choice
 
@@ -28,5 +28,5 @@ lists them in the signed shard header. The next leader is never a relay, and get
 ## No relay tree
 
 A tree sends each validator one message instead of seven, but its first level takes the whole proposal per child, and one withholding node loses its subtree
-until a timeout. With 10 withholders among 280 and 17 inner nodes, that is about 46% of rounds. We rejected it on that arithmetic and did not build it.
+until a timeout. With 10 withholders among 280 and 17 inner nodes, that is about 46% of rounds. We first rejected it on that arithmetic, and later [built and measured it](round-alternatives.md).
 Sending directly, the one-level tree, is measured in [round-modes.md](round-modes.md). It is used when it totals less than 384 KiB.

@@ -34,7 +34,7 @@ Each machine works for all five validators at the same moment and then idles, so
 
 ## What did not help
 
-- **A higher priority for the leader** (nice -10 during its turn): the round stayed at 189 ms. The leader uses only 12 ms of CPU while it collects.
+- **A higher priority for the leader** (nice -10 during its turn): the round stayed at 189 ms. A later attempt worked; see below.
 - **Preallocating the log.** A 70 KB append with fdatasync costs 0.35 to 0.6 ms of CPU and an overwrite 0.2, so at most 2 ms a round. Not built.
   We had suspected the sync because its stage timer showed 14 ms. That was time spent waiting for the core.
 
@@ -50,13 +50,64 @@ The first clean `fork-bomb` run had a p99 of 3,166 ms. Per second, its p99 was o
 
 The first two together brought the same seed to 2,109 ms, on other machines, with a sixth of the hedges. The third came after that run.
 
+## The leader's machine
+
+After those changes, 65 ms still passed between two-thirds having sent and the leader holding their units. We had concluded that the leader's process
+was not the cause, because a higher priority did nothing. That was wrong. We sampled all 60 machines with `perf` at 1 kHz and laid the samples over the trace.
+In the 175 ms from one broadcast to the next, the next leader's machine spent:
+
+| on | ms |
+| --- | ---: |
+| its five validators, of which the leader about 25 | 87 |
+| the tunnel and the kernel's workers | 33 |
+| nothing that the guest could see: gaps of up to 25 ms, which look like the host's CPU quota | about 40 |
+| idle | 10 |
+
+The machine is saturated, and the leader gets a fifth of what the tunnel leaves. It had the proposal after 6 ms, needed 7 ms of CPU, and sent its own
+confirmation after 53 to 108 ms (medians of two runs). Until then it read nobody else's. The earlier priority probably failed because a turn began only with that confirmation.
+
+Two runs on the same machines differ by more than most changes gain. So one run of 90 s switched among the variants every 12 rounds, about 100 rounds each. Each row includes those above it:
+
+| variant | mean round, ms | CPU per validator and round, ms | kept |
+| --- | ---: | ---: | --- |
+| before | 175 | 10 | |
+| No copy of the confirmation to the second leader, whose machine was as busy as the first's | 163 | 9 | above 64 validators |
+| Nice -10 from the round before the turn | 154 | 11 | where the process may |
+| Time slices of 20 ms, so that a validator finishes before the next one starts | 151 | 9 | yes |
+| Nice +10 between the confirmation and the next shard | 142 | 9 | no: the median rose from 136 to 140 ms, and it costs 20 system calls a round |
+
+[round-cost.md](round-cost.md) and [transfer-cost.md](transfer-cost.md) cover the CPU time itself. The first `fork-bomb` run with these three changes and the constant heap goal had rounds of 154 ms, where one before had 206.
+
+### More that did not help
+
+- **Reno instead of BBR.** We suspected BBR's pacing on idle connections. The median round was 169 ms against 176, within the noise.
+- **Proposing sooner.** The leader waits for 88% of the weight or a third of a round. Stopping earlier made rounds *longer* in `fork-bomb`: a unit that misses
+  its bundle gives its creator's next unit a panorama of its own, which every validator must resolve. Variants alternated every 10 s, in two runs:
+
+  | the leader stops waiting | mean round, ms | p50, ms |
+  | --- | ---: | ---: |
+  | as shipped | 206 | 933 |
+  | at 86% | 212 | 1,025 |
+  | at 86%, or after half the wait at 73% | 231 | 1,308 |
+  | at 73% | 236 | 1,755 |
+  | as shipped, second run | 154 | 661 |
+  | only after a third of a round | 158 | 737 |
+  | after a wait 1.5 times as long | 161 | 729 |
+
+  With full blocks, stopping at 73% shortened a round from 841 to 757 ms. We did not add a second rule for that tenth.
+- **Other shapes for full blocks.** With that early stop, 14 of 21 shards in 3 groups took 757 ms; 14 of 18 in 3, 781; 16 of 21 in 6, 837; 24 of 30 in 4, 745.
+
+## Overload
+
+At 60,000 offered transfers a second, a client sent nearly every transfer in a message of its own and got each refusal in another: about 2,000 packets a second
+on each machine, which by the cost per message is half of its core. The client now spaces its messages to a node by a fiftieth of its hedge delay, up to 100 ms.
+Throughput under overload went from 66% to 87% of the peak, measured together with the changes above.
+
 ## What is left
 
-The 65 ms between two-thirds having sent and the leader holding them is the largest item, and we did not explain it. The same fan-in takes 25 ms on idle
-machines. It is not the leader's process, which is why priority did nothing. Each message costs the receiving machine about 150 µs in the kernel and
-the tunnel, and our guess is that a machine whose core is busy also moves packets late. With two cores a machine the whole round takes 90 ms.
+A round is now the broadcast (30 ms), five validators' work in turn on the slowest machines (60 to 80 ms), and the leader's wait, block and sync (30 ms).
 
-Collecting through about 15 aggregators should save some 35 ms. We did not build it: a hostile aggregator removes 7% of the weight, where the hostile mix
+Collecting through about 15 aggregators would take the 300 messages off the leader's machine. We did not build it: a hostile aggregator removes 7% of the weight, where the hostile mix
 leaves a margin of 8% for a one-level summit, and the leader could no longer blame a forwarder for a bad signature.
 
 Leaving `previous` out of a bundled header would save 32 of its 100 bytes. We kept it, because the signature could then be checked only after the

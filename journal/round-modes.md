@@ -26,5 +26,4 @@ times out gave the delay estimate no sample, so it never adapted ([congestion.md
 The baseline's own pipelined mode, one commit later, held 3,000 a second with a p50 of 1.36 s. A validator sends 598 messages in a full round and 14 in a
 pipelined one, which adds one summit level instead of two. Full rounds stay as the recovery mode, and `consensus.mode = "full"` selects them for comparison.
 
-Not built, so not measured: a witness step over relays, which would add two levels in two leader hops and so should gain nothing over two pipelined rounds
-that each carry a block; and a single leader per round with a bundle-only backup. Round pace was not tuned at 300 validators, where no round comes near `min_round`.
+[round-alternatives.md](round-alternatives.md) measures a witness step over relays, a single leader and the round pace.
