@@ -7,7 +7,7 @@
 // A shard message has this layout:
 //
 //	header, the same in every shard:
-//	  kind (1) version (1) era (8) round (4) leader (2) data length (4)
+//	  kind (1) version (1) era (8) round (4) witness flag and leader (2) data length (4)
 //	  data shard count (1) shard count n (1) group count g (1)
 //	  relays, by group and then by shard index (2gn) Merkle root (32)
 //	leader's signature over the chain id and the header (64)
@@ -36,6 +36,9 @@ const (
 	// work and memory that a leader can demand from a decoder.
 	MaxCodedBytes = 4 * transport.MaxMessageSize
 
+	// witnessFlag is the bit of the leader field that encodes Key.IsWitness.
+	witnessFlag = 1 << 15
+
 	formatVersion = 2
 	hashSize      = len(chain.Hash{})
 )
@@ -53,6 +56,8 @@ type Key struct {
 	Era    chain.Era
 	Round  chain.Round
 	Leader chain.ValidatorIndex
+	// IsWitness marks the bundle that a leader may broadcast before its proposal, which ends in its witness.
+	IsWitness bool
 }
 
 // Shard is a parsed but unverified shard message.
@@ -127,7 +132,8 @@ func DecodeShard(network *chain.Network, message []byte) (*Shard, error) {
 	if version := reader.ReadUint8(); version != formatVersion {
 		reader.Failf("version %d, expected %d", version, formatVersion)
 	}
-	shard := &Shard{Key: Key{chain.Era(reader.ReadUint64()), chain.Round(reader.ReadUint32()), chain.ValidatorIndex(reader.ReadUint16())}}
+	era, round, leader := chain.Era(reader.ReadUint64()), chain.Round(reader.ReadUint32()), reader.ReadUint16()
+	shard := &Shard{Key: Key{era, round, chain.ValidatorIndex(leader &^ witnessFlag), leader&witnessFlag != 0}}
 	shard.DataLength = int(reader.ReadUint32())
 	shard.DataShards = int(reader.ReadUint8())
 	shard.TotalShards = int(reader.ReadUint8())
@@ -192,7 +198,11 @@ func appendHeader(buffer []byte, kind byte, key Key, dataLength, dataShards, tot
 	buffer = append(buffer, kind, formatVersion)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(key.Era))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(key.Round))
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(key.Leader))
+	leader := uint16(key.Leader)
+	if key.IsWitness {
+		leader |= witnessFlag
+	}
+	buffer = binary.BigEndian.AppendUint16(buffer, leader)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(dataLength))
 	buffer = append(buffer, byte(dataShards), byte(totalShards), byte(len(relays)/totalShards))
 	for _, relay := range relays {

@@ -17,6 +17,8 @@ const (
 	maxPageUnits = 1536
 	// maxPageBytes limits the approximate size of the units of one batch, with their proofs.
 	maxPageBytes = 512 << 10
+	// maxGossipedEvidence limits the evidence records in a message that a large network sends from all to all.
+	maxGossipedEvidence = 3
 )
 
 func sortByPosition(units []*dag.Unit) {
@@ -98,7 +100,7 @@ func (c *Core) iterateBatch(units []*dag.Unit, equivocators []*admission.Equivoc
 // buildBundle returns proposal with the part of its downset that the peers do not hold yet.
 func (c *Core) buildBundle(proposal *dag.Unit) wire.Batch {
 	base, units := c.base, []*dag.Unit{proposal}
-	if base != nil && base.Creator != c.config.Self && !c.isCitedByQuorum(base, proposal.Panorama) {
+	if base != nil && (base.Creator != c.config.Self || base == c.leaderWitness) && !c.isCitedByQuorum(base, proposal.Panorama) {
 		base = c.previousBase
 	}
 	if c.config.Timing.Mode == ModePipelined {
@@ -150,7 +152,14 @@ func (c *Core) listUnsharedUnits() []*dag.Unit {
 
 // encodeUnits returns a message with own units, the evidence that they may depend on, and some against suspects.
 func (c *Core) encodeUnits(units []*dag.Unit) []byte {
-	batch := c.buildBatch(units, c.listUnsharedEquivocators(c.base), c.forks.GetGrant)
+	equivocators := c.listUnsharedEquivocators(c.base)
+	// The records of 50 equivocators would make one full round 16 MB per sender at 300 validators.
+	// The random samples of all senders cover them, and a peer fetches any that it still lacks.
+	for len(equivocators) > maxGossipedEvidence && c.isLargeFullRound() {
+		index := c.config.Random.IntN(len(equivocators))
+		equivocators = slices.Delete(equivocators, index, index+1)
+	}
+	batch := c.buildBatch(units, equivocators, c.forks.GetGrant)
 	for offset := range min(len(c.suspectList), maxSuspectsPerMessage) {
 		validator := c.suspectList[(int(c.config.Self)+offset)%len(c.suspectList)]
 		batch = append(batch, wire.Item{Evidence: c.suspects[validator].evidence})

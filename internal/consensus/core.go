@@ -62,6 +62,8 @@ type Config struct {
 	WasInactive []bool
 	// WasRecovering is the result of IsRecovering when the last era ended.
 	WasRecovering bool
+	// WasDegraded is the result of IsDegraded when the last era ended.
+	WasDegraded bool
 
 	Random    *rand.Rand
 	Estimator *schedule.DelayEstimator
@@ -121,6 +123,7 @@ type Core struct {
 	haltReason string
 
 	roundState
+	leaderWitnessState
 	finalityState
 	evidenceState
 	fetchState

@@ -18,16 +18,21 @@ const (
 	// the work of one collection, which is endorsementTime for each validator, up to maxCollectionSpacing.
 	endorsementTime      = 40 * time.Microsecond
 	maxCollectionSpacing = 10 * time.Millisecond
+	// maxEvidencePerRepeat limits the records in one sending of a tip request to all peers, to about 1.6 MB.
+	maxEvidencePerRepeat = 3000
 )
 
 // collection is a request for a quorum's endorsements, repeated until it is answered.
 type collection struct {
 	*admission.Collector
 	request []byte
-	// fullRequest, if set, replaces request after it was sent once.
-	fullRequest []byte
-	repeatAt    time.Duration
-	interval    time.Duration
+	// evidence belongs to a tip request. Each peer gets the part that it may lack.
+	evidence []*chain.Evidence
+	// nextPeer is the first peer that maxEvidencePerRepeat left without evidence. The next repeat starts there.
+	nextPeer int
+	isRepeat bool
+	repeatAt time.Duration
+	interval time.Duration
 }
 
 type endorsementState struct {
@@ -89,14 +94,37 @@ func (c *Core) startTipCollection() {
 	c.tipCollectionAt = 0
 	if request := c.forks.BuildTipRequest(c.config.Self); request != nil {
 		c.config.Counters.TipCollections++
-		// Evidence is 16 times the size of a tip, so the first request omits what the base shows the peers to hold.
-		fullRequest := c.encodeMessage(request)
-		request.Evidence = slices.DeleteFunc(request.Evidence, func(evidence *chain.Evidence) bool {
-			return c.base != nil && c.base.Panorama.GetEntries()[evidence.GetValidator()] == dag.Faulty
-		})
-		c.tipSet, c.tipCollection = request.Set, c.startCollection(request.Set.ComputeDigest(c.config.Start.ID), request)
-		c.tipCollection.fullRequest = fullRequest
+		c.tipSet, c.tipCollection = request.Set, c.startCollection(request.Set.ComputeDigest(c.config.Start.ID), &wire.TipRequest{Set: request.Set})
+		c.tipCollection.evidence = request.Evidence
 	}
+}
+
+// hasMarkedFaulty reports whether an accepted or pending unit of peer shows that it holds evidence against equivocator.
+func (c *Core) hasMarkedFaulty(peer, equivocator chain.ValidatorIndex) bool {
+	if latest := c.graph.GetLatest(peer); latest != nil && latest.Panorama.GetEntries()[equivocator] == dag.Faulty {
+		return true
+	}
+	return slices.ContainsFunc(c.pending.GetUnits(peer), func(pending *admission.Pending) bool {
+		return pending.Candidate.Header.Creator == peer && pending.Candidate.Citations.Entries[equivocator] == dag.Faulty
+	})
+}
+
+// omitHeldEvidence returns a copy of records without those that peer has shown to hold. It omits them only
+// in a large network that is recovering, where there can be a hundred records and every validator sends requests.
+func (c *Core) omitHeldEvidence(records []*chain.Evidence, peer chain.ValidatorIndex) []*chain.Evidence {
+	isRecovering := len(records) != 0 && (c.isLargeFullRound() || c.IsDegraded())
+	return slices.DeleteFunc(slices.Clone(records), func(record *chain.Evidence) bool {
+		return isRecovering && c.hasMarkedFaulty(peer, record.GetValidator())
+	})
+}
+
+// selectTipEvidence returns the evidence that the next tip request to peer includes. Evidence is 16 times the size of
+// a tip, so the first request omits what the base shows the peers to hold. In a large full round it omits all,
+// because the units carry it and many validators collect at once.
+func (c *Core) selectTipEvidence(active *collection, peer chain.ValidatorIndex) []*chain.Evidence {
+	return slices.DeleteFunc(c.omitHeldEvidence(active.evidence, peer), func(record *chain.Evidence) bool {
+		return !active.isRepeat && (c.isLargeFullRound() || (c.base != nil && c.base.Panorama.GetEntries()[record.GetValidator()] == dag.Faulty))
+	})
 }
 
 // getWindowCertificate returns a certificate for the unit after previous, or
@@ -146,17 +174,25 @@ func (c *Core) repeatRequest(active *collection) {
 	if active == c.windowCollection {
 		ownUnits = c.encodeOwnUnits()
 	}
-	for index := range c.validators.Len() {
-		if peer := chain.ValidatorIndex(index); active.Needs(peer) && !c.isExposed(peer) {
-			if ownUnits != nil {
-				c.sendMessage(peer, ownUnits)
-			}
-			c.sendMessage(peer, active.request)
+	count, first, sentEvidenceCount := c.validators.Len(), active.nextPeer, 0
+	for offset := range count {
+		peer := chain.ValidatorIndex((first + offset) % count)
+		if !active.Needs(peer) || c.isExposed(peer) {
+			continue
 		}
+		if ownUnits != nil {
+			c.sendMessage(peer, ownUnits)
+		}
+		request := active.request
+		if evidence := c.selectTipEvidence(active, peer); len(evidence) != 0 && sentEvidenceCount < maxEvidencePerRepeat {
+			request = c.encodeMessage(&wire.TipRequest{Set: c.tipSet, Evidence: evidence})
+			if sentEvidenceCount += len(evidence); sentEvidenceCount >= maxEvidencePerRepeat {
+				active.nextPeer = int(peer) + 1
+			}
+		}
+		c.sendMessage(peer, request)
 	}
-	if active.fullRequest != nil {
-		active.request = active.fullRequest
-	}
+	active.isRepeat = true
 	active.repeatAt, active.interval = c.now+active.interval, min(2*active.interval, c.getMaxCollectionInterval())
 	c.hasReached(active.repeatAt)
 }

@@ -136,7 +136,9 @@ func (c *Core) advanceFetch() {
 	interval := min(2*c.getFetchInterval()<<(overdueCount/2), 2*maxFetchInterval)
 	if peer, found := c.choosePeer(blocked); found {
 		isPrecise := len(blocked) != 0 && (c.unproductiveCount >= 2 || slices.ContainsFunc(blocked, c.isBlockedOnFork))
-		c.sendMessage(peer, c.encodeMessage(c.buildUnitRequest(isPrecise)))
+		request := c.buildUnitRequest(isPrecise)
+		request.Evidence = c.omitHeldEvidence(request.Evidence, peer)
+		c.sendMessage(peer, c.encodeMessage(request))
 		state := &c.peers[peer]
 		if state.requestDeadline == 0 {
 			state.requestedAt = c.now

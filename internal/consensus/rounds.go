@@ -27,6 +27,9 @@ const (
 	maxUncertifiedRounds = 12
 	// oneLevelPercent is the active weight from which a summit at the network threshold needs only one level.
 	oneLevelPercent = 84
+	// degradedPercent is the active weight below which a large network is degraded. Late units
+	// do not take a network that needs only one summit level this low.
+	degradedPercent = 80
 	// maxSmallNetwork is the highest validator count at which a full round is cheap. Its cost grows
 	// with the square of the count: at 300 validators, one takes as long as ten pipelined rounds.
 	maxSmallNetwork = 64
@@ -71,6 +74,11 @@ type roundState struct {
 	hasQuorum bool
 	quorumAt  time.Duration
 
+	// answerTime is the round trip of the last unit request.
+	answerTime time.Duration
+	// isCongestionDoubted is set while a degraded network's timeouts are explained by absent leaders.
+	isCongestionDoubted bool
+
 	// highestRound is the highest round of an accepted unit.
 	highestRound chain.Round
 	// witnessedRoundCount is one above the highest round of an accepted witness, or 0.
@@ -97,6 +105,11 @@ func (c *Core) getResumeRound() chain.Round {
 
 func (c *Core) isFullMode() bool {
 	return c.isStalled || c.isFullByDefault()
+}
+
+// isLargeFullRound reports whether the validators of a large network send their units to everyone.
+func (c *Core) isLargeFullRound() bool {
+	return c.validators.Len() > maxSmallNetwork && (c.isFullMode() || c.wasStalled)
 }
 
 func (c *Core) isFullByDefault() bool {
@@ -158,8 +171,31 @@ func (c *Core) countLastBlockUnits() (count int) {
 
 // limitCongestion sets how far timeouts may raise the round estimate. answerTime is the round trip of the last unit request.
 func (c *Core) limitCongestion(answerTime time.Duration) {
+	oldTimeout, wasDoubted := c.getTimeout(), c.isCongestionDoubted
+	c.answerTime, c.isCongestionDoubted = answerTime, c.config.Estimator.IsCongested() && c.IsDegraded()
 	queueLimit := min(max(2*answerTime, minCongestedRound), maxQueuedRound)
-	c.config.Estimator.SetCongestionLimit(max(queueLimit, congestedRoundPerValidator*time.Duration(c.validators.Len())))
+	retryLimit := congestedRoundPerValidator * time.Duration(c.validators.Len())
+	if c.isCongestionDoubted {
+		retryLimit = min(retryLimit, max(4*answerTime, retryLimit/6))
+	}
+	c.config.Estimator.SetCongestionLimit(max(queueLimit, retryLimit))
+	// Every network looks degraded between the quorum of a full round and its last unit, so the change must be reversible.
+	if wasDoubted || c.isCongestionDoubted {
+		c.escalateAt += c.getTimeout() - oldTimeout
+	}
+}
+
+// IsDegraded reports whether a large pipelined network has less than degradedPercent in its latest round with a quorum.
+func (c *Core) IsDegraded() bool {
+	if c.config.Timing.Mode != ModePipelined || c.validators.Len() <= maxSmallNetwork {
+		return false
+	}
+	for age := range min(c.highestRound+1, activeRounds) {
+		if weight := c.sumWeightFrom(c.highestRound-age, chain.PhaseProposal); c.validators.IsQuorum(weight) {
+			return c.validators.ToPercent(weight) < degradedPercent
+		}
+	}
+	return c.config.WasDegraded
 }
 
 // getTimeout returns the wait for one leader.
@@ -271,6 +307,7 @@ func (c *Core) enterRound(round chain.Round) {
 		}
 	}
 	c.config.Counters.Rounds++
+	c.leaderWitnessState = leaderWitnessState{}
 	c.round, c.enteredAt, c.leaders = round, c.now, c.listActiveLeaders(round)
 	c.wasStalled, c.isFullPreferred = c.isStalled, c.prefersFullRound()
 	c.escalation, c.isExtended, c.isStalled, c.isConfirmed, c.hasQuorum, c.hasForwarded = 0, false, false, false, false, false
@@ -290,6 +327,7 @@ func (c *Core) enterRound(round chain.Round) {
 
 // advanceRound takes one step and reports whether another may follow.
 func (c *Core) advanceRound() bool {
+	c.limitCongestion(c.answerTime)
 	if c.isFullMode() {
 		c.recordSuspects(0)
 	} else {
@@ -319,6 +357,9 @@ func (c *Core) advanceRound() bool {
 			c.isStalled = false
 			c.enterRound(c.round + 1)
 		}
+		return true
+	}
+	if !c.isConfirmed && c.tryFollowWitness() {
 		return true
 	}
 	// More than a third includes an honest validator that has timed out, so this one need not wait for its own timeouts.

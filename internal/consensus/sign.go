@@ -12,7 +12,7 @@ import (
 // tryPropose signs and broadcasts the round's proposal if this node leads and has waited enough.
 func (c *Core) tryPropose() bool {
 	if c.round == 0 || c.isStalled || !c.isActingLeader() || !c.canOccupy(c.round, chain.PhaseProposal) ||
-		c.findProposal(c.round, c.leaders, c.escalation) != nil || !c.hasEnoughUnits(c.round-1) {
+		c.findProposal(c.round, c.leaders, c.escalation) != nil || !c.hasEnoughUnits(c.round-1) || c.awaitsWitnesses() {
 		return false
 	}
 	wait := c.getMinRound()
@@ -29,6 +29,11 @@ func (c *Core) tryPropose() bool {
 	// Once all expected units are here, a wait would only let the next leader split the votes again.
 	isIncomplete := c.sumWeightFrom(c.round-1, chain.PhaseProposal) < c.sumExpectedWeight(c.round-1)
 	if isIncomplete && c.head != nil && !panorama.Majority.Supports(c.head) && !c.hasReached(c.enteredAt+c.getTimeout()/2) {
+		return false
+	}
+	if c.tryBroadcastWitness() {
+		// The next Advance schedules the end of the wait for witnesses.
+		c.output.Deadline = c.now
 		return false
 	}
 	return c.proposeBlock(panorama)
@@ -117,7 +122,7 @@ func (c *Core) tryConfirm() bool {
 	if c.isAvailable(proposal.Vote) {
 		c.head = proposal.Vote
 	}
-	if !c.isFullByDefault() && !c.isStalled && c.isEligible(proposal.Creator, c.round, c.leaders, 0) {
+	if !c.isFullByDefault() && !c.isStalled && c.leaderWitness == nil && c.isEligible(proposal.Creator, c.round, c.leaders, 0) {
 		c.sampleRoundDuration()
 	}
 	c.setBase(proposal)

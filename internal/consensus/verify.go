@@ -41,7 +41,7 @@ func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened
 		message.Batch = c.screenBatch(&screened, message.Batch)
 	case *wire.Proposal:
 		header := &message.GetUnit().Header
-		if header.Creator != peer || !c.schedule.IsLeader(header.Body.Round, peer) {
+		if header.Creator != peer || !c.schedule.IsLeader(message.GetLeaderRound(), peer) {
 			return Screened{}, fmt.Errorf("%w: validator %d broadcast a proposal of validator %d for round %d", chain.ErrInvalid, peer, header.Creator, header.Body.Round)
 		}
 		if header.Body.Round > c.highestRound+maxLiveLead {

@@ -15,6 +15,8 @@ import (
 const (
 	// maxDirectBytes is the most that a leader sends in total without relays.
 	maxDirectBytes = 384 << 10
+	// maxSmallBroadcastBytes is the largest broadcast that takes the fewest shards.
+	maxSmallBroadcastBytes = 128 << 10
 	// prunedShardRounds is the age in rounds at which an incomplete broadcast is dropped.
 	prunedShardRounds = 4
 	// maxRoundLead is the number of rounds by which a relayed shard or an awaited payload may be ahead. A leader has turns in any number of later rounds.
@@ -37,7 +39,7 @@ type codeShape struct{ dataShards, totalShards, groupCount int }
 // that no relay's uplink limits the round (journal/dissemination.md).
 func chooseShape(size int) codeShape {
 	switch {
-	case size <= 128<<10:
+	case size <= maxSmallBroadcastBytes:
 		return codeShape{4, 7, 5}
 	case size <= 320<<10:
 		return codeShape{8, 12, 4}
@@ -94,6 +96,10 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 		}
 	}
 	shape := chooseShape(len(encoded))
+	if redundantCount := shape.totalShards * 5 / 3; len(encoded) <= maxSmallBroadcastBytes && len(relays) >= redundantCount && r.core.IsDegraded() {
+		// A third of the relays may have just failed, and the quorum needs every group. More shards of large data would fill the uplink.
+		shape.totalShards, shape.groupCount = redundantCount, min(shape.groupCount, len(relays)/redundantCount)
+	}
 	if len(relays) < shape.getRelayCount() {
 		// A smaller network forms one group, which tolerates the loss of a third of its relays.
 		shape.totalShards, shape.groupCount = min(len(relays), shape.totalShards), 1
@@ -111,7 +117,7 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	}
 	r.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
 	relays = relays[:shape.getRelayCount()]
-	key := broadcast.Key{Era: r.era, Round: proposal.GetUnit().Header.Body.Round, Leader: r.self}
+	key := r.buildBroadcastKey(r.self, proposal)
 	shards, err := broadcast.Encode(r.config.Network, r.config.Signer, key, encoded, shape.dataShards, shape.totalShards, relays, wire.KindShard)
 	if err != nil {
 		r.recordFailure(fmt.Errorf("encode the proposal of round %d: %w", key.Round, err))
@@ -129,7 +135,8 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 		return
 	}
 	key := shard.Key
-	if !r.admitEra(peer, key.Era, wire.KindShard, encoded) || !r.core.ExpectsBroadcast(key.Round, key.Leader) {
+	if !r.admitEra(peer, key.Era, wire.KindShard, encoded) || !r.core.ExpectsBroadcast(key.Round, key.Leader) ||
+		(key.IsWitness && !r.core.AllowsLeaderWitness(key.Round)) {
 		return
 	}
 	group, isRelay := shard.FindGroup(r.self)
@@ -182,8 +189,13 @@ func (r *Replica) relayShard(shard *broadcast.Shard, group int, encoded []byte) 
 	}
 }
 
+func (r *Replica) buildBroadcastKey(leader chain.ValidatorIndex, proposal *wire.Proposal) broadcast.Key {
+	isWitness := proposal.GetUnit().Header.Body.Phase == chain.PhaseWitness
+	return broadcast.Key{Era: r.era, Round: proposal.GetLeaderRound(), Leader: leader, IsWitness: isWitness}
+}
+
 func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Proposal) {
-	r.lastProposalKey = broadcast.Key{Era: r.era, Round: proposal.GetUnit().Header.Body.Round, Leader: leader}
+	r.lastProposalKey = r.buildBroadcastKey(leader, proposal)
 	if block := proposal.GetUnit().Block; block != nil {
 		r.offerPayload(payloadOffer{leader, r.lastProposalKey.Round, block.ID, proposal.Payload})
 	}

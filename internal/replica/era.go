@@ -77,6 +77,7 @@ func (r *Replica) createCore(previous *consensus.Core) {
 	if previous != nil {
 		config.WasInactive, config.WasRecovering = previous.ListInactive(), previous.IsRecovering()
 	}
+	config.WasDegraded = r.core != nil && r.core.IsDegraded()
 	if r.isValidator && start.Era >= r.firstEra && r.haltReason == "" {
 		config.Signer = r.config.Signer
 	}

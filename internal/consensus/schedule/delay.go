@@ -57,6 +57,9 @@ func (e *DelayEstimator) AddSample(duration time.Duration) {
 	e.median = sorted[len(sorted)/2]
 }
 
+// IsCongested reports whether any doubling remains.
+func (e *DelayEstimator) IsCongested() bool { return e.congestionShift > 0 }
+
 // GetMedian returns the median duration.
 func (e *DelayEstimator) GetMedian() time.Duration { return e.median }
 

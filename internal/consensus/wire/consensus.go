@@ -29,6 +29,15 @@ type Proposal struct {
 	Payload []byte
 }
 
+// GetLeaderRound returns the round that the sender leads. A bundle that ends in a witness comes from a leader of the next round.
+func (m *Proposal) GetLeaderRound() chain.Round {
+	body := m.GetUnit().Header.Body
+	if body.Phase == chain.PhaseWitness {
+		return body.Round + 1
+	}
+	return body.Round
+}
+
 // GetKind returns KindProposal.
 func (*Proposal) GetKind() Kind { return KindProposal }
 
@@ -41,8 +50,8 @@ func (m *Proposal) appendBody(buffer []byte) []byte {
 
 func (m *Proposal) readBody(reader *codec.Reader, network *chain.Network, era chain.Era) {
 	m.Batch = ReadBatch(reader, network, era)
-	if len(m.Batch) == 0 || m.GetUnit() == nil || m.GetUnit().Header.Body.Phase != chain.PhaseProposal {
-		reader.Failf("bundle does not end in a proposal")
+	if len(m.Batch) == 0 || m.GetUnit() == nil || m.GetUnit().Header.Body.Phase == chain.PhaseConfirmation {
+		reader.Failf("bundle does not end in a proposal or a witness")
 	}
 	m.Payload = reader.ReadPrefixed(int(network.Parameters.MaxPayloadBytes))
 }

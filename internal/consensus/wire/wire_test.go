@@ -93,10 +93,12 @@ func TestDecodeRejectsInvalidShapes(t *testing.T) {
 		modify(bundle[1].Proof, bundle[2].Unit)
 		return &wire.Units{Batch: bundle}
 	}
+	endsInConfirmation := buildBundle()[:3]
+	endsInConfirmation[2].Unit.Header.Body.Phase = chain.PhaseConfirmation
 	for name, message := range map[string]wire.Message{
 		"empty proposal":                 &wire.Proposal{},
 		"proposal ending in evidence":    &wire.Proposal{Batch: buildBundle()[:1]},
-		"proposal ending in a witness":   &wire.Proposal{Batch: buildBundle()[:3]},
+		"confirmation as the last item":  &wire.Proposal{Batch: endsInConfirmation},
 		"payload above the limit":        &wire.PayloadResponse{Payload: make([]byte, chaintest.Network.Parameters.MaxPayloadBytes+1)},
 		"too many items":                 &wire.Units{Batch: slices.Repeat(buildBundle()[2:3], wire.MaxBatchItems+1)},
 		"head id missing":                &wire.UnitRequest{Have: []dag.Entry{1, 0, 0, 0}, IsPrecise: true},
