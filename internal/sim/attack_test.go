@@ -261,7 +261,16 @@ func (r *run) splitWithRollback(attackerCount int, start, duration time.Duration
 // A node with a threshold of 10% keeps the blocks that it reported at 10%, although it then learns of 20% equivocators.
 func TestRestartKeepsBlocksThatWereReportedBeforeTheEvidence(t *testing.T) {
 	t.Parallel()
+	// The power loss drops the unsynced block only with some seeds.
+	for seed := range uint64(6) {
+		runRestartAfterEvidence(t, seed)
+	}
+}
+
+func runRestartAfterEvidence(t *testing.T, seed uint64) {
+	t.Helper()
 	scenario := newLongEraScenario(10, consensus.ModePipelined)
+	scenario.Seed = seed
 	scenario.markByzantine(0)
 	scenario.markByzantine(1)
 	scenario.Nodes[9].Threshold = 10
