@@ -18,7 +18,7 @@ const (
 	tallyDepth = 2
 	// allThresholdsRounds is the number of healthy rounds between searches at every threshold.
 	allThresholdsRounds = 8
-	// maxPayloadLookahead limits the missing payloads that are requested at once.
+	// maxPayloadLookahead limits the payloads that are requested or held from the first missing one on.
 	maxPayloadLookahead = 16
 )
 
@@ -229,15 +229,14 @@ func (c *Core) isAvailable(block *dag.Block) bool {
 	if c.executed == nil {
 		return false
 	}
-	missingCount := 0
-	for _, unexecuted := range block.ListAbove(block.FindCommonAncestor(c.executed).Height) {
-		if !c.config.Host.LoadPayload(unexecuted) {
-			if missingCount++; missingCount == maxPayloadLookahead {
-				break
-			}
+	blocks := block.ListAbove(block.FindCommonAncestor(c.executed).Height)
+	missing := slices.IndexFunc(blocks, func(unexecuted *dag.Block) bool { return !c.config.Host.LoadPayload(unexecuted) })
+	if missing >= 0 {
+		for _, later := range blocks[missing+1 : min(len(blocks), missing+maxPayloadLookahead)] {
+			c.config.Host.LoadPayload(later)
 		}
 	}
-	return missingCount == 0
+	return missing < 0
 }
 
 // listUnexecuted returns the blocks up to head, which may be nil, that extend the executed chain.

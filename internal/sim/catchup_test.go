@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -109,4 +110,26 @@ func TestObserverFollowsAndForwards(t *testing.T) {
 			t.Errorf("observer is in state %s at height %d", observed.Status.State, observed.Heights[chain.NetworkThreshold])
 		}
 	})
+}
+
+func TestMissingPayloadLimitsThePayloadsThatWaitBehindIt(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 7, consensus.ModePipelined)
+	scenario.Parameters.EraRounds, scenario.SubmitInterval, scenario.EraChanges = 120, 10*time.Millisecond, 1
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: time.Second, Duration: 6 * time.Second}}
+	var withheldHeight, highestHeight chain.Height
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, _ *node, message []byte) bool {
+			if sender.id != 3 || message[0] != wire.KindPayloadRequest || r.now > 9*time.Second {
+				return false
+			}
+			_, decoded, _ := wire.Decode(r.network, message)
+			height := decoded.(*wire.PayloadRequest).Height
+			withheldHeight, highestHeight = cmp.Or(withheldHeight, height), max(highestHeight, height)
+			return height == withheldHeight
+		}
+	}
+	if runChecked(t, scenario); highestHeight != withheldHeight+15 {
+		t.Errorf("requested payloads up to height %d while that of height %d was missing, expected 16 heights", highestHeight, withheldHeight)
+	}
 }
