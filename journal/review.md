@@ -57,9 +57,10 @@ Times are virtual, from `go test -run Starve ./internal/p2p`.
 
 - **Rules V0 to V5** after the rewrite by cited bodies, and compacted panoramas.
 - **Shared shards**, apart from the limits above.
+- **Leader witnesses, deferred evidence while fetching, and page cache eviction.** These were read, and 100 simulated attacks on 70 validators passed.
 - **Roll-forward of a snapshot**, recycled payload entries and outcome trees, and the larger batches of the verifier.
 - **The race detector** passed once on `p2p`, `catchup`, `broadcast`, `ledger`, `payments`, `mempool`, `history`, `storage`, `node`, `rpc`, `sigverify` and `client`.
-- **Decoders.** The fuzzers of shards, consensus messages, payloads, manifests, catch-up messages, forwards, frames and the log ran for 8 s each.
+- **Decoders.** The fuzzers of shards, consensus messages, payloads, manifests, catch-up messages, forwards, frames, the block store and the log ran for 8 s each.
 
 ## Left open
 
