@@ -59,9 +59,9 @@ No run broke a safety check. With the changes, `--suite faults --count 20000` ha
 | 8558, 81302, 98010 | The attacker's replica halted before an honest node held evidence. | A halted `late_forks` or `forked_proposals` attacker sends two forks of a round-0 unit in each later era until it is banned. |
 
 The limit of 64 validators is an estimate, not a measured optimum. At 300, a full round takes about 2.5 s on real machines and a pipelined one 0.25 s,
-so full rounds would meet the round limit and exceed the time limit. Larger networks can therefore still need more than 10 rounds at an era's end.
+so full rounds would meet the round limit and exceed the time limit. Larger networks later got [a cheaper second level](resumption.md#large-networks).
 
-Ten failures are open, and their causes are not established:
+Ten failures remained at that point. [resumption.md](resumption.md) has their causes and fixes; 100,000 fresh seeds then had no failure.
 
 | seeds | failure |
 | --- | --- |

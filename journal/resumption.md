@@ -105,9 +105,56 @@ Seeds that no tuning had seen, against the first 40,000 before the changes:
   Seed 229588, the only failure in a campaign of fresh seeds that we stopped at roughly three-quarters of 100,000, showed that it does not: lost messages had given every honest peer a bad record, and an attacker that had just restarted took all requests.
   The rule is back, and a lower cost is now worth at most four requests. The hard set then had at most 7 rounds and 6.9 s.
 
+## Large networks
+
+### A bare quorum at an era's end
+
+We expected over 10 rounds: two for the checkpoint, round 0, a proposal and up to seven levels. In the simulator a third of the validators fall silent when the last block
+is final, and a partition splits the rest for 0.5 to 2 s. That took at most 9 rounds, but it broke the other limit: the partition had doubled the timeout to 4 s,
+and a third of the leaders and relays were absent while they still counted as active. Four seeds for each size:
+
+| version | 67 of 100 | 201 of 300 | 204 of 300 |
+| --- | --- | --- | --- |
+| before | 8 or 9 rounds, up to 6.4 s | 3 over 10 s; 8 rounds | 2 over 10 s; 7 or 8 rounds |
+| with leader witnesses | 5 or 6 rounds, up to 6.2 s | 3 over 10 s; 6 rounds | 2 over 10 s; 6 rounds |
+| and the timeouts and shards of a degraded network | 5 or 6 rounds, up to 3.3 s | 6 rounds, 5.8 to 9.6 s | 6 to 8 rounds, 4.1 to 8.8 s |
+
+The last two rules were measured only together. The margin at 300 is thin, and the simulator has no cost of reconnecting.
+If the third is absent from the start, 201 of 300 take 8 rounds before and 5 after, in about 1 s.
+
+| option | outcome |
+| --- | --- |
+| One or two full rounds | Not built: 2.5 s each on the testbed, after 3 to 6 s of reconnecting. |
+| The [witness step](round-alternatives.md) with the proposer as collector | Not used: every validator waits for it, so all must agree on when it is on. |
+| The next leader asks for witnesses (chosen) | Its decision alone. Validators ignore it at 80% or more, so it gives hostile leaders of a healthy network no second timeout. |
+| Skip leaders that are missing from the last bundle | Not built: a hostile leader could omit the honest candidates and choose its successor. |
+
+Seven healthy runs and six of `hostile-mix`, at 65 to 300 validators, deliver the same messages at the same times as before. A seventh, `hostile-mix` at 300 with one tip collection,
+differs, with a longest gap of 0.62 s in both.
+
+### Many equivocators
+
+Random `attacks` at 300 failed in another way. About 100 validators equivocate at once, so the quorum needs every honest node, and a third of those have uplinks of 2 MB/s.
+
+| traffic | size | change |
+| --- | --- | --- |
+| Each unit of a full round carried all new evidence. | About 1 GB a second in the network | Three random records a message. |
+| A repeated tip request carried all evidence to every peer. | About 11 MB a sending | None in the first request of a full round, none that the peer's units show it to hold, and 3,000 records a sending. |
+| A precise unit request carried all evidence. | 50 to 70 KB each | None that the peer's units show it to hold. |
+| A collector answers all waiting requests at once. | 17 MB, or 8 s of its uplink, with its own units and endorsements queued behind | **Open.** |
+
+The changes were measured together. Of seven failing seeds, 12, 13 and 57 then passed, and 35, 46, 47 and 55 did not; 55 was still without a block after 15 s and 46 after 20 s.
+Any change draws new schedules, and fresh seeds still fail at 9 in 106, so we cannot show that the rate fell. With uplinks of at least 13 MB/s, as a diagnosis,
+five of the seven resumed in 0.6 to 7.9 s, and two simulations did not finish in the time that we had. We traced the open cause in 46 and 55 only. Three of the nine fresh failures have fewer equivocators and also request flooders.
+[simulator.md](../docs/simulator.md#large-networks) has the campaign.
+
+A first version added the redundant shards to broadcasts of any size. Bundles full of forks made shards the largest part of the honest traffic, so it now stops at 128 KiB.
+
 ## What is left
 
-- Above 64 validators, a bare quorum that heals at an era's end can still need over 10 rounds: two for the checkpoint, round 0, a proposal and up to seven levels.
-  Full rounds would meet that limit and, at 2.5 s each, miss the other. It takes a cheaper way to add two levels in a round.
+- At 300 validators, about one `attacks` seed in twelve misses the 10 s, [above](#many-equivocators). The next thing to try is for a collector to hand its proof
+  to a few peers and send the other requesters there. A plain limit on all answers would let one peer delay another.
+- Seed 112 at 300 validators: 298 light attackers, and the heavy honest validator still lacks some evidence after 3 minutes. We did not trace it, or run it on the older code.
+- The rules for degraded networks have run only in the simulator, which has no CPU limit. The shorter timeouts rely on slow answers to reveal overload.
 - The slowest runs have about 20 equivocators with a private chain for each of 20 honest validators, on uplinks of 2 MB/s. Each node downloads megabytes of forks, which takes 6 to 8 s.
 - In `faults` seed 10690 a needed validator spent 4.5 s in catch-up before it began its snapshot. We did not look into it.
