@@ -146,7 +146,8 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 		return nil
 	}
 	state := &c.peers[peer]
-	state.hasClaim, state.earliest, state.last = true, answer.earliest, answer.last
+	state.hasAdvanced = state.hasAdvanced || (state.hasAnswered && answer.last > state.last)
+	state.hasAnswered, state.hasClaim, state.earliest, state.last = true, true, answer.earliest, answer.last
 	c.updateClaimedHeight()
 	isAnswered := func(pending pendingRequest) bool {
 		return pending.id == answer.id && pending.peer == peer && pending.query == answer.query
@@ -285,7 +286,9 @@ func (c *Client) advanceActive() error {
 	return nil
 }
 
-// updateIsCurrent lets no single peer convince a follower that it is current.
+// updateIsCurrent requires that most connected weight claims a height near the follower's. A follower has few
+// peers, which may all have old disks or be cut off. So their heights must also rise, unless more than
+// a third of the total weight agrees, which includes a signer of every certificate.
 func (c *Client) updateIsCurrent(hasTarget bool) {
 	progress := c.GetProgress()
 	if progress.TargetHeight > progress.Height+4*currentDistance {
@@ -295,18 +298,29 @@ func (c *Client) updateIsCurrent(hasTarget bool) {
 		return
 	}
 	mustProbe := c.hasReached(c.probeAt)
-	var connectedWeight, agreeingWeight chain.Weight
-	for index, weight := range c.config.Network.Validators.Weights {
-		if peer := transport.PeerID(index); c.isConnected(peer) {
+	validators := c.config.Network.Validators
+	// totalAgreeingWeight includes the peers that are no longer connected.
+	var connectedWeight, agreeingWeight, advancingWeight, totalAgreeingWeight chain.Weight
+	for index, weight := range validators.Weights {
+		peer, state := transport.PeerID(index), &c.peers[index]
+		isConnected := c.isConnected(peer)
+		if isConnected {
 			if connectedWeight += weight; mustProbe {
-				c.peers[index].hasClaim = false
+				state.hasClaim = false
 				c.config.Transport.Send(peer, transport.LaneBulk, request{query: queryRange}.encodeMessage())
-			} else if state := c.peers[index]; state.hasClaim && state.last <= progress.Height+currentDistance {
-				agreeingWeight += weight
+			}
+		}
+		if !state.hasClaim || state.last > progress.Height+currentDistance {
+			continue
+		}
+		if totalAgreeingWeight += weight; isConnected {
+			if agreeingWeight += weight; state.hasAdvanced {
+				advancingWeight += weight
 			}
 		}
 	}
-	if c.isCurrent = 2*agreeingWeight > connectedWeight; mustProbe {
+	c.isCurrent = 2*advancingWeight > connectedWeight || (2*agreeingWeight > connectedWeight && validators.ExceedsOneThird(totalAgreeingWeight))
+	if mustProbe {
 		c.probeAt = c.now + probeInterval
 		c.hasReached(c.probeAt)
 	}

@@ -286,3 +286,38 @@ func TestFollowerIsCurrentOnlyNearMostPeers(t *testing.T) {
 		f.node.RequireConsistent(t)
 	}
 }
+
+// Validators that lost their disks together with the follower agree with it, but their heights do not rise.
+func TestFollowerIsNotCurrentWithOnlyStalePeers(t *testing.T) {
+	blocks := historytest.NewChain(t, 10, 40, 1)
+	for _, height := range []chain.Height{0, 5} {
+		stale := openNode(t, historytest.Node{Chain: blocks}, height)
+		f := newFixture(t, openNode(t, historytest.Node{Chain: blocks}, 0), stale, 1)
+		clear(f.sources[3:])
+		f.startClient(1, true, nil)
+		isCurrent := func() bool { return f.client.GetProgress().IsCurrent }
+		testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return isCurrent() || f.now > 30*time.Second }))
+		if isCurrent() {
+			t.Fatalf("follower is current at height %d with 3 of 10 validators whose heights do not rise", f.node.GetHeight())
+		}
+		testutil.RequireNoError(t, stale.AppendUntil(height+10))
+		testutil.RequireNoError(t, f.runUntil(2*time.Second, isCurrent))
+	}
+}
+
+// An observer connects to few validators at a time, so it must add up their claims while no block becomes final.
+func TestFollowerOfAStalledChainIsCurrentAfterAThirdOfTheWeightAgrees(t *testing.T) {
+	blocks := historytest.NewChain(t, 10, 5, 1)
+	source := openNode(t, historytest.Node{Chain: blocks}, 5)
+	f := newFixture(t, openNode(t, historytest.Node{Chain: blocks}, 5), source, 1)
+	f.startClient(1, true, nil)
+	for peerCount := 1; peerCount <= 4; peerCount++ {
+		clear(f.sources)
+		f.sources[peerCount] = source
+		end := f.now + 3*time.Second
+		testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return f.client.GetProgress().IsCurrent || f.now > end }))
+		if isCurrent, expected := f.client.GetProgress().IsCurrent, peerCount == 4; isCurrent != expected {
+			t.Fatalf("IsCurrent is %t after the claims of %d of 10 validators, expected %t", isCurrent, peerCount, expected)
+		}
+	}
+}

@@ -33,6 +33,8 @@ type peerState struct {
 	// earliest and last are the peer's unverified claim of its stored range, if hasClaim is set.
 	hasClaim       bool
 	earliest, last chain.Height
+	// hasAdvanced is set once a response claims a higher last than the response before it.
+	hasAnswered, hasAdvanced bool
 }
 
 type pendingRequest struct {
