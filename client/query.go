@@ -38,6 +38,11 @@ type queryPolicy struct {
 	hedgeDelay time.Duration
 }
 
+type openCall struct {
+	target *node
+	cancel context.CancelFunc
+}
+
 type queryAnswer[T any] struct {
 	source *node
 	value  T
@@ -53,8 +58,8 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 	defer context.AfterFunc(inspector.lifetime, func() { cancel(errClosed) })()
 	answers := make(chan queryAnswer[T])
 	var called []*node
-	var cancelCalls []context.CancelFunc
-	openCount := 0
+	// openCalls holds the calls that are neither answered nor canceled, oldest first.
+	var openCalls []openCall
 	// startCall calls target if it is usable, and otherwise any node that was not called yet.
 	startCall := func(target *node) {
 		if target == nil || target.isAvoided(time.Now()) || slices.Contains(called, target) {
@@ -63,11 +68,10 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 			}
 		}
 		callContext, cancelCall := context.WithCancel(ctx)
-		called, cancelCalls = append(called, target), append(cancelCalls, cancelCall)
-		if openCount++; openCount > maxOpenCalls {
-			for _, cancelOlder := range cancelCalls[:len(cancelCalls)-maxOpenCalls] {
-				cancelOlder()
-			}
+		called, openCalls = append(called, target), append(openCalls, openCall{target, cancelCall})
+		if len(openCalls) > maxOpenCalls {
+			openCalls[0].cancel()
+			openCalls = openCalls[1:]
 		}
 		go func() {
 			value, err := call(callContext, target)
@@ -89,13 +93,19 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 	defer hedgeTimer.Stop()
 	var zero T
 	var queryErr error
-	for notFoundCount := 0; openCount > 0 && notFoundCount < confirmationCount; {
+	for notFoundCount := 0; len(openCalls) > 0 && notFoundCount < confirmationCount; {
 		select {
 		case answer := <-answers:
-			if openCount--; answer.err == nil {
+			if answer.err == nil {
 				policy.preferred.Store(answer.source)
 				return answer.value, nil
 			}
+			// A call that a hedge canceled has its replacement. Another one would cancel the next call, and so on through all nodes.
+			index := slices.IndexFunc(openCalls, func(open openCall) bool { return open.target == answer.source })
+			if index < 0 {
+				continue
+			}
+			openCalls = slices.Delete(openCalls, index, index+1)
 			err := inspector.nodes.recordQueryError(answer.source, answer.err)
 			if errors.Is(err, ErrNotFound) {
 				notFoundCount++

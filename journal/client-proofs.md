@@ -51,3 +51,4 @@ About 1% of these short runs is hedged while the client learns the faulty nodes,
 | In a stall with about 50,000 open senders, the client sent 47% of its schedule | Every late sender polled with its own timer, under one mutex. | One queue and one timer. | 100% |
 | In that stall, refusals took 12 s at p50 | The server stopped reading a stream with 32,768 open transfers. | It refuses further ones as `overloaded`. | 16 ms |
 | With 30% of the nodes refusing, a stall of 1.5 s was followed by 6 s of slow results | The stall marked the healthy nodes late for 8 s, and the refusing ones were avoided for less. | A node that was only late ranks first among the avoided. | p99 1.5 s instead of 3.3 s |
+| In `dense`, the 1,176 transfers of one block stayed unproved for 14 s | A certificate took over 0.9 s, so a hedge canceled the oldest of four calls. Its error started another call, which canceled the next, through all 300 nodes. The last four were the avoided ones: exposed bombers, which never answer. | A canceled call starts no other. | 6 calls instead of 50 in the test |
