@@ -141,7 +141,23 @@ backup relays need a ranking too.
 Between 25 and 150 ms, a validator uses about 0.06 cores plus 1.9 ms for each round, and the p50 is about four rounds. At 5 ms the 4 cores set the pace, and the runs vary widely.
 Going from 75 to 25 ms saves 180 ms for 0.037 cores; going on to 5 ms saves 45 ms for as much again. **Choice: 25 ms stays.**
 
+## On separate machines
+
+300 validators, five to a one-core machine, 3,000 transfers a second; 30 s of `steady` and 60 s of `fork-bomb`. One run each, in turn on the same machines, with the binary that has all three switches.
+Two runs of one binary differ by about 10%.
+
+| design | `steady` p50 / p99, ms | Mbit/s | `fork-bomb` p50 / p99, ms |
+| --- | --- | ---: | --- |
+| shipped | 738 / 1,470 | 6.1 | 895 / 1,851 |
+| witness step | 818 / 1,602 | 6.3 | 1,138 / 9,469; 1,672 transfers had no result after the drain of 8 s |
+| relay tree | 699 / 1,309 | 3.7 | 1,137 / 2,763 |
+| single leader | the same as shipped | | 876 / 1,737 |
+
+The witness step's lead in the simulator is gone, since each hop costs CPU time here. It survives as a recovery step [near a bare quorum](resumption.md), where levels matter more than blocks.
+The tree is as fast as the code with honest relays and sends 40% less, but its p99 under attack is half as high again. The single leader is within the noise in this short run.
+The choices stand.
+
 ## What is not measured
 
-This entry has no run on separate machines, or with more than 30 real validators. The simulator charges nothing per message or signature, which understates the tree's
-advantage on the testbed's machines, where a message costs 150 µs. The runs last 10 to 20 s, so a p99 rests on a few rounds.
+The earlier sections have no run with more than 75 real validators. The simulator charges nothing per message or signature, which understates the tree's
+advantage on the testbed's machines, where a message costs 150 µs. Their runs last 10 to 20 s, so a p99 rests on a few rounds.
