@@ -268,8 +268,8 @@ func TestHandshakeLayouts(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	sent := preamble{chainID: chain.Hash{7}, dialer: 1, target: 2, session: 3}
 	sent.tag = sent.computeTag(key)
-	const expectedPreamble = "424c52530001" + "0700000000000000000000000000000000000000000000000000000000000000" +
-		"00010002" + "0000000000000003" + "53b25434fa11df01243d9ab101c9f779"
+	const expectedPreamble = "424c52530002" + "0700000000000000000000000000000000000000000000000000000000000000" +
+		"00010002" + "0000000000000003" + "db1b38cd375e22fcd8d8631ae8cc4d7b"
 	if encoded := hex.EncodeToString(sent.encodePreamble()); encoded != expectedPreamble {
 		t.Errorf("preamble is %s, expected %s", encoded, expectedPreamble)
 	}

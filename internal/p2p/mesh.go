@@ -37,7 +37,7 @@ import (
 )
 
 // ProtocolVersion is the version of the peer protocol. Both ends must have the same.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
 
 const (
 	minPenalty = time.Second

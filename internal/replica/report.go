@@ -33,13 +33,28 @@ func (r *Replica) addEvidence(evidence *chain.Evidence) bool {
 	return isNew
 }
 
-// raiseCertified records that a durable block is final by a certificate, unless known equivocation reaches its threshold.
-func (r *Replica) raiseCertified(certificate *chain.Certificate) {
+// getFaultyPercent returns the weight of the known equivocators.
+func (r *Replica) getFaultyPercent() chain.Percent {
 	var faultyWeight chain.Weight
 	for _, evidence := range r.evidence {
 		faultyWeight += r.validators.Weights[evidence.GetValidator()]
 	}
-	if threshold := certificate.GetThreshold(r.validators); threshold > r.validators.ToPercent(faultyWeight) {
+	return r.validators.ToPercent(faultyWeight)
+}
+
+// getDurableHeight returns the highest executed block that is durably final at threshold.
+func (r *Replica) getDurableHeight(threshold chain.Percent) chain.Height {
+	return min(r.syncedHeights[threshold], r.config.Store.GetLastCommit().Height)
+}
+
+// isBelowStartupHeight is false once the known equivocators prevent the node from ever reaching that height.
+func (r *Replica) isBelowStartupHeight() bool {
+	return r.getDurableHeight(chain.NetworkThreshold) < r.startupHeight && r.getFaultyPercent() < chain.NetworkThreshold
+}
+
+// raiseCertified records that a durable block is final by a certificate, unless known equivocation reaches its threshold.
+func (r *Replica) raiseCertified(certificate *chain.Certificate) {
+	if threshold := certificate.GetThreshold(r.validators); threshold > r.getFaultyPercent() {
 		r.finalHeights.Raise(certificate.Commit.Height, threshold)
 	}
 }
@@ -96,7 +111,7 @@ func (r *Replica) evaluateState() (State, string) {
 			return StateNoQuorum, reason
 		}
 		return StateCatchingUp, reason
-	case !r.isRunning || r.core.IsBehind():
+	case !r.isRunning || r.core.IsBehind() || r.isBelowStartupHeight():
 		return StateCatchingUp, "fetching the units and payloads of the current era"
 	}
 	if since, isStalled := r.core.GetStallTime(); isStalled && r.hasReached(since+noQuorumDelay) {
@@ -115,8 +130,7 @@ func (r *Replica) GetStatus() Status {
 		FirstEra: r.firstEra, IsCatchUpActive: r.catchUp.IsActive(), CatchUp: r.catchUp.GetProgress(), Counters: r.counters,
 	}
 	// Unlike the listener, the status gives the durable height during the start-up too.
-	durableHeight := min(r.syncedHeights[r.config.Threshold], r.config.Store.GetLastCommit().Height)
-	status.FinalizedHeight = max(r.reportedHeights[r.config.Threshold], durableHeight)
+	status.FinalizedHeight = max(r.reportedHeights[r.config.Threshold], r.getDurableHeight(r.config.Threshold))
 	if r.state == "" {
 		status.State = StateCatchingUp
 	}

@@ -19,6 +19,7 @@ const startupQueryInterval = time.Second
 //  3. If the signing state is lost, or an answer has a header that the log lacks,
 //     the validator durably refuses to sign in the highest proven era and the next. A
 //     quorum has not left that era, so it cannot have signed in a later one.
+//  4. The node answers no client until it has reached the final height that the answers claim.
 type startupState struct {
 	isStarted bool
 	startedAt time.Duration
@@ -28,9 +29,14 @@ type startupState struct {
 	answers []*startupAnswer
 	// unknownHeader is the own header of the highest era that the log lacks, or nil.
 	unknownHeader *chain.Header
+	// startupHeight is the result of findClaimedHeight when the start-up was complete.
+	startupHeight chain.Height
 }
 
-type startupAnswer struct{ era chain.Era }
+type startupAnswer struct {
+	era         chain.Era
+	finalHeight chain.Height
+}
 
 func (r *Replica) beginStartup() {
 	r.isStarted, r.startedAt, r.nonce, r.queryAt = !r.isValidator, r.now, r.random.Uint64(), r.now
@@ -59,7 +65,9 @@ func (r *Replica) getHighestHeader(validator chain.ValidatorIndex) *chain.Header
 // answerStartupQuery answers at once, also during this node's own start-up, unless its records are lost.
 func (r *Replica) answerStartupQuery(peer chain.ValidatorIndex, query *wire.StartupQuery) {
 	if r.log != nil {
-		r.serveRequest(peer, func() wire.Message { return &wire.StartupAnswer{Nonce: query.Nonce, Header: r.getHighestHeader(peer)} })
+		r.serveRequest(peer, func() wire.Message {
+			return &wire.StartupAnswer{Nonce: query.Nonce, FinalHeight: r.getDurableHeight(chain.NetworkThreshold), Header: r.getHighestHeader(peer)}
+		})
 	}
 }
 
@@ -74,7 +82,7 @@ func (r *Replica) handleStartupAnswer(peer chain.ValidatorIndex, era chain.Era, 
 		}
 		r.unknownHeader = header
 	}
-	r.answers[peer] = &startupAnswer{era}
+	r.answers[peer] = &startupAnswer{era, answer.FinalHeight}
 	r.notePeerEra(peer, era)
 }
 
@@ -101,6 +109,25 @@ func (r *Replica) sumAnsweredWeight() (weight chain.Weight) {
 	return weight
 }
 
+// findClaimedHeight returns the highest final height that more than a third of the weight claims, and so an honest validator.
+func (r *Replica) findClaimedHeight() (height chain.Height) {
+	for _, candidate := range r.answers {
+		if candidate == nil || candidate.finalHeight <= height {
+			continue
+		}
+		var weight chain.Weight
+		for index, answer := range r.answers {
+			if answer != nil && answer.finalHeight >= candidate.finalHeight {
+				weight += r.validators.Weights[index]
+			}
+		}
+		if r.validators.ExceedsOneThird(weight) {
+			height = candidate.finalHeight
+		}
+	}
+	return height
+}
+
 func (r *Replica) advanceStartup() {
 	if r.isStarted {
 		return
@@ -123,6 +150,7 @@ func (r *Replica) advanceStartup() {
 }
 
 func (r *Replica) finishStartup() {
+	r.startupHeight = r.findClaimedHeight()
 	r.isStarted, r.answers = true, nil
 	if r.log != nil && r.unknownHeader == nil {
 		return

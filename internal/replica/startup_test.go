@@ -183,3 +183,16 @@ func FuzzReplayLog(f *testing.F) {
 		}
 	})
 }
+
+func TestStartupIgnoresAHeightThatAThirdOfTheWeightClaims(t *testing.T) {
+	blocks := historytest.NewChain(t, 6, 20, 1)
+	config, _ := newConfig(t, blocks, 20)
+	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(20)})
+	starting := openReplica(t, config)
+	for index, height := range []chain.Height{1 << 60, 0, 25, 1 << 60} {
+		deliverMessage(t, starting, transport.PeerID(index+1), 2, &wire.StartupAnswer{Nonce: starting.nonce, FinalHeight: height})
+	}
+	if starting.startupHeight != 25 {
+		t.Errorf("startupHeight is %d, expected 25", starting.startupHeight)
+	}
+}

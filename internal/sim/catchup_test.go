@@ -133,3 +133,34 @@ func TestMissingPayloadLimitsThePayloadsThatWaitBehindIt(t *testing.T) {
 		t.Errorf("requested payloads up to height %d while that of height %d was missing, expected 16 heights", highestHeight, withheldHeight)
 	}
 }
+
+// The core stops waiting for the era's units after a timeout, which must not make the node answer from its old disk.
+func TestReturningValidatorReportsNothingBelowItsPeersHeights(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
+		for _, kind := range []FaultKind{FaultKill, FaultRestoreDisk, FaultWipeDisk} {
+			scenario := newLongEraScenario(4, mode)
+			scenario.Faults = []Fault{{Kind: kind, Nodes: []int{3}, Start: time.Second, Duration: time.Second}}
+			scenario.script = func(r *run) {
+				subject := r.nodes[3]
+				r.runAt(1900*time.Millisecond, func() {
+					peerHeight := r.nodes[0].heights[chain.NetworkThreshold]
+					r.dropsMessage = func(_, receiver *node, message []byte) bool {
+						return receiver == subject && r.now < 8*time.Second && message[0] != wire.KindStartupAnswer
+					}
+					r.repeatUntil(func() bool {
+						if !subject.isRunning() {
+							return false
+						}
+						status := subject.getStatus()
+						isAnswering := status.State != replica.StateCatchingUp
+						if isAnswering && status.FinalizedHeight < peerHeight {
+							t.Errorf("%s: state is %s at height %d, expected catching_up below height %d", kind, status.State, status.FinalizedHeight, peerHeight)
+						}
+						return isAnswering
+					})
+				})
+			}
+			requireFault(t, runChecked(t, scenario), kind)
+		}
+	})
+}

@@ -91,15 +91,18 @@ func (m *StartupQuery) readBody(reader *codec.Reader, _ *chain.Network, _ chain.
 
 // StartupAnswer answers a StartupQuery. Header is nil if the sender holds none.
 type StartupAnswer struct {
-	Nonce  uint64
-	Header *chain.Header
+	Nonce uint64
+	// FinalHeight is the sender's unproven claim of its highest block that is final at chain.NetworkThreshold.
+	FinalHeight chain.Height
+	Header      *chain.Header
 }
 
 // GetKind returns KindStartupAnswer.
 func (*StartupAnswer) GetKind() Kind { return KindStartupAnswer }
 
 func (m *StartupAnswer) appendBody(buffer []byte) []byte {
-	buffer = codec.AppendBool(binary.BigEndian.AppendUint64(buffer, m.Nonce), m.Header != nil)
+	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, m.Nonce), uint64(m.FinalHeight))
+	buffer = codec.AppendBool(buffer, m.Header != nil)
 	if m.Header != nil {
 		buffer = m.Header.Append(buffer)
 	}
@@ -107,7 +110,7 @@ func (m *StartupAnswer) appendBody(buffer []byte) []byte {
 }
 
 func (m *StartupAnswer) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
-	if m.Nonce = reader.ReadUint64(); reader.ReadBool() {
+	if m.Nonce, m.FinalHeight = reader.ReadUint64(), chain.Height(reader.ReadUint64()); reader.ReadBool() {
 		m.Header = chain.ReadHeader(reader, network)
 	}
 }
