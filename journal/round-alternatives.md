@@ -159,5 +159,5 @@ The choices stand.
 
 ## What is not measured
 
-The earlier sections have no run with more than 75 real validators. The simulator charges nothing per message or signature, which understates the tree's
+The earlier sections have no run with more than 30 real validators. The simulator charges nothing per message or signature, which understates the tree's
 advantage on the testbed's machines, where a message costs 150 µs. Their runs last 10 to 20 s, so a p99 rests on a few rounds.
