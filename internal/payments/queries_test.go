@@ -3,8 +3,10 @@ package payments
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -170,4 +172,20 @@ func TestCommitChainLeadsToACertificate(t *testing.T) {
 	}
 	_, err = node.WaitForCommitChain(newCanceledContext(), 2, chain.MaxThreshold)
 	checkErrorIs(t, err, context.Canceled)
+}
+
+func TestCertificateOfAnEarlierEraReleasesItsUnits(t *testing.T) {
+	node := newTestNode(t, true)
+	unanimous := testkit.NewCertificate(node.network, 0, node.appendTransfers(pooltest.NewTransfer(1, 2, 5, 0)), 4)
+	header := weak.Make(unanimous.Headers[0])
+	node.OnCertificate(unanimous)
+	node.OnCertificate(testkit.NewCertificate(node.network, 1, node.appendTransfers(pooltest.NewTransfer(1, 2, 5, 1)), 3))
+
+	runtime.GC()
+	if header.Value() != nil {
+		t.Error("the service retains a header of era 0, and with it the DAG of that era")
+	}
+	if retained := node.report.Load().certificates[chain.MaxThreshold]; retained.Commit.Height != 1 || len(retained.Headers) != 4 {
+		t.Errorf("the certificate at the maximum threshold is %+v, expected height 1 with 4 headers", retained)
+	}
 }

@@ -287,12 +287,29 @@ func (s *Service) OnFinality(heights *chain.FinalHeights) {
 // OnCertificate implements a part of replica.Listener.
 func (s *Service) OnCertificate(certificate *chain.Certificate) {
 	s.updateReport(func(next *report) {
+		if latest := next.certificates[0]; latest != nil && latest.Headers[0].Body.Era < certificate.Headers[0].Body.Era {
+			next.cloneCertificates()
+		}
 		for threshold := range min(certificate.GetThreshold(s.config.Network.Validators), chain.MaxThreshold) + 1 {
 			if latest := next.certificates[threshold]; latest == nil || latest.Commit.Height <= certificate.Commit.Height {
 				next.certificates[threshold] = certificate
 			}
 		}
 	})
+}
+
+// cloneCertificates releases the DAG of the last era, which the certificate of a threshold that is no longer reached would retain.
+func (r *report) cloneCertificates() {
+	var original, clone *chain.Certificate
+	for threshold, certificate := range r.certificates {
+		if certificate == nil {
+			break
+		}
+		if certificate != original {
+			original, clone = certificate, certificate.Clone()
+		}
+		r.certificates[threshold] = clone
+	}
 }
 
 // OnState implements a part of replica.Listener.
