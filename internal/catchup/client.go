@@ -82,6 +82,9 @@ type Client struct {
 	snapshotState
 	pacingState
 	backfillAt time.Duration
+	// restoreCount is the number of completed restores since the node was last current. Each doubles the distance
+	// for the next, or a node whose restores outlast snapshotDistance intervals would repeat them for ever.
+	restoreCount int
 }
 
 // NewClient returns an inactive client.
@@ -271,7 +274,7 @@ func (c *Client) advanceActive() error {
 	} else if hasTarget && ((c.isNearEnd && len(c.queue) == 0) || c.blockFailureCount >= maxOptionalFailures) {
 		// The blocks after the target are optional, since the core fetches whatever is left.
 		c.cancelRequests(queryCommits, queryBlocks)
-		c.isActive, c.queue, c.blockFailureCount = false, nil, 0
+		c.isActive, c.queue, c.blockFailureCount, c.restoreCount = false, nil, 0, 0
 		return nil
 	}
 	c.requestBlocks()
@@ -320,6 +323,9 @@ func (c *Client) updateIsCurrent(hasTarget bool) {
 		}
 	}
 	c.isCurrent = 2*advancingWeight > connectedWeight || (2*agreeingWeight > connectedWeight && validators.ExceedsOneThird(totalAgreeingWeight))
+	if c.isCurrent {
+		c.restoreCount = 0
+	}
 	if mustProbe {
 		c.probeAt = c.now + probeInterval
 		c.hasReached(c.probeAt)

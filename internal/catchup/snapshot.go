@@ -47,7 +47,7 @@ func (c *Client) needsSnapshot() bool {
 	if c.config.Store.IsArchive() {
 		return c.blockFailureCount >= maxArchiveBlockFailures
 	}
-	isFar := snapshotHeight-height > snapshotDistance*c.config.Network.Parameters.SnapshotInterval
+	isFar := snapshotHeight-height > snapshotDistance*c.config.Network.Parameters.SnapshotInterval<<min(c.restoreCount, maxRetryShift)
 	return c.blockFailureCount >= maxBlockFailures || (isFar && snapshotHeight > c.retryHeight)
 }
 
@@ -72,6 +72,7 @@ func (c *Client) advanceSnapshot() error {
 	case c.restorer != nil && len(c.missingChunks) == 0 && blockCount == 0:
 		restorer := c.restorer
 		c.snapshotState = snapshotState{}
+		c.restoreCount++
 		return c.config.Store.FinishRestore(restorer)
 	case c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)):
 		// The peers have probably moved on to a later snapshot.

@@ -103,3 +103,24 @@ func TestSnapshotThatOutlastsItsRetentionIsRestored(t *testing.T) {
 		}
 	}
 }
+
+// The chain grows by more than snapshotDistance intervals during every restore.
+func TestSlowRestoresDoNotRepeatForEver(t *testing.T) {
+	const growth, maxRestoreCount = (snapshotDistance + 2) * historytest.SnapshotInterval, 6
+	blocks := historytest.NewChain(t, 4, (maxRestoreCount+2)*growth, 1)
+	source := openNode(t, historytest.Node{Chain: blocks}, 2*growth)
+	f := newFixture(t, openNode(t, historytest.Node{Chain: blocks}, 0), source, 1)
+	restoreCount, earliestHeight := 0, f.node.Store.GetEarliestHeight()
+	testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool {
+		if height := f.node.Store.GetEarliestHeight(); height != earliestHeight {
+			restoreCount, earliestHeight = restoreCount+1, height
+			testutil.RequireNoError(t, source.AppendUntil(source.GetHeight()+growth))
+			f.client.Start(f.now, source.Store.GetLatestCheckpoint())
+		}
+		return !f.client.IsActive() || restoreCount == maxRestoreCount
+	}))
+	if restoreCount != 1 {
+		t.Fatalf("catch-up restored %d snapshots, expected 1 and then blocks", restoreCount)
+	}
+	f.node.RequireConsistent(t)
+}
