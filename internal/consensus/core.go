@@ -75,6 +75,8 @@ type Config struct {
 type Send struct {
 	Peer    chain.ValidatorIndex
 	Message []byte
+	// IsBulk is set if the message must not delay the other messages of this node.
+	IsBulk bool
 }
 
 // Penalty names a peer that sent provably invalid data.
@@ -146,6 +148,7 @@ func New(config Config) *Core {
 	core.suspects = make([]*suspect, count)
 	core.peers = make([]peerState, count)
 	core.waitingRequests = make([]*wire.UnitRequest, count)
+	core.deferredTipSets = make([]*wire.TipSet, count)
 	core.payloadRequests = map[*dag.Block]chain.ValidatorIndex{}
 	core.fetchAt = NoDeadline
 	for _, evidence := range config.Evidence {
@@ -219,7 +222,7 @@ func (c *Core) encodeMessage(message wire.Message) []byte {
 
 func (c *Core) sendMessage(peer chain.ValidatorIndex, message []byte) {
 	if peer != c.config.Self {
-		c.output.Sends = append(c.output.Sends, Send{peer, message})
+		c.output.Sends = append(c.output.Sends, Send{Peer: peer, Message: message})
 	}
 }
 

@@ -20,6 +20,10 @@ const (
 	maxCollectionSpacing = 10 * time.Millisecond
 	// maxEvidencePerRepeat limits the records in one sending of a tip request to all peers, to about 1.6 MB.
 	maxEvidencePerRepeat = 3000
+	// In a large recovery every validator may collect at once, and the answers to unit requests spread the
+	// evidence. So requests carry less of it, and are repeated sooner.
+	maxRecoveryEvidencePerRepeat  = 300
+	maxRecoveryCollectionInterval = time.Second
 )
 
 // collection is a request for a quorum's endorsements, repeated until it is answered.
@@ -28,7 +32,7 @@ type collection struct {
 	request []byte
 	// evidence belongs to a tip request. Each peer gets the part that it may lack.
 	evidence []*chain.Evidence
-	// nextPeer is the first peer that maxEvidencePerRepeat left without evidence. The next repeat starts there.
+	// nextPeer is the first peer that the limit on evidence left without evidence. The next repeat starts there.
 	nextPeer int
 	isRepeat bool
 	repeatAt time.Duration
@@ -46,6 +50,8 @@ type endorsementState struct {
 	tipCollectionAt time.Duration
 	// waitingRequests has, for each peer, the request that is answered when tipCollection is complete, or nil.
 	waitingRequests []*wire.UnitRequest
+	// deferredTipSets has, for each peer, the set that this node endorses once it holds all its evidence, or nil.
+	deferredTipSets []*wire.TipSet
 }
 
 func (c *Core) findCollector(digest chain.Hash) *admission.Collector {
@@ -67,6 +73,9 @@ func (c *Core) signEndorsement(digest chain.Hash) chain.Signature {
 
 // getMaxCollectionInterval bounds the time for which a collection stays incomplete after a needed endorser has returned.
 func (c *Core) getMaxCollectionInterval() time.Duration {
+	if c.isLargeRecovery() {
+		return maxRecoveryCollectionInterval
+	}
 	return min(max(4*c.getRequestSpacing(), minCollectionInterval), maxCollectionInterval)
 }
 
@@ -78,6 +87,7 @@ func (c *Core) startCollection(digest chain.Hash, request wire.Message) *collect
 
 // startTipCollection collects at once only in a recent leader. Usually many validators hold the
 // same fork, and one proof serves all who lack it, so the others first wait a random time.
+// In a large recovery each validator may hold forks of its own, and the round waits for the last proof, so none waits.
 func (c *Core) startTipCollection() {
 	if c.tipCollection != nil || !c.canSign() {
 		return
@@ -88,7 +98,7 @@ func (c *Core) startTipCollection() {
 	}
 	units := c.graph.GetChain(c.config.Self)
 	hasLed := slices.ContainsFunc(units[max(0, len(units)-pendingRounds):], func(unit *dag.Unit) bool { return unit.Body.Phase == chain.PhaseProposal })
-	if !hasLed && c.now < c.tipCollectionAt {
+	if !hasLed && c.now < c.tipCollectionAt && !c.isLargeRecovery() {
 		return
 	}
 	c.tipCollectionAt = 0
@@ -127,13 +137,16 @@ func (c *Core) selectTipEvidence(active *collection, peer chain.ValidatorIndex) 
 	})
 }
 
+// mayNeedEveryUnit reports whether a large network may lack a quorum if one honest validator skips a round.
+func (c *Core) mayNeedEveryUnit() bool { return c.isLargeRecovery() || c.IsDegraded() }
+
 // getWindowCertificate returns a certificate for the unit after previous, or
-// nil. It starts to collect one only in full mode; in pipelined rounds a later
-// bundle brings the citations.
+// nil. It starts to collect one only in full mode or if the quorum may need the
+// unit; in other pipelined rounds a later bundle brings the citations.
 func (c *Core) getWindowCertificate(previous *dag.Unit) *dag.WindowCertificate {
 	window := c.config.Network.Parameters.Window
 	isUseful := c.windowCollection != nil && c.windowUnit.Sequence+window > previous.Sequence
-	if !isUseful && c.isFullMode() {
+	if !isUseful && (c.isFullMode() || c.mayNeedEveryUnit()) {
 		c.config.Counters.WindowCollections++
 		// A unit that needs a certificate has at least one window of units below it.
 		c.windowUnit = c.graph.GetAncestor(previous, previous.Sequence-(previous.Sequence+1)%window)
@@ -153,14 +166,17 @@ func (c *Core) advanceCollections() {
 	if c.tipCollection != nil && c.tipCollection.GetQuorum() != nil {
 		c.forks.SetOwnEndorsements(c.tipSet, c.tipCollection.GetQuorum())
 		c.tipCollection = nil
-		for index, request := range c.waitingRequests {
-			if request != nil {
-				c.serveUnits(chain.ValidatorIndex(index), request)
+		c.serveWaitingRequests()
+	}
+	if len(c.output.Exposed) != 0 {
+		for index, set := range c.deferredTipSets {
+			if set != nil {
+				c.endorseTips(chain.ValidatorIndex(index), &wire.TipRequest{Set: *set})
 			}
 		}
 	}
 	c.repeatRequest(c.tipCollection)
-	if c.isFullMode() && c.isWindowAwaited {
+	if c.isWindowAwaited && (c.isFullMode() || c.mayNeedEveryUnit()) {
 		c.repeatRequest(c.windowCollection)
 	}
 }
@@ -170,9 +186,14 @@ func (c *Core) repeatRequest(active *collection) {
 		return
 	}
 	// A peer backs only a unit that it has accepted, and the first copy may have been lost.
+	// A large network leaves that to the repeats, which go to few peers.
 	var ownUnits []byte
-	if active == c.windowCollection {
+	if active == c.windowCollection && (active.isRepeat || !c.mayNeedEveryUnit()) {
 		ownUnits = c.encodeOwnUnits()
+	}
+	evidenceLimit := maxEvidencePerRepeat
+	if c.isLargeRecovery() {
+		evidenceLimit = maxRecoveryEvidencePerRepeat
 	}
 	count, first, sentEvidenceCount := c.validators.Len(), active.nextPeer, 0
 	for offset := range count {
@@ -184,9 +205,9 @@ func (c *Core) repeatRequest(active *collection) {
 			c.sendMessage(peer, ownUnits)
 		}
 		request := active.request
-		if evidence := c.selectTipEvidence(active, peer); len(evidence) != 0 && sentEvidenceCount < maxEvidencePerRepeat {
+		if evidence := c.selectTipEvidence(active, peer); len(evidence) != 0 && sentEvidenceCount < evidenceLimit {
 			request = c.encodeMessage(&wire.TipRequest{Set: c.tipSet, Evidence: evidence})
-			if sentEvidenceCount += len(evidence); sentEvidenceCount >= maxEvidencePerRepeat {
+			if sentEvidenceCount += len(evidence); sentEvidenceCount >= evidenceLimit {
 				active.nextPeer = int(peer) + 1
 			}
 		}
@@ -199,11 +220,7 @@ func (c *Core) repeatRequest(active *collection) {
 
 // chargeEndorsement reports whether this node may sign an endorsement for peer now, and charges it.
 func (c *Core) chargeEndorsement(peer chain.ValidatorIndex) bool {
-	if !c.canSign() || c.config.Budgets.IsExhausted(c.now, int(peer)) {
-		return false
-	}
-	c.config.Budgets.Charge(c.now, int(peer), 0)
-	return true
+	return c.canSign() && c.config.Budgets.ChargeEndorsement(c.now, int(peer))
 }
 
 func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) {
@@ -211,6 +228,9 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 		c.addSuspect(evidence)
 	}
 	lacksEvidence := slices.ContainsFunc(request.Set.Tips, func(tip wire.Tip) bool { return !c.isExposed(tip.Equivocator) })
+	if c.deferredTipSets[peer] = nil; lacksEvidence && c.isLargeRecovery() {
+		c.deferredTipSets[peer] = &wire.TipSet{Signer: request.Set.Signer, Tips: request.Set.Tips}
+	}
 	if lacksEvidence || !c.chargeEndorsement(peer) {
 		return
 	}
@@ -228,7 +248,7 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 func (c *Core) endorseWindow(peer chain.ValidatorIndex, request *wire.WindowRequest) {
 	isAligned := (request.Sequence+1)%c.config.Network.Parameters.Window == 0
 	isBacked := isAligned && !c.isExposed(peer) && c.graph.FindUnit(peer, request.Sequence, request.UnitID) != nil
-	if isBacked && (c.isFullMode() || c.wasStalled) && c.chargeEndorsement(peer) {
+	if isBacked && (c.isFullMode() || c.wasStalled || c.mayNeedEveryUnit()) && c.chargeEndorsement(peer) {
 		c.sendEndorsement(peer, dag.ComputeWindowDigest(request.UnitID))
 	}
 }

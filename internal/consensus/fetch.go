@@ -314,7 +314,9 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 	if state.requestDeadline == 0 {
 		return nil
 	}
-	c.limitCongestion(c.now - state.requestedAt)
+	copy(c.recentAnswerTimes[1:], c.recentAnswerTimes[:])
+	c.recentAnswerTimes[0] = c.now - state.requestedAt
+	c.limitCongestion(c.recentAnswerTimes[0])
 	state.requestDeadline = 0
 	unitCount, evidenceCount := len(c.graph.GetUnits()), len(c.forks.ListEquivocators())
 	refusedCount := c.config.Counters.ForksRefused

@@ -76,6 +76,9 @@ type roundState struct {
 
 	// answerTime is the round trip of the last unit request.
 	answerTime time.Duration
+	// recentAnswerTimes has the round trips of the last requests, newest first. Overload lengthens
+	// all of them, and a peer with a slow uplink or a tip collection only one.
+	recentAnswerTimes [4]time.Duration
 	// isCongestionDoubted is set while a degraded network's timeouts are explained by absent leaders.
 	isCongestionDoubted bool
 
@@ -110,6 +113,12 @@ func (c *Core) isFullMode() bool {
 // isLargeFullRound reports whether the validators of a large network send their units to everyone.
 func (c *Core) isLargeFullRound() bool {
 	return c.validators.Len() > maxSmallNetwork && (c.isFullMode() || c.wasStalled)
+}
+
+// isLargeRecovery reports whether a large network has just stalled, or has had a round with two timeouts that
+// timely rounds have not undone yet. Its quorum may need every honest validator, however slow its uplink.
+func (c *Core) isLargeRecovery() bool {
+	return c.validators.Len() > maxSmallNetwork && (c.isStalled || c.wasStalled || c.config.Estimator.IsCongested())
 }
 
 func (c *Core) isFullByDefault() bool {
@@ -176,7 +185,7 @@ func (c *Core) limitCongestion(answerTime time.Duration) {
 	queueLimit := min(max(2*answerTime, minCongestedRound), maxQueuedRound)
 	retryLimit := congestedRoundPerValidator * time.Duration(c.validators.Len())
 	if c.isCongestionDoubted {
-		retryLimit = min(retryLimit, max(4*answerTime, retryLimit/6))
+		retryLimit = min(retryLimit, max(4*slices.Min(c.recentAnswerTimes[:]), retryLimit/6))
 	}
 	c.config.Estimator.SetCongestionLimit(max(queueLimit, retryLimit))
 	// Every network looks degraded between the quorum of a full round and its last unit, so the change must be reversible.

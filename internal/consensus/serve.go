@@ -9,8 +9,14 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
-// maxWaitingIDs limits the memory of a request that waits for endorsements. A larger one gets an empty answer.
-const maxWaitingIDs = 2048
+const (
+	// maxWaitingIDs limits the memory of a request that waits for endorsements. A larger one gets an empty answer.
+	maxWaitingIDs = 2048
+	// maxWaitingAnswerBytes limits the answers to the requests that waited for one tip collection in a large recovery.
+	maxWaitingAnswerBytes = 1 << 20
+	// maxLiveAnswerBytes is the size above which an answer in a large recovery takes the bulk lane.
+	maxLiveAnswerBytes = 8 << 10
+)
 
 // serveUnits answers with the oldest units that the requester lacks. A unit of
 // an equivocator is included only as a dependency of another validator's unit.
@@ -31,12 +37,16 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 		return c.forks.GetOwnGrant(unit.Creator)
 	}
 	units, isComplete := c.listMissingUnits(request)
-	count := c.countPageUnits(units, getGrant)
+	count, sendsAllEvidence := c.countPageUnits(units, getGrant), false
 	if index := slices.IndexFunc(units[:count], func(unit *dag.Unit) bool {
 		return request.Have[unit.Creator] == dag.Faulty && getGrant(unit) == nil
 	}); index >= 0 {
 		count = index
-		if c.startTipCollection(); count == 0 && c.tipCollection != nil && len(request.KnownIDs) <= maxWaitingIDs && len(c.listProbes(request)) == 0 {
+		// The collection may need the requester's endorsement, and so its evidence must not wait for the proof.
+		sendsAllEvidence = c.isLargeRecovery() && slices.ContainsFunc(c.forks.ListEquivocators(), func(validator chain.ValidatorIndex) bool {
+			return request.Have[validator] != dag.Faulty
+		})
+		if c.startTipCollection(); count == 0 && !sendsAllEvidence && c.tipCollection != nil && len(request.KnownIDs) <= maxWaitingIDs && len(c.listProbes(request)) == 0 {
 			request.Evidence, c.waitingRequests[peer] = nil, request
 			c.config.Budgets.Charge(c.now, int(peer), len(request.KnownIDs)*len(chain.Hash{}))
 			return
@@ -47,7 +57,7 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 	var equivocators []*admission.Equivocator
 	for _, validator := range c.forks.ListEquivocators() {
 		equivocator := c.forks.GetEquivocator(validator)
-		if request.Have[validator] != dag.Faulty && (isComplete || (count > 0 && equivocator.Position <= units[count-1].Position)) {
+		if request.Have[validator] != dag.Faulty && (isComplete || sendsAllEvidence || (count > 0 && equivocator.Position <= units[count-1].Position)) {
 			equivocators = append(equivocators, equivocator)
 		}
 	}
@@ -58,7 +68,29 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 	response := c.encodeMessage(&wire.UnitResponse{Batch: batch, IsComplete: isComplete})
 	c.config.Budgets.Charge(c.now, int(peer), len(response)+len(request.KnownIDs)*len(chain.Hash{}))
 	c.config.Counters.UnitRequestsServed++
-	c.sendMessage(peer, response)
+	c.output.Sends = append(c.output.Sends, Send{Peer: peer, Message: response, IsBulk: len(response) > maxLiveAnswerBytes && c.isLargeRecovery()})
+}
+
+// serveWaitingRequests answers the requests that waited for the tip collection. In a large recovery nearly every
+// peer may wait, and the answers would take seconds on a slow uplink. So it drops those beyond
+// maxWaitingAnswerBytes, from a random peer on: their senders get the proof from the others, or ask again.
+func (c *Core) serveWaitingRequests() {
+	count, first, servedBytes := c.validators.Len(), 0, 0
+	isLimited := c.isLargeRecovery()
+	if isLimited {
+		first = c.config.Random.IntN(count)
+	}
+	for offset := range count {
+		peer := chain.ValidatorIndex((first + offset) % count)
+		request, sendCount := c.waitingRequests[peer], len(c.output.Sends)
+		if c.waitingRequests[peer] = nil; request == nil || (isLimited && servedBytes >= maxWaitingAnswerBytes) {
+			continue
+		}
+		c.serveUnits(peer, request)
+		for _, send := range c.output.Sends[sendCount:] {
+			servedBytes += len(send.Message)
+		}
+	}
 }
 
 // listProbes returns this node's units that conflict with a head of the requester. They give it evidence.

@@ -104,10 +104,14 @@ func (r *Replica) sendMessage(peer chain.ValidatorIndex, era chain.Era, message 
 }
 
 func (r *Replica) sendEncoded(peer chain.ValidatorIndex, encoded []byte) {
+	r.sendOnLane(peer, transport.LaneLive, encoded)
+}
+
+func (r *Replica) sendOnLane(peer chain.ValidatorIndex, lane transport.Lane, encoded []byte) {
 	if kind := encoded[0]; kind == wire.KindUnitResponse || kind == wire.KindPayloadResponse || kind == wire.KindCheckpoint {
 		r.traffic[peer].ServedBytes += uint64(len(encoded))
 	}
-	r.config.Transport.Send(transport.PeerID(peer), transport.LaneLive, encoded)
+	r.config.Transport.Send(transport.PeerID(peer), lane, encoded)
 }
 
 // serveRequest answers a request of peer within its budget. build is not called if the budget is exhausted.

@@ -193,7 +193,11 @@ func (r *Replica) advanceCore() bool {
 		r.broadcastProposal(proposal)
 	}
 	for _, send := range output.Sends {
-		r.sendEncoded(send.Peer, send.Message)
+		lane := transport.LaneLive
+		if send.IsBulk {
+			lane = transport.LaneBulk
+		}
+		r.sendOnLane(send.Peer, lane, send.Message)
 	}
 	for _, penalty := range output.Penalties {
 		r.penalizePeer(transport.PeerID(penalty.Peer), penalty.Cause)

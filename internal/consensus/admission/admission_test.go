@@ -173,3 +173,16 @@ func TestBudgetLimitsOnePeersRateOnly(t *testing.T) {
 		t.Fatalf("served %d bytes, expected %d and no charge to another peer", servedBytes, expected)
 	}
 }
+
+func TestEndorsementsHaveALimitedBudgetOfTheirOwn(t *testing.T) {
+	budgets, endorsementCount := NewBudgets(1000), 0
+	budgets.Charge(0, 1, 1<<20)
+	for range 1000 {
+		if budgets.ChargeEndorsement(0, 1) {
+			endorsementCount++
+		}
+	}
+	if expected := minBurstBytes/RequestCost + 1; endorsementCount != expected || !budgets.ChargeEndorsement(0, 2) {
+		t.Fatalf("allowed %d endorsements, expected %d and no charge to another peer", endorsementCount, expected)
+	}
+}

@@ -22,15 +22,19 @@ type Budgets struct {
 	burst          time.Duration
 	// repaidAt is the time at which each peer's charges are paid off.
 	repaidAt []time.Duration
+	// endorsementsRepaidAt is the same for endorsements, which have a budget of their own: one large
+	// answer overdraws repaidAt for many seconds, and a bare quorum needs every endorser.
+	endorsementsRepaidAt []time.Duration
 }
 
 // NewBudgets returns full budgets.
 func NewBudgets(peerCount int) *Budgets {
 	bytesPerSecond := max(minServedBytesPerSecond, totalServedBytesPerSecond/int64(peerCount))
 	return &Budgets{
-		bytesPerSecond: bytesPerSecond,
-		burst:          max(minServedBurst, minBurstBytes*time.Second/time.Duration(bytesPerSecond)),
-		repaidAt:       make([]time.Duration, peerCount),
+		bytesPerSecond:       bytesPerSecond,
+		burst:                max(minServedBurst, minBurstBytes*time.Second/time.Duration(bytesPerSecond)),
+		repaidAt:             make([]time.Duration, peerCount),
+		endorsementsRepaidAt: make([]time.Duration, peerCount),
 	}
 }
 
@@ -42,6 +46,15 @@ func (b *Budgets) IsExhausted(now time.Duration, peer int) bool {
 // Charge adds one request with an answer of size bytes. The last answer may overdraw the budget.
 func (b *Budgets) Charge(now time.Duration, peer, size int) {
 	b.repaidAt[peer] = max(b.repaidAt[peer], now) + time.Duration(int64(size+RequestCost)*int64(time.Second)/b.bytesPerSecond)
+}
+
+// ChargeEndorsement reports whether the endorsement budget of peer covers one more, and charges it only then.
+func (b *Budgets) ChargeEndorsement(now time.Duration, peer int) bool {
+	if b.endorsementsRepaidAt[peer] > now+b.burst {
+		return false
+	}
+	b.endorsementsRepaidAt[peer] = max(b.endorsementsRepaidAt[peer], now) + RequestCost*time.Second/time.Duration(b.bytesPerSecond)
+	return true
 }
 
 // GetUsage returns the used fraction of the budget of peer.

@@ -1,4 +1,4 @@
-// Package wire defines the messages of the live lane and their encodings. Every
+// Package wire defines the consensus messages and their encodings. Every
 // message but a shard is a kind byte, the sender's era number and a body.
 // Decoding checks shapes and limits, never signatures.
 package wire

@@ -1,0 +1,138 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/sigverify"
+	"github.com/bulrush-network/bulrush/internal/testutil"
+)
+
+// newLargeCore returns a core of 300 validators after roundCount healthy rounds.
+func newLargeCore(t *testing.T, roundCount int) (*roundGenerator, *Core) {
+	t.Helper()
+	generator, core := newRoundGenerator(t, 0)
+	for range roundCount {
+		proposer, encoded := generator.buildProposal(core.graph.GetLatest(core.config.Self))
+		handleRound(t, core, sigverify.New(), proposer, encoded)
+	}
+	return generator, core
+}
+
+// forgeEvidence returns a pair of conflicting headers of validator.
+func (g *roundGenerator) forgeEvidence(validator chain.ValidatorIndex) *chain.Evidence {
+	var forks [2]chain.Header
+	for round := range forks {
+		forks[round] = chain.Header{Creator: validator, Body: (&chain.HeaderBody{Round: chain.Round(round)}).Seal(g.config.Network.ChainID)}
+		forks[round].Sign(g.signers[validator])
+	}
+	return chain.NewEvidence(forks[0], forks[1])
+}
+
+// takeSends returns the pending messages of kind, and discards all pending messages.
+func takeSends(core *Core, kind wire.Kind) []Send {
+	sends := slices.DeleteFunc(core.output.Sends, func(send Send) bool { return send.Message[0] != kind })
+	core.output.Sends = nil
+	return sends
+}
+
+// buildForkRequest returns a precise request for all units, from a peer that holds evidence against equivocator only.
+func buildForkRequest(equivocator chain.ValidatorIndex) *wire.UnitRequest {
+	request := &wire.UnitRequest{Have: make([]dag.Entry, benchmarkValidatorCount), IsPrecise: true}
+	request.Have[equivocator] = dag.Faulty
+	return request
+}
+
+func TestWaitingAnswersAreLimitedOnlyInARecovery(t *testing.T) {
+	generator, core := newLargeCore(t, 2)
+	requesters := generator.peerIndexes[:40]
+	for _, isStalled := range []bool{false, true} {
+		core.isStalled, core.now = isStalled, core.now+time.Minute
+		for _, peer := range requesters {
+			core.waitingRequests[peer] = &wire.UnitRequest{Have: make([]dag.Entry, benchmarkValidatorCount)}
+		}
+		core.serveWaitingRequests()
+		sends, expectedCount := takeSends(core, wire.KindUnitResponse), len(requesters)
+		if isStalled {
+			expectedCount = maxWaitingAnswerBytes/len(sends[0].Message) + 1
+		}
+		if len(sends) != expectedCount || (isStalled && len(sends) == len(requesters)) || sends[0].IsBulk != isStalled {
+			t.Errorf("isStalled %t: %d answers with IsBulk %t, expected %d of %d with IsBulk %t", isStalled, len(sends), sends[0].IsBulk, expectedCount, len(requesters), isStalled)
+		}
+	}
+}
+
+func TestRecoveryCollectsTipsAtOnceAndSendsAllEvidence(t *testing.T) {
+	generator, core := newLargeCore(t, 2)
+	first, second := core.graph.GetUnits()[1].Creator, core.graph.GetUnits()[2].Creator
+	core.recordEvidence(generator.forgeEvidence(first))
+	core.recordEvidence(generator.forgeEvidence(second))
+	for _, isStalled := range []bool{false, true} {
+		core.isStalled = isStalled
+		core.serveUnits(generator.getLeader(1), buildForkRequest(first))
+		_, message, err := wire.Decode(core.config.Network, takeSends(core, wire.KindUnitResponse)[0].Message)
+		testutil.RequireNoError(t, err)
+		hasEvidence := slices.ContainsFunc(message.(*wire.UnitResponse).Batch, func(item wire.Item) bool { return item.Evidence != nil })
+		if isCollecting := core.tipCollection != nil; isCollecting != isStalled || hasEvidence != isStalled {
+			t.Errorf("isStalled %t: isCollecting %t and hasEvidence %t, expected both to equal isStalled", isStalled, isCollecting, hasEvidence)
+		}
+	}
+}
+
+func TestTipsAreEndorsedWhenTheirEvidenceArrives(t *testing.T) {
+	generator, core := newLargeCore(t, 0)
+	collector, equivocator := generator.peerIndexes[0], generator.peerIndexes[1]
+	core.isStalled = true
+	// A full page overdraws the budget for answers by about 24 s.
+	core.config.Budgets.Charge(core.now, int(collector), maxPageBytes)
+	core.endorseTips(collector, &wire.TipRequest{Set: wire.TipSet{Signer: collector, Tips: []wire.Tip{{Equivocator: equivocator}}}})
+	if core.advanceCollections(); len(takeSends(core, wire.KindEndorsement)) != 0 {
+		t.Fatal("endorsed a tip without evidence")
+	}
+	core.addSuspect(generator.forgeEvidence(equivocator))
+	core.advanceCollections()
+	core.advanceCollections()
+	if sends := takeSends(core, wire.KindEndorsement); len(sends) != 1 || sends[0].Peer != collector {
+		t.Errorf("%d endorsements, expected one for validator %d", len(sends), collector)
+	}
+}
+
+func TestPipelinedRoundsUseWindowCertificatesOnlyInARecovery(t *testing.T) {
+	generator, core := newLargeCore(t, 7)
+	peer := generator.getLeader(1)
+	unit := core.graph.GetChain(peer)[core.config.Network.Parameters.Window-1]
+	for _, isRecovering := range []bool{false, true} {
+		if isRecovering {
+			core.config.Estimator.NoteCongestion()
+		}
+		core.endorseWindow(peer, &wire.WindowRequest{Sequence: unit.Sequence, UnitID: unit.ID})
+		isEndorsed := len(takeSends(core, wire.KindEndorsement)) != 0
+		core.getWindowCertificate(core.graph.GetLatest(core.config.Self))
+		core.advanceCollections()
+		if isRequested := len(takeSends(core, wire.KindWindowRequest)) != 0; isEndorsed != isRecovering || isRequested != isRecovering {
+			t.Errorf("isRecovering %t: isEndorsed %t and isRequested %t, expected both to equal isRecovering", isRecovering, isEndorsed, isRequested)
+		}
+	}
+}
+
+func TestOneSlowAnswerDoesNotLengthenADegradedTimeout(t *testing.T) {
+	generator, core := newLargeCore(t, 0)
+	core.config.WasDegraded = true
+	for range 3 {
+		core.config.Estimator.NoteCongestion()
+	}
+	core.limitCongestion(0)
+	initialTimeout := core.getTimeout()
+	for index, peer := range generator.peerIndexes[:len(core.recentAnswerTimes)] {
+		core.peers[peer].requestedAt, core.peers[peer].requestDeadline = core.now, core.now+maxRequestTimeout
+		core.now += time.Second
+		testutil.RequireNoError(t, core.receiveResponse(peer, &wire.UnitResponse{}))
+		if timeout, isLast := core.getTimeout(), index == len(core.recentAnswerTimes)-1; (timeout > 2*maxQueuedRound) != isLast {
+			t.Errorf("timeout is %s after %d slow answers and was %s, expected over %s only after the last", timeout, index+1, initialTimeout, 2*maxQueuedRound)
+		}
+	}
+}
