@@ -155,8 +155,7 @@ func (c *Core) encodeUnits(units []*dag.Unit) []byte {
 	equivocators := c.listUnsharedEquivocators(c.base)
 	// The records of 50 equivocators would make one full round 16 MB per sender at 300 validators.
 	// The random samples of all senders cover them, and a peer fetches any that it still lacks.
-	isSentToAll := c.isLargeFullRound() || (c.isWindowAwaited && c.mayNeedEveryUnit())
-	for len(equivocators) > maxGossipedEvidence && isSentToAll {
+	for len(equivocators) > maxGossipedEvidence && c.isLargeFullRound() {
 		index := c.config.Random.IntN(len(equivocators))
 		equivocators = slices.Delete(equivocators, index, index+1)
 	}

@@ -137,16 +137,13 @@ func (c *Core) selectTipEvidence(active *collection, peer chain.ValidatorIndex) 
 	})
 }
 
-// mayNeedEveryUnit reports whether a large network may lack a quorum if one honest validator skips a round.
-func (c *Core) mayNeedEveryUnit() bool { return c.isLargeRecovery() || c.IsDegraded() }
-
 // getWindowCertificate returns a certificate for the unit after previous, or
-// nil. It starts to collect one only in full mode or if the quorum may need the
-// unit; in other pipelined rounds a later bundle brings the citations.
+// nil. It starts to collect one only in full mode; in pipelined rounds a later
+// bundle brings the citations.
 func (c *Core) getWindowCertificate(previous *dag.Unit) *dag.WindowCertificate {
 	window := c.config.Network.Parameters.Window
 	isUseful := c.windowCollection != nil && c.windowUnit.Sequence+window > previous.Sequence
-	if !isUseful && (c.isFullMode() || c.mayNeedEveryUnit()) {
+	if !isUseful && c.isFullMode() {
 		c.config.Counters.WindowCollections++
 		// A unit that needs a certificate has at least one window of units below it.
 		c.windowUnit = c.graph.GetAncestor(previous, previous.Sequence-(previous.Sequence+1)%window)
@@ -176,7 +173,7 @@ func (c *Core) advanceCollections() {
 		}
 	}
 	c.repeatRequest(c.tipCollection)
-	if c.isWindowAwaited && (c.isFullMode() || c.mayNeedEveryUnit()) {
+	if c.isFullMode() && c.isWindowAwaited {
 		c.repeatRequest(c.windowCollection)
 	}
 }
@@ -186,9 +183,8 @@ func (c *Core) repeatRequest(active *collection) {
 		return
 	}
 	// A peer backs only a unit that it has accepted, and the first copy may have been lost.
-	// A large network leaves that to the repeats, which go to few peers.
 	var ownUnits []byte
-	if active == c.windowCollection && (active.isRepeat || !c.mayNeedEveryUnit()) {
+	if active == c.windowCollection {
 		ownUnits = c.encodeOwnUnits()
 	}
 	evidenceLimit := maxEvidencePerRepeat
@@ -248,7 +244,7 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 func (c *Core) endorseWindow(peer chain.ValidatorIndex, request *wire.WindowRequest) {
 	isAligned := (request.Sequence+1)%c.config.Network.Parameters.Window == 0
 	isBacked := isAligned && !c.isExposed(peer) && c.graph.FindUnit(peer, request.Sequence, request.UnitID) != nil
-	if isBacked && (c.isFullMode() || c.wasStalled || c.mayNeedEveryUnit()) && c.chargeEndorsement(peer) {
+	if isBacked && (c.isFullMode() || c.wasStalled) && c.chargeEndorsement(peer) {
 		c.sendEndorsement(peer, dag.ComputeWindowDigest(request.UnitID))
 	}
 }

@@ -101,24 +101,6 @@ func TestTipsAreEndorsedWhenTheirEvidenceArrives(t *testing.T) {
 	}
 }
 
-func TestPipelinedRoundsUseWindowCertificatesOnlyInARecovery(t *testing.T) {
-	generator, core := newLargeCore(t, 7)
-	peer := generator.getLeader(1)
-	unit := core.graph.GetChain(peer)[core.config.Network.Parameters.Window-1]
-	for _, isRecovering := range []bool{false, true} {
-		if isRecovering {
-			core.config.Estimator.NoteCongestion()
-		}
-		core.endorseWindow(peer, &wire.WindowRequest{Sequence: unit.Sequence, UnitID: unit.ID})
-		isEndorsed := len(takeSends(core, wire.KindEndorsement)) != 0
-		core.getWindowCertificate(core.graph.GetLatest(core.config.Self))
-		core.advanceCollections()
-		if isRequested := len(takeSends(core, wire.KindWindowRequest)) != 0; isEndorsed != isRecovering || isRequested != isRecovering {
-			t.Errorf("isRecovering %t: isEndorsed %t and isRequested %t, expected both to equal isRecovering", isRecovering, isEndorsed, isRequested)
-		}
-	}
-}
-
 func TestOneSlowAnswerDoesNotLengthenADegradedTimeout(t *testing.T) {
 	generator, core := newLargeCore(t, 0)
 	core.config.WasDegraded = true

@@ -114,9 +114,6 @@ func (c *Core) tryConfirm() bool {
 			if unit := c.signUnit(draft); unit != nil && c.isFullByDefault() {
 				c.sendToAll(c.encodeUnits([]*dag.Unit{unit}))
 			}
-		} else if c.isWindowAwaited && c.mayNeedEveryUnit() {
-			// The window certificate takes one round trip, and a next round without a quorum takes three timeouts.
-			return false
 		}
 	}
 	if proposal == nil {
