@@ -141,7 +141,7 @@ Random `attacks` at 300 failed in another way. About 100 validators equivocate a
 | Each unit of a full round carried all new evidence. | About 1 GB a second in the network | Three random records a message. |
 | A repeated tip request carried all evidence to every peer. | About 11 MB a sending | None in the first request of a full round, none that the peer's units show it to hold, and 3,000 records a sending. |
 | A precise unit request carried all evidence. | 50 to 70 KB each | None that the peer's units show it to hold. |
-| A collector answers all waiting requests at once. | 17 MB, or 8 s of its uplink, with its own units and endorsements queued behind | **Open.** |
+| A collector answers all waiting requests at once. | 17 MB, or 8 s of its uplink, with its own units and endorsements queued behind | [Below](#recovery-from-many-forks). |
 
 The changes were measured together. Of seven failing seeds, 12, 13 and 57 then passed, and 35, 46, 47 and 55 did not; 55 was still without a block after 15 s and 46 after 20 s.
 Any change draws new schedules, and fresh seeds still fail at 9 in 106, so we cannot show that the rate fell. With uplinks of at least 13 MB/s, as a diagnosis,
@@ -150,11 +150,69 @@ five of the seven resumed in 0.6 to 7.9 s, and two simulations did not finish in
 
 A first version added the redundant shards to broadcasts of any size. Bundles full of forks made shards the largest part of the honest traffic, so it now stops at 128 KiB.
 
+### Recovery from many forks
+
+We printed, for each virtual second, the honest traffic by kind, the uplink queues, and each validator's round, timeout and collections.
+The queued answers were one cause of several. The rules apply while a validator is *recovering* ([protocol.md](../docs/protocol.md#rounds)), except for the last two.
+
+| cause | seed | change |
+| --- | --- | --- |
+| Each of 200 validators held forks of its own, and waited up to 3 s before it collected. Only about 50 began in a second. | 151, 203 | No delay. |
+| A lost tip request was repeated after 4 s. | 151 | Within 1 s, with 300 evidence records instead of 3,000. |
+| An endorser that lacked one record dropped the request, and answers withheld that record behind a fork without a proof. | 151 | It keeps the request, and such answers carry all evidence. |
+| A collector answered all waiting requests: 12 MB, or 6 s of its uplink. | 121, 151 | It answers 1 MiB of them. |
+| Answers delayed the sender's own units and requests. | 150, 151 | The bulk lane above 8 KiB. |
+| One answer from a slow peer or after a collection raised a degraded network's timeout from 0.7 s to 4 s. | 121, 203 | The shortest of the last four round trips counts. |
+| A page of 512 KiB overdraws a peer's budget by 24 s, and endorsements shared that budget. | found in the code | A budget of their own. |
+
+Five hard scenarios, each with four new message schedules, by seconds to resume. A dash is a miss of the 10 s.
+
+| seed | before | after | after, with window certificates in pipelined rounds |
+| --- | --- | --- | --- |
+| 121 | -, -, -, - | -, -, 10.0, - | -, -, -, - |
+| 151 | -, -, -, - | 5.3, 5.2, -, 7.4 | 5.3, 5.2, -, 7.4 |
+| 170 | 8.5, -, -, - | 4.5, 4.7, 6.5, 6.2 | 5.3, 4.7, 6.2, 6.2 |
+| 181 | -, -, -, - | -, 3.3, 7.9, - | -, 3.8, -, - |
+| 183 | 9.2, 7.0, 6.9, 6.3 | 6.5, 6.0, 4.6, 5.7 | 6.8, 7.0, 5.5, 5.8 |
+| misses of 20 | 15 | 6 | 8 |
+
+Of seeds 100 to 207, run only up to the resumption, 4 miss it instead of 9: 150, 181, 203 and 205. Seed 121 takes 9.9 s and 199 takes 8.9 s. The rules were
+tuned on the nine, and no fresh seed was run at this size. 10,000 `attacks` seeds at the default sizes pass. A fault-free run of 300 validators has the same traffic as before.
+Of five `hostile-mix` and `deep-forks` runs at 65 and 100, three deliver the same messages at the same times. The other two differ only after timeouts, with about the
+same longest gap; one has 28 tip collections instead of 17.
+
+Single rules were compared on single schedules only, so these figures are weak, and the other rules were measured only together:
+
+| without | effect |
+| --- | --- |
+| The immediate collection, in an early version | 121 missed instead of 9.8 s, and 183 took 9.1 s instead of 8.5 s. |
+| The shorter repeat and the endorsement budget | 151 missed instead of 8.3 s, and 170 took 5.7 s instead of 5.2 s. |
+| The bulk lane | 151 took 9.2 s instead of 8.3 s, and 170 took 5.8 s instead of 5.2 s. |
+| The shortest of four round trips | 151 missed instead of 8.3 s, but 183 took 6.8 s instead of 7.4 s. |
+
+The simulator has one queue for each lane of an uplink, and a live message never waits for a bulk one. The real outbox gives that priority only within a connection,
+and connections share the uplink through TCP. So the simulator overstates the wait behind live answers to other peers, and understates the cost of bulk answers.
+In particular 200 real answers would all finish late together, which only the limit of 1 MiB prevents. We left the simulated network as it is.
+
+Rejected:
+
+- Window certificates in degraded pipelined rounds, with the confirmation waiting for one. With K = 3 or 4, validators that cannot sign cost three timeouts, so this looked
+  necessary. But 200 certificates make a bundle of 2.6 MB. The commit "Recover sooner from many forks in large networks" has it, and the next one removes it.
+  A first version sent all evidence with each window request, 8 MB a sending.
+- Refusing, in a recovery, the requests of a peer that claims to lack its own units. It cut the answers to flooders by up to 97%, but their budgets refilled for one
+  burst afterwards, seed 150 still failed, and validators with a wiped disk could not catch up. A flooder could also just claim its own units. Not committed.
+
 ## What is left
 
-- At 300 validators, about one `attacks` seed in twelve misses the 10 s, [above](#many-equivocators). The next thing to try is for a collector to hand its proof
-  to a few peers and send the other requesters there. A plain limit on all answers would let one peer delay another.
-- Seed 112 at 300 validators: 298 light attackers, and the heavy honest validator still lacks some evidence after 3 minutes. We did not trace it, or run it on the older code.
+- At 300 validators, 4 of 108 `attacks` seeds miss the 10 s, and seed 121 does with most schedules:
+  - 181 and 203 have K = 3. Most units carry a window certificate of 13 KB, so sending one's units to all takes 1 to 3 s on a slow uplink. In 181, rounds measured during the fault also keep the timeout above 2 s.
+  - In 150, 44 request flooders draw several MB a second from a slow uplink, because each may overdraw its budget by a page.
+  - In 205, each validator must fetch over 1,000 forks of private chains, each with its own panorama.
+  - In 121, a slow leader needs longer for a bundle than the timeout of 0.7 s.
+- Seed 118 resumes in 6.5 s. Before these changes, its private chains then stalled a round for over 13 s, in which the validators accepted 180,000 forks. We did not run it to the end, nor 198, whose 52 flooders make it slow to simulate.
+- Seed 112 is a failure of catch-up, and the check only names the missing evidence first. The light honest validator holds one record that the heavy one lacks, and never returns from catch-up
+  to send it. The heavy one is a quorum alone and its only honest source. Its proposals to about 230 peers keep its 2 MB/s uplink 1 to 8 s behind, it keeps the least history,
+  and an era takes 2 s. The light validator starts one snapshot after another and finishes none. Not fixed.
 - The rules for degraded networks have run only in the simulator, which has no CPU limit. The shorter timeouts rely on slow answers to reveal overload.
 - The slowest runs have about 20 equivocators with a private chain for each of 20 honest validators, on uplinks of 2 MB/s. Each node downloads megabytes of forks, which takes 6 to 8 s.
 - In `faults` seed 10690 a needed validator spent 4.5 s in catch-up before it began its snapshot. We did not look into it.
