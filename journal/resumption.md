@@ -181,6 +181,9 @@ tuned on the nine, and no fresh seed was run at this size. 10,000 `attacks` seed
 Of five `hostile-mix` and `deep-forks` runs at 65 and 100, three deliver the same messages at the same times. The other two differ only after timeouts, with about the
 same longest gap; one has 28 tip collections instead of 17.
 
+The `attacks` figures at 300 are from before a rebase onto commit 7162f84, which draws new schedules. Five complete runs afterwards: 121 passes in 8.4 s, 170 in 4.9 s
+and 183 in 4.7 s, 151 misses by 18 ms, and 112 still fails.
+
 Single rules were compared on single schedules only, so these figures are weak, and the other rules were measured only together:
 
 | without | effect |
