@@ -97,6 +97,14 @@ Two runs on the same machines differ by more than most changes gain. So one run 
   With full blocks, stopping at 73% shortened a round from 841 to 757 ms. We did not add a second rule for that tenth.
 - **Other shapes for full blocks.** With that early stop, 14 of 21 shards in 3 groups took 757 ms; 14 of 18 in 3, 781; 16 of 21 in 6, 837; 24 of 30 in 4, 745.
 
+## A leak that only five minutes showed
+
+Two-minute runs of `fork-bomb` had a p99 of about 1.5 s, but the five-minute run had 2,157 ms and a mean of 197 MiB per validator, against 128 in `steady`.
+The API keeps the latest certificate for each threshold, and a certificate's headers point into its era's DAG. Each late bomber that is exposed
+makes one more high threshold unreachable, so its last certificate retained a whole era. The live heap outgrew the constant heap goal.
+The service now copies those headers when the era changes. The same seed on the same machines then had a p99 of 1,549 ms and 134 MiB,
+though with less load on the neighbouring machines, so the latency gain is not the fix's alone.
+
 ## Overload
 
 At 60,000 offered transfers a second, a client sent nearly every transfer in a message of its own and got each refusal in another: about 2,000 packets a second
