@@ -3,6 +3,7 @@ package adversary
 import (
 	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
 
@@ -19,6 +20,10 @@ type wrappedTransport struct {
 
 func (t wrappedTransport) Send(peer transport.PeerID, lane transport.Lane, message []byte) {
 	attacker := t.attacker
+	// Attacks intercept only the live lane, and a large unit response may take the bulk lane.
+	if message[0] == wire.KindUnitResponse {
+		lane = transport.LaneLive
+	}
 	switch {
 	case !attacker.isActive.Load():
 	case lane == transport.LaneBulk:

@@ -9,7 +9,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/adversary"
 	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/testkit"
 	"github.com/bulrush-network/bulrush/internal/transport"
 )
@@ -43,20 +42,6 @@ type attackBehavior struct{ *adversary.Attacker }
 
 func (b attackBehavior) WrapProcess(inner transport.Process) transport.Process {
 	return b.Attacker.WrapProcess(inner)
-}
-
-func (b attackBehavior) WrapTransport(inner transport.Transport) transport.Transport {
-	return liveAnswerTransport{b.Attacker.WrapTransport(inner)}
-}
-
-// liveAnswerTransport sends every unit response on the live lane, because attacks intercept only that lane.
-type liveAnswerTransport struct{ transport.Transport }
-
-func (t liveAnswerTransport) Send(peer transport.PeerID, lane transport.Lane, message []byte) {
-	if message[0] == wire.KindUnitResponse {
-		lane = transport.LaneLive
-	}
-	t.Transport.Send(peer, lane, message)
 }
 
 // AddAttacker makes validator index run attack. The network does not count as healed before attack.Start.
