@@ -62,6 +62,21 @@ Times are virtual, from `go test -run Starve ./internal/p2p`.
 - **The race detector** passed once on `p2p`, `catchup`, `broadcast`, `ledger`, `payments`, `mempool`, `history`, `storage`, `node`, `rpc`, `sigverify` and `client`.
 - **Decoders.** The fuzzers of shards, consensus messages, payloads, manifests, catch-up messages, forwards, frames, the block store and the log ran for 8 s each.
 
+## A check from outside
+
+A model that wrote none of the product listed the promises and built its own harness, with its own workloads, faults and checker. It used only the public API and the
+built programs, at 14, 16 and 70 validators, with power losses that discard unsynced writes. Its checker detected every record that it had tampered with, 149 in the last three passes.
+Ordering, durability and signing held on every commit. It found three defects that the simulator and the testbed had both missed:
+
+| defect | cause | fix |
+| --- | --- | --- |
+| An observer with an old or empty disk served stale balances if its four peers were stale too. | It believed most of its connected weight. | Its peers' heights must rise, or more than a third of the weight must agree. |
+| A validator restored from an old disk of the current era served stale balances on a 400 kbit/s link. | The core stops waiting for units after a timeout, even if none has arrived. | The start-up answers carry a final height, and the node answers nobody below it. |
+| On a 3 Mbit/s link with a snapshot interval of 64, a validator restored one snapshot after another. | Each restore ended far enough behind to start the next. | Each restore doubles that distance. The same seed returns in 31 s. |
+
+The same model wrote these fixes, and another read them. While it developed its checker, it relaxed one rule: a side without a quorum may answer `unknown` for a transfer that it accepted earlier.
+It did not cover 300 validators, attackers together with crashes, TLS or the Go client.
+
 ## Left open
 
 These come from reading and were not measured.
