@@ -11,6 +11,8 @@ import (
 const (
 	// maxBatchSize limits the plaintext of one write.
 	maxBatchSize = 128 << 10
+	// maxOvertakingBytes is the live data after which waiting bulk data gets one chunk.
+	maxOvertakingBytes = 256 << 10
 	// maxPeerSendBytes limits one lane's queue for one peer.
 	maxPeerSendBytes = 2 * transport.MaxMessageSize
 	// maxTotalSendBytes limits the memory of one lane's queues for all peers.
@@ -29,6 +31,8 @@ var (
 // sendState is the part of a connection that outbox.mutex guards.
 type sendState struct {
 	lanes [laneCount]sendLane
+	// overtakingBytes is the live data that was written while the next bulk chunk waited.
+	overtakingBytes int
 	// pendingControls has bit t set if a frame of type t is due.
 	pendingControls uint8
 	// isScheduled is true while the connection is in outbox.scheduled or a goroutine is writing to it.
@@ -36,6 +40,11 @@ type sendState struct {
 	isDiscarded bool
 	// hasWritten is true if the connection has been scheduled since the last takeWriteFlag.
 	hasWritten bool
+}
+
+// isBulkDue reports whether the next frame must be a bulk chunk. A live message is one frame, so none may be partly written.
+func (s *sendState) isBulkDue() bool {
+	return s.overtakingBytes >= maxOvertakingBytes && s.lanes[transport.LaneBulk].bytes > 0 && s.lanes[transport.LaneLive].offset == 0
 }
 
 type sendLane struct {
@@ -84,7 +93,8 @@ func (l *laneMemory) addReferences(message []byte, delta int) {
 //
 // Invariants:
 //  1. At most one goroutine writes to a connection: the one that took it from scheduled.
-//  2. A batch holds bulk data only if no live data is queued, and at most one chunk's worth.
+//  2. A batch holds at most one chunk's worth of bulk data, and only if no live
+//     data is queued or maxOvertakingBytes of it have gone first.
 //  3. When a lane's memory is full, the peer with the largest backlog loses its
 //     messages, so a peer that does not read cannot block messages to the others.
 type outbox struct {
@@ -270,7 +280,7 @@ func (o *outbox) encryptBatch(link *connection) (hasBulkLeft bool, err error) {
 	o.mutex.Lock()
 	batch := o.appendLiveFrames(scratch[:0], link)
 	liveSize, isLiveDrained := len(batch), link.lanes[transport.LaneLive].bytes == 0
-	if isLiveDrained {
+	if isLiveDrained || link.isBulkDue() {
 		batch = o.appendBulkFrames(batch, link)
 	}
 	hasBulk := link.lanes[transport.LaneBulk].bytes > 0
@@ -291,8 +301,11 @@ func (o *outbox) appendLiveFrames(batch []byte, link *connection) []byte {
 		}
 		link.pendingControls = 0
 	}
-	for live.messages.length > 0 && len(batch)+frameHeaderSize < maxBatchSize {
+	for live.messages.length > 0 && len(batch)+frameHeaderSize < maxBatchSize && !link.isBulkDue() {
 		if live.offset == 0 {
+			if link.lanes[transport.LaneBulk].bytes > 0 {
+				link.overtakingBytes += frameHeaderSize + len(live.messages.getFront())
+			}
 			batch = appendFrameHeader(batch, frameLive, len(live.messages.getFront()))
 		}
 		batch = o.appendMessageBytes(batch, link, transport.LaneLive, maxBatchSize-len(batch))
@@ -314,6 +327,7 @@ func (o *outbox) appendBulkFrames(batch []byte, link *connection) []byte {
 			batch = appendFrameHeader(batch, frameBulkChunk, 0)
 		}
 		batch = o.appendMessageBytes(batch, link, transport.LaneBulk, bulkChunkSize)
+		link.overtakingBytes = 0
 	}
 	return batch
 }

@@ -261,3 +261,24 @@ func FuzzDecodeHandshake(f *testing.F) {
 		}
 	})
 }
+
+func TestLiveBacklogDoesNotStarveBulk(t *testing.T) {
+	t.Parallel()
+	const liveSize, liveCount = 30 << 10, 100
+	link := &faultyLink{}
+	sender, receiver := startFaultyPair(t, link, func(durations *timing) { durations.probeInterval = time.Hour })
+	link.writeGate.Lock()
+	for range liveCount {
+		sender.Send(1, transport.LaneLive, make([]byte, liveSize))
+	}
+	bulk := bytes.Repeat([]byte{7}, 2*bulkChunkSize)
+	sender.Send(1, transport.LaneBulk, bulk)
+	link.writeGate.Unlock()
+	// The receiver stops reading when its live inbox is full, so the second half of the backlog stays behind.
+	for range liveCount / 2 {
+		receiveData(t, receiver.Live)
+	}
+	if message, _ := receiver.Bulk.Receive(); !bytes.Equal(message.Data, bulk) {
+		t.Errorf("%d bulk bytes arrived within %d live messages, expected %d", len(message.Data), liveCount/2, len(bulk))
+	}
+}

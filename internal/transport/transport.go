@@ -12,7 +12,7 @@ type PeerID uint32
 type Lane uint8
 
 const (
-	// LaneLive carries consensus traffic and never waits behind LaneBulk.
+	// LaneLive carries consensus traffic and overtakes LaneBulk, which keeps only a small share of a busy connection.
 	LaneLive Lane = iota
 	// LaneBulk carries catch-up traffic.
 	LaneBulk
