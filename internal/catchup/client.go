@@ -67,6 +67,10 @@ type Client struct {
 	// answeredAt is the time of the last useful response, and silentCount the timeouts since.
 	answeredAt  time.Duration
 	silentCount int
+	// refusalCount is the number of responses without valid data since answeredAt.
+	refusalCount int
+	// fallbackPeer is the last peer that served data, or noPeer if it has failed since.
+	fallbackPeer transport.PeerID
 
 	isActive, isCurrent bool
 	// target is the latest verified checkpoint, or nil.
@@ -90,7 +94,7 @@ type Client struct {
 // NewClient returns an inactive client.
 func NewClient(config ClientConfig) *Client {
 	return &Client{
-		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), timeout: minRequestTimeout,
+		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), timeout: minRequestTimeout, fallbackPeer: noPeer,
 		peers: make([]peerState, config.Network.Validators.Len()), blockState: blockState{averageRecordSize: initialRecordSize},
 	}
 }
@@ -166,8 +170,8 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 	asked := c.takeRequest(position)
 	switch err := c.handleResponse(asked.request, answer); {
 	case err == nil:
-		state.avoidance, c.answeredAt, c.silentCount = 0, now, 0
 		c.recordLatency(asked)
+		state.avoidance, c.answeredAt, c.silentCount, c.refusalCount, c.fallbackPeer = 0, now, 0, 0, peer
 		return nil
 	case errors.Is(err, errUnavailable):
 		// This wait does not double, or the peer's snapshot would be replaced before each next request.
@@ -177,6 +181,8 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 	default:
 		return err
 	}
+	c.refusalCount++
+	c.dropFallbackPeer(peer)
 	c.noteFailure(asked.request)
 	return nil
 }

@@ -321,3 +321,25 @@ func TestFollowerOfAStalledChainIsCurrentAfterAThirdOfTheWeightAgrees(t *testing
 		}
 	}
 }
+
+// The other peers hold only the first blocks and answer at once, which keeps the median latency low.
+func TestOneSlowPeerWithTheDataIsEnough(t *testing.T) {
+	blocks := historytest.NewChain(t, 31, 125, 10)
+	stale := openNode(t, historytest.Node{Chain: blocks}, 80)
+	for name, diskCap := range map[string]int64{"all blocks": 0, "pruned": 1} {
+		source := openNode(t, historytest.Node{Chain: blocks, DiskCap: diskCap}, 125)
+		for _, delay := range []time.Duration{500 * time.Millisecond, 1500 * time.Millisecond, 6 * time.Second} {
+			t.Run(name+" "+delay.String(), func(t *testing.T) {
+				var total time.Duration
+				for seed := range uint64(8) {
+					f := newFixture(t, openNode(t, historytest.Node{Chain: blocks}, 70), stale, seed)
+					f.client.Start(f.now, source.Store.GetLatestCheckpoint())
+					f.sources[1], f.behaviors[1] = source, func(request, *response) time.Duration { return delay }
+					f.requireCaughtUp(time.Minute + 60*delay)
+					total += f.now
+				}
+				t.Logf("mean time %v", total/8)
+			})
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,10 @@ const (
 	maxAvoidance = 3200 * time.Millisecond
 	// reconnectInterval is the time between searches for a usable peer.
 	reconnectInterval = 50 * time.Millisecond
+	// After fallbackRefusalCount responses in a row without data, the client assumes that few peers hold the data.
+	fallbackRefusalCount = 3
+
+	noPeer = transport.PeerID(math.MaxUint32)
 )
 
 type peerState struct {
@@ -47,9 +52,27 @@ func (c *Client) isConnected(peer transport.PeerID) bool {
 	return peer != c.config.Self && c.config.Transport.IsConnected(peer)
 }
 
+func (c *Client) isUsable(peer transport.PeerID) bool {
+	state := &c.peers[peer]
+	return state.requestCount < maxRequestsPerPeer && state.avoidUntil <= c.now && c.isConnected(peer)
+}
+
+func (c *Client) hasFallbackPeer() bool {
+	return c.fallbackPeer != noPeer && c.isConnected(c.fallbackPeer)
+}
+
+func (c *Client) dropFallbackPeer(peer transport.PeerID) {
+	if peer == c.fallbackPeer {
+		c.fallbackPeer = noPeer
+	}
+}
+
 // drawPeer draws half of the peers by weight, because hostile validators may be the
-// majority by count, and half uniformly, which spreads the load.
+// majority by count, and half uniformly, which spreads the load. After repeated refusals it returns fallbackPeer.
 func (c *Client) drawPeer() int {
+	if c.refusalCount >= fallbackRefusalCount && c.hasFallbackPeer() && c.isUsable(c.fallbackPeer) {
+		return int(c.fallbackPeer)
+	}
 	if c.random.IntN(2) == 0 {
 		return c.random.IntN(len(c.peers))
 	}
@@ -69,12 +92,11 @@ func (c *Client) sendRequest(asked request) bool {
 	chosen, first := -1, c.drawPeer()
 	for offset := range c.peers {
 		index := (first + offset) % len(c.peers)
-		state := &c.peers[index]
-		if state.requestCount >= maxRequestsPerPeer || state.avoidUntil > c.now || !c.isConnected(transport.PeerID(index)) {
+		if !c.isUsable(transport.PeerID(index)) {
 			continue
 		}
 		// Every fourth request ignores the claims, or a stale peer that has pruned nothing would get them all.
-		if chosen = index; asked.query >= queryManifest || state.earliest <= asked.height || c.lastID%4 == 3 {
+		if chosen = index; asked.query >= queryManifest || c.peers[index].earliest <= asked.height || c.lastID%4 == 3 {
 			break
 		}
 	}
@@ -123,8 +145,13 @@ func (c *Client) avoidPeer(peer transport.PeerID, duration time.Duration) {
 
 // recordLatency sets the timeout from the median over the peers, which a minority of slow peers cannot raise.
 func (c *Client) recordLatency(answered pendingRequest) {
-	// The few small responses of a restore say nothing of the time that a chunk takes.
-	if c.snapshot != nil && answered.query != queryChunk {
+	if c.refusalCount >= fallbackRefusalCount && c.answeredAt <= answered.sentAt {
+		// This may be the only peer with the data. The earlier latencies of the others could expire each of its responses.
+		for index := range c.peers {
+			c.peers[index].latency = 0
+		}
+	} else if c.snapshot != nil && answered.query != queryChunk {
+		// The few small responses of a restore say nothing of the time that a chunk takes.
 		return
 	}
 	c.peers[answered.peer].latency = max(c.now-answered.sentAt, 1)
@@ -147,6 +174,7 @@ func (c *Client) expireRequests() {
 		}
 		c.expired = append(c.expired[max(0, len(c.expired)+1-2*maxRequests):], c.takeRequest(position))
 		c.avoidPeer(pending.peer, minRequestTimeout)
+		c.dropFallbackPeer(pending.peer)
 		// A timeout that may still grow is no reason to give up the restored chunks.
 		if pending.query != queryChunk || !isConnected || c.timeout == maxRequestTimeout {
 			c.noteFailure(pending.request)

@@ -74,8 +74,8 @@ func (c *Client) advanceSnapshot() error {
 		c.snapshotState = snapshotState{}
 		c.restoreCount++
 		return c.config.Store.FinishRestore(restorer)
-	case c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)):
-		// The peers have probably moved on to a later snapshot.
+	case c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)) && !c.hasFallbackPeer():
+		// The peers, including the last one that served data, have probably moved on to a later snapshot.
 		if c.cancelRequests(queryManifest, queryChunk, queryBackfill); c.restorer != nil {
 			c.restorer.Abort()
 		}
