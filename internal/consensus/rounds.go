@@ -46,6 +46,8 @@ const (
 	minCongestedRound          = 250 * time.Millisecond
 	maxQueuedRound             = 500 * time.Millisecond
 	congestedRoundPerValidator = 7 * time.Millisecond
+	// roundPerInactiveValidator is the time in which half of a 2 MB/s uplink sends one peer the units of a round.
+	roundPerInactiveValidator = 2 * time.Millisecond
 )
 
 type roundState struct {
@@ -164,6 +166,17 @@ func (c *Core) getBackoffShift() chain.Round {
 
 func (c *Core) getMinRound() time.Duration {
 	minRound := c.config.Timing.MinRound << c.getBackoffShift()
+	if c.validators.IsQuorum(c.validators.Weights[c.config.Self]) {
+		// This node waits for no confirmation, so nothing else ties its rounds to its uplink. Inactive validators
+		// cannot relay, and cannot catch up from behind a growing send queue.
+		var duration time.Duration
+		for index := range c.validators.Weights {
+			if validator := chain.ValidatorIndex(index); !c.isActive(validator, c.round) && !c.graph.IsFaulty(validator) {
+				duration += roundPerInactiveValidator
+			}
+		}
+		minRound = max(minRound, duration)
+	}
 	if c.isCheckpointOverdue {
 		return max(minRound, c.config.Timing.IdleRound)
 	}

@@ -164,3 +164,22 @@ func TestReturningValidatorReportsNothingBelowItsPeersHeights(t *testing.T) {
 		}
 	})
 }
+
+// The heavy validator waits for nobody. At MinRound its units to the others need more than its uplink,
+// and it prunes each snapshot sooner than a request passes its send queue.
+func TestValidatorsReturnBehindOneThatIsAQuorumAlone(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 40, consensus.ModePipelined)
+	scenario.Timing.MinRound, scenario.SubmitInterval = 10*time.Millisecond, 0
+	scenario.Timing.IdleRound = scenario.Timing.MinRound
+	pause := Fault{Kind: FaultPause, Start: 500 * time.Millisecond, Duration: 5 * time.Second}
+	for index := range scenario.Nodes {
+		if scenario.Nodes[index].DiskCap = smallDiskCap; index > 0 {
+			pause.Nodes = append(pause.Nodes, index)
+		}
+	}
+	scenario.Nodes[0].Weight, scenario.Nodes[0].Bandwidth, scenario.Faults = 100, 2<<20, []Fault{pause}
+	if result := runChecked(t, scenario); result.CatchUpCount == 0 || result.Duration > 20*time.Second {
+		t.Errorf("%d catch-ups in a run of %s, expected at least 1 and at most 20s", result.CatchUpCount, result.Duration)
+	}
+}
