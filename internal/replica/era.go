@@ -17,7 +17,16 @@ const (
 	maxFutureBytes    = 192 << 10
 	// minCheckpointInterval is the shortest time between checkpoint requests.
 	minCheckpointInterval = 100 * time.Millisecond
+	// checkpointRepeatInterval is the shortest time between two copies of one checkpoint on one connection. A peer
+	// repeats its request until the answer arrives, so further copies would keep a full send queue from draining.
+	checkpointRepeatInterval = 2 * time.Second
 )
+
+// servedCheckpoint is the last checkpoint that was sent to a peer.
+type servedCheckpoint struct {
+	era      chain.Era
+	repeatAt time.Duration
+}
 
 type futureMessages struct {
 	messages [][]byte
@@ -25,7 +34,8 @@ type futureMessages struct {
 }
 
 type eraState struct {
-	futureMessages []futureMessages
+	futureMessages    []futureMessages
+	servedCheckpoints []servedCheckpoint
 	// target is the latest verified checkpoint that catch-up was asked to reach, or nil.
 	target *chain.Checkpoint
 	// peersAhead have claimed a later era than the proven one. One of them is asked at checkpointRequestAt.
@@ -206,8 +216,12 @@ func (r *Replica) requestCheckpoint() {
 
 func (r *Replica) serveCheckpoint(peer chain.ValidatorIndex, peerEra chain.Era) {
 	r.notePeerEra(peer, peerEra)
-	if checkpoint := r.getProvenCheckpoint(); peerEra < getEraAfter(checkpoint) {
-		r.serveRequest(peer, func() wire.Message { return &wire.Checkpoint{Checkpoint: checkpoint} })
+	checkpoint, served := r.getProvenCheckpoint(), &r.servedCheckpoints[peer]
+	if peerEra < getEraAfter(checkpoint) && (checkpoint.Block.Era != served.era || r.now >= served.repeatAt) {
+		r.serveRequest(peer, func() wire.Message {
+			*served = servedCheckpoint{checkpoint.Block.Era, r.now + checkpointRepeatInterval}
+			return &wire.Checkpoint{Checkpoint: checkpoint}
+		})
 	}
 }
 

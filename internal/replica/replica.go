@@ -110,7 +110,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		Network: config.Network, Self: selfID, Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
 		Transport: config.Transport, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
 	})
-	r.futureMessages = make([]futureMessages, count)
+	r.futureMessages, r.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
 	if err := r.openLog(); err != nil {
 		return nil, err
 	}
@@ -140,6 +140,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	if r.err != nil || !r.isValidator || int(peer) >= r.validators.Len() {
 		return
 	}
+	r.servedCheckpoints[peer] = servedCheckpoint{}
 	r.queryPeer(chain.ValidatorIndex(peer))
 	if r.isRunning {
 		r.core.HandleConnected(chain.ValidatorIndex(peer))

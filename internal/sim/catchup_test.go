@@ -183,3 +183,19 @@ func TestValidatorsReturnBehindOneThatIsAQuorumAlone(t *testing.T) {
 		t.Errorf("%d catch-ups in a run of %s, expected at least 1 and at most 20s", result.CatchUpCount, result.Duration)
 	}
 }
+
+func TestRepeatedCheckpointRequestsGetOneAnswerPerInterval(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 4, consensus.ModePipelined)
+	scenario.Parameters.EraRounds, scenario.EraChanges = 64, 2
+	scenario.script = func(r *run) {
+		r.runWhen(func() bool { return r.nodes[0].getStatus().Era == 1 }, func() {
+			for offset := time.Duration(0); offset < 3*time.Second; offset += 100 * time.Millisecond {
+				r.runAt(r.now+offset, func() { r.sendMessage(r.nodes[1], r.nodes[0], wire.Encode(0, &wire.CheckpointRequest{})) })
+			}
+		})
+	}
+	if answerCount := runChecked(t, scenario).Traffic[wire.KindCheckpoint].MessageCount; answerCount != 2 {
+		t.Errorf("30 requests in 3s got %d answers, expected 2", answerCount)
+	}
+}
