@@ -103,3 +103,20 @@ in a run that other jobs saturated, opening the stores took 14 s and voting 49 s
 The profile of a live node showed `ReadBlocks` instead. The testbed's two readers at 50% get nothing while a fifth of the weight is away, and then read the whole backlog at the
 API's rate limit of 320,000 entries a second. With those readers at 33% instead, as a diagnosis, the rise was gone and the p99 was 192 ms against 232 while away.
 At 300 validators the active 76% reach no 50% either, so the same should happen there on two machines. Neither the scenarios nor the rate limit were changed.
+
+## One slow source
+
+In `attacks` seed 112 at 300 validators, one of two honest validators is a quorum alone, has an uplink of 2 MB/s and keeps the least history. The other started one
+snapshot after another and finished none, which breaks P9. There were four causes:
+
+| cause | change |
+| --- | --- |
+| The heavy validator waits for no confirmation, so its rounds outran its uplink by 1 to 8 s. It pruned each snapshot before an answer had passed the queue. | 2 ms a round for each inactive validator. |
+| Each repeated checkpoint request added a copy to that queue. | One copy in 2 s. |
+| The quick refusals of peers without the data set the timeout and abandoned each restore, even on a chain that stood still. | The client returns to the last peer that served data. |
+| The real outbox gave live messages strict priority, so a lasting backlog would starve every catch-up response. The simulator does not model this queue. | One bulk chunk after each 256 KiB. |
+
+With the pace alone, two of three message schedules passed in 26 and 43 virtual seconds; with all changes, three of four in 25 to 34 s. The other runs were interrupted.
+
+The first version of the third change let a hostile peer keep a client on a snapshot that all others had pruned, by sending each chunk just before the timeout: in
+`TestTrickledObsoleteSnapshotIsAbandoned`, 8 of 8 clients restored it to the end. The preference now ends when a snapshot over three intervals later is certified.

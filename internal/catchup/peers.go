@@ -57,8 +57,9 @@ func (c *Client) isUsable(peer transport.PeerID) bool {
 	return state.requestCount < maxRequestsPerPeer && state.avoidUntil <= c.now && c.isConnected(peer)
 }
 
+// hasFallbackPeer is false during the restore of an obsolete snapshot, which a hostile peer could otherwise trickle to the end.
 func (c *Client) hasFallbackPeer() bool {
-	return c.fallbackPeer != noPeer && c.isConnected(c.fallbackPeer)
+	return c.fallbackPeer != noPeer && c.isConnected(c.fallbackPeer) && !c.isSnapshotObsolete()
 }
 
 func (c *Client) dropFallbackPeer(peer transport.PeerID) {

@@ -106,8 +106,12 @@ func (c *Client) advanceSnapshot() error {
 // canRollForward reports whether a later snapshot is certified, and near enough for its blocks to be cheaper than a new download.
 func (c *Client) canRollForward() bool {
 	_, isRolling := c.restorer.(application.RollingRestorer)
-	distance := c.latestSnapshot.SnapshotHeight - c.snapshot.SnapshotHeight
-	return isRolling && distance > 0 && distance <= snapshotDistance*c.config.Network.Parameters.SnapshotInterval
+	return isRolling && c.latestSnapshot.SnapshotHeight > c.snapshot.SnapshotHeight && !c.isSnapshotObsolete()
+}
+
+// isSnapshotObsolete reports whether the snapshot being restored is over snapshotDistance intervals below a certified one.
+func (c *Client) isSnapshotObsolete() bool {
+	return c.snapshot != nil && c.latestSnapshot.SnapshotHeight-c.snapshot.SnapshotHeight > snapshotDistance*c.config.Network.Parameters.SnapshotInterval
 }
 
 // getRedoBlocks returns the blocks that the restorer needs to update its chunks.

@@ -124,3 +124,28 @@ func TestSlowRestoresDoNotRepeatForEver(t *testing.T) {
 	}
 	f.node.RequireConsistent(t)
 }
+
+// A hostile peer serves a snapshot that the others have long pruned, and each chunk just before the timeout.
+func TestTrickledObsoleteSnapshotIsAbandoned(t *testing.T) {
+	const obsoleteHeight, seedCount = 6 * historytest.SnapshotInterval, 8
+	blocks := historytest.NewChain(t, 31, 405, 1)
+	stale, source := openNode(t, historytest.Node{Chain: blocks, DiskCap: 1}, obsoleteHeight+5), openNode(t, historytest.Node{Chain: blocks, DiskCap: 1}, 405)
+	completedCount := 0
+	for seed := range uint64(seedCount) {
+		f := newFixture(t, openNode(t, historytest.Node{Chain: blocks}, 0), stale, seed)
+		clear(f.sources[2:])
+		f.behaviors[1] = func(request, *response) time.Duration { return minRequestTimeout - 2*roundTrip }
+		testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return f.client.GetProgress().RestoredChunkCount > 0 }))
+		for peer := 2; peer < len(f.sources); peer++ {
+			f.sources[peer] = source
+		}
+		testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return f.node.GetHeight() != 0 }))
+		if f.node.GetHeight() == obsoleteHeight {
+			completedCount++
+		}
+		f.requireCaughtUp(time.Minute)
+	}
+	if completedCount != 0 {
+		t.Fatalf("%d of %d clients restored all of the obsolete snapshot, expected none", completedCount, seedCount)
+	}
+}
