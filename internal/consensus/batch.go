@@ -27,14 +27,21 @@ func sortByPosition(units []*dag.Unit) {
 
 // countPageUnits returns how many of the first units fit in one batch: at least one.
 func (c *Core) countPageUnits(units []*dag.Unit, getGrant func(*dag.Unit) *admission.Grant) int {
-	quorumBytes := 66 * c.validators.Len()
-	bodyBytes := max(maxPageBytes/wire.MaxBatchBodies, chain.HeaderBodySize+2*c.validators.Len()) + 34*len(c.forks.ListEquivocators())
+	quorumBytes, equivocators := 66*c.validators.Len(), c.forks.ListEquivocators()
+	bodyBytes := max(maxPageBytes/wire.MaxBatchBodies, chain.HeaderBodySize+2*c.validators.Len()) + 2*len(equivocators)
+	// A batch repeats no explicit id of its previous body.
+	lastCited := make([]*dag.Unit, len(equivocators))
 	bodies, sets, grants := map[*chain.HeaderBody]bool{}, map[*admission.EndorsedSet]bool{}, map[*admission.Grant]bool{}
 	size := 0
 	for count, unit := range units {
 		size += chain.MinHeaderFieldsSize
 		if !bodies[unit.Body] {
 			bodies[unit.Body], size = true, size+bodyBytes
+			for index, validator := range equivocators {
+				if cited := c.graph.GetCited(unit.Panorama, validator); cited != nil && cited != lastCited[index] {
+					lastCited[index], size = cited, size+len(cited.ID)
+				}
+			}
 		}
 		if c.graph.GetWindowCertificate(unit) != nil {
 			size += quorumBytes

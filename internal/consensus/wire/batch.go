@@ -35,6 +35,22 @@ const (
 	tagFirstBody
 )
 
+// repeatedIDFlag is added to the validator index of an explicit id that equals the batch's last one for that validator, which is then omitted.
+const repeatedIDFlag = 1 << 15
+
+// citationHistory is what the earlier bodies of a batch have cited.
+type citationHistory struct {
+	entries []dag.Entry
+	lastIDs map[chain.ValidatorIndex]chain.Hash
+}
+
+func (h *citationHistory) recordID(explicit dag.ExplicitID) {
+	if h.lastIDs == nil {
+		h.lastIDs = map[chain.ValidatorIndex]chain.Hash{}
+	}
+	h.lastIDs[explicit.Validator] = explicit.ID
+}
+
 // Append appends the encoding. Each body is written once, with its panorama as
 // the difference from the previous body's panorama.
 func (b Batch) Append(buffer []byte) []byte { return AppendItems(buffer, len(b), slices.Values(b)) }
@@ -44,7 +60,7 @@ func (b Batch) Append(buffer []byte) []byte { return AppendItems(buffer, len(b),
 func AppendItems(buffer []byte, itemCount int, items iter.Seq[Item]) []byte {
 	buffer = codec.AppendCount(buffer, itemCount)
 	bodyIndexes := map[chain.Hash]int{}
-	var previousEntries []dag.Entry
+	var history citationHistory
 	for item := range items {
 		switch {
 		case item.Evidence != nil:
@@ -64,8 +80,7 @@ func AppendItems(buffer []byte, itemCount int, items iter.Seq[Item]) []byte {
 			}
 			buffer = codec.AppendCount(buffer, tag)
 			if !found {
-				buffer = appendCitations(unit.Header.Body.Append(buffer), unit.Citations, previousEntries)
-				previousEntries = unit.Citations.Entries
+				buffer = appendCitations(unit.Header.Body.Append(buffer), unit.Citations, &history)
 				if unit.Header.Body.HasBlock {
 					buffer = unit.Block.Append(buffer)
 				}
@@ -84,7 +99,7 @@ func AppendItems(buffer []byte, itemCount int, items iter.Seq[Item]) []byte {
 func ReadBatch(reader *codec.Reader, network *chain.Network, era chain.Era) Batch {
 	batch := make(Batch, reader.ReadCount(MaxBatchItems, chain.MinHeaderFieldsSize))
 	var firstUnits []*dag.Candidate
-	var previousEntries []dag.Entry
+	var history citationHistory
 	for position := 0; position < len(batch) && reader.Err() == nil; position++ {
 		tag := int(reader.ReadUvarint(uint64(tagFirstBody + 2*min(len(firstUnits), MaxBatchBodies-1) + 1)))
 		switch tag {
@@ -101,8 +116,7 @@ func ReadBatch(reader *codec.Reader, network *chain.Network, era chain.Era) Batc
 			if unit.Header.Body.Era != era {
 				reader.Failf("unit of era %d in a batch of era %d", unit.Header.Body.Era, era)
 			}
-			unit.Citations = readCitations(reader, network.Validators, previousEntries)
-			previousEntries = unit.Citations.Entries
+			unit.Citations = readCitations(reader, network.Validators, &history)
 			if unit.Header.Body.HasBlock {
 				unit.Block = chain.ReadBlock(reader, network)
 			}
@@ -158,20 +172,36 @@ func readEntries(reader *codec.Reader, count int, base []dag.Entry) []dag.Entry 
 	return entries
 }
 
-func appendCitations(buffer []byte, citations *dag.Citations, base []dag.Entry) []byte {
-	buffer = codec.AppendCount(appendEntries(buffer, citations.Entries, base), len(citations.IDs))
+func appendCitations(buffer []byte, citations *dag.Citations, history *citationHistory) []byte {
+	buffer = codec.AppendCount(appendEntries(buffer, citations.Entries, history.entries), len(citations.IDs))
+	history.entries = citations.Entries
 	for _, explicit := range citations.IDs {
+		if lastID, found := history.lastIDs[explicit.Validator]; found && lastID == explicit.ID {
+			buffer = binary.BigEndian.AppendUint16(buffer, uint16(explicit.Validator)|repeatedIDFlag)
+			continue
+		}
 		buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(explicit.Validator)), explicit.ID[:]...)
+		history.recordID(explicit)
 	}
 	return buffer
 }
 
-func readCitations(reader *codec.Reader, validators *chain.ValidatorSet, base []dag.Entry) *dag.Citations {
-	citations := &dag.Citations{Entries: readEntries(reader, validators.Len(), base)}
-	for index := range reader.ReadCount(validators.Len(), 2+len(chain.Hash{})) {
-		explicit := dag.ExplicitID{Validator: validators.ReadIndex(reader), ID: chain.ReadHash(reader)}
-		if !citations.Entries[explicit.Validator].IsCorrect() || (index > 0 && explicit.Validator <= citations.IDs[index-1].Validator) {
-			reader.Failf("explicit id for validator %d is out of order or has no entry", explicit.Validator)
+func readCitations(reader *codec.Reader, validators *chain.ValidatorSet, history *citationHistory) *dag.Citations {
+	citations := &dag.Citations{Entries: readEntries(reader, validators.Len(), history.entries)}
+	history.entries = citations.Entries
+	for index := range reader.ReadCount(validators.Len(), 2) {
+		tag := reader.ReadUint16()
+		explicit, hasID := dag.ExplicitID{Validator: chain.ValidatorIndex(tag &^ repeatedIDFlag)}, true
+		if tag&repeatedIDFlag != 0 {
+			explicit.ID, hasID = history.lastIDs[explicit.Validator]
+		} else {
+			explicit.ID = chain.ReadHash(reader)
+			history.recordID(explicit)
+		}
+		if !hasID || int(explicit.Validator) >= validators.Len() || !citations.Entries[explicit.Validator].IsCorrect() ||
+			(index > 0 && explicit.Validator <= citations.IDs[index-1].Validator) {
+			reader.Failf("explicit id for validator %d is out of order, has no entry or repeats no earlier id", explicit.Validator)
+			break
 		}
 		citations.IDs = append(citations.IDs, explicit)
 	}
