@@ -43,7 +43,7 @@ func (c *Core) countPageUnits(units []*dag.Unit, getGrant func(*dag.Unit) *admis
 				}
 			}
 		}
-		if c.graph.GetWindowCertificate(unit) != nil {
+		if c.graph.GetSentCertificate(unit) != nil {
 			size += quorumBytes
 		}
 		if grant := getGrant(unit); grant != nil && !grants[grant] {

@@ -50,7 +50,7 @@ func newRuleError(rule, format string, arguments ...any) error {
 
 // GetCandidate returns the form in which unit is sent and stored.
 func (d *DAG) GetCandidate(unit *Unit, citations *Citations) *Candidate {
-	candidate := &Candidate{Header: unit.Header, Citations: citations, Window: d.windows[unit]}
+	candidate := &Candidate{Header: unit.Header, Citations: citations, Window: d.GetSentCertificate(unit)}
 	if unit.Body.HasBlock {
 		candidate.Block = unit.Vote.Header
 	}
@@ -76,12 +76,16 @@ func (d *DAG) Add(candidate *Candidate) (*Unit, error) {
 		return nil, err
 	}
 	if !d.IsBackedByCitations(unit.Panorama, unit.Creator) {
-		if !d.IsBackedByCertificate(candidate.Window, unit.PreviousUnit) {
+		certificate := candidate.Window
+		if certificate == nil {
+			certificate = d.windows[unit.PreviousUnit]
+		}
+		if !d.IsBackedByCertificate(certificate, unit.PreviousUnit) {
 			return nil, newRuleError("V5", "no quorum backs validator %d within the window below sequence %d", unit.Creator, unit.Sequence)
 		}
 		// Sharing the creator's last certificate stores one per window instead of one per unit.
 		if !d.IsBackedByCertificate(d.lastWindows[unit.Creator], unit.PreviousUnit) {
-			d.lastWindows[unit.Creator] = candidate.Window
+			d.lastWindows[unit.Creator] = certificate
 		}
 		d.windows[unit] = d.lastWindows[unit.Creator]
 	}

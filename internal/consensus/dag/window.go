@@ -44,3 +44,13 @@ func (d *DAG) IsBackedByCertificate(certificate *WindowCertificate, previous *Un
 		certificate.Sequence+d.Network.Parameters.Window > previous.Sequence &&
 		d.GetAncestor(previous, certificate.Sequence).ID == certificate.UnitID
 }
+
+// GetSentCertificate returns the certificate that travels with unit: nil if it needs none, or if that of its previous
+// unit backs it too. Every receiver holds the same one for that unit, because a quorum backs only one unit per window.
+func (d *DAG) GetSentCertificate(unit *Unit) *WindowCertificate {
+	certificate := d.windows[unit]
+	if certificate == nil || d.IsBackedByCertificate(d.windows[unit.PreviousUnit], unit.PreviousUnit) {
+		return nil
+	}
+	return certificate
+}
