@@ -149,6 +149,7 @@ func New(config Config) *Core {
 	core.peers = make([]peerState, count)
 	core.waitingRequests = make([]*wire.UnitRequest, count)
 	core.deferredTipSets = make([]*wire.TipSet, count)
+	core.deferredWindows = make([]*wire.WindowRequest, count)
 	core.payloadRequests = map[*dag.Block]chain.ValidatorIndex{}
 	core.fetchAt = NoDeadline
 	for _, evidence := range config.Evidence {

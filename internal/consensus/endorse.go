@@ -24,6 +24,8 @@ const (
 	// evidence. So requests carry less of it, and are repeated sooner.
 	maxRecoveryEvidencePerRepeat  = 300
 	maxRecoveryCollectionInterval = time.Second
+	// maxOwnUnitBytesPerRepeat limits the own units in one sending of a window request to all peers of a large network.
+	maxOwnUnitBytesPerRepeat = 128 << 10
 )
 
 // collection is a request for a quorum's endorsements, repeated until it is answered.
@@ -32,7 +34,7 @@ type collection struct {
 	request []byte
 	// evidence belongs to a tip request. Each peer gets the part that it may lack.
 	evidence []*chain.Evidence
-	// nextPeer is the first peer that the limit on evidence left without evidence. The next repeat starts there.
+	// nextPeer is the first peer that a limit left without evidence or units. The next repeat starts there.
 	nextPeer int
 	isRepeat bool
 	repeatAt time.Duration
@@ -52,6 +54,8 @@ type endorsementState struct {
 	waitingRequests []*wire.UnitRequest
 	// deferredTipSets has, for each peer, the set that this node endorses once it holds all its evidence, or nil.
 	deferredTipSets []*wire.TipSet
+	// deferredWindows has, for each peer of a large network, the request that this node could not endorse yet, or nil.
+	deferredWindows []*wire.WindowRequest
 }
 
 func (c *Core) findCollector(digest chain.Hash) *admission.Collector {
@@ -172,6 +176,13 @@ func (c *Core) advanceCollections() {
 			}
 		}
 	}
+	if c.isLargeFullRound() {
+		for index, request := range c.deferredWindows {
+			if request != nil {
+				c.endorseWindow(chain.ValidatorIndex(index), request)
+			}
+		}
+	}
 	c.repeatRequest(c.tipCollection)
 	if c.isFullMode() && c.isWindowAwaited {
 		c.repeatRequest(c.windowCollection)
@@ -191,7 +202,7 @@ func (c *Core) repeatRequest(active *collection) {
 	if c.isLargeRecovery() {
 		evidenceLimit = maxRecoveryEvidencePerRepeat
 	}
-	count, first, sentEvidenceCount := c.validators.Len(), active.nextPeer, 0
+	count, first, sentEvidenceCount, sentUnitBytes := c.validators.Len(), active.nextPeer, 0, 0
 	for offset := range count {
 		peer := chain.ValidatorIndex((first + offset) % count)
 		if !active.Needs(peer) || c.isExposed(peer) {
@@ -199,6 +210,9 @@ func (c *Core) repeatRequest(active *collection) {
 		}
 		if ownUnits != nil {
 			c.sendMessage(peer, ownUnits)
+			if sentUnitBytes += len(ownUnits); sentUnitBytes >= maxOwnUnitBytesPerRepeat && count > maxSmallNetwork {
+				ownUnits, active.nextPeer = nil, int(peer)+1
+			}
 		}
 		request := active.request
 		if evidence := c.selectTipEvidence(active, peer); len(evidence) != 0 && sentEvidenceCount < evidenceLimit {
@@ -244,7 +258,12 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 func (c *Core) endorseWindow(peer chain.ValidatorIndex, request *wire.WindowRequest) {
 	isAligned := (request.Sequence+1)%c.config.Network.Parameters.Window == 0
 	isBacked := isAligned && !c.isExposed(peer) && c.graph.FindUnit(peer, request.Sequence, request.UnitID) != nil
-	if isBacked && (c.isFullMode() || c.wasStalled) && c.chargeEndorsement(peer) {
+	c.deferredWindows[peer] = nil
+	if !isBacked || (!c.isFullMode() && !c.wasStalled) {
+		if isAligned && !c.isExposed(peer) && c.validators.Len() > maxSmallNetwork {
+			c.deferredWindows[peer] = request
+		}
+	} else if c.chargeEndorsement(peer) {
 		c.sendEndorsement(peer, dag.ComputeWindowDigest(request.UnitID))
 	}
 }
