@@ -25,8 +25,8 @@ func sortByPosition(units []*dag.Unit) {
 	slices.SortFunc(units, func(a, b *dag.Unit) int { return cmp.Compare(a.Position, b.Position) })
 }
 
-// countPageUnits returns how many of the first units fit in one batch: at least one.
-func (c *Core) countPageUnits(units []*dag.Unit, getGrant func(*dag.Unit) *admission.Grant) int {
+// countPageUnits returns how many of the first units fit in one batch of about byteLimit: at least one.
+func (c *Core) countPageUnits(units []*dag.Unit, byteLimit int, getGrant func(*dag.Unit) *admission.Grant) int {
 	quorumBytes, equivocators := 66*c.validators.Len(), c.forks.ListEquivocators()
 	bodyBytes := max(maxPageBytes/wire.MaxBatchBodies, chain.HeaderBodySize+2*c.validators.Len()) + 2*len(equivocators)
 	// A batch repeats no explicit id of its previous body.
@@ -52,7 +52,7 @@ func (c *Core) countPageUnits(units []*dag.Unit, getGrant func(*dag.Unit) *admis
 				sets[grant.Endorsed], size = true, size+quorumBytes
 			}
 		}
-		if count == maxPageUnits || (size > maxPageBytes && count > 0) {
+		if count == maxPageUnits || (size > byteLimit && count > 0) {
 			return count
 		}
 	}
@@ -115,7 +115,7 @@ func (c *Core) buildBundle(proposal *dag.Unit) wire.Batch {
 		sortByPosition(units)
 		// Peers fetch the oldest units if not all fit.
 		slices.Reverse(units)
-		units = units[:c.countPageUnits(units, c.forks.GetGrant)]
+		units = units[:c.countPageUnits(units, maxPageBytes, c.forks.GetGrant)]
 		slices.Reverse(units)
 	}
 	return c.buildBatch(units, c.listUnsharedEquivocators(base), c.forks.GetGrant)

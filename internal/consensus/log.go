@@ -41,7 +41,7 @@ func (c *Core) appendUnitRecords() {
 		equivocators = append(equivocators, c.forks.GetEquivocator(validator))
 	}
 	for len(units) != 0 || len(equivocators) != 0 {
-		unitCount, evidenceCount := c.countPageUnits(units, c.forks.GetGrant), len(equivocators)
+		unitCount, evidenceCount := c.countPageUnits(units, maxPageBytes, c.forks.GetGrant), len(equivocators)
 		for unitCount < len(units) && evidenceCount > 0 && equivocators[evidenceCount-1].Position > units[unitCount].Position {
 			evidenceCount--
 		}

@@ -14,8 +14,11 @@ const (
 	maxWaitingIDs = 2048
 	// maxWaitingAnswerBytes limits the answers to the requests that waited for one tip collection in a large recovery.
 	maxWaitingAnswerBytes = 1 << 20
-	// maxLiveAnswerBytes is the size above which an answer in a large recovery takes the bulk lane.
+	// maxLiveAnswerBytes is the size above which an answer in a large recovery, or of a busy node, takes the bulk lane.
 	maxLiveAnswerBytes = 8 << 10
+	// maxBusyPageBytes replaces maxPageBytes in a busy node of a large network. Each peer may overdraw
+	// its budget by a page, and the full pages of a few dozen peers take a slow uplink ten seconds.
+	maxBusyPageBytes = 64 << 10
 )
 
 // serveUnits answers with the oldest units that the requester lacks. A unit of
@@ -37,7 +40,11 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 		return c.forks.GetOwnGrant(unit.Creator)
 	}
 	units, isComplete := c.listMissingUnits(request)
-	count, sendsAllEvidence := c.countPageUnits(units, getGrant), false
+	pageBytes, isBusy := maxPageBytes, c.validators.Len() > maxSmallNetwork && c.config.Budgets.IsBusy(c.now)
+	if isBusy {
+		pageBytes = maxBusyPageBytes
+	}
+	count, sendsAllEvidence := c.countPageUnits(units, pageBytes, getGrant), false
 	if index := slices.IndexFunc(units[:count], func(unit *dag.Unit) bool {
 		return request.Have[unit.Creator] == dag.Faulty && getGrant(unit) == nil
 	}); index >= 0 {
@@ -63,12 +70,12 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 	}
 	batch := c.buildBatch(units, equivocators, getGrant)
 	if probes := c.listProbes(request); len(probes) != 0 {
-		batch, isComplete = c.buildBatch(probes[:c.countPageUnits(probes, c.forks.GetGrant)], nil, c.forks.GetGrant), false
+		batch, isComplete = c.buildBatch(probes[:c.countPageUnits(probes, pageBytes, c.forks.GetGrant)], nil, c.forks.GetGrant), false
 	}
 	response := c.encodeMessage(&wire.UnitResponse{Batch: batch, IsComplete: isComplete})
 	c.config.Budgets.Charge(c.now, int(peer), len(response)+len(request.KnownIDs)*len(chain.Hash{}))
 	c.config.Counters.UnitRequestsServed++
-	c.output.Sends = append(c.output.Sends, Send{Peer: peer, Message: response, IsBulk: len(response) > maxLiveAnswerBytes && c.isLargeRecovery()})
+	c.output.Sends = append(c.output.Sends, Send{Peer: peer, Message: response, IsBulk: len(response) > maxLiveAnswerBytes && (isBusy || c.isLargeRecovery())})
 }
 
 // serveWaitingRequests answers the requests that waited for the tip collection. In a large recovery nearly every

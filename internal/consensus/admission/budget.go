@@ -13,10 +13,14 @@ const (
 	minBurstBytes  = 128 << 10
 	// RequestCost is charged for the work of any request, beside the bytes of the answer.
 	RequestCost = 4 << 10
+	// sharedBytesPerSecond is the rate of answers to all peers together above which a node is busy. It is half
+	// of the slowest supported link. sharedBurst of it can be saved, and as much again can be owed.
+	sharedBytesPerSecond = 1 << 20
+	sharedBurst          = time.Second
 )
 
-// Budgets limits the bytes that a node serves to each peer on request. One
-// peer's budget never affects another's.
+// Budgets limits the bytes that a node serves to each peer on request. Other
+// peers can make the node busy, but never exhaust a peer's budget.
 type Budgets struct {
 	bytesPerSecond int64
 	burst          time.Duration
@@ -25,6 +29,8 @@ type Budgets struct {
 	// endorsementsRepaidAt is the same for endorsements, which have a budget of their own: one large
 	// answer overdraws repaidAt for many seconds, and a bare quorum needs every endorser.
 	endorsementsRepaidAt []time.Duration
+	// sharedRepaidAt is the time at which the answers to all peers are paid off.
+	sharedRepaidAt time.Duration
 }
 
 // NewBudgets returns full budgets.
@@ -46,7 +52,11 @@ func (b *Budgets) IsExhausted(now time.Duration, peer int) bool {
 // Charge adds one request with an answer of size bytes. The last answer may overdraw the budget.
 func (b *Budgets) Charge(now time.Duration, peer, size int) {
 	b.repaidAt[peer] = max(b.repaidAt[peer], now) + time.Duration(int64(size+RequestCost)*int64(time.Second)/b.bytesPerSecond)
+	b.sharedRepaidAt = min(max(b.sharedRepaidAt, now)+time.Duration(size)*time.Second/sharedBytesPerSecond, now+2*sharedBurst)
 }
+
+// IsBusy reports whether the recent answers to all peers together exceed sharedBytesPerSecond.
+func (b *Budgets) IsBusy(now time.Duration) bool { return b.sharedRepaidAt > now+sharedBurst }
 
 // ChargeEndorsement reports whether the endorsement budget of peer covers one more, and charges it only then.
 func (b *Budgets) ChargeEndorsement(now time.Duration, peer int) bool {
