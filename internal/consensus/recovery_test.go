@@ -118,3 +118,29 @@ func TestOneSlowAnswerDoesNotLengthenADegradedTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyNodeShortensOnlyThePagesOfHeavyPeers(t *testing.T) {
+	generator, core := newLargeCore(t, 6)
+	requestPage := func(peer chain.ValidatorIndex) Send {
+		core.serveUnits(peer, &wire.UnitRequest{Have: make([]dag.Entry, benchmarkValidatorCount)})
+		return takeSends(core, wire.KindUnitResponse)[0]
+	}
+	chargeMostOfBudget := func(peer chain.ValidatorIndex) {
+		for core.config.Budgets.GetUsage(core.now, int(peer)) <= heavyBudgetUsage {
+			core.config.Budgets.Charge(core.now, int(peer), 0)
+		}
+	}
+	peers := generator.peerIndexes
+	chargeMostOfBudget(peers[0])
+	chargeMostOfBudget(peers[1])
+	idle := requestPage(peers[0])
+	core.config.Budgets.Charge(core.now, int(peers[2]), 4*maxPageBytes)
+	heavy, light := requestPage(peers[1]), requestPage(peers[3])
+	if len(idle.Message) < 2*maxBusyPageBytes || len(light.Message) != len(idle.Message) || len(heavy.Message) > maxBusyPageBytes*9/8 {
+		t.Errorf("pages have %d bytes while idle, %d for a light peer and %d for a heavy one, expected only the last to be about %d",
+			len(idle.Message), len(light.Message), len(heavy.Message), maxBusyPageBytes)
+	}
+	if idle.IsBulk || !light.IsBulk || !heavy.IsBulk {
+		t.Errorf("IsBulk is %t while idle, and %t and %t while busy, expected it only while busy", idle.IsBulk, light.IsBulk, heavy.IsBulk)
+	}
+}

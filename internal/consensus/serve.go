@@ -16,9 +16,10 @@ const (
 	maxWaitingAnswerBytes = 1 << 20
 	// maxLiveAnswerBytes is the size above which an answer in a large recovery, or of a busy node, takes the bulk lane.
 	maxLiveAnswerBytes = 8 << 10
-	// maxBusyPageBytes replaces maxPageBytes in a busy node of a large network. Each peer may overdraw
-	// its budget by a page, and the full pages of a few dozen peers take a slow uplink ten seconds.
+	// maxBusyPageBytes replaces maxPageBytes in a busy node of a large network, for a peer above heavyBudgetUsage.
+	// Each peer may overdraw its budget by a page, and the full pages of a few dozen peers take a slow uplink ten seconds.
 	maxBusyPageBytes = 64 << 10
+	heavyBudgetUsage = 0.5
 )
 
 // serveUnits answers with the oldest units that the requester lacks. A unit of
@@ -41,7 +42,7 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 	}
 	units, isComplete := c.listMissingUnits(request)
 	pageBytes, isBusy := maxPageBytes, c.validators.Len() > maxSmallNetwork && c.config.Budgets.IsBusy(c.now)
-	if isBusy {
+	if isBusy && c.config.Budgets.GetUsage(c.now, int(peer)) > heavyBudgetUsage {
 		pageBytes = maxBusyPageBytes
 	}
 	count, sendsAllEvidence := c.countPageUnits(units, pageBytes, getGrant), false

@@ -186,3 +186,16 @@ func TestEndorsementsHaveALimitedBudgetOfTheirOwn(t *testing.T) {
 		t.Fatalf("allowed %d endorsements, expected %d and no charge to another peer", endorsementCount, expected)
 	}
 }
+
+func TestNodeIsBusyOnlyBrieflyAfterManyAnswers(t *testing.T) {
+	budgets := NewBudgets(1000)
+	if budgets.Charge(0, 0, sharedBytesPerSecond); budgets.IsBusy(0) {
+		t.Fatal("IsBusy is true within the burst")
+	}
+	for peer := 1; peer < 100; peer++ {
+		budgets.Charge(0, peer, sharedBytesPerSecond)
+	}
+	if !budgets.IsBusy(0) || budgets.IsBusy(sharedBurst) || budgets.IsExhausted(0, 100) {
+		t.Fatalf("IsBusy is %t at once and %t after %s, expected true, false and no charge to another peer", budgets.IsBusy(0), budgets.IsBusy(sharedBurst), sharedBurst)
+	}
+}
