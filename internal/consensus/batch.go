@@ -29,7 +29,7 @@ func sortByPosition(units []*dag.Unit) {
 func (c *Core) countPageUnits(units []*dag.Unit, byteLimit int, getGrant func(*dag.Unit) *admission.Grant) int {
 	quorumBytes, equivocators := 66*c.validators.Len(), c.forks.ListEquivocators()
 	bodyBytes := max(maxPageBytes/wire.MaxBatchBodies, chain.HeaderBodySize+2*c.validators.Len()) + 2*len(equivocators)
-	// A batch repeats no explicit id of its previous body.
+	// A batch omits an explicit id that equals its last one for that validator.
 	lastCited := make([]*dag.Unit, len(equivocators))
 	bodies, sets, grants := map[*chain.HeaderBody]bool{}, map[*admission.EndorsedSet]bool{}, map[*admission.Grant]bool{}
 	size := 0

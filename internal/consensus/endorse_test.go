@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/sigverify"
 )
@@ -28,5 +30,50 @@ func TestOneUnitPerWindowIsEndorsed(t *testing.T) {
 	}
 	if expected := []uint32{5, 11}; !slices.Equal(endorsedSequences, expected) {
 		t.Errorf("endorsed sequences %v, expected %v", endorsedSequences, expected)
+	}
+}
+
+// buildWindowRequest returns the request of creator for the last unit of its first window.
+func buildWindowRequest(core *Core, creator chain.ValidatorIndex) *wire.WindowRequest {
+	unit := core.graph.GetChain(creator)[core.config.Network.Parameters.Window-1]
+	return &wire.WindowRequest{Sequence: unit.Sequence, UnitID: unit.ID}
+}
+
+func TestDeferredWindowRequestIsEndorsedOnceInAFullRound(t *testing.T) {
+	generator, core := newLargeCore(t, 10)
+	honest, equivocator, forger := generator.peerIndexes[0], generator.peerIndexes[1], generator.peerIndexes[2]
+	core.endorseWindow(honest, buildWindowRequest(core, honest))
+	core.endorseWindow(equivocator, buildWindowRequest(core, equivocator))
+	core.endorseWindow(forger, buildWindowRequest(core, honest))
+	if core.advanceCollections(); len(takeSends(core, wire.KindEndorsement)) != 0 {
+		t.Fatal("endorsed a window in a pipelined round")
+	}
+	core.addSuspect(generator.forgeEvidence(equivocator))
+	core.isStalled = true
+	core.advanceCollections()
+	core.advanceCollections()
+	if sends := takeSends(core, wire.KindEndorsement); len(sends) != 1 || sends[0].Peer != honest {
+		t.Errorf("%d endorsements, expected one for validator %d", len(sends), honest)
+	}
+}
+
+func TestWindowRequestsCarryOwnUnitsToEachPeerInTurn(t *testing.T) {
+	_, core := newLargeCore(t, 10)
+	// Without a base the message has a whole window of units.
+	core.isStalled, core.base = true, nil
+	request := buildWindowRequest(core, core.config.Self)
+	core.windowCollection = core.startCollection(dag.ComputeWindowDigest(request.UnitID), request)
+	core.output.Sends = nil
+	recipients := map[chain.ValidatorIndex]bool{}
+	for len(recipients) < benchmarkValidatorCount-1 {
+		core.now = core.windowCollection.repeatAt
+		core.repeatRequest(core.windowCollection)
+		sends, recipientCount := takeSends(core, wire.KindUnits), len(recipients)
+		for _, send := range sends {
+			recipients[send.Peer] = true
+		}
+		if len(recipients) == recipientCount || (len(sends)-1)*len(sends[0].Message) >= maxOwnUnitBytesPerRepeat {
+			t.Fatalf("units went to %d peers, of which %d are new, expected new peers and about %d bytes", len(sends), len(recipients)-recipientCount, maxOwnUnitBytesPerRepeat)
+		}
 	}
 }

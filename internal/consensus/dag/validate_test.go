@@ -282,3 +282,25 @@ func TestRuleV5WindowByCertificate(t *testing.T) {
 		t.Fatalf("%d certificates are stored for sequences 3 to 6, expected one per window", len(distinct))
 	}
 }
+
+func TestWindowCertificateIsSentOncePerWindow(t *testing.T) {
+	sender, receiver := dagtest.NewBuilder(t, 1, 1, 1, 1), dagtest.NewBuilder(t, 1, 1, 1, 1)
+	sender.Graph.Network.Parameters.Window, receiver.Graph.Network.Parameters.Window = 3, 3
+	addUncitedChain(sender, 9)
+	var sentSequences []uint32
+	for _, unit := range sender.Graph.GetUnits() {
+		candidate := sender.Graph.GetCandidate(unit, sender.Graph.GetCitations(unit.Panorama))
+		if candidate.Window != nil {
+			sentSequences = append(sentSequences, unit.Sequence)
+			stripped := *candidate
+			stripped.Window = nil
+			requireRuleViolation(t, receiver, "V5", "first unit of a window without its certificate", &stripped)
+		}
+		if _, err := receiver.Graph.Add(candidate); err != nil {
+			t.Fatalf("sequence %d of validator %d: %v", unit.Sequence, unit.Creator, err)
+		}
+	}
+	if expected := []uint32{3, 6, 9}; !slices.Equal(sentSequences, expected) {
+		t.Fatalf("certificates were sent with sequences %v, expected %v", sentSequences, expected)
+	}
+}

@@ -46,7 +46,7 @@ func (d *DAG) IsBackedByCertificate(certificate *WindowCertificate, previous *Un
 }
 
 // GetSentCertificate returns the certificate that travels with unit: nil if it needs none, or if that of its previous
-// unit backs it too. Every receiver holds the same one for that unit, because a quorum backs only one unit per window.
+// unit backs it too. Every receiver holds one of the same sequence for that unit, because honest signers back only every Kth.
 func (d *DAG) GetSentCertificate(unit *Unit) *WindowCertificate {
 	certificate := d.windows[unit]
 	if certificate == nil || d.IsBackedByCertificate(d.windows[unit.PreviousUnit], unit.PreviousUnit) {

@@ -120,7 +120,62 @@ func TestDecodeRejectsInvalidShapes(t *testing.T) {
 	}
 }
 
+// buildCitingUnits returns one unit for each of ids, with a body of its own that names that id for validators 0 and 2.
+func buildCitingUnits(ids ...chain.Hash) *wire.Units {
+	units := new(wire.Units)
+	for index, id := range ids {
+		header := chaintest.NewHeader(1, 1)
+		header.Body.Round += chain.Round(index)
+		citations := &dag.Citations{Entries: []dag.Entry{7, 300, 300, 1}, IDs: []dag.ExplicitID{{Validator: 0, ID: id}, {Validator: 2, ID: id}}}
+		units.Batch = append(units.Batch, wire.Item{Unit: &dag.Candidate{Header: *chaintest.SignHeader(header), Citations: citations}})
+	}
+	return units
+}
+
+func TestRepeatedExplicitIDIsOmittedAndRoundTrips(t *testing.T) {
+	otherHash := chaintest.NewHash(0xcd)
+	units := buildCitingUnits(sampleHash, sampleHash, otherHash, otherHash, sampleHash)
+	encoded := wire.Encode(chaintest.Era, units)
+	if _, decoded, err := wire.Decode(chaintest.Network, encoded); err != nil || !reflect.DeepEqual(decoded, wire.Message(units)) {
+		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, units)
+	}
+	distinct := wire.Encode(chaintest.Era, buildCitingUnits(chain.Hash{1}, chain.Hash{2}, chain.Hash{3}, chain.Hash{4}, chain.Hash{5}))
+	if savedBytes, expected := len(distinct)-len(encoded), 4*len(chain.Hash{}); savedBytes != expected {
+		t.Errorf("four repeated ids save %d bytes, expected %d", savedBytes, expected)
+	}
+}
+
+func TestDecodeChecksRepeatedExplicitIDs(t *testing.T) {
+	units := buildCitingUnits(sampleHash, sampleHash)
+	encoded := wire.Encode(chaintest.Era, units)
+	// The id count, and the flagged indexes of validators 0 and 2.
+	repeated := []byte{2, 0x80, 0, 0x80, 2}
+	if count := bytes.Count(encoded, repeated); count != 1 {
+		t.Fatalf("encoding has %d lists of repeated ids, expected 1", count)
+	}
+	for name, list := range map[string][]byte{
+		"no earlier id":      {2, 0x80, 0, 0x80, 1},
+		"index out of range": {2, 0x80, 0, 0xff, 0xff},
+		"descending indexes": {2, 0x80, 2, 0x80, 0},
+		"duplicate index":    {2, 0x80, 0, 0x80, 0},
+	} {
+		if _, _, err := wire.Decode(chaintest.Network, bytes.Replace(encoded, repeated, list, 1)); !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("%s: error is %v, expected ErrMalformed", name, err)
+		}
+	}
+	// Logs from before the flag spell out every id.
+	unflagged := bytes.Replace(encoded, repeated, slices.Concat([]byte{2, 0, 0}, sampleHash[:], []byte{0, 2}, sampleHash[:]), 1)
+	if _, decoded, err := wire.Decode(chaintest.Network, unflagged); err != nil || !reflect.DeepEqual(decoded, wire.Message(units)) {
+		t.Errorf("ids without the flag: decoded %+v with error %v, expected %+v", decoded, err, units)
+	}
+	units.Batch[1].Unit.Citations.Entries[0] = dag.Faulty
+	if _, _, err := wire.Decode(chaintest.Network, wire.Encode(chaintest.Era, units)); !errors.Is(err, codec.ErrMalformed) {
+		t.Errorf("repeated id for a faulty entry: error is %v, expected ErrMalformed", err)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
+	f.Add(wire.Encode(chaintest.Era, buildCitingUnits(sampleHash, sampleHash, chain.Hash{1}, sampleHash)))
 	for _, sample := range samples {
 		f.Add(wire.Encode(chaintest.Era, sample))
 	}
