@@ -35,19 +35,8 @@ const (
 	maxSmallNetwork = 64
 	// maxSmallUncertifiedRounds is M in a small network: the rounds from a proposal to its certificate if nothing fails.
 	maxSmallUncertifiedRounds = 3
-	// backoffRounds is the number of further such rounds that double the minimum round duration.
-	backoffRounds = 4
-	// maxBackoffShift limits the doubling.
-	maxBackoffShift = 12
 	// pendingRounds is the number of rounds after which a pending unit is dropped.
 	pendingRounds = 4
-	// Partitions and hostile leaders look like congestion too, so it raises the estimate behind a timeout only as far
-	// as slow answers show queues, or as the work of retries can explain, which grows with the validator count.
-	minCongestedRound          = 250 * time.Millisecond
-	maxQueuedRound             = 500 * time.Millisecond
-	congestedRoundPerValidator = 7 * time.Millisecond
-	// roundPerInactiveValidator is the time in which half of a 2 MB/s uplink sends one peer the units of a round.
-	roundPerInactiveValidator = 2 * time.Millisecond
 )
 
 type roundState struct {
@@ -153,58 +142,12 @@ func (c *Core) isCollecting() bool {
 	return c.wasStalled || c.isFullMode() || c.isActingLeader()
 }
 
-func (c *Core) isActingLeader() bool {
-	rank := slices.Index(c.leaders, c.config.Self)
-	return rank >= 0 && rank <= c.escalation
-}
-
-// getBackoffShift returns how often the round duration has doubled for lack of a certificate.
-func (c *Core) getBackoffShift() chain.Round {
-	from := max(c.certifiedRound, c.backoffFrom) + maxUncertifiedRounds
-	return min((max(c.round, from)-from)/backoffRounds, maxBackoffShift)
-}
-
-func (c *Core) getMinRound() time.Duration {
-	minRound := c.config.Timing.MinRound << c.getBackoffShift()
-	if c.validators.IsQuorum(c.validators.Weights[c.config.Self]) {
-		// This node waits for no confirmation, so nothing else ties its rounds to its uplink. Inactive validators
-		// cannot relay, and cannot catch up from behind a growing send queue.
-		var duration time.Duration
-		for index := range c.validators.Weights {
-			if validator := chain.ValidatorIndex(index); !c.isActive(validator, c.round) && !c.graph.IsFaulty(validator) {
-				duration += roundPerInactiveValidator
-			}
-		}
-		minRound = max(minRound, duration)
-	}
-	if c.isCheckpointOverdue {
-		return max(minRound, c.config.Timing.IdleRound)
-	}
-	return minRound
-}
-
 // countLastBlockUnits returns the number of own units that name the era's last block as finalized.
 func (c *Core) countLastBlockUnits() (count int) {
 	for unit := c.graph.GetLatest(c.config.Self); unit != nil && unit.Finalized.IsLastOfEra(); unit = unit.PreviousUnit {
 		count++
 	}
 	return count
-}
-
-// limitCongestion sets how far timeouts may raise the round estimate. answerTime is the round trip of the last unit request.
-func (c *Core) limitCongestion(answerTime time.Duration) {
-	oldTimeout, wasDoubted := c.getTimeout(), c.isCongestionDoubted
-	c.answerTime, c.isCongestionDoubted = answerTime, c.config.Estimator.IsCongested() && c.IsDegraded()
-	queueLimit := min(max(2*answerTime, minCongestedRound), maxQueuedRound)
-	retryLimit := congestedRoundPerValidator * time.Duration(c.validators.Len())
-	if c.isCongestionDoubted {
-		retryLimit = min(retryLimit, max(4*slices.Min(c.recentAnswerTimes[:]), retryLimit/6))
-	}
-	c.config.Estimator.SetCongestionLimit(max(queueLimit, retryLimit))
-	// Every network looks degraded between the quorum of a full round and its last unit, so the change must be reversible.
-	if wasDoubted || c.isCongestionDoubted {
-		c.escalateAt += c.getTimeout() - oldTimeout
-	}
 }
 
 // IsDegraded reports whether a large pipelined network has less than degradedPercent in its latest round with a quorum.
@@ -218,75 +161,6 @@ func (c *Core) IsDegraded() bool {
 		}
 	}
 	return c.config.WasDegraded
-}
-
-// getTimeout returns the wait for one leader.
-func (c *Core) getTimeout() time.Duration {
-	timing := &c.config.Timing
-	timeout := max(2*c.config.Estimator.GetEstimate(), timing.MinTimeout) << c.getBackoffShift()
-	return max(min(timeout, timing.MaxTimeout), 2*c.getMinRound())
-}
-
-// isActive reports whether validator has a recent unit in the base panorama.
-// Most validators share that panorama, so they skip the same leaders.
-func (c *Core) isActive(validator chain.ValidatorIndex, round chain.Round) bool {
-	var unit *dag.Unit
-	switch {
-	case c.graph.IsFaulty(validator):
-		return false
-	case c.base != nil && c.base.Creator == validator:
-		unit = c.base
-	case c.base != nil:
-		unit = c.graph.GetCited(c.base.Panorama, validator)
-	}
-	if unit != nil {
-		return unit.Body.Round+activeRounds >= round
-	}
-	return (c.base == nil || round <= 2) && (c.config.WasInactive == nil || !c.config.WasInactive[validator])
-}
-
-func (c *Core) listActiveLeaders(round chain.Round) []chain.ValidatorIndex {
-	ranked := c.schedule.GetLeaders(round)
-	active := slices.DeleteFunc(slices.Clone(ranked), func(leader chain.ValidatorIndex) bool { return !c.isActive(leader, round) })
-	if len(active) == 0 {
-		return ranked
-	}
-	return active
-}
-
-// isEligible reports whether proposer ranks at or above leaders[escalation] in round.
-func (c *Core) isEligible(proposer chain.ValidatorIndex, round chain.Round, leaders []chain.ValidatorIndex, escalation int) bool {
-	ranked := c.schedule.GetLeaders(round)
-	rank := slices.Index(ranked, proposer)
-	return rank >= 0 && !c.graph.IsFaulty(proposer) && (escalation >= len(leaders) || rank <= slices.Index(ranked, leaders[escalation]))
-}
-
-// findProposal returns the first accepted proposal of round that is eligible, or nil.
-func (c *Core) findProposal(round chain.Round, leaders []chain.ValidatorIndex, escalation int) *dag.Unit {
-	for _, proposal := range c.proposals[round] {
-		if c.isEligible(proposal.Creator, round, leaders, escalation) {
-			return proposal
-		}
-	}
-	// More than a third includes an honest validator that has timed out, so this one need not wait for its own timeouts.
-	for _, proposal := range c.proposals[round] {
-		if !c.graph.IsFaulty(proposal.Creator) && c.validators.ExceedsOneThird(c.sumCitingWeight(proposal)) {
-			return proposal
-		}
-	}
-	return nil
-}
-
-// sumCitingWeight returns the weight of the validators, equivocators aside, whose latest unit is or cites unit.
-func (c *Core) sumCitingWeight(unit *dag.Unit) (weight chain.Weight) {
-	for index, validatorWeight := range c.validators.Weights {
-		validator := chain.ValidatorIndex(index)
-		latest := c.graph.GetLatest(validator)
-		if latest != nil && !c.graph.IsFaulty(validator) && (latest == unit || latest.Panorama.GetEntries()[unit.Creator] >= unit.GetEntry()) {
-			weight += validatorWeight
-		}
-	}
-	return weight
 }
 
 // sumWeightFrom returns the weight of the validators, equivocators aside, whose latest unit is at or after a slot.
@@ -502,74 +376,10 @@ func (c *Core) isAwaitedAsLeader(witnessWeight chain.Weight) bool {
 	return len(leaders) != 0 && leaders[0] == c.config.Self && c.hasReached(c.quorumAt+c.getTimeout()/2)
 }
 
-// hasEnoughUnits reports whether to stop waiting for the units of round: a
-// quorum has arrived, and so have all validators of the round before, or a grace
-// period has passed. A one-level summit needs 83% of the weight in two
-// successive rounds, so the wait is short once there is a margin above that.
-func (c *Core) hasEnoughUnits(round chain.Round) bool {
-	weight := c.sumWeightFrom(round, chain.PhaseProposal)
-	if !c.validators.IsQuorum(weight) {
-		return false
-	}
-	if !c.hasQuorum {
-		c.hasQuorum, c.quorumAt = true, c.now
-	}
-	if weight >= c.sumExpectedWeight(round) {
-		return true
-	}
-	grace := c.config.Estimator.GetEstimate() / 3
-	if c.validators.ToPercent(weight) >= 88 {
-		grace /= 4
-	}
-	return c.hasReached(c.quorumAt + min(grace, c.getTimeout()/4))
-}
-
-func (c *Core) sumExpectedWeight(round chain.Round) chain.Weight {
-	if round > 0 {
-		return c.sumWeightFrom(round-1, chain.PhaseProposal)
-	}
-	return c.sumActiveWeight(round)
-}
-
-func (c *Core) sumActiveWeight(round chain.Round) (weight chain.Weight) {
-	for index, validatorWeight := range c.validators.Weights {
-		if c.isActive(chain.ValidatorIndex(index), round) {
-			weight += validatorWeight
-		}
-	}
-	return weight
-}
-
-// hasNothingToOrder reports whether no entry is pending and every block with content is certified.
-func (c *Core) hasNothingToOrder() bool {
-	return c.contentHeight <= c.certifiedHeight && !c.config.Host.HasPending()
-}
-
-// ExpectsBroadcast reports whether a broadcast of leader for round is worth relaying and decoding.
-func (c *Core) ExpectsBroadcast(round chain.Round, leader chain.ValidatorIndex) bool {
-	switch {
-	case round+pendingRounds < c.round:
-		return false
-	case round == c.round:
-		return c.isEligible(leader, round, c.leaders, c.escalation+1)
-	case round > c.round+maxLiveLead:
-		return c.isEligible(leader, round, c.schedule.GetLeaders(round), 1)
-	}
-	return c.isEligible(leader, round, c.listActiveLeaders(round), 1)
-}
-
 // NoteBroadcast extends the current timeout, once per round, because the
 // awaited leader's proposal has begun to arrive.
 func (c *Core) NoteBroadcast(now time.Duration, round chain.Round, leader chain.ValidatorIndex) {
 	if round == c.round && !c.isExtended && c.isEligible(leader, round, c.leaders, c.escalation) {
 		c.isExtended, c.escalateAt = true, max(c.escalateAt, now+c.getTimeout())
 	}
-}
-
-// FindLeader returns the validator whose proposal the node waits for.
-func (c *Core) FindLeader() (leader chain.ValidatorIndex, found bool) {
-	if c.escalation >= len(c.leaders) {
-		return 0, false
-	}
-	return c.leaders[c.escalation], true
 }
