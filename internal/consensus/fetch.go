@@ -20,6 +20,8 @@ const (
 	// minFetchInterval and maxFetchInterval bound the pause between requests without progress.
 	minFetchInterval = 20 * time.Millisecond
 	maxFetchInterval = 500 * time.Millisecond
+	// minForkFetchInterval is the shortest pause between unanswered requests for forks in a large recovery.
+	minForkFetchInterval = 100 * time.Millisecond
 	// requestSpacing, times the validator count, is the pause between an answer without progress and the
 	// next request. The size of a request and the number of requesters both grow with that count.
 	requestSpacing = 4 * time.Millisecond
@@ -96,6 +98,13 @@ func (c *Core) getFetchInterval() time.Duration {
 	return min(max(round/2, minFetchInterval), maxFetchInterval)
 }
 
+// getForkFetchInterval returns two quick round trips, doubled for unproductive requests. A recovery may
+// wait for hundreds of forks that most peers hold, so a peer with a slow uplink must cost little.
+func (c *Core) getForkFetchInterval() time.Duration {
+	interval := max(2*slices.Min(c.recentAnswerTimes[:]), minForkFetchInterval)
+	return interval << min(c.unproductiveCount/requestsPerDoubling, maxBackoffShift)
+}
+
 // isPulling reports whether the node is behind its peers and has begun or made progress within synchronizationTimeout.
 // mustPull alone is not enough, because a peer that is behind too ends it with a complete answer.
 func (c *Core) isPulling() bool {
@@ -134,6 +143,9 @@ func (c *Core) advanceFetch() {
 		}
 	}
 	interval := min(2*c.getFetchInterval()<<(overdueCount/2), 2*maxFetchInterval)
+	if c.isLargeRecovery() && slices.ContainsFunc(blocked, c.isBlockedOnFork) && (c.isStalled || c.IsDegraded()) {
+		interval = min(interval, c.getForkFetchInterval())
+	}
 	if peer, found := c.choosePeer(blocked); found {
 		isPrecise := len(blocked) != 0 && (c.unproductiveCount >= 2 || slices.ContainsFunc(blocked, c.isBlockedOnFork))
 		request := c.buildUnitRequest(isPrecise)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/sigverify"
@@ -142,5 +143,34 @@ func TestBusyNodeShortensOnlyThePagesOfHeavyPeers(t *testing.T) {
 	}
 	if idle.IsBulk || !light.IsBulk || !heavy.IsBulk {
 		t.Errorf("IsBulk is %t while idle, and %t and %t while busy, expected it only while busy", idle.IsBulk, light.IsBulk, heavy.IsBulk)
+	}
+}
+
+func TestStalledNodeAsksAnotherPeerForAForkAfterTwoRoundTrips(t *testing.T) {
+	generator, core := newLargeCore(t, 2)
+	sender, equivocator := generator.peerIndexes[0], generator.peerIndexes[1]
+	core.recordEvidence(generator.forgeEvidence(equivocator))
+	blocked := &admission.Pending{Peer: sender, IsBundled: true, Candidate: generator.graph.GetCandidate(generator.proposalUnits[2], new(dag.Citations))}
+	core.pending.Add(blocked)
+	core.pending.SetMissing(blocked, &dag.MissingError{Validator: equivocator, Entry: 5})
+	for _, test := range []struct {
+		isStalled           bool
+		roundTrip, expected time.Duration
+		unproductiveCount   int
+	}{
+		{isStalled: false, expected: benchmarkRoundTime},
+		{isStalled: true, expected: minForkFetchInterval},
+		{isStalled: true, roundTrip: 60 * time.Millisecond, expected: 120 * time.Millisecond},
+		{isStalled: true, roundTrip: time.Second, expected: benchmarkRoundTime},
+		{isStalled: true, unproductiveCount: requestsPerDoubling, expected: benchmarkRoundTime},
+	} {
+		clear(core.peers)
+		core.isStalled, core.unproductiveCount, core.fetchAt = test.isStalled, test.unproductiveCount, core.now
+		for index := range core.recentAnswerTimes {
+			core.recentAnswerTimes[index] = test.roundTrip
+		}
+		if core.advanceFetch(); core.fetchAt-core.now != test.expected {
+			t.Errorf("%+v: the next request follows after %s, expected %s", test, core.fetchAt-core.now, test.expected)
+		}
 	}
 }
