@@ -150,6 +150,7 @@ func New(config Config) *Core {
 	core.waitingRequests = make([]*wire.UnitRequest, count)
 	core.deferredTipSets = make([]*wire.TipSet, count)
 	core.deferredWindows = make([]*wire.WindowRequest, count)
+	core.windowRequestRounds = make([]chain.Round, count)
 	core.payloadRequests = map[*dag.Block]chain.ValidatorIndex{}
 	core.fetchAt = NoDeadline
 	for _, evidence := range config.Evidence {

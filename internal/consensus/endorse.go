@@ -56,6 +56,8 @@ type endorsementState struct {
 	deferredTipSets []*wire.TipSet
 	// deferredWindows has, for each peer of a large network, the request that this node could not endorse yet, or nil.
 	deferredWindows []*wire.WindowRequest
+	// windowRequestRounds has, for each peer, the round in which its last window request arrived.
+	windowRequestRounds []chain.Round
 }
 
 func (c *Core) findCollector(digest chain.Hash) *admission.Collector {
@@ -141,13 +143,15 @@ func (c *Core) selectTipEvidence(active *collection, peer chain.ValidatorIndex) 
 	})
 }
 
-// getWindowCertificate returns a certificate for the unit after previous, or
-// nil. It starts to collect one only in full mode; in pipelined rounds a later
-// bundle brings the citations.
+// requestsWindows reports whether the node asks for the window certificates that it needs. In pipelined rounds
+// a later bundle brings the citations, but a degraded network may lack the quorum for that bundle.
+func (c *Core) requestsWindows() bool { return c.isFullMode() || c.IsDegraded() }
+
+// getWindowCertificate returns a certificate for the unit after previous, or nil.
 func (c *Core) getWindowCertificate(previous *dag.Unit) *dag.WindowCertificate {
 	window := c.config.Network.Parameters.Window
 	isUseful := c.windowCollection != nil && c.windowUnit.Sequence+window > previous.Sequence
-	if !isUseful && c.isFullMode() {
+	if !isUseful && c.requestsWindows() {
 		c.config.Counters.WindowCollections++
 		// A unit that needs a certificate has at least one window of units below it.
 		c.windowUnit = c.graph.GetAncestor(previous, previous.Sequence-(previous.Sequence+1)%window)
@@ -184,7 +188,7 @@ func (c *Core) advanceCollections() {
 		}
 	}
 	c.repeatRequest(c.tipCollection)
-	if c.isFullMode() && c.isWindowAwaited {
+	if c.isWindowAwaited && c.requestsWindows() {
 		c.repeatRequest(c.windowCollection)
 	}
 }
@@ -195,7 +199,7 @@ func (c *Core) repeatRequest(active *collection) {
 	}
 	// A peer backs only a unit that it has accepted, and the first copy may have been lost.
 	var ownUnits []byte
-	if active == c.windowCollection {
+	if active == c.windowCollection && c.isFullMode() {
 		ownUnits = c.encodeOwnUnits()
 	}
 	evidenceLimit := maxEvidencePerRepeat
@@ -251,6 +255,33 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 	if isEndorsed {
 		c.sendEndorsement(peer, request.Set.ComputeDigest(c.config.Start.ID))
 	}
+}
+
+// receiveWindowRequest also stalls a degraded round that has no quorum without
+// window certificates. Only a full round has them, so its timeouts would be in vain.
+func (c *Core) receiveWindowRequest(peer chain.ValidatorIndex, request *wire.WindowRequest) {
+	c.endorseWindow(peer, request)
+	c.windowRequestRounds[peer] = c.round
+	if c.deferredWindows[peer] != nil && c.isSynchronized && !c.isLargeFullRound() && c.IsDegraded() &&
+		!c.validators.IsQuorum(c.sumUnblockedWeight()) {
+		c.switchToFullRound()
+	}
+}
+
+// sumUnblockedWeight returns the weight that is not exposed and has not asked for a window certificate in this round
+// or the last. Inactive validators count, so false requests can stall only a round that their senders' silence would.
+func (c *Core) sumUnblockedWeight() (weight chain.Weight) {
+	for index, request := range c.deferredWindows {
+		validator := chain.ValidatorIndex(index)
+		isBlocked := request != nil && c.windowRequestRounds[index]+1 >= c.round
+		if validator == c.config.Self {
+			isBlocked = c.isWindowAwaited
+		}
+		if !isBlocked && !c.isExposed(validator) {
+			weight += c.validators.Weights[index]
+		}
+	}
+	return weight
 }
 
 // endorseWindow backs only every Kth unit of a chain, where K is the window. Any K successive

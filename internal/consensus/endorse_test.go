@@ -77,3 +77,50 @@ func TestWindowRequestsCarryOwnUnitsToEachPeerInTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowRequestsStallOnlyADegradedRoundWithoutAQuorum(t *testing.T) {
+	const equivocatorCount = 70
+	for _, test := range []struct {
+		requesterCount int
+		// requestAge is the number of rounds between the last request and those before it.
+		requestAge            chain.Round
+		isDegraded, isStalled bool
+	}{
+		{requesterCount: 30, isDegraded: true, isStalled: true},
+		{requesterCount: 30, isDegraded: true, requestAge: 1, isStalled: true},
+		{requesterCount: 30, isDegraded: true, requestAge: 2},
+		{requesterCount: 29, isDegraded: true},
+		{requesterCount: 30},
+	} {
+		generator, core := newRoundGenerator(t, equivocatorCount)
+		core.config.WasDegraded = test.isDegraded
+		request := &wire.WindowRequest{Sequence: core.config.Network.Parameters.Window - 1}
+		for index, peer := range generator.peerIndexes[:test.requesterCount] {
+			if index == test.requesterCount-1 {
+				core.round += test.requestAge
+			}
+			core.Handle(core.now, Verified{peer, request})
+		}
+		if core.isStalled != test.isStalled {
+			t.Errorf("%+v: isStalled is %t", test, core.isStalled)
+		}
+	}
+}
+
+func TestPipelinedNodeRequestsAWindowOnlyIfDegraded(t *testing.T) {
+	generator, core := newLargeCore(t, 10)
+	previous := core.graph.GetLatest(core.config.Self)
+	if core.getWindowCertificate(previous); core.windowCollection != nil {
+		t.Fatal("started a window collection in a healthy round")
+	}
+	for _, peer := range generator.peerIndexes[:60] {
+		core.recordEvidence(generator.forgeEvidence(peer))
+	}
+	core.output.Sends = nil
+	core.getWindowCertificate(previous)
+	core.advanceCollections()
+	sendCount, expected := len(core.output.Sends), benchmarkValidatorCount-61
+	if requestCount := len(takeSends(core, wire.KindWindowRequest)); requestCount != expected || sendCount != expected {
+		t.Errorf("%d messages with %d window requests, expected only %d requests", sendCount, requestCount, expected)
+	}
+}

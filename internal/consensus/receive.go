@@ -48,7 +48,7 @@ func (c *Core) Handle(now time.Duration, verified Verified) {
 	case *wire.TipRequest:
 		c.endorseTips(peer, message)
 	case *wire.WindowRequest:
-		c.endorseWindow(peer, message)
+		c.receiveWindowRequest(peer, message)
 	case *wire.Endorsement:
 		if collector := c.findCollector(message.Digest); collector != nil {
 			collector.Add(peer, message.Signature)
