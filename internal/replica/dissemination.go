@@ -17,6 +17,10 @@ const (
 	maxDirectBytes = 384 << 10
 	// maxSmallBroadcastBytes is the largest broadcast that takes the fewest shards.
 	maxSmallBroadcastBytes = 128 << 10
+	// maxMediumBroadcastBytes is the largest broadcast that takes fewer than the most shards.
+	maxMediumBroadcastBytes = 320 << 10
+	// maxRedundantBroadcastBytes is the largest broadcast of a degraded network that a slow uplink sends quickly at 4 of 11 shards.
+	maxRedundantBroadcastBytes = 32 << 10
 	// prunedShardRounds is the age in rounds at which an incomplete broadcast is dropped.
 	prunedShardRounds = 4
 	// maxRoundLead is the number of rounds by which a relayed shard or an awaited payload may be ahead. A leader has turns in any number of later rounds.
@@ -41,10 +45,26 @@ func chooseShape(size int) codeShape {
 	switch {
 	case size <= maxSmallBroadcastBytes:
 		return codeShape{4, 7, 5}
-	case size <= 320<<10:
+	case size <= maxMediumBroadcastBytes:
 		return codeShape{8, 12, 4}
 	}
 	return codeShape{14, 21, 3}
+}
+
+// chooseDegradedShape returns the code for size bytes in a degraded network. A third of
+// its relayCount relays may have just failed, and the quorum needs every group.
+func chooseDegradedShape(size, relayCount int) codeShape {
+	// Large groups tolerate that third as well as 4 of 11 does, with less than half the leader's upload.
+	wide := codeShape{16, 32, 3}
+	if size > maxRedundantBroadcastBytes && size <= maxMediumBroadcastBytes && relayCount >= wide.getRelayCount() {
+		return wide
+	}
+	shape := chooseShape(size)
+	// More shards of large data would fill the uplink.
+	if redundantCount := shape.totalShards * 5 / 3; size <= maxSmallBroadcastBytes && relayCount >= redundantCount {
+		shape.totalShards, shape.groupCount = redundantCount, min(shape.groupCount, relayCount/redundantCount)
+	}
+	return shape
 }
 
 func (s codeShape) getRelayCount() int { return s.totalShards * s.groupCount }
@@ -96,9 +116,8 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 		}
 	}
 	shape := chooseShape(len(encoded))
-	if redundantCount := shape.totalShards * 5 / 3; len(encoded) <= maxSmallBroadcastBytes && len(relays) >= redundantCount && r.core.IsDegraded() {
-		// A third of the relays may have just failed, and the quorum needs every group. More shards of large data would fill the uplink.
-		shape.totalShards, shape.groupCount = redundantCount, min(shape.groupCount, len(relays)/redundantCount)
+	if r.core.IsDegraded() {
+		shape = chooseDegradedShape(len(encoded), len(relays))
 	}
 	if len(relays) < shape.getRelayCount() {
 		// A smaller network forms one group, which tolerates the loss of a third of its relays.
