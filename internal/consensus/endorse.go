@@ -257,31 +257,33 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 	}
 }
 
-// receiveWindowRequest also stalls a degraded round that has no quorum without
-// window certificates. Only a full round has them, so its timeouts would be in vain.
 func (c *Core) receiveWindowRequest(peer chain.ValidatorIndex, request *wire.WindowRequest) {
 	c.endorseWindow(peer, request)
-	c.windowRequestRounds[peer] = c.round
-	if c.deferredWindows[peer] != nil && c.isSynchronized && !c.isLargeFullRound() && c.IsDegraded() &&
-		!c.validators.IsQuorum(c.sumUnblockedWeight()) {
+	if c.windowRequestRounds[peer] = c.round; c.lacksQuorumWithoutWindows() {
 		c.switchToFullRound()
 	}
 }
 
-// sumUnblockedWeight returns the weight that is not exposed and has not asked for a window certificate in this round
-// or the last. Inactive validators count, so false requests can stall only a round that their senders' silence would.
-func (c *Core) sumUnblockedWeight() (weight chain.Weight) {
+// lacksQuorumWithoutWindows reports whether a degraded pipelined round needs validators that have just asked for a
+// window certificate. Only a full round has those, so further timeouts would be in vain. False requests can
+// stall only a round that their senders' silence would. Hostile leaders can make a validator look inactive,
+// so that counts only after a timeout: they then need as many turns as for a stall by three timeouts.
+func (c *Core) lacksQuorumWithoutWindows() bool {
+	if !c.isSynchronized || c.isLargeFullRound() || !c.IsDegraded() {
+		return false
+	}
+	var weight chain.Weight
+	hasRequest := false
 	for index, request := range c.deferredWindows {
 		validator := chain.ValidatorIndex(index)
-		isBlocked := request != nil && c.windowRequestRounds[index]+1 >= c.round
-		if validator == c.config.Self {
-			isBlocked = c.isWindowAwaited
-		}
-		if !isBlocked && !c.isExposed(validator) {
+		switch {
+		case request != nil && c.windowRequestRounds[index]+1 >= c.round, validator == c.config.Self && c.isWindowAwaited:
+			hasRequest = true
+		case !c.isExposed(validator) && (c.escalation == 0 || c.isActive(validator, c.round)):
 			weight += c.validators.Weights[index]
 		}
 	}
-	return weight
+	return hasRequest && !c.validators.IsQuorum(weight)
 }
 
 // endorseWindow backs only every Kth unit of a chain, where K is the window. Any K successive

@@ -124,3 +124,23 @@ func TestPipelinedNodeRequestsAWindowOnlyIfDegraded(t *testing.T) {
 		t.Errorf("%d messages with %d window requests, expected only %d requests", sendCount, requestCount, expected)
 	}
 }
+
+func TestInactiveValidatorsCountAgainstTheQuorumOnlyAfterATimeout(t *testing.T) {
+	for requesterCount, expected := range map[int]bool{0: false, 29: false, 30: true} {
+		generator, core := newRoundGenerator(t, 0)
+		core.config.WasDegraded, core.config.WasInactive = true, make([]bool, benchmarkValidatorCount)
+		for _, peer := range generator.peerIndexes[:70] {
+			core.config.WasInactive[peer] = true
+		}
+		for _, peer := range generator.peerIndexes[70:][:requesterCount] {
+			core.Handle(core.now, Verified{peer, &wire.WindowRequest{Sequence: core.config.Network.Parameters.Window - 1}})
+		}
+		if core.isStalled {
+			t.Fatalf("%d requesters: stalled before a timeout", requesterCount)
+		}
+		core.now = core.escalateAt
+		if core.handleRoundTimeout(); core.isStalled != expected {
+			t.Errorf("%d requesters: isStalled is %t after one timeout, expected %t", requesterCount, core.isStalled, expected)
+		}
+	}
+}

@@ -315,7 +315,7 @@ func (c *Core) handleRoundTimeout() bool {
 		c.config.Estimator.NoteCongestion()
 	}
 	c.escalateAt = c.now + c.getTimeout()
-	if c.escalation >= min(maxEscalations, len(c.leaders)) {
+	if c.escalation >= min(maxEscalations, len(c.leaders)) || c.lacksQuorumWithoutWindows() {
 		c.switchToFullRound()
 		return true
 	}
