@@ -205,17 +205,97 @@ Rejected:
 - Refusing, in a recovery, the requests of a peer that claims to lack its own units. It cut the answers to flooders by up to 97%, but their budgets refilled for one
   burst afterwards, seed 150 still failed, and validators with a wiped disk could not catch up. A flooder could also just claim its own units. Not committed.
 
+### Window certificates, flooders and private chains
+
+The misses that remained had four causes: certificates of 13 KB in most units at K = 3 (181, 203), request flooders (150), over 1,000 private forks
+for each validator (205), and a slow leader's bundle (121). All figures are seconds to resume at 300 validators, from runs that stop at the resumption, with limits
+of 25 s and 30 rounds so that a miss has a duration. `121/2` is the scenario of seed 121 with message schedule 2. One scenario varies by several seconds
+between schedules, so differences of under about 0.5 s in a mean are noise.
+
+The first step cut bytes:
+
+| cause | change |
+| --- | --- |
+| Each fork's panorama named about 100 ids of 32 bytes. | A batch omits an id that it has just given for that validator. |
+| Every unit of a window carried the same certificate. | Only the first does. |
+| Each repeat of a window request sent the own units to all. | Peers keep the request, and a sending carries 128 KiB of units. |
+| Each flooder may overdraw its budget by a page of 512 KiB. | A busy node gives 64 KiB, on the bulk lane. At first that held for every peer, and now for those above half of their budget. |
+
+These were measured only together, and did not shorten the resumption by themselves: eight runs took 9.1 s before and 10.2 s after, with 3 and 2 misses.
+Seed 199 rose from 14.7 s to 21.2 s, and 205 still had no block after 25 s.
+
+We then added rules in groups. On 15 runs the mean fell from 9.8 s to 7.4 s with the first three rules below and the half-budget condition, and to 6.5 s with the next three; the misses were 5, 5 and 1.
+All 100 finished runs of seeds 100 to 207 passed with a version close to that. That hid which rules help, so we removed one at a time from all but the wait for a higher rank.
+16 runs of 121, 151, 181, 199, 203 and 205:
+
+| without | mean | misses | decision |
+| --- | ---: | ---: | --- |
+| (nothing removed) | 8.0 | 4 | |
+| (all removed) | 10.7 | 8 | |
+| A degraded round stalls at once if its quorum needs window certificates | 8.7 | 6 | Kept. It saves 4.5 s in 181/1 and 203/2, and 9 s in 199. |
+| The bundle after a full round omits the witnesses | 7.0 | 2 | Dropped: it does harm. |
+| A degraded broadcast of 32 to 320 KiB is coded as 18 of 32 shards | 8.0 | 3 | Kept, as 16 of 32; see the next table. |
+| The next request for a fork follows after two round trips | 7.9 | 2 | Kept for private chains: it saves 2.4 s in 205/0 and 121/0, and 5.9 s in 205/1. It costs 3.7 s in 205/2 and up to 6.4 s in 203, so this is the weakest rule. |
+| A stall lowers the measured rounds to the initial estimate | 7.9 | 4 | Dropped: no gain, and a slow network would forget that it is slow. |
+| A leader waits two timeouts for a higher rank whose shards have begun to arrive | | | Dropped without a measurement of its own: one shard from a hostile leader would delay the honest one. |
+| No leader witness with a bundle of over 192 KiB | 7.9 | 4 | Dropped; see the next table. |
+| 256 KiB/s of medium answers stay on the live lane | 7.8 | 3 | Dropped: no gain. |
+
+Then we added rules to the early stall and the quick fork requests. 19 runs of 121, 151, 170, 181 and 203:
+
+| with | mean | misses |
+| --- | ---: | ---: |
+| (nothing added) | 7.6 | 3 |
+| The live lane for medium answers | 7.5 | 2 |
+| That, and 18 of 32 shards | 7.0 | 1 |
+| That lane, and no leader witness with a large bundle | 7.1 | 2 |
+
+The shards gained in all six schedules of 121. With a third of the relays silent, some group of an 18-of-32 broadcast fails about one time in five, by calculation. So we chose
+16 of 32, which fails as rarely as 4 of 11, about one time in 20, and sends 6 times the data instead of 14. Skipping the leader witness gained nearly as much, but hostile
+validators can enlarge a bundle with late units, and would then halve the summit levels of each round. The dropped rules were not committed.
+
+The early stall first counted every inactive validator as missing from the quorum. Hostile leaders can make honest validators look inactive, and false window requests
+would then force a full round. Counting only equivocators and requesters is safe, and took 13.4 s in 199 instead of about 8 s, in a version that also lacked the dropped rules. Inactive validators now count after
+one timeout, which takes as many hostile turns as a stall does anyway; 199 still takes 12.4 s.
+
+A trace of 205 showed a stalled round that waited 6 s for one fork. The peer that probably held it answered nobody, and refused requests rose by about 100 a second: a precise request
+with 2,200 ids costs 4 s of a budget, and a page 24 s. Quick fork requests spend those budgets sooner. We let a stalled node that is not busy answer exhausted peers with short pages.
+On 13 runs the mean was 6.7 s instead of 6.8 s, too little to relax a documented limit, and 205/7 then had no block after 25 s. Not committed.
+
+The result, on 18 schedules of the hard scenarios that no tuning had seen. "Before" already has the first step:
+
+| seed | before | after |
+| --- | --- | --- |
+| 121 | 11.5, 9.7, 12.1 | 9.3, 8.6, 7.9 |
+| 150 | 12.6, 2.7 | 10.5, 2.0 |
+| 151 | 4.6, 7.9, 2.0 | 2.9, 8.2, 2.0 |
+| 181 | 12.5, 2.2, 14.7 | 6.5, 4.0, 7.4 |
+| 199 | 9.8, 16.8 | 7.1, 19.7 |
+| 203 | 5.9, 2.1, 7.3 | 7.3, 1.4, 1.9 |
+| 205 | 8.2, 15.6 | 7.7, 19.6 |
+| mean, misses | 8.8 s, 7 | 7.4 s, 3 |
+
+Of seeds 100 to 207, one misses the 10 s. Of the fresh seeds 208 to 420, eight of 213 miss it, so the tuned seeds flatter the rules.
+We have no fresh campaign without them, but of seven of those that we ran with the first step alone, five also miss it. Seeds 300 and 308 take 1.4 s and 8.0 s there. No run took more than 8 rounds.
+Complete runs of 121, 150, 151, 170, 181 and 203 pass every check. So do 3,000 `attacks` and 1,000 `faults` seeds at the default sizes, with the same totals before and after the second step.
+
 ## What is left
 
-- At 300 validators, 4 of 108 `attacks` seeds miss the 10 s, and seed 121 does with most schedules:
-  - 181 and 203 have K = 3. Most units carry a window certificate of 13 KB, so sending one's units to all takes 1 to 3 s on a slow uplink. In 181, rounds measured during the fault also keep the timeout above 2 s.
-  - In 150, 44 request flooders draw several MB a second from a slow uplink, because each may overdraw its budget by a page.
-  - In 205, each validator must fetch over 1,000 forks of private chains, each with its own panorama.
-  - In 121, a slow leader needs longer for a bundle than the timeout of 0.7 s.
-- Seed 118 resumes in 6.5 s. Before these changes, its private chains then stalled a round for over 13 s, in which the validators accepted 180,000 forks. We did not run it to the end, nor 198, whose 52 flooders make it slow to simulate.
-- Seed 112 is a failure of catch-up, and the check only names the missing evidence first. The light honest validator holds one record that the heavy one lacks, and never returns from catch-up
-  to send it. The heavy one is a quorum alone and its only honest source. Its proposals to about 230 peers keep its 2 MB/s uplink 1 to 8 s behind, it keeps the least history,
-  and an era takes 2 s. The light validator starts one snapshot after another and finishes none. Not fixed.
+- At 300 validators, 9 of 321 `attacks` seeds miss the 10 s, and so do other schedules of seeds that pass. The causes are from per-second traces, not from single messages:
+
+  | seed | seconds | rounds | attackers | cause |
+  | --- | ---: | ---: | --- | --- |
+  | 199, 199/7 | 12.4, 19.7 | 6, 7 | Flooders, twins and stubborn voters; K = 3 | In an earlier version, timeouts of 4 s and a second stall for window certificates. |
+  | 234 | 11.3 | 5 | Twins | Validators are spread over two rounds while evidence and forks arrive, and pipelined rounds time out. |
+  | 280, 306 | 11.9, 14.8 | 3, 4 | Private chains | Each validator fetches 1,900 or 3,400 forks in one stalled round. |
+  | 300, 388 | 10.1, 12.5 | 5, 4 | Private chains | In 388, a stalled round fetches forks for 5 s, and the next one stalls too. 300 was not traced. |
+  | 292 | 12.2 | 6 | Fork bombs and mutated units; K = 3 | Three stalls, then a timeout in each round. |
+  | 308 | 14.5 | 4 | Early proposals; K = 3 | Timeouts reach 4 s in a network that does not count as degraded. |
+  | 315 | 10.04 | 5 | Bad leaders; K = 3 | Not traced. |
+  | 205/3, 205/7 | 10.4, 19.6 | 6, 5 | Private chains and late forks | In 205/7 a stalled round waits 5 s for a few forks, while peers refuse requests for exhausted budgets. |
+  | 150/6, 151/3, 203/4 | 10.5, 11.1, 10.4 | 5, 6, 5 | Flooders; fork bombs; late forks | Not traced. |
+
+- Quick fork requests can draw the same page from several peers. Only their round trips limit that, and the cost to a real downlink was not measured.
 - The rules for degraded networks have run only in the simulator, which has no CPU limit. The shorter timeouts rely on slow answers to reveal overload.
 - The slowest runs have about 20 equivocators with a private chain for each of 20 honest validators, on uplinks of 2 MB/s. Each node downloads megabytes of forks, which takes 6 to 8 s.
 - In `faults` seed 10690 a needed validator spent 4.5 s in catch-up before it began its snapshot. We did not look into it.
