@@ -117,6 +117,8 @@ snapshot after another and finished none, which breaks P9. There were four cause
 | The real outbox gave live messages strict priority, so a lasting backlog would starve every catch-up response. The simulator does not model this queue. | One bulk chunk after each 256 KiB. |
 
 With the pace alone, two of three message schedules passed in 26 and 43 virtual seconds; with all changes, three of four in 25 to 34 s. The other runs were interrupted.
+The seed's own schedule passes, but only after 39 eras: answers to 298 attackers first put the heavy validator's uplink 20 s behind
+(see the limit on a busy node's answers in [resumption.md](resumption.md)).
 
 The first version of the third change let a hostile peer keep a client on a snapshot that all others had pruned, by sending each chunk just before the timeout: in
 `TestTrickledObsoleteSnapshotIsAbandoned`, 8 of 8 clients restored it to the end. The preference now ends when a snapshot over three intervals later is certified.
