@@ -37,7 +37,7 @@ import (
 )
 
 // ProtocolVersion is the version of the peer protocol. Both ends must have the same.
-const ProtocolVersion = 2
+const ProtocolVersion = 3
 
 const (
 	minPenalty = time.Second
