@@ -268,8 +268,8 @@ func TestHandshakeLayouts(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	sent := preamble{chainID: chain.Hash{7}, dialer: 1, target: 2, session: 3}
 	sent.tag = sent.computeTag(key)
-	const expectedPreamble = "424c52530002" + "0700000000000000000000000000000000000000000000000000000000000000" +
-		"00010002" + "0000000000000003" + "db1b38cd375e22fcd8d8631ae8cc4d7b"
+	const expectedPreamble = "424c52530003" + "0700000000000000000000000000000000000000000000000000000000000000" +
+		"00010002" + "0000000000000003" + "4d1e05ad26e895aac7b471dd1be907bd"
 	if encoded := hex.EncodeToString(sent.encodePreamble()); encoded != expectedPreamble {
 		t.Errorf("preamble is %s, expected %s", encoded, expectedPreamble)
 	}
