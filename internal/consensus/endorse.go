@@ -79,7 +79,7 @@ func (c *Core) signEndorsement(digest chain.Hash) chain.Signature {
 
 // getMaxCollectionInterval bounds the time for which a collection stays incomplete after a needed endorser has returned.
 func (c *Core) getMaxCollectionInterval() time.Duration {
-	if c.isLargeRecovery() {
+	if c.IsLargeRecovery() {
 		return maxRecoveryCollectionInterval
 	}
 	return min(max(4*c.getRequestSpacing(), minCollectionInterval), maxCollectionInterval)
@@ -104,7 +104,7 @@ func (c *Core) startTipCollection() {
 	}
 	units := c.graph.GetChain(c.config.Self)
 	hasLed := slices.ContainsFunc(units[max(0, len(units)-pendingRounds):], func(unit *dag.Unit) bool { return unit.Body.Phase == chain.PhaseProposal })
-	if !hasLed && c.now < c.tipCollectionAt && !c.isLargeRecovery() {
+	if !hasLed && c.now < c.tipCollectionAt && !c.IsLargeRecovery() {
 		return
 	}
 	c.tipCollectionAt = 0
@@ -203,7 +203,7 @@ func (c *Core) repeatRequest(active *collection) {
 		ownUnits = c.encodeOwnUnits()
 	}
 	evidenceLimit := maxEvidencePerRepeat
-	if c.isLargeRecovery() {
+	if c.IsLargeRecovery() {
 		evidenceLimit = maxRecoveryEvidencePerRepeat
 	}
 	count, first, sentEvidenceCount, sentUnitBytes := c.validators.Len(), active.nextPeer, 0, 0
@@ -242,7 +242,7 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 		c.addSuspect(evidence)
 	}
 	lacksEvidence := slices.ContainsFunc(request.Set.Tips, func(tip wire.Tip) bool { return !c.isExposed(tip.Equivocator) })
-	if c.deferredTipSets[peer] = nil; lacksEvidence && c.isLargeRecovery() {
+	if c.deferredTipSets[peer] = nil; lacksEvidence && c.IsLargeRecovery() {
 		c.deferredTipSets[peer] = &wire.TipSet{Signer: request.Set.Signer, Tips: request.Set.Tips}
 	}
 	if lacksEvidence || !c.chargeEndorsement(peer) {

@@ -143,7 +143,7 @@ func (c *Core) advanceFetch() {
 		}
 	}
 	interval := min(2*c.getFetchInterval()<<(overdueCount/2), 2*maxFetchInterval)
-	if c.isLargeRecovery() && slices.ContainsFunc(blocked, c.isBlockedOnFork) && (c.isStalled || c.IsDegraded()) {
+	if c.IsLargeRecovery() && slices.ContainsFunc(blocked, c.isBlockedOnFork) && (c.isStalled || c.IsDegraded()) {
 		interval = min(interval, c.getForkFetchInterval())
 	}
 	if peer, found := c.choosePeer(blocked); found {

@@ -106,9 +106,9 @@ func (c *Core) isLargeFullRound() bool {
 	return c.validators.Len() > maxSmallNetwork && (c.isFullMode() || c.wasStalled)
 }
 
-// isLargeRecovery reports whether a large network has just stalled, or has had a round with two timeouts that
+// IsLargeRecovery reports whether a large network has just stalled, or has had a round with two timeouts that
 // timely rounds have not undone yet. Its quorum may need every honest validator, however slow its uplink.
-func (c *Core) isLargeRecovery() bool {
+func (c *Core) IsLargeRecovery() bool {
 	return c.validators.Len() > maxSmallNetwork && (c.isStalled || c.wasStalled || c.config.Estimator.IsCongested())
 }
 

@@ -51,7 +51,7 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 	}); index >= 0 {
 		count = index
 		// The collection may need the requester's endorsement, and so its evidence must not wait for the proof.
-		sendsAllEvidence = c.isLargeRecovery() && slices.ContainsFunc(c.forks.ListEquivocators(), func(validator chain.ValidatorIndex) bool {
+		sendsAllEvidence = c.IsLargeRecovery() && slices.ContainsFunc(c.forks.ListEquivocators(), func(validator chain.ValidatorIndex) bool {
 			return request.Have[validator] != dag.Faulty
 		})
 		if c.startTipCollection(); count == 0 && !sendsAllEvidence && c.tipCollection != nil && len(request.KnownIDs) <= maxWaitingIDs && len(c.listProbes(request)) == 0 {
@@ -76,7 +76,7 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 	response := c.encodeMessage(&wire.UnitResponse{Batch: batch, IsComplete: isComplete})
 	c.config.Budgets.Charge(c.now, int(peer), len(response)+len(request.KnownIDs)*len(chain.Hash{}))
 	c.config.Counters.UnitRequestsServed++
-	c.output.Sends = append(c.output.Sends, Send{Peer: peer, Message: response, IsBulk: len(response) > maxLiveAnswerBytes && (isBusy || c.isLargeRecovery())})
+	c.output.Sends = append(c.output.Sends, Send{Peer: peer, Message: response, IsBulk: len(response) > maxLiveAnswerBytes && (isBusy || c.IsLargeRecovery())})
 }
 
 // serveWaitingRequests answers the requests that waited for the tip collection. In a large recovery nearly every
@@ -84,7 +84,7 @@ func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) 
 // maxWaitingAnswerBytes, from a random peer on: their senders get the proof from the others, or ask again.
 func (c *Core) serveWaitingRequests() {
 	count, first, servedBytes := c.validators.Len(), 0, 0
-	isLimited := c.isLargeRecovery()
+	isLimited := c.IsLargeRecovery()
 	if isLimited {
 		first = c.config.Random.IntN(count)
 	}

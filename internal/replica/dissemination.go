@@ -53,10 +53,11 @@ func chooseShape(size int) codeShape {
 
 // chooseDegradedShape returns the code for size bytes in a degraded network. A third of
 // its relayCount relays may have just failed, and the quorum needs every group.
-func chooseDegradedShape(size, relayCount int) codeShape {
+func chooseDegradedShape(size, relayCount int, isRecovering bool) codeShape {
 	// Large groups tolerate that third as well as 4 of 11 does, with less than half the leader's upload.
+	// Each receiver then reads three times as many messages, which slows the rounds of a network that is only degraded.
 	wide := codeShape{16, 32, 3}
-	if size > maxRedundantBroadcastBytes && size <= maxMediumBroadcastBytes && relayCount >= wide.getRelayCount() {
+	if isRecovering && size > maxRedundantBroadcastBytes && size <= maxMediumBroadcastBytes && relayCount >= wide.getRelayCount() {
 		return wide
 	}
 	shape := chooseShape(size)
@@ -117,7 +118,7 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	}
 	shape := chooseShape(len(encoded))
 	if r.core.IsDegraded() {
-		shape = chooseDegradedShape(len(encoded), len(relays))
+		shape = chooseDegradedShape(len(encoded), len(relays), r.core.IsLargeRecovery())
 	}
 	if len(relays) < shape.getRelayCount() {
 		// A smaller network forms one group, which tolerates the loss of a third of its relays.
