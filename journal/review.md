@@ -75,7 +75,20 @@ Ordering, durability and signing held on every commit. It found three defects th
 | On a 3 Mbit/s link with a snapshot interval of 64, a validator restored one snapshot after another. | Each restore ended far enough behind to start the next. | Each restore doubles that distance. The same seed returns in 31 s. |
 
 The same model wrote these fixes, and another read them. While it developed its checker, it relaxed one rule: a side without a quorum may answer `unknown` for a transfer that it accepted earlier.
-It did not cover 300 validators, attackers together with crashes, TLS or the Go client.
+
+On commit d5d0674, with new seeds, its five workloads broke no rule but one: a validator on the 3 Mbit/s link had not returned after 120 s. It stayed 200 to 700 blocks behind,
+and voted within a second once the limit was lifted. We suspected the latest changes to catch-up, but the result of 31 s above was luck:
+
+| commit | link | seconds to return, by seed |
+| --- | --- | --- |
+| 7f42bf1 | 3 Mbit/s | 110, over 120, 105 |
+| d5d0674 | 3 Mbit/s | 36, 22, over 120 |
+| d5d0674 | 5 Mbit/s, which we set in a copy of its harness | 3.4, 3.3, 3.2, 3.4, 3.0 |
+
+Peers send their proposals to a validator that cannot use them yet. By estimate those take half of that link, and the rest is about the chain's own rate.
+A message that pauses them would fix it. We documented the limit instead, because the link is a fifth of the slowest that the protocol's timeouts are made for.
+
+The harness did not cover 300 validators, attackers together with crashes, TLS or the Go client.
 
 ## Left open
 
@@ -86,7 +99,7 @@ These come from reading and were not measured.
   The simulator's application does not roll forward; only the tests of `ledger` and `catchup` cover it.
 - The in-memory file system never evicts a page. After a failed sync, Linux may also return the device's old content without a power loss.
 - No test cuts the power of a real disk at chosen points. The crash tests assume that a torn write leaves the other bytes of its sector intact.
-- Window certificates still cost up to 1.7 MB per validator in an era of full rounds, or 68 MB for 40 colluders. The log and unit responses repeat a certificate with each unit.
+- Window certificates still cost up to 1.7 MB per validator in an era of full rounds, or 68 MB for 40 colluders.
 - Signature checks have no budget of their own. At 300 validators a peer's bytes allow about 2,500 a second, in window certificates of units that stay pending.
 - Hostile validators that stay silent get most probes, and can then raise the network delay to its limit. That cuts the handshake rate to a thirteenth.
 - Incomplete broadcasts of distant rounds can hold 48 MiB, until the limit is exceeded or the era ends.
