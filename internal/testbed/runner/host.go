@@ -33,8 +33,8 @@ const (
 	checkpointInterval = 2 * time.Second
 	// loadSetupTime lets the load generator connect before the warm-up of a run on one machine.
 	loadSetupTime = time.Second
-	// lingerTime keeps a host's nodes running while the other hosts finish their summaries.
-	lingerTime = 10 * time.Second
+	// lingerTime keeps a host's nodes running while the other hosts finish their summaries, which takes a saturated host up to 30 s.
+	lingerTime = 30 * time.Second
 )
 
 // Options are the settings that may differ between the hosts of a run.
