@@ -279,6 +279,16 @@ Of seeds 100 to 207, one misses the 10 s. Of the fresh seeds 208 to 420, eight o
 We have no fresh campaign without them, but of seven of those that we ran with the first step alone, five also miss it. Seeds 300 and 308 take 1.4 s and 8.0 s there. No run took more than 8 rounds.
 Complete runs of 121, 150, 151, 170, 181 and 203 pass every check. So do 3,000 `attacks` and 1,000 `faults` seeds at the default sizes, with the same totals before and after the second step.
 
+On real machines the 32 shards did harm. `catch-up-storm` leaves 76% of the weight active for minutes, so the network is degraded without recovering from anything.
+Every validator then read 32 shards a round instead of 11, which the simulator's free computation had hidden. Only a recovering leader uses them now. One run each, on the same machines:
+
+| 16 of 32 shards | blocks a second while 51 validators are away | p50 | p99 |
+| --- | ---: | ---: | ---: |
+| whenever degraded | 4.6 | 1.10 s | 2.10 s |
+| only while recovering | 6.2 | 0.89 s | 1.82 s |
+
+That draws new schedules for the seeds below: 205 now takes 16.4 s instead of 9.5 s, 388 takes 10.2 s, and 234, 280 and 300 pass.
+
 ## What is left
 
 - At 300 validators, 9 of 321 `attacks` seeds miss the 10 s, and so do other schedules of seeds that pass. The causes are from per-second traces, not from single messages:

@@ -86,7 +86,8 @@ and voted within a second once the limit was lifted. We suspected the latest cha
 | d5d0674 | 5 Mbit/s, which we set in a copy of its harness | 3.4, 3.3, 3.2, 3.4, 3.0 |
 
 Peers send their proposals to a validator that cannot use them yet. By estimate those take half of that link, and the rest is about the chain's own rate.
-A message that pauses them would fix it. We documented the limit instead, because the link is a fifth of the slowest that the protocol's timeouts are made for.
+A message that pauses them should fix it. We documented the limit instead, because the link is a fifth of the slowest that the protocol's timeouts are made for.
+The unchanged harness then passed all five workloads on commit 72933e6 with further new seeds, and detected all 63 tampered records. That return took 44 s, which is luck again.
 
 The harness did not cover 300 validators, attackers together with crashes, TLS or the Go client.
 

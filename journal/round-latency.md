@@ -113,6 +113,8 @@ Throughput under overload went from 66% to 87% of the peak, measured together wi
 
 ## What is left
 
+A validator that restarts under load peaks at 150 to 200 MiB, where the others stay under 140. We have not profiled that start.
+
 A round is now the broadcast (30 ms), five validators' work in turn on the slowest machines (60 to 80 ms), and the leader's wait, block and sync (30 ms).
 
 Collecting through about 15 aggregators would take the 300 messages off the leader's machine. We did not build it: a hostile aggregator removes 7% of the weight, where the hostile mix
