@@ -113,7 +113,9 @@ Throughput under overload went from 66% to 87% of the peak, measured together wi
 
 ## What is left
 
-A validator that restarts under load peaks at 150 to 200 MiB, where the others stay under 140. We have not profiled that start.
+A validator that restarts under load peaks at 150 to 200 MiB, where the others stay under 140. With 300 validators on one 32-core machine and idle cores, restarts stayed under 140 MiB.
+With the restarting processes pinned to busy cores, one reached 162 MiB briefly, while it replayed its log. Its live heap was 23 MiB, and it had just allocated 185 MiB: 52 in the check of the
+account files and about 100 for replayed blocks. So the cause is probably garbage that a starved collector falls behind on. Reusing those buffers is the next thing to try.
 
 A round is now the broadcast (30 ms), five validators' work in turn on the slowest machines (60 to 80 ms), and the leader's wait, block and sync (30 ms).
 
