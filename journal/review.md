@@ -81,7 +81,7 @@ and voted within a second once the limit was lifted. We suspected the latest cha
 
 | commit | link | seconds to return, by seed |
 | --- | --- | --- |
-| 7f42bf1 | 3 Mbit/s | 110, over 120, 105 |
+| before those changes | 3 Mbit/s | 110, over 120, 105 |
 | d5d0674 | 3 Mbit/s | 36, 22, over 120 |
 | d5d0674 | 5 Mbit/s, which we set in a copy of its harness | 3.4, 3.3, 3.2, 3.4, 3.0 |
 
