@@ -166,7 +166,7 @@ func New(config Config) *Core {
 func (c *Core) Begin(now time.Duration, executed chain.Commit, isSynchronized bool) {
 	c.now, c.lastCommit, c.isSynchronized = now, executed, isSynchronized
 	c.mustDetect = true
-	c.limitCongestion(0)
+	c.limitCongestion()
 	c.enterRound(c.getResumeRound())
 	if !isSynchronized || c.lacksEvidenceForBan() {
 		c.mustPull, c.fetchAt = true, now

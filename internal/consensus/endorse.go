@@ -289,15 +289,16 @@ func (c *Core) lacksQuorumWithoutWindows() bool {
 // endorseWindow backs only every Kth unit of a chain, where K is the window. Any K successive
 // units include one, and no creator can make the nodes store a certificate for each unit.
 func (c *Core) endorseWindow(peer chain.ValidatorIndex, request *wire.WindowRequest) {
-	isAligned := (request.Sequence+1)%c.config.Network.Parameters.Window == 0
-	isBacked := isAligned && !c.isExposed(peer) && c.graph.FindUnit(peer, request.Sequence, request.UnitID) != nil
 	c.deferredWindows[peer] = nil
-	if !isBacked || (!c.isFullMode() && !c.wasStalled) {
-		if isAligned && !c.isExposed(peer) && c.validators.Len() > maxSmallNetwork {
-			c.deferredWindows[peer] = request
+	if (request.Sequence+1)%c.config.Network.Parameters.Window != 0 || c.isExposed(peer) {
+		return
+	}
+	if (c.isFullMode() || c.wasStalled) && c.graph.FindUnit(peer, request.Sequence, request.UnitID) != nil {
+		if c.chargeEndorsement(peer) {
+			c.sendEndorsement(peer, dag.ComputeWindowDigest(request.UnitID))
 		}
-	} else if c.chargeEndorsement(peer) {
-		c.sendEndorsement(peer, dag.ComputeWindowDigest(request.UnitID))
+	} else if c.validators.Len() > maxSmallNetwork {
+		c.deferredWindows[peer] = request
 	}
 }
 

@@ -50,11 +50,7 @@ func TestDeferredWindowRequestIsEndorsedOnceInAFullRound(t *testing.T) {
 	}
 	core.addSuspect(generator.forgeEvidence(equivocator))
 	core.isStalled = true
-	core.advanceCollections()
-	core.advanceCollections()
-	if sends := takeSends(core, wire.KindEndorsement); len(sends) != 1 || sends[0].Peer != honest {
-		t.Errorf("%d endorsements, expected one for validator %d", len(sends), honest)
-	}
+	checkEndorsedOnce(t, core, honest)
 }
 
 func TestWindowRequestsCarryOwnUnitsToEachPeerInTurn(t *testing.T) {

@@ -143,11 +143,12 @@ func (c *Core) advanceFetch() {
 		}
 	}
 	interval := min(2*c.getFetchInterval()<<(overdueCount/2), 2*maxFetchInterval)
-	if c.IsLargeRecovery() && slices.ContainsFunc(blocked, c.isBlockedOnFork) && (c.isStalled || c.IsDegraded()) {
+	awaitsFork := slices.ContainsFunc(blocked, c.isBlockedOnFork)
+	if awaitsFork && c.IsLargeRecovery() && (c.isStalled || c.IsDegraded()) {
 		interval = min(interval, c.getForkFetchInterval())
 	}
 	if peer, found := c.choosePeer(blocked); found {
-		isPrecise := len(blocked) != 0 && (c.unproductiveCount >= 2 || slices.ContainsFunc(blocked, c.isBlockedOnFork))
+		isPrecise := awaitsFork || (len(blocked) != 0 && c.unproductiveCount >= 2)
 		request := c.buildUnitRequest(isPrecise)
 		request.Evidence = c.omitHeldEvidence(request.Evidence, peer)
 		c.sendMessage(peer, c.encodeMessage(request))
@@ -328,7 +329,7 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 	}
 	copy(c.recentAnswerTimes[1:], c.recentAnswerTimes[:])
 	c.recentAnswerTimes[0] = c.now - state.requestedAt
-	c.limitCongestion(c.recentAnswerTimes[0])
+	c.limitCongestion()
 	state.requestDeadline = 0
 	unitCount, evidenceCount := len(c.graph.GetUnits()), len(c.forks.ListEquivocators())
 	refusedCount := c.config.Counters.ForksRefused

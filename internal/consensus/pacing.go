@@ -53,11 +53,11 @@ func (c *Core) getTimeout() time.Duration {
 	return max(min(timeout, timing.MaxTimeout), 2*c.getMinRound())
 }
 
-// limitCongestion sets how far timeouts may raise the round estimate. answerTime is the round trip of the last unit request.
-func (c *Core) limitCongestion(answerTime time.Duration) {
+// limitCongestion sets how far timeouts may raise the round estimate.
+func (c *Core) limitCongestion() {
 	oldTimeout, wasDoubted := c.getTimeout(), c.isCongestionDoubted
-	c.answerTime, c.isCongestionDoubted = answerTime, c.config.Estimator.IsCongested() && c.IsDegraded()
-	queueLimit := min(max(2*answerTime, minCongestedRound), maxQueuedRound)
+	c.isCongestionDoubted = c.config.Estimator.IsCongested() && c.IsDegraded()
+	queueLimit := min(max(2*c.recentAnswerTimes[0], minCongestedRound), maxQueuedRound)
 	retryLimit := congestedRoundPerValidator * time.Duration(c.validators.Len())
 	if c.isCongestionDoubted {
 		retryLimit = min(retryLimit, max(4*slices.Min(c.recentAnswerTimes[:]), retryLimit/6))

@@ -41,6 +41,16 @@ func takeSends(core *Core, kind wire.Kind) []Send {
 	return sends
 }
 
+// checkEndorsedOnce advances the collections twice, and expects one endorsement, for peer.
+func checkEndorsedOnce(t *testing.T, core *Core, peer chain.ValidatorIndex) {
+	t.Helper()
+	core.advanceCollections()
+	core.advanceCollections()
+	if sends := takeSends(core, wire.KindEndorsement); len(sends) != 1 || sends[0].Peer != peer {
+		t.Errorf("%d endorsements, expected one for validator %d", len(sends), peer)
+	}
+}
+
 // buildForkRequest returns a precise request for all units, from a peer that holds evidence against equivocator only.
 func buildForkRequest(equivocator chain.ValidatorIndex) *wire.UnitRequest {
 	request := &wire.UnitRequest{Have: make([]dag.Entry, benchmarkValidatorCount), IsPrecise: true}
@@ -95,11 +105,7 @@ func TestTipsAreEndorsedWhenTheirEvidenceArrives(t *testing.T) {
 		t.Fatal("endorsed a tip without evidence")
 	}
 	core.addSuspect(generator.forgeEvidence(equivocator))
-	core.advanceCollections()
-	core.advanceCollections()
-	if sends := takeSends(core, wire.KindEndorsement); len(sends) != 1 || sends[0].Peer != collector {
-		t.Errorf("%d endorsements, expected one for validator %d", len(sends), collector)
-	}
+	checkEndorsedOnce(t, core, collector)
 }
 
 func TestOneSlowAnswerDoesNotLengthenADegradedTimeout(t *testing.T) {
@@ -108,7 +114,7 @@ func TestOneSlowAnswerDoesNotLengthenADegradedTimeout(t *testing.T) {
 	for range 3 {
 		core.config.Estimator.NoteCongestion()
 	}
-	core.limitCongestion(0)
+	core.limitCongestion()
 	initialTimeout := core.getTimeout()
 	for index, peer := range generator.peerIndexes[:len(core.recentAnswerTimes)] {
 		core.peers[peer].requestedAt, core.peers[peer].requestDeadline = core.now, core.now+maxRequestTimeout

@@ -65,8 +65,6 @@ type roundState struct {
 	hasQuorum bool
 	quorumAt  time.Duration
 
-	// answerTime is the round trip of the last unit request.
-	answerTime time.Duration
 	// recentAnswerTimes has the round trips of the last requests, newest first. Overload lengthens
 	// all of them, and a peer with a slow uplink or a tip collection only one.
 	recentAnswerTimes [4]time.Duration
@@ -223,7 +221,7 @@ func (c *Core) enterRound(round chain.Round) {
 
 // advanceRound takes one step and reports whether another may follow.
 func (c *Core) advanceRound() bool {
-	c.limitCongestion(c.answerTime)
+	c.limitCongestion()
 	if c.isFullMode() {
 		c.recordSuspects(0)
 	} else {

@@ -51,8 +51,13 @@ func (b *Budgets) IsExhausted(now time.Duration, peer int) bool {
 
 // Charge adds one request with an answer of size bytes. The last answer may overdraw the budget.
 func (b *Budgets) Charge(now time.Duration, peer, size int) {
-	b.repaidAt[peer] = max(b.repaidAt[peer], now) + time.Duration(int64(size+RequestCost)*int64(time.Second)/b.bytesPerSecond)
+	b.repaidAt[peer] = b.addRequest(now, b.repaidAt[peer], size)
 	b.sharedRepaidAt = min(max(b.sharedRepaidAt, now)+time.Duration(size)*time.Second/sharedBytesPerSecond, now+2*sharedBurst)
+}
+
+// addRequest returns repaidAt after one more request with an answer of size bytes.
+func (b *Budgets) addRequest(now, repaidAt time.Duration, size int) time.Duration {
+	return max(repaidAt, now) + time.Duration(int64(size+RequestCost)*int64(time.Second)/b.bytesPerSecond)
 }
 
 // IsBusy reports whether the recent answers to all peers together exceed sharedBytesPerSecond.
@@ -63,7 +68,7 @@ func (b *Budgets) ChargeEndorsement(now time.Duration, peer int) bool {
 	if b.endorsementsRepaidAt[peer] > now+b.burst {
 		return false
 	}
-	b.endorsementsRepaidAt[peer] = max(b.endorsementsRepaidAt[peer], now) + RequestCost*time.Second/time.Duration(b.bytesPerSecond)
+	b.endorsementsRepaidAt[peer] = b.addRequest(now, b.endorsementsRepaidAt[peer], 0)
 	return true
 }
 

@@ -145,9 +145,6 @@ func (d *DAG) FindUnit(creator chain.ValidatorIndex, sequence uint32, id chain.H
 // FindBlock returns the block with id, or nil.
 func (d *DAG) FindBlock(id chain.Hash) *Block { return d.blocks[id] }
 
-// GetWindowCertificate returns the certificate that unit needs for rule V5, or nil.
-func (d *DAG) GetWindowCertificate(unit *Unit) *WindowCertificate { return d.windows[unit] }
-
 // GetAncestor returns the unit at sequence on the chain that ends in unit.
 // sequence must not exceed unit.Sequence.
 func (d *DAG) GetAncestor(unit *Unit, sequence uint32) *Unit {
