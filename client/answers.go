@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 // maxRetryAfter limits the retry hint of a node.

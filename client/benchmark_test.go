@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/proof"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -103,7 +103,7 @@ func (c *Client) waitForPage(ctx context.Context, blocks BlockRange, source *ato
 
 func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) ([]*Block, error) {
 	response, err := target.getService().ReadBlocks(ctx, connect.NewRequest(&bulrushv1.ReadBlocksRequest{
-		WaitMs: wire.ToMilliseconds(blockWaitTime),
+		WaitMs: convert.ToMilliseconds(blockWaitTime),
 		Range: &bulrushv1.BlockRange{
 			FromHeight: uint64(blocks.From), ToHeight: uint64(blocks.To), ThresholdPercent: uint32(blocks.Threshold),
 			WithTransfers: blocks.WithTransfers, HeadersOnly: blocks.HeadersOnly,
@@ -112,7 +112,7 @@ func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) 
 	if err != nil {
 		return nil, err
 	}
-	page, err := wire.DecodeList(response.Msg.GetBlocks(), "blocks", wire.DecodeBlock)
+	page, err := convert.DecodeList(response.Msg.GetBlocks(), "blocks", convert.DecodeBlock)
 	if err != nil {
 		return nil, markMalformed(err)
 	}

@@ -10,10 +10,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/proof"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -102,7 +102,7 @@ func (c *Client) verifyCommitChain(message *bulrushv1.CommitChain, height Height
 	if proved := c.commits.findCommit(height, threshold); proved != nil {
 		return proved, nil
 	}
-	commitChain, err := wire.DecodeCommitChain(message, c.network)
+	commitChain, err := convert.DecodeCommitChain(message, c.network)
 	if err != nil {
 		return nil, markMalformed(err)
 	}

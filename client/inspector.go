@@ -10,7 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -75,7 +75,7 @@ func (i *Inspector) GetStatus(ctx context.Context) (NodeStatus, error) {
 		if err != nil {
 			return NodeStatus{}, err
 		}
-		status, err := wire.DecodeStatus(response.Msg)
+		status, err := convert.DecodeStatus(response.Msg)
 		return status, markMalformed(err)
 	})
 }
@@ -87,7 +87,7 @@ func (i *Inspector) ListPeers(ctx context.Context) ([]Peer, error) {
 		if err != nil {
 			return nil, err
 		}
-		peers, err := wire.DecodeList(response.Msg.GetPeers(), "peers", wire.DecodePeer)
+		peers, err := convert.DecodeList(response.Msg.GetPeers(), "peers", convert.DecodePeer)
 		return peers, markMalformed(err)
 	})
 }
@@ -102,7 +102,7 @@ func (n *node) getAccount(ctx context.Context, address Address) (Account, error)
 	if err != nil {
 		return Account{}, err
 	}
-	return wire.DecodeAccount(response.Msg), nil
+	return convert.DecodeAccount(response.Msg), nil
 }
 
 // FetchNetwork downloads the genesis and checks that it hashes to chainID. A

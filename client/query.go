@@ -12,8 +12,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/api"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 )
 
 const (
@@ -137,7 +137,7 @@ func (s *nodeSet) recordQueryError(source *node, err error) error {
 	case connect.CodeOf(err) == connect.CodeUnavailable:
 		source.recordFault(unreachableAvoidance)
 	}
-	return fmt.Errorf("node %s: %w", source.url, wire.DecodeError(err))
+	return fmt.Errorf("node %s: %w", source.url, convert.DecodeError(err))
 }
 
 // rankError orders errors by how much they tell the caller about the requested data.

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestSlowQueryCallsOneNodePerHedge(t *testing.T) {

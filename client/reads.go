@@ -9,10 +9,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/api"
-	"github.com/bulrush-network/bulrush/internal/proof"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
-	"github.com/bulrush-network/bulrush/internal/sigverify"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -32,7 +32,7 @@ func (c *Client) LookupTransfer(ctx context.Context, id Hash, threshold Percent)
 		if err != nil {
 			return Result{}, err
 		}
-		answer, err := wire.DecodeResult(response.Msg.GetResult())
+		answer, err := convert.DecodeResult(response.Msg.GetResult())
 		if err != nil {
 			return Result{}, markMalformed(err)
 		}
@@ -59,8 +59,8 @@ func (c *Client) GetProof(ctx context.Context, id Hash, threshold Percent) (*Pro
 		if err != nil {
 			return nil, err
 		}
-		received, entryErr := wire.DecodePositionedEntry(response.Msg.GetEntry())
-		commitChain, chainErr := wire.DecodeCommitChain(response.Msg.GetCommitChain(), c.network)
+		received, entryErr := convert.DecodePositionedEntry(response.Msg.GetEntry())
+		commitChain, chainErr := convert.DecodeCommitChain(response.Msg.GetCommitChain(), c.network)
 		if err := errors.Join(entryErr, chainErr); err != nil {
 			return nil, markMalformed(err)
 		}
@@ -98,15 +98,15 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 	if request.Limit < 0 || request.Limit > api.MaxHistoryLimit {
 		return HistoryPage{}, fmt.Errorf("history limit is %d, expected 0 to %d", request.Limit, api.MaxHistoryLimit)
 	}
-	message := &bulrushv1.ListAccountTransfersRequest{Address: request.Address.String(), From: wire.EncodePosition(&request.From), Limit: uint32(request.Limit), WithPath: !c.skipProofs}
+	message := &bulrushv1.ListAccountTransfersRequest{Address: request.Address.String(), From: convert.EncodePosition(&request.From), Limit: uint32(request.Limit), WithPath: !c.skipProofs}
 	return runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (page HistoryPage, err error) {
 		response, err := target.getService().ListAccountTransfers(ctx, connect.NewRequest(message))
 		if err != nil {
 			return page, err
 		}
-		entries, err := wire.DecodeList(response.Msg.GetEntries(), "entries", wire.DecodePositionedEntry)
+		entries, err := convert.DecodeList(response.Msg.GetEntries(), "entries", convert.DecodePositionedEntry)
 		if next := response.Msg.GetNext(); next != nil {
-			page.Next = new(wire.DecodePosition(next))
+			page.Next = new(convert.DecodePosition(next))
 		}
 		if err := markMalformed(errors.Join(err, c.validateHistory(request, entries, page.Next))); err != nil {
 			return page, err
@@ -157,7 +157,7 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 		if err != nil {
 			return nil, err
 		}
-		return wire.DecodeList(response.Msg.GetEvidence(), "evidence", func(message *bulrushv1.Evidence) (Evidence, error) {
+		return convert.DecodeList(response.Msg.GetEvidence(), "evidence", func(message *bulrushv1.Evidence) (Evidence, error) {
 			verified, err := proof.VerifyEvidence(message.GetRecord(), c.network, c.verifier)
 			if err != nil {
 				return Evidence{}, err
@@ -182,8 +182,8 @@ func (c *Client) RequestFunds(ctx context.Context, recipient Address) (amount ui
 		if err != nil {
 			return grant{}, err
 		}
-		answer, resultErr := wire.DecodeResult(response.Msg.GetResult())
-		signed, transferErr := wire.DecodeTransfer(response.Msg.GetTransfer())
+		answer, resultErr := convert.DecodeResult(response.Msg.GetResult())
+		signed, transferErr := convert.DecodeTransfer(response.Msg.GetTransfer())
 		if err := errors.Join(resultErr, transferErr); err != nil {
 			return grant{}, markMalformed(err)
 		}

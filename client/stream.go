@@ -9,9 +9,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/api"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
-	"github.com/bulrush-network/bulrush/internal/transfer"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -191,7 +191,7 @@ func (s *submitter) takeBatch(stream *submitStream) *bulrushv1.SubmitStreamReque
 		stream.queuedCount--
 		return true
 	})
-	message.TimeoutMs = wire.ToMilliseconds(min(max(time.Until(deadline), time.Millisecond), api.MaxTimeout))
+	message.TimeoutMs = convert.ToMilliseconds(min(max(time.Until(deadline), time.Millisecond), api.MaxTimeout))
 	return message
 }
 
@@ -218,7 +218,7 @@ func (s *submitter) readAnswers(stream *submitStream, call *bidiStream) error {
 		} else if err != nil {
 			return err
 		}
-		answers, err := wire.DecodeList(message.GetResults(), "results", wire.DecodeTaggedResult)
+		answers, err := convert.DecodeList(message.GetResults(), "results", convert.DecodeTaggedResult)
 		if err != nil {
 			return markMalformed(err)
 		}

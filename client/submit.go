@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 // SubmitOptions apply to one submission. A zero field selects its default.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func signTransfers(ledger *rpctest.Chain, senderIndex, count int) (transfers []Transfer) {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 // submission is one transfer from its start to its result. The submitter's mutex guards the fields after deliver.

@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/sim"
+	"github.com/bulrush-network/bulrush/internal/testing/sim"
 )
 
 // generators maps each value of --suite to its scenarios.

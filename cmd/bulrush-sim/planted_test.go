@@ -33,7 +33,7 @@ var plantedBugs = []plantedBug{
 		suite: "scramble", expectedChecks: "order|halt",
 	},
 	{
-		name: "skip the fsync", path: "internal/storage/log.go",
+		name: "skip the fsync", path: "internal/storage/wal/log.go",
 		original: "err = l.file.Sync()", replacement: "err = nil",
 		suite: "faults", expectedChecks: "double_signing|durability",
 	},

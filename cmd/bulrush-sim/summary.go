@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/sim"
+	"github.com/bulrush-network/bulrush/internal/testing/sim"
 )
 
 // summary shows what a range of seeds has covered.

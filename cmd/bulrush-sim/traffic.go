@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulrush-network/bulrush/internal/consensus"
-	"github.com/bulrush-network/bulrush/internal/sim"
+	"github.com/bulrush-network/bulrush/internal/testing/sim"
 )
 
 func newTrafficCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bulrush-network/bulrush/internal/testbed/attack"
-	"github.com/bulrush-network/bulrush/internal/testbed/runner"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/attack"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/runner"
 )
 
 func main() {

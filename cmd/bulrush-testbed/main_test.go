@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/devnet"
-	"github.com/bulrush-network/bulrush/internal/testbed/record"
-	"github.com/bulrush-network/bulrush/internal/testbed/report"
+	"github.com/bulrush-network/bulrush/internal/cli/devnet"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/report"
 )
 
 // nodeExecutable is the bulrush that TestMain builds.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bulrush-network/bulrush/internal/testbed/runner"
-	"github.com/bulrush-network/bulrush/internal/testbed/scenario"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/runner"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
 )
 
 // scenarioFlags are the flags that change the plan. All hosts of a run need the same values.

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/client"
-	"github.com/bulrush-network/bulrush/internal/devnet"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/cli/devnet"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // startDevnet starts or resumes the devnet of the workspace and waits until it is ready.

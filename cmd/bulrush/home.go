@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bulrush-network/bulrush/internal/config"
-	"github.com/bulrush-network/bulrush/internal/genesis"
-	"github.com/bulrush-network/bulrush/internal/home"
-	"github.com/bulrush-network/bulrush/internal/keys"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/node"
+	"github.com/bulrush-network/bulrush/internal/node/config"
+	"github.com/bulrush-network/bulrush/internal/node/home"
 )
 
 func newKeygenCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/bulrush-network/bulrush/internal/config"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/node/config"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 const initialBalance = 1_000_000

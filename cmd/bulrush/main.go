@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulrush-network/bulrush/internal/cli"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/node"
-	"github.com/bulrush-network/bulrush/internal/p2p"
-	"github.com/bulrush-network/bulrush/internal/sigverify"
+	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 )
 
 func main() {
@@ -57,7 +57,7 @@ func newVersionCommand() *cobra.Command {
 
 func describeVersion() string {
 	return fmt.Sprintf("bulrush %s (peer protocol %d, %s, %s/%s, %s signature verifier)",
-		node.GetVersion(), p2p.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH, sigverify.GetImplementationName())
+		node.GetVersion(), mesh.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH, sigverify.GetImplementationName())
 }
 
 // createSignalContext returns a context that ends at the first SIGINT or SIGTERM. A second one kills the process.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // hasNice reports whether every thread has the nice value expected.

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/devnet"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/cli/devnet"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/devnet"
+	"github.com/bulrush-network/bulrush/internal/cli/devnet"
 	"github.com/bulrush-network/bulrush/internal/node"
 )
 

@@ -111,7 +111,7 @@ func isNondeterministic(node ast.Node, reference string) bool {
 
 func TestConsensusKnowsNothingOfTransfersStorageOrTheNetwork(t *testing.T) {
 	for _, listed := range listLinkedPackages(t, "internal/consensus") {
-		if !isWithin(listed.ImportPath, "internal/consensus", "internal/chain", "internal/codec", "internal/sigverify") {
+		if !isWithin(listed.ImportPath, "internal/consensus", "internal/chain", "internal/crypto/sigverify") {
 			t.Errorf("consensus depends on %s", listed.ImportPath)
 		}
 		if isWithin(listed.ImportPath, "internal/consensus") && slices.ContainsFunc(listed.Imports, func(imported string) bool { return isWithin(imported, "sync", "io") }) {
@@ -125,22 +125,20 @@ func TestConsensusKnowsNothingOfTransfersStorageOrTheNetwork(t *testing.T) {
 func TestReplicaHasNoGoroutinesClockSocketsOrDisk(t *testing.T) {
 	for _, listed := range listLinkedPackages(t, "internal/replica") {
 		violations := findViolations(t, listed, isNondeterministic)
-		if isWithin(listed.ImportPath, "internal/transfer", "internal/ledger", "internal/mempool", "internal/payments") {
+		if isWithin(listed.ImportPath, "internal/payments") {
 			t.Errorf("replica depends on %s, but payloads are opaque to it", listed.ImportPath)
 		} else if listed.ImportPath == "internal/storage" && len(violations) == 0 {
 			t.Error("the check finds no system call even in package storage")
-		} else if !isWithin(listed.ImportPath, "internal/storage", "internal/sigverify") && len(violations) != 0 {
+		} else if listed.ImportPath != "internal/storage" && !isWithin(listed.ImportPath, "internal/crypto/sigverify") && len(violations) != 0 {
 			t.Errorf("%s is not deterministic:\n%s", listed.ImportPath, strings.Join(violations, "\n"))
 		}
 	}
 }
 
 func TestAttackersAndFaultInjectionAreNotLinkedIntoTheNodeOrTheClient(t *testing.T) {
-	isFaultInjection := func(_ ast.Node, reference string) bool {
-		return isWithin(reference, modulePrefix+"internal/storage.NewMemFS", modulePrefix+"internal/storage.MemFS") || strings.HasPrefix(reference, "testing.")
-	}
+	isFaultInjection := func(_ ast.Node, reference string) bool { return strings.HasPrefix(reference, "testing.") }
 	for _, listed := range append(listLinkedPackages(t, "cmd/bulrush"), listLinkedPackages(t, "client")...) {
-		if isWithin(listed.ImportPath, "internal/adversary", "internal/sim", "internal/testbed", "internal/testkit", "internal/testutil") || strings.HasSuffix(listed.ImportPath, "test") {
+		if isWithin(listed.ImportPath, "internal/testing") || strings.HasSuffix(listed.ImportPath, "test") {
 			t.Errorf("%s is linked", listed.ImportPath)
 		}
 		for _, violation := range findViolations(t, listed, isFaultInjection) {
@@ -151,7 +149,7 @@ func TestAttackersAndFaultInjectionAreNotLinkedIntoTheNodeOrTheClient(t *testing
 
 func TestClientDoesNotDependOnTheNode(t *testing.T) {
 	for _, listed := range listLinkedPackages(t, "client") {
-		if isWithin(listed.ImportPath, "internal/consensus", "internal/storage", "internal/ledger", "internal/p2p", "internal/node") {
+		if isWithin(listed.ImportPath, "internal/consensus", "internal/storage/wal", "internal/storage/blockstore", "internal/payments/ledger", "internal/peer/mesh", "internal/node") {
 			t.Errorf("client depends on %s", listed.ImportPath)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 
 	"lukechampine.com/blake3"
 
-	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
 
 // MaxBlockEvidence limits the evidence records in one block.

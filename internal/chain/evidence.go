@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
 
 // MinEvidenceSize is the smallest size of an encoded Evidence.

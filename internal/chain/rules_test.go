@@ -10,8 +10,8 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
-	"github.com/bulrush-network/bulrush/internal/testkit"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestCheckpointVerification(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
 
 type (

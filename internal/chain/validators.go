@@ -3,7 +3,7 @@ package chain
 import (
 	"fmt"
 
-	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
 
 const (

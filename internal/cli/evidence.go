@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulrush-network/bulrush/client"
-	"github.com/bulrush-network/bulrush/internal/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
 )
 
 type evidenceOutput struct {

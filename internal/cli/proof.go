@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulrush-network/bulrush/client"
-	"github.com/bulrush-network/bulrush/internal/fileio"
-	"github.com/bulrush-network/bulrush/internal/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
 func (i *invocation) printProof(verified *client.Proof, threshold client.Percent) error {

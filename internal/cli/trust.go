@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"github.com/bulrush-network/bulrush/client"
-	"github.com/bulrush-network/bulrush/internal/genesis"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 )
 
 const (

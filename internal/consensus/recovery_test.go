@@ -9,8 +9,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/sigverify"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // newLargeCore returns a core of 300 validators after roundCount healthy rounds.

@@ -8,7 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/sigverify"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 )
 
 // maxLiveLead is the number of rounds by which a bundle may be ahead of the DAG

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/fileio"
-	"github.com/bulrush-network/bulrush/internal/genesis"
-	"github.com/bulrush-network/bulrush/internal/home"
-	"github.com/bulrush-network/bulrush/internal/p2p"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/peer/mesh"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
 const (
@@ -38,7 +38,7 @@ type addressFile struct {
 type addressBook struct {
 	home             *home.Home
 	logger           *slog.Logger
-	initialAddresses []p2p.Address
+	initialAddresses []mesh.Address
 	changeSignal     chan struct{}
 
 	mutex      sync.Mutex
@@ -51,7 +51,7 @@ func loadAddressBook(opened *home.Home, logger *slog.Logger) (*addressBook, erro
 		logger.Warn("ignoring the file of advertised addresses", "path", opened.GetPath(home.AddressesFile), "error", err)
 	}
 	for _, validator := range opened.Genesis.Validators {
-		book.initialAddresses = append(book.initialAddresses, p2p.Address{HostPort: cmp.Or(book.advertised[validator.Key], validator.Address)})
+		book.initialAddresses = append(book.initialAddresses, mesh.Address{HostPort: cmp.Or(book.advertised[validator.Key], validator.Address)})
 	}
 	settings := &opened.Config.Peers
 	for _, name := range slices.Sorted(maps.Keys(settings.Addresses)) {
@@ -59,7 +59,7 @@ func loadAddressBook(opened *home.Home, logger *slog.Logger) (*addressBook, erro
 		if !found {
 			return nil, fmt.Errorf("peers.addresses: the genesis has no validator named %q", name)
 		}
-		book.initialAddresses[index] = p2p.Address{HostPort: settings.Addresses[name], IsPinned: true}
+		book.initialAddresses[index] = mesh.Address{HostPort: settings.Addresses[name], IsPinned: true}
 	}
 	if index, found := opened.Network.Validators.FindIndex(opened.Key.GetPublicKey()); found && settings.AdvertisedAddress != "" {
 		book.initialAddresses[index].HostPort = settings.AdvertisedAddress

@@ -9,8 +9,8 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
-	"github.com/bulrush-network/bulrush/internal/p2p"
 	"github.com/bulrush-network/bulrush/internal/payments"
+	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
@@ -25,7 +25,7 @@ const (
 // service and keeps what status queries need.
 type eventLog struct {
 	*payments.Service
-	mesh      *p2p.Mesh
+	mesh      *mesh.Mesh
 	threshold chain.Percent
 	// certificateSignal wakes the catch-up server, whose followers wait for certificates.
 	certificateSignal chan struct{}

@@ -8,15 +8,15 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/fileio"
-	"github.com/bulrush-network/bulrush/internal/genesis"
-	"github.com/bulrush-network/bulrush/internal/history"
-	"github.com/bulrush-network/bulrush/internal/home"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
-	"github.com/bulrush-network/bulrush/internal/sigverify"
-	"github.com/bulrush-network/bulrush/internal/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
 // ExportSummary identifies an exported state. Operators compare it between their nodes.
@@ -59,7 +59,7 @@ func ExportAccounts(homeDirectory, outputPath string) (summary ExportSummary, er
 // recoverFinalBlocks executes the stored blocks, and then the final blocks that
 // only the write-ahead log holds after a crash. The replica is never advanced, so it signs nothing.
 func recoverFinalBlocks(state *chainState) error {
-	store, err := state.openStore(history.Config{Executor: state.ledger})
+	store, err := state.openStore(blockstore.Config{Executor: state.ledger})
 	if err != nil {
 		return err
 	}

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/bulrush-network/bulrush/internal/home"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // A power loss may leave a reported block in the write-ahead log only.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/bulrush-network/bulrush/internal/config"
+	"github.com/bulrush-network/bulrush/internal/node/config"
 )
 
 const (

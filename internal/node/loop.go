@@ -6,8 +6,8 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/p2p"
-	"github.com/bulrush-network/bulrush/internal/statuspage"
+	"github.com/bulrush-network/bulrush/internal/peer/mesh"
+	"github.com/bulrush-network/bulrush/internal/rpc/statuspage"
 )
 
 const (
@@ -90,7 +90,7 @@ func (n *node) deliverBatch() (hasBacklog bool, err error) {
 	}
 	now := n.getTime()
 	endTime, count := now+maxBatchTime, 0
-	for _, inbox := range [...]*p2p.Inbox{n.mesh.Live, n.mesh.Bulk} {
+	for _, inbox := range [...]*mesh.Inbox{n.mesh.Live, n.mesh.Bulk} {
 		for message, found := inbox.Receive(); found; message, found = inbox.Receive() {
 			if message.Data == nil {
 				n.process.HandleConnected(now, message.Peer)

@@ -8,12 +8,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/home"
-	"github.com/bulrush-network/bulrush/internal/p2p"
+	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
+	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 // newSummaryHandler serves the metrics whose number does not grow with the number of validators.
@@ -85,7 +85,7 @@ func (n *node) collectMesh(w *metricWriter) {
 	} {
 		writeMetric(w, "p2p_events_total", "Connection events.", count, "event", event)
 	}
-	for name, inbox := range map[string]p2p.InboxStats{"live": stats.Live, "bulk": stats.Bulk, "requests": stats.Requests} {
+	for name, inbox := range map[string]mesh.InboxStats{"live": stats.Live, "bulk": stats.Bulk, "requests": stats.Requests} {
 		writeMetric(w, "p2p_inbox_messages", "Received messages that wait for delivery.", inbox.QueuedCount, "inbox", name)
 		writeMetric(w, "p2p_inbox_bytes", "Size of the received messages that wait for delivery.", inbox.QueuedBytes, "inbox", name)
 		writeMetric(w, "p2p_inbox_dropped_total", "Received messages that were dropped.", inbox.DroppedCount, "inbox", name)

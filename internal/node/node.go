@@ -18,21 +18,21 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bulrush-network/bulrush/internal/api"
-	"github.com/bulrush-network/bulrush/internal/application"
-	"github.com/bulrush-network/bulrush/internal/catchup"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
-	"github.com/bulrush-network/bulrush/internal/history"
-	"github.com/bulrush-network/bulrush/internal/home"
-	"github.com/bulrush-network/bulrush/internal/ledger"
-	"github.com/bulrush-network/bulrush/internal/p2p"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/payments"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/peer/mesh"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 	"github.com/bulrush-network/bulrush/internal/rpc"
-	"github.com/bulrush-network/bulrush/internal/sigverify"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage"
-	"github.com/bulrush-network/bulrush/internal/transport"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 // Options configures Run.
@@ -66,7 +66,7 @@ func (h Hook[Component]) wrapComponent(component Component) Component {
 
 // Hooks let the testbed inject faults. Each is called once, in the order of the fields.
 type Hooks struct {
-	// WrapTransport is given the *p2p.Mesh. The replica and the catch-up server use its result concurrently.
+	// WrapTransport is given the *mesh.Mesh. The replica and the catch-up server use its result concurrently.
 	WrapTransport   Hook[transport.Transport]
 	WrapApplication Hook[application.Application]
 	// WrapProcess is given the *replica.Replica.
@@ -83,10 +83,10 @@ type node struct {
 	validatorIndex chain.ValidatorIndex
 	isValidator    bool
 
-	mesh          *p2p.Mesh
+	mesh          *mesh.Mesh
 	addressBook   *addressBook
 	ledger        *ledger.Ledger
-	store         *history.Store
+	store         *blockstore.Store
 	payments      *payments.Service
 	replica       *replica.Replica
 	process       transport.Process
@@ -180,13 +180,13 @@ func (n *node) openMesh() (err error) {
 	if n.addressBook, err = loadAddressBook(n.home, n.logger); err != nil {
 		return err
 	}
-	meshConfig := p2p.Config{
+	meshConfig := mesh.Config{
 		Network: n.home.Network, Key: n.home.Key, Addresses: n.addressBook.initialAddresses, OnAddress: n.addressBook.recordAddress,
 		MaxObservers: n.home.Config.Peers.MaxObservers, Logger: n.logger,
 	}
 	if n.isValidator {
-		address := cmp.Or(n.home.Config.Peers.ListenAddress, p2p.DeriveListenAddress(meshConfig.Addresses[n.validatorIndex].HostPort))
-		listener, err := p2p.Listen(address)
+		address := cmp.Or(n.home.Config.Peers.ListenAddress, mesh.DeriveListenAddress(meshConfig.Addresses[n.validatorIndex].HostPort))
+		listener, err := mesh.Listen(address)
 		if err != nil {
 			return fmt.Errorf("peers.listen_address: %w", err)
 		}
@@ -194,7 +194,7 @@ func (n *node) openMesh() (err error) {
 		n.logger.Info("listening for peers", "address", listener.Addr())
 		meshConfig.Listener = listener
 	}
-	if n.mesh, err = p2p.New(meshConfig); err != nil {
+	if n.mesh, err = mesh.New(meshConfig); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, func() error { n.mesh.Close(); return nil })
@@ -222,7 +222,7 @@ func (n *node) openReplica() error {
 		OnPending: func() { sendSignal(n.pendingSignal) },
 	})
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
-	if n.store, err = state.openStore(history.Config{Executor: wrappedApplication, Observer: n.payments, ReservedBytes: n.getReservedBytes}); err != nil {
+	if n.store, err = state.openStore(blockstore.Config{Executor: wrappedApplication, Observer: n.payments, ReservedBytes: n.getReservedBytes}); err != nil {
 		return err
 	}
 	if err := n.payments.Start(n.store); err != nil {

@@ -12,11 +12,11 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/keys"
-	"github.com/bulrush-network/bulrush/internal/p2p"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc"
-	"github.com/bulrush-network/bulrush/internal/statuspage"
+	"github.com/bulrush-network/bulrush/internal/rpc/statuspage"
 )
 
 const (
@@ -32,7 +32,7 @@ func (n *node) openHTTPListeners() (apiListener, metricsListener net.Listener, e
 		return nil, nil, fmt.Errorf("api.listen_address: %w", err)
 	}
 	n.closeListenerAtExit(apiListener)
-	if n.home.Config.API.TLSKeyFile == "" && !p2p.IsLocalAddress(apiListener.Addr().String()) {
+	if n.home.Config.API.TLSKeyFile == "" && !mesh.IsLocalAddress(apiListener.Addr().String()) {
 		n.logger.Warn("the API listens beyond loopback without TLS", "address", apiListener.Addr())
 	}
 	if address := n.home.Config.Metrics.ListenAddress; address != "" {

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/bulrush-network/bulrush/internal/application"
-	"github.com/bulrush-network/bulrush/internal/home"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // caughtUpListener is a RoleListener that calls itself once the node has caught up.

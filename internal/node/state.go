@@ -7,15 +7,15 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
-	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/genesis"
-	"github.com/bulrush-network/bulrush/internal/history"
-	"github.com/bulrush-network/bulrush/internal/home"
-	"github.com/bulrush-network/bulrush/internal/ledger"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/storage"
-	"github.com/bulrush-network/bulrush/internal/transport"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 // chainState is a home's ledger and block store. The ledger is never durable ahead of the store.
@@ -24,7 +24,7 @@ type chainState struct {
 	verifier chain.Verifier
 	ledger   *ledger.Ledger
 	// store is nil during the replay in openStore, whose blocks are durable already.
-	store atomic.Pointer[history.Store]
+	store atomic.Pointer[blockstore.Store]
 }
 
 // openState opens the ledger. The caller then calls openStore, which brings it up to date.
@@ -43,10 +43,10 @@ func openState(opened *home.Home, verifier chain.Verifier) (*chainState, error) 
 }
 
 // openStore completes storeConfig from the home and replays the stored blocks into its executor.
-func (s *chainState) openStore(storeConfig history.Config) (*history.Store, error) {
+func (s *chainState) openStore(storeConfig blockstore.Config) (*blockstore.Store, error) {
 	storeConfig.FS, storeConfig.Directory, storeConfig.Network = storage.OSFS{}, s.home.GetPath(home.BlocksDirectory), s.home.Network
 	storeConfig.DiskCap, storeConfig.Archive = int64(s.home.Config.Storage.DiskCap), s.home.Config.Storage.Archive
-	store, err := history.Open(storeConfig)
+	store, err := blockstore.Open(storeConfig)
 	if err != nil {
 		return nil, fmt.Errorf("open the block store in %s: %w", storeConfig.Directory, err)
 	}
@@ -55,7 +55,7 @@ func (s *chainState) openStore(storeConfig history.Config) (*history.Store, erro
 }
 
 // buildReplicaConfig leaves Listener and Profiler unset.
-func (s *chainState) buildReplicaConfig(store *history.Store, replicated application.Application, peers transport.Transport, logger *slog.Logger) replica.Config {
+func (s *chainState) buildReplicaConfig(store *blockstore.Store, replicated application.Application, peers transport.Transport, logger *slog.Logger) replica.Config {
 	settings := &s.home.Config.Consensus
 	return replica.Config{
 		Network: s.home.Network, PublicKey: s.home.Key.GetPublicKey(), Signer: s.home.Key, Verifier: s.verifier,

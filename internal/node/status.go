@@ -5,10 +5,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/p2p"
+	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 const (
@@ -31,7 +31,7 @@ type reachability struct {
 
 // computeReachability counts, on a validator, itself and the validators that
 // answer. An observer connects to few validators, so it counts the signers of the latest certificate.
-func (n *node) computeReachability(views []replica.ValidatorView, peers []p2p.PeerStats) (result reachability) {
+func (n *node) computeReachability(views []replica.ValidatorView, peers []mesh.PeerStats) (result reachability) {
 	isReachable := make([]bool, len(views))
 	if n.isValidator {
 		isReachable[n.validatorIndex] = true
@@ -89,7 +89,7 @@ func (n *node) GetStatus() api.NodeStatus {
 }
 
 // listCauses returns why the node is not voting or not finalizing, the most direct cause first.
-func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []p2p.PeerStats) (causes []string) {
+func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mesh.PeerStats) (causes []string) {
 	if address := n.mesh.GetStats().DuplicateKeyAddress; address != "" {
 		causes = append(causes, fmt.Sprintf("another process with this node's key was seen at %s", address))
 	}
@@ -144,7 +144,7 @@ func (n *node) formatNames(indexes []chain.ValidatorIndex) string {
 }
 
 // describeProblem says what fails between this node and peer, and in which direction.
-func (n *node) describeProblem(peer *p2p.PeerStats) string {
+func (n *node) describeProblem(peer *mesh.PeerStats) string {
 	var problems []string
 	addError := func(label string, err error) {
 		if err != nil {

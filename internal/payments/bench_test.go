@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/history"
-	"github.com/bulrush-network/bulrush/internal/ledger"
-	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/storage"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // BenchmarkFollower measures what every validator does for every transfer, apart
@@ -32,7 +32,7 @@ func BenchmarkFollower(b *testing.B) {
 			pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("phase", "measured")))
 			defer pprof.SetGoroutineLabels(context.Background())
 			node := &testNode{tb: b, Service: New(Config{Network: network, Ledger: executor, Verifier: verifier, FS: storage.OSFS{}, Directory: b.TempDir(), DiskCap: 8 << 30})}
-			store, err := history.Open(history.Config{
+			store, err := blockstore.Open(blockstore.Config{
 				FS: storage.OSFS{}, Directory: b.TempDir(), Network: network, Executor: node.GetApplication(), DiskCap: 8 << 30, Observer: node.Service,
 			})
 			node.checkError(err)

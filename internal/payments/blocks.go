@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/history"
-	"github.com/bulrush-network/bulrush/internal/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
-	"github.com/bulrush-network/bulrush/internal/transfer"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 const (
@@ -118,17 +118,17 @@ func (s *Service) checkRetained(height chain.Height) error {
 // translateStoreError turns the store's sentinel errors into those of package api.
 func (s *Service) translateStoreError(err error) error {
 	switch {
-	case errors.Is(err, history.ErrPruned):
+	case errors.Is(err, blockstore.ErrPruned):
 		earliest, _ := s.getStoredRange()
 		return &api.PrunedError{EarliestHeight: earliest}
-	case errors.Is(err, history.ErrNotFound):
+	case errors.Is(err, blockstore.ErrNotFound):
 		return fmt.Errorf("%w: %w", api.ErrNotFound, err)
 	}
 	return err
 }
 
 // readTransfers reads and decodes the stored block at height.
-func (s *Service) readTransfers(height chain.Height) (*history.Record, []ledger.OrderedTransfer, error) {
+func (s *Service) readTransfers(height chain.Height) (*blockstore.Record, []ledger.OrderedTransfer, error) {
 	record, err := s.store.ReadRecord(height)
 	if err != nil {
 		return nil, nil, s.translateStoreError(err)

@@ -6,16 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
-	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/history"
-	"github.com/bulrush-network/bulrush/internal/ledger"
-	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
-	"github.com/bulrush-network/bulrush/internal/storage"
-	"github.com/bulrush-network/bulrush/internal/testutil"
-	"github.com/bulrush-network/bulrush/internal/transfer"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 const (
@@ -29,12 +29,12 @@ type testNode struct {
 	*Service
 	tb         testing.TB
 	network    *chain.Network
-	fileSystem *storage.MemFS
+	fileSystem *memfs.FS
 	isArchive  bool
 }
 
 func newTestNode(tb testing.TB, isArchive bool) *testNode {
-	node := &testNode{tb: tb, network: pooltest.NewNetwork(tb, 4), fileSystem: storage.NewMemFS(1), isArchive: isArchive}
+	node := &testNode{tb: tb, network: pooltest.NewNetwork(tb, 4), fileSystem: memfs.New(1), isArchive: isArchive}
 	node.openNode()
 	tb.Cleanup(func() { node.closeNode() })
 	return node
@@ -47,7 +47,7 @@ func (n *testNode) openNode() {
 		Network: n.network, Ledger: pooltest.OpenLedger(n.tb, n.network, verifier, testAccounts), Verifier: verifier,
 		FS: n.fileSystem, Directory: indexDirectory, DiskCap: 1 << 20, Archive: n.isArchive,
 	})
-	store, err := history.Open(history.Config{
+	store, err := blockstore.Open(blockstore.Config{
 		FS: n.fileSystem, Directory: "/blocks", Network: n.network, Executor: n.GetApplication(),
 		DiskCap: 1 << 30, Archive: n.isArchive, ReservedBytes: n.GetDiskUsage, Observer: n.Service,
 	})

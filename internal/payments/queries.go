@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/history"
-	"github.com/bulrush-network/bulrush/internal/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 const (
@@ -281,7 +281,7 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 			}
 		}
 		if findErr != nil {
-			return !errors.Is(findErr, history.ErrNotFound)
+			return !errors.Is(findErr, blockstore.ErrNotFound)
 		}
 		return certificate != nil && certificate.Commit.Height <= current.heights[1]
 	}); err != nil {

@@ -19,16 +19,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
-	"github.com/bulrush-network/bulrush/internal/application"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/history"
-	"github.com/bulrush-network/bulrush/internal/ledger"
-	"github.com/bulrush-network/bulrush/internal/mempool"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/payments/notify"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 const (
@@ -74,7 +74,7 @@ type Stats struct {
 	RefusedTotals            map[api.Reason]uint64
 }
 
-// Service is the payments side of a node. Use it in this order: New, history.Open
+// Service is the payments side of a node. Use it in this order: New, blockstore.Open
 // with GetApplication as the executor, Start, any other method, Close.
 type Service struct {
 	config      Config
@@ -86,7 +86,7 @@ type Service struct {
 	// recentBlocks is filled by the loop and loadedBlocks by queries, so a scan does not evict new blocks.
 	recentBlocks, loadedBlocks blockCache
 
-	store                       *history.Store
+	store                       *blockstore.Store
 	transferIndex, accountIndex *blockindex.Index
 	// unindexedSize is the cache size of the blocks since the last notifyIndexes.
 	unindexedSize atomic.Int64
@@ -125,8 +125,8 @@ func (r *report) checkReadable() error {
 }
 
 var (
-	_ api.DataBackend  = (*Service)(nil)
-	_ history.Observer = (*Service)(nil)
+	_ api.DataBackend     = (*Service)(nil)
+	_ blockstore.Observer = (*Service)(nil)
 )
 
 // New returns a service that is catching up until its first OnFinality and OnState.
@@ -152,7 +152,7 @@ func New(config Config) *Service {
 func (s *Service) GetApplication() application.Application { return s.application }
 
 // Start opens the indexes over store and starts the background goroutines.
-func (s *Service) Start(store *history.Store) (err error) {
+func (s *Service) Start(store *blockstore.Store) (err error) {
 	s.store = store
 	if s.transferIndex, err = s.openIndex("transfers", s.visitIDs); err != nil {
 		return err
@@ -198,7 +198,7 @@ func (s *Service) Close() (err error) {
 	return err
 }
 
-// GetDiskUsage returns the size of the indexes, for history.Config.ReservedBytes. It does not block.
+// GetDiskUsage returns the size of the indexes, for blockstore.Config.ReservedBytes. It does not block.
 func (s *Service) GetDiskUsage() (size int64) {
 	s.forEachIndex(func(index *blockindex.Index) { size += index.GetStats().DiskBytes })
 	return size
@@ -241,9 +241,9 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 	return commit, outcomes, nil
 }
 
-// OnAppend implements history.Observer. It postpones indexing, because the time
+// OnAppend implements blockstore.Observer. It postpones indexing, because the time
 // just after an execution is when the next round needs the processor.
-func (s *Service) OnAppend(record *history.Record) {
+func (s *Service) OnAppend(record *blockstore.Record) {
 	size := int64(len(record.Outcomes) + blockOverhead)
 	switch total := s.unindexedSize.Add(size); {
 	case total >= maxUnindexedSize:
@@ -258,7 +258,7 @@ func (s *Service) notifyIndexes() {
 	s.forEachIndex((*blockindex.Index).NotifyChanged)
 }
 
-// OnRestore implements history.Observer.
+// OnRestore implements blockstore.Observer.
 func (s *Service) OnRestore(commit chain.Commit) {
 	s.waiters.queueRemovals(nil, s.pool.RemoveRestored(commit.Height))
 	s.notifyIndexes()

@@ -5,9 +5,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/mempool"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 // retryDelay is the hint for a retry at this node: a few rounds.

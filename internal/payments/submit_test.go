@@ -10,15 +10,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/mempool"
-	"github.com/bulrush-network/bulrush/internal/mempool/pooltest"
-	"github.com/bulrush-network/bulrush/internal/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage"
-	"github.com/bulrush-network/bulrush/internal/testutil"
-	"github.com/bulrush-network/bulrush/internal/transfer"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func checkInclusion(t *testing.T, result api.Result) {

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/mempool"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 const (

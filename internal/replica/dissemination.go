@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/broadcast"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/transport"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 )
 
 const (

@@ -4,15 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/broadcast"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/history/historytest"
-	"github.com/bulrush-network/bulrush/internal/testkit"
-	"github.com/bulrush-network/bulrush/internal/testutil"
-	"github.com/bulrush-network/bulrush/internal/transport"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 const relayValidatorCount = 300
@@ -26,7 +26,7 @@ type relayFixture struct {
 }
 
 func newRelayFixture(t *testing.T) *relayFixture {
-	config, _ := newConfig(t, historytest.NewChain(t, relayValidatorCount, 0, 1), 0)
+	config, _ := newConfig(t, blockstoretest.NewChain(t, relayValidatorCount, 0, 1), 0)
 	createLog(t, config, signingState{})
 	relay := openReplica(t, config)
 	for peer := transport.PeerID(1); !relay.isRunning; peer++ {

@@ -7,10 +7,11 @@ import (
 	"io/fs"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
 
 // The log holds one era: an era record, and then the records below and the
@@ -34,7 +35,7 @@ const (
 // highestHeaders[self], is its high-water mark. It has sent nothing above it.
 type signingState struct {
 	// log is nil while the signing state is lost.
-	log *storage.Log
+	log *wal.Log
 	// checkpoint starts the log's era; it is nil in era 0.
 	checkpoint *chain.Checkpoint
 	era        chain.Era
@@ -57,7 +58,7 @@ func Initialize(fileSystem storage.FS, directory string, network *chain.Network,
 	if len(names) != 0 {
 		return fmt.Errorf("signing state already exists in %s", directory)
 	}
-	return storage.CreateLog(fileSystem, directory, new(signingState).encodeEraRecord(network, publicKey))
+	return wal.CreateLog(fileSystem, directory, new(signingState).encodeEraRecord(network, publicKey))
 }
 
 // DiscardSigningState deletes the signing state, as a restore from a backup
@@ -162,8 +163,8 @@ func (r *Replica) replayRecord(record []byte) error {
 // openLog replays the log. If it is missing or damaged, the signing state is lost.
 func (r *Replica) openLog() error {
 	r.signingState = signingState{highestHeaders: make([]*chain.Header, r.validators.Len())}
-	log, err := storage.OpenLog(r.config.FS, r.config.Directory, r.replayRecord)
-	if errors.Is(err, storage.ErrLogMissing) || errors.Is(err, storage.ErrLogDamaged) {
+	log, err := wal.OpenLog(r.config.FS, r.config.Directory, r.replayRecord)
+	if errors.Is(err, wal.ErrLogMissing) || errors.Is(err, wal.ErrLogDamaged) {
 		r.signingState, r.core = signingState{highestHeaders: make([]*chain.Header, r.validators.Len())}, nil
 		if r.isValidator {
 			r.config.Logger.Warn("signing state is lost; the validator signs nothing until the era after next", "cause", err)
@@ -187,8 +188,8 @@ func (r *Replica) rewriteLog() {
 	var err error
 	if r.log != nil {
 		err = r.log.Rotate(record)
-	} else if err = storage.CreateLog(r.config.FS, r.config.Directory, record); err == nil {
-		r.log, err = storage.OpenLog(r.config.FS, r.config.Directory, func([]byte) error { return nil })
+	} else if err = wal.CreateLog(r.config.FS, r.config.Directory, record); err == nil {
+		r.log, err = wal.OpenLog(r.config.FS, r.config.Directory, func([]byte) error { return nil })
 	}
 	if err != nil {
 		r.recordFailure(fmt.Errorf("write the era record: %w", err))

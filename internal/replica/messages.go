@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/transport"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
 // inboundMessage is a decoded message that waits for the next batch of signature checks.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 const (
@@ -49,7 +49,7 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 	r.scannedHeight = max(r.scannedHeight, r.syncedHeights[0], max(store.GetEarliestHeight(), 1)-1)
 	for ; r.scannedHeight < certificate.Commit.Height; r.scannedHeight++ {
 		record, err := store.ReadRecord(r.scannedHeight + 1)
-		if errors.Is(err, history.ErrPruned) {
+		if errors.Is(err, blockstore.ErrPruned) {
 			continue
 		} else if err != nil {
 			r.recordFailure(fmt.Errorf("read block %d: %w", r.scannedHeight+1, err))

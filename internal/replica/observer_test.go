@@ -4,17 +4,17 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/history/historytest"
-	"github.com/bulrush-network/bulrush/internal/storage"
-	"github.com/bulrush-network/bulrush/internal/testkit"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The block store keeps only some certificates, so only the log can prove the other heights after a restart.
 func TestArchiveKeepsItsReportedHeightAfterAPowerLoss(t *testing.T) {
-	blocks := historytest.NewChain(t, 4, 35, 1)
+	blocks := blockstoretest.NewChain(t, 4, 35, 1)
 	for last := chain.Height(21); last <= 35; last++ {
-		node := &historytest.Node{Chain: blocks, FS: storage.NewMemFS(uint64(last)), Archive: true}
+		node := &blockstoretest.Node{Chain: blocks, FS: memfs.New(uint64(last)), Archive: true}
 		openArchive := func() *Replica {
 			testutil.RequireNoError(t, node.Open())
 			config, _ := newConfig(t, blocks, 0)

@@ -11,16 +11,16 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/application"
-	"github.com/bulrush-network/bulrush/internal/broadcast"
-	"github.com/bulrush-network/bulrush/internal/catchup"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
-	"github.com/bulrush-network/bulrush/internal/history"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
+	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 	"github.com/bulrush-network/bulrush/internal/storage"
-	"github.com/bulrush-network/bulrush/internal/transport"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 // Config holds the parts of a replica.
@@ -33,7 +33,7 @@ type Config struct {
 	// Directory on FS holds the write-ahead log, which is the signing state.
 	FS          storage.FS
 	Directory   string
-	Store       *history.Store
+	Store       *blockstore.Store
 	Application application.Application
 	Transport   transport.Transport
 	// Threshold is the node's own finality threshold.

@@ -9,11 +9,13 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/history/historytest"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/storage"
-	"github.com/bulrush-network/bulrush/internal/testkit"
-	"github.com/bulrush-network/bulrush/internal/testutil"
-	"github.com/bulrush-network/bulrush/internal/transport"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
+	"github.com/bulrush-network/bulrush/internal/storage/wal"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 const signingDirectory = "signing"
@@ -36,8 +38,8 @@ func (*testHost) OnEvidence(*chain.Evidence)         {}
 func (*testHost) OnState(State)                      {}
 
 // newConfig returns the configuration of validator 0, with a store up to height and no signing state.
-func newConfig(t testing.TB, blocks *historytest.Chain, height chain.Height) (Config, *testHost) {
-	node, host, signer := &historytest.Node{Chain: blocks, FS: storage.NewMemFS(1)}, &testHost{sent: map[wire.Kind][]byte{}}, testkit.NewSigner(0)
+func newConfig(t testing.TB, blocks *blockstoretest.Chain, height chain.Height) (Config, *testHost) {
+	node, host, signer := &blockstoretest.Node{Chain: blocks, FS: memfs.New(1)}, &testHost{sent: map[wire.Kind][]byte{}}, testkit.NewSigner(0)
 	testutil.RequireNoError(t, node.Open())
 	testutil.RequireNoError(t, node.AppendUntil(height))
 	return Config{
@@ -48,7 +50,7 @@ func newConfig(t testing.TB, blocks *historytest.Chain, height chain.Height) (Co
 }
 
 func createLog(t testing.TB, config Config, state signingState) {
-	testutil.RequireNoError(t, storage.CreateLog(config.FS, signingDirectory, state.encodeEraRecord(config.Network, config.PublicKey)))
+	testutil.RequireNoError(t, wal.CreateLog(config.FS, signingDirectory, state.encodeEraRecord(config.Network, config.PublicKey)))
 }
 
 func openReplica(t testing.TB, config Config) *Replica {
@@ -65,7 +67,7 @@ func deliverMessage(t testing.TB, receiver *Replica, peer transport.PeerID, era 
 
 // A peer that lost its signing state derives its first era from these answers, so they must not understate the era.
 func TestValidatorWithAWipedStoreAnswersWithTheEraOfItsLog(t *testing.T) {
-	blocks := historytest.NewChain(t, 4, 50, 1)
+	blocks := blockstoretest.NewChain(t, 4, 50, 1)
 	config, host := newConfig(t, blocks, 0)
 	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(50)})
 	answering := openReplica(t, config)
@@ -80,7 +82,7 @@ func TestValidatorWithAWipedStoreAnswersWithTheEraOfItsLog(t *testing.T) {
 }
 
 func TestStartupCountsOnlyFreshProvenAndAuthenticAnswers(t *testing.T) {
-	blocks := historytest.NewChain(t, 4, 20, 1)
+	blocks := blockstoretest.NewChain(t, 4, 20, 1)
 	config, host := newConfig(t, blocks, 20)
 	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(20)})
 	starting := openReplica(t, config)
@@ -100,7 +102,7 @@ func TestStartupCountsOnlyFreshProvenAndAuthenticAnswers(t *testing.T) {
 }
 
 func TestLostOrRolledBackSigningStateDurablySitsOutTwoEras(t *testing.T) {
-	blocks := historytest.NewChain(t, 4, 20, 1)
+	blocks := blockstoretest.NewChain(t, 4, 20, 1)
 	intact := signingState{checkpoint: blocks.BuildCheckpoint(20)}
 	signOwnHeader := func(era chain.Era) *chain.Header {
 		return testkit.NewCertificate(blocks.Network, era, chain.Commit{}, 1).Headers[0]
@@ -129,7 +131,7 @@ func TestLostOrRolledBackSigningStateDurablySitsOutTwoEras(t *testing.T) {
 				_, err := starting.Advance(now)
 				testutil.RequireNoError(t, err)
 			}
-			config.FS.(*storage.MemFS).Crash()
+			config.FS.(*memfs.FS).Crash()
 			restarted, _ := newConfig(t, blocks, 20)
 			restarted.FS = config.FS
 			if firstEra := openReplica(t, restarted).firstEra; firstEra != testCase.expectedFirstEra || !starting.isRunning || host.sent[wire.KindUnits] != nil {
@@ -140,7 +142,7 @@ func TestLostOrRolledBackSigningStateDurablySitsOutTwoEras(t *testing.T) {
 }
 
 func TestSigningStateIsCreatedOnceAndBelongsToOneKey(t *testing.T) {
-	config, _ := newConfig(t, historytest.NewChain(t, 4, 0, 1), 0)
+	config, _ := newConfig(t, blockstoretest.NewChain(t, 4, 0, 1), 0)
 	testutil.RequireNoError(t, Initialize(config.FS, signingDirectory, config.Network, testkit.NewSigner(1).PublicKey))
 	if err := Initialize(config.FS, signingDirectory, config.Network, config.PublicKey); err == nil {
 		t.Error("Initialize replaced existing signing state")
@@ -152,7 +154,7 @@ func TestSigningStateIsCreatedOnceAndBelongsToOneKey(t *testing.T) {
 
 // FuzzReplayLog opens a log of two arbitrary records. Open may refuse it, but only by an error.
 func FuzzReplayLog(f *testing.F) {
-	blocks := historytest.NewChain(f, 4, 0, 1)
+	blocks := blockstoretest.NewChain(f, 4, 0, 1)
 	config, _ := newConfig(f, blocks, 0)
 	createLog(f, config, signingState{})
 	signing := openReplica(f, config)
@@ -162,7 +164,7 @@ func FuzzReplayLog(f *testing.F) {
 	_, err := signing.Advance(time.Minute)
 	testutil.RequireNoError(f, err)
 	var records [][]byte
-	_, err = storage.OpenLog(config.FS, signingDirectory, func(record []byte) error {
+	_, err = wal.OpenLog(config.FS, signingDirectory, func(record []byte) error {
 		records = append(records, record)
 		return nil
 	})
@@ -174,8 +176,8 @@ func FuzzReplayLog(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		config, _ := newConfig(t, blocks, 0)
-		testutil.RequireNoError(t, storage.CreateLog(config.FS, signingDirectory, nil))
-		log, err := storage.OpenLog(config.FS, signingDirectory, func([]byte) error { return nil })
+		testutil.RequireNoError(t, wal.CreateLog(config.FS, signingDirectory, nil))
+		log, err := wal.OpenLog(config.FS, signingDirectory, func([]byte) error { return nil })
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, log.Rotate(first, second))
 		if opened, err := Open(config, 0); err == nil && (opened.log == nil || opened.isStarted) {
@@ -185,7 +187,7 @@ func FuzzReplayLog(f *testing.F) {
 }
 
 func TestStartupIgnoresAHeightThatAThirdOfTheWeightClaims(t *testing.T) {
-	blocks := historytest.NewChain(t, 6, 20, 1)
+	blocks := blockstoretest.NewChain(t, 6, 20, 1)
 	config, _ := newConfig(t, blocks, 20)
 	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(20)})
 	starting := openReplica(t, config)

@@ -3,9 +3,9 @@ package replica
 import (
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/catchup"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 )
 
 // State says what a node is doing.

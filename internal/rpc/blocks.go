@@ -8,9 +8,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -53,12 +53,12 @@ func (s *service) readBlock(ctx context.Context, blocks blockRange, height chain
 		if err != nil {
 			return nil, err
 		}
-		return wire.EncodeBlock(block), nil
+		return convert.EncodeBlock(block), nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return message, wire.EncodeError(getCall(ctx).waitForRate(ctx, 1+len(message.GetEntries())/entriesPerRequest))
+	return message, convert.EncodeError(getCall(ctx).waitForRate(ctx, 1+len(message.GetEntries())/entriesPerRequest))
 }
 
 func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulrushv1.ReadBlocksRequest]) (*connect.Response[bulrushv1.ReadBlocksResponse], error) {
@@ -70,7 +70,7 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 	// Even without a wait, this call reports a node that must not answer yet.
 	waitContext, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	if err := wire.EncodeError(s.backend.WaitUntilFinal(waitContext, blocks.from, blocks.threshold)); err != nil && connect.CodeOf(err) != connect.CodeDeadlineExceeded {
+	if err := convert.EncodeError(s.backend.WaitUntilFinal(waitContext, blocks.from, blocks.threshold)); err != nil && connect.CodeOf(err) != connect.CodeDeadlineExceeded {
 		return nil, err
 	}
 	finalHeight := s.backend.GetFinalHeight(blocks.threshold)
@@ -94,7 +94,7 @@ func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[bul
 	}
 	for height := blocks.from; height <= blocks.to; height++ {
 		if err := s.backend.WaitUntilFinal(ctx, height, blocks.threshold); err != nil {
-			return wire.EncodeError(err)
+			return convert.EncodeError(err)
 		}
 		block, err := s.readBlock(ctx, blocks, height)
 		if err != nil {

@@ -16,9 +16,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/client"
-	"github.com/bulrush-network/bulrush/internal/devnet"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/cli/devnet"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
@@ -107,7 +107,7 @@ func (n *benchmarkNetwork) buildServiceMethods(b *testing.B, name string, isHTTP
 	return interfaceMethods{
 		name: name,
 		submit: func(transfers []client.Transfer) error {
-			response, err := service.Submit(ctx, connect.NewRequest(&bulrushv1.SubmitRequest{Transfers: wire.EncodeList(transfers, wire.EncodeTransfer)}))
+			response, err := service.Submit(ctx, connect.NewRequest(&bulrushv1.SubmitRequest{Transfers: convert.EncodeList(transfers, convert.EncodeTransfer)}))
 			if err != nil {
 				return err
 			}

@@ -11,12 +11,12 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/keys"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
-	"github.com/bulrush-network/bulrush/internal/sigverify"
-	"github.com/bulrush-network/bulrush/internal/transfer"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -88,10 +88,10 @@ func (f *faucet) checkLimits(now time.Time, recipient chain.PublicKey, client ne
 
 func (s *service) RequestFunds(ctx context.Context, request *connect.Request[bulrushv1.RequestFundsRequest]) (*connect.Response[bulrushv1.RequestFundsResponse], error) {
 	if s.faucet == nil {
-		return nil, wire.EncodeError(fmt.Errorf("the faucet needs api.faucet_key_file: %w", api.ErrUnsupported))
+		return nil, convert.EncodeError(fmt.Errorf("the faucet needs api.faucet_key_file: %w", api.ErrUnsupported))
 	}
 	var recipient chain.PublicKey
-	if err := checkArguments(wire.ParseField(&recipient, request.Msg.GetAddress(), "address")); err != nil {
+	if err := checkArguments(convert.ParseField(&recipient, request.Msg.GetAddress(), "address")); err != nil {
 		return nil, err
 	}
 	if err := checkArguments(sigverify.ValidatePublicKey(recipient)); err != nil {
@@ -99,7 +99,7 @@ func (s *service) RequestFunds(ctx context.Context, request *connect.Request[bul
 	}
 	response, err := s.grantFunds(ctx, recipient)
 	if err != nil {
-		return nil, wire.EncodeError(err)
+		return nil, convert.EncodeError(err)
 	}
 	return connect.NewResponse(response), nil
 }
@@ -137,5 +137,5 @@ func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*b
 		f.grants[recipient] = grant{time: now, client: current.clientPrefix}
 		s.counters.faucetGrants.Add(1)
 	}
-	return &bulrushv1.RequestFundsResponse{Transfer: wire.EncodeTransfer(&signed), Result: wire.EncodeResult(&results[0])}, nil
+	return &bulrushv1.RequestFundsResponse{Transfer: convert.EncodeTransfer(&signed), Result: convert.EncodeResult(&results[0])}, nil
 }

@@ -7,10 +7,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/proof"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -23,20 +23,20 @@ func (s *service) lookupTransfer(ctx context.Context, id chain.Hash, threshold c
 func (s *service) LookupTransfer(ctx context.Context, request *connect.Request[bulrushv1.LookupTransferRequest]) (*connect.Response[bulrushv1.LookupTransferResponse], error) {
 	var id chain.Hash
 	threshold, err := parseThreshold(request.Msg.GetThresholdPercent())
-	if err := checkArguments(err, wire.ParseField(&id, request.Msg.GetId(), "id")); err != nil {
+	if err := checkArguments(err, convert.ParseField(&id, request.Msg.GetId(), "id")); err != nil {
 		return nil, err
 	}
 	result, err := s.lookupTransfer(ctx, id, threshold, request.Msg.GetWithPath())
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&bulrushv1.LookupTransferResponse{Result: wire.EncodeResult(&result)}), nil
+	return connect.NewResponse(&bulrushv1.LookupTransferResponse{Result: convert.EncodeResult(&result)}), nil
 }
 
 func (s *service) GetProof(ctx context.Context, request *connect.Request[bulrushv1.GetProofRequest]) (*connect.Response[bulrushv1.GetProofResponse], error) {
 	var id chain.Hash
 	threshold, timeout, err := parseWaitOptions(request.Msg)
-	if err := checkArguments(err, wire.ParseField(&id, request.Msg.GetId(), "id")); err != nil {
+	if err := checkArguments(err, convert.ParseField(&id, request.Msg.GetId(), "id")); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -48,7 +48,7 @@ func (s *service) GetProof(ctx context.Context, request *connect.Request[bulrush
 		return nil, err
 	}
 	if result.Status != api.StatusFinal {
-		return nil, wire.EncodeError(fmt.Errorf("transfer %s is pending, so its proof is %w", id, api.ErrNotFound))
+		return nil, convert.EncodeError(fmt.Errorf("transfer %s is pending, so its proof is %w", id, api.ErrNotFound))
 	}
 	commitChain, err := s.waitForCommitChain(ctx, result.Height, threshold)
 	if err != nil {
@@ -68,28 +68,28 @@ func (s *service) GetProof(ctx context.Context, request *connect.Request[bulrush
 		return nil, err
 	}
 	entryProof := proof.Proof{Entry: entry, Position: api.Position{Height: result.Height, Index: result.Index}, Path: result.Inclusion.Path}
-	return connect.NewResponse(&bulrushv1.GetProofResponse{Entry: wire.EncodePositionedEntry(&entryProof), CommitChain: wire.EncodeCommitChain(commitChain)}), nil
+	return connect.NewResponse(&bulrushv1.GetProofResponse{Entry: convert.EncodePositionedEntry(&entryProof), CommitChain: convert.EncodeCommitChain(commitChain)}), nil
 }
 
 func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulrushv1.GetAccountRequest]) (*connect.Response[bulrushv1.GetAccountResponse], error) {
 	var address chain.PublicKey
-	if err := checkArguments(wire.ParseField(&address, request.Msg.GetAddress(), "address")); err != nil {
+	if err := checkArguments(convert.ParseField(&address, request.Msg.GetAddress(), "address")); err != nil {
 		return nil, err
 	}
 	account, err := s.backend.GetAccount(ctx, address)
 	if err != nil {
-		return nil, wire.EncodeError(err)
+		return nil, convert.EncodeError(err)
 	}
-	return connect.NewResponse(wire.EncodeAccount(account)), nil
+	return connect.NewResponse(convert.EncodeAccount(account)), nil
 }
 
 func (s *service) ListAccountTransfers(ctx context.Context, request *connect.Request[bulrushv1.ListAccountTransfersRequest]) (*connect.Response[bulrushv1.ListAccountTransfersResponse], error) {
-	query := api.HistoryRequest{From: wire.DecodePosition(request.Msg.GetFrom()), Limit: cmp.Or(int(request.Msg.GetLimit()), api.DefaultHistoryLimit)}
+	query := api.HistoryRequest{From: convert.DecodePosition(request.Msg.GetFrom()), Limit: cmp.Or(int(request.Msg.GetLimit()), api.DefaultHistoryLimit)}
 	var limitErr error
 	if query.Limit > api.MaxHistoryLimit {
 		limitErr = fmt.Errorf("limit is %d, expected at most %d", query.Limit, api.MaxHistoryLimit)
 	}
-	if err := checkArguments(limitErr, wire.ParseField(&query.Address, request.Msg.GetAddress(), "address")); err != nil {
+	if err := checkArguments(limitErr, convert.ParseField(&query.Address, request.Msg.GetAddress(), "address")); err != nil {
 		return nil, err
 	}
 	page, err := runRead(ctx, s, func() (api.HistoryPage, error) { return s.backend.ListAccountTransfers(ctx, query) })
@@ -97,9 +97,9 @@ func (s *service) ListAccountTransfers(ctx context.Context, request *connect.Req
 		return nil, err
 	}
 	if err := getCall(ctx).waitForRate(ctx, len(page.Entries)); err != nil {
-		return nil, wire.EncodeError(err)
+		return nil, convert.EncodeError(err)
 	}
-	response := &bulrushv1.ListAccountTransfersResponse{Next: wire.EncodePosition(page.Next)}
+	response := &bulrushv1.ListAccountTransfersResponse{Next: convert.EncodePosition(page.Next)}
 	for _, entry := range page.Entries {
 		entryProof := proof.Proof{Entry: entry.Entry, Position: entry.Position}
 		if request.Msg.GetWithPath() {
@@ -109,7 +109,7 @@ func (s *service) ListAccountTransfers(ctx context.Context, request *connect.Req
 			}
 			entryProof.Path = result.Inclusion.Path
 		}
-		response.Entries = append(response.Entries, wire.EncodePositionedEntry(&entryProof))
+		response.Entries = append(response.Entries, convert.EncodePositionedEntry(&entryProof))
 	}
 	return connect.NewResponse(response), nil
 }
@@ -117,7 +117,7 @@ func (s *service) ListAccountTransfers(ctx context.Context, request *connect.Req
 func (s *service) waitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent) (*api.CommitChain, error) {
 	commitChain, err := s.backend.WaitForCommitChain(ctx, height, threshold)
 	if err != nil {
-		return nil, wire.EncodeError(fmt.Errorf("certificate of threshold %d%% for height %d: %w", threshold, height, err))
+		return nil, convert.EncodeError(fmt.Errorf("certificate of threshold %d%% for height %d: %w", threshold, height, err))
 	}
 	return commitChain, nil
 }
@@ -134,9 +134,9 @@ func (s *service) GetCommitChain(ctx context.Context, request *connect.Request[b
 		return nil, err
 	}
 	if err := getCall(ctx).waitForRate(ctx, getCommitChainCost(commitChain)); err != nil {
-		return nil, wire.EncodeError(err)
+		return nil, convert.EncodeError(err)
 	}
-	return connect.NewResponse(&bulrushv1.GetCommitChainResponse{CommitChain: wire.EncodeCommitChain(commitChain)}), nil
+	return connect.NewResponse(&bulrushv1.GetCommitChainResponse{CommitChain: convert.EncodeCommitChain(commitChain)}), nil
 }
 
 func (s *service) StreamCommitChains(ctx context.Context, request *connect.Request[bulrushv1.StreamCommitChainsRequest], stream *connect.ServerStream[bulrushv1.StreamCommitChainsResponse]) error {
@@ -149,11 +149,11 @@ func (s *service) StreamCommitChains(ctx context.Context, request *connect.Reque
 		if err != nil {
 			return err
 		}
-		if err := stream.Send(&bulrushv1.StreamCommitChainsResponse{CommitChain: wire.EncodeCommitChain(commitChain)}); err != nil {
+		if err := stream.Send(&bulrushv1.StreamCommitChainsResponse{CommitChain: convert.EncodeCommitChain(commitChain)}); err != nil {
 			return err
 		}
 		if err := getCall(ctx).waitForRate(ctx, getCommitChainCost(commitChain)); err != nil {
-			return wire.EncodeError(err)
+			return convert.EncodeError(err)
 		}
 		height = commitChain.Certificate.Commit.Height + 1
 	}

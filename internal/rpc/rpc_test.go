@@ -16,13 +16,13 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/api"
-	"github.com/bulrush-network/bulrush/internal/keys"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
-	"github.com/bulrush-network/bulrush/internal/testutil"
-	"github.com/bulrush-network/bulrush/internal/transfer"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
@@ -156,7 +156,7 @@ func TestGRPCStreams(t *testing.T) {
 		if !blocks.Receive() || !chains.Receive() || blocks.Msg().GetBlock().GetHeight() != height {
 			t.Fatalf("block is %v with errors %v and %v, expected height %d", blocks.Msg(), blocks.Err(), chains.Err(), height)
 		}
-		if received, err := wire.DecodeCommitChain(chains.Msg().GetCommitChain(), ledger.Network); err != nil || uint64(received.Certificate.Commit.Height) != height {
+		if received, err := convert.DecodeCommitChain(chains.Msg().GetCommitChain(), ledger.Network); err != nil || uint64(received.Certificate.Commit.Height) != height {
 			t.Fatalf("commit chain is %+v with error %v, expected height %d", received, err, height)
 		}
 		ledger.Order(ledger.SignTransfer(0, 2, 1))

@@ -9,9 +9,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -35,7 +35,7 @@ func parseThreshold(percent uint32) (chain.Percent, error) {
 }
 
 func parseTimeout(milliseconds uint32, name string, defaultTimeout time.Duration) (time.Duration, error) {
-	timeout := wire.FromMilliseconds(milliseconds)
+	timeout := convert.FromMilliseconds(milliseconds)
 	if timeout > api.MaxTimeout {
 		return 0, fmt.Errorf("%s is %d, expected at most %d", name, milliseconds, api.MaxTimeout.Milliseconds())
 	}
@@ -68,19 +68,19 @@ func runRead[T any](ctx context.Context, s *service, read func() (T, error)) (T,
 	case s.readSlots <- struct{}{}:
 		defer func() { <-s.readSlots }()
 		value, err := read()
-		return value, wire.EncodeError(err)
+		return value, convert.EncodeError(err)
 	case <-ctx.Done():
 		var zero T
-		return zero, wire.EncodeError(ctx.Err())
+		return zero, convert.EncodeError(ctx.Err())
 	}
 }
 
 func (s *service) GetStatus(context.Context, *connect.Request[bulrushv1.GetStatusRequest]) (*connect.Response[bulrushv1.GetStatusResponse], error) {
-	return connect.NewResponse(wire.EncodeStatus(s.backend.GetStatus())), nil
+	return connect.NewResponse(convert.EncodeStatus(s.backend.GetStatus())), nil
 }
 
 func (s *service) ListPeers(context.Context, *connect.Request[bulrushv1.ListPeersRequest]) (*connect.Response[bulrushv1.ListPeersResponse], error) {
-	return connect.NewResponse(&bulrushv1.ListPeersResponse{Peers: wire.EncodeList(s.backend.ListPeers(), wire.EncodePeer)}), nil
+	return connect.NewResponse(&bulrushv1.ListPeersResponse{Peers: convert.EncodeList(s.backend.ListPeers(), convert.EncodePeer)}), nil
 }
 
 func (s *service) ListEvidence(context.Context, *connect.Request[bulrushv1.ListEvidenceRequest]) (*connect.Response[bulrushv1.ListEvidenceResponse], error) {

@@ -13,10 +13,10 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/rpc/wire"
-	"github.com/bulrush-network/bulrush/internal/transfer"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -46,7 +46,7 @@ func buildSubmitRequest(ctx context.Context, options submitOptions, transfers []
 }
 
 func (s *service) Submit(ctx context.Context, request *connect.Request[bulrushv1.SubmitRequest]) (*connect.Response[bulrushv1.SubmitResponse], error) {
-	transfers, err := wire.DecodeList(request.Msg.GetTransfers(), "transfers", wire.DecodeTransfer)
+	transfers, err := convert.DecodeList(request.Msg.GetTransfers(), "transfers", convert.DecodeTransfer)
 	submitRequest, err := buildSubmitRequest(ctx, request.Msg, transfers, err)
 	if err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func (s *service) Submit(ctx context.Context, request *connect.Request[bulrushv1
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&bulrushv1.SubmitResponse{Results: wire.EncodeList(results, wire.EncodeResult)}), nil
+	return connect.NewResponse(&bulrushv1.SubmitResponse{Results: convert.EncodeList(results, convert.EncodeResult)}), nil
 }
 
 // submitAndWait returns the results in the order of the request.
@@ -76,7 +76,7 @@ func (s *service) submitAndWait(ctx context.Context, request *api.SubmitRequest)
 	case <-done:
 		return results, nil
 	case <-ctx.Done():
-		return nil, wire.EncodeError(fmt.Errorf("the call ended before every transfer had a result; resending is safe: %w", ctx.Err()))
+		return nil, convert.EncodeError(fmt.Errorf("the call ended before every transfer had a result; resending is safe: %w", ctx.Err()))
 	}
 }
 
@@ -145,9 +145,9 @@ func (s *service) writeResults(ctx context.Context, q *resultQueue, stream *subm
 		case <-ctx.Done():
 			return
 		}
-		for batch := range slices.Chunk(q.takeAll(false), wire.MaxResultsPerMessage) {
-			results := wire.EncodeList(batch, func(queued *taggedResult) *bulrushv1.TaggedResult {
-				return wire.EncodeTaggedResult(queued.tag, &queued.result)
+		for batch := range slices.Chunk(q.takeAll(false), convert.MaxResultsPerMessage) {
+			results := convert.EncodeList(batch, func(queued *taggedResult) *bulrushv1.TaggedResult {
+				return convert.EncodeTaggedResult(queued.tag, &queued.result)
 			})
 			message := &bulrushv1.SubmitStreamResponse{Results: results, ValidatorIndex: encodeIndex(s.validatorIndex)}
 			if s.findLeader != nil {
@@ -179,18 +179,18 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 		current.releaseRequest()
 		if errors.Is(err, io.EOF) {
 			// The client has sent everything; the stream ends with its last result.
-			return wire.EncodeError(queue.unanswered.Acquire(ctx, maxUnansweredPerStream))
+			return convert.EncodeError(queue.unanswered.Acquire(ctx, maxUnansweredPerStream))
 		}
 		if err != nil {
 			return err
 		}
-		transfers, err := wire.DecodePackedTransfers(message.GetTransfers())
+		transfers, err := convert.DecodePackedTransfers(message.GetTransfers())
 		request, err := buildSubmitRequest(ctx, message, transfers, err)
 		if err != nil {
 			return err
 		}
 		if err := errors.Join(current.waitForRate(ctx, 1), queue.unanswered.Acquire(ctx, int64(len(transfers)))); err != nil {
-			return wire.EncodeError(err)
+			return convert.EncodeError(err)
 		}
 		firstTag := message.GetFirstTag()
 		if queue.undecidedCount.Add(int64(len(transfers))) > MaxUndecidedPerStream {

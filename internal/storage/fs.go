@@ -1,10 +1,9 @@
-// Package storage provides the file system interface behind all consensus and
-// block data, an in-memory implementation that simulates power loss, and the
-// write-ahead log.
+// Package storage provides the file system interface behind all stored data.
 package storage
 
 import (
 	"errors"
+	"hash"
 	"hash/crc32"
 	"io"
 	"path/filepath"
@@ -56,6 +55,9 @@ type File interface {
 }
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// NewChecksum returns an empty CRC-32C checksum.
+func NewChecksum() hash.Hash32 { return crc32.New(castagnoliTable) }
 
 // UpdateChecksum returns the CRC-32C checksum extended by content.
 func UpdateChecksum(checksum uint32, content []byte) uint32 {

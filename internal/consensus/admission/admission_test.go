@@ -12,7 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag/dagtest"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/testutil"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func newPending(peer, creator chain.ValidatorIndex, sequence uint32, citations *dag.Citations) *Pending {

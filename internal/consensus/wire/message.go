@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
 
 // Kind is the first byte of a message.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
 
 // PayloadRequest asks for the payload of one block.

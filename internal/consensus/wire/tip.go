@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
 
 // getMaxTipLinks limits the chain between an admitted unit and its tip: two

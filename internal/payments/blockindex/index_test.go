@@ -19,6 +19,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 )
 
 const (
@@ -125,7 +126,7 @@ func checkLookups(t *testing.T, index *Index, store *fakeStore) {
 }
 
 func TestLookupsAcrossFlushesMergesAndRestarts(t *testing.T) {
-	fileSystem, store := storage.NewMemFS(1), newFakeStore(2, 1, 0)
+	fileSystem, store := memfs.New(1), newFakeStore(2, 1, 0)
 	for _, last := range []uint64{10, 5000, 5001, 80_000} {
 		index := openIndex(t, store.getConfig(fileSystem, 1<<30))
 		store.last.Store(last)
@@ -143,7 +144,7 @@ func TestLookupsAcrossFlushesMergesAndRestarts(t *testing.T) {
 
 func TestDiskUsageFollowsPruning(t *testing.T) {
 	const keysPerBlock, retainedBlocks, maxSegmentBytes = 100, 300, 32 << 10
-	fileSystem, store := storage.NewMemFS(2), newFakeStore(keysPerBlock, 1, 0)
+	fileSystem, store := memfs.New(2), newFakeStore(keysPerBlock, 1, 0)
 	index := openIndex(t, store.getConfig(fileSystem, maxSegmentBytes))
 	for last := uint64(500); last <= 5000; last += 500 {
 		store.last.Store(last)
@@ -158,7 +159,7 @@ func TestDiskUsageFollowsPruning(t *testing.T) {
 
 func TestSnapshotJumpAndBackfill(t *testing.T) {
 	store := newFakeStore(20, 1, 100)
-	config := store.getConfig(storage.NewMemFS(3), 1<<20)
+	config := store.getConfig(memfs.New(3), 1<<20)
 	config.KeepsPruned = true
 	index := openIndex(t, config)
 	checkLookups(t, index, store)
@@ -177,7 +178,7 @@ func TestDamagedFilesAreRebuilt(t *testing.T) {
 		"length": func(file storage.File) error { return file.Truncate(pageSize + 100) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			fileSystem, store := storage.NewMemFS(4), newFakeStore(10, 1, 300)
+			fileSystem, store := memfs.New(4), newFakeStore(10, 1, 300)
 			index := openIndex(t, store.getConfig(fileSystem, pageSize))
 			waitUntilIdle(t, index)
 			path := index.segments[0].path
@@ -206,7 +207,7 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 	// The blocks fill eight tables, so the operations include one merge.
 	store := newFakeStore(1, 1, 0)
 	for operation, hasCrashed := 1, true; hasCrashed; operation++ {
-		fileSystem := storage.NewMemFS(uint64(operation))
+		fileSystem := memfs.New(uint64(operation))
 		store.last.Store(0)
 		index := openIndex(t, store.getConfig(fileSystem, 1<<30))
 		fileSystem.CrashAt(operation)
@@ -230,7 +231,7 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 }
 
 func TestFailedWriteIsRetried(t *testing.T) {
-	fileSystem, store := storage.NewMemFS(5), newFakeStore(100, 1, 0)
+	fileSystem, store := memfs.New(5), newFakeStore(100, 1, 0)
 	index := openIndex(t, store.getConfig(fileSystem, pageSize))
 	fileSystem.FailAt(2, syscall.ENOSPC)
 	store.last.Store(50)
@@ -248,7 +249,7 @@ func TestSegmentGoldenVector(t *testing.T) {
 	keys, source := hasher{cipher: block}, newTable(header.first, 0)
 	source.addBlock([]uint64{keys.computeHash(getKey(5, 0)), keys.computeHash(&hotKey)})
 	source.addBlock([]uint64{keys.computeHash(&hotKey)})
-	fileSystem := storage.NewMemFS(0)
+	fileSystem := memfs.New(0)
 	if err := fileSystem.CreateDirectory(testDirectory); err != nil {
 		t.Fatal(err)
 	}
@@ -275,7 +276,7 @@ func FuzzSegment(f *testing.F) {
 		copy(pages[1][:], entries)
 		pages[0].sealPage(0, 0)
 		pages[1].sealPage(0, 1)
-		fileSystem, path := storage.NewMemFS(0), filepath.Join(testDirectory, "fuzz")
+		fileSystem, path := memfs.New(0), filepath.Join(testDirectory, "fuzz")
 		if err := errors.Join(fileSystem.CreateDirectory(testDirectory), storage.WriteFile(fileSystem, path, slices.Concat(pages[0][:], pages[1][:]))); err != nil {
 			t.Fatal(err)
 		}

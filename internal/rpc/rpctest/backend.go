@@ -7,11 +7,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/bulrush-network/bulrush/internal/api"
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc"
-	"github.com/bulrush-network/bulrush/internal/sigverify"
-	"github.com/bulrush-network/bulrush/internal/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 // Server is an API server on a loopback port. The test's cleanup stops it.

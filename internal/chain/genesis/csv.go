@@ -1,0 +1,166 @@
+package genesis
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+)
+
+const (
+	addressColumn = "address"
+	balanceColumn = "balance"
+	// maxPrefixSize is how far into an account list its header may be, and the limit on one row.
+	maxPrefixSize = 64 << 10
+)
+
+// addressPattern keeps an account above the header from being skipped as a title.
+var addressPattern = regexp.MustCompile(`[0-9A-Fa-f]{64}`)
+
+var errLongRow = fmt.Errorf("a row is longer than %d bytes, or a quote is not closed", maxPrefixSize)
+
+// accountListLayout says where the accounts of a CSV file are.
+type accountListLayout struct {
+	separator                  rune
+	headerLine                 int
+	addressIndex, balanceIndex int
+	columnCount                int
+}
+
+// ReadAccountList streams a CSV file whose header row has the columns address
+// and balance, in any order and letter case. The separator is the comma,
+// semicolon, tab or bar that the header uses. Other columns, rows above the
+// header, empty rows and lines that start with # are ignored.
+func ReadAccountList(source io.Reader) AccountSequence {
+	return func(yield func(Account, error) bool) {
+		if err := readAccountRows(source, yield); err != nil {
+			yield(Account{}, fmt.Errorf("account list: %w", err))
+		}
+	}
+}
+
+func readAccountRows(source io.Reader, yield func(Account, error) bool) error {
+	buffered := bufio.NewReaderSize(fileio.NewTextReader(source), maxPrefixSize)
+	prefix, err := buffered.Peek(maxPrefixSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	layout, err := findLayout(string(prefix))
+	if err != nil {
+		return err
+	}
+	for range layout.headerLine {
+		_, _ = buffered.ReadSlice('\n') // These lines are buffered, and the last may lack its line feed.
+	}
+	limited := &io.LimitedReader{R: buffered}
+	reader := newCSVReader(limited, layout.separator)
+	for {
+		limited.N = maxPrefixSize
+		row, err := reader.Read()
+		if limited.N == 0 {
+			return errLongRow
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if parseError, found := errors.AsType[*csv.ParseError](err); found {
+			return fmt.Errorf("line %d: %w", layout.headerLine+parseError.StartLine, parseError.Err)
+		}
+		if err != nil {
+			return err
+		}
+		if row = trimRow(row); len(row) == 0 {
+			continue
+		}
+		account, err := layout.parseRow(row)
+		if err != nil {
+			lineNumber, _ := reader.FieldPos(0)
+			return fmt.Errorf("line %d: %w", layout.headerLine+lineNumber, err)
+		}
+		if !yield(account, nil) {
+			return nil
+		}
+	}
+}
+
+func newCSVReader(source io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(source)
+	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, '#', -1
+	reader.ReuseRecord, reader.TrimLeadingSpace = true, separator != '\t'
+	return reader
+}
+
+// trimRow removes the space around each field, and the empty fields at the end.
+func trimRow(row []string) []string {
+	for index := range row {
+		row[index] = strings.TrimSpace(row[index])
+	}
+	for len(row) > 0 && row[len(row)-1] == "" {
+		row = row[:len(row)-1]
+	}
+	return row
+}
+
+func findLayout(prefix string) (accountListLayout, error) {
+	for lineIndex, line := range strings.Split(prefix, "\n") {
+		for _, separator := range ",;\t|" {
+			row, _ := newCSVReader(strings.NewReader(strings.ToLower(line)), separator).Read() // A line that is not CSV is not the header.
+			row = trimRow(row)
+			layout := accountListLayout{separator, lineIndex + 1, slices.Index(row, addressColumn), slices.Index(row, balanceColumn), len(row)}
+			if layout.addressIndex < 0 || layout.balanceIndex < 0 {
+				continue
+			}
+			if slices.Contains(row[layout.addressIndex+1:], addressColumn) || slices.Contains(row[layout.balanceIndex+1:], balanceColumn) {
+				return layout, fmt.Errorf("line %d: the header has more than one %s or %s column", layout.headerLine, addressColumn, balanceColumn)
+			}
+			return layout, nil
+		}
+		if addressPattern.MatchString(line) && strings.ContainsAny(line, ",;\t|") && !strings.HasPrefix(line, "#") {
+			return accountListLayout{}, fmt.Errorf("line %d has an address but no header row precedes it; start the file with the line %s,%s and end lines with LF or CRLF", lineIndex+1, addressColumn, balanceColumn)
+		}
+	}
+	return accountListLayout{}, fmt.Errorf("no header row has the columns %s and %s; expected CSV text with LF or CRLF line endings", addressColumn, balanceColumn)
+}
+
+func (l accountListLayout) parseRow(row []string) (account Account, err error) {
+	if len(row) <= max(l.addressIndex, l.balanceIndex) {
+		return account, fmt.Errorf("row lacks a value for %s or %s", addressColumn, balanceColumn)
+	}
+	if len(row) > l.columnCount {
+		return account, fmt.Errorf("row has %d fields, but the header has %d; write balances without thousands separators", len(row), l.columnCount)
+	}
+	address, balance := row[l.addressIndex], row[l.balanceIndex]
+	if err := account.Address.UnmarshalText([]byte(strings.TrimPrefix(strings.ToLower(address), "0x"))); err != nil {
+		return account, fmt.Errorf("address %.80q: %w", address, err)
+	}
+	// 1.000 and 1,000 are ambiguous, and 1E+15 has lost digits, so only digits are accepted.
+	if account.Balance, err = strconv.ParseUint(balance, 10, 64); err != nil || account.Balance > transfer.MaxAmount {
+		return account, fmt.Errorf("balance %.40q is not a whole number from 0 to %d written with digits only", balance, uint64(transfer.MaxAmount))
+	}
+	return account, nil
+}
+
+// WriteAccountList writes accounts as the CSV that ReadAccountList reads, and returns their count and supply.
+func WriteAccountList(destination io.Writer, accounts AccountSequence) (count, supply uint64, err error) {
+	if _, err := fmt.Fprintf(destination, "%s,%s\n", addressColumn, balanceColumn); err != nil {
+		return 0, 0, err
+	}
+	for account, err := range accounts {
+		if err == nil {
+			_, err = fmt.Fprintf(destination, "%s,%d\n", account.Address, account.Balance)
+		}
+		if err != nil {
+			return 0, 0, err
+		}
+		count, supply = count+1, supply+account.Balance
+	}
+	return count, supply, nil
+}

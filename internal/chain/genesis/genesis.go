@@ -1,0 +1,238 @@
+// Package genesis reads, validates and builds the files that define a network:
+// genesis.json, which every node and client holds, and the binary accounts
+// file, which only nodes need and which genesis.json commits to by hash.
+package genesis
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+)
+
+const (
+	// FormatVersion is the version of genesis.json, the accounts file and registrations.
+	FormatVersion = 1
+	// FileName is the conventional name of the genesis document.
+	FileName = "genesis.json"
+	// AccountsFileName is the name of the accounts file, beside the genesis document.
+	AccountsFileName = "accounts.bin"
+	// MaxAddressLength limits the length of a host:port address.
+	MaxAddressLength = 255
+)
+
+var (
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+	hostPattern = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9._-]*)$`)
+)
+
+// Validator is one entry of the validator set.
+type Validator struct {
+	Name   string          `json:"name"`
+	Key    chain.PublicKey `json:"key"`
+	Weight chain.Weight    `json:"weight"`
+	// Address is the initial host:port for peers. The chain id does not cover it.
+	Address string `json:"address"`
+}
+
+// Document is the content of genesis.json.
+type Document struct {
+	FormatVersion int              `json:"format_version"`
+	ChainName     string           `json:"chain_name"`
+	Parameters    chain.Parameters `json:"parameters"`
+	Accounts      AccountsSummary  `json:"accounts"`
+	Validators    []Validator      `json:"validators"`
+}
+
+// New returns a document of the current format version. BuildNetwork and Save validate it.
+func New(chainName string, parameters chain.Parameters, validators []Validator, accounts AccountsSummary) *Document {
+	return &Document{FormatVersion: FormatVersion, ChainName: chainName, Parameters: parameters, Accounts: accounts, Validators: validators}
+}
+
+// Parse returns the network that the content of a genesis.json defines.
+func Parse(encoded []byte) (*chain.Network, error) {
+	_, network, err := ParseDocument(encoded)
+	return network, err
+}
+
+// Load returns the network that the genesis.json at path defines.
+func Load(path string) (*chain.Network, error) {
+	_, network, err := LoadDocument(path)
+	return network, err
+}
+
+// ParseDocument decodes and validates the content of a genesis.json.
+func ParseDocument(encoded []byte) (*Document, *chain.Network, error) {
+	var document Document
+	if err := decodeVersionedJSON(encoded, &document); err != nil {
+		return nil, nil, err
+	}
+	network, err := document.BuildNetwork()
+	if err != nil {
+		return nil, nil, err
+	}
+	return &document, network, nil
+}
+
+// LoadDocument reads and validates the genesis.json at path.
+func LoadDocument(path string) (*Document, *chain.Network, error) {
+	encoded, err := fileio.ReadText(path, maxJSONSize)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read genesis: %w", err)
+	}
+	document, network, err := ParseDocument(encoded)
+	if err != nil {
+		return nil, nil, fmt.Errorf("genesis %s: %w", path, err)
+	}
+	return document, network, nil
+}
+
+// Save validates the document and writes it to path, replacing any file there.
+func (d *Document) Save(path string) error {
+	if _, err := d.BuildNetwork(); err != nil {
+		return err
+	}
+	return fileio.WriteJSON(path, d)
+}
+
+// BuildNetwork validates the document and derives the chain id and the validator set.
+func (d *Document) BuildNetwork() (*chain.Network, error) {
+	validators, err := d.validateDefinition()
+	if err != nil {
+		return nil, err
+	}
+	if err := d.Accounts.validateFields(); err != nil {
+		return nil, err
+	}
+	chainID, err := d.computeChainID()
+	if err != nil {
+		return nil, err
+	}
+	return &chain.Network{ChainID: chainID, Validators: validators, Parameters: d.Parameters}, nil
+}
+
+// validateDefinition checks every field but Accounts.
+func (d *Document) validateDefinition() (*chain.ValidatorSet, error) {
+	if err := checkFormatVersion(d.FormatVersion); err != nil {
+		return nil, err
+	}
+	if err := ValidateName(d.ChainName); err != nil {
+		return nil, fmt.Errorf("chain_name: %w", err)
+	}
+	if err := d.Parameters.Validate(); err != nil {
+		return nil, err
+	}
+	return buildValidatorSet(d.Validators)
+}
+
+// FindValidator returns the index of the validator with name, ignoring letter case.
+func (d *Document) FindValidator(name string) (chain.ValidatorIndex, bool) {
+	for index := range d.Validators {
+		if strings.EqualFold(d.Validators[index].Name, name) {
+			return chain.ValidatorIndex(index), true
+		}
+	}
+	return 0, false
+}
+
+func buildValidatorSet(validators []Validator) (*chain.ValidatorSet, error) {
+	keys := make([]chain.PublicKey, len(validators))
+	weights := make([]chain.Weight, len(validators))
+	for index, validator := range validators {
+		keys[index], weights[index] = validator.Key, validator.Weight
+	}
+	set, err := chain.NewValidatorSet(keys, weights)
+	if err != nil {
+		return nil, err
+	}
+	indexByName := make(map[string]int, len(validators))
+	for index, validator := range validators {
+		if err := validator.validateFields(); err != nil {
+			return nil, fmt.Errorf("validator %d: %w", index, err)
+		}
+		foldedName := strings.ToLower(validator.Name)
+		if first, found := indexByName[foldedName]; found {
+			return nil, fmt.Errorf("validators %d and %d have the same name %q", first, index, validator.Name)
+		}
+		indexByName[foldedName] = index
+	}
+	return set, nil
+}
+
+func (v Validator) validateFields() error {
+	if err := ValidateName(v.Name); err != nil {
+		return fmt.Errorf("name: %w", err)
+	}
+	if err := sigverify.ValidatePublicKey(v.Key); err != nil {
+		return fmt.Errorf("key: %w", err)
+	}
+	if v.Weight == 0 || v.Weight > chain.MaxTotalWeight {
+		return fmt.Errorf("weight is %d, expected 1 to %d", v.Weight, chain.MaxTotalWeight)
+	}
+	if err := ValidateAddress(v.Address); err != nil {
+		return fmt.Errorf("address: %w", err)
+	}
+	return nil
+}
+
+// appendIdentity appends the canonical encoding of every field but Address.
+func (v Validator) appendIdentity(buffer []byte) []byte {
+	buffer = append(codec.AppendPrefixed(buffer, []byte(v.Name)), v.Key[:]...)
+	return binary.BigEndian.AppendUint64(buffer, uint64(v.Weight))
+}
+
+// computeChainID hashes every field except the validators' addresses.
+func (d *Document) computeChainID() (chain.Hash, error) {
+	content := binary.BigEndian.AppendUint32(nil, FormatVersion)
+	content = codec.AppendPrefixed(content, []byte(d.ChainName))
+	content, err := binary.Append(content, binary.BigEndian, d.Parameters)
+	if err != nil {
+		return chain.Hash{}, fmt.Errorf("encode parameters: %w", err)
+	}
+	content = binary.BigEndian.AppendUint64(content, d.Accounts.Count)
+	content = binary.BigEndian.AppendUint64(content, d.Accounts.Supply)
+	content = append(content, d.Accounts.SHA256[:]...)
+	content = codec.AppendCount(content, len(d.Validators))
+	for _, validator := range d.Validators {
+		content = validator.appendIdentity(content)
+	}
+	return chain.HashParts(chain.DomainGenesis, content), nil
+}
+
+// ValidateName checks a chain name or a validator name.
+func ValidateName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%.80q is not 1 to 64 ASCII letters, digits, '.', '_' or '-' starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// ValidateAddress checks that peers can dial address: a host name or IP address, and a port.
+func ValidateAddress(address string) error {
+	if len(address) > MaxAddressLength {
+		return fmt.Errorf("address has %d bytes, expected at most %d", len(address), MaxAddressLength)
+	}
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("%q is not host:port", address)
+	}
+	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 {
+		return fmt.Errorf("%q has port %q, expected 1 to 65535", address, portText)
+	}
+	ip, err := netip.ParseAddr(host)
+	if err != nil && !hostPattern.MatchString(host) {
+		return fmt.Errorf("%q has host %q, expected a host name or an IP address", address, host)
+	}
+	if ip.IsUnspecified() || ip.IsMulticast() || ip.Zone() != "" {
+		return fmt.Errorf("%q has a wildcard, multicast or zoned IP address, which peers cannot dial", address)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+// Package sigverify checks Ed25519 signatures in batches under ZIP-215 rules:
+// A and R may be any encodings that decompress, including non-canonical and
+// small-order ones, s must be below the group order, and the equation is
+// multiplied by the cofactor. Under these rules a batch is valid exactly when
+// each of its signatures is, so every node reaches the same verdict however it
+// groups them.
+package sigverify
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify/ifma"
+)
+
+const portableName = "portable"
+
+// verifier splits large batches across processors and hands the parts to verifyBatch.
+type verifier struct {
+	// verifyBatch checks one or more signatures on the calling goroutine.
+	verifyBatch func(checks []chain.SignatureCheck) bool
+	// minPartSize is the smallest part that is worth a goroutine.
+	minPartSize int
+}
+
+// New returns the fastest verifier that this processor supports, or the portable
+// one if the environment variable BULRUSH_VERIFIER is "portable".
+func New() chain.Verifier {
+	verifyVector := selectVectorFunction()
+	if verifyVector == nil {
+		return NewPortable()
+	}
+	return &verifier{minPartSize: 256, verifyBatch: func(checks []chain.SignatureCheck) bool {
+		// One signature cannot fill the lanes, and the library is faster for it.
+		if len(checks) == 1 {
+			return verifyPortable(checks)
+		}
+		return verifyVector(checks)
+	}}
+}
+
+// GetImplementationName names the implementation that New returns.
+func GetImplementationName() string {
+	if selectVectorFunction() != nil {
+		return "avx512-ifma"
+	}
+	return portableName
+}
+
+func selectVectorFunction() func(checks []chain.SignatureCheck) bool {
+	if strings.EqualFold(strings.TrimSpace(os.Getenv("BULRUSH_VERIFIER")), portableName) {
+		return nil
+	}
+	return ifma.GetBatchFunction()
+}
+
+// VerifyAll implements chain.Verifier.
+func (v *verifier) VerifyAll(checks []chain.SignatureCheck) bool {
+	if len(checks) == 0 {
+		return true
+	}
+	partCount := len(checks) / v.minPartSize
+	if partCount > 1 {
+		partCount = min(partCount, runtime.GOMAXPROCS(0))
+	}
+	if partCount <= 1 {
+		return v.verifyBatch(checks)
+	}
+	var failed atomic.Bool
+	var workers sync.WaitGroup
+	verifyPart := func(index int) {
+		if !v.verifyBatch(checks[index*len(checks)/partCount : (index+1)*len(checks)/partCount]) {
+			failed.Store(true)
+		}
+	}
+	for index := 1; index < partCount; index++ {
+		workers.Go(func() { verifyPart(index) })
+	}
+	verifyPart(0)
+	workers.Wait()
+	return !failed.Load()
+}
+
+// FindInvalid returns, in ascending order, the indexes of the groups that hold an
+// invalid signature. It checks all groups as one batch, then about sqrt(n) ranges
+// of groups, then each group of a failed range, so no signature is checked more
+// than three times however many are invalid.
+func FindInvalid(verifier chain.Verifier, groups [][]chain.SignatureCheck) []int {
+	offsets := make([]int, len(groups)+1)
+	for index, group := range groups {
+		offsets[index+1] = offsets[index] + len(group)
+	}
+	checks := make([]chain.SignatureCheck, 0, offsets[len(groups)])
+	for _, group := range groups {
+		checks = append(checks, group...)
+	}
+	var invalid []int
+	var searchRange func(first, end, step int)
+	searchRange = func(first, end, step int) {
+		if verifier.VerifyAll(checks[offsets[first]:offsets[end]]) {
+			return
+		}
+		if end-first == 1 {
+			invalid = append(invalid, first)
+			return
+		}
+		for start := first; start < end; start += step {
+			searchRange(start, min(start+step, end), 1)
+		}
+	}
+	searchRange(0, len(groups), int(math.Sqrt(float64(len(groups)))))
+	return invalid
+}
+
+// ValidatePublicKey rejects a key that is off the curve, non-canonical or of
+// small order. Anyone can forge signatures for a small-order key.
+func ValidatePublicKey(key chain.PublicKey) error {
+	encoded := curve.CompressedEdwardsY(key)
+	var point curve.EdwardsPoint
+	if _, err := point.SetCompressedY(&encoded); err != nil {
+		return fmt.Errorf("public key %s is not a point on the Ed25519 curve", key)
+	}
+	if !encoded.IsCanonicalVartime() {
+		return fmt.Errorf("public key %s is a non-canonical encoding", key)
+	}
+	if point.IsSmallOrder() {
+		return fmt.Errorf("public key %s has small order", key)
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package sigverify
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+)
+
+// signMessages returns ordinary signatures of 33-byte messages.
+func signMessages(count int, chooseKey func(index int) uint64) (checks []chain.SignatureCheck) {
+	for index := range count {
+		var seed [32]byte
+		binary.BigEndian.PutUint64(seed[:], chooseKey(index))
+		key, message := keys.FromSeed(seed), binary.BigEndian.AppendUint64(make([]byte, 25), uint64(index))
+		checks = append(checks, chain.SignatureCheck{Key: new(key.GetPublicKey()), Message: message, Signature: new(key.Sign(message))})
+	}
+	return checks
+}
+
+func chooseDistinctKey(index int) uint64 { return uint64(index) }
+
+func TestLargeBatchesCoverEveryPart(t *testing.T) {
+	checks := signMessages(20481, func(index int) uint64 { return uint64(index % 5000) })
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	runOnBothPaths(t, func(t *testing.T, base chain.Verifier) {
+		for _, minPartSize := range []int{128, 1 << 30} {
+			split := &verifier{verifyBatch: base.(*verifier).verifyBatch, minPartSize: minPartSize}
+			expectVerdict(t, split, true, checks...)
+			expectVerdict(t, split, true, checks[:10240]...)
+			for _, index := range []int{0, 6826, 6827, 13653, 13654, 20480} {
+				modified := slices.Clone(checks)
+				modified[index].Message = nil
+				expectVerdict(t, split, false, modified...)
+			}
+		}
+	})
+}
+
+func TestFindInvalidHasBoundedCost(t *testing.T) {
+	g, checkCount := newCaseGenerator(0), 0
+	counting := &verifier{minPartSize: 1 << 30, verifyBatch: func(checks []chain.SignatureCheck) bool {
+		checkCount += len(checks)
+		return New().VerifyAll(checks)
+	}}
+	checks := signMessages(3, chooseDistinctKey)
+	for _, groupCount := range []int{0, 1, 2, 3, 4, 17, 100} {
+		for _, invalidPercent := range []int{0, 5, 50, 100} {
+			groups, signatureCount := make([][]chain.SignatureCheck, groupCount), 0
+			var expected []int
+			for index := range groups {
+				groups[index] = slices.Clone(checks[:g.IntN(4)])
+				signatureCount += len(groups[index])
+				if len(groups[index]) > 0 && g.IntN(100) < invalidPercent {
+					groups[index][g.IntN(len(groups[index]))].Message = nil
+					expected = append(expected, index)
+				}
+			}
+			checkCount = 0
+			if actual := FindInvalid(counting, groups); !slices.Equal(actual, expected) || checkCount > 3*signatureCount {
+				t.Fatalf("found %v with %d checks of %d signatures, expected %v", actual, checkCount, signatureCount, expected)
+			}
+		}
+	}
+}
+
+func TestValidatePublicKey(t *testing.T) {
+	if err := ValidatePublicKey(keys.Generate().GetPublicKey()); err != nil {
+		t.Error(err)
+	}
+	for _, encoded := range append(slices.Clone(edgeEncodings), [32]byte{2}) {
+		if ValidatePublicKey(encoded) == nil {
+			t.Errorf("key %x is accepted", encoded)
+		}
+	}
+}
+
+func TestEnvironmentForcesThePortablePath(t *testing.T) {
+	t.Setenv("BULRUSH_VERIFIER", " Portable")
+	if name := GetImplementationName(); name != portableName || selectVectorFunction() != nil {
+		t.Errorf("implementation is %s", name)
+	}
+}
+
+func BenchmarkVerifyAll(b *testing.B) {
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, 1_000_000)
+	for _, name := range strings.Fields("1 2 4 16 64 300 1500 8000 400-zipf 1500-zipf 8000-zipf") {
+		size, chooseKey := 0, chooseDistinctKey
+		_, _ = fmt.Sscanf(name, "%d", &size)
+		if strings.HasSuffix(name, "zipf") {
+			chooseKey = func(int) uint64 { return zipf.Uint64() }
+		}
+		checks := signMessages(size, chooseKey)
+		for index, verifier := range []chain.Verifier{NewPortable(), New()} {
+			b.Run(name+"/"+[]string{portableName, GetImplementationName()}[index], func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					if !verifier.VerifyAll(checks) {
+						b.Fatal("a valid batch is rejected")
+					}
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(1000*b.N*size), "us/signature")
+			})
+		}
+	}
+}

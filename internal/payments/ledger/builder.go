@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+)
+
+// PayloadBuilder encodes verified transfers into a payload that is valid from
+// the current era on. It is not safe for concurrent use.
+type PayloadBuilder struct {
+	ledger   *Ledger
+	maxBytes int
+	// checkpointAccountCount is the first index that the payload may not use.
+	checkpointAccountCount AccountIndex
+	payload                Payload
+}
+
+// NewPayloadBuilder returns a builder for a payload of at most maxBytes and at
+// most Parameters.MaxPayloadBytes. It reserves memory for expectedCount transfers.
+func (l *Ledger) NewPayloadBuilder(maxBytes, expectedCount int) *PayloadBuilder {
+	const typicalEntrySize = 80
+	maxBytes = max(0, min(maxBytes, int(l.config.Network.Parameters.MaxPayloadBytes)))
+	expectedCount = min(expectedCount, maxBytes/minEntrySize)
+	encoded := make([]byte, payloadHeaderSize, payloadHeaderSize+expectedCount*typicalEntrySize+MaxEntrySize)
+	encoded[0] = payloadVersion
+	l.tableLock.RLock()
+	defer l.tableLock.RUnlock()
+	return &PayloadBuilder{
+		ledger: l, maxBytes: maxBytes, checkpointAccountCount: l.table.checkpointAccountCount,
+		payload: Payload{encoded: encoded, entries: allocateEntries(expectedCount)[:0]},
+	}
+}
+
+// Add appends the transfer with the given id. It returns false, and changes
+// nothing, if the transfer does not fit or is out of range.
+func (b *PayloadBuilder) Add(t *transfer.Transfer, id chain.Hash) bool {
+	b.ledger.tableLock.RLock()
+	accounts := b.ledger.table.findTransferAccounts(t)
+	b.ledger.tableLock.RUnlock()
+	return b.AddWithAccounts(t, id, accounts)
+}
+
+// AddWithAccounts is Add without the look-ups, for accounts from Ledger.FindAccounts.
+func (b *PayloadBuilder) AddWithAccounts(t *transfer.Transfer, id chain.Hash, accounts TransferAccounts) bool {
+	if !t.IsInRange() {
+		return false
+	}
+	entry := Entry{Transfer: *t, ID: id, SenderIndex: b.restrictIndex(accounts.SenderIndex), RecipientIndex: b.restrictIndex(accounts.RecipientIndex)}
+	encoded := appendEntry(b.payload.encoded, &entry)
+	if len(encoded) > b.maxBytes {
+		return false
+	}
+	b.payload = Payload{encoded: encoded, entries: append(b.payload.entries, entry)}
+	return true
+}
+
+// restrictIndex returns NoAccount for an account that did not exist at the last checkpoint.
+func (b *PayloadBuilder) restrictIndex(index AccountIndex) AccountIndex {
+	if index >= b.checkpointAccountCount {
+		return NoAccount
+	}
+	return index
+}
+
+// Len returns the number of transfers added.
+func (b *PayloadBuilder) Len() int { return len(b.payload.entries) }
+
+// GetSize returns the encoded size of the payload so far.
+func (b *PayloadBuilder) GetSize() int {
+	if b.Len() == 0 {
+		return 0
+	}
+	return len(b.payload.encoded)
+}
+
+// Build returns the payload. The builder must not be used afterwards.
+func (b *PayloadBuilder) Build() *Payload {
+	if b.Len() == 0 {
+		return &Payload{}
+	}
+	// chain.MaxPayloadLimit / minEntrySize fits in 16 bits.
+	binary.BigEndian.PutUint16(b.payload.encoded[1:], uint16(b.Len()))
+	return &b.payload
+}
+
+func appendEntry(buffer []byte, entry *Entry) []byte {
+	buffer = appendAccount(appendAccount(buffer, entry.SenderIndex, &entry.Sender), entry.RecipientIndex, &entry.Recipient)
+	return append(binary.AppendUvarint(binary.AppendUvarint(buffer, entry.Amount), entry.Nonce), entry.Signature[:]...)
+}
+
+func appendAccount(buffer []byte, index AccountIndex, address *chain.PublicKey) []byte {
+	if index == NoAccount {
+		return append(append(buffer, 0), address[:]...)
+	}
+	return binary.AppendUvarint(buffer, uint64(index)+1)
+}

@@ -1,0 +1,243 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+// A payload without entries is the empty string. Any other is:
+//
+//	version (1 byte), entry count (2 bytes), entries
+//	entry:   sender, recipient, amount (varint), nonce (varint), signature (64 bytes)
+//	account: varint 0 and the 32-byte address, or varint index+1
+//
+// An index is valid only if its account existed at the last checkpoint, which
+// all validators of an era have executed. The address form is always valid.
+const (
+	payloadVersion    = 1
+	payloadHeaderSize = 1 + 2
+	minEntrySize      = 4 + len(chain.Signature{})
+	// MaxEntrySize is the largest encoded size of one transfer in a payload.
+	MaxEntrySize = 2*(1+addressSize) + 2*8 + len(chain.Signature{})
+)
+
+// Entry is one transfer of a payload.
+type Entry struct {
+	transfer.Transfer
+	ID chain.Hash
+	// SenderIndex and RecipientIndex are NoAccount where the payload spells out
+	// the address, whether or not that account exists.
+	SenderIndex, RecipientIndex AccountIndex
+}
+
+// Payload is a decoded payload. It is immutable until Release and holds no mapped memory. The zero value is the empty payload.
+type Payload struct {
+	encoded []byte
+	entries []Entry
+}
+
+// GetBytes returns the encoding that the block commits to.
+func (p *Payload) GetBytes() []byte { return p.encoded }
+
+// GetEntries returns the entries in payload order. The caller must not modify them.
+func (p *Payload) GetEntries() []Entry { return p.entries }
+
+// Release lets a later payload reuse the memory of the entries. Nothing may
+// refer to them any more. Afterwards only GetBytes may be called.
+func (p *Payload) Release() {
+	if entries := p.entries; cap(entries) >= minRecycledEntries {
+		entryBuffers.Put(&entries)
+	}
+	p.entries = nil
+}
+
+// minRecycledEntries is the capacity from which entries are worth recycling.
+const minRecycledEntries = 256
+
+var entryBuffers sync.Pool
+
+// allocateEntries returns count entries with unspecified content.
+func allocateEntries(count int) []Entry {
+	if count < minRecycledEntries {
+		return make([]Entry, count)
+	}
+	if buffer, found := entryBuffers.Get().(*[]Entry); found && cap(*buffer) >= count {
+		return (*buffer)[:count]
+	}
+	// The spare capacity lets the buffer serve the next blocks, whose sizes vary.
+	return make([]Entry, count, count+count/8)
+}
+
+// signatureBatch is the reusable memory of ValidatePayload.
+type signatureBatch struct {
+	checks   []chain.SignatureCheck
+	messages []transfer.SigningMessage
+}
+
+var signatureBatches = sync.Pool{New: func() any { return new(signatureBatch) }}
+
+// ValidatePayload decodes a payload of the current era and checks all its
+// signatures in one batch. The result is a *Payload that retains encoded.
+func (l *Ledger) ValidatePayload(encoded []byte) (application.Payload, error) {
+	payload, err := l.decodePayload(encoded, true)
+	if err != nil {
+		return nil, err
+	}
+	batch := signatureBatches.Get().(*signatureBatch)
+	defer signatureBatches.Put(batch)
+	entryCount := len(payload.entries)
+	batch.checks = slices.Grow(batch.checks[:0], entryCount)[:entryCount]
+	batch.messages = slices.Grow(batch.messages[:0], entryCount)[:entryCount]
+	defer clear(batch.checks)
+	for index := range payload.entries {
+		entry := &payload.entries[index]
+		batch.checks[index] = entry.FillSignatureCheck(entry.ID, &batch.messages[index])
+	}
+	if !l.config.Verifier.VerifyAll(batch.checks) {
+		return nil, fmt.Errorf("%w payload: one of its %d signatures is wrong", chain.ErrInvalid, entryCount)
+	}
+	return payload, nil
+}
+
+// DecodePayload decodes a payload of the current or an earlier era without
+// signature checks. The result is a *Payload that retains encoded.
+func (l *Ledger) DecodePayload(encoded []byte) (application.Payload, error) {
+	payload, err := l.decodePayload(encoded, false)
+	if err != nil {
+		return nil, err
+	}
+	return payload, nil
+}
+
+func (l *Ledger) decodePayload(encoded []byte, requireCheckpoint bool) (*Payload, error) {
+	if limit := int(l.config.Network.Parameters.MaxPayloadBytes); len(encoded) > limit {
+		return nil, fmt.Errorf("%w payload: %d bytes exceed max_payload_bytes %d", chain.ErrInvalid, len(encoded), limit)
+	}
+	entries, err := parseEntries(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w payload: %w", chain.ErrInvalid, err)
+	}
+	for batch := range slices.Chunk(entries, readBatchSize) {
+		if err := l.resolveAddresses(batch, requireCheckpoint); err != nil {
+			return nil, err
+		}
+		var ids [readBatchSize]chain.Hash
+		transfer.ComputeIDs(ids[:len(batch)], l.config.Network.ChainID, func(index int) *transfer.Transfer { return &batch[index].Transfer })
+		for index := range batch {
+			batch[index].ID = ids[index]
+		}
+	}
+	return &Payload{encoded: encoded, entries: entries}, nil
+}
+
+func parseEntries(encoded []byte) ([]Entry, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	reader := codec.NewReader(encoded)
+	version, count := reader.ReadUint8(), int(reader.ReadUint16())
+	if version != payloadVersion {
+		reader.Failf("version is %d, expected %d", version, payloadVersion)
+	}
+	if count == 0 || count*minEntrySize > reader.Len() {
+		reader.Failf("entry count is %d, expected 1 to %d for %d bytes", count, reader.Len()/minEntrySize, len(encoded))
+		return nil, reader.Err()
+	}
+	// The loop and decodePayload overwrite every field.
+	entries := allocateEntries(count)
+	for index := 0; index < count && reader.Err() == nil; index++ {
+		entry := &entries[index]
+		entry.SenderIndex = readAccount(reader, &entry.Sender)
+		entry.RecipientIndex = readAccount(reader, &entry.Recipient)
+		entry.Amount, entry.Nonce = reader.ReadUvarint(transfer.MaxAmount), reader.ReadUvarint(transfer.MaxNonce)
+		reader.ReadInto(entry.Signature[:])
+	}
+	return entries, reader.Finish()
+}
+
+func readAccount(reader *codec.Reader, address *chain.PublicKey) AccountIndex {
+	if reference := reader.ReadUvarint(genesis.MaxAccounts); reference != 0 {
+		return AccountIndex(reference - 1)
+	}
+	reader.ReadInto(address[:])
+	return NoAccount
+}
+
+// resolveAddresses copies the address of every account index into its entry.
+func (l *Ledger) resolveAddresses(entries []Entry, requireCheckpoint bool) error {
+	l.tableLock.RLock()
+	defer l.tableLock.RUnlock()
+	if l.table.isClosed() {
+		return ErrClosed
+	}
+	accountCount := l.table.accountCount
+	if requireCheckpoint {
+		accountCount = l.table.checkpointAccountCount
+	}
+	var buffer indexBatch
+	prefetchItems(l.table.base.addresses, addressSize, buffer.listAccounts(entries))
+	resolveAddress := func(index AccountIndex, address *chain.PublicKey) bool {
+		if index < accountCount {
+			*address = *l.table.getAddress(index)
+		}
+		return index < accountCount || index == NoAccount
+	}
+	for index := range entries {
+		entry := &entries[index]
+		if !resolveAddress(entry.SenderIndex, &entry.Sender) || !resolveAddress(entry.RecipientIndex, &entry.Recipient) {
+			return fmt.Errorf("%w payload: an entry has account indexes %d and %d, expected indexes below %d",
+				chain.ErrInvalid, int32(entry.SenderIndex), int32(entry.RecipientIndex), accountCount)
+		}
+	}
+	return nil
+}
+
+// OrderedTransfer is a transfer of the finalized order.
+type OrderedTransfer struct {
+	transfer.Transfer
+	ID      chain.Hash
+	Outcome transfer.Outcome
+}
+
+// DecodeOrdered returns the transfers of an executed block, from its stored
+// payload and outcomes, without the dropped entries. Element i is leaf i of the outcome tree.
+func (l *Ledger) DecodeOrdered(encodedPayload, outcomes []byte) ([]OrderedTransfer, error) {
+	payload, err := l.decodePayload(encodedPayload, false)
+	if err != nil {
+		return nil, err
+	}
+	return payload.ListOrdered(outcomes)
+}
+
+// ListOrdered is Ledger.DecodeOrdered for a payload that is already decoded.
+func (p *Payload) ListOrdered(outcomes []byte) ([]OrderedTransfer, error) {
+	if err := p.checkOutcomes(outcomes); err != nil {
+		return nil, err
+	}
+	ordered := make([]OrderedTransfer, 0, len(outcomes))
+	for index, outcome := range outcomes {
+		if entry := &p.entries[index]; outcome != Dropped {
+			ordered = append(ordered, OrderedTransfer{Transfer: entry.Transfer, ID: entry.ID, Outcome: transfer.Outcome(outcome)})
+		}
+	}
+	return ordered, nil
+}
+
+func (p *Payload) checkOutcomes(outcomes []byte) error {
+	if len(outcomes) != len(p.entries) {
+		return fmt.Errorf("%w outcomes: %d outcomes for %d entries", chain.ErrInvalid, len(outcomes), len(p.entries))
+	}
+	for index, outcome := range outcomes {
+		if outcome != Dropped && !transfer.Outcome(outcome).IsValid() {
+			return fmt.Errorf("%w outcomes: entry %d has the outcome value %d", chain.ErrInvalid, index, outcome)
+		}
+	}
+	return nil
+}

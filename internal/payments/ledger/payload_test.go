@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestValidatePayloadRejectsEveryChangeAndTruncation(t *testing.T) {
+	l := openInDirectory(t, t.TempDir())
+	built := buildTestPayload(t, l, newSignedTransfer(0, 1, 300, 0), newSignedTransfer(50, 51, transfer.MaxAmount, transfer.MaxNonce))
+	encoded := built.GetBytes()
+	if expected := payloadHeaderSize + minEntrySize + 1 + MaxEntrySize; len(encoded) != expected {
+		t.Fatalf("payload has %d bytes, expected %d", len(encoded), expected)
+	}
+	validated, err := l.ValidatePayload(encoded)
+	if err != nil || !slices.Equal(validated.(*Payload).GetEntries(), built.GetEntries()) {
+		t.Fatalf("validated payload is %+v with error %v, expected %+v", validated, err, built)
+	}
+	for offset := range encoded {
+		changed := slices.Clone(encoded)
+		changed[offset] ^= 1
+		for _, invalid := range [][]byte{changed, encoded[:max(1, offset)], append(slices.Clone(encoded), 0), {payloadVersion, 0, 0}} {
+			_, err := l.ValidatePayload(invalid)
+			requireErrorIs(t, err, chain.ErrInvalid)
+		}
+	}
+}
+
+func TestAccountIndexIsValidOnlyAfterCheckpoint(t *testing.T) {
+	ahead, behind := openInDirectory(t, t.TempDir()), openInDirectory(t, t.TempDir())
+	creation, spending := buildTestPayload(t, ahead, newSignedTransfer(0, 50, 5000, 0)), newSignedTransfer(50, 0, 1, 0)
+	executePayload := func(l *Ledger, payload *Payload, isLastOfEra bool) {
+		_, _, err := l.Execute(testkit.NewBlock(l.config.Network, l.GetLastCommit(), 0, payload.GetBytes(), isLastOfEra), payload)
+		testutil.RequireNoError(t, err)
+	}
+	executePayload(ahead, creation, false)
+	byAddress := buildTestPayload(t, ahead, spending).GetBytes()
+	_, err := behind.ValidatePayload(byAddress)
+	testutil.RequireNoError(t, err)
+
+	executePayload(behind, creation, false)
+	executePayload(ahead, &Payload{}, true)
+	byIndex := buildTestPayload(t, ahead, spending).GetBytes()
+	_, err = behind.ValidatePayload(byIndex)
+	requireErrorIs(t, err, chain.ErrInvalid)
+	executePayload(behind, &Payload{}, true)
+	for _, encoded := range [][]byte{byAddress, byIndex} {
+		_, err = behind.ValidatePayload(encoded)
+		testutil.RequireNoError(t, err)
+	}
+}
+
+func TestReleasedEntriesDoNotAffectLaterPayloads(t *testing.T) {
+	l := openInDirectory(t, t.TempDir())
+	for round := range 6 {
+		// Odd rounds spell out the addresses, and even rounds use indexes.
+		signed := newSignedTransfer(50*(round%2), 1+50*(round%2), uint64(round), uint64(round))
+		built := buildTestPayload(t, l, slices.Repeat([]transfer.Transfer{signed}, minRecycledEntries+10-round)...)
+		expected := slices.Clone(built.GetEntries())
+		validated, err := l.ValidatePayload(built.GetBytes())
+		testutil.RequireNoError(t, err)
+		payload := validated.(*Payload)
+		if !slices.Equal(payload.GetEntries(), expected) || !slices.Equal(built.GetEntries(), expected) {
+			t.Fatalf("round %d: decoded entries differ from the built ones", round)
+		}
+		payload.Release()
+		if _, _, err := l.Execute(testkit.NewBlock(l.config.Network, l.GetLastCommit(), 0, payload.GetBytes(), false), payload); err == nil {
+			t.Fatal("a released payload was executed")
+		}
+	}
+}
+
+func TestBuilderRespectsLimits(t *testing.T) {
+	l, signed := openInDirectory(t, t.TempDir()), newSignedTransfer(0, 1, 1, 0)
+	builder := l.NewPayloadBuilder(payloadHeaderSize+2*minEntrySize, 0)
+	if builder.Add(&transfer.Transfer{Amount: transfer.MaxAmount + 1}, chain.Hash{}) {
+		t.Fatal("the builder took an amount above MaxAmount")
+	}
+	for builder.Add(&signed, signed.ComputeID(l.config.Network.ChainID)) {
+	}
+	payload := builder.Build()
+	if _, err := l.ValidatePayload(payload.GetBytes()); err != nil || len(payload.GetEntries()) != 2 {
+		t.Fatalf("payload has %d entries and error %v, expected 2 and none", len(payload.GetEntries()), err)
+	}
+	l.config.Network.Parameters.MaxPayloadBytes = uint32(len(payload.GetBytes()) - 1)
+	_, err := l.ValidatePayload(payload.GetBytes())
+	requireErrorIs(t, err, chain.ErrInvalid)
+}
+
+// FuzzPayload checks that a decodable payload is canonical and that its execution conserves the supply.
+func FuzzPayload(f *testing.F) {
+	blocks, l := generateChain(f, 13, 10)
+	for _, executed := range blocks {
+		f.Add(executed.payload)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		decoded, err := l.DecodePayload(encoded)
+		if err != nil {
+			requireErrorIs(t, err, chain.ErrInvalid)
+			return
+		}
+		reencoded := slices.Clone(encoded[:min(len(encoded), payloadHeaderSize)])
+		for _, entry := range decoded.(*Payload).GetEntries() {
+			reencoded = appendEntry(reencoded, &entry)
+		}
+		if !slices.Equal(reencoded, encoded) {
+			t.Fatalf("payload %x encodes as %x", encoded, reencoded)
+		}
+		commit, outcomes, err := l.Execute(testkit.NewBlock(l.config.Network, l.GetLastCommit(), 0, encoded, false), decoded)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, l.VerifyOutcomes(&commit, encoded, outcomes))
+		var supply uint64
+		for account, err := range l.StreamAccounts() {
+			testutil.RequireNoError(t, err)
+			supply += account.Balance
+		}
+		if supply != genesisCount*genesisBalance {
+			t.Fatalf("supply is %d, expected %d", supply, genesisCount*genesisBalance)
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// rollForward changes restorer to the snapshot that the last commit of source names, and copies the new addresses.
+func rollForward(t *testing.T, restorer application.RollingRestorer, source *Ledger) {
+	t.Helper()
+	commit := source.GetLastCommit()
+	encoded, err := source.ReadSnapshotManifest(commit.SnapshotHeight)
+	testutil.RequireNoError(t, err)
+	requireErrorIs(t, restorer.RollForward(commit.SnapshotHeight, commit.SnapshotRoot, encoded[1:]), chain.ErrInvalid)
+	testutil.RequireNoError(t, restorer.RollForward(commit.SnapshotHeight, commit.SnapshotRoot, encoded))
+	if _, count := restorer.GetMissingBlocks(); count != 0 {
+		copyChunks(t, restorer, source, restorer.ListMissingChunks())
+	}
+}
+
+// applyMissingBlocks offers wrong variants of each block before the right one.
+func (c testChain) applyMissingBlocks(t *testing.T, restorer application.RollingRestorer) {
+	t.Helper()
+	for height, count := restorer.GetMissingBlocks(); count > 0; height, count = restorer.GetMissingBlocks() {
+		if restorer.Finish() == nil {
+			t.Fatalf("Finish succeeded with %d missing blocks", count)
+		}
+		block, other := c[height], c[height-1]
+		requireErrorIs(t, restorer.ApplyBlock(&other.commit, other.payload, other.outcomes), chain.ErrInvalid)
+		requireErrorIs(t, restorer.ApplyBlock(&block.commit, append(slices.Clip(block.payload), 0), block.outcomes), chain.ErrInvalid)
+		for index := range block.outcomes {
+			changed := slices.Clone(block.outcomes)
+			changed[index] ^= 1
+			requireErrorIs(t, restorer.ApplyBlock(&block.commit, block.payload, changed), chain.ErrInvalid)
+		}
+		testutil.RequireNoError(t, restorer.ApplyBlock(&block.commit, block.payload, block.outcomes))
+	}
+}
+
+// Each snapshot gives only one record chunk, so the restore ends only if no chunk is ever lost.
+func TestRestoreOfOneChunkPerSnapshotFinishes(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			blocks, _ := generateChain(t, seed, 110)
+			random, source, l := rand.New(rand.NewPCG(seed, 1)), openInDirectory(t, t.TempDir()), openInDirectory(t, t.TempDir())
+			testutil.RequireNoError(t, blocks.executeThrough(t, source, 12))
+			rolling := beginRestore(t, l, source).(*restorer)
+			for height := chain.Height(20); ; height += snapshotInterval {
+				missing := rolling.ListMissingChunks()
+				if records := slices.DeleteFunc(slices.Clone(missing), func(index int) bool { return index < rolling.manifest.getAddressChunkCount() }); len(records) != 0 {
+					copyChunks(t, rolling, source, []int{records[random.IntN(len(records))]})
+				} else if len(missing) == 0 {
+					break
+				}
+				if height > blocks.getLastHeight() {
+					t.Fatalf("chunks %v are missing after the last snapshot", missing)
+				}
+				testutil.RequireNoError(t, blocks.executeThrough(t, source, height))
+				rollForward(t, rolling, source)
+				blocks.applyMissingBlocks(t, rolling)
+				if names, _ := filepath.Glob(l.directory.getPath(restoreFilePrefix + "*")); len(names) != 1 {
+					t.Fatalf("restore files are %v, expected one", names)
+				}
+			}
+			testutil.RequireNoError(t, rolling.Finish())
+			blocks.checkContinuation(t, l)
+		})
+	}
+}
+
+func TestRestartDuringARollForwardKeepsNoWrongChunk(t *testing.T) {
+	blocks, later := generateChain(t, 13, 29)
+	earlier := openInDirectory(t, t.TempDir())
+	testutil.RequireNoError(t, blocks.executeThrough(t, earlier, 20))
+	for appliedCount := range chain.Height(snapshotInterval + 1) {
+		l := openInDirectory(t, t.TempDir())
+		rolling := beginRestore(t, l, earlier).(*restorer)
+		copyChunks(t, rolling, earlier, rolling.ListMissingChunks())
+		rollForward(t, rolling, later)
+		for offset := range appliedCount {
+			block := blocks[24-offset]
+			testutil.RequireNoError(t, rolling.ApplyBlock(&block.commit, block.payload, block.outcomes))
+		}
+		rolling.Abort()
+		testutil.RequireNoError(t, l.Close())
+		l = openInDirectory(t, l.config.Directory)
+		restoreSnapshot(t, l, later)
+		blocks.checkContinuation(t, l)
+	}
+}
+
+// After a failed sync the chunks are readable from the page cache, although the device may lack them.
+func TestResumedRestoreWritesItsChunksAgain(t *testing.T) {
+	_, source := generateChain(t, 14, 29)
+	writeCount := 0
+	l := openTestLedger(t, newTestConfig(t.TempDir()), getTestLimits(), func(operation operation, name string, perform func() error) error {
+		if operation == operationWrite {
+			writeCount++
+		}
+		return skipSyncs(operation, name, perform)
+	})
+	first := beginRestore(t, l, source)
+	missing := first.ListMissingChunks()
+	copyChunks(t, first, source, missing)
+	first.Abort()
+	writeCount = 0
+	if beginRestore(t, l, source).Abort(); writeCount != len(missing) {
+		t.Fatalf("%d chunks were written again, expected %d", writeCount, len(missing))
+	}
+}

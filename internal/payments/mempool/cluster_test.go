@@ -1,0 +1,179 @@
+package mempool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+// pipelineDepth is the number of blocks that stay unexecuted.
+const pipelineDepth = 2
+
+// cluster runs the pools of all validators over one ledger, in pipelined rounds.
+type cluster struct {
+	tb         testing.TB
+	network    *chain.Network
+	verifier   *pooltest.Verifier
+	ledger     *ledger.Ledger
+	pools      []*Pool
+	round      int
+	unexecuted []application.Payload
+	// ordered is the finalized order, and removals[i] what pool i reported.
+	ordered  []ledger.OrderedTransfer
+	removals []map[chain.Hash]Removal
+	// forwardedCount is the number of transfers that the last leader was sent.
+	forwardedCount int
+}
+
+func newUnlimitedBudget() *Budget { return NewBudget(func() time.Time { return time.Unix(0, 0) }) }
+
+func newCluster(tb testing.TB, network *chain.Network, accountCount int) *cluster {
+	c := &cluster{tb: tb, network: network, verifier: new(pooltest.Verifier)}
+	c.ledger = pooltest.OpenLedger(tb, network, c.verifier, accountCount)
+	for range network.Validators.Len() {
+		c.pools = append(c.pools, New(Config{Network: network, Ledger: c.ledger, Verifier: c.verifier, Budget: newUnlimitedBudget()}))
+		c.removals = append(c.removals, map[chain.Hash]Removal{})
+	}
+	return c
+}
+
+func (c *cluster) submitTransfers(node int, connectionID uint64, transfers ...transfer.Transfer) []Decision {
+	return c.pools[node].Admit(Submission{Transfers: transfers, ConnectionID: connectionID})
+}
+
+func (c *cluster) submitQueued(node int, transfers ...transfer.Transfer) {
+	c.tb.Helper()
+	if count := countQueued(c.submitTransfers(node, 1, transfers...)); count != len(transfers) {
+		c.tb.Fatalf("node %d queued %d transfers, expected %d", node, count, len(transfers))
+	}
+}
+
+func countQueued(decisions []Decision) (count int) {
+	for _, decision := range decisions {
+		if decision.Verdict == VerdictQueued {
+			count++
+		}
+	}
+	return count
+}
+
+func checkRefused(tb testing.TB, decision Decision, expected api.Reason) {
+	tb.Helper()
+	if decision.Verdict != VerdictRefused || decision.Reason != expected {
+		tb.Errorf("decision has verdict %d and reason %q, expected a refusal with %q", decision.Verdict, decision.Reason, expected)
+	}
+}
+
+func encodeTransfers(transfers ...transfer.Transfer) []byte {
+	entries := make([]*entry, len(transfers))
+	for index := range transfers {
+		entries[index] = &entry{Transfer: transfers[index]}
+	}
+	return encodeBatch(entries)
+}
+
+func (c *cluster) forwardBatch(leader, peer int, encoded []byte) {
+	c.tb.Helper()
+	if err := c.pools[leader].HandleForward(transport.PeerID(peer), encoded); err != nil {
+		c.tb.Fatal(err)
+	}
+}
+
+// buildPayload returns the payload of leader after it passed a voter's validation.
+func (c *cluster) buildPayload(leader int) (*ledger.Payload, []transport.PeerID) {
+	c.tb.Helper()
+	payload, invalid := c.pools[leader].BuildPayload(c.unexecuted)
+	checkCount, batchCount := c.verifier.CheckCount.Load(), c.verifier.BatchCount.Load()
+	if _, err := c.ledger.ValidatePayload(payload.GetBytes()); err != nil {
+		c.tb.Fatal(err)
+	}
+	c.verifier.CheckCount.Store(checkCount)
+	c.verifier.BatchCount.Store(batchCount)
+	return payload.(*ledger.Payload), invalid
+}
+
+// proposeHonestly forwards every pool's batch to the next leader and returns its payload.
+func (c *cluster) proposeHonestly() *ledger.Payload {
+	c.tb.Helper()
+	c.round++
+	leader := c.round % len(c.pools)
+	c.forwardedCount = 0
+	for node, pool := range c.pools {
+		if node == leader {
+			continue
+		}
+		if encoded := pool.CollectForward(c.unexecuted); encoded != nil {
+			c.forwardedCount += len(encoded) / transfer.Size
+			c.forwardBatch(leader, node, encoded)
+		}
+	}
+	payload, invalid := c.buildPayload(leader)
+	if len(invalid) > 0 {
+		c.tb.Fatalf("honest forwarders %v were reported as invalid", invalid)
+	}
+	return payload
+}
+
+func (c *cluster) noteLeaderTimeout() {
+	for _, pool := range c.pools {
+		pool.NoteLeaderTimeout()
+	}
+}
+
+// appendBlock extends the chain and executes the block that becomes final.
+func (c *cluster) appendBlock(payload *ledger.Payload) {
+	c.tb.Helper()
+	if c.unexecuted = append(c.unexecuted, payload); len(c.unexecuted) > pipelineDepth {
+		c.executeBlock(c.unexecuted[0].(*ledger.Payload))
+		c.unexecuted = c.unexecuted[1:]
+	}
+}
+
+func (c *cluster) executeBlock(payload *ledger.Payload) {
+	c.tb.Helper()
+	commit, outcomes, err := c.ledger.Execute(pooltest.NewBlock(c.ledger.GetLastCommit(), payload.GetBytes()), payload)
+	if err != nil {
+		c.tb.Fatal(err)
+	}
+	ordered, err := payload.ListOrdered(outcomes)
+	if err != nil {
+		c.tb.Fatal(err)
+	}
+	c.ordered = append(c.ordered, ordered...)
+	for node, pool := range c.pools {
+		for _, removal := range pool.RemoveExecuted(commit.Height, payload, outcomes) {
+			if removal.Cause == CauseExecuted && ordered[removal.Index].ID != removal.ID {
+				c.tb.Fatalf("node %d reports transfer %s at index %d, which holds %s", node, removal.ID, removal.Index, ordered[removal.Index].ID)
+			}
+			c.removals[node][removal.ID] = removal
+		}
+	}
+}
+
+func (c *cluster) runRounds(count int) {
+	c.tb.Helper()
+	for range count {
+		c.appendBlock(c.proposeHonestly())
+	}
+}
+
+// checkEmpty fails unless every pool has released all of its state.
+func (c *cluster) checkEmpty() {
+	c.tb.Helper()
+	for node, pool := range c.pools {
+		size := len(pool.ids) + len(pool.senders) + len(pool.queues)
+		for _, quota := range pool.quotas {
+			size += quota.count + len(quota.countByConnection)
+		}
+		if size != 0 || pool.HasPending() {
+			c.tb.Fatalf("pool %d is not empty: %+v", node, pool.GetStats())
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package mempool
+
+import (
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+const (
+	// typicalEntryBytes is the payload size of a transfer between existing accounts.
+	typicalEntryBytes = 80
+	// maxForwardLimit keeps a batch inside one peer message.
+	maxForwardLimit = 8192
+	// historyBlocks is the number of recent blocks that set the forward limit.
+	historyBlocks = 4
+	// capacityRounds is the number of full batches that the pool holds, including
+	// the two or three that are in unexecuted blocks.
+	capacityRounds = 5
+	minCapacity    = 256
+	// maxSilentLeaders is the number of consecutive timeouts beyond which batches get no headroom.
+	maxSilentLeaders = 2
+)
+
+func estimateBlockCapacity(network *chain.Network) int {
+	return int(network.Parameters.MaxPayloadBytes) / typicalEntryBytes
+}
+
+// congestion sizes this node's payloads, batches and pool from recent blocks and
+// leader timeouts, with no extra messages. A block is full at the size of the
+// payloadWindow. The forward limit is the sum of two terms:
+//
+//  1. 1.5 times this node's share of a full block: its fraction of the recent
+//     blocks, and at least an equal share. These terms of all nodes add up to
+//     about 1.5 blocks, however the load is spread.
+//  2. A full block times (1 - fill)^4. It lets one node use an idle network at once
+//     and vanishes as blocks fill or timeouts repeat. Fill is that of the second
+//     fullest recent block, so one stuffed or empty block does not move it.
+type congestion struct {
+	validatorCount int
+	window         payloadWindow
+	// payloadSizes and removedCounts describe the last executed blocks, oldest first.
+	payloadSizes, removedCounts [historyBlocks]int
+	// updateLimits sets payloadLimit, in bytes, and forwardLimit, in transfers.
+	payloadLimit, forwardLimit int
+}
+
+func newCongestion(network *chain.Network) congestion {
+	c := congestion{validatorCount: network.Validators.Len(), window: newPayloadWindow(int(network.Parameters.MaxPayloadBytes))}
+	c.updateLimits(nil)
+	return c
+}
+
+func pushHistory(history *[historyBlocks]int, value int) {
+	copy(history[:], history[1:])
+	history[historyBlocks-1] = value
+}
+
+// recordBlock records an executed block that removed removedCount transfers from this pool.
+func (c *congestion) recordBlock(payloadSize, removedCount int) {
+	pushHistory(&c.payloadSizes, payloadSize)
+	pushHistory(&c.removedCounts, removedCount)
+	c.window.recordBlock()
+}
+
+func (c *congestion) updateLimits(unexecuted []application.Payload) {
+	sizes := c.payloadSizes
+	for _, payload := range unexecuted {
+		pushHistory(&sizes, len(payload.GetBytes()))
+	}
+	slices.Sort(sizes[:])
+	recentBytes := sizes[historyBlocks-2]
+	c.payloadLimit = c.window.getSize(sizes[historyBlocks-1])
+	blockCapacity := c.payloadLimit / typicalEntryBytes
+	free := max(0, 1-float64(recentBytes)/float64(c.payloadLimit))
+	if c.window.timeoutCount > maxSilentLeaders {
+		free = 0
+	}
+	var removedCount, payloadSize int
+	for index := range historyBlocks {
+		removedCount, payloadSize = removedCount+c.removedCounts[index], payloadSize+c.payloadSizes[index]
+	}
+	share := max(1+blockCapacity/c.validatorCount, removedCount*c.payloadLimit/max(1, payloadSize))
+	c.forwardLimit = min(maxForwardLimit, blockCapacity, share+(share+1)/2+int(float64(blockCapacity)*free*free*free*free))
+}
+
+// getCapacity returns the limit on the transfers of a class.
+func (c *congestion) getCapacity(limited class) int {
+	switch limited {
+	case classReady:
+		return max(minCapacity, capacityRounds*c.forwardLimit)
+	case classEarly:
+		return max(minCapacity, capacityRounds*c.forwardLimit/2)
+	default:
+		return max(minCapacity, min(c.window.maxBytes/typicalEntryBytes, maxForwardLimit))
+	}
+}

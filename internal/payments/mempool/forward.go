@@ -1,0 +1,175 @@
+package mempool
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+// A batch is a version byte, a count and that many transfers in their canonical
+// encoding. Earlier transfers have priority.
+const (
+	batchVersion  = 1
+	maxBatchCount = maxForwardLimit + maxForwardLimit/2
+	// MaxForwardBytes limits the result of CollectForward.
+	MaxForwardBytes = 1 + 2 + maxBatchCount*transfer.Size
+)
+
+func encodeBatch(entries []*entry) []byte {
+	encoded := codec.AppendCount(append(make([]byte, 0, 3+len(entries)*transfer.Size), batchVersion), len(entries))
+	for _, forwarded := range entries {
+		encoded = forwarded.Append(encoded)
+	}
+	return encoded
+}
+
+// decodeBatch treats the empty string as an empty batch.
+func decodeBatch(encoded []byte) ([]transfer.Transfer, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	reader := codec.NewReader(encoded)
+	if version := reader.ReadUint8(); version != batchVersion {
+		reader.Failf("version is %d, expected %d", version, batchVersion)
+	}
+	transfers := make([]transfer.Transfer, reader.ReadCount(maxBatchCount, transfer.Size))
+	for index := range transfers {
+		transfers[index] = transfer.Read(reader)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("%w forwarded batch: %w", chain.ErrInvalid, err)
+	}
+	return transfers, nil
+}
+
+// CollectForward implements application.Pool.
+func (p *Pool) CollectForward(unexecuted []application.Payload) []byte {
+	entries := p.collectEntries(unexecuted, true)
+	if len(entries) == 0 {
+		return nil
+	}
+	return encodeBatch(entries)
+}
+
+// NoteLeaderTimeout implements application.Pool.
+func (p *Pool) NoteLeaderTimeout() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.congestion.window.recordTimeout(p.congestion.payloadLimit)
+}
+
+// collectEntries returns the queued transfers that unexecuted does not contain:
+// first the ready ones, then the early ones, each in turns among their senders.
+// Early transfers take the part of the limit that is left, and at least half of it.
+func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool) []*entry {
+	p.mutex.Lock()
+	defer p.unlockAndPublishCount()
+	p.congestion.updateLimits(unexecuted)
+	p.refreshQueues(unexecuted)
+	var readyRuns, earlyRuns [][]*entry
+	for _, queue := range p.queues {
+		if queue.isParked {
+			continue
+		}
+		start, end := queue.findReadyRange()
+		if start < end {
+			readyRuns = append(readyRuns, queue.entries[start:end])
+		}
+		if end < len(queue.entries) {
+			earlyRuns = append(earlyRuns, queue.entries[end:])
+		}
+	}
+	limit := p.congestion.forwardLimit
+	if !isForwarded {
+		limit = p.congestion.payloadLimit / typicalEntryBytes
+	}
+	entries := appendInterleaved(make([]*entry, 0, min(len(p.ids), limit)), readyRuns, limit)
+	entries = appendInterleaved(entries, earlyRuns, max(limit-len(entries), limit/2))
+	if isForwarded {
+		p.stats.ForwardedTotal += uint64(len(entries))
+	}
+	return entries
+}
+
+// appendInterleaved appends up to limit entries, one from each run in turn,
+// starting with the run whose first entry has waited longest.
+func appendInterleaved(entries []*entry, runs [][]*entry, limit int) []*entry {
+	slices.SortFunc(runs, func(a, b []*entry) int { return cmp.Compare(a[0].sequence, b[0].sequence) })
+	end := len(entries) + limit
+	for len(runs) > 0 {
+		remaining := runs[:0]
+		for _, run := range runs {
+			if len(entries) == end {
+				return entries
+			}
+			if entries = append(entries, run[0]); len(run) > 1 {
+				remaining = append(remaining, run[1:])
+			}
+		}
+		runs = remaining
+	}
+	return entries
+}
+
+// refreshQueues recomputes each sender's expected nonce as execution would, so
+// the transfers of an orphaned block are offered again, and parks stalled senders.
+// A parked sender needs no retries: the node that holds the missing nonce forwards
+// it, and the block that contains it resumes the sender on every node.
+func (p *Pool) refreshQueues(unexecuted []application.Payload) {
+	p.advanceRound()
+	if len(p.queues) == 0 {
+		return
+	}
+	var filter senderFilter
+	for _, queue := range p.queues {
+		queue.scannedNonce = queue.ledgerNonce
+		filter.addSender(&queue.sender)
+	}
+	advanceNonces(unexecuted, func(sender *chain.PublicKey) *uint64 {
+		if !filter.mayContain(sender) {
+			return nil
+		}
+		if queue := p.senders[*sender]; queue != nil {
+			return &queue.scannedNonce
+		}
+		return nil
+	})
+	for _, queue := range p.queues {
+		if queue.scannedNonce != queue.expectedNonce {
+			p.setExpectedNonce(queue, queue.scannedNonce)
+		} else if p.round-queue.progressRound >= ParkRounds && queue.entries[0].Nonce > queue.expectedNonce {
+			p.setParked(queue, true)
+		}
+	}
+}
+
+// senderFilter is a set of the first two bytes of addresses. It saves the map
+// look-up for most entries of a block. A chosen address only costs that look-up.
+type senderFilter [256][256 / 8]uint8
+
+func (f *senderFilter) addSender(sender *chain.PublicKey) {
+	f[sender[0]][sender[1]/8] |= 1 << (sender[1] % 8)
+}
+
+func (f *senderFilter) mayContain(sender *chain.PublicKey) bool {
+	return f[sender[0]][sender[1]/8]&(1<<(sender[1]%8)) != 0
+}
+
+// advanceNonces applies the ledger's nonce rule to the next nonces of the senders
+// for which findNonce returns one. Stale and out-of-order entries have no effect.
+func advanceNonces(unexecuted []application.Payload, findNonce func(sender *chain.PublicKey) *uint64) {
+	for _, payload := range unexecuted {
+		entries := payload.(*ledger.Payload).GetEntries()
+		for index := range entries {
+			if nonce := findNonce(&entries[index].Sender); nonce != nil && *nonce == entries[index].Nonce {
+				*nonce++
+			}
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package mempool
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+const (
+	// inboxBlocks is the capacity of the inbox in full blocks.
+	inboxBlocks = 4
+	// BatchLifetimeBlocks is the number of executed blocks after which an unused batch is deleted.
+	BatchLifetimeBlocks = 8
+	// suspensionTurns is the number of BuildPayload calls for which the batches of
+	// a validator are ignored after it forwarded an invalid signature.
+	suspensionTurns = 64
+)
+
+// inbox holds the latest batch of each validator. Only the loop modifies it.
+type inbox struct {
+	forwarders []forwarder
+	capacity   int64
+	// turn counts the calls to BuildPayload.
+	turn uint64
+
+	count               atomic.Int64
+	invalidBatchesTotal atomic.Uint64
+}
+
+type forwarder struct {
+	batch          []transfer.Transfer
+	receivedHeight chain.Height
+	// resumeTurn is the first turn for which its batches are taken.
+	resumeTurn uint64
+}
+
+func (i *inbox) initializeInbox(validatorCount, capacity int) {
+	i.forwarders, i.capacity = make([]forwarder, validatorCount), int64(capacity)
+}
+
+func (i *inbox) replaceBatch(source *forwarder, batch []transfer.Transfer) {
+	i.count.Add(int64(len(batch) - len(source.batch)))
+	source.batch = batch
+}
+
+// storeBatch halves the longest batch while the inbox is over its capacity, so a
+// forwarder can displace only those that sent more than it keeps.
+func (i *inbox) storeBatch(source *forwarder, batch []transfer.Transfer, height chain.Height) {
+	source.receivedHeight = height
+	i.replaceBatch(source, batch)
+	for i.count.Load() > i.capacity {
+		longest := source
+		for index := range i.forwarders {
+			if len(i.forwarders[index].batch) > len(longest.batch) {
+				longest = &i.forwarders[index]
+			}
+		}
+		i.replaceBatch(longest, slices.Clone(longest.batch[:len(longest.batch)/2]))
+	}
+}
+
+func (i *inbox) expireBatches(height chain.Height) {
+	for index := 0; index < len(i.forwarders) && i.count.Load() > 0; index++ {
+		if source := &i.forwarders[index]; height >= source.receivedHeight+BatchLifetimeBlocks {
+			i.replaceBatch(source, nil)
+		}
+	}
+}
+
+// HandleForward implements application.Pool. It only decodes a validator's batch.
+func (p *Pool) HandleForward(peer transport.PeerID, encoded []byte) error {
+	isValidator := int(peer) < len(p.inbox.forwarders)
+	if isValidator && p.inbox.turn < p.inbox.forwarders[peer].resumeTurn {
+		return nil
+	}
+	batch, err := decodeBatch(encoded)
+	if err != nil {
+		return err
+	}
+	if isValidator {
+		// Only the loop writes executedHeight, so the loop reads it without the lock.
+		p.inbox.storeBatch(&p.inbox.forwarders[peer], batch, p.executedHeight)
+		return nil
+	}
+	// Connection ids of clients count up from zero, and those of observers down from the maximum.
+	submission := Submission{Transfers: batch, ConnectionID: math.MaxUint64 - uint64(peer)}
+	for _, decision := range p.admitSubmission(&submission, p.config.Budget.runWithoutSlot) {
+		if decision.Reason == api.ReasonInvalidSignature {
+			p.inbox.invalidBatchesTotal.Add(1)
+			return fmt.Errorf("%w forwarded batch: transfer %s has a bad signature", chain.ErrInvalid, decision.ID)
+		}
+	}
+	return nil
+}

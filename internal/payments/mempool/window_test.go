@@ -1,0 +1,84 @@
+package mempool
+
+import (
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+)
+
+// saturatedCluster is a cluster whose pools always have more transfers than they can forward.
+type saturatedCluster struct {
+	*cluster
+	nextNonces [4]uint64
+}
+
+func newSaturatedCluster(t *testing.T) *saturatedCluster {
+	return &saturatedCluster{cluster: newCluster(t, pooltest.NewNetwork(t, 4), 4)}
+}
+
+// runRound returns the size of the round's payload, which times out if it exceeds capacityBytes.
+func (c *saturatedCluster) runRound(capacityBytes int) int {
+	for node, pool := range c.pools {
+		count := min(3000, max(0, pool.GetStats().Capacity*3/4-pool.GetStats().ReadyCount))
+		c.nextNonces[node] += uint64(countQueued(c.submitTransfers(node, 1, pooltest.NewSequence(node, c.nextNonces[node], count)...)))
+	}
+	payload := c.proposeHonestly()
+	if len(payload.GetBytes()) > capacityBytes {
+		c.noteLeaderTimeout()
+	} else {
+		c.appendBlock(payload)
+	}
+	return len(payload.GetBytes())
+}
+
+func TestPayloadsAtMostDouble(t *testing.T) {
+	c, previousSize := newSaturatedCluster(t), initialWindowBytes/2
+	maxBytes := int(c.network.Parameters.MaxPayloadBytes)
+	for range 6 {
+		size := c.runRound(maxBytes)
+		if size > max(initialWindowBytes, 2*previousSize) {
+			t.Fatalf("a payload of %d bytes follows one of %d bytes", size, previousSize)
+		}
+		previousSize = size
+	}
+	if previousSize < maxBytes*9/10 {
+		t.Errorf("the last payload has %d bytes, expected about %d", previousSize, maxBytes)
+	}
+}
+
+func TestThroughputFollowsTheNetworkCapacity(t *testing.T) {
+	const capacityBytes, roundCount = 50 << 10, 60
+	c := newSaturatedCluster(t)
+	orderedBytes, timeoutCount := 0, 0
+	for range roundCount {
+		if size := c.runRound(capacityBytes); size <= capacityBytes {
+			orderedBytes += size
+		} else {
+			timeoutCount++
+		}
+	}
+	t.Logf("%d timeouts, %d%% of the capacity used", timeoutCount, 100*orderedBytes/(capacityBytes*roundCount))
+	if timeoutCount == 0 || orderedBytes < capacityBytes*roundCount/2 {
+		t.Error("expected some timeouts and at least half of the capacity used")
+	}
+	if forwardedBytes := c.forwardedCount * typicalEntryBytes; forwardedBytes > 2*capacityBytes {
+		t.Errorf("the last leader was sent %d payload bytes, expected at most %d", forwardedBytes, 2*capacityBytes)
+	}
+}
+
+func TestWindowRecoversQuicklyAfterAPartition(t *testing.T) {
+	const maxBytes = 640 << 10
+	window := newPayloadWindow(maxBytes)
+	for range 100 {
+		window.recordTimeout(window.getSize(maxBytes))
+	}
+	if size := window.getSize(maxBytes); size != maxBytes/minWindowDivisor {
+		t.Fatalf("the window is %d after 100 timeouts, expected %d", size, maxBytes/minWindowDivisor)
+	}
+	for range 10 {
+		window.recordBlock()
+	}
+	if size := window.getSize(maxBytes); size != maxBytes {
+		t.Errorf("the window is %d after 10 blocks, expected %d", size, maxBytes)
+	}
+}

@@ -1,0 +1,91 @@
+package proof
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+const (
+	// FileVersion is the version of the proof file format.
+	FileVersion = 1
+	// MaxFileSize limits a proof file. The longest commit chain and the largest certificate fit.
+	MaxFileSize = 4 << 20
+)
+
+type proofFile struct {
+	Version     int              `json:"version"`
+	ChainID     chain.Hash       `json:"chain_id"`
+	ID          chain.Hash       `json:"id"`
+	Transfer    *transferFields  `json:"transfer,omitempty"`
+	Outcome     transfer.Outcome `json:"outcome"`
+	Height      chain.Height     `json:"height"`
+	Index       uint32           `json:"index"`
+	Path        []chain.Hash     `json:"path"`
+	Commits     []HexBytes       `json:"commits"`
+	Certificate HexBytes         `json:"certificate"`
+}
+
+// transferFields are the fields that the id covers. The signature is not among them.
+type transferFields struct {
+	Sender    chain.PublicKey `json:"sender"`
+	Recipient chain.PublicKey `json:"recipient"`
+	Amount    uint64          `json:"amount"`
+	Nonce     uint64          `json:"nonce"`
+}
+
+// EncodeFile returns the contents of a proof file.
+func (p *Proof) EncodeFile(chainID chain.Hash) ([]byte, error) {
+	file := proofFile{
+		Version: FileVersion, ChainID: chainID, ID: p.ID, Outcome: p.Outcome, Height: p.Height, Index: p.Index,
+		Path: append([]chain.Hash{}, p.Path...), Commits: make([]HexBytes, len(p.Chain.Commits)),
+		Certificate: p.Chain.Certificate.Append(nil),
+	}
+	if p.Transfer != nil {
+		file.Transfer = &transferFields{Sender: p.Transfer.Sender, Recipient: p.Transfer.Recipient, Amount: p.Transfer.Amount, Nonce: p.Transfer.Nonce}
+	}
+	for index := range p.Chain.Commits {
+		file.Commits[index] = p.Chain.Commits[index].Append(nil)
+	}
+	contents, err := json.MarshalIndent(&file, "", "  ")
+	return append(contents, '\n'), err
+}
+
+// DecodeFile parses a proof file of network. The caller must Verify the proof.
+func DecodeFile(contents []byte, network *chain.Network) (*Proof, error) {
+	if len(contents) > MaxFileSize {
+		return nil, fmt.Errorf("proof file exceeds the limit of %d bytes", MaxFileSize)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(contents, []byte("\ufeff"))))
+	decoder.DisallowUnknownFields()
+	var file proofFile
+	if err := decoder.Decode(&file); err != nil {
+		return nil, fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
+	}
+	switch _, err := decoder.Token(); {
+	case !errors.Is(err, io.EOF):
+		return nil, errors.New("proof file has data after the JSON object")
+	case file.Version != FileVersion:
+		return nil, fmt.Errorf("proof file has version %d, expected %d", file.Version, FileVersion)
+	case file.ChainID != network.ChainID:
+		return nil, fmt.Errorf("proof file is for chain id %s, but the genesis has chain id %s", file.ChainID, network.ChainID)
+	}
+	commitChain, err := DecodeCommitChain(file.Commits, file.Certificate, network)
+	if err != nil {
+		return nil, err
+	}
+	decoded := &Proof{
+		Entry: api.Entry{ID: file.ID, Outcome: file.Outcome}, Position: api.Position{Height: file.Height, Index: file.Index},
+		Path: file.Path, Chain: *commitChain,
+	}
+	if fields := file.Transfer; fields != nil {
+		decoded.Transfer = &transfer.Transfer{Sender: fields.Sender, Recipient: fields.Recipient, Amount: fields.Amount, Nonce: fields.Nonce}
+	}
+	return decoded, nil
+}

@@ -1,0 +1,108 @@
+// Package proof verifies finalized data against the genesis alone.
+//
+// A transfer proof has three links:
+//
+//  1. A Merkle path leads from the leaf (id, outcome) to the outcome root in the
+//     commit of the transfer's block.
+//  2. Each commit names the hash of the one before it, up to the certified commit.
+//  3. A quorum of validators signed headers that name the certified commit.
+//
+// A proof at threshold t is false only if validators with at least t percent of the weight are Byzantine.
+package proof
+
+import (
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+// Proof shows the position and the outcome of one transfer.
+type Proof struct {
+	api.Entry
+	api.Position
+	// Path is the Merkle path to the outcome root of the block at Height.
+	Path []chain.Hash
+	// Chain starts with the commit at Height.
+	Chain api.CommitChain
+}
+
+// Verify checks every link and returns the threshold that the proof reaches,
+// which is at least minimumThreshold. Errors wrap chain.ErrInvalid.
+func (p *Proof) Verify(network *chain.Network, verifier chain.Verifier, minimumThreshold chain.Percent) (chain.Percent, error) {
+	if err := verifyEntry(network.ChainID, &p.Entry); err != nil {
+		return 0, err
+	}
+	if p.Chain.Certificate == nil {
+		return 0, fmt.Errorf("%w: proof has no certificate", chain.ErrInvalid)
+	}
+	if err := VerifyInclusion(GetFirstCommit(&p.Chain), p.ID, p.Outcome, p.Position, p.Path); err != nil {
+		return 0, err
+	}
+	return VerifyCommitChain(network, verifier, &p.Chain, minimumThreshold)
+}
+
+// GetFirstCommit returns the lowest commit of commitChain.
+func GetFirstCommit(commitChain *api.CommitChain) *chain.Commit {
+	if len(commitChain.Commits) > 0 {
+		return &commitChain.Commits[0]
+	}
+	return &commitChain.Certificate.Commit
+}
+
+// VerifyCommitChain checks the links and the certificate of commitChain and
+// returns the certificate's threshold, which is at least minimumThreshold.
+func VerifyCommitChain(network *chain.Network, verifier chain.Verifier, commitChain *api.CommitChain, minimumThreshold chain.Percent) (chain.Percent, error) {
+	successor := &commitChain.Certificate.Commit
+	for index := len(commitChain.Commits) - 1; index >= 0; index-- {
+		commit := &commitChain.Commits[index]
+		if commit.Height+1 != successor.Height || commit.ComputeHash() != successor.Previous {
+			return 0, fmt.Errorf("%w: the commit at height %d is not the predecessor of the commit at height %d", chain.ErrInvalid, commit.Height, successor.Height)
+		}
+		successor = commit
+	}
+	threshold, err := commitChain.Certificate.Verify(network, verifier)
+	if err != nil {
+		return 0, err
+	}
+	if threshold < minimumThreshold {
+		return 0, fmt.Errorf("%w: the certificate reaches threshold %d%%, expected at least %d%%", chain.ErrInvalid, threshold, minimumThreshold)
+	}
+	return threshold, nil
+}
+
+// VerifyInclusion checks that commit holds the outcome of transfer id at position.
+func VerifyInclusion(commit *chain.Commit, id chain.Hash, outcome transfer.Outcome, position api.Position, path []chain.Hash) error {
+	if commit.Height != position.Height {
+		return fmt.Errorf("%w: transfer %s is reported at height %d, but the commit has height %d", chain.ErrInvalid, id, position.Height, commit.Height)
+	}
+	if !transfer.VerifyPath(commit.OutcomeRoot, transfer.HashLeaf(id, outcome), position.Index, commit.OutcomeCount, path) {
+		return fmt.Errorf("%w: the Merkle path does not show transfer %s with outcome %s at height %d, index %d", chain.ErrInvalid, id, outcome, position.Height, position.Index)
+	}
+	return nil
+}
+
+// VerifyEntries checks that block has exactly the entries that its commit covers.
+func VerifyEntries(chainID chain.Hash, block *api.Block) error {
+	commit := &block.Commit
+	leaves := make([]chain.Hash, len(block.Entries))
+	for index := range block.Entries {
+		entry := &block.Entries[index]
+		if err := verifyEntry(chainID, entry); err != nil {
+			return err
+		}
+		leaves[index] = transfer.HashLeaf(entry.ID, entry.Outcome)
+	}
+	if transfer.ReduceToRoot(leaves) != commit.OutcomeRoot {
+		return fmt.Errorf("%w: the %d transfers of the block at height %d do not match its outcome root", chain.ErrInvalid, len(leaves), commit.Height)
+	}
+	return nil
+}
+
+func verifyEntry(chainID chain.Hash, entry *api.Entry) error {
+	if entry.Transfer != nil && entry.Transfer.ComputeID(chainID) != entry.ID {
+		return fmt.Errorf("%w: the transfer's fields do not hash to the id %s", chain.ErrInvalid, entry.ID)
+	}
+	return nil
+}

@@ -1,0 +1,202 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// observerConnectionCount is the number of validators that an observer connects to.
+const observerConnectionCount = 4
+
+var errRotated = errors.New("observer is trying another validator")
+
+// timing holds the durations of connection management. Tests shorten them.
+type timing struct {
+	// dialTimeout is short, so that a new attempt replaces the kernel's SYN backoff. It grows with the network delay.
+	dialTimeout time.Duration
+	// pendingTimeout applies to an inbound connection without a validator's preamble tag.
+	// handshakeTimeout is longer, since giving up on a slow validator only repeats the work.
+	pendingTimeout, handshakeTimeout time.Duration
+	// handshakeSlotTime is how long a slow peer counts toward maxOutboundHandshakes. It grows with the network delay.
+	handshakeSlotTime time.Duration
+	// handshakeRate or urgentHandshakeRate limits the sum of dials and validators' inbound handshakes.
+	handshakeRate, urgentHandshakeRate eventRate
+	// retryRate limits the repeated dials of all peers together.
+	retryRate eventRate
+	// retryCreditTime is how long retries may exceed retryRate after an unreachable peer has connected.
+	retryCreditTime time.Duration
+	// The delay between dials of one peer doubles from minBackoff to maxBackoff or maxUrgentBackoff.
+	minBackoff, maxBackoff, maxUrgentBackoff time.Duration
+	// secondDialerDelay is added at the end of the pair that is not the arbiter.
+	secondDialerDelay time.Duration
+	// blockedBackoff applies after a peer has said that it blocks this node.
+	blockedBackoff time.Duration
+	// stableDuration is how long a connection must last to reset the backoff.
+	stableDuration time.Duration
+	// Connections with unacknowledged data are checked every pathCheckInterval. One is closed
+	// after retransmitting without progress for pathTimeout, which grows with the network delay.
+	pathCheckInterval, pathTimeout time.Duration
+	// A connection may be probed after probeInterval or urgentProbeInterval of silence.
+	probeInterval, urgentProbeInterval time.Duration
+	// probeRate limits the probes of all connections together.
+	probeRate eventRate
+	// Without an answer, a connection is reported after unresponsiveAfter and closed after probeTimeout.
+	unresponsiveAfter, probeTimeout time.Duration
+	// rotationInterval is how often an observer in the urgent state replaces one validator.
+	rotationInterval time.Duration
+	// The maintenance goroutine sleeps at least minSleep and at most maxSleep.
+	minSleep, maxSleep time.Duration
+}
+
+func getDefaultTiming(validatorCount int) timing {
+	count := time.Duration(validatorCount)
+	return timing{
+		dialTimeout: 2 * time.Second, pendingTimeout: 8 * time.Second, handshakeTimeout: 20 * time.Second, handshakeSlotTime: 500 * time.Millisecond,
+		handshakeRate: eventRate{time.Second / 25, 200 * time.Millisecond}, urgentHandshakeRate: eventRate{time.Second / 100, 200 * time.Millisecond},
+		retryRate: eventRate{time.Second / 5, time.Second}, retryCreditTime: 2 * time.Second,
+		minBackoff: 100 * time.Millisecond, maxBackoff: 5 * time.Second, maxUrgentBackoff: time.Second,
+		secondDialerDelay: 500 * time.Millisecond, blockedBackoff: time.Minute, stableDuration: 3 * time.Second,
+		pathCheckInterval: time.Second, pathTimeout: 4 * time.Second,
+		probeInterval: max(count*50*time.Millisecond, 2*time.Second), urgentProbeInterval: max(count*10*time.Millisecond, 500*time.Millisecond),
+		probeRate: eventRate{time.Second / 2, 4 * time.Second}, unresponsiveAfter: 2 * time.Second, probeTimeout: 30 * time.Second,
+		rotationInterval: 10 * time.Second, minSleep: 20 * time.Millisecond, maxSleep: time.Second,
+	}
+}
+
+// runMaintenance is the only timer of an idle Mesh.
+func (m *Mesh) runMaintenance() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for lastRun := m.getTime(); ; {
+		select {
+		case <-timer.C:
+		case <-m.maintenanceSignal:
+		case <-m.ctx.Done():
+			return
+		}
+		now := m.getTime()
+		// If this process was suspended, the answers to its probes are still unread.
+		wasSuspended := now-lastRun > 2*m.timing.maxSleep
+		lastRun = now
+		timer.Reset(max(m.maintainPeers(now, wasSuspended)-now, m.timing.minSleep))
+	}
+}
+
+// maintainPeers starts the checks, probes and handshakes that are due, and returns the time of the next one.
+func (m *Mesh) maintainPeers(now time.Duration, wasSuspended bool) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	checkTime := min(m.checkPaths(now), m.probeConnections(now, wasSuspended))
+	dials, handshakeTime := m.scheduleHandshakes(now)
+	for _, target := range dials {
+		address, timeout := target.address.HostPort, m.timing.dialTimeout+2*m.networkDelay
+		m.goroutines.Go(func() { m.finishDial(target, m.dialValidator(target, address, timeout)) })
+	}
+	return min(checkTime, handshakeTime)
+}
+
+// countObserverDials returns how many more validators an observer should dial.
+// One that stays in the urgent state drops its oldest connection now and then,
+// since its few validators may all be hostile or cut off.
+func (m *Mesh) countObserverDials(now time.Duration) int {
+	var oldest *connection
+	missingCount := observerConnectionCount
+	for _, target := range m.peers {
+		link := target.connection.Load()
+		if link != nil || target.isDialing {
+			missingCount--
+		}
+		if link != nil && (oldest == nil || link.installed < oldest.installed) {
+			oldest = link
+		}
+	}
+	if !m.isUrgent.Load() || missingCount > 0 || len(m.peers) <= observerConnectionCount {
+		m.nextRotation = now + m.timing.rotationInterval
+	} else if now >= m.nextRotation && oldest != nil {
+		m.nextRotation = now + m.timing.rotationInterval
+		oldest.peer.refusedUntil = m.nextRotation
+		oldest.cancel(errRotated)
+	}
+	return missingCount
+}
+
+func (m *Mesh) getDialTime(target *peer) time.Duration {
+	var delay time.Duration
+	if target.failureCount > 0 {
+		limit := m.timing.maxBackoff
+		if m.isUrgent.Load() {
+			limit = m.timing.maxUrgentBackoff
+		}
+		delay = min(m.timing.minBackoff<<min(target.failureCount-1, 16), limit)
+		delay -= time.Duration(target.jitter * float64(delay/4))
+	}
+	if !target.isLocalArbiter && !m.isObserver() {
+		delay += m.timing.secondDialerDelay
+	}
+	return max(target.backoffStart+delay, target.penalizedUntil, target.refusedUntil)
+}
+
+func (m *Mesh) finishDial(target *peer, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	target.isDialing = false
+	if err != nil && !errors.Is(err, errRedundant) {
+		target.dialError, target.isUnreachable = err, target.connection.Load() == nil
+		m.counters.failedDialCount.Add(1)
+	}
+	if errors.Is(err, refusalBlocked) {
+		target.refusedUntil = m.getTime() + m.timing.blockedBackoff
+	}
+	sendSignal(m.maintenanceSignal)
+}
+
+func (m *Mesh) dialValidator(target *peer, address string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(m.ctx, timeout)
+	start := m.getTime()
+	conn, err := m.config.Dial(ctx, target.id, address)
+	cancel()
+	if err != nil {
+		return err
+	}
+	target.recordRoundTrip(start, m.getTime())
+	link := m.newConnection(conn, true)
+	if err := m.handleOutbound(link, target); err != nil {
+		return link.closeWithError(err)
+	}
+	return nil
+}
+
+func (m *Mesh) handleOutbound(link *connection, target *peer) error {
+	m.mutex.Lock()
+	m.renewHandshakeSlot(target, m.getTime())
+	isRedundant := target.connection.Load() != nil || target.inboundHandshake != nil
+	m.mutex.Unlock()
+	if isRedundant {
+		return errRedundant
+	}
+	sent := preamble{chainID: m.config.Network.ChainID, dialer: m.selfIndex, target: uint16(target.id), session: m.session}
+	if !m.isObserver() {
+		key, err := target.getPreambleKey()
+		if err != nil {
+			return err
+		}
+		sent.tag = sent.computeTag(key)
+	}
+	link.socket.expectsRefusal = true
+	_, err := link.socket.Write(sent.encodePreamble())
+	if err = errors.Join(err, link.socket.SetDeadline(time.Now().Add(m.timing.handshakeTimeout))); err != nil {
+		return fmt.Errorf("send preamble: %w", err)
+	}
+	return m.authenticateValidator(link, target)
+}
+
+// detectDuplicateKey dials the node's own address once. If another process
+// answers there with the same key, the handshake reports it at both ends.
+func (m *Mesh) detectDuplicateKey() {
+	err := m.dialValidator(m.peers[m.selfIndex], m.config.Addresses[m.selfIndex].HostPort, m.timing.dialTimeout)
+	if !errors.Is(err, refusalSelf) {
+		m.config.Logger.Debug("the node's own address did not lead to this process", "error", err)
+	}
+}

@@ -1,0 +1,185 @@
+package mesh
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+)
+
+const maxHelloSize = 8 + 2 + genesis.MaxAddressLength
+
+var errDuplicateKey = errors.New("another process holds this node's key")
+
+// buildTLSConfig returns the configuration of both ends. The certificate only
+// carries the key: its names, dates and signature are never checked, so the
+// wall clock is irrelevant. The application protocol name, which both ends
+// sign as part of the transcript, binds the chain id and the protocol version.
+func buildTLSConfig(key *keys.PrivateKey, chainID chain.Hash) (*tls.Config, error) {
+	privateKey := key.ToEd25519()
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: time.Unix(0, 0), NotAfter: time.Unix(1<<32, 0)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
+	if err != nil {
+		return nil, fmt.Errorf("create peer certificate: %w", err)
+	}
+	protocol := fmt.Sprintf("bulrush/%d/%s", ProtocolVersion, chainID)
+	return &tls.Config{
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		NextProtos:                  []string{protocol},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // The callers of runTLSHandshake compare the key instead.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.NegotiatedProtocol != protocol {
+				return fmt.Errorf("application protocol is %q, expected %q", state.NegotiatedProtocol, protocol)
+			}
+			if len(state.PeerCertificates) != 1 || state.PeerCertificates[0].PublicKeyAlgorithm != x509.Ed25519 {
+				return errors.New("expected exactly one certificate, with an Ed25519 key")
+			}
+			return nil
+		},
+	}, nil
+}
+
+// runTLSHandshake returns the key that the other end has proved to hold.
+func (m *Mesh) runTLSHandshake(link *connection) (chain.PublicKey, error) {
+	m.counters.handshakeCount.Add(1)
+	if link.isOutbound {
+		link.tls = tls.Client(link.socket, m.tlsConfig)
+	} else {
+		link.tls = tls.Server(link.socket, m.tlsConfig)
+	}
+	if err := link.tls.Handshake(); err != nil {
+		return chain.PublicKey{}, fmt.Errorf("handshake: %w", err)
+	}
+	key := chain.PublicKey(link.tls.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey))
+	if key == m.config.Key.GetPublicKey() {
+		// The last flight lets the other process detect the duplicate too.
+		return key, errors.Join(m.reportDuplicateKey(link), link.socket.flushBlocking())
+	}
+	return key, nil
+}
+
+// authenticateValidator runs the handshake and installs the connection if it is from target.
+func (m *Mesh) authenticateValidator(link *connection, target *peer) error {
+	key, err := m.runTLSHandshake(link)
+	if err != nil {
+		return err
+	}
+	if expected := m.config.Network.Validators.Keys[target.id]; key != expected {
+		return fmt.Errorf("peer has key %s, expected %s", key, expected)
+	}
+	received, err := m.exchangeHellos(link, target.isLocalArbiter)
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.installConnection(target, link, received)
+}
+
+// authenticateObserver runs the handshake and installs the connection in an observer slot.
+func (m *Mesh) authenticateObserver(link *connection) error {
+	key, err := m.runTLSHandshake(link)
+	if err != nil {
+		return err
+	}
+	if index, found := m.config.Network.Validators.FindIndex(key); found {
+		return fmt.Errorf("validator %d dialed as an observer", index)
+	}
+	received, err := m.exchangeHellos(link, true)
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	slot := m.findObserverSlot(key)
+	if slot == nil {
+		return refusalObserverLimit
+	}
+	if slot.key != key {
+		m.discardReceived(slot)
+	}
+	slot.key, slot.address.HostPort = key, link.socket.RemoteAddr().String()
+	return m.installConnection(slot, link, received)
+}
+
+func (m *Mesh) reportDuplicateKey(link *connection) error {
+	address := link.socket.RemoteAddr().String()
+	m.config.Logger.Error("another process holds this node's key; stop one of them before they equivocate", "address", address)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.duplicateKeyAddress = address
+	return errDuplicateKey
+}
+
+// hello is the first frame of the dialer and of the arbiter.
+type hello struct {
+	// generation numbers the connections that an arbiter has taken.
+	generation uint64
+	// address is where the sender accepts connections, or empty.
+	address string
+}
+
+// exchangeHellos does what precedes installConnection, which sends the arbiter's hello.
+func (m *Mesh) exchangeHellos(link *connection, isLocalArbiter bool) (hello, error) {
+	if link.isOutbound {
+		if isLocalArbiter {
+			return hello{}, nil
+		}
+		if err := m.writeHello(link, 0); err != nil {
+			return hello{}, err
+		}
+	}
+	received, err := readHello(link.tls)
+	if err != nil {
+		return hello{}, fmt.Errorf("read hello: %w", err)
+	}
+	return received, nil
+}
+
+// writeHello does not block, because the socket buffers it.
+func (m *Mesh) writeHello(link *connection, generation uint64) error {
+	sent := hello{generation: generation}
+	if !m.isObserver() {
+		sent.address = m.config.Addresses[m.selfIndex].HostPort
+	}
+	_, err := link.tls.Write(sent.encodeFrame())
+	return err
+}
+
+func (h hello) encodeFrame() []byte {
+	body := codec.AppendPrefixed(binary.BigEndian.AppendUint64(nil, h.generation), []byte(h.address))
+	return append(appendFrameHeader(nil, frameHello, len(body)), body...)
+}
+
+func readHello(source io.Reader) (hello, error) {
+	kind, size, err := readFrameHeader(source, new([frameHeaderSize]byte))
+	if err != nil {
+		return hello{}, err
+	}
+	if kind != frameHello || size > maxHelloSize {
+		return hello{}, fmt.Errorf("%w: first frame has type %d and %d bytes, expected a hello", errProtocol, kind, size)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(source, body); err != nil {
+		return hello{}, err
+	}
+	reader := codec.NewReader(body)
+	received := hello{generation: reader.ReadUint64(), address: string(reader.ReadPrefixed(genesis.MaxAddressLength))}
+	return received, reader.Finish()
+}

@@ -1,0 +1,94 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func shortenPathTimeout(durations *timing) {
+	durations.pathCheckInterval, durations.pathTimeout = 50*time.Millisecond, time.Second
+}
+
+// dropInboundPackets makes the kernel discard every packet for the socket of link.
+func dropInboundPackets(t *testing.T, link *connection) {
+	filter := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	testutil.RequireNoError(t, link.socket.rawConn.Control(func(descriptor uintptr) {
+		testutil.RequireNoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter))
+	}))
+}
+
+func TestDroppedPacketsEndTheConnectionFromEitherEnd(t *testing.T) {
+	t.Parallel()
+	for senderIndex := range 2 {
+		for _, isDataDropped := range []bool{true, false} {
+			meshes := newFixture(t, 2).startValidators(shortenPathTimeout, func(durations *timing) { durations.probeInterval = time.Hour })
+			sender, receiver, receiverID := meshes[senderIndex], meshes[1-senderIndex], transport.PeerID(1-senderIndex)
+			link, reverse := sender.peers[receiverID].connection.Load(), receiver.peers[senderIndex].connection.Load()
+			// With an unacknowledged hello, the receiver could time out first.
+			testutil.WaitUntil(t, testTimeout, "the receiver's handshake is acknowledged", func() bool {
+				status, _ := readPathStatus(reverse.socket.rawConn)
+				return status.isDrained
+			})
+			if isDataDropped {
+				dropInboundPackets(t, reverse)
+			} else {
+				dropInboundPackets(t, link)
+			}
+			sender.Send(receiverID, transport.LaneLive, []byte{1})
+			testutil.WaitUntil(t, testTimeout, "the connection ends", func() bool { return link.ctx.Err() != nil })
+			if cause := context.Cause(link.ctx); !errors.Is(cause, errPathTimeout) {
+				t.Fatalf("cause is %v, expected a path timeout; the receiver's is %v", cause, context.Cause(reverse.ctx))
+			}
+			waitUntilSettled(t, meshes...)
+		}
+	}
+}
+
+// The pause exceeds every timeout of an established connection, and the user timeout of its handshake.
+func TestPausedReaderKeepsItsConnectionAndMessages(t *testing.T) {
+	t.Parallel()
+	meshes := newFixture(t, 2).startValidators(func(durations *timing) {
+		durations.probeInterval, durations.probeTimeout = 100*time.Millisecond, 5*time.Second
+	})
+	const messageCount = 112
+	for range messageCount {
+		meshes[0].Send(1, transport.LaneLive, make([]byte, 64<<10))
+	}
+	testutil.WaitUntil(t, testTimeout, "reading is paused", meshes[1].peers[0].connection.Load().isPaused.Load)
+	time.Sleep(handshakeUserTimeoutMilliseconds*time.Millisecond + 2*time.Second)
+	if stats := findPeerStats(meshes[0], 1); !stats.IsConnected || stats.SendQueueBytes == 0 {
+		t.Fatalf("stats are %+v, expected a connection with a backlog", stats)
+	}
+	for range messageCount {
+		receiveData(t, meshes[1].Live)
+	}
+}
+
+func TestPathTimeoutGrowsWithTheHighestDelayOfTheStall(t *testing.T) {
+	t.Parallel()
+	mesh := newPacedMesh(t, false)
+	conn, err := Dial(t.Context(), 0, openListener(t).Addr().String())
+	testutil.RequireNoError(t, err)
+	link := mesh.newConnection(conn, true)
+	defer link.cancel(nil)
+	link.peer = mesh.peers[1]
+	link.peer.connection.Store(link)
+	// isDrained keeps checkPaths from reading the kernel's status.
+	link.recordPathStatus(mesh.now, pathStatus{isDrained: true, isRetransmitting: true})
+	link.peer.recordRoundTrip(0, time.Second)
+	expectedTime := mesh.now + mesh.timing.pathTimeout + 4*time.Second
+	for nextTime := mesh.now; link.ctx.Err() == nil && mesh.now < time.Minute; {
+		mesh.now = nextTime
+		nextTime = mesh.checkPaths(mesh.now)
+	}
+	if mesh.now != expectedTime {
+		t.Errorf("connection was closed at %s, expected %s", mesh.now, expectedTime)
+	}
+}

@@ -1,0 +1,313 @@
+// Package mesh connects a node to its peers over TCP with mutually authenticated
+// TLS 1.3, and implements transport.Transport.
+//
+// Validators form a full mesh with one connection per pair, which either end
+// may dial. An observer dials a few validators and is never dialed. A
+// connection goes through these steps:
+//
+//  1. preamble.go, acceptor.go: a cleartext preamble names the chain and the
+//     dialer, so that a refusal costs no TLS handshake.
+//  2. handshake.go: TLS proves both keys, and one end of the pair decides
+//     whether the connection replaces the current one.
+//  3. outbox.go: Send queues a message, and Flush encrypts and writes without blocking.
+//  4. reader.go, inbox.go: one goroutine per connection reads within the
+//     peer's budget, and Receive takes the messages of all peers in turn.
+//  5. dialer.go: one goroutine closes dead connections (liveness.go) and starts
+//     dials and inbound handshakes at limited rates (pacing.go).
+//
+// Lock order: Mesh.mutex, then outbox.mutex or Inbox.mutex or memoryPool.mutex.
+package mesh
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// ProtocolVersion is the version of the peer protocol. Both ends must have the same.
+const ProtocolVersion = 3
+
+const (
+	minPenalty = time.Second
+	maxPenalty = time.Minute
+	// penaltyResetInterval is the time without a penalty after which the next one is minPenalty again.
+	penaltyResetInterval = 10 * time.Minute
+)
+
+var (
+	errShutdown = errors.New("node is shutting down")
+	errBlocked  = errors.New("peer is blocked as an equivocator")
+)
+
+// DialFunc opens a connection to the validator peer at address.
+type DialFunc func(ctx context.Context, peer transport.PeerID, address string) (net.Conn, error)
+
+// Config configures a Mesh.
+type Config struct {
+	Network *chain.Network
+	// Key identifies the node. A key outside the validator set makes it an observer.
+	Key *keys.PrivateKey
+	// Listener accepts inbound connections, and is closed with the Mesh. If it is
+	// nil, the node only dials. Use Listen, which sets the socket options.
+	Listener net.Listener
+	// Dial defaults to the function Dial.
+	Dial DialFunc
+	// Addresses holds one entry per validator. The node advertises its own entry.
+	Addresses []Address
+	// OnAddress, if set, is called when a validator has advertised a new address.
+	// It must not block.
+	OnAddress func(validator chain.ValidatorIndex, address string)
+	// MaxObservers limits the observers that are connected to a validator.
+	MaxObservers int
+	Logger       *slog.Logger
+}
+
+// Address is where a validator is dialed.
+type Address struct {
+	HostPort string
+	// IsPinned makes the node ignore the addresses that the validator advertises.
+	IsPinned bool
+}
+
+// Mesh is the set of a node's connections. It is safe for concurrent use.
+type Mesh struct {
+	// Live, Bulk and Requests hold received messages. Requests holds the catch-up
+	// requests of both lanes; Live also holds connection notifications.
+	Live, Bulk, Requests *Inbox
+
+	config    Config
+	timing    timing
+	startTime time.Time
+	// selfIndex is the node's validator index, or observerIndex.
+	selfIndex uint16
+	// session distinguishes this process from another one with the same key.
+	session   uint64
+	tlsConfig *tls.Config
+	// peers holds the validators and then the observer slots. It never changes.
+	peers []*peer
+
+	outbox        *outbox
+	memoryPools   [laneCount]*memoryPool
+	sharedBudgets *sharedBudgets
+	admission     *admission
+	counters      counters
+	isUrgent      atomic.Bool
+	// maintenanceSignal wakes runMaintenance.
+	maintenanceSignal chan struct{}
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	// mutex guards the fields below and those of peerState.
+	mutex               sync.Mutex
+	generation          uint64
+	duplicateKeyAddress string
+	nextRotation        time.Duration
+	nextPathCheck       time.Duration
+	// networkDelay is the last result of computeNetworkDelay.
+	networkDelay time.Duration
+	pacingState
+}
+
+// New returns a Mesh that does nothing until Start.
+func New(config Config) (*Mesh, error) {
+	validators := config.Network.Validators
+	if len(config.Addresses) != validators.Len() {
+		return nil, fmt.Errorf("mesh: %d addresses for %d validators", len(config.Addresses), validators.Len())
+	}
+	if config.Dial == nil {
+		config.Dial = Dial
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	tlsConfig, err := buildTLSConfig(config.Key, config.Network.ChainID)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mesh{
+		config: config, timing: getDefaultTiming(validators.Len()), startTime: time.Now(), selfIndex: observerIndex,
+		session: generateUint64(), generation: generateUint64(), tlsConfig: tlsConfig,
+		memoryPools:   [laneCount]*memoryPool{newMemoryPool(liveMemoryCapacity), newMemoryPool(bulkMemoryCapacity)},
+		sharedBudgets: newSharedBudgets(), admission: newAdmission(validators.Len()),
+		maintenanceSignal: make(chan struct{}, 1),
+	}
+	m.ctx, m.cancel = context.WithCancelCause(context.Background())
+	peerCount := validators.Len()
+	if index, found := validators.FindIndex(config.Key.GetPublicKey()); found {
+		m.selfIndex = uint16(index)
+		peerCount += config.MaxObservers
+	}
+	for id := range peerCount {
+		m.peers = append(m.peers, m.newPeer(transport.PeerID(id)))
+	}
+	m.outbox = newOutbox(m.peers, &m.goroutines)
+	loopSignal := make(chan struct{}, 1)
+	m.Live = newInbox(peerCount, liveInboxLimit, loopSignal)
+	m.Bulk = newInbox(peerCount, bulkInboxLimit, loopSignal)
+	m.Requests = newInbox(peerCount, requestInboxLimit, make(chan struct{}, 1))
+	return m, nil
+}
+
+// Start begins to accept and dial connections.
+func (m *Mesh) Start() {
+	m.goroutines.Go(func() { m.outbox.runFlusher(m.ctx) })
+	m.goroutines.Go(m.runMaintenance)
+	if m.config.Listener != nil {
+		m.goroutines.Go(m.acceptConnections)
+	}
+	if !m.isObserver() {
+		m.goroutines.Go(m.detectDuplicateKey)
+	}
+}
+
+// Close writes what can be written at once, closes every connection and waits
+// for all goroutines. It must not run concurrently with Flush.
+func (m *Mesh) Close() {
+	m.Flush()
+	m.cancel(errShutdown)
+	if m.config.Listener != nil {
+		_ = m.config.Listener.Close()
+	}
+	m.goroutines.Wait()
+}
+
+// Send queues message for peer. It drops the message if peer is not connected
+// or its queue is full. A background goroutine writes it unless Flush does first.
+func (m *Mesh) Send(id transport.PeerID, lane transport.Lane, message []byte) {
+	target := m.findPeer(id)
+	if target == nil {
+		return
+	}
+	link := target.connection.Load()
+	if link == nil || len(message) == 0 || len(message) > transport.MaxMessageSize || !m.outbox.enqueueMessage(link, lane, message) {
+		target.droppedSendCount.Add(1)
+		return
+	}
+	if isCatchUpRequest(message) {
+		target.budget.expectResponse()
+	}
+}
+
+// Flush writes the queued messages on the calling goroutine, without blocking,
+// with one system call per peer. On a single core it saves the wait until the
+// background goroutine is scheduled.
+func (m *Mesh) Flush() { m.outbox.flushConnections() }
+
+// IsConnected reports whether a connection to peer exists.
+func (m *Mesh) IsConnected(id transport.PeerID) bool {
+	target := m.findPeer(id)
+	return target != nil && target.connection.Load() != nil
+}
+
+// Penalize disconnects peer and refuses it for a time that doubles with each
+// penalty. For an observer the penalty applies to its slot, since keys cost nothing.
+func (m *Mesh) Penalize(id transport.PeerID, cause error) {
+	target := m.findPeer(id)
+	if target == nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.getTime()
+	if now < target.penalizedUntil {
+		return
+	}
+	if now > target.penalizedUntil+penaltyResetInterval {
+		target.penalty = 0
+	}
+	target.penalty = min(max(2*target.penalty, minPenalty), maxPenalty)
+	target.penalizedUntil = now + target.penalty
+	target.penaltyCount++
+	m.config.Logger.Warn("peer sent invalid data", "peer", id, "backoff", target.penalty, "cause", cause)
+	m.disconnectPeer(target, fmt.Errorf("peer sent invalid data: %w", cause))
+}
+
+// Block disconnects a validator and refuses it until the process ends. It penalizes an observer.
+func (m *Mesh) Block(id transport.PeerID) {
+	target := m.findPeer(id)
+	if target == nil || !target.isValidator {
+		m.Penalize(id, errBlocked)
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	target.isBlocked = true
+	m.disconnectPeer(target, errBlocked)
+}
+
+// SetUrgent selects a higher handshake rate and shorter backoffs, for a node that lacks a quorum or is catching up.
+func (m *Mesh) SetUrgent(isUrgent bool) {
+	if m.isUrgent.Swap(isUrgent) != isUrgent {
+		sendSignal(m.maintenanceSignal)
+	}
+}
+
+// disconnectPeer closes the connection and discards the messages not yet delivered. The caller holds m.mutex.
+func (m *Mesh) disconnectPeer(target *peer, cause error) {
+	if link := target.connection.Load(); link != nil {
+		link.abortConnection(cause)
+		m.detachConnection(link)
+	}
+	m.discardReceived(target)
+}
+
+func (m *Mesh) discardReceived(target *peer) {
+	for _, inbox := range []*Inbox{m.Live, m.Bulk, m.Requests} {
+		inbox.discardMessages(target.id)
+	}
+}
+
+func (m *Mesh) findPeer(id transport.PeerID) *peer {
+	if int(id) >= len(m.peers) {
+		return nil
+	}
+	return m.peers[id]
+}
+
+func (m *Mesh) isObserver() bool { return m.selfIndex == observerIndex }
+
+// getTime returns the monotonic time since New.
+func (m *Mesh) getTime() time.Duration { return time.Since(m.startTime) }
+
+func isCatchUpRequest(message []byte) bool {
+	return message[0] >= transport.FirstCatchUpRequestKind && message[0] < transport.FirstCatchUpResponseKind
+}
+
+// sendSignal marks a channel of capacity 1 as ready.
+func sendSignal(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func generateUint64() uint64 {
+	var encoded [8]byte
+	_, _ = rand.Read(encoded[:]) // crypto/rand.Read never returns an error.
+	return binary.BigEndian.Uint64(encoded[:])
+}
+
+// ExpectMessages prepares for one small message from every peer. TCP acknowledges the first
+// segment on an idle connection at once, which would double the packets that a leader handles
+// before it can propose (journal/round-latency.md).
+func (m *Mesh) ExpectMessages() {
+	for _, target := range m.peers {
+		if link := target.connection.Load(); link != nil && link.socket.rawConn != nil {
+			delayAcknowledgment(link.socket.rawConn)
+		}
+	}
+}

@@ -1,0 +1,264 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+const pacedValidatorCount = 300
+
+// pacedMesh is a Mesh that is never started, and whose handshakes are scheduled in virtual time.
+type pacedMesh struct {
+	*Mesh
+	now time.Duration
+}
+
+func newPacedMesh(t *testing.T, isUrgent bool) *pacedMesh {
+	config := newFixture(t, pacedValidatorCount).buildConfig(0)
+	config.MaxObservers = 0
+	mesh, err := New(config)
+	testutil.RequireNoError(t, err)
+	mesh.SetUrgent(isUrgent)
+	return &pacedMesh{Mesh: mesh, now: time.Second}
+}
+
+func (m *pacedMesh) connectPeer(target *peer) *connection {
+	link := &connection{socket: &socket{}, peer: target, cancel: func(error) {}}
+	link.lastReceived.Store(int64(m.now))
+	target.connection.Store(link)
+	m.recordConnection(target, m.now)
+	return link
+}
+
+// runDials ends each dial at once, with the result of isReachable, and returns the number of dials.
+func (m *pacedMesh) runDials(duration time.Duration, isReachable func(*peer) bool) (dialCount int) {
+	for end := m.now + duration; m.now < end; m.now += m.timing.minSleep {
+		dials, _ := m.scheduleHandshakes(m.now)
+		dialCount += len(dials)
+		for _, target := range dials {
+			if target.isDialing = false; isReachable(target) {
+				m.connectPeer(target)
+			} else {
+				target.isUnreachable = true
+			}
+		}
+	}
+	return dialCount
+}
+
+func (m *pacedMesh) countConnections() (count int) {
+	for _, target := range m.peers {
+		if target.connection.Load() != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *pacedMesh) queueInbound(target *peer) {
+	target.inboundHandshake = &connection{grantSignal: make(chan struct{}), admitted: m.now}
+}
+
+func getEventLimit(limit eventRate, duration time.Duration) int {
+	return int((duration+limit.burstTime)/limit.interval) + 1
+}
+
+func reachAll(*peer) bool  { return true }
+func reachNone(*peer) bool { return false }
+
+func TestRetriesHaveOneRateForAllPeersAndFanOutAfterAHeal(t *testing.T) {
+	t.Parallel()
+	for _, isUrgent := range []bool{false, true} {
+		mesh := newPacedMesh(t, isUrgent)
+		mesh.runDials(time.Minute, reachNone)
+		if count, limit := mesh.runDials(time.Minute, reachNone), getEventLimit(mesh.timing.retryRate, time.Minute); count > limit || count < limit/2 {
+			t.Errorf("urgent %t: %d retries in a minute, expected about %d", isUrgent, count, limit)
+		}
+		mesh.SetUrgent(true)
+		mesh.runDials(4*time.Second, func(target *peer) bool { return target.id%4 != 0 })
+		if count, expected := mesh.countConnections(), pacedValidatorCount*3/4; count != expected {
+			t.Errorf("urgent %t: %d connections 4 s after the heal, expected %d", isUrgent, count, expected)
+		}
+	}
+}
+
+func TestOneRecoveryAllowsFewRetries(t *testing.T) {
+	t.Parallel()
+	mesh := newPacedMesh(t, true)
+	mesh.runDials(time.Minute, reachNone)
+	mesh.connectPeer(mesh.peers[1])
+	if count, limit := mesh.runDials(5*time.Second, reachNone), getEventLimit(mesh.timing.retryRate, 5*time.Second)+retriesPerRecovery; count > limit {
+		t.Errorf("%d retries, expected at most %d", count, limit)
+	}
+}
+
+func TestInboundHandshakesArePacedInOrderAndDoNotStarveDials(t *testing.T) {
+	t.Parallel()
+	const inboundCount = 100
+	mesh := newPacedMesh(t, false)
+	for _, target := range mesh.peers[1 : 1+inboundCount] {
+		mesh.queueInbound(target)
+		mesh.now++
+	}
+	dialCount, grantedCount := mesh.runDials(2*time.Second, reachAll), 0
+	for index, target := range mesh.peers[1 : 1+inboundCount] {
+		if target.inboundHandshake.grantSignal == nil {
+			if grantedCount++; grantedCount != index+1 {
+				t.Fatalf("handshake %d started before an older one", index)
+			}
+		}
+	}
+	if limit := getEventLimit(mesh.timing.handshakeRate, 2*time.Second); dialCount+grantedCount > limit || dialCount < limit/5 || grantedCount < limit/2 {
+		t.Errorf("%d dials and %d inbound handshakes, expected shares of a total of %d", dialCount, grantedCount, limit)
+	}
+}
+
+func TestPendingDialsAreBoundedButSlowPeersDoNotHoldTheirSlots(t *testing.T) {
+	t.Parallel()
+	mesh := newPacedMesh(t, true)
+	countDials := func(duration time.Duration) (count int) {
+		for end := mesh.now + duration; mesh.now < end; mesh.now += mesh.timing.minSleep {
+			dials, _ := mesh.scheduleHandshakes(mesh.now)
+			count += len(dials)
+		}
+		return count
+	}
+	for range 2 {
+		if count := countDials(mesh.timing.handshakeSlotTime); count != maxOutboundHandshakes {
+			t.Errorf("%d dials in one slot time, expected %d", count, maxOutboundHandshakes)
+		}
+	}
+}
+
+func TestOnlyADelayOfMostPeersSlowsHandshakes(t *testing.T) {
+	t.Parallel()
+	for slowCount, expectedDelay := range map[int]time.Duration{pacedValidatorCount / 2: time.Millisecond, pacedValidatorCount: 3 * time.Second} {
+		mesh := newPacedMesh(t, true)
+		for index, target := range mesh.peers {
+			if target.recordRoundTrip(mesh.now-time.Millisecond, mesh.now); index < slowCount {
+				target.recordRoundTrip(mesh.now-3*time.Second, mesh.now)
+			}
+		}
+		mesh.checkPaths(mesh.now)
+		count := mesh.runDials(2*time.Second, reachAll)
+		if mesh.networkDelay != expectedDelay || (count < 50) != (expectedDelay > congestionDelay) {
+			t.Errorf("%d slow peers: delay is %s with %d dials, expected %s", slowCount, mesh.networkDelay, count, expectedDelay)
+		}
+		if delay := mesh.computeNetworkDelay(mesh.now + delaySampleLifetime); delay != 0 {
+			t.Errorf("expired samples give a delay of %s", delay)
+		}
+	}
+}
+
+func TestProbesHaveOneRateAndReachEveryPeer(t *testing.T) {
+	t.Parallel()
+	const duration = 3 * time.Minute
+	for _, isUrgent := range []bool{false, true} {
+		mesh := newPacedMesh(t, isUrgent)
+		for _, target := range mesh.peers[1:] {
+			mesh.connectPeer(target)
+		}
+		probed := map[*peer]bool{}
+		for end := mesh.now + duration; mesh.now < end; {
+			mesh.now = max(mesh.probeConnections(mesh.now, false), mesh.now+mesh.timing.minSleep)
+			for _, target := range mesh.peers[1:] {
+				if link := target.connection.Load(); link.probeSent != 0 {
+					probed[target] = true
+					link.lastReceived.Store(int64(mesh.now))
+				}
+			}
+		}
+		if count, limit := int(mesh.GetStats().ProbeCount), getEventLimit(mesh.timing.probeRate, duration); count > limit || len(probed) != pacedValidatorCount-1 {
+			t.Errorf("urgent %t: %d probes reached %d peers, expected at most %d to reach all", isUrgent, count, len(probed), limit)
+		}
+	}
+}
+
+func TestStallStartsWithRetransmissionAndEndsWithProgress(t *testing.T) {
+	t.Parallel()
+	var state livenessState
+	for index, step := range []struct {
+		status             pathStatus
+		expectedStallStart time.Duration
+	}{
+		{pathStatus{acknowledgedBytes: 1}, 0},
+		{pathStatus{acknowledgedBytes: 1}, 0},
+		{pathStatus{acknowledgedBytes: 1, isRetransmitting: true}, 3},
+		{pathStatus{acknowledgedBytes: 1, isRetransmitting: true}, 3},
+		{pathStatus{acknowledgedBytes: 2, isRetransmitting: true}, 5},
+		{pathStatus{acknowledgedBytes: 3, isDrained: true}, 0},
+	} {
+		if state.recordPathStatus(time.Duration(index+1), step.status); state.stallStart != step.expectedStallStart {
+			t.Errorf("step %d: stallStart is %d, expected %d", index, state.stallStart, step.expectedStallStart)
+		}
+	}
+}
+
+func TestFanOutPrefersThePeersThatThisNodeArbitrates(t *testing.T) {
+	t.Parallel()
+	mesh := newPacedMesh(t, true)
+	mesh.runDials(time.Minute, reachNone)
+	mesh.connectPeer(mesh.peers[1])
+	otherCount := 0
+	dialCount := mesh.runDials(time.Second, func(target *peer) bool {
+		if !target.isLocalArbiter {
+			otherCount++
+		}
+		return true
+	})
+	if limit := getEventLimit(mesh.timing.retryRate, time.Second); otherCount > limit || dialCount < 100 {
+		t.Errorf("%d of %d dials went to the other half, expected at most the %d of retryRate", otherCount, dialCount, limit)
+	}
+}
+
+// An honest dialer times out after handshakeTimeout and dials again, so it must not have to wait for every hostile one.
+func TestRepeatedInboundHandshakesDoNotStarveAnotherPeer(t *testing.T) {
+	t.Parallel()
+	mesh := newPacedMesh(t, false)
+	mesh.networkDelay = maxNetworkDelay
+	hostilePeers, honestPeer := mesh.peers[1:100], mesh.peers[100]
+	for _, target := range mesh.peers[1:] {
+		mesh.connectPeer(target)
+	}
+	start := mesh.now + time.Minute
+	for ; mesh.now < start+5*time.Minute; mesh.now += mesh.timing.minSleep {
+		for _, target := range hostilePeers {
+			if link := target.inboundHandshake; link == nil || link.grantSignal == nil {
+				mesh.queueInbound(target)
+			}
+		}
+		if link := honestPeer.inboundHandshake; mesh.now >= start && (link == nil || mesh.now-link.admitted >= mesh.timing.handshakeTimeout) {
+			mesh.queueInbound(honestPeer)
+		}
+		mesh.scheduleHandshakes(mesh.now)
+		if link := honestPeer.inboundHandshake; link != nil && link.grantSignal == nil {
+			break
+		}
+	}
+	if wait := mesh.now - start; wait > time.Second {
+		t.Errorf("the handshake waited for %s, expected at most 1s", wait)
+	}
+}
+
+func TestRepeatedFirstDialsDoNotStarveARetry(t *testing.T) {
+	t.Parallel()
+	mesh := newPacedMesh(t, false)
+	hostilePeers, honestPeer := mesh.peers[1:100], mesh.peers[100]
+	mesh.runDials(time.Minute, func(target *peer) bool { return target != honestPeer })
+	start := mesh.now + 10*time.Second
+	for honestPeer.connection.Load() == nil && mesh.now < start+5*time.Minute {
+		// Each hostile peer closes its connection as soon as that resets its backoff.
+		for _, target := range hostilePeers {
+			if link := target.connection.Load(); link != nil && mesh.now-time.Duration(link.lastReceived.Load()) >= mesh.timing.stableDuration {
+				target.connection.Store(nil)
+				target.failureCount, target.backoffStart = 0, mesh.now
+			}
+		}
+		mesh.runDials(mesh.timing.minSleep, func(target *peer) bool { return target != honestPeer || mesh.now >= start })
+	}
+	if wait := mesh.now - start; wait > 2*mesh.timing.maxBackoff {
+		t.Errorf("the retry waited for %s, expected at most %s", wait, 2*mesh.timing.maxBackoff)
+	}
+}

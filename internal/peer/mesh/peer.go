@@ -1,0 +1,264 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// generationWindow bounds how far apart the generations of two competing connections can be.
+const generationWindow = 1 << 20
+
+var (
+	errReplaced  = errors.New("replaced by a newer connection")
+	errRedundant = errors.New("another connection to the peer was established first")
+)
+
+// peer is a validator or an observer slot. Its budget outlives its connections.
+type peer struct {
+	id          transport.PeerID
+	isValidator bool
+	// isLocalArbiter tells whether this node decides which connection the pair uses.
+	isLocalArbiter bool
+	// getPreambleKey returns the secret that this node shares with the validator.
+	getPreambleKey func() ([]byte, error)
+	// jitter, in [0, 1), staggers this peer's probes and redials.
+	jitter           float64
+	budget           *peerBudget
+	handshakeLimiter *rate.Limiter
+	// connection changes only under Mesh.mutex.
+	connection atomic.Pointer[connection]
+
+	sentBytes, receivedBytes, receivedCount, droppedSendCount atomic.Uint64
+	// roundTrip is the latest round-trip time, measured at roundTripEnd.
+	roundTrip, roundTripEnd atomic.Int64
+
+	peerState
+}
+
+// peerState is guarded by Mesh.mutex. Times come from Mesh.getTime.
+type peerState struct {
+	key     chain.PublicKey
+	address Address
+
+	isBlocked      bool
+	penalty        time.Duration
+	penalizedUntil time.Duration
+	penaltyCount   uint64
+
+	isDialing bool
+	// handshakeSlotExpiry is when the current dial stops counting toward maxOutboundHandshakes.
+	handshakeSlotExpiry time.Duration
+	// isUnreachable is true from a failed dial to the next connection.
+	isUnreachable bool
+	// failureCount counts the dials since the last connection that lasted.
+	failureCount int
+	// backoffStart is when the last dial began or the last connection ended.
+	backoffStart time.Duration
+	// refusedUntil delays the next dial after the peer has refused this node.
+	refusedUntil time.Duration
+	// inboundHandshake is the inbound connection that waits for or is in its TLS handshake.
+	inboundHandshake *connection
+	// lastGrantTime is when the peer's last inbound handshake was allowed to start.
+	lastGrantTime time.Duration
+
+	connectCount                             uint64
+	dialError, inboundError, disconnectError error
+}
+
+func (m *Mesh) newPeer(id transport.PeerID) *peer {
+	validators := m.config.Network.Validators
+	created := &peer{id: id, isValidator: int(id) < validators.Len(), isLocalArbiter: true, jitter: rand.Float64()}
+	created.budget = newPeerBudget(validators.Len(), created.isValidator, m.sharedBudgets)
+	if created.isValidator {
+		created.key, created.address = validators.Keys[id], m.config.Addresses[id]
+		created.isLocalArbiter = !m.isObserver() && isArbiter(m.selfIndex, uint16(id))
+		created.getPreambleKey = sync.OnceValues(func() ([]byte, error) { return derivePreambleKey(m.config.Key, validators.Keys[id]) })
+		created.handshakeLimiter = rate.NewLimiter(validatorHandshakeRate, validatorHandshakeBurst)
+	}
+	return created
+}
+
+// isArbiter is true for exactly one order of two distinct validators, and for
+// about half of each validator's peers. The arbiter is also the first to dial.
+func isArbiter(self, other uint16) bool { return (self < other) == ((self+other)%2 == 1) }
+
+// connection is one TLS connection, from its first byte on.
+type connection struct {
+	socket     *socket
+	tls        *tls.Conn
+	isOutbound bool
+	// cancel closes the socket and records the cause.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	// These fields are set once, by installConnection.
+	peer       *peer
+	generation uint64
+	installed  time.Duration
+
+	// lastReceived is the Mesh.getTime of the last frame.
+	lastReceived atomic.Int64
+	// isPaused is true while the reader waits for a budget, so silence is not the peer's.
+	isPaused atomic.Bool
+	// pingSent is the Mesh.getTime of the last ping until its pong arrives, and otherwise 0.
+	pingSent atomic.Int64
+
+	// grantSignal is closed and set to nil when an inbound handshake, which has
+	// waited since admitted, may start. Mesh.mutex guards both.
+	grantSignal chan struct{}
+	admitted    time.Duration
+
+	livenessState
+	sendState
+}
+
+func (m *Mesh) newConnection(conn net.Conn, isOutbound bool) *connection {
+	link := &connection{socket: newSocket(conn), isOutbound: isOutbound}
+	link.ctx, link.cancel = context.WithCancelCause(m.ctx)
+	context.AfterFunc(link.ctx, func() { _ = conn.Close() })
+	return link
+}
+
+// closeWithError closes the connection and returns the first cause that was recorded.
+func (c *connection) closeWithError(err error) error {
+	c.cancel(err)
+	return context.Cause(c.ctx)
+}
+
+// abortConnection closes the connection with a reset, so that the kernel does not keep retransmitting its data.
+func (c *connection) abortConnection(cause error) {
+	if tcpConn, isTCP := c.socket.Conn.(*net.TCPConn); isTCP {
+		_ = tcpConn.SetLinger(0) // It fails only if the socket is closed.
+	}
+	c.cancel(cause)
+}
+
+// installConnection makes an authenticated connection the current one of
+// target. The caller holds m.mutex.
+//
+// Both ends converge on the same connection because only the arbiter chooses:
+//
+//  1. The arbiter drops a connection that it dialed if it has one by then. It
+//     always takes one that the peer dialed, because the peer had none, so a
+//     restarted peer replaces its stale connection at once.
+//  2. It numbers each connection that it takes and sends that generation in its hello.
+//  3. The other end takes a connection only after that hello, and only if it
+//     does not hold a later generation. A restarted arbiter starts from a random number.
+func (m *Mesh) installConnection(target *peer, link *connection, received hello) error {
+	now := m.getTime()
+	if reason := target.findRefusal(now); reason != 0 {
+		return reason
+	}
+	current := target.connection.Load()
+	if target.isLocalArbiter {
+		if current != nil && link.isOutbound {
+			return errRedundant
+		}
+		m.generation++
+		received.generation = m.generation
+		if err := m.writeHello(link, m.generation); err != nil {
+			return err
+		}
+	} else if current != nil && current.generation-received.generation < generationWindow {
+		return errRedundant
+	}
+	if current != nil {
+		current.abortConnection(errReplaced)
+		m.detachConnection(current)
+	}
+	link.peer, link.generation, link.installed = target, received.generation, now
+	link.lastReceived.Store(int64(now))
+	link.socket.finishHandshake()
+	target.connection.Store(link)
+	target.connectCount++
+	m.recordConnection(target, now)
+	target.inboundError = nil
+	if link.isOutbound {
+		target.dialError = nil
+	}
+	m.learnAddress(target, link, received.address)
+	m.outbox.enqueueControl(link, 0)
+	m.Live.pushNotification(target.id)
+	m.config.Logger.Debug("peer connected", "peer", target.id, "outbound", link.isOutbound)
+	// A new goroutine starts with a small stack; the handshake has grown this one's.
+	m.goroutines.Go(func() { m.runReader(link) })
+	return nil
+}
+
+// detachConnection forgets a canceled connection. The caller holds m.mutex.
+func (m *Mesh) detachConnection(link *connection) {
+	target := link.peer
+	if !target.connection.CompareAndSwap(link, nil) {
+		return
+	}
+	m.outbox.discardConnection(link)
+	target.disconnectError, target.backoffStart = context.Cause(link.ctx), m.getTime()
+	if target.backoffStart-link.installed >= m.timing.stableDuration {
+		target.failureCount = 0
+	}
+	m.config.Logger.Debug("peer disconnected", "peer", target.id, "cause", target.disconnectError)
+	sendSignal(m.maintenanceSignal)
+}
+
+// findRefusal returns why no connection to the peer is allowed, or 0.
+func (p *peerState) findRefusal(now time.Duration) refusal {
+	switch {
+	case p.isBlocked:
+		return refusalBlocked
+	case now < p.penalizedUntil:
+		return refusalPenalized
+	}
+	return 0
+}
+
+// findObserverSlot returns the slot that key holds, else a free one, else nil. The caller holds m.mutex.
+func (m *Mesh) findObserverSlot(key chain.PublicKey) *peer {
+	var free *peer
+	now := m.getTime()
+	for _, slot := range m.peers[m.config.Network.Validators.Len():] {
+		if slot.key == key {
+			return slot
+		}
+		// The slot that has been free the longest is the least likely to have responses in progress.
+		if slot.connection.Load() == nil && slot.findRefusal(now) == 0 && (free == nil || slot.backoffStart < free.backoffStart) {
+			free = slot
+		}
+	}
+	return free
+}
+
+// learnAddress records the address in a validator's hello. The caller holds m.mutex.
+func (m *Mesh) learnAddress(target *peer, link *connection, address string) {
+	if !target.isValidator || target.address.IsPinned || address == target.address.HostPort || genesis.ValidateAddress(address) != nil {
+		return
+	}
+	// A remote validator must not direct this node's dials at its own host or link.
+	if IsLocalAddress(address) && !link.socket.getSource().IsLoopback() {
+		return
+	}
+	target.address.HostPort = address
+	if m.config.OnAddress != nil {
+		m.config.OnAddress(chain.ValidatorIndex(target.id), address)
+	}
+}
+
+// IsLocalAddress reports whether the host of address is localhost, a loopback
+// address or a link-local address. It does not resolve names.
+func IsLocalAddress(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	ip, _ := netip.ParseAddr(host)
+	return host == "localhost" || ip.Unmap().IsLoopback() || ip.Unmap().IsLinkLocalUnicast()
+}

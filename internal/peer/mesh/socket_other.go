@@ -1,0 +1,27 @@
+//go:build !linux
+
+package mesh
+
+import (
+	"syscall"
+	"time"
+)
+
+// Outside Linux, probes alone detect dead connections, and a live message may
+// wait behind the bulk data in the kernel's send buffer.
+
+func setSocketOptions(_, _ string, _ syscall.RawConn) error { return nil }
+
+func setUnsentLimit(syscall.RawConn, bool) {}
+
+func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return syscall.Write(int(descriptor), data)
+}
+
+func delayAcknowledgment(syscall.RawConn) {}
+
+func setEstablishedOptions(syscall.RawConn) {}
+
+func extendRetransmissionLimit(syscall.RawConn, time.Duration) {}
+
+func readPathStatus(syscall.RawConn) (pathStatus, bool) { return pathStatus{}, false }

@@ -1,0 +1,53 @@
+// Package transport defines how the deterministic components address peers.
+// Package mesh implements it over TLS, and the simulator over a virtual network.
+package transport
+
+import "time"
+
+// PeerID identifies an authenticated peer. A validator's PeerID is its
+// validator index; observers have values from the validator count upward.
+type PeerID uint32
+
+// Lane is a priority class. Messages of one lane to one peer stay in order.
+type Lane uint8
+
+const (
+	// LaneLive carries consensus traffic and overtakes LaneBulk, which keeps only a small share of a busy connection.
+	LaneLive Lane = iota
+	// LaneBulk carries catch-up traffic.
+	LaneBulk
+)
+
+// MaxMessageSize limits one message on either lane.
+const MaxMessageSize = 4 << 20
+
+// The first byte of a message is its kind. Kinds below FirstCatchUpRequestKind
+// belong to consensus.
+const (
+	// FirstCatchUpRequestKind starts the kinds that the catch-up server handles.
+	FirstCatchUpRequestKind = 64
+	// FirstCatchUpResponseKind starts the kinds that the catch-up client handles.
+	FirstCatchUpResponseKind = 96
+)
+
+// Transport sends messages without blocking. It may lose messages, for example
+// when a connection breaks or a send queue is full. It is safe for concurrent use.
+type Transport interface {
+	// Send queues message for peer. Nobody may modify message afterwards, so one
+	// slice can be sent to many peers.
+	Send(peer PeerID, lane Lane, message []byte)
+	// IsConnected reports whether a live connection to peer exists.
+	IsConnected(peer PeerID) bool
+	// Penalize disconnects, with backoff, a peer that sent provably invalid data.
+	Penalize(peer PeerID, cause error)
+	// Block disconnects an equivocator and refuses it from now on.
+	Block(peer PeerID)
+}
+
+// Process receives one node's messages and timer events. The node's loop and the
+// simulator drive it. A replica implements it, and so does an attacker that wraps one.
+type Process interface {
+	HandleMessage(now time.Duration, peer PeerID, message []byte) error
+	HandleConnected(now time.Duration, peer PeerID)
+	Advance(now time.Duration) (deadline time.Duration, err error)
+}

@@ -1,0 +1,116 @@
+// Package application defines the boundary between ordering and execution.
+// Consensus, storage and catch-up treat payloads as opaque bytes.
+package application
+
+import (
+	"errors"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// ErrSnapshotUnavailable reports a snapshot that this node does not hold.
+var ErrSnapshotUnavailable = errors.New("snapshot unavailable")
+
+// Payload is a decoded block payload. An empty byte string is a valid payload.
+type Payload interface {
+	// GetBytes returns the encoding that the block commits to.
+	GetBytes() []byte
+}
+
+// Application is everything that a replica needs. Unless stated otherwise, one
+// goroutine calls all methods.
+type Application interface {
+	Executor
+	Pool
+}
+
+// Executor applies finalized blocks.
+type Executor interface {
+	// ValidatePayload decodes a payload of the current era and checks every
+	// signature. The result depends only on encoded and on the state at the last
+	// checkpoint. An error means that the payload is invalid.
+	ValidatePayload(encoded []byte) (Payload, error)
+	// DecodePayload decodes, without signature checks, a payload that is
+	// certified or that this node validated before it restarted.
+	DecodePayload(encoded []byte) (Payload, error)
+	// Execute applies the block at the height after GetLastCommit. It returns the
+	// commit and the encoded outcomes, which the block store keeps beside the
+	// payload. An error is fatal.
+	Execute(block *chain.Block, payload Payload) (commit chain.Commit, outcomes []byte, err error)
+	// VerifyOutcomes checks that outcomes are the bytes that Execute returned for
+	// the block of commit, whose height is at most that of GetLastCommit. An error
+	// means that the source of the bytes lied.
+	VerifyOutcomes(commit *chain.Commit, payload, outcomes []byte) error
+	// GetLastCommit returns the commit of the last executed block. After a
+	// restart it may be older than the last call to Execute.
+	GetLastCommit() chain.Commit
+	// GetRetainedHeight returns the height above which blocks must be kept, for
+	// crash recovery and for peers that restore the oldest served snapshot.
+	GetRetainedHeight() chain.Height
+	// GetDiskUsage returns an upper bound on the bytes that the executor's files
+	// occupy, including those of a snapshot in progress.
+	GetDiskUsage() int64
+
+	// ReadSnapshotManifest returns the manifest of the snapshot at height. It is
+	// safe for concurrent use.
+	ReadSnapshotManifest(height chain.Height) ([]byte, error)
+	// ReadSnapshotChunk returns one chunk of at most 1 MiB. It is safe for concurrent use.
+	ReadSnapshotChunk(height chain.Height, index int) ([]byte, error)
+	// BeginRestore checks manifest against the certified root and starts, or
+	// resumes after a crash, the replacement of the state by that snapshot.
+	// A mismatch wraps chain.ErrInvalid; any other error is fatal.
+	BeginRestore(height chain.Height, root chain.Hash, manifest []byte) (Restorer, error)
+}
+
+// Restorer receives the chunks of one snapshot in any order.
+type Restorer interface {
+	// ListMissingChunks returns the indexes of the chunks that are still needed.
+	ListMissingChunks() []int
+	// WriteChunk checks chunk against the manifest and stores it. A mismatch wraps
+	// chain.ErrInvalid; any other error is fatal.
+	WriteChunk(index int, chunk []byte) error
+	// Finish atomically and durably replaces the state. GetLastCommit then
+	// returns the commit at the snapshot's height.
+	Finish() error
+	// Abort releases the restorer and leaves the state unchanged.
+	Abort()
+}
+
+// RollingRestorer is a Restorer that keeps its chunks when peers replace the
+// snapshot, by applying the blocks between the two snapshots to them. An error
+// that wraps chain.ErrInvalid leaves it unchanged; any other error is fatal.
+type RollingRestorer interface {
+	Restorer
+	// RollForward changes to the later snapshot at height, with the checks of
+	// BeginRestore. It must not be called while blocks are missing.
+	RollForward(height chain.Height, root chain.Hash, manifest []byte) error
+	// GetMissingBlocks returns the number of blocks that must still be applied,
+	// and the height of the highest. ListMissingChunks may list more once count is 0.
+	GetMissingBlocks() (last chain.Height, count uint64)
+	// ApplyBlock checks and applies the highest missing block. No chunk may be missing.
+	ApplyBlock(commit *chain.Commit, payload, outcomes []byte) error
+}
+
+// Pool holds pending entries. The parameter unexecuted lists the payloads of the
+// blocks between the last executed block and the block being extended, oldest first.
+type Pool interface {
+	// CollectForward returns the entries that this node accepted from clients and
+	// that unexecuted does not contain, encoded for the next leader, or nil. It is
+	// called about once per round, so entries that a leader omitted are sent again.
+	CollectForward(unexecuted []Payload) []byte
+	// HandleForward takes the output of a peer's CollectForward. A validator's
+	// batch replaces its previous one and is used by the next BuildPayload; an
+	// observer's batch is treated as client submissions. An error means that the
+	// peer sent invalid data.
+	HandleForward(peer transport.PeerID, encoded []byte) error
+	// NoteLeaderTimeout reports that a leader's proposal did not arrive in time, so
+	// that the pool can reduce the size of its batches and payloads.
+	NoteLeaderTimeout()
+	// HasPending reports whether this node holds accepted or forwarded entries
+	// that are not executed. An idle network lengthens its rounds.
+	HasPending() bool
+	// BuildPayload returns a valid payload from the accepted and forwarded
+	// entries, and the peers whose batches had invalid signatures.
+	BuildPayload(unexecuted []Payload) (payload Payload, invalidForwarders []transport.PeerID)
+}

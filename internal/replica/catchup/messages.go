@@ -1,0 +1,141 @@
+// Package catchup brings a node to the latest certified block without any old
+// unit, and serves the nodes that do so. Both sides are deterministic.
+//
+// The client fetches, from peers that it never trusts:
+//
+//  1. a certificate and the hash chain of commits from its own last commit up to it;
+//  2. the blocks of those commits, in ranges, from many peers at once;
+//  3. instead, if the blocks are pruned or too many, the snapshot that the latest certificate commits to.
+package catchup
+
+import (
+	"encoding/binary"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+)
+
+// query says what a request asks for. Added to the first request or response kind, it is the message's kind.
+type query byte
+
+// The values are part of the peer protocol.
+const (
+	// queryRange asks only for the stored range, which every response carries.
+	queryRange query = iota
+	// queryCommits asks for the commits from height up to a certificate, and for a checkpoint of era argument or later.
+	queryCommits
+	// queryBlocks asks for up to argument records from height upward.
+	queryBlocks
+	// queryBackfill asks for up to argument records from height downward, and for a certificate of one of them.
+	queryBackfill
+	// queryManifest asks for the manifest of the snapshot at height.
+	queryManifest
+	// queryChunk asks for chunk argument of the snapshot at height.
+	queryChunk
+	queryCount
+)
+
+const (
+	// maxCommitCount limits one chain of commits, and targetCommitCount is its usual length.
+	maxCommitCount    = 16384
+	targetCommitCount = 1024
+	maxRecordCount    = 1024
+	// targetResponseBytes is the size at which a response takes no further record.
+	targetResponseBytes = 512 << 10
+)
+
+type request struct {
+	query    query
+	id       uint32
+	height   chain.Height
+	argument uint64
+}
+
+func (r request) encodeMessage() []byte {
+	buffer := binary.BigEndian.AppendUint32([]byte{transport.FirstCatchUpRequestKind + byte(r.query)}, r.id)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(r.height)), r.argument)
+}
+
+func readQuery(reader *codec.Reader, firstKind byte) query {
+	kind := reader.ReadUint8()
+	if query(kind-firstKind) >= queryCount {
+		reader.Failf("unknown catch-up message kind %d", kind)
+	}
+	return query(kind - firstKind)
+}
+
+func decodeRequest(encoded []byte) (request, error) {
+	reader := codec.NewReader(encoded)
+	decoded := request{
+		query: readQuery(reader, transport.FirstCatchUpRequestKind), id: reader.ReadUint32(),
+		height: chain.Height(reader.ReadUint64()), argument: reader.ReadUint64(),
+	}
+	return decoded, reader.Finish()
+}
+
+// response leaves empty whatever the server does not hold or the query does not ask for.
+type response struct {
+	query query
+	id    uint32
+	// earliest and last are the server's own claim of its stored range.
+	earliest, last chain.Height
+	checkpoint     *chain.Checkpoint
+	certificate    *chain.Certificate
+	commits        []chain.Commit
+	records        []*blockstore.Record
+	// content is a manifest or a chunk.
+	content []byte
+}
+
+func (r *response) encodeMessage() []byte {
+	size := 128 + len(r.content) + len(r.commits)*chain.CommitSize
+	for _, record := range r.records {
+		size += getRecordSize(record)
+	}
+	buffer := binary.BigEndian.AppendUint32(append(make([]byte, 0, size), transport.FirstCatchUpResponseKind+byte(r.query)), r.id)
+	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(r.earliest)), uint64(r.last))
+	if buffer = codec.AppendBool(buffer, r.checkpoint != nil); r.checkpoint != nil {
+		buffer = r.checkpoint.Append(buffer)
+	}
+	if buffer = codec.AppendBool(buffer, r.certificate != nil); r.certificate != nil {
+		buffer = r.certificate.Append(buffer)
+	}
+	buffer = codec.AppendCount(buffer, len(r.commits))
+	for index := range r.commits {
+		buffer = r.commits[index].Append(buffer)
+	}
+	buffer = codec.AppendCount(buffer, len(r.records))
+	for _, record := range r.records {
+		buffer = record.Append(buffer)
+	}
+	return codec.AppendPrefixed(buffer, r.content)
+}
+
+func decodeResponse(network *chain.Network, encoded []byte) (*response, error) {
+	reader := codec.NewReader(encoded)
+	decoded := &response{
+		query: readQuery(reader, transport.FirstCatchUpResponseKind), id: reader.ReadUint32(),
+		earliest: chain.Height(reader.ReadUint64()), last: chain.Height(reader.ReadUint64()),
+	}
+	if reader.ReadBool() {
+		decoded.checkpoint = chain.ReadCheckpoint(reader, network)
+	}
+	if reader.ReadBool() {
+		decoded.certificate = chain.ReadCertificate(reader, network)
+	}
+	for range reader.ReadCount(maxCommitCount, chain.CommitSize) {
+		decoded.commits = append(decoded.commits, chain.ReadCommit(reader))
+	}
+	for range reader.ReadCount(maxRecordCount, chain.CommitSize) {
+		decoded.records = append(decoded.records, blockstore.ReadRecord(reader, network))
+	}
+	decoded.content = reader.ReadPrefixed(transport.MaxMessageSize)
+	return decoded, reader.Finish()
+}
+
+// getRecordSize estimates the encoded size of record.
+func getRecordSize(record *blockstore.Record) int {
+	return 320 + len(record.Payload) + len(record.Outcomes) + 3*len(record.Block.NextStandings) + 1024*len(record.Block.Evidence)
+}

@@ -1,0 +1,144 @@
+package catchup
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// recordingTransport records what a server sends.
+type recordingTransport struct {
+	transport.Transport
+	sentBytes    map[transport.PeerID]int
+	responses    [][]byte
+	penaltyCount int
+}
+
+func (r *recordingTransport) Send(peer transport.PeerID, _ transport.Lane, encoded []byte) {
+	r.sentBytes[peer] += len(encoded)
+	r.responses = append(r.responses[max(0, len(r.responses)-15):], encoded)
+}
+
+func (r *recordingTransport) Penalize(transport.PeerID, error) { r.penaltyCount++ }
+
+func newRecordedServer(source *blockstoretest.Node) (*Server, *recordingTransport) {
+	recorder := &recordingTransport{sentBytes: map[transport.PeerID]int{}}
+	return NewServer(ServerConfig{Network: source.Chain.Network, Store: source.Store, Executor: source.App, Transport: recorder}), recorder
+}
+
+func TestFloodingPeersAreLimitedAndDoNotStarveAnother(t *testing.T) {
+	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 64, 9, 100_000)}, 9)
+	const duration, correctPeer = 20 * time.Second, 63
+	flood := request{query: queryBlocks, height: 1, argument: math.MaxUint64}.encodeMessage()
+	for floodingPeerCount, expectedRate := range map[int]int{1: minBytesPerSecond / 2, 20: minBytesPerSecond} {
+		server, recorder := newRecordedServer(source)
+		for now := time.Duration(0); now < duration; now += 10 * time.Millisecond {
+			for peer := range floodingPeerCount {
+				server.HandleMessage(now, transport.PeerID(peer), flood)
+			}
+			if now == duration/2 {
+				server.HandleMessage(now, correctPeer, flood)
+			}
+			if deadline := server.Advance(now); deadline <= now || (now >= duration/2+minRequestTimeout/2 && recorder.sentBytes[correctPeer] == 0) {
+				t.Fatalf("%d flooding peers: at %v the deadline is %v and the correct peer has %d bytes", floodingPeerCount, now, deadline, recorder.sentBytes[correctPeer])
+			}
+		}
+		servedBytes := 0
+		for peer := range floodingPeerCount {
+			servedBytes += recorder.sentBytes[transport.PeerID(peer)]
+			if count := len(server.queues[peer].requests); count > maxQueuedRequests {
+				t.Fatalf("peer %d has %d queued requests", peer, count)
+			}
+		}
+		if rate := servedBytes / int(duration.Seconds()); rate > expectedRate*11/10 || rate < expectedRate*9/10 {
+			t.Errorf("%d flooding peers got %d bytes a second, expected %d", floodingPeerCount, rate, expectedRate)
+		}
+	}
+}
+
+func TestRebuildingASegmentIndexIsCharged(t *testing.T) {
+	const segmentBlockCount = 4096
+	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 64, segmentBlockCount+1, 1), Archive: true}, segmentBlockCount+1)
+	testutil.RequireNoError(t, source.Store.Sync())
+	for _, asked := range []query{queryCommits, queryBlocks, queryBackfill} {
+		// A restart empties the cache of indexes.
+		testutil.RequireNoError(t, source.Open())
+		var charges [2]time.Duration
+		for attempt := range charges {
+			server, _ := newRecordedServer(source)
+			server.HandleMessage(0, 1, request{query: asked, height: 1, argument: 1}.encodeMessage())
+			server.Advance(0)
+			charges[attempt] = server.repaidAt
+		}
+		expected := segmentBlockCount * indexReadCost * time.Second / minBytesPerSecond
+		if difference := charges[0] - charges[1]; (difference - expected).Abs() > time.Microsecond {
+			t.Errorf("query %d: charge is %v without the index and %v with it, expected a difference of %v", asked, charges[0], charges[1], expected)
+		}
+	}
+}
+
+func TestMessagesMatchGoldenVectors(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 1, 10, 1)
+	answer := &response{
+		query: queryBlocks, id: 1, earliest: 2, last: 3, checkpoint: blocks.BuildCheckpoint(10), certificate: blocks.BuildCertificate(9),
+		commits: []chain.Commit{blocks.Records[9].Commit}, records: blocks.Records[9:10], content: []byte("content"),
+	}
+	chaintest.CheckGolden(t, "request", request{query: queryChunk, id: 1, height: 2, argument: 3}.encodeMessage())
+	chaintest.CheckGolden(t, "response", answer.encodeMessage())
+}
+
+func FuzzServeRequest(f *testing.F) {
+	source := openNode(f, blockstoretest.Node{Chain: blockstoretest.NewChain(f, 4, 65, 1), DiskCap: 1}, 65)
+	for asked := range queryCount + 1 {
+		for _, height := range []chain.Height{0, 1, 64, 66, math.MaxUint64} {
+			f.Add(request{query: asked, height: height, argument: math.MaxUint64}.encodeMessage())
+		}
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		server, recorder := newRecordedServer(source)
+		server.HandleMessage(0, 1, encoded)
+		if server.Advance(0); len(recorder.responses)+recorder.penaltyCount != 1 {
+			t.Fatalf("%d responses and %d penalties, expected one in total", len(recorder.responses), recorder.penaltyCount)
+		}
+		for _, answer := range recorder.responses {
+			_, err := decodeResponse(source.Chain.Network, answer)
+			testutil.RequireNoError(t, err)
+		}
+	})
+}
+
+// FuzzHandleResponse replaces one response of a catch-up, which must still finish on the certified chain.
+func FuzzHandleResponse(f *testing.F) {
+	source := openNode(f, blockstoretest.Node{Chain: blockstoretest.NewChain(f, 4, 22, 1)}, 22)
+	server, _ := newRecordedServer(source)
+	for asked := range queryCount {
+		f.Add(server.buildResponse(request{query: asked, height: 16, argument: 2}).encodeMessage())
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		forged, err := decodeResponse(source.Chain.Network, encoded)
+		if err != nil {
+			return
+		}
+		again, err := decodeResponse(source.Chain.Network, forged.encodeMessage())
+		if err != nil || !bytes.Equal(again.encodeMessage(), forged.encodeMessage()) {
+			t.Fatalf("response changed in a round trip, with error %v", err)
+		}
+		run, isReplaced := newFixture(t, openNode(t, blockstoretest.Node{Chain: source.Chain}, 15), source, 1), false
+		for peer := range run.behaviors {
+			run.behaviors[peer] = func(asked request, answer *response) time.Duration {
+				if !isReplaced && asked.query == forged.query {
+					*answer, answer.id, isReplaced = *forged, asked.id, true
+				}
+				return 0
+			}
+		}
+		run.requireCaughtUp(time.Minute)
+	})
+}

@@ -1,0 +1,174 @@
+package catchup
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+const (
+	// snapshotDistance is the number of snapshot intervals from which a snapshot is cheaper than the blocks.
+	snapshotDistance = 3
+	// After this many failed requests in a row, the client changes between blocks and
+	// snapshot. An archive tries longer, because it must fetch the blocks anyway.
+	maxBlockFailures        = 6
+	maxArchiveBlockFailures = 64
+	maxSnapshotFailures     = 24
+	// maxRetryShift limits the doubling of the distance between attempts to restore a snapshot.
+	maxRetryShift = 10
+)
+
+type snapshotState struct {
+	// snapshot is the certified commit that names the snapshot being restored, or nil.
+	snapshot *chain.Commit
+	// requestedSnapshot is the commit for the last manifest request.
+	requestedSnapshot chain.Commit
+	// restorer is nil until the manifest has arrived.
+	restorer      application.Restorer
+	missingChunks []int
+	chunkCount    int
+	// largestChunkSize is that of the receivedChunkCount chunks so far.
+	largestChunkSize, receivedChunkCount int
+	snapshotFailureCount                 int
+	// After a snapshot that peers did not serve to the end, only failing blocks lead to one at or
+	// below retryHeight. The distance doubles with abandonCount, so that the blocks get their turn.
+	retryHeight  chain.Height
+	abandonCount int
+}
+
+func (c *Client) needsSnapshot() bool {
+	height := c.config.Store.GetLastCommit().Height
+	snapshotHeight := c.latestSnapshot.SnapshotHeight
+	if snapshotHeight <= height {
+		return false
+	}
+	if c.config.Store.IsArchive() {
+		return c.blockFailureCount >= maxArchiveBlockFailures
+	}
+	isFar := snapshotHeight-height > snapshotDistance*c.config.Network.Parameters.SnapshotInterval<<min(c.restoreCount, maxRetryShift)
+	return c.blockFailureCount >= maxBlockFailures || (isFar && snapshotHeight > c.retryHeight)
+}
+
+func (c *Client) advanceSnapshot() error {
+	if c.snapshot == nil {
+		if !c.needsSnapshot() {
+			return nil
+		}
+		c.cancelRequests(queryCommits, queryBlocks, queryBackfill)
+		c.queue, c.blockFailureCount, c.isCurrent, c.isNearEnd = nil, 0, false, false
+		c.snapshot = new(c.latestSnapshot)
+		c.config.Logger.Info("restoring a snapshot", "height", c.snapshot.SnapshotHeight)
+	}
+	if latest := c.latestSnapshot; c.restorer == nil && latest.SnapshotHeight > c.snapshot.SnapshotHeight {
+		// Nothing is restored yet, and peers keep the later snapshot for longer.
+		c.cancelRequests(queryManifest)
+		c.snapshot = &latest
+	}
+	height := c.snapshot.SnapshotHeight
+	lastBlock, blockCount := c.getRedoBlocks()
+	switch {
+	case c.restorer != nil && len(c.missingChunks) == 0 && blockCount == 0:
+		restorer := c.restorer
+		c.snapshotState = snapshotState{}
+		c.restoreCount++
+		return c.config.Store.FinishRestore(restorer)
+	case c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)) && !c.hasFallbackPeer():
+		// The peers, including the last one that served data, have probably moved on to a later snapshot.
+		if c.cancelRequests(queryManifest, queryChunk, queryBackfill); c.restorer != nil {
+			c.restorer.Abort()
+		}
+		distance := c.config.Network.Parameters.SnapshotInterval << min(c.abandonCount, maxRetryShift)
+		c.snapshotState, c.deadline = snapshotState{retryHeight: height + distance, abandonCount: c.abandonCount + 1}, c.now
+	case c.isPending(queryManifest) || c.isPending(queryBackfill):
+	case c.restorer == nil || (blockCount == 0 && c.canRollForward()):
+		// The chunks in transit are of use only before the change.
+		if !c.isPending(queryChunk) {
+			c.requestedSnapshot = c.latestSnapshot
+			c.sendRequest(request{query: queryManifest, height: c.requestedSnapshot.SnapshotHeight})
+		}
+	case len(c.missingChunks) == 0:
+		c.sendRequest(request{query: queryBackfill, height: lastBlock, argument: blockCount})
+	default:
+		for _, index := range c.missingChunks {
+			isRequested := slices.ContainsFunc(c.pending, func(pending pendingRequest) bool {
+				return pending.query == queryChunk && pending.argument == uint64(index)
+			})
+			if !isRequested && !c.sendPacedRequest(request{query: queryChunk, height: height, argument: uint64(index)}, c.estimateChunkSize()) {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// canRollForward reports whether a later snapshot is certified, and near enough for its blocks to be cheaper than a new download.
+func (c *Client) canRollForward() bool {
+	_, isRolling := c.restorer.(application.RollingRestorer)
+	return isRolling && c.latestSnapshot.SnapshotHeight > c.snapshot.SnapshotHeight && !c.isSnapshotObsolete()
+}
+
+// isSnapshotObsolete reports whether the snapshot being restored is over snapshotDistance intervals below a certified one.
+func (c *Client) isSnapshotObsolete() bool {
+	return c.snapshot != nil && c.latestSnapshot.SnapshotHeight-c.snapshot.SnapshotHeight > snapshotDistance*c.config.Network.Parameters.SnapshotInterval
+}
+
+// getRedoBlocks returns the blocks that the restorer needs to update its chunks.
+func (c *Client) getRedoBlocks() (last chain.Height, count uint64) {
+	if rolling, isRolling := c.restorer.(application.RollingRestorer); isRolling {
+		return rolling.GetMissingBlocks()
+	}
+	return 0, 0
+}
+
+func (c *Client) handleRedoBlocks(asked request, answer *response) error {
+	if len(answer.records) == 0 {
+		return errUnavailable
+	}
+	if uint64(len(answer.records)) > asked.argument {
+		return fmt.Errorf("%w: response has more than the %d requested blocks", chain.ErrInvalid, asked.argument)
+	}
+	for _, record := range answer.records {
+		if err := c.restorer.(application.RollingRestorer).ApplyBlock(&record.Commit, record.Payload, record.Outcomes); err != nil {
+			return fmt.Errorf("apply block %d to the snapshot at height %d: %w", record.Commit.Height, c.snapshot.SnapshotHeight, err)
+		}
+	}
+	c.updateMissingChunks()
+	return nil
+}
+
+func (c *Client) updateMissingChunks() {
+	c.missingChunks, c.snapshotFailureCount = slices.Clone(c.restorer.ListMissingChunks()), 0
+	c.chunkCount = max(c.chunkCount, len(c.missingChunks))
+}
+
+func (c *Client) handleManifest(answer *response) (err error) {
+	if len(answer.content) == 0 {
+		return errUnavailable
+	}
+	restorer, commit := c.restorer, c.requestedSnapshot
+	if restorer == nil {
+		restorer, err = c.config.Executor.BeginRestore(commit.SnapshotHeight, commit.SnapshotRoot, answer.content)
+	} else if err = restorer.(application.RollingRestorer).RollForward(commit.SnapshotHeight, commit.SnapshotRoot, answer.content); err == nil {
+		c.config.Logger.Info("continuing with a later snapshot", "height", commit.SnapshotHeight)
+	}
+	if err != nil {
+		return fmt.Errorf("manifest of the snapshot at height %d: %w", commit.SnapshotHeight, err)
+	}
+	c.restorer, c.snapshot = restorer, &commit
+	c.updateMissingChunks()
+	return nil
+}
+
+func (c *Client) handleChunk(asked request, answer *response) error {
+	if len(answer.content) == 0 {
+		return errUnavailable
+	}
+	if err := c.restorer.WriteChunk(int(asked.argument), answer.content); err != nil {
+		return fmt.Errorf("chunk %d of the snapshot at height %d: %w", asked.argument, asked.height, err)
+	}
+	c.missingChunks = slices.DeleteFunc(c.missingChunks, func(index int) bool { return index == int(asked.argument) })
+	c.snapshotFailureCount, c.largestChunkSize, c.receivedChunkCount = 0, max(c.largestChunkSize, len(answer.content)), c.receivedChunkCount+1
+	return nil
+}

@@ -1,0 +1,79 @@
+package convert
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+// EncodeError gives a backend's error its status code. It returns nil for nil.
+func EncodeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if coded, found := errors.AsType[*connect.Error](err); found {
+		return coded
+	}
+	if pruned, found := errors.AsType[*api.PrunedError](err); found {
+		coded := connect.NewError(connect.CodeOutOfRange, pruned)
+		if detail, err := connect.NewErrorDetail(&bulrushv1.Pruned{EarliestHeight: uint64(pruned.EarliestHeight)}); err == nil {
+			coded.AddDetail(detail)
+		}
+		return coded
+	}
+	code := connect.CodeInternal
+	switch _, isUnavailable := errors.AsType[*api.UnavailableError](err); {
+	case isUnavailable:
+		code = connect.CodeUnavailable
+	case errors.Is(err, api.ErrNotFound):
+		code = connect.CodeNotFound
+	case errors.Is(err, api.ErrUnsupported):
+		code = connect.CodeFailedPrecondition
+	case errors.Is(err, context.DeadlineExceeded):
+		code = connect.CodeDeadlineExceeded
+	case errors.Is(err, context.Canceled):
+		code = connect.CodeCanceled
+	}
+	return connect.NewError(code, err)
+}
+
+// remoteError has a node's message and wraps the error of package api that its code stands for.
+type remoteError struct {
+	message string
+	cause   error
+}
+
+func (e *remoteError) Error() string { return e.message }
+func (e *remoteError) Unwrap() error { return e.cause }
+
+// DecodeError restores the errors of package api that callers test for, and returns any other error unchanged.
+func DecodeError(err error) error {
+	coded, found := errors.AsType[*connect.Error](err)
+	if !found {
+		return err
+	}
+	switch coded.Code() {
+	case connect.CodeNotFound:
+		return &remoteError{message: coded.Message(), cause: api.ErrNotFound}
+	case connect.CodeFailedPrecondition:
+		return &remoteError{message: coded.Message(), cause: api.ErrUnsupported}
+	case connect.CodeUnavailable:
+		if reason, found := strings.CutPrefix(coded.Message(), new(api.UnavailableError).Error()); found && reasonPattern.MatchString(reason) {
+			return &api.UnavailableError{Reason: api.Reason(reason)}
+		}
+	case connect.CodeOutOfRange:
+		for _, detail := range coded.Details() {
+			value, _ := detail.Value() // A detail that does not parse is not a Pruned message.
+			if pruned, isPruned := value.(*bulrushv1.Pruned); isPruned {
+				return &api.PrunedError{EarliestHeight: chain.Height(pruned.GetEarliestHeight())}
+			}
+		}
+	}
+	return err
+}

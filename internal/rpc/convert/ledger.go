@@ -1,0 +1,177 @@
+// Package convert converts between the types of package api and the protobuf
+// messages of the client API. The server and the client share it. Decoders
+// accept untrusted input and return errors that name the field.
+package convert
+
+import (
+	"encoding"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+// ParseField parses text into destination. The error starts with the field's name.
+func ParseField(destination encoding.TextUnmarshaler, text, name string) error {
+	if err := destination.UnmarshalText([]byte(text)); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+// EncodeList applies encode to every element.
+func EncodeList[Value, Message any](values []Value, encode func(*Value) Message) []Message {
+	messages := make([]Message, len(values))
+	for index := range values {
+		messages[index] = encode(&values[index])
+	}
+	return messages
+}
+
+// DecodeList applies decode to every element. The error starts with the field's name and the index.
+func DecodeList[Message, Value any](messages []Message, name string, decode func(Message) (Value, error)) ([]Value, error) {
+	values := make([]Value, len(messages))
+	for index, message := range messages {
+		var err error
+		if values[index], err = decode(message); err != nil {
+			return nil, fmt.Errorf("%s[%d]: %w", name, index, err)
+		}
+	}
+	return values, nil
+}
+
+// EncodeTransfer returns nil for a nil transfer.
+func EncodeTransfer(signed *transfer.Transfer) *bulrushv1.Transfer {
+	if signed == nil {
+		return nil
+	}
+	return &bulrushv1.Transfer{
+		Sender: signed.Sender.String(), Recipient: signed.Recipient.String(), Amount: signed.Amount, Nonce: signed.Nonce,
+		Signature: hex.EncodeToString(signed.Signature[:]),
+	}
+}
+
+// DecodeTransfer does not check the signature.
+func DecodeTransfer(message *bulrushv1.Transfer) (transfer.Transfer, error) {
+	signed := transfer.Transfer{Amount: message.GetAmount(), Nonce: message.GetNonce()}
+	if !signed.IsInRange() {
+		return signed, fmt.Errorf("amount is %d and nonce is %d, expected at most %d for each", signed.Amount, signed.Nonce, uint64(transfer.MaxAmount))
+	}
+	err := errors.Join(
+		ParseField(&signed.Sender, message.GetSender(), "sender"),
+		ParseField(&signed.Recipient, message.GetRecipient(), "recipient"),
+		ParseField(&signed.Signature, message.GetSignature(), "signature"))
+	return signed, err
+}
+
+// DecodePackedTransfers parses concatenated canonical encodings.
+func DecodePackedTransfers(packed []byte) ([]transfer.Transfer, error) {
+	if len(packed)%transfer.Size != 0 {
+		return nil, fmt.Errorf("transfers has %d bytes, expected a multiple of %d", len(packed), transfer.Size)
+	}
+	reader := codec.NewReader(packed)
+	transfers := make([]transfer.Transfer, len(packed)/transfer.Size)
+	for index := range transfers {
+		transfers[index] = transfer.Read(reader)
+	}
+	return transfers, reader.Finish()
+}
+
+func encodeEntry(entry *api.Entry) *bulrushv1.Entry {
+	return &bulrushv1.Entry{Id: entry.ID.String(), Outcome: entry.Outcome.String(), Transfer: EncodeTransfer(entry.Transfer)}
+}
+
+func decodeEntry(message *bulrushv1.Entry) (entry api.Entry, err error) {
+	if message.GetTransfer() != nil {
+		signed, err := DecodeTransfer(message.GetTransfer())
+		if err != nil {
+			return entry, err
+		}
+		entry.Transfer = &signed
+	}
+	err = errors.Join(ParseField(&entry.ID, message.GetId(), "id"), ParseField(&entry.Outcome, message.GetOutcome(), "outcome"))
+	return entry, err
+}
+
+// EncodePositionedEntry encodes everything in entryProof but its commit chain.
+func EncodePositionedEntry(entryProof *proof.Proof) *bulrushv1.PositionedEntry {
+	return &bulrushv1.PositionedEntry{
+		Entry: encodeEntry(&entryProof.Entry), Height: uint64(entryProof.Height), Index: entryProof.Index, Path: encodePath(entryProof.Path),
+	}
+}
+
+// DecodePositionedEntry returns a proof without its commit chain.
+func DecodePositionedEntry(message *bulrushv1.PositionedEntry) (proof.Proof, error) {
+	entry, entryErr := decodeEntry(message.GetEntry())
+	path, pathErr := decodePath(message.GetPath())
+	position := api.Position{Height: chain.Height(message.GetHeight()), Index: message.GetIndex()}
+	return proof.Proof{Entry: entry, Position: position, Path: path}, errors.Join(entryErr, pathErr)
+}
+
+// EncodePosition returns nil for a nil position.
+func EncodePosition(position *api.Position) *bulrushv1.Position {
+	if position == nil {
+		return nil
+	}
+	return &bulrushv1.Position{Height: uint64(position.Height), Index: position.Index}
+}
+
+// DecodePosition returns the zero position for a nil message.
+func DecodePosition(message *bulrushv1.Position) api.Position {
+	return api.Position{Height: chain.Height(message.GetHeight()), Index: message.GetIndex()}
+}
+
+// EncodeBlock encodes block.
+func EncodeBlock(block *api.Block) *bulrushv1.Block {
+	return &bulrushv1.Block{
+		Height: uint64(block.Commit.Height), Hash: block.Commit.BlockID.String(), Era: uint64(block.Era), Round: uint32(block.Round),
+		Proposer: uint32(block.Proposer), ThresholdPercent: uint32(block.Threshold), Commit: encodeCommit(&block.Commit),
+		Entries: EncodeList(block.Entries, encodeEntry),
+	}
+}
+
+// DecodeBlock takes the height and the hash from the block's commit.
+func DecodeBlock(message *bulrushv1.Block) (*api.Block, error) {
+	commit, commitErr := proof.DecodeCommit(message.GetCommit())
+	entries, entriesErr := DecodeList(message.GetEntries(), "entries", decodeEntry)
+	return &api.Block{
+		Commit: commit, Era: chain.Era(message.GetEra()), Round: chain.Round(message.GetRound()), Proposer: chain.ValidatorIndex(message.GetProposer()),
+		Threshold: decodePercent(message.GetThresholdPercent()), Entries: entries,
+	}, errors.Join(commitErr, entriesErr)
+}
+
+func encodeCommit(commit *chain.Commit) []byte {
+	return commit.Append(make([]byte, 0, chain.CommitSize))
+}
+
+// EncodeCommitChain encodes commitChain.
+func EncodeCommitChain(commitChain *api.CommitChain) *bulrushv1.CommitChain {
+	const typicalHeaderSize = chain.MinHeaderFieldsSize + 4
+	buffer := make([]byte, 0, chain.CommitSize+4*chain.HeaderBodySize+len(commitChain.Certificate.Headers)*typicalHeaderSize)
+	return &bulrushv1.CommitChain{Commits: EncodeList(commitChain.Commits, encodeCommit), Certificate: commitChain.Certificate.Append(buffer)}
+}
+
+// DecodeCommitChain does not verify the chain.
+func DecodeCommitChain(message *bulrushv1.CommitChain, network *chain.Network) (*api.CommitChain, error) {
+	return proof.DecodeCommitChain(message.GetCommits(), message.GetCertificate(), network)
+}
+
+// EncodeAccount encodes account.
+func EncodeAccount(account api.Account) *bulrushv1.GetAccountResponse {
+	return &bulrushv1.GetAccountResponse{Exists: account.Exists, Balance: account.Balance, Nonce: account.Nonce, Height: uint64(account.Height)}
+}
+
+// DecodeAccount is the inverse of EncodeAccount.
+func DecodeAccount(message *bulrushv1.GetAccountResponse) api.Account {
+	return api.Account{Exists: message.GetExists(), Balance: message.GetBalance(), Nonce: message.GetNonce(), Height: chain.Height(message.GetHeight())}
+}
+
+func decodePercent(percent uint32) chain.Percent {
+	return chain.Percent(min(percent, uint32(chain.MaxThreshold)))
+}

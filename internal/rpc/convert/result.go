@@ -1,0 +1,127 @@
+package convert
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+// MaxResultsPerMessage limits the results in one message of a submission stream.
+const MaxResultsPerMessage = 1024
+
+const hashSize = len(chain.Hash{})
+
+var reasonPattern = regexp.MustCompile(`^[a-z_]{1,40}$`)
+
+// ToMilliseconds rounds duration up, so that a positive duration stays positive.
+func ToMilliseconds(duration time.Duration) uint32 {
+	return uint32(min(max(duration+time.Millisecond-1, 0)/time.Millisecond, math.MaxUint32))
+}
+
+// FromMilliseconds is the inverse of ToMilliseconds.
+func FromMilliseconds(milliseconds uint32) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+// EncodeResult encodes result.
+func EncodeResult(result *api.Result) *bulrushv1.Result {
+	message := &bulrushv1.Result{Id: result.ID.String(), Status: string(result.Status)}
+	if result.Status != api.StatusFinal {
+		message.Reason, message.Retryable, message.RetryAfterMs = string(result.Reason), result.Reason.IsRetryable(), ToMilliseconds(result.RetryAfter)
+		return message
+	}
+	message.Outcome, message.Height, message.Index = result.Outcome.String(), uint64(result.Height), result.Index
+	message.ThresholdPercent, message.Path = uint32(result.Threshold), encodePath(result.Inclusion.Path)
+	return message
+}
+
+// DecodeResult leaves Inclusion.Commit nil.
+func DecodeResult(message *bulrushv1.Result) (api.Result, error) {
+	result := decodeCommonFields(message)
+	var outcomeErr, pathErr error
+	if result.Status == api.StatusFinal {
+		outcomeErr = ParseField(&result.Outcome, message.GetOutcome(), "outcome")
+		result.Inclusion.Path, pathErr = decodePath(message.GetPath())
+	}
+	idErr := ParseField(&result.ID, message.GetId(), "id")
+	return result, errors.Join(idErr, outcomeErr, pathErr, validateResult(&result))
+}
+
+// EncodeTaggedResult encodes result for a submission stream.
+func EncodeTaggedResult(tag uint64, result *api.Result) *bulrushv1.TaggedResult {
+	path := make([]byte, 0, hashSize*len(result.Inclusion.Path))
+	for index := range result.Inclusion.Path {
+		path = append(path, result.Inclusion.Path[index][:]...)
+	}
+	return &bulrushv1.TaggedResult{
+		Tag: tag, Status: string(result.Status), Reason: string(result.Reason), RetryAfterMs: ToMilliseconds(result.RetryAfter),
+		Outcome: uint32(result.Outcome), Height: uint64(result.Height), Index: result.Index, ThresholdPercent: uint32(result.Threshold), Path: path,
+	}
+}
+
+// DecodeTaggedResult leaves ID and Inclusion.Commit unset.
+func DecodeTaggedResult(message *bulrushv1.TaggedResult) (api.Result, error) {
+	result := decodeCommonFields(message)
+	result.Outcome = transfer.Outcome(min(message.GetOutcome(), math.MaxUint8))
+	packed := message.GetPath()
+	if len(packed)%hashSize != 0 || len(packed) > transfer.MaxPathLength*hashSize {
+		return result, fmt.Errorf("path has %d bytes, expected at most %d hashes of %d bytes", len(packed), transfer.MaxPathLength, hashSize)
+	}
+	result.Inclusion.Path = make([]chain.Hash, len(packed)/hashSize)
+	for index := range result.Inclusion.Path {
+		result.Inclusion.Path[index] = chain.Hash(packed[index*hashSize:])
+	}
+	return result, validateResult(&result)
+}
+
+// resultMessage is the part that Result and TaggedResult have in common.
+type resultMessage interface {
+	GetStatus() string
+	GetReason() string
+	GetRetryAfterMs() uint32
+	GetHeight() uint64
+	GetIndex() uint32
+	GetThresholdPercent() uint32
+}
+
+func decodeCommonFields(message resultMessage) api.Result {
+	return api.Result{
+		Status: api.Status(message.GetStatus()), Reason: api.Reason(message.GetReason()), RetryAfter: FromMilliseconds(message.GetRetryAfterMs()),
+		Height: chain.Height(message.GetHeight()), Index: message.GetIndex(), Threshold: decodePercent(message.GetThresholdPercent()),
+	}
+}
+
+func validateResult(result *api.Result) error {
+	switch result.Status {
+	case api.StatusFinal:
+		if !result.Outcome.IsValid() || result.Height == 0 {
+			return fmt.Errorf("final result has outcome %s and height %d", result.Outcome, result.Height)
+		}
+	case api.StatusRefused, api.StatusUnknown:
+		if !reasonPattern.MatchString(string(result.Reason)) {
+			return fmt.Errorf("reason is %.60q, expected a lower-case identifier", result.Reason)
+		}
+	default:
+		return fmt.Errorf("status is %.60q, expected final, refused or unknown", result.Status)
+	}
+	return nil
+}
+
+func encodePath(path []chain.Hash) []string { return EncodeList(path, (*chain.Hash).String) }
+
+func decodePath(hashes []string) ([]chain.Hash, error) {
+	if len(hashes) > transfer.MaxPathLength {
+		return nil, fmt.Errorf("path has %d hashes, expected at most %d", len(hashes), transfer.MaxPathLength)
+	}
+	return DecodeList(hashes, "path", func(text string) (hash chain.Hash, err error) {
+		err = hash.UnmarshalText([]byte(text))
+		return hash, err
+	})
+}

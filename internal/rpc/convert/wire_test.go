@@ -1,0 +1,111 @@
+package convert_test
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+// fuzzMessage checks that each seed survives encoding, and that encoding is stable for any message that decodes.
+func fuzzMessage[Message proto.Message, Value any](f *testing.F, encode func(*Value) Message, decode func(Message) (Value, error), seeds ...Value) {
+	for _, seed := range seeds {
+		if decoded, err := decode(encode(&seed)); err != nil || !reflect.DeepEqual(decoded, seed) {
+			f.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, seed)
+		}
+		encoded, err := proto.Marshal(encode(&seed))
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var zero Message
+		message := zero.ProtoReflect().New().Interface().(Message)
+		if proto.Unmarshal(encoded, message) != nil {
+			return
+		}
+		first, err := decode(message)
+		if err != nil {
+			return
+		}
+		if second, err := decode(encode(&first)); err != nil || !proto.Equal(encode(&first), encode(&second)) {
+			t.Fatalf("decoded %+v, then %+v with error %v", first, second, err)
+		}
+	})
+}
+
+var (
+	sampleTransfer = transfer.Transfer{Sender: chain.PublicKey{1}, Recipient: chain.PublicKey{2}, Amount: 3, Nonce: 4, Signature: chain.Signature{5}}
+	sampleEntry    = api.Entry{ID: chain.Hash{6}, Outcome: transfer.Applied, Transfer: &sampleTransfer}
+	samplePath     = []chain.Hash{{7}, {8}}
+	sampleFinal    = api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 9, Index: 2, Threshold: 40, Inclusion: api.Inclusion{Path: samplePath}}
+)
+
+func FuzzDecodeTransfer(f *testing.F) {
+	fuzzMessage(f, convert.EncodeTransfer, convert.DecodeTransfer, sampleTransfer)
+}
+
+func FuzzDecodeResult(f *testing.F) {
+	fuzzMessage(f, convert.EncodeResult, convert.DecodeResult, sampleFinal, api.Result{Status: api.StatusRefused, Reason: api.ReasonOverloaded, RetryAfter: time.Second})
+}
+
+func FuzzDecodeTaggedResult(f *testing.F) {
+	fuzzMessage(f, func(result *api.Result) *bulrushv1.TaggedResult { return convert.EncodeTaggedResult(1, result) }, convert.DecodeTaggedResult, sampleFinal)
+}
+
+func FuzzDecodePositionedEntry(f *testing.F) {
+	fuzzMessage(f, convert.EncodePositionedEntry, convert.DecodePositionedEntry, proof.Proof{Entry: sampleEntry, Position: api.Position{Height: 3, Index: 1}, Path: samplePath})
+}
+
+func FuzzDecodeBlock(f *testing.F) {
+	fuzzMessage(f, func(block **api.Block) *bulrushv1.Block { return convert.EncodeBlock(*block) }, convert.DecodeBlock,
+		&api.Block{Commit: chain.Commit{Height: 3, OutcomeCount: 1}, Era: 1, Round: 2, Proposer: 3, Threshold: 40, Entries: []api.Entry{sampleEntry}})
+}
+
+func FuzzDecodeStatus(f *testing.F) {
+	status := rpctest.NewChain(f, "test").GetStatus()
+	status.CatchUp = &api.CatchUpProgress{Phase: "snapshot", Height: 1, TargetHeight: 2, RestoredChunkCount: 3, TotalChunkCount: 4}
+	fuzzMessage(f, func(status *api.NodeStatus) *bulrushv1.GetStatusResponse { return convert.EncodeStatus(*status) }, convert.DecodeStatus, status)
+}
+
+func FuzzDecodePeer(f *testing.F) {
+	fuzzMessage(f, convert.EncodePeer, convert.DecodePeer, rpctest.NewChain(f, "test").ListPeers()...)
+}
+
+func FuzzDecodePackedTransfers(f *testing.F) {
+	f.Add(sampleTransfer.Append(sampleTransfer.Append(nil)))
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		transfers, err := convert.DecodePackedTransfers(packed)
+		var encoded []byte
+		for index := range transfers {
+			encoded = transfers[index].Append(encoded)
+		}
+		if err == nil && string(encoded) != string(packed) {
+			t.Fatalf("encoding is %x, expected %x", encoded, packed)
+		}
+	})
+}
+
+func TestErrorsSurviveEncoding(t *testing.T) {
+	for _, sent := range []error{api.ErrNotFound, api.ErrUnsupported} {
+		if received := convert.DecodeError(convert.EncodeError(sent)); !errors.Is(received, sent) {
+			t.Errorf("received %v, expected %v", received, sent)
+		}
+	}
+	for _, sent := range []error{&api.PrunedError{EarliestHeight: 5}, &api.UnavailableError{Reason: api.ReasonNoQuorum}} {
+		if received := convert.DecodeError(convert.EncodeError(sent)); !reflect.DeepEqual(received, sent) {
+			t.Errorf("received %#v, expected %#v", received, sent)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package statuspage
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+const (
+	blockCount = 12
+	// lowestThreshold includes the blocks that have not reached the node's own threshold yet.
+	lowestThreshold chain.Percent = 1
+)
+
+// validatorState is both a label and a CSS class.
+type validatorState string
+
+const (
+	stateBanned      validatorState = "banned"
+	stateEquivocator validatorState = "equivocator"
+	stateLate        validatorState = "late"
+	stateLive        validatorState = "live"
+)
+
+// stateOrder lists the validators that need attention first.
+var stateOrder = []validatorState{stateEquivocator, stateBanned, stateLate, stateLive}
+
+type overviewPage struct {
+	ChainName, NodeName string
+	Time                string
+	Status              api.NodeStatus
+	SinceLastFinal      time.Duration
+	MaxThreshold        chain.Percent
+	Picture             picture
+	Blocks              []blockRow
+	Validators          []validatorRow
+	StateCounts         map[validatorState]int
+	Evidence            []evidenceRow
+}
+
+type blockRow struct {
+	*api.Block
+	ProposerName string
+}
+
+type validatorRow struct {
+	consensus.ValidatorView
+	Name       string
+	Weight     chain.Weight
+	State      validatorState
+	Connection string
+}
+
+type evidenceRow struct {
+	*chain.Evidence
+	ValidatorName string
+}
+
+func (h *handler) buildOverview(ctx context.Context) overviewPage {
+	status := h.Backend.GetStatus()
+	views, units := h.Inspect()
+	page := overviewPage{
+		ChainName: h.Genesis.ChainName, NodeName: "observer", Time: time.Now().UTC().Format(time.DateTime), Status: status,
+		SinceLastFinal: status.SinceLastFinal.Round(100 * time.Millisecond), MaxThreshold: chain.MaxThreshold,
+		Blocks: h.listBlocks(ctx), Validators: h.listValidators(&status, views), StateCounts: map[validatorState]int{},
+	}
+	if status.IsValidator {
+		page.NodeName = h.Genesis.Validators[status.ValidatorIndex].Name
+	}
+	page.Picture = layOutPicture(page.Validators, units)
+	slices.SortStableFunc(page.Validators, func(first, second validatorRow) int {
+		return cmp.Compare(slices.Index(stateOrder, first.State), slices.Index(stateOrder, second.State))
+	})
+	for _, row := range page.Validators {
+		page.StateCounts[row.State]++
+	}
+	for _, evidence := range h.Backend.ListEvidence() {
+		page.Evidence = append(page.Evidence, evidenceRow{evidence, h.Genesis.Validators[evidence.GetValidator()].Name})
+	}
+	return page
+}
+
+// listBlocks returns the latest blocks that the node can read, newest first.
+func (h *handler) listBlocks(ctx context.Context) (rows []blockRow) {
+	for height := h.Backend.GetFinalHeight(lowestThreshold); height > 0 && len(rows) < blockCount; height-- {
+		block, err := h.Backend.ReadBlockHeader(ctx, height, lowestThreshold)
+		if err != nil {
+			break
+		}
+		rows = append(rows, blockRow{block, h.Genesis.Validators[block.Proposer].Name})
+	}
+	return rows
+}
+
+// listValidators returns one row per validator, by index.
+func (h *handler) listValidators(status *api.NodeStatus, views []consensus.ValidatorView) []validatorRow {
+	rows := make([]validatorRow, len(views))
+	for index, view := range views {
+		validator := &h.Genesis.Validators[index]
+		rows[index] = validatorRow{ValidatorView: view, Name: validator.Name, Weight: validator.Weight, State: classifyValidator(view)}
+	}
+	// Activity is measured in rounds, which do not advance without a quorum.
+	for _, index := range status.MissingValidators {
+		if status.ReachableWeight < status.QuorumWeight && rows[index].State == stateLive {
+			rows[index].State = stateLate
+		}
+	}
+	if status.IsValidator {
+		rows[status.ValidatorIndex].Connection = "this node"
+	}
+	for _, peer := range h.Backend.ListPeers() {
+		if peer.IsValidator {
+			rows[peer.ValidatorIndex].Connection = cmp.Or(peer.Problem, peer.Direction)
+		}
+	}
+	return rows
+}
+
+func classifyValidator(view consensus.ValidatorView) validatorState {
+	switch {
+	case view.IsBanned:
+		return stateBanned
+	case view.IsEquivocator:
+		return stateEquivocator
+	case view.IsActive:
+		return stateLive
+	}
+	return stateLate
+}

@@ -1,0 +1,22 @@
+package adversary
+
+import (
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// withholdingRelay forwards no shard and answers no request, and endorses nothing.
+type withholdingRelay struct {
+	passive
+	*Attacker
+}
+
+func newWithholdingRelay(attacker *Attacker) attack { return withholdingRelay{Attacker: attacker} }
+
+func (w withholdingRelay) interceptSend(_ transport.PeerID, message []byte) bool {
+	switch message[0] {
+	case wire.KindUnitResponse, wire.KindPayloadResponse, wire.KindEndorsement, wire.KindCheckpoint:
+		return true
+	}
+	return message[0] == wire.KindShard && !w.isOwnProposal(message)
+}

@@ -1,0 +1,90 @@
+package adversary
+
+import (
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+// WrapTransport returns the transport that the honest replica uses.
+func (a *Attacker) WrapTransport(inner transport.Transport) transport.Transport {
+	a.transport = inner
+	return wrappedTransport{inner, a}
+}
+
+type wrappedTransport struct {
+	transport.Transport
+	attacker *Attacker
+}
+
+func (t wrappedTransport) Send(peer transport.PeerID, lane transport.Lane, message []byte) {
+	attacker := t.attacker
+	// Attacks intercept only the live lane, and a large unit response may take the bulk lane.
+	if message[0] == wire.KindUnitResponse {
+		lane = transport.LaneLive
+	}
+	switch {
+	case !attacker.isActive.Load():
+	case lane == transport.LaneBulk:
+		if message = attacker.corruptBulk(message); message == nil {
+			return
+		}
+	case attacker.runHooks(func(each attack) bool { return each.interceptSend(peer, message) }):
+		attacker.config.Stats.countAction(attacker.behavior)
+		return
+	}
+	t.Transport.Send(peer, lane, message)
+}
+
+// Penalize does nothing: an attacker keeps all its connections.
+func (wrappedTransport) Penalize(transport.PeerID, error) {}
+
+// Block does nothing.
+func (wrappedTransport) Block(transport.PeerID) {}
+
+// WrapApplication returns the application that the honest replica uses.
+func (a *Attacker) WrapApplication(inner application.Application) application.Application {
+	return wrappedApplication{inner, a}
+}
+
+type wrappedApplication struct {
+	application.Application
+	attacker *Attacker
+}
+
+func (w wrappedApplication) Execute(block *chain.Block, payload application.Payload) (chain.Commit, []byte, error) {
+	if block.PayloadSize != 0 {
+		w.attacker.lastPayload = payload
+	}
+	return w.Application.Execute(block, payload)
+}
+
+func (w wrappedApplication) CollectForward(unexecuted []application.Payload) []byte {
+	if w.attacker.isActive.Load() && w.attacker.dropsEntries {
+		w.attacker.config.Stats.countAction("drop_transfers")
+		return nil
+	}
+	return w.Application.CollectForward(unexecuted)
+}
+
+// BuildPayload returns an empty payload where the attack chooses nil.
+func (w wrappedApplication) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
+	payload, _ := w.Application.BuildPayload(unexecuted)
+	if attacker := w.attacker; attacker.isActive.Load() && attacker.choosePayload != nil {
+		payload = attacker.choosePayload(payload)
+	}
+	if payload == nil {
+		// An empty byte string is a valid payload by contract.
+		payload, _ = w.DecodePayload(nil)
+	}
+	return payload, nil
+}
+
+// stuffPayload returns a full payload of entries that are already final, or nil.
+func (a *Attacker) stuffPayload() application.Payload {
+	if a.lastPayload == nil {
+		return nil
+	}
+	return a.config.StuffPayload(a.lastPayload)
+}

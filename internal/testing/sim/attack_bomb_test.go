@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/consensus"
+)
+
+const (
+	// The bomb doubles with every two colluders, so 100,000 forks take 33 of them.
+	bombValidatorCount, bombColluderCount = 104, 33
+	// bombMemoryCap limits the live heap of the whole simulated network, the bomb itself included.
+	bombMemoryCap = 768 << 20
+	// bombVariable enables the tests that take more than a few seconds or measure the heap.
+	bombVariable = "BULRUSH_BOMB_TESTS"
+)
+
+// bombCost is the sum over all honest nodes.
+type bombCost struct{ storedUnits, fetchedBytes uint64 }
+
+// runLayeredBomb runs one bomb of at least forkCount forks inside a single era, so that no ban helps.
+func runLayeredBomb(t *testing.T, forkCount int, script func(*run)) (cost bombCost) {
+	t.Helper()
+	scenario := NewScenario(1, bombValidatorCount, consensus.ModePipelined)
+	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 1000, 3*time.Second, true
+	for index := range bombColluderCount {
+		scenario.AddAttacker(index, Attack{Behaviors: []string{"layered_bomb"}, Start: attackStart, Accomplices: listIndexes(0, bombColluderCount), BombSize: forkCount})
+	}
+	scenario.Nodes[bombColluderCount-1].Bandwidth = 10 << 30
+	var builder *node
+	scenario.script = func(r *run) {
+		builder = r.nodes[bombColluderCount-1]
+		script(r)
+	}
+	result := runChecked(t, scenario)
+	for _, summary := range result.Nodes[bombColluderCount:] {
+		cost.storedUnits += uint64(summary.Status.StoredUnits)
+		for _, view := range summary.Views {
+			cost.fetchedBytes += view.FetchedBytes
+		}
+	}
+	signedCount, sentCount := builder.attackStats.ForksSigned.Load(), builder.attackStats.ForksSent.Load()
+	t.Logf("%d forks signed, %d served; honest nodes: %+v, at most %d forks of one validator, height %d", signedCount, sentCount, cost, result.MaxStoredForks, result.Height)
+	if signedCount < uint64(forkCount) || sentCount == 0 || len(result.Nodes[bombValidatorCount-1].Equivocators) == 0 {
+		t.Fatalf("the bomb took no effect: expected %d forks, a request for them and evidence", forkCount)
+	}
+	return cost
+}
+
+func requireBombTests(t *testing.T) {
+	t.Helper()
+	if os.Getenv(bombVariable) == "" {
+		t.Skipf("set %s=1 to run this test", bombVariable)
+	}
+}
+
+func TestLayeredBombCostDoesNotDependOnItsSize(t *testing.T) {
+	t.Parallel()
+	small, large := runLayeredBomb(t, 10_000, func(*run) {}), runLayeredBomb(t, 100_000, func(*run) {})
+	isClose := func(first, second uint64) bool { return 10*max(first, second) <= 11*min(first, second) }
+	if !isClose(small.storedUnits, large.storedUnits) || !isClose(small.fetchedBytes, large.fetchedBytes) {
+		t.Errorf("cost is %+v at 10,000 forks and %+v at 100,000, expected at most 10%% difference", small, large)
+	}
+}
+
+func TestLayeredBombStaysUnderMemoryCap(t *testing.T) {
+	requireBombTests(t)
+	var peakBytes uint64
+	runLayeredBomb(t, 100_000, func(r *run) {
+		r.repeatUntil(func() bool {
+			if r.now%(250*time.Millisecond) != 0 {
+				return false
+			}
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			if peakBytes = max(peakBytes, memory.HeapAlloc); peakBytes > bombMemoryCap {
+				t.Fatalf("memory cap exhausted: %d MiB at %s, with %d units on one node", peakBytes>>20, r.now, r.nodes[bombValidatorCount-1].getStatus().StoredUnits)
+			}
+			return r.now >= 3*time.Second
+		})
+	})
+	t.Logf("peak live heap: %d MiB", peakBytes>>20)
+}
+
+// admissionRemovals turns the core into one that fetches and stores every valid fork, as the paper's basic protocol does.
+var admissionRemovals = map[string][][2]string{
+	"consensus/receive.go": {{"if isFaulty && grant == nil {", "if false {"}, {"	if isFaulty {\n", "	if grant != nil {\n"}},
+}
+
+func TestLayeredBombExhaustsMemoryCapWithoutAdmission(t *testing.T) {
+	requireBombTests(t)
+	directory, replacements := t.TempDir(), map[string]string{}
+	for name, edits := range admissionRemovals {
+		path, err := filepath.Abs(filepath.Join("..", "..", name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		content, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		source := string(content)
+		for _, edit := range edits {
+			if strings.Count(source, edit[0]) != 1 {
+				t.Fatalf("%s must contain %q exactly once", name, edit[0])
+			}
+			source = strings.Replace(source, edit[0], edit[1], 1)
+		}
+		replacements[path] = writeTestFile(t, directory, filepath.Base(name), []byte(source))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		t.Fatal(err)
+	}
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeTestFile(t, directory, "overlay.json", overlay),
+		"-vet=off", "-run", "^TestLayeredBombStaysUnderMemoryCap$", ".").CombinedOutput()
+	if t.Logf("without admission:\n%s", output); err == nil || !strings.Contains(string(output), "memory cap exhausted") {
+		t.Fatalf("error is %v, expected the memory cap to be exhausted", err)
+	}
+}
+
+func writeTestFile(t *testing.T, directory, name string, content []byte) string {
+	t.Helper()
+	path := filepath.Join(directory, name)
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}

@@ -1,0 +1,298 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/adversary"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+)
+
+const attackStart = 500 * time.Millisecond
+
+// addAttackers makes validators 0 to count-1 run behaviors from attackStart.
+func (s *Scenario) addAttackers(count int, behaviors ...string) *Scenario {
+	for index := range count {
+		s.AddAttacker(index, Attack{Behaviors: behaviors, Start: attackStart, ForksPerRound: 20, BombSize: 20, PayloadBytes: 4 << 10})
+	}
+	return s
+}
+
+// requireRecords checks that each honest node holds exactly one record against each of validators 0 to count-1, and no other.
+func requireRecords(t *testing.T, result *Result, count int) {
+	t.Helper()
+	for index, summary := range result.Nodes[count:] {
+		if records := slices.Sorted(slices.Values(summary.Equivocators)); len(records) != count || (count > 0 && int(records[count-1]) != count-1) {
+			t.Fatalf("node %d has records against %v, expected the first %d validators", count+index, records, count)
+		}
+	}
+}
+
+func TestRandomAttacksKeepPromises(t *testing.T) {
+	t.Parallel()
+	effectCounts := map[FaultKind]int{}
+	RunSeeds(0, 60, 2, func(seed uint64) *Scenario { return GenerateAttackScenario(seed, 4+int(seed%7)) }, func(result *Result) bool {
+		if result.Violation != nil {
+			t.Errorf("%v\n%s", result.Violation, result.Scenario)
+		}
+		for kind, count := range result.FaultCounts {
+			effectCounts[kind] += count
+		}
+		return true
+	})
+	for _, behavior := range adversary.ListBehaviors() {
+		if effectCounts[FaultKind(behavior)] == 0 {
+			t.Errorf("behavior %s took effect in no run", behavior)
+		}
+	}
+}
+
+// In these seeds a bare quorum heals at an era's last block. With pipelined rounds only, each exceeds MaxResumeRounds.
+func TestBareQuorumResumesAcrossEraChange(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{13317, 21872, 43412, 54764, 86144} {
+		runChecked(t, GenerateAttackScenario(seed, 0))
+	}
+}
+
+// In these seeds an attacker's replica halts before any honest node holds evidence against it.
+func TestHaltedAttackerStillEquivocates(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{8558, 81302, 98010} {
+		runChecked(t, GenerateAttackScenario(seed, 0))
+	}
+}
+
+func TestHostileMixAndDeepForksLeaveShortGaps(t *testing.T) {
+	t.Parallel()
+	for maxGap, scenario := range map[time.Duration]*Scenario{3 * time.Second: GenerateHostileMix(1, 45), 2 * time.Second: GenerateDeepForks(1, 45)} {
+		if result := runChecked(t, scenario); result.LongestGap > maxGap {
+			t.Errorf("longest finality gap is %s of virtual time, expected at most %s\n%s", result.LongestGap, maxGap, scenario)
+		}
+	}
+}
+
+func TestAdjacentEquivocatorsAreRecordedOnceAndBanned(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
+		result := runChecked(t, NewScenario(1, 10, mode).addAttackers(3, "fork_bomb"))
+		requireRecords(t, result, 3)
+		for index, view := range result.Nodes[9].Views {
+			if view.IsBanned != (index < 3) {
+				t.Errorf("validator %d: banned is %t", index, view.IsBanned)
+			}
+		}
+	})
+}
+
+// Full rounds accept unsolicited units, so each validator takes another chain and needs the tips of all others.
+func TestPrivateChainsForEveryValidatorStayInsideTheBound(t *testing.T) {
+	t.Parallel()
+	result := runChecked(t, newLongEraScenario(10, consensus.ModeFull).addAttackers(3, "private_chains", "withhold_relay"))
+	requireRecords(t, result, 3)
+	if window := int(result.Scenario.Parameters.Window); result.MaxStoredForks <= window || result.TipCollectionCount == 0 {
+		t.Errorf("%d stored forks and %d tip collections, expected more than %d and at least one", result.MaxStoredForks, result.TipCollectionCount, window)
+	}
+}
+
+func TestReturningValidatorAdmitsForksWithoutHostileEndorsers(t *testing.T) {
+	t.Parallel()
+	scenario := newLongEraScenario(13, consensus.ModeFull).addAttackers(3, "private_chains", "withhold_relay")
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{12}, Start: attackStart, Duration: 2 * time.Second}}
+	result := runChecked(t, scenario)
+	requireRecords(t, result, 3)
+	if counters := result.Nodes[12].Status.Counters; counters.ForksAccepted == 0 || counters.CatchUps != 0 {
+		t.Errorf("the returning validator accepted %d forks in %d catch-ups, expected some and none", counters.ForksAccepted, counters.CatchUps)
+	}
+}
+
+// Validator 0 signs a fork that only validator 3 sees, and then goes silent. No evidence leaves
+// validator 3 until it has recorded it and the others have cited their version.
+func TestBareQuorumWithOneHolderOfEvidence(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
+		for _, restarts := range []bool{false, true} {
+			scenario := newLongEraScenario(4, mode)
+			scenario.markByzantine(0)
+			scenario.script = func(r *run) {
+				holder, isMuted := r.nodes[3], false
+				r.dropsMessage = func(sender, _ *node, _ []byte) bool { return isMuted && sender == holder }
+				r.runAt(attackStart, func() {
+					isMuted = true
+					r.sendMessage(r.nodes[0], holder, encodeFork(holder, 0))
+				})
+				r.runWhen(func() bool { return len(holder.evidence) == 1 }, func() {
+					if len(r.nodes[1].evidence)+len(r.nodes[2].evidence) != 0 {
+						t.Error("another validator holds the evidence too")
+					}
+					isMuted = false
+					r.nodes[0].downCount++
+					if r.nodes[0].stopProcess(false); restarts {
+						r.addFault(Fault{Kind: FaultPowerLoss, Nodes: []int{3}, Duration: 100 * time.Millisecond})
+					}
+				})
+			}
+			requireRecords(t, runChecked(t, scenario), 1)
+		}
+	})
+}
+
+// encodeFork returns a message with a sibling of the latest unit of creator that holder has.
+func encodeFork(holder *node, creator chain.ValidatorIndex) []byte {
+	graph := holder.replica.GetCore().GetDAG()
+	unit := graph.GetLatest(creator)
+	fork := graph.GetCandidate(unit, graph.GetCitations(unit.Panorama))
+	fork.Header.Body = new(*unit.Body)
+	fork.Header.Body.CommitHash[0]++
+	fork.Header.Body.Seal(graph.Network.ChainID)
+	fork.Header.Sign(testkit.NewSigner(int(creator)))
+	return wire.Encode(graph.Start.Era, &wire.Units{Batch: wire.Batch{{Unit: fork}}})
+}
+
+func TestSplitVotesAndFalseCommitHashesDoNotHoldAnEraOpen(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
+		scenario := NewScenario(1, 10, mode).addAttackers(3, "stubborn_voter")
+		scenario.Parameters.EraRounds = 4
+		result := runChecked(t, scenario)
+		requireFault(t, result, "stubborn_voter")
+		if records := result.Nodes[9].Equivocators; len(records) != 0 {
+			t.Errorf("records against %v, expected an attack without equivocation", records)
+		}
+	})
+}
+
+func TestEarlyProposalsOfBackupLeadersCauseNoStall(t *testing.T) {
+	t.Parallel()
+	result := runChecked(t, newLongEraScenario(16, consensus.ModePipelined).addAttackers(2, "early_proposals"))
+	if requireFault(t, result, "early_proposals"); result.StallCount != 0 {
+		t.Errorf("%d stalled rounds, expected none", result.StallCount)
+	}
+}
+
+func TestFarFutureUnitsStayInsideThePendingBudget(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
+		scenario, peakBytes := newLongEraScenario(7, mode).addAttackers(2, "phantom_units"), 0
+		// The outage stops the rounds, so no pending unit expires.
+		scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{2, 3, 4}, Start: attackStart, Duration: 5 * time.Second}}
+		scenario.script = func(r *run) {
+			r.repeatUntil(func() bool {
+				peakBytes = max(peakBytes, r.nodes[6].replica.GetCore().GetValidatorView(0).PendingBytes)
+				return r.now > 6*time.Second
+			})
+		}
+		if runChecked(t, scenario); peakBytes > admission.MaxPendingBytes || peakBytes < admission.MaxPendingBytes/2 {
+			t.Errorf("peak of %d pending bytes, expected 50%% to 100%% of %d", peakBytes, admission.MaxPendingBytes)
+		}
+	})
+}
+
+func TestRequestFloodLeavesUplinksForUnits(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 16, consensus.ModeFull).addAttackers(5, "request_flood")
+	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 100, 8*time.Second, true
+	for index := range scenario.Nodes {
+		scenario.Nodes[index].Bandwidth = 2 << 20
+	}
+	result := runChecked(t, scenario)
+	if refusedCount := result.Nodes[15].Status.Counters.UnitRequestsRefused; refusedCount == 0 || result.Height < 30 {
+		t.Errorf("%d refused requests and height %d, expected some and at least 30", refusedCount, result.Height)
+	}
+}
+
+// Half of the weight finalizes blocks with the even nodes, rolls its disks back, and finalizes others with the odd nodes.
+// The run checks on every report that no node retracts.
+func TestNodesStopInsteadOfRetractingAboveTheirThreshold(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
+		scenario := newLongEraScenario(8, mode)
+		for index := range 4 {
+			scenario.markByzantine(index)
+		}
+		scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 400, 30*time.Second, true
+		var stoppedHeights []chain.FinalHeights
+		scenario.script = func(r *run) {
+			r.splitWithRollback(4, attackStart, 6*time.Second)
+			r.runAt(20*time.Second, func() {
+				even, odd := r.nodes[4], r.nodes[5]
+				height := min(even.heights[chain.NetworkThreshold], odd.heights[chain.NetworkThreshold])
+				evenCommit, _ := even.readCommit(height)
+				if oddCommit, _ := odd.readCommit(height); evenCommit == oddCommit {
+					t.Errorf("both sides have one block at height %d, expected conflicting finality", height)
+				}
+				for _, subject := range r.nodes[4:] {
+					stoppedHeights = append(stoppedHeights, subject.heights)
+				}
+			})
+		}
+		result := runChecked(t, scenario)
+		requireRecords(t, result, 4)
+		for index, summary := range result.Nodes[4:] {
+			state := summary.Status.State
+			if summary.Heights != stoppedHeights[index] || (state != replica.StateNoQuorum && state != replica.StateHalted) {
+				t.Errorf("node %d is %s and reports %v, expected it to stop at %v", 4+index, state, summary.Heights, stoppedHeights[index])
+			}
+		}
+	})
+}
+
+// splitWithRollback isolates the honest nodes with an odd index for duration. Then it restarts
+// the first attackerCount nodes from their disks at start, and isolates the even ones as long.
+func (r *run) splitWithRollback(attackerCount int, start, duration time.Duration) {
+	r.dropsMessage = func(sender, receiver *node, _ []byte) bool {
+		isIsolated := func(subject *node) bool { return subject.isHonest() && (subject.id%2 == 1) == (r.now < start+duration) }
+		return r.now >= start && r.now < start+2*duration && isIsolated(sender) != isIsolated(receiver)
+	}
+	for _, attacker := range r.nodes[:attackerCount] {
+		r.runAt(start+10*time.Millisecond, func() {
+			backup := attacker.disk.Clone()
+			r.runAt(start+duration-50*time.Millisecond, func() { attacker.stopProcess(false) })
+			r.runAt(start+duration, func() {
+				attacker.disk = backup
+				attacker.disk.Restart()
+				attacker.startProcess()
+			})
+		})
+	}
+}
+
+// A node with a threshold of 10% keeps the blocks that it reported at 10%, although it then learns of 20% equivocators.
+func TestRestartKeepsBlocksThatWereReportedBeforeTheEvidence(t *testing.T) {
+	t.Parallel()
+	// The power loss drops the unsynced block only with some seeds.
+	for seed := range uint64(6) {
+		runRestartAfterEvidence(t, seed)
+	}
+}
+
+func runRestartAfterEvidence(t *testing.T, seed uint64) {
+	t.Helper()
+	scenario := newLongEraScenario(10, consensus.ModePipelined)
+	scenario.Seed = seed
+	scenario.markByzantine(0)
+	scenario.markByzantine(1)
+	scenario.Nodes[9].Threshold = 10
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{2, 3}, Start: attackStart / 2, Duration: 4 * time.Second}}
+	scenario.script = func(r *run) {
+		subject := r.nodes[9]
+		r.runWhen(func() bool {
+			// Only pipelined rounds leave a block between the two thresholds for a whole round.
+			return r.now > attackStart && r.finalHeight > 8 && subject.getStatus().Mode == consensus.ModePipelined && subject.heights[10] > subject.heights[chain.NetworkThreshold]
+		}, func() {
+			for creator := range chain.ValidatorIndex(2) {
+				r.sendMessage(r.nodes[creator], subject, encodeFork(subject, creator))
+			}
+		})
+		r.runWhen(func() bool { return len(subject.evidence) == 2 }, func() {
+			if subject.heights[10] == subject.heights[chain.NetworkThreshold] {
+				t.Error("no block is final at 10% only")
+			}
+			r.addFault(Fault{Kind: FaultPowerLoss, Nodes: []int{9}, Duration: 100 * time.Millisecond})
+		})
+	}
+	if result := runChecked(t, scenario); result.Nodes[9].Status.State != replica.StateVoting {
+		t.Errorf("the restarted node is %s, expected %s", result.Nodes[9].Status.State, replica.StateVoting)
+	}
+}

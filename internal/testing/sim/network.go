@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+const (
+	// deadConnectionTimeout is the time after which a silent connection is closed.
+	deadConnectionTimeout = 3 * time.Second
+	// maxRedialDelay bounds the random wait before a connection attempt.
+	maxRedialDelay = 500 * time.Millisecond
+	// penaltyDuration is the time for which a penalized peer is refused.
+	penaltyDuration = 2 * time.Second
+	// framingBytes is added to each message for the transmission time.
+	framingBytes = 80
+)
+
+// link is one node's end of the connection to one peer.
+type link struct {
+	// connectionID is zero while this end is closed. A message is delivered only
+	// if the receiving end still has the id with which it was sent.
+	connectionID uint32
+	// cutCount and dropCount are the active faults on outgoing messages. A cut
+	// holds them until it ends or the connection times out; a drop discards them.
+	cutCount, dropCount   uint8
+	hasIntercepted        bool
+	isBlocked, isDialing  bool
+	refusedUntil, cutTime time.Duration
+	// lastArrivals keeps the messages of each lane in order.
+	lastArrivals [2]time.Duration
+	held         []event
+}
+
+func (l *link) isOpen() bool { return l.cutCount == 0 && l.dropCount == 0 }
+
+// endpoint implements transport.Transport for one node.
+type endpoint struct{ *node }
+
+// Send implements transport.Transport.
+func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byte) {
+	run := e.run
+	if len(message) == 0 || len(message) > transport.MaxMessageSize || peer == e.id || int(peer) >= len(e.links) {
+		e.recordViolation(CheckPeerProtocol, "sent %d bytes to peer %d", len(message), peer)
+		return
+	}
+	e.inspectOutgoing(message[0])
+	outgoing := &e.links[peer]
+	if outgoing.connectionID == 0 || (run.dropsMessage != nil && run.dropsMessage(e.node, run.nodes[peer], message)) {
+		return
+	}
+	traffic := &run.result.Traffic[message[0]]
+	traffic.MessageCount++
+	traffic.ByteCount += uint64(len(message))
+	// Live messages wait only for live messages; bulk messages wait for both lanes.
+	start := max(run.now+e.sendDelay, e.uplinkFreeAt[transport.LaneLive], e.uplinkFreeAt[lane])
+	e.uplinkFreeAt[lane] = start + time.Duration(int64(len(message)+framingBytes)*int64(time.Second)/e.spec.Bandwidth)
+	receiver := run.nodes[peer]
+	delay := e.spec.Latency + receiver.spec.Latency + run.drawDuration(run.scenario.Jitter)
+	if extra := e.extraDelay + receiver.extraDelay; extra > 0 {
+		delay += extra/2 + run.drawDuration(extra/2)
+		e.delayedCount++
+		receiver.delayedCount++
+	}
+	outgoing.lastArrivals[lane] = max(outgoing.lastArrivals[lane], e.uplinkFreeAt[lane]+delay)
+	run.scheduleEvent(outgoing.lastArrivals[lane], event{node: receiver, message: message, sender: e.id, id: outgoing.connectionID})
+}
+
+// IsConnected implements transport.Transport.
+func (e endpoint) IsConnected(peer transport.PeerID) bool {
+	return int(peer) < len(e.links) && e.links[peer].connectionID != 0
+}
+
+// Penalize implements transport.Transport.
+func (e endpoint) Penalize(peer transport.PeerID, cause error) {
+	e.run.result.PenaltyCount++
+	e.logger.Info("simulator: penalized peer", "peer", peer, "cause", cause)
+	if e.run.nodes[peer].isHonest() {
+		e.recordViolation(CheckHonestPeer, "penalized honest node %d: %v", peer, cause)
+	}
+	e.links[peer].refusedUntil = e.run.now + penaltyDuration
+	e.run.closeConnection(e.node, e.run.nodes[peer], 0)
+}
+
+// Block implements transport.Transport.
+func (e endpoint) Block(peer transport.PeerID) {
+	if e.run.nodes[peer].isHonest() {
+		e.recordViolation(CheckHonestPeer, "blocked honest node %d", peer)
+	}
+	e.links[peer].isBlocked = true
+	e.run.closeConnection(e.node, e.run.nodes[peer], 0)
+}
+
+// deliverMessage applies the faults of the link at the time of arrival.
+func (r *run) deliverMessage(delivery event) {
+	receiver := delivery.node
+	switch outgoing := &r.nodes[delivery.sender].links[receiver.id]; {
+	case outgoing.dropCount > 0:
+		outgoing.hasIntercepted = true
+	case outgoing.cutCount > 0:
+		outgoing.hasIntercepted = true
+		outgoing.held = append(outgoing.held, delivery)
+	case receiver.links[delivery.sender].connectionID != delivery.id:
+	case receiver.pauseCount > 0:
+		receiver.inbox = append(receiver.inbox, delivery)
+	default:
+		receiver.handleMessage(delivery.sender, delivery.message)
+	}
+}
+
+// closeConnection closes the end of local at once. The remote end notices after the latency plus detectionDelay.
+func (r *run) closeConnection(local, remote *node, detectionDelay time.Duration) {
+	id := local.links[remote.id].connectionID
+	if id == 0 {
+		return
+	}
+	local.links[remote.id].connectionID = 0
+	r.scheduleDial(local, remote)
+	r.scheduleAction(r.now+local.spec.Latency+remote.spec.Latency+detectionDelay, func() {
+		if remote.links[local.id].connectionID == id {
+			remote.links[local.id].connectionID = 0
+		}
+	})
+}
+
+// scheduleDial connects two nodes after a random delay, unless that is impossible
+// then. Each event that makes it possible again calls scheduleDial.
+func (r *run) scheduleDial(first, second *node) {
+	forward, backward := &first.links[second.id], &second.links[first.id]
+	if first == second || forward.isDialing || !first.isRunning() || !second.isRunning() {
+		return
+	}
+	forward.isDialing, backward.isDialing = true, true
+	delay := 2*(first.spec.Latency+second.spec.Latency) + r.drawDuration(min(maxRedialDelay, r.now+10*time.Millisecond))
+	r.scheduleAction(max(r.now, forward.refusedUntil, backward.refusedUntil)+delay, func() {
+		forward.isDialing, backward.isDialing = false, false
+		switch {
+		case forward.connectionID != 0 && forward.connectionID == backward.connectionID:
+		case !first.isRunning() || !second.isRunning() || first.pauseCount > 0 || second.pauseCount > 0:
+		case forward.cutCount > 0 || backward.cutCount > 0 || forward.isBlocked || backward.isBlocked:
+		case r.now < max(forward.refusedUntil, backward.refusedUntil):
+			r.scheduleDial(first, second)
+		default:
+			r.lastConnectionID++
+			forward.connectionID, backward.connectionID = r.lastConnectionID, r.lastConnectionID
+			forward.lastArrivals, backward.lastArrivals = [2]time.Duration{}, [2]time.Duration{}
+			first.handleConnected(second.id)
+			second.handleConnected(first.id)
+		}
+	})
+}
+
+// cutLink holds the messages from sender to receiver until restoreLink.
+func (r *run) cutLink(sender, receiver *node) {
+	outgoing := &sender.links[receiver.id]
+	if outgoing.cutCount++; outgoing.cutCount > 1 {
+		return
+	}
+	outgoing.cutTime = r.now
+	r.scheduleAction(r.now+deadConnectionTimeout, func() {
+		if outgoing.cutCount > 0 && r.now-outgoing.cutTime >= deadConnectionTimeout {
+			r.closeConnection(receiver, sender, 0)
+		}
+	})
+}
+
+func (r *run) restoreLink(sender, receiver *node) {
+	outgoing := &sender.links[receiver.id]
+	if outgoing.cutCount--; outgoing.cutCount > 0 {
+		return
+	}
+	held := outgoing.held
+	outgoing.held = nil
+	for _, delivery := range held {
+		r.deliverMessage(delivery)
+	}
+	r.scheduleDial(sender, receiver)
+}
+
+// canHearQuorum reports whether the running validators from which messages can
+// reach target, over any number of hops, are a quorum.
+func (r *run) canHearQuorum(target *node) bool {
+	isReached := make([]bool, len(r.nodes))
+	isReached[target.id] = true
+	weight := target.spec.Weight
+	for queue := []*node{target}; len(queue) > 0 && !r.network.Validators.IsQuorum(weight); queue = slices.Delete(queue, 0, 1) {
+		for index, sender := range r.nodes {
+			if !isReached[index] && sender.isRunning() && sender.pauseCount == 0 && sender.links[queue[0].id].isOpen() {
+				isReached[index], weight, queue = true, weight+sender.spec.Weight, append(queue, sender)
+			}
+		}
+	}
+	return r.network.Validators.IsQuorum(weight)
+}

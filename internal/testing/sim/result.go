@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica"
+)
+
+// Check names one property that a run asserts.
+type Check string
+
+// The checks. docs/simulator.md defines each.
+const (
+	CheckOrder         Check = "order"
+	CheckRetraction    Check = "retraction"
+	CheckDurability    Check = "durability"
+	CheckDoubleSigning Check = "double_signing"
+	CheckCertificate   Check = "certificate"
+	CheckEvidence      Check = "evidence"
+	CheckForkBound     Check = "fork_bound"
+	CheckIsolation     Check = "isolation"
+	CheckResumption    Check = "resumption"
+	CheckProgress      Check = "progress"
+	CheckHonestPeer    Check = "honest_peer"
+	CheckPeerProtocol  Check = "peer_protocol"
+	CheckHalt          Check = "halt"
+	CheckFatalError    Check = "fatal_error"
+	CheckPanic         Check = "panic"
+	CheckFaultEffect   Check = "fault_effect"
+)
+
+// Violation is the first failed check of a run.
+type Violation struct {
+	Check  Check
+	Time   time.Duration
+	Detail string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Check, v.Time, v.Detail) }
+
+// Traffic counts sent messages.
+type Traffic struct{ MessageCount, ByteCount uint64 }
+
+// Result describes a finished run.
+type Result struct {
+	Scenario *Scenario
+	// Violation is nil if every check passed.
+	Violation *Violation
+	// Digest covers the time, sender, receiver and content of every delivered message.
+	Digest uint64
+
+	// Duration is in virtual time. RoundCount sums all eras.
+	Duration   time.Duration
+	RoundCount int
+	Era        chain.Era
+	Height     chain.Height
+	EntryCount int
+	// ResumeRounds and ResumeTime run from the heal to the next final block.
+	ResumeRounds int
+	ResumeTime   time.Duration
+	// LongestGap is the longest time without a new final block on any honest node, faults included.
+	LongestGap time.Duration
+
+	// FaultCounts has the faults that took effect.
+	FaultCounts map[FaultKind]int
+	// Traffic is indexed by message kind.
+	Traffic [256]Traffic
+	// MaxStoredForks is the most forks of one validator that an honest node stored in one era.
+	MaxStoredForks int
+	// DetectedRollbackCount counts restored disks that kept their signing state.
+	DetectedRollbackCount int
+	// LongIsolationCount counts nodes that were checked after a long time without a quorum.
+	LongIsolationCount int
+	PenaltyCount       int
+	// These sum the counters of all honest processes.
+	CatchUpCount, FetchedUnitCount, StallCount, LeaderTimeoutCount, TipCollectionCount, WindowCollectionCount uint64
+
+	Nodes []NodeResult
+}
+
+// NodeResult is the final state of one node. It is zero for a stopped node.
+type NodeResult struct {
+	Status  replica.Status
+	Views   []replica.ValidatorView
+	Heights chain.FinalHeights
+	// Equivocators lists the validators against which it holds evidence.
+	Equivocators   []chain.ValidatorIndex
+	EarliestHeight chain.Height
+}
+
+func (n *node) buildNodeResult() NodeResult {
+	if !n.isRunning() || n.replica == nil {
+		return NodeResult{}
+	}
+	n.collectCounters()
+	return NodeResult{
+		Status: n.replica.GetStatus(), Views: n.replica.GetValidatorViews(n.getLocalTime()), Heights: n.heights,
+		Equivocators: n.evidence, EarliestHeight: n.store.GetEarliestHeight(),
+	}
+}
+
+var kindNames = map[wire.Kind]string{
+	wire.KindUnits: "units", wire.KindProposal: "proposal", wire.KindShard: "shard",
+	wire.KindUnitRequest: "unit_request", wire.KindUnitResponse: "unit_response",
+	wire.KindTipRequest: "tip_request", wire.KindWindowRequest: "window_request", wire.KindEndorsement: "endorsement",
+	wire.KindPayloadRequest: "payload_request", wire.KindPayloadResponse: "payload_response", wire.KindForward: "forward",
+	wire.KindCheckpointRequest: "checkpoint_request", wire.KindCheckpoint: "checkpoint",
+	wire.KindStartupQuery: "startup_query", wire.KindStartupAnswer: "startup_answer",
+}
+
+// GetKindName returns a name for the first byte of a message.
+func GetKindName(kind byte) string {
+	switch name, found := kindNames[kind]; {
+	case found:
+		return name
+	case kind >= transport.FirstCatchUpResponseKind:
+		return fmt.Sprint("catch_up_response_", kind)
+	case kind >= transport.FirstCatchUpRequestKind:
+		return fmt.Sprint("catch_up_request_", kind)
+	}
+	return fmt.Sprint("kind_", kind)
+}

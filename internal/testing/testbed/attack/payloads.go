@@ -1,0 +1,49 @@
+package attack
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+// payloadHeaderSize covers the version byte and the 16-bit entry count of a ledger payload.
+const payloadHeaderSize = 3
+
+// payloadForger builds the payloads of hostile leaders from honest ones.
+type payloadForger struct {
+	executor application.Executor
+	maxSize  int
+}
+
+// stuffPayload repeats the entries of payload up to the maximum size. Every signature stays valid.
+func (f *payloadForger) stuffPayload(payload application.Payload) application.Payload {
+	encoded := payload.GetBytes()
+	if len(encoded) <= payloadHeaderSize {
+		return nil
+	}
+	entryCount, entries := int(binary.BigEndian.Uint16(encoded[1:])), encoded[payloadHeaderSize:]
+	repeatCount := min((f.maxSize-payloadHeaderSize)/len(entries), math.MaxUint16/entryCount)
+	header := binary.BigEndian.AppendUint16([]byte{encoded[0]}, uint16(repeatCount*entryCount))
+	return f.decodePayload(append(header, bytes.Repeat(entries, repeatCount)...))
+}
+
+// forgePayload corrupts the signature of the last entry of payload.
+func (f *payloadForger) forgePayload(payload application.Payload) application.Payload {
+	if payload == nil || len(payload.GetBytes()) <= payloadHeaderSize {
+		return nil
+	}
+	encoded := bytes.Clone(payload.GetBytes())
+	// A low byte of the scalar keeps the signature well-formed, so rejecting it takes a full verification.
+	encoded[len(encoded)-32] ^= 1
+	return f.decodePayload(encoded)
+}
+
+func (f *payloadForger) decodePayload(encoded []byte) application.Payload {
+	payload, err := f.executor.DecodePayload(encoded)
+	if err != nil {
+		return nil
+	}
+	return payload
+}

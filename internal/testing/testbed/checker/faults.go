@@ -1,0 +1,231 @@
+package checker
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/report"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
+)
+
+const (
+	// maxLag is how far a node that has caught up may be behind the most advanced one.
+	maxLag = time.Second
+	// partitionGrace covers units in flight and the imprecision of an externally applied partition, at each end.
+	partitionGrace = 4 * time.Second
+	// refusalDelay is the time after which a side without a quorum must report no_quorum.
+	refusalDelay      = 20 * time.Second
+	maxRoundsToResume = 10
+	// maxResumeTime is the time that a quorum must have had before a missing resumption is a violation.
+	maxResumeTime = 10 * time.Second
+)
+
+// getNetworkHeight returns the highest height that an honest node reported up to at.
+func (c *checker) getNetworkHeight(at time.Duration) chain.Height {
+	if count := sort.Search(len(c.progress), func(index int) bool { return c.progress[index].At > at }); count > 0 {
+		return c.progress[count-1].Height
+	}
+	return 0
+}
+
+// checkFaults checks P8 and P9 for every partition and outage, and that each outage took effect.
+func (c *checker) checkFaults() {
+	for _, partition := range c.Plan.Partitions {
+		c.checkPartition(partition)
+	}
+	// The outages that end together restore a quorum at the return of the node that completes it.
+	returnTimes := map[time.Duration][]time.Duration{}
+	for _, outage := range c.Plan.Outages {
+		node := &c.nodes[outage.Node]
+		if _, exists := node.findEvent(record.EventFaultStart, outage.Start); !exists && !outage.IsExternal {
+			c.addViolation(promiseInvalidRun, "fault_not_applied", "no record has the %s of %s at %v", outage.Fault.Kind, node.Name, outage.Start)
+		}
+		if outage.End == scenario.Never {
+			continue
+		}
+		returnTime, exists := node.findEvent(record.EventFaultEnd, outage.Start)
+		if !exists {
+			returnTime = outage.End
+		}
+		returnTimes[outage.End] = append(returnTimes[outage.End], returnTime)
+		if node.isHonest() {
+			c.checkReturn(node, outage.Interval, returnTime)
+		}
+	}
+	for _, outage := range c.Plan.Outages {
+		if times := returnTimes[outage.End]; times != nil && !c.hasQuorum(outage.End-1) && c.hasQuorum(outage.End) {
+			slices.Sort(times)
+			c.checkResumption(outage.Interval, times[len(times)*2/3])
+		}
+		delete(returnTimes, outage.End)
+	}
+}
+
+// findEvent returns the time of the node's first event of kind from the time from on.
+func (n *nodeRecord) findEvent(kind record.EventKind, from time.Duration) (time.Duration, bool) {
+	for _, event := range n.events {
+		if event.Kind == kind && event.At >= from {
+			return event.At, true
+		}
+	}
+	return 0, false
+}
+
+// hasQuorum reports whether the schedule leaves a connected quorum of honest validators running at the time at.
+func (c *checker) hasQuorum(at time.Duration) bool {
+	isDown := make([]bool, len(c.nodes))
+	for _, outage := range c.Plan.Outages {
+		isDown[outage.Node] = isDown[outage.Node] || (outage.Start <= at && at < outage.End)
+	}
+	sides := [][]int{make([]int, len(c.nodes))}
+	for index := range c.nodes {
+		sides[0][index] = index
+	}
+	for _, partition := range c.Plan.Partitions {
+		if partition.Start <= at && at < partition.End {
+			sides = partition.Sides
+		}
+	}
+	return slices.ContainsFunc(sides, func(side []int) bool {
+		available := slices.DeleteFunc(slices.Clone(side), func(node int) bool { return isDown[node] || !c.nodes[node].isHonest() })
+		return c.Plan.IsQuorum(c.Plan.SumWeights(available))
+	})
+}
+
+func (c *checker) checkPartition(partition scenario.Partition) {
+	for sideIndex, side := range partition.Sides {
+		if c.Plan.IsQuorum(c.Plan.SumWeights(side)) {
+			continue
+		}
+		hearsQuorum := partition.Fault.OneWay && c.Plan.IsQuorum(c.Plan.SumWeights(slices.Concat(partition.Sides[sideIndex:]...)))
+		for _, nodeIndex := range side {
+			node := &c.nodes[nodeIndex]
+			if !node.isHonest() {
+				continue
+			}
+			if !hearsQuorum {
+				c.checkMinorityNode(node, partition)
+			}
+			if !slices.ContainsFunc(c.Plan.ListOutages(nodeIndex), func(outage scenario.Outage) bool { return outage.Start <= partition.End && partition.End < outage.End }) {
+				c.checkReturn(node, partition.Interval, partition.End)
+			}
+		}
+	}
+	if !c.hasQuorum(partition.End-1) && c.hasQuorum(partition.End) {
+		c.checkResumption(partition.Interval, partition.End)
+	}
+}
+
+func (c *checker) checkMinorityNode(node *nodeRecord, partition scenario.Partition) {
+	heightLimit := c.getNetworkHeight(partition.Start + partitionGrace)
+	for _, status := range node.statuses {
+		switch {
+		case status.At <= partition.Start+partitionGrace || status.At >= partition.End-partitionGrace:
+		case status.Height > heightLimit:
+			c.addViolation("P8", "minority_finalized", "%s reached height %d at %v without a quorum since %v, expected at most %d", node.Name, status.Height, status.At, partition.Start, heightLimit)
+			return
+		case status.At > partition.Start+refusalDelay && status.State == record.StateVoting:
+			c.addViolation("P8", "minority_not_refusing", "%s is %s at %v without a quorum since %v", node.Name, status.State, status.At, partition.Start)
+			return
+		}
+	}
+}
+
+// findNextFault returns the start of the first partition, or outage for which isRelevant holds, that ends after the time after.
+func (c *checker) findNextFault(after time.Duration, isRelevant func(scenario.Outage) bool) time.Duration {
+	next := scenario.Never
+	for _, partition := range c.Plan.Partitions {
+		if partition.End > after {
+			next = min(next, partition.Start)
+		}
+	}
+	for _, outage := range c.Plan.Outages {
+		if outage.End > after && outage.Start < next && isRelevant(outage) {
+			next = outage.Start
+		}
+	}
+	return next
+}
+
+// checkResumption measures the time and the rounds from the return of a quorum, at the time at, until the next block is final.
+func (c *checker) checkResumption(interval scenario.Interval, at time.Duration) {
+	nextFault := c.findNextFault(interval.End, func(outage scenario.Outage) bool { return outage.Start > interval.End && !c.hasQuorum(outage.Start) })
+	recovery := report.Recovery{Cause: string(interval.Fault.Kind), AtSeconds: roundFigure(at.Seconds()), Millis: report.Infinite}
+	baseline := c.findBaseline(interval, at)
+	if index := slices.IndexFunc(c.progress, func(status record.Status) bool { return status.Height > baseline.Height }); index >= 0 && c.progress[index].At < nextFault {
+		resumed := c.progress[index]
+		recovery.Rounds, recovery.Millis = c.countRounds(baseline, resumed), report.ToMillis(resumed.At-at)
+		if recovery.Rounds > maxRoundsToResume && interval.Fault.Kind == scenario.FaultPartition {
+			c.addViolation("P8", "slow_resumption", "finalization resumed %d rounds after the heal at %v, expected at most %d", recovery.Rounds, at, maxRoundsToResume)
+		}
+	} else if nextFault-at < maxResumeTime {
+		return
+	} else {
+		c.addViolation("P8", "no_resumption", "no block became final after the end of the %s at %v", interval.Fault.Kind, at)
+	}
+	c.report.Recoveries = append(c.report.Recoveries, recovery)
+	c.report.RoundsToResume, c.report.ResumeMillis = max(c.report.RoundsToResume, recovery.Rounds), max(c.report.ResumeMillis, recovery.Millis)
+}
+
+// findBaseline returns the highest height, and the highest era and round, that honest
+// nodes had reached when interval ended at the time at. The last poll before an
+// outage is stale, so the first status of each returning node counts too.
+func (c *checker) findBaseline(interval scenario.Interval, at time.Duration) (baseline record.Status) {
+	for _, node := range c.nodes {
+		isReturning := slices.ContainsFunc(c.Plan.ListOutages(node.Index), func(outage scenario.Outage) bool { return outage.End == interval.End })
+		for _, status := range node.statuses {
+			isFirstAfterReturn := isReturning && status.At > interval.End
+			if !node.isHonest() || (status.At > at && (!isFirstAfterReturn || status.At > at+maxLag)) {
+				break
+			}
+			isReturning = isReturning && !isFirstAfterReturn
+			baseline.Height = max(baseline.Height, status.Height)
+			if status.Era > baseline.Era || (status.Era == baseline.Era && status.Round > baseline.Round) {
+				baseline.Era, baseline.Round = status.Era, status.Round
+			}
+		}
+	}
+	return baseline
+}
+
+func (c *checker) countRounds(from, to record.Status) int {
+	count := (int(to.Era)-int(from.Era))*int(c.Network.Parameters.EraRounds) + int(to.Round) - int(from.Round)
+	if to.Era > from.Era {
+		// An era can run past EraRounds, so the rounds of the new era count in full.
+		return max(count, int(to.Round))
+	}
+	return max(count, 0)
+}
+
+// checkReturn measures how long node took to catch up and to vote after returnTime.
+// It requires both unless another fault interrupts the node.
+func (c *checker) checkReturn(node *nodeRecord, interval scenario.Interval, returnTime time.Duration) {
+	if !c.IsThresholdReachable(node.Group.Threshold) {
+		return
+	}
+	nextFault := c.findNextFault(interval.End, func(outage scenario.Outage) bool { return outage.Node == node.Index })
+	catchUpTime, votingTime := report.Infinite, report.Infinite
+	for _, status := range node.statuses {
+		if status.At <= returnTime || status.At >= nextFault || !record.IsServingState(status.State) || status.Height < c.getNetworkHeight(max(returnTime, status.At-maxLag)) {
+			continue
+		}
+		catchUpTime = min(catchUpTime, report.ToMillis(status.At-returnTime))
+		if status.State == record.StateVoting || node.IsArchive() {
+			votingTime = report.ToMillis(status.At - returnTime)
+			break
+		}
+	}
+	if nextFault != scenario.Never && votingTime == report.Infinite {
+		return
+	}
+	if catchUpTime == report.Infinite {
+		c.addViolation("P9", "not_caught_up", "%s did not catch up after the %s that ended at %v", node.Name, interval.Fault.Kind, returnTime)
+	} else if votingTime == report.Infinite && !hasLostData(c.Plan.ListOutages(node.Index), -scenario.Never, returnTime) {
+		// A validator that lost its log abstains for some eras, which can outlast the run.
+		c.addViolation("P9", "not_voting", "%s did not vote after the %s that ended at %v", node.Name, interval.Fault.Kind, returnTime)
+	}
+	c.report.CatchUpMillis, c.report.VotingMillis = max(c.report.CatchUpMillis, catchUpTime), max(c.report.VotingMillis, votingTime)
+}

@@ -1,0 +1,180 @@
+package checker
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/report"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
+)
+
+const (
+	maxPointCount = 600
+	megabitBytes  = 1e6 / 8
+)
+
+func roundFigure(value float64) float64 { return math.Round(value*1000) / 1000 }
+
+// measurements holds the series from which the figures of any period are computed.
+type measurements struct {
+	*checker
+	// finalTimes has the arrival time of each final result, and blockTimes that of
+	// each height at its first reader. Both are sorted.
+	finalTimes, blockTimes []time.Duration
+	resources              []resourceSeries
+}
+
+func (c *checker) measureRun() {
+	m := &measurements{checker: c, blockTimes: c.listBlockTimes()}
+	for index := range c.submissions {
+		if sent := c.getDecidingSubmission(index); sent != nil && sent.Result == record.ResultFinal {
+			m.finalTimes = append(m.finalTimes, c.Workload.GetTime(index)+sent.GetLatency())
+		}
+	}
+	slices.Sort(m.finalTimes)
+	counterNodeCount := 0
+	for _, node := range c.nodes {
+		series := newResourceSeries(&node)
+		entry := report.Node{Name: node.Name, Host: node.Host, Resources: series.measurePeriod(0, c.Plan.Duration)}
+		if len(node.statuses) > 0 {
+			entry.Height = uint64(node.statuses[len(node.statuses)-1].Height)
+		}
+		c.report.Nodes = append(c.report.Nodes, entry)
+		if !node.isHonestValidator() {
+			continue
+		}
+		m.resources = append(m.resources, series)
+		if node.summary != nil && len(node.summary.Counters) > 0 {
+			counterNodeCount++
+			for name, value := range node.summary.Counters {
+				c.report.Counters[name] += value
+			}
+		}
+	}
+	for name, sum := range c.report.Counters {
+		c.report.Counters[name] = roundFigure(sum / float64(counterNodeCount))
+	}
+	c.report.Load = m.measurePeriod(0, c.Plan.Duration)
+	for _, window := range c.Plan.Windows {
+		c.report.Windows = append(c.report.Windows, report.Window{
+			Name: window.Name, FromSeconds: window.From.Seconds(), ToSeconds: window.To.Seconds(), Load: m.measurePeriod(window.From, window.To),
+		})
+	}
+	step := (c.Plan.Duration/maxPointCount + time.Second).Truncate(time.Second)
+	for from := -c.Plan.WarmUp.Truncate(step); from+step <= c.Plan.Duration; from += step {
+		load := m.measurePeriod(from, from+step)
+		c.report.Series = append(c.report.Series, report.Point{
+			Seconds: from.Seconds(), OfferedRate: roundFigure(float64(load.Offered) / step.Seconds()),
+			Throughput: load.Throughput, Latency: load.Latency, Mean: load.Mean, Max: load.Max,
+		})
+	}
+	c.listFaultPeriods()
+}
+
+// getDecidingSubmission returns the submission whose result counts for index, or nil if
+// index is not a valid transfer. Of a transfer and its double spend, the final one counts.
+func (c *checker) getDecidingSubmission(index int) *record.Submission {
+	if !c.Workload.GetKind(index).TakesNonce() {
+		return nil
+	}
+	if c.Workload.IsContested(index) && c.submissions[index+1].Result == record.ResultFinal {
+		return &c.submissions[index+1]
+	}
+	return &c.submissions[index]
+}
+
+func (c *checker) listBlockTimes() []time.Duration {
+	firstTimes := map[chain.Height]time.Duration{}
+	for _, reader := range c.readers {
+		if c.Plan.ReaderList[reader.Index].Threshold != chain.NetworkThreshold {
+			continue
+		}
+		for offset, millis := range reader.TimesMillis {
+			height, at := reader.Digests.First+chain.Height(offset), time.Duration(millis)*time.Millisecond
+			if known, exists := firstTimes[height]; !exists || at < known {
+				firstTimes[height] = at
+			}
+		}
+	}
+	times := make([]time.Duration, 0, len(firstTimes))
+	for _, at := range firstTimes {
+		times = append(times, at)
+	}
+	slices.Sort(times)
+	return times
+}
+
+// selectTimes returns the part of sorted times in [from, to).
+func selectTimes(times []time.Duration, from, to time.Duration) []time.Duration {
+	first, _ := slices.BinarySearch(times, from)
+	end, _ := slices.BinarySearch(times, to)
+	return times[first:end]
+}
+
+func (m *measurements) measurePeriod(from, to time.Duration) (load report.Load) {
+	findIndex := func(at time.Duration) int {
+		return sort.Search(len(m.submissions), func(index int) bool { return m.Workload.GetTime(index) >= at })
+	}
+	var latencies, refusalLatencies []report.Millis
+	for index, end := findIndex(from), findIndex(to); index < end; index++ {
+		sent := m.getDecidingSubmission(index)
+		if sent == nil {
+			continue
+		}
+		load.Offered++
+		switch sent.Result {
+		case record.ResultFinal:
+			load.Final++
+			latencies = append(latencies, report.Millis(sent.EndMillis))
+		case record.ResultAbandoned:
+			load.Abandoned++
+			refusalLatencies = append(refusalLatencies, report.Millis(sent.EndMillis))
+		default:
+			latencies = append(latencies, report.Infinite)
+		}
+	}
+	load.Latency, load.RefusalLatency = report.ComputeDistribution(latencies), report.ComputeDistribution(refusalLatencies)
+	seconds := (to - from).Seconds()
+	load.Throughput = roundFigure(float64(len(selectTimes(m.finalTimes, from, to))) / seconds)
+	blockTimes, previous := selectTimes(m.blockTimes, from, to), from
+	load.BlockRate = roundFigure(float64(len(blockTimes)) / seconds)
+	for _, at := range blockTimes {
+		load.LongestGap, previous = max(load.LongestGap, report.ToMillis(at-previous)), at
+	}
+	load.LongestGap = max(load.LongestGap, report.ToMillis(to-previous))
+	load.Mean, load.Max = aggregateResources(m.resources, from, to)
+	return load
+}
+
+func (c *checker) listFaultPeriods() {
+	addPeriod := func(label string, from, to time.Duration) {
+		c.report.Faults = append(c.report.Faults, report.FaultPeriod{Label: label, FromSeconds: from.Seconds(), ToSeconds: min(to, c.Plan.Duration).Seconds()})
+	}
+	for _, group := range c.Plan.Groups {
+		if group.IsHostile() {
+			addPeriod(fmt.Sprintf("attack by %d %s", group.Count, group.Name), group.Start, c.Plan.Duration)
+		}
+	}
+	for _, fault := range c.Plan.Faults {
+		label, end := string(fault.Kind), fault.At+fault.Duration
+		if fault.Group != "" {
+			label += " of " + fault.Group
+		} else if fault.Percent != 0 {
+			label += fmt.Sprintf(" of %d%%", fault.Percent)
+		}
+		if fault.Duration == 0 {
+			end = scenario.Never
+		}
+		if fault.Kind != scenario.FaultPartition {
+			addPeriod(label, fault.At, end)
+		}
+	}
+	for _, partition := range c.Plan.Partitions {
+		addPeriod(fmt.Sprint("partition ", partition.Fault.Sides), partition.Start, partition.End)
+	}
+}

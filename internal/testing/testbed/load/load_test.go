@@ -1,0 +1,123 @@
+package load
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/record/recordtest"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
+)
+
+// The scenario has 1,000 submissions in its first 100 s and none in the hour after them.
+const scenarioPrefix = `
+duration: 1h
+warm_up: 0s
+groups: [{name: honest, count: 4}]
+accounts: {count: 1000}
+load: {rate: 10, changes: [{at: 100s, rate: 0}]}
+`
+
+// newOverdueRun returns a run whose submissions are all due, so that the test does not wait.
+func newOverdueRun(t *testing.T, clientSettings string) *record.Run {
+	run := recordtest.NewRun(t, scenarioPrefix+"clients: "+clientSettings)
+	run.Start = time.Now().Add(-100 * time.Second)
+	return run
+}
+
+func TestGeneratorSendsEveryKindWithoutWaitingForAnswers(t *testing.T) {
+	run := newOverdueRun(t, "{misbehavior: {replays_percent: 5, double_spends_percent: 5, overdrafts_percent: 5, nonce_gaps_percent: 5, bad_signatures_percent: 5, new_accounts_percent: 5}}")
+	var lock sync.Mutex
+	var callbacks []func(client.Result)
+	sendCounts := map[client.Transfer]int{}
+	generator := newGenerator(run, func(signed client.Transfer, _ client.SubmitOptions, deliver func(client.Result)) {
+		lock.Lock()
+		defer lock.Unlock()
+		callbacks = append(callbacks, deliver)
+		sendCounts[signed]++
+	})
+	generator.sendAll(t.Context(), 0)
+	if len(callbacks) != run.Workload.Len() {
+		t.Fatalf("sent %d transfers before the first answer, expected %d", len(callbacks), run.Workload.Len())
+	}
+	for _, deliver := range callbacks {
+		deliver(client.Result{Status: api.StatusFinal, Height: 7})
+	}
+	kindCounts, nextNonces := map[workload.Kind]int{}, map[int]uint32{}
+	for index, result := range generator.results {
+		submission := run.Workload.GetSubmission(index)
+		kindCounts[submission.Kind]++
+		expectedNonce := nextNonces[submission.Sender]
+		switch submission.Kind {
+		case workload.KindReplay, workload.KindDoubleSpend:
+			expectedNonce = generator.results[submission.Original].Nonce
+		case workload.KindNonceGap:
+			expectedNonce = uint32(submission.GapNonce)
+		}
+		if submission.Kind.TakesNonce() {
+			nextNonces[submission.Sender]++
+		}
+		if result.Nonce != expectedNonce || result.Height != 7 || result.GetLatency() < 100*time.Second-run.Workload.GetTime(index) {
+			t.Fatalf("submission %d (%s) has result %+v, expected nonce %d, height 7 and a latency from its scheduled time", index, submission.Kind, result, expectedNonce)
+		}
+	}
+	badSignatureCount, verifier := 0, sigverify.New()
+	for signed := range sendCounts {
+		if !verifier.VerifyAll([]chain.SignatureCheck{signed.GetSignatureCheck(signed.ComputeID(run.Network.ChainID))}) {
+			badSignatureCount++
+		}
+	}
+	if replayCount := run.Workload.Len() - len(sendCounts); len(kindCounts) != 7 || replayCount != kindCounts[workload.KindReplay] || badSignatureCount != kindCounts[workload.KindBadSignature] {
+		t.Errorf("sent %d replays and %d bad signatures, expected those of %v with all 7 kinds", replayCount, badSignatureCount, kindCounts)
+	}
+}
+
+func TestAbandonedNonceIsReused(t *testing.T) {
+	run := newOverdueRun(t, "{on_refusal: abandon}")
+	var lock sync.Mutex
+	nextNonces := map[chain.PublicKey]uint64{}
+	generator := newGenerator(run, func(signed client.Transfer, options client.SubmitOptions, deliver func(client.Result)) {
+		lock.Lock()
+		defer lock.Unlock()
+		if signed.Nonce != nextNonces[signed.Sender] || options.MaxRefusals != 1 {
+			t.Errorf("nonce is %d and MaxRefusals is %d, expected %d and 1", signed.Nonce, options.MaxRefusals, nextNonces[signed.Sender])
+		}
+		if signed.Amount%2 == 0 {
+			deliver(client.Result{Status: api.StatusRefused, Reason: api.ReasonOverloaded})
+			return
+		}
+		nextNonces[signed.Sender]++
+		deliver(client.Result{Status: api.StatusFinal})
+	})
+	generator.sendAll(t.Context(), 0)
+	if count := generator.reasonCounts["refused_overloaded"]; count != 500 {
+		t.Errorf("counted %d refusals, expected 500", count)
+	}
+}
+
+func TestClientHostsPartitionTheWorkload(t *testing.T) {
+	run := newOverdueRun(t, "{}")
+	run.Plan.ClientCount = 3
+	sendCounts := make([]int, run.Workload.Len())
+	for clientIndex := range run.Plan.ClientCount {
+		generator := newGenerator(run, func(_ client.Transfer, _ client.SubmitOptions, deliver func(client.Result)) {
+			deliver(client.Result{Status: api.StatusUnknown})
+		})
+		generator.sendAll(t.Context(), clientIndex)
+		for index, result := range generator.results {
+			if result.Result == record.ResultUnfinished {
+				sendCounts[index]++
+			}
+		}
+	}
+	for index, count := range sendCounts {
+		if count != 1 {
+			t.Fatalf("submission %d was sent %d times, expected once", index, count)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
+)
+
+const (
+	// orderStallTimeout ends the wait for the rest of the order if no block arrives.
+	orderStallTimeout = 20 * time.Second
+	accountReadTime   = 2 * time.Second
+)
+
+// orderReader follows the archive node and stores each entry as a submission index.
+type orderReader struct {
+	*record.Run
+	node     *watchedNode
+	recorder *record.Recorder
+	height   atomic.Uint64
+}
+
+func (r *orderReader) followOrder(ctx context.Context) {
+	verifier := sigverify.New()
+	for {
+		for block, err := range r.node.client.StreamBlocks(ctx, client.BlockRange{From: chain.Height(r.height.Load() + 1), WithTransfers: true}) {
+			// An archive that restored a snapshot reports pruned until it has filled the gap.
+			if _, isPruned := errors.AsType[*client.PrunedError](err); isPruned || ctx.Err() != nil {
+				break
+			} else if err != nil {
+				r.addProblem(err.Error())
+				return
+			}
+			compact := r.compactBlock(block, verifier)
+			r.recorder.Update(func(host *record.Host) { host.Order = append(host.Order, compact) })
+			r.height.Store(uint64(block.Commit.Height))
+		}
+		if !r.SleepUntil(ctx, r.GetOffset()+slowPollInterval) {
+			return
+		}
+	}
+}
+
+func (r *orderReader) addProblem(detail string) {
+	r.recorder.AddProblem(record.Problem{At: r.GetOffset(), Promise: "P3", Node: r.node.Index, Detail: "read the order: " + detail})
+}
+
+// compactBlock verifies the signatures of block and replaces each transfer that equals a submission by its index.
+func (r *orderReader) compactBlock(block *api.Block, verifier chain.Verifier) record.Block {
+	compact := record.Block{Commit: block.Commit, Era: block.Era, Round: block.Round, Proposer: block.Proposer, Entries: make([]record.Entry, len(block.Entries))}
+	checks := make([][]chain.SignatureCheck, len(block.Entries))
+	for position, entry := range block.Entries {
+		signed := entry.Transfer
+		id := signed.ComputeID(r.Network.ChainID)
+		if id != entry.ID {
+			r.addProblem(fmt.Sprintf("entry %d at height %d has id %s, expected %s", position, block.Commit.Height, entry.ID, id))
+		}
+		checks[position] = []chain.SignatureCheck{signed.GetSignatureCheck(id)}
+		compact.Entries[position] = record.Entry{Outcome: entry.Outcome, Foreign: signed}
+		if index, isInRange := r.Workload.GuessIndex(signed.Amount, signed.Recipient); isInRange && signed.Nonce <= math.MaxUint32 {
+			expected := r.Book.BuildTransfer(r.Workload.GetSubmission(index), signed.Nonce)
+			if expected.Signature = signed.Signature; expected == *signed {
+				compact.Entries[position] = record.Entry{Index: uint32(index), Nonce: uint32(signed.Nonce), Outcome: entry.Outcome}
+			}
+		}
+	}
+	for _, position := range sigverify.FindInvalid(verifier, checks) {
+		compact.Entries[position].HasBadSignature = true
+	}
+	return compact
+}
+
+// waitForEnd returns once the order has been read up to the archive's current height.
+func (r *orderReader) waitForEnd(ctx context.Context) {
+	// Other hosts read their accounts at this time, and those heights must be part of the order.
+	if r.Plan.Placement.IsDistributed {
+		r.SleepUntil(ctx, r.Plan.Duration+r.Plan.Drain+accountReadTime)
+	}
+	statusContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	status, err := r.node.client.GetStatus(statusContext)
+	if err != nil {
+		r.addProblem(err.Error())
+		return
+	}
+	lastHeight, lastProgress := r.height.Load(), time.Now()
+	for chain.Height(lastHeight) < status.FinalizedHeight && r.SleepUntil(ctx, r.GetOffset()+fastPollInterval) {
+		if height := r.height.Load(); height > lastHeight {
+			lastHeight, lastProgress = height, time.Now()
+		} else if time.Since(lastProgress) > orderStallTimeout {
+			r.addProblem(fmt.Sprintf("the archive served no block above height %d for %v, but reports height %d", lastHeight, orderStallTimeout, status.FinalizedHeight))
+			return
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
+)
+
+const (
+	summaryTimeout = time.Minute
+	// The accounts of these numbers of the busiest senders and payees are read.
+	validatorRankCount = 10
+	archiveRankCount   = 1000
+)
+
+func (m *Monitor) readSummary(ctx context.Context, node *watchedNode) record.NodeSummary {
+	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+	defer cancel()
+	summary := record.NodeSummary{Node: node.Index}
+	if err := m.fillSummary(ctx, node, &summary); err != nil {
+		summary.Error = err.Error()
+	}
+	return summary
+}
+
+func (m *Monitor) fillSummary(ctx context.Context, node *watchedNode, summary *record.NodeSummary) error {
+	// Only the accounts need the other hosts to be running, so they are read first.
+	if err := m.readAccounts(ctx, node, summary); err != nil {
+		return err
+	}
+	values, err := m.recordMetrics(ctx, node)
+	if err != nil {
+		return fmt.Errorf("read metrics: %w", err)
+	}
+	summary.Counters = selectTotals(values)
+	evidence, err := node.client.ListEvidence(ctx)
+	if err != nil {
+		return fmt.Errorf("list evidence: %w", err)
+	}
+	for _, entry := range evidence {
+		summary.Evidence = append(summary.Evidence, record.Evidence{Validator: int(entry.ValidatorIndex), Era: entry.Era})
+	}
+	for {
+		summary.Digests, err = readDigests(ctx, node)
+		if _, isPruned := errors.AsType[*client.PrunedError](err); !isPruned || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(fastPollInterval)
+	}
+}
+
+// readAccounts reads concurrently, because each answer waits until its height is final at the node's threshold.
+func (m *Monitor) readAccounts(ctx context.Context, node *watchedNode, summary *record.NodeSummary) error {
+	rankCount := validatorRankCount
+	if node.IsArchive() {
+		rankCount = archiveRankCount
+	} else if !m.run.IsThresholdReachable(node.Group.Threshold) {
+		rankCount = 0 // The node refuses to report a state that is not final at its threshold.
+	}
+	for rank := range min(rankCount, m.run.Workload.AccountCount) {
+		summary.Accounts = append(summary.Accounts, record.Account{Index: m.run.Workload.GetSenderAccount(rank)}, record.Account{Index: m.run.Workload.GetPayeeAccount(rank)})
+	}
+	var readers errgroup.Group
+	readers.SetLimit(2 * validatorRankCount)
+	for position := range summary.Accounts {
+		reading := &summary.Accounts[position]
+		readers.Go(func() error {
+			account, err := node.client.GetAccount(ctx, m.run.Book.GetAddress(reading.Index))
+			if err != nil {
+				return fmt.Errorf("read account %d: %w", reading.Index, err)
+			}
+			reading.Height, reading.Balance, reading.Nonce = account.Height, account.Balance, account.Nonce
+			return nil
+		})
+	}
+	return readers.Wait()
+}
+
+// readDigests reads every commit that the node holds and checks that each extends the one before it.
+func readDigests(ctx context.Context, node *watchedNode) (digests record.DigestRange, err error) {
+	status, err := node.client.GetStatus(ctx)
+	if err != nil {
+		return digests, fmt.Errorf("read status: %w", err)
+	}
+	from := max(status.EarliestHeight, 1)
+	if status.FinalizedHeight < from {
+		return digests, nil
+	}
+	var previous chain.Hash
+	for block, err := range node.client.StreamBlocks(ctx, client.BlockRange{From: from, To: status.FinalizedHeight, Threshold: status.Threshold, HeadersOnly: true}) {
+		if err != nil {
+			return digests, fmt.Errorf("read heights %d to %d: %w", from, status.FinalizedHeight, err)
+		}
+		if (digests.Len() > 0 && block.Commit.Previous != previous) || !digests.Append(&block.Commit) {
+			return digests, fmt.Errorf("the commit at height %d does not extend the one before it", block.Commit.Height)
+		}
+		previous = block.Commit.ComputeHash()
+	}
+	return digests, nil
+}

@@ -1,0 +1,313 @@
+// Package scenario reads scenario files, scales them, and derives from a
+// scenario the Plan that every host and the checker compute identically.
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/node/config"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+)
+
+const maxFileSize = 256 << 10
+
+// Scenario is the content of a scenario file. Every time is an offset from the
+// start time, at which the warm-up ends and the measurement begins.
+type Scenario struct {
+	// Name is the file name without its extension.
+	Name        string        `yaml:"-"`
+	Description string        `yaml:"description"`
+	Seed        uint64        `yaml:"seed"`
+	Duration    time.Duration `yaml:"duration"`
+	// WarmUp is the period of load before the start time. Its transfers are checked but not measured.
+	WarmUp time.Duration `yaml:"warm_up"`
+	// Drain is the time after Duration in which transfers and returning nodes must finish.
+	Drain      time.Duration   `yaml:"drain"`
+	DiskCap    config.ByteSize `yaml:"disk_cap"`
+	Parameters Parameters      `yaml:"parameters"`
+	Hosts      HostLimits      `yaml:"hosts"`
+	Sites      []string        `yaml:"sites"`
+	RoundTrips []RoundTrip     `yaml:"round_trips"`
+	Groups     []Group         `yaml:"groups"`
+	Accounts   Accounts        `yaml:"accounts"`
+	Load       Load            `yaml:"load"`
+	Clients    Clients         `yaml:"clients"`
+	Readers    []ReaderGroup   `yaml:"readers"`
+	Faults     []Fault         `yaml:"faults"`
+	Windows    []Window        `yaml:"windows"`
+}
+
+// Parameters overrides genesis parameters.
+type Parameters struct {
+	EraRounds        chain.Round  `yaml:"era_rounds"`
+	SnapshotInterval chain.Height `yaml:"snapshot_interval"`
+}
+
+// HostLimits determines the hosts of a run on several machines.
+type HostLimits struct {
+	ValidatorsPerHost int `yaml:"validators_per_host"`
+	AttackersPerHost  int `yaml:"attackers_per_host"`
+	ClientHosts       int `yaml:"client_hosts"`
+}
+
+// RoundTrip is the round-trip time between two sites.
+type RoundTrip struct {
+	Between []string      `yaml:"between"`
+	Time    time.Duration `yaml:"time"`
+}
+
+// Group is a set of validators with equal settings.
+type Group struct {
+	Name   string       `yaml:"name"`
+	Count  int          `yaml:"count"`
+	Weight chain.Weight `yaml:"weight"`
+	// Site is empty for a group that is distributed over all sites.
+	Site      string        `yaml:"site"`
+	Threshold chain.Percent `yaml:"threshold"`
+	// Behaviors and Options are passed to the attack command. An honest group has none.
+	Behaviors []string          `yaml:"behaviors"`
+	Options   map[string]string `yaml:"options"`
+	// The members begin to attack at even intervals in [Start, Start+Stagger).
+	Start   time.Duration `yaml:"start"`
+	Stagger time.Duration `yaml:"stagger"`
+	// AttackerHosts places the group on hosts of the attacker role.
+	AttackerHosts bool `yaml:"attacker_hosts"`
+}
+
+// IsHostile reports whether the group runs the attack command.
+func (g *Group) IsHostile() bool { return len(g.Behaviors) > 0 }
+
+// Accounts describes the funded accounts.
+type Accounts struct {
+	Count int `yaml:"count"`
+	// Skew is the Zipf exponent of senders and payees. 0 is uniform.
+	Skew float64 `yaml:"skew"`
+}
+
+// Load is the offered rate in transfers per second: Rate, until the first change.
+type Load struct {
+	Rate    int          `yaml:"rate"`
+	Changes []RateChange `yaml:"changes"`
+}
+
+// RateChange sets the rate from At on.
+type RateChange struct {
+	At   time.Duration `yaml:"at"`
+	Rate int           `yaml:"rate"`
+}
+
+// The values of Clients.OnRefusal.
+const (
+	// RefusalRetry resends a refused transfer until it is final.
+	RefusalRetry = "retry"
+	// RefusalAbandon drops a refused transfer and reuses its nonce.
+	RefusalAbandon = "abandon"
+)
+
+// Clients configures the load generator.
+type Clients struct {
+	// FanOut is the number of concurrent submissions of each transfer.
+	FanOut    int    `yaml:"fan_out"`
+	OnRefusal string `yaml:"on_refusal"`
+	// RetryDelay is the delay before the first resend. It doubles up to eight times that value.
+	RetryDelay  time.Duration `yaml:"retry_delay"`
+	SkipProofs  bool          `yaml:"skip_proofs"`
+	Misbehavior Misbehavior   `yaml:"misbehavior"`
+}
+
+// Misbehavior gives the percentage of scheduled submissions of each irregular kind.
+type Misbehavior struct {
+	Replays       float64 `yaml:"replays_percent"`
+	DoubleSpends  float64 `yaml:"double_spends_percent"`
+	Overdrafts    float64 `yaml:"overdrafts_percent"`
+	NonceGaps     float64 `yaml:"nonce_gaps_percent"`
+	BadSignatures float64 `yaml:"bad_signatures_percent"`
+	// NewAccounts pay an address that has no account, half of them less than the minimum balance.
+	NewAccounts float64 `yaml:"new_accounts_percent"`
+}
+
+// ListPercentages returns the fields in their order of declaration.
+func (m Misbehavior) ListPercentages() []float64 {
+	return []float64{m.Replays, m.DoubleSpends, m.Overdrafts, m.NonceGaps, m.BadSignatures, m.NewAccounts}
+}
+
+// ReaderGroup is a number of clients that each follow one node's order at Threshold.
+type ReaderGroup struct {
+	Threshold chain.Percent `yaml:"threshold"`
+	Count     int           `yaml:"count"`
+}
+
+// FaultKind selects what a Fault does.
+type FaultKind string
+
+// The fault kinds. Each acts from Fault.At for Fault.Duration.
+const (
+	// FaultKill sends SIGKILL. Without a duration the nodes stay down.
+	FaultKill FaultKind = "kill"
+	// FaultRestart stops the nodes with SIGTERM.
+	FaultRestart FaultKind = "restart"
+	// FaultPause sends SIGSTOP and later SIGCONT.
+	FaultPause FaultKind = "pause"
+	// FaultWipe kills the nodes and deletes their data.
+	FaultWipe FaultKind = "wipe"
+	// FaultRestoreDisk kills the nodes and replaces their data by a copy made at BackupAt.
+	FaultRestoreDisk FaultKind = "restore_disk"
+	// FaultPowerLoss is FaultKill unless it is applied externally.
+	FaultPowerLoss FaultKind = "power_loss"
+	// FaultCrashLoop kills each node at random, on average once per Period, for Downtime.
+	FaultCrashLoop FaultKind = "crash_loop"
+	// FaultPartition separates Sides. With a Period it is in effect for the first half of each period.
+	FaultPartition FaultKind = "partition"
+	// FaultSlowLink applies Link to every peer connection of the nodes.
+	FaultSlowLink FaultKind = "slow_link"
+)
+
+// Fault is one entry of the fault schedule.
+type Fault struct {
+	Kind     FaultKind     `yaml:"kind"`
+	At       time.Duration `yaml:"at"`
+	Duration time.Duration `yaml:"duration"`
+	// Group selects the nodes of a group, and Percent a random share of the validators.
+	// 100 percent includes the archive node.
+	Group   string `yaml:"group"`
+	Percent int    `yaml:"percent"`
+	// External faults affect whole hosts and, on several machines, are applied by the operator.
+	External bool          `yaml:"external"`
+	BackupAt time.Duration `yaml:"backup_at"`
+	Period   time.Duration `yaml:"period"`
+	Downtime time.Duration `yaml:"downtime"`
+	// Sides are percentages of the total weight.
+	Sides []int `yaml:"sides"`
+	// OneWay blocks only what a side sends to later sides.
+	OneWay bool      `yaml:"one_way"`
+	Link   LinkShape `yaml:"link"`
+}
+
+// LinkShape degrades each direction of a connection.
+type LinkShape struct {
+	Delay       time.Duration `yaml:"delay"`
+	Jitter      time.Duration `yaml:"jitter"`
+	LossPercent float64       `yaml:"loss_percent"`
+	// MbitPerSecond limits the sum of a node's connections. 0 is unlimited.
+	MbitPerSecond float64 `yaml:"mbit_per_second"`
+}
+
+// Window is a period for which the report has separate figures.
+type Window struct {
+	Name string        `yaml:"name"`
+	From time.Duration `yaml:"from"`
+	To   time.Duration `yaml:"to"`
+}
+
+// ReadFile returns the name and the text of the scenario file at path.
+func ReadFile(path string) (name, text string, err error) {
+	encoded, err := fileio.ReadText(path, maxFileSize)
+	if err != nil {
+		return "", "", fmt.Errorf("read scenario: %w", err)
+	}
+	return strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)), string(encoded), nil
+}
+
+var unknownFieldPattern = regexp.MustCompile(`field (\S+) not found in type scenario\.\w+`)
+
+// Parse decodes and validates a scenario. Unknown keys are errors.
+func Parse(encoded []byte) (*Scenario, error) {
+	defaults := chain.GetDefaultParameters()
+	scenario := &Scenario{
+		Seed: 1, WarmUp: 10 * time.Second, Drain: 20 * time.Second, DiskCap: 1 << 30,
+		Parameters: Parameters{EraRounds: defaults.EraRounds, SnapshotInterval: defaults.SnapshotInterval},
+		Hosts:      HostLimits{ValidatorsPerHost: 5, AttackersPerHost: 5, ClientHosts: 1},
+		Sites:      []string{"main"},
+		Accounts:   Accounts{Count: 1_000_000, Skew: 1},
+		Clients:    Clients{FanOut: 1, OnRefusal: RefusalRetry, RetryDelay: 250 * time.Millisecond},
+		Readers:    []ReaderGroup{{Threshold: chain.NetworkThreshold, Count: 4}, {Threshold: 10, Count: 2}, {Threshold: 50, Count: 2}},
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(scenario); errors.Is(err, io.EOF) {
+		return nil, errors.New("the file is empty, expected at least duration, groups and load")
+	} else if err != nil {
+		return nil, errors.New(unknownFieldPattern.ReplaceAllString(err.Error(), `unknown key "$1"`))
+	}
+	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
+		return nil, errors.New("the file has content after its first YAML document")
+	}
+	scenario.normalizeFields()
+	if err := scenario.Validate(); err != nil {
+		return nil, err
+	}
+	return scenario, nil
+}
+
+// normalizeFields fills the defaults of list elements and folds the case of enumerations.
+func (s *Scenario) normalizeFields() {
+	s.Clients.OnRefusal = strings.ToLower(s.Clients.OnRefusal)
+	for index := range s.Groups {
+		group := &s.Groups[index]
+		if group.Weight == 0 {
+			group.Weight = 1
+		}
+		if group.Threshold == 0 {
+			group.Threshold = chain.NetworkThreshold
+		}
+	}
+	for index := range s.Faults {
+		fault := &s.Faults[index]
+		fault.Kind = FaultKind(strings.ToLower(string(fault.Kind)))
+		if fault.Duration == 0 && (fault.Kind == FaultCrashLoop || fault.Kind == FaultSlowLink) {
+			fault.Duration = s.Duration - fault.At
+		}
+	}
+}
+
+// GetChainParameters returns the genesis parameters.
+func (s *Scenario) GetChainParameters() chain.Parameters {
+	parameters := chain.GetDefaultParameters()
+	parameters.EraRounds, parameters.SnapshotInterval = s.Parameters.EraRounds, s.Parameters.SnapshotInterval
+	return parameters
+}
+
+// CountValidators returns the sum of the group sizes.
+func (s *Scenario) CountValidators() int {
+	count := 0
+	for _, group := range s.Groups {
+		count += group.Count
+	}
+	return count
+}
+
+// RateSegment is a period of constant rate. Its submissions have the indexes from FirstIndex on.
+type RateSegment struct {
+	Start      time.Duration
+	Rate       int
+	FirstIndex int
+}
+
+// ListRateSegments returns the load from the beginning of the warm-up on. The
+// last segment starts at Duration and has rate 0, so its FirstIndex is the number of submissions.
+func (s *Scenario) ListRateSegments() []RateSegment {
+	segments := []RateSegment{{Start: -s.WarmUp, Rate: s.Load.Rate}}
+	changes := append([]RateChange{{Rate: s.Load.Rate}}, s.Load.Changes...)
+	for _, change := range append(changes, RateChange{At: s.Duration}) {
+		last := segments[len(segments)-1]
+		count := int((change.At - last.Start).Milliseconds() * int64(last.Rate) / 1000)
+		segments = append(segments, RateSegment{Start: change.At, Rate: change.Rate, FirstIndex: last.FirstIndex + count})
+	}
+	return segments
+}
+
+// CountSubmissions returns the number of scheduled submissions, the warm-up included.
+func (s *Scenario) CountSubmissions() int {
+	segments := s.ListRateSegments()
+	return segments[len(segments)-1].FirstIndex
+}

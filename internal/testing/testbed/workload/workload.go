@@ -1,0 +1,221 @@
+// Package workload derives a run's keys, accounts and submissions from the
+// scenario and its seed. Every field of submission i but the nonce is a function
+// of (seed, i), so each client host computes its own share, and records hold
+// indexes in place of transfers. The amount encodes i, which lets a reader of
+// the finalized order map an entry back to its submission.
+package workload
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sort"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
+)
+
+// Kind is the kind of a submission.
+type Kind uint8
+
+// The irregular kinds follow the order of scenario.Misbehavior.ListPercentages.
+const (
+	// KindValid takes the sender's next nonce.
+	KindValid Kind = iota
+	// KindReplay resends the bytes of the submission Original.
+	KindReplay
+	// KindDoubleSpend is another transfer with the sender and nonce of Original, the preceding submission.
+	KindDoubleSpend
+	// KindOverdraft is valid but exceeds the total supply.
+	KindOverdraft
+	// KindNonceGap has a nonce above 0 from a sender that never uses nonce 0.
+	KindNonceGap
+	// KindBadSignature has the sender's next nonce, which it does not take, and a corrupted signature.
+	KindBadSignature
+	// KindNewAccount is valid and pays an address that has no account.
+	KindNewAccount
+)
+
+func (k Kind) String() string {
+	return [...]string{"valid", "replay", "double_spend", "overdraft", "nonce_gap", "bad_signature", "new_account"}[k]
+}
+
+// SendGrace is the time after the scenario's duration in which a late submission is still attempted.
+const SendGrace = time.Second
+
+// TakesNonce reports whether a submission of this kind is a valid transfer with a nonce of its own.
+func (k Kind) TakesNonce() bool { return k == KindValid || k == KindOverdraft || k == KindNewAccount }
+
+const (
+	overdraftAmount = 1 << 52
+	// Nonce gaps come from the least active hundredth of the senders, which send nothing else.
+	gapSenderDivisor = 100
+	maxReplayLag     = 1 << 16
+	// smallAmountCount is the number of distinct amounts below the minimum balance.
+	smallAmountCount = 500
+)
+
+// The streams of random numbers that belong to one submission.
+const (
+	streamKind = iota
+	streamSender
+	streamRecipient
+	streamVariant
+	streamCount
+)
+
+// Submission is one scheduled call of a client.
+type Submission struct {
+	Kind Kind
+	// Sender and Recipient are account indexes. A Recipient of at least the account
+	// count denotes the new address of the submission Recipient minus that count.
+	Sender, Recipient int
+	Amount            uint64
+	// Original is the index of the submission that a replay or double spend refers to.
+	Original int
+	// GapNonce is the nonce of KindNonceGap.
+	GapNonce uint64
+}
+
+// Workload is the schedule of a run. It is safe for concurrent use.
+type Workload struct {
+	Accounts
+	segments        []scenario.RateSegment
+	senders, payees *zipfSampler
+	minimumBalance  uint64
+	// kindLimits holds the cumulative probabilities of the irregular kinds, in units of 2^-32.
+	kindLimits []uint64
+}
+
+// New returns the workload of a validated scenario.
+func New(source *scenario.Scenario) *Workload {
+	count := source.Accounts.Count
+	workload := &Workload{
+		Accounts:       Accounts{Seed: source.Seed, AccountCount: count},
+		segments:       source.ListRateSegments(),
+		senders:        newZipfSampler(count-count/gapSenderDivisor, source.Accounts.Skew),
+		payees:         newZipfSampler(count, source.Accounts.Skew),
+		minimumBalance: source.GetChainParameters().MinimumBalance,
+	}
+	limit := uint64(0)
+	for _, percentage := range source.Clients.Misbehavior.ListPercentages() {
+		limit += uint64(percentage * (1 << 32) / 100)
+		workload.kindLimits = append(workload.kindLimits, limit)
+	}
+	return workload
+}
+
+// Len returns the number of submissions.
+func (w *Workload) Len() int { return w.segments[len(w.segments)-1].FirstIndex }
+
+// GetTime returns the scheduled time of submission index. It is negative in the warm-up.
+func (w *Workload) GetTime(index int) time.Duration {
+	segment := w.segments[sort.Search(len(w.segments), func(position int) bool { return w.segments[position].FirstIndex > index })-1]
+	return segment.Start + time.Duration(index-segment.FirstIndex)*time.Second/time.Duration(segment.Rate)
+}
+
+// GetSubmission returns submission index.
+func (w *Workload) GetSubmission(index int) Submission {
+	submission := Submission{
+		Kind:      w.GetKind(index),
+		Sender:    w.GetSenderAccount(w.senders.drawRank(w.drawRandom(index, streamSender))),
+		Recipient: w.GetPayeeAccount(w.payees.drawRank(w.drawRandom(index, streamRecipient))),
+		Amount:    w.minimumBalance + uint64(index),
+	}
+	variant := w.drawRandom(index, streamVariant)
+	switch submission.Kind {
+	case KindReplay, KindDoubleSpend:
+		submission.Original = w.drawOriginal(index, submission.Kind)
+		original := w.GetSubmission(submission.Original)
+		submission.Sender = original.Sender
+		if submission.Kind == KindReplay {
+			submission.Recipient, submission.Amount = original.Recipient, original.Amount
+		}
+	case KindOverdraft:
+		submission.Amount += overdraftAmount
+	case KindNonceGap:
+		submission.Sender = w.GetSenderAccount(w.AccountCount - 1 - int(variant%uint64(w.AccountCount/gapSenderDivisor)))
+		submission.GapNonce = 1 << (variant >> 60)
+	case KindNewAccount:
+		submission.Recipient = w.AccountCount + index
+		if variant&1 == 0 {
+			submission.Amount = 1 + variant%min(smallAmountCount, w.minimumBalance)
+		}
+	}
+	return submission
+}
+
+// GetKind returns the kind of submission index.
+func (w *Workload) GetKind(index int) Kind {
+	kind := w.drawKind(index)
+	if kind == KindReplay || kind == KindDoubleSpend {
+		if original := w.drawOriginal(index, kind); original < 0 || w.drawKind(original) != KindValid {
+			return KindValid
+		}
+	}
+	return kind
+}
+
+func (w *Workload) drawOriginal(index int, kind Kind) int {
+	if kind == KindDoubleSpend {
+		return index - 1
+	}
+	// The lag is log-uniform, so replays reach both pending and final transfers.
+	variant := w.drawRandom(index, streamVariant)
+	return index - 1 - int(variant%maxReplayLag)>>(variant>>60)
+}
+
+// IsContested reports whether the next submission is a double spend of submission index.
+func (w *Workload) IsContested(index int) bool {
+	return index+1 < w.Len() && w.drawKind(index+1) == KindDoubleSpend && w.drawKind(index) == KindValid
+}
+
+// GetClientIndex returns which of clientCount clients sends submission.
+func GetClientIndex(submission Submission, clientCount int) int {
+	return int(mixBits(uint64(submission.Sender)) % uint64(clientCount))
+}
+
+// GuessIndex returns the only submission that can have amount and recipient. The
+// caller must compare the remaining fields.
+func (w *Workload) GuessIndex(amount uint64, recipient chain.PublicKey) (int, bool) {
+	index := amount%overdraftAmount - w.minimumBalance
+	if amount < w.minimumBalance {
+		index = binary.BigEndian.Uint64(recipient[:])
+	}
+	return int(index), index < uint64(w.Len())
+}
+
+// GetNewAddress returns the recipient of submission index if it is of KindNewAccount.
+// The address begins with index.
+func (w *Workload) GetNewAddress(index int) chain.PublicKey {
+	address := deriveSeed(w.Seed, "new address", index)
+	binary.BigEndian.PutUint64(address[:], uint64(index))
+	return address
+}
+
+func (w *Workload) drawKind(index int) Kind {
+	value := w.drawRandom(index, streamKind) >> 32
+	for position, limit := range w.kindLimits {
+		if value < limit {
+			return KindReplay + Kind(position)
+		}
+	}
+	return KindValid
+}
+
+func (w *Workload) drawRandom(index, stream int) uint64 {
+	return mixBits(mixBits(w.Seed) + uint64(index*streamCount+stream)*0x9e3779b97f4a7c15)
+}
+
+// mixBits is the output function of the SplitMix64 generator.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+func deriveSeed(seed uint64, purpose string, index int) [32]byte {
+	preimage := binary.BigEndian.AppendUint64(make([]byte, 0, 64), seed)
+	preimage = binary.BigEndian.AppendUint64(preimage, uint64(index))
+	return sha256.Sum256(append(append(preimage, "bulrush testbed "...), purpose...))
+}

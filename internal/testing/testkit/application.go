@@ -1,0 +1,204 @@
+package testkit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// ForgedPrefix starts the entries that stand for a transfer with a bad signature.
+const ForgedPrefix = "forged"
+
+// Payload is a list of opaque entries.
+type Payload struct {
+	Entries []string
+	encoded []byte
+}
+
+// NewPayload returns the payload that holds entries.
+func NewPayload(entries ...string) *Payload {
+	return &Payload{Entries: entries, encoded: appendEntries(nil, entries)}
+}
+
+// GetBytes implements application.Payload.
+func (p *Payload) GetBytes() []byte { return p.encoded }
+
+func appendEntries(buffer []byte, entries []string) []byte {
+	for _, entry := range entries {
+		buffer = codec.AppendPrefixed(buffer, []byte(entry))
+	}
+	return buffer
+}
+
+func readEntries(reader *codec.Reader) (entries []string, err error) {
+	for reader.Len() > 0 {
+		entries = append(entries, string(reader.ReadPrefixed(chain.MaxPayloadLimit)))
+	}
+	return entries, reader.Finish()
+}
+
+func isForged(entry string) bool { return strings.HasPrefix(entry, ForgedPrefix) }
+
+// Application is a fake application.Application. Its state is the list of
+// executed entries; an entry that is already in the list is dropped. The state at
+// each multiple of the snapshot interval becomes a snapshot, and durable, when
+// the next block is executed.
+type Application struct {
+	// BeforeFlush, if set, is called before the state is written to the file system.
+	BeforeFlush func() error
+
+	network    *chain.Network
+	fileSystem storage.FS
+	statePath  string
+	commit     chain.Commit
+	executed   []string
+	isExecuted map[string]bool
+	// durableHeight is the height of the state in the file system.
+	durableHeight chain.Height
+
+	accepted  []string
+	forwarded map[transport.PeerID][]string
+
+	snapshotMutex sync.Mutex
+	snapshots     []*snapshot
+}
+
+var _ application.Application = (*Application)(nil)
+
+// NewApplication returns an application at the genesis state that stores nothing.
+func NewApplication(network *chain.Network) *Application {
+	return &Application{
+		network: network, commit: network.GetGenesisCommit(),
+		isExecuted: map[string]bool{}, forwarded: map[transport.PeerID][]string{},
+	}
+}
+
+// OpenApplication returns an application that keeps its state in directory.
+func OpenApplication(network *chain.Network, fileSystem storage.FS, directory string) (*Application, error) {
+	app := NewApplication(network)
+	app.fileSystem, app.statePath = fileSystem, filepath.Join(directory, "state")
+	if err := fileSystem.CreateDirectory(directory); err != nil {
+		return nil, err
+	}
+	state, err := storage.ReadFile(fileSystem, app.statePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return app, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return app, app.loadState(state)
+}
+
+// IsExecuted reports whether entry was executed.
+func (a *Application) IsExecuted(entry string) bool { return a.isExecuted[entry] }
+
+// DecodePayload implements application.Executor.
+func (a *Application) DecodePayload(encoded []byte) (application.Payload, error) {
+	entries, err := readEntries(codec.NewReader(encoded))
+	if err != nil {
+		return nil, err
+	}
+	return &Payload{Entries: entries, encoded: encoded}, nil
+}
+
+// ValidatePayload implements application.Executor.
+func (a *Application) ValidatePayload(encoded []byte) (application.Payload, error) {
+	payload, err := a.DecodePayload(encoded)
+	if err == nil && slices.ContainsFunc(payload.(*Payload).Entries, isForged) {
+		return nil, fmt.Errorf("%w: payload has a forged entry", chain.ErrInvalid)
+	}
+	return payload, err
+}
+
+// Execute implements application.Executor. The outcome of an entry is one byte: 1 if it was applied, 0 if it was dropped.
+func (a *Application) Execute(block *chain.Block, payload application.Payload) (chain.Commit, []byte, error) {
+	if block.Height != a.commit.Height+1 || block.Parent != a.commit.BlockID {
+		return chain.Commit{}, nil, fmt.Errorf("block %s at height %d does not extend block %s at height %d", block.ID, block.Height, a.commit.BlockID, a.commit.Height)
+	}
+	commit := a.commit
+	if commit.Height > 0 && commit.Height%a.network.Parameters.SnapshotInterval == 0 {
+		root, err := a.takeSnapshot()
+		if err != nil {
+			return chain.Commit{}, nil, err
+		}
+		commit.SnapshotHeight, commit.SnapshotRoot = commit.Height, root
+	}
+	var outcomes []byte
+	for _, entry := range payload.(*Payload).Entries {
+		outcomes = codec.AppendBool(outcomes, !a.isExecuted[entry])
+		if !a.isExecuted[entry] {
+			a.isExecuted[entry], a.executed = true, append(a.executed, entry)
+		}
+	}
+	commit.Height, commit.BlockID, commit.Previous = block.Height, block.ID, a.commit.ComputeHash()
+	commit.OutcomeRoot, commit.OutcomeCount = computeOutcomeRoot(block.ID, outcomes), uint32(len(outcomes))
+	a.commit = commit
+	return commit, outcomes, nil
+}
+
+func computeOutcomeRoot(blockID chain.Hash, outcomes []byte) chain.Hash {
+	return chain.HashParts(chain.DomainCommit, blockID[:], outcomes)
+}
+
+// VerifyOutcomes implements application.Executor.
+func (a *Application) VerifyOutcomes(commit *chain.Commit, _, outcomes []byte) error {
+	if computeOutcomeRoot(commit.BlockID, outcomes) != commit.OutcomeRoot {
+		return fmt.Errorf("%w: outcomes do not match the commit at height %d", chain.ErrInvalid, commit.Height)
+	}
+	return nil
+}
+
+// GetLastCommit implements application.Executor.
+func (a *Application) GetLastCommit() chain.Commit { return a.commit }
+
+// GetRetainedHeight implements application.Executor.
+func (a *Application) GetRetainedHeight() chain.Height {
+	if len(a.snapshots) == 0 {
+		return a.durableHeight
+	}
+	return min(a.durableHeight, a.snapshots[0].height)
+}
+
+// GetDiskUsage implements application.Executor. Replacing the state file needs space for two.
+func (a *Application) GetDiskUsage() int64 {
+	if len(a.snapshots) == 0 {
+		return 0
+	}
+	return 2 * int64(len(a.snapshots[len(a.snapshots)-1].state))
+}
+
+func (a *Application) loadState(state []byte) error {
+	reader := codec.NewReader(state)
+	commit := chain.ReadCommit(reader)
+	entries, err := readEntries(reader)
+	if err != nil {
+		return fmt.Errorf("decode application state: %w", err)
+	}
+	a.commit, a.durableHeight, a.executed = commit, commit.Height, entries
+	clear(a.isExecuted)
+	for _, entry := range entries {
+		a.isExecuted[entry] = true
+	}
+	a.snapshotMutex.Lock()
+	defer a.snapshotMutex.Unlock()
+	a.snapshots = []*snapshot{newSnapshot(commit.Height, bytes.Clone(state))}
+	return nil
+}
+
+func (a *Application) writeState(state []byte) error {
+	if a.fileSystem == nil {
+		return nil
+	}
+	return storage.WriteFile(a.fileSystem, a.statePath, state)
+}

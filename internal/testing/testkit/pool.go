@@ -1,0 +1,95 @@
+package testkit
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+// Submit accepts an entry from a client and holds it until it is executed.
+func (a *Application) Submit(entry string) {
+	if !a.isExecuted[entry] && !slices.Contains(a.accepted, entry) {
+		a.accepted = append(a.accepted, entry)
+	}
+}
+
+// CollectForward implements application.Pool.
+func (a *Application) CollectForward(unexecuted []application.Payload) []byte {
+	a.removeExecuted()
+	return a.selectEntries(a.accepted, unexecuted).encoded
+}
+
+// HandleForward implements application.Pool.
+func (a *Application) HandleForward(peer transport.PeerID, encoded []byte) error {
+	entries, err := readEntries(codec.NewReader(encoded))
+	if err != nil {
+		return err
+	}
+	if int(peer) < a.network.Validators.Len() {
+		a.forwarded[peer] = entries
+		return nil
+	}
+	for _, entry := range slices.DeleteFunc(entries, isForged) {
+		a.Submit(entry)
+	}
+	return nil
+}
+
+// NoteLeaderTimeout implements application.Pool. This pool has fixed limits.
+func (a *Application) NoteLeaderTimeout() {}
+
+// HasPending implements application.Pool.
+func (a *Application) HasPending() bool {
+	a.removeExecuted()
+	return len(a.accepted) > 0 || len(a.forwarded) > 0
+}
+
+// BuildPayload implements application.Pool.
+func (a *Application) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
+	a.removeExecuted()
+	candidates := slices.Clone(a.accepted)
+	var invalidForwarders []transport.PeerID
+	for _, peer := range slices.Sorted(maps.Keys(a.forwarded)) {
+		if slices.ContainsFunc(a.forwarded[peer], isForged) {
+			invalidForwarders = append(invalidForwarders, peer)
+		} else {
+			candidates = append(candidates, a.forwarded[peer]...)
+		}
+	}
+	clear(a.forwarded)
+	return a.selectEntries(candidates, unexecuted), invalidForwarders
+}
+
+func (a *Application) removeExecuted() {
+	a.accepted = slices.DeleteFunc(a.accepted, a.IsExecuted)
+	for peer, entries := range a.forwarded {
+		if a.forwarded[peer] = slices.DeleteFunc(entries, a.IsExecuted); len(a.forwarded[peer]) == 0 {
+			delete(a.forwarded, peer)
+		}
+	}
+}
+
+// selectEntries returns the distinct candidates that are not in unexecuted, up to the payload limit.
+func (a *Application) selectEntries(candidates []string, unexecuted []application.Payload) *Payload {
+	if len(candidates) == 0 {
+		return NewPayload()
+	}
+	isIncluded := map[string]bool{}
+	for _, payload := range unexecuted {
+		for _, entry := range payload.(*Payload).Entries {
+			isIncluded[entry] = true
+		}
+	}
+	var selected []string
+	remainingBytes := int(a.network.Parameters.MaxPayloadBytes)
+	for _, entry := range candidates {
+		if size := len(entry) + binary.MaxVarintLen32; !isIncluded[entry] && size <= remainingBytes {
+			isIncluded[entry], selected, remainingBytes = true, append(selected, entry), remainingBytes-size
+		}
+	}
+	return NewPayload(selected...)
+}
