@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/binary"
+	"math"
 
 	"lukechampine.com/blake3"
 
@@ -10,6 +11,13 @@ import (
 
 // MaxBlockEvidence limits the evidence records in one block.
 const MaxBlockEvidence = 4
+
+// A block's flags are one varint: these bits, with the rules version above them.
+const (
+	flagLastOfEra          = 1 << 0
+	flagActivatesNextRules = 1 << 1
+	flagBitCount           = 2
+)
 
 // Standing is a validator's state in the leader schedule of one era.
 type Standing struct {
@@ -34,6 +42,10 @@ type Block struct {
 	Evidence    []*Evidence
 	// NextStandings has one entry per validator in the last block of an era and is empty otherwise.
 	NextStandings []Standing
+	// Rules is the rules version of the block's era.
+	Rules RulesVersion
+	// ActivatesNextRules is set in the last block of an era if the next era has version Rules+1.
+	ActivatesNextRules bool
 
 	// ID covers the fields above. Seal sets it.
 	ID Hash
@@ -49,6 +61,25 @@ func (b *Block) MatchesPayload(payload []byte) bool {
 
 // IsLastOfEra reports whether the block ends its era.
 func (b *Block) IsLastOfEra() bool { return len(b.NextStandings) != 0 }
+
+// GetNextRules returns the rules version of the blocks that extend b.
+func (b *Block) GetNextRules() RulesVersion {
+	if b.ActivatesNextRules {
+		return b.Rules + 1
+	}
+	return b.Rules
+}
+
+func (b *Block) encodeFlags() uint64 {
+	flags := uint64(b.Rules) << flagBitCount
+	if b.IsLastOfEra() {
+		flags |= flagLastOfEra
+	}
+	if b.ActivatesNextRules {
+		flags |= flagActivatesNextRules
+	}
+	return flags
+}
 
 // Seal sets b.ID and returns b.
 func (b *Block) Seal() *Block {
@@ -70,7 +101,7 @@ func (b *Block) Append(buffer []byte) []byte {
 	for _, evidence := range b.Evidence {
 		buffer = evidence.Append(buffer)
 	}
-	buffer = codec.AppendBool(buffer, b.IsLastOfEra())
+	buffer = binary.AppendUvarint(buffer, b.encodeFlags())
 	for _, standing := range b.NextStandings {
 		buffer = append(codec.AppendBool(buffer, standing.Banned), standing.Strikes, standing.Suspension)
 	}
@@ -90,7 +121,17 @@ func ReadBlock(reader *codec.Reader, network *Network) *Block {
 	for range reader.ReadCount(MaxBlockEvidence, MinEvidenceSize) {
 		block.Evidence = append(block.Evidence, ReadEvidence(reader, network))
 	}
-	if reader.ReadBool() {
+	flags := reader.ReadUvarint(math.MaxUint32)
+	isLastOfEra := flags&flagLastOfEra != 0
+	block.Rules = RulesVersion(flags >> flagBitCount)
+	block.ActivatesNextRules = flags&flagActivatesNextRules != 0
+	if block.GetNextRules() > LatestRulesVersion {
+		reader.Failf("block needs rules version %d, but this build implements up to %d", block.GetNextRules(), LatestRulesVersion)
+	}
+	if block.ActivatesNextRules && !isLastOfEra {
+		reader.Failf("block at height %d activates new rules but is not the last of its era", block.Height)
+	}
+	if isLastOfEra {
 		block.NextStandings = make([]Standing, network.Validators.Len())
 		for index := range block.NextStandings {
 			block.NextStandings[index] = Standing{Banned: reader.ReadBool(), Strikes: reader.ReadUint8(), Suspension: reader.ReadUint8()}

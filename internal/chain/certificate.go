@@ -98,13 +98,17 @@ type EraStart struct {
 	// Commit belongs to the era's genesis block: the last block of the previous era.
 	Commit    Commit
 	Standings []Standing
+	Rules     RulesVersion
 }
 
 // GetEraStart returns the start of the era that follows checkpoint, or of era 0 if checkpoint is nil.
 func (n *Network) GetEraStart(checkpoint *Checkpoint) *EraStart {
-	start := &EraStart{Commit: n.GetGenesisCommit(), Standings: make([]Standing, n.Validators.Len())}
+	start := &EraStart{Commit: n.GetGenesisCommit(), Standings: make([]Standing, n.Validators.Len()), Rules: n.Parameters.Rules}
 	if checkpoint != nil {
-		start = &EraStart{Era: checkpoint.Block.Era + 1, Commit: checkpoint.Certificate.Commit, Standings: checkpoint.Block.NextStandings}
+		start = &EraStart{
+			Era: checkpoint.Block.Era + 1, Commit: checkpoint.Certificate.Commit,
+			Standings: checkpoint.Block.NextStandings, Rules: checkpoint.Block.GetNextRules(),
+		}
 	}
 	commitHash := start.Commit.ComputeHash()
 	start.ID = HashParts(DomainEra, n.ChainID[:], binary.BigEndian.AppendUint64(nil, uint64(start.Era)), start.Commit.BlockID[:], commitHash[:])

@@ -18,6 +18,8 @@ type Parameters struct {
 	MinimumBalance uint64 `json:"minimum_balance"`
 	// SnapshotInterval is the number of blocks between ledger snapshots.
 	SnapshotInterval Height `json:"snapshot_interval"`
+	// Rules is the rules version of era 0.
+	Rules RulesVersion `json:"rules_version,omitempty"`
 }
 
 // MaxPayloadLimit is the highest value of Parameters.MaxPayloadBytes.
@@ -25,7 +27,10 @@ const MaxPayloadLimit = 2 << 20
 
 // GetDefaultParameters returns the parameters of a new network.
 func GetDefaultParameters() Parameters {
-	return Parameters{EraRounds: 256, Window: 6, MaxPayloadBytes: 640 << 10, MinimumBalance: 1000, SnapshotInterval: 1024}
+	return Parameters{
+		EraRounds: 256, Window: 6, MaxPayloadBytes: 640 << 10, MinimumBalance: 1000, SnapshotInterval: 1024,
+		Rules: LatestRulesVersion,
+	}
 }
 
 // Validate returns an error that names the first parameter out of range.
@@ -39,6 +44,7 @@ func (p Parameters) Validate() error {
 		{"max_payload_bytes", uint64(p.MaxPayloadBytes), 1 << 10, MaxPayloadLimit},
 		{"minimum_balance", p.MinimumBalance, 1, 1 << 53},
 		{"snapshot_interval", uint64(p.SnapshotInterval), 4, 1 << 20},
+		{"rules_version", uint64(p.Rules), 0, uint64(LatestRulesVersion)},
 	} {
 		if field.value < field.minimum || field.value > field.maximum {
 			return fmt.Errorf("parameter %s is %d, expected %d to %d", field.name, field.value, field.minimum, field.maximum)

@@ -142,6 +142,7 @@ func (g *roundGenerator) buildProposal(confirmation *dag.Unit) (chain.ValidatorI
 	panorama := g.buildLatestPanorama(round, chain.PhaseProposal)
 	payload, parent, body := []byte{1}, panorama.Majority, *confirmation.Body
 	block := &chain.Block{
+		Rules: chain.LatestRulesVersion,
 		EraID: body.EraID, Height: parent.Height + 1, Parent: parent.ID, Round: round, Proposer: leader,
 		PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload)),
 	}

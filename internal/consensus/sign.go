@@ -53,9 +53,11 @@ func (c *Core) proposeBlock(panorama *dag.Panorama) bool {
 		block := &chain.Block{
 			Era: start.Era, EraID: start.ID, Height: parent.Height + 1, Parent: parent.ID, Round: c.round, Proposer: c.config.Self,
 			PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload)), Evidence: c.selectBlockEvidence(parent),
+			Rules: start.Rules,
 		}
 		if c.round >= c.config.Network.Parameters.EraRounds {
 			block.NextStandings = c.graph.ComputeNextStandings(parent, block)
+			block.ActivatesNextRules = start.Rules < chain.LatestRulesVersion
 		}
 		draft.Block = block.Seal()
 		draft.Header.Body.HasBlock, draft.Header.Body.Vote = true, block.ID

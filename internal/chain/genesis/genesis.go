@@ -112,11 +112,7 @@ func (d *Document) BuildNetwork() (*chain.Network, error) {
 	if err := d.Accounts.validateFields(); err != nil {
 		return nil, err
 	}
-	chainID, err := d.computeChainID()
-	if err != nil {
-		return nil, err
-	}
-	return &chain.Network{ChainID: chainID, Validators: validators, Parameters: d.Parameters}, nil
+	return &chain.Network{ChainID: d.computeChainID(), Validators: validators, Parameters: d.Parameters}, nil
 }
 
 // validateDefinition checks every field but Accounts.
@@ -190,13 +186,15 @@ func (v Validator) appendIdentity(buffer []byte) []byte {
 }
 
 // computeChainID hashes every field except the validators' addresses.
-func (d *Document) computeChainID() (chain.Hash, error) {
+func (d *Document) computeChainID() chain.Hash {
 	content := binary.BigEndian.AppendUint32(nil, FormatVersion)
 	content = codec.AppendPrefixed(content, []byte(d.ChainName))
-	content, err := binary.Append(content, binary.BigEndian, d.Parameters)
-	if err != nil {
-		return chain.Hash{}, fmt.Errorf("encode parameters: %w", err)
-	}
+	parameters := d.Parameters
+	content = binary.BigEndian.AppendUint32(content, uint32(parameters.EraRounds))
+	content = binary.BigEndian.AppendUint32(content, parameters.Window)
+	content = binary.BigEndian.AppendUint32(content, parameters.MaxPayloadBytes)
+	content = binary.BigEndian.AppendUint64(content, parameters.MinimumBalance)
+	content = binary.BigEndian.AppendUint64(content, uint64(parameters.SnapshotInterval))
 	content = binary.BigEndian.AppendUint64(content, d.Accounts.Count)
 	content = binary.BigEndian.AppendUint64(content, d.Accounts.Supply)
 	content = append(content, d.Accounts.SHA256[:]...)
@@ -204,7 +202,14 @@ func (d *Document) computeChainID() (chain.Hash, error) {
 	for _, validator := range d.Validators {
 		content = validator.appendIdentity(content)
 	}
-	return chain.HashParts(chain.DomainGenesis, content), nil
+	// An optional parameter is hashed with its index in this list, and only if it is not zero,
+	// so appending one leaves the chain id of every existing genesis unchanged.
+	for index, value := range []uint64{uint64(parameters.Rules)} {
+		if value != 0 {
+			content = binary.BigEndian.AppendUint64(append(content, byte(index)), value)
+		}
+	}
+	return chain.HashParts(chain.DomainGenesis, content)
 }
 
 // ValidateName checks a chain name or a validator name.

@@ -181,6 +181,9 @@ func (d *DAG) checkBlock(block *chain.Block, body *chain.HeaderBody, panorama *P
 	if block.Era != body.Era || block.EraID != body.EraID || block.Round != body.Round {
 		return newRuleError("V0", "block of era %d and round %d in a proposal of round %d", block.Era, block.Round, body.Round)
 	}
+	if block.Rules != d.Start.Rules {
+		return newRuleError("V0", "block has rules version %d in an era of version %d", block.Rules, d.Start.Rules)
+	}
 	for _, evidence := range block.Evidence {
 		if panorama.GetEntries()[evidence.GetValidator()] != Faulty {
 			return newRuleError("V0", "block has evidence against validator %d, which the proposal does not mark faulty", evidence.GetValidator())

@@ -69,7 +69,7 @@ func (b *dagBuilder) addUnit(creator chain.ValidatorIndex, round chain.Round, ph
 	candidate := &dag.Candidate{Header: chain.Header{Body: body, Creator: creator}, Citations: graph.GetCitations(panorama)}
 	if phase == chain.PhaseProposal {
 		parent := panorama.Majority
-		candidate.Block = (&chain.Block{EraID: graph.Start.ID, Height: parent.Height + 1, Parent: parent.ID, Round: round, Proposer: creator}).Seal()
+		candidate.Block = (&chain.Block{EraID: graph.Start.ID, Rules: graph.Start.Rules, Height: parent.Height + 1, Parent: parent.ID, Round: round, Proposer: creator}).Seal()
 		body.HasBlock, body.Vote = true, candidate.Block.ID
 	}
 	previous := graph.GetCited(panorama, creator)

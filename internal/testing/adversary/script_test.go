@@ -137,7 +137,8 @@ func (s *script) signFirstRound() (units []*scriptedUnit) {
 // signProposal returns a proposal of an empty block on parent, which is nil for the era's genesis.
 func (s *script) signProposal(creator chain.ValidatorIndex, round chain.Round, parent *chain.Block, parents ...*scriptedUnit) *scriptedUnit {
 	block := &chain.Block{
-		Era: s.start.Era, EraID: s.start.ID, Height: 1, Parent: s.start.Commit.BlockID, Round: round, Proposer: creator, PayloadHash: chain.HashPayload(nil),
+		Rules: chain.LatestRulesVersion,
+		Era:   s.start.Era, EraID: s.start.ID, Height: 1, Parent: s.start.Commit.BlockID, Round: round, Proposer: creator, PayloadHash: chain.HashPayload(nil),
 	}
 	if parent != nil {
 		block.Height, block.Parent = parent.Height+1, parent.ID

@@ -85,7 +85,7 @@ func (b *Builder) Build(draft Draft) *dag.Candidate {
 		candidate.Header.Sequence, candidate.Header.Previous = previous.Sequence+1, previous.ID
 	}
 	if draft.Phase == chain.PhaseProposal {
-		candidate.Block = &chain.Block{EraID: graph.Start.ID, Height: vote.Height + 1, Parent: vote.ID, Round: draft.Round, Proposer: creator}
+		candidate.Block = &chain.Block{EraID: graph.Start.ID, Rules: graph.Start.Rules, Height: vote.Height + 1, Parent: vote.ID, Round: draft.Round, Proposer: creator}
 	}
 	if draft.Modify != nil {
 		draft.Modify(candidate)

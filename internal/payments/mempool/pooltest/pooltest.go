@@ -134,6 +134,7 @@ func BuildPayload(tb testing.TB, executor *ledger.Ledger, transfers ...transfer.
 // NewBlock returns the block after parent that carries payload.
 func NewBlock(parent chain.Commit, payload []byte) *chain.Block {
 	return (&chain.Block{
+		Rules:  chain.LatestRulesVersion,
 		Height: parent.Height + 1, Parent: parent.BlockID, Round: chain.Round(parent.Height + 1),
 		PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload)),
 	}).Seal()

@@ -1,0 +1,16 @@
+package chain
+
+// RulesVersion selects the rules of validity, scheduling and execution of one era. Era 0 has the
+// version in the genesis. An era's last block may activate the following version for the next
+// era, so an era always ends under the rules that it began with.
+type RulesVersion uint32
+
+const (
+	// RulesVersion0 applies to a genesis without rules_version.
+	RulesVersion0 RulesVersion = iota
+	// RulesVersion1 differs as docs/protocol.md lists under "Rules versions".
+	RulesVersion1
+
+	// LatestRulesVersion is the highest version that this build implements.
+	LatestRulesVersion = RulesVersion1
+)

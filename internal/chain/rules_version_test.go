@@ -1,0 +1,39 @@
+package chain_test
+
+import (
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestLastBlockOfAnEraActivatesTheNextRules(t *testing.T) {
+	validators, err := chain.NewValidatorSet([]chain.PublicKey{{1}}, []chain.Weight{1})
+	testutil.RequireNoError(t, err)
+	network := &chain.Network{Validators: validators}
+	standings := make([]chain.Standing, 1)
+	for name, test := range map[string]struct {
+		block         chain.Block
+		isValid       bool
+		expectedRules chain.RulesVersion
+	}{
+		"no activation": {chain.Block{NextStandings: standings}, true, chain.RulesVersion0},
+		"activation":    {chain.Block{NextStandings: standings, ActivatesNextRules: true}, true, chain.RulesVersion1},
+		"later era":     {chain.Block{NextStandings: standings, Rules: chain.RulesVersion1}, true, chain.RulesVersion1},
+		"inside an era": {block: chain.Block{ActivatesNextRules: true}},
+		"unknown version": {
+			block: chain.Block{NextStandings: standings, Rules: chain.LatestRulesVersion, ActivatesNextRules: true},
+		},
+	} {
+		reader := codec.NewReader(test.block.Append(nil))
+		block := chain.ReadBlock(reader, network)
+		if err := reader.Finish(); (err == nil) != test.isValid {
+			t.Errorf("%s: decoding returned %v", name, err)
+		}
+		start := network.GetEraStart(&chain.Checkpoint{Block: block, Certificate: new(chain.Certificate)})
+		if test.isValid && start.Rules != test.expectedRules {
+			t.Errorf("%s: next era has rules version %d, expected %d", name, start.Rules, test.expectedRules)
+		}
+	}
+}
