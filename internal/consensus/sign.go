@@ -9,53 +9,25 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
-// tryPropose signs and broadcasts the round's proposal if this node leads and has waited enough.
-func (c *Core) tryPropose() bool {
-	if c.round == 0 || c.isStalled || !c.isActingLeader() || !c.canOccupy(c.round, chain.PhaseProposal) ||
-		c.findProposal(c.round, c.leaders, c.escalation) != nil || !c.hasEnoughUnits(c.round-1) || c.awaitsWitnesses() {
-		return false
-	}
-	wait := c.getMinRound()
-	// A leader holds a new certificate before the others do, and clients wait for it.
-	if c.hasNothingToOrder() && c.round > c.publishRound {
-		wait = max(wait, c.config.Timing.IdleRound)
-	}
-	if !c.hasReached(c.enteredAt + wait) {
-		return false
-	}
-	c.recordSuspects(0)
-	panorama := c.buildLatestPanorama(c.round, chain.PhaseProposal)
-	// A proposal on an older majority block would orphan the block that this node confirmed.
-	// Once all expected units are here, a wait would only let the next leader split the votes again.
-	isIncomplete := c.sumWeightFrom(c.round-1, chain.PhaseProposal) < c.sumExpectedWeight(c.round-1)
-	if isIncomplete && c.head != nil && !panorama.Majority.Supports(c.head) && !c.hasReached(c.enteredAt+c.getTimeout()/2) {
-		return false
-	}
-	if c.tryBroadcastWitness() {
-		// The next Advance schedules the end of the wait for witnesses.
-		c.output.Deadline = c.now
-		return false
-	}
-	return c.proposeBlock(panorama)
-}
-
-func (c *Core) proposeBlock(panorama *dag.Panorama) bool {
+// signProposal signs the proposal of round on panorama and emits it with its bundle.
+// It returns nil if the validity rules allow no such unit.
+func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit {
 	parent := panorama.Majority
 	c.detectAndExecute()
-	draft, ok := c.draftUnit(c.round, chain.PhaseProposal, panorama, parent)
+	draft, ok := c.draftUnit(round, chain.PhaseProposal, panorama, parent)
 	if !ok {
-		return false
+		return nil
 	}
 	var payload []byte
 	if !parent.IsLastOfEra() {
 		payload = c.config.Host.BuildPayload(c.listUnexecuted(parent))
 		start := c.config.Start
 		block := &chain.Block{
-			Era: start.Era, EraID: start.ID, Height: parent.Height + 1, Parent: parent.ID, Round: c.round, Proposer: c.config.Self,
+			Era: start.Era, EraID: start.ID, Height: parent.Height + 1, Parent: parent.ID, Round: round, Proposer: c.config.Self,
 			PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload)), Evidence: c.selectBlockEvidence(parent),
 			Rules: start.Rules,
 		}
-		if c.round >= c.config.Network.Parameters.EraRounds {
+		if round >= c.config.Network.Parameters.EraRounds {
 			block.NextStandings = c.graph.ComputeNextStandings(parent, block)
 			block.ActivatesNextRules = start.Rules < chain.LatestRulesVersion
 		}
@@ -64,88 +36,42 @@ func (c *Core) proposeBlock(panorama *dag.Panorama) bool {
 	}
 	unit := c.signUnit(draft)
 	if unit == nil {
-		return false
+		return nil
 	}
 	// This stores the new payload, so that the sync of the unit covers it.
 	c.isAvailable(unit.Vote)
 	c.config.Counters.Proposals++
 	c.output.Proposals = append(c.output.Proposals, &wire.Proposal{Batch: c.buildBundle(unit), Payload: payload})
-	if c.isFullMode() && c.config.Timing.Mode != ModeFull {
-		c.sendToAll(c.encodeUnits([]*dag.Unit{unit}))
-	}
-	c.setBase(unit)
-	return true
+	return unit
 }
 
-// finishEra broadcasts the units that complete the checkpoint, if this node collected them as leader.
-func (c *Core) finishEra() {
-	if c.round > 0 && !c.isConfirmed && c.isActingLeader() && c.canOccupy(c.round, chain.PhaseProposal) {
-		c.proposeBlock(c.buildLatestPanorama(c.round, chain.PhaseProposal))
+// signConfirmation signs the confirmation of proposal, which is nil in round 0. The unit is nil if
+// the validity rules allow none, or if a payload up to the majority block is missing.
+func (c *Core) signConfirmation(round chain.Round, proposal *dag.Unit) (unit *dag.Unit, isPayloadMissing bool) {
+	panorama := c.buildJoinedPanorama(proposal)
+	if !c.isAvailable(panorama.Majority) {
+		return nil, true
 	}
-	c.recordSuspects(0)
+	c.detectAndExecute()
+	var preferred *dag.Block
+	if proposal != nil {
+		preferred = proposal.Vote
+		// A proposal that adds nothing to the previous vote must not take it back, which would discard its summit levels.
+		own := c.graph.GetLatest(c.config.Self)
+		if own != nil && own.Vote.Supports(preferred) && c.graph.AllowsVote(panorama, own.Vote) {
+			preferred = own.Vote
+		}
+	}
+	draft, ok := c.draftUnit(round, chain.PhaseConfirmation, panorama, preferred)
+	if !ok {
+		return nil, false
+	}
+	return c.signUnit(draft), false
 }
 
-// tryConfirm follows an eligible proposal and reports whether the round's
-// confirmation step is over. It is also over for a node that cannot sign it.
-func (c *Core) tryConfirm() bool {
-	var proposal *dag.Unit
-	if c.round > 0 {
-		if proposal = c.findProposal(c.round, c.leaders, c.escalation); proposal == nil {
-			return false
-		}
-		// The payload may still arrive; after a timeout the validator confirms without voting for the block.
-		if !c.isAvailable(proposal.Vote) && c.escalation <= max(0, slices.Index(c.leaders, proposal.Creator)) {
-			return false
-		}
-	}
-	if c.canOccupy(c.round, chain.PhaseConfirmation) {
-		panorama := c.buildJoinedPanorama(proposal)
-		if !c.isAvailable(panorama.Majority) {
-			return false
-		}
-		c.detectAndExecute()
-		var preferred *dag.Block
-		if proposal != nil {
-			preferred = proposal.Vote
-			// A proposal that adds nothing to the previous vote must not take it back, which would discard its summit levels.
-			if own := c.graph.GetLatest(c.config.Self); own != nil && own.Vote.Supports(preferred) && c.graph.AllowsVote(panorama, own.Vote) {
-				preferred = own.Vote
-			}
-		}
-		if draft, ok := c.draftUnit(c.round, chain.PhaseConfirmation, panorama, preferred); ok {
-			if unit := c.signUnit(draft); unit != nil && c.isFullByDefault() {
-				c.sendToAll(c.encodeUnits([]*dag.Unit{unit}))
-			}
-		}
-	}
-	if proposal == nil {
-		return true
-	}
-	if c.isAvailable(proposal.Vote) {
-		c.head = proposal.Vote
-	}
-	if !c.isFullByDefault() && !c.isStalled && c.leaderWitness == nil && c.isEligible(proposal.Creator, c.round, c.leaders, 0) {
-		c.sampleRoundDuration()
-	}
-	c.setBase(proposal)
-	return true
-}
-
-// sampleRoundDuration feeds the delay estimate, except with rounds that were slowed on purpose or skipped.
-func (c *Core) sampleRoundDuration() {
-	if duration := c.now - c.enteredAt; c.isIdle {
-		c.config.Estimator.NoteTimelyRound(duration - c.config.Timing.IdleRound)
-	} else {
-		c.config.Estimator.NoteTimelyRound(duration)
-	}
-	if c.now > c.enteredAt && (!c.isIdle || c.escalation > 0) && c.getBackoffShift() == 0 {
-		c.config.Estimator.AddSample(min(c.now-c.enteredAt, c.config.Timing.MaxTimeout))
-	}
-}
-
-// tryWitness signs a witness for the current round or, if rule V2 does not allow that yet, for the latest one that it allows.
-func (c *Core) tryWitness() bool {
-	round := c.round
+// signWitness signs a witness for round or, if rule V2 does not allow that yet, for the latest
+// round that it allows. It returns nil if the validity rules allow none.
+func (c *Core) signWitness(round chain.Round) *dag.Unit {
 	panorama := c.buildLatestPanorama(round, chain.PhaseWitness)
 	if !c.graph.AllowsRound(panorama, round) {
 		if round = panorama.MaxRound; c.graph.AllowsRound(panorama, round+1) {
@@ -153,24 +79,14 @@ func (c *Core) tryWitness() bool {
 		}
 	}
 	if !c.canOccupy(round, chain.PhaseWitness) || !c.isAvailable(panorama.Majority) {
-		return false
+		return nil
 	}
 	c.detectAndExecute()
 	draft, ok := c.draftUnit(round, chain.PhaseWitness, panorama, nil)
 	if !ok {
-		return false
+		return nil
 	}
-	unit := c.signUnit(draft)
-	if unit == nil {
-		return false
-	}
-	if c.isConfirmed && !c.isStalled && c.escalation == 0 {
-		c.sampleRoundDuration()
-	}
-	c.escalateAt = c.now + c.getTimeout()
-	c.sendToAll(c.encodeUnits([]*dag.Unit{unit}))
-	c.setBase(unit)
-	return true
+	return c.signUnit(draft)
 }
 
 func (c *Core) setBase(unit *dag.Unit) { c.base, c.previousBase = unit, c.base }
