@@ -163,7 +163,8 @@ func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 		return
 	}
 	r.counters.Eras++
-	r.config.Logger.Info("started era", "era", getEraAfter(checkpoint), "height", checkpoint.Block.Height)
+	r.config.Logger.Info("started era", "era", getEraAfter(checkpoint), "height", checkpoint.Block.Height,
+		"rules_version", r.config.Network.GetEraStart(checkpoint).Rules)
 	r.peersAhead = nil
 	r.createCore(previous)
 	r.beginCore(isSynchronized)

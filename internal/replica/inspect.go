@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+)
+
+// noQuorumDelay is the time without a new round after which a node reports StateNoQuorum.
+const noQuorumDelay = 2 * time.Second
+
+// isBelowStartupHeight is false once the known equivocators prevent the node from ever reaching that height.
+func (r *Replica) isBelowStartupHeight() bool {
+	return r.getDurableHeight(chain.NetworkThreshold) < r.startupHeight && r.getFaultyPercent() < chain.NetworkThreshold
+}
+
+func (r *Replica) evaluateState() (State, string) {
+	switch {
+	case !r.isValidator:
+		return r.evaluateObserverState()
+	case r.haltReason != "":
+		return StateHalted, r.haltReason
+	case r.catchUp.IsActive():
+		return StateCatchingUp, "fetching certified blocks or a snapshot"
+	case !r.isStarted:
+		reason := fmt.Sprintf("weight %d of %d has answered the start-up query, and more than two-thirds must", r.sumAnsweredWeight(), r.validators.TotalWeight)
+		if r.log != nil && r.hasReached(r.startedAt+noQuorumDelay) {
+			return StateNoQuorum, reason
+		}
+		return StateCatchingUp, reason
+	case !r.isRunning || r.core.IsBehind() || r.isBelowStartupHeight():
+		return StateCatchingUp, "fetching the units and payloads of the current era"
+	}
+	if since, isStalled := r.core.GetStallTime(); isStalled && r.hasReached(since+noQuorumDelay) {
+		return StateNoQuorum, fmt.Sprintf("no quorum of validators has reached round %d", r.core.GetRound())
+	}
+	if r.era < r.firstEra {
+		return StateObserving, fmt.Sprintf("the signing state was lost or rolled back, so the validator signs nothing before era %d", r.firstEra)
+	}
+	return StateVoting, ""
+}
+
+// GetStatus returns a summary as of the last Advance.
+func (r *Replica) GetStatus() Status {
+	status := Status{
+		State: r.state, Reason: r.reason, Era: max(r.era, r.getStoreEra()),
+		FirstEra: r.firstEra, IsCatchUpActive: r.catchUp.IsActive(), CatchUp: r.catchUp.GetProgress(), Counters: r.counters,
+	}
+	// Unlike the listener, the status gives the durable height during the start-up too.
+	status.FinalizedHeight = max(r.reportedHeights[r.config.Threshold], r.getDurableHeight(r.config.Threshold))
+	if r.state == "" {
+		status.State = StateCatchingUp
+	}
+	if r.log != nil {
+		status.LogBytes = r.log.GetSize()
+	}
+	if r.core != nil {
+		// During catch-up the core may belong to an earlier era, whose rounds say nothing of this one.
+		if status.Status = r.core.GetStatus(); r.era < status.Era {
+			status.Round, status.HighestSeenRound = 0, 0
+		}
+	} else if certificate := r.config.Store.GetLatestCertificate(); certificate != nil && certificate.Headers[0].Body.Era == status.Era {
+		status.Round = certificate.Headers[0].Body.Round
+	}
+	return status
+}
+
+// GetValidatorViews returns what the node knows of each validator.
+func (r *Replica) GetValidatorViews(now time.Duration) []ValidatorView {
+	views := make([]ValidatorView, r.validators.Len())
+	for index := range views {
+		view := &views[index]
+		if r.core != nil {
+			view.ValidatorView = r.core.GetValidatorView(chain.ValidatorIndex(index))
+		}
+		view.PeerTraffic, view.BudgetUsage = r.traffic[index], r.budgets.GetUsage(now, index)
+		view.PeakStoredForks = max(r.peakForks[index], view.StoredForks)
+	}
+	if r.core == nil {
+		r.describeFromCertificate(views)
+	}
+	return views
+}
+
+// GetRecentUnits returns the units of the last roundCount rounds. An observer holds none.
+func (r *Replica) GetRecentUnits(roundCount int) []consensus.UnitView {
+	if r.core == nil {
+		return nil
+	}
+	return r.core.GetRecentUnits(roundCount)
+}
+
+// GetCore returns the current era's core for read-only inspection, or nil.
+func (r *Replica) GetCore() *consensus.Core { return r.core }
