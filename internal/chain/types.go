@@ -61,6 +61,7 @@ const (
 	DomainTransferSignature
 	DomainRegistration
 	DomainSnapshot
+	DomainConfirmation
 )
 
 // HashParts returns the SHA-256 digest of domain followed by parts.
