@@ -80,6 +80,7 @@ type executorOnly struct {
 type offlineTransport struct{}
 
 func (offlineTransport) Send(transport.PeerID, transport.Lane, []byte) {}
+func (offlineTransport) GetUnsentBytes(transport.PeerID) int           { return 0 }
 func (offlineTransport) IsConnected(transport.PeerID) bool             { return false }
 func (offlineTransport) Penalize(transport.PeerID, error)              {}
 func (offlineTransport) Block(transport.PeerID)                        {}

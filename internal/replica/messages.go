@@ -7,6 +7,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -25,6 +26,7 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case r.err != nil:
 	case len(encoded) == 0:
 		r.penalizePeer(peer, fmt.Errorf("%w: empty message", codec.ErrMalformed))
+	case encoded[0] >= transport.FirstOptionalKind:
 	case encoded[0] >= transport.FirstCatchUpResponseKind:
 		r.recordFailure(r.catchUp.HandleMessage(now, peer, encoded))
 	case !r.isValidator:
@@ -120,3 +122,6 @@ func (r *Replica) serveRequest(peer chain.ValidatorIndex, build func() wire.Mess
 		r.budgets.Charge(r.now, int(peer), r.sendMessage(peer, getEraAfter(r.getDurableCheckpoint()), build()))
 	}
 }
+
+// GetScheduler returns the node's response scheduler, which the catch-up server shares.
+func (r *Replica) GetScheduler() *scheduler.Scheduler { return r.scheduler }

@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
+	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
@@ -63,6 +64,7 @@ type Replica struct {
 	estimator *schedule.DelayEstimator
 	budgets   *admission.Budgets
 	assembler *broadcast.Assembler
+	scheduler *scheduler.Scheduler
 	catchUp   *catchup.Client
 	counters  Counters
 	traffic   []PeerTraffic
@@ -101,6 +103,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		budgets: admission.NewBudgets(count), assembler: broadcast.NewAssembler(config.Network, config.Verifier),
 		traffic: make([]PeerTraffic, count), peakForks: make([]int, count), relayBudgets: newRelayBudgets(config.Network),
 	}
+	r.scheduler = scheduler.New(r.validators.Weights, config.Transport)
 	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
 	selfID := transport.PeerID(count)
 	if r.isValidator {

@@ -29,13 +29,15 @@ type testHost struct {
 func (h *testHost) Send(_ transport.PeerID, _ transport.Lane, encoded []byte) {
 	h.sent[encoded[0]] = encoded
 }
-func (h *testHost) Penalize(transport.PeerID, error) { h.penaltyCount++ }
-func (*testHost) IsConnected(transport.PeerID) bool  { return true }
-func (*testHost) Block(transport.PeerID)             {}
-func (*testHost) OnFinality(*chain.FinalHeights)     {}
-func (*testHost) OnCertificate(*chain.Certificate)   {}
-func (*testHost) OnEvidence(*chain.Evidence)         {}
-func (*testHost) OnState(State)                      {}
+func (h *testHost) Penalize(transport.PeerID, error)  { h.penaltyCount++ }
+func (*testHost) GetUnsentBytes(transport.PeerID) int { return 0 }
+
+func (*testHost) IsConnected(transport.PeerID) bool { return true }
+func (*testHost) Block(transport.PeerID)            {}
+func (*testHost) OnFinality(*chain.FinalHeights)    {}
+func (*testHost) OnCertificate(*chain.Certificate)  {}
+func (*testHost) OnEvidence(*chain.Evidence)        {}
+func (*testHost) OnState(State)                     {}
 
 // newConfig returns the configuration of validator 0, with a store up to height and no signing state.
 func newConfig(t testing.TB, blocks *blockstoretest.Chain, height chain.Height) (Config, *testHost) {

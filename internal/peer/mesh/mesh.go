@@ -213,6 +213,19 @@ func (m *Mesh) IsConnected(id transport.PeerID) bool {
 	return target != nil && target.connection.Load() != nil
 }
 
+// GetUnsentBytes returns the bytes for peer in the send queues and in the kernel's send buffer.
+func (m *Mesh) GetUnsentBytes(id transport.PeerID) int {
+	target := m.findPeer(id)
+	if target == nil {
+		return 0
+	}
+	link := target.connection.Load()
+	if link == nil {
+		return 0
+	}
+	return m.outbox.getQueuedBytes(link) + link.socket.readUnacknowledgedBytes()
+}
+
 // Penalize disconnects peer and refuses it for a time that doubles with each
 // penalty. For an observer the penalty applies to its slot, since keys cost nothing.
 func (m *Mesh) Penalize(id transport.PeerID, cause error) {

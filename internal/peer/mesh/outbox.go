@@ -148,6 +148,12 @@ func (o *outbox) scheduleConnection(link *connection) {
 	}
 }
 
+func (o *outbox) getQueuedBytes(link *connection) int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return link.lanes[transport.LaneLive].bytes + link.lanes[transport.LaneBulk].bytes
+}
+
 // takeWriteFlag reports whether bytes may have been written to link since the last call.
 func (o *outbox) takeWriteFlag(link *connection) bool {
 	o.mutex.Lock()

@@ -57,6 +57,14 @@ func setUnsentLimit(rawConn syscall.RawConn, isLimited bool) {
 // delayAcknowledgment selects a mode that the kernel leaves by itself once a delayed acknowledgment has been sent alone.
 func delayAcknowledgment(rawConn syscall.RawConn) { setTCPOption(rawConn, unix.TCP_QUICKACK, 0) }
 
+// readUnacknowledgedBytes returns the bytes in the kernel's send buffer, or 0 if the socket is closed.
+func (s *socket) readUnacknowledgedBytes() (byteCount int) {
+	if s.rawConn != nil {
+		_ = s.rawConn.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+	}
+	return byteCount
+}
+
 func readPathStatus(rawConn syscall.RawConn) (status pathStatus, isAvailable bool) {
 	_ = rawConn.Control(func(descriptor uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {

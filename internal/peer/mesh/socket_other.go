@@ -25,3 +25,5 @@ func setEstablishedOptions(syscall.RawConn) {}
 func extendRetransmissionLimit(syscall.RawConn, time.Duration) {}
 
 func readPathStatus(syscall.RawConn) (pathStatus, bool) { return pathStatus{}, false }
+
+func (*socket) readUnacknowledgedBytes() int { return 0 }

@@ -28,6 +28,8 @@ const (
 	FirstCatchUpRequestKind = 64
 	// FirstCatchUpResponseKind starts the kinds that the catch-up client handles.
 	FirstCatchUpResponseKind = 96
+	// FirstOptionalKind starts the kinds that a node ignores unless it implements them.
+	FirstOptionalKind = 128
 )
 
 // Transport sends messages without blocking. It may lose messages, for example
@@ -38,6 +40,8 @@ type Transport interface {
 	Send(peer PeerID, lane Lane, message []byte)
 	// IsConnected reports whether a live connection to peer exists.
 	IsConnected(peer PeerID) bool
+	// GetUnsentBytes returns the bytes for peer that are queued, or sent and not acknowledged.
+	GetUnsentBytes(peer PeerID) int
 	// Penalize disconnects, with backoff, a peer that sent provably invalid data.
 	Penalize(peer PeerID, cause error)
 	// Block disconnects an equivocator and refuses it from now on.

@@ -97,6 +97,7 @@ func (f *fixture) Send(peer transport.PeerID, _ transport.Lane, encoded []byte) 
 	slices.SortStableFunc(f.deliveries, func(a, b delivery) int { return cmp.Compare(a.at, b.at) })
 }
 
+func (f *fixture) GetUnsentBytes(transport.PeerID) int     { return 0 }
 func (f *fixture) IsConnected(peer transport.PeerID) bool  { return f.sources[peer] != nil }
 func (f *fixture) Penalize(peer transport.PeerID, _ error) { f.penalized[peer] = true }
 func (f *fixture) Block(peer transport.PeerID)             { f.t.Errorf("peer %d was blocked", peer) }

@@ -32,6 +32,13 @@ type link struct {
 	// lastArrivals keeps the messages of each lane in order.
 	lastArrivals [2]time.Duration
 	held         []event
+	// bulkMessages includes the messages of the bulk lane that are not acknowledged.
+	bulkMessages []sentMessage
+}
+
+type sentMessage struct {
+	size           int
+	acknowledgedAt time.Duration
 }
 
 func (l *link) isOpen() bool { return l.cutCount == 0 && l.dropCount == 0 }
@@ -66,6 +73,21 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	}
 	outgoing.lastArrivals[lane] = max(outgoing.lastArrivals[lane], e.uplinkFreeAt[lane]+delay)
 	run.scheduleEvent(outgoing.lastArrivals[lane], event{node: receiver, message: message, sender: e.id, id: outgoing.connectionID})
+	if lane == transport.LaneBulk {
+		isAcknowledged := func(sent sentMessage) bool { return sent.acknowledgedAt <= run.now }
+		sent := sentMessage{len(message), outgoing.lastArrivals[lane] + delay}
+		outgoing.bulkMessages = append(slices.DeleteFunc(outgoing.bulkMessages, isAcknowledged), sent)
+	}
+}
+
+// GetUnsentBytes implements transport.Transport. It counts only the bulk lane.
+func (e endpoint) GetUnsentBytes(peer transport.PeerID) (byteCount int) {
+	for _, sent := range e.links[peer].bulkMessages {
+		if sent.acknowledgedAt > e.run.now {
+			byteCount += sent.size
+		}
+	}
+	return byteCount
 }
 
 // IsConnected implements transport.Transport.

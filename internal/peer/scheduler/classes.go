@@ -1,0 +1,60 @@
+package scheduler
+
+// Class is the priority of a response. A lower value has the higher priority.
+type Class uint8
+
+const (
+	// ClassControl is for small responses that a quorum waits for.
+	ClassControl Class = iota
+	// ClassFetch is for the units, payloads and checkpoints that a running validator lacks.
+	ClassFetch
+	// ClassCatchUp is for certified blocks and snapshots.
+	ClassCatchUp
+	// ClassCount is the number of classes.
+	ClassCount
+)
+
+// String returns the name of the class in metrics.
+func (c Class) String() string { return classLimits[c].name }
+
+// limits holds the tuning of one class. Costs and rates are in bytes.
+type limits struct {
+	name string
+	// bytesPerSecond limits all peers together.
+	bytesPerSecond int64
+	// A peer's rate is its share of bytesPerSecond by weight, and at least minPeerBytesPerSecond.
+	minPeerBytesPerSecond int64
+	// A peer can save its rate for a second, or for longer up to minPeerBurstBytes.
+	minPeerBurstBytes int64
+	// requestCost is charged for each response, beside its bytes.
+	requestCost int
+	// minResponseBytes and maxResponseBytes bound the size that a builder is offered.
+	minResponseBytes, maxResponseBytes int
+	// maxUnsentBytes is the window of the uplink: no response is built while the recent responses
+	// of this class and of the higher ones have more unsent bytes. It must not grow as the
+	// priority falls, so that a class waits whenever a higher one does.
+	maxUnsentBytes int
+	// maxPeerUnsentBytes is the same for all messages to one peer.
+	maxPeerUnsentBytes int
+}
+
+var classLimits = [ClassCount]limits{
+	ClassControl: {
+		name: "control", bytesPerSecond: 4 << 20,
+		minPeerBytesPerSecond: 8 << 10, minPeerBurstBytes: 32 << 10,
+		requestCost: 2 << 10, minResponseBytes: 8 << 10, maxResponseBytes: 8 << 10,
+		maxUnsentBytes: 1 << 20, maxPeerUnsentBytes: 8 << 20,
+	},
+	ClassFetch: {
+		name: "fetch", bytesPerSecond: 8 << 20,
+		minPeerBytesPerSecond: 16 << 10, minPeerBurstBytes: 256 << 10,
+		requestCost: 4 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 256 << 10,
+		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
+	},
+	ClassCatchUp: {
+		name: "catch_up", bytesPerSecond: 16 << 20,
+		minPeerBytesPerSecond: 2 << 20, minPeerBurstBytes: 2 << 20,
+		requestCost: 8 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 512 << 10,
+		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
+	},
+}
