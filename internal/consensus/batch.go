@@ -34,7 +34,7 @@ func (c *Core) countPageUnits(units []*dag.Unit, byteLimit int, getGrant func(*d
 	for count, unit := range units {
 		size += chain.MinHeaderFieldsSize
 		if !bodies[unit.Body] {
-			bodies[unit.Body], size = true, size+bodyBytes
+			bodies[unit.Body], size = true, size+bodyBytes+len(unit.Attestation)
 			for index, validator := range equivocators {
 				if cited := c.graph.GetCited(unit.Panorama, validator); cited != nil && cited != lastCited[index] {
 					lastCited[index], size = cited, size+len(cited.ID)
@@ -132,7 +132,7 @@ func (c *Core) isCitedByQuorum(unit *dag.Unit, panorama *dag.Panorama) bool {
 	var weight chain.Weight
 	for index, validatorWeight := range c.validators.Weights {
 		cited := c.graph.GetCited(panorama, chain.ValidatorIndex(index))
-		if cited != nil && (cited == unit || cited.Panorama.GetEntries()[unit.Creator] >= unit.GetEntry()) {
+		if cited != nil && cited.HasCited(unit) {
 			weight += validatorWeight
 		}
 	}

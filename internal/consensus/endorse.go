@@ -121,7 +121,7 @@ func (c *Core) hasMarkedFaulty(peer, equivocator chain.ValidatorIndex) bool {
 		return true
 	}
 	return slices.ContainsFunc(c.pending.GetUnits(peer), func(pending *admission.Pending) bool {
-		return pending.Candidate.Header.Creator == peer && pending.Candidate.Citations.Entries[equivocator] == dag.Faulty
+		return pending.Candidate.Header.Creator == peer && pending.Candidate.Citations.MarksFaulty(equivocator)
 	})
 }
 

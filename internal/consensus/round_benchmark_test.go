@@ -101,23 +101,24 @@ func (g *roundGenerator) getLeader(round chain.Round) chain.ValidatorIndex {
 	return leaders[slices.IndexFunc(leaders, func(leader chain.ValidatorIndex) bool { return !g.graph.IsFaulty(leader) })]
 }
 
-func (g *roundGenerator) addUnit(creator chain.ValidatorIndex, body chain.HeaderBody, panorama *dag.Panorama, block *chain.Block) *dag.Unit {
-	body.PanoramaHash = panorama.Hash
-	header := chain.Header{Body: body.Seal(g.config.Network.ChainID), Creator: creator}
+// addUnit signs draft, whose body is complete, as the next unit of creator.
+func (g *roundGenerator) addUnit(creator chain.ValidatorIndex, draft *dag.Candidate) *dag.Unit {
+	draft.Header = chain.Header{Body: draft.Header.Body.Seal(g.config.Network.ChainID), Creator: creator}
+	header := &draft.Header
 	if previous := g.graph.GetLatest(creator); previous != nil {
 		header.Sequence, header.Previous = previous.Sequence+1, previous.ID
 	}
 	header.Sign(g.signers[creator])
-	unit, err := g.graph.Add(&dag.Candidate{Header: header, Citations: &dag.Citations{Entries: panorama.GetEntries()}, Block: block})
+	unit, err := g.graph.Add(draft)
 	testutil.RequireNoError(g, err)
 	return unit
 }
 
 // addConfirmations adds the missing confirmations of creator below endRound. They vote and finalize as the measured validator did.
 func (g *roundGenerator) addConfirmations(creator chain.ValidatorIndex, endRound chain.Round) {
-	g.config.Self = creator
 	for round := chain.Round(len(g.graph.GetChain(creator))); round < endRound; round++ {
-		g.addUnit(creator, *g.measuredUnits[round].Body, g.buildJoinedPanorama(g.proposalUnits[round]), nil)
+		measured := g.measuredUnits[round]
+		g.addUnit(creator, g.graph.GetCandidate(measured, g.graph.GetCitations(measured.Panorama)))
 	}
 }
 
@@ -147,7 +148,9 @@ func (g *roundGenerator) buildProposal(confirmation *dag.Unit) (chain.ValidatorI
 		PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload)),
 	}
 	body.Round, body.Phase, body.HasBlock, body.Vote = round, chain.PhaseProposal, true, block.Seal().ID
-	g.proposalUnits = append(g.proposalUnits, g.addUnit(leader, body, panorama, block))
+	body.PanoramaHash = panorama.Hash
+	draft := &dag.Candidate{Header: chain.Header{Body: &body}, Citations: g.graph.GetCitations(panorama), Block: block}
+	g.proposalUnits = append(g.proposalUnits, g.addUnit(leader, draft))
 	batch := g.buildBatch(g.graph.GetUnits()[firstPosition:], nil, g.forks.GetGrant)
 	return leader, g.encodeMessage(&wire.Proposal{Batch: batch, Payload: payload})
 }

@@ -48,7 +48,11 @@ func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit
 // signConfirmation signs the confirmation of proposal, which is nil in round 0. The unit is nil if
 // the validity rules allow none, or if a payload up to the majority block is missing.
 func (c *Core) signConfirmation(round chain.Round, proposal *dag.Unit) (unit *dag.Unit, isPayloadMissing bool) {
-	panorama := c.buildJoinedPanorama(proposal)
+	panorama := c.deriveOwnPanorama(round, proposal)
+	isShared := panorama != nil
+	if !isShared {
+		panorama = c.buildJoinedPanorama(proposal)
+	}
 	if !c.isAvailable(panorama.Majority) {
 		return nil, true
 	}
@@ -66,7 +70,23 @@ func (c *Core) signConfirmation(round chain.Round, proposal *dag.Unit) (unit *da
 	if !ok {
 		return nil, false
 	}
+	if isShared {
+		body := draft.Header.Body
+		draft.Citations = c.graph.GetCitations(c.graph.GetBase(proposal))
+		draft.Attestation = c.buildAttestation(proposal, c.graph.FindBlock(body.Vote))
+		body.PanoramaHash = chain.HashConfirmation(proposal.ID, draft.Attestation)
+	}
 	return c.signUnit(draft), false
+}
+
+// deriveOwnPanorama returns the derived panorama of this node's shared-body confirmation of
+// proposal in round, or nil if it must use the explicit form.
+func (c *Core) deriveOwnPanorama(round chain.Round, proposal *dag.Unit) *dag.Panorama {
+	// Each faulty entry of an accepted unit has recorded evidence, so equal weights mean equal sets.
+	if proposal == nil || proposal.Body.Round != round || proposal.Panorama.GetFaultyWeight() != c.graph.GetFaultyWeight() {
+		return nil
+	}
+	return c.graph.DerivePanorama(proposal, c.config.Self, c.graph.GetLatest(c.config.Self))
 }
 
 // signWitness signs a witness for round or, if rule V2 does not allow that yet, for the latest

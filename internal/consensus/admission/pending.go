@@ -107,10 +107,7 @@ func (p *peerUnits) chargeUnit(candidate *dag.Candidate, delta int) {
 	}
 	shared := p.shares[candidate.Citations]
 	if shared.unitCount == 0 {
-		shared.bytes = 256 + 4*len(candidate.Citations.Entries) + 34*len(candidate.Citations.IDs)
-		if candidate.Block != nil {
-			shared.bytes += 256 + len(candidate.Block.Evidence)*1024 + len(candidate.Block.NextStandings)*3
-		}
+		shared.bytes = candidate.GetSharedSize()
 		p.bytes += shared.bytes
 	}
 	if shared.unitCount += delta; shared.unitCount == 0 {

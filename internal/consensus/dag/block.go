@@ -90,6 +90,16 @@ func addSupport(supports []blockSupport, block *Block, weight chain.Weight) []bl
 	return append(supports, blockSupport{block, weight})
 }
 
+// removeSupport undoes addSupport, and drops block once no weight votes for it.
+func removeSupport(supports []blockSupport, block *Block, weight chain.Weight) []blockSupport {
+	index := slices.IndexFunc(supports, func(support blockSupport) bool { return support.block == block })
+	supports[index].weight -= weight
+	if supports[index].weight == 0 {
+		return slices.Delete(supports, index, index+1)
+	}
+	return supports
+}
+
 // findMajorityBlock returns the highest block whose support s has 2s > total, or the era's genesis.
 func (d *DAG) findMajorityBlock(supports []blockSupport, total chain.Weight) *Block {
 	var sum chain.Weight

@@ -16,7 +16,7 @@ import (
 // Unit is an accepted unit.
 type Unit struct {
 	chain.Header
-	// checkedBody provides the fields Panorama, Vote and Finalized.
+	// checkedBody provides the fields Panorama, Vote, Finalized, Proposal and Attestation.
 	*checkedBody
 	// PreviousUnit is nil at sequence 0.
 	PreviousUnit *Unit
@@ -28,6 +28,14 @@ type Unit struct {
 
 // GetEntry returns the panorama entry that cites u.
 func (u *Unit) GetEntry() Entry { return Entry(u.Sequence + 1) }
+
+// HasCited reports whether u is other, or has an entry at or above it. Faulty counts as above.
+func (u *Unit) HasCited(other *Unit) bool {
+	if u.Creator == other.Creator {
+		return u == other || u.Sequence > other.Sequence
+	}
+	return u.Panorama.GetEntries()[other.Creator] >= other.GetEntry()
+}
 
 // LeaderSchedule is the part of validity that depends on the leader schedule.
 type LeaderSchedule interface {
@@ -53,18 +61,22 @@ type DAG struct {
 	faulty       []bool
 	faultyWeight chain.Weight
 	panoramas    map[chain.Hash]*Panorama
+	bases        map[*Unit]*Panorama
 	bodies       map[chain.Hash]*checkedBody
 	blocks       map[chain.Hash]*Block
 	windows      map[*Unit]*WindowCertificate
 	// lastWindows has the certificate that was last stored for each creator, or nil.
 	lastWindows []*WindowCertificate
 
+	panoramaCount int
 	// recentPanoramas is a ring, by Panorama.Index, of the panoramas that are too new to compact.
 	recentPanoramas []*Panorama
 	// stamp marks the panoramas and bodies that the current traversal has visited.
 	stamp       uint32
 	hasher      PanoramaHasher
 	citedGroups citedGroups
+	// supportBuffer is reused by each evaluation of a majority block.
+	supportBuffer []blockSupport
 }
 
 // New returns the empty DAG of the era that begins at start.
@@ -77,6 +89,7 @@ func New(network *chain.Network, start *chain.EraStart, schedule LeaderSchedule)
 		chains: make([][]*Unit, count), forkLists: make([][]*Unit, count), faulty: make([]bool, count),
 		forks: map[chain.Hash]*Unit{}, panoramas: map[chain.Hash]*Panorama{}, bodies: map[chain.Hash]*checkedBody{},
 		blocks: map[chain.Hash]*Block{genesis.ID: genesis}, windows: map[*Unit]*WindowCertificate{},
+		bases:           map[*Unit]*Panorama{},
 		recentPanoramas: make([]*Panorama, recentPanoramasPerValidator*count), lastWindows: make([]*WindowCertificate, count),
 	}
 	for index, standing := range start.Standings {
@@ -129,7 +142,7 @@ func (d *DAG) GetLatest(validator chain.ValidatorIndex) *Unit {
 }
 
 // GetPanoramaCount returns the number of distinct panoramas, which bounds Panorama.Index.
-func (d *DAG) GetPanoramaCount() int { return len(d.panoramas) }
+func (d *DAG) GetPanoramaCount() int { return d.panoramaCount }
 
 // FindUnit returns the unit with the given creator, sequence and id, or nil.
 func (d *DAG) FindUnit(creator chain.ValidatorIndex, sequence uint32, id chain.Hash) *Unit {
@@ -157,6 +170,14 @@ func (d *DAG) GetAncestor(unit *Unit, sequence uint32) *Unit {
 	return d.chains[unit.Creator][sequence]
 }
 
+// coversUnit reports whether an entry that cites upper covers one that cites lower. Either may be nil.
+func (d *DAG) coversUnit(upper, lower *Unit) bool {
+	if lower == nil || lower == upper {
+		return true
+	}
+	return upper != nil && upper.Sequence > lower.Sequence && d.GetAncestor(upper, lower.Sequence) == lower
+}
+
 // CollectDownset returns roots and the units below them, in no particular
 // order. It neither returns nor descends into a unit for which skip is true.
 func (d *DAG) CollectDownset(roots []*Unit, skip func(*Unit) bool) []*Unit {
@@ -176,6 +197,7 @@ func (d *DAG) CollectDownset(roots []*Unit, skip func(*Unit) bool) []*Unit {
 		visit(root)
 	}
 	for next := 0; next < len(collected); next++ {
+		visit(collected[next].PreviousUnit)
 		if panorama := collected[next].Panorama; panorama.stamp != d.stamp {
 			panorama.stamp = d.stamp
 			for index := range panorama.GetEntries() {
@@ -204,9 +226,14 @@ func (d *DAG) insertUnit(unit *Unit) {
 func (d *DAG) insertBody(checked *checkedBody) {
 	d.bodies[checked.body.Hash] = checked
 	d.blocks[checked.Vote.ID] = checked.Vote
-	if panorama := checked.Panorama; d.panoramas[panorama.Hash] == nil {
-		panorama.Index = len(d.panoramas)
+	if panorama := checked.Panorama; checked.Proposal == nil && d.panoramas[panorama.Hash] == nil {
 		d.panoramas[panorama.Hash] = panorama
-		d.compactOldest(panorama)
+		d.insertPanorama(panorama)
 	}
+}
+
+func (d *DAG) insertPanorama(panorama *Panorama) {
+	panorama.Index = d.panoramaCount
+	d.panoramaCount++
+	d.compactOldest(panorama)
 }

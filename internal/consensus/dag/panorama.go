@@ -45,8 +45,16 @@ type Panorama struct {
 	latest *checkedBody
 	// quorumPanorama is nil, or the panorama that cited units of a quorum have.
 	quorumPanorama *Panorama
-	stamp          uint32
+	// faultyWeight is the weight of the Faulty entries.
+	faultyWeight chain.Weight
+	// proposal and supports are set only in a base. supports has the weight of each cited vote.
+	proposal *Unit
+	supports []blockSupport
+	stamp    uint32
 }
+
+// GetFaultyWeight returns the weight of the Faulty entries.
+func (p *Panorama) GetFaultyWeight() chain.Weight { return p.faultyWeight }
 
 // ExplicitID identifies the unit that an entry cites where forks make its sequence ambiguous.
 type ExplicitID struct {
@@ -60,6 +68,13 @@ type Citations struct {
 	Entries []Entry
 	// IDs are in ascending order of validator.
 	IDs []ExplicitID
+	// Proposal is set, instead of the other fields, for a shared-body confirmation.
+	Proposal *ProposalReference
+}
+
+// MarksFaulty reports whether the citations have an explicit Faulty entry for validator.
+func (c *Citations) MarksFaulty(validator chain.ValidatorIndex) bool {
+	return c.Proposal == nil && c.Entries[validator] == Faulty
 }
 
 // PanoramaHasher computes a panorama hash from the entries in validator order. Call Reset first.
@@ -84,18 +99,24 @@ func (d *DAG) GetCited(panorama *Panorama, validator chain.ValidatorIndex) *Unit
 		return nil
 	}
 	if len(panorama.forks) != 0 {
-		index, found := slices.BinarySearchFunc(panorama.forks, validator, func(fork *Unit, target chain.ValidatorIndex) int {
-			return cmp.Compare(fork.Creator, target)
-		})
-		if found {
+		if index, found := findFork(panorama.forks, validator); found {
 			return panorama.forks[index]
 		}
 	}
 	return d.chains[validator][entry-1]
 }
 
+func findFork(forks []*Unit, creator chain.ValidatorIndex) (index int, found bool) {
+	return slices.BinarySearchFunc(forks, creator, func(fork *Unit, target chain.ValidatorIndex) int {
+		return cmp.Compare(fork.Creator, target)
+	})
+}
+
 // GetCitations returns the compact form of panorama, with ids for the validators that are faulty now.
 func (d *DAG) GetCitations(panorama *Panorama) *Citations {
+	if proposal := panorama.proposal; proposal != nil {
+		return &Citations{Proposal: &ProposalReference{proposal.Creator, proposal.Sequence, proposal.ID}}
+	}
 	citations := &Citations{Entries: panorama.GetEntries()}
 	if d.faultyWeight == 0 {
 		return citations
@@ -113,7 +134,6 @@ func (d *DAG) GetCitations(panorama *Panorama) *Citations {
 func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
 	panorama := &Panorama{entries: citations.Entries}
 	explicit := citations.IDs
-	var faultyWeight chain.Weight
 	d.hasher.Reset()
 	d.resetGroups()
 	for index, entry := range citations.Entries {
@@ -121,7 +141,7 @@ func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
 		var unit *Unit
 		switch {
 		case entry == Faulty && d.faulty[index]:
-			faultyWeight += d.Validators.Weights[index]
+			panorama.faultyWeight += d.Validators.Weights[index]
 			fallthrough
 		case entry == None:
 			d.hasher.AddEmpty(entry)
@@ -146,18 +166,15 @@ func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
 		return stored, nil
 	}
 	d.citedGroups.owner = panorama
-	d.summarizePanorama(panorama, faultyWeight)
+	d.summarizePanorama(panorama)
 	return panorama, nil
 }
 
 // summarizePanorama sets the fields of panorama that follow from the cited units.
-// faultyWeight is the weight of its Faulty entries.
-func (d *DAG) summarizePanorama(panorama *Panorama, faultyWeight chain.Weight) {
-	supports := make([]blockSupport, 0, 16)
+func (d *DAG) summarizePanorama(panorama *Panorama) {
 	groups := d.groupCitedUnits(panorama)
 	var heaviest citedGroup
 	for _, group := range groups {
-		supports = addSupport(supports, group.Vote, group.weight)
 		if latest := panorama.latest; latest == nil || group.slot > latest.slot || (group.slot == latest.slot && group.Panorama.Index > latest.Panorama.Index) {
 			panorama.latest, panorama.MaxSlot, panorama.MaxRound = group.checkedBody, group.slot, group.slot.GetRound()
 		}
@@ -177,7 +194,16 @@ func (d *DAG) summarizePanorama(panorama *Panorama, faultyWeight chain.Weight) {
 	if d.Validators.IsQuorum(sharingWeight) {
 		panorama.quorumPanorama = heaviest.Panorama
 	}
-	panorama.Majority = d.findMajorityBlock(supports, d.Validators.TotalWeight-faultyWeight)
+	d.supportBuffer = d.sumSupports(panorama, d.supportBuffer[:0])
+	panorama.Majority = d.findMajorityBlock(d.supportBuffer, d.Validators.TotalWeight-panorama.faultyWeight)
+}
+
+// sumSupports adds the votes of the units that panorama cites to supports.
+func (d *DAG) sumSupports(panorama *Panorama, supports []blockSupport) []blockSupport {
+	for _, group := range d.groupCitedUnits(panorama) {
+		supports = addSupport(supports, group.Vote, group.weight)
+	}
+	return supports
 }
 
 // AllowsRound reports whether the citations entitle a unit to round under rule V2.
@@ -187,17 +213,22 @@ func (d *DAG) AllowsRound(panorama *Panorama, round chain.Round) bool {
 
 // coversPanorama reports whether every entry of upper covers the same entry of lower.
 func (d *DAG) coversPanorama(upper, lower *Panorama) bool {
+	return d.coversPanoramaExcept(upper, lower, -1)
+}
+
+// coversPanoramaExcept is coversPanorama without the entry at ignoredIndex.
+func (d *DAG) coversPanoramaExcept(upper, lower *Panorama, ignoredIndex int) bool {
 	lowerEntries := lower.GetEntries()
 	upperEntries := upper.GetEntries()[:len(lowerEntries)]
 	for index, entry := range lowerEntries {
-		if upperEntries[index] < entry {
+		if upperEntries[index] < entry && index != ignoredIndex {
 			return false
 		}
 	}
 	for _, forks := range [2][]*Unit{upper.forks, lower.forks} {
 		for _, fork := range forks {
 			high, low := d.GetCited(upper, fork.Creator), d.GetCited(lower, fork.Creator)
-			if high != nil && low != nil && d.GetAncestor(high, low.Sequence) != low {
+			if high != nil && int(fork.Creator) != ignoredIndex && !d.coversUnit(high, low) {
 				return false
 			}
 		}

@@ -15,6 +15,18 @@ type Candidate struct {
 	// Block is set if and only if Header.Body.HasBlock is.
 	Block  *chain.Block
 	Window *WindowCertificate
+	// Attestation is empty unless Citations.Proposal is set.
+	Attestation []byte
+}
+
+// GetSharedSize returns the approximate memory of the fields that the candidates of one body in
+// one message share.
+func (c *Candidate) GetSharedSize() int {
+	size := 256 + 4*len(c.Citations.Entries) + 34*len(c.Citations.IDs) + len(c.Attestation)
+	if c.Block != nil {
+		size += 256 + len(c.Block.Evidence)*1024 + len(c.Block.NextStandings)*3
+	}
+	return size
 }
 
 // MissingError reports a dependency that the DAG lacks: a unit of Validator at
@@ -35,11 +47,17 @@ var ErrAmbiguous = errors.New("citations do not match the panorama hash")
 
 // checkedBody is a header body that passed the rules that do not depend on the creator.
 type checkedBody struct {
+	// Panorama is the base of Proposal if that is set.
 	Panorama        *Panorama
 	Vote, Finalized *Block
+	// Proposal and Attestation belong to a shared-body confirmation, and are otherwise nil.
+	Proposal    *Unit
+	Attestation []byte
 
-	body *chain.HeaderBody
-	slot chain.Slot
+	// isVoteAllowedByBase is the result of rule V3 for the creators whose previous unit Proposal cites.
+	isVoteAllowedByBase bool
+	body                *chain.HeaderBody
+	slot                chain.Slot
 	// groupIndex is the body's index in DAG.citedGroups while stamp equals DAG.stamp.
 	stamp, groupIndex uint32
 }
@@ -72,10 +90,19 @@ func (d *DAG) Add(candidate *Candidate) (*Unit, error) {
 	}
 	unit := &Unit{Header: *header, checkedBody: checked, PreviousUnit: d.GetCited(checked.Panorama, header.Creator)}
 	unit.Body = checked.body
+	if checked.Proposal != nil {
+		var err error
+		if unit.PreviousUnit, err = d.findPrevious(header); err != nil {
+			return nil, err
+		}
+		if err := d.checkDerivedPanorama(unit); err != nil {
+			return nil, err
+		}
+	}
 	if err := d.checkCreator(unit); err != nil {
 		return nil, err
 	}
-	if !d.IsBackedByCitations(unit.Panorama, unit.Creator) {
+	if !d.isSequenceBacked(unit.Panorama, unit.Creator, Entry(unit.Sequence)) {
 		certificate := candidate.Window
 		if certificate == nil {
 			certificate = d.windows[unit.PreviousUnit]
@@ -102,6 +129,9 @@ func (d *DAG) checkBody(candidate *Candidate) (*checkedBody, error) {
 	if body.Era != d.Start.Era || body.EraID != d.Start.ID {
 		return nil, newRuleError("V0", "era %d with id %s, expected era %d with id %s", body.Era, body.EraID, d.Start.Era, d.Start.ID)
 	}
+	if candidate.Citations.Proposal != nil {
+		return d.checkSharedBody(candidate)
+	}
 	panorama, err := d.resolveClosed(body.PanoramaHash, candidate.Citations)
 	if err != nil {
 		return nil, err
@@ -120,6 +150,11 @@ func (d *DAG) checkBody(candidate *Candidate) (*checkedBody, error) {
 	} else if vote == nil || !d.AllowsVote(panorama, vote) {
 		return nil, newRuleError("V3", "vote %s is not allowed with majority block %s", body.Vote, panorama.Majority.ID)
 	}
+	return d.checkFinalized(body, panorama, vote)
+}
+
+// checkFinalized checks that vote supports the finalized block of body, which completes its rules.
+func (d *DAG) checkFinalized(body *chain.HeaderBody, panorama *Panorama, vote *Block) (*checkedBody, error) {
 	finalized := d.blocks[body.Finalized]
 	if body.Finalized == vote.ID {
 		finalized = vote
@@ -206,7 +241,8 @@ func (d *DAG) checkCreator(unit *Unit) error {
 	if previous != nil {
 		previousID = previous.ID
 	}
-	if unit.Panorama.GetEntries()[unit.Creator] != Entry(unit.Sequence) || unit.Previous != previousID {
+	hasOwnEntry := unit.Proposal != nil || unit.Panorama.GetEntries()[unit.Creator] == Entry(unit.Sequence)
+	if !hasOwnEntry || unit.Previous != previousID {
 		return newRuleError("V0", "validator %d at sequence %d does not cite its previous unit", unit.Creator, unit.Sequence)
 	}
 	if body.HasBlock && unit.Vote.Header.Proposer != unit.Creator {

@@ -21,18 +21,28 @@ func ComputeWindowDigest(unitID chain.Hash) chain.Hash {
 // satisfies rule V5 without a certificate. Rule V1 puts every citation of
 // creator on the chain of its previous unit, so comparing entries is enough.
 func (d *DAG) IsBackedByCitations(panorama *Panorama, creator chain.ValidatorIndex) bool {
-	sequence, window := panorama.GetEntries()[creator], Entry(d.Network.Parameters.Window)
+	return d.isSequenceBacked(panorama, creator, panorama.GetEntries()[creator])
+}
+
+// isSequenceBacked is IsBackedByCitations with sequence in place of the entry of creator.
+func (d *DAG) isSequenceBacked(panorama *Panorama, creator chain.ValidatorIndex, sequence Entry) bool {
+	window := Entry(d.Network.Parameters.Window)
 	if sequence < window {
 		return true
 	}
-	if shared := panorama.quorumPanorama; shared != nil && shared.GetEntries()[creator] > sequence-window {
+	isBacking := func(cited *Panorama) bool { return cited.GetEntries()[creator] > sequence-window }
+	if shared := panorama.quorumPanorama; shared != nil && isBacking(shared) {
 		return true
 	}
 	var weight chain.Weight
 	for _, group := range d.groupCitedUnits(panorama) {
-		if group.Panorama.GetEntries()[creator] > sequence-window {
+		if isBacking(group.Panorama) {
 			weight += group.weight
 		}
+	}
+	// The previous unit always backs its own chain, which a base need not show.
+	if own := d.GetCited(panorama, creator); own == nil || !isBacking(own.Panorama) {
+		weight += d.Validators.Weights[creator]
 	}
 	return d.Validators.IsQuorum(weight)
 }

@@ -33,6 +33,8 @@ const (
 	tagEvidence = iota
 	tagProof
 	tagFirstBody
+	// tagSharedBody precedes the tag of a unit that introduces the body of a shared-body confirmation.
+	tagSharedBody = tagFirstBody + 2*MaxBatchBodies
 )
 
 // repeatedIDFlag is added to the validator index of an explicit id that equals the batch's last one for that validator, which is then omitted.
@@ -78,8 +80,14 @@ func AppendItems(buffer []byte, itemCount int, items iter.Seq[Item]) []byte {
 			if unit.Window != nil {
 				tag++
 			}
+			isNewSharedBody := !found && unit.Citations.Proposal != nil
+			if isNewSharedBody {
+				buffer = codec.AppendCount(buffer, tagSharedBody)
+			}
 			buffer = codec.AppendCount(buffer, tag)
-			if !found {
+			if isNewSharedBody {
+				buffer = appendPreimage(unit.Header.Body.Append(buffer), unit)
+			} else if !found {
 				buffer = appendCitations(unit.Header.Body.Append(buffer), unit.Citations, &history)
 				if unit.Header.Body.HasBlock {
 					buffer = unit.Block.Append(buffer)
@@ -101,7 +109,15 @@ func ReadBatch(reader *codec.Reader, network *chain.Network, era chain.Era) Batc
 	var firstUnits []*dag.Candidate
 	var history citationHistory
 	for position := 0; position < len(batch) && reader.Err() == nil; position++ {
-		tag := int(reader.ReadUvarint(uint64(tagFirstBody + 2*min(len(firstUnits), MaxBatchBodies-1) + 1)))
+		tag := int(reader.ReadUvarint(tagSharedBody))
+		isShared := tag == tagSharedBody
+		if isShared {
+			tag = int(reader.ReadUvarint(tagSharedBody - 1))
+		}
+		if newBodyTag := tagFirstBody + 2*len(firstUnits); tag > newBodyTag+1 || (isShared && tag < newBodyTag) {
+			reader.Failf("item has tag %d after %d bodies", tag, len(firstUnits))
+			break
+		}
 		switch tag {
 		case tagEvidence:
 			batch[position].Evidence = chain.ReadEvidence(reader, network)
@@ -116,14 +132,18 @@ func ReadBatch(reader *codec.Reader, network *chain.Network, era chain.Era) Batc
 			if unit.Header.Body.Era != era {
 				reader.Failf("unit of era %d in a batch of era %d", unit.Header.Body.Era, era)
 			}
-			unit.Citations = readCitations(reader, network.Validators, &history)
+			if isShared {
+				readPreimage(reader, network.Validators, unit)
+			} else {
+				unit.Citations = readCitations(reader, network.Validators, &history)
+			}
 			if unit.Header.Body.HasBlock {
 				unit.Block = chain.ReadBlock(reader, network)
 			}
 			firstUnits = append(firstUnits, unit)
 		}
 		first := firstUnits[index]
-		unit.Citations, unit.Block = first.Citations, first.Block
+		unit.Citations, unit.Block, unit.Attestation = first.Citations, first.Block, first.Attestation
 		unit.Header.ReadFields(reader, network, first.Header.Body)
 		if tag%2 == 1 {
 			unit.Window = &dag.WindowCertificate{
@@ -134,6 +154,28 @@ func ReadBatch(reader *codec.Reader, network *chain.Network, era chain.Era) Batc
 		batch[position].Unit = unit
 	}
 	return batch
+}
+
+// appendPreimage appends the proposal reference and the attestation of a shared-body confirmation.
+func appendPreimage(buffer []byte, unit *dag.Candidate) []byte {
+	reference := unit.Citations.Proposal
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(reference.Proposer))
+	buffer = binary.AppendUvarint(buffer, uint64(reference.Sequence))
+	return codec.AppendPrefixed(append(buffer, reference.ID[:]...), unit.Attestation)
+}
+
+// readPreimage reads the output of appendPreimage into unit, and checks it against the header.
+func readPreimage(reader *codec.Reader, validators *chain.ValidatorSet, unit *dag.Candidate) {
+	reference := &dag.ProposalReference{
+		Proposer: validators.ReadIndex(reader), Sequence: uint32(reader.ReadUvarint(chain.MaxSequence)),
+		ID: chain.ReadHash(reader),
+	}
+	unit.Citations = &dag.Citations{Proposal: reference}
+	unit.Attestation = append([]byte(nil), reader.ReadPrefixed(chain.MaxAttestationSize)...)
+	body := unit.Header.Body
+	if body.Phase != chain.PhaseConfirmation || body.PanoramaHash != chain.HashConfirmation(reference.ID, unit.Attestation) {
+		reader.Failf("proposal %s and the attestation are not the preimage of the %s", reference.ID, body.Phase)
+	}
 }
 
 // appendEntries writes entries minus base, which may be nil, as runs of equal differences.

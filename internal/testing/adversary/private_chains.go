@@ -53,7 +53,7 @@ func (p *privateChains) advanceAttack() {
 	for _, peer := range p.listTargets() {
 		var private []*dag.Candidate
 		for _, unit := range withheld[:min(len(withheld), int(p.config.Network.Parameters.Window))] {
-			citations, body := copyView(graph, unit.Panorama), *unit.Body
+			citations, body := copyView(graph, graph.GetExactPanorama(unit)), *unit.Body
 			if len(private) != 0 {
 				citations.citeHeader(&private[len(private)-1].Header)
 			}
