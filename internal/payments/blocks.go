@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// cacheCapacity limits a blockCache, in transfers. One costs 33 bytes, and 64 more with the Merkle tree.
+	// cacheCapacity limits a blockCache, in transfers. One costs 65 bytes, and 64 more with the Merkle tree.
 	cacheCapacity = 32768
 	// blockOverhead is the size of an empty block in a blockCache, in transfers.
 	blockOverhead = 64
@@ -26,6 +26,8 @@ type orderedBlock struct {
 	header   api.Block
 	ids      []chain.Hash
 	outcomes []transfer.Outcome
+	// nonceKeys has the result of computeNonceKey for each transfer.
+	nonceKeys []blockindex.Key
 
 	treeOnce sync.Once
 	// tree comes from the ledger if this node had pending transfers, and is otherwise built on demand.
@@ -42,13 +44,15 @@ func newOrderedBlock(block *chain.Block, commit chain.Commit) *orderedBlock {
 	return &orderedBlock{
 		header: buildHeader(block, commit),
 		ids:    make([]chain.Hash, 0, commit.OutcomeCount), outcomes: make([]transfer.Outcome, 0, commit.OutcomeCount),
+		nonceKeys: make([]blockindex.Key, 0, commit.OutcomeCount),
 	}
 }
 
 // addEntry appends a payload entry unless execution dropped it.
-func (b *orderedBlock) addEntry(id chain.Hash, outcome byte) {
+func (b *orderedBlock) addEntry(id chain.Hash, signed *transfer.Transfer, outcome byte) {
 	if outcome != ledger.Dropped {
 		b.ids, b.outcomes = append(b.ids, id), append(b.outcomes, transfer.Outcome(outcome))
+		b.nonceKeys = append(b.nonceKeys, computeNonceKey(signed))
 	}
 }
 
@@ -158,7 +162,7 @@ func (s *Service) loadBlock(height chain.Height) (*orderedBlock, error) {
 	}
 	block := newOrderedBlock(record.Block, record.Commit)
 	for index := range transfers {
-		block.addEntry(transfers[index].ID, byte(transfers[index].Outcome))
+		block.addEntry(transfers[index].ID, &transfers[index].Transfer, byte(transfers[index].Outcome))
 	}
 	s.loadedBlocks.putBlock(block)
 	return block, nil

@@ -63,8 +63,9 @@ type Config struct {
 // Stats describes a Service. Fields that end in Total only grow.
 type Stats struct {
 	Pool mempool.Stats
-	// TransferIndex maps ids to blocks. AccountIndex is zero unless the node is an archive.
-	TransferIndex, AccountIndex blockindex.Stats
+	// TransferIndex maps ids to blocks, and NonceIndex pairs of sender and nonce.
+	// AccountIndex is zero unless the node is an archive.
+	TransferIndex, NonceIndex, AccountIndex blockindex.Stats
 	// WaiterCount is the number of submitted transfers whose clients wait for a result.
 	WaiterCount int
 	// CachedTransfers is the size of the block caches.
@@ -86,8 +87,8 @@ type Service struct {
 	// recentBlocks is filled by the loop and loadedBlocks by queries, so a scan does not evict new blocks.
 	recentBlocks, loadedBlocks blockCache
 
-	store                       *blockstore.Store
-	transferIndex, accountIndex *blockindex.Index
+	store                                   *blockstore.Store
+	transferIndex, nonceIndex, accountIndex *blockindex.Index
 	// unindexedSize is the cache size of the blocks since the last notifyIndexes.
 	unindexedSize atomic.Int64
 
@@ -157,6 +158,9 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 	if s.transferIndex, err = s.openIndex("transfers", s.visitIDs); err != nil {
 		return err
 	}
+	if s.nonceIndex, err = s.openIndex("nonces", s.visitNonces); err != nil {
+		return errors.Join(err, s.Close())
+	}
 	if s.config.Archive {
 		if s.accountIndex, err = s.openIndex("accounts", s.visitAddresses); err != nil {
 			return errors.Join(err, s.Close())
@@ -182,7 +186,7 @@ func (s *Service) openIndex(name string, visitKeys func(chain.Height, func(*bloc
 }
 
 func (s *Service) forEachIndex(visit func(index *blockindex.Index)) {
-	for _, index := range [...]*blockindex.Index{s.transferIndex, s.accountIndex} {
+	for _, index := range [...]*blockindex.Index{s.transferIndex, s.nonceIndex, s.accountIndex} {
 		if index != nil {
 			visit(index)
 		}
@@ -208,6 +212,7 @@ func (s *Service) GetDiskUsage() (size int64) {
 func (s *Service) GetStats() Stats {
 	stats := s.waiters.getStats()
 	stats.Pool, stats.TransferIndex = s.pool.GetStats(), s.transferIndex.GetStats()
+	stats.NonceIndex = s.nonceIndex.GetStats()
 	stats.CachedTransfers = s.recentBlocks.getSize() + s.loadedBlocks.getSize()
 	if s.accountIndex != nil {
 		stats.AccountIndex = s.accountIndex.GetStats()
@@ -231,7 +236,7 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 	executed := payload.(*ledger.Payload)
 	ordered := newOrderedBlock(block, commit)
 	for index, entries := 0, executed.GetEntries(); index < len(entries); index++ {
-		ordered.addEntry(entries[index].ID, outcomes[index])
+		ordered.addEntry(entries[index].ID, &entries[index].Transfer, outcomes[index])
 	}
 	if a.service.pool.HasPending() {
 		ordered.tree = a.service.config.Ledger.TakeOutcomeTree()

@@ -14,7 +14,8 @@ import (
 const retryDelay = 500 * time.Millisecond
 
 // Submit implements api.DataBackend. It answers refused only for a transfer that
-// this process never took, or whose nonce is consumed; in every doubt it answers unknown.
+// this process never took, or whose nonce a transfer that it can show has consumed.
+// In every doubt it answers unknown.
 func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 	start, current := time.Now(), s.report.Load()
 	unavailableReason := current.getUnavailableReason()
@@ -57,16 +58,17 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		results = nil
 		waitContext, cancel := context.WithTimeout(ctx, min(request.Timeout, briefTimeout))
 		var settlements []settlement
+		search := consumerSearch{service: s, request: request}
 		for _, index := range consumedIndexes {
 			decision := &decisions[index]
-			found, reason := s.findConsumed(waitContext, request, decision)
+			found, reason := search.findConsumer(waitContext, &request.Transfers[index], decision)
 			switch {
 			case reason != "":
 				addResult(index, decision.ID, api.StatusUnknown, reason)
-			case found.Status == api.StatusFinal:
+			case found.Conflict == nil:
 				settlements = append(settlements, settleFinal(s.waiters.addWaiter(owner, index, decision.ID, false), found))
 			default:
-				settlements = append(settlements, settleStale(s.waiters.addWaiter(owner, index, decision.ID, false), decision.Account.Height))
+				settlements = append(settlements, settleStale(s.waiters.addWaiter(owner, index, decision.ID, false), found.Conflict))
 			}
 		}
 		cancel()
@@ -74,24 +76,4 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		s.waiters.deliverResults(owner, results)
 	}
 	s.waiters.armSubmission(ctx, owner, request.Timeout-time.Since(start))
-}
-
-// findConsumed looks for a transfer whose nonce is consumed. It returns the
-// transfer's result, or a zero result if no stored block has it, or the reason
-// why that cannot be decided now.
-func (s *Service) findConsumed(ctx context.Context, request *api.SubmitRequest, decision *mempool.Decision) (result api.Result, reason api.Reason) {
-	height := decision.Account.Height
-	if s.transferIndex.WaitUntilCovered(ctx, height, height) != nil {
-		return result, api.ReasonTimeout
-	}
-	var err error
-	if !s.queryBudget.Run(request.ConnectionID, queryItemCount, func() {
-		result, err = s.findTransfer(decision.ID, height, request.WithInclusion)
-	}) {
-		return result, api.ReasonOverloaded
-	}
-	if err != nil {
-		return result, api.ReasonCatchingUp
-	}
-	return result, ""
 }

@@ -296,11 +296,12 @@ func settleRemoval(removed *waiter, block *orderedBlock, removal mempool.Removal
 	case mempool.CauseExecuted:
 		return settleFinal(removed, block.buildResult(removal.Index, removed.submission.withInclusion))
 	case mempool.CauseSuperseded:
-		return settleStale(removed, block.header.Commit.Height)
+		final := block.buildResult(removal.Index, removed.submission.withInclusion)
+		return settleStale(removed, &api.Conflict{Transfer: *removal.Conflict, Result: final})
 	case mempool.CauseExpired:
 		return settlement{waiter: removed, result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonNonceTooHigh}}
 	default:
-		return settlement{waiter: removed, result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonStaleNonce}}
+		return settlement{waiter: removed, result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonNoncePruned}}
 	}
 }
 
@@ -308,12 +309,11 @@ func settleFinal(settled *waiter, result api.Result) settlement {
 	return settlement{waiter: settled, result: result, height: result.Height, threshold: settled.submission.threshold}
 }
 
-// settleStale refuses a transfer whose nonce is consumed at height. The node never
-// executes another history, so the refusal needs no more than the network threshold.
-func settleStale(settled *waiter, height chain.Height) settlement {
+// settleStale refuses a transfer once the conflicting one is final at the submission's threshold.
+func settleStale(settled *waiter, conflict *api.Conflict) settlement {
 	return settlement{
-		waiter: settled, result: api.Result{Status: api.StatusRefused, Reason: api.ReasonStaleNonce},
-		height: height, threshold: min(settled.submission.threshold, chain.NetworkThreshold),
+		waiter: settled, result: api.Result{Status: api.StatusRefused, Reason: api.ReasonStaleNonce, Conflict: conflict},
+		height: conflict.Result.Height, threshold: settled.submission.threshold,
 	}
 }
 

@@ -166,8 +166,11 @@ const (
 type Removal struct {
 	ID    chain.Hash
 	Cause Cause
-	// Index is the position among the block's outcomes, for CauseExecuted.
+	// Index is the position among the block's outcomes of the transfer that consumed
+	// the nonce, for CauseExecuted and CauseSuperseded.
 	Index uint32
+	// Conflict is that transfer, for CauseSuperseded.
+	Conflict *transfer.Transfer
 }
 
 // RemoveExecuted removes the transfers whose nonces the block at height consumed,
@@ -194,7 +197,9 @@ func (p *Pool) RemoveExecuted(height chain.Height, payload *ledger.Payload, outc
 			if consumed := p.consumeNonce(queue, executed.Nonce+1); consumed != nil && consumed.id == executed.ID {
 				removals = append(removals, Removal{ID: consumed.id, Cause: CauseExecuted, Index: orderedCount})
 			} else if consumed != nil {
-				removals = append(removals, Removal{ID: consumed.id, Cause: CauseSuperseded})
+				removals = append(removals, Removal{
+					ID: consumed.id, Cause: CauseSuperseded, Index: orderedCount, Conflict: new(executed.Transfer),
+				})
 				p.stats.SupersededTotal++
 			}
 		}

@@ -39,7 +39,9 @@ const (
 	ReasonInvalidSignature Reason = "invalid_signature"
 	// ReasonInvalidTransfer reports a field that no valid transfer can have.
 	ReasonInvalidTransfer Reason = "invalid_transfer"
-	// ReasonStaleNonce reports that the nonce is used, by this transfer or another one.
+	// ReasonInvalidRecipient reports a recipient without an account whose address no key can have.
+	ReasonInvalidRecipient Reason = "invalid_recipient"
+	// ReasonStaleNonce reports that another transfer, Result.Conflict, consumed the nonce.
 	ReasonStaleNonce Reason = "stale_nonce"
 )
 
@@ -51,6 +53,8 @@ const (
 	ReasonNonceTooHigh Reason = "nonce_too_high"
 	// ReasonNonceConflict reports another pending transfer with the same sender and nonce.
 	ReasonNonceConflict Reason = "nonce_conflict"
+	// ReasonUncoveredLimit reports too many pending transfers that the sender's balance does not cover.
+	ReasonUncoveredLimit Reason = "uncovered_limit"
 	// ReasonOverloaded reports a full pool or an exceeded rate limit.
 	ReasonOverloaded Reason = "overloaded"
 	// ReasonNoQuorum reports that the node reaches too little weight to finalize.
@@ -67,11 +71,14 @@ const (
 	ReasonTimeout Reason = "timeout"
 	// ReasonPending reports, in a look-up, a transfer that is not final yet.
 	ReasonPending Reason = "pending"
+	// ReasonNoncePruned reports that this transfer or another one consumed the nonce,
+	// in a block that the node does not hold.
+	ReasonNoncePruned Reason = "nonce_pruned"
 )
 
 // IsRetryable reports whether resending a transfer that was refused for this reason can succeed.
 func (r Reason) IsRetryable() bool {
-	return r != ReasonInvalidSignature && r != ReasonInvalidTransfer && r != ReasonStaleNonce
+	return r != ReasonInvalidSignature && r != ReasonInvalidTransfer && r != ReasonInvalidRecipient && r != ReasonStaleNonce
 }
 
 // SubmitRequest is a batch of transfers with common options.
@@ -97,6 +104,8 @@ type Result struct {
 	Reason Reason
 	// RetryAfter is the suggested delay before a retry at this node, or 0.
 	RetryAfter time.Duration
+	// Conflict is set in a refusal with ReasonStaleNonce.
+	Conflict *Conflict
 
 	// The remaining fields are set if Status is StatusFinal.
 	Outcome transfer.Outcome
@@ -107,6 +116,13 @@ type Result struct {
 	Threshold chain.Percent
 	// Inclusion is set on request.
 	Inclusion Inclusion
+}
+
+// Conflict is the final transfer that consumed the nonce of a refused one.
+type Conflict struct {
+	Transfer transfer.Transfer
+	// Result is the final result of Transfer.
+	Result Result
 }
 
 // Inclusion links an outcome to the commit of its block.

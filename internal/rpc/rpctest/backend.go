@@ -68,6 +68,7 @@ func (c *Chain) WatchTransfers(ctx context.Context, request *api.SubmitRequest, 
 			case result.Status == api.StatusFinal:
 			case err != nil && request.Transfers[index].Nonce < account.Nonce:
 				result = api.Result{ID: id, Status: api.StatusRefused, Reason: api.ReasonStaleNonce}
+				result.Conflict = c.FindConflict(request.Transfers[index])
 			case !c.hasValidSignature(request.Transfers[index]):
 				result = api.Result{ID: id, Status: api.StatusRefused, Reason: api.ReasonInvalidSignature}
 			case isExpired:
@@ -91,6 +92,19 @@ func (c *Chain) WatchTransfers(ctx context.Context, request *api.SubmitRequest, 
 			deliverDecided(true)
 		}
 	}()
+}
+
+// FindConflict returns the ordered transfer with the sender and nonce of signed, or nil.
+func (c *Chain) FindConflict(signed transfer.Transfer) *api.Conflict {
+	for _, block := range c.listBlocks() {
+		for _, entry := range block.Entries {
+			if entry.Transfer.Sender == signed.Sender && entry.Transfer.Nonce == signed.Nonce {
+				result, _ := c.LookupTransfer(context.Background(), entry.ID, Threshold, true)
+				return &api.Conflict{Transfer: *entry.Transfer, Result: result}
+			}
+		}
+	}
+	return nil
 }
 
 // LookupTransfer implements api.Backend.

@@ -111,6 +111,8 @@ type Result struct {
 	// Whether sending the same transfer again can succeed.
 	Retryable    bool   `protobuf:"varint,4,opt,name=retryable,proto3" json:"retryable,omitempty"`
 	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// Set in a refusal with stale_nonce: the other, final transfer with the same sender and nonce.
+	Conflict *PositionedEntry `protobuf:"bytes,11,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// The remaining fields are set if the status is final.
 	Outcome          string `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Height           uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
@@ -185,6 +187,13 @@ func (x *Result) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *Result) GetConflict() *PositionedEntry {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
 }
 
 func (x *Result) GetOutcome() string {
@@ -428,7 +437,8 @@ type TaggedResult struct {
 	Index            uint32 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
 	ThresholdPercent uint32 `protobuf:"varint,8,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
 	// Concatenated hashes of 32 bytes each.
-	Path          []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
+	Path          []byte           `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
+	Conflict      *PositionedEntry `protobuf:"bytes,10,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +532,13 @@ func (x *TaggedResult) GetThresholdPercent() uint32 {
 func (x *TaggedResult) GetPath() []byte {
 	if x != nil {
 		return x.Path
+	}
+	return nil
+}
+
+func (x *TaggedResult) GetConflict() *PositionedEntry {
+	if x != nil {
+		return x.Conflict
 	}
 	return nil
 }
@@ -2785,13 +2802,14 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\tR\tsignature\"\x95\x02\n" +
+	"\tsignature\x18\x05 \x01(\tR\tsignature\"\xce\x02\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1c\n" +
 	"\tretryable\x18\x04 \x01(\bR\tretryable\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12\x18\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x127\n" +
+	"\bconflict\x18\v \x01(\v2\x1b.bulrush.v1.PositionedEntryR\bconflict\x12\x18\n" +
 	"\aoutcome\x18\x06 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\b \x01(\rR\x05index\x12+\n" +
@@ -2812,7 +2830,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x11threshold_percent\x18\x03 \x01(\rR\x10thresholdPercent\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1b\n" +
-	"\twith_path\x18\x05 \x01(\bR\bwithPath\"\xff\x01\n" +
+	"\twith_path\x18\x05 \x01(\bR\bwithPath\"\xb8\x02\n" +
 	"\fTaggedResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x16\n" +
@@ -2822,7 +2840,9 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x06height\x18\x06 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\a \x01(\rR\x05index\x12+\n" +
 	"\x11threshold_percent\x18\b \x01(\rR\x10thresholdPercent\x12\x12\n" +
-	"\x04path\x18\t \x01(\fR\x04path\"\xc5\x01\n" +
+	"\x04path\x18\t \x01(\fR\x04path\x127\n" +
+	"\bconflict\x18\n" +
+	" \x01(\v2\x1b.bulrush.v1.PositionedEntryR\bconflict\"\xc5\x01\n" +
 	"\x14SubmitStreamResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.bulrush.v1.TaggedResultR\aresults\x12,\n" +
 	"\x0fvalidator_index\x18\x02 \x01(\rH\x00R\x0evalidatorIndex\x88\x01\x01\x12&\n" +
@@ -3064,64 +3084,66 @@ var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*RequestFundsResponse)(nil),         // 42: bulrush.v1.RequestFundsResponse
 }
 var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
-	0,  // 0: bulrush.v1.SubmitRequest.transfers:type_name -> bulrush.v1.Transfer
-	1,  // 1: bulrush.v1.SubmitResponse.results:type_name -> bulrush.v1.Result
-	5,  // 2: bulrush.v1.SubmitStreamResponse.results:type_name -> bulrush.v1.TaggedResult
-	1,  // 3: bulrush.v1.LookupTransferResponse.result:type_name -> bulrush.v1.Result
-	0,  // 4: bulrush.v1.Entry.transfer:type_name -> bulrush.v1.Transfer
-	9,  // 5: bulrush.v1.PositionedEntry.entry:type_name -> bulrush.v1.Entry
-	10, // 6: bulrush.v1.GetProofResponse.entry:type_name -> bulrush.v1.PositionedEntry
-	11, // 7: bulrush.v1.GetProofResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	16, // 8: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
-	10, // 9: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
-	16, // 10: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
-	9,  // 11: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
-	20, // 12: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	19, // 13: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
-	20, // 14: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	19, // 15: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
-	11, // 16: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	11, // 17: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	31, // 18: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
-	34, // 19: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
-	37, // 20: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
-	0,  // 21: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
-	1,  // 22: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
-	2,  // 23: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
-	4,  // 24: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
-	7,  // 25: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
-	12, // 26: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
-	14, // 27: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
-	17, // 28: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
-	21, // 29: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
-	23, // 30: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	25, // 31: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	27, // 32: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	30, // 33: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	33, // 34: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	36, // 35: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	39, // 36: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	41, // 37: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	3,  // 38: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	6,  // 39: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	8,  // 40: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	13, // 41: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	15, // 42: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	18, // 43: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	22, // 44: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	24, // 45: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	26, // 46: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	28, // 47: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	32, // 48: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	35, // 49: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	38, // 50: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	40, // 51: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	42, // 52: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	38, // [38:53] is the sub-list for method output_type
-	23, // [23:38] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	10, // 0: bulrush.v1.Result.conflict:type_name -> bulrush.v1.PositionedEntry
+	0,  // 1: bulrush.v1.SubmitRequest.transfers:type_name -> bulrush.v1.Transfer
+	1,  // 2: bulrush.v1.SubmitResponse.results:type_name -> bulrush.v1.Result
+	10, // 3: bulrush.v1.TaggedResult.conflict:type_name -> bulrush.v1.PositionedEntry
+	5,  // 4: bulrush.v1.SubmitStreamResponse.results:type_name -> bulrush.v1.TaggedResult
+	1,  // 5: bulrush.v1.LookupTransferResponse.result:type_name -> bulrush.v1.Result
+	0,  // 6: bulrush.v1.Entry.transfer:type_name -> bulrush.v1.Transfer
+	9,  // 7: bulrush.v1.PositionedEntry.entry:type_name -> bulrush.v1.Entry
+	10, // 8: bulrush.v1.GetProofResponse.entry:type_name -> bulrush.v1.PositionedEntry
+	11, // 9: bulrush.v1.GetProofResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	16, // 10: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
+	10, // 11: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
+	16, // 12: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
+	9,  // 13: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
+	20, // 14: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	19, // 15: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
+	20, // 16: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	19, // 17: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
+	11, // 18: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	11, // 19: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	31, // 20: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
+	34, // 21: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
+	37, // 22: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
+	0,  // 23: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
+	1,  // 24: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
+	2,  // 25: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
+	4,  // 26: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
+	7,  // 27: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
+	12, // 28: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
+	14, // 29: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
+	17, // 30: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
+	21, // 31: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
+	23, // 32: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
+	25, // 33: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	27, // 34: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	30, // 35: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	33, // 36: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	36, // 37: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	39, // 38: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	41, // 39: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	3,  // 40: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	6,  // 41: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	8,  // 42: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	13, // 43: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	15, // 44: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	18, // 45: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	22, // 46: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	24, // 47: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	26, // 48: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	28, // 49: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	32, // 50: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	35, // 51: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	38, // 52: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	40, // 53: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	42, // 54: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	40, // [40:55] is the sub-list for method output_type
+	25, // [25:40] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_bulrush_v1_bulrush_proto_init() }
