@@ -103,3 +103,12 @@ func (c *Core) FindLeader() (leader chain.ValidatorIndex, found bool) {
 	}
 	return c.leaders[c.escalation], true
 }
+
+// FindFirstLeader returns the leader that the node would await first in round.
+func (c *Core) FindFirstLeader(round chain.Round) (leader chain.ValidatorIndex, found bool) {
+	leaders := c.listActiveLeaders(round)
+	if len(leaders) == 0 {
+		return 0, false
+	}
+	return leaders[0], true
+}

@@ -182,7 +182,7 @@ func (c *Core) noteRoundProgress(unit *dag.Unit) {
 	if body.Phase == chain.PhaseProposal && body.Round >= c.round {
 		c.proposals[body.Round] = append(c.proposals[body.Round], unit)
 	}
-	if c.getBackoffShift() == 0 || c.hasReturned[unit.Creator] {
+	if c.getBackoffShift() == 0 || c.hasReturned[unit.Creator] || body.Round+1 < c.round {
 		return
 	}
 	if previous := unit.PreviousUnit; previous == nil || previous.Body.Round+activeRounds < body.Round {

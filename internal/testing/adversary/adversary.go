@@ -104,6 +104,12 @@ var constructors = map[string]func(*Attacker) attack{
 	"mutated_units":    newMutatedUnits,
 	"early_proposals":  newEarlyProposals,
 	"bad_catchup":      newBadCatchUp,
+
+	"slow_leader":           newSlowLeader,
+	"excluding_leader":      newExcludingLeader,
+	"slow_excluding_leader": newSlowExcludingLeader,
+	"bare_quorum_leader":    newBareQuorumLeader,
+	"late_confirmations":    newLateConfirmations,
 }
 
 // behaviorNames is set by init, because the constructors refer to it.

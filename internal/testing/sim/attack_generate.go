@@ -3,6 +3,7 @@ package sim
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -15,6 +16,7 @@ var (
 		"fork_bomb", "fork_bomb", "private_chains", "private_chains", "late_forks", "twins", "twins", "layered_bomb", "forked_proposals", "forked_proposals",
 		"bad_leader", "bad_leader", "bad_leader", "stubborn_voter", "phantom_units", "bad_signatures", "request_flood", "drop_transfers",
 		"mutated_units", "early_proposals",
+		"slow_leader", "excluding_leader", "slow_excluding_leader", "bare_quorum_leader", "late_confirmations",
 	}
 	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips"}
 )
@@ -36,7 +38,12 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 	// The attackers share a few behaviors, so that they act together.
 	palette := make([]string, 1+source.IntN(3))
 	for index := range palette {
-		if palette[index] = pickOne(source, requiredBehaviors...); palette[index] == "twins" && !hasBothParities(len(scenario.GetWeights()), attackers) {
+		palette[index] = pickOne(source, requiredBehaviors...)
+		if index == 0 {
+			// Any len(requiredBehaviors) successive seeds cover every behavior.
+			palette[index] = requiredBehaviors[seed%uint64(len(requiredBehaviors))]
+		}
+		if palette[index] == "twins" && !hasBothParities(len(scenario.GetWeights()), attackers) {
 			palette[index] = "fork_bomb"
 		}
 	}
@@ -49,6 +56,9 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 		}
 		if attack.Behaviors[0] == "layered_bomb" {
 			bombBuilders = append(bombBuilders, index)
+		}
+		if strings.HasSuffix(attack.Behaviors[0], "excluding_leader") {
+			attack.Accomplices = attackers
 		}
 		if source.IntN(2) == 0 {
 			attack.Behaviors = append(attack.Behaviors, pickOne(source, optionalBehaviors...))
