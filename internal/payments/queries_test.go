@@ -158,7 +158,7 @@ func TestCommitChainLeadsToACertificate(t *testing.T) {
 	_, err := node.WaitForCommitChain(newCanceledContext(), 2, 33)
 	checkErrorIs(t, err, context.Canceled)
 	certificate := testkit.NewCertificate(node.network, 0, node.store.GetLastCommit(), 3)
-	node.store.SetCertificate(certificate)
+	node.checkError(node.store.SetCertificate(certificate))
 	node.OnCertificate(certificate)
 	for _, height := range []chain.Height{2, certificate.Commit.Height - 3, certificate.Commit.Height} {
 		commitChain, err := node.WaitForCommitChain(t.Context(), height, 33)

@@ -78,6 +78,7 @@ func (r *Replica) getProvenEra() chain.Era { return max(r.getStoreEra(), r.era, 
 func (r *Replica) createCore(previous *consensus.Core) {
 	start := r.config.Network.GetEraStart(r.checkpoint)
 	r.era, r.isRunning, r.inbox = start.Era, false, nil
+	r.unstoredPayloads = map[chain.Hash][]byte{}
 	r.payloadState = payloadState{payloads: map[chain.Hash]*payloadEntry{}}
 	config := consensus.Config{
 		Network: r.config.Network, Start: start, Self: r.self, Threshold: r.config.Threshold, Timing: r.config.Timing,
@@ -131,6 +132,9 @@ func (r *Replica) beginCore(isSynchronized bool) {
 
 // finishEra makes the checkpoint of the running era durable and starts the next era.
 func (r *Replica) finishEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
+	if r.err != nil {
+		return
+	}
 	defer r.endStage(StageEraChange, r.beginStage())
 	if err := r.config.Store.SaveCheckpoint(checkpoint); err != nil {
 		r.recordFailure(fmt.Errorf("save the checkpoint of era %d: %w", checkpoint.Block.Era, err))

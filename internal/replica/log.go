@@ -150,10 +150,7 @@ func (r *Replica) replayRecord(record []byte) error {
 		}
 	case kind == recordPayload:
 		height, blockID, encoded := chain.Height(reader.ReadUint64()), chain.ReadHash(reader), reader.ReadBytes(reader.Len())
-		// A store from before the era is replaced by catch-up, which fetches these payloads too.
-		if height > r.config.Store.GetLastCommit().Height && r.getStoreEra() == r.era {
-			r.payloads[blockID] = &payloadEntry{height: height, encoded: encoded, isLogged: true}
-		}
+		r.replayPayload(height, blockID, encoded)
 	default:
 		reader.Failf("unknown log record kind %d", kind)
 	}

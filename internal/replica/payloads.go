@@ -235,7 +235,7 @@ func (r *Replica) handlePayloadResponse(peer chain.ValidatorIndex, response *wir
 
 func (r *Replica) servePayload(peer chain.ValidatorIndex, request *wire.PayloadRequest) {
 	r.serveRequest(peer, func() wire.Message {
-		response := &wire.PayloadResponse{BlockID: request.BlockID}
+		response := &wire.PayloadResponse{BlockID: request.BlockID, Payload: r.unstoredPayloads[request.BlockID]}
 		if entry := r.payloads[request.BlockID]; entry != nil {
 			response.Payload = entry.encoded
 		} else if record, err := r.config.Store.ReadRecord(request.Height); err == nil && record.Block.ID == request.BlockID {

@@ -86,6 +86,7 @@ type Replica struct {
 	payloadState
 	reportState
 	observerState
+	recoveryState
 }
 
 // Open recovers a replica from its log. It signs nothing before a quorum has answered its start-up query.
@@ -112,13 +113,15 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.catchUp = catchup.NewClient(catchup.ClientConfig{
 		Network: config.Network, Self: selfID, Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
 		Transport: config.Transport, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
+		FindHeldBlock: r.findHeldBlock,
 	})
 	r.futureMessages, r.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
 	if err := r.openLog(); err != nil {
 		return nil, err
 	}
 	r.beginStartup()
-	if !r.isValidator || config.Store.HasEraGap() {
+	r.restoreCheckpoint()
+	if !r.isValidator {
 		r.startCatchUp(r.checkpoint)
 	} else if r.core != nil && r.getStoreEra() == r.era {
 		r.core.RecoverExecution(config.Store.GetLastCommit(), &r.finalHeights)
@@ -213,7 +216,7 @@ func (r *Replica) advanceCore() bool {
 		r.addEvidence(evidence)
 	}
 	for _, certificate := range output.Certificates {
-		r.config.Store.SetCertificate(certificate)
+		r.recordFailure(r.config.Store.SetCertificate(certificate))
 	}
 	r.newCertificates = append(r.newCertificates, output.Certificates...)
 	if output.Checkpoint == nil {

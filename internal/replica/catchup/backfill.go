@@ -1,11 +1,13 @@
 package catchup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 // backfillRetryInterval is the pause after a peer could not serve the top of an archive's gap.
@@ -32,7 +34,10 @@ func (c *Client) handleBackfill(asked request, answer *response) error {
 	expectedHash := new(store.GetLastCommit()).ComputeHash()
 	if asked.height < store.GetLastCommit().Height {
 		successor, err := store.ReadRecord(asked.height + 1)
-		if err != nil {
+		if errors.Is(err, blockstore.ErrPruned) {
+			// The successor was damaged, so the gap has grown.
+			return nil
+		} else if err != nil {
 			return err
 		}
 		expectedHash = successor.Commit.Previous
@@ -51,11 +56,12 @@ func (c *Client) handleBackfill(asked request, answer *response) error {
 		expectedHash = record.Commit.Previous
 		isCertified = isCertified || (answer.certificate != nil && answer.certificate.Commit == record.Commit)
 	}
+	slices.Reverse(records)
 	if !isCertified {
-		answer.certificate = nil
-	} else if _, err := answer.certificate.Verify(c.config.Network, c.config.Verifier); err != nil {
+		return store.Prepend(records)
+	}
+	if _, err := answer.certificate.Verify(c.config.Network, c.config.Verifier); err != nil {
 		return err
 	}
-	slices.Reverse(records)
 	return store.Prepend(records, answer.certificate)
 }

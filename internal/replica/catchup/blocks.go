@@ -67,7 +67,8 @@ func (c *Client) handleCommits(asked request, answer *response) error {
 		return err
 	}
 	if proven := c.getProvenCommit(); answer.commits[0].Previous != proven.ComputeHash() {
-		return fmt.Errorf("a quorum certified a chain with commit hash %s at height %d, but this node has %s", answer.commits[0].Previous, proven.Height, proven.ComputeHash())
+		return fmt.Errorf("a quorum certified a chain with commit hash %s at height %d, but this node has %s; %s",
+			answer.commits[0].Previous, proven.Height, proven.ComputeHash(), blockstore.LedgerRepair)
 	}
 	for _, commit := range answer.commits {
 		c.queue = append(c.queue, queuedBlock{commit: commit})
@@ -185,16 +186,50 @@ func (c *Client) executeBlocks() error {
 		if commit, err := store.Append(block, payload); err != nil {
 			return fmt.Errorf("execute the certified block %d: %w", block.Height, err)
 		} else if commit != queued.commit {
-			return fmt.Errorf("a quorum certified commit hash %s at height %d, but this node computed %s", queued.commit.ComputeHash(), block.Height, commit.ComputeHash())
+			return fmt.Errorf("a quorum certified commit hash %s at height %d, but this node computed %s; %s",
+				queued.commit.ComputeHash(), block.Height, commit.ComputeHash(), blockstore.LedgerRepair)
 		}
 		if queued.certificate != nil {
-			if store.SetCertificate(queued.certificate); block.IsLastOfEra() {
+			if err := store.SetCertificate(queued.certificate); err != nil {
+				return err
+			}
+			if block.IsLastOfEra() {
 				c.raiseTarget(&chain.Checkpoint{Block: block, Certificate: queued.certificate})
 			}
 		}
 	}
 	if len(c.queue) == 0 && c.isQueueLong {
 		c.isNearEnd, c.isQueueLong = false, false
+	}
+	return nil
+}
+
+// findLocalBlock returns the next block if this node holds it, or nil. No peer may have it.
+func (c *Client) findLocalBlock() (*chain.Block, []byte) {
+	store := c.config.Store
+	height := store.GetLastCommit().Height + 1
+	if store.HasBlock(height) {
+		if record, err := store.ReadRecord(height); err == nil {
+			return record.Block, record.Payload
+		}
+	}
+	if c.target == nil || c.config.FindHeldBlock == nil {
+		return nil, nil
+	}
+	return c.config.FindHeldBlock(c.target.Block, height)
+}
+
+func (c *Client) executeLocalBlocks() error {
+	for block, encoded := c.findLocalBlock(); block != nil && c.snapshot == nil; block, encoded = c.findLocalBlock() {
+		c.cancelRequests(queryCommits, queryBlocks)
+		c.queue = nil
+		payload, err := c.config.Executor.DecodePayload(encoded)
+		if err == nil {
+			_, err = c.config.Store.Append(block, payload)
+		}
+		if err != nil {
+			return fmt.Errorf("execute block %d: %w", block.Height, err)
+		}
 	}
 	return nil
 }

@@ -39,6 +39,8 @@ type ClientConfig struct {
 	// Follow keeps the client active for ever, as an observer needs.
 	Follow bool
 	Logger *slog.Logger
+	// FindHeldBlock, if set, returns the ancestor at height of a certified block with its payload, or nil.
+	FindHeldBlock func(certified *chain.Block, height chain.Height) (*chain.Block, []byte)
 }
 
 // Progress describes a running catch-up.
@@ -265,6 +267,9 @@ func (c *Client) advanceActive() error {
 	if err := c.executeBlocks(); err != nil {
 		return err
 	}
+	if err := c.executeLocalBlocks(); err != nil {
+		return err
+	}
 	if err := c.advanceSnapshot(); err != nil || c.snapshot != nil {
 		return err
 	}
@@ -274,7 +279,7 @@ func (c *Client) advanceActive() error {
 			return fmt.Errorf("save the checkpoint of era %d: %w", c.target.Block.Era, err)
 		}
 	}
-	hasTarget := (c.target == nil || c.target.Block.Height <= store.GetLastCommit().Height) && !store.HasEraGap()
+	hasTarget := c.target == nil || c.target.Block.Height <= store.GetLastCommit().Height
 	if c.config.Follow {
 		c.updateIsCurrent(hasTarget)
 	} else if hasTarget && ((c.isNearEnd && len(c.queue) == 0) || c.blockFailureCount >= maxOptionalFailures) {

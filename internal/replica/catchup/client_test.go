@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -267,6 +268,25 @@ func TestCertifiedChainThatConflictsWithTheStoreIsFatal(t *testing.T) {
 	if err := f.runUntil(time.Second, f.isFinished); err == nil || !strings.Contains(err.Error(), "a quorum certified") || f.node.GetHeight() != 5 {
 		t.Fatalf("error is %v at height %d, expected a conflict at height 5", err, f.node.GetHeight())
 	}
+}
+
+func TestBlockThatExecutesToAnotherCommitIsFatalUntilTheLedgerIsRemoved(t *testing.T) {
+	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 4, 25, 1)}, 25)
+	node := openNode(t, blockstoretest.Node{Chain: source.Chain}, 17)
+	node.FaultyHeight = 18
+	f := newFixture(t, node, source, 1)
+	err := f.runUntil(time.Second, f.isFinished)
+	for _, expected := range []string{"at height 18, but this node computed", blockstore.LedgerRepair} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+	if height := node.Store.GetLatestCertificate().Commit.Height; height != 17 || len(f.penalized) != 0 {
+		t.Fatalf("certified height is %d with %d penalized peers, expected 17 and none", height, len(f.penalized))
+	}
+	node.FaultyHeight = 0
+	testutil.RequireNoError(t, errors.Join(storage.RemoveFiles(node.FS, "state"), node.Open()))
+	newFixture(t, node, source, 1).requireCaughtUp(time.Second)
 }
 
 func TestFollowerIsCurrentOnlyNearMostPeers(t *testing.T) {

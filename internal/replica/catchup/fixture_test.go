@@ -137,7 +137,7 @@ func (f *fixture) requireCaughtUp(timeout time.Duration) {
 	testutil.RequireNoError(f.t, f.runUntil(timeout, f.isFinished))
 	f.node.RequireConsistent(f.t)
 	expected := chain.Height(len(f.node.Chain.Records)-1) / blockstoretest.EraLength * blockstoretest.EraLength
-	if checkpoint := f.node.Store.GetLatestCheckpoint(); checkpoint == nil || checkpoint.Block.Height != expected || f.node.Store.HasEraGap() {
+	if checkpoint := f.node.Store.GetLatestCheckpoint(); checkpoint == nil || checkpoint.Block.Height != expected {
 		f.t.Fatalf("store at height %d lacks the checkpoint at height %d", f.node.GetHeight(), expected)
 	}
 	for peer := range f.penalized {

@@ -79,6 +79,8 @@ func (c *Client) advanceSnapshot() error {
 		if c.cancelRequests(queryManifest, queryChunk, queryBackfill); c.restorer != nil {
 			c.restorer.Abort()
 		}
+		// The next offer may be an earlier snapshot, if the nodes that held this one have lost it.
+		c.latestSnapshot = chain.Commit{}
 		distance := c.config.Network.Parameters.SnapshotInterval << min(c.abandonCount, maxRetryShift)
 		c.snapshotState, c.deadline = snapshotState{retryHeight: height + distance, abandonCount: c.abandonCount + 1}, c.now
 	case c.isPending(queryManifest) || c.isPending(queryBackfill):

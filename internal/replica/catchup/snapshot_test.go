@@ -56,7 +56,8 @@ func appendTransfers(t *testing.T, node *blockstoretest.Node, executor *ledger.L
 	commit, err := node.Store.Append(block, payload)
 	testutil.RequireNoError(t, err)
 	certificate := testkit.NewCertificate(network, block.Era, commit, network.Validators.Len())
-	if node.Store.SetCertificate(certificate); block.IsLastOfEra() {
+	testutil.RequireNoError(t, node.Store.SetCertificate(certificate))
+	if block.IsLastOfEra() {
 		testutil.RequireNoError(t, node.Store.SaveCheckpoint(&chain.Checkpoint{Block: block, Certificate: certificate}))
 	}
 }

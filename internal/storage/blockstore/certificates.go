@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 
 const (
 	checkpointFileName    = "checkpoint"
+	certificateFileName   = "certificate"
 	maxRecentCertificates = 32
 	// certificateInterval is the least distance between stored certificates, checkpoints aside.
 	certificateInterval = 32
@@ -26,8 +28,24 @@ func (s *Store) getThreshold(certificate *chain.Certificate) chain.Percent {
 	return certificate.GetThreshold(s.config.Network.Validators)
 }
 
-// SetCertificate records a verified certificate of a stored block. Only some become durable.
-func (s *Store) SetCertificate(certificate *chain.Certificate) {
+// SetCertificate records a verified certificate of an executed block. Only some become durable. The
+// latest one overwrites a file without a sync, so that a restarted node can prove its last blocks. An error is fatal.
+func (s *Store) SetCertificate(certificate *chain.Certificate) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.addRecentCertificate(certificate)
+	if s.GetLatestCertificate() != certificate {
+		return nil
+	}
+	header := append(s.buffer[:0], encodeFileHeader(s.config.Network)...)
+	s.buffer, _ = appendFrame(header, 0, certificate.Commit.Height, s.getThreshold(certificate), certificate.Append)
+	if _, err := s.certificateFile.WriteAt(s.buffer, 0); err != nil {
+		return fmt.Errorf("write to %s: %w", s.getPath(certificateFileName), err)
+	}
+	return nil
+}
+
+func (s *Store) addRecentCertificate(certificate *chain.Certificate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	position, isFound := slices.BinarySearchFunc(s.recentCertificates, certificate.Commit.Height, func(held *chain.Certificate, height chain.Height) int {
@@ -56,7 +74,29 @@ func (s *Store) storeDueCertificate() error {
 	return s.storeCertificate(due)
 }
 
+// storeLatestCertificate durably ends the blocks before a gap with a certificate, since no later one can prove them.
+func (s *Store) storeLatestCertificate() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	latest := s.GetLatestCertificate()
+	if latest != nil && latest.Commit.Height > s.storedCertificateHeight {
+		if err := s.storeCertificate(latest); err != nil {
+			return err
+		}
+	}
+	return s.Sync()
+}
+
+// storeCertificate does nothing while stored blocks are executed again, because their segments have certificates.
 func (s *Store) storeCertificate(certificate *chain.Certificate) error {
+	if !s.isActiveSegmentCurrent() {
+		if s.HasBlock(s.lastCommit.Height + 1) {
+			return nil
+		}
+		if err := s.startSegment(); err != nil {
+			return err
+		}
+	}
 	s.storedCertificateHeight = max(s.storedCertificateHeight, certificate.Commit.Height)
 	return s.writeFrame(certificate.Commit.Height, s.getThreshold(certificate), certificate.Append)
 }
@@ -91,24 +131,34 @@ func (r *Reader) FindCertificate(height chain.Height, threshold chain.Percent) (
 	}
 	last := min(s.lastCommit.Height, height+maxCertificateDistance)
 	s.mutex.RUnlock()
-	for next := max(height, 1); !isRecent && next <= last; {
-		view, err := r.openSegment(next)
-		if err != nil {
-			return nil, err
-		}
-		var stored *chain.Certificate
-		if position := slices.IndexFunc(view.certificates, func(f frame) bool { return f.height >= height && f.threshold >= threshold }); position >= 0 {
-			stored, err = s.readCertificate(view, view.certificates[position])
-		}
-		if _ = view.Close(); err != nil || stored != nil {
+	if !isRecent {
+		stored, err := r.findStoredCertificate(max(height, 1), threshold, last)
+		if err != nil || stored != nil {
 			return stored, err
 		}
-		next = view.last + 1
 	}
 	if nearest == nil {
 		return nil, fmt.Errorf("%w: certificate of %d%% at or above height %d", ErrNotFound, threshold, height)
 	}
 	return nearest, nil
+}
+
+// findStoredCertificate searches the segments of the blocks from height to last. It returns nil if they have none.
+func (r *Reader) findStoredCertificate(height chain.Height, threshold chain.Percent, last chain.Height) (
+	stored *chain.Certificate, err error,
+) {
+	isSufficient := func(f frame) bool { return f.height >= height && f.threshold >= threshold }
+	for next := height; next <= last && stored == nil && err == nil; {
+		err = r.readSegment(next, func(view *segmentView) (err error) {
+			if position := slices.IndexFunc(view.certificates, isSufficient); position >= 0 {
+				stored, err = r.store.readCertificate(view, view.certificates[position])
+			} else {
+				next = view.last + 1
+			}
+			return err
+		})
+	}
+	return stored, err
 }
 
 func (s *Store) readCertificate(file storage.File, location frame) (*chain.Certificate, error) {
@@ -135,8 +185,11 @@ func (s *Store) SaveCheckpoint(checkpoint *chain.Checkpoint) error {
 	if commit, err := s.ReadCommit(certified.Height); err != nil && !errors.Is(err, ErrPruned) {
 		return err
 	} else if err == nil && commit != certified {
-		return fmt.Errorf("stored commit at height %d has hash %s, but the checkpoint certifies %s", commit.Height, commit.ComputeHash(), certified.ComputeHash())
+		return fmt.Errorf("stored commit at height %d has hash %s, but the checkpoint certifies %s; %s",
+			commit.Height, commit.ComputeHash(), certified.ComputeHash(), LedgerRepair)
 	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	if err := s.storeCertificate(checkpoint.Certificate); err != nil {
 		return err
 	}
@@ -147,7 +200,7 @@ func (s *Store) SaveCheckpoint(checkpoint *chain.Checkpoint) error {
 	if err := storage.WriteFile(s.config.FS, s.getPath(checkpointFileName), content); err != nil {
 		return err
 	}
-	s.SetCertificate(checkpoint.Certificate)
+	s.addRecentCertificate(checkpoint.Certificate)
 	s.mutex.Lock()
 	s.checkpoint = checkpoint
 	for position, certificate := range s.recentCertificates {
@@ -157,18 +210,79 @@ func (s *Store) SaveCheckpoint(checkpoint *chain.Checkpoint) error {
 	return s.pruneSegments()
 }
 
-// loadCheckpoint ignores a checkpoint that is damaged or above the last block, since catch-up fetches it again.
-func (s *Store) loadCheckpoint() error {
-	content, err := storage.ReadFile(s.config.FS, s.getPath(checkpointFileName))
+// readSingleFrame returns the frame of the file name and its body. The body is
+// nil if the file is missing or damaged, because the log or a peer has a copy.
+func (s *Store) readSingleFrame(name string) (frame, []byte, error) {
+	content, err := storage.ReadFile(s.config.FS, s.getPath(name))
+	if err == nil && name == checkpointFileName {
+		err = checkFileHeader(content, s.config.Network)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
+		return frame{}, nil, fmt.Errorf("read %s: %w", s.getPath(name), err)
+	}
+	encoded, hasHeader := bytes.CutPrefix(content, encodeFileHeader(s.config.Network))
+	if !hasHeader || len(encoded) < frameHeaderSize {
+		return frame{}, nil, nil
+	}
+	found := decodeFrameHeader(encoded, fileHeaderSize)
+	if int64(found.size) > int64(len(encoded)-frameHeaderSize) || !hasValidChecksum(encoded[:frameHeaderSize+found.size]) {
+		return frame{}, nil, nil
+	}
+	return found, encoded[frameHeaderSize:][:found.size], nil
+}
+
+func (s *Store) loadCertifiedHeight() error {
+	checkpointFrame, _, checkpointErr := s.readSingleFrame(checkpointFileName)
+	certificateFrame, _, certificateErr := s.readSingleFrame(certificateFileName)
+	s.loadedCertificateHeight = max(checkpointFrame.height, certificateFrame.height)
+	return errors.Join(checkpointErr, certificateErr)
+}
+
+// loadSingleFrame returns nil if the file name is missing, damaged or for a block above the last commit.
+func loadSingleFrame[Value any](s *Store, name string, read func(*codec.Reader, *chain.Network) *Value) (*Value, error) {
+	found, body, err := s.readSingleFrame(name)
+	if body == nil || found.height > s.lastCommit.Height {
+		return nil, err
+	}
+	reader := codec.NewReader(body)
+	value := read(reader, s.config.Network)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", s.getPath(name), err)
+	}
+	return value, nil
+}
+
+// loadCertificates reads the checkpoint and the latest certificates of the executed blocks.
+func (s *Store) loadCertificates() (err error) {
+	if s.checkpoint, err = loadSingleFrame(s, checkpointFileName, chain.ReadCheckpoint); err != nil {
+		return err
+	}
+	latest, err := loadSingleFrame(s, certificateFileName, chain.ReadCertificate)
+	if err != nil {
+		return err
+	}
+	certificates := []*chain.Certificate{latest}
+	if s.checkpoint != nil {
+		certificates = append(certificates, s.checkpoint.Certificate)
+	}
+	if active := s.active; s.isActiveSegmentCurrent() {
+		for _, location := range active.index.certificates {
+			s.storedCertificateHeight = max(s.storedCertificateHeight, location.height)
+		}
+		stored, _ := s.FindCertificate(max(s.storedCertificateHeight, active.first), 1) // The segment may have none.
+		certificates = append(certificates, stored)
+	}
+	for _, certificate := range certificates {
+		if certificate != nil {
+			s.addRecentCertificate(certificate)
+		}
+	}
+	file, err := s.config.FS.Open(s.getPath(certificateFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = s.config.FS.Create(s.getPath(certificateFileName))
+	}
 	if err == nil {
-		s.checkpoint, err = decodeCheckpointFile(content, s.config.Network)
+		s.certificateFile = file
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) || (err == nil && s.checkpoint.Block.Height > s.lastCommit.Height) {
-		s.checkpoint = nil
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("read %s: %w", checkpointFileName, err)
-	}
-	s.SetCertificate(s.checkpoint.Certificate)
-	return nil
+	return err
 }

@@ -8,48 +8,68 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
-// HasEraGap reports whether the last block may belong to a later era than the
-// one after the latest checkpoint. Catch-up must then fetch a newer checkpoint.
-func (s *Store) HasEraGap() bool {
-	start := s.config.Network.GetEraStart(s.checkpoint)
-	return s.lastCommit != start.Commit && (s.GetEarliestHeight() > s.lastCommit.Height || s.lastEra > start.Era)
+// HasBlock reports whether the block at height is stored. It may be above the last commit.
+func (s *Store) HasBlock(height chain.Height) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.findSegment(height) != nil
+}
+
+// ListRanges returns the heights of the stored blocks that are executed.
+func (s *Store) ListRanges() chain.HeightRanges {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.ranges.Clip(1, s.lastCommit.Height)
+}
+
+// ListGaps returns the heights of the executed blocks that are not stored.
+func (s *Store) ListGaps() chain.HeightRanges {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.ranges.ListGaps(s.lastCommit.Height)
 }
 
 // GetGap returns the highest range of missing blocks. It is empty, with last < first, if there is none.
 func (s *Store) GetGap() (first, last chain.Height) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	first = 1
-	if position := s.findSegment(s.earliest); position > 0 {
-		first = s.segments[position-1].last + 1
+	gaps := s.ListGaps()
+	if len(gaps) == 0 {
+		return 1, 0
 	}
-	return first, s.earliest - 1
+	return gaps[len(gaps)-1].First, gaps[len(gaps)-1].Last
 }
 
-// Prepend durably stores verified, ascending records that end at the top of the
-// gap, and a certificate for one of them, which may be nil.
-func (s *Store) Prepend(records []*Record, certificate *chain.Certificate) error {
+// Prepend durably stores verified, ascending records that end at the top of a gap, and
+// certificates for some of them. The error wraps ErrNoGap if no gap ends there.
+func (s *Store) Prepend(records []*Record, certificates ...*chain.Certificate) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	added := &segment{first: records[0].Commit.Height, last: records[len(records)-1].Commit.Height, isSealed: true}
-	if first, last := s.GetGap(); added.first < first || added.last != last {
-		return fmt.Errorf("blocks %d to %d do not end the gap from %d to %d", added.first, added.last, first, last)
+	gap, _ := s.ListGaps().FindNext(added.last)
+	if added.first < gap.First || added.last != gap.Last {
+		return fmt.Errorf("prepend blocks %d to %d: %w", added.first, added.last, ErrNoGap)
 	}
 	content := encodeFileHeader(s.config.Network)
 	for _, record := range records {
 		content, _ = appendFrame(content, 0, record.Commit.Height, 0, record.Append)
 	}
-	if certificate != nil {
+	for _, certificate := range certificates {
 		content, _ = appendFrame(content, 0, certificate.Commit.Height, s.getThreshold(certificate), certificate.Append)
 	}
 	added.size = int64(len(content))
 	if err := storage.WriteFile(s.config.FS, s.getPath(added.getName()), content); err != nil {
 		return fmt.Errorf("write segment %s: %w", added.getName(), err)
 	}
-	s.mutex.Lock()
-	s.segments = slices.Insert(s.segments, s.findSegment(s.earliest), added)
-	s.updateEarliest()
-	s.mutex.Unlock()
-	if s.config.Observer != nil {
-		s.config.Observer.OnAppend(records[0])
+	s.setSegments(append(slices.Clone(s.segments), added))
+	if s.observer != nil {
+		s.observer.OnAppend(records[0])
 	}
 	return nil
+}
+
+// logGaps warns of the blocks that an archive lacks.
+func (s *Store) logGaps() {
+	gaps := s.ListGaps()
+	if s.config.Archive && len(gaps) != 0 {
+		s.config.Logger.Warn("the archive lacks blocks and requests them from its peers", "heights", gaps.String())
+	}
 }

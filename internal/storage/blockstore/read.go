@@ -1,7 +1,9 @@
 package blockstore
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sort"
 
@@ -25,12 +27,20 @@ func (s *Store) GetLastCommit() chain.Commit {
 func (s *Store) GetEarliestHeight() chain.Height {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.earliest
+	last := s.lastCommit.Height
+	if held, found := s.ranges.FindNext(last); found && held.First <= last {
+		return held.First
+	}
+	return last + 1
 }
 
-// findSegment returns the position of the last segment that starts at or below height, or -1.
-func (s *Store) findSegment(height chain.Height) int {
-	return sort.Search(len(s.segments), func(position int) bool { return s.segments[position].first > height }) - 1
+// findSegment returns the segment that holds height, or nil.
+func (s *Store) findSegment(height chain.Height) *segment {
+	position := sort.Search(len(s.segments), func(position int) bool { return s.segments[position].last >= height })
+	if position == len(s.segments) || s.segments[position].first > height {
+		return nil
+	}
+	return s.segments[position]
 }
 
 func (s *Store) cacheIndex(target *segment, index *segmentIndex) {
@@ -49,6 +59,8 @@ type segmentView struct {
 	storage.File
 	segmentIndex
 	first, last chain.Height
+	size        int64
+	path        string
 }
 
 // Reader reads a store and counts the work that the size of its results does not show. It belongs to one goroutine.
@@ -61,68 +73,108 @@ type Reader struct {
 // NewReader returns a Reader with a count of 0.
 func (s *Store) NewReader() *Reader { return &Reader{store: s} }
 
-// openSegment returns a view, which the caller must close, of the segment that holds height.
-func (r *Reader) openSegment(height chain.Height) (*segmentView, error) {
-	s := r.store
-	view, target, size, err := s.openSegmentFile(height)
-	if err != nil || view.blocks != nil {
-		return view, err
+// readSegment calls read with the segment that holds height. If the segment
+// is damaged or missing, it is repaired and read is called once more.
+func (r *Reader) readSegment(height chain.Height, read func(*segmentView) error) error {
+	target, err := r.trySegment(height, read)
+	if !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	index, _, err := scanFrames(view, size, view.first, false)
-	r.IndexReadCount += int(view.last - view.first + 1)
-	if err == nil && chain.Height(len(index.blocks)) != view.last-view.first+1 {
-		err = fmt.Errorf("%w: segment from height %d to %d has %d readable blocks", ErrDamaged, view.first, view.last, len(index.blocks))
+	if repairErr := r.store.repairSegment(target, err); repairErr != nil {
+		return errors.Join(err, repairErr)
 	}
-	if err != nil {
-		_ = view.Close() // Nothing was written.
-		return nil, err
+	if _, retryErr := r.trySegment(height, read); retryErr != nil {
+		return errors.Join(retryErr, err)
 	}
-	view.segmentIndex = *index
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.cacheIndex(target, index)
-	return view, nil
+	return nil
 }
 
-// openSegmentFile opens the file under the lock, so that it is neither renamed nor removed before.
-func (s *Store) openSegmentFile(height chain.Height) (view *segmentView, target *segment, size int64, err error) {
+func (r *Reader) trySegment(height chain.Height, read func(*segmentView) error) (*segment, error) {
+	view, target, err := r.store.openSegment(height)
+	if err != nil {
+		return target, err
+	}
+	defer view.Close()
+	if view.blocks == nil {
+		err = r.rebuildIndex(view, target)
+	}
+	if err == nil {
+		err = read(view)
+	}
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		err = fmt.Errorf("%w; if the error persists, stop the node and move %s out of its directory", err, view.path)
+	}
+	return target, err
+}
+
+func (r *Reader) rebuildIndex(view *segmentView, target *segment) error {
+	blockCount := int(view.last - view.first + 1)
+	r.IndexReadCount += blockCount
+	index, intactSize, err := scanFrames(view, view.size, view.first, false)
+	if err != nil {
+		return err
+	}
+	if len(index.blocks) != blockCount || intactSize != view.size {
+		return fmt.Errorf("%w: invalid frame at offset %d", ErrDamaged, intactSize)
+	}
+	view.segmentIndex = *index
+	r.store.mutex.Lock()
+	defer r.store.mutex.Unlock()
+	r.store.cacheIndex(target, index)
+	return nil
+}
+
+// openSegment opens the file under the lock, so that it is neither sealed nor pruned before.
+func (s *Store) openSegment(height chain.Height) (view *segmentView, target *segment, err error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if height > s.lastCommit.Height {
-		return nil, nil, 0, fmt.Errorf("%w: height %d is above the last block, %d", ErrNotFound, height, s.lastCommit.Height)
+	target = s.findSegment(height)
+	if last := s.lastCommit.Height; target == nil && height > last {
+		return nil, nil, fmt.Errorf("%w: height %d is above the last block, %d", ErrNotFound, height, last)
+	} else if target == nil {
+		return nil, nil, fmt.Errorf("%w: height is %d, and the stored heights are %s", ErrPruned, height, s.ranges)
 	}
-	position := s.findSegment(height)
-	if position < 0 || height > s.segments[position].last {
-		return nil, nil, 0, fmt.Errorf("%w: height %d is below the earliest block, %d", ErrPruned, height, s.earliest)
-	}
-	target = s.segments[position]
-	view = &segmentView{first: target.first, last: target.last}
+	view = &segmentView{first: target.first, last: target.last, size: target.size, path: s.getPath(target.getName())}
 	if target.index != nil {
 		view.segmentIndex = *target.index
 	}
-	view.File, err = s.config.FS.Open(s.getPath(target.getName()))
-	return view, target, target.size, err
+	view.File, err = s.config.FS.Open(view.path)
+	return view, target, err
 }
 
-// ReadRecord returns the block at height. The error wraps ErrPruned or ErrNotFound if it is not stored.
+// ReadRecord returns the block at height, which may be above the last commit.
+// The error wraps ErrPruned or ErrNotFound if it is not stored.
 func (s *Store) ReadRecord(height chain.Height) (*Record, error) {
 	return s.NewReader().ReadRecord(height)
 }
 
 // ReadRecord is Store.ReadRecord.
-func (r *Reader) ReadRecord(height chain.Height) (*Record, error) {
-	view, err := r.openSegment(height)
-	if err != nil {
-		return nil, err
-	}
-	defer view.Close()
+func (r *Reader) ReadRecord(height chain.Height) (record *Record, err error) {
+	err = r.readSegment(height, func(view *segmentView) (err error) {
+		record, err = r.store.readRecord(view, height)
+		return err
+	})
+	return record, err
+}
+
+func (s *Store) readRecord(view *segmentView, height chain.Height) (*Record, error) {
 	body, err := readFrame(view, view.blocks[height-view.first])
 	if err != nil {
 		return nil, fmt.Errorf("read block %d: %w", height, err)
 	}
+	return s.decodeRecord(body, height)
+}
+
+func (s *Store) decodeRecord(body []byte, height chain.Height) (*Record, error) {
 	reader := codec.NewReader(body)
-	record := ReadRecord(reader, r.store.config.Network)
-	return record, reader.Finish()
+	record := ReadRecord(reader, s.config.Network)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode block %d: %w", height, err)
+	}
+	if record.Commit.Height != height || record.Commit.BlockID != record.Block.ID {
+		return nil, fmt.Errorf("%w: block %d does not match its commit", ErrDamaged, height)
+	}
+	return record, nil
 }
 
 // ReadCommit returns the commit at height, with the errors of ReadRecord.
@@ -132,15 +184,14 @@ func (s *Store) ReadCommit(height chain.Height) (chain.Commit, error) {
 	} else if height == 0 {
 		return s.config.Network.GetGenesisCommit(), nil
 	}
-	commits, err := s.ReadCommits(height, height)
+	record, err := s.ReadRecord(height)
 	if err != nil {
 		return chain.Commit{}, err
 	}
-	return commits[0], nil
+	return record.Commit, nil
 }
 
-// ReadCommits returns the commits from first to last. It skips the payloads and
-// therefore the checksums: the commits' hash chain protects their readers.
+// ReadCommits returns the commits from first to last, with the errors of ReadRecord.
 func (s *Store) ReadCommits(first, last chain.Height) ([]chain.Commit, error) {
 	return s.NewReader().ReadCommits(first, last)
 }
@@ -148,17 +199,34 @@ func (s *Store) ReadCommits(first, last chain.Height) ([]chain.Commit, error) {
 // ReadCommits is Store.ReadCommits.
 func (r *Reader) ReadCommits(first, last chain.Height) (commits []chain.Commit, err error) {
 	for first <= last {
-		view, err := r.openSegment(first)
+		var part []chain.Commit
+		if err := r.readSegment(first, func(view *segmentView) (err error) {
+			part, err = r.store.readCommits(view, first, min(last, view.last))
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		commits, first = append(commits, part...), first+chain.Height(len(part))
+	}
+	return commits, nil
+}
+
+// readCommits reads only the block at last whole. Its checksum and the hash chain cover the other commits.
+func (s *Store) readCommits(view *segmentView, first, last chain.Height) ([]chain.Commit, error) {
+	record, err := s.readRecord(view, last)
+	if err != nil {
+		return nil, err
+	}
+	commits := make([]chain.Commit, last-first+1)
+	commits[last-first] = record.Commit
+	for height := last - 1; height >= first; height-- {
+		encoded, err := readExactly(view, view.blocks[height-view.first].offset+frameHeaderSize, chain.CommitSize)
 		if err != nil {
 			return nil, err
 		}
-		for ; err == nil && first <= min(last, view.last); first++ {
-			var encoded []byte
-			encoded, err = readExactly(view, view.blocks[first-view.first].offset+frameHeaderSize, chain.CommitSize)
-			commits = append(commits, chain.ReadCommit(codec.NewReader(encoded)))
-		}
-		if _ = view.Close(); err != nil {
-			return nil, err
+		commits[height-first] = chain.ReadCommit(codec.NewReader(encoded))
+		if commits[height-first].ComputeHash() != commits[height-first+1].Previous {
+			return nil, fmt.Errorf("%w: commit %d does not match its successor", ErrDamaged, height)
 		}
 	}
 	return commits, nil

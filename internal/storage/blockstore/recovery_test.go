@@ -172,7 +172,7 @@ func TestDamagedOrMissingFileCostsOnlyBlocks(t *testing.T) {
 			testutil.RequireNoError(t, node.AppendUntil(50))
 			for height := node.Store.GetEarliestHeight(); height <= 50; height++ {
 				record, err := node.Store.ReadRecord(height)
-				if !errors.Is(err, blockstore.ErrDamaged) && !reflect.DeepEqual(record, node.Chain.Records[height]) {
+				if !errors.Is(err, blockstore.ErrPruned) && !reflect.DeepEqual(record, node.Chain.Records[height]) {
 					t.Fatalf("%s at offset %d: block %d is wrong, with error %v", name, offset, height, err)
 				}
 			}

@@ -52,6 +52,8 @@ type segment struct {
 	index *segmentIndex
 }
 
+func (s *segment) isEmpty() bool { return s.last < s.first }
+
 func (s *segment) getName() string {
 	if s.isSealed {
 		return fmt.Sprintf(sealedNameFormat, uint64(s.first), uint64(s.last))
@@ -77,13 +79,23 @@ func encodeFileHeader(network *chain.Network) []byte {
 
 // checkFileHeader wraps ErrDamaged unless the file is recognizably of another version or chain.
 func checkFileHeader(header []byte, network *chain.Network) error {
-	switch {
-	case len(header) < fileHeaderSize || !bytes.HasPrefix(header, []byte(fileMagic)):
+	if len(header) < fileHeaderSize || !bytes.HasPrefix(header, []byte(fileMagic)) {
 		return fmt.Errorf("%w: no file header", ErrDamaged)
-	case header[len(fileMagic)] != formatVersion:
-		return fmt.Errorf("format version is %d, expected %d", header[len(fileMagic)], formatVersion)
-	case !bytes.HasPrefix(header, encodeFileHeader(network)):
-		return fmt.Errorf("file belongs to chain %x, expected %s", header[len(fileMagic)+1:fileHeaderSize], network.ChainID)
+	}
+	version, chainID, equalByteCount := header[len(fileMagic)], header[len(fileMagic)+1:fileHeaderSize], 0
+	for index, value := range chainID {
+		if value == network.ChainID[index] {
+			equalByteCount++
+		}
+	}
+	switch {
+	case version != formatVersion:
+		return fmt.Errorf("format version is %d, expected %d; unless a later release wrote the file, "+
+			"it is damaged: move it out of its directory", version, formatVersion)
+	case equalByteCount < len(chainID)/2:
+		return fmt.Errorf("file belongs to chain %x, expected %s; move it out of its directory", chainID, network.ChainID)
+	case equalByteCount < len(chainID):
+		return fmt.Errorf("%w: chain id in the file header is %x", ErrDamaged, chainID)
 	}
 	return nil
 }
@@ -112,14 +124,25 @@ func readExactly(file io.ReaderAt, offset int64, size int) ([]byte, error) {
 	return nil, err
 }
 
+func decodeFrameHeader(header []byte, offset int64) frame {
+	return frame{
+		offset: offset, size: binary.BigEndian.Uint32(header[4:]),
+		height: chain.Height(binary.BigEndian.Uint64(header[8:])), threshold: chain.Percent(header[16]),
+	}
+}
+
+func hasValidChecksum(encodedFrame []byte) bool {
+	return binary.BigEndian.Uint32(encodedFrame) == storage.UpdateChecksum(0, encodedFrame[4:])
+}
+
 // readFrame returns the checked body of a frame.
 func readFrame(file io.ReaderAt, location frame) ([]byte, error) {
 	content, err := readExactly(file, location.offset, frameHeaderSize+int(location.size))
 	if err != nil {
 		return nil, err
 	}
-	if binary.BigEndian.Uint32(content) != storage.UpdateChecksum(0, content[4:]) {
-		return nil, fmt.Errorf("%w: wrong checksum at offset %d", ErrDamaged, location.offset)
+	if !hasValidChecksum(content) || decodeFrameHeader(content, location.offset) != location {
+		return nil, fmt.Errorf("%w: invalid frame at offset %d", ErrDamaged, location.offset)
 	}
 	return content[frameHeaderSize:], nil
 }
@@ -133,10 +156,7 @@ func scanFrames(file io.ReaderAt, size int64, first chain.Height, checksBodies b
 		if err != nil {
 			return nil, 0, err
 		}
-		next := frame{
-			offset: offset, size: binary.BigEndian.Uint32(header[4:]),
-			height: chain.Height(binary.BigEndian.Uint64(header[8:])), threshold: chain.Percent(header[16]),
-		}
+		next := decodeFrameHeader(header, offset)
 		endOffset := offset + frameHeaderSize + int64(next.size)
 		if next.size > maxFrameSize || endOffset > size || (next.threshold == 0 && next.height != first+chain.Height(len(index.blocks))) {
 			break

@@ -4,20 +4,26 @@
 // Invariants:
 //
 //  1. The last stored commit is the executor's last commit.
-//  2. The last segment is the active one. A sealed segment is durable and immutable.
+//  2. At most one segment is active. A sealed segment is durable and immutable.
 //  3. The durable checkpoint is at or below the last durable block.
-//  4. Everything here can be fetched again from peers, so damage costs only time.
+//  4. Only pruning deletes an intact block, because no peer may hold it. So there may be
+//     gaps, and blocks above the last commit that wait for the executor to reach them.
+//  5. Every read is checked. One that finds damage turns the damaged blocks into a gap.
 //
-// One goroutine calls the methods that modify the store. Sync and the methods
-// that read are safe for concurrent use.
+// One goroutine appends, restores and sets certificates. Prepend, Sync and the
+// methods that read are safe for concurrent use.
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -25,12 +31,14 @@ import (
 )
 
 var (
-	// ErrPruned reports a height below the earliest stored one.
+	// ErrPruned reports an executed block that is not stored.
 	ErrPruned = errors.New("block is pruned")
 	// ErrNotFound reports a block or certificate that is not stored yet.
 	ErrNotFound = errors.New("not stored")
 	// ErrDamaged reports stored data that fails its checks.
 	ErrDamaged = errors.New("block store is damaged")
+	// ErrNoGap reports blocks that are not the top of a gap.
+	ErrNoGap = errors.New("blocks do not end a gap")
 )
 
 const (
@@ -65,7 +73,8 @@ type Config struct {
 	DiskCap int64
 	// Archive keeps every block, whatever DiskCap is.
 	Archive bool
-	// Observer and ReservedBytes may be nil.
+	// Logger, Observer and ReservedBytes may be nil.
+	Logger        *slog.Logger
 	Observer      Observer
 	ReservedBytes func() int64
 }
@@ -74,25 +83,37 @@ type Config struct {
 type Store struct {
 	config       Config
 	segmentBytes int64
+	// observer is nil during Open.
+	observer    Observer
+	repairCount atomic.Int64
 
-	// fileMutex guards syncErr, and activeFile against its replacement during a Sync.
+	// fileMutex guards activeFile against its replacement during a Sync.
 	fileMutex  sync.Mutex
 	activeFile storage.File
-	syncErr    error
+	// failure is the first error of a sync, or of a write that no caller waits for.
+	failure atomic.Pointer[error]
 
-	// These belong to the modifying goroutine.
-	buffer          []byte
-	writebackOffset int64
-	// lastEra is the era of the last block, unless the store has no blocks.
-	lastEra                 chain.Era
+	// writeMutex serializes the changes of files, and guards the fields below. No read may run under it.
+	writeMutex sync.Mutex
+	// active is the segment of activeFile, or nil.
+	active                  *segment
+	buffer                  []byte
+	writebackOffset         int64
 	storedCertificateHeight chain.Height
+	// loadedCertificateHeight is the highest height in the files of the checkpoint and the latest certificate at Open.
+	loadedCertificateHeight chain.Height
+	// certificateFile is nil during Open.
+	certificateFile storage.File
 
-	// mutex guards the fields below and those of the segments. It is never held during a sync or an execution.
-	mutex    sync.RWMutex
+	// mutex guards the fields below and those of the segments, which change only under writeMutex too.
+	// It is never held during a sync or an execution.
+	mutex sync.RWMutex
+	// segments ascend by first and by last. Files that were copied from another node may overlap.
 	segments []*segment
 	// indexed lists the sealed segments that have an index, oldest first.
-	indexed    []*segment
-	earliest   chain.Height
+	indexed []*segment
+	// ranges holds the heights of all segments.
+	ranges     chain.HeightRanges
 	lastCommit chain.Commit
 	checkpoint *chain.Checkpoint
 	// recentCertificates holds the heaviest certificate of each recent height, ascending.
@@ -101,45 +122,58 @@ type Store struct {
 
 func (s *Store) getPath(name string) string { return filepath.Join(s.config.Directory, name) }
 
-func (s *Store) getActiveSegment() *segment { return s.segments[len(s.segments)-1] }
-
 // IsArchive reports whether the store keeps every block.
 func (s *Store) IsArchive() bool { return s.config.Archive }
 
-// Append executes and stores the next block. It is durable after Sync. An error is fatal.
-func (s *Store) Append(block *chain.Block, payload application.Payload) (chain.Commit, error) {
-	commit, outcomes, err := s.config.Executor.Execute(block, payload)
+// appendRecord makes record, which follows the last commit, the last one.
+func (s *Store) appendRecord(record *Record) error {
+	isStored, err := s.reconcileStoredBlock(record.Commit)
 	if err != nil {
-		return chain.Commit{}, err
+		return err
 	}
-	mustPrune := block.Height%pruneInterval == 0
-	if active := s.getActiveSegment(); len(active.index.blocks) >= maxSegmentBlocks || (active.size >= s.segmentBytes && active.last >= active.first) {
-		mustPrune = true
-		if err := s.startSegment(block.Height); err != nil {
-			return chain.Commit{}, err
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if isStored {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.lastCommit = record.Commit
+		return nil
+	}
+	height := record.Commit.Height
+	needsSegment := !s.isActiveSegmentCurrent() || len(s.active.index.blocks) >= maxSegmentBlocks ||
+		(s.active.size >= s.segmentBytes && !s.active.isEmpty())
+	if needsSegment {
+		if err := s.startSegment(); err != nil {
+			return err
 		}
 	}
-	record := &Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes}
-	if err := s.writeFrame(block.Height, 0, record.Append); err != nil {
-		return chain.Commit{}, err
+	if err := s.writeFrame(height, 0, record.Append); err != nil {
+		return err
 	}
 	s.mutex.Lock()
-	s.lastCommit, s.lastEra, s.getActiveSegment().last = commit, block.Era, block.Height
+	s.lastCommit, s.active.last = record.Commit, height
+	if count := len(s.ranges); count != 0 && s.ranges[count-1].Last+1 == height {
+		s.ranges[count-1].Last = height
+	} else {
+		s.ranges = listRanges(s.segments)
+	}
 	s.mutex.Unlock()
 	if err := s.storeDueCertificate(); err != nil {
-		return chain.Commit{}, err
+		return err
 	}
-	if s.config.Observer != nil {
-		s.config.Observer.OnAppend(record)
+	if needsSegment || height%pruneInterval == 0 {
+		return s.pruneSegments()
 	}
-	if mustPrune {
-		err = s.pruneSegments()
-	}
-	return commit, err
+	return nil
+}
+
+// isActiveSegmentCurrent reports whether the active segment ends at the last commit.
+func (s *Store) isActiveSegmentCurrent() bool {
+	return s.active != nil && s.active.last == s.lastCommit.Height
 }
 
 func (s *Store) writeFrame(height chain.Height, threshold chain.Percent, appendBody func([]byte) []byte) error {
-	active := s.getActiveSegment()
+	active := s.active
 	var written frame
 	s.buffer, written = appendFrame(s.buffer[:0], active.size, height, threshold, appendBody)
 	if _, err := s.activeFile.WriteAt(s.buffer, active.size); err != nil {
@@ -163,14 +197,33 @@ func (s *Store) writeFrame(height chain.Height, threshold chain.Percent, appendB
 func (s *Store) Sync() error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
-	if s.syncErr == nil && s.activeFile != nil {
-		s.syncErr = s.activeFile.Sync()
+	if s.failure.Load() != nil || s.activeFile == nil {
+		return s.recordFailure(nil)
 	}
-	return s.syncErr
+	return s.recordFailure(s.activeFile.Sync())
 }
 
-// Close releases the active file without a sync.
-func (s *Store) Close() error { return s.replaceActiveFile(nil) }
+// recordFailure returns the first error that it was given, or nil.
+func (s *Store) recordFailure(err error) error {
+	if err != nil {
+		s.failure.CompareAndSwap(nil, &err)
+	}
+	if first := s.failure.Load(); first != nil {
+		return *first
+	}
+	return nil
+}
+
+// Close releases the open files without a sync.
+func (s *Store) Close() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	err := s.replaceActiveFile(nil)
+	if s.certificateFile != nil {
+		err, s.certificateFile = errors.Join(err, s.certificateFile.Close()), nil
+	}
+	return err
+}
 
 func (s *Store) replaceActiveFile(file storage.File) error {
 	s.fileMutex.Lock()
@@ -182,31 +235,33 @@ func (s *Store) replaceActiveFile(file storage.File) error {
 	return previous.Close()
 }
 
-// startSegment seals the active segment, if there is one, and starts an empty one at first.
-func (s *Store) startSegment(first chain.Height) error {
-	if err := s.Sync(); err != nil {
+// startSegment seals the active segment, if there is one, and starts an empty one after the last commit.
+func (s *Store) startSegment() error {
+	if err := s.sealActiveSegment(); err != nil {
 		return err
 	}
-	if len(s.segments) != 0 && !s.getActiveSegment().isSealed {
-		if err := s.sealSegment(s.getActiveSegment()); err != nil {
-			return err
-		}
-	}
-	started := &segment{first: first, last: first - 1, size: fileHeaderSize, index: new(segmentIndex)}
+	last := s.lastCommit.Height
+	started := &segment{first: last + 1, last: last, size: fileHeaderSize, index: new(segmentIndex)}
 	file, err := storage.ReplaceFile(s.config.FS, s.getPath(started.getName()), encodeFileHeader(s.config.Network))
 	if err != nil {
 		return fmt.Errorf("create segment %s: %w", started.getName(), err)
 	}
-	s.mutex.Lock()
-	s.segments, s.writebackOffset = append(s.segments, started), 0
-	s.updateEarliest()
-	s.mutex.Unlock()
+	s.active, s.writebackOffset = started, 0
+	s.setSegments(append(slices.Clone(s.segments), started))
 	return s.replaceActiveFile(file)
 }
 
-// sealSegment gives a synced segment its final name, or deletes it if it is empty.
-func (s *Store) sealSegment(target *segment) error {
-	if target.last < target.first {
+// sealActiveSegment syncs the active segment and gives it its final name, or deletes it if it is empty.
+func (s *Store) sealActiveSegment() error {
+	target := s.active
+	if err := s.Sync(); err != nil || target == nil {
+		return err
+	}
+	s.active = nil
+	if err := s.replaceActiveFile(nil); err != nil {
+		return err
+	}
+	if target.isEmpty() {
 		return s.removeSegment(target)
 	}
 	s.mutex.Lock()
@@ -218,26 +273,50 @@ func (s *Store) sealSegment(target *segment) error {
 }
 
 func (s *Store) removeSegment(target *segment) error {
-	s.mutex.Lock()
-	s.segments = slices.DeleteFunc(s.segments, func(other *segment) bool { return other == target })
-	s.updateEarliest()
-	s.mutex.Unlock()
+	s.setSegments(s.listOtherSegments(target))
 	// An open handle moves the cost of freeing the file's blocks off this goroutine.
 	file, err := s.config.FS.Open(s.getPath(target.getName()))
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer file.CloseInBackground()
 	return s.config.FS.Remove(s.getPath(target.getName()))
 }
 
-// updateEarliest finds the start of the unbroken range that ends with the last segment.
-func (s *Store) updateEarliest() {
-	for index, current := range slices.Backward(s.segments) {
-		if s.earliest = current.first; index == 0 || s.segments[index-1].last+1 != current.first {
-			return
+func (s *Store) listOtherSegments(excluded *segment) []*segment {
+	return slices.DeleteFunc(slices.Clone(s.segments), func(other *segment) bool { return other == excluded })
+}
+
+// setSegments sorts and publishes segments. It leaves out a sealed segment whose heights another one covers.
+func (s *Store) setSegments(segments []*segment) {
+	slices.SortFunc(segments, func(a, b *segment) int {
+		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last))
+	})
+	kept := segments[:0]
+	for _, next := range segments {
+		if len(kept) == 0 || next.last > kept[len(kept)-1].last || !next.isSealed {
+			kept = append(kept, next)
 		}
 	}
+	ranges := listRanges(kept)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.segments, s.ranges = kept, ranges
+}
+
+func listRanges(segments []*segment) (ranges chain.HeightRanges) {
+	for _, next := range segments {
+		switch count := len(ranges); {
+		case next.isEmpty():
+		case count != 0 && next.first <= ranges[count-1].Last+1:
+			ranges[count-1].Last = max(ranges[count-1].Last, next.last)
+		default:
+			ranges = append(ranges, chain.HeightRange{First: next.first, Last: next.last})
+		}
+	}
+	return ranges
 }
 
 // pruneSegments deletes the oldest segments until the next one fits under the
@@ -255,7 +334,10 @@ func (s *Store) pruneSegments() error {
 		usage += stored.size
 	}
 	limit := min(s.config.Executor.GetRetainedHeight(), s.checkpoint.Certificate.Commit.SnapshotHeight)
-	for oldest := s.segments[0]; usage > s.config.DiskCap && oldest.isSealed && oldest.last <= limit; oldest = s.segments[0] {
+	for _, oldest := range s.segments {
+		if usage <= s.config.DiskCap || !oldest.isSealed || oldest.last > limit {
+			break
+		}
 		if err := s.removeSegment(oldest); err != nil {
 			return fmt.Errorf("prune segment %s: %w", oldest.getName(), err)
 		}
@@ -264,38 +346,17 @@ func (s *Store) pruneSegments() error {
 	return nil
 }
 
-// FinishRestore replaces the executor's state by a complete snapshot and continues the store from it.
-func (s *Store) FinishRestore(restorer application.Restorer) error {
-	if err := restorer.Finish(); err != nil {
-		return fmt.Errorf("finish the snapshot restore: %w", err)
-	}
-	if err := s.restartAtExecutor(); err != nil {
-		return err
-	}
-	if s.config.Observer != nil {
-		s.config.Observer.OnRestore(s.lastCommit)
-	}
-	return nil
-}
-
-// restartAtExecutor continues the store at the executor's height. Only an archive keeps older blocks.
-func (s *Store) restartAtExecutor() error {
-	commit := s.config.Executor.GetLastCommit()
-	for _, stored := range slices.Clone(s.segments) {
-		if !s.config.Archive || stored.last > commit.Height || stored.first > commit.Height {
-			if err := s.removeSegment(stored); err != nil {
-				return err
-			}
-		}
-	}
-	if err := s.config.FS.SyncDirectory(s.config.Directory); err != nil {
-		return err
-	}
-	if err := s.startSegment(commit.Height + 1); err != nil {
-		return err
-	}
+// continueFrom makes commit, which is that of a restored snapshot, the last one.
+func (s *Store) continueFrom(commit chain.Commit) error {
+	s.writeMutex.Lock()
+	err := s.sealActiveSegment()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.lastCommit, s.recentCertificates, s.storedCertificateHeight = commit, nil, commit.Height
-	return nil
+	s.mutex.Unlock()
+	s.writeMutex.Unlock()
+	if err == nil && s.observer != nil {
+		s.observer.OnRestore(commit)
+	}
+	s.logGaps()
+	return err
 }

@@ -97,14 +97,11 @@ func TestArchiveIgnoresTheCapAndFillsItsGapAfterARestore(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, 300, 200)
 	source, node := openNode(t, blockstoretest.Node{Chain: blocks}, 290), openNode(t, blockstoretest.Node{Chain: blocks, DiskCap: 1, Archive: true}, 25)
 	testutil.RequireNoError(t, restoreSnapshot(node, source))
-	if !node.Store.HasEraGap() {
-		t.Error("HasEraGap is false after a restore, although the checkpoint is old")
-	}
 	testutil.RequireNoError(t, node.AppendUntil(300))
-	if first, last := node.Store.GetGap(); first != 26 || last != 288 || node.Store.GetEarliestHeight() != 289 || node.Store.HasEraGap() {
-		t.Fatalf("gap is %d to %d, expected 26 to 288 and a current checkpoint", first, last)
+	if first, last := node.Store.GetGap(); first != 26 || last != 288 || node.Store.GetEarliestHeight() != 289 {
+		t.Fatalf("gap is %d to %d, expected 26 to 288", first, last)
 	}
-	if err := node.Store.Prepend(blocks.Records[270:280], nil); err == nil {
+	if err := node.Store.Prepend(blocks.Records[270:280]); err == nil {
 		t.Error("Prepend accepted blocks that do not end the gap")
 	}
 	// The 38 segments of the gap exceed the index cache.
@@ -123,8 +120,8 @@ func TestArchiveIgnoresTheCapAndFillsItsGapAfterARestore(t *testing.T) {
 func TestEveryHeightHasANearbyCertificate(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, 205, 200)
 	node := openNode(t, blockstoretest.Node{Chain: blocks, DiskCap: 4 * smallDiskCap}, 205)
-	node.Store.SetCertificate(testkit.NewCertificate(blocks.Network, 20, blocks.Records[203].Commit, 4))
-	node.Store.SetCertificate(blocks.BuildCertificate(203))
+	testutil.RequireNoError(t, node.Store.SetCertificate(testkit.NewCertificate(blocks.Network, 20, blocks.Records[203].Commit, 4)))
+	testutil.RequireNoError(t, node.Store.SetCertificate(blocks.BuildCertificate(203)))
 	if certificate, err := node.Store.FindCertificate(1, 66); err != nil || certificate.Commit.Height != 203 {
 		t.Fatalf("certificate of 66%% is %v with error %v, expected the heavier one at height 203", certificate, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
@@ -66,10 +67,24 @@ type Node struct {
 	Chain   *Chain
 	FS      *memfs.FS
 	DiskCap int64
-	Archive bool
+	// FaultyHeight, unless it is 0, is a block that gets wrong outcomes, as it does from a damaged ledger.
+	FaultyHeight chain.Height
+	Archive      bool
 
 	App   *testkit.Application
 	Store *blockstore.Store
+}
+
+type faultyExecutor struct {
+	*testkit.Application
+	node *Node
+}
+
+func (e faultyExecutor) Execute(block *chain.Block, payload application.Payload) (chain.Commit, []byte, error) {
+	if block.Height == e.node.FaultyHeight {
+		payload = testkit.NewPayload()
+	}
+	return e.Application.Execute(block, payload)
 }
 
 // Open recovers App and Store from FS, as a starting process does.
@@ -77,7 +92,7 @@ func (n *Node) Open() (err error) {
 	if n.App, err = testkit.OpenApplication(n.Chain.Network, n.FS, "state"); err != nil {
 		return err
 	}
-	n.Store, err = blockstore.Open(blockstore.Config{FS: n.FS, Directory: Directory, Network: n.Chain.Network, Executor: n.App, DiskCap: n.DiskCap, Archive: n.Archive})
+	n.Store, err = blockstore.Open(blockstore.Config{FS: n.FS, Directory: Directory, Network: n.Chain.Network, Executor: faultyExecutor{n.App, n}, DiskCap: n.DiskCap, Archive: n.Archive})
 	if err == nil {
 		n.App.BeforeFlush = n.Store.Sync
 	}
@@ -87,24 +102,29 @@ func (n *Node) Open() (err error) {
 // GetHeight returns the height of the last stored block.
 func (n *Node) GetHeight() chain.Height { return n.Store.GetLastCommit().Height }
 
+// AppendUncertified appends the next block.
+func (n *Node) AppendUncertified() error {
+	record := n.Chain.Records[n.GetHeight()+1]
+	payload, err := n.App.DecodePayload(record.Payload)
+	if err == nil {
+		_, err = n.Store.Append(record.Block, payload)
+	}
+	return err
+}
+
 // AppendUntil appends and certifies the blocks up to last and saves the checkpoints, as a validator does.
-func (n *Node) AppendUntil(last chain.Height) error {
-	for height := n.GetHeight() + 1; height <= last; height++ {
-		record := n.Chain.Records[height]
-		payload, err := n.App.DecodePayload(record.Payload)
-		if err != nil {
+func (n *Node) AppendUntil(last chain.Height) (err error) {
+	for height := n.GetHeight() + 1; height <= last && err == nil; height++ {
+		if err := n.AppendUncertified(); err != nil {
 			return err
 		}
-		if _, err := n.Store.Append(record.Block, payload); err != nil {
-			return err
-		}
-		if !record.Block.IsLastOfEra() {
-			n.Store.SetCertificate(n.Chain.BuildCertificate(height))
-		} else if err := n.Store.SaveCheckpoint(n.Chain.BuildCheckpoint(height)); err != nil {
-			return err
+		if n.Chain.Records[height].Block.IsLastOfEra() {
+			err = n.Store.SaveCheckpoint(n.Chain.BuildCheckpoint(height))
+		} else {
+			err = n.Store.SetCertificate(n.Chain.BuildCertificate(height))
 		}
 	}
-	return nil
+	return err
 }
 
 // RequireConsistent fails unless the executor, the checkpoint and every block from the earliest height agree with the chain.

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// The log repeats the current era's checkpoint and payloads. After a loss of
+// blocks these may be the network's only copies, so none of them is discarded.
+type recoveryState struct {
+	// unstoredPayloads holds the logged payloads of the executed blocks that the store lacks, until the era ends.
+	unstoredPayloads map[chain.Hash][]byte
+}
+
+// replayPayload restores one payload record of the log.
+func (r *Replica) replayPayload(height chain.Height, blockID chain.Hash, encoded []byte) {
+	store := r.config.Store
+	if height > store.GetLastCommit().Height {
+		r.payloads[blockID] = &payloadEntry{height: height, encoded: encoded, isLogged: true}
+	} else if !store.HasBlock(height) {
+		r.unstoredPayloads[blockID] = encoded
+	}
+}
+
+// restoreCheckpoint copies the log's checkpoint to a store that has lost it and is not below it.
+func (r *Replica) restoreCheckpoint() {
+	store := r.config.Store
+	if r.getStoreEra() >= getEraAfter(r.checkpoint) || r.checkpoint.Block.Height > store.GetLastCommit().Height {
+		return
+	}
+	if err := store.SaveCheckpoint(r.checkpoint); err != nil {
+		r.recordFailure(fmt.Errorf("restore the checkpoint of era %d from the log: %w", r.checkpoint.Block.Era, err))
+	}
+}
+
+// findHeldBlock returns the ancestor at height of the certified block with its payload, or nil unless both are held.
+func (r *Replica) findHeldBlock(certified *chain.Block, height chain.Height) (*chain.Block, []byte) {
+	if r.core == nil || height > certified.Height {
+		return nil, nil
+	}
+	block := certified
+	if height < certified.Height {
+		graph := r.core.GetDAG()
+		parent := graph.FindBlock(certified.Parent)
+		if parent == nil || height <= graph.Genesis.Height {
+			return nil, nil
+		}
+		block = parent.GetAncestor(height).Header
+	}
+	var payload []byte
+	if entry := r.payloads[block.ID]; entry != nil {
+		payload = entry.encoded
+	}
+	if !block.MatchesPayload(payload) {
+		return nil, nil
+	}
+	return block, payload
+}
