@@ -29,6 +29,7 @@ func TestCorrectRunPassesWithExactFigures(t *testing.T) {
 		"catch-up":          {float64(result.CatchUpMillis), 2000},
 		"rounds to resume":  {float64(result.RoundsToResume), 1},
 		"time to resume":    {float64(result.ResumeMillis), 500},
+		"not voting":        {float64(result.NotVotingMillis), 41500},
 		"memory":            {result.PeakRSSMiB, 40},
 		"disk":              {result.PeakDiskMiB, 9},
 		"forks sent":        {float64(result.ForksSent), 990},
@@ -50,6 +51,26 @@ func TestUnfinishedTransferHasInfiniteLatency(t *testing.T) {
 	f.findSubmission(workload.KindValid).Result = record.ResultUnfinished
 	if result := f.checkRecord(); result.Latency.Max != report.Infinite || result.Final != result.Offered-1 {
 		t.Errorf("max latency is %v with %d of %d final, expected infinite and one missing", result.Latency.Max, result.Final, result.Offered)
+	}
+}
+
+func TestResumptionEndsWithTheResultOfALaterTransfer(t *testing.T) {
+	f := newFixture(t)
+	for index := f.Workload.FindIndex(partitionEnd); index < len(f.Submissions); index++ {
+		f.Submissions[index].EndMillis += 11000
+	}
+	if result := f.checkRecord(); result.ResumeMillis != 11500 {
+		t.Errorf("time to resume is %v, expected 11500 ms although a block was final after 500 ms", result.ResumeMillis)
+	}
+}
+
+func TestUndisturbedValidatorMustVote(t *testing.T) {
+	f := newFixture(t)
+	f.Plan.Partitions = nil
+	f.modifyStatuses(1, 10*time.Second, scenario.Never, func(status *record.Status) { status.State = record.StateCatchingUp })
+	result := f.checkRecord()
+	if len(result.Violations) != 1 || result.Violations[0].Rule != "never_voting" || result.NotVotingMillis != 90000 {
+		t.Errorf("violations are %+v after %v without voting, expected never_voting and 90 s", result.Violations, result.NotVotingMillis)
 	}
 }
 
@@ -151,7 +172,7 @@ var tamperings = []struct {
 	}},
 	{"balance off by one", "P11 wrong_balance", func(f *fixture) { f.Nodes[4].Accounts[0].Balance++ }},
 	{"nonce off by one", "P11 wrong_balance", func(f *fixture) { f.Nodes[4].Accounts[0].Nonce++ }},
-	{"memory at the cap", "limit memory_cap", func(f *fixture) { f.Usage[0].RSSBytes = maxRSSBytes }},
+	{"memory at the cap", "limit memory_cap", func(f *fixture) { f.Usage[0].RSSBytes = 256 * mebibyte }},
 	{"honest process exits", "crash unexpected_exit", func(f *fixture) { f.Events = append(f.Events, record.Event{Kind: record.EventUnexpectedExit, Node: 1}) }},
 	{"node halts", "crash node_halted", func(f *fixture) { f.Statuses[0].State = record.StateHalted }},
 	{"94% of the load", "invalid_run clients_behind_schedule", func(f *fixture) { f.Submissions = f.Submissions[:len(f.Submissions)*94/100] }},

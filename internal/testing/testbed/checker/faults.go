@@ -114,6 +114,10 @@ func (c *checker) checkPartition(partition scenario.Partition) {
 			}
 		}
 	}
+	if c.hasQuorum(partition.Start) {
+		at := partition.Start
+		c.addRecovery(report.Recovery{Cause: "cut", AtSeconds: roundFigure(at.Seconds()), Millis: c.measureFirstResult(at)})
+	}
 	if !c.hasQuorum(partition.End-1) && c.hasQuorum(partition.End) {
 		c.checkResumption(partition.Interval, partition.End)
 	}
@@ -157,7 +161,7 @@ func (c *checker) checkResumption(interval scenario.Interval, at time.Duration) 
 	baseline := c.findBaseline(interval, at)
 	if index := slices.IndexFunc(c.progress, func(status record.Status) bool { return status.Height > baseline.Height }); index >= 0 && c.progress[index].At < nextFault {
 		resumed := c.progress[index]
-		recovery.Rounds, recovery.Millis = c.countRounds(baseline, resumed), report.ToMillis(resumed.At-at)
+		recovery.Rounds, recovery.Millis = c.countRounds(baseline, resumed), c.measureFirstResult(at)
 		if recovery.Rounds > maxRoundsToResume && interval.Fault.Kind == scenario.FaultPartition {
 			c.addViolation("P8", "slow_resumption", "finalization resumed %d rounds after the heal at %v, expected at most %d", recovery.Rounds, at, maxRoundsToResume)
 		}
@@ -166,6 +170,25 @@ func (c *checker) checkResumption(interval scenario.Interval, at time.Duration) 
 	} else {
 		c.addViolation("P8", "no_resumption", "no block became final after the end of the %s at %v", interval.Fault.Kind, at)
 	}
+	c.addRecovery(recovery)
+}
+
+// measureFirstResult returns the time from at until a transfer that was scheduled from then on is final for its client.
+func (c *checker) measureFirstResult(at time.Duration) report.Millis {
+	first := report.Infinite
+	for index := c.Workload.FindIndex(at); index < len(c.submissions); index++ {
+		offset := c.Workload.GetTime(index) - at
+		if report.ToMillis(offset) >= first {
+			break
+		}
+		if sent := c.getDecidingSubmission(index); sent != nil && sent.Result == record.ResultFinal {
+			first = min(first, report.ToMillis(offset+sent.GetLatency()))
+		}
+	}
+	return first
+}
+
+func (c *checker) addRecovery(recovery report.Recovery) {
 	c.report.Recoveries = append(c.report.Recoveries, recovery)
 	c.report.RoundsToResume, c.report.ResumeMillis = max(c.report.RoundsToResume, recovery.Rounds), max(c.report.ResumeMillis, recovery.Millis)
 }

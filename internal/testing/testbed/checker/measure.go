@@ -4,13 +4,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/report"
-	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
 )
 
 const (
@@ -43,6 +41,10 @@ func (c *checker) measureRun() {
 		entry := report.Node{Name: node.Name, Host: node.Host, Resources: series.measurePeriod(0, c.Plan.Duration)}
 		if len(node.statuses) > 0 {
 			entry.Height = uint64(node.statuses[len(node.statuses)-1].Height)
+		}
+		if node.isHonestValidator() {
+			entry.NotVotingMillis = report.ToMillis(c.checkVoting(&node))
+			c.report.NotVotingMillis = max(c.report.NotVotingMillis, entry.NotVotingMillis)
 		}
 		c.report.Nodes = append(c.report.Nodes, entry)
 		if !node.isHonestValidator() {
@@ -117,11 +119,8 @@ func selectTimes(times []time.Duration, from, to time.Duration) []time.Duration 
 }
 
 func (m *measurements) measurePeriod(from, to time.Duration) (load report.Load) {
-	findIndex := func(at time.Duration) int {
-		return sort.Search(len(m.submissions), func(index int) bool { return m.Workload.GetTime(index) >= at })
-	}
 	var latencies, refusalLatencies []report.Millis
-	for index, end := findIndex(from), findIndex(to); index < end; index++ {
+	for index, end := m.Workload.FindIndex(from), m.Workload.FindIndex(to); index < end; index++ {
 		sent := m.getDecidingSubmission(index)
 		if sent == nil {
 			continue
@@ -151,30 +150,29 @@ func (m *measurements) measurePeriod(from, to time.Duration) (load report.Load) 
 	return load
 }
 
+// listFaultPeriods lists each distinct period of a fault, and each distinct start of an attacker.
 func (c *checker) listFaultPeriods() {
 	addPeriod := func(label string, from, to time.Duration) {
-		c.report.Faults = append(c.report.Faults, report.FaultPeriod{Label: label, FromSeconds: from.Seconds(), ToSeconds: min(to, c.Plan.Duration).Seconds()})
-	}
-	for _, group := range c.Plan.Groups {
-		if group.IsHostile() {
-			addPeriod(fmt.Sprintf("attack by %d %s", group.Count, group.Name), group.Start, c.Plan.Duration)
+		period := report.FaultPeriod{Label: label, FromSeconds: from.Seconds(), ToSeconds: min(to, c.Plan.Duration).Seconds()}
+		if !slices.Contains(c.report.Faults, period) {
+			c.report.Faults = append(c.report.Faults, period)
 		}
 	}
-	for _, fault := range c.Plan.Faults {
-		label, end := string(fault.Kind), fault.At+fault.Duration
-		if fault.Group != "" {
-			label += " of " + fault.Group
-		} else if fault.Percent != 0 {
-			label += fmt.Sprintf(" of %d%%", fault.Percent)
+	for _, node := range c.Plan.Nodes {
+		if node.Group.IsHostile() {
+			addPeriod(fmt.Sprintf("attack by %d %s", node.Group.Count, node.Group.Name), node.AttackStart, c.Plan.Duration)
 		}
-		if fault.Duration == 0 {
-			end = scenario.Never
-		}
-		if fault.Kind != scenario.FaultPartition {
-			addPeriod(label, fault.At, end)
-		}
+	}
+	for _, outage := range c.Plan.Outages {
+		addPeriod(outage.Fault.String(), outage.Start, outage.End)
+	}
+	for _, slowLink := range c.Plan.SlowLinks {
+		addPeriod(slowLink.Fault.String(), slowLink.Start, slowLink.End)
 	}
 	for _, partition := range c.Plan.Partitions {
-		addPeriod(fmt.Sprint("partition ", partition.Fault.Sides), partition.Start, partition.End)
+		addPeriod(partition.Fault.String(), partition.Start, partition.End)
+	}
+	for _, apiLoad := range c.Plan.APILoads {
+		addPeriod(apiLoad.Fault.String(), apiLoad.Start, apiLoad.End)
 	}
 }

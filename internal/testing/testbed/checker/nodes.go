@@ -8,10 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
 )
 
-const (
-	mebibyte    = 1 << 20
-	maxRSSBytes = 256 * mebibyte
-)
+const mebibyte = 1 << 20
 
 // checkStatuses checks that an honest node never halts and never retracts a height while it keeps its disk.
 func (c *checker) checkStatuses(node *nodeRecord) {
@@ -30,6 +27,33 @@ func (c *checker) checkStatuses(node *nodeRecord) {
 			highest = status
 		}
 	}
+}
+
+// checkVoting returns the measured time in which an honest validator ran without voting. One that no
+// outage or partition affects must vote in the second half of the run, however slow its link is.
+func (c *checker) checkVoting(node *nodeRecord) (notVotingTime time.Duration) {
+	outages := c.Plan.ListOutages(node.Index)
+	hasVoted := false
+	for index, status := range node.statuses {
+		if status.State == record.StateVoting {
+			hasVoted = hasVoted || status.At >= c.Plan.Duration/2
+			continue
+		}
+		end := c.Plan.Duration
+		if index+1 < len(node.statuses) {
+			end = min(end, node.statuses[index+1].At)
+		}
+		for _, outage := range outages {
+			if outage.End > status.At {
+				end = min(end, outage.Start)
+			}
+		}
+		notVotingTime += max(0, end-max(0, status.At))
+	}
+	if !hasVoted && len(node.statuses) > 0 && len(outages)+len(c.Plan.Partitions) == 0 {
+		c.addViolation("P9", "never_voting", "%s did not vote from %v on", node.Name, c.Plan.Duration/2)
+	}
+	return notVotingTime
 }
 
 func hasLostData(outages []scenario.Outage, from, to time.Duration) bool {
@@ -101,7 +125,7 @@ func (c *checker) checkResources() {
 		}
 		c.report.PeakRSSMiB = max(c.report.PeakRSSMiB, toMiB(peakRSS.RSSBytes))
 		c.report.PeakDiskMiB = max(c.report.PeakDiskMiB, toMiB(peakDisk.DiskBytes))
-		if peakRSS.RSSBytes >= maxRSSBytes {
+		if maxRSSBytes := uint64(c.Plan.MemoryCap); peakRSS.RSSBytes >= maxRSSBytes {
 			c.addViolation(promiseLimit, "memory_cap", "%s has %.1f MiB resident at %v, expected less than %.0f MiB", node.Name, toMiB(peakRSS.RSSBytes), peakRSS.At, toMiB(maxRSSBytes))
 		}
 		if diskCap := uint64(c.Plan.DiskCap); peakDisk.DiskBytes > diskCap {

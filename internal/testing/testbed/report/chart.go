@@ -3,13 +3,14 @@ package report
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
 
-// The dimensions of a chart's plot area, in SVG units.
+// The dimensions of a chart's plot area, so that x is a percentage of the page and y is in pixels.
 const (
-	plotWidth  = 900
+	plotWidth  = 100
 	plotHeight = 160
 	tickCount  = 5
 )
@@ -18,7 +19,6 @@ type chart struct {
 	Title          string
 	Lines          []chartLine
 	XTicks, YTicks []chartTick
-	Bands          []chartBand
 	// InfiniteMarks has the x coordinate of each point with an infinite value.
 	InfiniteMarks []float64
 }
@@ -30,12 +30,15 @@ type chartTick struct {
 	Label    string
 }
 
-// chartBand marks a fault. Lane is the same for faults with the same label.
-type chartBand struct {
+// faultLane holds the periods of the faults with one label.
+type faultLane struct {
+	Label string
+	Bands []faultBand
+}
+
+type faultBand struct {
 	X, Width float64
-	Lane     int
-	Label    string
-	// IsShaded is false for a fault that lasts most of the run and would hide the others.
+	// IsShaded is false for a fault that lasts to the end of the run and would hide the others.
 	IsShaded bool
 }
 
@@ -72,14 +75,11 @@ func (r *Report) buildCharts() []chart {
 
 func (r *Report) buildChart(title string, definitions ...lineDefinition) chart {
 	result := chart{Title: title}
-	start, highest := r.Series[0].Seconds, 0.0
-	getX := func(seconds float64) float64 {
-		return math.Round((seconds-start)/(r.DurationSeconds-start)*plotWidth*10) / 10
-	}
+	highest := 0.0
 	for index := range r.Series {
 		for _, definition := range definitions {
 			if value := definition.getValue(&r.Series[index]); value == float64(Infinite) {
-				result.InfiniteMarks = append(result.InfiniteMarks, getX(r.Series[index].Seconds))
+				result.InfiniteMarks = append(result.InfiniteMarks, r.getX(r.Series[index].Seconds))
 			} else {
 				highest = max(highest, value)
 			}
@@ -91,8 +91,8 @@ func (r *Report) buildChart(title string, definitions ...lineDefinition) chart {
 	for tick := 0.0; tick <= yTickCount; tick++ {
 		result.YTicks = append(result.YTicks, chartTick{getY(tick * yStep), formatNumber(tick * yStep)})
 	}
-	for seconds, step := 0.0, chooseTickStep(r.DurationSeconds/2); seconds <= r.DurationSeconds; seconds += step {
-		result.XTicks = append(result.XTicks, chartTick{getX(seconds), formatNumber(seconds) + " s"})
+	for seconds, step := 0.0, chooseTickStep(r.DurationSeconds); seconds <= r.DurationSeconds; seconds += step {
+		result.XTicks = append(result.XTicks, chartTick{r.getX(seconds), formatNumber(seconds) + " s"})
 	}
 	for _, definition := range definitions {
 		var path strings.Builder
@@ -101,22 +101,35 @@ func (r *Report) buildChart(title string, definitions ...lineDefinition) chart {
 			if value := definition.getValue(&r.Series[index]); value == float64(Infinite) {
 				command = "M"
 			} else {
-				fmt.Fprintf(&path, "%s%g %g", command, getX(r.Series[index].Seconds), getY(value))
+				fmt.Fprintf(&path, "%s%g %g", command, r.getX(r.Series[index].Seconds), getY(value))
 				command = "L"
 			}
 		}
 		result.Lines = append(result.Lines, chartLine{definition.label, path.String()})
 	}
-	lanes := map[string]int{}
-	for _, fault := range r.Faults {
-		if _, exists := lanes[fault.Label]; !exists {
-			lanes[fault.Label] = len(lanes)
-		}
-		x := getX(fault.FromSeconds)
-		width := max(1, getX(fault.ToSeconds)-x)
-		result.Bands = append(result.Bands, chartBand{X: x, Width: width, Lane: lanes[fault.Label], Label: fault.Label, IsShaded: fault.ToSeconds < r.DurationSeconds})
-	}
 	return result
+}
+
+func (r *Report) getX(seconds float64) float64 {
+	start := r.Series[0].Seconds
+	return math.Round((seconds-start)/(r.DurationSeconds-start)*plotWidth*100) / 100
+}
+
+func (r *Report) buildFaultLanes() (lanes []faultLane) {
+	if len(r.Series) == 0 {
+		return nil
+	}
+	for _, fault := range r.Faults {
+		index := slices.IndexFunc(lanes, func(lane faultLane) bool { return lane.Label == fault.Label })
+		if index < 0 {
+			index = len(lanes)
+			lanes = append(lanes, faultLane{Label: fault.Label})
+		}
+		x := r.getX(fault.FromSeconds)
+		band := faultBand{X: x, Width: r.getX(fault.ToSeconds) - x, IsShaded: fault.ToSeconds < r.DurationSeconds}
+		lanes[index].Bands = append(lanes[index].Bands, band)
+	}
+	return lanes
 }
 
 // chooseTickStep returns the smallest of 1, 2 or 5 times a power of ten that divides span into at most tickCount steps.

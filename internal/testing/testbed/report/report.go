@@ -55,6 +55,8 @@ type Report struct {
 	CatchUpMillis Millis `json:"catch_up_ms"`
 	// VotingMillis is the longest time from a validator's return until it had caught up and voted.
 	VotingMillis Millis `json:"voting_again_ms"`
+	// NotVotingMillis is the highest Node.NotVotingMillis of an honest validator.
+	NotVotingMillis Millis `json:"not_voting_ms"`
 	// RoundsToResume and ResumeMillis are the maxima over Recoveries.
 	RoundsToResume int        `json:"rounds_to_resume"`
 	ResumeMillis   Millis     `json:"resume_ms"`
@@ -130,6 +132,8 @@ type Node struct {
 	Name   string `json:"name"`
 	Host   int    `json:"host"`
 	Height uint64 `json:"height"`
+	// NotVotingMillis is the time in which a validator ran and reported another state than voting.
+	NotVotingMillis Millis `json:"not_voting_ms"`
 	Resources
 }
 
@@ -150,7 +154,8 @@ type FaultPeriod struct {
 	ToSeconds   float64 `json:"to_s"`
 }
 
-// Recovery describes the end of a period in which no quorum could finalize.
+// Recovery describes the return of a quorum, or a cut that leaves one. Rounds counts until the next
+// final block, and Millis until a client has the result of a transfer that was scheduled after the event.
 type Recovery struct {
 	Cause     string  `json:"cause"`
 	AtSeconds float64 `json:"at_s"`
@@ -224,8 +229,11 @@ func (r *Report) WriteSummary(output io.Writer) {
 	if r.CatchUpMillis > 0 {
 		fmt.Fprintf(output, "returning nodes: caught up in %v, voting in %v\n", r.CatchUpMillis, r.VotingMillis)
 	}
+	if r.NotVotingMillis > 0 {
+		fmt.Fprintf(output, "most time that a running validator did not vote: %v\n", r.NotVotingMillis)
+	}
 	if len(r.Recoveries) > 0 {
-		fmt.Fprintf(output, "%d recoveries of the quorum: final again within %d rounds and %v\n", len(r.Recoveries), r.RoundsToResume, r.ResumeMillis)
+		fmt.Fprintf(output, "%d resumptions: final again within %d rounds and %v\n", len(r.Recoveries), r.RoundsToResume, r.ResumeMillis)
 	}
 	fmt.Fprintf(output, "checked %d blocks, %d transfers and %d balances: %d violations\n", r.BlockCount, r.OrderedCount, r.CheckedAccountCount, len(r.Violations))
 	for _, violation := range r.Violations {

@@ -49,7 +49,7 @@ func TestSaveWritesTheFixedFieldsAndAnEscapedPage(t *testing.T) {
 		t.Errorf("latency_ms is %v, expected p50 and p99 of 0 and the largest number as max", latency)
 	}
 	page := string(readFile("report.html"))
-	for _, expected := range []string{"&lt;script&gt;", "kill of 10%", `d="M0 80L450 0"`, `<circle cx="450"`, "infinite"} {
+	for _, expected := range []string{"&lt;script&gt;", "kill of 10%", `d="M0 80L50 0"`, `<circle cx="50%"`, `class="start" x1="25%"`, "infinite"} {
 		if !strings.Contains(page, expected) {
 			t.Errorf("the page lacks %q", expected)
 		}

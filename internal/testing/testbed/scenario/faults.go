@@ -29,7 +29,7 @@ type Outage struct {
 }
 
 // Partition is a period in which the nodes of different sides are separated.
-// The archive node belongs to the first side. Clients reach every side.
+// The archive node belongs to the side of its site, or else to the first. Clients reach every side.
 type Partition struct {
 	Interval
 	Sides [][]int
@@ -37,6 +37,12 @@ type Partition struct {
 
 // SlowLink is a period in which the connections of Nodes are degraded.
 type SlowLink struct {
+	Interval
+	Nodes []int
+}
+
+// APILoad is a period in which expensive clients use the API of Nodes.
+type APILoad struct {
 	Interval
 	Nodes []int
 }
@@ -53,6 +59,8 @@ func (p *Plan) scheduleFaults() error {
 			}
 		case FaultSlowLink:
 			p.SlowLinks = append(p.SlowLinks, SlowLink{Interval: interval, Nodes: p.selectTargets(fault, random)})
+		case FaultAPILoad:
+			p.APILoads = append(p.APILoads, APILoad{Interval: interval, Nodes: p.selectTargets(fault, random)})
 		case FaultCrashLoop:
 			for _, node := range p.selectTargets(fault, random) {
 				p.scheduleCrashLoop(interval, node, random)
@@ -132,19 +140,32 @@ func (p *Plan) resolveOverlaps() error {
 	return nil
 }
 
-func (p *Plan) schedulePartition(interval Interval, random *rand.Rand) error {
-	fault := interval.Fault
+func (p *Plan) chooseSides(fault *Fault, random *rand.Rand) (sides [][]int, err error) {
+	if fault.Sites != nil {
+		for _, sites := range fault.Sites {
+			sides = append(sides, p.selectNodes(func(node *Node) bool { return slices.Contains(sites, node.Site) }))
+		}
+		return sides, nil
+	}
 	units := p.listUnits(fault, random)
 	if len(units) < len(fault.Sides) {
-		return fmt.Errorf("a partition with %d sides needs as many validators or, if external, hosts, but there are %d", len(fault.Sides), len(units))
+		return nil, fmt.Errorf("a partition with %d sides needs as many validators or, if external, hosts, but there are %d", len(fault.Sides), len(units))
 	}
-	var sides [][]int
 	for sideIndex := range len(fault.Sides) - 1 {
 		unitCount := p.chooseSideSize(units, fault.Sides[sideIndex:])
 		sides, units = append(sides, slices.Concat(units[:unitCount]...)), units[unitCount:]
 	}
 	sides = append(sides, slices.Concat(units...))
 	sides[0] = append(sides[0], p.GetArchive().Index)
+	return sides, nil
+}
+
+func (p *Plan) schedulePartition(interval Interval, random *rand.Rand) error {
+	fault := interval.Fault
+	sides, err := p.chooseSides(fault, random)
+	if err != nil {
+		return err
+	}
 	if fault.Period == 0 {
 		p.Partitions = append(p.Partitions, Partition{Interval: interval, Sides: sides})
 		return nil

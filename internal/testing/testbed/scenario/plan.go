@@ -36,6 +36,8 @@ type Host struct {
 	Nodes []int
 	// ClientIndex selects the host's senders and readers. It is -1 on a host without clients.
 	ClientIndex int
+	// SendsAPILoad is set on the one host that runs Plan.APILoads.
+	SendsAPILoad bool
 }
 
 // Node is one process. A validator's index in Plan.Nodes is its validator index.
@@ -73,6 +75,7 @@ type Plan struct {
 	Outages    []Outage
 	Partitions []Partition
 	SlowLinks  []SlowLink
+	APILoads   []APILoad
 }
 
 // BuildPlan derives the plan of a validated scenario.
@@ -131,6 +134,7 @@ func (p *Plan) assignHosts() {
 	if !p.Placement.IsDistributed {
 		p.addHosts(RoleAll, p.Sites[0], len(p.Nodes), func(*Node) bool { return true })
 		p.HostList[0].ClientIndex, p.ClientCount = 0, 1
+		p.HostList[0].SendsAPILoad = true
 		return
 	}
 	for _, site := range p.Sites {
@@ -144,6 +148,10 @@ func (p *Plan) assignHosts() {
 	p.ClientCount = p.Hosts.ClientHosts
 	for clientIndex := range p.ClientCount {
 		p.HostList = append(p.HostList, Host{Role: RoleClient, Site: p.Sites[clientIndex%len(p.Sites)], ClientIndex: clientIndex})
+	}
+	// Nodes tell clients apart by address, so the expensive clients have a host of their own.
+	if slices.ContainsFunc(p.Faults, func(fault Fault) bool { return fault.Kind == FaultAPILoad }) {
+		p.HostList = append(p.HostList, Host{Role: RoleClient, Site: p.Sites[0], ClientIndex: -1, SendsAPILoad: true})
 	}
 	p.addHosts(RoleArchive, p.Sites[0], 1, (*Node).IsArchive)
 }

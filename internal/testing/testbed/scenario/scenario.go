@@ -32,8 +32,10 @@ type Scenario struct {
 	// WarmUp is the period of load before the start time. Its transfers are checked but not measured.
 	WarmUp time.Duration `yaml:"warm_up"`
 	// Drain is the time after Duration in which transfers and returning nodes must finish.
-	Drain      time.Duration   `yaml:"drain"`
-	DiskCap    config.ByteSize `yaml:"disk_cap"`
+	Drain   time.Duration   `yaml:"drain"`
+	DiskCap config.ByteSize `yaml:"disk_cap"`
+	// MemoryCap is the resident memory that the checker allows an honest validator.
+	MemoryCap  config.ByteSize `yaml:"memory_cap"`
 	Parameters Parameters      `yaml:"parameters"`
 	Hosts      HostLimits      `yaml:"hosts"`
 	Sites      []string        `yaml:"sites"`
@@ -98,12 +100,16 @@ type Accounts struct {
 type Load struct {
 	Rate    int          `yaml:"rate"`
 	Changes []RateChange `yaml:"changes"`
+	// IsPoisson draws the arrival times at random instead of spacing them evenly.
+	IsPoisson bool `yaml:"poisson"`
 }
 
 // RateChange sets the rate from At on.
 type RateChange struct {
 	At   time.Duration `yaml:"at"`
 	Rate int           `yaml:"rate"`
+	// PayrollPercent is the share of these submissions that one sender makes, with consecutive nonces.
+	PayrollPercent int `yaml:"payroll_percent"`
 }
 
 // The values of Clients.OnRefusal.
@@ -114,8 +120,21 @@ const (
 	RefusalAbandon = "abandon"
 )
 
+// The values of Clients.Entry.
+const (
+	// EntryFailover gives the public client every validator and leaves the choice to it.
+	EntryFailover = "failover"
+	// EntryGateway sends every attempt of a client host to one honest validator.
+	EntryGateway = "gateway"
+	// EntryRandom sends each attempt to a random validator.
+	EntryRandom = "random"
+)
+
 // Clients configures the load generator.
 type Clients struct {
+	Entry string `yaml:"entry"`
+	// ResendTimeout ends one attempt, unless Entry is EntryFailover.
+	ResendTimeout time.Duration `yaml:"resend_timeout"`
 	// FanOut is the number of concurrent submissions of each transfer.
 	FanOut    int    `yaml:"fan_out"`
 	OnRefusal string `yaml:"on_refusal"`
@@ -170,6 +189,8 @@ const (
 	FaultPartition FaultKind = "partition"
 	// FaultSlowLink applies Link to every peer connection of the nodes.
 	FaultSlowLink FaultKind = "slow_link"
+	// FaultAPILoad directs Load at the client API of the nodes.
+	FaultAPILoad FaultKind = "api_load"
 )
 
 // Fault is one entry of the fault schedule.
@@ -188,9 +209,36 @@ type Fault struct {
 	Downtime time.Duration `yaml:"downtime"`
 	// Sides are percentages of the total weight.
 	Sides []int `yaml:"sides"`
+	// Sites lists the sites of each side, in place of Sides.
+	Sites [][]string `yaml:"sites"`
 	// OneWay blocks only what a side sends to later sides.
-	OneWay bool      `yaml:"one_way"`
-	Link   LinkShape `yaml:"link"`
+	OneWay bool         `yaml:"one_way"`
+	Link   LinkShape    `yaml:"link"`
+	Load   APILoadShape `yaml:"load"`
+}
+
+// String returns the kind of f and what it affects.
+func (f *Fault) String() string {
+	switch {
+	case f.Group != "":
+		return fmt.Sprintf("%s of %s", f.Kind, f.Group)
+	case f.Sides != nil:
+		return fmt.Sprint(f.Kind, " ", f.Sides)
+	case f.Sites != nil:
+		return fmt.Sprint(f.Kind, " ", f.Sites)
+	default:
+		return fmt.Sprintf("%s of %d%%", f.Kind, f.Percent)
+	}
+}
+
+// APILoadShape counts the expensive clients of each affected node.
+type APILoadShape struct {
+	// JSONReaders request blocks with their transfers as JSON, without a pause.
+	JSONReaders int `yaml:"json_readers"`
+	// IdleConnections send nothing, and reconnect when they are closed.
+	IdleConnections int `yaml:"idle_connections"`
+	// UnreadStreams request all blocks and never read them.
+	UnreadStreams int `yaml:"unread_streams"`
 }
 
 // LinkShape degrades each direction of a connection.
@@ -224,13 +272,16 @@ var unknownFieldPattern = regexp.MustCompile(`field (\S+) not found in type scen
 func Parse(encoded []byte) (*Scenario, error) {
 	defaults := chain.GetDefaultParameters()
 	scenario := &Scenario{
-		Seed: 1, WarmUp: 10 * time.Second, Drain: 20 * time.Second, DiskCap: 1 << 30,
+		Seed: 1, WarmUp: 10 * time.Second, Drain: 20 * time.Second, DiskCap: 1 << 30, MemoryCap: 256 << 20,
 		Parameters: Parameters{EraRounds: defaults.EraRounds, SnapshotInterval: defaults.SnapshotInterval},
 		Hosts:      HostLimits{ValidatorsPerHost: 5, AttackersPerHost: 5, ClientHosts: 1},
 		Sites:      []string{"main"},
 		Accounts:   Accounts{Count: 1_000_000, Skew: 1},
-		Clients:    Clients{FanOut: 1, OnRefusal: RefusalRetry, RetryDelay: 250 * time.Millisecond},
-		Readers:    []ReaderGroup{{Threshold: chain.NetworkThreshold, Count: 4}, {Threshold: 10, Count: 2}, {Threshold: 50, Count: 2}},
+		Clients: Clients{
+			Entry: EntryFailover, ResendTimeout: 2 * time.Second,
+			FanOut: 1, OnRefusal: RefusalRetry, RetryDelay: 250 * time.Millisecond,
+		},
+		Readers: []ReaderGroup{{Threshold: chain.NetworkThreshold, Count: 4}, {Threshold: 10, Count: 2}, {Threshold: 50, Count: 2}},
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
 	decoder.KnownFields(true)
@@ -252,6 +303,7 @@ func Parse(encoded []byte) (*Scenario, error) {
 // normalizeFields fills the defaults of list elements and folds the case of enumerations.
 func (s *Scenario) normalizeFields() {
 	s.Clients.OnRefusal = strings.ToLower(s.Clients.OnRefusal)
+	s.Clients.Entry = strings.ToLower(s.Clients.Entry)
 	for index := range s.Groups {
 		group := &s.Groups[index]
 		if group.Weight == 0 {
@@ -288,9 +340,10 @@ func (s *Scenario) CountValidators() int {
 
 // RateSegment is a period of constant rate. Its submissions have the indexes from FirstIndex on.
 type RateSegment struct {
-	Start      time.Duration
-	Rate       int
-	FirstIndex int
+	Start          time.Duration
+	Rate           int
+	FirstIndex     int
+	PayrollPercent int
 }
 
 // ListRateSegments returns the load from the beginning of the warm-up on. The
@@ -301,7 +354,9 @@ func (s *Scenario) ListRateSegments() []RateSegment {
 	for _, change := range append(changes, RateChange{At: s.Duration}) {
 		last := segments[len(segments)-1]
 		count := int((change.At - last.Start).Milliseconds() * int64(last.Rate) / 1000)
-		segments = append(segments, RateSegment{Start: change.At, Rate: change.Rate, FirstIndex: last.FirstIndex + count})
+		segments = append(segments, RateSegment{
+			Start: change.At, Rate: change.Rate, FirstIndex: last.FirstIndex + count, PayrollPercent: change.PayrollPercent,
+		})
 	}
 	return segments
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -131,4 +132,30 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("the plan has %d validators, expected %d", len(plan.ListValidators()), parsed.CountValidators())
 		}
 	})
+}
+
+func TestPartitionBySite(t *testing.T) {
+	const text = `
+duration: 10s
+sites: [a, b, c]
+groups: [{name: honest, count: 6}]
+load: {rate: 1}
+faults: [{kind: partition, duration: 1s, sites: %s}]
+`
+	parsed, err := Parse(fmt.Appendf(nil, text, "[[b], [a, c]]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := BuildPlan(parsed, Placement{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, expected := fmt.Sprint(plan.Partitions[0].Sides), "[[1 4] [0 2 3 5 6]]"; actual != expected {
+		t.Errorf("sides are %s, expected %s", actual, expected)
+	}
+	for _, sites := range []string{"[[a], [b]]", "[[a, b, c]]", "[[a, b], [b, c]]", "[[a, b, c], []]"} {
+		if _, err := Parse(fmt.Appendf(nil, text, sites)); err == nil {
+			t.Errorf("sites %s were accepted", sites)
+		}
+	}
 }

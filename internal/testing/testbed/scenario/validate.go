@@ -145,8 +145,12 @@ func (s *Scenario) validateClients(v *validation) {
 	for index, change := range s.Load.Changes {
 		requireRange(v, fmt.Sprintf("load.changes[%d].at", index), change.At, previousAt, s.Duration)
 		requireRange(v, fmt.Sprintf("load.changes[%d].rate", index), change.Rate, 0, maxRate)
+		requireRange(v, fmt.Sprintf("load.changes[%d].payroll_percent", index), change.PayrollPercent, 0, 100)
 		previousAt = change.At
 	}
+	entries := []string{EntryFailover, EntryGateway, EntryRandom}
+	v.requireCondition(slices.Contains(entries, s.Clients.Entry), "clients.entry is %.40q, expected one of %v", s.Clients.Entry, entries)
+	requireRange(v, "clients.resend_timeout", s.Clients.ResendTimeout, time.Millisecond, time.Minute)
 	requireRange(v, "clients.fan_out", s.Clients.FanOut, 1, 8)
 	requireRange(v, "clients.retry_delay", s.Clients.RetryDelay, time.Millisecond, time.Minute)
 	v.requireCondition(s.Clients.OnRefusal == RefusalRetry || s.Clients.OnRefusal == RefusalAbandon,
@@ -173,8 +177,9 @@ var faultKeys = map[FaultKind][]string{
 	FaultRestoreDisk: {"group", "percent", "backup_at"},
 	FaultPowerLoss:   {"group", "percent", "external"},
 	FaultCrashLoop:   {"group", "percent", "period", "downtime"},
-	FaultPartition:   {"sides", "one_way", "period", "external"},
+	FaultPartition:   {"sides", "sites", "one_way", "period", "external"},
 	FaultSlowLink:    {"group", "percent", "link"},
+	FaultAPILoad:     {"group", "percent", "load"},
 }
 
 func (s *Scenario) validateFault(v *validation, key string, fault *Fault) {
@@ -186,6 +191,7 @@ func (s *Scenario) validateFault(v *validation, key string, fault *Fault) {
 	isKeySet := map[string]bool{
 		"group": fault.Group != "", "percent": fault.Percent != 0, "external": fault.External, "backup_at": fault.BackupAt != 0,
 		"period": fault.Period != 0, "downtime": fault.Downtime != 0, "sides": fault.Sides != nil, "one_way": fault.OneWay, "link": fault.Link != LinkShape{},
+		"sites": fault.Sites != nil, "load": fault.Load != APILoadShape{},
 	}
 	for _, name := range slices.Sorted(maps.Keys(isKeySet)) {
 		v.requireCondition(!isKeySet[name] || slices.Contains(acceptedKeys, name), "%s.%s does not apply to the kind %s", key, name, fault.Kind)
@@ -196,6 +202,14 @@ func (s *Scenario) validateFault(v *validation, key string, fault *Fault) {
 	}
 	if fault.Period != 0 || fault.Kind == FaultCrashLoop {
 		requireRange(v, key+".period", fault.Period, max(fault.Duration/maxRepetition, time.Millisecond), fault.Duration)
+	}
+	if fault.Kind == FaultPartition && isKeySet["sites"] {
+		v.requireCondition(!isKeySet["sides"], "%s needs either sides or sites", key)
+		isComplete := slices.Equal(slices.Sorted(slices.Values(slices.Concat(fault.Sites...))), slices.Sorted(slices.Values(s.Sites)))
+		hasEmptySide := slices.ContainsFunc(fault.Sites, func(side []string) bool { return len(side) == 0 })
+		v.requireCondition(len(fault.Sites) >= 2 && isComplete && !hasEmptySide,
+			"%s.sites is %q, expected two or more lists that together name each of the sites %q once", key, fault.Sites, s.Sites)
+		return
 	}
 	if fault.Kind == FaultPartition {
 		sum := 0
@@ -215,6 +229,11 @@ func (s *Scenario) validateFault(v *validation, key string, fault *Fault) {
 		requireRange(v, key+".backup_at", fault.BackupAt, 0, fault.At-time.Millisecond)
 	case FaultCrashLoop:
 		requireRange(v, key+".downtime", fault.Downtime, time.Millisecond, fault.Period/2)
+	case FaultAPILoad:
+		v.requireCondition(isKeySet["load"], "%s.load is missing", key)
+		requireRange(v, key+".load.json_readers", fault.Load.JSONReaders, 0, 1000)
+		requireRange(v, key+".load.idle_connections", fault.Load.IdleConnections, 0, 10_000)
+		requireRange(v, key+".load.unread_streams", fault.Load.UnreadStreams, 0, 10_000)
 	case FaultSlowLink:
 		v.requireCondition(isKeySet["link"], "%s.link is missing", key)
 		requireRange(v, key+".link.delay", fault.Link.Delay, 0, time.Minute)

@@ -8,10 +8,13 @@ package workload
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/rand/v2"
+	"slices"
 	"sort"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
 )
 
@@ -53,6 +56,8 @@ const (
 	maxReplayLag     = 1 << 16
 	// smallAmountCount is the number of distinct amounts below the minimum balance.
 	smallAmountCount = 500
+	// payrollRank is the rank of the sender of every payroll.
+	payrollRank = scenario.MinAccounts / 2
 )
 
 // The streams of random numbers that belong to one submission.
@@ -85,6 +90,8 @@ type Workload struct {
 	minimumBalance  uint64
 	// kindLimits holds the cumulative probabilities of the irregular kinds, in units of 2^-32.
 	kindLimits []uint64
+	// arrivalTimes has the scheduled time of each submission. It is nil if they are evenly spaced.
+	arrivalTimes []time.Duration
 }
 
 // New returns the workload of a validated scenario.
@@ -102,7 +109,31 @@ func New(source *scenario.Scenario) *Workload {
 		limit += uint64(percentage * (1 << 32) / 100)
 		workload.kindLimits = append(workload.kindLimits, limit)
 	}
+	if source.Load.IsPoisson {
+		workload.drawArrivalTimes()
+	}
 	return workload
+}
+
+// drawArrivalTimes draws sorted uniform times, which is a Poisson process with each segment's number of arrivals.
+func (w *Workload) drawArrivalTimes() {
+	random := rand.New(rand.NewPCG(w.Seed, 0))
+	for index, next := range w.segments[1:] {
+		segment := w.segments[index]
+		for range next.FirstIndex - segment.FirstIndex {
+			w.arrivalTimes = append(w.arrivalTimes, segment.Start+time.Duration(random.Int64N(int64(next.Start-segment.Start))))
+		}
+	}
+	slices.Sort(w.arrivalTimes)
+}
+
+func (w *Workload) findSegment(index int) scenario.RateSegment {
+	return w.segments[sort.Search(len(w.segments), func(position int) bool { return w.segments[position].FirstIndex > index })-1]
+}
+
+// FindIndex returns the index of the first submission that is scheduled at or after at.
+func (w *Workload) FindIndex(at time.Duration) int {
+	return sort.Search(w.Len(), func(index int) bool { return w.GetTime(index) >= at })
 }
 
 // Len returns the number of submissions.
@@ -110,7 +141,10 @@ func (w *Workload) Len() int { return w.segments[len(w.segments)-1].FirstIndex }
 
 // GetTime returns the scheduled time of submission index. It is negative in the warm-up.
 func (w *Workload) GetTime(index int) time.Duration {
-	segment := w.segments[sort.Search(len(w.segments), func(position int) bool { return w.segments[position].FirstIndex > index })-1]
+	if w.arrivalTimes != nil {
+		return w.arrivalTimes[index]
+	}
+	segment := w.findSegment(index)
 	return segment.Start + time.Duration(index-segment.FirstIndex)*time.Second/time.Duration(segment.Rate)
 }
 
@@ -124,6 +158,10 @@ func (w *Workload) GetSubmission(index int) Submission {
 	}
 	variant := w.drawRandom(index, streamVariant)
 	switch submission.Kind {
+	case KindValid:
+		if int(variant%100) < w.findSegment(index).PayrollPercent {
+			submission.Sender = w.GetSenderAccount(payrollRank)
+		}
 	case KindReplay, KindDoubleSpend:
 		submission.Original = w.drawOriginal(index, submission.Kind)
 		original := w.GetSubmission(submission.Original)
@@ -186,10 +224,13 @@ func (w *Workload) GuessIndex(amount uint64, recipient chain.PublicKey) (int, bo
 }
 
 // GetNewAddress returns the recipient of submission index if it is of KindNewAccount.
-// The address begins with index.
+// The address begins with index, and is a point of the curve, because nodes refuse any other.
 func (w *Workload) GetNewAddress(index int) chain.PublicKey {
 	address := deriveSeed(w.Seed, "new address", index)
 	binary.BigEndian.PutUint64(address[:], uint64(index))
+	for sigverify.ValidatePublicKey(address) != nil {
+		address[8]++
+	}
 	return address
 }
 

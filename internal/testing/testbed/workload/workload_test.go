@@ -66,3 +66,33 @@ func TestSendersFollowZipfAndCanPay(t *testing.T) {
 		}
 	}
 }
+
+func TestPoissonArrivalsAndPayroll(t *testing.T) {
+	source, err := scenario.Parse([]byte(`
+duration: 20s
+warm_up: 0s
+groups: [{name: honest, count: 4}]
+accounts: {count: 1000, skew: 0}
+load: {rate: 1000, poisson: true, changes: [{at: 10s, rate: 1000, payroll_percent: 80}]}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	workload := New(source)
+	var longGapCount int
+	var payrollCounts [2]int
+	for index := 1; index < workload.Len(); index++ {
+		if workload.GetTime(index)-workload.GetTime(index-1) > time.Millisecond {
+			longGapCount++
+		}
+		if workload.GetSubmission(index).Sender == workload.GetSenderAccount(payrollRank) {
+			payrollCounts[workload.GetTime(index)/(10*time.Second)]++
+		}
+	}
+	if longGapCount < 7100 || longGapCount > 7600 {
+		t.Errorf("%d of 20000 gaps exceed the mean, expected about 1/e of them", longGapCount)
+	}
+	if payrollCounts[0] > 50 || payrollCounts[1] < 7800 || payrollCounts[1] > 8200 {
+		t.Errorf("the payroll sender has %v submissions in the two halves, expected about 10 and 8000", payrollCounts)
+	}
+}
