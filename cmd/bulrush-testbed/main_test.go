@@ -247,3 +247,21 @@ faults:
 		}
 	}
 }
+
+func TestPlainClientsResendUnderAPILoad(t *testing.T) {
+	f := newFixture(t, `
+duration: 6s
+drain: 2m
+groups: [{name: honest, count: 3}, {name: faulty, count: 1}]
+clients: {entry: random}
+faults:
+  - {kind: kill, group: faulty, at: 1s, duration: 2s}
+  - {kind: api_load, group: honest, duration: 6s, load: {json_readers: 1, idle_connections: 2, unread_streams: 2}}
+`)
+	counters := f.requireSuccess(f.buildRunCommand()).ClientCounters
+	for _, name := range []string{"resent", "api_load_json_reads", "api_load_idle_connections", "api_load_unread_streams"} {
+		if counters[name] == 0 {
+			t.Errorf("counter %s is 0 in %v", name, counters)
+		}
+	}
+}

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
 )
@@ -30,35 +29,29 @@ const (
 // clientIndex. It returns once every submission has a result and the readers have
 // seen those results, at the latest at the end of the drain period.
 func Run(ctx context.Context, run *record.Run, clientIndex int, recorder *record.Recorder) error {
-	settings := run.Plan.Clients
-	submitter, err := client.New(client.Config{
-		Nodes: run.APIURLs[:len(run.Plan.ListValidators())], Network: run.Network,
-		SkipProofs: settings.SkipProofs, FanOut: settings.FanOut, RetryDelay: settings.RetryDelay, MaxInFlight: maxInFlight,
-	})
+	submitter, err := newSubmitter(run, clientIndex)
 	if err != nil {
 		return fmt.Errorf("create the client of the load generator: %w", err)
 	}
 	runContext, cancel := context.WithDeadline(ctx, run.Start.Add(run.Plan.Duration+run.Plan.Drain))
 	defer cancel()
-	closeSubmitter := sync.OnceFunc(submitter.Close)
+	closeSubmitter := sync.OnceFunc(submitter.closeClients)
 	defer closeSubmitter()
 	readers, err := startReaders(runContext, run, clientIndex, recorder)
 	if err != nil {
 		return err
 	}
-	generator := newGenerator(run, submitter.SubmitAsync)
+	generator := newGenerator(run, submitter.submitTransfer)
 	generator.sendAll(runContext, clientIndex)
 	defer context.AfterFunc(runContext, closeSubmitter)()
 	generator.pending.Wait()
 	run.SleepUntil(runContext, run.Plan.Duration)
 	readers.stopAtHeight(runContext, generator.highestHeight)
 
-	stats, counters := submitter.GetStats(), generator.reasonCounts
-	counters["hedged"], counters["resent"] = int(stats.HedgedCount), int(stats.ResentCount)
-	counters["invalid_answers"], counters["certificates"] = int(stats.InvalidAnswerCount), int(stats.CertificateCount)
+	recorder.AddClientCounters(generator.reasonCounts)
+	recorder.AddClientCounters(submitter.getCounters())
 	recorder.Update(func(host *record.Host) {
 		host.Submissions = slices.DeleteFunc(generator.results, func(sent record.Submission) bool { return sent.Result == record.ResultUnsent })
-		host.ClientCounters = counters
 	})
 	return ctx.Err()
 }

@@ -251,7 +251,7 @@ type Recorder struct {
 
 // NewRecorder returns an empty recorder for the host with hostIndex in Plan.HostList.
 func NewRecorder(run *Run, hostIndex int) *Recorder {
-	return &Recorder{host: Host{HostIndex: hostIndex, ChainID: run.Network.ChainID}}
+	return &Recorder{host: Host{HostIndex: hostIndex, ChainID: run.Network.ChainID, ClientCounters: map[string]int{}}}
 }
 
 // Update calls modify with exclusive access to the record.
@@ -264,6 +264,15 @@ func (r *Recorder) Update(modify func(*Host)) {
 // AddEvent records event.
 func (r *Recorder) AddEvent(event Event) {
 	r.Update(func(host *Host) { host.Events = append(host.Events, event) })
+}
+
+// AddClientCounters adds counters to those of the record.
+func (r *Recorder) AddClientCounters(counters map[string]int) {
+	r.Update(func(host *Host) {
+		for name, count := range counters {
+			host.ClientCounters[name] += count
+		}
+	})
 }
 
 // AddUsage records usage.

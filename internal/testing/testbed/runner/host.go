@@ -242,6 +242,11 @@ func (h *host) executeScenario(ctx context.Context) error {
 		schedules.Go(func() { h.runActions(ctx, node.Index, node.listOutageActions()) })
 		schedules.Go(func() { node.saveDiagnostics(ctx) })
 	}
+	if h.plan.HostList[h.options.HostIndex].SendsAPILoad {
+		for _, apiLoad := range h.plan.APILoads {
+			schedules.Go(func() { load.RunAPILoad(ctx, h.run, apiLoad, h.recorder) })
+		}
+	}
 	if clientIndex := h.plan.HostList[h.options.HostIndex].ClientIndex; clientIndex >= 0 {
 		if err := load.Run(ctx, h.run, clientIndex, h.recorder); err != nil {
 			h.addEvent(record.Event{Kind: record.EventError, Node: record.NoNode, Detail: "generate the load: " + err.Error()})
