@@ -1,12 +1,13 @@
 // Package consensus is the deterministic Highway core of one validator in one
 // era. It has no goroutines, clock, sockets or disk, and treats payloads as opaque.
 //
-// The caller repeats four steps:
+// The caller repeats five steps:
 //  1. Screen each message, which drops duplicates, and check the rest with Verify.
 //  2. Pass each Verified message to Handle.
 //  3. Call Advance, which signs whatever is due and returns an Output.
 //  4. Append Output.Records to the log, sync it if Output.MustSync is set, and
 //     only then send and report.
+//  5. Perform Output.Tasks, and pass each result to its completion event.
 package consensus
 
 import (
@@ -22,21 +23,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
-// Host gives the core payloads and execution. Its methods are deterministic and
-// do not call the core back, except for FindVoter. The parameter unexecuted
-// lists the blocks above the last executed one, oldest first; their payloads are loaded.
+// Host holds the two facts that the core reads from its caller. Its methods change nothing.
 type Host interface {
-	// LoadPayload reports whether the payload of block is validated and stored.
-	// If it is not, the host fetches it unless it is known to be invalid.
-	LoadPayload(block *dag.Block) bool
-	// Execute applies the next final block. After a failure the host stops the node.
-	Execute(block *dag.Block) (commit chain.Commit, ok bool)
-	// BuildPayload returns the payload of a new block.
-	BuildPayload(unexecuted []*dag.Block) []byte
-	// CollectForward returns the entries to send to a leader, or nil.
-	CollectForward(unexecuted []*dag.Block) []byte
-	// NoteLeaderTimeout reports that the wait for a leader has timed out.
-	NoteLeaderTimeout()
 	// HasPending reports whether entries wait for a block.
 	HasPending() bool
 	// IsConnected reports whether a message to validator can be delivered now.
@@ -79,6 +67,14 @@ type Send struct {
 	IsBulk bool
 }
 
+// Forward asks the caller to send its pending entries to Leaders, except those in the blocks up to
+// Head, which may be nil. If it sends any, it calls HandleForwarded.
+type Forward struct {
+	Round   chain.Round
+	Leaders []chain.ValidatorIndex
+	Head    *dag.Block
+}
+
 // Penalty names a peer that sent provably invalid data.
 type Penalty struct {
 	Peer  chain.ValidatorIndex
@@ -87,11 +83,15 @@ type Penalty struct {
 
 // Output is what the caller must do after Advance.
 type Output struct {
+	Tasks
 	// Records go to the write-ahead log, and back to Replay after a restart.
 	Records [][]byte
 	// MustSync is set if a message depends on Records or on earlier records.
 	MustSync bool
+	Forwards []Forward
 	Sends    []Send
+	// LeaderTimeoutCount is the number of waits for a leader that have timed out.
+	LeaderTimeoutCount int
 	// Proposals are to be broadcast to every validator.
 	Proposals []*wire.Proposal
 	Penalties []Penalty
@@ -127,6 +127,7 @@ type Core struct {
 	roundState
 	leaderWitnessState
 	finalityState
+	executionState
 	evidenceState
 	fetchState
 	endorsementState
@@ -143,6 +144,7 @@ func New(config Config) *Core {
 		pending: admission.NewPendingSet(count), forks: admission.NewForks(graph), endorser: admission.NewEndorser(),
 	}
 	core.proposals = map[chain.Round][]*dag.Unit{}
+	core.payloads = map[*dag.Block]payloadStatus{}
 	core.commits = map[*dag.Block]chain.Commit{}
 	core.certifiedHeight = graph.Genesis.Height
 	core.suspects = make([]*suspect, count)
@@ -186,7 +188,7 @@ func (c *Core) Advance(now time.Duration) Output {
 			c.finishEra()
 			break
 		}
-		if !c.advanceRound() {
+		if c.output.IsBlocking || !c.advanceRound() {
 			c.advanceFetch()
 			c.advanceCollections()
 			break

@@ -18,8 +18,6 @@ const (
 	tallyDepth = 2
 	// allThresholdsRounds is the number of healthy rounds between searches at every threshold.
 	allThresholdsRounds = 8
-	// maxPayloadLookahead limits the payloads that are requested or held from the first missing one on.
-	maxPayloadLookahead = 16
 )
 
 // tally holds the first unit of each validator that names one finalized block and commit hash.
@@ -40,17 +38,12 @@ type finalityState struct {
 	hasUnsyncedUnit bool
 	// summits are at the network threshold, oldest first.
 	summits []*finality.Summit
-	// lastCommit belongs to the last executed block, and executed is that block
-	// once the DAG has it. Catch-up may have executed blocks whose units are still missing.
-	lastCommit chain.Commit
-	executed   *dag.Block
-	commits    map[*dag.Block]chain.Commit
 	// isDiverged is set once the executed blocks contradict the network.
 	isDiverged bool
 
 	tallies []*tally
-	// hasNewQuorum is set if a tally has reached a quorum since the last Advance.
-	hasNewQuorum bool
+	// mustCertify is set by a new quorum or commit, and cleared by buildCertificates.
+	mustCertify bool
 	// certifiedHeight is the highest certified block, and certifiedRound the round in which it was seen.
 	certifiedHeight chain.Height
 	certifiedRound  chain.Round
@@ -85,24 +78,27 @@ func (c *Core) countFinalized(unit *dag.Unit) {
 		}
 		c.certifiedHeight, c.certifiedRound = block.Height, max(c.round, unit.Body.Round)
 		c.tallies = slices.DeleteFunc(c.tallies, func(old *tally) bool { return old.block.Height+tallyDepth < block.Height })
-		c.mustDetect, c.hasNewQuorum = c.mustDetect || c.isFullMode(), !block.IsLastOfEra()
+		c.mustDetect = c.mustDetect || c.isFullMode()
+		c.mustCertify = c.mustCertify || !block.IsLastOfEra()
 	}
 }
 
 // advanceFinality detects finality after a bundle, a response or a round, not after every unit.
 func (c *Core) advanceFinality() {
 	if c.mustDetect || (c.isStalled && c.hasNewUnits && c.hasReached(c.detectedAt+c.getFetchInterval())) {
-		c.detectAndExecute()
-	} else if c.executeFinalBlocks(); c.hasNewQuorum {
-		// Clients wait for this leader's certificate, so it does not wait for the proposal.
+		c.detectFinality()
+		return
+	}
+	c.requestFinalBlocks()
+	// Clients wait for this leader's certificate, so it does not wait for the proposal.
+	if c.mustCertify {
 		c.buildCertificates()
 	}
-	c.hasNewQuorum = false
 }
 
-// detectAndExecute waits for the next Advance if an own unit is not durable yet. A crash could
+// detectFinality waits for the next Advance if an own unit is not durable yet. A crash could
 // lose that unit and with it the summit, but keep the executed block in the store.
-func (c *Core) detectAndExecute() {
+func (c *Core) detectFinality() {
 	if c.mustDetect = c.hasUnsyncedUnit; c.hasUnsyncedUnit {
 		c.output.Deadline = c.now
 		return
@@ -122,7 +118,7 @@ func (c *Core) detectAndExecute() {
 		}
 		c.appendLatchRecord()
 	}
-	c.executeFinalBlocks()
+	c.requestFinalBlocks()
 	c.buildCertificates()
 }
 
@@ -148,19 +144,10 @@ func (c *Core) haltOnDivergence(format string, arguments ...any) {
 	c.haltCore(fmt.Sprintf(format, arguments...))
 }
 
-// findExecutedBlock sets c.executed, and reports whether the DAG has that block.
-func (c *Core) findExecutedBlock() bool {
+// requestFinalBlocks checks the executed chain against the latches, and requests its extension.
+func (c *Core) requestFinalBlocks() {
+	c.resolveExecutedBlock()
 	if c.executed == nil {
-		if c.executed = c.graph.FindBlock(c.lastCommit.BlockID); c.executed == nil {
-			return false
-		}
-		c.commits[c.executed] = c.lastCommit
-	}
-	return true
-}
-
-func (c *Core) executeFinalBlocks() {
-	if !c.findExecutedBlock() {
 		return
 	}
 	if conflict := c.detector.GetConflict(); conflict != nil && min(conflict.FirstThreshold, conflict.SecondThreshold) >= chain.NetworkThreshold {
@@ -173,32 +160,12 @@ func (c *Core) executeFinalBlocks() {
 	if own := c.config.Threshold; own < chain.NetworkThreshold && own > c.getUnsafeThreshold() && c.detector.GetFinalBlock(own).Supports(target) {
 		target = c.detector.GetFinalBlock(own)
 	}
-	c.executeUpTo(target)
-}
-
-func (c *Core) executeUpTo(target *dag.Block) {
-	if c.isDiverged || target.Height <= c.executed.Height || !target.Supports(c.executed) {
-		return
-	}
-	c.isAvailable(target)
-	first := c.executed
-	for _, block := range target.ListAbove(c.executed.Height) {
-		if !c.config.Host.LoadPayload(block) {
-			break
-		}
-		commit, ok := c.config.Host.Execute(block)
-		if !ok {
-			break
-		}
-		c.executed, c.lastCommit, c.commits[block] = block, commit, commit
-	}
-	if c.executed != first {
-		c.buildCertificates()
-	}
+	c.requestExecution(target)
 }
 
 // buildCertificates reports each certificate of an executed block whose threshold has grown.
 func (c *Core) buildCertificates() {
+	c.mustCertify = false
 	for _, counted := range c.tallies {
 		threshold := c.validators.GetQuorumThreshold(counted.weight)
 		commit, isExecuted := c.commits[counted.block]
@@ -221,30 +188,6 @@ func (c *Core) buildCertificates() {
 		}
 		c.output.Certificates = append(c.output.Certificates, certificate)
 	}
-}
-
-// isAvailable reports whether every payload up to block is validated and
-// stored, and has the oldest missing ones fetched.
-func (c *Core) isAvailable(block *dag.Block) bool {
-	if c.executed == nil {
-		return false
-	}
-	blocks := block.ListAbove(block.FindCommonAncestor(c.executed).Height)
-	missing := slices.IndexFunc(blocks, func(unexecuted *dag.Block) bool { return !c.config.Host.LoadPayload(unexecuted) })
-	if missing >= 0 {
-		for _, later := range blocks[missing+1 : min(len(blocks), missing+maxPayloadLookahead)] {
-			c.config.Host.LoadPayload(later)
-		}
-	}
-	return missing < 0
-}
-
-// listUnexecuted returns the blocks up to head, which may be nil, that extend the executed chain.
-func (c *Core) listUnexecuted(head *dag.Block) []*dag.Block {
-	if head == nil || c.executed == nil || !head.Supports(c.executed) {
-		return nil
-	}
-	return head.ListAbove(c.executed.Height)
 }
 
 // chooseFinalized returns the highest executed block that a unit with panorama

@@ -48,7 +48,7 @@ func (c *Core) tryBroadcastWitness() bool {
 		return false
 	}
 	// A complete checkpoint needs no further level.
-	if c.detectAndExecute(); c.output.Checkpoint != nil {
+	if c.detectFinality(); c.output.Checkpoint != nil {
 		return false
 	}
 	unit := c.signLateWitness(c.buildLatestPanorama(c.round-1, chain.PhaseWitness))
@@ -70,7 +70,7 @@ func (c *Core) tryFollowWitness() bool {
 		if witness == nil || witness.Body.GetSlot() != chain.NewSlot(c.round-1, chain.PhaseWitness) || c.graph.IsFaulty(leader) || !c.AllowsLeaderWitness(c.round) {
 			continue
 		}
-		c.detectAndExecute()
+		c.detectFinality()
 		if c.signLateWitness(c.buildJoinedPanorama(witness)) == nil {
 			continue
 		}

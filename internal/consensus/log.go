@@ -71,18 +71,6 @@ func (c *Core) appendLatchRecord() {
 	}
 }
 
-// RecoverExecution executes the blocks above executed that the replayed records
-// latch. They were reported before the restart, so they must not depend on peers.
-func (c *Core) RecoverExecution(executed chain.Commit, reported *chain.FinalHeights) {
-	c.lastCommit = executed
-	// Evidence that reached the node's own threshold later does not retract what it reported at it.
-	if own := c.config.Threshold; reported[own] > max(reported[chain.NetworkThreshold], executed.Height) && c.findExecutedBlock() {
-		latch := c.detector.GetFinalBlock(own)
-		c.executeUpTo(latch.GetAncestor(min(latch.Height, reported[own])))
-	}
-	c.executeFinalBlocks()
-}
-
 // Replay restores one record of Output.Records, before Begin. An error means local corruption.
 func (c *Core) Replay(record []byte) error {
 	reader := codec.NewReader(record)

@@ -30,17 +30,29 @@ const (
 	evictionBytes = 64 << 20
 )
 
-// benchmarkHost has every payload and executes nothing.
+// benchmarkHost has pending entries and every connection.
 type benchmarkHost struct{}
 
-func (benchmarkHost) LoadPayload(*dag.Block) bool           { return true }
-func (benchmarkHost) BuildPayload([]*dag.Block) []byte      { return nil }
-func (benchmarkHost) CollectForward([]*dag.Block) []byte    { return nil }
-func (benchmarkHost) NoteLeaderTimeout()                    {}
 func (benchmarkHost) HasPending() bool                      { return true }
 func (benchmarkHost) IsConnected(chain.ValidatorIndex) bool { return true }
-func (benchmarkHost) Execute(block *dag.Block) (chain.Commit, bool) {
-	return chain.Commit{Height: block.Height, BlockID: block.ID}, true
+
+// advanceUntilUnblocked completes every task without an application, and returns the last Output.
+func advanceUntilUnblocked(core *Core, now time.Duration) Output {
+	var penalties []Penalty
+	for {
+		output := core.Advance(now)
+		penalties = append(penalties, output.Penalties...)
+		for _, block := range output.Payloads {
+			core.HandlePayload(block, true)
+		}
+		for _, block := range output.FinalBlocks {
+			core.HandleExecuted(block, chain.Commit{Height: block.Height, BlockID: block.ID})
+		}
+		if !output.IsBlocking {
+			output.Penalties = penalties
+			return output
+		}
+	}
 }
 
 // roundGenerator signs the units of every validator but the measured one, in a DAG of its own.
@@ -177,8 +189,8 @@ func handleRound(t testing.TB, core *Core, verifier chain.Verifier, leader chain
 	endStep()
 	core.Handle(now, verified[0])
 	endStep()
-	output := core.Advance(now)
-	core.Advance(now)
+	output := advanceUntilUnblocked(core, now)
+	advanceUntilUnblocked(core, now)
 	endStep()
 	if decodeErr != nil || screenErr != nil || len(output.Penalties) != 0 || !output.MustSync {
 		t.Fatalf("round %d was not confirmed: errors %v and %v, penalties %v", core.round, decodeErr, screenErr, output.Penalties)

@@ -256,6 +256,9 @@ func (c *Core) advanceRound() bool {
 	if !c.isConfirmed && c.tryFollowWitness() {
 		return true
 	}
+	if c.output.IsBlocking {
+		return false
+	}
 	// More than a third includes an honest validator that has timed out, so this one need not wait for its own timeouts.
 	// In a round that is full anyway, witnesses after a confirmation are no sign of a timeout.
 	mayBeStalled := (c.wasStalled && !c.isConfirmed) || (c.round < c.witnessedRoundCount && !c.isFullByDefault())
@@ -266,7 +269,7 @@ func (c *Core) advanceRound() bool {
 	if c.isFullMode() && c.advanceWitness() {
 		return true
 	}
-	return c.handleRoundTimeout()
+	return !c.output.IsBlocking && c.handleRoundTimeout()
 }
 
 // skipFaultyLeaders drops the leaders whose evidence was recorded during the round. Their proposals
@@ -307,7 +310,7 @@ func (c *Core) handleRoundTimeout() bool {
 		return false
 	}
 	c.config.Counters.LeaderTimeouts++
-	c.config.Host.NoteLeaderTimeout()
+	c.output.LeaderTimeoutCount++
 	// One silent leader is no sign of congestion.
 	if c.escalation++; c.escalation > 1 {
 		c.config.Estimator.NoteCongestion()
@@ -348,7 +351,7 @@ func (c *Core) advanceWitness() bool {
 		if isDue && c.hasReached(c.enteredAt+c.getMinRound()) && c.tryWitness() {
 			return true
 		}
-		if !c.isStalled {
+		if !c.isStalled || c.output.IsBlocking {
 			return false
 		}
 	}

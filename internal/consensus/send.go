@@ -103,14 +103,17 @@ func (c *Core) forwardEntries() {
 	if !found || leader == c.config.Self || !c.isSynchronized {
 		return
 	}
-	if entries := c.config.Host.CollectForward(c.listUnexecuted(c.head)); entries != nil {
-		message := c.encodeMessage(&wire.Forward{Entries: entries})
-		c.sendMessage(leader, message)
-		if later, found := c.findLaterLeader(); found && c.escalation == 0 && later != leader {
-			c.sendMessage(later, message)
-		}
-		c.hasForwarded = true
+	forward := Forward{Round: c.round, Leaders: []chain.ValidatorIndex{leader}, Head: c.head}
+	later, found := c.findLaterLeader()
+	if found && c.escalation == 0 && later != leader && later != c.config.Self {
+		forward.Leaders = append(forward.Leaders, later)
 	}
+	c.output.Forwards = append(c.output.Forwards, forward)
+}
+
+// HandleForwarded records that the caller has sent entries for forward.
+func (c *Core) HandleForwarded(forward Forward) {
+	c.hasForwarded = c.hasForwarded || forward.Round == c.round
 }
 
 // HandleConnected resends the latest own units to a peer that may have missed them.

@@ -13,14 +13,17 @@ import (
 // It returns nil if the validity rules allow no such unit.
 func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit {
 	parent := panorama.Majority
-	c.detectAndExecute()
+	c.detectFinality()
 	draft, ok := c.draftUnit(round, chain.PhaseProposal, panorama, parent)
 	if !ok {
 		return nil
 	}
 	var payload []byte
 	if !parent.IsLastOfEra() {
-		payload = c.config.Host.BuildPayload(c.listUnexecuted(parent))
+		payload, ok = c.takeBuiltPayload(BuildRequest{Round: round, Parent: parent})
+		if !ok {
+			return nil
+		}
 		start := c.config.Start
 		block := &chain.Block{
 			Era: start.Era, EraID: start.ID, Height: parent.Height + 1, Parent: parent.ID, Round: round, Proposer: c.config.Self,
@@ -38,25 +41,24 @@ func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit
 	if unit == nil {
 		return nil
 	}
-	// This stores the new payload, so that the sync of the unit covers it.
-	c.isAvailable(unit.Vote)
+	c.payloads[unit.Vote] = payloadReady
 	c.config.Counters.Proposals++
 	c.output.Proposals = append(c.output.Proposals, &wire.Proposal{Batch: c.buildBundle(unit), Payload: payload})
 	return unit
 }
 
 // signConfirmation signs the confirmation of proposal, which is nil in round 0. The unit is nil if
-// the validity rules allow none, or if a payload up to the majority block is missing.
-func (c *Core) signConfirmation(round chain.Round, proposal *dag.Unit) (unit *dag.Unit, isPayloadMissing bool) {
+// the validity rules allow none, or if it must wait for a payload or another task.
+func (c *Core) signConfirmation(round chain.Round, proposal *dag.Unit) (unit *dag.Unit, mustWait bool) {
 	panorama := c.deriveOwnPanorama(round, proposal)
 	isShared := panorama != nil
 	if !isShared {
 		panorama = c.buildJoinedPanorama(proposal)
 	}
-	if !c.isAvailable(panorama.Majority) {
+	if !c.requirePayloads(panorama.Majority) {
 		return nil, true
 	}
-	c.detectAndExecute()
+	c.detectFinality()
 	var preferred *dag.Block
 	if proposal != nil {
 		preferred = proposal.Vote
@@ -68,7 +70,7 @@ func (c *Core) signConfirmation(round chain.Round, proposal *dag.Unit) (unit *da
 	}
 	draft, ok := c.draftUnit(round, chain.PhaseConfirmation, panorama, preferred)
 	if !ok {
-		return nil, false
+		return nil, c.output.IsBlocking
 	}
 	if isShared {
 		body := draft.Header.Body
@@ -98,10 +100,10 @@ func (c *Core) signWitness(round chain.Round) *dag.Unit {
 			round++
 		}
 	}
-	if !c.canOccupy(round, chain.PhaseWitness) || !c.isAvailable(panorama.Majority) {
+	if !c.canOccupy(round, chain.PhaseWitness) || !c.requirePayloads(panorama.Majority) {
 		return nil
 	}
-	c.detectAndExecute()
+	c.detectFinality()
 	draft, ok := c.draftUnit(round, chain.PhaseWitness, panorama, nil)
 	if !ok {
 		return nil
@@ -161,7 +163,7 @@ func (c *Core) resolveOwnEntries(entries []dag.Entry) *dag.Panorama {
 // draftUnit returns the unsigned next unit, if the rules allow one. It votes for
 // preferred if that is allowed, else for the previous vote, else for the majority block.
 func (c *Core) draftUnit(round chain.Round, phase chain.Phase, panorama *dag.Panorama, preferred *dag.Block) (*dag.Candidate, bool) {
-	if !c.canSign() || !c.graph.AllowsRound(panorama, round) {
+	if c.output.IsBlocking || !c.canSign() || !c.graph.AllowsRound(panorama, round) {
 		return nil, false
 	}
 	draft := &dag.Candidate{Header: chain.Header{Creator: c.config.Self}, Citations: &dag.Citations{Entries: panorama.GetEntries()}}
@@ -173,7 +175,7 @@ func (c *Core) draftUnit(round chain.Round, phase chain.Phase, panorama *dag.Pan
 		finalized, commitHash, votes[1] = previous.Finalized, previous.Body.CommitHash, previous.Vote
 	}
 	index := slices.IndexFunc(votes, func(vote *dag.Block) bool {
-		return vote != nil && c.graph.AllowsVote(panorama, vote) && vote.Supports(finalized) && c.isAvailable(vote)
+		return vote != nil && c.graph.AllowsVote(panorama, vote) && vote.Supports(finalized) && c.requirePayloads(vote)
 	})
 	if index < 0 {
 		return nil, false

@@ -66,13 +66,13 @@ func (c *Core) tryConfirm() bool {
 			return false
 		}
 		// The payload may still arrive; after a timeout the validator confirms without voting for the block.
-		if !c.isAvailable(proposal.Vote) && c.escalation <= max(0, slices.Index(c.leaders, proposal.Creator)) {
+		if !c.requirePayloads(proposal.Vote) && c.escalation <= max(0, slices.Index(c.leaders, proposal.Creator)) {
 			return false
 		}
 	}
 	if c.canOccupy(c.round, chain.PhaseConfirmation) {
-		unit, isPayloadMissing := c.signConfirmation(c.round, proposal)
-		if isPayloadMissing {
+		unit, mustWait := c.signConfirmation(c.round, proposal)
+		if mustWait {
 			return false
 		}
 		if unit != nil && c.isFullByDefault() {
@@ -82,7 +82,7 @@ func (c *Core) tryConfirm() bool {
 	if proposal == nil {
 		return true
 	}
-	if c.isAvailable(proposal.Vote) {
+	if c.requirePayloads(proposal.Vote) {
 		c.head = proposal.Vote
 	}
 	if !c.isFullByDefault() && !c.isStalled && c.leaderWitness == nil && c.isEligible(proposal.Creator, c.round, c.leaders, 0) {

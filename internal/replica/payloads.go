@@ -49,93 +49,53 @@ type payloadOffer struct {
 type payloadState struct {
 	payloads map[chain.Hash]*payloadEntry
 	offers   []payloadOffer
-	// built is the payload of this node's latest proposal.
-	built application.Payload
+	// built is the payload of this node's proposal in builtRound, until it is logged.
+	built      application.Payload
+	builtRound chain.Round
 }
-
-// host implements consensus.Host.
-type host struct{ *Replica }
-
-func (h host) NoteLeaderTimeout() { h.config.Application.NoteLeaderTimeout() }
-
-func (h host) HasPending() bool { return h.config.Application.HasPending() }
-
-func (h host) IsConnected(validator chain.ValidatorIndex) bool { return h.isConnected(validator) }
 
 func (r *Replica) isConnected(validator chain.ValidatorIndex) bool {
 	return r.config.Transport.IsConnected(transport.PeerID(validator))
 }
 
-func (h host) listPayloads(blocks []*dag.Block) []application.Payload {
-	payloads := make([]application.Payload, 0, len(blocks))
-	for _, block := range blocks {
-		if entry := h.payloads[block.ID]; entry != nil && entry.payload != nil {
-			payloads = append(payloads, entry.payload)
-		}
-	}
-	return payloads
-}
-
-func (h host) CollectForward(unexecuted []*dag.Block) []byte {
-	defer h.endStage(StageForward, h.beginStage())
-	return h.config.Application.CollectForward(h.listPayloads(unexecuted))
-}
-
-func (h host) BuildPayload(unexecuted []*dag.Block) []byte {
-	defer h.endStage(StageBuildPayload, h.beginStage())
-	payload, invalidForwarders := h.config.Application.BuildPayload(h.listPayloads(unexecuted))
-	for _, peer := range invalidForwarders {
-		h.penalizePeer(peer, fmt.Errorf("%w: forwarded entry with a bad signature", chain.ErrInvalid))
-	}
-	h.built = payload
-	return payload.GetBytes()
-}
-
-func (h host) Execute(block *dag.Block) (chain.Commit, bool) {
-	if h.err != nil {
-		return chain.Commit{}, false
-	}
-	defer h.endStage(StageExecute, h.beginStage())
-	commit, err := h.config.Store.Append(block.Header, h.payloads[block.ID].payload)
-	if err != nil {
-		h.recordFailure(fmt.Errorf("execute block %d: %w", block.Height, err))
-		return chain.Commit{}, false
-	}
-	for id, entry := range h.payloads {
-		if entry.height <= block.Height {
+// releasePayloads drops the payloads up to height.
+func (r *Replica) releasePayloads(height chain.Height) {
+	for id, entry := range r.payloads {
+		if entry.height <= height {
 			if payload, isReleasable := entry.payload.(releasablePayload); isReleasable {
 				payload.Release()
 			}
-			delete(h.payloads, id)
+			delete(r.payloads, id)
 		}
 	}
-	return commit, true
 }
 
-func (h host) LoadPayload(block *dag.Block) bool {
-	entry := h.payloads[block.ID]
+// loadPayload validates and logs the payload of block, or else fetches it unless it is known to be
+// invalid. It returns true if the payload is ready.
+func (r *Replica) loadPayload(block *dag.Block) bool {
+	entry := r.payloads[block.ID]
 	if entry == nil {
 		entry = &payloadEntry{height: block.Height}
-		h.payloads[block.ID] = entry
+		r.payloads[block.ID] = entry
 		// The payload of the current round may still be in transit.
-		if block.Header.Round >= h.core.GetRound() {
-			entry.requestAt = h.now + h.estimator.GetEstimate()/2
+		if block.Header.Round >= r.core.GetRound() {
+			entry.requestAt = r.now + r.estimator.GetEstimate()/2
 		}
 	}
 	if entry.payload != nil || entry.isInvalid {
 		return !entry.isInvalid
 	}
 	entry.header = block.Header
-	if built := h.built; built != nil && block.Header.Proposer == h.self && block.Header.MatchesPayload(built.GetBytes()) {
-		h.built = nil
-		h.storePayload(entry, built)
+	if built := r.built; built != nil && block.Header.Proposer == r.self && block.Header.MatchesPayload(built.GetBytes()) {
+		r.built = nil
+		r.storePayload(entry, built)
 		return true
 	}
-	if entry.encoded == nil && !h.takeOffer(entry) {
-		h.requestPayload(block, entry)
+	if entry.encoded == nil && !r.takeOffer(entry) {
+		r.requestPayload(block, entry)
 		return false
 	}
-	h.validatePayload(entry)
+	r.validatePayload(entry)
 	return entry.payload != nil
 }
 

@@ -124,7 +124,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	if !r.isValidator {
 		r.startCatchUp(r.checkpoint)
 	} else if r.core != nil && r.getStoreEra() == r.era {
-		r.core.RecoverExecution(config.Store.GetLastCommit(), &r.finalHeights)
+		r.recoverExecution()
 	}
 	if r.err != nil {
 		return nil, errors.Join(r.err, r.Close())
@@ -177,19 +177,24 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	return r.deadline, r.err
 }
 
-// advanceCore runs the core once, persists, sends and reports. It returns true if a new era has begun.
+// advanceCore runs the core once, persists, sends and performs its tasks. It returns true if the
+// core must run again.
 func (r *Replica) advanceCore() bool {
 	r.handleInbox()
 	begin := r.beginStage()
 	output := r.core.Advance(r.now)
 	r.endStage(StageConsensus, begin)
-	r.deadline = min(r.deadline, output.Deadline)
 
+	for _, proposal := range output.Proposals {
+		if block := proposal.GetUnit().Block; block != nil {
+			r.loadPayload(r.core.GetDAG().FindBlock(block.ID))
+		}
+	}
 	for _, record := range output.Records {
 		r.log.Append(record)
 	}
 	r.core.RaiseFinalHeights(&r.finalHeights)
-	if output.MustSync || len(output.Evidence) != 0 || r.finalHeights != r.syncedHeights {
+	if output.MustSync || len(output.Evidence) != 0 || (!output.IsBlocking && r.finalHeights != r.syncedHeights) {
 		r.syncLog()
 	}
 	if r.err != nil {
@@ -198,6 +203,12 @@ func (r *Replica) advanceCore() bool {
 
 	for _, proposal := range output.Proposals {
 		r.broadcastProposal(proposal)
+	}
+	for range output.LeaderTimeoutCount {
+		r.config.Application.NoteLeaderTimeout()
+	}
+	for _, forward := range output.Forwards {
+		r.forwardEntries(forward)
 	}
 	for _, send := range output.Sends {
 		lane := transport.LaneLive
@@ -219,12 +230,16 @@ func (r *Replica) advanceCore() bool {
 		r.recordFailure(r.config.Store.SetCertificate(certificate))
 	}
 	r.newCertificates = append(r.newCertificates, output.Certificates...)
-	if output.Checkpoint == nil {
-		r.assembler.Prune(r.era, max(r.core.GetRound(), prunedShardRounds)-prunedShardRounds)
-		return false
+	if output.Checkpoint != nil {
+		r.finishEra(output.Checkpoint, true)
+		return true
 	}
-	r.finishEra(output.Checkpoint, true)
-	return true
+	if r.runTasks(&output.Tasks) {
+		return true
+	}
+	r.deadline = min(r.deadline, output.Deadline)
+	r.assembler.Prune(r.era, max(r.core.GetRound(), prunedShardRounds)-prunedShardRounds)
+	return false
 }
 
 // handleInbox verifies the queued consensus messages as one batch and hands them to the core.

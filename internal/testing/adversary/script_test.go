@@ -60,7 +60,7 @@ func (s *script) startCore(threshold chain.Percent, isSigning bool) {
 	timing := consensus.GetDefaultTiming()
 	timing.Mode = consensus.ModeFull
 	config := consensus.Config{
-		Network: s.network, Start: s.start, Self: s.self, Threshold: threshold, Timing: timing, Host: scriptHost{script: s},
+		Network: s.network, Start: s.start, Self: s.self, Threshold: threshold, Timing: timing, Host: scriptHost{},
 		Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)), Counters: new(consensus.Counters),
 		Estimator: schedule.NewDelayEstimator(timing.InitialDelay), Budgets: admission.NewBudgets(s.network.Validators.Len()),
 	}
@@ -76,18 +76,10 @@ func (s *script) startCore(threshold chain.Percent, isSigning bool) {
 	s.core.Begin(s.now, s.start.Commit, true)
 }
 
-// scriptHost holds every payload, and is connected to validator 0 only.
-type scriptHost struct {
-	twinHost
-	script *script
-}
+// scriptHost is connected to validator 0 only.
+type scriptHost struct{ twinHost }
 
 func (scriptHost) IsConnected(validator chain.ValidatorIndex) bool { return validator == 0 }
-
-func (h scriptHost) Execute(block *dag.Block) (chain.Commit, bool) {
-	h.script.executed = append(h.script.executed, block.ID)
-	return chain.Commit{Height: block.Height, BlockID: block.ID}, true
-}
 
 // joinViews returns the citations of parents and of their panoramas. Of two units with one sequence, the later parent's wins.
 func (s *script) joinViews(parents []*scriptedUnit) view {
@@ -175,12 +167,17 @@ func listItems(units ...*scriptedUnit) (batch wire.Batch) {
 
 // advanceCore runs the core at the current time and returns its new messages.
 func (s *script) advanceCore() []consensus.Send {
-	output := s.core.Advance(s.now)
-	s.output.Records = append(s.output.Records, output.Records...)
-	s.output.Sends = append(s.output.Sends, output.Sends...)
-	s.output.Penalties = append(s.output.Penalties, output.Penalties...)
-	s.output.Evidence = append(s.output.Evidence, output.Evidence...)
-	return output.Sends
+	sentCount := len(s.output.Sends)
+	for _, output := range advanceWithoutPayloads(s.core, s.now) {
+		s.output.Records = append(s.output.Records, output.Records...)
+		s.output.Sends = append(s.output.Sends, output.Sends...)
+		s.output.Penalties = append(s.output.Penalties, output.Penalties...)
+		s.output.Evidence = append(s.output.Evidence, output.Evidence...)
+		for _, block := range output.FinalBlocks {
+			s.executed = append(s.executed, block.ID)
+		}
+	}
+	return s.output.Sends[sentCount:]
 }
 
 // deliverMessage hands message to the core and returns its answers.

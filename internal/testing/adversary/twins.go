@@ -3,6 +3,7 @@ package adversary
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
@@ -14,7 +15,7 @@ import (
 )
 
 // twins runs a second core with the same key for the rest of the era. Peers with
-// an odd index talk to the twin, which never executes, so its units differ.
+// an odd index talk to the twin, which invents its commits, so its units differ.
 type twins struct {
 	*Attacker
 	graph *dag.DAG
@@ -53,7 +54,12 @@ func (t *twins) advanceAttack() {
 	if graph := t.getDAG(); graph != t.graph && !t.startTwin(graph) {
 		return
 	}
-	output := t.twin.Advance(t.now)
+	for _, output := range advanceWithoutPayloads(t.twin, t.now) {
+		t.sendOutput(&output)
+	}
+}
+
+func (t *twins) sendOutput(output *consensus.Output) {
 	t.hasReached(output.Deadline)
 	if output.MustSync {
 		t.config.Stats.ForksSigned.Add(1)
@@ -100,15 +106,32 @@ func (t *twins) startTwin(graph *dag.DAG) bool {
 	return true
 }
 
-// twinHost votes for any payload and executes nothing.
+// advanceWithoutPayloads calls core.Advance until it has no task left, and returns the outputs.
+// Every payload counts as valid, new blocks are empty, and commits name only their block.
+func advanceWithoutPayloads(core *consensus.Core, now time.Duration) (outputs []consensus.Output) {
+	for {
+		output := core.Advance(now)
+		outputs = append(outputs, output)
+		for _, block := range output.Payloads {
+			core.HandlePayload(block, true)
+		}
+		for _, block := range output.FinalBlocks {
+			core.HandleExecuted(block, chain.Commit{Height: block.Height, BlockID: block.ID})
+		}
+		if output.Build != nil {
+			core.HandleBuiltPayload(*output.Build, nil)
+		}
+		if !output.IsBlocking {
+			return outputs
+		}
+	}
+}
+
+// twinHost always has entries to order.
 type twinHost struct{ transport transport.Transport }
 
-func (twinHost) LoadPayload(*dag.Block) bool             { return true }
-func (twinHost) Execute(*dag.Block) (chain.Commit, bool) { return chain.Commit{}, false }
-func (twinHost) BuildPayload([]*dag.Block) []byte        { return nil }
-func (twinHost) CollectForward([]*dag.Block) []byte      { return nil }
-func (twinHost) NoteLeaderTimeout()                      {}
-func (twinHost) HasPending() bool                        { return true }
+func (twinHost) HasPending() bool { return true }
+
 func (h twinHost) IsConnected(validator chain.ValidatorIndex) bool {
 	return h.transport.IsConnected(transport.PeerID(validator))
 }
