@@ -10,8 +10,7 @@ func TestCommandsPrintTheirResults(t *testing.T) {
 		"run --count 3 --validators 4":                 "3 runs in",
 		"run --count 2 --suite scramble":               "scramble:2",
 		"trace --seed 1 --validators 4":                "simulator: healed",
-		"traffic --validators 10 --mode full":          "\nunits ",
-		"traffic --validators 10 --mode pipelined":     "\nproposal ",
+		"traffic --validators 10":                      "\nproposal ",
 		"trace --seed 1 --validators 4 --messages":     "kind=startup_query",
 		"run --count 1 --validators 4 --suite attacks": "0 failed",
 	} {
@@ -30,7 +29,6 @@ func TestBadFlagsAreNamed(t *testing.T) {
 		"trace --validators 1":      "--validators",
 		"traffic --validators 2000": "--validators",
 		"traffic --rounds 0":        "--rounds",
-		"traffic --mode fast":       "round mode",
 	} {
 		if err := executeCommand(strings.Fields(commandLine), new(strings.Builder)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error %v, expected one with %q", commandLine, err, expected)

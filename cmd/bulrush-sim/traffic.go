@@ -1,34 +1,28 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
-	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/testing/sim"
 )
 
 func newTrafficCommand() *cobra.Command {
 	var validatorCount, roundCount int
-	var mode string
 	command := &cobra.Command{Use: "traffic", Short: "Count the messages and bytes of a fault-free network", Args: cobra.NoArgs}
 	command.Flags().IntVar(&validatorCount, "validators", 300, "number of validators")
-	command.Flags().StringVar(&mode, "mode", string(consensus.ModePipelined), "round mode: pipelined or full")
 	command.Flags().IntVar(&roundCount, "rounds", 10, "number of measured rounds")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		timing := consensus.GetDefaultTiming()
-		timing.Mode = consensus.Mode(mode)
-		if err := errors.Join(checkValidatorCount(validatorCount), timing.Validate()); err != nil {
+		if err := checkValidatorCount(validatorCount); err != nil {
 			return err
 		}
 		if roundCount < 1 || roundCount > sim.MaxMeasuredRounds {
 			return fmt.Errorf("--rounds is %d, expected 1 to %d", roundCount, sim.MaxMeasuredRounds)
 		}
-		result := sim.MeasureTraffic(validatorCount, timing.Mode, roundCount)
+		result := sim.MeasureTraffic(validatorCount, roundCount)
 		if err := getError(result); err != nil {
 			return err
 		}

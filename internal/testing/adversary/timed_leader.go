@@ -27,7 +27,6 @@ const (
 //   - With excludesNextLeader, it sends its proposal to everyone but the next round's first leader.
 //     Its accomplices direct that leader's unit requests to themselves, and do not answer them.
 type timedLeader struct {
-	passive
 	*Attacker
 	isSlow, excludesNextLeader bool
 

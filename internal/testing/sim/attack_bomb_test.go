@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/bulrush-network/bulrush/internal/consensus"
 )
 
 const (
@@ -28,7 +26,7 @@ type bombCost struct{ storedUnits, fetchedBytes uint64 }
 // runLayeredBomb runs one bomb of at least forkCount forks inside a single era, so that no ban helps.
 func runLayeredBomb(t *testing.T, forkCount int, script func(*run)) (cost bombCost) {
 	t.Helper()
-	scenario := NewScenario(1, bombValidatorCount, consensus.ModePipelined)
+	scenario := NewScenario(1, bombValidatorCount)
 	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 1000, 3*time.Second, true
 	for index := range bombColluderCount {
 		scenario.AddAttacker(index, Attack{Behaviors: []string{"layered_bomb"}, Start: attackStart, Accomplices: listIndexes(0, bombColluderCount), BombSize: forkCount})

@@ -21,8 +21,8 @@ var (
 	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips"}
 )
 
-// maxFullModeValidators keeps large random networks affordable. They still use full rounds to recover.
-const maxFullModeValidators = 100
+// maxLongEraValidators keeps large random networks affordable.
+const maxLongEraValidators = 100
 
 // GenerateAttackScenario returns the random network of seed with attackers whose
 // weight is as close below the network threshold as the weights allow, or half
@@ -31,8 +31,8 @@ const maxFullModeValidators = 100
 func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 	source := generator{rand.New(rand.NewPCG(seed, 4))}
 	scenario := GenerateNetwork(seed, validatorCount)
-	if validatorCount > maxFullModeValidators {
-		scenario.Timing.Mode, scenario.Parameters.EraRounds = consensus.ModePipelined, min(scenario.Parameters.EraRounds, 8)
+	if validatorCount > maxLongEraValidators {
+		scenario.Parameters.EraRounds = min(scenario.Parameters.EraRounds, 8)
 	}
 	attackers := source.drawAttackers(scenario.GetWeights())
 	// The attackers share a few behaviors, so that they act together.
@@ -137,7 +137,7 @@ func newTestbedScenario(seed uint64, validatorCount int) (*Scenario, []int) {
 	if validatorCount == 0 {
 		validatorCount = 60
 	}
-	scenario := NewScenario(seed, validatorCount, consensus.ModePipelined)
+	scenario := NewScenario(seed, validatorCount)
 	scenario.Parameters.EraRounds, scenario.SubmitInterval = 32, 10*time.Millisecond
 	scenario.Timing.MinTimeout = consensus.GetDefaultTiming().MinTimeout
 	scenario.Timing.MinRound = scenario.Timing.MinTimeout / 2

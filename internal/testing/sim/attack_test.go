@@ -79,21 +79,20 @@ func TestHostileMixAndDeepForksLeaveShortGaps(t *testing.T) {
 }
 
 func TestAdjacentEquivocatorsAreRecordedOnceAndBanned(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		result := runChecked(t, NewScenario(1, 10, mode).addAttackers(3, "fork_bomb"))
-		requireRecords(t, result, 3)
-		for index, view := range result.Nodes[9].Views {
-			if view.IsBanned != (index < 3) {
-				t.Errorf("validator %d: banned is %t", index, view.IsBanned)
-			}
+	t.Parallel()
+	result := runChecked(t, NewScenario(1, 10).addAttackers(3, "fork_bomb"))
+	requireRecords(t, result, 3)
+	for index, view := range result.Nodes[9].Views {
+		if view.IsBanned != (index < 3) {
+			t.Errorf("validator %d: banned is %t", index, view.IsBanned)
 		}
-	})
+	}
 }
 
 // Full rounds accept unsolicited units, so each validator takes another chain and needs the tips of all others.
 func TestPrivateChainsForEveryValidatorStayInsideTheBound(t *testing.T) {
 	t.Parallel()
-	result := runChecked(t, newLongEraScenario(10, consensus.ModeFull).addAttackers(3, "private_chains", "withhold_relay"))
+	result := runChecked(t, newLongEraScenario(10).useFullRounds().addAttackers(3, "private_chains", "withhold_relay"))
 	requireRecords(t, result, 3)
 	if window := int(result.Scenario.Parameters.Window); result.MaxStoredForks <= window || result.TipCollectionCount == 0 {
 		t.Errorf("%d stored forks and %d tip collections, expected more than %d and at least one", result.MaxStoredForks, result.TipCollectionCount, window)
@@ -102,7 +101,7 @@ func TestPrivateChainsForEveryValidatorStayInsideTheBound(t *testing.T) {
 
 func TestReturningValidatorAdmitsForksWithoutHostileEndorsers(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(13, consensus.ModeFull).addAttackers(3, "private_chains", "withhold_relay")
+	scenario := newLongEraScenario(13).useFullRounds().addAttackers(3, "private_chains", "withhold_relay")
 	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{12}, Start: attackStart, Duration: 2 * time.Second}}
 	result := runChecked(t, scenario)
 	requireRecords(t, result, 3)
@@ -114,31 +113,30 @@ func TestReturningValidatorAdmitsForksWithoutHostileEndorsers(t *testing.T) {
 // Validator 0 signs a fork that only validator 3 sees, and then goes silent. No evidence leaves
 // validator 3 until it has recorded it and the others have cited their version.
 func TestBareQuorumWithOneHolderOfEvidence(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		for _, restarts := range []bool{false, true} {
-			scenario := newLongEraScenario(4, mode)
-			scenario.markByzantine(0)
-			scenario.script = func(r *run) {
-				holder, isMuted := r.nodes[3], false
-				r.dropsMessage = func(sender, _ *node, _ []byte) bool { return isMuted && sender == holder }
-				r.runAt(attackStart, func() {
-					isMuted = true
-					r.sendMessage(r.nodes[0], holder, encodeFork(holder, 0))
-				})
-				r.runWhen(func() bool { return len(holder.evidence) == 1 }, func() {
-					if len(r.nodes[1].evidence)+len(r.nodes[2].evidence) != 0 {
-						t.Error("another validator holds the evidence too")
-					}
-					isMuted = false
-					r.nodes[0].downCount++
-					if r.nodes[0].stopProcess(false); restarts {
-						r.addFault(Fault{Kind: FaultPowerLoss, Nodes: []int{3}, Duration: 100 * time.Millisecond})
-					}
-				})
-			}
-			requireRecords(t, runChecked(t, scenario), 1)
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		scenario := newLongEraScenario(4)
+		scenario.markByzantine(0)
+		scenario.script = func(r *run) {
+			holder, isMuted := r.nodes[3], false
+			r.dropsMessage = func(sender, _ *node, _ []byte) bool { return isMuted && sender == holder }
+			r.runAt(attackStart, func() {
+				isMuted = true
+				r.sendMessage(r.nodes[0], holder, encodeFork(holder, 0))
+			})
+			r.runWhen(func() bool { return len(holder.evidence) == 1 }, func() {
+				if len(r.nodes[1].evidence)+len(r.nodes[2].evidence) != 0 {
+					t.Error("another validator holds the evidence too")
+				}
+				isMuted = false
+				r.nodes[0].downCount++
+				if r.nodes[0].stopProcess(false); restarts {
+					r.addFault(Fault{Kind: FaultPowerLoss, Nodes: []int{3}, Duration: 100 * time.Millisecond})
+				}
+			})
 		}
-	})
+		requireRecords(t, runChecked(t, scenario), 1)
+	}
 }
 
 // encodeFork returns a message with a sibling of the latest unit of creator that holder has.
@@ -154,45 +152,43 @@ func encodeFork(holder *node, creator chain.ValidatorIndex) []byte {
 }
 
 func TestSplitVotesAndFalseCommitHashesDoNotHoldAnEraOpen(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		scenario := NewScenario(1, 10, mode).addAttackers(3, "stubborn_voter")
-		scenario.Parameters.EraRounds = 4
-		result := runChecked(t, scenario)
-		requireFault(t, result, "stubborn_voter")
-		if records := result.Nodes[9].Equivocators; len(records) != 0 {
-			t.Errorf("records against %v, expected an attack without equivocation", records)
-		}
-	})
+	t.Parallel()
+	scenario := NewScenario(1, 10).addAttackers(3, "stubborn_voter")
+	scenario.Parameters.EraRounds = 4
+	result := runChecked(t, scenario)
+	requireFault(t, result, "stubborn_voter")
+	if records := result.Nodes[9].Equivocators; len(records) != 0 {
+		t.Errorf("records against %v, expected an attack without equivocation", records)
+	}
 }
 
 func TestEarlyProposalsOfBackupLeadersCauseNoStall(t *testing.T) {
 	t.Parallel()
-	result := runChecked(t, newLongEraScenario(16, consensus.ModePipelined).addAttackers(2, "early_proposals"))
+	result := runChecked(t, newLongEraScenario(16).addAttackers(2, "early_proposals"))
 	if requireFault(t, result, "early_proposals"); result.StallCount != 0 {
 		t.Errorf("%d stalled rounds, expected none", result.StallCount)
 	}
 }
 
 func TestFarFutureUnitsStayInsideThePendingBudget(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		scenario, peakBytes := newLongEraScenario(7, mode).addAttackers(2, "phantom_units"), 0
-		// The outage stops the rounds, so no pending unit expires.
-		scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{2, 3, 4}, Start: attackStart, Duration: 5 * time.Second}}
-		scenario.script = func(r *run) {
-			r.repeatUntil(func() bool {
-				peakBytes = max(peakBytes, r.nodes[6].replica.GetCore().GetValidatorView(0).PendingBytes)
-				return r.now > 6*time.Second
-			})
-		}
-		if runChecked(t, scenario); peakBytes > admission.MaxPendingBytes || peakBytes < admission.MaxPendingBytes/2 {
-			t.Errorf("peak of %d pending bytes, expected 50%% to 100%% of %d", peakBytes, admission.MaxPendingBytes)
-		}
-	})
+	t.Parallel()
+	scenario, peakBytes := newLongEraScenario(7).addAttackers(2, "phantom_units"), 0
+	// The outage stops the rounds, so no pending unit expires.
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{2, 3, 4}, Start: attackStart, Duration: 5 * time.Second}}
+	scenario.script = func(r *run) {
+		r.repeatUntil(func() bool {
+			peakBytes = max(peakBytes, r.nodes[6].replica.GetCore().GetValidatorView(0).PendingBytes)
+			return r.now > 6*time.Second
+		})
+	}
+	if runChecked(t, scenario); peakBytes > admission.MaxPendingBytes || peakBytes < admission.MaxPendingBytes/2 {
+		t.Errorf("peak of %d pending bytes, expected 50%% to 100%% of %d", peakBytes, admission.MaxPendingBytes)
+	}
 }
 
 func TestRequestFloodLeavesUplinksForUnits(t *testing.T) {
 	t.Parallel()
-	scenario := NewScenario(1, 16, consensus.ModeFull).addAttackers(5, "request_flood")
+	scenario := NewScenario(1, 16).useFullRounds().addAttackers(5, "request_flood")
 	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 100, 8*time.Second, true
 	for index := range scenario.Nodes {
 		scenario.Nodes[index].Bandwidth = 2 << 20
@@ -206,36 +202,35 @@ func TestRequestFloodLeavesUplinksForUnits(t *testing.T) {
 // Half of the weight finalizes blocks with the even nodes, rolls its disks back, and finalizes others with the odd nodes.
 // The run checks on every report that no node retracts.
 func TestNodesStopInsteadOfRetractingAboveTheirThreshold(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		scenario := newLongEraScenario(8, mode)
-		for index := range 4 {
-			scenario.markByzantine(index)
-		}
-		scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 400, 30*time.Second, true
-		var stoppedHeights []chain.FinalHeights
-		scenario.script = func(r *run) {
-			r.splitWithRollback(4, attackStart, 6*time.Second)
-			r.runAt(20*time.Second, func() {
-				even, odd := r.nodes[4], r.nodes[5]
-				height := min(even.heights[chain.NetworkThreshold], odd.heights[chain.NetworkThreshold])
-				evenCommit, _ := even.readCommit(height)
-				if oddCommit, _ := odd.readCommit(height); evenCommit == oddCommit {
-					t.Errorf("both sides have one block at height %d, expected conflicting finality", height)
-				}
-				for _, subject := range r.nodes[4:] {
-					stoppedHeights = append(stoppedHeights, subject.heights)
-				}
-			})
-		}
-		result := runChecked(t, scenario)
-		requireRecords(t, result, 4)
-		for index, summary := range result.Nodes[4:] {
-			state := summary.Status.State
-			if summary.Heights != stoppedHeights[index] || (state != replica.StateNoQuorum && state != replica.StateHalted) {
-				t.Errorf("node %d is %s and reports %v, expected it to stop at %v", 4+index, state, summary.Heights, stoppedHeights[index])
+	t.Parallel()
+	scenario := newLongEraScenario(8)
+	for index := range 4 {
+		scenario.markByzantine(index)
+	}
+	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 400, 30*time.Second, true
+	var stoppedHeights []chain.FinalHeights
+	scenario.script = func(r *run) {
+		r.splitWithRollback(4, attackStart, 6*time.Second)
+		r.runAt(20*time.Second, func() {
+			even, odd := r.nodes[4], r.nodes[5]
+			height := min(even.heights[chain.NetworkThreshold], odd.heights[chain.NetworkThreshold])
+			evenCommit, _ := even.readCommit(height)
+			if oddCommit, _ := odd.readCommit(height); evenCommit == oddCommit {
+				t.Errorf("both sides have one block at height %d, expected conflicting finality", height)
 			}
+			for _, subject := range r.nodes[4:] {
+				stoppedHeights = append(stoppedHeights, subject.heights)
+			}
+		})
+	}
+	result := runChecked(t, scenario)
+	requireRecords(t, result, 4)
+	for index, summary := range result.Nodes[4:] {
+		state := summary.Status.State
+		if summary.Heights != stoppedHeights[index] || (state != replica.StateNoQuorum && state != replica.StateHalted) {
+			t.Errorf("node %d is %s and reports %v, expected it to stop at %v", 4+index, state, summary.Heights, stoppedHeights[index])
 		}
-	})
+	}
 }
 
 // splitWithRollback isolates the honest nodes with an odd index for duration. Then it restarts
@@ -269,7 +264,7 @@ func TestRestartKeepsBlocksThatWereReportedBeforeTheEvidence(t *testing.T) {
 
 func runRestartAfterEvidence(t *testing.T, seed uint64) {
 	t.Helper()
-	scenario := newLongEraScenario(10, consensus.ModePipelined)
+	scenario := newLongEraScenario(10)
 	scenario.Seed = seed
 	scenario.markByzantine(0)
 	scenario.markByzantine(1)

@@ -3,14 +3,12 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/bulrush-network/bulrush/internal/consensus"
 )
 
 // newBareQuorumScenario returns a network of which only activeCount validators remain once the era's last block is final.
 // A partition splits them at that moment, so they heal without the checkpoint.
 func newBareQuorumScenario(seed uint64, validatorCount, activeCount int) *Scenario {
-	scenario := NewScenario(seed, validatorCount, consensus.ModePipelined)
+	scenario := NewScenario(seed, validatorCount)
 	scenario.Parameters.EraRounds, scenario.EraChanges = 4, 1
 	for index := activeCount; index < validatorCount; index++ {
 		scenario.markByzantine(index)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -72,7 +71,7 @@ func (r *run) runAtHeight(height chain.Height, action func()) {
 
 // newDataLossScenario has about 20 blocks in an era, each with a payload.
 func newDataLossScenario(validatorCount int, snapshotInterval chain.Height) *Scenario {
-	scenario := NewScenario(1, validatorCount, consensus.ModePipelined)
+	scenario := NewScenario(1, validatorCount)
 	scenario.Parameters.EraRounds, scenario.Parameters.SnapshotInterval = 20, snapshotInterval
 	scenario.SubmitInterval, scenario.EraChanges = 20*time.Millisecond, 1
 	return scenario

@@ -56,7 +56,7 @@ func GenerateNetwork(seed uint64, validatorCount int) *Scenario {
 	if validatorCount == 0 {
 		validatorCount = drawnCount
 	}
-	scenario := NewScenario(seed, validatorCount, pickOne(source, consensus.ModePipelined, consensus.ModePipelined, consensus.ModeFull))
+	scenario := NewScenario(seed, validatorCount)
 	scenario.Parameters.EraRounds = pickOne[chain.Round](source, 4, 6, 8, 8, 12, 24)
 	scenario.Parameters.Window = pickOne[uint32](source, 3, 4, 6, 6, 6)
 	scenario.Parameters.SnapshotInterval = pickOne[chain.Height](source, 4, 8, 16)

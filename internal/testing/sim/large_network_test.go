@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
@@ -13,7 +12,7 @@ const largeValidatorCount = 65
 
 func TestLargeNetworkReplacesASilentLeaderWithoutAStandby(t *testing.T) {
 	t.Parallel()
-	scenario := NewScenario(1, largeValidatorCount, consensus.ModePipelined)
+	scenario := NewScenario(1, largeValidatorCount)
 	var silent *node
 	scenario.script = func(r *run) {
 		r.dropsMessage = func(sender, _ *node, message []byte) bool {
@@ -35,7 +34,7 @@ func TestLargeNetworkReplacesASilentLeaderWithoutAStandby(t *testing.T) {
 // A collection costs every validator a sync and two messages.
 func TestValidatorThatMissedAnExposureNeedsNoTips(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(largeValidatorCount, consensus.ModePipelined).addAttackers(3, "fork_bomb")
+	scenario := newLongEraScenario(largeValidatorCount).addAttackers(3, "fork_bomb")
 	// The units before the exposure fill several answers, and a peer offers the evidence before the first.
 	scenario.Parameters.EraRounds, scenario.EraChanges = 100, 1
 	for index := range 3 {

@@ -6,49 +6,46 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
 func TestFirstBootWaitsForAQuorum(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		scenario := NewScenario(1, 7, mode)
-		scenario.Faults = []Fault{{Kind: FaultKill, Nodes: listIndexes(0, 3), Duration: 5 * time.Second}}
-		scenario.script = func(r *run) {
-			r.runAt(4*time.Second, func() {
-				if status := r.nodes[6].getStatus(); status.State != replica.StateNoQuorum || status.StoredUnits != 0 {
-					t.Errorf("state %s with %d units, expected no_quorum and none", status.State, status.StoredUnits)
-				}
-			})
-		}
-		requireFault(t, runChecked(t, scenario), FaultKill)
-	})
+	t.Parallel()
+	scenario := NewScenario(1, 7)
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: listIndexes(0, 3), Duration: 5 * time.Second}}
+	scenario.script = func(r *run) {
+		r.runAt(4*time.Second, func() {
+			if status := r.nodes[6].getStatus(); status.State != replica.StateNoQuorum || status.StoredUnits != 0 {
+				t.Errorf("state %s with %d units, expected no_quorum and none", status.State, status.StoredUnits)
+			}
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultKill)
 }
 
 func TestPowerLossEverywhereKeepsSigningState(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		for seed := range uint64(12) {
-			scenario := NewScenario(seed, 4, mode)
-			scenario.EraChanges = 1
-			start := time.Second + time.Duration(seed)*37*time.Millisecond
-			// Each validator loses power in the middle of a write, and the rest follow.
-			scenario.Faults = []Fault{
-				{Kind: FaultCrashAtOperation, Nodes: listIndexes(0, 4), Start: start, Duration: time.Second, Operation: 1 + int(seed%3)},
-				{Kind: FaultPowerLoss, Nodes: listIndexes(0, 4), Start: start + 1500*time.Millisecond, Duration: time.Second},
-			}
-			for index, subject := range runChecked(t, scenario).Nodes {
-				if subject.Status.FirstEra != 0 {
-					t.Errorf("seed %d: validator %d signed nothing until era %d", seed, index, subject.Status.FirstEra)
-				}
+	t.Parallel()
+	for seed := range uint64(12) {
+		scenario := NewScenario(seed, 4)
+		scenario.EraChanges = 1
+		start := time.Second + time.Duration(seed)*37*time.Millisecond
+		// Each validator loses power in the middle of a write, and the rest follow.
+		scenario.Faults = []Fault{
+			{Kind: FaultCrashAtOperation, Nodes: listIndexes(0, 4), Start: start, Duration: time.Second, Operation: 1 + int(seed%3)},
+			{Kind: FaultPowerLoss, Nodes: listIndexes(0, 4), Start: start + 1500*time.Millisecond, Duration: time.Second},
+		}
+		for index, subject := range runChecked(t, scenario).Nodes {
+			if subject.Status.FirstEra != 0 {
+				t.Errorf("seed %d: validator %d signed nothing until era %d", seed, index, subject.Status.FirstEra)
 			}
 		}
-	})
+	}
 }
 
 // newPruningScenario returns a small network with short eras whose stores keep only what they must.
-func newPruningScenario(mode consensus.Mode) *Scenario {
-	scenario := NewScenario(1, 4, mode)
+func newPruningScenario() *Scenario {
+	scenario := NewScenario(1, 4)
 	scenario.Parameters.EraRounds, scenario.Parameters.SnapshotInterval, scenario.EraChanges = 4, 4, 1
 	for index := range scenario.Nodes {
 		scenario.Nodes[index].DiskCap = smallDiskCap
@@ -66,7 +63,7 @@ func TestCrashAtEveryDiskOperation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			precedingFault.Nodes, precedingFault.Start = []int{1}, 1200*time.Millisecond
-			scenario, operationCount := newPruningScenario(consensus.ModePipelined), 0
+			scenario, operationCount := newPruningScenario(), 0
 			scenario.Faults = []Fault{precedingFault}
 			scenario.script = func(r *run) {
 				subject := r.nodes[1]
@@ -94,7 +91,7 @@ func TestCrashAtEveryDiskOperation(t *testing.T) {
 
 func TestKillDuringStateFlushNeedsNoPeer(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(4, consensus.ModePipelined)
+	scenario := newLongEraScenario(4)
 	var reportedHeight, recoveredHeight chain.Height
 	scenario.script = func(r *run) {
 		subject := r.nodes[1]
@@ -117,27 +114,26 @@ func TestKillDuringStateFlushNeedsNoPeer(t *testing.T) {
 }
 
 func TestLostDataNeverCausesDoubleSigning(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		for kind, skipsEras := range map[FaultKind]bool{
-			FaultWipeDisk: true, FaultWipeLog: true, FaultDamageLog: true, FaultRestoreDisk: true,
-			FaultWipeBlocks: false, FaultWipeLedger: false, FaultDiskFull: false, FaultDiskError: false,
-		} {
-			scenario := NewScenario(1, 4, mode)
-			scenario.Faults = []Fault{{Kind: kind, Nodes: []int{2}, Start: 1500 * time.Millisecond, Duration: 2 * time.Second, Operation: 2}}
-			result := runChecked(t, scenario)
-			if requireFault(t, result, kind); (result.Nodes[2].Status.FirstEra != 0) != skipsEras {
-				t.Errorf("%s: first era %d, expected skipped eras: %t", kind, result.Nodes[2].Status.FirstEra, skipsEras)
-			}
-			if kind == FaultRestoreDisk && result.DetectedRollbackCount == 0 {
-				t.Error("the restored disk did not keep its signing state")
-			}
+	t.Parallel()
+	for kind, skipsEras := range map[FaultKind]bool{
+		FaultWipeDisk: true, FaultWipeLog: true, FaultDamageLog: true, FaultRestoreDisk: true,
+		FaultWipeBlocks: false, FaultWipeLedger: false, FaultDiskFull: false, FaultDiskError: false,
+	} {
+		scenario := NewScenario(1, 4)
+		scenario.Faults = []Fault{{Kind: kind, Nodes: []int{2}, Start: 1500 * time.Millisecond, Duration: 2 * time.Second, Operation: 2}}
+		result := runChecked(t, scenario)
+		if requireFault(t, result, kind); (result.Nodes[2].Status.FirstEra != 0) != skipsEras {
+			t.Errorf("%s: first era %d, expected skipped eras: %t", kind, result.Nodes[2].Status.FirstEra, skipsEras)
 		}
-	})
+		if kind == FaultRestoreDisk && result.DetectedRollbackCount == 0 {
+			t.Error("the restored disk did not keep its signing state")
+		}
+	}
 }
 
 func TestWipedValidatorThatWasFirstIntoAnEra(t *testing.T) {
 	t.Parallel()
-	scenario, wipedIndex := NewScenario(1, 4, consensus.ModePipelined), -1
+	scenario, wipedIndex := NewScenario(1, 4), -1
 	scenario.script = func(r *run) {
 		// Nothing that the first node in era 1 sends arrives, so its peers answer its start-up query from era 0.
 		r.dropsMessage = func(sender, _ *node, message []byte) bool {
@@ -159,59 +155,57 @@ func TestWipedValidatorThatWasFirstIntoAnEra(t *testing.T) {
 }
 
 func TestReplayOfOwnUnitsStopsNobody(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		scenario, replayCount := NewScenario(1, 4, mode), 0
-		scenario.Faults = []Fault{{Kind: FaultWipeLog, Nodes: []int{2}, Start: 1500 * time.Millisecond, Duration: 50 * time.Millisecond}}
-		scenario.script = func(r *run) {
-			type bundle struct {
-				leader  *node
-				encoded []byte
+	t.Parallel()
+	scenario, replayCount := NewScenario(1, 4), 0
+	scenario.Faults = []Fault{{Kind: FaultWipeLog, Nodes: []int{2}, Start: 1500 * time.Millisecond, Duration: 50 * time.Millisecond}}
+	scenario.script = func(r *run) {
+		type bundle struct {
+			leader  *node
+			encoded []byte
+		}
+		var bundles []bundle
+		r.dropsMessage = func(sender, receiver *node, message []byte) bool {
+			if receiver.id == 2 && (message[0] == wire.KindProposal || message[0] == wire.KindUnitResponse) {
+				bundles = append(bundles, bundle{sender, message})
 			}
-			var bundles []bundle
-			r.dropsMessage = func(sender, receiver *node, message []byte) bool {
-				if receiver.id == 2 && (message[0] == wire.KindProposal || message[0] == wire.KindUnitResponse) {
-					bundles = append(bundles, bundle{sender, message})
+			return false
+		}
+		// The bundles and responses hold the units that validator 2 signed before and after the wipe.
+		for at := time.Second; at < 5*time.Second; at += 300 * time.Millisecond {
+			r.runAt(at, func() {
+				for _, old := range bundles {
+					r.sendMessage(old.leader, r.nodes[2], old.encoded)
+					replayCount++
 				}
-				return false
-			}
-			// The bundles and responses hold the units that validator 2 signed before and after the wipe.
-			for at := time.Second; at < 5*time.Second; at += 300 * time.Millisecond {
-				r.runAt(at, func() {
-					for _, old := range bundles {
-						r.sendMessage(old.leader, r.nodes[2], old.encoded)
-						replayCount++
-					}
-				})
-			}
+			})
 		}
-		if result := runChecked(t, scenario); replayCount == 0 || result.Nodes[2].Status.FirstEra == 0 {
-			t.Errorf("%d replays, first era %d, expected replays and lost signing state", replayCount, result.Nodes[2].Status.FirstEra)
-		}
-	})
+	}
+	if result := runChecked(t, scenario); replayCount == 0 || result.Nodes[2].Status.FirstEra == 0 {
+		t.Errorf("%d replays, first era %d, expected replays and lost signing state", replayCount, result.Nodes[2].Status.FirstEra)
+	}
 }
 
 func TestSecondProcessWithTheSameKeyHaltsTheFirst(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		scenario, reason := newLongEraScenario(7, mode), ""
-		scenario.markByzantine(2)
-		scenario.script = func(r *run) {
-			subject := r.nodes[2]
-			// The first process is frozen, a second one runs from a copy of its disk, and then the first continues.
-			r.runAt(500*time.Millisecond, func() {
-				firstProcess, firstDisk := subject.incarnation, subject.disk
-				subject.disk = firstDisk.Clone()
+	t.Parallel()
+	scenario, reason := newLongEraScenario(7), ""
+	scenario.markByzantine(2)
+	scenario.script = func(r *run) {
+		subject := r.nodes[2]
+		// The first process is frozen, a second one runs from a copy of its disk, and then the first continues.
+		r.runAt(500*time.Millisecond, func() {
+			firstProcess, firstDisk := subject.incarnation, subject.disk
+			subject.disk = firstDisk.Clone()
+			subject.stopProcess(false)
+			subject.startProcess()
+			r.runAt(2*time.Second, func() {
 				subject.stopProcess(false)
-				subject.startProcess()
-				r.runAt(2*time.Second, func() {
-					subject.stopProcess(false)
-					subject.incarnation, subject.disk, subject.pauseCount = firstProcess, firstDisk, 1
-					subject.resumeProcess()
-					r.runWhen(func() bool { return subject.getStatus().State == replica.StateHalted }, func() { reason = subject.getStatus().Reason })
-				})
+				subject.incarnation, subject.disk, subject.pauseCount = firstProcess, firstDisk, 1
+				subject.resumeProcess()
+				r.runWhen(func() bool { return subject.getStatus().State == replica.StateHalted }, func() { reason = subject.getStatus().Reason })
 			})
-		}
-		if runChecked(t, scenario); !strings.Contains(reason, "this validator's key") {
-			t.Errorf("validator 2 halted because %q, expected a unit with its key", reason)
-		}
-	})
+		})
+	}
+	if runChecked(t, scenario); !strings.Contains(reason, "this validator's key") {
+		t.Errorf("validator 2 halted because %q, expected a unit with its key", reason)
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
@@ -68,7 +67,7 @@ func TestHardestAttackSeedsResume(t *testing.T) {
 
 func TestFetchAfterFirstTimeoutRepairsPartialBundle(t *testing.T) {
 	t.Parallel()
-	scenario, droppedCount := newLongEraScenario(22, consensus.ModePipelined), 0
+	scenario, droppedCount := newLongEraScenario(22), 0
 	scenario.script = func(r *run) {
 		var first *node
 		// The first proposal of round 5 moves too many validators on for a backup leader, and too few for a quorum.
@@ -94,7 +93,7 @@ func TestFetchAfterFirstTimeoutRepairsPartialBundle(t *testing.T) {
 
 func TestLostWindowRequestIsRepeated(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(7, consensus.ModeFull)
+	scenario := newLongEraScenario(7).useFullRounds()
 	var activeRound chain.Round
 	requestCount := 0
 	scenario.script = func(r *run) {
@@ -115,7 +114,7 @@ func TestLostWindowRequestIsRepeated(t *testing.T) {
 
 func TestPayloadRequestsAvoidVotersThatFailed(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(7, consensus.ModePipelined)
+	scenario := newLongEraScenario(7)
 	scenario.script = func(r *run) {
 		r.runWhen(func() bool { return r.frontier.round == 10 }, func() {
 			core := r.nodes[0].replica.GetCore()
@@ -135,7 +134,7 @@ func TestPayloadRequestsAvoidVotersThatFailed(t *testing.T) {
 
 func TestFullRoundsAfterAStallDoNotCountAsStalls(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(4, consensus.ModeFull)
+	scenario := newLongEraScenario(4).useFullRounds()
 	scenario.Faults = []Fault{{Kind: FaultPartition, Nodes: []int{0, 1}, Start: 500 * time.Millisecond, Duration: 4 * time.Second}}
 	if result := runChecked(t, scenario); result.StallCount == 0 || result.StallCount > 12 {
 		t.Errorf("%d stalls, expected 1 to 12, which is at most three for each validator", result.StallCount)
@@ -169,7 +168,7 @@ func TestProposalWithoutBlockTakesNoVoteBack(t *testing.T) {
 
 func TestLeaderExposedDuringItsRoundIsSkipped(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(7, consensus.ModeFull)
+	scenario := newLongEraScenario(7).useFullRounds()
 	scenario.markByzantine(0)
 	scenario.script = func(r *run) {
 		subject := r.nodes[1]

@@ -16,7 +16,7 @@ import (
 
 func TestDifferentCertificatesStartOneEra(t *testing.T) {
 	t.Parallel()
-	scenario := NewScenario(1, 10, consensus.ModeFull)
+	scenario := NewScenario(1, 10).useFullRounds()
 	scenario.Jitter = 40 * time.Millisecond
 	certificates, eraIDs := map[string]bool{}, map[chain.Hash]bool{}
 	scenario.script = func(r *run) {
@@ -34,7 +34,7 @@ func TestDifferentCertificatesStartOneEra(t *testing.T) {
 
 func TestCheckpointCompletedForOneNodeReachesAll(t *testing.T) {
 	t.Parallel()
-	scenario, droppedCount := NewScenario(1, 7, consensus.ModePipelined), 0
+	scenario, droppedCount := NewScenario(1, 7), 0
 	scenario.script = func(r *run) {
 		// A leader that has completed the checkpoint sends its last bundle to one peer.
 		r.dropsMessage = func(sender, receiver *node, message []byte) bool {
@@ -78,97 +78,93 @@ func (a divergentApplication) Execute(block *chain.Block, payload application.Pa
 }
 
 func TestFalseCommitHashHaltsOnlyItsSigner(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		scenario, reason := NewScenario(1, 7, mode), ""
-		scenario.Nodes[2].NewBehavior = func(Environment) Behavior { return divergentBehavior{} }
-		scenario.script = func(r *run) {
-			r.runWhen(func() bool { return r.nodes[2].getStatus().State == replica.StateHalted }, func() { reason = r.nodes[2].getStatus().Reason })
-		}
-		if runChecked(t, scenario); !strings.Contains(reason, "commit hash") {
-			t.Errorf("validator 2 halted because %q, expected another commit hash", reason)
-		}
-	})
+	t.Parallel()
+	scenario, reason := NewScenario(1, 7), ""
+	scenario.Nodes[2].NewBehavior = func(Environment) Behavior { return divergentBehavior{} }
+	scenario.script = func(r *run) {
+		r.runWhen(func() bool { return r.nodes[2].getStatus().State == replica.StateHalted }, func() { reason = r.nodes[2].getStatus().Reason })
+	}
+	if runChecked(t, scenario); !strings.Contains(reason, "commit hash") {
+		t.Errorf("validator 2 halted because %q, expected another commit hash", reason)
+	}
 }
 
 func TestRoundsWithoutCertificateSlowDown(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		// With validator 0 stopped, every quorum includes validator 3, which never advances finalized.
-		scenario := NewScenario(1, 4, mode)
-		scenario.AddAttacker(3, Attack{Behaviors: []string{"stubborn_voter"}})
-		scenario.SubmitInterval = time.Second
-		scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{0}, Start: 300 * time.Millisecond, Duration: 4 * time.Minute}}
-		var rounds []chain.Round
-		scenario.script = func(r *run) {
-			for _, at := range []time.Duration{2 * time.Minute, 4 * time.Minute} {
-				r.scheduleAction(at, func() { rounds = append(rounds, r.nodes[1].getStatus().Round) })
-			}
+	t.Parallel()
+	// With validator 0 stopped, every quorum includes validator 3, which never advances finalized.
+	scenario := NewScenario(1, 4)
+	scenario.AddAttacker(3, Attack{Behaviors: []string{"stubborn_voter"}})
+	scenario.SubmitInterval = time.Second
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{0}, Start: 300 * time.Millisecond, Duration: 4 * time.Minute}}
+	var rounds []chain.Round
+	scenario.script = func(r *run) {
+		for _, at := range []time.Duration{2 * time.Minute, 4 * time.Minute} {
+			r.scheduleAction(at, func() { rounds = append(rounds, r.nodes[1].getStatus().Round) })
 		}
-		if runChecked(t, scenario); rounds[0] < 20 || rounds[1] > rounds[0]+6 {
-			t.Errorf("rounds %v after 2 and 4 minutes, expected at least 20 and then at most 6 more", rounds)
-		}
-	})
+	}
+	if runChecked(t, scenario); rounds[0] < 20 || rounds[1] > rounds[0]+6 {
+		t.Errorf("rounds %v after 2 and 4 minutes, expected at least 20 and then at most 6 more", rounds)
+	}
 }
 
 func TestValidatorMissesAWindowOfBundles(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		for _, kind := range []FaultKind{FaultDropInbound, FaultDropOutbound} {
-			scenario := newLongEraScenario(7, mode)
-			var missedRounds chain.Round
-			var status replica.Status
-			scenario.script = func(r *run) {
-				r.runAt(500*time.Millisecond, func() {
-					firstRound := r.frontier.round
-					r.addFault(Fault{Kind: kind, Nodes: []int{3}, Duration: 2 * time.Second})
-					r.runAt(r.now+2*time.Second, func() { missedRounds = r.frontier.round - firstRound })
-				})
-				r.runWhen(func() bool { return r.frontier.round == 39 }, func() {
-					if r.nodes[0].replica.GetCore().GetValidatorView(3).IsActive {
-						status = r.nodes[3].getStatus()
-					}
-				})
-			}
-			runChecked(t, scenario)
-			if uint32(missedRounds) <= scenario.Parameters.Window || status.State != replica.StateVoting {
-				t.Errorf("%s for %d rounds left validator 3 in state %q, expected more than a window and an active voter in that era", kind, missedRounds, status.State)
-			}
-		}
-	})
-}
-
-func TestStaleProposalChangesNoVote(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		scenario := newLongEraScenario(7, mode)
-		var stale *chain.Block
-		var replacement chain.Commit
+	t.Parallel()
+	for _, kind := range []FaultKind{FaultDropInbound, FaultDropOutbound} {
+		scenario := newLongEraScenario(7)
+		var missedRounds chain.Round
+		var status replica.Status
 		scenario.script = func(r *run) {
-			var leader *node
-			var withheld []byte
-			// The first leader of round 5 is cut off with its proposal until another block is final at that height.
-			r.dropsMessage = func(sender, _ *node, message []byte) bool {
-				if stale == nil && r.getProposalRound(message) == 5 {
-					leader, withheld, stale = sender, message, r.decodeProposal(message).GetUnit().Block
-				}
-				return sender == leader
-			}
-			r.runWhen(func() bool { return stale != nil && r.finalHeight > stale.Height }, func() {
-				r.dropsMessage, replacement = nil, r.commits[stale.Height]
-				for _, receiver := range r.nodes {
-					if receiver != leader {
-						r.sendMessage(leader, receiver, withheld)
-					}
+			r.runAt(500*time.Millisecond, func() {
+				firstRound := r.frontier.round
+				r.addFault(Fault{Kind: kind, Nodes: []int{3}, Duration: 2 * time.Second})
+				r.runAt(r.now+2*time.Second, func() { missedRounds = r.frontier.round - firstRound })
+			})
+			r.runWhen(func() bool { return r.frontier.round == 39 }, func() {
+				if r.nodes[0].replica.GetCore().GetValidatorView(3).IsActive {
+					status = r.nodes[3].getStatus()
 				}
 			})
 		}
-		if runChecked(t, scenario); replacement.Height != stale.Height || replacement.BlockID == stale.ID {
-			t.Errorf("block %s is final at height %d, expected another block than the stale one", replacement.BlockID, stale.Height)
+		runChecked(t, scenario)
+		if uint32(missedRounds) <= scenario.Parameters.Window || status.State != replica.StateVoting {
+			t.Errorf("%s for %d rounds left validator 3 in state %q, expected more than a window and an active voter in that era", kind, missedRounds, status.State)
 		}
-	})
+	}
+}
+
+func TestStaleProposalChangesNoVote(t *testing.T) {
+	t.Parallel()
+	scenario := newLongEraScenario(7)
+	var stale *chain.Block
+	var replacement chain.Commit
+	scenario.script = func(r *run) {
+		var leader *node
+		var withheld []byte
+		// The first leader of round 5 is cut off with its proposal until another block is final at that height.
+		r.dropsMessage = func(sender, _ *node, message []byte) bool {
+			if stale == nil && r.getProposalRound(message) == 5 {
+				leader, withheld, stale = sender, message, r.decodeProposal(message).GetUnit().Block
+			}
+			return sender == leader
+		}
+		r.runWhen(func() bool { return stale != nil && r.finalHeight > stale.Height }, func() {
+			r.dropsMessage, replacement = nil, r.commits[stale.Height]
+			for _, receiver := range r.nodes {
+				if receiver != leader {
+					r.sendMessage(leader, receiver, withheld)
+				}
+			}
+		})
+	}
+	if runChecked(t, scenario); replacement.Height != stale.Height || replacement.BlockID == stale.ID {
+		t.Errorf("block %s is final at height %d, expected another block than the stale one", replacement.BlockID, stale.Height)
+	}
 }
 
 func TestPartialBundleIsFollowedByFullRounds(t *testing.T) {
 	t.Parallel()
 	for receiverCount := 1; receiverCount < 6; receiverCount++ {
-		scenario := newLongEraScenario(7, consensus.ModePipelined)
+		scenario := newLongEraScenario(7)
 		scenario.script = func(r *run) {
 			// Round 5 reaches some validators, and nobody gets the proposals of rounds 6 and 7.
 			r.dropsMessage = func(_, receiver *node, message []byte) bool {
@@ -190,74 +186,71 @@ func TestPartialBundleIsFollowedByFullRounds(t *testing.T) {
 }
 
 func TestWithheldPayloadIsNeverFinal(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		scenario := newLongEraScenario(7, mode)
-		scenario.SubmitInterval = 5 * time.Millisecond
-		scenario.markByzantine(2)
-		var withheld []*chain.Block
-		var commits map[chain.Height]chain.Commit
-		scenario.script = func(r *run) {
-			commits = r.commits
-			r.dropsMessage = func(sender, receiver *node, message []byte) bool {
-				proposal := r.decodeProposal(message)
-				if sender.id != 2 || proposal == nil || len(proposal.Payload) == 0 {
-					return sender.id == 2 && message[0] == wire.KindPayloadResponse
-				}
-				block := proposal.GetUnit().Block
-				withheld, proposal.Payload = append(withheld, block), nil
-				r.sendMessage(sender, receiver, wire.Encode(block.Era, proposal))
-				return true
+	t.Parallel()
+	scenario := newLongEraScenario(7)
+	scenario.SubmitInterval = 5 * time.Millisecond
+	scenario.markByzantine(2)
+	var withheld []*chain.Block
+	var commits map[chain.Height]chain.Commit
+	scenario.script = func(r *run) {
+		commits = r.commits
+		r.dropsMessage = func(sender, receiver *node, message []byte) bool {
+			proposal := r.decodeProposal(message)
+			if sender.id != 2 || proposal == nil || len(proposal.Payload) == 0 {
+				return sender.id == 2 && message[0] == wire.KindPayloadResponse
 			}
+			block := proposal.GetUnit().Block
+			withheld, proposal.Payload = append(withheld, block), nil
+			r.sendMessage(sender, receiver, wire.Encode(block.Era, proposal))
+			return true
 		}
-		result := runChecked(t, scenario)
-		isFinal := slices.ContainsFunc(withheld, func(block *chain.Block) bool { return commits[block.Height].BlockID == block.ID })
-		if len(withheld) == 0 || isFinal || result.LongestGap > 2*time.Second {
-			t.Errorf("%d withheld proposals, any final: %t, longest finality gap %s", len(withheld), isFinal, result.LongestGap)
-		}
-	})
+	}
+	result := runChecked(t, scenario)
+	isFinal := slices.ContainsFunc(withheld, func(block *chain.Block) bool { return commits[block.Height].BlockID == block.ID })
+	if len(withheld) == 0 || isFinal || result.LongestGap > 2*time.Second {
+		t.Errorf("%d withheld proposals, any final: %t, longest finality gap %s", len(withheld), isFinal, result.LongestGap)
+	}
 }
 
 func TestUnevenWeightsDecideWhichSideContinues(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		for _, testCase := range []struct {
-			name      string
-			weights   []chain.Weight
-			side      []int
-			continues bool
-		}{
-			{"one validator holds a quorum", []chain.Weight{1, 9, 1, 1, 1}, []int{1}, true},
-			{"one validator holds two-thirds", []chain.Weight{1, 8, 1, 1, 1}, []int{1}, false},
-			{"adjacent validators are absent", slices.Repeat([]chain.Weight{1}, 10), listIndexes(3, 7), true},
-			{"65 to 35", slices.Repeat([]chain.Weight{1}, 20), listIndexes(0, 13), false},
-			{"50 to 50", slices.Repeat([]chain.Weight{1}, 6), listIndexes(0, 3), false},
-		} {
-			scenario := NewScenario(1, len(testCase.weights), mode)
-			for index, weight := range testCase.weights {
-				scenario.Nodes[index].Weight = weight
-			}
-			scenario.EraChanges = 1
-			scenario.Faults = []Fault{{Kind: FaultPartition, Nodes: testCase.side, Start: time.Second, Duration: 6 * time.Second}}
-			var heights []chain.Height
-			scenario.script = func(r *run) {
-				for _, at := range []time.Duration{3 * time.Second, 7 * time.Second} {
-					r.runAt(at, func() { heights = append(heights, r.finalHeight) })
-				}
-			}
-			if runChecked(t, scenario); (heights[1] > heights[0]) != testCase.continues {
-				t.Errorf("%s: final heights %v during the partition, expected growth: %t", testCase.name, heights, testCase.continues)
+	t.Parallel()
+	for _, testCase := range []struct {
+		name      string
+		weights   []chain.Weight
+		side      []int
+		continues bool
+	}{
+		{"one validator holds a quorum", []chain.Weight{1, 9, 1, 1, 1}, []int{1}, true},
+		{"one validator holds two-thirds", []chain.Weight{1, 8, 1, 1, 1}, []int{1}, false},
+		{"adjacent validators are absent", slices.Repeat([]chain.Weight{1}, 10), listIndexes(3, 7), true},
+		{"65 to 35", slices.Repeat([]chain.Weight{1}, 20), listIndexes(0, 13), false},
+		{"50 to 50", slices.Repeat([]chain.Weight{1}, 6), listIndexes(0, 3), false},
+	} {
+		scenario := NewScenario(1, len(testCase.weights))
+		for index, weight := range testCase.weights {
+			scenario.Nodes[index].Weight = weight
+		}
+		scenario.EraChanges = 1
+		scenario.Faults = []Fault{{Kind: FaultPartition, Nodes: testCase.side, Start: time.Second, Duration: 6 * time.Second}}
+		var heights []chain.Height
+		scenario.script = func(r *run) {
+			for _, at := range []time.Duration{3 * time.Second, 7 * time.Second} {
+				r.runAt(at, func() { heights = append(heights, r.finalHeight) })
 			}
 		}
-	})
+		if runChecked(t, scenario); (heights[1] > heights[0]) != testCase.continues {
+			t.Errorf("%s: final heights %v during the partition, expected growth: %t", testCase.name, heights, testCase.continues)
+		}
+	}
 }
 
 func TestLongPartitionNeitherGrowsNorSpins(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		for _, kind := range []FaultKind{FaultPartition, FaultCutInbound, FaultDropOutbound} {
-			scenario := NewScenario(1, 6, mode)
-			scenario.Faults = []Fault{{Kind: kind, Nodes: listIndexes(0, 3), Start: time.Second, Duration: 5 * time.Minute}}
-			if result := runChecked(t, scenario); result.LongIsolationCount < 3 {
-				t.Errorf("%s: %d nodes were checked without a quorum, expected at least 3", kind, result.LongIsolationCount)
-			}
+	t.Parallel()
+	for _, kind := range []FaultKind{FaultPartition, FaultCutInbound, FaultDropOutbound} {
+		scenario := NewScenario(1, 6)
+		scenario.Faults = []Fault{{Kind: kind, Nodes: listIndexes(0, 3), Start: time.Second, Duration: 5 * time.Minute}}
+		if result := runChecked(t, scenario); result.LongIsolationCount < 3 {
+			t.Errorf("%s: %d nodes were checked without a quorum, expected at least 3", kind, result.LongIsolationCount)
 		}
-	})
+	}
 }

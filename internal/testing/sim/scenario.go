@@ -75,13 +75,13 @@ type Behavior interface {
 }
 
 // NewScenario returns a fault-free scenario with equal weights, short eras and a steady load.
-func NewScenario(seed uint64, validatorCount int, mode consensus.Mode) *Scenario {
+func NewScenario(seed uint64, validatorCount int) *Scenario {
 	scenario := &Scenario{
 		Seed: seed, Parameters: chain.GetDefaultParameters(), Timing: consensus.GetDefaultTiming(),
 		Jitter: 2 * time.Millisecond, SubmitInterval: 100 * time.Millisecond, EraChanges: 2,
 	}
 	scenario.Parameters.EraRounds, scenario.Parameters.SnapshotInterval = 8, 8
-	scenario.Timing.Mode, scenario.Timing.MinRound, scenario.Timing.MinTimeout = mode, 100*time.Millisecond, 250*time.Millisecond
+	scenario.Timing.MinRound, scenario.Timing.MinTimeout = 100*time.Millisecond, 250*time.Millisecond
 	for range validatorCount {
 		scenario.Nodes = append(scenario.Nodes, NodeSpec{
 			Weight: 1, Threshold: chain.NetworkThreshold, Latency: 2 * time.Millisecond, Bandwidth: 13 << 20, DiskCap: largeDiskCap,

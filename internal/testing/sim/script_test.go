@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
 )
@@ -56,8 +55,8 @@ func (r *run) getProposalRound(encoded []byte) chain.Round {
 }
 
 // newLongEraScenario returns a network whose first era outlasts the scripts.
-func newLongEraScenario(validatorCount int, mode consensus.Mode) *Scenario {
-	scenario := NewScenario(1, validatorCount, mode)
+func newLongEraScenario(validatorCount int) *Scenario {
+	scenario := NewScenario(1, validatorCount)
 	scenario.Parameters.EraRounds, scenario.EraChanges = 40, 1
 	return scenario
 }
@@ -80,4 +79,9 @@ func listIndexes(first, count int) []int {
 		indexes[offset] = first + offset
 	}
 	return indexes
+}
+
+func (s *Scenario) useFullRounds() *Scenario {
+	s.Timing.Mode = "full"
+	return s
 }

@@ -5,8 +5,6 @@ import (
 	"runtime"
 	"testing"
 	"time"
-
-	"github.com/bulrush-network/bulrush/internal/consensus"
 )
 
 // runChecked runs scenario and fails the test on any violation.
@@ -19,33 +17,20 @@ func runChecked(t *testing.T, scenario *Scenario) *Result {
 	return result
 }
 
-// runInBothModes runs test as one parallel subtest per round mode.
-func runInBothModes(t *testing.T, test func(t *testing.T, mode consensus.Mode)) {
-	t.Helper()
-	t.Parallel()
-	for _, mode := range []consensus.Mode{consensus.ModePipelined, consensus.ModeFull} {
-		t.Run(string(mode), func(t *testing.T) {
-			t.Parallel()
-			test(t, mode)
-		})
-	}
-}
-
 func TestFaultFreeNetworkNeedsNoTimeout(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode consensus.Mode) {
-		for _, validatorCount := range []int{2, 3, 4, 7, 16, 40} {
-			result := runChecked(t, NewScenario(1, validatorCount, mode))
-			if result.EntryCount == 0 || result.LeaderTimeoutCount != 0 || result.CatchUpCount != 0 {
-				t.Errorf("%d validators: %d entries, %d leader timeouts and %d catch-ups, expected entries and neither of the others",
-					validatorCount, result.EntryCount, result.LeaderTimeoutCount, result.CatchUpCount)
-			}
+	t.Parallel()
+	for _, validatorCount := range []int{2, 3, 4, 7, 16, 40} {
+		result := runChecked(t, NewScenario(1, validatorCount))
+		if result.EntryCount == 0 || result.LeaderTimeoutCount != 0 || result.CatchUpCount != 0 {
+			t.Errorf("%d validators: %d entries, %d leader timeouts and %d catch-ups, expected entries and neither of the others",
+				validatorCount, result.EntryCount, result.LeaderTimeoutCount, result.CatchUpCount)
 		}
-	})
+	}
 }
 
 func TestThreeHundredValidatorsChangeEras(t *testing.T) {
 	t.Parallel()
-	scenario := NewScenario(1, 300, consensus.ModePipelined)
+	scenario := NewScenario(1, 300)
 	scenario.Parameters.EraRounds, scenario.EraChanges = 4, 1
 	if result := runChecked(t, scenario); result.LeaderTimeoutCount != 0 {
 		t.Errorf("%d leader timeouts, expected none", result.LeaderTimeoutCount)
@@ -93,7 +78,7 @@ func BenchmarkFaultFreeSecond(b *testing.B) {
 	for _, validatorCount := range []int{40, 300} {
 		b.Run(fmt.Sprint(validatorCount), func(b *testing.B) {
 			for b.Loop() {
-				scenario := NewScenario(0, validatorCount, consensus.ModePipelined)
+				scenario := NewScenario(0, validatorCount)
 				scenario.MinDuration, scenario.StopsAtHeal = time.Second, true
 				Run(scenario, Options{})
 			}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus"
 )
 
 const (
@@ -16,8 +15,8 @@ const (
 
 // MeasureTraffic runs a fault-free network with 100 small entries a second. Result.Traffic
 // covers exactly roundCount rounds after the warm-up, and Result.Duration the whole run.
-func MeasureTraffic(validatorCount int, mode consensus.Mode, roundCount int) *Result {
-	scenario := NewScenario(0, validatorCount, mode)
+func MeasureTraffic(validatorCount int, roundCount int) *Result {
+	scenario := NewScenario(0, validatorCount)
 	scenario.Parameters, scenario.SubmitInterval = chain.GetDefaultParameters(), 10*time.Millisecond
 	scenario.script = func(r *run) {
 		r.runWhen(func() bool { return r.frontier.round > warmUpRounds }, func() { r.result.Traffic = [256]Traffic{} })
