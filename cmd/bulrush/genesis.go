@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -13,6 +16,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 )
 
 func newGenesisCommand() *cobra.Command {
@@ -54,7 +58,8 @@ func newBuildCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "build --chain NAME --accounts FILE --out DIR REGISTRATION...", Short: "Build a genesis from registrations and an account list", Args: cobra.MinimumNArgs(1),
 		Long: "Writes DIR/genesis.json and DIR/accounts.bin. Validators are numbered in the order of the arguments.\n" +
-			"The account list is a CSV file with the columns address (hex) and balance (digits only).",
+			"The account list is a CSV file with the columns address (hex) and balance (digits only),\n" +
+			"or a file from bulrush export, whose origin is printed and whose totals are checked.",
 	}
 	chainName := addRequiredFlag(command, "chain", "the name of the new chain")
 	listPath := addRequiredFlag(command, "accounts", "the account list")
@@ -64,24 +69,93 @@ func newBuildCommand() *cobra.Command {
 	flags.Uint32Var(&parameters.Window, "window", parameters.Window, "units that a validator may sign ahead of a quorum")
 	flags.Uint32Var(&parameters.MaxPayloadBytes, "max-payload-bytes", parameters.MaxPayloadBytes, "limit on the transfers of one block")
 	flags.Uint64Var(&parameters.MinimumBalance, "minimum-balance", parameters.MinimumBalance, "smallest amount that creates an account")
+	flags.BoolVar(&parameters.LockMinimumBalance, "lock-minimum-balance", parameters.LockMinimumBalance,
+		"keep the minimum balance in each account that a transfer creates")
+	commitHash := flags.String("commit-hash", "", "require an export with this commit hash, as the operators agreed")
 	flags.Uint64Var((*uint64)(&parameters.SnapshotInterval), "snapshot-interval", uint64(parameters.SnapshotInterval), "blocks between ledger snapshots")
 	command.RunE = func(command *cobra.Command, registrationPaths []string) error {
 		validators, err := genesis.LoadRegistrations(*chainName, registrationPaths)
 		if err != nil {
 			return err
 		}
-		list, err := os.Open(*listPath)
+		listFile, err := os.Open(*listPath)
 		if err != nil {
 			return fmt.Errorf("--accounts: %w", err)
 		}
-		defer list.Close()
-		document, err := genesis.Build(filepath.Join(*directory, genesis.FileName), *chainName, parameters, validators, genesis.ReadAccountList(list))
+		defer listFile.Close()
+		list, err := genesis.OpenAccountList(listFile)
+		if err == nil && flags.Changed("commit-hash") {
+			err = checkCommitHash(list.Export, *commitHash)
+		}
 		if err != nil {
 			return err
 		}
-		return printGenesis(command.OutOrStdout(), document)
+		var unowned unownedAddresses
+		path, output := filepath.Join(*directory, genesis.FileName), command.OutOrStdout()
+		document, err := genesis.Build(path, *chainName, parameters, validators, unowned.scanAccounts(list.Accounts))
+		if err != nil {
+			return err
+		}
+		if err := printGenesis(output, document); err != nil {
+			return err
+		}
+		if unowned.count > 0 {
+			fmt.Fprintf(output, "warning: no key can spend from %d of the accounts; the first: %v\n",
+				unowned.count, unowned.firstError)
+		}
+		printAccountSource(output, list.Export, flags.Changed("commit-hash"))
+		return nil
 	}
 	return command
+}
+
+// unownedAddresses counts the addresses that no key can have.
+type unownedAddresses struct {
+	count      int
+	firstError error
+}
+
+func (u *unownedAddresses) scanAccounts(accounts genesis.AccountSequence) genesis.AccountSequence {
+	return func(yield func(genesis.Account, error) bool) {
+		for account, err := range accounts {
+			if keyError := sigverify.ValidatePublicKey(account.Address); keyError != nil {
+				u.count, u.firstError = u.count+1, cmp.Or(u.firstError, keyError)
+			}
+			if !yield(account, err) {
+				return
+			}
+		}
+	}
+}
+
+func checkCommitHash(export *genesis.Export, expected string) error {
+	if export == nil {
+		return errors.New("--commit-hash: the account list is a plain list, which states no commit hash")
+	}
+	if !strings.EqualFold(export.CommitHash.String(), strings.TrimSpace(expected)) {
+		return fmt.Errorf("--commit-hash is %q, but the export is of chain %s at height %d with commit hash %s",
+			expected, export.ChainName, export.Height, export.CommitHash)
+	}
+	return nil
+}
+
+func printAccountSource(output io.Writer, export *genesis.Export, isCommitHashChecked bool) {
+	if export == nil {
+		fmt.Fprintln(output, "\nThe accounts come from a plain list, which states no origin or totals to check.")
+		return
+	}
+	fmt.Fprintln(output, "\nThe accounts come from a complete export:")
+	printExport(output, export)
+	if !isCommitHashChecked {
+		fmt.Fprintf(output, "warning: the export omits every transfer above height %d; compare that height "+
+			"with the other operators' exports, and pass the agreed --commit-hash\n", export.Height)
+	}
+}
+
+func printExport(output io.Writer, export *genesis.Export) {
+	fmt.Fprintf(output, "origin       %s (%s)\nheight       %d\ncommit hash  %s\naccounts     %d\nsupply       %d\n",
+		export.ChainName, export.ChainID, export.Height, export.CommitHash,
+		export.Accounts.Count, export.Accounts.Supply)
 }
 
 func newValidateCommand() *cobra.Command {

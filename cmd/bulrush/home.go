@@ -124,8 +124,8 @@ func newExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote %s.\nheight       %d\ncommit hash  %s\naccounts     %d\nsupply       %d\n",
-			*path, summary.Commit.Height, summary.Commit.ComputeHash(), summary.AccountCount, summary.Supply)
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s.\n", *path)
+		printExport(command.OutOrStdout(), &summary)
 		return nil
 	}
 	return command

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -127,7 +128,9 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 		exports[index], err = os.ReadFile(w.getPath(fmt.Sprintf("export-%d.csv", index)))
 		testutil.RequireNoError(t, err)
 	}
-	if string(exports[0]) != string(exports[1]) {
+	// The first line states the height, and the nodes may have stopped a few empty blocks apart.
+	origin, rows, _ := strings.Cut(string(exports[0]), "\n")
+	if _, otherRows, _ := strings.Cut(string(exports[1]), "\n"); rows != otherRows {
 		t.Errorf("exports differ:\n%s\n%s", exports[0], exports[1])
 	}
 
@@ -135,6 +138,17 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 	w.waitForBalance(w.getURL(4), payee, initialBalance-1)
 	w.requireTransfer(w.getURL(5), "payee.key", payer, 40)
 	w.waitForBalance(w.getURL(0), payer, 41)
+
+	w.writeFile("third.json", w.runCommand("genesis register --key 0.key --chain third --name a --address %s", w.getAddress(0, 0)))
+	const build = "genesis build --chain third --out third third.json --accounts "
+	w.writeFile("cut.csv", string(exports[0][:len(exports[0])-2]))
+	w.requireFailure("export is truncated", build+"cut.csv")
+	w.requireFailure("export is of chain first at height", build+"export-0.csv --commit-hash %064d", 1)
+	stated := regexp.MustCompile(`height=(\d+) commit_hash=(\w+)`).FindStringSubmatch(origin)
+	output := w.runCommand(build+"export-0.csv --commit-hash %s", stated[2])
+	if !strings.Contains(output, fmt.Sprintf("height       %s\ncommit hash  %s\n", stated[1], stated[2])) {
+		t.Errorf("the build does not print the origin %q:\n%s", origin, output)
+	}
 }
 
 func TestValidatorReturnsWithEmptyOrOldDisk(t *testing.T) {

@@ -16,6 +16,8 @@ type Parameters struct {
 	MaxPayloadBytes uint32 `json:"max_payload_bytes"`
 	// MinimumBalance is the smallest amount that creates an account.
 	MinimumBalance uint64 `json:"minimum_balance"`
+	// LockMinimumBalance keeps MinimumBalance in each account that a transfer created.
+	LockMinimumBalance bool `json:"lock_minimum_balance,omitempty"`
 	// SnapshotInterval is the number of blocks between ledger snapshots.
 	SnapshotInterval Height `json:"snapshot_interval"`
 	// Rules is the rules version of era 0.
@@ -29,7 +31,7 @@ const MaxPayloadLimit = 2 << 20
 func GetDefaultParameters() Parameters {
 	return Parameters{
 		EraRounds: 256, Window: 6, MaxPayloadBytes: 640 << 10, MinimumBalance: 1000, SnapshotInterval: 1024,
-		Rules: LatestRulesVersion,
+		Rules: LatestRulesVersion, LockMinimumBalance: true,
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/node/home"
@@ -19,16 +18,10 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
-// ExportSummary identifies an exported state. Operators compare it between their nodes.
-type ExportSummary struct {
-	Commit               chain.Commit
-	AccountCount, Supply uint64
-}
-
 // ExportAccounts writes the balances after the last executed block of a stopped
 // node to a new CSV file. It needs no peer, so it works on a halted network.
 // Nonces are not exported: a new genesis has a new chain id, which makes every old signature invalid.
-func ExportAccounts(homeDirectory, outputPath string) (summary ExportSummary, err error) {
+func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, err error) {
 	if _, err := os.Stat(outputPath); !errors.Is(err, fs.ErrNotExist) {
 		return summary, errors.Join(err, fmt.Errorf("%s already exists", outputPath))
 	}
@@ -45,15 +38,21 @@ func ExportAccounts(homeDirectory, outputPath string) (summary ExportSummary, er
 	if err := recoverFinalBlocks(state); err != nil {
 		return summary, err
 	}
-	summary.Commit = state.ledger.GetLastCommit()
-	err = fileio.WriteAtomically(outputPath, func(writer io.Writer) (err error) {
-		summary.AccountCount, summary.Supply, err = genesis.WriteAccountList(writer, state.ledger.StreamAccounts())
-		if expected := opened.Genesis.Accounts.Supply; err == nil && summary.Supply != expected {
-			return fmt.Errorf("the balances sum to %d, but the genesis supply is %d", summary.Supply, expected)
-		}
-		return err
+	accounts, err := genesis.SummarizeAccounts(state.ledger.StreamAccounts())
+	if err != nil {
+		return summary, err
+	}
+	if expected := opened.Genesis.Accounts.Supply; accounts.Supply != expected {
+		return summary, fmt.Errorf("the balances sum to %d, but the genesis supply is %d", accounts.Supply, expected)
+	}
+	commit := state.ledger.GetLastCommit()
+	summary = genesis.Export{
+		ChainName: opened.Genesis.ChainName, ChainID: opened.Network.ChainID,
+		Height: commit.Height, CommitHash: commit.ComputeHash(), Accounts: accounts,
+	}
+	return summary, fileio.WriteAtomically(outputPath, func(writer io.Writer) error {
+		return genesis.WriteExport(writer, &summary, state.ledger.StreamAccounts())
 	})
-	return summary, err
 }
 
 // recoverFinalBlocks executes the stored blocks, and then the final blocks that

@@ -28,7 +28,7 @@ func TestExportIncludesBlocksThatOnlyTheLogHolds(t *testing.T) {
 		testutil.RequireNoError(t, os.CopyFS(path, os.DirFS(filepath.Join(backup, name))))
 	}
 	summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
-	if err != nil || summary.Commit.Height < result.Height || summary.AccountCount != 2 {
-		t.Errorf("export has height %d, %d accounts and error %v, expected the account created at height %d", summary.Commit.Height, summary.AccountCount, err, result.Height)
+	if err != nil || summary.Height < result.Height || summary.Accounts.Count != 2 {
+		t.Errorf("export has height %d, %d accounts and error %v, expected the account created at height %d", summary.Height, summary.Accounts.Count, err, result.Height)
 	}
 }

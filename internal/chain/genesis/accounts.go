@@ -71,6 +71,7 @@ func (e *DuplicateAccountError) Error() string {
 type summaryBuilder struct {
 	summary AccountsSummary
 	hasher  hash.Hash
+	record  [accountRecordSize]byte
 }
 
 func newSummaryBuilder() *summaryBuilder {
@@ -92,9 +93,29 @@ func (b *summaryBuilder) addRecord(record []byte, balance uint64) error {
 	return nil
 }
 
+// addAccount returns the record of account, which is valid until the next call.
+func (b *summaryBuilder) addAccount(account Account) ([]byte, error) {
+	record := binary.BigEndian.AppendUint64(append(b.record[:0], account.Address[:]...), account.Balance)
+	return record, b.addRecord(record, account.Balance)
+}
+
 func (b *summaryBuilder) getSummary() AccountsSummary {
 	b.summary.SHA256 = chain.Hash(b.hasher.Sum(nil))
 	return b.summary
+}
+
+// SummarizeAccounts returns the summary of an accounts file with these accounts.
+func SummarizeAccounts(accounts AccountSequence) (AccountsSummary, error) {
+	builder := newSummaryBuilder()
+	for account, err := range accounts {
+		if err == nil {
+			_, err = builder.addAccount(account)
+		}
+		if err != nil {
+			return AccountsSummary{}, err
+		}
+	}
+	return builder.getSummary(), nil
 }
 
 // StreamAccounts returns a sequence over a slice.
@@ -116,14 +137,12 @@ func WriteAccounts(path string, accounts AccountSequence) (AccountsSummary, erro
 		if _, err := writer.Write(accountsHeader); err != nil {
 			return err
 		}
-		record := make([]byte, accountRecordSize)
 		for account, err := range accounts {
 			if err != nil {
 				return err
 			}
-			copy(record, account.Address[:])
-			binary.BigEndian.PutUint64(record[32:], account.Balance)
-			if err := builder.addRecord(record, account.Balance); err != nil {
+			record, err := builder.addAccount(account)
+			if err != nil {
 				return err
 			}
 			if _, err := writer.Write(record); err != nil {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
@@ -33,30 +34,51 @@ type accountListLayout struct {
 	headerLine                 int
 	addressIndex, balanceIndex int
 	columnCount                int
+	// isExport permits small-order addresses, whose funds are part of the exported supply.
+	isExport bool
 }
 
-// ReadAccountList streams a CSV file whose header row has the columns address
+// AccountList is an open CSV file of accounts.
+type AccountList struct {
+	// Export is nil for a plain list.
+	Export *Export
+	// Accounts can be read once. An export that is incomplete is reported after its last account.
+	Accounts AccountSequence
+}
+
+// OpenAccountList opens a CSV file whose header row has the columns address
 // and balance, in any order and letter case. The separator is the comma,
 // semicolon, tab or bar that the header uses. Other columns, rows above the
 // header, empty rows and lines that start with # are ignored.
-func ReadAccountList(source io.Reader) AccountSequence {
-	return func(yield func(Account, error) bool) {
-		if err := readAccountRows(source, yield); err != nil {
-			yield(Account{}, fmt.Errorf("account list: %w", err))
-		}
-	}
-}
-
-func readAccountRows(source io.Reader, yield func(Account, error) bool) error {
+func OpenAccountList(source io.Reader) (*AccountList, error) {
 	buffered := bufio.NewReaderSize(fileio.NewTextReader(source), maxPrefixSize)
 	prefix, err := buffered.Peek(maxPrefixSize)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return err
+		return nil, wrapListError(err)
+	}
+	export, err := findExport(string(prefix))
+	if err != nil {
+		return nil, wrapListError(err)
 	}
 	layout, err := findLayout(string(prefix))
 	if err != nil {
-		return err
+		return nil, wrapListError(err)
 	}
+	layout.isExport = export != nil
+	accounts := func(yield func(Account, error) bool) {
+		if err := readAccountRows(buffered, layout, yield); err != nil {
+			yield(Account{}, wrapListError(err))
+		}
+	}
+	if export != nil {
+		accounts = export.checkAccounts(accounts)
+	}
+	return &AccountList{Export: export, Accounts: accounts}, nil
+}
+
+func wrapListError(err error) error { return fmt.Errorf("account list: %w", err) }
+
+func readAccountRows(buffered *bufio.Reader, layout accountListLayout, yield func(Account, error) bool) error {
 	for range layout.headerLine {
 		_, _ = buffered.ReadSlice('\n') // These lines are buffered, and the last may lack its line feed.
 	}
@@ -114,7 +136,7 @@ func findLayout(prefix string) (accountListLayout, error) {
 		for _, separator := range ",;\t|" {
 			row, _ := newCSVReader(strings.NewReader(strings.ToLower(line)), separator).Read() // A line that is not CSV is not the header.
 			row = trimRow(row)
-			layout := accountListLayout{separator, lineIndex + 1, slices.Index(row, addressColumn), slices.Index(row, balanceColumn), len(row)}
+			layout := accountListLayout{separator, lineIndex + 1, slices.Index(row, addressColumn), slices.Index(row, balanceColumn), len(row), false}
 			if layout.addressIndex < 0 || layout.balanceIndex < 0 {
 				continue
 			}
@@ -123,7 +145,7 @@ func findLayout(prefix string) (accountListLayout, error) {
 			}
 			return layout, nil
 		}
-		if addressPattern.MatchString(line) && strings.ContainsAny(line, ",;\t|") && !strings.HasPrefix(line, "#") {
+		if addressPattern.MatchString(line) && strings.ContainsAny(line, ",;\t|") && !strings.HasPrefix(strings.TrimPrefix(line, `"`), "#") {
 			return accountListLayout{}, fmt.Errorf("line %d has an address but no header row precedes it; start the file with the line %s,%s and end lines with LF or CRLF", lineIndex+1, addressColumn, balanceColumn)
 		}
 	}
@@ -141,6 +163,9 @@ func (l accountListLayout) parseRow(row []string) (account Account, err error) {
 	if err := account.Address.UnmarshalText([]byte(strings.TrimPrefix(strings.ToLower(address), "0x"))); err != nil {
 		return account, fmt.Errorf("address %.80q: %w", address, err)
 	}
+	if !l.isExport && sigverify.IsSmallOrder(account.Address) {
+		return account, fmt.Errorf("address %s has small order, so no key owns it", account.Address)
+	}
 	// 1.000 and 1,000 are ambiguous, and 1E+15 has lost digits, so only digits are accepted.
 	if account.Balance, err = strconv.ParseUint(balance, 10, 64); err != nil || account.Balance > transfer.MaxAmount {
 		return account, fmt.Errorf("balance %.40q is not a whole number from 0 to %d written with digits only", balance, uint64(transfer.MaxAmount))
@@ -148,19 +173,18 @@ func (l accountListLayout) parseRow(row []string) (account Account, err error) {
 	return account, nil
 }
 
-// WriteAccountList writes accounts as the CSV that ReadAccountList reads, and returns their count and supply.
-func WriteAccountList(destination io.Writer, accounts AccountSequence) (count, supply uint64, err error) {
+// writeAccountList writes accounts as a plain list.
+func writeAccountList(destination io.Writer, accounts AccountSequence) error {
 	if _, err := fmt.Fprintf(destination, "%s,%s\n", addressColumn, balanceColumn); err != nil {
-		return 0, 0, err
+		return err
 	}
 	for account, err := range accounts {
 		if err == nil {
 			_, err = fmt.Fprintf(destination, "%s,%d\n", account.Address, account.Balance)
 		}
 		if err != nil {
-			return 0, 0, err
+			return err
 		}
-		count, supply = count+1, supply+account.Balance
 	}
-	return count, supply, nil
+	return nil
 }

@@ -202,9 +202,13 @@ func (d *Document) computeChainID() chain.Hash {
 	for _, validator := range d.Validators {
 		content = validator.appendIdentity(content)
 	}
+	var lockFlag uint64
+	if parameters.LockMinimumBalance {
+		lockFlag = 1
+	}
 	// An optional parameter is hashed with its index in this list, and only if it is not zero,
 	// so appending one leaves the chain id of every existing genesis unchanged.
-	for index, value := range []uint64{uint64(parameters.Rules)} {
+	for index, value := range []uint64{uint64(parameters.Rules), lockFlag} {
 		if value != 0 {
 			content = binary.BigEndian.AppendUint64(append(content, byte(index)), value)
 		}

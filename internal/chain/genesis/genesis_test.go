@@ -47,6 +47,14 @@ func collectAccounts(accounts AccountSequence) (collected []Account, err error) 
 	return collected, nil
 }
 
+func readListText(text string) ([]Account, error) {
+	list, err := OpenAccountList(strings.NewReader(text))
+	if err != nil {
+		return nil, err
+	}
+	return collectAccounts(list.Accounts)
+}
+
 func TestChainIDCoversEverythingButAddresses(t *testing.T) {
 	path, original := buildTestGenesis(t)
 	_, network, err := Validate(path)
@@ -62,6 +70,7 @@ func TestChainIDCoversEverythingButAddresses(t *testing.T) {
 		"weight":     func(d *Document) { d.Validators[1].Weight++ },
 		"order":      func(d *Document) { slices.Reverse(d.Validators) },
 		"parameter":  func(d *Document) { d.Parameters.SnapshotInterval++ },
+		"lock":       func(d *Document) { d.Parameters.LockMinimumBalance = true },
 		"count":      func(d *Document) { d.Accounts.Count++ },
 		"supply":     func(d *Document) { d.Accounts.Supply++ },
 		"hash":       func(d *Document) { d.Accounts.SHA256[0]++ },
@@ -187,7 +196,7 @@ func TestAccountListsAsPeopleSaveThem(t *testing.T) {
 		"note\taddress\tbalance\n\t$1\t 1000 \n\t$2\t5\n",
 	} {
 		expected := []Account{testAccounts[0], testAccounts[2]}
-		if accounts, err := collectAccounts(ReadAccountList(strings.NewReader(expandAddresses(text)))); err != nil || !slices.Equal(accounts, expected) {
+		if accounts, err := readListText(expandAddresses(text)); err != nil || !slices.Equal(accounts, expected) {
 			t.Errorf("%q gave %v with error %v", text, accounts, err)
 		}
 	}
@@ -204,7 +213,7 @@ func TestAccountListsAsPeopleSaveThem(t *testing.T) {
 		"address,balance\n$1":                "row lacks a value",
 		"address,balance\n\"" + strings.Repeat("x", 1<<20): "longer than",
 	} {
-		_, err := collectAccounts(ReadAccountList(strings.NewReader(expandAddresses(text))))
+		_, err := readListText(expandAddresses(text))
 		testutil.CheckErrorContains(t, err, expected)
 	}
 }
@@ -230,13 +239,13 @@ func FuzzParse(f *testing.F) {
 func FuzzReadAccountList(f *testing.F) {
 	f.Add("title\nBalance;address\r\n5;" + testAccounts[0].Address.String())
 	f.Fuzz(func(t *testing.T, text string) {
-		accounts, err := collectAccounts(ReadAccountList(strings.NewReader(text)))
+		accounts, err := readListText(text)
 		if err != nil {
 			return
 		}
 		var canonical strings.Builder
-		_, _, writeError := WriteAccountList(&canonical, StreamAccounts(accounts))
-		if again, err := collectAccounts(ReadAccountList(strings.NewReader(canonical.String()))); errors.Join(writeError, err) != nil || !slices.Equal(again, accounts) {
+		writeError := writeAccountList(&canonical, StreamAccounts(accounts))
+		if again, err := readListText(canonical.String()); errors.Join(writeError, err) != nil || !slices.Equal(again, accounts) {
 			t.Fatalf("%v is read back as %v with error %v", accounts, again, err)
 		}
 	})

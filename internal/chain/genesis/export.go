@@ -1,0 +1,92 @@
+package genesis
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// An export is an account list whose first line is a comment with its origin and totals. The
+// line has no CSV separator or quote, so a spreadsheet keeps it in one cell.
+const (
+	exportVersion    = 1
+	exportLineFormat = "# bulrush export version=%d chain=%s chain_id=%x height=%d commit_hash=%x " +
+		"accounts=%d supply=%d accounts_sha256=%x"
+	exportChecksumSize = 4
+)
+
+var exportLinePattern = regexp.MustCompile(`# bulrush export version=[^,;|"\t\r\n]*`)
+
+// Export states where an exported account list comes from and what it contains.
+type Export struct {
+	ChainName  string
+	ChainID    chain.Hash
+	Height     chain.Height
+	CommitHash chain.Hash
+	Accounts   AccountsSummary
+}
+
+func (e *Export) formatLine() string {
+	line := fmt.Sprintf(exportLineFormat, exportVersion, e.ChainName, e.ChainID[:], e.Height,
+		e.CommitHash[:], e.Accounts.Count, e.Accounts.Supply, e.Accounts.SHA256[:])
+	checksum := sha256.Sum256([]byte(line))
+	return fmt.Sprintf("%s checksum=%x", line, checksum[:exportChecksumSize])
+}
+
+// findExport parses the export line in the first lines of an account list. It returns nil if
+// there is none.
+func findExport(prefix string) (*Export, error) {
+	line := strings.TrimSpace(exportLinePattern.FindString(prefix))
+	if line == "" {
+		return nil, nil
+	}
+	var export Export
+	var version int
+	var chainID, commitHash, accountsHash []byte
+	fieldCount, err := fmt.Sscanf(line, exportLineFormat, &version, &export.ChainName, &chainID,
+		&export.Height, &commitHash, &export.Accounts.Count, &export.Accounts.Supply, &accountsHash)
+	if fieldCount > 0 && version != exportVersion {
+		return nil, fmt.Errorf("the export has version %d, but this build reads version %d",
+			version, exportVersion)
+	}
+	copy(export.ChainID[:], chainID)
+	copy(export.CommitHash[:], commitHash)
+	copy(export.Accounts.SHA256[:], accountsHash)
+	if err != nil || export.formatLine() != line || ValidateName(export.ChainName) != nil {
+		return nil, fmt.Errorf("the line %.30q... is damaged or was edited; copy the export again", line)
+	}
+	return &export, nil
+}
+
+// checkAccounts yields accounts, and then an error if they are not those that e states.
+func (e *Export) checkAccounts(accounts AccountSequence) AccountSequence {
+	return func(yield func(Account, error) bool) {
+		builder := newSummaryBuilder()
+		for account, err := range accounts {
+			if err == nil {
+				_, err = builder.addAccount(account)
+			}
+			if !yield(account, err) || err != nil {
+				return
+			}
+		}
+		if actual, stated := builder.getSummary(), e.Accounts; actual != stated {
+			yield(Account{}, fmt.Errorf("the export is truncated, reordered or edited: its rows have "+
+				"%d accounts, supply %d and SHA-256 %s, but its first line states %d, %d and %s; "+
+				"copy it again, or delete that line if you changed the rows on purpose",
+				actual.Count, actual.Supply, actual.SHA256, stated.Count, stated.Supply, stated.SHA256))
+		}
+	}
+}
+
+// WriteExport writes the account list that OpenAccountList reads as export.
+func WriteExport(destination io.Writer, export *Export, accounts AccountSequence) error {
+	if _, err := fmt.Fprintln(destination, export.formatLine()); err != nil {
+		return err
+	}
+	return writeAccountList(destination, export.checkAccounts(accounts))
+}
