@@ -26,6 +26,8 @@ type AccountState struct {
 	// Index is NoAccount unless Exists.
 	Index   AccountIndex
 	Balance uint64
+	// Spendable is Balance without the part that Parameters.LockMinimumBalance locks.
+	Spendable uint64
 	// Nonce is the nonce of the account's next transfer.
 	Nonce  uint64
 	Height chain.Height
@@ -42,6 +44,7 @@ func (l *Ledger) GetAccount(address chain.PublicKey) (AccountState, error) {
 	if state.Index != NoAccount {
 		record := l.table.getRecord(state.Index)
 		state.Exists, state.Balance, state.Nonce = true, record.balance, record.nonce
+		state.Spendable = l.getSpendable(state.Index, record.balance)
 	}
 	return state, nil
 }
@@ -51,6 +54,8 @@ type TransferAccounts struct {
 	SenderIndex, RecipientIndex AccountIndex
 	// SenderNonce is the nonce of the sender's next transfer.
 	SenderNonce uint64
+	// SenderSpendable is the sender's AccountState.Spendable.
+	SenderSpendable uint64
 }
 
 // FindAccounts returns the accounts of each transfer. A closed ledger has no accounts.
@@ -62,20 +67,23 @@ func (l *Ledger) FindAccounts(transfers []*transfer.Transfer) []TransferAccounts
 			l.table.prefetchAccounts(batch)
 		}
 		for _, searched := range batch {
-			found = append(found, l.table.findTransferAccounts(searched))
+			found = append(found, l.findTransferAccounts(searched))
 		}
 		l.tableLock.RUnlock()
 	}
 	return found
 }
 
-func (t *accountTable) findTransferAccounts(searched *transfer.Transfer) TransferAccounts {
+func (l *Ledger) findTransferAccounts(searched *transfer.Transfer) TransferAccounts {
+	t := &l.table
 	if t.isClosed() {
 		return TransferAccounts{SenderIndex: NoAccount, RecipientIndex: NoAccount}
 	}
 	accounts := TransferAccounts{SenderIndex: t.findAccount(&searched.Sender), RecipientIndex: t.findAccount(&searched.Recipient)}
 	if accounts.SenderIndex != NoAccount {
-		accounts.SenderNonce = t.getRecord(accounts.SenderIndex).nonce
+		sender := t.getRecord(accounts.SenderIndex)
+		accounts.SenderNonce = sender.nonce
+		accounts.SenderSpendable = l.getSpendable(accounts.SenderIndex, sender.balance)
 	}
 	return accounts
 }

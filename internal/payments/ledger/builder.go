@@ -37,7 +37,7 @@ func (l *Ledger) NewPayloadBuilder(maxBytes, expectedCount int) *PayloadBuilder 
 // nothing, if the transfer does not fit or is out of range.
 func (b *PayloadBuilder) Add(t *transfer.Transfer, id chain.Hash) bool {
 	b.ledger.tableLock.RLock()
-	accounts := b.ledger.table.findTransferAccounts(t)
+	accounts := b.ledger.findTransferAccounts(t)
 	b.ledger.tableLock.RUnlock()
 	return b.AddWithAccounts(t, id, accounts)
 }

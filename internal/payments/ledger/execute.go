@@ -2,64 +2,103 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
-// Dropped is the outcome byte of an entry that did not enter the finalized
-// order, because its sender has no account or its nonce is not the next one.
-const Dropped = 0
+// blockResult is a block that was computed but has not changed the table.
+type blockResult struct {
+	commit      chain.Commit
+	outcomes    []byte
+	tree        transfer.Tree
+	changes     changeSet
+	isLastOfEra bool
+}
 
-// Execute applies the next block. outcomes has one byte per payload entry:
-// Dropped or a transfer.Outcome. After an I/O error every later call fails.
-func (l *Ledger) Execute(block *chain.Block, payload application.Payload) (commit chain.Commit, outcomes []byte, err error) {
+// Execute applies the next block. outcomes has one byte per payload entry: Dropped or a
+// transfer.Outcome. It reuses the result of Speculate for that block, and otherwise discards all
+// speculated blocks. After an I/O error every later call fails.
+func (l *Ledger) Execute(block *chain.Block, payload application.Payload) (chain.Commit, []byte, error) {
 	if l.failure != nil {
 		return chain.Commit{}, nil, l.failure
 	}
-	decoded, isLedgerPayload := payload.(*Payload)
-	if !isLedgerPayload {
-		return chain.Commit{}, nil, fmt.Errorf("payload has type %T, expected %T", payload, decoded)
-	}
-	if len(decoded.entries) == 0 && len(decoded.encoded) != 0 {
-		return chain.Commit{}, nil, fmt.Errorf("payload of block %d was released", block.Height)
+	entries, err := getPayloadEntries(block, payload)
+	if err != nil {
+		return chain.Commit{}, nil, err
 	}
 	previous := l.GetLastCommit()
 	if block.Height != previous.Height+1 || block.Parent != previous.BlockID {
 		return chain.Commit{}, nil, fmt.Errorf("block has height %d and parent %s, expected height %d and parent %s",
 			block.Height, block.Parent, previous.Height+1, previous.BlockID)
 	}
-	next := &chain.Commit{
-		Height: block.Height, BlockID: block.ID, Previous: previous.ComputeHash(),
-		SnapshotHeight: previous.SnapshotHeight, SnapshotRoot: previous.SnapshotRoot,
-	}
-	if l.failure = l.scheduleFlushes(); l.failure == nil {
-		l.failure = l.commitSnapshot(next)
-	}
+	var outcomes []byte
+	outcomes, l.failure = l.executeBlock(block, entries)
 	if l.failure != nil {
 		return chain.Commit{}, nil, l.failure
 	}
-
-	entries := decoded.GetEntries()
-	outcomes = l.applyBlock(block, entries)
-	next.OutcomeCount, next.OutcomeRoot = l.computeOutcomeRoot(entries, outcomes)
-	if block.IsLastOfEra() {
-		l.checkpointSnapshotHeight = next.SnapshotHeight
-	}
-	l.lastCommit.Store(next)
-	return *next, outcomes, nil
+	return l.GetLastCommit(), outcomes, nil
 }
 
-func (l *Ledger) computeOutcomeRoot(entries []Entry, outcomes []byte) (count uint32, root chain.Hash) {
+func getPayloadEntries(block *chain.Block, payload application.Payload) ([]Entry, error) {
+	decoded, isLedgerPayload := payload.(*Payload)
+	if !isLedgerPayload {
+		return nil, fmt.Errorf("payload has type %T, expected %T", payload, decoded)
+	}
+	if len(decoded.entries) == 0 && len(decoded.encoded) != 0 {
+		return nil, fmt.Errorf("payload of block %d was released", block.Height)
+	}
+	return decoded.entries, nil
+}
+
+func (l *Ledger) executeBlock(block *chain.Block, entries []Entry) (outcomes []byte, err error) {
+	if err := l.scheduleFlushes(); err != nil {
+		return nil, err
+	}
+	if !l.isSpeculated(block, 0) {
+		l.discardSpeculation(0)
+		if height, isDue := l.getDueSnapshot(block.Height); isDue {
+			if err := l.waitForSnapshotRoot(height); err != nil {
+				return nil, err
+			}
+		}
+		if err := l.pushResult(block, entries); err != nil {
+			return nil, err
+		}
+	}
+	result := l.speculated[0]
+	l.speculated = slices.Delete(l.speculated, 0, 1)
+	l.applyResult(result)
+	l.spareResult = result
+	return result.outcomes, nil
+}
+
+// applyResult changes the table in one critical section, so readers see whole blocks only.
+func (l *Ledger) applyResult(result *blockResult) {
+	l.tableLock.Lock()
+	defer l.tableLock.Unlock()
+	l.table.applyChanges(&result.changes, len(result.outcomes))
+	l.table.height = result.commit.Height
+	if result.isLastOfEra {
+		l.table.checkpointAccountCount = l.table.accountCount
+		l.checkpointSnapshotHeight = result.commit.SnapshotHeight
+	}
+	l.outcomeTree, result.tree = result.tree, l.outcomeTree
+	l.lastCommit.Store(new(result.commit))
+}
+
+func (l *Ledger) buildOutcomeTree(tree *transfer.Tree, entries []Entry, outcomes []byte) (uint32, chain.Hash) {
 	l.leafIDs, l.leafOutcomes = l.leafIDs[:0], l.leafOutcomes[:0]
 	for index, outcome := range outcomes {
 		if outcome != Dropped {
-			l.leafIDs, l.leafOutcomes = append(l.leafIDs, entries[index].ID), append(l.leafOutcomes, transfer.Outcome(outcome))
+			l.leafIDs = append(l.leafIDs, entries[index].ID)
+			l.leafOutcomes = append(l.leafOutcomes, transfer.Outcome(outcome))
 		}
 	}
-	l.outcomeTree.Rebuild(l.leafIDs, l.leafOutcomes)
-	return uint32(len(l.leafIDs)), l.outcomeTree.GetRoot()
+	tree.Rebuild(l.leafIDs, l.leafOutcomes)
+	return uint32(len(l.leafIDs)), tree.GetRoot()
 }
 
 // TakeOutcomeTree returns the outcome tree of the block that Execute has just
@@ -84,89 +123,36 @@ func (l *Ledger) verifyEntryOutcomes(commit *chain.Commit, payload *Payload, out
 	if err := payload.checkOutcomes(outcomes); err != nil {
 		return err
 	}
-	if count, root := l.computeOutcomeRoot(payload.entries, outcomes); count != commit.OutcomeCount || root != commit.OutcomeRoot {
+	count, root := l.buildOutcomeTree(&l.outcomeTree, payload.entries, outcomes)
+	if count != commit.OutcomeCount || root != commit.OutcomeRoot {
 		return fmt.Errorf("%w outcomes at height %d: count is %d and root is %s, expected %d and %s",
 			chain.ErrInvalid, commit.Height, count, root, commit.OutcomeCount, commit.OutcomeRoot)
 	}
 	return nil
 }
 
-// commitSnapshot sets the snapshot fields of commit if a snapshot's root is due at its height.
-func (l *Ledger) commitSnapshot(commit *chain.Commit) error {
+// getDueSnapshot returns the height of the snapshot whose root enters the commit at height.
+func (l *Ledger) getDueSnapshot(height chain.Height) (snapshotHeight chain.Height, isDue bool) {
 	delay := l.getSnapshotDelay()
-	if commit.Height <= delay || !l.catalog.isSnapshotHeight(commit.Height-delay) {
-		return nil
+	return height - delay, height > delay && l.catalog.isSnapshotHeight(height-delay)
+}
+
+// findSnapshotRoot returns the root of the snapshot at height, if it has been computed.
+func (l *Ledger) findSnapshotRoot(height chain.Height) (chain.Hash, bool) {
+	m, err := l.catalog.findSnapshot(height, false)
+	if err != nil {
+		return chain.Hash{}, false
 	}
-	height := commit.Height - delay
+	return hashManifest(m.encodeManifest()), true
+}
+
+func (l *Ledger) waitForSnapshotRoot(height chain.Height) error {
 	if err := l.waitForFlushes(height); err != nil {
 		return err
 	}
-	m, err := l.catalog.findSnapshot(height, false)
-	if err != nil {
-		return fmt.Errorf("%w: %s is missing; remove the directory %s to rebuild the ledger", ErrCorrupt, getStateFileName(height), l.directory.path)
+	if _, found := l.findSnapshotRoot(height); !found {
+		return fmt.Errorf("%w: %s is missing; remove the directory %s to rebuild the ledger",
+			ErrCorrupt, getStateFileName(height), l.directory.path)
 	}
-	commit.SnapshotHeight, commit.SnapshotRoot = height, hashManifest(m.encodeManifest())
 	return nil
-}
-
-// applyBlock changes the table in one critical section, so readers see whole blocks only.
-func (l *Ledger) applyBlock(block *chain.Block, entries []Entry) []byte {
-	outcomes := make([]byte, len(entries))
-	l.tableLock.Lock()
-	defer l.tableLock.Unlock()
-	for index := range entries {
-		if index%readBatchSize == 0 {
-			var buffer indexBatch
-			l.table.prefetchRecords(buffer.listAccounts(entries[index:min(index+readBatchSize, len(entries))]))
-		}
-		outcomes[index] = byte(l.applyEntry(&entries[index]))
-	}
-	active := l.table.getActiveOverlay()
-	active.entryCount += len(entries)
-	active.blockCount++
-	l.table.height = block.Height
-	if block.IsLastOfEra() {
-		l.table.checkpointAccountCount = l.table.accountCount
-	}
-	return outcomes
-}
-
-// applyEntry executes one entry. No balance overflows, because the supply is constant and at most transfer.MaxAmount.
-func (l *Ledger) applyEntry(entry *Entry) transfer.Outcome {
-	table := &l.table
-	senderIndex, recipientIndex := entry.SenderIndex, entry.RecipientIndex
-	if senderIndex == NoAccount {
-		if senderIndex = table.findAccount(&entry.Sender); senderIndex == NoAccount {
-			return Dropped
-		}
-	}
-	sender := table.getRecord(senderIndex)
-	if entry.Nonce != sender.nonce {
-		return Dropped
-	}
-	if recipientIndex == NoAccount {
-		recipientIndex = table.findAccount(&entry.Recipient)
-	}
-
-	outcome := transfer.Applied
-	switch {
-	case entry.Amount > sender.balance:
-		outcome = transfer.InsufficientFunds
-	case recipientIndex == senderIndex:
-	case recipientIndex == NoAccount && entry.Amount < l.config.Network.Parameters.MinimumBalance:
-		outcome = transfer.BelowMinimumBalance
-	case recipientIndex == NoAccount && table.accountCount == l.limits.maxAccounts:
-		outcome = transfer.AccountLimitReached
-	default:
-		if recipientIndex == NoAccount {
-			recipientIndex = table.createAccount(&entry.Recipient)
-		}
-		recipient := table.getRecord(recipientIndex)
-		recipient.balance += entry.Amount
-		table.setRecord(recipientIndex, recipient)
-		sender.balance -= entry.Amount
-	}
-	sender.nonce++
-	table.setRecord(senderIndex, sender)
-	return outcome
 }

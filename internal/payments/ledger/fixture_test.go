@@ -31,7 +31,8 @@ func getTestAddress(number int) chain.PublicKey { return testkit.NewSigner(numbe
 
 func newTestNetwork() *chain.Network {
 	parameters := chain.GetDefaultParameters()
-	parameters.SnapshotInterval = snapshotInterval
+	// The golden vector covers the rules of a genesis without lock_minimum_balance.
+	parameters.SnapshotInterval, parameters.LockMinimumBalance = snapshotInterval, false
 	network, _ := testkit.NewNetwork([]chain.Weight{1}, parameters)
 	return network
 }
@@ -129,6 +130,7 @@ type testBlock struct {
 	payload, outcomes []byte
 	commit            chain.Commit
 	accounts          accountModel
+	decoded           *Payload
 }
 
 // testChain is indexed by height.
@@ -164,7 +166,7 @@ func generateChain(tb testing.TB, seed uint64, lastHeight chain.Height) (testCha
 		if commit.Previous != previous.ComputeHash() || int(commit.OutcomeCount) != len(leaves) || commit.OutcomeRoot != transfer.BuildTree(leaves).GetRoot() {
 			tb.Fatalf("commit %+v does not cover its predecessor and %d outcomes", commit, len(leaves))
 		}
-		blocks = append(blocks, testBlock{block, payload.GetBytes(), outcomes, commit, maps.Clone(model)})
+		blocks = append(blocks, testBlock{block, payload.GetBytes(), outcomes, commit, maps.Clone(model), payload})
 		blocks.checkState(tb, l)
 	}
 	return blocks, l
@@ -209,7 +211,7 @@ func (c testChain) checkState(tb testing.TB, l *Ledger) {
 	for number := range addressCount {
 		address := getTestAddress(number)
 		account, exists := expected.accounts[address]
-		expectedState := AccountState{exists, AccountIndex(slices.Index(addresses, address)), account.balance, account.nonce, commit.Height}
+		expectedState := AccountState{exists, AccountIndex(slices.Index(addresses, address)), account.balance, account.balance, account.nonce, commit.Height}
 		if state, err := l.GetAccount(address); err != nil || state != expectedState {
 			tb.Fatalf("account %d is %+v with error %v, expected %+v", number, state, err, expectedState)
 		}

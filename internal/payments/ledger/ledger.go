@@ -41,7 +41,8 @@ type Config struct {
 	Verifier chain.Verifier
 	// GenesisAccounts yields GenesisCount accounts. It is read only if Directory holds no state.
 	GenesisAccounts iter.Seq2[Account, error]
-	GenesisCount    uint64
+	// GenesisCount is always required, because accounts from that index on may have a locked balance.
+	GenesisCount uint64
 	// BeforeFlush, if set, must make every stored block durable. It runs on a
 	// background goroutine for which Execute may be waiting.
 	BeforeFlush func() error
@@ -70,8 +71,8 @@ func getDefaultLimits() limits {
 	}
 }
 
-// Ledger implements application.Executor. Execute, TakeOutcomeTree, VerifyOutcomes, Flush, BeginRestore, the
-// restorer and Close belong to one goroutine; all other methods are safe for concurrent use.
+// Ledger implements application.Executor. Execute, Speculate, TakeOutcomeTree, VerifyOutcomes, Flush,
+// BeginRestore, the restorer and Close belong to one goroutine; all other methods are safe for concurrent use.
 type Ledger struct {
 	config    Config
 	limits    limits
@@ -92,6 +93,10 @@ type Ledger struct {
 	flushes                  []*flush
 	flushContext             context.Context
 	cancelFlushes            context.CancelFunc
+	// speculated is a chain of blocks that starts after the last executed one.
+	speculated []*blockResult
+	// spareResult, if not nil, provides the memory of the next result.
+	spareResult *blockResult
 	// failure is the error that stopped execution.
 	failure error
 
@@ -150,6 +155,7 @@ func (l *Ledger) resetState(base *baseState) {
 	l.lastCommit.Store(&base.manifest.commit)
 	l.tableLock.Unlock()
 	l.checkpointSnapshotHeight = base.manifest.checkpointSnapshotHeight
+	l.discardSpeculation(0)
 	previous.releaseMappings(base)
 }
 

@@ -36,7 +36,7 @@ func (r record) encodeRecord(destination []byte) {
 // quarters full. Initial sizes are random, so partitions grow in different blocks.
 // The hash has secret keys, so chosen accounts cannot collide.
 type recordMap struct {
-	hashKeys   [2]uint64
+	indexHasher
 	partitions []recordPartition
 	count      int
 }
@@ -52,9 +52,7 @@ type recordSlot struct {
 	encoded [recordSize]byte
 }
 
-func newRecordMap() recordMap {
-	return recordMap{hashKeys: [2]uint64{rand.Uint64(), rand.Uint64() | 1}}
-}
+func newRecordMap() recordMap { return recordMap{indexHasher: newIndexHasher()} }
 
 func (m *recordMap) getSlots(index AccountIndex) []recordSlot {
 	if partition := int(index >> partitionBits); partition < len(m.partitions) {
@@ -63,9 +61,14 @@ func (m *recordMap) getSlots(index AccountIndex) []recordSlot {
 	return nil
 }
 
-func (m *recordMap) getFirstPosition(index AccountIndex, slotCount int) int {
+// indexHasher holds the secret keys of a hash of account indexes.
+type indexHasher [2]uint64
+
+func newIndexHasher() indexHasher { return indexHasher{rand.Uint64(), rand.Uint64() | 1} }
+
+func (h *indexHasher) getFirstPosition(index AccountIndex, slotCount int) int {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(uint64(index)^m.hashKeys[0], m.hashKeys[1])
+	high, low := bits.Mul64(uint64(index)^h[0], h[1])
 	position, _ := bits.Mul64((high^low)*goldenRatio, uint64(slotCount))
 	return int(position)
 }

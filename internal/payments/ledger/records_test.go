@@ -114,7 +114,8 @@ func TestFindAccountsAndItsPrefetch(t *testing.T) {
 	}
 	transfers = slices.Repeat(transfers, readBatchSize)
 	for position, found := range l.FindAccounts(transfers) {
-		expected := TransferAccounts{AccountIndex(position % len(addresses)), NoAccount, blocks[40].accounts[transfers[position].Sender].nonce}
+		sender := blocks[40].accounts[transfers[position].Sender]
+		expected := TransferAccounts{AccountIndex(position % len(addresses)), NoAccount, sender.nonce, sender.balance}
 		if found != expected {
 			t.Fatalf("accounts of transfer %d are %+v, expected %+v", position, found, expected)
 		}

@@ -90,15 +90,21 @@ func (t *accountTable) getRecord(index AccountIndex) record {
 	return decodeRecord(t.base.records[int(index)*recordSize:])
 }
 
-func (t *accountTable) setRecord(index AccountIndex, record record) {
-	t.getActiveOverlay().records.setRecord(index, record)
-}
-
-func (t *accountTable) createAccount(address *chain.PublicKey) AccountIndex {
-	overlay, index := t.getActiveOverlay(), t.accountCount
-	overlay.newAddresses = append(overlay.newAddresses, *address)
-	overlay.newIndexes[*address] = index
-	overlay.records.setRecord(index, record{})
-	t.accountCount++
-	return index
+// applyChanges adds one block to the active overlay.
+func (t *accountTable) applyChanges(changes *changeSet, entryCount int) {
+	active := t.getActiveOverlay()
+	for _, address := range changes.newAddresses {
+		active.newAddresses = append(active.newAddresses, address)
+		active.newIndexes[address] = t.accountCount
+		t.accountCount++
+	}
+	for position, index := range changes.indexes {
+		if position%prefetchBatchSize == 0 {
+			end := min(position+prefetchBatchSize, len(changes.indexes))
+			active.records.prefetchSlots(changes.indexes[position:end])
+		}
+		active.records.setRecord(index, changes.records[position])
+	}
+	active.entryCount += entryCount
+	active.blockCount++
 }

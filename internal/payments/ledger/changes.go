@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// changeSet holds the accounts that one block changed or created.
+type changeSet struct {
+	hasher indexHasher
+	// slots is a table with linear probing. A slot holds a position in indexes plus 1, or 0.
+	slots   []uint32
+	indexes []AccountIndex
+	records []record
+
+	newAddresses []chain.PublicKey
+	newIndexes   map[chain.PublicKey]AccountIndex
+}
+
+// resetChanges empties the set and makes room for the accounts of entryCount transfers.
+func (c *changeSet) resetChanges(entryCount int) {
+	// The table is at most a quarter full, because descendants mostly search it without success.
+	slotCount := 8*entryCount + 1
+	*c = changeSet{
+		hasher: newIndexHasher(), slots: slices.Grow(c.slots[:0], slotCount)[:slotCount],
+		indexes: c.indexes[:0], records: c.records[:0],
+	}
+	clear(c.slots)
+}
+
+// probeSlots returns the slot of index, or the empty slot for inserting it.
+func (c *changeSet) probeSlots(index AccountIndex) *uint32 {
+	for position := c.hasher.getFirstPosition(index, len(c.slots)); ; position++ {
+		if position == len(c.slots) {
+			position = 0
+		}
+		if slot := &c.slots[position]; *slot == 0 || c.indexes[*slot-1] == index {
+			return slot
+		}
+	}
+}
+
+func (c *changeSet) getRecord(index AccountIndex) (record, bool) {
+	if slot := *c.probeSlots(index); slot != 0 {
+		return c.records[slot-1], true
+	}
+	return record{}, false
+}
+
+func (c *changeSet) setRecord(index AccountIndex, value record) {
+	slot := c.probeSlots(index)
+	if *slot == 0 {
+		c.indexes, c.records = append(c.indexes, index), append(c.records, value)
+		*slot = uint32(len(c.indexes))
+	}
+	c.records[*slot-1] = value
+}
+
+func (c *changeSet) createAccount(address *chain.PublicKey, index AccountIndex) {
+	if c.newIndexes == nil {
+		c.newIndexes = map[chain.PublicKey]AccountIndex{}
+	}
+	c.newAddresses, c.newIndexes[*address] = append(c.newAddresses, *address), index
+	c.setRecord(index, record{})
+}
+
+// blockView is the state inside a block: its own changes, those of its speculated ancestors, and
+// the table. Its methods need the table's read lock.
+type blockView struct {
+	ledger    *Ledger
+	rules     chain.RulesVersion
+	ancestors []*blockResult
+	changes   *changeSet
+}
+
+func (v *blockView) getAccountCount() AccountIndex {
+	createdCount := len(v.changes.newAddresses)
+	for _, ancestor := range v.ancestors {
+		createdCount += len(ancestor.changes.newAddresses)
+	}
+	return v.ledger.table.accountCount + AccountIndex(createdCount)
+}
+
+// resolveAccount returns index, or the index of address if index is NoAccount.
+func (v *blockView) resolveAccount(index AccountIndex, address *chain.PublicKey) AccountIndex {
+	if index != NoAccount {
+		return index
+	}
+	if index, found := v.changes.newIndexes[*address]; found {
+		return index
+	}
+	for _, ancestor := range v.ancestors {
+		if index, found := ancestor.changes.newIndexes[*address]; found {
+			return index
+		}
+	}
+	return v.ledger.table.findAccount(address)
+}
+
+func (v *blockView) getRecord(index AccountIndex) record {
+	if changed, found := v.changes.getRecord(index); found {
+		return changed
+	}
+	for _, ancestor := range slices.Backward(v.ancestors) {
+		if changed, found := ancestor.changes.getRecord(index); found {
+			return changed
+		}
+	}
+	return v.ledger.table.getRecord(index)
+}

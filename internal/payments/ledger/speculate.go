@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+// maxSpeculatedBlocks bounds the memory of speculation and the cost of reading through it.
+const maxSpeculatedBlocks = 16
+
+// Speculate returns the commit that Execute will return for block if it becomes final. Nothing of
+// the block reaches a file, a snapshot, a read or the validity of payloads before then.
+//
+// The parent must be the last executed block or a speculated one. Speculated blocks that conflict
+// with block are discarded. isKnown is false if the parent is neither, if block is more than
+// maxSpeculatedBlocks ahead, or if its commit needs a snapshot root that is not computed yet.
+// Speculate never waits for a flush. An error is fatal.
+func (l *Ledger) Speculate(block *chain.Block, payload application.Payload) (_ chain.Commit, isKnown bool, _ error) {
+	if l.failure != nil {
+		return chain.Commit{}, false, l.failure
+	}
+	firstHeight := l.GetLastCommit().Height + 1
+	maxDepth := min(len(l.speculated), maxSpeculatedBlocks-1)
+	if block.Height < firstHeight || block.Height > firstHeight+chain.Height(maxDepth) {
+		return chain.Commit{}, false, nil
+	}
+	depth := int(block.Height - firstHeight)
+	if l.isSpeculated(block, depth) {
+		return l.speculated[depth].commit, true, nil
+	}
+	if block.Parent != l.getParentCommit(depth).BlockID {
+		return chain.Commit{}, false, nil
+	}
+	if height, isDue := l.getDueSnapshot(block.Height); isDue {
+		if _, found := l.findSnapshotRoot(height); !found {
+			return chain.Commit{}, false, nil
+		}
+	}
+	entries, err := getPayloadEntries(block, payload)
+	if err != nil {
+		return chain.Commit{}, false, err
+	}
+	l.discardSpeculation(depth)
+	if err := l.pushResult(block, entries); err != nil {
+		return chain.Commit{}, false, err
+	}
+	return l.speculated[depth].commit, true, nil
+}
+
+func (l *Ledger) isSpeculated(block *chain.Block, depth int) bool {
+	return depth < len(l.speculated) && l.speculated[depth].commit.BlockID == block.ID
+}
+
+// getParentCommit returns the commit that precedes the speculated block at depth.
+func (l *Ledger) getParentCommit(depth int) chain.Commit {
+	if depth == 0 {
+		return l.GetLastCommit()
+	}
+	return l.speculated[depth-1].commit
+}
+
+// discardSpeculation removes the speculated blocks from depth on.
+func (l *Ledger) discardSpeculation(depth int) {
+	l.speculated = slices.Delete(l.speculated, depth, len(l.speculated))
+}
+
+// pushResult computes the block that follows the speculated ones and appends it to them. A
+// snapshot root that is due at its height must have been computed.
+func (l *Ledger) pushResult(block *chain.Block, entries []Entry) error {
+	result := l.spareResult
+	if result == nil {
+		result = new(blockResult)
+	}
+	l.spareResult = nil
+	parent := l.getParentCommit(len(l.speculated))
+	commit := chain.Commit{
+		Height: block.Height, BlockID: block.ID, Previous: parent.ComputeHash(),
+		SnapshotHeight: parent.SnapshotHeight, SnapshotRoot: parent.SnapshotRoot,
+	}
+	if height, isDue := l.getDueSnapshot(block.Height); isDue {
+		commit.SnapshotHeight = height
+		commit.SnapshotRoot, _ = l.findSnapshotRoot(height)
+	}
+	view := blockView{ledger: l, rules: block.Rules, ancestors: l.speculated, changes: &result.changes}
+	outcomes, err := view.applyEntries(entries)
+	if err != nil {
+		return err
+	}
+	commit.OutcomeCount, commit.OutcomeRoot = l.buildOutcomeTree(&result.tree, entries, outcomes)
+	result.commit, result.outcomes, result.isLastOfEra = commit, outcomes, block.IsLastOfEra()
+	l.speculated = append(l.speculated, result)
+	return nil
+}
