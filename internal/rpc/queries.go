@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -81,37 +80,6 @@ func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulru
 		return nil, convert.EncodeError(err)
 	}
 	return connect.NewResponse(convert.EncodeAccount(account)), nil
-}
-
-func (s *service) ListAccountTransfers(ctx context.Context, request *connect.Request[bulrushv1.ListAccountTransfersRequest]) (*connect.Response[bulrushv1.ListAccountTransfersResponse], error) {
-	query := api.HistoryRequest{From: convert.DecodePosition(request.Msg.GetFrom()), Limit: cmp.Or(int(request.Msg.GetLimit()), api.DefaultHistoryLimit)}
-	var limitErr error
-	if query.Limit > api.MaxHistoryLimit {
-		limitErr = fmt.Errorf("limit is %d, expected at most %d", query.Limit, api.MaxHistoryLimit)
-	}
-	if err := checkArguments(limitErr, convert.ParseField(&query.Address, request.Msg.GetAddress(), "address")); err != nil {
-		return nil, err
-	}
-	page, err := runRead(ctx, s, func() (api.HistoryPage, error) { return s.backend.ListAccountTransfers(ctx, query) })
-	if err != nil {
-		return nil, err
-	}
-	if err := getCall(ctx).waitForRate(ctx, len(page.Entries)); err != nil {
-		return nil, convert.EncodeError(err)
-	}
-	response := &bulrushv1.ListAccountTransfersResponse{Next: convert.EncodePosition(page.Next)}
-	for _, entry := range page.Entries {
-		entryProof := proof.Proof{Entry: entry.Entry, Position: entry.Position}
-		if request.Msg.GetWithPath() {
-			result, err := s.lookupTransfer(ctx, entry.ID, 1, true)
-			if err != nil {
-				return nil, err
-			}
-			entryProof.Path = result.Inclusion.Path
-		}
-		response.Entries = append(response.Entries, convert.EncodePositionedEntry(&entryProof))
-	}
-	return connect.NewResponse(response), nil
 }
 
 func (s *service) waitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent) (*api.CommitChain, error) {

@@ -1,0 +1,80 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+func (s *service) ListAccountTransfers(
+	ctx context.Context, request *connect.Request[bulrushv1.ListAccountTransfersRequest],
+) (*connect.Response[bulrushv1.ListAccountTransfersResponse], error) {
+	query := api.HistoryRequest{
+		From:  convert.DecodePosition(request.Msg.GetFrom()),
+		Limit: cmp.Or(int(request.Msg.GetLimit()), api.DefaultHistoryLimit),
+	}
+	var limitErr error
+	if query.Limit > api.MaxHistoryLimit {
+		limitErr = fmt.Errorf("limit is %d, expected at most %d", query.Limit, api.MaxHistoryLimit)
+	}
+	addressErr := convert.ParseField(&query.Address, request.Msg.GetAddress(), "address")
+	if err := checkArguments(limitErr, addressErr); err != nil {
+		return nil, err
+	}
+	response, err := runRead(ctx, s, func() (*bulrushv1.ListAccountTransfersResponse, error) {
+		return s.readHistoryPage(ctx, query, request.Msg.GetWithPath())
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := getCall(ctx).waitForRate(ctx, 1+len(response.GetEntries())/entriesPerRequest); err != nil {
+		return nil, convert.EncodeError(err)
+	}
+	return connect.NewResponse(response), nil
+}
+
+// readHistoryPage builds the Merkle tree of each block once, if withPath is set.
+func (s *service) readHistoryPage(
+	ctx context.Context, query api.HistoryRequest, withPath bool,
+) (*bulrushv1.ListAccountTransfersResponse, error) {
+	page, err := s.backend.ListAccountTransfers(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	response := &bulrushv1.ListAccountTransfersResponse{Next: convert.EncodePosition(page.Next)}
+	var tree transfer.Tree
+	for index, entry := range page.Entries {
+		if withPath && (index == 0 || entry.Height != page.Entries[index-1].Height) {
+			if err := s.rebuildTree(ctx, &tree, entry.Height); err != nil {
+				return nil, err
+			}
+		}
+		entryProof := proof.Proof{Entry: entry.Entry, Position: entry.Position}
+		if withPath {
+			entryProof.Path = tree.GetPath(int(entry.Index))
+		}
+		response.Entries = append(response.Entries, convert.EncodePositionedEntry(&entryProof))
+	}
+	return response, nil
+}
+
+func (s *service) rebuildTree(ctx context.Context, tree *transfer.Tree, height chain.Height) error {
+	block, err := s.backend.ReadBlock(ctx, height, 1, false)
+	if err != nil {
+		return err
+	}
+	ids, outcomes := make([]chain.Hash, len(block.Entries)), make([]transfer.Outcome, len(block.Entries))
+	for index, entry := range block.Entries {
+		ids[index], outcomes[index] = entry.ID, entry.Outcome
+	}
+	tree.Rebuild(ids, outcomes)
+	return nil
+}
