@@ -74,6 +74,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Reads or writes of the {{ $labels.index }} index fail. Check the disk."
+      - alert: BulrushBlockFileDamaged
+        expr: bulrush_block_file_repairs_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The node has found damaged block files since it started, and kept their intact blocks. Check the disk."
+      - alert: BulrushArchiveGap
+        expr: bulrush_archive_missing_blocks > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive lacks {{ $value }} blocks. Its log names the heights."
       - alert: BulrushDiskLow
         expr: bulrush_disk_available_bytes < 2 * 1024 ^ 3
         for: 5m

@@ -107,24 +107,20 @@ func (c *blockCache) putBlock(block *orderedBlock) {
 	}
 }
 
-func (s *Service) getStoredRange() (earliest, last chain.Height) {
-	return max(s.store.GetEarliestHeight(), 1), s.store.GetLastCommit().Height
-}
-
-// checkRetained returns an *api.PrunedError if the block at height is deleted.
+// checkRetained returns an *api.PrunedError if the block at height is executed and not stored.
 func (s *Service) checkRetained(height chain.Height) error {
-	if earliest, _ := s.getStoredRange(); height < earliest {
-		return &api.PrunedError{EarliestHeight: earliest}
+	if gap, found := s.store.ListGaps().FindNext(height); found && gap.First <= height {
+		return &api.PrunedError{EarliestHeight: gap.Last + 1}
 	}
 	return nil
 }
 
-// translateStoreError turns the store's sentinel errors into those of package api.
-func (s *Service) translateStoreError(err error) error {
+// translateStoreError turns the sentinel errors of a read from height upward into those of package api.
+func (s *Service) translateStoreError(err error, height chain.Height) error {
 	switch {
 	case errors.Is(err, blockstore.ErrPruned):
-		earliest, _ := s.getStoredRange()
-		return &api.PrunedError{EarliestHeight: earliest}
+		gap, _ := s.store.ListGaps().FindNext(height)
+		return &api.PrunedError{EarliestHeight: gap.Last + 1}
 	case errors.Is(err, blockstore.ErrNotFound):
 		return fmt.Errorf("%w: %w", api.ErrNotFound, err)
 	}
@@ -135,7 +131,7 @@ func (s *Service) translateStoreError(err error) error {
 func (s *Service) readTransfers(height chain.Height) (*blockstore.Record, []ledger.OrderedTransfer, error) {
 	record, err := s.store.ReadRecord(height)
 	if err != nil {
-		return nil, nil, s.translateStoreError(err)
+		return nil, nil, s.translateStoreError(err, height)
 	}
 	transfers, err := s.config.Ledger.DecodeOrdered(record.Payload, record.Outcomes)
 	if err != nil {
@@ -160,12 +156,16 @@ func (s *Service) loadBlock(height chain.Height) (*orderedBlock, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.cacheBlock(record, transfers), nil
+}
+
+func (s *Service) cacheBlock(record *blockstore.Record, transfers []ledger.OrderedTransfer) *orderedBlock {
 	block := newOrderedBlock(record.Block, record.Commit)
 	for index := range transfers {
 		block.addEntry(transfers[index].ID, &transfers[index].Transfer, byte(transfers[index].Outcome))
 	}
 	s.loadedBlocks.putBlock(block)
-	return block, nil
+	return block
 }
 
 func (s *Service) visitIDs(height chain.Height, visit func(*blockindex.Key)) error {

@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
-	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
@@ -27,8 +27,6 @@ const (
 	recentBlockCount = 64
 	// maxCandidateHeights is far above the number of 40-bit hash collisions that one id can have.
 	maxCandidateHeights = 64
-	// maxScannedTransfers ends a page of history early, to bound its cost.
-	maxScannedTransfers = 1 << 18
 )
 
 var errIndexIncomplete = &api.UnavailableError{Reason: api.ReasonCatchingUp}
@@ -60,56 +58,51 @@ func waitForIndex(ctx context.Context, index *blockindex.Index, from, through ch
 	return waitWithTimeout(ctx, errIndexIncomplete, func(ctx context.Context) error { return index.WaitUntilCovered(ctx, from, through) })
 }
 
-// findTransfer returns the result of id, without its threshold, or a zero result
-// if no stored block up to through has it.
+// findTransfer returns the result of id, without its threshold, or a zero result if no stored block
+// up to through has it. It returns an *api.PrunedError if the index names a block that is lost.
 func (s *Service) findTransfer(id chain.Hash, through chain.Height, withInclusion bool) (api.Result, error) {
+	var searchErr error
 	recentHeight := through - min(through, recentBlockCount)
-	for _, searched := range [...]struct{ from, through chain.Height }{{recentHeight + 1, through}, {1, recentHeight}} {
-		heights, isComplete := s.transferIndex.FindHeights((*blockindex.Key)(&id), searched.from, searched.through, maxCandidateHeights)
+	for _, searched := range [...]chain.HeightRange{{First: recentHeight + 1, Last: through}, {First: 1, Last: recentHeight}} {
+		heights, isComplete := s.transferIndex.FindHeights((*blockindex.Key)(&id), searched.First, searched.Last, maxCandidateHeights)
 		for _, height := range heights {
 			block, err := s.loadBlock(height)
-			if _, isPruned := errors.AsType[*api.PrunedError](err); isPruned {
-				continue
-			} else if err != nil {
-				return api.Result{}, err
-			}
-			if index := slices.Index(block.ids, id); index >= 0 {
+			if err != nil {
+				searchErr = err
+			} else if index := slices.Index(block.ids, id); index >= 0 {
 				return block.buildResult(uint32(index), withInclusion), nil
 			}
 		}
 		if !isComplete {
-			return api.Result{}, errIndexIncomplete
+			searchErr = errIndexIncomplete
 		}
 	}
-	return api.Result{}, nil
+	return api.Result{}, searchErr
 }
 
 // LookupTransfer implements api.DataBackend.
 func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold chain.Percent, withInclusion bool) (api.Result, error) {
-	if err := s.report.Load().checkReadable(); err != nil {
-		return api.Result{}, err
-	}
+	unavailable := s.report.Load().checkReadable()
 	pending := api.Result{ID: id, Status: api.StatusUnknown, Reason: api.ReasonPending}
 	isQueued, executedHeight := s.pool.Contains(id)
 	if isQueued {
-		return pending, nil
+		return pending, unavailable
 	}
 	var result api.Result
-	err := waitForIndex(ctx, s.transferIndex, executedHeight, executedHeight)
-	if err == nil {
-		err = s.runQuery(ctx, func() (err error) {
-			result, err = s.findTransfer(id, executedHeight, withInclusion)
-			return err
-		})
-	}
-	if err != nil {
-		return api.Result{}, err
-	}
+	searched := s.store.ListRanges().Clip(1, executedHeight)
+	// An index that is still incomplete after the wait may have the transfer already.
+	_ = waitForIndex(ctx, s.transferIndex, executedHeight, executedHeight)
+	err := s.runQuery(ctx, func() (err error) {
+		result, err = s.findTransfer(id, executedHeight, withInclusion)
+		return err
+	})
 	if result.Status != api.StatusFinal {
-		return api.Result{}, fmt.Errorf("transfer %s: %w", id, api.ErrNotFound)
+		notFound := fmt.Errorf("transfer %s: %w; the heights searched are %s", id, api.ErrNotFound, searched)
+		return api.Result{}, cmp.Or(unavailable, err, notFound)
 	}
-	if result.Threshold = s.report.Load().heights.GetThreshold(result.Height); result.Threshold < threshold {
-		return pending, nil
+	result.Threshold = s.getServedHeights().GetThreshold(result.Height)
+	if result.Threshold < threshold {
+		return pending, unavailable
 	}
 	return result, nil
 }
@@ -117,6 +110,9 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 // GetAccount implements api.DataBackend. It reads the executed state and waits
 // until that height is final at the node's threshold.
 func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.Account, error) {
+	if err := s.report.Load().checkReadable(); err != nil {
+		return api.Account{}, err
+	}
 	state, err := s.config.Ledger.GetAccount(address)
 	if err != nil {
 		return api.Account{}, &api.UnavailableError{Reason: api.ReasonHalted}
@@ -127,92 +123,6 @@ func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.
 		return api.Account{}, err
 	}
 	return api.Account{Exists: state.Exists, Balance: state.Balance, Nonce: state.Nonce, Height: state.Height}, nil
-}
-
-// ListAccountTransfers implements api.DataBackend. While an archive has not filled
-// its gaps, a request from below its earliest height gets an *api.PrunedError.
-func (s *Service) ListAccountTransfers(ctx context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
-	if s.accountIndex == nil {
-		return api.HistoryPage{}, fmt.Errorf("account history needs storage.archive = true: %w", api.ErrUnsupported)
-	}
-	current := s.report.Load()
-	if err := current.checkReadable(); err != nil {
-		return api.HistoryPage{}, err
-	}
-	from, through := max(request.From.Height, 1), current.heights[s.config.Threshold]
-	if err := s.checkRetained(from); err != nil {
-		return api.HistoryPage{}, err
-	}
-	if err := waitForIndex(ctx, s.accountIndex, from, through); err != nil {
-		return api.HistoryPage{}, err
-	}
-	// The block at From may have no entry left, and one more shows whether a next page exists.
-	heightLimit := request.Limit + 2
-	heights, isComplete := s.accountIndex.FindHeights((*blockindex.Key)(&request.Address), from, through, heightLimit)
-	if !isComplete {
-		return api.HistoryPage{}, errIndexIncomplete
-	}
-	var page api.HistoryPage
-	scannedCount := 0
-	for position, height := range heights {
-		if len(page.Entries) == request.Limit || scannedCount >= maxScannedTransfers || position == heightLimit-1 {
-			page.Next = &api.Position{Height: height}
-			break
-		}
-		var transfers []ledger.OrderedTransfer
-		if err := s.runQuery(ctx, func() (err error) {
-			_, transfers, err = s.readTransfers(height)
-			return err
-		}); err != nil {
-			return api.HistoryPage{}, err
-		}
-		if scannedCount += len(transfers); !fillPage(&page, &request, height, transfers) {
-			break
-		}
-	}
-	return page, nil
-}
-
-// fillPage appends the matching transfers of one block. It sets page.Next and returns false if one does not fit.
-func fillPage(page *api.HistoryPage, request *api.HistoryRequest, height chain.Height, transfers []ledger.OrderedTransfer) bool {
-	for index := range transfers {
-		ordered, position := &transfers[index], api.Position{Height: height, Index: uint32(index)}
-		if (ordered.Sender != request.Address && ordered.Recipient != request.Address) || (height == request.From.Height && position.Index < request.From.Index) {
-			continue
-		}
-		if len(page.Entries) == request.Limit {
-			page.Next = new(position)
-			return false
-		}
-		page.Entries = append(page.Entries, api.HistoryEntry{Entry: api.Entry{ID: ordered.ID, Outcome: ordered.Outcome, Transfer: new(ordered.Transfer)}, Position: position})
-	}
-	return true
-}
-
-// GetFinalHeight implements api.DataBackend.
-func (s *Service) GetFinalHeight(threshold chain.Percent) chain.Height {
-	return s.report.Load().heights[threshold]
-}
-
-// WaitUntilFinal implements api.DataBackend. It returns an *api.UnavailableError
-// as soon as the node stops answering reads, so that a stream moves to another node.
-func (s *Service) WaitUntilFinal(ctx context.Context, height chain.Height, threshold chain.Percent) error {
-	return s.waitForReport(ctx, func(current *report) bool { return current.heights[threshold] >= height })
-}
-
-// getReachedThreshold returns the threshold of a stored block that may be shown at threshold.
-func (s *Service) getReachedThreshold(height chain.Height, threshold chain.Percent) (chain.Percent, error) {
-	current := s.report.Load()
-	if err := current.checkReadable(); err != nil {
-		return 0, err
-	}
-	if err := s.checkRetained(height); err != nil {
-		return 0, err
-	}
-	if finalHeight := current.heights[threshold]; height > finalHeight {
-		return 0, fmt.Errorf("block %d is above the height %d that is final at %d%%: %w", height, finalHeight, threshold, api.ErrNotFound)
-	}
-	return current.heights.GetThreshold(height), nil
 }
 
 // ReadBlockHeader implements api.DataBackend.
@@ -229,7 +139,7 @@ func (s *Service) ReadBlockHeader(ctx context.Context, height chain.Height, thre
 		if err == nil {
 			header = buildHeader(record.Block, record.Commit)
 		}
-		return s.translateStoreError(err)
+		return s.translateStoreError(err, height)
 	}); err != nil {
 		return nil, err
 	}
@@ -280,6 +190,10 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 				certificate, findErr = s.store.FindCertificate(height, threshold)
 			}
 		}
+		if current.getUnavailableReason() != "" {
+			// The latest certificate of such a node may be an old one.
+			return height != 0 && findErr == nil
+		}
 		if findErr != nil {
 			return !errors.Is(findErr, blockstore.ErrNotFound)
 		}
@@ -288,7 +202,7 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 		return nil, err
 	}
 	if findErr != nil {
-		return nil, s.translateStoreError(findErr)
+		return nil, s.translateStoreError(findErr, height)
 	}
 	commitChain := &api.CommitChain{Certificate: certificate}
 	if height == 0 {
@@ -318,10 +232,9 @@ func (s *Service) readCommits(ctx context.Context, height chain.Height, commits 
 	if len(commits) == 0 {
 		return nil
 	}
-	return s.runQuery(ctx, func() (err error) {
-		for index := 0; index < len(commits) && err == nil; index++ {
-			commits[index], err = s.store.ReadCommit(height + chain.Height(index))
-		}
-		return s.translateStoreError(err)
+	return s.runQuery(ctx, func() error {
+		stored, err := s.store.ReadCommits(height, height+chain.Height(len(commits))-1)
+		copy(commits, stored)
+		return s.translateStoreError(err, height)
 	})
 }

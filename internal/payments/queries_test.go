@@ -68,7 +68,7 @@ func TestReadsShowNothingBeforeItIsFinal(t *testing.T) {
 	}
 }
 
-func TestNodeThatIsCatchingUpAnswersNoRead(t *testing.T) {
+func TestNodeThatIsCatchingUpServesNoUncertifiedBlock(t *testing.T) {
 	node, sent := newTestNode(t, true), pooltest.NewTransfer(1, 2, 5, 0)
 	node.appendTransfers(sent)
 	node.reportFinal(33)

@@ -4,13 +4,12 @@
 // Invariants:
 //
 //  1. A client sees a block, an outcome or an account only after OnFinality covers its height.
-//  2. A node that is catching up or halted answers no read.
+//  2. A node that is catching up or halted serves only certified blocks: no balance and no negative result.
 //  3. The loop only queues events. Look-ups, Merkle paths and deliveries run on other goroutines.
 package payments
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -180,7 +179,7 @@ func (s *Service) openIndex(name string, visitKeys func(chain.Height, func(*bloc
 	}
 	return blockindex.Open(blockindex.Config{
 		FS: s.config.FS, Directory: filepath.Join(s.config.Directory, name), ChainID: s.config.Network.ChainID,
-		GetRange: s.getStoredRange, VisitKeys: visitKeys,
+		ListRanges: s.store.ListRanges, VisitKeys: visitKeys,
 		MaxSegmentBytes: maxSegmentBytes, KeepsPruned: s.config.Archive, Logger: s.config.Logger,
 	})
 }
@@ -331,18 +330,4 @@ func (s *Service) OnState(state replica.State) {
 			next.refusalReason = api.ReasonHalted
 		}
 	})
-}
-
-// waitForReport waits until isReached is true. It fails as soon as the node must not answer reads.
-func (s *Service) waitForReport(ctx context.Context, isReached func(current *report) bool) error {
-	var unavailable error
-	err := s.reportChanged.WaitUntil(ctx, func() bool {
-		current := s.report.Load()
-		unavailable = current.checkReadable()
-		return unavailable != nil || isReached(current)
-	})
-	if err != nil {
-		return err
-	}
-	return unavailable
 }

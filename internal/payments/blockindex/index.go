@@ -50,8 +50,8 @@ type Config struct {
 	FS        storage.FS
 	Directory string
 	ChainID   chain.Hash
-	// GetRange returns the lowest and the highest stored height. An empty store has earliest > last.
-	GetRange func() (earliest, last chain.Height)
+	// ListRanges returns the stored heights.
+	ListRanges func() chain.HeightRanges
 	// VisitKeys passes every key of the block at height to visit. Two goroutines may call it at once.
 	VisitKeys func(height chain.Height, visit func(key *Key)) error
 	// MaxSegmentBytes limits one file: the unit of pruning, and the extra space of a merge.
@@ -97,7 +97,11 @@ func Open(config Config) (*Index, error) {
 	index := &Index{config: config, checksumSeed: storage.UpdateChecksum(0, config.ChainID[:])}
 	binary.BigEndian.PutUint64(index.key[:], config.FS.GenerateSalt())
 	binary.BigEndian.PutUint64(index.key[8:], config.FS.GenerateSalt())
-	err := index.loadSegments()
+	top := chain.HeightRange{First: 1}
+	if stored := config.ListRanges(); len(stored) != 0 {
+		top = stored[len(stored)-1]
+	}
+	err := index.loadSegments(top.Last)
 	if err == nil {
 		index.cipher, err = aes.NewCipher(index.key[:])
 	}
@@ -107,8 +111,7 @@ func Open(config Config) (*Index, error) {
 	limit := min(maxTableEntries, max(config.MaxSegmentBytes/entrySize, entriesPerPage))
 	index.tableLimit = int(limit - int64(config.FS.GenerateSalt()%uint64(limit/2)))
 
-	earliest, last := config.GetRange()
-	first := max(earliest, last-min(last, maxTableBlocks))
+	first := max(top.First, top.Last-min(top.Last, maxTableBlocks))
 	if len(index.segments) > 0 {
 		first = max(first, index.segments[len(index.segments)-1].end)
 	}
@@ -121,7 +124,9 @@ func Open(config Config) (*Index, error) {
 	return index, nil
 }
 
-func (x *Index) loadSegments() error {
+// loadSegments also deletes the segments that reach the last stored height, because
+// the store may have replaced the results of that block and the later ones.
+func (x *Index) loadSegments(last chain.Height) error {
 	fileSystem, directory := x.config.FS, x.config.Directory
 	if err := fileSystem.CreateDirectory(directory); err != nil {
 		return err
@@ -147,7 +152,8 @@ func (x *Index) loadSegments() error {
 	// A crash after a merge leaves its inputs, which sort behind the merged segment.
 	slices.SortFunc(opened, func(a, b *segment) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.end, a.end)) })
 	for _, loaded := range opened {
-		if count := len(x.segments); count > 0 && (loaded.first < x.segments[count-1].end || loaded.key != x.key) {
+		count := len(x.segments)
+		if loaded.end > last || (count > 0 && (loaded.first < x.segments[count-1].end || loaded.key != x.key)) {
 			failures = append(failures, loaded.file.Close(), fileSystem.Remove(loaded.path))
 			continue
 		}
@@ -176,9 +182,9 @@ func (x *Index) NotifyChanged() {
 	x.coverageChanged.Broadcast()
 }
 
-// findGap returns the lowest range at or above earliest, and below the table,
+// findUncovered returns the lowest range at or above earliest, and below the table,
 // that no intact segment covers. It requires the lock.
-func (x *Index) findGap(earliest chain.Height) (heightRange, bool) {
+func (x *Index) findUncovered(earliest chain.Height) (heightRange, bool) {
 	for _, covering := range x.segments {
 		if covering.isDamaged.Load() {
 			continue
@@ -191,19 +197,30 @@ func (x *Index) findGap(earliest chain.Height) (heightRange, bool) {
 	return heightRange{earliest, x.table.first}, earliest < x.table.first
 }
 
-// isCovered reports whether every stored block in [from, through] is indexed. It requires the lock.
-func (x *Index) isCovered(from, through chain.Height) bool {
-	gap, hasGap := x.findGap(from)
-	return from > through || (through < x.table.end && (!hasGap || gap.first > through))
+// findGap returns the lowest range of stored, below the table, that no intact segment covers. It requires the lock.
+func (x *Index) findGap(stored chain.HeightRanges) (heightRange, bool) {
+	for _, held := range stored {
+		if gap, found := x.findUncovered(held.First); found && gap.first <= held.Last {
+			return heightRange{gap.first, min(gap.end, held.Last+1)}, true
+		}
+	}
+	return heightRange{}, false
+}
+
+// isCovered reports whether every block of stored is indexed. It requires the lock.
+func (x *Index) isCovered(stored chain.HeightRanges) bool {
+	_, hasGap := x.findGap(stored)
+	_, hasNewBlock := stored.FindNext(x.table.end)
+	return !hasGap && !hasNewBlock
 }
 
 // WaitUntilCovered waits until every stored block in [from, through] is indexed, or ctx is done.
 func (x *Index) WaitUntilCovered(ctx context.Context, from, through chain.Height) error {
 	isCovered := func() bool {
-		earliest, _ := x.config.GetRange()
+		stored := x.config.ListRanges().Clip(from, through)
 		x.mutex.RLock()
 		defer x.mutex.RUnlock()
-		return x.isCovered(max(from, earliest), through)
+		return x.isCovered(stored)
 	}
 	if isCovered() {
 		return nil
@@ -213,13 +230,16 @@ func (x *Index) WaitUntilCovered(ctx context.Context, from, through chain.Height
 	return x.coverageChanged.WaitUntil(ctx, isCovered)
 }
 
-// FindHeights returns, in ascending order, the first limit stored heights in
-// [from, through] whose blocks may contain key. If isComplete is false, a part of
+// FindHeights returns, in ascending order, the first limit heights in [from, through] whose blocks
+// may contain key. Some may be in gaps of the store. If isComplete is false, a part of
 // that range is not indexed yet or is being rebuilt, and heights may be missing.
 func (x *Index) FindHeights(key *Key, from, through chain.Height, limit int) (heights []chain.Height, isComplete bool) {
 	hash := (&hasher{cipher: x.cipher}).computeHash(key)
-	earliest, _ := x.config.GetRange()
-	from = max(from, earliest)
+	stored := x.config.ListRanges().Clip(from, through)
+	if len(stored) == 0 {
+		return nil, true
+	}
+	from = stored[0].First
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for _, searched := range x.segments {
@@ -232,7 +252,7 @@ func (x *Index) FindHeights(key *Key, from, through chain.Height, limit int) (he
 		}
 	}
 	heights = slices.DeleteFunc(x.table.appendHeights(heights, hash, from), func(height chain.Height) bool { return height > through })
-	return heights[:min(len(heights), limit)], x.isCovered(from, through)
+	return heights[:min(len(heights), limit)], x.isCovered(stored)
 }
 
 // GetStats returns the current sizes and counters. It does not block.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -53,6 +54,10 @@ func (f *fakeStore) getRange() (earliest, last chain.Height) {
 	return chain.Height(f.earliest.Load()), chain.Height(f.last.Load())
 }
 
+func (f *fakeStore) listRanges() chain.HeightRanges {
+	return chain.HeightRanges{{First: 1, Last: math.MaxUint64}}.Clip(f.getRange())
+}
+
 func (f *fakeStore) visitKeys(height chain.Height, visit func(*Key)) error {
 	if earliest, last := f.getRange(); height < earliest || height > last {
 		return fmt.Errorf("height %d is not stored", height)
@@ -71,7 +76,7 @@ func (f *fakeStore) visitKeys(height chain.Height, visit func(*Key)) error {
 
 func (f *fakeStore) getConfig(fileSystem storage.FS, maxSegmentBytes int64) Config {
 	return Config{
-		FS: fileSystem, Directory: testDirectory, GetRange: f.getRange, VisitKeys: f.visitKeys,
+		FS: fileSystem, Directory: testDirectory, ListRanges: f.listRanges, VisitKeys: f.visitKeys,
 		MaxSegmentBytes: maxSegmentBytes, Logger: slog.New(slog.DiscardHandler),
 	}
 }
@@ -92,8 +97,7 @@ func waitUntilIdle(tb testing.TB, index *Index) {
 	ctx, cancel := context.WithTimeout(tb.Context(), testTimeout)
 	defer cancel()
 	index.NotifyChanged()
-	earliest, last := index.config.GetRange()
-	if err := errors.Join(index.WaitUntilCovered(ctx, earliest, last), index.coverageChanged.WaitUntil(ctx, func() bool { return !index.needsMaintenance() })); err != nil {
+	if err := errors.Join(index.WaitUntilCovered(ctx, 1, math.MaxUint64), index.coverageChanged.WaitUntil(ctx, func() bool { return !index.needsMaintenance() })); err != nil {
 		tb.Fatalf("the index is not idle: %v, %+v", err, index.GetStats())
 	}
 }
@@ -121,6 +125,20 @@ func checkLookups(t *testing.T, index *Index, store *fakeStore) {
 		}
 		if heights, _ := index.FindHeights(&hotKey, height, through, limit); !slices.Equal(heights, expected) {
 			t.Fatalf("the hot key in [%d, %d] is at %v, expected %v", height, through, heights, expected)
+		}
+	}
+}
+
+func TestEveryStoredRangeIsIndexed(t *testing.T) {
+	config := newFakeStore(2, 1, 9000).getConfig(memfs.New(1), 1<<20)
+	stored := chain.HeightRanges{{First: 1, Last: 10}, {First: 50, Last: 50}, {First: 769, Last: 9000}}
+	config.ListRanges = func() chain.HeightRanges { return stored }
+	index := openIndex(t, config)
+	waitUntilIdle(t, index)
+	for height := range chain.Height(800) {
+		heights, isComplete := index.FindHeights(getKey(height, 1), 1, 9000, 2)
+		if !isComplete || slices.Contains(heights, height) != stored.Contains(height) {
+			t.Fatalf("the key of block %d is at %v (complete %t)", height, heights, isComplete)
 		}
 	}
 }

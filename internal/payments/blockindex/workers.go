@@ -55,11 +55,11 @@ type blockHasher struct {
 	hashes []uint64
 }
 
-// hashBlock fills b.hashes. It returns false and no error if the block was pruned.
+// hashBlock fills b.hashes. It returns false and no error if the block is not stored.
 func (b *blockHasher) hashBlock(height chain.Height) (bool, error) {
 	b.hashes = b.hashes[:0]
 	err := b.config.VisitKeys(height, func(key *Key) { b.hashes = append(b.hashes, b.computeHash(key)) })
-	if earliest, _ := b.config.GetRange(); height < earliest {
+	if !b.config.ListRanges().Contains(height) {
 		return false, nil
 	}
 	return err == nil, err
@@ -75,8 +75,8 @@ func (x *Index) isFull(checked *table) bool {
 
 // hasNewBlock runs on the only goroutine that modifies x.table.
 func (x *Index) hasNewBlock() bool {
-	_, last := x.config.GetRange()
-	return x.table.end <= last
+	_, found := x.config.ListRanges().FindNext(x.table.end)
+	return found
 }
 
 // newBlockIndexer returns the step that adds the next block to x.table.
@@ -88,8 +88,8 @@ func (x *Index) newBlockIndexer() func(*throttle) error {
 			return err
 		}
 		if !isStored {
-			earliest, _ := x.config.GetRange()
-			return x.flushTable(limiter, max(earliest, x.table.end))
+			next, _ := x.config.ListRanges().FindNext(x.table.end)
+			return x.flushTable(limiter, max(next.First, x.table.end))
 		}
 		x.mutex.Lock()
 		x.table.addBlock(blocks.hashes)
@@ -138,16 +138,16 @@ func (x *Index) createSegment(limiter *throttle, header segmentHeader, entries i
 
 // planMaintenance returns the most urgent maintenance step, or nil.
 func (x *Index) planMaintenance() func(*throttle) error {
-	earliest, last := x.config.GetRange()
+	stored := x.config.ListRanges()
+	lowest, _ := stored.FindNext(0)
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for _, checked := range x.segments {
-		if checked.isDamaged.Load() || (checked.end <= earliest && !x.config.KeepsPruned) {
+		if checked.isDamaged.Load() || (checked.end <= lowest.First && !x.config.KeepsPruned) {
 			return func(*throttle) error { return x.replaceSegments([]*segment{checked}, nil) }
 		}
 	}
-	if gap, found := x.findGap(earliest); found && gap.first <= last {
-		gap.end = min(gap.end, last+1)
+	if gap, found := x.findGap(stored); found {
 		return func(limiter *throttle) error { return x.fillGap(limiter, gap) }
 	}
 	for start := 0; start+mergeWidth <= len(x.segments); start++ {

@@ -14,14 +14,15 @@ var (
 	ErrUnsupported = errors.New("not supported by this node")
 )
 
-// PrunedError reports a read below the node's retention.
+// PrunedError reports a read below the node's retention, or in a gap of its blocks.
 type PrunedError struct {
+	// EarliestHeight is the first height after the missing blocks.
 	EarliestHeight chain.Height
 }
 
 // Error names the earliest height that the node holds.
 func (e *PrunedError) Error() string {
-	return fmt.Sprintf("pruned: the earliest height on this node is %d", e.EarliestHeight)
+	return fmt.Sprintf("pruned: after the missing blocks, the earliest height on this node is %d", e.EarliestHeight)
 }
 
 // UnavailableError reports that the node cannot answer in its current state.

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+const archiveIndex = 4
+
+func (w *workspace) removeData(index int, directories ...string) {
+	for _, directory := range directories {
+		testutil.RequireNoError(w.t, os.RemoveAll(w.getPath(getHome("first", index)+"/data/"+directory)))
+	}
+}
+
+// damageFiles changes one bit in the middle of each file in the data directory that matches pattern.
+func (w *workspace) damageFiles(index int, pattern string) {
+	paths, _ := filepath.Glob(w.getPath(getHome("first", index) + "/data/" + pattern))
+	if len(paths) == 0 {
+		w.t.Fatalf("no file of node %d matches %s", index, pattern)
+	}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		testutil.RequireNoError(w.t, err)
+		content[len(content)/2] ^= 1
+		testutil.RequireNoError(w.t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+// waitForOutput runs a command until it succeeds and prints expectedText.
+func (w *workspace) waitForOutput(expectedText, format string, arguments ...any) {
+	w.t.Helper()
+	waitUntil(w.t, func() error {
+		output, err := w.tryCommand(format+" --genesis first/genesis.json", arguments...)
+		if err == nil && !strings.Contains(output, expectedText) {
+			return fmt.Errorf("output is %q, expected it to contain %q", output, expectedText)
+		}
+		return err
+	})
+}
+
+func TestNetworkResumesAfterMostValidatorsLoseData(t *testing.T) {
+	w := newWorkspace(t)
+	processes, _, payee := w.launchFundedNetwork()
+	var balance uint64
+	for _, loseData := range []func(index int){
+		func(index int) { w.removeData(index, "blocks") },
+		func(index int) { w.removeData(index, "ledger", "index") },
+		func(index int) { w.damageFiles(index, "blocks/*") },
+		func(index int) { w.removeData(index, "blocks", "ledger") },
+	} {
+		balance += 5000
+		w.requireTransfer(w.getURL(3), "payer.key", payee, 5000)
+		for index := range 3 {
+			w.killProcess(processes[index])
+		}
+		for index := range 3 {
+			loseData(index)
+			processes[index] = w.startNode(getHome("first", index))
+		}
+		for index := range 4 {
+			w.waitForStatus(w.getURL(index), "voting", 0)
+			w.waitForBalance(w.getURL(index), payee, balance)
+		}
+	}
+	w.requireTransfer(w.getURL(0), "payer.key", payee, 1)
+}
+
+func TestArchiveServesItsBlocksAfterItsNetworkHasEnded(t *testing.T) {
+	w := newWorkspace(t)
+	processes, _, payee := w.launchFundedNetwork()
+	w.initializeHome("first", archiveIndex, "--archive")
+	processes[archiveIndex] = w.startNode(getHome("first", archiveIndex))
+	url := w.getURL(archiveIndex)
+	w.waitForStatus(url, "observing", 0)
+	paid := w.requireTransfer(url, "payer.key", payee, 5000)
+	for _, process := range processes {
+		w.killProcess(process)
+	}
+	for _, lost := range [][]string{nil, {"index"}, {"ledger"}, {"index", "ledger"}} {
+		w.removeData(archiveIndex, lost...)
+		process := w.startNode(getHome("first", archiveIndex))
+		w.waitForOutput("applied", "lookup %s --node %s", paid.ID, url)
+		w.waitForOutput(paid.ID, "blocks --to %d --node %s", paid.Height, url)
+		w.waitForOutput(paid.ID, "history %s --to %d --node %s", payee, paid.Height, url)
+		w.waitForOutput("", "proof %s --out proof.json --node %s", paid.ID, url)
+		w.waitForOutput("applied", "verify proof.json")
+		w.requireFailure("catching_up", "lookup %s --node %s --timeout 1s --genesis first/genesis.json", payee, url)
+		w.killProcess(process)
+	}
+}
