@@ -94,17 +94,24 @@ func (s *Shard) FindGroup(relay chain.ValidatorIndex) (group int, found bool) {
 // relays more than once.
 func Encode(network *chain.Network, signer chain.Signer, key Key, data []byte, dataShards, totalShards int,
 	relays []chain.ValidatorIndex, kind byte) ([][]byte, error) {
-	if err := validateShape(network, key, len(data), dataShards, totalShards, relays); err != nil {
+	return BuildShards(network, signer, key, len(data), dataShards, totalShards, relays, kind,
+		func(bodies [][]byte) error { return encodeBodies(bodies, data, dataShards) })
+}
+
+// BuildShards is Encode for the shard bodies that fillBodies writes into zeroed buffers.
+func BuildShards(network *chain.Network, signer chain.Signer, key Key, dataLength, dataShards, totalShards int,
+	relays []chain.ValidatorIndex, kind byte, fillBodies func(bodies [][]byte) error) ([][]byte, error) {
+	if err := validateShape(network, key, dataLength, dataShards, totalShards, relays); err != nil {
 		return nil, fmt.Errorf("encode broadcast: %w", err)
 	}
-	bodySize := getBodySize(len(data), dataShards)
+	bodySize := getBodySize(dataLength, dataShards)
 	bodyOffset := getBodyOffset(totalShards, len(relays))
 	messages, bodies := make([][]byte, totalShards), make([][]byte, totalShards)
 	for index := range messages {
 		messages[index] = make([]byte, bodyOffset+bodySize)
 		bodies[index] = messages[index][bodyOffset:]
 	}
-	if err := encodeBodies(bodies, data, dataShards); err != nil {
+	if err := fillBodies(bodies); err != nil {
 		return nil, fmt.Errorf("encode broadcast: %w", err)
 	}
 	var leaves [MaxShards]chain.Hash
@@ -116,7 +123,7 @@ func Encode(network *chain.Network, signer chain.Signer, key Key, data []byte, d
 		}
 	}
 	tree := buildTree(leaves[:totalShards])
-	header := appendHeader(nil, kind, key, len(data), dataShards, totalShards, relays, tree.getRoot())
+	header := appendHeader(nil, kind, key, dataLength, dataShards, totalShards, relays, tree.getRoot())
 	signature := signer.Sign(buildSigningMessage(network, header))
 	for index, message := range messages {
 		prefix := append(append(message[:0], header...), signature[:]...)

@@ -57,7 +57,7 @@ type Stats struct {
 	behaviorActions [maxBehaviorCount]atomic.Uint64
 }
 
-const maxBehaviorCount = 32
+const maxBehaviorCount = 64
 
 // GetActionCount returns the part of Actions that is due to one behavior.
 func (s *Stats) GetActionCount(behavior string) uint64 {
@@ -103,6 +103,7 @@ var constructors = map[string]func(*Attacker) attack{
 	"drop_transfers":   newTransferDropper,
 	"mutated_units":    newMutatedUnits,
 	"early_proposals":  newEarlyProposals,
+	"forged_shards":    newForgedShards,
 	"bad_catchup":      newBadCatchUp,
 
 	"slow_leader":           newSlowLeader,

@@ -18,7 +18,7 @@ var (
 		"mutated_units", "early_proposals",
 		"slow_leader", "excluding_leader", "slow_excluding_leader", "bare_quorum_leader", "late_confirmations",
 	}
-	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips"}
+	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards"}
 )
 
 // maxLongEraValidators keeps large random networks affordable.
