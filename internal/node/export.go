@@ -58,7 +58,7 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 // recoverFinalBlocks executes the stored blocks, and then the final blocks that
 // only the write-ahead log holds after a crash. The replica is never advanced, so it signs nothing.
 func recoverFinalBlocks(state *chainState) error {
-	store, err := state.openStore(blockstore.Config{Executor: state.ledger})
+	store, err := state.openStore(state.ledger, blockstore.Config{})
 	if err != nil {
 		return err
 	}

@@ -222,7 +222,7 @@ func (n *node) openReplica() error {
 		OnPending: func() { sendSignal(n.pendingSignal) },
 	})
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
-	if n.store, err = state.openStore(blockstore.Config{Executor: wrappedApplication, Observer: n.payments, ReservedBytes: n.getReservedBytes, Logger: n.logger}); err != nil {
+	if n.store, err = state.openStore(wrappedApplication, blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, Logger: n.logger}); err != nil {
 		return err
 	}
 	if err := n.payments.Start(n.store); err != nil {

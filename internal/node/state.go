@@ -14,6 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
@@ -42,11 +43,11 @@ func openState(opened *home.Home, verifier chain.Verifier) (*chainState, error) 
 	return state, nil
 }
 
-// openStore completes storeConfig from the home and replays the stored blocks into its executor.
-func (s *chainState) openStore(storeConfig blockstore.Config) (*blockstore.Store, error) {
+// openStore completes storeConfig from the home and replays the stored blocks into state.
+func (s *chainState) openStore(state application.Executor, storeConfig blockstore.Config) (*blockstore.Store, error) {
 	storeConfig.FS, storeConfig.Directory, storeConfig.Network = storage.OSFS{}, s.home.GetPath(home.BlocksDirectory), s.home.Network
 	storeConfig.DiskCap, storeConfig.Archive = int64(s.home.Config.Storage.DiskCap), s.home.Config.Storage.Archive
-	store, err := blockstore.Open(storeConfig)
+	store, err := executor.OpenStore(state, storeConfig)
 	if err != nil {
 		return nil, fmt.Errorf("open the block store in %s: %w", storeConfig.Directory, err)
 	}

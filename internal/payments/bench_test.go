@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -26,14 +27,14 @@ func BenchmarkFollower(b *testing.B) {
 	for _, accountCount := range []int{1_000_000, 10_000_000} {
 		b.Run(fmt.Sprintf("accounts=%dM", accountCount/1_000_000), func(b *testing.B) {
 			network, verifier := pooltest.NewNetwork(b, 4), new(pooltest.Verifier)
-			executor := pooltest.OpenLedger(b, network, verifier, accountCount)
-			payloads := pooltest.NewTraffic(accountCount).GeneratePayloads(b, executor, b.N, blockSize)
+			state := pooltest.OpenLedger(b, network, verifier, accountCount)
+			payloads := pooltest.NewTraffic(accountCount).GeneratePayloads(b, state, b.N, blockSize)
 			runtime.GC()
 			pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("phase", "measured")))
 			defer pprof.SetGoroutineLabels(context.Background())
-			node := &testNode{tb: b, Service: New(Config{Network: network, Ledger: executor, Verifier: verifier, FS: storage.OSFS{}, Directory: b.TempDir(), DiskCap: 8 << 30})}
-			store, err := blockstore.Open(blockstore.Config{
-				FS: storage.OSFS{}, Directory: b.TempDir(), Network: network, Executor: node.GetApplication(), DiskCap: 8 << 30, Observer: node.Service,
+			node := &testNode{tb: b, Service: New(Config{Network: network, Ledger: state, Verifier: verifier, FS: storage.OSFS{}, Directory: b.TempDir(), DiskCap: 8 << 30})}
+			store, err := executor.OpenStore(node.GetApplication(), blockstore.Config{
+				FS: storage.OSFS{}, Directory: b.TempDir(), Network: network, DiskCap: 8 << 30, Observer: node.Service,
 			})
 			node.checkError(err)
 			node.checkError(node.Start(store))
@@ -44,14 +45,14 @@ func BenchmarkFollower(b *testing.B) {
 			b.ResetTimer()
 			for index, encoded := range payloads {
 				start := time.Now()
-				payload, err := executor.ValidatePayload(encoded)
+				payload, err := state.ValidatePayload(encoded)
 				node.checkError(err)
 				height := node.appendPayload(payload).Height
 				payload.(*ledger.Payload).Release()
 				durations[index] = time.Since(start)
 				node.checkError(node.transferIndex.WaitUntilCovered(b.Context(), height, height))
 			}
-			node.checkError(errors.Join(store.Sync(), executor.Flush()))
+			node.checkError(errors.Join(store.Sync(), state.Flush()))
 			b.StopTimer()
 			b.ReportMetric(float64(testutil.GetProcessTime(b)-startTime)/float64(b.N*blockSize), "cpu-ns/transfer")
 			slices.Sort(durations)

@@ -12,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -47,8 +48,8 @@ func (n *testNode) openNode() {
 		Network: n.network, Ledger: pooltest.OpenLedger(n.tb, n.network, verifier, testAccounts), Verifier: verifier,
 		FS: n.fileSystem, Directory: indexDirectory, DiskCap: 1 << 20, Archive: n.isArchive,
 	})
-	store, err := blockstore.Open(blockstore.Config{
-		FS: n.fileSystem, Directory: "/blocks", Network: n.network, Executor: n.GetApplication(),
+	store, err := executor.OpenStore(n.GetApplication(), blockstore.Config{
+		FS: n.fileSystem, Directory: "/blocks", Network: n.network,
 		DiskCap: 1 << 30, Archive: n.isArchive, ReservedBytes: n.GetDiskUsage, Observer: n.Service,
 	})
 	n.checkError(err)
@@ -75,7 +76,8 @@ func (n *testNode) checkError(err error) {
 
 func (n *testNode) appendPayload(payload application.Payload) chain.Commit {
 	n.tb.Helper()
-	commit, err := n.store.Append(pooltest.NewBlock(n.store.GetLastCommit(), payload.GetBytes()), payload)
+	block := pooltest.NewBlock(n.store.GetLastCommit(), payload.GetBytes())
+	commit, err := executor.New(n.GetApplication(), n.store).ExecuteBlock(block, payload, nil)
 	n.checkError(err)
 	return commit
 }

@@ -74,8 +74,8 @@ type Stats struct {
 	RefusedTotals            map[api.Reason]uint64
 }
 
-// Service is the payments side of a node. Use it in this order: New, blockstore.Open
-// with GetApplication as the executor, Start, any other method, Close.
+// Service is the payments side of a node. Use it in this order: New, executor.OpenStore
+// with GetApplication, Start, any other method, Close.
 type Service struct {
 	config      Config
 	pool        *mempool.Pool

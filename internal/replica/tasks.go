@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 )
 
 // host implements consensus.Host.
@@ -55,7 +56,8 @@ func (r *Replica) recoverExecution() {
 // executeBlock executes and stores the next final block, whose payload is loaded.
 func (r *Replica) executeBlock(block *dag.Block) chain.Commit {
 	defer r.endStage(StageExecute, r.beginStage())
-	commit, err := r.config.Store.Append(block.Header, r.payloads[block.ID].payload)
+	payload := r.payloads[block.ID].payload
+	commit, err := executor.New(r.config.Application, r.config.Store).ExecuteBlock(block.Header, payload, nil)
 	if err != nil {
 		r.recordFailure(fmt.Errorf("execute block %d: %w", block.Height, err))
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
@@ -183,11 +184,8 @@ func (c *Client) executeBlocks() error {
 		if err != nil {
 			return fmt.Errorf("decode the certified block %d: %w", block.Height, err)
 		}
-		if commit, err := store.Append(block, payload); err != nil {
+		if _, err := executor.New(c.config.Executor, store).ExecuteBlock(block, payload, &queued.commit); err != nil {
 			return fmt.Errorf("execute the certified block %d: %w", block.Height, err)
-		} else if commit != queued.commit {
-			return fmt.Errorf("a quorum certified commit hash %s at height %d, but this node computed %s; %s",
-				queued.commit.ComputeHash(), block.Height, commit.ComputeHash(), blockstore.LedgerRepair)
 		}
 		if queued.certificate != nil {
 			if err := store.SetCertificate(queued.certificate); err != nil {
@@ -225,7 +223,7 @@ func (c *Client) executeLocalBlocks() error {
 		c.queue = nil
 		payload, err := c.config.Executor.DecodePayload(encoded)
 		if err == nil {
-			_, err = c.config.Store.Append(block, payload)
+			_, err = executor.New(c.config.Executor, c.config.Store).ExecuteBlock(block, payload, nil)
 		}
 		if err != nil {
 			return fmt.Errorf("execute block %d: %w", block.Height, err)

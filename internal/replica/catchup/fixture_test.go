@@ -67,7 +67,7 @@ func newFixture(t *testing.T, node, source *blockstoretest.Node, seed uint64) *f
 
 func (f *fixture) startClient(seed uint64, follows bool, target *chain.Checkpoint) {
 	f.deliveries, f.client = nil, NewClient(ClientConfig{
-		Network: f.node.Chain.Network, Verifier: testkit.Verifier{}, Store: f.node.Store, Executor: f.node.App,
+		Network: f.node.Chain.Network, Verifier: testkit.Verifier{}, Store: f.node.Store, Executor: f.node.GetExecutor(),
 		Transport: f, Seed: seed, Follow: follows, Logger: slog.New(slog.DiscardHandler),
 	})
 	f.client.Start(f.now, target)

@@ -30,7 +30,7 @@ func (r *recordingTransport) Penalize(transport.PeerID, error) { r.penaltyCount+
 
 func newRecordedServer(source *blockstoretest.Node) (*Server, *recordingTransport) {
 	recorder := &recordingTransport{sentBytes: map[transport.PeerID]int{}}
-	return NewServer(ServerConfig{Network: source.Chain.Network, Store: source.Store, Executor: source.App, Transport: recorder}), recorder
+	return NewServer(ServerConfig{Network: source.Chain.Network, Store: source.Store, Executor: source.GetExecutor(), Transport: recorder}), recorder
 }
 
 func TestFloodingPeersAreLimitedAndDoNotStarveAnother(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 )
 
 const (
@@ -73,7 +74,7 @@ func (c *Client) advanceSnapshot() error {
 		restorer := c.restorer
 		c.snapshotState = snapshotState{}
 		c.restoreCount++
-		return c.config.Store.FinishRestore(restorer)
+		return executor.New(c.config.Executor, c.config.Store).FinishRestore(restorer)
 	case c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)) && !c.hasFallbackPeer():
 		// The peers, including the last one that served data, have probably moved on to a later snapshot.
 		if c.cancelRequests(queryManifest, queryChunk, queryBackfill); c.restorer != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -34,16 +35,16 @@ func openLedgerNode(t *testing.T, network *chain.Network) (*blockstoretest.Node,
 	opened, err := ledger.Open(ledger.Config{Directory: t.TempDir(), Network: network, GenesisAccounts: genesis.StreamAccounts(accounts), GenesisCount: ledgerAccountCount})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = opened.Close() })
-	store, err := blockstore.Open(blockstore.Config{FS: memfs.New(1), Directory: blockstoretest.Directory, Network: network, Executor: opened, DiskCap: 1})
+	store, err := executor.OpenStore(opened, blockstore.Config{FS: memfs.New(1), Directory: blockstoretest.Directory, Network: network, DiskCap: 1})
 	testutil.RequireNoError(t, err)
 	return &blockstoretest.Node{Chain: &blockstoretest.Chain{Network: network}, Store: store}, opened
 }
 
 // appendTransfers appends a certified block that changes every chunk and creates an account.
-func appendTransfers(t *testing.T, node *blockstoretest.Node, executor *ledger.Ledger, random *rand.Rand) {
+func appendTransfers(t *testing.T, node *blockstoretest.Node, state *ledger.Ledger, random *rand.Rand) {
 	const transferCount = 400
-	previous, network := executor.GetLastCommit(), node.Chain.Network
-	height, builder := previous.Height+1, executor.NewPayloadBuilder(chain.MaxPayloadLimit, transferCount)
+	previous, network := state.GetLastCommit(), node.Chain.Network
+	height, builder := previous.Height+1, state.NewPayloadBuilder(chain.MaxPayloadLimit, transferCount)
 	for index := range transferCount {
 		entry := transfer.Transfer{Sender: getAddress(random.IntN(ledgerAccountCount)), Recipient: getAddress(random.IntN(ledgerAccountCount)), Amount: 1 << 20}
 		if index == 0 {
@@ -53,7 +54,7 @@ func appendTransfers(t *testing.T, node *blockstoretest.Node, executor *ledger.L
 	}
 	payload := builder.Build()
 	block := testkit.NewBlock(network, previous, chain.Era(previous.Height/blockstoretest.EraLength), payload.GetBytes(), height%blockstoretest.EraLength == 0)
-	commit, err := node.Store.Append(block, payload)
+	commit, err := executor.New(state, node.Store).ExecuteBlock(block, payload, nil)
 	testutil.RequireNoError(t, err)
 	certificate := testkit.NewCertificate(network, block.Era, commit, network.Validators.Len())
 	testutil.RequireNoError(t, node.Store.SetCertificate(certificate))

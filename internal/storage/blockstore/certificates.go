@@ -74,8 +74,8 @@ func (s *Store) storeDueCertificate() error {
 	return s.storeCertificate(due)
 }
 
-// storeLatestCertificate durably ends the blocks before a gap with a certificate, since no later one can prove them.
-func (s *Store) storeLatestCertificate() error {
+// StoreLatestCertificate durably ends the blocks before a gap with a certificate, since no later one can prove them.
+func (s *Store) StoreLatestCertificate() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	latest := s.GetLatestCertificate()

@@ -13,22 +13,33 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
-// Open recovers the store and executes the stored blocks that follow the executor's state.
+// Open recovers the store at the last commit of config.State. The caller executes and appends the
+// stored blocks that follow it, and then calls FinishRecovery.
 func Open(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Store{config: config, segmentBytes: maxSegmentBytes, lastCommit: config.Executor.GetLastCommit()}
+	s := &Store{config: config, segmentBytes: maxSegmentBytes, lastCommit: config.State.GetLastCommit()}
 	if config.DiskCap > 0 && !config.Archive {
 		s.segmentBytes = min(max(config.DiskCap/segmentsPerDiskCap, minSegmentBytes), maxSegmentBytes)
 	}
-	for _, runStep := range []func() error{s.finishInterruptedWrites, s.loadSegments, s.loadCertifiedHeight,
-		s.replayBlocks, s.sealDetachedSegment, s.loadCertificates} {
+	for _, runStep := range []func() error{s.finishInterruptedWrites, s.loadSegments, s.loadCertifiedHeight} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
 	}
-	s.observer = config.Observer
-	s.logGaps()
 	return s, nil
+}
+
+// FinishRecovery completes Open, once the caller has appended the stored blocks again.
+func (s *Store) FinishRecovery() error {
+	if err := s.sealDetachedSegment(); err != nil {
+		return err
+	}
+	if err := s.loadCertificates(); err != nil {
+		return err
+	}
+	s.observer = s.config.Observer
+	s.logGaps()
+	return nil
 }
 
 // sealDetachedSegment seals the active segment unless the next block belongs in it.

@@ -1,5 +1,5 @@
-// Package blockstore is the block store. It executes each final block and keeps
-// it, with its outcomes and some certificates, in append-only segment files.
+// Package blockstore is the block store. It keeps each executed block,
+// with its outcomes and some certificates, in append-only segment files.
 //
 // Invariants:
 //
@@ -26,7 +26,6 @@ import (
 	"sync/atomic"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
@@ -63,12 +62,20 @@ type Observer interface {
 	OnRestore(commit chain.Commit)
 }
 
+// State is what the store reads of the application that executes its blocks.
+// application.Executor documents the methods.
+type State interface {
+	GetLastCommit() chain.Commit
+	GetRetainedHeight() chain.Height
+	GetDiskUsage() int64
+}
+
 // Config configures a Store.
 type Config struct {
 	FS        storage.FS
 	Directory string
 	Network   *chain.Network
-	Executor  application.Executor
+	State     State
 	// DiskCap limits the store, the executor's files and ReservedBytes together. 0 means no limit.
 	DiskCap int64
 	// Archive keeps every block, whatever DiskCap is.
@@ -83,7 +90,7 @@ type Config struct {
 type Store struct {
 	config       Config
 	segmentBytes int64
-	// observer is nil during Open.
+	// observer is nil before FinishRecovery.
 	observer    Observer
 	repairCount atomic.Int64
 
@@ -102,7 +109,7 @@ type Store struct {
 	storedCertificateHeight chain.Height
 	// loadedCertificateHeight is the highest height in the files of the checkpoint and the latest certificate at Open.
 	loadedCertificateHeight chain.Height
-	// certificateFile is nil during Open.
+	// certificateFile is nil before FinishRecovery.
 	certificateFile storage.File
 
 	// mutex guards the fields below and those of the segments, which change only under writeMutex too.
@@ -124,6 +131,17 @@ func (s *Store) getPath(name string) string { return filepath.Join(s.config.Dire
 
 // IsArchive reports whether the store keeps every block.
 func (s *Store) IsArchive() bool { return s.config.Archive }
+
+// Append stores the record that follows the last commit. It is durable after Sync. An error is fatal.
+func (s *Store) Append(record *Record) error {
+	if err := s.appendRecord(record); err != nil {
+		return err
+	}
+	if s.observer != nil {
+		s.observer.OnAppend(record)
+	}
+	return nil
+}
 
 // appendRecord makes record, which follows the last commit, the last one.
 func (s *Store) appendRecord(record *Record) error {
@@ -326,14 +344,14 @@ func (s *Store) pruneSegments() error {
 	if s.config.Archive || s.config.DiskCap <= 0 || s.checkpoint == nil {
 		return nil
 	}
-	usage := s.config.Executor.GetDiskUsage() + 2*s.segmentBytes
+	usage := s.config.State.GetDiskUsage() + 2*s.segmentBytes
 	if s.config.ReservedBytes != nil {
 		usage += s.config.ReservedBytes()
 	}
 	for _, stored := range s.segments {
 		usage += stored.size
 	}
-	limit := min(s.config.Executor.GetRetainedHeight(), s.checkpoint.Certificate.Commit.SnapshotHeight)
+	limit := min(s.config.State.GetRetainedHeight(), s.checkpoint.Certificate.Commit.SnapshotHeight)
 	for _, oldest := range s.segments {
 		if usage <= s.config.DiskCap || !oldest.isSealed || oldest.last > limit {
 			break
@@ -346,8 +364,8 @@ func (s *Store) pruneSegments() error {
 	return nil
 }
 
-// continueFrom makes commit, which is that of a restored snapshot, the last one.
-func (s *Store) continueFrom(commit chain.Commit) error {
+// ContinueFrom makes commit, which is that of a restored snapshot, the last one.
+func (s *Store) ContinueFrom(commit chain.Commit) error {
 	s.writeMutex.Lock()
 	err := s.sealActiveSegment()
 	s.mutex.Lock()

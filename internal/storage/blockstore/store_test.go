@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -45,7 +46,7 @@ func restoreSnapshot(node, source *blockstoretest.Node) error {
 			return err
 		}
 	}
-	return node.Store.FinishRestore(restorer)
+	return executor.New(node.App, node.Store).FinishRestore(restorer)
 }
 
 // fillGap prepends the missing blocks, seven at a time.

@@ -11,6 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -132,7 +133,7 @@ func (n *node) openComponents() (err error) {
 	}
 	wrappedTransport := behavior.WrapTransport(endpoint{n})
 	wrappedApplication := behavior.WrapApplication(n.application)
-	n.store, err = blockstore.Open(blockstore.Config{FS: n.disk, Directory: blockDirectory, Network: network, Executor: wrappedApplication, DiskCap: n.spec.DiskCap, Archive: n.spec.IsArchive})
+	n.store, err = executor.OpenStore(wrappedApplication, blockstore.Config{FS: n.disk, Directory: blockDirectory, Network: network, DiskCap: n.spec.DiskCap, Archive: n.spec.IsArchive})
 	if err != nil {
 		return err
 	}

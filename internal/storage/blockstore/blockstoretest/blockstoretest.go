@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
@@ -87,12 +88,15 @@ func (e faultyExecutor) Execute(block *chain.Block, payload application.Payload)
 	return e.Application.Execute(block, payload)
 }
 
+// GetExecutor returns App with the node's injected fault.
+func (n *Node) GetExecutor() application.Executor { return faultyExecutor{n.App, n} }
+
 // Open recovers App and Store from FS, as a starting process does.
 func (n *Node) Open() (err error) {
 	if n.App, err = testkit.OpenApplication(n.Chain.Network, n.FS, "state"); err != nil {
 		return err
 	}
-	n.Store, err = blockstore.Open(blockstore.Config{FS: n.FS, Directory: Directory, Network: n.Chain.Network, Executor: faultyExecutor{n.App, n}, DiskCap: n.DiskCap, Archive: n.Archive})
+	n.Store, err = executor.OpenStore(n.GetExecutor(), blockstore.Config{FS: n.FS, Directory: Directory, Network: n.Chain.Network, DiskCap: n.DiskCap, Archive: n.Archive})
 	if err == nil {
 		n.App.BeforeFlush = n.Store.Sync
 	}
@@ -107,7 +111,7 @@ func (n *Node) AppendUncertified() error {
 	record := n.Chain.Records[n.GetHeight()+1]
 	payload, err := n.App.DecodePayload(record.Payload)
 	if err == nil {
-		_, err = n.Store.Append(record.Block, payload)
+		_, err = executor.New(n.GetExecutor(), n.Store).ExecuteBlock(record.Block, payload, nil)
 	}
 	return err
 }

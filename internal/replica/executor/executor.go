@@ -1,0 +1,91 @@
+// Package executor extends the commit chain: it applies each final block to the application and
+// then stores it with its commit. Live consensus, catch-up and crash recovery all use it.
+//
+// Invariant: between calls, the last commit of the store is that of the application.
+package executor
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+)
+
+// Executor is an application with the store of its blocks. One goroutine uses it at a time, and
+// every error is fatal.
+type Executor struct {
+	state application.Executor
+	store *blockstore.Store
+}
+
+// New returns the executor of state and of the store that OpenStore returned for it.
+func New(state application.Executor, store *blockstore.Store) Executor {
+	return Executor{state: state, store: store}
+}
+
+// OpenStore opens the block store and executes the stored blocks that state lacks.
+func OpenStore(state application.Executor, config blockstore.Config) (*blockstore.Store, error) {
+	config.State = state
+	store, err := blockstore.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	err = New(state, store).replayBlocks()
+	if err == nil {
+		err = store.FinishRecovery()
+	}
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
+}
+
+// replayBlocks executes the stored blocks that follow the last commit, up to the first missing one.
+func (e Executor) replayBlocks() error {
+	for {
+		record, err := e.store.ReadRecord(e.store.GetLastCommit().Height + 1)
+		if errors.Is(err, blockstore.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		payload, err := e.state.DecodePayload(record.Payload)
+		if err == nil {
+			_, err = e.ExecuteBlock(record.Block, payload, nil)
+		}
+		if err != nil {
+			return fmt.Errorf("execute the stored block %d: %w", record.Block.Height, err)
+		}
+	}
+}
+
+// ExecuteBlock executes and stores the next block, which is durable after the store's Sync. If
+// certified is not nil and differs from the computed commit, it fails and stores nothing.
+func (e Executor) ExecuteBlock(
+	block *chain.Block, payload application.Payload, certified *chain.Commit,
+) (chain.Commit, error) {
+	commit, outcomes, err := e.state.Execute(block, payload)
+	if err != nil {
+		return chain.Commit{}, err
+	}
+	if certified != nil && commit != *certified {
+		return chain.Commit{}, fmt.Errorf(
+			"a quorum certified commit hash %s at height %d, but this node computed %s; %s",
+			certified.ComputeHash(), block.Height, commit.ComputeHash(), blockstore.LedgerRepair)
+	}
+	record := &blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes}
+	return commit, e.store.Append(record)
+}
+
+// FinishRestore replaces the state by a complete snapshot and continues the store from it.
+func (e Executor) FinishRestore(restorer application.Restorer) error {
+	if err := e.store.StoreLatestCertificate(); err != nil {
+		return err
+	}
+	if err := restorer.Finish(); err != nil {
+		return fmt.Errorf("finish the snapshot restore: %w", err)
+	}
+	return e.store.ContinueFrom(e.state.GetLastCommit())
+}
