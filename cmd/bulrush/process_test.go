@@ -47,13 +47,17 @@ type workspace struct {
 	t         *testing.T
 	directory string
 	basePort  int
+	// executable runs the commands. It is the test executable unless a test replaces it.
+	executable string
 }
 
 // newWorkspace prints the end of every log if the test fails.
 func newWorkspace(t *testing.T) *workspace {
 	basePort, err := devnet.FindFreePorts(30)
 	testutil.RequireNoError(t, err)
-	w := &workspace{t: t, directory: t.TempDir(), basePort: basePort}
+	executable, err := os.Executable()
+	testutil.RequireNoError(t, err)
+	w := &workspace{t: t, directory: t.TempDir(), basePort: basePort, executable: executable}
 	t.Cleanup(func() {
 		processLogs, _ := filepath.Glob(w.getPath("*.log"))
 		devnetLogs, _ := filepath.Glob(w.getPath("*/*/node.log"))
@@ -74,9 +78,7 @@ func (w *workspace) writeFile(name, content string) {
 
 // newCommand formats a command line and splits it at spaces.
 func (w *workspace) newCommand(format string, arguments ...any) *exec.Cmd {
-	executable, err := os.Executable()
-	testutil.RequireNoError(w.t, err)
-	command := exec.Command(executable, strings.Fields(fmt.Sprintf(format, arguments...))...)
+	command := exec.Command(w.executable, strings.Fields(fmt.Sprintf(format, arguments...))...)
 	command.Dir = w.directory
 	command.Env = append(os.Environ(), runMainVariable+"=1", "GOMAXPROCS=2", "HOME="+w.directory, "XDG_CONFIG_HOME=", "XDG_CACHE_HOME=")
 	return command
@@ -147,7 +149,10 @@ func (w *workspace) killProcess(command *exec.Cmd) {
 type commandOutput struct {
 	State           string `json:"state"`
 	Era             uint64 `json:"era"`
+	Round           uint64 `json:"round"`
 	FinalizedHeight uint64 `json:"finalized_height"`
+	EarliestHeight  uint64 `json:"earliest_height"`
+	Reason          string `json:"reason"`
 	Status          string `json:"status"`
 	Outcome         string `json:"outcome"`
 	ID              string `json:"id"`

@@ -1,0 +1,209 @@
+package main
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+var (
+	recordedExecutable = flag.String("record-executable", "", "absolute path of the release that TestRecordHomes runs")
+	recordingDirectory = flag.String("record-directory", "", "output directory of TestRecordHomes")
+)
+
+const recordedEraRounds = 32
+
+// TestRecordHomes writes the input of TestHomesOfEarlierReleasesResume. Every file and every
+// expected value comes from the recorded executable, and none from the current build.
+func TestRecordHomes(t *testing.T) {
+	if *recordedExecutable == "" {
+		t.Skip("needs -record-executable and -record-directory")
+	}
+	testutil.RequireNoError(t, os.MkdirAll(*recordingDirectory, 0o755))
+	// The era's last block is proposed in round recordedEraRounds, and certified some rounds later.
+	killRounds := map[string]uint64{"era-middle": recordedEraRounds / 2, "era-end": recordedEraRounds + 1}
+	for name, killRound := range killRounds {
+		t.Run(name, func(t *testing.T) {
+			r := &recorder{workspace: newWorkspace(t), processes: map[int]*exec.Cmd{}}
+			r.executable = *recordedExecutable
+			r.launchNodes()
+			r.banValidator()
+			stopLoad := r.startTransfers()
+			r.restoreSnapshot()
+			r.killAtRound(killRound)
+			stopLoad()
+			r.writeRecording(filepath.Join(*recordingDirectory, name+".zip"))
+		})
+	}
+}
+
+type recorder struct {
+	*workspace
+	recording
+	processes map[int]*exec.Cmd
+}
+
+func (r *recorder) launchNodes() {
+	accountList, registrations := "address,balance\n", ""
+	for index := range payerCount {
+		r.Payers = append(r.Payers, r.runCommand("keygen --out payer-%d.key", index))
+		accountList += fmt.Sprintf("%s,%d\n", r.Payers[index], initialBalance)
+	}
+	r.Payee = r.runCommand("keygen --out payee.key")
+	r.writeFile("accounts.csv", accountList)
+	for index := range observerIndex {
+		nodeHome := getHome(recordedChain, index)
+		r.runCommand("keygen --out %s/node.key", nodeHome)
+		r.writeFile(nodeHome+".json", r.runCommand(
+			"genesis register --key %s/node.key --chain %s --name operator-%d --address %s",
+			nodeHome, recordedChain, index, r.getAddress(index, 0)))
+		registrations += " " + nodeHome + ".json"
+	}
+	r.runCommand("genesis build --chain %s --accounts accounts.csv --out %s --era-rounds %d --snapshot-interval 12 %s",
+		recordedChain, recordedChain, recordedEraRounds, registrations)
+	for index := range observerIndex + 1 {
+		r.initializeHome(recordedChain, index, fmt.Sprint("--archive=", index == observerIndex))
+		// Long rounds let killAtRound observe each of them.
+		path := getHome(recordedChain, index) + "/config.toml"
+		r.writeFile(path, strings.Replace(r.readFile(path), "[consensus]", "[consensus]\nmin_round = \"70ms\"", 1))
+		r.processes[index] = r.startNode(getHome(recordedChain, index))
+	}
+	r.waitForStatus(r.getURL(observerIndex), "observing", 0)
+	r.Transfers = append(r.Transfers, r.requireTransfer(r.getURL(observerIndex), "payer-0.key", r.Payee, 5000))
+	r.waitForSuccess("proof %s --node %s --genesis %s/genesis.json --out proof.json",
+		r.Transfers[0].ID, r.getURL(observerIndex), recordedChain)
+	r.Proof = r.runCommand("verify proof.json --genesis %s/genesis.json --json", recordedChain)
+}
+
+func (r *recorder) signalNodes(signal syscall.Signal, indexes ...int) {
+	for _, index := range indexes {
+		testutil.RequireNoError(r.t, r.processes[index].Process.Signal(signal))
+	}
+}
+
+// banValidator pauses a validator while a copy of it signs. The original then times out alone and
+// signs other units with the same sequence numbers.
+func (r *recorder) banValidator() {
+	const copyIndex = observerIndex + 1
+	r.waitForStatus(r.getURL(bannedIndex), "voting", 1)
+	r.signalNodes(syscall.SIGSTOP, bannedIndex)
+	original, duplicate := getHome(recordedChain, bannedIndex), getHome(recordedChain, copyIndex)
+	r.initializeHome(recordedChain, copyIndex, "--recover --key "+original+"/node.key")
+	testutil.RequireNoError(r.t, os.CopyFS(r.getPath(duplicate+"/data"), os.DirFS(r.getPath(original+"/data"))))
+	r.writeFile(duplicate+"/config.toml", strings.Replace(r.readFile(duplicate+"/config.toml"),
+		`advertised_address = ""`, fmt.Sprintf("advertised_address = %q", r.getAddress(copyIndex, 0)), 1))
+	process := r.startNode(duplicate)
+	r.waitForStatus(r.getURL(copyIndex), "voting", 1)
+	time.Sleep(time.Second)
+	r.killProcess(process)
+	testutil.RequireNoError(r.t, os.RemoveAll(r.getPath(duplicate)))
+	r.signalNodes(syscall.SIGSTOP, resumedIndexes...)
+	r.signalNodes(syscall.SIGCONT, bannedIndex)
+	time.Sleep(4 * time.Second)
+	r.signalNodes(syscall.SIGCONT, resumedIndexes...)
+	waitUntil(r.t, func() error {
+		r.Evidence = r.runCommand("evidence --node %s --json", r.getURL(observerIndex))
+		if r.Evidence == "" {
+			return errors.New("no block has evidence")
+		}
+		return nil
+	})
+}
+
+// startTransfers pays from every payer until the returned function is called. Every fifth transfer is an overdraft.
+func (r *recorder) startTransfers() (stopLoad func()) {
+	var senders sync.WaitGroup
+	var isStopped atomic.Bool
+	var mutex sync.Mutex
+	for index := range payerCount {
+		senders.Go(func() {
+			for count := 1; !isStopped.Load(); count++ {
+				amount := count
+				if count%5 == 0 {
+					amount += initialBalance
+				}
+				result, err := r.tryJSONCommand("transfer --node %s --key payer-%d.key --to %s --amount %d --timeout 3s",
+					r.getURL(index), index, r.Payee, amount)
+				if err == nil && result.Outcome == "applied" {
+					mutex.Lock()
+					r.Transfers = append(r.Transfers, result)
+					mutex.Unlock()
+				}
+			}
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		senders.Wait()
+	}
+}
+
+func (r *recorder) restoreSnapshot() {
+	r.waitForStatus(r.getURL(restoredIndex), "voting", 3)
+	r.stopProcess(r.processes[restoredIndex])
+	nodeHome := getHome(recordedChain, restoredIndex)
+	for _, name := range []string{"blocks", "ledger", "index"} {
+		testutil.RequireNoError(r.t, os.RemoveAll(r.getPath(nodeHome+"/data/"+name)))
+	}
+	r.processes[restoredIndex] = r.startNode(nodeHome)
+	if status := r.waitForStatus(r.getURL(restoredIndex), "voting", 4); status.EarliestHeight <= 1 {
+		r.t.Fatalf("validator %d has status %+v, expected a restored snapshot", restoredIndex, status)
+	}
+}
+
+func (r *recorder) killAtRound(round uint64) {
+	r.Statuses = map[int]commandOutput{}
+	for count, isDue := 0, false; !isDue; count++ {
+		index := resumedIndexes[count%len(resumedIndexes)]
+		output := r.runCommand("status --node %s --json", r.getURL(index))
+		r.Statuses[index] = decodeLines[commandOutput](r.t, output)[0]
+		isDue = count >= len(resumedIndexes) && index != observerIndex && r.Statuses[index].Round == round
+	}
+	r.signalNodes(syscall.SIGSTOP, resumedIndexes...)
+	for _, process := range r.processes {
+		r.killProcess(process)
+	}
+}
+
+// writeRecording packs the homes, and then resumes them to list the blocks that were final before the kill.
+func (r *recorder) writeRecording(path string) {
+	logPaths, err := filepath.Glob(r.getPath("*.log"))
+	testutil.RequireNoError(r.t, err)
+	for _, unneededPath := range append(logPaths, r.getPath(".config"), r.getPath(".cache")) {
+		testutil.RequireNoError(r.t, os.RemoveAll(unneededPath))
+	}
+	file, err := os.Create(path)
+	testutil.RequireNoError(r.t, err)
+	archive := zip.NewWriter(file)
+	testutil.RequireNoError(r.t, archive.AddFS(os.DirFS(r.directory)))
+
+	for _, index := range resumedIndexes {
+		r.requireRecoveryWithoutPeers(&r.recording, index)
+		r.LastHeight = max(r.LastHeight, r.Statuses[index].FinalizedHeight)
+	}
+	for _, transfer := range r.Transfers {
+		r.LastHeight = max(r.LastHeight, transfer.Height)
+	}
+	for _, index := range resumedIndexes {
+		r.startNode(getHome(recordedChain, index))
+	}
+	r.Blocks = r.listBlocks(observerIndex, 1, r.LastHeight)
+	r.History = r.waitForSuccess("history %s --node %s --json", r.Payee, r.getURL(observerIndex))
+	writer, err := archive.Create("recording.json")
+	testutil.RequireNoError(r.t, err)
+	testutil.RequireNoError(r.t, errors.Join(json.NewEncoder(writer).Encode(r.recording), archive.Close(), file.Close()))
+	r.t.Logf("%d transfers, statuses %+v", len(r.Transfers), r.Statuses)
+}
