@@ -16,9 +16,14 @@ import (
 const MaxRecordSize = 8 << 20
 
 const (
-	logFileName = "log"
-	logMagic    = "BRWAL"
-	logVersion  = 1
+	headFileName  = "log"
+	batchFileName = "log.batches"
+	logMagic      = "BRWAL"
+	logVersion    = 2
+	// singleFileVersion has all batches in the head file, and no trailer. OpenLog migrates it.
+	singleFileVersion = 1
+	// The trailer holds the size of the batch file and a checksum.
+	trailerSize = 8 + 4
 	// The file header holds the magic, the version, the salt and a checksum.
 	fileHeaderSize = 5 + 1 + 8 + 4
 	// A batch header holds the salt, its own offset, the length and checksum of the body, and a checksum.
@@ -27,6 +32,11 @@ const (
 	maxRetainedBuffer = 1 << 20
 	// cachedLogBytes covers the page that the next batch continues. Only a start reads the log.
 	cachedLogBytes = 64 << 10
+	// A write ends at a multiple of pageSize, because the kernel reads a page that is partly overwritten.
+	pageSize = 4096
+	// The batch file grows by half of its size, within these bounds.
+	minGrowthBytes = 8 << 10
+	maxGrowthBytes = 4 << 20
 )
 
 var (
@@ -38,7 +48,10 @@ var (
 
 // Log is a write-ahead log of opaque records. It is not safe for concurrent use.
 //
-// The log is one file: a header and then batches, one for each Sync. Sync
+// The head file holds a header, the first batch and the size of the batch file, and is only ever
+// replaced atomically. The batch file holds one batch for each Sync, from the offset at which the
+// first batch ends. Rotate changes the salt, which invalidates those batches. Their disk blocks are
+// then overwritten in place, so a sync changes no metadata (journal/signing-state.md). Sync
 //
 //  1. writes the batch at the end offset, in one call,
 //  2. calls fdatasync,
@@ -51,13 +64,19 @@ var (
 //     durable. So an invalid batch is damage if a valid header follows it
 //     anywhere, and otherwise a torn tail.
 //   - I2. A batch header contains its offset and the secret salt of the file, so
-//     neither record content nor blocks of an older file can imitate one.
+//     neither record content nor a batch from before a rotation can imitate one.
 //   - I3. The first batch is durable before the file gets its name, so it is never torn.
 //   - I4. After a failed write or sync, every later Sync and Rotate fails.
+//   - I5. The batch file is never shorter than its recorded size, and no write exceeds that size.
+//     So a power loss cannot shorten the file, and a shorter file is damage.
 type Log struct {
 	fileSystem storage.FS
-	path       string
-	file       storage.File
+	directory  string
+	// file is the batch file, and recordedSize its size according to the head file.
+	file         storage.File
+	recordedSize int64
+	// firstBatch is the sealed batch of the head file.
+	firstBatch []byte
 	salt       uint64
 	endOffset  int64
 	// batch is space for a batch header, followed by the unsynced records.
@@ -66,35 +85,46 @@ type Log struct {
 }
 
 func newLog(fileSystem storage.FS, directory string) *Log {
-	return &Log{fileSystem: fileSystem, path: filepath.Join(directory, logFileName), batch: make([]byte, batchHeaderSize)}
+	return &Log{fileSystem: fileSystem, directory: directory, batch: make([]byte, batchHeaderSize)}
 }
 
-// CreateLog atomically replaces any log in directory by one that holds firstRecord.
+func (l *Log) getPath(name string) string { return filepath.Join(l.directory, name) }
+
+// CreateLog replaces any log in directory by one that holds firstRecord.
+// After a crash, the directory has the old log, the new one or none.
 func CreateLog(fileSystem storage.FS, directory string, firstRecord []byte) error {
 	if err := fileSystem.CreateDirectory(directory); err != nil {
 		return fmt.Errorf("create write-ahead log directory: %w", err)
 	}
+	// An old head file beside an empty batch file would be a valid log without its batches.
 	log := newLog(fileSystem, directory)
-	if err := log.Rotate(firstRecord); err != nil {
+	if err := fileSystem.Remove(log.getPath(headFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return log.Close()
+	if err := fileSystem.SyncDirectory(directory); err != nil {
+		return err
+	}
+	if err := log.createBatchFile(); err != nil {
+		return err
+	}
+	return errors.Join(log.Rotate(firstRecord), log.Close())
 }
 
-// OpenLog calls replay with each record, oldest first, truncates a torn tail and
+// OpenLog calls replay with each record, oldest first, discards a torn tail and
 // makes all replayed records durable. The records of one Sync are replayed
 // entirely or not at all, and replay may retain them. If the error wraps
 // ErrLogDamaged, the records that were replayed before it must be discarded.
 func OpenLog(fileSystem storage.FS, directory string, replay func(record []byte) error) (*Log, error) {
 	log := newLog(fileSystem, directory)
-	var err error
-	if log.file, err = fileSystem.Open(log.path); errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s", ErrLogMissing, log.path)
+	headFile, err := fileSystem.Open(log.getPath(headFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s", ErrLogMissing, log.getPath(headFileName))
 	} else if err != nil {
 		return nil, err
 	}
-	if err := log.recoverRecords(replay); err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", log.path, err), log.file.Close())
+	defer headFile.Close()
+	if err := log.recoverRecords(headFile, replay); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", log.getPath(headFileName), err), log.Close())
 	}
 	return log, nil
 }
@@ -123,20 +153,29 @@ func (l *Log) Sync() error {
 		return l.err
 	}
 	l.sealBatch(l.batch, l.endOffset)
-	_, err := l.file.WriteAt(l.batch, l.endOffset)
+	batchEnd := l.endOffset + int64(len(l.batch))
+	writeEnd := roundUpToPage(batchEnd + batchHeaderSize)
+	l.batch = append(l.batch, make([]byte, writeEnd-batchEnd)...)
+	var err error
+	if writeEnd > l.recordedSize {
+		err = l.writeHeadFile(computeFileSize(writeEnd))
+	}
+	if err == nil {
+		_, err = l.file.WriteAt(l.batch, l.endOffset)
+	}
 	if err == nil {
 		err = l.file.Sync()
 	}
 	if err == nil {
-		storage.TrimCache(l.file, l.endOffset, l.endOffset+int64(len(l.batch)), cachedLogBytes)
-		l.endOffset += int64(len(l.batch))
+		storage.TrimCache(l.file, l.endOffset, batchEnd, cachedLogBytes)
+		l.endOffset = batchEnd
 		err = l.writeSyncMarker()
 	}
 	return l.finishWrite("sync", err)
 }
 
 // Rotate atomically and durably replaces the whole log, including unsynced
-// records, by records. The blocks of the old file are freed in the background.
+// records, by records. It halves a batch file of which less than a third was used.
 func (l *Log) Rotate(records ...[]byte) error {
 	l.batch = l.batch[:batchHeaderSize]
 	for _, record := range records {
@@ -147,24 +186,28 @@ func (l *Log) Rotate(records ...[]byte) error {
 	}
 	l.salt = l.fileSystem.GenerateSalt()
 	l.sealBatch(l.batch, fileHeaderSize)
-	content := append(encodeFileHeader(l.salt), l.batch...)
-	file, err := storage.ReplaceFile(l.fileSystem, l.path, content)
-	if err == nil {
-		if l.file != nil {
-			l.file.CloseInBackground()
-		}
-		l.file, l.endOffset = file, int64(len(content))
+	fileSize := l.recordedSize
+	if 3*l.endOffset < fileSize {
+		fileSize = roundUpToPage(fileSize / 2)
 	}
+	l.firstBatch = append(l.firstBatch[:0], l.batch...)
+	l.endOffset = fileHeaderSize + int64(len(l.batch))
+	err := l.writeHeadFile(max(fileSize, computeFileSize(l.endOffset)))
 	return l.finishWrite("rotate", err)
 }
 
-// GetSize returns the size of the log in bytes, including unsynced records.
-func (l *Log) GetSize() int64 { return l.endOffset + int64(len(l.batch)) }
+// GetSize returns the size of the log's files in bytes.
+func (l *Log) GetSize() int64 {
+	return fileHeaderSize + int64(len(l.firstBatch)) + trailerSize + l.recordedSize
+}
 
 // Close releases the file and discards unsynced records.
 func (l *Log) Close() error {
 	if l.err == nil {
-		l.err = fmt.Errorf("write-ahead log %s: %w", l.path, fs.ErrClosed)
+		l.err = fmt.Errorf("write-ahead log %s: %w", l.directory, fs.ErrClosed)
+	}
+	if l.file == nil {
+		return nil
 	}
 	return l.file.Close()
 }
@@ -194,9 +237,4 @@ func (l *Log) sealBatch(batch []byte, offset int64) {
 	header = binary.BigEndian.AppendUint32(header, uint32(len(body)))
 	header = binary.BigEndian.AppendUint32(header, storage.UpdateChecksum(0, body))
 	binary.BigEndian.PutUint32(batch[len(header):], storage.UpdateChecksum(0, header))
-}
-
-func encodeFileHeader(salt uint64) []byte {
-	header := binary.BigEndian.AppendUint64(append([]byte(logMagic), logVersion), salt)
-	return binary.BigEndian.AppendUint32(header, storage.UpdateChecksum(0, header))
 }

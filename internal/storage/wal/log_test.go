@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,8 +19,14 @@ import (
 
 const (
 	testDirectory = "wal"
-	testLogPath   = "wal/log"
+	headIndex     = 0
+	batchIndex    = 1
 )
+
+var testPaths = [...]string{headIndex: "wal/log", batchIndex: "wal/log.batches"}
+
+// logContent holds the content of each of testPaths, or nil for a missing file.
+type logContent [len(testPaths)][]byte
 
 // testBatches are the records of successive calls to Sync. Some batches span several sectors.
 var testBatches = [][]string{
@@ -59,21 +66,58 @@ func createTestLog(t testing.TB, fileSystem storage.FS, directory string) (log *
 	return log, endOffsets
 }
 
-func encodeTestLog(t testing.TB) (content []byte, endOffsets []int) {
+func readTestLog(t testing.TB, fileSystem storage.FS) (content logContent) {
+	t.Helper()
+	for index, path := range testPaths {
+		var err error
+		content[index], err = storage.ReadFile(fileSystem, path)
+		testutil.RequireNoError(t, err)
+	}
+	return content
+}
+
+func encodeTestLog(t testing.TB) (content logContent, endOffsets []int) {
 	t.Helper()
 	fileSystem := memfs.New(1)
 	_, endOffsets = createTestLog(t, fileSystem, testDirectory)
-	content, err := storage.ReadFile(fileSystem, testLogPath)
-	testutil.RequireNoError(t, err)
-	return content, endOffsets
+	return readTestLog(t, fileSystem), endOffsets
 }
 
-func createFSWithLog(t testing.TB, seed uint64, content []byte) *memfs.FS {
+// encodeSingleFileLog returns testBatches and a sync marker in format version 1.
+func encodeSingleFileLog(t testing.TB) (encoded []byte, endOffsets []int) {
+	content, endOffsets := encodeTestLog(t)
+	salt := binary.BigEndian.Uint64(content[headIndex][fileHeaderSize:])
+	return slices.Concat(encodeFileHeader(singleFileVersion, salt), content[headIndex][fileHeaderSize:endOffsets[0]],
+		content[batchIndex][endOffsets[0]:slices.Max(endOffsets)+batchHeaderSize]), endOffsets
+}
+
+func writeTestLog(t testing.TB, fileSystem storage.FS, content logContent) {
+	t.Helper()
+	testutil.RequireNoError(t, fileSystem.CreateDirectory(testDirectory))
+	for index, path := range testPaths {
+		if content[index] != nil {
+			testutil.RequireNoError(t, storage.WriteFile(fileSystem, path, content[index]))
+		}
+	}
+}
+
+func createFSWithLog(t testing.TB, seed uint64, content logContent) *memfs.FS {
 	t.Helper()
 	fileSystem := memfs.New(seed)
-	testutil.RequireNoError(t, fileSystem.CreateDirectory(testDirectory))
-	testutil.RequireNoError(t, storage.WriteFile(fileSystem, testLogPath, content))
+	writeTestLog(t, fileSystem, content)
 	return fileSystem
+}
+
+func requireUnmodifiedDamage(t *testing.T, content logContent, description string) {
+	t.Helper()
+	fileSystem := createFSWithLog(t, 1, content)
+	operationCount := fileSystem.GetOperationCount()
+	if _, _, err := openAndReplay(fileSystem, testDirectory); !errors.Is(err, ErrLogDamaged) {
+		t.Fatalf("%s: error is %v, expected ErrLogDamaged", description, err)
+	}
+	if fileSystem.GetOperationCount() != operationCount {
+		t.Fatalf("%s: OpenLog modified a damaged log", description)
+	}
 }
 
 // requireRecords opens the log and fails unless it holds one of the alternatives. It returns that alternative.
@@ -89,10 +133,75 @@ func requireRecords(t testing.TB, fileSystem storage.FS, description string, alt
 	return log, records
 }
 
-func TestLogCutAtEveryByteKeepsItsWholeBatches(t *testing.T) {
+func TestTruncationAtEveryByteIsDamage(t *testing.T) {
+	content, _ := encodeTestLog(t)
+	for index, path := range testPaths {
+		for size := range content[index] {
+			truncated := content
+			truncated[index] = content[index][:size]
+			requireUnmodifiedDamage(t, truncated, fmt.Sprintf("%s of %d bytes", path, size))
+		}
+	}
+	requireUnmodifiedDamage(t, logContent{headIndex: content[headIndex]}, "missing batch file")
+}
+
+func TestCrashDuringMigrationLosesNothing(t *testing.T) {
+	content, _ := encodeSingleFileLog(t)
+	runAtEveryCrashPoint(t, func(fileSystem *memfs.FS) func() error {
+		writeTestLog(t, fileSystem, logContent{content})
+		return func() error {
+			_, _, err := openAndReplay(fileSystem, testDirectory)
+			return err
+		}
+	}, func(fileSystem *memfs.FS, description string, _ bool) {
+		requireRecords(t, fileSystem, description, slices.Concat(testBatches...))
+	})
+}
+
+func TestCrashDuringReplacementOfADamagedLogNeverRestoresItsPrefix(t *testing.T) {
 	content, endOffsets := encodeTestLog(t)
+	content[batchIndex] = content[batchIndex][:endOffsets[2]]
+	runAtEveryCrashPoint(t, func(fileSystem *memfs.FS) func() error {
+		writeTestLog(t, fileSystem, content)
+		return func() error { return CreateLog(fileSystem, testDirectory, []byte("new")) }
+	}, func(fileSystem *memfs.FS, description string, isComplete bool) {
+		if _, _, err := openAndReplay(fileSystem, testDirectory); isComplete || err == nil {
+			requireRecords(t, fileSystem, description, []string{"new"})
+		}
+	})
+}
+
+func TestBatchFileIsReusedAndShrinksAfterABurst(t *testing.T) {
+	fileSystem := memfs.New(1)
+	log, _ := createTestLog(t, fileSystem, testDirectory)
+	const syncCount = 20
+	writeEra := func(recordSize int) (operationCount int) {
+		testutil.RequireNoError(t, log.Rotate([]byte("first")))
+		fileSystem.Crash()
+		log, _ = requireRecords(t, fileSystem, "after a rotation", []string{"first"})
+		initialCount := fileSystem.GetOperationCount()
+		for range syncCount {
+			testutil.RequireNoError(t, syncRecords(log, strings.Repeat("x", recordSize)))
+		}
+		return fileSystem.GetOperationCount() - initialCount
+	}
+	writeEra(50_000)
+	if operationCount := writeEra(50_000); operationCount != 3*syncCount {
+		t.Errorf("%d syncs took %d operations, expected two writes and one fdatasync each", syncCount, operationCount)
+	}
+	for range 8 {
+		writeEra(1000)
+	}
+	if usage := fileSystem.GetUsage(); usage > 8*syncCount*1000 {
+		t.Errorf("the log takes %d bytes for %d bytes of records", usage, syncCount*1000)
+	}
+}
+
+// Version 1 has no recorded size, so its truncation equals a torn tail.
+func TestSingleFileLogCutAtEveryByteKeepsItsWholeBatches(t *testing.T) {
+	content, endOffsets := encodeSingleFileLog(t)
 	for size := range len(content) + 1 {
-		fileSystem := createFSWithLog(t, uint64(size), content[:size])
+		fileSystem := createFSWithLog(t, uint64(size), logContent{content[:size]})
 		batchCount, _ := slices.BinarySearch(endOffsets, size+1)
 		if batchCount == 0 {
 			if _, _, err := openAndReplay(fileSystem, testDirectory); !errors.Is(err, ErrLogDamaged) {
@@ -110,20 +219,22 @@ func TestLogCutAtEveryByteKeepsItsWholeBatches(t *testing.T) {
 
 func TestDamageToAnySyncedByteIsReportedAndNotRepaired(t *testing.T) {
 	content, endOffsets := encodeTestLog(t)
-	for offset := range content {
-		damaged := bytes.Clone(content)
-		damaged[offset] ^= 1 << (offset % 8)
-		fileSystem := createFSWithLog(t, 1, damaged)
-		if offset >= endOffsets[len(endOffsets)-1] {
-			requireRecords(t, fileSystem, fmt.Sprintf("sync marker damaged at offset %d", offset), slices.Concat(testBatches...))
-			continue
-		}
-		operationCount := fileSystem.GetOperationCount()
-		if _, _, err := openAndReplay(fileSystem, testDirectory); !errors.Is(err, ErrLogDamaged) {
-			t.Fatalf("offset %d: error is %v, expected ErrLogDamaged", offset, err)
-		}
-		if fileSystem.GetOperationCount() != operationCount {
-			t.Fatalf("offset %d: OpenLog modified a damaged log", offset)
+	invertBit := func(index, offset int) logContent {
+		damaged := content
+		damaged[index] = bytes.Clone(content[index])
+		damaged[index][offset] ^= 1 << (offset % 8)
+		return damaged
+	}
+	for offset := range content[headIndex] {
+		requireUnmodifiedDamage(t, invertBit(headIndex, offset), fmt.Sprintf("head file offset %d", offset))
+	}
+	endOffset := slices.Max(endOffsets)
+	for offset := endOffsets[0]; offset < endOffset+batchHeaderSize; offset++ {
+		damaged, description := invertBit(batchIndex, offset), fmt.Sprintf("batch file offset %d", offset)
+		if offset < endOffset {
+			requireUnmodifiedDamage(t, damaged, description)
+		} else {
+			requireRecords(t, createFSWithLog(t, 1, damaged), description, slices.Concat(testBatches...))
 		}
 	}
 }
@@ -144,12 +255,12 @@ func TestDamageIsFoundWhenTheNextHeaderStraddlesScanWindows(t *testing.T) {
 func TestTornRecordThatContainsBatchHeadersIsNotDamage(t *testing.T) {
 	fileSystem := memfs.New(1)
 	log, _ := createTestLog(t, fileSystem, testDirectory)
-	ownContent, err := storage.ReadFile(fileSystem, testLogPath)
-	testutil.RequireNoError(t, err)
+	ownContent := readTestLog(t, fileSystem)[batchIndex]
 	forgedHeader := make([]byte, batchHeaderSize)
 	(&Log{salt: log.salt + 1}).sealBatch(forgedHeader, log.endOffset+batchHeaderSize+4)
 	testutil.RequireNoError(t, syncRecords(log, string(forgedHeader), string(ownContent), "last"))
-	testutil.RequireNoError(t, log.file.Truncate(log.endOffset-1))
+	_, err := log.file.WriteAt(make([]byte, 1+batchHeaderSize), log.endOffset-1)
+	testutil.RequireNoError(t, err)
 	requireRecords(t, fileSystem, "torn batch", slices.Concat(testBatches...))
 }
 
@@ -174,11 +285,13 @@ func runAtEveryCrashPoint(t *testing.T, prepare func(fileSystem *memfs.FS) (runO
 
 func TestCrashDuringSyncOrRotateIsAtomic(t *testing.T) {
 	before, records := slices.Concat(testBatches...), []string{strings.Repeat("x", 1500), "y"}
+	largeRecord := strings.Repeat("z", 2*minGrowthBytes)
 	for name, testCase := range map[string]struct {
 		write func(*Log) error
 		after []string
 	}{
 		"sync": {func(log *Log) error { return syncRecords(log, records...) }, slices.Concat(before, records)},
+		"grow": {func(log *Log) error { return syncRecords(log, largeRecord) }, append(slices.Clip(before), largeRecord)},
 		"rotate": {func(log *Log) error {
 			log.Append([]byte("unsynced"))
 			return log.Rotate([]byte(records[0]), []byte(records[1]))
@@ -259,7 +372,7 @@ func TestFullDiskFailsSyncAndLosesNothing(t *testing.T) {
 	fileSystem := memfs.New(1)
 	log, _ := createTestLog(t, fileSystem, testDirectory)
 	fileSystem.SetCapacity(fileSystem.GetUsage() + 10)
-	if err := syncRecords(log, strings.Repeat("x", 100)); !errors.Is(err, syscall.ENOSPC) {
+	if err := syncRecords(log, strings.Repeat("x", 2*minGrowthBytes)); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("error is %v, expected ENOSPC", err)
 	}
 	fileSystem.Restart()
@@ -287,18 +400,15 @@ func TestLogErrors(t *testing.T) {
 
 // A log of another version must not count as damage, which would discard the signing state.
 func TestOtherFormatVersionIsNotDamage(t *testing.T) {
-	header := encodeFileHeader(7)[:fileHeaderSize-4]
-	header[len(logMagic)]++
-	checksum := storage.UpdateChecksum(0, header)
-	header = append(header, byte(checksum>>24), byte(checksum>>16), byte(checksum>>8), byte(checksum))
-	_, _, err := openAndReplay(createFSWithLog(t, 1, header), testDirectory)
-	if err == nil || errors.Is(err, ErrLogDamaged) || !strings.Contains(err.Error(), "version 2") {
-		t.Fatalf("error is %v, expected one that names version 2", err)
+	_, _, err := openAndReplay(createFSWithLog(t, 1, logContent{encodeFileHeader(3, 7)}), testDirectory)
+	if err == nil || errors.Is(err, ErrLogDamaged) || !strings.Contains(err.Error(), "version 3") {
+		t.Fatalf("error is %v, expected one that names version 3", err)
 	}
 }
 
 func FuzzOpenLog(f *testing.F) {
-	content, endOffsets := encodeTestLog(f)
+	content, endOffsets := encodeSingleFileLog(f)
+	current, _ := encodeTestLog(f)
 	f.Add(content[:endOffsets[1]+40], []byte{0, 0, 0, 1, 'a'})
 	f.Add(content[:endOffsets[0]], []byte{0, 0, 0, 9})
 	f.Add([]byte{}, []byte{})
@@ -306,7 +416,10 @@ func FuzzOpenLog(f *testing.F) {
 		// A batch with a valid header lets arbitrary bytes reach the record parser.
 		batch := append(make([]byte, batchHeaderSize), body...)
 		(&Log{salt: 7}).sealBatch(batch, fileHeaderSize)
-		for _, candidate := range [][]byte{content, append(encodeFileHeader(7), batch...)} {
+		for _, candidate := range []logContent{
+			{content}, {append(encodeFileHeader(singleFileVersion, 7), batch...)},
+			{current[headIndex], slices.Concat(content, current[batchIndex])}, {content, current[batchIndex]},
+		} {
 			fileSystem := createFSWithLog(t, 1, candidate)
 			if _, records, err := openAndReplay(fileSystem, testDirectory); err == nil {
 				fileSystem.Crash()

@@ -4,10 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/storage"
@@ -16,66 +14,93 @@ import (
 // maxScanBuffer limits the memory of recovery, apart from the record being replayed.
 const maxScanBuffer = 256 << 10
 
-// logScanner reads the file of a Log that is being opened.
+// logScanner reads the files of a Log that is being opened.
 type logScanner struct {
 	*Log
-	fileSize int64
-	buffer   []byte
-	reader   *bufio.Reader
+	// source is the file that holds the batch at the end offset, in its first sourceSize bytes.
+	source     storage.File
+	sourceSize int64
+	buffer     []byte
+	reader     *bufio.Reader
+}
+
+func (l *Log) newScanner(source storage.File, sourceSize int64) *logScanner {
+	bufferSize := int(min(max(sourceSize, batchHeaderSize), maxScanBuffer))
+	return &logScanner{
+		Log: l, source: source, sourceSize: sourceSize,
+		buffer: make([]byte, bufferSize), reader: bufio.NewReaderSize(nil, bufferSize),
+	}
 }
 
 // recoverRecords replays the valid batches and repairs the tail. A crash at any
-// point of the repair leaves a file that the same steps recover.
-func (l *Log) recoverRecords(replay func(record []byte) error) error {
-	fileSize, err := l.file.GetSize()
+// point of the repair leaves files that the same steps recover.
+func (l *Log) recoverRecords(headFile storage.File, replay func(record []byte) error) error {
+	version, err := l.readFileHeader(headFile)
 	if err != nil {
 		return err
 	}
-	if err := l.readFileHeader(); err != nil {
+	headSize, err := headFile.GetSize()
+	if err != nil {
 		return err
 	}
-	bufferSize := int(min(fileSize, maxScanBuffer))
-	scanner := &logScanner{Log: l, fileSize: fileSize, buffer: make([]byte, bufferSize), reader: bufio.NewReaderSize(nil, bufferSize)}
-	l.endOffset = fileHeaderSize
-	lastBatchOffset := l.endOffset
-	for {
-		body, err := scanner.findValidBody()
-		if err != nil {
-			return err
-		}
-		isFirstBatch := l.endOffset == fileHeaderSize
-		if body == nil && isFirstBatch {
-			return fmt.Errorf("%w: the first batch is invalid", ErrLogDamaged)
-		}
-		if body == nil || (body.Size() == 0 && !isFirstBatch) {
-			break
-		}
-		if err := scanner.replayBody(body, replay); err != nil {
-			return err
-		}
-		lastBatchOffset, l.endOffset = l.endOffset, l.endOffset+batchHeaderSize+body.Size()
-	}
-	if err := scanner.checkTail(); err != nil {
+	scanner := l.newScanner(headFile, headSize)
+	if err := scanner.replayFirstBatch(replay); err != nil {
 		return err
 	}
-	return scanner.repairTail(lastBatchOffset)
+	if version == logVersion {
+		if err := l.openBatchFile(headFile); err != nil {
+			return err
+		}
+		scanner = l.newScanner(l.file, l.recordedSize)
+	}
+	lastBatchOffset, err := scanner.replayLaterBatches(replay)
+	if err != nil {
+		return err
+	}
+	if version == singleFileVersion {
+		err = scanner.migrateBatches()
+	} else {
+		err = scanner.syncLastBatch(lastBatchOffset)
+	}
+	if err != nil {
+		return err
+	}
+	return l.writeSyncMarker()
 }
 
-func (l *Log) readFileHeader() error {
-	header := make([]byte, fileHeaderSize)
-	if _, err := l.file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
+func (s *logScanner) replayFirstBatch(replay func(record []byte) error) error {
+	s.endOffset = fileHeaderSize
+	body, err := s.findValidBody()
+	if err != nil {
 		return err
 	}
-	reader := codec.NewReader(header)
-	magic, version := reader.ReadBytes(len(logMagic)), reader.ReadUint8()
-	l.salt = reader.ReadUint64()
-	if string(magic) != logMagic || reader.ReadUint32() != storage.UpdateChecksum(0, header[:fileHeaderSize-4]) {
-		return fmt.Errorf("%w: the file header is invalid", ErrLogDamaged)
+	if body == nil {
+		return fmt.Errorf("%w: the first batch is invalid", ErrLogDamaged)
 	}
-	if version != logVersion {
-		return fmt.Errorf("write-ahead log has format version %d, expected %d", version, logVersion)
+	s.firstBatch = make([]byte, batchHeaderSize+body.Size())
+	if _, err := s.source.ReadAt(s.firstBatch, s.endOffset); err != nil {
+		return err
 	}
-	return nil
+	err = s.replayBody(body, replay)
+	s.endOffset += int64(len(s.firstBatch))
+	return err
+}
+
+// replayLaterBatches returns the offset of the last batch, or the end offset if there is none.
+func (s *logScanner) replayLaterBatches(replay func(record []byte) error) (int64, error) {
+	for lastBatchOffset := s.endOffset; ; {
+		body, err := s.findValidBody()
+		if err != nil {
+			return 0, err
+		}
+		if body == nil || body.Size() == 0 {
+			return lastBatchOffset, s.checkTail()
+		}
+		if err := s.replayBody(body, replay); err != nil {
+			return 0, err
+		}
+		lastBatchOffset, s.endOffset = s.endOffset, s.endOffset+batchHeaderSize+body.Size()
+	}
 }
 
 // parseBatchHeader returns the body length and checksum of a header that belongs at offset.
@@ -89,22 +114,22 @@ func (l *Log) parseBatchHeader(header []byte, offset int64) (length int64, check
 // findValidBody returns the body of the batch at the end offset, or nil if that batch is invalid.
 func (s *logScanner) findValidBody() (*io.SectionReader, error) {
 	bodyOffset := s.endOffset + batchHeaderSize
-	if bodyOffset > s.fileSize {
+	if bodyOffset > s.sourceSize {
 		return nil, nil
 	}
 	header := s.buffer[:batchHeaderSize]
-	if _, err := s.file.ReadAt(header, s.endOffset); err != nil {
+	if _, err := s.source.ReadAt(header, s.endOffset); err != nil {
 		return nil, err
 	}
 	length, expectedChecksum, isValid := s.parseBatchHeader(header, s.endOffset)
-	if !isValid || bodyOffset+length > s.fileSize {
+	if !isValid || bodyOffset+length > s.sourceSize {
 		return nil, nil
 	}
 	checksum := storage.NewChecksum()
-	if _, err := io.CopyBuffer(checksum, io.NewSectionReader(s.file, bodyOffset, length), s.buffer); err != nil || checksum.Sum32() != expectedChecksum {
+	if _, err := io.CopyBuffer(checksum, io.NewSectionReader(s.source, bodyOffset, length), s.buffer); err != nil || checksum.Sum32() != expectedChecksum {
 		return nil, err
 	}
-	return io.NewSectionReader(s.file, bodyOffset, length), nil
+	return io.NewSectionReader(s.source, bodyOffset, length), nil
 }
 
 func (s *logScanner) replayBody(body *io.SectionReader, replay func(record []byte) error) error {
@@ -132,15 +157,17 @@ func (s *logScanner) replayBody(body *io.SectionReader, replay func(record []byt
 // checkTail fails if a valid batch header starts anywhere after the end offset (invariant I1).
 func (s *logScanner) checkTail() error {
 	salt := binary.BigEndian.AppendUint64(nil, s.salt)
-	for offset := s.endOffset + 1; offset+batchHeaderSize <= s.fileSize; {
-		window := s.buffer[:min(int64(len(s.buffer)), s.fileSize-offset)]
-		if _, err := s.file.ReadAt(window, offset); err != nil {
+	for offset := s.endOffset + 1; offset+batchHeaderSize <= s.sourceSize; {
+		window := s.buffer[:min(int64(len(s.buffer)), s.sourceSize-offset)]
+		if _, err := s.source.ReadAt(window, offset); err != nil {
 			return err
 		}
 		candidateCount := len(window) - batchHeaderSize + 1
-		for index := range candidateCount {
-			if !bytes.HasPrefix(window[index:], salt) {
-				continue
+		for index := 0; ; index++ {
+			distance := bytes.Index(window[index:], salt)
+			index += distance
+			if distance < 0 || index >= candidateCount {
+				break
 			}
 			if _, _, isValid := s.parseBatchHeader(window[index:], offset+int64(index)); isValid {
 				return fmt.Errorf("%w: the batch at offset %d is invalid, but the header at offset %d shows that it was synced",
@@ -152,22 +179,32 @@ func (s *logScanner) checkTail() error {
 	return nil
 }
 
-// repairTail removes everything after the end offset and makes the rest durable.
-// The last batch may exist only in the page cache, and after a failed fdatasync
-// Linux marks such pages clean, so it is written again.
-func (s *logScanner) repairTail(lastBatchOffset int64) error {
-	size := s.endOffset - lastBatchOffset
-	if _, err := io.CopyBuffer(io.NewOffsetWriter(s.file, lastBatchOffset), io.NewSectionReader(s.file, lastBatchOffset, size), s.buffer); err != nil {
-		return err
-	}
-	if err := s.file.Truncate(s.endOffset); err != nil {
+// copyBatches writes the source's bytes from offset to the end offset into the batch file.
+func (s *logScanner) copyBatches(offset int64) error {
+	batches := io.NewSectionReader(s.source, offset, s.endOffset-offset)
+	_, err := io.CopyBuffer(io.NewOffsetWriter(s.file, offset), batches, s.buffer)
+	return err
+}
+
+// syncLastBatch makes the replayed records durable. The last batch may exist only in the page
+// cache, and after a failed fdatasync Linux marks such pages clean, so it is written again.
+func (s *logScanner) syncLastBatch(offset int64) error {
+	if err := s.copyBatches(offset); err != nil {
 		return err
 	}
 	if err := s.file.Sync(); err != nil {
 		return err
 	}
-	if err := s.fileSystem.SyncDirectory(filepath.Dir(s.path)); err != nil {
+	return s.fileSystem.SyncDirectory(s.directory)
+}
+
+// migrateBatches moves the later batches of singleFileVersion to a batch file, at the same offsets.
+func (s *logScanner) migrateBatches() error {
+	if err := s.createBatchFile(); err != nil {
 		return err
 	}
-	return s.writeSyncMarker()
+	if err := s.copyBatches(fileHeaderSize + int64(len(s.firstBatch))); err != nil {
+		return err
+	}
+	return s.writeHeadFile(computeFileSize(s.endOffset))
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -64,11 +65,28 @@ func (n *node) handleDiskError(err error) bool {
 	return true
 }
 
+// logSaltEnd is the end offset of the salt in the head file of a log.
+const logSaltEnd = 14
+
+// damageLog inverts a byte of a log file or truncates it.
 func (f *activeFault) damageLog(target *node) {
 	path := filepath.Join(logDirectory, "log")
 	content, err := storage.ReadFile(target.disk, path)
-	if err == nil {
-		content[f.run.random.IntN(len(content))] ^= 0xff
+	first, end := 0, len(content)
+	if batches, _ := storage.ReadFile(target.disk, path+".batches"); len(content) >= logSaltEnd && f.run.random.IntN(4) != 0 {
+		// Each batch and the sync marker start with the salt. The bytes around them are not in use.
+		salt := content[logSaltEnd-8 : logSaltEnd]
+		if low, high := bytes.Index(batches, salt), bytes.LastIndex(batches, salt); low < high {
+			path, content, first, end = path+".batches", batches, low, high
+		}
+	}
+	if first < end {
+		offset := first + f.run.random.IntN(end-first)
+		if f.Kind == FaultTruncateLog {
+			content = content[:offset]
+		} else {
+			content[offset] ^= 0xff
+		}
 		err = storage.WriteFile(target.disk, path, content)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

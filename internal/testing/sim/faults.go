@@ -48,6 +48,8 @@ const (
 	FaultDiskFull FaultKind = "disk_full"
 	// FaultDamageLog kills the process and inverts one byte of its write-ahead log.
 	FaultDamageLog FaultKind = "damage_log"
+	// FaultTruncateLog kills the process and truncates its write-ahead log inside the synced data.
+	FaultTruncateLog FaultKind = "truncate_log"
 	// FaultWipeDisk, FaultWipeLog, FaultWipeBlocks and FaultWipeLedger kill the process and delete files.
 	FaultWipeDisk   FaultKind = "wipe_disk"
 	FaultWipeLog    FaultKind = "wipe_log"
@@ -297,7 +299,7 @@ func (f *activeFault) applyProcessFault() {
 		case FaultDiskFull:
 			undoActions = append(undoActions, f.fillDisk(target))
 			f.hasEffect = func() bool { return f.fullDiskStopCount > 0 }
-		case FaultDamageLog:
+		case FaultDamageLog, FaultTruncateLog:
 			f.stopTarget(target, false)
 			f.damageLog(target)
 		case FaultRestoreDisk:

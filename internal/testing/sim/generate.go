@@ -111,6 +111,7 @@ var randomFaultKinds = []FaultKind{
 	FaultPartition, FaultPartition, FaultCutInbound, FaultCutOutbound, FaultDropInbound, FaultDropOutbound, FaultFlap, FaultReset, FaultDelay,
 	FaultPause, FaultKill, FaultPowerLoss, FaultPowerLoss, FaultCrashAtOperation, FaultCrashAtOperation, FaultKillAtOperation, FaultDiskError,
 	FaultWipeDisk, FaultWipeLog, FaultWipeBlocks, FaultWipeLedger, FaultRestoreDisk, FaultDiskFull, FaultDamageLog,
+	FaultTruncateLog,
 }
 
 // AddRandomFaults appends the fault schedule of the scenario's seed. The
@@ -141,7 +142,7 @@ func (s *Scenario) AddRandomFaults() {
 		case FaultCrashAtOperation, FaultKillAtOperation, FaultDiskError, FaultDiskFull:
 			fault.Operation = 1 + source.IntN(24)
 			fault.Nodes = slices.DeleteFunc(fault.Nodes, func(index int) bool { return s.Nodes[index].NewBehavior != nil })
-		case FaultWipeDisk, FaultWipeLog, FaultWipeBlocks, FaultWipeLedger, FaultRestoreDisk, FaultDamageLog:
+		case FaultWipeDisk, FaultWipeLog, FaultWipeBlocks, FaultWipeLedger, FaultRestoreDisk, FaultDamageLog, FaultTruncateLog:
 			fault.Nodes = slices.DeleteFunc(fault.Nodes, func(index int) bool {
 				if weight := lostWeight + s.Nodes[index].Weight; !isLost[index] && 3*weight < total {
 					isLost[index], lostWeight = true, weight

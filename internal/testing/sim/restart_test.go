@@ -116,7 +116,7 @@ func TestKillDuringStateFlushNeedsNoPeer(t *testing.T) {
 func TestLostDataNeverCausesDoubleSigning(t *testing.T) {
 	t.Parallel()
 	for kind, skipsEras := range map[FaultKind]bool{
-		FaultWipeDisk: true, FaultWipeLog: true, FaultDamageLog: true, FaultRestoreDisk: true,
+		FaultWipeDisk: true, FaultWipeLog: true, FaultDamageLog: true, FaultTruncateLog: true, FaultRestoreDisk: true,
 		FaultWipeBlocks: false, FaultWipeLedger: false, FaultDiskFull: false, FaultDiskError: false,
 	} {
 		scenario := NewScenario(1, 4)
