@@ -52,6 +52,8 @@ type File interface {
 	// CloseInBackground closes an unlinked file without waiting for the file
 	// system to free its blocks.
 	CloseInBackground()
+	// Map maps the file for reading. The file may later grow up to capacity bytes.
+	Map(capacity int) (Mapping, error)
 }
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Mapping is a read-only view of a file. It stays valid after the file is closed or unlinked.
+type Mapping interface {
+	// GetBytes returns the first length bytes, which must have been written. An access faults if
+	// the device fails or another process has truncated the file.
+	GetBytes(length int) []byte
+	// StartRead begins to read a range into the page cache. It does not wait.
+	StartRead(offset, length int)
+	// Close invalidates every slice that GetBytes returned.
+	Close()
+}
+
+type osMapping []byte
+
+func (f osFile) Map(capacity int) (Mapping, error) {
+	mapped, err := unix.Mmap(int(f.Fd()), 0, capacity, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, &fs.PathError{Op: "mmap", Path: f.Name(), Err: err}
+	}
+	return osMapping(mapped), nil
+}
+
+func (m osMapping) GetBytes(length int) []byte { return m[:length:length] }
+
+func (m osMapping) StartRead(offset, length int) {
+	_ = unix.Madvise(m[offset-offset%os.Getpagesize():offset+length], unix.MADV_WILLNEED)
+}
+
+// Close panics on an error, because munmap fails only for a range that is not a mapping.
+func (m osMapping) Close() {
+	if err := unix.Munmap(m); err != nil {
+		panic(fmt.Sprintf("unmap %d bytes: %v", len(m), err))
+	}
+}
