@@ -126,7 +126,7 @@ func getError(result *sim.Result) error {
 
 func executeCommand(arguments []string, output io.Writer) error {
 	root := &cobra.Command{Use: "bulrush-sim", Short: "Simulate Bulrush networks on a virtual clock, network and disk", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newTraceCommand(), newTrafficCommand())
+	root.AddCommand(newRunCommand(), newTraceCommand(), newTrafficCommand(), newLatencyCommand())
 	root.SetArgs(arguments)
 	root.SetOut(output)
 	return root.Execute()

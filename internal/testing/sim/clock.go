@@ -12,7 +12,9 @@ type event struct {
 	node   *node
 	// message is nil for a timer.
 	message []byte
-	sender  transport.PeerID
+	// sentAt is the time of the step that sent the message.
+	sentAt time.Duration
+	sender transport.PeerID
 	// id identifies the connection of a message, or the timer. A stale id cancels the event.
 	id uint32
 }

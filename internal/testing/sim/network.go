@@ -61,18 +61,23 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	traffic := &run.result.Traffic[message[0]]
 	traffic.MessageCount++
 	traffic.ByteCount += uint64(len(message))
+	costs := &run.scenario.Costs
+	e.chargeCPU(e.sentPackets.recordMessage(peer, run.now, costs) + scaleByKiB(costs.SentKiB, len(message)))
 	// Live messages wait only for live messages; bulk messages wait for both lanes.
-	start := max(run.now+e.sendDelay, e.uplinkFreeAt[transport.LaneLive], e.uplinkFreeAt[lane])
+	start := max(e.getCompletionTime()+e.sendDelay, e.uplinkFreeAt[transport.LaneLive], e.uplinkFreeAt[lane])
 	e.uplinkFreeAt[lane] = start + time.Duration(int64(len(message)+framingBytes)*int64(time.Second)/e.spec.Bandwidth)
 	receiver := run.nodes[peer]
 	delay := e.spec.Latency + receiver.spec.Latency + run.drawDuration(run.scenario.Jitter)
+	if delays := run.scenario.SiteDelays; delays != nil {
+		delay += delays[e.spec.Site][receiver.spec.Site]
+	}
 	if extra := e.extraDelay + receiver.extraDelay; extra > 0 {
 		delay += extra/2 + run.drawDuration(extra/2)
 		e.delayedCount++
 		receiver.delayedCount++
 	}
 	outgoing.lastArrivals[lane] = max(outgoing.lastArrivals[lane], e.uplinkFreeAt[lane]+delay)
-	run.scheduleEvent(outgoing.lastArrivals[lane], event{node: receiver, message: message, sender: e.id, id: outgoing.connectionID})
+	run.scheduleEvent(outgoing.lastArrivals[lane], event{node: receiver, message: message, sentAt: run.now, sender: e.id, id: outgoing.connectionID})
 	if lane == transport.LaneBulk {
 		isAcknowledged := func(sent sentMessage) bool { return sent.acknowledgedAt <= run.now }
 		sent := sentMessage{len(message), outgoing.lastArrivals[lane] + delay}
@@ -128,6 +133,9 @@ func (r *run) deliverMessage(delivery event) {
 	case receiver.pauseCount > 0:
 		receiver.inbox = append(receiver.inbox, delivery)
 	default:
+		costs := &r.scenario.Costs
+		packetCost := receiver.receivedPackets.recordMessage(delivery.sender, delivery.sentAt, costs)
+		receiver.chargeCPU(packetCost + scaleByKiB(costs.ReceivedKiB, len(delivery.message)))
 		receiver.handleMessage(delivery.sender, delivery.message)
 	}
 }

@@ -43,6 +43,10 @@ type node struct {
 	logger *slog.Logger
 	disk   *memfs.FS
 
+	// processor is nil if the node computes for free.
+	processor                    *processor
+	sentPackets, receivedPackets packetTracker
+
 	links        []link
 	uplinkFreeAt [2]time.Duration
 	// sendDelay is syncDelay during a step that signed, and zero otherwise.
@@ -132,14 +136,14 @@ func (n *node) openComponents() (err error) {
 		})
 	}
 	wrappedTransport := behavior.WrapTransport(endpoint{n})
-	wrappedApplication := behavior.WrapApplication(n.application)
+	wrappedApplication := behavior.WrapApplication(chargedApplication{n.application, n})
 	n.store, err = executor.OpenStore(wrappedApplication, blockstore.Config{FS: n.disk, Directory: blockDirectory, Network: network, DiskCap: n.spec.DiskCap, Archive: n.spec.IsArchive})
 	if err != nil {
 		return err
 	}
 	n.application.BeforeFlush = n.store.Sync
 	n.replica, err = replica.Open(replica.Config{
-		Network: network, PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: testkit.Verifier{},
+		Network: network, PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: chargedVerifier{n},
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n},
 	}, 0)
@@ -214,8 +218,13 @@ func (n *node) handleConnected(peer transport.PeerID) {
 }
 
 func (n *node) scheduleBatchEnd() {
-	if n.timerAt > n.run.now+maxBatchDelay {
-		n.scheduleAdvance(n.run.now + n.run.drawDuration(maxBatchDelay))
+	maxDelay := maxBatchDelay
+	if n.processor != nil {
+		// The wait for the core forms the batches.
+		maxDelay = 0
+	}
+	if n.timerAt > n.run.now+maxDelay {
+		n.scheduleAdvance(n.run.now + n.run.drawDuration(maxDelay))
 	}
 }
 
@@ -227,7 +236,14 @@ func (n *node) scheduleAdvance(at time.Duration) {
 }
 
 func (n *node) handleTimer(id uint32) {
-	if !n.isRunning() || id != n.timerID || n.pauseCount > 0 {
+	if n.isRunning() && id == n.timerID {
+		n.requestStep()
+	}
+}
+
+// runStep calls Advance, unless the process is stopped or paused.
+func (n *node) runStep() {
+	if !n.isRunning() || n.pauseCount > 0 {
 		return
 	}
 	n.timerAt = consensus.NoDeadline

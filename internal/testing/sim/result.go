@@ -64,6 +64,8 @@ type Result struct {
 	ResumeTime   time.Duration
 	// LongestGap is the longest time without a new final block on any honest node, faults included.
 	LongestGap time.Duration
+	// CPUTime is the sum of the costs of all nodes.
+	CPUTime time.Duration
 
 	// FaultCounts has the faults that took effect.
 	FaultCounts map[FaultKind]int

@@ -106,6 +106,7 @@ func newRun(scenario *Scenario, options Options) *run {
 			hostileWeight += spec.Weight
 		}
 	}
+	created.assignProcessors()
 	created.safeThreshold = network.Validators.ToPercent(hostileWeight) + 1
 	return created
 }

@@ -66,6 +66,9 @@ type observedSigner struct{ *node }
 
 // Sign implements chain.Signer. A unit is signed just before it extends the node's own chain.
 func (s observedSigner) Sign(message []byte) chain.Signature {
+	if s.sendDelay == 0 {
+		s.chargeCPU(s.run.scenario.Costs.Sync)
+	}
 	s.sendDelay = syncDelay
 	if message[0] == chain.DomainUnitSignature && s.isHonest() {
 		graph := s.replica.GetCore().GetDAG()

@@ -21,6 +21,11 @@ type Scenario struct {
 	Nodes []NodeSpec
 	// Jitter is the greatest random delay that is added to a message.
 	Jitter time.Duration
+	// SiteDelays, if set, has the one-way delay between each two values of NodeSpec.Site.
+	SiteDelays [][]time.Duration
+	Costs      Costs
+	// Burst applies to the load of MeasureLatency.
+	Burst Burst
 	// SubmitInterval is the mean time between client entries. Zero leaves the network idle.
 	SubmitInterval time.Duration
 	Faults         []Fault
@@ -36,6 +41,12 @@ type Scenario struct {
 	script func(*run)
 }
 
+// Burst multiplies the load by Factor from Start for Duration.
+type Burst struct {
+	Start, Duration time.Duration
+	Factor          int
+}
+
 // NodeSpec describes one node.
 type NodeSpec struct {
 	// Weight is zero for an observer.
@@ -44,6 +55,7 @@ type NodeSpec struct {
 	// Latency is the node's share of each one-way delay, and Bandwidth its outgoing bytes per second.
 	Latency   time.Duration
 	Bandwidth int64
+	Site      int
 	// DiskCap is the limit of its block store.
 	DiskCap int64
 	// IsArchive makes the node keep every block, and fetch those that it lacks.
@@ -104,7 +116,8 @@ func (s *Scenario) GetWeights() []chain.Weight {
 // String returns a description of several lines.
 func (s *Scenario) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "seed %d: %+v\n%+v\njitter %s, submit interval %s\n", s.Seed, s.Parameters, s.Timing, s.Jitter, s.SubmitInterval)
+	fmt.Fprintf(&text, "seed %d: %+v\n%+v\njitter %s, submit interval %s, %d nodes per core\n",
+		s.Seed, s.Parameters, s.Timing, s.Jitter, s.SubmitInterval, s.Costs.NodesPerCore)
 	for index, spec := range s.Nodes {
 		fmt.Fprintf(&text, "node %d: weight %d, threshold %d, latency %s, bandwidth %d, disk cap %d, attacker %t\n",
 			index, spec.Weight, spec.Threshold, spec.Latency, spec.Bandwidth, spec.DiskCap, spec.NewBehavior != nil)

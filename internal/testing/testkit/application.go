@@ -48,6 +48,16 @@ func readEntries(reader *codec.Reader) (entries []string, err error) {
 	return entries, reader.Finish()
 }
 
+// PadEntry extends name to at least size bytes. The padding takes space in payloads but not in the state.
+func PadEntry(name string, size int) string {
+	return name + strings.Repeat("\x00", max(0, size-len(name)))
+}
+
+func trimPadding(entry string) string {
+	name, _, _ := strings.Cut(entry, "\x00")
+	return name
+}
+
 func isForged(entry string) bool { return strings.HasPrefix(entry, ForgedPrefix) }
 
 // Application is a fake application.Application. Its state is the list of
@@ -101,7 +111,7 @@ func OpenApplication(network *chain.Network, fileSystem storage.FS, directory st
 }
 
 // IsExecuted reports whether entry was executed.
-func (a *Application) IsExecuted(entry string) bool { return a.isExecuted[entry] }
+func (a *Application) IsExecuted(entry string) bool { return a.isExecuted[trimPadding(entry)] }
 
 // DecodePayload implements application.Executor.
 func (a *Application) DecodePayload(encoded []byte) (application.Payload, error) {
@@ -136,6 +146,7 @@ func (a *Application) Execute(block *chain.Block, payload application.Payload) (
 	}
 	var outcomes []byte
 	for _, entry := range payload.(*Payload).Entries {
+		entry = strings.Clone(trimPadding(entry))
 		outcomes = codec.AppendBool(outcomes, !a.isExecuted[entry])
 		if !a.isExecuted[entry] {
 			a.isExecuted[entry], a.executed = true, append(a.executed, entry)

@@ -12,7 +12,7 @@ import (
 
 // Submit accepts an entry from a client and holds it until it is executed.
 func (a *Application) Submit(entry string) {
-	if !a.isExecuted[entry] && !slices.Contains(a.accepted, entry) {
+	if !a.IsExecuted(entry) && !slices.Contains(a.accepted, entry) {
 		a.accepted = append(a.accepted, entry)
 	}
 }

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+)
+
+// Costs is the CPU time that honest nodes spend. The zero value makes computation free.
+// Attackers always compute for free.
+type Costs struct {
+	// NodesPerCore is the number of honest nodes that share one core.
+	NodesPerCore int
+	// MaxSlowdownPercent is the additional CPU time on the slowest core. Each core draws its own.
+	MaxSlowdownPercent int
+	// Step is charged for each call of Advance, and Sync for each one that signs.
+	Step, Sync time.Duration
+	// Packet is charged at both ends for the messages that one step sends to one peer in succession.
+	Packet time.Duration
+	// SentKiB and ReceivedKiB are charged for the bytes of messages.
+	SentKiB, ReceivedKiB time.Duration
+	// SignatureBatch is charged for each call of the verifier. Signature is charged for each of
+	// its checks, and includes the DAG and finality work for one unit.
+	SignatureBatch, Signature time.Duration
+	// PayloadKiB covers the validation, execution and storage of a payload.
+	PayloadKiB time.Duration
+}
+
+// GetTestbedCosts returns the costs of five validators on a virtual machine with one core
+// (journal/simulator-costs.md).
+func GetTestbedCosts() Costs {
+	return Costs{
+		NodesPerCore: 5, MaxSlowdownPercent: 60,
+		Step: 30 * time.Microsecond, Sync: 400 * time.Microsecond, Packet: 120 * time.Microsecond,
+		SentKiB: 11 * time.Microsecond, ReceivedKiB: 7 * time.Microsecond,
+		SignatureBatch: 45 * time.Microsecond, Signature: 10 * time.Microsecond,
+		PayloadKiB: 45 * time.Microsecond,
+	}
+}
+
+// processor is one core. It runs the steps of its nodes one at a time and to completion, in order
+// of arrival, except that a leading node runs first, as its raised priority lets it.
+type processor struct {
+	// costPercent scales all costs.
+	costPercent time.Duration
+	// freeAt is the time at which the charged work is done.
+	freeAt time.Duration
+	// runQueue holds the nodes whose step is due while the core is busy.
+	runQueue []*node
+}
+
+// assignProcessors gives each honest node a core, if the scenario has costs.
+func (r *run) assignProcessors() {
+	costs := &r.scenario.Costs
+	if costs.NodesPerCore == 0 {
+		return
+	}
+	honest := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return !n.isHonest() })
+	for sharing := range slices.Chunk(honest, costs.NodesPerCore) {
+		core := &processor{costPercent: time.Duration(100 + r.random.IntN(costs.MaxSlowdownPercent+1))}
+		for _, subject := range sharing {
+			subject.processor = core
+		}
+	}
+}
+
+// chargeCPU occupies the node's core for cost.
+func (n *node) chargeCPU(cost time.Duration) {
+	if core := n.processor; core != nil {
+		cost = cost * core.costPercent / 100
+		core.freeAt = max(core.freeAt, n.run.now) + cost
+		n.run.result.CPUTime += cost
+	}
+}
+
+// getCompletionTime returns the time at which the work charged so far is done.
+func (n *node) getCompletionTime() time.Duration {
+	if n.processor == nil {
+		return n.run.now
+	}
+	return max(n.run.now, n.processor.freeAt)
+}
+
+// requestStep runs the node's step now, or queues it while the core is busy.
+func (n *node) requestStep() {
+	core := n.processor
+	if core == nil || (core.freeAt <= n.run.now && len(core.runQueue) == 0) {
+		n.runStep()
+		return
+	}
+	if len(core.runQueue) == 0 {
+		n.run.scheduleDispatch(core)
+	}
+	if !slices.Contains(core.runQueue, n) {
+		core.runQueue = append(core.runQueue, n)
+	}
+}
+
+// scheduleDispatch runs the next step of the run queue when the core is free.
+func (r *run) scheduleDispatch(core *processor) {
+	r.scheduleAction(core.freeAt, func() {
+		index := max(0, slices.IndexFunc(core.runQueue, func(n *node) bool {
+			return n.isRunning() && n.replica.IsLeading()
+		}))
+		next := core.runQueue[index]
+		core.runQueue = slices.Delete(core.runQueue, index, index+1)
+		next.runStep()
+		if len(core.runQueue) != 0 {
+			r.scheduleDispatch(core)
+		}
+	})
+}
+
+func scaleByKiB(costPerKiB time.Duration, byteCount int) time.Duration {
+	return costPerKiB * time.Duration(byteCount) >> 10
+}
+
+// packetTracker recognizes the messages that share a packet.
+type packetTracker struct {
+	peer transport.PeerID
+	time time.Duration
+}
+
+// recordMessage returns the packet cost of a message: zero if the last one had the same peer and time.
+func (p *packetTracker) recordMessage(peer transport.PeerID, sentAt time.Duration, costs *Costs) time.Duration {
+	previous := *p
+	*p = packetTracker{peer, sentAt}
+	if previous == *p {
+		return 0
+	}
+	return costs.Packet
+}
+
+// chargedVerifier charges its node for signature checks.
+type chargedVerifier struct{ node *node }
+
+// VerifyAll implements chain.Verifier.
+func (v chargedVerifier) VerifyAll(checks []chain.SignatureCheck) bool {
+	if len(checks) != 0 {
+		costs := &v.node.run.scenario.Costs
+		v.node.chargeCPU(costs.SignatureBatch + costs.Signature*time.Duration(len(checks)))
+	}
+	return testkit.Verifier{}.VerifyAll(checks)
+}
+
+// chargedApplication charges its node for each payload that it builds or validates.
+type chargedApplication struct {
+	*testkit.Application
+	node *node
+}
+
+func (a chargedApplication) ValidatePayload(encoded []byte) (application.Payload, error) {
+	a.node.chargeCPU(scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, len(encoded)))
+	return a.Application.ValidatePayload(encoded)
+}
+
+func (a chargedApplication) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
+	payload, invalidForwarders := a.Application.BuildPayload(unexecuted)
+	a.node.chargeCPU(scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, len(payload.GetBytes())))
+	return payload, invalidForwarders
+}

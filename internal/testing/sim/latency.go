@@ -1,0 +1,192 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+)
+
+const (
+	// transferBytes is the size of a transfer in a payload.
+	transferBytes = 80
+	// probeInterval is the time between two measured entries. Each is as large as the transfers of that time.
+	probeInterval = 5 * time.Millisecond
+	// loadStart is the time of the first entry, and measurementStart that of the first measured one.
+	loadStart, measurementStart = 500 * time.Millisecond, 3 * time.Second
+	// maxDrainTime limits the wait for the last entries of a measurement.
+	maxDrainTime = time.Minute
+)
+
+// LatencySample describes one entry. Its latencies run from its submission to an event at its entry node.
+type LatencySample struct {
+	// SubmittedAt counts from the start of the measurement.
+	SubmittedAt time.Duration
+	// Final ends when the entry is final, and Certified when a certificate covers it.
+	Final, Certified time.Duration
+}
+
+// LatencyResult is the result of MeasureLatency.
+type LatencyResult struct {
+	*Result
+	// Samples are in order of submission.
+	Samples []LatencySample
+	// RoundStarts holds, from the start of the measurement, the time at which each round began.
+	RoundStarts []time.Duration
+	// MaxDemotedHonest and MaxDemotedHostile are the most validators that did not lead at one time.
+	// Validators with a fault count as hostile. Banned ones do not count.
+	MaxDemotedHonest, MaxDemotedHostile int
+}
+
+// probe is an entry whose latencies are not known yet.
+type probe struct {
+	entry       string
+	entryNode   *node
+	sampleIndex int
+	// height is that of the block with the entry, or 0 before it is executed.
+	height chain.Height
+}
+
+// latencyMeter submits entries and follows them.
+type latencyMeter struct {
+	run        *run
+	result     *LatencyResult
+	entryNodes []*node
+	entryBytes int
+	endTime    time.Duration
+	probes     []*probe
+	roundCount int
+}
+
+// MeasureLatency runs scenario under a load of transferRate transfers a second, and measures for
+// duration. The entry nodes are the honest validators without a fault, so it includes no client failover.
+func MeasureLatency(scenario *Scenario, transferRate int, duration time.Duration, options Options) *LatencyResult {
+	meter := &latencyMeter{
+		result: new(LatencyResult), endTime: measurementStart + duration,
+		entryBytes: transferRate * transferBytes / int(time.Second/probeInterval),
+	}
+	scenario.SubmitInterval, scenario.MinDuration = 0, meter.endTime+2*maxDrainTime
+	script := scenario.script
+	scenario.script = func(r *run) {
+		meter.run = r
+		meter.entryNodes = slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool {
+			return !n.isHonest() || slices.ContainsFunc(scenario.Faults, func(fault Fault) bool {
+				return slices.Contains(fault.Nodes, int(n.id))
+			})
+		})
+		r.scheduleAction(loadStart, meter.advanceMeasurement)
+		if script != nil {
+			script(r)
+		}
+	}
+	meter.result.Result = Run(scenario, options)
+	return meter.result
+}
+
+func (m *latencyMeter) advanceMeasurement() {
+	r := m.run
+	if r.now < m.endTime {
+		m.submitEntry()
+	}
+	if r.now == measurementStart {
+		r.result.LongestGap = 0
+	}
+	if m.roundCount < r.roundCount {
+		m.countDemotions()
+	}
+	for ; m.roundCount < r.roundCount; m.roundCount++ {
+		m.result.RoundStarts = append(m.result.RoundStarts, r.now-measurementStart)
+	}
+	m.probes = slices.DeleteFunc(m.probes, m.updateProbe)
+	switch {
+	case r.now >= m.endTime && len(m.probes) == 0:
+		r.isFinished = true
+	case r.now >= m.endTime+maxDrainTime:
+		r.recordViolation(CheckProgress, "%d entries have no certificate %s after the load\n%s",
+			len(m.probes), maxDrainTime, r.describeNodes())
+	}
+	r.scheduleAction(r.now+probeInterval, m.advanceMeasurement)
+}
+
+func (m *latencyMeter) submitEntry() {
+	r := m.run
+	entryBytes := m.entryBytes
+	if burst := r.scenario.Burst; r.now >= burst.Start && r.now < burst.Start+burst.Duration {
+		entryBytes *= burst.Factor
+	}
+	entry := testkit.PadEntry(fmt.Sprint(r.now.Milliseconds()), entryBytes)
+	entryNode := m.entryNodes[r.random.IntN(len(m.entryNodes))]
+	entryNode.application.Submit(entry)
+	entryNode.scheduleBatchEnd()
+	if r.now >= measurementStart {
+		m.probes = append(m.probes, &probe{entry: entry, entryNode: entryNode, sampleIndex: len(m.result.Samples)})
+		m.result.Samples = append(m.result.Samples, LatencySample{SubmittedAt: r.now - measurementStart})
+	}
+}
+
+// updateProbe records the latencies that have ended, and reports whether all have.
+func (m *latencyMeter) updateProbe(p *probe) bool {
+	if p.height == 0 {
+		if !p.entryNode.application.IsExecuted(p.entry) {
+			return false
+		}
+		p.height = p.entryNode.store.GetLastCommit().Height
+	}
+	sample := &m.result.Samples[p.sampleIndex]
+	latency := m.run.now - measurementStart - sample.SubmittedAt
+	if sample.Final == 0 {
+		sample.Final = latency
+	}
+	sample.Certified = latency
+	certificate := p.entryNode.store.GetLatestCertificate()
+	return certificate != nil && certificate.Commit.Height >= p.height
+}
+
+func (m *latencyMeter) countDemotions() {
+	core, honestCount, hostileCount := m.entryNodes[0].replica.GetCore(), 0, 0
+	for index := range m.run.network.Validators.Len() {
+		switch view := core.GetValidatorView(chain.ValidatorIndex(index)); {
+		case !view.IsSuspended || view.IsBanned:
+		case slices.Contains(m.entryNodes, m.run.nodes[index]):
+			honestCount++
+		default:
+			hostileCount++
+		}
+	}
+	m.result.MaxDemotedHonest = max(m.result.MaxDemotedHonest, honestCount)
+	m.result.MaxDemotedHostile = max(m.result.MaxDemotedHostile, hostileCount)
+}
+
+// Percentiles summarizes latencies.
+type Percentiles struct{ P50, P99, Max time.Duration }
+
+func computePercentiles(latencies []time.Duration) Percentiles {
+	if len(latencies) == 0 {
+		return Percentiles{}
+	}
+	slices.Sort(latencies)
+	count := len(latencies)
+	return Percentiles{latencies[count/2], latencies[count*99/100], latencies[count-1]}
+}
+
+// LatencySummary describes the entries and rounds of one time window.
+type LatencySummary struct {
+	Final, Certified Percentiles
+	MeanRound        time.Duration
+}
+
+// SummarizeWindow covers the entries that were submitted from start until before end.
+func (r *LatencyResult) SummarizeWindow(start, end time.Duration) LatencySummary {
+	var final, certified []time.Duration
+	for _, sample := range r.Samples {
+		if sample.SubmittedAt >= start && sample.SubmittedAt < end {
+			final, certified = append(final, sample.Final), append(certified, sample.Certified)
+		}
+	}
+	firstRound, _ := slices.BinarySearch(r.RoundStarts, start)
+	endRound, _ := slices.BinarySearch(r.RoundStarts, end)
+	meanRound := (end - start) / time.Duration(max(1, endRound-firstRound))
+	return LatencySummary{computePercentiles(final), computePercentiles(certified), meanRound}
+}
