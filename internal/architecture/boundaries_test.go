@@ -111,7 +111,7 @@ func isNondeterministic(node ast.Node, reference string) bool {
 
 func TestConsensusKnowsNothingOfTransfersStorageOrTheNetwork(t *testing.T) {
 	for _, listed := range listLinkedPackages(t, "internal/consensus") {
-		if !isWithin(listed.ImportPath, "internal/consensus", "internal/chain", "internal/crypto/sigverify") {
+		if !isWithin(listed.ImportPath, "internal/consensus", "internal/chain", "internal/crypto/sigverify", "internal/crypto/shabatch") {
 			t.Errorf("consensus depends on %s", listed.ImportPath)
 		}
 		if isWithin(listed.ImportPath, "internal/consensus") && slices.ContainsFunc(listed.Imports, func(imported string) bool { return isWithin(imported, "sync", "io") }) {
@@ -122,6 +122,7 @@ func TestConsensusKnowsNothingOfTransfersStorageOrTheNetwork(t *testing.T) {
 
 // The simulator runs the replica, so everything below it is deterministic. Only
 // storage and sigverify touch the machine, behind interfaces that the simulator replaces.
+// shabatch reads the processor's features, which do not change its results.
 func TestReplicaHasNoGoroutinesClockSocketsOrDisk(t *testing.T) {
 	for _, listed := range listLinkedPackages(t, "internal/replica") {
 		violations := findViolations(t, listed, isNondeterministic)
@@ -129,7 +130,7 @@ func TestReplicaHasNoGoroutinesClockSocketsOrDisk(t *testing.T) {
 			t.Errorf("replica depends on %s, but payloads are opaque to it", listed.ImportPath)
 		} else if listed.ImportPath == "internal/storage" && len(violations) == 0 {
 			t.Error("the check finds no system call even in package storage")
-		} else if listed.ImportPath != "internal/storage" && !isWithin(listed.ImportPath, "internal/crypto/sigverify") && len(violations) != 0 {
+		} else if listed.ImportPath != "internal/storage" && !isWithin(listed.ImportPath, "internal/crypto/sigverify", "internal/crypto/shabatch") && len(violations) != 0 {
 			t.Errorf("%s is not deterministic:\n%s", listed.ImportPath, strings.Join(violations, "\n"))
 		}
 	}

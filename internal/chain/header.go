@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -104,12 +105,19 @@ type Header struct {
 	ID Hash
 }
 
+// UnitIDPreimageSize is the size of the output of AppendUnitIDPreimage.
+const UnitIDPreimageSize = 1 + 32 + 2 + 4 + 32
+
+// AppendUnitIDPreimage appends the bytes whose SHA-256 digest is the id of the unit with the given fields.
+func AppendUnitIDPreimage(buffer []byte, bodyHash *Hash, creator ValidatorIndex, sequence uint32, previous *Hash) []byte {
+	buffer = append(append(buffer, DomainUnitID), bodyHash[:]...)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(creator))
+	return append(binary.BigEndian.AppendUint32(buffer, sequence), previous[:]...)
+}
+
 // ComputeUnitID returns the id of the unit with the given fields.
 func ComputeUnitID(bodyHash Hash, creator ValidatorIndex, sequence uint32, previous Hash) Hash {
-	var position [6]byte
-	binary.BigEndian.PutUint16(position[:], uint16(creator))
-	binary.BigEndian.PutUint32(position[2:], sequence)
-	return HashParts(DomainUnitID, bodyHash[:], position[:], previous[:])
+	return sha256.Sum256(AppendUnitIDPreimage(make([]byte, 0, UnitIDPreimageSize), &bodyHash, creator, sequence, &previous))
 }
 
 // Sign sets h.ID and h.Signature. h.Body must be sealed.

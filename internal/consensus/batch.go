@@ -2,8 +2,8 @@ package consensus
 
 import (
 	"cmp"
-	"iter"
 	"slices"
+	"sort"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
@@ -33,7 +33,7 @@ func (c *Core) countPageUnits(units []*dag.Unit, byteLimit int, getGrant func(*d
 	size := 0
 	for count, unit := range units {
 		size += chain.MinHeaderFieldsSize
-		if !bodies[unit.Body] {
+		if (count == 0 || unit.Body != units[count-1].Body) && !bodies[unit.Body] {
 			bodies[unit.Body], size = true, size+bodyBytes+len(unit.Attestation)
 			for index, validator := range equivocators {
 				if cited := c.graph.GetCited(unit.Panorama, validator); cited != nil && cited != lastCited[index] {
@@ -57,49 +57,97 @@ func (c *Core) countPageUnits(units []*dag.Unit, byteLimit int, getGrant func(*d
 	return len(units)
 }
 
-// buildBatch lists units, which are in acceptance order, after their proofs.
-// Each record of equivocators stands where this node recorded it, so that the
-// receiver can accept the earlier units of that validator without a proof.
-func (c *Core) buildBatch(units []*dag.Unit, equivocators []*admission.Equivocator, getGrant func(*dag.Unit) *admission.Grant) wire.Batch {
-	itemCount, items := c.iterateBatch(units, equivocators, getGrant)
-	batch, candidates := make(wire.Batch, 0, itemCount), make([]dag.Candidate, 0, len(units))
-	for item := range items {
-		if item.Unit != nil {
-			candidates = append(candidates, *item.Unit)
-			item.Unit = &candidates[len(candidates)-1]
-		}
-		batch = append(batch, item)
-	}
-	return batch
+// grantFunc returns the proof that admits a unit, or nil.
+type grantFunc = func(*dag.Unit) *admission.Grant
+
+// buildBatch lists units, which are in acceptance order, each as an item of its own.
+func (c *Core) buildBatch(units []*dag.Unit, equivocators []*admission.Equivocator, getGrant grantFunc) wire.Batch {
+	return c.buildColumnBatch(units, equivocators, getGrant, func(*dag.Unit) bool { return false })
 }
 
-// iterateBatch yields the items of buildBatch. Each unit overwrites the candidate of the one before.
-func (c *Core) iterateBatch(units []*dag.Unit, equivocators []*admission.Equivocator, getGrant func(*dag.Unit) *admission.Grant) (itemCount int, items iter.Seq[wire.Item]) {
-	proofs := admission.BuildProofs(units, getGrant)
-	return len(proofs) + len(units) + len(equivocators), func(yield func(wire.Item) bool) {
-		for _, proof := range proofs {
-			if !yield(wire.Item{Proof: proof}) {
-				return
+// buildColumnBatch lists units, which are in acceptance order, after their proofs. It uses columns
+// for the confirmations of the proposals for which isResolvable is true. Each record of equivocators
+// stands where this node recorded it, so that the receiver can accept the earlier units of that
+// validator without a proof.
+func (c *Core) buildColumnBatch(units []*dag.Unit, equivocators []*admission.Equivocator, getGrant grantFunc,
+	isResolvable func(proposal *dag.Unit) bool) wire.Batch {
+	builder := batchBuilder{graph: c.graph, isResolvable: isResolvable, citations: map[*dag.Panorama]*dag.Citations{}}
+	for _, proof := range admission.BuildProofs(units, getGrant) {
+		builder.batch = append(builder.batch, wire.Item{Proof: proof})
+	}
+	for _, equivocator := range equivocators {
+		count := sort.Search(len(units), func(index int) bool { return units[index].Position >= equivocator.Position })
+		builder.addUnits(units[:count])
+		builder.batch, units = append(builder.batch, wire.Item{Evidence: equivocator.Evidence}), units[count:]
+	}
+	builder.addUnits(units)
+	return builder.batch
+}
+
+// batchBuilder appends the units of graph to batch.
+type batchBuilder struct {
+	graph        *dag.DAG
+	isResolvable func(proposal *dag.Unit) bool
+	citations    map[*dag.Panorama]*dag.Citations
+	batch        wire.Batch
+}
+
+// addUnits appends units, which are in acceptance order. With columns it orders them by slot, and
+// shared-body confirmations first within a slot. That is a topological order too: by rule V2 no unit
+// cites a later slot, and a shared-body confirmation cites only earlier ones.
+func (b *batchBuilder) addUnits(units []*dag.Unit) {
+	groups := b.groupUnits(units)
+	if len(groups) < len(units) {
+		getOrder := func(unit *dag.Unit) chain.Slot {
+			if unit.Proposal != nil {
+				return 2 * unit.Body.GetSlot()
 			}
+			return 2*unit.Body.GetSlot() + 1
 		}
-		var candidate dag.Candidate
-		citations := map[*dag.Panorama]*dag.Citations{}
-		for units, equivocators := units, equivocators; len(units)+len(equivocators) != 0; {
-			item := wire.Item{Unit: &candidate}
-			if len(equivocators) != 0 && (len(units) == 0 || equivocators[0].Position <= units[0].Position) {
-				item, equivocators = wire.Item{Evidence: equivocators[0].Evidence}, equivocators[1:]
-			} else {
-				panorama := units[0].Panorama
-				if citations[panorama] == nil {
-					citations[panorama] = c.graph.GetCitations(panorama)
-				}
-				candidate, units = *c.graph.GetCandidate(units[0], citations[panorama]), units[1:]
-			}
-			if !yield(item) {
-				return
-			}
+		slices.SortStableFunc(groups, func(a, b []*dag.Unit) int { return cmp.Compare(getOrder(a[0]), getOrder(b[0])) })
+	}
+	for _, group := range groups {
+		template, members := b.addUnit(group[0]), group[1:]
+		if bitmapSize := b.graph.Validators.Len() / 8; len(members)*wire.MinLinkSize > bitmapSize {
+			b.batch = append(b.batch, wire.Item{Column: b.graph.BuildColumn(template, members)})
+			continue
+		}
+		for _, unit := range members {
+			b.addUnit(unit)
 		}
 	}
+}
+
+// groupUnits returns one group for the units of each possible column, and one for each other unit.
+func (b *batchBuilder) groupUnits(units []*dag.Unit) (groups [][]*dag.Unit) {
+	const noColumn = -1
+	groupIndexes := map[*chain.HeaderBody]int{}
+	for position, unit := range units {
+		// Only a fork can have the creator and the body of another unit.
+		if unit.Proposal != nil && !unit.IsFork && b.graph.GetSentCertificate(unit) == nil {
+			index, isKnownBody := groupIndexes[unit.Body]
+			switch {
+			case isKnownBody && index != noColumn:
+				groups[index] = append(groups[index], unit)
+				continue
+			case !isKnownBody && b.isResolvable(unit.Proposal):
+				groupIndexes[unit.Body] = len(groups)
+			default:
+				groupIndexes[unit.Body] = noColumn
+			}
+		}
+		groups = append(groups, slices.Clip(units[position:position+1]))
+	}
+	return groups
+}
+
+func (b *batchBuilder) addUnit(unit *dag.Unit) *dag.Candidate {
+	if b.citations[unit.Panorama] == nil {
+		b.citations[unit.Panorama] = b.graph.GetCitations(unit.Panorama)
+	}
+	candidate := b.graph.GetCandidate(unit, b.citations[unit.Panorama])
+	b.batch = append(b.batch, wire.Item{Unit: candidate})
+	return candidate
 }
 
 // buildBundle returns proposal with the part of its downset that the peers do not hold yet.
@@ -116,7 +164,9 @@ func (c *Core) buildBundle(proposal *dag.Unit) wire.Batch {
 		units = units[:c.countPageUnits(units, maxPageBytes, c.forks.GetGrant)]
 		slices.Reverse(units)
 	}
-	return c.buildBatch(units, c.listUnsharedEquivocators(base), c.forks.GetGrant)
+	// A receiver checks all signatures before it accepts a proposal of the same bundle.
+	isResolvable := func(confirmed *dag.Unit) bool { return !slices.Contains(units, confirmed) }
+	return c.buildColumnBatch(units, c.listUnsharedEquivocators(base), c.forks.GetGrant, isResolvable)
 }
 
 // isBelow reports whether unit is probably base or in its downset. For a

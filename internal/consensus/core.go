@@ -131,6 +131,7 @@ type Core struct {
 	evidenceState
 	fetchState
 	endorsementState
+	columnState
 	logState
 }
 
@@ -194,7 +195,9 @@ func (c *Core) Advance(now time.Duration) Output {
 			break
 		}
 	}
-	c.appendUnitRecords()
+	if c.mustLogUnits() {
+		c.appendUnitRecords()
+	}
 	output := c.output
 	c.output, c.hasUnsyncedUnit = Output{}, false
 	return output

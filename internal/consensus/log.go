@@ -14,7 +14,7 @@ import (
 const (
 	// FirstRecordKind is the lowest kind of the core's records. The caller may use lower ones.
 	FirstRecordKind = 16
-	// recordBatch holds accepted units and evidence, in acceptance order.
+	// recordBatch holds accepted units and evidence, each after its dependencies.
 	recordBatch = FirstRecordKind
 	// recordEndorsement holds a tip set that this node endorsed.
 	recordEndorsement = FirstRecordKind + 1
@@ -33,6 +33,12 @@ func (c *Core) markLogged() {
 
 func (c *Core) appendRecord(record []byte) { c.output.Records = append(c.output.Records, record) }
 
+// mustLogUnits reports whether the unlogged units belong in the current output. They wait for the
+// next sync, so a leader logs the confirmations that it collects as one column.
+func (c *Core) mustLogUnits() bool {
+	return c.output.MustSync || len(c.output.Evidence) != 0 || len(c.graph.GetUnits())-c.loggedUnitCount >= maxPageUnits
+}
+
 // appendUnitRecords logs the units and evidence that were accepted since the last call.
 func (c *Core) appendUnitRecords() {
 	units := c.graph.GetUnits()[c.loggedUnitCount:]
@@ -45,10 +51,11 @@ func (c *Core) appendUnitRecords() {
 		for unitCount < len(units) && evidenceCount > 0 && equivocators[evidenceCount-1].Position > units[unitCount].Position {
 			evidenceCount--
 		}
-		// The capacity allows a body and citations of its own for about one unit in seven.
-		record := append(make([]byte, 0, 512+unitCount*(chain.MinHeaderFieldsSize+chain.HeaderBodySize/4)), recordBatch)
-		itemCount, items := c.iterateBatch(units[:unitCount], equivocators[:evidenceCount], c.forks.GetGrant)
-		c.appendRecord(wire.AppendItems(record, itemCount, items))
+		// Replay accepts each item before it resolves the next one.
+		isResolvable := func(*dag.Unit) bool { return true }
+		batch := c.buildColumnBatch(units[:unitCount], equivocators[:evidenceCount], c.forks.GetGrant, isResolvable)
+		record := make([]byte, 0, unitCount*chain.MinHeaderFieldsSize+len(batch)*chain.HeaderBodySize)
+		c.appendRecord(batch.Append(append(record, recordBatch)))
 		units, equivocators = units[unitCount:], equivocators[evidenceCount:]
 	}
 	c.markLogged()

@@ -41,6 +41,9 @@ func (c *Core) Handle(now time.Duration, verified Verified) {
 		c.noteProposedRound(message)
 		err = c.receiveBatch(peer, message.Batch, sourceBundle)
 		c.mustDetect = true
+	case *resolvedColumn:
+		err = c.receiveBatch(peer, message.Batch, sourceBundle)
+		c.mustDetect = true
 	case *wire.UnitResponse:
 		err = c.receiveResponse(peer, message)
 	case *wire.UnitRequest:
@@ -78,6 +81,10 @@ func (c *Core) receiveBatch(peer chain.ValidatorIndex, batch wire.Batch, origin 
 			if err := c.forks.AddProof(grants, item.Proof); err != nil {
 				return err
 			}
+		case item.Column != nil:
+			if err := c.receiveColumn(peer, item.Column, grants, origin); err != nil {
+				return err
+			}
 		default:
 			pending := admission.Pending{Candidate: item.Unit, Peer: peer, ArrivalRound: c.round, IsBundled: origin == sourceBundle}
 			isBlocked, err := c.receiveUnit(pending, grants[item.Unit.Header.ID], origin, origin != sourceResponse || blockedCount < maxPendingPerResponse)
@@ -92,7 +99,7 @@ func (c *Core) receiveBatch(peer chain.ValidatorIndex, batch wire.Batch, origin 
 	return nil
 }
 
-// receiveUnit accepts one unit, or keeps it pending if mayWait is set.
+// receiveUnit accepts one unit, or keeps a copy of it pending if mayWait is set.
 func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, origin source, mayWait bool) (isBlocked bool, err error) {
 	header := &pending.Candidate.Header
 	if c.graph.FindUnit(header.Creator, header.Sequence, header.ID) != nil {
@@ -123,6 +130,7 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 	}
 	if mayWait {
 		stored := pending
+		stored.Candidate = new(*pending.Candidate)
 		c.pending.Add(&stored)
 		c.setBlocked(&stored, err)
 		c.scheduleFetch()
@@ -180,6 +188,7 @@ func (c *Core) noteAccepted(unit *dag.Unit) {
 			}
 		}
 	}
+	c.hasNewProposal = c.hasNewProposal || unit.Body.Phase == chain.PhaseProposal
 	c.noteRoundProgress(unit)
 	c.countFinalized(unit)
 }

@@ -163,7 +163,7 @@ func (g *roundGenerator) buildProposal(confirmation *dag.Unit) (chain.ValidatorI
 	body.PanoramaHash = panorama.Hash
 	draft := &dag.Candidate{Header: chain.Header{Body: &body}, Citations: g.graph.GetCitations(panorama), Block: block}
 	g.proposalUnits = append(g.proposalUnits, g.addUnit(leader, draft))
-	batch := g.buildBatch(g.graph.GetUnits()[firstPosition:], nil, g.forks.GetGrant)
+	batch := g.buildColumnBatch(g.graph.GetUnits()[firstPosition:], nil, g.forks.GetGrant, func(*dag.Unit) bool { return true })
 	return leader, g.encodeMessage(&wire.Proposal{Batch: batch, Payload: payload})
 }
 

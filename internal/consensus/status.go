@@ -12,7 +12,9 @@ type Counters struct {
 	UnitsAccepted, UnitsFetched, ForksAccepted, ForksRefused  uint64
 	Rounds, LeaderTimeouts, Stalls, Proposals                 uint64
 	UnitRequestsSent, UnitRequestsServed, UnitRequestsRefused uint64
-	TipCollections, WindowCollections, EndorsementsSigned     uint64
+	// ColumnsDeferred waited for their proposal, and ColumnsDropped exceeded the limits on that wait.
+	ColumnsDeferred, ColumnsDropped                       uint64
+	TipCollections, WindowCollections, EndorsementsSigned uint64
 }
 
 // Status is a summary of one era's core.

@@ -92,6 +92,8 @@ func (c *Core) screenBatch(screened *Screened, batch wire.Batch) wire.Batch {
 		switch {
 		case item.Evidence != nil:
 			return !c.screenOneEvidence(screened, item.Evidence)
+		case item.Column != nil:
+			return !c.screenColumn(screened, item.Column)
 		case item.Proof != nil:
 			if digest := item.Proof.Set.ComputeDigest(c.config.Start.ID); !c.forks.IsEndorsedSetKnown(digest) {
 				screened.checks = item.Proof.Endorsements.AppendSignatureChecks(screened.checks, c.validators, digest)

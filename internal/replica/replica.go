@@ -244,11 +244,14 @@ func (r *Replica) advanceCore() bool {
 
 // handleInbox verifies the queued consensus messages as one batch and hands them to the core.
 func (r *Replica) handleInbox() {
-	if len(r.inbox) == 0 {
-		return
+	for screened := r.core.ScreenDeferred(); len(screened)+len(r.inbox) != 0; screened = r.core.ScreenDeferred() {
+		r.handleBatch(screened)
 	}
+}
+
+// handleBatch empties the inbox into screened, and verifies and handles the result.
+func (r *Replica) handleBatch(screened []consensus.Screened) {
 	begin := r.beginStage()
-	screened := make([]consensus.Screened, 0, len(r.inbox))
 	for _, inbound := range r.inbox {
 		if message, err := r.core.Screen(inbound.peer, inbound.message); err != nil {
 			r.penalizePeer(transport.PeerID(inbound.peer), err)

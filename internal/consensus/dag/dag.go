@@ -68,6 +68,11 @@ type DAG struct {
 	// lastWindows has the certificate that was last stored for each creator, or nil.
 	lastWindows []*WindowCertificate
 
+	// freeUnits is the unused rest of the last array of units. The units of one column are adjacent
+	// in memory, in the order in which every pass over a panorama reads them.
+	freeUnits []Unit
+	// lastBody is the body of the last accepted unit, or nil.
+	lastBody      *checkedBody
 	panoramaCount int
 	// recentPanoramas is a ring, by Panorama.Index, of the panoramas that are too new to compact.
 	recentPanoramas []*Panorama
@@ -208,8 +213,9 @@ func (d *DAG) CollectDownset(roots []*Unit, skip func(*Unit) bool) []*Unit {
 	return collected
 }
 
-// insertUnit stores a unit whose rules were checked.
+// insertUnit stores the first of freeUnits, whose rules were checked.
 func (d *DAG) insertUnit(unit *Unit) {
+	d.freeUnits = d.freeUnits[1:]
 	creator := unit.Creator
 	unit.Position = uint32(len(d.units))
 	unit.IsFork = unit.PreviousUnit != d.GetLatest(creator)

@@ -126,10 +126,16 @@ func (d *DAG) checkSharedBody(candidate *Candidate) (*checkedBody, error) {
 	return checked, nil
 }
 
-// checkDerivedPanorama checks rules V1 and V3 for a shared-body confirmation. Rule V2 needs only
-// IsSlotOpen, because the proposal is of the unit's round and no other cited unit is later.
-func (d *DAG) checkDerivedPanorama(unit *Unit) error {
-	base, previous := unit.Panorama, unit.PreviousUnit
+// linkSharedUnit sets the previous unit of a shared-body confirmation, and checks rules V1 and V3
+// on its derived panorama. Rule V2 needs only IsSlotOpen, because the proposal is of the unit's
+// round and no other cited unit is later.
+func (d *DAG) linkSharedUnit(unit *Unit) error {
+	previous, err := d.findPrevious(&unit.Header)
+	if err != nil {
+		return err
+	}
+	unit.PreviousUnit = previous
+	base := unit.Panorama
 	if err := d.checkDerivedClosure(base, unit.Creator, previous); err != nil {
 		return err
 	}

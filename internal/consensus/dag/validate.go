@@ -78,9 +78,10 @@ func (d *DAG) GetCandidate(unit *Unit, citations *Citations) *Candidate {
 // Add validates a new candidate whose signatures were verified, and stores it.
 // The error is a *MissingError, ErrAmbiguous, or wraps chain.ErrInvalid. The
 // caller decides on admission, and marks the creator faulty before it adds a fork.
+// Add keeps no reference to candidate itself.
 func (d *DAG) Add(candidate *Candidate) (*Unit, error) {
 	header := &candidate.Header
-	checked := d.bodies[header.Body.Hash]
+	checked := d.findBody(&header.Body.Hash)
 	isNewBody := checked == nil
 	if isNewBody {
 		var err error
@@ -88,39 +89,40 @@ func (d *DAG) Add(candidate *Candidate) (*Unit, error) {
 			return nil, err
 		}
 	}
-	unit := &Unit{Header: *header, checkedBody: checked, PreviousUnit: d.GetCited(checked.Panorama, header.Creator)}
+	// The unit leaves the free list only in insertUnit, so an invalid one takes no memory.
+	if len(d.freeUnits) == 0 {
+		d.freeUnits = make([]Unit, d.Validators.Len())
+	}
+	unit := &d.freeUnits[0]
+	*unit = Unit{Header: *header, checkedBody: checked}
 	unit.Body = checked.body
-	if checked.Proposal != nil {
-		var err error
-		if unit.PreviousUnit, err = d.findPrevious(header); err != nil {
-			return nil, err
-		}
-		if err := d.checkDerivedPanorama(unit); err != nil {
-			return nil, err
-		}
+	if checked.Proposal == nil {
+		unit.PreviousUnit = d.GetCited(checked.Panorama, header.Creator)
+	} else if err := d.linkSharedUnit(unit); err != nil {
+		return nil, err
 	}
 	if err := d.checkCreator(unit); err != nil {
 		return nil, err
 	}
 	if !d.isSequenceBacked(unit.Panorama, unit.Creator, Entry(unit.Sequence)) {
-		certificate := candidate.Window
-		if certificate == nil {
-			certificate = d.windows[unit.PreviousUnit]
+		if err := d.addWindowCertificate(unit, candidate.Window); err != nil {
+			return nil, err
 		}
-		if !d.IsBackedByCertificate(certificate, unit.PreviousUnit) {
-			return nil, newRuleError("V5", "no quorum backs validator %d within the window below sequence %d", unit.Creator, unit.Sequence)
-		}
-		// Sharing the creator's last certificate stores one per window instead of one per unit.
-		if !d.IsBackedByCertificate(d.lastWindows[unit.Creator], unit.PreviousUnit) {
-			d.lastWindows[unit.Creator] = certificate
-		}
-		d.windows[unit] = d.lastWindows[unit.Creator]
 	}
 	if isNewBody {
 		d.insertBody(checked)
 	}
+	d.lastBody = checked
 	d.insertUnit(unit)
 	return unit, nil
+}
+
+// findBody returns the stored body with hash, or nil.
+func (d *DAG) findBody(hash *chain.Hash) *checkedBody {
+	if d.lastBody != nil && d.lastBody.body.Hash == *hash {
+		return d.lastBody
+	}
+	return d.bodies[*hash]
 }
 
 // checkBody checks the rules that depend only on the header body and the block.

@@ -55,6 +55,24 @@ func (d *DAG) IsBackedByCertificate(certificate *WindowCertificate, previous *Un
 		d.GetAncestor(previous, certificate.Sequence).ID == certificate.UnitID
 }
 
+// addWindowCertificate checks rule V5 with certificate, or with that of the previous unit if it is
+// nil, and stores the certificate for unit.
+func (d *DAG) addWindowCertificate(unit *Unit, certificate *WindowCertificate) error {
+	if certificate == nil {
+		certificate = d.windows[unit.PreviousUnit]
+	}
+	if !d.IsBackedByCertificate(certificate, unit.PreviousUnit) {
+		return newRuleError("V5", "no quorum backs validator %d within the window below sequence %d",
+			unit.Creator, unit.Sequence)
+	}
+	// Sharing the creator's last certificate stores one per window instead of one per unit.
+	if !d.IsBackedByCertificate(d.lastWindows[unit.Creator], unit.PreviousUnit) {
+		d.lastWindows[unit.Creator] = certificate
+	}
+	d.windows[unit] = d.lastWindows[unit.Creator]
+	return nil
+}
+
 // GetSentCertificate returns the certificate that travels with unit: nil if it needs none, or if that of its previous
 // unit backs it too. Every receiver holds one of the same sequence for that unit, because honest signers back only every Kth.
 func (d *DAG) GetSentCertificate(unit *Unit) *WindowCertificate {

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"iter"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -11,7 +10,7 @@ import (
 )
 
 const (
-	// MaxBatchItems limits the items of one batch.
+	// MaxBatchItems limits the items of one batch. Each unit of a column counts as one.
 	MaxBatchItems = 4096
 	// MaxBatchBodies limits the distinct header bodies, and so the panoramas, of one batch.
 	MaxBatchBodies = 1024
@@ -19,12 +18,14 @@ const (
 
 // Item is one element of a batch. Exactly one field is set.
 type Item struct {
-	Unit     *dag.Candidate
+	Unit *dag.Candidate
+	// Column follows the item of its template.
+	Column   *dag.Column
 	Evidence *chain.Evidence
 	Proof    *TipProof
 }
 
-// Batch lists units, evidence and tip proofs, each after its dependencies.
+// Batch lists units, columns, evidence and tip proofs, each after its dependencies.
 type Batch []Item
 
 // An item starts with a tag. A unit's tag is tagFirstBody + 2*bodyIndex, plus 1
@@ -35,6 +36,8 @@ const (
 	tagFirstBody
 	// tagSharedBody precedes the tag of a unit that introduces the body of a shared-body confirmation.
 	tagSharedBody = tagFirstBody + 2*MaxBatchBodies
+	// tagColumn is followed by the index of a shared body, and a column.
+	tagColumn = tagSharedBody + 1
 )
 
 // repeatedIDFlag is added to the validator index of an explicit id that equals the batch's last one for that validator, which is then omitted.
@@ -55,126 +58,148 @@ func (h *citationHistory) recordID(explicit dag.ExplicitID) {
 
 // Append appends the encoding. Each body is written once, with its panorama as
 // the difference from the previous body's panorama.
-func (b Batch) Append(buffer []byte) []byte { return AppendItems(buffer, len(b), slices.Values(b)) }
-
-// AppendItems appends the encoding of the batch of items, which must yield
-// itemCount of them. It does not keep a unit beyond the next item.
-func AppendItems(buffer []byte, itemCount int, items iter.Seq[Item]) []byte {
-	buffer = codec.AppendCount(buffer, itemCount)
+func (b Batch) Append(buffer []byte) []byte {
+	buffer = codec.AppendCount(buffer, len(b))
 	bodyIndexes := map[chain.Hash]int{}
 	var history citationHistory
-	for item := range items {
+	for _, item := range b {
 		switch {
 		case item.Evidence != nil:
 			buffer = item.Evidence.Append(append(buffer, tagEvidence))
 		case item.Proof != nil:
 			buffer = item.Proof.Append(append(buffer, tagProof))
+		case item.Column != nil:
+			bodyIndex := bodyIndexes[item.Column.Template.Header.Body.Hash]
+			buffer = appendColumn(codec.AppendCount(codec.AppendCount(buffer, tagColumn), bodyIndex), item.Column)
 		default:
-			unit := item.Unit
-			index, found := bodyIndexes[unit.Header.Body.Hash]
-			if !found {
-				index = len(bodyIndexes)
-				bodyIndexes[unit.Header.Body.Hash] = index
-			}
-			tag := tagFirstBody + 2*index
-			if unit.Window != nil {
-				tag++
-			}
-			isNewSharedBody := !found && unit.Citations.Proposal != nil
-			if isNewSharedBody {
-				buffer = codec.AppendCount(buffer, tagSharedBody)
-			}
-			buffer = codec.AppendCount(buffer, tag)
-			if isNewSharedBody {
-				buffer = appendPreimage(unit.Header.Body.Append(buffer), unit)
-			} else if !found {
-				buffer = appendCitations(unit.Header.Body.Append(buffer), unit.Citations, &history)
-				if unit.Header.Body.HasBlock {
-					buffer = unit.Block.Append(buffer)
-				}
-			}
-			buffer = unit.Header.AppendFields(buffer)
-			if unit.Window != nil {
-				buffer = binary.AppendUvarint(buffer, uint64(unit.Window.Sequence))
-				buffer = unit.Window.Signatures.Append(append(buffer, unit.Window.UnitID[:]...))
-			}
+			buffer = appendUnit(buffer, item.Unit, bodyIndexes, &history)
 		}
 	}
 	return buffer
 }
 
+func appendUnit(buffer []byte, unit *dag.Candidate, bodyIndexes map[chain.Hash]int, history *citationHistory) []byte {
+	body := unit.Header.Body
+	index, isKnownBody := bodyIndexes[body.Hash]
+	if !isKnownBody {
+		index = len(bodyIndexes)
+		bodyIndexes[body.Hash] = index
+	}
+	tag := tagFirstBody + 2*index
+	if unit.Window != nil {
+		tag++
+	}
+	switch {
+	case isKnownBody:
+		buffer = codec.AppendCount(buffer, tag)
+	case unit.Citations.Proposal != nil:
+		buffer = codec.AppendCount(codec.AppendCount(buffer, tagSharedBody), tag)
+		buffer = appendPreimage(body.Append(buffer), unit)
+	default:
+		buffer = appendCitations(body.Append(codec.AppendCount(buffer, tag)), unit.Citations, history)
+		if body.HasBlock {
+			buffer = unit.Block.Append(buffer)
+		}
+	}
+	buffer = unit.Header.AppendFields(buffer)
+	if unit.Window != nil {
+		buffer = binary.AppendUvarint(buffer, uint64(unit.Window.Sequence))
+		buffer = unit.Window.Signatures.Append(append(buffer, unit.Window.UnitID[:]...))
+	}
+	return buffer
+}
+
+// batchReader is the state of ReadBatch.
+type batchReader struct {
+	*codec.Reader
+	network *chain.Network
+	era     chain.Era
+	// firstUnits has the unit that introduced each body.
+	firstUnits []*dag.Candidate
+	history    citationHistory
+}
+
 // ReadBatch reads a batch whose units belong to era. It checks no signature.
 func ReadBatch(reader *codec.Reader, network *chain.Network, era chain.Era) Batch {
-	batch := make(Batch, reader.ReadCount(MaxBatchItems, chain.MinHeaderFieldsSize))
-	var firstUnits []*dag.Candidate
-	var history citationHistory
+	batch := make(Batch, reader.ReadCount(MaxBatchItems, len(chain.Signature{})))
+	items, itemCount := batchReader{Reader: reader, network: network, era: era}, len(batch)
 	for position := 0; position < len(batch) && reader.Err() == nil; position++ {
-		tag := int(reader.ReadUvarint(tagSharedBody))
-		isShared := tag == tagSharedBody
-		if isShared {
-			tag = int(reader.ReadUvarint(tagSharedBody - 1))
+		batch[position] = items.readItem()
+		if column := batch[position].Column; column != nil {
+			itemCount += column.CountUnits() - 1
 		}
-		if newBodyTag := tagFirstBody + 2*len(firstUnits); tag > newBodyTag+1 || (isShared && tag < newBodyTag) {
-			reader.Failf("item has tag %d after %d bodies", tag, len(firstUnits))
-			break
+		if itemCount > MaxBatchItems {
+			reader.Failf("batch has at least %d items, the limit is %d", itemCount, MaxBatchItems)
 		}
-		switch tag {
-		case tagEvidence:
-			batch[position].Evidence = chain.ReadEvidence(reader, network)
-			continue
-		case tagProof:
-			batch[position].Proof = readTipProof(reader, network)
-			continue
-		}
-		unit, index := new(dag.Candidate), (tag-tagFirstBody)/2
-		if index == len(firstUnits) {
-			unit.Header.Body = chain.ReadHeaderBody(reader, network)
-			if unit.Header.Body.Era != era {
-				reader.Failf("unit of era %d in a batch of era %d", unit.Header.Body.Era, era)
-			}
-			if isShared {
-				readPreimage(reader, network.Validators, unit)
-			} else {
-				unit.Citations = readCitations(reader, network.Validators, &history)
-			}
-			if unit.Header.Body.HasBlock {
-				unit.Block = chain.ReadBlock(reader, network)
-			}
-			firstUnits = append(firstUnits, unit)
-		}
-		first := firstUnits[index]
-		unit.Citations, unit.Block, unit.Attestation = first.Citations, first.Block, first.Attestation
-		unit.Header.ReadFields(reader, network, first.Header.Body)
-		if tag%2 == 1 {
-			unit.Window = &dag.WindowCertificate{
-				Sequence: uint32(reader.ReadUvarint(chain.MaxSequence)), UnitID: chain.ReadHash(reader),
-				Signatures: chain.ReadQuorumSignatures(reader, network.Validators),
-			}
-		}
-		batch[position].Unit = unit
 	}
 	return batch
 }
 
-// appendPreimage appends the proposal reference and the attestation of a shared-body confirmation.
-func appendPreimage(buffer []byte, unit *dag.Candidate) []byte {
-	reference := unit.Citations.Proposal
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(reference.Proposer))
-	buffer = binary.AppendUvarint(buffer, uint64(reference.Sequence))
-	return codec.AppendPrefixed(append(buffer, reference.ID[:]...), unit.Attestation)
+// readBatchWithoutColumns reads a batch whose unit ids do not depend on what the receiver holds.
+func readBatchWithoutColumns(reader *codec.Reader, network *chain.Network, era chain.Era) Batch {
+	batch := ReadBatch(reader, network, era)
+	if slices.ContainsFunc(batch, func(item Item) bool { return item.Column != nil }) {
+		reader.Failf("a message other than a proposal has a column")
+	}
+	return batch
 }
 
-// readPreimage reads the output of appendPreimage into unit, and checks it against the header.
-func readPreimage(reader *codec.Reader, validators *chain.ValidatorSet, unit *dag.Candidate) {
-	reference := &dag.ProposalReference{
-		Proposer: validators.ReadIndex(reader), Sequence: uint32(reader.ReadUvarint(chain.MaxSequence)),
-		ID: chain.ReadHash(reader),
+func (r *batchReader) readItem() Item {
+	switch tag := int(r.ReadUvarint(tagColumn)); tag {
+	case tagEvidence:
+		return Item{Evidence: chain.ReadEvidence(r.Reader, r.network)}
+	case tagProof:
+		return Item{Proof: readTipProof(r.Reader, r.network)}
+	case tagColumn:
+		index := int(r.ReadUvarint(MaxBatchBodies))
+		if index >= len(r.firstUnits) || r.firstUnits[index].Citations.Proposal == nil {
+			r.Failf("column names body %d, which is no shared body of an earlier unit", index)
+			return Item{}
+		}
+		return Item{Column: readColumn(r.Reader, r.network.Validators, r.firstUnits[index])}
+	case tagSharedBody:
+		return Item{Unit: r.readUnit(int(r.ReadUvarint(tagSharedBody-1)), true)}
+	default:
+		return Item{Unit: r.readUnit(tag, false)}
 	}
-	unit.Citations = &dag.Citations{Proposal: reference}
-	unit.Attestation = append([]byte(nil), reader.ReadPrefixed(chain.MaxAttestationSize)...)
-	body := unit.Header.Body
-	if body.Phase != chain.PhaseConfirmation || body.PanoramaHash != chain.HashConfirmation(reference.ID, unit.Attestation) {
-		reader.Failf("proposal %s and the attestation are not the preimage of the %s", reference.ID, body.Phase)
+}
+
+func (r *batchReader) readUnit(tag int, isNewSharedBody bool) *dag.Candidate {
+	newBodyTag := tagFirstBody + 2*len(r.firstUnits)
+	if tag > newBodyTag+1 || (isNewSharedBody && tag < newBodyTag) {
+		r.Failf("item has tag %d after %d bodies", tag, len(r.firstUnits))
+		return nil
+	}
+	unit := new(dag.Candidate)
+	if tag >= newBodyTag {
+		r.readBody(unit, isNewSharedBody)
+		r.firstUnits = append(r.firstUnits, unit)
+	}
+	first := r.firstUnits[(tag-tagFirstBody)/2]
+	unit.Citations, unit.Block, unit.Attestation = first.Citations, first.Block, first.Attestation
+	unit.Header.ReadFields(r.Reader, r.network, first.Header.Body)
+	if tag%2 == 1 {
+		unit.Window = &dag.WindowCertificate{
+			Sequence: uint32(r.ReadUvarint(chain.MaxSequence)), UnitID: chain.ReadHash(r.Reader),
+			Signatures: chain.ReadQuorumSignatures(r.Reader, r.network.Validators),
+		}
+	}
+	return unit
+}
+
+// readBody reads the fields that the units of one body share into unit.
+func (r *batchReader) readBody(unit *dag.Candidate, isShared bool) {
+	unit.Header.Body = chain.ReadHeaderBody(r.Reader, r.network)
+	if unit.Header.Body.Era != r.era {
+		r.Failf("unit of era %d in a batch of era %d", unit.Header.Body.Era, r.era)
+	}
+	if isShared {
+		readPreimage(r.Reader, r.network.Validators, unit)
+		return
+	}
+	unit.Citations = readCitations(r.Reader, r.network.Validators, &r.history)
+	if unit.Header.Body.HasBlock {
+		unit.Block = chain.ReadBlock(r.Reader, r.network)
 	}
 }
 

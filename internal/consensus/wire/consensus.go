@@ -20,7 +20,7 @@ func (*Units) GetKind() Kind { return KindUnits }
 func (m *Units) appendBody(buffer []byte) []byte { return m.Batch.Append(buffer) }
 
 func (m *Units) readBody(reader *codec.Reader, network *chain.Network, era chain.Era) {
-	m.Batch = ReadBatch(reader, network, era)
+	m.Batch = readBatchWithoutColumns(reader, network, era)
 }
 
 // Proposal carries a leader's bundle, whose last item is the proposal, and the payload of its block.
@@ -114,7 +114,7 @@ func (m *UnitResponse) appendBody(buffer []byte) []byte {
 }
 
 func (m *UnitResponse) readBody(reader *codec.Reader, network *chain.Network, era chain.Era) {
-	m.Batch, m.IsComplete = ReadBatch(reader, network, era), reader.ReadBool()
+	m.Batch, m.IsComplete = readBatchWithoutColumns(reader, network, era), reader.ReadBool()
 }
 
 // TipRequest asks for an endorsement of the sender's own tips. It has the evidence that the receiver may lack.

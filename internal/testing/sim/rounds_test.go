@@ -54,8 +54,12 @@ func TestCheckpointCompletedForOneNodeReachesAll(t *testing.T) {
 // countFinalizers returns the number of units in the bundle that name the era's last block as finalized.
 func countFinalizers(proposal *wire.Proposal, sender *node) (count int) {
 	for _, item := range proposal.Batch {
-		if sender.replica.GetCore().GetDAG().FindBlock(item.Unit.Header.Body.Finalized).IsLastOfEra() {
-			count++
+		unit, unitCount := item.Unit, 1
+		if item.Column != nil {
+			unit, unitCount = item.Column.Template, item.Column.CountUnits()
+		}
+		if sender.replica.GetCore().GetDAG().FindBlock(unit.Header.Body.Finalized).IsLastOfEra() {
+			count += unitCount
 		}
 	}
 	return count
