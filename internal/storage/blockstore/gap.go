@@ -70,6 +70,6 @@ func (s *Store) Prepend(records []*Record, certificates ...*chain.Certificate) e
 func (s *Store) logGaps() {
 	gaps := s.ListGaps()
 	if s.config.Archive && len(gaps) != 0 {
-		s.config.Logger.Warn("the archive lacks blocks and requests them from its peers", "heights", gaps.String())
+		s.logWarning("the archive lacks blocks and requests them from its peers", "heights", gaps.String())
 	}
 }

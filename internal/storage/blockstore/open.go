@@ -1,11 +1,9 @@
 package blockstore
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"slices"
 	"strings"
 
@@ -16,7 +14,6 @@ import (
 // Open recovers the store at the last commit of config.State. The caller executes and appends the
 // stored blocks that follow it, and then calls FinishRecovery.
 func Open(config Config) (*Store, error) {
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{config: config, segmentBytes: maxSegmentBytes, lastCommit: config.State.GetLastCommit()}
 	if config.DiskCap > 0 && !config.Archive {
 		s.segmentBytes = min(max(config.DiskCap/segmentsPerDiskCap, minSegmentBytes), maxSegmentBytes)

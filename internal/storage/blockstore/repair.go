@@ -37,7 +37,7 @@ func (s *Store) repairSegment(target *segment, cause error) error {
 
 func (s *Store) recordDamage(name string, cause error) {
 	s.repairCount.Add(1)
-	s.config.Logger.Warn("a block file is damaged; the node keeps its intact blocks",
+	s.logWarning("a block file is damaged; the node keeps its intact blocks",
 		"file", s.getPath(name), "cause", cause)
 }
 
@@ -150,7 +150,7 @@ func (s *Store) reconcileStoredBlock(commit chain.Commit) (isStored bool, err er
 		return true, fmt.Errorf("the certified block %d is stored with commit hash %s, but executes to %s; %s",
 			commit.Height, stored.Commit.ComputeHash(), commit.ComputeHash(), LedgerRepair)
 	}
-	s.config.Logger.Warn("deleting uncertified blocks whose stored results differ from their execution",
+	s.logWarning("deleting uncertified blocks whose stored results differ from their execution",
 		"first_height", commit.Height)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()

@@ -129,6 +129,12 @@ type Store struct {
 
 func (s *Store) getPath(name string) string { return filepath.Join(s.config.Directory, name) }
 
+func (s *Store) logWarning(message string, attributes ...any) {
+	if s.config.Logger != nil {
+		s.config.Logger.Warn(message, attributes...)
+	}
+}
+
 // IsArchive reports whether the store keeps every block.
 func (s *Store) IsArchive() bool { return s.config.Archive }
 
