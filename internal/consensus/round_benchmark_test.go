@@ -214,7 +214,7 @@ func BenchmarkRound(b *testing.B) {
 
 func measureRounds(b *testing.B, faultyCount int, evictionBuffer []byte) {
 	generator, core := newRoundGenerator(b, faultyCount)
-	verifier := sigverify.New()
+	verifier := sigverify.New(core.validators.Keys...)
 	var samples [len(roundSteps)][]time.Duration
 	var before, after runtime.MemStats
 	var allocatedBytes, allocationCount uint64

@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
@@ -28,7 +30,7 @@ func FromSeed(seed [ed25519.SeedSize]byte) *PrivateKey {
 
 // Sign returns the deterministic signature of message.
 func (k *PrivateKey) Sign(message []byte) chain.Signature {
-	return chain.Signature(ed25519.Sign(k.key, message))
+	return chain.Signature(voi.Sign(voi.PrivateKey(k.key), message))
 }
 
 // GetPublicKey returns the public key.

@@ -22,10 +22,11 @@ var caseCount = flag.Int("cases", 4000, "number of random signatures in TestRand
 // groupOrder is L in little-endian order.
 var groupOrder = [32]byte{0xed, 0xd3, 0xf5, 0x5c, 0x1a, 0x63, 0x12, 0x58, 0xd6, 0x9c, 0xf7, 0xa2, 0xde, 0xf9, 0xde, 0x14, 31: 0x10}
 
-// runOnBothPaths runs test with each implementation, and skips the vector one without IFMA.
-func runOnBothPaths(t *testing.T, test func(t *testing.T, verifier chain.Verifier)) {
+// runOnAllPaths runs test with each implementation, and skips the vector one without IFMA.
+func runOnAllPaths(t *testing.T, test func(t *testing.T, verifier chain.Verifier)) {
 	t.Run(portableName, func(t *testing.T) { test(t, NewPortable()) })
 	t.Run("ifma", func(t *testing.T) { test(t, requireVectorVerifier(t)) })
+	t.Run("ifma with a key table", func(t *testing.T) { test(t, requireTableVerifier(t)) })
 }
 
 func requireVectorVerifier(t testing.TB) chain.Verifier {
@@ -33,6 +34,19 @@ func requireVectorVerifier(t testing.TB) chain.Verifier {
 		t.Skip("the processor has no AVX-512 IFMA")
 	}
 	return &verifier{verifyBatch: ifma.GetBatchFunction(), minPartSize: 1 << 30}
+}
+
+// requireTableVerifier returns a vector verifier whose table has the first keys of each batch, in
+// another order and after an unused one.
+func requireTableVerifier(t testing.TB) chain.Verifier {
+	requireVectorVerifier(t)
+	return &verifier{minPartSize: 1 << 30, verifyBatch: func(checks []chain.SignatureCheck) bool {
+		fixedKeys := []chain.PublicKey{{1}}
+		for _, check := range slices.Backward(checks[:min(len(checks), chain.MaxValidators-1)]) {
+			fixedKeys = append(fixedKeys, *check.Key)
+		}
+		return ifma.GetBatchFunction(fixedKeys...)(checks)
+	}}
 }
 
 func computeChallenge(check chain.SignatureCheck) *edwards25519.Scalar {
@@ -167,7 +181,7 @@ func expectVerdict(t testing.TB, verifier chain.Verifier, expected bool, checks 
 
 // Each signature is judged alone, mutated, in a valid batch, and with one mutation per batch.
 func TestRandomSignaturesAgree(t *testing.T) {
-	verifiers := []chain.Verifier{requireVectorVerifier(t), NewPortable()}
+	verifiers := []chain.Verifier{requireVectorVerifier(t), requireTableVerifier(t), NewPortable()}
 	workerCount := max(4, min(runtime.GOMAXPROCS(0)/2, *caseCount/1000))
 	for worker := range workerCount {
 		t.Run(fmt.Sprint("seed", worker), func(t *testing.T) {
@@ -198,7 +212,7 @@ func TestRandomSignaturesAgree(t *testing.T) {
 }
 
 func TestEdgeEncodings(t *testing.T) {
-	runOnBothPaths(t, func(t *testing.T, verifier chain.Verifier) {
+	runOnAllPaths(t, func(t *testing.T, verifier chain.Verifier) {
 		companion := newCaseGenerator(0).drawValidCheck()
 		var valid []chain.SignatureCheck
 		for _, key := range edgeEncodings {
@@ -221,7 +235,7 @@ func TestEdgeEncodings(t *testing.T) {
 }
 
 func TestScalarsAroundTheGroupOrder(t *testing.T) {
-	runOnBothPaths(t, func(t *testing.T, verifier chain.Verifier) {
+	runOnAllPaths(t, func(t *testing.T, verifier chain.Verifier) {
 		companion, largest := newCaseGenerator(0).drawValidCheck(), groupOrder
 		largest[0]--
 		// With the identity as key, R = [s]B is valid for any message.
@@ -240,7 +254,7 @@ func TestScalarsAroundTheGroupOrder(t *testing.T) {
 
 // Two errors that cancel would pass if any two signatures shared a randomizer.
 func TestCancellingErrorsAreRejected(t *testing.T) {
-	runOnBothPaths(t, func(t *testing.T, verifier chain.Verifier) {
+	runOnAllPaths(t, func(t *testing.T, verifier chain.Verifier) {
 		check := newCaseGenerator(0).drawValidCheck()
 		higher, lower := *check.Signature, *check.Signature
 		higher[32]++
@@ -255,7 +269,7 @@ func TestCancellingErrorsAreRejected(t *testing.T) {
 }
 
 func FuzzVerifiersAgree(f *testing.F) {
-	verifiers, g := []chain.Verifier{requireVectorVerifier(f), NewPortable()}, newCaseGenerator(0)
+	verifiers, g := []chain.Verifier{requireVectorVerifier(f), requireTableVerifier(f), NewPortable()}, newCaseGenerator(0)
 	companions := g.drawValidChecks(20)
 	for index, check := range companions {
 		f.Add(slices.Concat(check.Key[:], check.Signature[:], check.Message), uint8(index))

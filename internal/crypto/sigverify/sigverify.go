@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,15 +33,16 @@ type verifier struct {
 }
 
 // New returns the fastest verifier that this processor supports, or the portable
-// one if the environment variable BULRUSH_VERIFIER is "portable".
-func New() chain.Verifier {
-	verifyVector := selectVectorFunction()
+// one if the environment variable BULRUSH_VERIFIER is "portable". Batches that have only
+// validatorKeys may be faster; the verdicts do not depend on them.
+func New(validatorKeys ...chain.PublicKey) chain.Verifier {
+	verifyVector := selectVectorFunction(validatorKeys...)
 	if verifyVector == nil {
 		return NewPortable()
 	}
 	return &verifier{minPartSize: 256, verifyBatch: func(checks []chain.SignatureCheck) bool {
-		// One signature cannot fill the lanes, and the library is faster for it.
-		if len(checks) == 1 {
+		// One signature cannot fill the lanes, and the library is faster for a key without a table.
+		if len(checks) == 1 && !slices.Contains(validatorKeys, *checks[0].Key) {
 			return verifyPortable(checks)
 		}
 		return verifyVector(checks)
@@ -55,11 +57,11 @@ func GetImplementationName() string {
 	return portableName
 }
 
-func selectVectorFunction() func(checks []chain.SignatureCheck) bool {
+func selectVectorFunction(validatorKeys ...chain.PublicKey) func(checks []chain.SignatureCheck) bool {
 	if strings.EqualFold(strings.TrimSpace(os.Getenv("BULRUSH_VERIFIER")), portableName) {
 		return nil
 	}
-	return ifma.GetBatchFunction()
+	return ifma.GetBatchFunction(validatorKeys...)
 }
 
 // VerifyAll implements chain.Verifier.
@@ -94,6 +96,12 @@ func (v *verifier) VerifyAll(checks []chain.SignatureCheck) bool {
 // of groups, then each group of a failed range, so no signature is checked more
 // than three times however many are invalid.
 func FindInvalid(verifier chain.Verifier, groups [][]chain.SignatureCheck) []int {
+	if len(groups) == 1 {
+		if verifier.VerifyAll(groups[0]) {
+			return nil
+		}
+		return []int{0}
+	}
 	offsets := make([]int, len(groups)+1)
 	for index, group := range groups {
 		offsets[index+1] = offsets[index] + len(group)

@@ -29,7 +29,7 @@ func chooseDistinctKey(index int) uint64 { return uint64(index) }
 func TestLargeBatchesCoverEveryPart(t *testing.T) {
 	checks := signMessages(20481, func(index int) uint64 { return uint64(index % 5000) })
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
-	runOnBothPaths(t, func(t *testing.T, base chain.Verifier) {
+	runOnAllPaths(t, func(t *testing.T, base chain.Verifier) {
 		for _, minPartSize := range []int{128, 1 << 30} {
 			split := &verifier{verifyBatch: base.(*verifier).verifyBatch, minPartSize: minPartSize}
 			expectVerdict(t, split, true, checks...)
@@ -90,16 +90,25 @@ func TestEnvironmentForcesThePortablePath(t *testing.T) {
 
 func BenchmarkVerifyAll(b *testing.B) {
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, 1_000_000)
-	for _, name := range strings.Fields("1 2 4 16 64 300 1500 8000 400-zipf 1500-zipf 8000-zipf") {
+	for _, name := range strings.Fields("1 2 4 16 64 300 1000 1500 8000 400-zipf 1500-zipf 8000-zipf") {
 		size, chooseKey := 0, chooseDistinctKey
 		_, _ = fmt.Sscanf(name, "%d", &size)
 		if strings.HasSuffix(name, "zipf") {
 			chooseKey = func(int) uint64 { return zipf.Uint64() }
 		}
 		checks := signMessages(size, chooseKey)
-		for index, verifier := range []chain.Verifier{NewPortable(), New()} {
-			b.Run(name+"/"+[]string{portableName, GetImplementationName()}[index], func(b *testing.B) {
+		verifiers := []chain.Verifier{NewPortable(), New()}
+		if size <= chain.MaxValidators {
+			var fixedKeys []chain.PublicKey
+			for _, check := range checks {
+				fixedKeys = append(fixedKeys, *check.Key)
+			}
+			verifiers = append(verifiers, New(fixedKeys...))
+		}
+		for index, verifier := range verifiers {
+			b.Run(name+"/"+[]string{portableName, GetImplementationName(), "key-table"}[index], func(b *testing.B) {
 				b.ReportAllocs()
+				verifier.VerifyAll(checks) // The first call builds the table.
 				for b.Loop() {
 					if !verifier.VerifyAll(checks) {
 						b.Fatal("a valid batch is rejected")

@@ -31,11 +31,13 @@ var negativeBasePoint = func() *[32]byte {
 }()
 
 // GetBatchFunction returns a function that reports whether all checks are valid,
-// or nil if the processor lacks the instructions. The function is safe for concurrent use.
-func GetBatchFunction() func(checks []chain.SignatureCheck) bool {
+// or nil if the processor lacks the instructions. The function is safe for concurrent use,
+// and faster for batches that have only fixedKeys, of which there are at most chain.MaxValidators.
+func GetBatchFunction(fixedKeys ...chain.PublicKey) func(checks []chain.SignatureCheck) bool {
 	x86 := &cpu.X86
 	if x86.HasAVX512IFMA && x86.HasAVX512DQ && x86.HasAVX512BW && x86.HasAVX512VL && x86.HasBMI1 {
-		return verifyChecks
+		getTable := sync.OnceValue(func() *keyTable { return newKeyTable(fixedKeys) })
+		return func(checks []chain.SignatureCheck) bool { return verifyChecks(getTable(), checks) }
 	}
 	return nil
 }
@@ -59,6 +61,9 @@ type workspace struct {
 	encodings []*[32]byte
 	// sums holds the scalar of each term from -B on.
 	sums []wideScalar
+	// ranges and tableScalars are the terms of a batch that uses a keyTable.
+	ranges       []termRange
+	tableScalars []halfScalar
 	// keySlots is an open-addressing table of indexes into sums; 0 means empty. Its
 	// hash has a secret seed, so chosen keys cannot lengthen the probes.
 	keySlots []uint16
@@ -77,7 +82,7 @@ func newWorkspace() *workspace {
 	return &workspace{keySeed: maphash.MakeSeed(), longHash: sha512.New()}
 }
 
-func verifyChecks(checks []chain.SignatureCheck) bool {
+func verifyChecks(table *keyTable, checks []chain.SignatureCheck) bool {
 	workspaces := &smallWorkspaces
 	if len(checks) > maxSmallBatchSize {
 		workspaces = &largeWorkspaces
@@ -86,7 +91,7 @@ func verifyChecks(checks []chain.SignatureCheck) bool {
 	defer workspaces.Put(w)
 	for partCount := (len(checks) + maxBatchSize - 1) / maxBatchSize; partCount > 0; partCount-- {
 		size := len(checks) / partCount
-		if !w.verifyBatch(checks[:size]) {
+		if !w.verifyBatch(table, checks[:size]) {
 			return false
 		}
 		checks = checks[size:]
@@ -95,14 +100,27 @@ func verifyChecks(checks []chain.SignatureCheck) bool {
 }
 
 // verifyBatch takes 1 to maxBatchSize checks.
-func (w *workspace) verifyBatch(checks []chain.SignatureCheck) bool {
+func (w *workspace) verifyBatch(table *keyTable, checks []chain.SignatureCheck) bool {
 	// The pool must not keep the caller's messages alive.
 	defer func() { clear(w.encodings) }()
-	if !w.collectTerms(checks) || !w.decompressTerms() {
+	return w.collectTerms(checks) && w.checkEquation(table)
+}
+
+// checkEquation reports whether the collected terms decompress and sum to a point of small order.
+func (w *workspace) checkEquation(table *keyTable) bool {
+	hasOnlyFixedKeys, encodings := w.findKeyRanges(table), w.encodings
+	if hasOnlyFixedKeys {
+		encodings = encodings[:w.terms.firstWide]
+	}
+	if !w.decompressAll(&w.terms.points, encodings) {
 		return false
 	}
-	w.biasScalars(chooseWindowPlan(len(w.encodings)), chooseWindowPlan(len(w.sums)))
-	w.sumTerms(&w.terms)
+	if hasOnlyFixedKeys {
+		w.sumTableTerms()
+	} else {
+		w.biasScalars(chooseWindowPlan(len(w.encodings)), chooseWindowPlan(len(w.sums)))
+		w.sumTerms(&w.terms)
+	}
 	return w.hasSmallOrder()
 }
 
@@ -154,11 +172,12 @@ func (w *workspace) findKeySum(key *chain.PublicKey) *wideScalar {
 	}
 }
 
-func (w *workspace) decompressTerms() bool {
-	w.terms.points = resizeSlice(w.terms.points, (len(w.encodings)+batchWidth-1)/batchWidth)
-	for index := range w.terms.points {
-		encodings := w.encodings[index*batchWidth:]
-		if !w.decompressPoints(&w.terms.points[index], encodings[:min(batchWidth, len(encodings))]) {
+// decompressAll resizes and fills points, and reports whether all encodings are on the curve.
+func (d *decompressor) decompressAll(points *[]affineBatch, encodings []*[32]byte) bool {
+	*points = resizeSlice(*points, (len(encodings)+batchWidth-1)/batchWidth)
+	for index := range *points {
+		remaining := encodings[index*batchWidth:]
+		if !d.decompressPoints(&(*points)[index], remaining[:min(batchWidth, len(remaining))]) {
 			return false
 		}
 	}

@@ -14,7 +14,7 @@
 //  2. Sum z*k per distinct key and z*s as plain integers, and reduce each sum once
 //     (scalar_amd64.go). Any representative modulo the group order will do, because
 //     the factor 8 removes the small-order components.
-//  3. Decompress 16 points at a time (field_amd64.go).
+//  3. Decompress 16 points at a time (field_amd64.go). Fixed keys come from a table (keytable_amd64.go).
 //  4. Evaluate the sum with Pippenger's method, one window per lane (multiscalar_amd64.go).
 //
 // # Limb bounds

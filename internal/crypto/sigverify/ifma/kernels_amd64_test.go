@@ -292,7 +292,7 @@ func TestEveryWindowPlanMatchesReference(t *testing.T) {
 				point.Add(point, expected)
 			}
 		}
-		if !w.decompressTerms() {
+		if !w.decompressAll(&w.terms.points, w.encodings) {
 			t.Fatal("a point does not decompress")
 		}
 		w.biasScalars(windowPlans[index%len(windowPlans)], windowPlans[index/len(windowPlans)%len(windowPlans)])
@@ -310,7 +310,7 @@ func BenchmarkKernels(b *testing.B) {
 	random, w := startTest(b), newWorkspace()
 	const termCount = 2048
 	w.encodings = slices.Repeat([]*[32]byte{negativeBasePoint}, termCount)
-	w.decompressTerms()
+	w.decompressAll(&w.terms.points, w.encodings)
 	scalars := make([]halfScalar, termCount)
 	for index := range scalars {
 		scalars[index] = halfScalar{random.Uint64(), random.Uint64()}
@@ -323,7 +323,7 @@ func BenchmarkKernels(b *testing.B) {
 	}{
 		{"multiply", batchWidth, func() { multiplyBatch(&w.x, curveD, curveD) }},
 		{"square", 100 * batchWidth, func() { squareBatch(&w.x, curveD, 100) }},
-		{"decompress", termCount, func() { w.decompressTerms() }},
+		{"decompress", termCount, func() { w.decompressAll(&w.terms.points, w.encodings) }},
 		{"accumulate", termCount * laneCount, func() { accumulateTerms(&w.rows[0], widest, &w.terms.points[0], &scalars[0], 0, termCount) }},
 		{"add", laneCount, func() { addPoints(&w.total, &w.addend, curveTwoD) }},
 		{"double", 100 * laneCount, func() { doublePoints(&w.total, 100) }},

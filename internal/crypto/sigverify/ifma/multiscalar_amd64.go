@@ -66,9 +66,16 @@ type multiscalar struct {
 
 func (m *multiscalar) resetTotal() { loadBucketRow(&m.total, &identityRow) }
 
+// termRange is the terms from index first to below end of two arrays, given by their first elements.
+type termRange struct {
+	points     *affineBatch
+	scalars    *halfScalar
+	first, end int
+}
+
 // addHalves doubles total once for each bit of a lane below the plan's first window,
-// and adds the terms from index first on, weighted by each lane's 16 bits.
-func (m *multiscalar) addHalves(plan *windowPlan, points []affineBatch, scalars []halfScalar, first int) {
+// and adds the terms of ranges, weighted by each lane's 16 bits.
+func (m *multiscalar) addHalves(plan *windowPlan, ranges ...termRange) {
 	for index := range plan.windows {
 		window := &plan.windows[index]
 		if index > 0 {
@@ -78,7 +85,9 @@ func (m *multiscalar) addHalves(plan *windowPlan, points []affineBatch, scalars 
 		for row := range rows {
 			rows[row] = identityRow
 		}
-		accumulateTerms(&rows[0], window, &points[0], &scalars[0], first, len(scalars))
+		for _, terms := range ranges {
+			accumulateTerms(&rows[0], window, terms.points, terms.scalars, terms.first, terms.end)
+		}
 		loadBucketRow(&m.running, &rows[len(rows)-1])
 		for row := len(rows) - 2; row >= 1; row-- {
 			loadBucketRow(&m.addend, &rows[row])
@@ -93,9 +102,14 @@ func (m *multiscalar) addHalves(plan *windowPlan, points []affineBatch, scalars 
 // firstWide on have a high half.
 func (m *multiscalar) sumTerms(terms *termList) {
 	m.resetTotal()
-	m.addHalves(terms.highPlan, terms.points, terms.highHalves, terms.firstWide)
+	m.addHalves(terms.highPlan, termRange{&terms.points[0], &terms.highHalves[0], terms.firstWide, len(terms.highHalves)})
 	doublePoints(&m.total, laneCount*laneBits-int(terms.lowPlan.windows[0].shift))
-	m.addHalves(terms.lowPlan, terms.points, terms.lowHalves, 0)
+	m.addHalves(terms.lowPlan, termRange{&terms.points[0], &terms.lowHalves[0], 0, len(terms.lowHalves)})
+	m.combineLanes()
+}
+
+// combineLanes adds 2^(16i) times each lane i of total to lane 0.
+func (m *multiscalar) combineLanes() {
 	for distance := laneCount / 2; distance >= 1; distance /= 2 {
 		m.addend = m.total
 		for coordinate := range m.addend {
