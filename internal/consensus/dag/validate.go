@@ -68,7 +68,9 @@ func newRuleError(rule, format string, arguments ...any) error {
 
 // GetCandidate returns the form in which unit is sent and stored.
 func (d *DAG) GetCandidate(unit *Unit, citations *Citations) *Candidate {
-	candidate := &Candidate{Header: unit.Header, Citations: citations, Window: d.GetSentCertificate(unit)}
+	candidate := &Candidate{
+		Header: unit.Header, Citations: citations, Window: d.GetSentCertificate(unit), Attestation: unit.Attestation,
+	}
 	if unit.Body.HasBlock {
 		candidate.Block = unit.Vote.Header
 	}

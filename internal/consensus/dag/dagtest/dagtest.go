@@ -44,6 +44,9 @@ type Draft struct {
 	// Vote defaults to the majority block, and Finalized to the era's genesis.
 	Vote, Finalized *dag.Block
 	Window          *dag.WindowCertificate
+	// Proposal selects the shared-body form, in which Cited supplies only the previous unit.
+	Proposal    *dag.Unit
+	Attestation []byte
 	// Modify, if set, runs before the block and the header are sealed.
 	Modify func(*dag.Candidate)
 }
@@ -86,6 +89,11 @@ func (b *Builder) Build(draft Draft) *dag.Candidate {
 	}
 	if draft.Phase == chain.PhaseProposal {
 		candidate.Block = &chain.Block{EraID: graph.Start.ID, Rules: graph.Start.Rules, Height: vote.Height + 1, Parent: vote.ID, Round: draft.Round, Proposer: creator}
+	}
+	if draft.Proposal != nil {
+		reference := &dag.ProposalReference{Proposer: draft.Proposal.Creator, Sequence: draft.Proposal.Sequence, ID: draft.Proposal.ID}
+		candidate.Citations, candidate.Attestation = &dag.Citations{Proposal: reference}, draft.Attestation
+		body.PanoramaHash = chain.HashConfirmation(reference.ID, draft.Attestation)
 	}
 	if draft.Modify != nil {
 		draft.Modify(candidate)
