@@ -99,7 +99,7 @@ func (g *unitGenerator) drawDraft() (draft, naivedag.Panorama) {
 		}
 		// Validator 0 is no leader.
 		if next.Creator != 0 && g.IntN(6) != 0 {
-			next.Round, next.Phase = next.Round+1, proposal
+			next.Round, next.Phase = next.Round+chain.Round(min(1, g.IntN(8))), proposal
 		} else {
 			next.Round, next.Phase = next.Round+chain.Round(g.IntN(2)), confirmation+chain.Phase(g.IntN(2))
 		}
