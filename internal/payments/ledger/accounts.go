@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -20,6 +21,19 @@ const NoAccount AccountIndex = math.MaxUint32
 // the table lock, which bounds the time for which it delays Execute.
 const readBatchSize = 128
 
+// prefetchBatchSize is the number of accounts in readBatchSize transfers.
+const prefetchBatchSize = 2 * readBatchSize
+
+type indexBatch [prefetchBatchSize]AccountIndex
+
+// listAccounts returns the senders and recipients of at most readBatchSize entries.
+func (b *indexBatch) listAccounts(entries []Entry) []AccountIndex {
+	for position := range entries {
+		b[2*position], b[2*position+1] = entries[position].SenderIndex, entries[position].RecipientIndex
+	}
+	return b[:2*len(entries)]
+}
+
 // AccountState is the state of one address after the block at Height.
 type AccountState struct {
 	Exists bool
@@ -33,18 +47,21 @@ type AccountState struct {
 	Height chain.Height
 }
 
-// GetAccount returns the state of address after the last executed block. The only error is ErrClosed.
-func (l *Ledger) GetAccount(address chain.PublicKey) (AccountState, error) {
-	l.tableLock.RLock()
-	defer l.tableLock.RUnlock()
-	if l.table.isClosed() {
-		return AccountState{}, ErrClosed
-	}
-	state := AccountState{Index: l.table.findAccount(&address), Height: l.table.height}
-	if state.Index != NoAccount {
-		record := l.table.getRecord(state.Index)
-		state.Exists, state.Balance, state.Nonce = true, record.balance, record.nonce
-		state.Spendable = l.getSpendable(state.Index, record.balance)
+// GetAccount returns the state of address after the last executed block. An error is ErrClosed or
+// wraps ErrCorrupt.
+func (l *Ledger) GetAccount(address chain.PublicKey) (state AccountState, _ error) {
+	err := l.readTable(func(table *accountTable) error {
+		index, err := table.findAccount(&address)
+		state = AccountState{Exists: index != NoAccount, Index: index, Height: table.height}
+		if err != nil || !state.Exists {
+			return err
+		}
+		found, err := table.getRecord(index)
+		state.Balance, state.Spendable, state.Nonce = found.balance, l.getSpendable(index, found.balance), found.nonce
+		return err
+	})
+	if err != nil {
+		return AccountState{}, err
 	}
 	return state, nil
 }
@@ -58,38 +75,53 @@ type TransferAccounts struct {
 	SenderSpendable uint64
 }
 
-// FindAccounts returns the accounts of each transfer. A closed ledger has no accounts.
+// FindAccounts returns the accounts of each transfer. A closed or damaged ledger has no accounts.
 func (l *Ledger) FindAccounts(transfers []*transfer.Transfer) []TransferAccounts {
-	found := make([]TransferAccounts, 0, len(transfers))
-	for batch := range slices.Chunk(transfers, readBatchSize) {
-		l.tableLock.RLock()
-		if !l.table.isClosed() {
-			l.table.prefetchAccounts(batch)
+	found := make([]TransferAccounts, len(transfers))
+	for first := 0; first < len(transfers); first += readBatchSize {
+		end := min(first+readBatchSize, len(transfers))
+		findBatch := func(*accountTable) error { return l.findBatchAccounts(found[first:end], transfers[first:end]) }
+		if l.readTable(findBatch) != nil {
+			return slices.Repeat([]TransferAccounts{{SenderIndex: NoAccount, RecipientIndex: NoAccount}}, len(transfers))
 		}
-		for _, searched := range batch {
-			found = append(found, l.findTransferAccounts(searched))
-		}
-		l.tableLock.RUnlock()
 	}
 	return found
 }
 
-func (l *Ledger) findTransferAccounts(searched *transfer.Transfer) TransferAccounts {
-	t := &l.table
-	if t.isClosed() {
-		return TransferAccounts{SenderIndex: NoAccount, RecipientIndex: NoAccount}
+func (l *Ledger) findBatchAccounts(found []TransferAccounts, transfers []*transfer.Transfer) error {
+	var addresses [prefetchBatchSize]*chain.PublicKey
+	var indexes indexBatch
+	count := len(transfers)
+	for position, searched := range transfers {
+		addresses[position], addresses[count+position] = &searched.Sender, &searched.Recipient
 	}
-	accounts := TransferAccounts{SenderIndex: t.findAccount(&searched.Sender), RecipientIndex: t.findAccount(&searched.Recipient)}
-	if accounts.SenderIndex != NoAccount {
-		sender := t.getRecord(accounts.SenderIndex)
-		accounts.SenderNonce = sender.nonce
-		accounts.SenderSpendable = l.getSpendable(accounts.SenderIndex, sender.balance)
+	if err := l.table.layout.findAddresses(indexes[:2*count], addresses[:2*count]); err != nil {
+		return err
 	}
-	return accounts
+	for position, index := range indexes[:2*count] {
+		if index == NoAccount {
+			indexes[position] = l.table.findNewAccount(addresses[position])
+		}
+	}
+	for position := range found {
+		found[position] = TransferAccounts{SenderIndex: indexes[position], RecipientIndex: indexes[count+position]}
+	}
+	l.table.prefetchRecords(indexes[:count])
+	for position := range found {
+		if accounts := &found[position]; accounts.SenderIndex != NoAccount {
+			sender, err := l.table.getRecord(accounts.SenderIndex)
+			if err != nil {
+				return err
+			}
+			accounts.SenderNonce = sender.nonce
+			accounts.SenderSpendable = l.getSpendable(accounts.SenderIndex, sender.balance)
+		}
+	}
+	return nil
 }
 
 // StreamAccounts yields every account in index order. The balances belong to
-// one height only if no block is executed meanwhile. The only error is ErrClosed.
+// one height only if no block is executed meanwhile. It fails like GetAccount.
 func (l *Ledger) StreamAccounts() iter.Seq2[Account, error] {
 	return func(yield func(Account, error) bool) {
 		batch := make([]Account, 0, readBatchSize)
@@ -112,13 +144,16 @@ func (l *Ledger) StreamAccounts() iter.Seq2[Account, error] {
 }
 
 func (l *Ledger) appendAccounts(accounts []Account, first AccountIndex) ([]Account, error) {
-	l.tableLock.RLock()
-	defer l.tableLock.RUnlock()
-	if l.table.isClosed() {
-		return nil, ErrClosed
-	}
-	for index := first; index < min(first+readBatchSize, l.table.accountCount); index++ {
-		accounts = append(accounts, Account{Address: *l.table.getAddress(index), Balance: l.table.getRecord(index).balance})
-	}
-	return accounts, nil
+	err := l.readTable(func(table *accountTable) error {
+		for index := first; index < min(first+readBatchSize, table.accountCount); index++ {
+			found, err := table.getRecord(index)
+			account := Account{Balance: found.balance}
+			if err := cmp.Or(err, table.readAddress(index, &account.Address)); err != nil {
+				return err
+			}
+			accounts = append(accounts, account)
+		}
+		return nil
+	})
+	return accounts, err
 }

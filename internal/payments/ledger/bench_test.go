@@ -14,7 +14,7 @@ import (
 // senders. Run it with -cpu 1,2,4 to see the use of further cores.
 func BenchmarkValidatePayload(b *testing.B) {
 	const blockSize = 4000
-	config := newTestConfig(b.TempDir())
+	config := newTestConfig()
 	accounts, transfers := make([]Account, blockSize), make([]transfer.Transfer, blockSize)
 	for index := range transfers {
 		key := keys.Generate()
@@ -23,7 +23,7 @@ func BenchmarkValidatePayload(b *testing.B) {
 		transfers[index].Sign(config.Network.ChainID, key)
 	}
 	config.Verifier, config.GenesisAccounts, config.GenesisCount = sigverify.New(), genesis.StreamAccounts(accounts), blockSize
-	l := openTestLedger(b, config, getDefaultLimits(), nil)
+	l := openTestLedger(b, config, getDefaultLimits())
 	encoded := buildTestPayload(b, l, transfers...).GetBytes()
 	b.ReportAllocs()
 	for b.Loop() {

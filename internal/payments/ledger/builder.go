@@ -36,10 +36,7 @@ func (l *Ledger) NewPayloadBuilder(maxBytes, expectedCount int) *PayloadBuilder 
 // Add appends the transfer with the given id. It returns false, and changes
 // nothing, if the transfer does not fit or is out of range.
 func (b *PayloadBuilder) Add(t *transfer.Transfer, id chain.Hash) bool {
-	b.ledger.tableLock.RLock()
-	accounts := b.ledger.findTransferAccounts(t)
-	b.ledger.tableLock.RUnlock()
-	return b.AddWithAccounts(t, id, accounts)
+	return b.AddWithAccounts(t, id, b.ledger.FindAccounts([]*transfer.Transfer{t})[0])
 }
 
 // AddWithAccounts is Add without the look-ups, for accounts from Ledger.FindAccounts.

@@ -72,6 +72,8 @@ type blockView struct {
 	rules     chain.RulesVersion
 	ancestors []*blockResult
 	changes   *changeSet
+	// readError is set by a failed read, and invalidates changes.
+	readError error
 }
 
 func (v *blockView) getAccountCount() AccountIndex {
@@ -95,7 +97,12 @@ func (v *blockView) resolveAccount(index AccountIndex, address *chain.PublicKey)
 			return index
 		}
 	}
-	return v.ledger.table.findAccount(address)
+	index, err := v.ledger.table.findAccount(address)
+	if err != nil {
+		v.readError = err
+		return NoAccount
+	}
+	return index
 }
 
 func (v *blockView) getRecord(index AccountIndex) record {
@@ -107,5 +114,9 @@ func (v *blockView) getRecord(index AccountIndex) record {
 			return changed
 		}
 	}
-	return v.ledger.table.getRecord(index)
+	stored, err := v.ledger.table.getRecord(index)
+	if err != nil {
+		v.readError = err
+	}
+	return stored
 }

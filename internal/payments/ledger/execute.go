@@ -54,7 +54,7 @@ func getPayloadEntries(block *chain.Block, payload application.Payload) ([]Entry
 }
 
 func (l *Ledger) executeBlock(block *chain.Block, entries []Entry) (outcomes []byte, err error) {
-	if err := l.scheduleFlushes(); err != nil {
+	if err := l.detectDamage(l.scheduleFlushes); err != nil {
 		return nil, err
 	}
 	if !l.isSpeculated(block, 0) {
@@ -127,32 +127,6 @@ func (l *Ledger) verifyEntryOutcomes(commit *chain.Commit, payload *Payload, out
 	if count != commit.OutcomeCount || root != commit.OutcomeRoot {
 		return fmt.Errorf("%w outcomes at height %d: count is %d and root is %s, expected %d and %s",
 			chain.ErrInvalid, commit.Height, count, root, commit.OutcomeCount, commit.OutcomeRoot)
-	}
-	return nil
-}
-
-// getDueSnapshot returns the height of the snapshot whose root enters the commit at height.
-func (l *Ledger) getDueSnapshot(height chain.Height) (snapshotHeight chain.Height, isDue bool) {
-	delay := l.getSnapshotDelay()
-	return height - delay, height > delay && l.catalog.isSnapshotHeight(height-delay)
-}
-
-// findSnapshotRoot returns the root of the snapshot at height, if it has been computed.
-func (l *Ledger) findSnapshotRoot(height chain.Height) (chain.Hash, bool) {
-	m, err := l.catalog.findSnapshot(height, false)
-	if err != nil {
-		return chain.Hash{}, false
-	}
-	return hashManifest(m.encodeManifest()), true
-}
-
-func (l *Ledger) waitForSnapshotRoot(height chain.Height) error {
-	if err := l.waitForFlushes(height); err != nil {
-		return err
-	}
-	if _, found := l.findSnapshotRoot(height); !found {
-		return fmt.Errorf("%w: %s is missing; remove the directory %s to rebuild the ledger",
-			ErrCorrupt, getStateFileName(height), l.directory.path)
 	}
 	return nil
 }

@@ -3,8 +3,6 @@ package ledger
 import (
 	"errors"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,11 +27,11 @@ func TestExecutionMatchesModelAcrossFlushesAndRestarts(t *testing.T) {
 	countByOutcome := map[byte]int{}
 	for seed := range uint64(8) {
 		blocks, _ := generateChain(t, seed, 120)
-		random, config := rand.New(rand.NewPCG(seed, 1)), newTestConfig(t.TempDir())
+		random, config := rand.New(rand.NewPCG(seed, 1)), newTestConfig()
 		for height := chain.Height(0); height < blocks.getLastHeight(); {
 			limits := getTestLimits()
-			limits.overlayWeight, limits.maxFlushDelay = 1+random.IntN(200), time.Duration(random.IntN(2))*time.Hour
-			l := openTestLedger(t, config, limits, skipSyncs)
+			limits.overlayWeight, limits.maxFlushJitter = 1+random.IntN(200), time.Duration(random.IntN(2))*time.Hour
+			l := openTestLedger(t, config, limits)
 			blocks.checkState(t, l)
 			height = min(height+chain.Height(random.IntN(20)), blocks.getLastHeight())
 			testutil.RequireNoError(t, blocks.executeThrough(t, l, height))
@@ -57,7 +55,7 @@ func TestExecutionMatchesModelAcrossFlushesAndRestarts(t *testing.T) {
 
 func TestExecuteRejectsBlockWithWrongParent(t *testing.T) {
 	blocks, _ := generateChain(t, 1, 2)
-	l, orphan := openInDirectory(t, t.TempDir()), *blocks[1].block
+	l, orphan := openNewLedger(t), *blocks[1].block
 	orphan.Parent[0]++
 	for _, block := range []*chain.Block{blocks[2].block, &orphan} {
 		if _, _, err := l.Execute(block, &Payload{}); err == nil {
@@ -88,7 +86,7 @@ func TestVerifyOutcomesRejectsEveryChangedOutcome(t *testing.T) {
 
 func TestReadersSeeWholeBlocksDuringFlushes(t *testing.T) {
 	blocks, _ := generateChain(t, 3, 200)
-	l := openInDirectory(t, t.TempDir())
+	l := openNewLedger(t)
 	var readers sync.WaitGroup
 	var readCount atomic.Int64
 	for range 2 {
@@ -126,38 +124,14 @@ func TestOpenRejectsInvalidGenesis(t *testing.T) {
 		"duplicate": append(slices.Clone(accounts[1:]), accounts[1]),
 		"supply":    append(slices.Clone(accounts[1:]), Account{Balance: transfer.MaxAmount}),
 	} {
-		config := newTestConfig(t.TempDir())
+		config := newTestConfig()
 		config.GenesisAccounts = genesis.StreamAccounts(invalid)
-		if _, err := openLedger(config, getTestLimits(), skipSyncs); err == nil {
+		if _, err := openLedger(config, getTestLimits()); err == nil {
 			t.Fatalf("%s: the genesis was accepted", name)
 		}
-		if count := openInDirectory(t, config.Directory).GetStats().AccountCount; count != genesisCount {
+		config.GenesisAccounts = genesis.StreamAccounts(accounts)
+		if count := openTestLedger(t, config, getTestLimits()).GetStats().AccountCount; count != genesisCount {
 			t.Fatalf("%s: the next Open has %d accounts, expected %d", name, count, genesisCount)
 		}
 	}
-}
-
-func TestOpenDetectsDamagedFiles(t *testing.T) {
-	blocks, l := generateChain(t, 4, 7)
-	testutil.RequireNoError(t, errors.Join(l.Flush(), l.Close()))
-	for _, name := range []string{addressFileName, getStateFileName(7)} {
-		path := filepath.Join(l.config.Directory, name)
-		content, err := os.ReadFile(path)
-		testutil.RequireNoError(t, err)
-		for offset := 0; offset < len(content); offset += 13 {
-			changed := slices.Clone(content)
-			changed[offset] ^= 1
-			for _, damaged := range [][]byte{changed, content[:offset]} {
-				testutil.RequireNoError(t, os.WriteFile(path, damaged, 0o600))
-				_, err := openLedger(l.config, getTestLimits(), skipSyncs)
-				requireErrorIs(t, err, ErrCorrupt)
-			}
-		}
-		testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
-	}
-	otherChain := newTestConfig(l.config.Directory)
-	otherChain.Network.ChainID[0]++
-	_, err := openLedger(otherChain, getTestLimits(), skipSyncs)
-	requireErrorIs(t, err, ErrCorrupt)
-	blocks.checkState(t, openInDirectory(t, l.config.Directory))
 }

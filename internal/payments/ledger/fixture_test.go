@@ -5,11 +5,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -22,9 +24,13 @@ const (
 	eraBlocks        = 5
 )
 
-// getTestLimits gives chunks of 4 addresses or 8 records, and flushes between snapshots.
+// getTestLimits gives chunks of 4 addresses or 8 records, shards of 16 accounts with several
+// deltas, and flushes between snapshots.
 func getTestLimits() limits {
-	return limits{chunkSize: 128, maxAccounts: 60, writeSize: 256, overlayWeight: 24, overlayEntries: 1000, overlayBlocks: 1000}
+	return limits{
+		chunkSize: 128, maxAccounts: 60, shardBits: 4, stampBlocks: 3, deltaPercent: 200, mergeRatio: 1,
+		sortAccounts: 4, overlayWeight: 24, overlayEntries: 1000, overlayBlocks: 1000,
+	}
 }
 
 func getTestAddress(number int) chain.PublicKey { return testkit.NewSigner(number).PublicKey }
@@ -45,32 +51,31 @@ func listGenesisAccounts() []Account {
 	return accounts
 }
 
-func newTestConfig(directory string) Config {
+func newTestConfig() Config {
 	return Config{
-		Directory: directory, Network: newTestNetwork(), Verifier: testkit.Verifier{},
+		FS: memfs.New(1), Directory: "ledger", Network: newTestNetwork(), Verifier: testkit.Verifier{},
 		GenesisAccounts: genesis.StreamAccounts(listGenesisAccounts()), GenesisCount: genesisCount,
 	}
 }
 
-// skipSyncs is the operationHook of the tests that do not simulate a power loss.
-func skipSyncs(operation operation, _ string, perform func() error) error {
-	if operation == operationSync || operation == operationSyncDirectory {
-		return nil
-	}
-	return perform()
-}
-
-func openTestLedger(tb testing.TB, config Config, limits limits, hook operationHook) *Ledger {
+func openTestLedger(tb testing.TB, config Config, limits limits) *Ledger {
 	tb.Helper()
-	opened, err := openLedger(config, limits, hook)
+	opened, err := openLedger(config, limits)
 	testutil.RequireNoError(tb, err)
 	tb.Cleanup(func() { _ = opened.Close() })
 	return opened
 }
 
-func openInDirectory(tb testing.TB, directory string) *Ledger {
+func openNewLedger(tb testing.TB) *Ledger {
 	tb.Helper()
-	return openTestLedger(tb, newTestConfig(directory), getTestLimits(), skipSyncs)
+	return openTestLedger(tb, newTestConfig(), getTestLimits())
+}
+
+func listFiles(tb testing.TB, l *Ledger, prefix string) []string {
+	tb.Helper()
+	names, err := l.store.listFiles()
+	testutil.RequireNoError(tb, err)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
 }
 
 func newSignedTransfer(sender, recipient int, amount, nonce uint64) transfer.Transfer {
@@ -139,7 +144,7 @@ type testChain []testBlock
 // generateChain executes random blocks on a new ledger, checks each against the model and returns both.
 func generateChain(tb testing.TB, seed uint64, lastHeight chain.Height) (testChain, *Ledger) {
 	tb.Helper()
-	random, l, model := rand.New(rand.NewPCG(seed, 0)), openInDirectory(tb, tb.TempDir()), accountModel{}
+	random, l, model := rand.New(rand.NewPCG(seed, 0)), openNewLedger(tb), accountModel{}
 	for _, account := range listGenesisAccounts() {
 		model[account.Address] = record{balance: account.Balance}
 	}
@@ -179,7 +184,9 @@ func (c testChain) executeThrough(tb testing.TB, l *Ledger, height chain.Height)
 	tb.Helper()
 	for _, expected := range c[l.GetLastCommit().Height+1 : height+1] {
 		payload, err := l.ValidatePayload(expected.payload)
-		testutil.RequireNoError(tb, err)
+		if err != nil {
+			return err
+		}
 		commit, outcomes, err := l.Execute(expected.block, payload)
 		if err != nil {
 			return err

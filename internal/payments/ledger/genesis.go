@@ -3,89 +3,87 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
-// createGenesisBase writes the state at height 0 from Config.GenesisAccounts.
-func (l *Ledger) createGenesisBase() (*baseState, error) {
-	if l.config.GenesisAccounts == nil {
-		return nil, errors.New("the directory holds no state and no genesis accounts were given")
+// createGenesisState writes the state at height 0 from config.GenesisAccounts.
+func (s *store) createGenesisState(config *Config) error {
+	if config.GenesisAccounts == nil {
+		return errors.New("the directory holds no state and no genesis accounts were given")
 	}
-	if count := l.config.GenesisCount; count == 0 || count > uint64(l.limits.maxAccounts) {
-		return nil, fmt.Errorf("genesis has %d accounts, expected 1 to %d", count, l.limits.maxAccounts)
+	y := s.getNewestLayout().deriveLayout(AccountIndex(config.GenesisCount))
+	readAccount, stopReading := iter.Pull2(config.GenesisAccounts)
+	defer stopReading()
+	writer := genesisWriter{
+		readAccount: readAccount, statedCount: config.GenesisCount, chunkSize: y.chunkSize,
+		addresses: statefile.NewArrayWriter(s.addressFile, s.getAddressFormat(), 0, y.getAddressBytes()),
 	}
-	accountCount := AccountIndex(l.config.GenesisCount)
-	m := &manifest{
-		chainID: l.config.Network.ChainID, commit: l.config.Network.GetGenesisCommit(),
-		accountCount: accountCount, checkpointAccountCount: accountCount, chunkSize: l.limits.chunkSize,
-	}
-	files, err := openStateFiles(l.directory, flushFileName)
-	if err != nil {
-		return nil, err
-	}
-	defer files.closeFiles()
-	if err := l.writeGenesisAccounts(files, m); err != nil {
-		return nil, err
-	}
-	// The address file must be durable, with its directory entry, before a state file refers to it.
-	if err := errors.Join(files.addresses.syncFile(), l.directory.syncEntries()); err != nil {
-		return nil, err
-	}
-	return l.publishBase(files.records, m, nil)
-}
-
-// writeGenesisAccounts writes both files and sets m.chunkHashes.
-func (l *Ledger) writeGenesisAccounts(files stateFiles, m *manifest) error {
-	addresses, records := newChunkWriter(files.addresses, &l.limits), newChunkWriter(files.records, &l.limits)
-	var count, supply uint64
-	for account, err := range l.config.GenesisAccounts {
+	for shardIndex := range y.shards {
+		base, err := s.writeBase(y.geometry, shardIndex, writer.fillRecordChunk)
 		if err != nil {
 			return err
 		}
-		if count++; count > l.config.GenesisCount {
-			return fmt.Errorf("genesis has more than the %d accounts that it states", l.config.GenesisCount)
-		}
-		if account.Balance > transfer.MaxAmount-supply {
-			return fmt.Errorf("balance %d of address %s raises the supply above %d", account.Balance, account.Address, uint64(transfer.MaxAmount))
-		}
-		supply += account.Balance
-		var encoded [recordSize]byte
-		record{balance: account.Balance}.encodeRecord(encoded[:])
-		isLast := count == l.config.GenesisCount
-		if err := errors.Join(addresses.appendItem(account.Address[:], isLast), records.appendItem(encoded[:], isLast)); err != nil {
-			return err
-		}
+		y.shards[shardIndex].base = base
 	}
-	if count != l.config.GenesisCount {
-		return fmt.Errorf("genesis has %d accounts, but states %d", count, l.config.GenesisCount)
+	// The sequence reports a wrong hash after its last account.
+	if _, err, hasMore := readAccount(); err != nil {
+		return err
+	} else if hasMore {
+		return fmt.Errorf("genesis has more than the %d accounts that it states", config.GenesisCount)
 	}
-	m.chunkHashes = append(addresses.hashes, records.hashes...)
-	return nil
-}
-
-// chunkWriter writes a file from its start and hashes its chunks.
-type chunkWriter struct {
-	file              *file
-	buffer            []byte
-	chunkSize, offset int
-	hashes            []chain.Hash
-}
-
-func newChunkWriter(destination *file, limits *limits) *chunkWriter {
-	return &chunkWriter{file: destination, buffer: make([]byte, 0, limits.writeSize), chunkSize: limits.chunkSize}
-}
-
-func (w *chunkWriter) appendItem(item []byte, isLast bool) error {
-	if w.buffer = append(w.buffer, item...); len(w.buffer) < cap(w.buffer) && !isLast {
-		return nil
+	if err := errors.Join(writer.addresses.Flush(), s.addressFile.Sync()); err != nil {
+		return err
 	}
-	for chunk := range slices.Chunk(w.buffer, w.chunkSize) {
-		w.hashes = append(w.hashes, hashChunk(chunk))
+	if err := s.attachAddresses(y); err != nil {
+		return err
 	}
-	err := w.file.writeAt(w.buffer, int64(w.offset))
-	w.offset, w.buffer = w.offset+len(w.buffer), w.buffer[:0]
+	if err := s.extendIndex(y, 0, nil); err != nil {
+		return err
+	}
+	y.chunkHashes = slices.Concat(writer.addressHashes, writer.recordHashes)
+	_, err := s.publishState(&manifest{
+		geometry: y.geometry, chainID: s.chainID, commit: config.Network.GetGenesisCommit(),
+		checkpointAccountCount: y.accountCount, chunkHashes: y.chunkHashes,
+	}, y)
 	return err
+}
+
+// genesisWriter splits the genesis accounts into addresses and records, and hashes both.
+type genesisWriter struct {
+	readAccount                 func() (Account, error, bool)
+	statedCount, count, supply  uint64
+	chunkSize                   int
+	addresses                   *statefile.ArrayWriter
+	addressBuffer               []byte
+	addressHashes, recordHashes []chain.Hash
+}
+
+// fillRecordChunk reads the accounts of the next record chunk and writes their addresses.
+func (w *genesisWriter) fillRecordChunk(chunk []byte, _ chunkRange) error {
+	w.addressBuffer = w.addressBuffer[:0]
+	for encoded := range slices.Chunk(chunk, recordSize) {
+		account, err, found := w.readAccount()
+		switch {
+		case err != nil:
+			return err
+		case !found:
+			return fmt.Errorf("genesis has %d accounts, but states %d", w.count, w.statedCount)
+		case account.Balance > transfer.MaxAmount-w.supply:
+			return fmt.Errorf("balance %d of address %s raises the supply above %d",
+				account.Balance, account.Address, uint64(transfer.MaxAmount))
+		}
+		w.count, w.supply = w.count+1, w.supply+account.Balance
+		record{balance: account.Balance}.encodeRecord(encoded, 0)
+		w.addressBuffer = append(w.addressBuffer, account.Address[:]...)
+	}
+	w.recordHashes = append(w.recordHashes, hashChunk(chunk))
+	for addressChunk := range slices.Chunk(w.addressBuffer, w.chunkSize) {
+		w.addressHashes = append(w.addressHashes, hashChunk(addressChunk))
+	}
+	return w.addresses.AppendContent(w.addressBuffer)
 }

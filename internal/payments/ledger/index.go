@@ -1,99 +1,200 @@
 package ledger
 
 import (
-	"hash/maphash"
-	"math/bits"
-	"runtime"
-	"sync/atomic"
-	"unsafe"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
 )
 
+// The address index is a stack of runs that map the hash of an address to its account index.
+// Hashes may collide, so a search compares each candidate with the address table.
 const (
-	slotSize = 4
-	// A slot is 0 when empty. Otherwise its low slotIndexBits bits hold an account
-	// index, and the others hold a non-zero tag taken from the address's hash.
-	slotIndexBits = 28
-	slotIndexMask = 1<<slotIndexBits - 1
-	tagCount      = 1<<(8*slotSize-slotIndexBits) - 1
-	// yieldInterval is the number of items after which a background loop lets other goroutines run.
-	yieldInterval = 4096
+	addressKeyBits = 31
+	indexValueSize = 4
 )
 
-// addressIndex maps the addresses of a base to account indexes, by linear
-// probing. Its hash has a secret seed, so chosen addresses cannot collide. It is
-// derived data in an unlinked mapped file, and is rebuilt by every Open.
-//
-// Slots are only ever filled, so one goroutine may insert while others search.
-type addressIndex struct {
-	seed    maphash.Seed
-	mapping []byte
-	slots   []uint32
-}
+// addressHasher is the pair-multiply-shift hash, which is strongly universal: addresses that are
+// chosen without knowledge of the node's seed collide no more often than random ones. hash/maphash
+// cannot serve, because its seed cannot be stored.
+type addressHasher [addressSize/4 + 1]uint64
 
-// getSlotCount returns the size of a new index, which is at most half full.
-func getSlotCount(accountCount AccountIndex) int { return 2*int(accountCount) + 16 }
-
-func newAddressIndex(directory *directory, accountCount AccountIndex) (*addressIndex, error) {
-	slotCount := getSlotCount(accountCount)
-	mapping, err := directory.mapScratchFile(slotCount * slotSize)
-	if err != nil {
-		return nil, err
+func newAddressHasher(seed uint64) (hasher addressHasher) {
+	var key [32]byte
+	binary.BigEndian.PutUint64(key[:], seed)
+	generator := rand.NewChaCha8(key)
+	for index := range hasher {
+		hasher[index] = generator.Uint64()
 	}
-	slots := unsafe.Slice((*uint32)(unsafe.Pointer(unsafe.SliceData(mapping))), slotCount)
-	return &addressIndex{seed: maphash.MakeSeed(), mapping: mapping, slots: slots}, nil
+	return hasher
 }
 
-// canHold reports whether accountCount accounts fill at most three quarters of the slots.
-func (x *addressIndex) canHold(accountCount AccountIndex) bool {
-	return 4*int(accountCount) <= 3*len(x.slots)
+func (h *addressHasher) hashAddress(address *chain.PublicKey) uint32 {
+	sum := h[len(h)-1]
+	for index := range addressSize / 8 {
+		word := binary.LittleEndian.Uint64(address[8*index:])
+		sum += (h[2*index] + word>>32) * (h[2*index+1] + uint64(uint32(word)))
+	}
+	return uint32(sum >> (64 - addressKeyBits))
 }
 
-// hashAddress returns the position at which the search for address starts, and its tag.
-func (x *addressIndex) hashAddress(address *chain.PublicKey) (position uint64, tag uint32) {
-	hash := maphash.Bytes(x.seed, address[:])
-	position, _ = bits.Mul64(hash, uint64(len(x.slots)))
-	return position, (1 + uint32(uint16(hash))%tagCount) << slotIndexBits
+func (y *layout) readAddress(index AccountIndex, address *chain.PublicKey) error {
+	return y.addresses.ReadBlock(address[:], int(index), 0)
 }
 
-// probeSlots returns the index of address among addresses, or NoAccount with the
-// empty slot and the tag for inserting it. It skips the accounts beyond addresses.
-func (x *addressIndex) probeSlots(addresses []byte, address *chain.PublicKey) (index AccountIndex, emptySlot *uint32, tag uint32) {
-	position, tag := x.hashAddress(address)
-	for {
-		slot := atomic.LoadUint32(&x.slots[position])
-		if slot == 0 {
-			return NoAccount, &x.slots[position], tag
-		}
-		index = AccountIndex(slot & slotIndexMask)
-		if slot&^slotIndexMask == tag && int(index)*addressSize < len(addresses) && *getAddressAt(addresses, index) == *address {
-			return index, nil, tag
-		}
-		if position++; position == uint64(len(x.slots)) {
-			position = 0
+// prefetchAddresses loads the addresses of those indexes that are in range.
+func (y *layout) prefetchAddresses(indexes []AccountIndex) {
+	var prefetcher statefile.Prefetcher
+	for _, index := range indexes {
+		if index < y.accountCount {
+			prefetcher.AddBlock(&y.addresses, int(index))
 		}
 	}
+	prefetcher.LoadAll()
 }
 
-func (x *addressIndex) findAddress(addresses []byte, address *chain.PublicKey) AccountIndex {
-	index, _, _ := x.probeSlots(addresses, address)
-	return index
+func (y *layout) findAddress(address *chain.PublicKey) (AccountIndex, error) {
+	return y.findKey(y.hasher.hashAddress(address), address)
 }
 
-// insertAddresses inserts the accounts of addresses from first on.
-func (x *addressIndex) insertAddresses(addresses []byte, first AccountIndex) error {
-	for index := first; int(index)*addressSize < len(addresses); index++ {
-		address := getAddressAt(addresses, index)
-		existing, emptySlot, tag := x.probeSlots(addresses, address)
-		if existing != NoAccount {
-			return &genesis.DuplicateAccountError{Address: *address}
+// findKey returns the account with the hash key and the given address, or NoAccount. If address
+// is nil, it returns the first account with that hash.
+func (y *layout) findKey(key uint32, address *chain.PublicKey) (AccountIndex, error) {
+	var cursor statefile.Cursor
+	for _, run := range y.indexRuns {
+		err := cursor.SeekKey(&run.run, key)
+		for ; err == nil && cursor.GetKey() == key; err = cursor.SkipEntry() {
+			index := AccountIndex(binary.BigEndian.Uint32(cursor.GetValue()))
+			if address == nil {
+				return index, nil
+			}
+			if isMatch, err := y.hasAddress(index, address); isMatch || err != nil {
+				return index, err
+			}
 		}
-		atomic.StoreUint32(emptySlot, tag|uint32(index))
-		if index%yieldInterval == 0 {
-			runtime.Gosched()
+		if err != nil {
+			return NoAccount, err
+		}
+	}
+	return NoAccount, nil
+}
+
+func (y *layout) hasAddress(index AccountIndex, address *chain.PublicKey) (bool, error) {
+	var stored chain.PublicKey
+	err := y.readAddress(index, &stored)
+	return stored == *address, err
+}
+
+// findAddresses is findAddress for at most prefetchBatchSize addresses, with overlapping misses.
+func (y *layout) findAddresses(indexes []AccountIndex, addresses []*chain.PublicKey) (err error) {
+	var prefetcher statefile.Prefetcher
+	keys := make([]uint32, 0, prefetchBatchSize)
+	for _, address := range addresses {
+		keys = append(keys, y.hasher.hashAddress(address))
+	}
+	for _, run := range y.indexRuns {
+		for _, key := range keys {
+			prefetcher.AddBucket(&run.run, key)
+		}
+		prefetcher.LoadAll()
+		for _, key := range keys {
+			prefetcher.AddEntries(&run.run, key)
+		}
+	}
+	prefetcher.LoadAll()
+	for position, key := range keys {
+		indexes[position], err = y.findKey(key, nil)
+		if err != nil {
+			return err
+		}
+	}
+	y.prefetchAddresses(indexes)
+	for position, candidate := range indexes {
+		if candidate == NoAccount {
+			continue
+		}
+		isMatch, err := y.hasAddress(candidate, addresses[position])
+		if err == nil && !isMatch {
+			indexes[position], err = y.findKey(keys[position], addresses[position])
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// extendIndex adds the addresses of y from first on to y.indexRuns. More than limits.sortAccounts
+// of them are sorted in batches, through temporary runs.
+func (s *store) extendIndex(y *layout, first AccountIndex, pacer *pacer) error {
+	if first == y.accountCount {
+		return nil
+	}
+	merge := s.planMerge(y.indexRuns, int(y.accountCount-first))
+	var batchRuns []*dataFile
+	for ; y.accountCount-first > s.limits.sortAccounts; first += s.limits.sortAccounts {
+		sources, err := y.sortIndexEntries(first, first+s.limits.sortAccounts)
+		if err != nil {
+			return err
+		}
+		batch := runMerge{kept: batchRuns, capacity: int(s.limits.sortAccounts)}
+		batchRuns, err = s.writeRun(indexFilePrefix, batch, sources, y.newDuplicateDetector(), pacer)
+		if err != nil {
+			return err
+		}
+	}
+	sources, err := y.sortIndexEntries(first, y.accountCount)
+	if err != nil {
+		return err
+	}
+	merge.absorbed = slices.Concat(merge.absorbed, batchRuns)
+	y.indexRuns, err = s.writeRun(indexFilePrefix, merge, sources, y.newDuplicateDetector(), pacer)
+	if err != nil {
+		return err
+	}
+	return s.removeDataFiles(batchRuns)
+}
+
+// sortIndexEntries returns one source with the index entries of the accounts from first up to end.
+func (y *layout) sortIndexEntries(first, end AccountIndex) ([]statefile.Source, error) {
+	entries := make([]uint64, 0, end-first)
+	for index := first; index < end; index++ {
+		var address chain.PublicKey
+		if err := y.readAddress(index, &address); err != nil {
+			return nil, err
+		}
+		entries = append(entries, uint64(y.hasher.hashAddress(&address))<<32|uint64(index))
+	}
+	slices.Sort(entries)
+	encoded, err := binary.Append(nil, binary.BigEndian, entries)
+	return []statefile.Source{&statefile.SliceSource{Entries: encoded, ValueSize: indexValueSize}}, err
+}
+
+// newDuplicateDetector returns a filter that keeps every index entry, and fails if two accounts
+// have one address.
+func (y *layout) newDuplicateDetector() entryFilter {
+	var currentKey uint32
+	var collisions []AccountIndex
+	return func(key uint32, value []byte) (bool, error) {
+		if key != currentKey {
+			currentKey, collisions = key, collisions[:0]
+		}
+		index := AccountIndex(binary.BigEndian.Uint32(value))
+		for _, other := range collisions {
+			var address chain.PublicKey
+			if err := y.readAddress(other, &address); err != nil {
+				return false, err
+			}
+			if isMatch, err := y.hasAddress(index, &address); err != nil {
+				return false, err
+			} else if isMatch {
+				return false, &genesis.DuplicateAccountError{Address: address}
+			}
+		}
+		collisions = append(collisions, index)
+		return true, nil
+	}
 }

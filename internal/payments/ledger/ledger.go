@@ -1,10 +1,9 @@
 // Package ledger executes transfers and stores the accounts.
 //
-// The state is an immutable base in mapped files plus in-memory overlays with
-// the accounts that changed since. A background flush merges an overlay and the
-// base into a new state file; the state file of a snapshot height is the
-// snapshot. There is no redo log, because the block store re-executes the blocks
-// above the base after a restart.
+// The state is a set of immutable mapped files plus in-memory overlays with the accounts that
+// changed since. A background flush writes an overlay as sorted deltas, and merges a few older
+// files. There is no redo log, because the block store executes the blocks above the newest stored
+// state again after a restart. docs/ledger.md describes the files.
 package ledger
 
 import (
@@ -20,20 +19,19 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
-var (
-	// ErrClosed reports the use of a closed Ledger.
-	ErrClosed = errors.New("ledger is closed")
-	// ErrCorrupt reports local files that are damaged or belong to another chain.
-	ErrCorrupt = errors.New("ledger files are corrupt")
-)
+// ErrClosed reports the use of a closed Ledger.
+var ErrClosed = errors.New("ledger is closed")
 
 // Account is an address and its balance.
 type Account = genesis.Account
 
 // Config configures a Ledger.
 type Config struct {
+	// FS is storage.OSFS if it is nil.
+	FS storage.FS
 	// Directory holds the files. The caller must prevent two processes from opening it.
 	Directory string
 	Network   *chain.Network
@@ -46,6 +44,9 @@ type Config struct {
 	// BeforeFlush, if set, must make every stored block durable. It runs on a
 	// background goroutine for which Execute may be waiting.
 	BeforeFlush func() error
+	// IsSynchronous makes Execute wait for each flush that it starts, so that a simulation is
+	// deterministic. A node must not set it.
+	IsSynchronous bool
 }
 
 // limits are the constants of the store. Tests use smaller values.
@@ -53,34 +54,50 @@ type limits struct {
 	// chunkSize and maxAccounts affect commits, so all nodes must agree on them.
 	chunkSize   int
 	maxAccounts AccountIndex
-	// writeSize is the multiple of chunkSize in which whole files are written.
-	writeSize int
+	// shardBits is geometry.shardBits, and stampBlocks is the period of a changeStamp. Both are part
+	// of the stored format.
+	shardBits   uint8
+	stampBlocks chain.Height
+	// A shard's base is rewritten when its deltas have about deltaPercent as many entries.
+	deltaPercent int
+	// mergeRatio is explained at runMerge.
+	mergeRatio int
+	// sortAccounts is the number of index entries that are sorted in memory at once.
+	sortAccounts AccountIndex
 	// An overlay is flushed when it reaches one of these. The first bounds memory; the others bound replay.
 	overlayWeight, overlayEntries, overlayBlocks int
-	// A flush that is not urgent starts after a random delay of up to
-	// maxFlushDelay, so that nodes that share a disk write at different times,
-	// and pauses for chunkPause after each chunk.
-	maxFlushDelay, chunkPause time.Duration
+	// maxFlushJitter is pacer.maxJitter.
+	maxFlushJitter time.Duration
 }
 
+// journal/account-store.md has the measurements behind these values.
 func getDefaultLimits() limits {
 	return limits{
-		chunkSize: 512 << 10, maxAccounts: genesis.MaxAccounts, writeSize: hugePageSize,
+		chunkSize: 512 << 10, maxAccounts: genesis.MaxAccounts, shardBits: 20, stampBlocks: 1024,
+		deltaPercent: 25, mergeRatio: 3, sortAccounts: 1 << 20,
 		overlayWeight: 400_000, overlayEntries: 1_000_000, overlayBlocks: 4096,
-		maxFlushDelay: 12 * time.Second, chunkPause: 20 * time.Millisecond,
+		maxFlushJitter: 30 * time.Millisecond,
 	}
+}
+
+func (l *limits) getGeometry(accountCount AccountIndex) geometry {
+	return geometry{accountCount: accountCount, chunkSize: l.chunkSize, shardBits: l.shardBits}
 }
 
 // Ledger implements application.Executor. Execute, Speculate, TakeOutcomeTree, VerifyOutcomes, Flush,
 // BeginRestore, the restorer and Close belong to one goroutine; all other methods are safe for concurrent use.
 type Ledger struct {
-	config    Config
-	limits    limits
-	directory *directory
-	catalog   *catalog
+	config Config
+	limits limits
+	store  *store
+	// damage is the first ErrCorrupt.
+	damage atomic.Pointer[error]
+	// unwrittenSnapshot is the snapshot that the running flush has hashed, or nil.
+	unwrittenSnapshot atomic.Pointer[snapshotView]
+	// spareChunk, if not nil, is memory for the next chunk that a peer requests.
+	spareChunk atomic.Pointer[[]byte]
 
-	// tableLock guards table and every access to mapped memory. No slice of a
-	// mapping is used after the lock is released, except by the flush that will unmap it.
+	// tableLock guards table, and keeps the files of its layout mapped.
 	tableLock sync.RWMutex
 	table     accountTable
 
@@ -100,63 +117,53 @@ type Ledger struct {
 	// failure is the error that stopped execution.
 	failure error
 
-	flushCount, flushedBytes, flushWaitTime atomic.Int64
+	flushCount, flushWaitTime atomic.Int64
 }
 
 var _ application.Executor = (*Ledger)(nil)
 
-// Open loads the newest durable state and checks it against its hashes. If the
-// directory holds none, Open creates the genesis state atomically.
-func Open(config Config) (*Ledger, error) {
-	return openLedger(config, getDefaultLimits(), nil)
-}
+// Open loads the newest durable state, without reading its accounts. It migrates the files of an
+// earlier release. If the directory holds no state, Open creates the genesis state atomically.
+func Open(config Config) (*Ledger, error) { return openLedger(config, getDefaultLimits()) }
 
-func openLedger(config Config, limits limits, hook operationHook) (*Ledger, error) {
-	directory, err := openDirectory(config.Directory, hook)
-	if err != nil {
-		return nil, err
+func openLedger(config Config, limits limits) (*Ledger, error) {
+	if count := config.GenesisCount; count == 0 || count > uint64(limits.maxAccounts) {
+		return nil, fmt.Errorf("genesis has %d accounts, expected 1 to %d", count, limits.maxAccounts)
 	}
-	l := &Ledger{config: config, limits: limits, directory: directory}
-	base, err := l.recoverBase()
-	if errors.Is(err, ErrCorrupt) {
-		return nil, fmt.Errorf("%w; remove the directory %s to rebuild the ledger from genesis and peers", err, config.Directory)
-	} else if err != nil {
+	if config.FS == nil {
+		config.FS = storage.OSFS{}
+	}
+	l := &Ledger{config: config, limits: limits, store: newStore(&config, limits)}
+	if err := l.detectDamage(l.recoverStore); err != nil {
+		l.store.closeStore()
 		return nil, fmt.Errorf("open ledger %s: %w", config.Directory, err)
 	}
 	l.flushContext, l.cancelFlushes = context.WithCancel(context.Background())
-	l.resetState(base)
+	l.resetState(l.store.catalog.getNewest())
 	return l, nil
 }
 
-func (l *Ledger) recoverBase() (base *baseState, err error) {
-	if l.catalog, err = loadCatalog(l.directory, l.config.Network, l.limits.chunkSize); err != nil {
-		return nil, err
+func (l *Ledger) recoverStore() error {
+	if err := l.store.loadStates(); err != nil {
+		return err
 	}
-	if newest := l.catalog.getNewest(); newest == nil {
-		base, err = l.createGenesisBase()
-	} else {
-		base, err = l.loadVerifiedBase(newest)
+	if err := l.store.migrateVersion1(); err != nil {
+		return err
 	}
-	if err != nil {
-		return nil, err
+	if l.store.catalog.getNewest() == nil {
+		return l.store.createGenesisState(&l.config)
 	}
-	if err := l.catalog.addState(base.manifest); err != nil {
-		base.releaseMappings(nil)
-		return nil, err
-	}
-	return base, nil
+	return nil
 }
 
-// resetState makes base the whole state. No flush may be in progress.
-func (l *Ledger) resetState(base *baseState) {
+// resetState makes state the whole state. No flush may be in progress.
+func (l *Ledger) resetState(state *storedState) {
 	l.tableLock.Lock()
-	previous := l.table.base
-	l.table = newAccountTable(base)
-	l.lastCommit.Store(&base.manifest.commit)
+	l.table = newAccountTable(state)
+	l.lastCommit.Store(&state.manifest.commit)
 	l.tableLock.Unlock()
-	l.checkpointSnapshotHeight = base.manifest.checkpointSnapshotHeight
+	l.checkpointSnapshotHeight = state.manifest.checkpointSnapshotHeight
 	l.discardSpeculation(0)
-	previous.releaseMappings(base)
 }
 
 // Close abandons the flushes in progress and unmaps the files. It writes
@@ -171,9 +178,9 @@ func (l *Ledger) Close() error {
 	}
 	l.flushes, l.failure = nil, ErrClosed
 	l.tableLock.Lock()
-	defer l.tableLock.Unlock()
-	l.table.base.releaseMappings(nil)
 	l.table = accountTable{}
+	l.tableLock.Unlock()
+	l.store.closeStore()
 	return flushError
 }
 
@@ -181,14 +188,14 @@ func (l *Ledger) Close() error {
 func (l *Ledger) GetLastCommit() chain.Commit { return *l.lastCommit.Load() }
 
 // GetRetainedHeight returns the height above which blocks must be kept.
-func (l *Ledger) GetRetainedHeight() chain.Height { return l.catalog.getRetainedHeight() }
+func (l *Ledger) GetRetainedHeight() chain.Height { return l.store.catalog.getRetainedHeight() }
 
-// GetDiskUsage returns an upper bound on the size of the files, including one more state file.
+// GetDiskUsage returns an upper bound on the size of the files, including those of the next flush.
 func (l *Ledger) GetDiskUsage() int64 {
 	l.tableLock.RLock()
 	accountCount := l.table.accountCount
 	l.tableLock.RUnlock()
-	return l.catalog.getDiskUsage(accountCount)
+	return l.store.getDiskUsage(accountCount)
 }
 
 // Stats describes the store at one moment.
@@ -208,8 +215,8 @@ type Stats struct {
 // GetStats returns the current Stats.
 func (l *Ledger) GetStats() Stats {
 	stats := Stats{
-		DurableHeight: l.catalog.getNewest().commit.Height, FlushCount: l.flushCount.Load(),
-		FlushedBytes: l.flushedBytes.Load(), FlushWaitTime: time.Duration(l.flushWaitTime.Load()),
+		DurableHeight: l.store.catalog.getNewest().getHeight(), FlushCount: l.flushCount.Load(),
+		FlushedBytes: l.store.writtenBytes.Load(), FlushWaitTime: time.Duration(l.flushWaitTime.Load()),
 	}
 	l.tableLock.RLock()
 	defer l.tableLock.RUnlock()

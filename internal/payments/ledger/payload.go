@@ -84,7 +84,8 @@ type signatureBatch struct {
 var signatureBatches = sync.Pool{New: func() any { return new(signatureBatch) }}
 
 // ValidatePayload decodes a payload of the current era and checks all its
-// signatures in one batch. The result is a *Payload that retains encoded.
+// signatures in one batch. The result is a *Payload that retains encoded. Only an error that wraps
+// chain.ErrInvalid is the payload's fault.
 func (l *Ledger) ValidatePayload(encoded []byte) (application.Payload, error) {
 	payload, err := l.decodePayload(encoded, true)
 	if err != nil {
@@ -125,7 +126,8 @@ func (l *Ledger) decodePayload(encoded []byte, requireCheckpoint bool) (*Payload
 		return nil, fmt.Errorf("%w payload: %w", chain.ErrInvalid, err)
 	}
 	for batch := range slices.Chunk(entries, readBatchSize) {
-		if err := l.resolveAddresses(batch, requireCheckpoint); err != nil {
+		err := l.readTable(func(table *accountTable) error { return table.resolveAddresses(batch, requireCheckpoint) })
+		if err != nil {
 			return nil, err
 		}
 		var ids [readBatchSize]chain.Hash
@@ -171,29 +173,30 @@ func readAccount(reader *codec.Reader, address *chain.PublicKey) AccountIndex {
 }
 
 // resolveAddresses copies the address of every account index into its entry.
-func (l *Ledger) resolveAddresses(entries []Entry, requireCheckpoint bool) error {
-	l.tableLock.RLock()
-	defer l.tableLock.RUnlock()
-	if l.table.isClosed() {
-		return ErrClosed
-	}
-	accountCount := l.table.accountCount
+func (t *accountTable) resolveAddresses(entries []Entry, requireCheckpoint bool) error {
+	accountCount := t.accountCount
 	if requireCheckpoint {
-		accountCount = l.table.checkpointAccountCount
+		accountCount = t.checkpointAccountCount
 	}
 	var buffer indexBatch
-	prefetchItems(l.table.base.addresses, addressSize, buffer.listAccounts(entries))
-	resolveAddress := func(index AccountIndex, address *chain.PublicKey) bool {
+	t.layout.prefetchAddresses(buffer.listAccounts(entries))
+	resolveAddress := func(index AccountIndex, address *chain.PublicKey) error {
 		if index < accountCount {
-			*address = *l.table.getAddress(index)
+			return t.readAddress(index, address)
 		}
-		return index < accountCount || index == NoAccount
+		if index != NoAccount {
+			return fmt.Errorf("%w payload: an account index is %d, expected one below %d",
+				chain.ErrInvalid, index, accountCount)
+		}
+		return nil
 	}
 	for index := range entries {
 		entry := &entries[index]
-		if !resolveAddress(entry.SenderIndex, &entry.Sender) || !resolveAddress(entry.RecipientIndex, &entry.Recipient) {
-			return fmt.Errorf("%w payload: an entry has account indexes %d and %d, expected indexes below %d",
-				chain.ErrInvalid, int32(entry.SenderIndex), int32(entry.RecipientIndex), accountCount)
+		if err := resolveAddress(entry.SenderIndex, &entry.Sender); err != nil {
+			return err
+		}
+		if err := resolveAddress(entry.RecipientIndex, &entry.Recipient); err != nil {
+			return err
 		}
 	}
 	return nil

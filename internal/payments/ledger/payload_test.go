@@ -11,7 +11,7 @@ import (
 )
 
 func TestValidatePayloadRejectsEveryChangeAndTruncation(t *testing.T) {
-	l := openInDirectory(t, t.TempDir())
+	l := openNewLedger(t)
 	built := buildTestPayload(t, l, newSignedTransfer(0, 1, 300, 0), newSignedTransfer(50, 51, transfer.MaxAmount, transfer.MaxNonce))
 	encoded := built.GetBytes()
 	if expected := payloadHeaderSize + minEntrySize + 1 + MaxEntrySize; len(encoded) != expected {
@@ -32,7 +32,7 @@ func TestValidatePayloadRejectsEveryChangeAndTruncation(t *testing.T) {
 }
 
 func TestAccountIndexIsValidOnlyAfterCheckpoint(t *testing.T) {
-	ahead, behind := openInDirectory(t, t.TempDir()), openInDirectory(t, t.TempDir())
+	ahead, behind := openNewLedger(t), openNewLedger(t)
 	creation, spending := buildTestPayload(t, ahead, newSignedTransfer(0, 50, 5000, 0)), newSignedTransfer(50, 0, 1, 0)
 	executePayload := func(l *Ledger, payload *Payload, isLastOfEra bool) {
 		_, _, err := l.Execute(testkit.NewBlock(l.config.Network, l.GetLastCommit(), 0, payload.GetBytes(), isLastOfEra), payload)
@@ -56,7 +56,7 @@ func TestAccountIndexIsValidOnlyAfterCheckpoint(t *testing.T) {
 }
 
 func TestReleasedEntriesDoNotAffectLaterPayloads(t *testing.T) {
-	l := openInDirectory(t, t.TempDir())
+	l := openNewLedger(t)
 	for round := range 6 {
 		// Odd rounds spell out the addresses, and even rounds use indexes.
 		signed := newSignedTransfer(50*(round%2), 1+50*(round%2), uint64(round), uint64(round))
@@ -76,7 +76,7 @@ func TestReleasedEntriesDoNotAffectLaterPayloads(t *testing.T) {
 }
 
 func TestBuilderRespectsLimits(t *testing.T) {
-	l, signed := openInDirectory(t, t.TempDir()), newSignedTransfer(0, 1, 1, 0)
+	l, signed := openNewLedger(t), newSignedTransfer(0, 1, 1, 0)
 	builder := l.NewPayloadBuilder(payloadHeaderSize+2*minEntrySize, 0)
 	if builder.Add(&transfer.Transfer{Amount: transfer.MaxAmount + 1}, chain.Hash{}) {
 		t.Fatal("the builder took an amount above MaxAmount")

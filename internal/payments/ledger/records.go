@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"encoding/binary"
+	"iter"
 	"math/bits"
 	"math/rand/v2"
 	"runtime"
@@ -11,6 +11,7 @@ const (
 	recordSize = 8 + 8
 	// A partition covers 1<<partitionBits consecutive accounts.
 	partitionBits = 15
+	partitionSize = 1 << partitionBits
 	// minPartitionSlots is the lowest initial size of a partition.
 	minPartitionSlots = 64
 )
@@ -18,15 +19,6 @@ const (
 // record is the mutable part of an account.
 type record struct {
 	balance, nonce uint64
-}
-
-func decodeRecord(encoded []byte) record {
-	return record{balance: binary.BigEndian.Uint64(encoded), nonce: binary.BigEndian.Uint64(encoded[8:])}
-}
-
-func (r record) encodeRecord(destination []byte) {
-	binary.BigEndian.PutUint64(destination, r.balance)
-	binary.BigEndian.PutUint64(destination[8:], r.nonce)
 }
 
 // recordMap maps account indexes to records. Unlike a Go map, it lets a caller
@@ -124,7 +116,7 @@ func (m *recordMap) setRecord(index AccountIndex, value record) {
 		partition.count++
 		m.count++
 	}
-	value.encodeRecord(slot.encoded[:])
+	value.encodeRecord(slot.encoded[:], 0)
 }
 
 func (m *recordMap) growPartition(partition *recordPartition) {
@@ -137,14 +129,34 @@ func (m *recordMap) growPartition(partition *recordPartition) {
 	partition.slots = slots
 }
 
-// overwriteRecords stores the map's records in encoded, which holds those of the accounts from first on.
-func (m *recordMap) overwriteRecords(encoded []byte, first AccountIndex) {
-	end := first + AccountIndex(len(encoded)/recordSize)
-	for partition := first >> partitionBits; partition<<partitionBits < end; partition++ {
-		for _, slot := range m.getSlots(partition << partitionBits) {
-			if slot.key > first && slot.key <= end {
-				copy(encoded[int(slot.key-1-first)*recordSize:], slot.encoded[:])
+// listRecords yields the records of the accounts from first up to end, in no order.
+func (m *recordMap) listRecords(first, end AccountIndex) iter.Seq2[AccountIndex, record] {
+	return func(yield func(AccountIndex, record) bool) {
+		for start := first &^ (partitionSize - 1); start < end; start += partitionSize {
+			for _, slot := range m.getSlots(start) {
+				if slot.key > first && slot.key <= end && !yield(slot.key-1, decodeRecord(slot.encoded[:])) {
+					return
+				}
 			}
 		}
 	}
+}
+
+func (m *recordMap) hasRecords(first, end AccountIndex) bool {
+	for range m.listRecords(first, end) {
+		return true
+	}
+	return false
+}
+
+func (m *recordMap) countRecords(first, end AccountIndex) (count int) {
+	for ; first%partitionSize == 0 && first+partitionSize <= end; first += partitionSize {
+		if partition := int(first >> partitionBits); partition < len(m.partitions) {
+			count += m.partitions[partition].count
+		}
+	}
+	for range m.listRecords(first, end) {
+		count++
+	}
+	return count
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -14,7 +15,7 @@ func TestRecordMapMatchesGoMap(t *testing.T) {
 	const indexCount = 5 << partitionBits
 	random, records, expected := rand.New(rand.NewPCG(1, 1)), newRecordMap(), map[AccountIndex]record{}
 	for range 100_000 {
-		index, value := AccountIndex(random.IntN(indexCount)), record{random.Uint64(), random.Uint64()}
+		index, value := AccountIndex(random.IntN(indexCount)), record{random.Uint64N(valueMask), random.Uint64N(valueMask)}
 		if index>>partitionBits != 2 {
 			records.setRecord(index, value)
 			expected[index] = value
@@ -25,14 +26,18 @@ func TestRecordMapMatchesGoMap(t *testing.T) {
 	}
 	// The ranges are not aligned with the partitions.
 	const rangeSize = 20_000
+	listedCount := 0
 	for first := AccountIndex(0); first < indexCount; first += rangeSize {
-		encoded := make([]byte, rangeSize*recordSize)
-		records.overwriteRecords(encoded, first)
+		listed := maps.Collect(records.listRecords(first, first+rangeSize))
+		listedCount += len(listed)
+		if count := records.countRecords(0, first+rangeSize); count != listedCount {
+			t.Fatalf("%d records are below index %d, expected %d", count, first+rangeSize, listedCount)
+		}
 		for index := first; index < first+rangeSize; index++ {
 			expectedValue, isExpected := expected[index]
 			value, found := records.getRecord(index)
-			if written := decodeRecord(encoded[int(index-first)*recordSize:]); value != expectedValue || found != isExpected || written != value {
-				t.Fatalf("record %d is %v (found: %t) and written as %v, expected %v", index, value, found, written, expectedValue)
+			if written := listed[index]; value != expectedValue || found != isExpected || written != value {
+				t.Fatalf("record %d is %v (found: %t) and listed as %v, expected %v", index, value, found, written, expectedValue)
 			}
 		}
 	}
@@ -67,55 +72,43 @@ func TestChosenIndexesDoNotLengthenProbes(t *testing.T) {
 	}
 }
 
-func TestChosenAddressesDoNotLengthenProbes(t *testing.T) {
-	const count = 20_000
-	l := openInDirectory(t, t.TempDir())
+func TestChosenAddressesDoNotCollide(t *testing.T) {
+	const count, maxCollisionCount = 20_000, 5
 	for _, offset := range []int{0, 15, addressSize - 2} {
-		var addresses []byte
+		hasher, keys := newAddressHasher(uint64(offset)), map[uint32]bool{}
 		for number := range count {
 			var address chain.PublicKey
 			address[offset], address[offset+1] = byte(number>>8), byte(number)
-			addresses = append(addresses, address[:]...)
+			keys[hasher.hashAddress(&address)] = true
 		}
-		index, err := newAddressIndex(l.directory, count)
-		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, index.insertAddresses(addresses, 0))
-		runLength, longestRun := 0, 0
-		for _, slot := range index.slots {
-			if runLength++; slot == 0 {
-				runLength = 0
-			}
-			longestRun = max(longestRun, runLength)
-		}
-		releaseMapping(index.mapping)
-		if longestRun > 200 {
-			t.Errorf("addresses that differ only at offset %d fill %d consecutive slots", offset, longestRun)
+		if len(keys) < count-maxCollisionCount {
+			t.Errorf("%d addresses that differ only at offset %d have %d hashes", count, offset, len(keys))
 		}
 	}
 }
 
-func TestFindAccountsAndItsPrefetch(t *testing.T) {
+func TestFindAccounts(t *testing.T) {
 	blocks, l := generateChain(t, 14, 40)
+	checkFindAccounts(t, blocks, l)
+	// The zero hasher gives every address the same hash.
 	testutil.RequireNoError(t, l.Flush())
-	var addresses []*chain.PublicKey
+	l.table.layout.hasher, l.table.layout.indexRuns = addressHasher{}, nil
+	testutil.RequireNoError(t, l.store.extendIndex(l.table.layout, 0, nil))
+	checkFindAccounts(t, blocks, l)
+	blocks.checkState(t, l)
+}
+
+func checkFindAccounts(t *testing.T, blocks testChain, l *Ledger) {
 	var transfers []*transfer.Transfer
 	for account, err := range l.StreamAccounts() {
 		testutil.RequireNoError(t, err)
-		addresses, transfers = append(addresses, &account.Address), append(transfers, &transfer.Transfer{Sender: account.Address})
+		transfers = append(transfers, &transfer.Transfer{Sender: account.Address})
 	}
-	correctCount := 0
-	for expected, guessed := range l.table.base.index.guessIndexes(new(indexBatch), addresses) {
-		if int(guessed) == expected {
-			correctCount++
-		}
-	}
-	if correctCount < len(addresses)/3 {
-		t.Errorf("%d of %d guesses are correct, expected at least a third", correctCount, len(addresses))
-	}
+	accountCount := len(transfers)
 	transfers = slices.Repeat(transfers, readBatchSize)
 	for position, found := range l.FindAccounts(transfers) {
 		sender := blocks[40].accounts[transfers[position].Sender]
-		expected := TransferAccounts{AccountIndex(position % len(addresses)), NoAccount, sender.nonce, sender.balance}
+		expected := TransferAccounts{AccountIndex(position % accountCount), NoAccount, sender.nonce, sender.balance}
 		if found != expected {
 			t.Fatalf("accounts of transfer %d are %+v, expected %+v", position, found, expected)
 		}

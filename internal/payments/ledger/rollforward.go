@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,55 +15,80 @@ import (
 //
 // With its certified outcome, a transfer adds known amounts to two records and
 // reads no other, so any subset of the chunks can be updated. The sums commute
-// modulo 2^64, so blocks are applied downward, each proven by its successor's commit.
+// modulo 2^53, so blocks are applied downward, each proven by its successor's commit.
 // A chunk counts as present only once it matches the later manifest.
 type redoState struct {
 	// height and commitHash identify the next block to apply.
 	height     chain.Height
 	commitHash chain.Hash
 	blockCount uint64
-	// isHeld marks the record chunks that the blocks are applied to.
-	isHeld []bool
-	// base maps the later snapshot's addresses and the restore file. It is nil before the first block.
-	base *baseState
+	// heldChunks lists the record chunks that the blocks are applied to.
+	heldChunks []int
+	// sums holds the additions that have not been written to those chunks.
+	sums recordMap
+	// addresses has the later snapshot's addresses, and an index of those that are not local. It
+	// is nil before the first block.
+	addresses *layout
 }
 
 var _ application.RollingRestorer = (*restorer)(nil)
 
 func (r *restorer) RollForward(height chain.Height, root chain.Hash, encodedManifest []byte) error {
-	l, earlier := r.ledger, r.manifest
-	if r.isReleased {
-		return errRestorerReleased
-	}
-	if r.redo != nil || height <= earlier.commit.Height {
-		return fmt.Errorf("cannot roll forward to height %d: expected a height above %d and no missing block", height, earlier.commit.Height)
-	}
-	later, err := decodeManifest(encodedManifest, root, l.config.Network.ChainID, height, l.limits.chunkSize)
-	if err != nil {
-		return fmt.Errorf("%w snapshot: %w", chain.ErrInvalid, err)
-	}
-	wasMissing := r.isMissing
-	r.manifest, r.isMissing = later, slices.Repeat([]bool{true}, later.getChunkCount())
-	if err := r.checkAddressPrefix(); err != nil {
-		return err
-	}
-	name := formatFileName(restoreFilePrefix, height)
-	if err := l.directory.renameDurably(r.files.records.name, name); err != nil {
-		return err
-	}
-	r.files.records.name = name
-	// The records of new accounts start as zeros.
-	if err := errors.Join(r.reserveSpace(), r.files.records.truncateFile(int64(earlier.getRecordBytes())), r.files.records.truncateFile(int64(later.getRecordBytes()))); err != nil {
-		return err
-	}
-	if wereRecordsMissing := wasMissing[earlier.getAddressChunkCount():]; slices.Contains(wereRecordsMissing, false) {
-		r.redo = &redoState{height: height, commitHash: later.commit.ComputeHash(), blockCount: uint64(height - earlier.commit.Height)}
-		for index := range later.getChunkCount() - later.getAddressChunkCount() {
-			r.redo.isHeld = append(r.redo.isHeld, index >= len(wereRecordsMissing) || !wereRecordsMissing[index])
+	return r.runStep(func() error {
+		earlier, earlierStatuses := r.manifest, r.statuses
+		if r.redo != nil || height <= earlier.commit.Height {
+			return fmt.Errorf("cannot roll forward to height %d: expected a height above %d and no missing block",
+				height, earlier.commit.Height)
+		}
+		later, err := r.store.decodeManifest(encodedManifest, root, height)
+		if err != nil {
+			return fmt.Errorf("%w snapshot: %w", chain.ErrInvalid, err)
+		}
+		if err := r.setManifest(later); err != nil {
+			return err
+		}
+		heldChunks, err := r.carryOverChunks(earlier, earlierStatuses)
+		if err != nil {
+			return err
+		}
+		if len(heldChunks) > 0 {
+			r.redo = &redoState{
+				height: height, commitHash: later.commit.ComputeHash(),
+				blockCount: uint64(height - earlier.commit.Height), heldChunks: heldChunks, sums: newRecordMap(),
+			}
+		}
+		return nil
+	})
+}
+
+// carryOverChunks keeps the staged chunks of the earlier manifest that are unchanged. It returns
+// the staged record chunks that did change, after it has extended them with zeros for new accounts.
+func (r *restorer) carryOverChunks(earlier *manifest, earlierStatuses []chunkStatus) (heldChunks []int, _ error) {
+	for earlierIndex, status := range earlierStatuses {
+		earlierLocation := earlier.locateChunk(earlierIndex)
+		index, found := r.manifest.findChunk(earlierLocation)
+		if status != chunkStaged || !found {
+			continue
+		}
+		if earlier.chunkHashes[earlierIndex] == r.manifest.chunkHashes[index] {
+			r.statuses[index] = chunkStaged
+			continue
+		}
+		if earlierLocation.isAddresses {
+			continue
+		}
+		heldChunks = append(heldChunks, index)
+		if location := r.manifest.locateChunk(index); location.size > earlierLocation.size {
+			clear(r.chunkBuffer)
+			if _, err := r.readStagedChunk(earlierLocation); err != nil {
+				return nil, err
+			}
+			if err := r.writeStagedChunk(r.chunkBuffer[:location.size], location); err != nil {
+				return nil, err
+			}
 		}
 	}
-	unchangedCount := copy(r.isMissing, wasMissing[:len(earlier.getFullAddressHashes())])
-	return r.findMissingChunks(unchangedCount, later.getAddressChunkCount(), true)
+	return heldChunks, nil
 }
 
 func (r *restorer) GetMissingBlocks() (last chain.Height, count uint64) {
@@ -72,91 +98,145 @@ func (r *restorer) GetMissingBlocks() (last chain.Height, count uint64) {
 	return r.redo.height, r.redo.blockCount
 }
 
-func (r *restorer) ApplyBlock(commit *chain.Commit, payload, outcomes []byte) (err error) {
-	redo, m := r.redo, r.manifest
-	if redo == nil || slices.Contains(r.isMissing[:m.getAddressChunkCount()], true) {
-		return fmt.Errorf("block %d was applied although no block is missing or an address chunk is", commit.Height)
-	}
-	if commit.ComputeHash() != redo.commitHash {
-		return fmt.Errorf("%w: commit %d is not the certified one at height %d", chain.ErrInvalid, commit.Height, redo.height)
-	}
-	if redo.base == nil {
-		if redo.base, err = r.ledger.mapBase(m, r.files.records.name, nil); err != nil {
+func (r *restorer) ApplyBlock(commit *chain.Commit, payload, outcomes []byte) error {
+	return r.runStep(func() error {
+		redo := r.redo
+		if redo == nil || slices.Contains(r.statuses[:r.manifest.getAddressChunkCount()], chunkMissing) {
+			return fmt.Errorf("block %d was applied although no block is missing or an address chunk is", commit.Height)
+		}
+		if commit.ComputeHash() != redo.commitHash {
+			return fmt.Errorf("%w: commit %d is not the certified one at height %d", chain.ErrInvalid, commit.Height, redo.height)
+		}
+		entries, err := r.decodeVerifiedEntries(commit, payload, outcomes)
+		if err != nil {
 			return err
 		}
-	}
-	entries, err := r.decodeVerifiedEntries(commit, payload, outcomes)
-	if err != nil {
-		return err
-	}
-	for index := range entries {
-		if err := r.redoEntry(&entries[index], transfer.Outcome(outcomes[index])); err != nil {
+		for index := range entries {
+			if err := redo.redoEntry(&entries[index], transfer.Outcome(outcomes[index])); err != nil {
+				return err
+			}
+		}
+		redo.height, redo.commitHash, redo.blockCount = redo.height-1, commit.Previous, redo.blockCount-1
+		if redo.blockCount == 0 || redo.sums.count >= r.store.limits.overlayWeight {
+			err = r.writeSums()
+		}
+		if err != nil || redo.blockCount > 0 {
 			return err
 		}
-	}
-	if redo.height, redo.commitHash, redo.blockCount = redo.height-1, commit.Previous, redo.blockCount-1; redo.blockCount > 0 {
-		return nil
-	}
-	r.releaseRedo()
-	return r.findMissingChunks(m.getAddressChunkCount(), m.getChunkCount(), false)
+		return errors.Join(r.releaseRedo(), r.adoptStagedChunks())
+	})
 }
 
-// decodeVerifiedEntries resolves the entries against the later snapshot's addresses and checks them against the outcome root.
+// indexNewAddresses sets r.redo.addresses.
+func (r *restorer) indexNewAddresses() error {
+	local := r.store.getNewestLayout()
+	addresses := &layout{geometry: r.manifest.geometry, hasher: local.hasher}
+	if err := r.store.attachAddresses(addresses); err != nil {
+		return err
+	}
+	if err := r.store.extendIndex(addresses, min(local.accountCount, addresses.accountCount), nil); err != nil {
+		return err
+	}
+	r.redo.addresses = addresses
+	return nil
+}
+
+// decodeVerifiedEntries resolves the entries against the later snapshot's addresses and checks
+// them against the outcome root.
 func (r *restorer) decodeVerifiedEntries(commit *chain.Commit, payload, outcomes []byte) ([]Entry, error) {
 	entries, err := parseEntries(payload)
 	if err != nil {
 		return nil, fmt.Errorf("%w payload: %w", chain.ErrInvalid, err)
 	}
-	base := r.redo.base
-	resolveAccount := func(index *AccountIndex, address *chain.PublicKey) bool {
-		switch {
-		case *index == NoAccount:
-			*index = base.index.findAddress(base.addresses, address)
-		case *index < base.manifest.accountCount:
-			*address = *getAddressAt(base.addresses, *index)
-		default:
-			return false
+	if r.redo.addresses == nil {
+		if err := r.indexNewAddresses(); err != nil {
+			return nil, err
 		}
-		return true
 	}
 	for index := range entries {
 		entry := &entries[index]
-		if !resolveAccount(&entry.SenderIndex, &entry.Sender) || !resolveAccount(&entry.RecipientIndex, &entry.Recipient) {
-			return nil, fmt.Errorf("%w payload: entry %d has an account index of %d or more", chain.ErrInvalid, index, base.manifest.accountCount)
+		senderError := r.resolveAccount(&entry.SenderIndex, &entry.Sender)
+		if err := cmp.Or(senderError, r.resolveAccount(&entry.RecipientIndex, &entry.Recipient)); err != nil {
+			return nil, err
 		}
-		entry.ID = entry.ComputeID(base.manifest.chainID)
+		entry.ID = entry.ComputeID(r.manifest.chainID)
 	}
 	return entries, r.ledger.verifyEntryOutcomes(commit, &Payload{entries: entries}, outcomes)
 }
 
-// redoEntry has the effect of Ledger.applyEntry on the held chunks.
-func (r *restorer) redoEntry(entry *Entry, outcome transfer.Outcome) error {
+// resolveAccount sets whichever of index and address the payload omits.
+func (r *restorer) resolveAccount(index *AccountIndex, address *chain.PublicKey) (err error) {
+	addresses := r.redo.addresses
+	if *index < addresses.accountCount {
+		return addresses.readAddress(*index, address)
+	}
+	if *index != NoAccount {
+		return fmt.Errorf("%w payload: an account index is %d, expected one below %d",
+			chain.ErrInvalid, *index, addresses.accountCount)
+	}
+	*index, err = addresses.findAddress(address)
+	if err != nil || *index != NoAccount {
+		return err
+	}
+	local, err := r.ledger.GetAccount(*address)
+	*index = local.Index
+	return err
+}
+
+// redoEntry adds the effect of blockView.applyEntry to the sums.
+func (s *redoState) redoEntry(entry *Entry, outcome transfer.Outcome) error {
 	if outcome == Dropped {
 		return nil
 	}
 	if outcome != transfer.Applied {
-		return r.addToRecord(entry.SenderIndex, record{nonce: 1})
+		return s.addToSum(entry.SenderIndex, record{nonce: 1})
 	}
-	return errors.Join(r.addToRecord(entry.SenderIndex, record{balance: -entry.Amount, nonce: 1}), r.addToRecord(entry.RecipientIndex, record{balance: entry.Amount}))
+	return errors.Join(s.addToSum(entry.SenderIndex, record{balance: -entry.Amount, nonce: 1}),
+		s.addToSum(entry.RecipientIndex, record{balance: entry.Amount}))
 }
 
-func (r *restorer) addToRecord(index AccountIndex, delta record) error {
+func (s *redoState) addToSum(index AccountIndex, addend record) error {
 	if index == NoAccount {
-		return fmt.Errorf("block %d changes an account that the snapshot at height %d lacks", r.redo.height, r.manifest.commit.Height)
+		return fmt.Errorf("block %d changes an account that the later snapshot lacks", s.height)
 	}
-	offset := int(index) * recordSize
-	if !r.redo.isHeld[offset/r.manifest.chunkSize] {
+	sum, _ := s.sums.getRecord(index)
+	s.sums.setRecord(index, addRecords(sum, addend))
+	return nil
+}
+
+func addRecords(a, b record) record {
+	return record{balance: (a.balance + b.balance) & valueMask, nonce: (a.nonce + b.nonce) & valueMask}
+}
+
+// writeSums adds the sums to the held chunks and resets them.
+func (r *restorer) writeSums() error {
+	for _, index := range r.redo.heldChunks {
+		location := r.manifest.locateChunk(index)
+		chunk, err := r.readStagedChunk(location)
+		if err != nil {
+			return err
+		}
+		if chunk == nil {
+			continue // The file was truncated, so the chunk will be fetched again.
+		}
+		first, end := location.getAccountRange()
+		for account, sum := range r.redo.sums.listRecords(first, end) {
+			encoded := chunk[int(account-first)*recordSize:]
+			addRecords(decodeRecord(encoded), sum).encodeRecord(encoded, 0)
+		}
+		if err := r.writeStagedChunk(chunk, location); err != nil {
+			return err
+		}
+	}
+	r.redo.sums = newRecordMap()
+	return nil
+}
+
+func (r *restorer) releaseRedo() error {
+	redo := r.redo
+	r.redo = nil
+	if redo == nil || redo.addresses == nil {
 		return nil
 	}
-	var encoded [recordSize]byte
-	current := decodeRecord(r.redo.base.records[offset:])
-	record{balance: current.balance + delta.balance, nonce: current.nonce + delta.nonce}.encodeRecord(encoded[:])
-	return r.files.records.writeAt(encoded[:], int64(offset))
-}
-
-func (r *restorer) releaseRedo() {
-	if r.redo != nil {
-		r.redo.base.releaseMappings(nil)
-		r.redo = nil
-	}
+	return r.store.removeDataFiles(redo.addresses.indexRuns)
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -13,11 +12,10 @@ import (
 )
 
 // rollForward changes restorer to the snapshot that the last commit of source names, and copies the new addresses.
-func rollForward(t *testing.T, restorer application.RollingRestorer, source *Ledger) {
+func rollForward(t *testing.T, restorer *restorer, source *Ledger) {
 	t.Helper()
 	commit := source.GetLastCommit()
-	encoded, err := source.ReadSnapshotManifest(commit.SnapshotHeight)
-	testutil.RequireNoError(t, err)
+	encoded := readManifest(t, source)
 	requireErrorIs(t, restorer.RollForward(commit.SnapshotHeight, commit.SnapshotRoot, encoded[1:]), chain.ErrInvalid)
 	testutil.RequireNoError(t, restorer.RollForward(commit.SnapshotHeight, commit.SnapshotRoot, encoded))
 	if _, count := restorer.GetMissingBlocks(); count != 0 {
@@ -49,9 +47,9 @@ func TestRestoreOfOneChunkPerSnapshotFinishes(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			blocks, _ := generateChain(t, seed, 110)
-			random, source, l := rand.New(rand.NewPCG(seed, 1)), openInDirectory(t, t.TempDir()), openInDirectory(t, t.TempDir())
+			random, source, l := rand.New(rand.NewPCG(seed, 1)), openNewLedger(t), openNewLedger(t)
 			testutil.RequireNoError(t, blocks.executeThrough(t, source, 12))
-			rolling := beginRestore(t, l, source).(*restorer)
+			rolling := beginRestore(t, l, source)
 			for height := chain.Height(20); ; height += snapshotInterval {
 				missing := rolling.ListMissingChunks()
 				if records := slices.DeleteFunc(slices.Clone(missing), func(index int) bool { return index < rolling.manifest.getAddressChunkCount() }); len(records) != 0 {
@@ -65,8 +63,8 @@ func TestRestoreOfOneChunkPerSnapshotFinishes(t *testing.T) {
 				testutil.RequireNoError(t, blocks.executeThrough(t, source, height))
 				rollForward(t, rolling, source)
 				blocks.applyMissingBlocks(t, rolling)
-				if names, _ := filepath.Glob(l.directory.getPath(restoreFilePrefix + "*")); len(names) != 1 {
-					t.Fatalf("restore files are %v, expected one", names)
+				if names := listFiles(t, l, restoreFilePrefix); len(names) > rolling.manifest.getShardCount() {
+					t.Fatalf("restore files are %v, expected one per shard", names)
 				}
 			}
 			testutil.RequireNoError(t, rolling.Finish())
@@ -77,11 +75,11 @@ func TestRestoreOfOneChunkPerSnapshotFinishes(t *testing.T) {
 
 func TestRestartDuringARollForwardKeepsNoWrongChunk(t *testing.T) {
 	blocks, later := generateChain(t, 13, 29)
-	earlier := openInDirectory(t, t.TempDir())
+	earlier := openNewLedger(t)
 	testutil.RequireNoError(t, blocks.executeThrough(t, earlier, 20))
 	for appliedCount := range chain.Height(snapshotInterval + 1) {
-		l := openInDirectory(t, t.TempDir())
-		rolling := beginRestore(t, l, earlier).(*restorer)
+		l := openNewLedger(t)
+		rolling := beginRestore(t, l, earlier)
 		copyChunks(t, rolling, earlier, rolling.ListMissingChunks())
 		rollForward(t, rolling, later)
 		for offset := range appliedCount {
@@ -90,7 +88,7 @@ func TestRestartDuringARollForwardKeepsNoWrongChunk(t *testing.T) {
 		}
 		rolling.Abort()
 		testutil.RequireNoError(t, l.Close())
-		l = openInDirectory(t, l.config.Directory)
+		l = openTestLedger(t, l.config, l.limits)
 		restoreSnapshot(t, l, later)
 		blocks.checkContinuation(t, l)
 	}
@@ -99,19 +97,13 @@ func TestRestartDuringARollForwardKeepsNoWrongChunk(t *testing.T) {
 // After a failed sync the chunks are readable from the page cache, although the device may lack them.
 func TestResumedRestoreWritesItsChunksAgain(t *testing.T) {
 	_, source := generateChain(t, 14, 29)
-	writeCount := 0
-	l := openTestLedger(t, newTestConfig(t.TempDir()), getTestLimits(), func(operation operation, name string, perform func() error) error {
-		if operation == operationWrite {
-			writeCount++
-		}
-		return skipSyncs(operation, name, perform)
-	})
-	first := beginRestore(t, l, source)
-	missing := first.ListMissingChunks()
-	copyChunks(t, first, source, missing)
+	l := openNewLedger(t)
+	genesisBytes, first := l.GetStats().FlushedBytes, beginRestore(t, l, source)
+	copyChunks(t, first, source, first.ListMissingChunks())
 	first.Abort()
-	writeCount = 0
-	if beginRestore(t, l, source).Abort(); writeCount != len(missing) {
-		t.Fatalf("%d chunks were written again, expected %d", writeCount, len(missing))
+	chunkBytes := l.GetStats().FlushedBytes - genesisBytes
+	beginRestore(t, l, source).Abort()
+	if rewrittenBytes := l.GetStats().FlushedBytes - genesisBytes - chunkBytes; rewrittenBytes != chunkBytes || chunkBytes == 0 {
+		t.Fatalf("%d bytes were written again, expected %d", rewrittenBytes, chunkBytes)
 	}
 }

@@ -27,13 +27,17 @@ func (v *blockView) applyEntries(entries []Entry) ([]byte, error) {
 	v.changes.resetChanges(len(entries))
 	outcomes := make([]byte, 0, len(entries))
 	for batch := range slices.Chunk(entries, readBatchSize) {
-		v.ledger.tableLock.RLock()
-		var buffer indexBatch
-		v.ledger.table.prefetchRecords(buffer.listAccounts(batch))
-		for index := range batch {
-			outcomes = append(outcomes, byte(v.applyEntry(&batch[index])))
+		err := v.ledger.readTable(func(table *accountTable) error {
+			var buffer indexBatch
+			table.prefetchRecords(buffer.listAccounts(batch))
+			for index := range batch {
+				outcomes = append(outcomes, byte(v.applyEntry(&batch[index])))
+			}
+			return v.readError
+		})
+		if err != nil {
+			return nil, err
 		}
-		v.ledger.tableLock.RUnlock()
 	}
 	return outcomes, nil
 }

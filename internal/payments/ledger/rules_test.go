@@ -24,7 +24,7 @@ func requireOutcome(t *testing.T, l *Ledger, rules chain.RulesVersion, sent tran
 }
 
 func TestSmallOrderKeySpendsOnlyUnderRulesVersion0(t *testing.T) {
-	l := openInDirectory(t, t.TempDir())
+	l := openNewLedger(t)
 	l.config.Verifier = sigverify.New()
 	theft := transfer.Transfer{Recipient: getTestAddress(1), Amount: 2000}
 	_, err := l.ValidatePayload(buildTestPayload(t, l, theft).GetBytes())
@@ -39,7 +39,7 @@ func TestSmallOrderKeySpendsOnlyUnderRulesVersion0(t *testing.T) {
 }
 
 func TestLockedMinimumBalanceCannotOpenAnotherAccount(t *testing.T) {
-	l := openInDirectory(t, t.TempDir())
+	l := openNewLedger(t)
 	l.config.Network.Parameters.LockMinimumBalance = true
 	const rules, lastFunded, created = chain.RulesVersion1, genesisCount - 1, genesisCount
 	requireOutcome(t, l, rules, newSignedTransfer(0, created, 1500, 0), transfer.Applied)

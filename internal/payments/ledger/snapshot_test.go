@@ -2,53 +2,88 @@ package ledger
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-// beginRestore starts to restore the snapshot that the last commit of source names.
-func beginRestore(tb testing.TB, destination, source *Ledger) application.Restorer {
+// readManifest returns the manifest of the snapshot that the last commit of source names.
+func readManifest(tb testing.TB, source *Ledger) []byte {
 	tb.Helper()
-	commit := source.GetLastCommit()
-	encoded, err := source.ReadSnapshotManifest(commit.SnapshotHeight)
+	encoded, err := source.ReadSnapshotManifest(source.GetLastCommit().SnapshotHeight)
 	testutil.RequireNoError(tb, err)
-	restorer, err := destination.BeginRestore(commit.SnapshotHeight, commit.SnapshotRoot, encoded)
-	testutil.RequireNoError(tb, err)
-	return restorer
+	return encoded
 }
 
-func readChunk(tb testing.TB, source *Ledger, index int) []byte {
+func beginRestore(tb testing.TB, destination, source *Ledger) *restorer {
 	tb.Helper()
-	chunk, err := source.ReadSnapshotChunk(source.GetLastCommit().SnapshotHeight, index)
+	commit := source.GetLastCommit()
+	begun, err := destination.BeginRestore(commit.SnapshotHeight, commit.SnapshotRoot, readManifest(tb, source))
+	testutil.RequireNoError(tb, err)
+	return begun.(*restorer)
+}
+
+func readChunk(tb testing.TB, source *Ledger, index int, baseHeight chain.Height) []byte {
+	tb.Helper()
+	chunk, err := source.ReadSnapshotDifference(source.GetLastCommit().SnapshotHeight, index, baseHeight)
 	testutil.RequireNoError(tb, err)
 	return chunk
 }
 
-func copyChunks(tb testing.TB, restorer application.Restorer, source *Ledger, indexes []int) {
+func copyChunks(tb testing.TB, restorer *restorer, source *Ledger, indexes []int) {
 	tb.Helper()
 	for _, index := range slices.Backward(indexes) {
-		testutil.RequireNoError(tb, restorer.WriteChunk(index, readChunk(tb, source, index)))
+		testutil.RequireNoError(tb, restorer.WriteChunk(index, readChunk(tb, source, index, restorer.GetBaseHeight())))
 	}
+}
+
+// tryRestore returns the first error of destination.
+func tryRestore(tb testing.TB, destination, source *Ledger) error {
+	tb.Helper()
+	commit, baseHeight := source.GetLastCommit(), destination.GetLastCommit().Height
+	restorer, err := destination.BeginRestore(commit.SnapshotHeight, commit.SnapshotRoot, readManifest(tb, source))
+	if err != nil {
+		return err
+	}
+	defer restorer.Abort()
+	for _, index := range slices.Backward(restorer.ListMissingChunks()) {
+		if err := restorer.WriteChunk(index, readChunk(tb, source, index, baseHeight)); err != nil {
+			return err
+		}
+	}
+	return restorer.Finish()
 }
 
 func restoreSnapshot(tb testing.TB, destination, source *Ledger) {
 	tb.Helper()
-	restorer := beginRestore(tb, destination, source)
-	copyChunks(tb, restorer, source, restorer.ListMissingChunks())
-	testutil.RequireNoError(tb, restorer.Finish())
+	testutil.RequireNoError(tb, tryRestore(tb, destination, source))
+}
+
+// requireSnapshot checks the manifest and every chunk of the snapshot that commit names.
+func requireSnapshot(tb testing.TB, l *Ledger, commit chain.Commit) {
+	tb.Helper()
+	encoded, err := l.ReadSnapshotManifest(commit.SnapshotHeight)
+	testutil.RequireNoError(tb, err)
+	m, err := l.store.decodeManifest(encoded, commit.SnapshotRoot, commit.SnapshotHeight)
+	testutil.RequireNoError(tb, err)
+	for index, expected := range m.chunkHashes {
+		chunk, location, err := l.readStoredChunk(commit.SnapshotHeight, index)
+		if clearStamps(chunk, location); err != nil || hashChunk(chunk) != expected {
+			tb.Fatalf("chunk %d at height %d does not match its manifest: %v", index, commit.SnapshotHeight, err)
+		}
+	}
 }
 
 func TestRestoreFromEveryEarlierHeight(t *testing.T) {
 	blocks, _ := generateChain(t, 8, 50)
-	source := openInDirectory(t, t.TempDir())
+	source := openNewLedger(t)
 	testutil.RequireNoError(t, blocks.executeThrough(t, source, 28))
 	for height := range chain.Height(24) {
-		l := openInDirectory(t, t.TempDir())
+		l := openNewLedger(t)
 		testutil.RequireNoError(t, blocks.executeThrough(t, l, height))
 		restoreSnapshot(t, l, source)
 		if restored := l.GetLastCommit().Height; restored != 24 {
@@ -63,7 +98,7 @@ func TestRestoreFromEveryEarlierHeight(t *testing.T) {
 
 func TestRestoreResumesAndRejectsWrongData(t *testing.T) {
 	blocks, source := generateChain(t, 9, 29)
-	l, commit := openInDirectory(t, t.TempDir()), source.GetLastCommit()
+	l, commit := openNewLedger(t), source.GetLastCommit()
 	for _, height := range []chain.Height{16, 24} {
 		encoded, err := source.ReadSnapshotManifest(height)
 		testutil.RequireNoError(t, err)
@@ -77,10 +112,10 @@ func TestRestoreResumesAndRejectsWrongData(t *testing.T) {
 		t.Fatalf("missing chunks are %v, expected none of the full genesis address chunks", missing)
 	}
 	for _, index := range missing {
-		chunk := readChunk(t, source, index)
+		chunk := readChunk(t, source, index, 0)
 		changed := slices.Clone(chunk)
 		changed[len(changed)-1]++
-		for _, wrong := range [][]byte{nil, changed, chunk[1:], append(chunk, 0), readChunk(t, source, index-1)} {
+		for _, wrong := range [][]byte{nil, changed, chunk[1:], append(chunk, 0), readChunk(t, source, index-1, 0)} {
 			requireErrorIs(t, restorer.WriteChunk(index, wrong), chain.ErrInvalid)
 		}
 	}
@@ -95,7 +130,7 @@ func TestRestoreResumesAndRejectsWrongData(t *testing.T) {
 	blocks.checkState(t, l)
 	testutil.RequireNoError(t, l.Close())
 
-	l = openInDirectory(t, l.config.Directory)
+	l = openTestLedger(t, l.config, l.limits)
 	restorer = beginRestore(t, l, source)
 	if remaining := restorer.ListMissingChunks(); !slices.Equal(remaining, missing[:3]) {
 		t.Fatalf("missing chunks after a restart are %v, expected %v", remaining, missing[:3])
@@ -109,19 +144,20 @@ func TestRestoreResumesAndRejectsWrongData(t *testing.T) {
 
 func TestAbortedRestoreLeavesExecutionIntact(t *testing.T) {
 	blocks, source := generateChain(t, 10, 29)
-	l := openInDirectory(t, t.TempDir())
+	l := openNewLedger(t)
 	restorer := beginRestore(t, l, source)
 	copyChunks(t, restorer, source, restorer.ListMissingChunks()[2:])
 	restorer.Abort()
 	blocks.checkContinuation(t, l)
 	testutil.RequireNoError(t, l.Flush())
-	_, err := os.Stat(l.directory.getPath(formatFileName(restoreFilePrefix, 24)))
-	requireErrorIs(t, err, os.ErrNotExist)
+	if names := listFiles(t, l, restoreFilePrefix); len(names) > 0 {
+		t.Fatalf("the restore files %v remain", names)
+	}
 }
 
 func TestCommittedSnapshotsAreServedAndOldFilesRemoved(t *testing.T) {
 	blocks, _ := generateChain(t, 11, 100)
-	l := openInDirectory(t, t.TempDir())
+	l := openNewLedger(t)
 	var checkpoint chain.Commit
 	for height := chain.Height(1); height <= blocks.getLastHeight(); height++ {
 		testutil.RequireNoError(t, errors.Join(blocks.executeThrough(t, l, height), l.Flush()))
@@ -136,20 +172,14 @@ func TestCommittedSnapshotsAreServedAndOldFilesRemoved(t *testing.T) {
 			t.Fatalf("retained height is %d at height %d with the checkpoint's snapshot at %d", retained, height, checkpoint.SnapshotHeight)
 		}
 		for _, named := range []chain.Commit{commit, checkpoint} {
-			if encoded, err := l.ReadSnapshotManifest(named.SnapshotHeight); named.SnapshotHeight != 0 && hashManifest(encoded) != named.SnapshotRoot {
-				t.Fatalf("at height %d the snapshot at %d does not match its root: %v", height, named.SnapshotHeight, err)
+			if named.SnapshotHeight != 0 {
+				requireSnapshot(t, l, named)
 			}
 		}
-		entries, err := os.ReadDir(l.config.Directory)
-		testutil.RequireNoError(t, err)
-		var size int64
-		for _, entry := range entries {
-			information, err := entry.Info()
-			testutil.RequireNoError(t, err)
-			size += information.Size()
-		}
-		if len(entries) > 5 || size > l.GetDiskUsage() {
-			t.Fatalf("%d files have %d bytes, expected at most 5 files and %d bytes", len(entries), size, l.GetDiskUsage())
+		requireNoUnusedFiles(t, l)
+		heads, size := listFiles(t, l, headFilePrefix), l.config.FS.(*memfs.FS).GetUsage()
+		if len(heads) > 4 || size > l.GetDiskUsage() {
+			t.Fatalf("%d states have %d bytes, expected at most 4 states and %d bytes", len(heads), size, l.GetDiskUsage())
 		}
 	}
 	for _, request := range [][2]int{{8, 0}, {100, 0}, {96, -1}, {96, 1000}} {
@@ -169,13 +199,40 @@ func TestCommitGoldenVector(t *testing.T) {
 
 func FuzzDecodeManifest(f *testing.F) {
 	_, l := generateChain(f, 12, 12)
-	valid, err := l.ReadSnapshotManifest(8)
-	testutil.RequireNoError(f, err)
-	f.Add(valid)
+	f.Add(readManifest(f, l))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		m, err := decodeManifest(encoded, hashManifest(encoded), l.config.Network.ChainID, 8, l.limits.chunkSize)
+		m, err := l.store.decodeManifest(encoded, hashManifest(encoded), 8)
 		if err == nil && !slices.Equal(m.encodeManifest(), encoded) {
 			t.Fatalf("manifest %x encodes as %x", encoded, m.encodeManifest())
+		}
+	})
+}
+
+func FuzzDecodeLayout(f *testing.F) {
+	_, l := generateChain(f, 12, 12)
+	testutil.RequireNoError(f, l.Flush())
+	f.Add(l.table.layout.encodeLayout())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		decoded, err := decodeLayout(encoded, l.table.layout.geometry)
+		if err == nil && !slices.Equal(decoded.encodeLayout(), encoded) {
+			t.Fatalf("layout %x encodes as %x", encoded, decoded.encodeLayout())
+		}
+	})
+}
+
+func FuzzApplyDifference(f *testing.F) {
+	f.Add([]byte{2, 5, 1, 0, 9, 0, 4})
+	f.Fuzz(func(t *testing.T, difference []byte) {
+		// The stamp wraps around to that of the unchanged records, minus 1.
+		const chunkSize, stamp = 8 * recordSize, 2*stampMask + 1
+		chunk, stored, copied := make([]byte, chunkSize), make([]byte, chunkSize), make([]byte, chunkSize)
+		if applyDifference(chunk, difference) != nil {
+			return
+		}
+		stampChanges(stored, chunk, stamp)
+		encoded := encodeDifference(stored, stamp-1, stamp)
+		if err := applyDifference(copied, encoded); err != nil || !slices.Equal(copied, chunk) || len(encoded) > len(difference) {
+			t.Fatalf("difference %x encodes as %x, with error %v", difference, encoded, err)
 		}
 	})
 }

@@ -38,7 +38,7 @@ func TestSpeculationPredictsCommitsAndLeavesNoTrace(t *testing.T) {
 	orphanCount, maxDepth := 0, 0
 	for seed := range uint64(4) {
 		blocks, _ := generateChain(t, seed, 80)
-		random, l := rand.New(rand.NewPCG(seed, 2)), openInDirectory(t, t.TempDir())
+		random, l := rand.New(rand.NewPCG(seed, 2)), openNewLedger(t)
 		for next := chain.Height(1); next <= blocks.getLastHeight(); next++ {
 			checkpointAccountCount := l.table.checkpointAccountCount
 			last := min(next+chain.Height(random.IntN(7))-1, blocks.getLastHeight())
@@ -72,7 +72,7 @@ func TestSpeculationPredictsCommitsAndLeavesNoTrace(t *testing.T) {
 }
 
 func TestExecuteReusesTheSpeculatedResult(t *testing.T) {
-	l := openInDirectory(t, t.TempDir())
+	l := openNewLedger(t)
 	payload := buildTestPayload(t, l, newSignedTransfer(0, 1, 5, 0))
 	block := testkit.NewBlock(l.config.Network, l.GetLastCommit(), 0, payload.GetBytes(), false)
 	speculated, _, err := l.Speculate(block, payload)
@@ -86,7 +86,7 @@ func TestExecuteReusesTheSpeculatedResult(t *testing.T) {
 
 func TestSpeculationStopsAtAnUnknownSnapshotRootAndAtARestore(t *testing.T) {
 	blocks, source := generateChain(t, 3, 22)
-	l := openInDirectory(t, t.TempDir())
+	l := openNewLedger(t)
 	for height := chain.Height(1); height <= 13; height++ {
 		if isKnown := blocks.speculateBlock(t, l, height); isKnown != (height < snapshotInterval*3/2) {
 			t.Fatalf("isKnown is %t at height %d", isKnown, height)

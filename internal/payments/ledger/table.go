@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
@@ -34,7 +36,7 @@ func (o *overlay) getFillPercent(limits *limits) int {
 
 // accountTable is the state after the block at height. The zero value is a closed table without accounts.
 type accountTable struct {
-	base *baseState
+	layout *layout
 	// overlays is ordered from oldest to newest. Only the last one changes.
 	overlays     []*overlay
 	height       chain.Height
@@ -43,22 +45,27 @@ type accountTable struct {
 	checkpointAccountCount AccountIndex
 }
 
-func newAccountTable(base *baseState) accountTable {
-	manifest := base.manifest
+func newAccountTable(state *storedState) accountTable {
+	m := state.manifest
 	return accountTable{
-		base: base, overlays: []*overlay{newOverlay(manifest.accountCount)}, height: manifest.commit.Height,
-		accountCount: manifest.accountCount, checkpointAccountCount: manifest.checkpointAccountCount,
+		layout: state.layout, overlays: []*overlay{newOverlay(m.accountCount)}, height: m.commit.Height,
+		accountCount: m.accountCount, checkpointAccountCount: m.checkpointAccountCount,
 	}
 }
 
-func (t *accountTable) isClosed() bool { return t.base == nil }
+func (t *accountTable) isClosed() bool { return t.layout == nil }
 
 func (t *accountTable) getActiveOverlay() *overlay { return t.overlays[len(t.overlays)-1] }
 
-func (t *accountTable) findAccount(address *chain.PublicKey) AccountIndex {
-	if index := t.base.index.findAddress(t.base.addresses, address); index != NoAccount {
-		return index
+func (t *accountTable) findAccount(address *chain.PublicKey) (AccountIndex, error) {
+	if index := t.findNewAccount(address); index != NoAccount {
+		return index, nil
 	}
+	return t.layout.findAddress(address)
+}
+
+// findNewAccount searches only the accounts that the overlays created.
+func (t *accountTable) findNewAccount(address *chain.PublicKey) AccountIndex {
 	for _, overlay := range t.overlays {
 		if index, found := overlay.newIndexes[*address]; found {
 			return index
@@ -67,27 +74,35 @@ func (t *accountTable) findAccount(address *chain.PublicKey) AccountIndex {
 	return NoAccount
 }
 
-// getAddress returns a pointer that is valid only while the table lock is held.
-func (t *accountTable) getAddress(index AccountIndex) *chain.PublicKey {
-	for layer := len(t.overlays) - 1; layer >= 0; layer-- {
-		if overlay := t.overlays[layer]; index >= overlay.firstNewIndex {
-			return &overlay.newAddresses[index-overlay.firstNewIndex]
+func (t *accountTable) readAddress(index AccountIndex, address *chain.PublicKey) error {
+	for _, overlay := range slices.Backward(t.overlays) {
+		if index >= overlay.firstNewIndex {
+			*address = overlay.newAddresses[index-overlay.firstNewIndex]
+			return nil
 		}
 	}
-	return getAddressAt(t.base.addresses, index)
+	return t.layout.readAddress(index, address)
 }
 
-func getAddressAt(addresses []byte, index AccountIndex) *chain.PublicKey {
-	return (*chain.PublicKey)(addresses[int(index)*addressSize:])
-}
-
-func (t *accountTable) getRecord(index AccountIndex) record {
-	for layer := len(t.overlays) - 1; layer >= 0; layer-- {
-		if record, found := t.overlays[layer].records.getRecord(index); found {
-			return record
+func (t *accountTable) getRecord(index AccountIndex) (record, error) {
+	for _, overlay := range slices.Backward(t.overlays) {
+		if changed, found := overlay.records.getRecord(index); found {
+			return changed, nil
 		}
 	}
-	return decodeRecord(t.base.records[int(index)*recordSize:])
+	return t.layout.getRecord(index)
+}
+
+// prefetchRecords loads what getRecord reads for indexes, which it overwrites.
+func (t *accountTable) prefetchRecords(indexes []AccountIndex) {
+	for _, overlay := range slices.Backward(t.overlays) {
+		overlay.records.prefetchSlots(indexes)
+		indexes = slices.DeleteFunc(indexes, func(index AccountIndex) bool {
+			_, found := overlay.records.getRecord(index)
+			return found
+		})
+	}
+	t.layout.prefetchRecords(indexes)
 }
 
 // applyChanges adds one block to the active overlay.

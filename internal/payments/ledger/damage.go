@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
+)
+
+// ErrCorrupt reports local files that are damaged or belong to another chain.
+var ErrCorrupt = statefile.ErrCorrupt
+
+// detectDamage calls read, which may access mapped files. Once any goroutine has found damage, it
+// returns that error instead, so every read fails and the next Execute stops the node.
+func (l *Ledger) detectDamage(read func() error) error {
+	if damage := l.damage.Load(); damage != nil {
+		return *damage
+	}
+	err := statefile.CatchFaults(read)
+	if errors.Is(err, ErrCorrupt) {
+		return l.recordDamage(err)
+	}
+	return err
+}
+
+// recordDamage returns the first damage that was found, with its repair.
+func (l *Ledger) recordDamage(err error) error {
+	err = fmt.Errorf("%w; remove the directory %s to rebuild the ledger from genesis and peers", err, l.config.Directory)
+	l.damage.CompareAndSwap(nil, &err)
+	return *l.damage.Load()
+}
+
+// readTable calls read under the table's read lock.
+func (l *Ledger) readTable(read func(table *accountTable) error) error {
+	l.tableLock.RLock()
+	defer l.tableLock.RUnlock()
+	if l.table.isClosed() {
+		return ErrClosed
+	}
+	return l.detectDamage(func() error { return read(&l.table) })
+}

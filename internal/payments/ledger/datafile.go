@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"errors"
+
+	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// recordsPerBlock is the number of records of a base that share a checksum.
+const recordsPerBlock = 8
+
+// dataFile is an immutable mapped file: a base, a delta or an index run.
+type dataFile struct {
+	prefix string
+	id     uint64
+	// count is the number of records or entries. capacity is statefile.RunFormat.Capacity.
+	count, capacity int
+
+	mapping storage.Mapping
+	size    int
+	// array is set for a base, and run for the others.
+	array statefile.Array
+	run   statefile.Run
+}
+
+func (f *dataFile) getName() string { return formatIDName(f.prefix, f.id) }
+
+// getMergeWeight returns count times a factor from 2/3 to 4/3 that follows from the random id, so
+// that files of equal size, on one node or on several, are merged in different flushes.
+func (f *dataFile) getMergeWeight() int { return f.count * (256 + int(f.id>>56)) / 384 }
+
+func getBaseFormat(id uint64) statefile.ArrayFormat {
+	return statefile.ArrayFormat{BlockSize: recordsPerBlock * recordSize, Salt: uint32(id)}
+}
+
+func (s *store) getRunFormat(f *dataFile) statefile.RunFormat {
+	format := statefile.RunFormat{
+		KeyBits: addressKeyBits, ValueSize: indexValueSize, Capacity: f.capacity, Salt: uint32(f.id),
+	}
+	if f.prefix == deltaFilePrefix {
+		format.KeyBits, format.ValueSize = int(s.limits.shardBits), recordSize
+	}
+	return format
+}
+
+// mapDataFile maps the file that f describes.
+func (s *store) mapDataFile(f *dataFile) error {
+	name, runFormat := f.getName(), s.getRunFormat(f)
+	file, err := s.fileSystem.Open(s.getPath(name))
+	if err != nil {
+		return classifyMissing(err)
+	}
+	defer file.Close()
+	f.size = runFormat.GetStoredSize(f.count)
+	if f.prefix == baseFilePrefix {
+		f.size = getBaseFormat(f.id).GetStoredSize(f.count * recordSize)
+	}
+	if err := checkFileSize(file, name, f.size); err != nil {
+		return err
+	}
+	f.mapping, err = file.Map(f.size)
+	if err != nil {
+		return err
+	}
+	if f.prefix == baseFilePrefix {
+		f.array = statefile.NewArray(getBaseFormat(f.id), name, f.mapping, f.count*recordSize)
+	} else {
+		f.run = statefile.NewRun(runFormat, name, f.mapping, f.count)
+	}
+	s.mappingLock.Lock()
+	defer s.mappingLock.Unlock()
+	s.mappedFiles[name] = f
+	return nil
+}
+
+// writeDataFile gives f an id, fills a new file with writeContent, and syncs and maps it.
+func (s *store) writeDataFile(f *dataFile, writeContent func(file storage.File) error) error {
+	f.id = s.fileSystem.GenerateSalt()
+	file, err := s.createFile(f.getName())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := writeContent(file); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	return s.mapDataFile(f)
+}
+
+// removeDataFiles unmaps and removes files that neither the table nor the catalog refers to.
+func (s *store) removeDataFiles(files []*dataFile) (err error) {
+	for _, f := range files {
+		s.mappingLock.Lock()
+		isMapped := s.mappedFiles[f.getName()] != nil
+		delete(s.mappedFiles, f.getName())
+		s.mappingLock.Unlock()
+		if isMapped {
+			f.mapping.Close()
+			err = errors.Join(err, s.removeFile(f.getName()))
+		}
+	}
+	return err
+}

@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// Store version 1 has a file with all addresses, and for each state a file with all records, the
+// manifest, its root and its 4-byte size.
+const (
+	version1AddressFileName = "addresses"
+	version1StateFilePrefix = "state-"
+	version1TrailerSize     = hashSize + 4
+)
+
+// migrateVersion1 converts the states of store version 1, oldest first. It removes a state file
+// only after that state's head is durable, so the next Open continues an interrupted migration.
+func (s *store) migrateVersion1() error {
+	names, err := s.listFiles()
+	if err != nil {
+		return err
+	}
+	var heights []chain.Height
+	for _, name := range names {
+		if height, isState := parseHeightName(version1StateFilePrefix, name); isState {
+			heights = append(heights, height)
+		}
+	}
+	for position, height := range heights {
+		if newest := s.catalog.getNewest(); newest == nil || newest.getHeight() < height {
+			// An older state only serves peers, so its damage is no reason to rebuild the ledger.
+			err := s.migrateState(height)
+			if err != nil && (position == len(heights)-1 || !errors.Is(err, ErrCorrupt)) {
+				return err
+			}
+		}
+		if err := s.removeFile(formatHeightName(version1StateFilePrefix, height)); err != nil {
+			return err
+		}
+	}
+	if len(heights) > 0 {
+		if err := s.syncEntries(); err != nil {
+			return err
+		}
+	}
+	return s.removeMatching(func(name string) bool {
+		return name == version1AddressFileName || name == "flush.tmp" || name == "index.tmp"
+	})
+}
+
+func (s *store) migrateState(height chain.Height) error {
+	stateName := formatHeightName(version1StateFilePrefix, height)
+	files := map[string]storage.File{}
+	for _, name := range []string{stateName, version1AddressFileName} {
+		file, err := s.fileSystem.Open(s.getPath(name))
+		if err != nil {
+			return classifyMissing(err)
+		}
+		defer file.Close()
+		files[name] = file
+	}
+	m, err := s.readVersion1Manifest(files[stateName], height)
+	if err != nil {
+		return fmt.Errorf("%s: %w", stateName, err)
+	}
+	staged := s.newStagedState()
+	defer staged.closeFiles()
+	if err := staged.setManifest(m); err != nil {
+		return err
+	}
+	for index, status := range staged.statuses {
+		if status != chunkMissing {
+			continue
+		}
+		location, name := m.locateChunk(index), stateName
+		if location.isAddresses {
+			name = version1AddressFileName
+		}
+		size, err := files[name].ReadAt(staged.chunkBuffer[:location.size], int64(location.offset))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		isValid, err := staged.addChunk(index, staged.chunkBuffer[:size])
+		if err != nil {
+			return err
+		}
+		if !isValid {
+			return fmt.Errorf("%w: the %d bytes at offset %d of %s do not match their hash",
+				ErrCorrupt, location.size, location.offset, name)
+		}
+	}
+	_, err = staged.publishState()
+	return err
+}
+
+func (s *store) readVersion1Manifest(stateFile storage.File, height chain.Height) (*manifest, error) {
+	fileSize, err := stateFile.GetSize()
+	if err != nil {
+		return nil, err
+	}
+	tail := make([]byte, min(fileSize, int64(maxManifestSize+version1TrailerSize)))
+	if _, err := stateFile.ReadAt(tail, fileSize-int64(len(tail))); err != nil {
+		return nil, err
+	}
+	manifestEnd := max(0, len(tail)-version1TrailerSize)
+	trailer := codec.NewReader(tail[manifestEnd:])
+	root, size := chain.ReadHash(trailer), int(trailer.ReadUint32())
+	if trailer.Finish() != nil || size > manifestEnd {
+		return nil, fmt.Errorf("%w: the file does not end with a manifest", ErrCorrupt)
+	}
+	m, err := s.decodeManifest(tail[manifestEnd-size:manifestEnd], root, height)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return m, nil
+}

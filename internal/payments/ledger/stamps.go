@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+)
+
+// changeStamp numbers a period of limits.stampBlocks blocks, modulo 2^22. A stored record
+// has the stamp of its last change, or a later one, in the bits that its balance and nonce do not
+// use. That lets a node send a peer only the records that changed after the peer's height. Stamps
+// differ between nodes, and are cleared before a chunk is hashed.
+type changeStamp uint64
+
+const (
+	valueBits     = 53
+	valueMask     = 1<<valueBits - 1
+	halfStampBits = 64 - valueBits
+	stampMask     = 1<<(2*halfStampBits) - 1
+)
+
+// getStamp returns the stamp of the block at height. Only the genesis has the period 0.
+func (l *limits) getStamp(height chain.Height) changeStamp {
+	return changeStamp((height + l.stampBlocks - 1) / l.stampBlocks)
+}
+
+func (r record) encodeRecord(destination []byte, stamp changeStamp) {
+	binary.BigEndian.PutUint64(destination, r.balance|uint64(stamp>>halfStampBits)<<valueBits)
+	binary.BigEndian.PutUint64(destination[8:], r.nonce|uint64(stamp)<<valueBits)
+}
+
+func decodeRecord(encoded []byte) record {
+	balance, nonce := binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])
+	return record{balance: balance & valueMask, nonce: nonce & valueMask}
+}
+
+func decodeStamp(encoded []byte) changeStamp {
+	high, low := binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])
+	return changeStamp(high>>valueBits<<halfStampBits | low>>valueBits)
+}
+
+// clearStamps turns a stored chunk into the chunk of a snapshot.
+func clearStamps(chunk []byte, location chunkRange) {
+	for ; len(chunk) >= recordSize && !location.isAddresses; chunk = chunk[recordSize:] {
+		decodeRecord(chunk).encodeRecord(chunk, 0)
+	}
+}
+
+// stampChanges overwrites the records of stored that differ from those of chunk, which is later.
+// An equal record has not changed in between: each payment from it raises its nonce, and without
+// one its balance only rises.
+func stampChanges(stored, chunk []byte, stamp changeStamp) {
+	for offset := 0; offset < len(chunk); offset += recordSize {
+		if later := decodeRecord(chunk[offset:]); later != decodeRecord(stored[offset:]) {
+			later.encodeRecord(stored[offset:], stamp)
+		}
+	}
+}
+
+// encodeDifference lists the records of stored whose stamp is above after and at most last:
+//
+//	for each record: the number of records skipped, balance, nonce
+//	at the end:      the number of records that remain
+//
+// All are varints. A stamp that wrapped around can only add a record to the list.
+func encodeDifference(stored []byte, after, last changeStamp) []byte {
+	var difference []byte
+	var skippedCount uint64
+	for encoded := range slices.Chunk(stored, recordSize) {
+		if (decodeStamp(encoded)-after-1)&stampMask >= last-after {
+			skippedCount++
+			continue
+		}
+		changed := decodeRecord(encoded)
+		for _, value := range [...]uint64{skippedCount, changed.balance, changed.nonce} {
+			difference = binary.AppendUvarint(difference, value)
+		}
+		skippedCount = 0
+	}
+	return binary.AppendUvarint(difference, skippedCount)
+}
+
+// applyDifference overwrites the records of chunk that difference lists.
+func applyDifference(chunk, difference []byte) error {
+	reader := codec.NewReader(difference)
+	for reader.Err() == nil {
+		chunk = chunk[reader.ReadUvarint(uint64(len(chunk)/recordSize))*recordSize:]
+		if len(chunk) == 0 {
+			break
+		}
+		record{balance: reader.ReadUvarint(valueMask), nonce: reader.ReadUvarint(valueMask)}.encodeRecord(chunk, 0)
+		chunk = chunk[recordSize:]
+	}
+	return reader.Finish()
+}

@@ -1,0 +1,272 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// storedState is the durable state at one height.
+type storedState struct {
+	manifest *manifest
+	layout   *layout
+}
+
+func (s *storedState) getHeight() chain.Height { return s.manifest.commit.Height }
+
+func (s *storedState) getHeadName() string { return formatHeightName(headFilePrefix, s.getHeight()) }
+
+// store owns the files. A state is a head, which names a layout, which names data files.
+//
+// Invariants:
+//
+//  1. Bytes that a head refers to are never overwritten, so a crash leaves every state intact.
+//  2. A file and its directory entry are durable before a head refers to it.
+//  3. The removal of a head is durable before its files are removed.
+//  4. One goroutine at a time adds and removes states.
+type store struct {
+	directory
+	limits  limits
+	chainID chain.Hash
+	catalog catalog
+
+	addressFile    storage.File
+	addressMapping storage.Mapping
+
+	// mappingLock guards mappedFiles. A reader that takes a state from the catalog holds the read
+	// lock from before the look-up until its last access, so the files stay mapped.
+	mappingLock sync.RWMutex
+	// mappedFiles is nil once the store is closed.
+	mappedFiles map[string]*dataFile
+
+	// isRestoring protects the restore files, and restoreBytes is the space reserved for them.
+	isRestoring  atomic.Bool
+	restoreBytes atomic.Int64
+}
+
+func newStore(config *Config, limits limits) *store {
+	return &store{
+		directory: directory{fileSystem: config.FS, path: config.Directory},
+		catalog:   catalog{snapshotInterval: config.Network.Parameters.SnapshotInterval},
+		limits:    limits, chainID: config.Network.ChainID, mappedFiles: map[string]*dataFile{},
+	}
+}
+
+// loadStates maps every state and removes the files of unfinished ones. It reads no account.
+func (s *store) loadStates() error {
+	if err := s.fileSystem.CreateDirectory(s.path); err != nil {
+		return err
+	}
+	addressFile, err := s.openOrCreateFile(addressFileName)
+	if err != nil {
+		return err
+	}
+	s.addressFile = addressFile
+	// One mapping serves the table as it grows, so its pages are faulted in only once.
+	s.addressMapping, err = addressFile.Map(s.getAddressFormat().GetStoredSize(int(s.limits.maxAccounts) * addressSize))
+	if err != nil {
+		return err
+	}
+	// A killed process may have left a rename or a removal that is visible but not durable.
+	if err := s.syncEntries(); err != nil {
+		return err
+	}
+	names, err := s.listFiles()
+	if err != nil {
+		return err
+	}
+	// Names are sorted, and heights have a fixed width.
+	for _, name := range names {
+		if height, isHead := parseHeightName(headFilePrefix, name); isHead {
+			if err := s.loadState(name, height); err != nil {
+				return err
+			}
+		}
+	}
+	if slices.ContainsFunc(names, isRestoreFile) {
+		s.restoreBytes.Store(s.getRewriteSize(s.getNewestLayout().accountCount))
+	}
+	return s.removeUnusedFiles()
+}
+
+func (s *store) loadState(headName string, height chain.Height) error {
+	head, err := s.readMetadata(headName)
+	if err != nil {
+		return err
+	}
+	reader := codec.NewReader(head)
+	m, layoutID := s.readManifestHeader(reader, height), reader.ReadUint64()
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrCorrupt, headName, err)
+	}
+	y, err := s.loadLayout(layoutID, m.geometry)
+	if err != nil {
+		return err
+	}
+	m.chunkHashes = y.chunkHashes
+	s.catalog.addState(&storedState{m, y})
+	return nil
+}
+
+func (s *store) loadLayout(id uint64, g geometry) (*layout, error) {
+	name := formatIDName(layoutFilePrefix, id)
+	encoded, err := s.readMetadata(name)
+	if err != nil {
+		return nil, err
+	}
+	y, err := decodeLayout(encoded, g)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, err)
+	}
+	y.id, y.fileSize = id, len(encoded)
+	for _, f := range y.listDataFiles() {
+		if mapped := s.mappedFiles[f.getName()]; mapped != nil {
+			*f = *mapped
+		} else if err := s.mapDataFile(f); err != nil {
+			return nil, err
+		}
+	}
+	return y, s.attachAddresses(y)
+}
+
+func (s *store) getAddressFormat() statefile.ArrayFormat {
+	return statefile.ArrayFormat{BlockSize: addressSize, Salt: binary.BigEndian.Uint32(s.chainID[:])}
+}
+
+// attachAddresses sets y.addresses. The address table must hold them.
+func (s *store) attachAddresses(y *layout) error {
+	format := s.getAddressFormat()
+	if err := checkFileSize(s.addressFile, addressFileName, format.GetStoredSize(y.getAddressBytes())); err != nil {
+		return err
+	}
+	y.addresses = statefile.NewArray(format, addressFileName, s.addressMapping, y.getAddressBytes())
+	return nil
+}
+
+// getNewestLayout returns a layout without accounts if there is no state yet.
+func (s *store) getNewestLayout() *layout {
+	if newest := s.catalog.getNewest(); newest != nil {
+		return newest.layout
+	}
+	seed := s.fileSystem.GenerateSalt()
+	return &layout{geometry: s.limits.getGeometry(0), hashSeed: seed, hasher: newAddressHasher(seed)}
+}
+
+// publishState makes m the newest durable state. The data files and addresses of y must be
+// synced. The rename of the head is the commit point.
+func (s *store) publishState(m *manifest, y *layout) (*storedState, error) {
+	if y.fileSize == 0 {
+		encoded := y.encodeLayout()
+		y.id, y.fileSize = s.fileSystem.GenerateSalt(), len(encoded)
+		if err := s.writeMetadata(y.getName(), encoded); err != nil {
+			return nil, err
+		}
+	}
+	state := &storedState{m, y}
+	if err := s.writeMetadata(state.getHeadName(), binary.BigEndian.AppendUint64(m.encodeHeader(), y.id)); err != nil {
+		return nil, err
+	}
+	s.catalog.addState(state)
+	return state, nil
+}
+
+// removeObsoleteStates removes what the newest state makes obsolete. The table must use that state.
+func (s *store) removeObsoleteStates() error {
+	if !s.isRestoring.Load() && s.restoreBytes.Swap(0) != 0 {
+		if err := s.removeMatching(isRestoreFile); err != nil {
+			return err
+		}
+	}
+	obsolete := s.catalog.removeObsolete()
+	if len(obsolete) == 0 {
+		return nil
+	}
+	for _, state := range obsolete {
+		if err := s.removeFile(state.getHeadName()); err != nil {
+			return err
+		}
+	}
+	if err := s.syncEntries(); err != nil {
+		return err
+	}
+	// isKept also marks the files that have been removed, because obsolete states share files.
+	isKept := s.catalog.listFileNames()
+	for _, state := range obsolete {
+		unused := slices.DeleteFunc(state.layout.listDataFiles(), func(f *dataFile) bool { return isKept[f.getName()] })
+		for _, f := range unused {
+			isKept[f.getName()] = true
+		}
+		err := s.removeDataFiles(unused)
+		if err == nil && !isKept[state.layout.getName()] {
+			err = s.removeFile(state.layout.getName())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeUnusedFiles removes what an interrupted flush or removal left behind.
+func (s *store) removeUnusedFiles() error {
+	isUsed := s.catalog.listFileNames()
+	prefixes := []string{headFilePrefix, layoutFilePrefix, baseFilePrefix, deltaFilePrefix, indexFilePrefix}
+	return s.removeMatching(func(name string) bool {
+		hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+		return !isUsed[name] && slices.ContainsFunc(prefixes, hasPrefix)
+	})
+}
+
+func isRestoreFile(name string) bool { return strings.HasPrefix(name, restoreFilePrefix) }
+
+// readCatalog calls read, which may use the files of any state that it finds in the catalog.
+func (s *store) readCatalog(read func() error) error {
+	s.mappingLock.RLock()
+	defer s.mappingLock.RUnlock()
+	if s.mappedFiles == nil {
+		return ErrClosed
+	}
+	return read()
+}
+
+// getRewriteSize returns an upper bound on the files that a new state adds, apart from addresses:
+// a base for each shard, one index run, a layout and a head.
+func (s *store) getRewriteSize(accountCount AccountIndex) int64 {
+	indexFormat := s.getRunFormat(&dataFile{prefix: indexFilePrefix, capacity: int(accountCount)})
+	baseSize := getBaseFormat(0).GetStoredSize(int(accountCount) * recordSize)
+	return int64(baseSize + indexFormat.GetStoredSize(int(accountCount)) +
+		2*hashSize*s.limits.getGeometry(accountCount).getChunkCount() + maxHeadSize)
+}
+
+// getDiskUsage returns an upper bound on the size of the files after the next flush.
+func (s *store) getDiskUsage(accountCount AccountIndex) int64 {
+	addressBytes := s.getAddressFormat().GetStoredSize(int(accountCount) * addressSize)
+	return int64(addressBytes) + s.catalog.getFileBytes() + s.getRewriteSize(accountCount) + s.restoreBytes.Load()
+}
+
+// closeStore releases every mapping. No flush may be running, and the table must be closed.
+func (s *store) closeStore() {
+	s.mappingLock.Lock()
+	defer s.mappingLock.Unlock()
+	if s.mappedFiles == nil {
+		return
+	}
+	for _, f := range s.mappedFiles {
+		f.mapping.Close()
+	}
+	s.mappedFiles = nil
+	if s.addressMapping != nil {
+		s.addressMapping.Close()
+	}
+	if s.addressFile != nil {
+		_ = s.addressFile.Close() // Everything that must be durable has been synced.
+	}
+}
