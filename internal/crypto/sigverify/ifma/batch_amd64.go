@@ -103,7 +103,6 @@ func verifyChecks(table *keyTable, checks []chain.SignatureCheck) bool {
 func (w *workspace) verifyBatch(table *keyTable, checks []chain.SignatureCheck) bool {
 	// The pool must not keep the caller's messages alive.
 	defer func() { clear(w.encodings) }()
-	_, _ = cryptorand.Read(w.seed[:]) // crypto/rand.Read never returns an error.
 	return w.collectTerms(checks) && w.checkEquation(table)
 }
 
@@ -133,6 +132,7 @@ func resizeSlice[T any](slice []T, length int) []T {
 // collectTerms fills encodings, sums and the scalars of the R points. It reports
 // whether every s is canonical.
 func (w *workspace) collectTerms(checks []chain.SignatureCheck) bool {
+	_, _ = cryptorand.Read(w.seed[:]) // crypto/rand.Read never returns an error.
 	w.random.Seed(w.seed)
 	w.terms.firstWide = len(checks)
 	w.terms.lowHalves = resizeSlice(w.terms.lowHalves, len(checks))
