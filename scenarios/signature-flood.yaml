@@ -1,30 +1,9 @@
-description: fork-bomb, in which every hostile validator also repeats valid signatures at half of its byte budget.
-duration: 5m
+description: 3 of 15 validators send valid signatures that are of no use, at up to half of their byte budget.
+duration: 60s
+warm_up: 10s
+accounts: {count: 50000}
 groups:
-  - {name: honest, count: 250}
-  # A scaled-down network keeps the faulty groups that are listed first.
-  - name: bombers
-    count: 10
-    behaviors: [fork_bomb, evidence_flood]
-    options: {forks_per_round: 1000}
-    attacker_hosts: true
-  - name: bad-leaders
-    count: 10
-    behaviors: [bad_leader, withhold_relay, evidence_flood]
-    options: {round_ms: 250}
-    attacker_hosts: true
-  - {name: crashing, count: 5}
-  - name: late-bombers
-    count: 10
-    behaviors: [fork_bomb, evidence_flood]
-    options: {forks_per_round: 1000}
-    attacker_hosts: true
-    start: 20s
-    stagger: 270s
-  - {name: slow, count: 5}
-  - {name: threshold-10, count: 5, threshold: 10}
-  - {name: threshold-50, count: 5, threshold: 50}
-load: {rate: 3000}
-faults:
-  - {kind: crash_loop, group: crashing, period: 60s, downtime: 10s}
-  - {kind: slow_link, group: slow, link: {delay: 100ms, jitter: 100ms, loss_percent: 2, mbit_per_second: 20}}
+  - {name: honest, count: 12}
+  - {name: oversized, count: 1, behaviors: [evidence_flood], options: {round_ms: 250}}
+  - {name: flooders, count: 2, behaviors: [signature_flood, shard_flood], options: {round_ms: 35}}
+load: {rate: 500}

@@ -111,7 +111,8 @@ func isNondeterministic(node ast.Node, reference string) bool {
 
 func TestConsensusKnowsNothingOfTransfersStorageOrTheNetwork(t *testing.T) {
 	for _, listed := range listLinkedPackages(t, "internal/consensus") {
-		if !isWithin(listed.ImportPath, "internal/consensus", "internal/chain", "internal/crypto/sigverify", "internal/crypto/shabatch") {
+		if !isWithin(listed.ImportPath, "internal/consensus", "internal/chain", "internal/crypto/sigverify", "internal/crypto/shabatch",
+			"internal/peer/requester", "internal/peer/tokenbucket", "internal/peer/transport") {
 			t.Errorf("consensus depends on %s", listed.ImportPath)
 		}
 		if isWithin(listed.ImportPath, "internal/consensus") && slices.ContainsFunc(listed.Imports, func(imported string) bool { return isWithin(imported, "sync", "io") }) {

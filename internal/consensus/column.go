@@ -80,7 +80,10 @@ func (c *Core) ScreenDeferred() (resolved []Screened) {
 		if c.graph.ResolveColumn(column) {
 			message := &resolvedColumn{wire.Proposal{Batch: wire.Batch{{Column: column}}}}
 			checks := column.AppendSignatureChecks(nil, c.validators)
-			resolved = append(resolved, Screened{peer: deferred.peer, message: message, checks: checks})
+			charged := inbound{peer: deferred.peer, message: message, cost: len(checks), itemCosts: []int32{int32(len(checks))}}
+			if c.chargeMessage(&charged, charged.cost, false) == nil {
+				resolved = append(resolved, Screened{charged, checks})
+			}
 			return true
 		}
 		isExpired := deferred.arrivalRound+maxDeferredRounds < c.highestRound

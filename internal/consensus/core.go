@@ -55,7 +55,7 @@ type Config struct {
 
 	Random    *rand.Rand
 	Estimator *schedule.DelayEstimator
-	Budgets   *admission.Budgets
+	Peers     *Peers
 	Counters  *Counters
 }
 
@@ -63,8 +63,12 @@ type Config struct {
 type Send struct {
 	Peer    chain.ValidatorIndex
 	Message []byte
-	// IsBulk is set if the message must not delay the other messages of this node.
-	IsBulk bool
+}
+
+// Request is a peer's request, for which the caller calls BuildResponse once it can send the response.
+type Request struct {
+	Peer chain.ValidatorIndex
+	Kind wire.Kind
 }
 
 // Forward asks the caller to send its pending entries to Leaders, except those in the blocks up to
@@ -90,6 +94,7 @@ type Output struct {
 	MustSync bool
 	Forwards []Forward
 	Sends    []Send
+	Requests []Request
 	// LeaderTimeoutCount is the number of waits for a leader that have timed out.
 	LeaderTimeoutCount int
 	// Proposals are to be broadcast to every validator.
@@ -149,13 +154,7 @@ func New(config Config) *Core {
 	core.commits = map[*dag.Block]chain.Commit{}
 	core.certifiedHeight = graph.Genesis.Height
 	core.suspects = make([]*suspect, count)
-	core.peers = make([]peerState, count)
-	core.waitingRequests = make([]*wire.UnitRequest, count)
-	core.deferredTipSets = make([]*wire.TipSet, count)
-	core.deferredWindows = make([]*wire.WindowRequest, count)
-	core.windowRequestRounds = make([]chain.Round, count)
-	core.payloadRequests = map[*dag.Block]chain.ValidatorIndex{}
-	core.fetchAt = NoDeadline
+	core.initializePeers()
 	for _, evidence := range config.Evidence {
 		core.forks.Record(evidence)
 	}
@@ -171,10 +170,7 @@ func (c *Core) Begin(now time.Duration, executed chain.Commit, isSynchronized bo
 	c.mustDetect = true
 	c.limitCongestion()
 	c.enterRound(c.getResumeRound())
-	if !isSynchronized || c.lacksEvidenceForBan() {
-		c.mustPull, c.fetchAt = true, now
-	}
-	c.synchronizeBy = now + synchronizationTimeout
+	c.beginFetch()
 }
 
 // StopSigning makes the core an observer for the rest of the era.
@@ -192,6 +188,7 @@ func (c *Core) Advance(now time.Duration) Output {
 		if c.output.IsBlocking || !c.advanceRound() {
 			c.advanceFetch()
 			c.advanceCollections()
+			c.advanceEvidenceFetch()
 			break
 		}
 	}

@@ -2,69 +2,48 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/requester"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-const (
-	// The backoff between repeats of an endorsement request ends at a multiple of the request spacing, within these limits.
-	minCollectionInterval = 500 * time.Millisecond
-	maxCollectionInterval = 4 * time.Second
-	// The longest delay of a tip collection is the validator count times a spacing. The spacing covers
-	// the work of one collection, which is endorsementTime for each validator, up to maxCollectionSpacing.
-	endorsementTime      = 40 * time.Microsecond
-	maxCollectionSpacing = 10 * time.Millisecond
-	// maxEvidencePerRepeat limits the records in one sending of a tip request to all peers, to about 1.6 MB.
-	maxEvidencePerRepeat = 3000
-	// In a large recovery every validator may collect at once, and the answers to unit requests spread the
-	// evidence. So requests carry less of it, and are repeated sooner.
-	maxRecoveryEvidencePerRepeat  = 300
-	maxRecoveryCollectionInterval = time.Second
-	// maxOwnUnitBytesPerRepeat limits the own units in one sending of a window request to all peers of a large network.
-	maxOwnUnitBytesPerRepeat = 128 << 10
-)
-
-// collection is a request for a quorum's endorsements, repeated until it is answered.
+// collection is a request for a quorum's endorsements of tips or of an own unit.
 type collection struct {
 	*admission.Collector
 	request []byte
-	// evidence belongs to a tip request. Each peer gets the part that it may lack.
-	evidence []*chain.Evidence
-	// nextPeer is the first peer that a limit left without evidence or units. The next repeat starts there.
-	nextPeer int
-	isRepeat bool
-	repeatAt time.Duration
-	interval time.Duration
+	// Exactly one of tipSet and windowUnit is set.
+	tipSet     *wire.TipSet
+	windowUnit *dag.Unit
+	// isRequested is set while the requester holds its requests.
+	isRequested bool
 }
 
 type endorsementState struct {
-	// tipCollection is for tipSet, and windowCollection for windowUnit. Either may be nil.
-	tipCollection, windowCollection *collection
-	tipSet                          wire.TipSet
-	windowUnit                      *dag.Unit
+	// tipCollections has at most one incomplete collection per page. An endorser may need
+	// the units of one page before it endorses the next, so they must not wait for each other.
+	tipCollections []*collection
+	// windowCollection is the last collection for an own unit, or nil.
+	windowCollection *collection
 	// isWindowAwaited is set while the next own unit lacks only the certificate from windowCollection.
 	isWindowAwaited bool
-	// tipCollectionAt is the time from which a request may start the next tip collection, or 0.
-	tipCollectionAt time.Duration
-	// waitingRequests has, for each peer, the request that is answered when tipCollection is complete, or nil.
-	waitingRequests []*wire.UnitRequest
-	// deferredTipSets has, for each peer, the set that this node endorses once it holds all its evidence, or nil.
-	deferredTipSets []*wire.TipSet
-	// deferredWindows has, for each peer of a large network, the request that this node could not endorse yet, or nil.
-	deferredWindows []*wire.WindowRequest
-	// windowRequestRounds has, for each peer, the round in which its last window request arrived.
-	windowRequestRounds []chain.Round
+	// timedOutRoundCount is one above the last round that has timed out, or 0.
+	timedOutRoundCount chain.Round
+	// windowRequesters lists the peers that may have a deferredWindow.
+	windowRequesters []chain.ValidatorIndex
 }
 
-func (c *Core) findCollector(digest chain.Hash) *admission.Collector {
-	for _, active := range []*collection{c.tipCollection, c.windowCollection} {
-		if active != nil && active.Digest == digest {
-			return active.Collector
+func (c *Core) findCollection(digest chain.Hash) *collection {
+	for _, active := range c.tipCollections {
+		if active.Digest == digest {
+			return active
 		}
+	}
+	if c.windowCollection != nil && c.windowCollection.Digest == digest {
+		return c.windowCollection
 	}
 	return nil
 }
@@ -77,228 +56,191 @@ func (c *Core) signEndorsement(digest chain.Hash) chain.Signature {
 	return c.config.Signer.Sign(chain.BuildSigningMessage(chain.DomainEndorsement, digest))
 }
 
-// getMaxCollectionInterval bounds the time for which a collection stays incomplete after a needed endorser has returned.
-func (c *Core) getMaxCollectionInterval() time.Duration {
-	if c.IsLargeRecovery() {
-		return maxRecoveryCollectionInterval
-	}
-	return min(max(4*c.getRequestSpacing(), minCollectionInterval), maxCollectionInterval)
+func (c *Core) newCollection(digest chain.Hash, request wire.Message) *collection {
+	created := &collection{Collector: admission.NewCollector(c.validators, digest), request: c.encodeMessage(request)}
+	created.Add(c.config.Self, c.signEndorsement(digest))
+	return created
 }
 
-func (c *Core) startCollection(digest chain.Hash, request wire.Message) *collection {
-	started := &collection{Collector: admission.NewCollector(c.validators, digest), request: c.encodeMessage(request), repeatAt: c.now, interval: min(c.getTimeout(), c.getMaxCollectionInterval())}
-	started.Add(c.config.Self, c.signEndorsement(digest))
-	return started
-}
-
-// startTipCollection collects at once only in a recent leader. Usually many validators hold the
-// same fork, and one proof serves all who lack it, so the others first wait a random time.
-// In a large recovery each validator may hold forks of its own, and the round waits for the last proof, so none waits.
-func (c *Core) startTipCollection() {
-	if c.tipCollection != nil || !c.canSign() {
+// setRequested opens or closes the requests of active. They start after the
+// node's own index, so that no peer is last for every sender.
+func (c *Core) setRequested(active *collection, isRequested bool) {
+	if active.isRequested == isRequested {
 		return
 	}
-	if c.tipCollectionAt == 0 {
-		count := time.Duration(c.validators.Len())
-		c.tipCollectionAt = c.now + 1 + time.Duration(c.config.Random.Int64N(int64(count*min(count*endorsementTime, maxCollectionSpacing))))
+	active.isRequested = isRequested
+	endorsements := c.config.Peers.endorsements
+	if !isRequested {
+		endorsements.RemoveRequests(func(key endorsementKey) bool { return key.collection == active })
+		return
 	}
+	for offset := range c.validators.Len() {
+		peer := chain.ValidatorIndex((int(c.config.Self) + offset) % c.validators.Len())
+		if active.Needs(peer) && !c.isExposed(peer) {
+			endorsements.AddRequestTo(endorsementKey{active, peer}, transport.PeerID(peer), c.now)
+		}
+	}
+}
+
+// mustProve reports whether a request for fork makes this node collect endorsements. A collection costs two
+// messages per validator, and while rounds are timely the recent leaders can prove every fork that was in a bundle.
+func (c *Core) mustProve(fork *dag.Unit) bool {
 	units := c.graph.GetChain(c.config.Self)
-	hasLed := slices.ContainsFunc(units[max(0, len(units)-pendingRounds):], func(unit *dag.Unit) bool { return unit.Body.Phase == chain.PhaseProposal })
-	if !hasLed && c.now < c.tipCollectionAt && !c.IsLargeRecovery() {
+	isProposal := func(unit *dag.Unit) bool { return unit.Body.Phase == chain.PhaseProposal }
+	hasLed := slices.ContainsFunc(units[max(0, len(units)-pendingRounds):], isProposal)
+	followsEquivocator := c.base != nil && (c.isExposed(c.base.Creator) || c.base.Creator == fork.Creator)
+	return c.canSign() && (hasLed || followsEquivocator || c.isCollecting() || c.hasTimedOut())
+}
+
+// startProof takes the next step toward a proof for unit, whose creator is an equivocator to peer.
+func (c *Core) startProof(peer chain.ValidatorIndex, unit *dag.Unit) {
+	c.noteEvidenceClaim(peer, unit.Creator)
+	c.recordSuspects(0)
+	page := wire.GetTipPage(unit.Sequence)
+	isOfPage := func(active *collection) bool { return active.tipSet.Page == page }
+	if !c.graph.IsFaulty(unit.Creator) || slices.ContainsFunc(c.tipCollections, isOfPage) {
 		return
 	}
-	c.tipCollectionAt = 0
-	if request := c.forks.BuildTipRequest(c.config.Self); request != nil {
+	if set := c.forks.BuildTipSet(c.config.Self, page); set != nil && c.canSign() {
 		c.config.Counters.TipCollections++
-		c.tipSet, c.tipCollection = request.Set, c.startCollection(request.Set.ComputeDigest(c.config.Start.ID), &wire.TipRequest{Set: request.Set})
-		c.tipCollection.evidence = request.Evidence
+		started := c.newCollection(set.ComputeDigest(c.config.Start.ID), &wire.TipRequest{Set: *set})
+		started.tipSet = set
+		c.tipCollections = append(c.tipCollections, started)
 	}
 }
 
-// hasMarkedFaulty reports whether an accepted or pending unit of peer shows that it holds evidence against equivocator.
-func (c *Core) hasMarkedFaulty(peer, equivocator chain.ValidatorIndex) bool {
-	if latest := c.graph.GetLatest(peer); latest != nil && latest.Panorama.GetEntries()[equivocator] == dag.Faulty {
-		return true
-	}
-	return slices.ContainsFunc(c.pending.GetUnits(peer), func(pending *admission.Pending) bool {
-		return pending.Candidate.Header.Creator == peer && pending.Candidate.Citations.MarksFaulty(equivocator)
-	})
-}
-
-// omitHeldEvidence returns a copy of records without those that peer has shown to hold. It omits them only
-// in a large network that is recovering, where there can be a hundred records and every validator sends requests.
-func (c *Core) omitHeldEvidence(records []*chain.Evidence, peer chain.ValidatorIndex) []*chain.Evidence {
-	isRecovering := len(records) != 0 && (c.isLargeFullRound() || c.IsDegraded())
-	return slices.DeleteFunc(slices.Clone(records), func(record *chain.Evidence) bool {
-		return isRecovering && c.hasMarkedFaulty(peer, record.GetValidator())
-	})
-}
-
-// selectTipEvidence returns the evidence that the next tip request to peer includes. Evidence is 16 times the size of
-// a tip, so the first request omits what the base shows the peers to hold. In a large full round it omits all,
-// because the units carry it and many validators collect at once.
-func (c *Core) selectTipEvidence(active *collection, peer chain.ValidatorIndex) []*chain.Evidence {
-	return slices.DeleteFunc(c.omitHeldEvidence(active.evidence, peer), func(record *chain.Evidence) bool {
-		return !active.isRepeat && (c.isLargeFullRound() || (c.base != nil && c.base.Panorama.GetEntries()[record.GetValidator()] == dag.Faulty))
-	})
-}
-
-// requestsWindows reports whether the node asks for the window certificates that it needs. In pipelined rounds
-// a later bundle brings the citations, but a degraded network may lack the quorum for that bundle.
-func (c *Core) requestsWindows() bool { return c.isFullMode() || c.IsDegraded() }
-
-// getWindowCertificate returns a certificate for the unit after previous, or nil.
+// getWindowCertificate returns a certificate for the unit after previous, or nil. Before a
+// timeout it requests none, because a later bundle brings the citations that replace it.
 func (c *Core) getWindowCertificate(previous *dag.Unit) *dag.WindowCertificate {
-	window := c.config.Network.Parameters.Window
-	isUseful := c.windowCollection != nil && c.windowUnit.Sequence+window > previous.Sequence
-	if !isUseful && c.requestsWindows() {
+	window, active := c.config.Network.Parameters.Window, c.windowCollection
+	if active == nil || active.windowUnit.Sequence+window <= previous.Sequence {
+		if !c.hasTimedOut() {
+			return nil
+		}
+		if active != nil {
+			c.setRequested(active, false)
+		}
 		c.config.Counters.WindowCollections++
 		// A unit that needs a certificate has at least one window of units below it.
-		c.windowUnit = c.graph.GetAncestor(previous, previous.Sequence-(previous.Sequence+1)%window)
-		request := &wire.WindowRequest{Sequence: c.windowUnit.Sequence, UnitID: c.windowUnit.ID}
-		c.windowCollection = c.startCollection(dag.ComputeWindowDigest(request.UnitID), request)
-	} else if !isUseful {
-		return nil
+		unit := c.graph.GetAncestor(previous, previous.Sequence-(previous.Sequence+1)%window)
+		active = c.newCollection(dag.ComputeWindowDigest(unit.ID), &wire.WindowRequest{Sequence: unit.Sequence, UnitID: unit.ID})
+		active.windowUnit = unit
+		c.windowCollection = active
 	}
-	if signatures := c.windowCollection.GetQuorum(); signatures != nil {
-		return &dag.WindowCertificate{Sequence: c.windowUnit.Sequence, UnitID: c.windowUnit.ID, Signatures: signatures}
+	if signatures := active.GetQuorum(); signatures != nil {
+		unit := active.windowUnit
+		return &dag.WindowCertificate{Sequence: unit.Sequence, UnitID: unit.ID, Signatures: signatures}
 	}
 	c.isWindowAwaited = true
 	return nil
 }
 
+func (c *Core) receiveEndorsement(peer chain.ValidatorIndex, endorsement *wire.Endorsement) {
+	if active := c.findCollection(endorsement.Digest); active != nil {
+		active.Add(peer, endorsement.Signature)
+		key := endorsementKey{active, peer}
+		c.config.Peers.endorsements.RecordResponse(c.now, key, transport.PeerID(peer), requester.OutcomeComplete)
+	}
+}
+
 func (c *Core) advanceCollections() {
-	if c.tipCollection != nil && c.tipCollection.GetQuorum() != nil {
-		c.forks.SetOwnEndorsements(c.tipSet, c.tipCollection.GetQuorum())
-		c.tipCollection = nil
-		c.serveWaitingRequests()
-	}
-	if len(c.output.Exposed) != 0 {
-		for index, set := range c.deferredTipSets {
-			if set != nil {
-				c.endorseTips(chain.ValidatorIndex(index), &wire.TipRequest{Set: *set})
-			}
+	hasNewEvidence := len(c.output.Exposed) != 0
+	incomplete := c.tipCollections[:0]
+	for _, active := range c.tipCollections {
+		signatures := active.GetQuorum()
+		c.setRequested(active, signatures == nil)
+		if signatures == nil {
+			incomplete = append(incomplete, active)
+		} else {
+			c.forks.SetOwnEndorsements(*active.tipSet, signatures)
 		}
 	}
-	if c.isLargeFullRound() {
-		for index, request := range c.deferredWindows {
-			if request != nil {
-				c.endorseWindow(chain.ValidatorIndex(index), request)
-			}
-		}
+	if hasNewEvidence || len(incomplete) < len(c.tipCollections) {
+		c.resumeUnitRequests()
 	}
-	c.repeatRequest(c.tipCollection)
-	if c.isWindowAwaited && c.requestsWindows() {
-		c.repeatRequest(c.windowCollection)
+	c.tipCollections = incomplete
+	if active := c.windowCollection; active != nil {
+		c.setRequested(active, c.isWindowAwaited && active.GetQuorum() == nil)
+	}
+	c.endorseDeferred(hasNewEvidence)
+	due, deadline := c.config.Peers.endorsements.TakeDueRequests(c.now, nil)
+	c.output.Deadline = min(c.output.Deadline, deadline)
+	for _, request := range due {
+		c.sendMessage(request.Key.peer, request.Key.collection.request)
 	}
 }
 
-func (c *Core) repeatRequest(active *collection) {
-	if active == nil || active.GetQuorum() != nil || !c.hasReached(active.repeatAt) {
+// endorseDeferred retries the requests that waited for evidence or for a unit.
+func (c *Core) endorseDeferred(hasNewEvidence bool) {
+	for index := 0; hasNewEvidence && index < len(c.peers); index++ {
+		if set := c.peers[index].deferredTips; set != nil {
+			c.endorseTips(set)
+		}
+	}
+	if c.hasTimedOut() {
+		c.timedOutRoundCount = c.round + 1
+	}
+	// Every node verifies and stores a window certificate, so none is signed while rounds are timely without it.
+	if c.timedOutRoundCount == 0 || c.round > c.timedOutRoundCount {
 		return
 	}
-	// A peer backs only a unit that it has accepted, and the first copy may have been lost.
-	var ownUnits []byte
-	if active == c.windowCollection && c.isFullMode() {
-		ownUnits = c.encodeOwnUnits()
-	}
-	evidenceLimit := maxEvidencePerRepeat
-	if c.IsLargeRecovery() {
-		evidenceLimit = maxRecoveryEvidencePerRepeat
-	}
-	count, first, sentEvidenceCount, sentUnitBytes := c.validators.Len(), active.nextPeer, 0, 0
-	for offset := range count {
-		peer := chain.ValidatorIndex((first + offset) % count)
-		if !active.Needs(peer) || c.isExposed(peer) {
-			continue
+	remaining := c.windowRequesters[:0]
+	for _, peer := range c.windowRequesters {
+		c.endorseWindow(peer)
+		if c.peers[peer].deferredWindow != nil {
+			remaining = append(remaining, peer)
 		}
-		if ownUnits != nil {
-			c.sendMessage(peer, ownUnits)
-			if sentUnitBytes += len(ownUnits); sentUnitBytes >= maxOwnUnitBytesPerRepeat && count > maxSmallNetwork {
-				ownUnits, active.nextPeer = nil, int(peer)+1
-			}
-		}
-		request := active.request
-		if evidence := c.selectTipEvidence(active, peer); len(evidence) != 0 && sentEvidenceCount < evidenceLimit {
-			request = c.encodeMessage(&wire.TipRequest{Set: c.tipSet, Evidence: evidence})
-			if sentEvidenceCount += len(evidence); sentEvidenceCount >= evidenceLimit {
-				active.nextPeer = int(peer) + 1
-			}
-		}
-		c.sendMessage(peer, request)
 	}
-	active.isRepeat = true
-	active.repeatAt, active.interval = c.now+active.interval, min(2*active.interval, c.getMaxCollectionInterval())
-	c.hasReached(active.repeatAt)
+	c.windowRequesters = remaining
 }
 
-// chargeEndorsement reports whether this node may sign an endorsement for peer now, and charges it.
-func (c *Core) chargeEndorsement(peer chain.ValidatorIndex) bool {
-	return c.canSign() && c.config.Budgets.ChargeEndorsement(c.now, int(peer))
-}
-
-func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) {
-	for _, evidence := range request.Evidence {
-		c.addSuspect(evidence)
-	}
-	lacksEvidence := slices.ContainsFunc(request.Set.Tips, func(tip wire.Tip) bool { return !c.isExposed(tip.Equivocator) })
-	if c.deferredTipSets[peer] = nil; lacksEvidence && c.IsLargeRecovery() {
-		c.deferredTipSets[peer] = &wire.TipSet{Signer: request.Set.Signer, Tips: request.Set.Tips}
-	}
-	if lacksEvidence || !c.chargeEndorsement(peer) {
+// endorseTips endorses set once this node holds evidence against each of its equivocators. It ignores a page
+// that no unit with held dependencies can be in: a chain has at most two units per round.
+func (c *Core) endorseTips(set *wire.TipSet) {
+	state := &c.peers[set.Signer]
+	state.deferredTips = nil
+	if !c.canSign() || set.Page == wire.Unpaged || chain.Round(set.Page.GetFirstSequence()/2) > c.highestRound+1 {
 		return
 	}
-	isEndorsed, isNew := c.endorser.Endorse(&request.Set)
+	for _, tip := range set.Tips {
+		if !c.isExposed(tip.Equivocator) {
+			c.noteEvidenceClaim(set.Signer, tip.Equivocator)
+			state.deferredTips = set
+		}
+	}
+	if state.deferredTips != nil {
+		return
+	}
+	isEndorsed, isNew := c.endorser.Endorse(set)
 	if isNew {
-		c.appendRecord(request.Set.Append([]byte{recordEndorsement}))
+		c.appendRecord(set.Append([]byte{recordEndorsement}))
 	}
 	if isEndorsed {
-		c.sendEndorsement(peer, request.Set.ComputeDigest(c.config.Start.ID))
+		c.sendEndorsement(set.Signer, set.ComputeDigest(c.config.Start.ID))
 	}
 }
 
-func (c *Core) receiveWindowRequest(peer chain.ValidatorIndex, request *wire.WindowRequest) {
-	c.endorseWindow(peer, request)
-	if c.windowRequestRounds[peer] = c.round; c.lacksQuorumWithoutWindows() {
-		c.switchToFullRound()
-	}
-}
-
-// lacksQuorumWithoutWindows reports whether a degraded pipelined round needs validators that have just asked for a
-// window certificate. Only a full round has those, so further timeouts would be in vain. False requests can
-// stall only a round that their senders' silence would. Hostile leaders can make a validator look inactive,
-// so that counts only after a timeout: they then need as many turns as for a stall by three timeouts.
-func (c *Core) lacksQuorumWithoutWindows() bool {
-	if !c.isSynchronized || c.isLargeFullRound() || !c.IsDegraded() {
-		return false
-	}
-	var weight chain.Weight
-	hasRequest := false
-	for index, request := range c.deferredWindows {
-		validator := chain.ValidatorIndex(index)
-		switch {
-		case request != nil && c.windowRequestRounds[index]+1 >= c.round, validator == c.config.Self && c.isWindowAwaited:
-			hasRequest = true
-		case !c.isExposed(validator) && (c.escalation == 0 || c.isActive(validator, c.round)):
-			weight += c.validators.Weights[index]
-		}
-	}
-	return hasRequest && !c.validators.IsQuorum(weight)
-}
-
-// endorseWindow backs only every Kth unit of a chain, where K is the window. Any K successive
+// receiveWindowRequest accepts only every Kth unit of a chain, where K is the window. Any K successive
 // units include one, and no creator can make the nodes store a certificate for each unit.
-func (c *Core) endorseWindow(peer chain.ValidatorIndex, request *wire.WindowRequest) {
-	c.deferredWindows[peer] = nil
-	if (request.Sequence+1)%c.config.Network.Parameters.Window != 0 || c.isExposed(peer) {
+func (c *Core) receiveWindowRequest(peer chain.ValidatorIndex, request *wire.WindowRequest) {
+	if request.Sequence > chain.MaxSequence || (request.Sequence+1)%c.config.Network.Parameters.Window != 0 {
 		return
 	}
-	if (c.isFullMode() || c.wasStalled) && c.graph.FindUnit(peer, request.Sequence, request.UnitID) != nil {
-		if c.chargeEndorsement(peer) {
-			c.sendEndorsement(peer, dag.ComputeWindowDigest(request.UnitID))
-		}
-	} else if c.validators.Len() > maxSmallNetwork {
-		c.deferredWindows[peer] = request
+	if c.peers[peer].deferredWindow == nil {
+		c.windowRequesters = append(c.windowRequesters, peer)
+	}
+	c.peers[peer].deferredWindow = request
+	c.scheduleFetch()
+}
+
+// endorseWindow ends the window request of peer if its unit is accepted or it can never be endorsed.
+func (c *Core) endorseWindow(peer chain.ValidatorIndex) {
+	state := &c.peers[peer]
+	if !c.canSign() || c.isExposed(peer) {
+		state.deferredWindow = nil
+	} else if request := state.deferredWindow; c.graph.FindUnit(peer, request.Sequence, request.UnitID) != nil {
+		state.deferredWindow = nil
+		c.sendEndorsement(peer, dag.ComputeWindowDigest(request.UnitID))
 	}
 }
 

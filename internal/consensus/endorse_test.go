@@ -3,10 +3,8 @@ package consensus
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 )
@@ -19,11 +17,12 @@ func TestOneUnitPerWindowIsEndorsed(t *testing.T) {
 		proposer, encoded := generator.buildProposal(core.graph.GetLatest(core.config.Self))
 		handleRound(t, core, sigverify.New(), proposer, encoded)
 	}
-	core.isStalled = true
+	expireRound(core)
 	var endorsedSequences []uint32
 	for _, unit := range core.graph.GetChain(leader) {
 		sendCount := len(core.output.Sends)
-		core.Handle(core.now+time.Second, Verified{leader, &wire.WindowRequest{Sequence: unit.Sequence, UnitID: unit.ID}})
+		handleMessage(core, leader, &wire.WindowRequest{Sequence: unit.Sequence, UnitID: unit.ID})
+		core.advanceCollections()
 		if len(core.output.Sends) > sendCount {
 			endorsedSequences = append(endorsedSequences, unit.Sequence)
 		}
@@ -39,71 +38,25 @@ func buildWindowRequest(core *Core, creator chain.ValidatorIndex) *wire.WindowRe
 	return &wire.WindowRequest{Sequence: unit.Sequence, UnitID: unit.ID}
 }
 
-func TestDeferredWindowRequestIsEndorsedOnceInAFullRound(t *testing.T) {
+func TestWindowRequestIsEndorsedOnceAfterATimeout(t *testing.T) {
 	generator, core := newLargeCore(t, 10)
 	honest, equivocator, forger := generator.peerIndexes[0], generator.peerIndexes[1], generator.peerIndexes[2]
-	core.endorseWindow(honest, buildWindowRequest(core, honest))
-	core.endorseWindow(equivocator, buildWindowRequest(core, equivocator))
-	core.endorseWindow(forger, buildWindowRequest(core, honest))
-	if core.advanceCollections(); len(takeSends(core, wire.KindEndorsement)) != 0 {
-		t.Fatal("endorsed a window in a pipelined round")
+	handleMessage(core, honest, buildWindowRequest(core, honest))
+	handleMessage(core, equivocator, buildWindowRequest(core, equivocator))
+	handleMessage(core, forger, buildWindowRequest(core, honest))
+	core.advanceCollections()
+	if core.config.Counters.EndorsementsSigned != 0 {
+		t.Fatal("endorsed a window in a timely round")
 	}
 	core.addSuspect(generator.forgeEvidence(equivocator))
-	core.isStalled = true
-	checkEndorsedOnce(t, core, honest)
-}
-
-func TestWindowRequestsCarryOwnUnitsToEachPeerInTurn(t *testing.T) {
-	_, core := newLargeCore(t, 10)
-	// Without a base the message has a whole window of units.
-	core.isStalled, core.base = true, nil
-	request := buildWindowRequest(core, core.config.Self)
-	core.windowCollection = core.startCollection(dag.ComputeWindowDigest(request.UnitID), request)
-	core.output.Sends = nil
-	recipients := map[chain.ValidatorIndex]bool{}
-	for len(recipients) < benchmarkValidatorCount-1 {
-		core.now = core.windowCollection.repeatAt
-		core.repeatRequest(core.windowCollection)
-		sends, recipientCount := takeSends(core, wire.KindUnits), len(recipients)
-		for _, send := range sends {
-			recipients[send.Peer] = true
-		}
-		if len(recipients) == recipientCount || (len(sends)-1)*len(sends[0].Message) >= maxOwnUnitBytesPerRepeat {
-			t.Fatalf("units went to %d peers, of which %d are new, expected new peers and about %d bytes", len(sends), len(recipients)-recipientCount, maxOwnUnitBytesPerRepeat)
-		}
+	expireRound(core)
+	core.advanceCollections()
+	if count := core.config.Counters.EndorsementsSigned; count != 1 || core.peers[honest].deferredWindow != nil {
+		t.Errorf("signed %d endorsements, expected one for validator %d", count, honest)
 	}
 }
 
-func TestWindowRequestsStallOnlyADegradedRoundWithoutAQuorum(t *testing.T) {
-	const equivocatorCount = 70
-	for _, test := range []struct {
-		requesterCount int
-		// requestAge is the number of rounds between the last request and those before it.
-		requestAge            chain.Round
-		isDegraded, isStalled bool
-	}{
-		{requesterCount: 30, isDegraded: true, isStalled: true},
-		{requesterCount: 30, isDegraded: true, requestAge: 1, isStalled: true},
-		{requesterCount: 30, isDegraded: true, requestAge: 2},
-		{requesterCount: 29, isDegraded: true},
-		{requesterCount: 30},
-	} {
-		generator, core := newRoundGenerator(t, equivocatorCount)
-		core.config.WasDegraded = test.isDegraded
-		request := &wire.WindowRequest{Sequence: core.config.Network.Parameters.Window - 1}
-		for index, peer := range generator.peerIndexes[:test.requesterCount] {
-			if index == test.requesterCount-1 {
-				core.round += test.requestAge
-			}
-			core.Handle(core.now, Verified{peer, request})
-		}
-		if core.isStalled != test.isStalled {
-			t.Errorf("%+v: isStalled is %t", test, core.isStalled)
-		}
-	}
-}
-
-func TestPipelinedNodeRequestsAWindowOnlyIfDegraded(t *testing.T) {
+func TestWindowIsRequestedOnlyAfterATimeout(t *testing.T) {
 	generator, core := newLargeCore(t, 10)
 	previous := core.graph.GetLatest(core.config.Self)
 	if core.getWindowCertificate(previous); core.windowCollection != nil {
@@ -112,7 +65,7 @@ func TestPipelinedNodeRequestsAWindowOnlyIfDegraded(t *testing.T) {
 	for _, peer := range generator.peerIndexes[:60] {
 		core.recordEvidence(generator.forgeEvidence(peer))
 	}
-	core.output.Sends = nil
+	expireRound(core)
 	core.getWindowCertificate(previous)
 	core.advanceCollections()
 	sendCount, expected := len(core.output.Sends), benchmarkValidatorCount-61
@@ -121,22 +74,18 @@ func TestPipelinedNodeRequestsAWindowOnlyIfDegraded(t *testing.T) {
 	}
 }
 
-func TestInactiveValidatorsCountAgainstTheQuorumOnlyAfterATimeout(t *testing.T) {
-	for requesterCount, expected := range map[int]bool{0: false, 29: false, 30: true} {
-		generator, core := newRoundGenerator(t, 0)
-		core.config.WasDegraded, core.config.WasInactive = true, make([]bool, benchmarkValidatorCount)
-		for _, peer := range generator.peerIndexes[:70] {
-			core.config.WasInactive[peer] = true
-		}
-		for _, peer := range generator.peerIndexes[70:][:requesterCount] {
-			core.Handle(core.now, Verified{peer, &wire.WindowRequest{Sequence: core.config.Network.Parameters.Window - 1}})
-		}
-		if core.isStalled {
-			t.Fatalf("%d requesters: stalled before a timeout", requesterCount)
-		}
-		core.now = core.escalateAt
-		if core.handleRoundTimeout(); core.isStalled != expected {
-			t.Errorf("%d requesters: isStalled is %t after one timeout, expected %t", requesterCount, core.isStalled, expected)
-		}
+func TestTipsAreEndorsedWhenTheirEvidenceArrives(t *testing.T) {
+	generator, core := newLargeCore(t, 0)
+	equivocator := generator.peerIndexes[3]
+	// Only page 1 can hold units yet.
+	for page, signer := range generator.peerIndexes[:3] {
+		set := wire.TipSet{Signer: signer, Page: wire.TipPage(page), Tips: []wire.Tip{{Equivocator: equivocator}}}
+		handleMessage(core, signer, &wire.TipRequest{Set: set})
 	}
+	core.advanceCollections()
+	if len(takeSends(core, wire.KindEndorsement)) != 0 {
+		t.Fatal("endorsed a tip without evidence")
+	}
+	core.addSuspect(generator.forgeEvidence(equivocator))
+	checkEndorsedOnce(t, core, generator.peerIndexes[1])
 }

@@ -33,7 +33,9 @@ type suspect struct {
 type evidenceState struct {
 	suspects    []*suspect
 	suspectList []chain.ValidatorIndex
-	// unblocked holds the pending units that waited for evidence that is now recorded.
+	// accusedList lists the validators against which evidence is requested.
+	accusedList []chain.ValidatorIndex
+	// unblocked holds the pending units whose dependency has just arrived.
 	unblocked []*admission.Pending
 }
 
@@ -106,6 +108,10 @@ func (c *Core) recordSuspects(roundCount chain.Round) {
 			c.recordSuspect(validator)
 		}
 	}
+	c.retryUnblocked()
+}
+
+func (c *Core) retryUnblocked() {
 	for len(c.unblocked) != 0 {
 		ready := c.unblocked
 		c.unblocked = nil
@@ -140,14 +146,4 @@ func (c *Core) selectBlockEvidence(parent *dag.Block) []*chain.Evidence {
 		records = append(records, equivocator.Evidence)
 	}
 	return records
-}
-
-// lacksEvidenceForBan reports whether a validator was banned by a block that this node skipped.
-func (c *Core) lacksEvidenceForBan() bool {
-	for index, standing := range c.config.Start.Standings {
-		if standing.Banned && c.forks.GetEquivocator(chain.ValidatorIndex(index)) == nil {
-			return true
-		}
-	}
-	return false
 }

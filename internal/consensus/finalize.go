@@ -85,7 +85,7 @@ func (c *Core) countFinalized(unit *dag.Unit) {
 
 // advanceFinality detects finality after a bundle, a response or a round, not after every unit.
 func (c *Core) advanceFinality() {
-	if c.mustDetect || (c.isStalled && c.hasNewUnits && c.hasReached(c.detectedAt+c.getFetchInterval())) {
+	if c.mustDetect || (c.isStalled && c.hasNewUnits && c.hasReached(c.detectedAt+c.config.Timing.MinTimeout/2)) {
 		c.detectFinality()
 		return
 	}

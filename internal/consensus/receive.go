@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
@@ -29,43 +28,12 @@ const maxPendingPerResponse = 8
 // errNotAdmitted reports a unit of an equivocator without an endorsed tip.
 var errNotAdmitted = errors.New("unit of an equivocator is not below an endorsed tip")
 
-// Handle processes one message. Its effects appear in the next Output.
-func (c *Core) Handle(now time.Duration, verified Verified) {
-	c.now = now
-	peer := verified.peer
-	var err error
-	switch message := verified.message.(type) {
-	case *wire.Units:
-		err = c.receiveBatch(peer, message.Batch, sourceDirect)
-	case *wire.Proposal:
-		c.noteProposedRound(message)
-		err = c.receiveBatch(peer, message.Batch, sourceBundle)
-		c.mustDetect = true
-	case *resolvedColumn:
-		err = c.receiveBatch(peer, message.Batch, sourceBundle)
-		c.mustDetect = true
-	case *wire.UnitResponse:
-		err = c.receiveResponse(peer, message)
-	case *wire.UnitRequest:
-		c.serveUnits(peer, message)
-	case *wire.TipRequest:
-		c.endorseTips(peer, message)
-	case *wire.WindowRequest:
-		c.receiveWindowRequest(peer, message)
-	case *wire.Endorsement:
-		if collector := c.findCollector(message.Digest); collector != nil {
-			collector.Add(peer, message.Signature)
-		}
-	}
-	if err != nil {
-		c.penalizePeer(peer, err)
-	}
-}
-
 // receiveBatch processes the items in order and stops at the first invalid one.
 func (c *Core) receiveBatch(peer chain.ValidatorIndex, batch wire.Batch, origin source) error {
 	var grants admission.Grants
 	blockedCount := 0
+	// A pending unit may wait for every unit of the batch in turn, so it is retried only once, at the end.
+	defer c.retryUnblocked()
 	for _, item := range batch {
 		switch {
 		case item.Evidence != nil && origin == sourceDirect:
@@ -119,7 +87,7 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 		unit, err = c.admitCandidate(pending.Candidate, grant)
 		switch {
 		case err == nil:
-			c.retryPending(c.pending.TakeWaiters(nil, unit.Creator, unit.GetEntry()))
+			c.unblocked = c.pending.TakeWaiters(c.unblocked, unit.Creator, unit.GetEntry())
 			return false, nil
 		case errors.Is(err, chain.ErrInvalid) || origin == sourceLog:
 			return false, err

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
@@ -80,7 +79,8 @@ func newRoundGenerator(t testing.TB, faultyCount int) (*roundGenerator, *Core) {
 	config := Config{
 		Network: network, Start: network.GetEraStart(nil), Threshold: chain.NetworkThreshold, Timing: GetDefaultTiming(),
 		Host: benchmarkHost{}, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
-		Estimator: schedule.NewDelayEstimator(benchmarkRoundTime), Budgets: admission.NewBudgets(len(publicKeys)), Counters: new(Counters),
+		Estimator: schedule.NewDelayEstimator(benchmarkRoundTime), Counters: new(Counters),
+		Peers: NewPeers(validators, benchmarkHost{}.IsConnected, rand.New(rand.NewPCG(1, 2))),
 	}
 	for _, index := range config.Random.Perm(len(publicKeys)) {
 		validator := chain.ValidatorIndex(index)

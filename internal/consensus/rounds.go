@@ -316,14 +316,14 @@ func (c *Core) handleRoundTimeout() bool {
 		c.config.Estimator.NoteCongestion()
 	}
 	c.escalateAt = c.now + c.getTimeout()
-	if c.escalation >= min(maxEscalations, len(c.leaders)) || c.lacksQuorumWithoutWindows() {
+	if c.escalation >= min(maxEscalations, len(c.leaders)) {
 		c.switchToFullRound()
 		return true
 	}
 	c.awaitNextLeader()
 	// A leader that sent only some shards may have moved other validators to the next round, where they lack a quorum.
 	if c.scheduleFetch(); c.isExtended {
-		c.fetchAt = c.now
+		c.fetchNow()
 	}
 	return true
 }

@@ -118,10 +118,7 @@ func (c *Core) HandleForwarded(forward Forward) {
 
 // HandleConnected resends the latest own units to a peer that may have missed them.
 func (c *Core) HandleConnected(peer chain.ValidatorIndex) {
-	c.peers[peer].requestDeadline, c.peers[peer].unproductiveCount = 0, 0
-	if c.isStalled || c.escalation > 0 {
-		c.unproductiveCount, c.fetchAt = 0, min(c.fetchAt, c.now+c.getRequestSpacing())
-	}
+	c.resumeFetch()
 	if c.isFullMode() || c.wasStalled || slices.Contains(c.leaders, peer) {
 		c.sendOwnUnits(peer)
 	}

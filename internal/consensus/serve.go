@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
@@ -10,106 +11,111 @@ import (
 )
 
 const (
-	// maxWaitingIDs limits the memory of a request that waits for endorsements. A larger one gets an empty answer.
-	maxWaitingIDs = 2048
-	// maxWaitingAnswerBytes limits the answers to the requests that waited for one tip collection in a large recovery.
-	maxWaitingAnswerBytes = 1 << 20
-	// maxLiveAnswerBytes is the size above which an answer in a large recovery, or of a busy node, takes the bulk lane.
-	maxLiveAnswerBytes = 8 << 10
-	// maxBusyPageBytes replaces maxPageBytes in a busy node of a large network, for a peer above heavyBudgetUsage.
-	// Each peer may overdraw its budget by a page, and the full pages of a few dozen peers take a slow uplink ten seconds.
-	maxBusyPageBytes = 64 << 10
-	heavyBudgetUsage = 0.5
+	// maxRequestAge is the wait after which a request is dropped, because its sender has turned to other peers.
+	maxRequestAge = 2 * time.Second
+	// scanCost is charged, as bytes of the response, for each id or unit that a request makes the node examine.
+	scanCost = 4
 )
 
-// serveUnits answers with the oldest units that the requester lacks. A unit of
-// an equivocator is included only as a dependency of another validator's unit.
-func (c *Core) serveUnits(peer chain.ValidatorIndex, request *wire.UnitRequest) {
-	c.waitingRequests[peer] = nil
-	if c.config.Budgets.IsExhausted(c.now, int(peer)) {
-		c.config.Counters.UnitRequestsRefused++
-		return
+// unitRequest is a peer's request without a response.
+type unitRequest struct {
+	*wire.UnitRequest
+	receivedAt time.Duration
+	// awaitsProof is set while the response waits for evidence or for endorsements.
+	awaitsProof bool
+	// scanCount is the number of ids and units that were examined for it.
+	scanCount int
+}
+
+func (c *Core) receiveUnitRequest(peer chain.ValidatorIndex, request *wire.UnitRequest) {
+	c.peers[peer].unitRequest = &unitRequest{UnitRequest: request, receivedAt: c.now}
+	c.output.Requests = append(c.output.Requests, Request{peer, wire.KindUnitRequest})
+}
+
+// resumeUnitRequests queues the responses that waited for a proof again.
+func (c *Core) resumeUnitRequests() {
+	for index := range c.peers {
+		if request := c.peers[index].unitRequest; request != nil && request.awaitsProof {
+			request.awaitsProof = false
+			c.output.Requests = append(c.output.Requests, Request{chain.ValidatorIndex(index), wire.KindUnitRequest})
+		}
 	}
-	for _, evidence := range request.Evidence {
-		c.receiveEarlyEvidence(evidence)
+}
+
+// BuildResponse returns the response to request in about maxBytes, or nil, and the cost of its work in
+// bytes. The caller must have synced the last Output if it required that. If mustAdvance is set,
+// the response has caused effects, and the caller calls Advance again at once.
+func (c *Core) BuildResponse(now time.Duration, request Request, maxBytes int) (message []byte, cost int, mustAdvance bool) {
+	c.now = now
+	if request.Kind == wire.KindEvidenceRequest {
+		return c.buildEvidenceResponse(request.Peer, maxBytes), 0, false
 	}
-	// getGrant returns the proof that the requester needs for unit, if this node has it.
+	state := &c.peers[request.Peer]
+	stored := state.unitRequest
+	if stored == nil || stored.awaitsProof {
+		return nil, 0, false
+	}
+	state.unitRequest = nil
+	if now > stored.receivedAt+maxRequestAge {
+		return nil, 0, false
+	}
+	stored.scanCount = len(stored.Have) + len(stored.KnownIDs)
+	response, unproven := c.buildUnitResponse(stored, maxBytes)
+	if unproven != nil && c.mustProve(unproven) {
+		c.startProof(request.Peer, unproven)
+		mustAdvance = true
+		if len(response.Batch) == 0 {
+			state.unitRequest, stored.awaitsProof = stored, true
+			return nil, scanCost * stored.scanCount, true
+		}
+	}
+	return c.encodeMessage(response), scanCost * stored.scanCount, mustAdvance
+}
+
+// buildUnitResponse returns the oldest units that the requester lacks. A unit of an equivocator is included only
+// as a dependency of another validator's unit. The page ends before unproven, a unit whose proof this node lacks.
+func (c *Core) buildUnitResponse(request *unitRequest, maxBytes int) (response *wire.UnitResponse, unproven *dag.Unit) {
+	response = &wire.UnitResponse{IsOwnUnits: request.OwnUnitCount != 0}
+	if probes := c.listProbes(request); len(probes) != 0 {
+		response.Batch = c.buildBatch(probes[:c.countPageUnits(probes, maxBytes, c.forks.GetGrant)], nil, c.forks.GetGrant)
+		return response, nil
+	}
 	getGrant := func(unit *dag.Unit) *admission.Grant {
 		if grant := c.forks.GetGrant(unit); grant != nil || request.Have[unit.Creator] != dag.Faulty {
 			return grant
 		}
-		return c.forks.GetOwnGrant(unit.Creator)
+		return c.forks.GetOwnGrant(unit)
 	}
 	units, isComplete := c.listMissingUnits(request)
-	pageBytes, isBusy := maxPageBytes, c.validators.Len() > maxSmallNetwork && c.config.Budgets.IsBusy(c.now)
-	if isBusy && c.config.Budgets.GetUsage(c.now, int(peer)) > heavyBudgetUsage {
-		pageBytes = maxBusyPageBytes
+	count := c.countPageUnits(units, maxBytes, getGrant)
+	isUnproven := func(unit *dag.Unit) bool { return request.Have[unit.Creator] == dag.Faulty && getGrant(unit) == nil }
+	if index := slices.IndexFunc(units[:count], isUnproven); index >= 0 {
+		count, unproven = index, units[index]
 	}
-	count, sendsAllEvidence := c.countPageUnits(units, pageBytes, getGrant), false
-	if index := slices.IndexFunc(units[:count], func(unit *dag.Unit) bool {
-		return request.Have[unit.Creator] == dag.Faulty && getGrant(unit) == nil
-	}); index >= 0 {
-		count = index
-		// The collection may need the requester's endorsement, and so its evidence must not wait for the proof.
-		sendsAllEvidence = c.IsLargeRecovery() && slices.ContainsFunc(c.forks.ListEquivocators(), func(validator chain.ValidatorIndex) bool {
-			return request.Have[validator] != dag.Faulty
-		})
-		if c.startTipCollection(); count == 0 && !sendsAllEvidence && c.tipCollection != nil && len(request.KnownIDs) <= maxWaitingIDs && len(c.listProbes(request)) == 0 {
-			request.Evidence, c.waitingRequests[peer] = nil, request
-			c.config.Budgets.Charge(c.now, int(peer), len(request.KnownIDs)*len(chain.Hash{}))
-			return
-		}
-	}
-	isComplete = isComplete && count == len(units)
-	units = units[:count]
+	response.IsComplete = isComplete && count == len(units)
+	includesAllEvidence := response.IsComplete && !response.IsOwnUnits
 	var equivocators []*admission.Equivocator
 	for _, validator := range c.forks.ListEquivocators() {
 		equivocator := c.forks.GetEquivocator(validator)
-		if request.Have[validator] != dag.Faulty && (isComplete || sendsAllEvidence || (count > 0 && equivocator.Position <= units[count-1].Position)) {
+		isInPage := count > 0 && equivocator.Position <= units[count-1].Position
+		if request.Have[validator] != dag.Faulty && (includesAllEvidence || isInPage) {
 			equivocators = append(equivocators, equivocator)
 		}
 	}
-	batch := c.buildBatch(units, equivocators, getGrant)
-	if probes := c.listProbes(request); len(probes) != 0 {
-		batch, isComplete = c.buildBatch(probes[:c.countPageUnits(probes, pageBytes, c.forks.GetGrant)], nil, c.forks.GetGrant), false
-	}
-	response := c.encodeMessage(&wire.UnitResponse{Batch: batch, IsComplete: isComplete})
-	c.config.Budgets.Charge(c.now, int(peer), len(response)+len(request.KnownIDs)*len(chain.Hash{}))
-	c.config.Counters.UnitRequestsServed++
-	c.output.Sends = append(c.output.Sends, Send{Peer: peer, Message: response, IsBulk: len(response) > maxLiveAnswerBytes && (isBusy || c.IsLargeRecovery())})
-}
-
-// serveWaitingRequests answers the requests that waited for the tip collection. In a large recovery nearly every
-// peer may wait, and the answers would take seconds on a slow uplink. So it drops those beyond
-// maxWaitingAnswerBytes, from a random peer on: their senders get the proof from the others, or ask again.
-func (c *Core) serveWaitingRequests() {
-	count, first, servedBytes := c.validators.Len(), 0, 0
-	isLimited := c.IsLargeRecovery()
-	if isLimited {
-		first = c.config.Random.IntN(count)
-	}
-	for offset := range count {
-		peer := chain.ValidatorIndex((first + offset) % count)
-		request, sendCount := c.waitingRequests[peer], len(c.output.Sends)
-		if c.waitingRequests[peer] = nil; request == nil || (isLimited && servedBytes >= maxWaitingAnswerBytes) {
-			continue
-		}
-		c.serveUnits(peer, request)
-		for _, send := range c.output.Sends[sendCount:] {
-			servedBytes += len(send.Message)
-		}
-	}
+	response.Batch = c.buildBatch(units[:count], equivocators, getGrant)
+	return response, unproven
 }
 
 // listProbes returns this node's units that conflict with a head of the requester. They give it evidence.
-func (c *Core) listProbes(request *wire.UnitRequest) []*dag.Unit {
+func (c *Core) listProbes(request *unitRequest) []*dag.Unit {
 	var probes []*dag.Unit
 	headIDs := request.HeadIDs
 	for index, entry := range request.Have {
-		if !request.IsPrecise || !entry.IsCorrect() {
+		if !entry.IsCorrect() {
 			continue
 		}
-		if units := c.graph.GetChain(chain.ValidatorIndex(index)); int(entry) <= len(units) && units[entry-1].ID != headIDs[0] {
+		units := c.graph.GetChain(chain.ValidatorIndex(index))
+		if int(entry) <= len(units) && wire.ComputeShortID(request.Salt, &units[entry-1].ID) != headIDs[0] {
 			probes = append(probes, units[entry-1])
 		}
 		headIDs = headIDs[1:]
@@ -120,66 +126,91 @@ func (c *Core) listProbes(request *wire.UnitRequest) []*dag.Unit {
 
 // listMissingUnits returns, in acceptance order, about one page of units with
 // their missing dependencies, and whether no later unit is missing.
-func (c *Core) listMissingUnits(request *wire.UnitRequest) (units []*dag.Unit, isComplete bool) {
-	isHeld := c.buildHeldFilter(request)
-	all := c.graph.GetUnits()
-	next, hasEquivocatorUnits := len(all), false
+func (c *Core) listMissingUnits(request *unitRequest) (units []*dag.Unit, isComplete bool) {
+	isEquivocator := func(validator chain.ValidatorIndex) bool {
+		return c.graph.IsFaulty(validator) || request.Have[validator] == dag.Faulty
+	}
+	isHeld, all := c.buildHeldFilter(request), c.graph.GetUnits()
+	first, hasEquivocatorUnits := len(all), false
 	for index, entry := range request.Have {
 		validator := chain.ValidatorIndex(index)
-		if firstChain := c.graph.GetChain(validator); c.graph.IsFaulty(validator) {
+		if firstChain := c.graph.GetChain(validator); isEquivocator(validator) {
 			hasEquivocatorUnits = hasEquivocatorUnits || len(firstChain) != 0
-		} else if uint64(entry) < uint64(len(firstChain)) {
-			next = min(next, int(firstChain[entry].Position))
+		} else if int(entry) < len(firstChain) {
+			first = min(first, int(firstChain[entry].Position))
 		}
 	}
+	next := first
 	for ; next < len(all) && len(units) < maxPageUnits; next++ {
-		if unit := all[next]; !c.graph.IsFaulty(unit.Creator) && !isHeld(unit) {
+		if unit := all[next]; !isEquivocator(unit.Creator) && !isHeld(unit) {
 			units = append(units, unit)
 		}
 	}
-	if hasEquivocatorUnits {
+	// A requester that lacks more than a page gets the oldest page in any case, which bounds the traversal.
+	isComplete = next == len(all)
+	if request.OwnUnitCount != 0 && isComplete {
+		units = c.graph.CollectDownset(slices.DeleteFunc(units, func(unit *dag.Unit) bool {
+			return unit.Creator != c.config.Self || unit.Sequence >= request.OwnUnitCount
+		}), isHeld)
+	} else if hasEquivocatorUnits {
 		units = c.graph.CollectDownset(units, isHeld)
 	}
-	if request.IsPrecise {
+	if request.NeedsHeads {
 		units = append(units, c.listShorterHeads(request)...)
 	}
+	request.scanCount += next - first + len(units)
 	sortByPosition(units)
-	return units, next == len(all)
+	return units, isComplete
 }
 
 // listShorterHeads returns the last unit of each chain that is shorter than the
 // requester's. This node cannot tell whether it is a fork; the requester can.
-func (c *Core) listShorterHeads(request *wire.UnitRequest) []*dag.Unit {
+func (c *Core) listShorterHeads(request *unitRequest) []*dag.Unit {
 	var heads []*dag.Unit
 	for index, entry := range request.Have {
-		if latest := c.graph.GetLatest(chain.ValidatorIndex(index)); latest != nil && entry.IsCorrect() && latest.GetEntry() < entry {
+		latest := c.graph.GetLatest(chain.ValidatorIndex(index))
+		if latest != nil && entry.IsCorrect() && latest.GetEntry() < entry {
 			heads = append(heads, latest)
 		}
 	}
 	return heads
 }
 
-// buildHeldFilter returns a test for the units that the requester holds or, without a precise request, cannot admit.
-func (c *Core) buildHeldFilter(request *wire.UnitRequest) func(*dag.Unit) bool {
-	knownIDs := make(map[chain.Hash]bool, len(request.KnownIDs))
+// buildHeldFilter returns a test for the units that the requester holds.
+func (c *Core) buildHeldFilter(request *unitRequest) func(*dag.Unit) bool {
+	knownIDs := make(map[wire.ShortID]bool, len(request.KnownIDs))
 	for _, id := range request.KnownIDs {
 		knownIDs[id] = true
 	}
-	held := map[*dag.Unit]bool{}
-	for _, validator := range c.forks.ListEquivocators() {
-		if len(knownIDs) == 0 {
-			break
+	isKnown := func(unit *dag.Unit) bool { return knownIDs[wire.ComputeShortID(request.Salt, &unit.ID)] }
+	// heldLengths has the length of the held part of each first chain of this node.
+	heldLengths, heldForks := slices.Clone(request.Have), map[*dag.Unit]bool{}
+	for index, entry := range request.Have {
+		if entry != dag.Faulty {
+			continue
 		}
-		for _, unit := range slices.Concat(c.graph.GetChain(validator), c.graph.GetForks(validator)) {
-			for isKnown := knownIDs[unit.ID]; isKnown && unit != nil && !held[unit]; unit = unit.PreviousUnit {
-				held[unit] = true
+		units := c.graph.GetChain(chain.ValidatorIndex(index))
+		request.scanCount += len(units) + len(c.graph.GetForks(chain.ValidatorIndex(index)))
+		for len(units) != 0 && !isKnown(units[len(units)-1]) {
+			units = units[:len(units)-1]
+		}
+		heldLengths[index] = dag.Entry(len(units))
+		for _, unit := range c.graph.GetForks(chain.ValidatorIndex(index)) {
+			if !isKnown(unit) {
+				continue
+			}
+			for ; unit != nil && unit.IsFork && !heldForks[unit]; unit = unit.PreviousUnit {
+				heldForks[unit] = true
+			}
+			if unit != nil && !unit.IsFork {
+				heldLengths[index] = max(heldLengths[index], unit.GetEntry())
 			}
 		}
 	}
 	return func(unit *dag.Unit) bool {
-		if entry := request.Have[unit.Creator]; entry != dag.Faulty {
-			return !unit.IsFork && unit.GetEntry() <= entry
+		if unit.IsFork {
+			return heldForks[unit]
 		}
-		return !request.IsPrecise || !c.graph.IsFaulty(unit.Creator) || held[unit]
+		return unit.GetEntry() <= heldLengths[unit.Creator]
 	}
 }

@@ -13,7 +13,11 @@ type Counters struct {
 	Rounds, LeaderTimeouts, Stalls, Proposals                 uint64
 	UnitRequestsSent, UnitRequestsServed, UnitRequestsRefused uint64
 	// ColumnsDeferred waited for their proposal, and ColumnsDropped exceeded the limits on that wait.
-	ColumnsDeferred, ColumnsDropped                       uint64
+	ColumnsDeferred, ColumnsDropped uint64
+	// MessagesOverBudget counts the messages that were dropped because their sender lacked work tokens.
+	MessagesOverBudget uint64
+	// SignaturesChecked counts the checks for consensus messages.
+	SignaturesChecked                                     uint64
 	TipCollections, WindowCollections, EndorsementsSigned uint64
 }
 

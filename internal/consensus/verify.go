@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
@@ -11,61 +13,80 @@ import (
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 )
 
-// maxLiveLead is the number of rounds by which a bundle may be ahead of the DAG
-// and still wait for its dependencies. Of a later one only the proposal is kept.
-const maxLiveLead = 4
+// ErrOverBudget reports a message that the work budget of its sender does not cover now.
+// The caller may screen it again after it has handled other messages, or else calls DropMessage.
+var ErrOverBudget = errors.New("message exceeds the work budget of its sender")
+
+// inbound is a message and what its sender has paid for it.
+type inbound struct {
+	peer    chain.ValidatorIndex
+	message wire.Message
+	charge  admission.Charge
+	// cost is the total, of which itemCosts has the part for each item of the message's batch.
+	cost      int
+	itemCosts []int32
+}
 
 // Screened is a message of the core's era without its duplicates, and the signatures left to check.
 type Screened struct {
-	peer    chain.ValidatorIndex
-	message wire.Message
-	checks  []chain.SignatureCheck
+	inbound
+	checks []chain.SignatureCheck
 }
 
 // Verified is a message whose signatures were checked. Only Verify creates one.
-type Verified struct {
-	peer    chain.ValidatorIndex
-	message wire.Message
-}
+type Verified struct{ inbound }
 
-// Screen removes from message what the core already holds or would not use. An
-// error means that the peer broke the protocol. The message of the result is
-// nil, and Verify drops it, if nothing is left to handle.
+// Screen removes from message what the core already holds or would not use, and charges the work on the
+// rest to peer. Any error but ErrOverBudget means that the peer broke the protocol. The message of the
+// result is nil, and Verify drops it, if nothing is left to handle.
 func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened, error) {
-	screened := Screened{peer: peer, message: message}
+	screened := Screened{inbound: inbound{peer: peer, message: message}}
+	peers, expectedCost, isResponse := c.config.Peers, 0, false
 	switch message := message.(type) {
 	case *wire.Units:
 		if err := c.checkOwnUnits(peer, message.Batch); err != nil {
 			return Screened{}, err
 		}
-		message.Batch = c.screenBatch(&screened, message.Batch)
+		message.Batch = c.screenBatch(&screened, message.Batch, peers.Work.CountTokens(c.now, peer, 0))
 	case *wire.Proposal:
 		header := &message.GetUnit().Header
 		if header.Creator != peer || !c.schedule.IsLeader(message.GetLeaderRound(), peer) {
-			return Screened{}, fmt.Errorf("%w: validator %d broadcast a proposal of validator %d for round %d", chain.ErrInvalid, peer, header.Creator, header.Body.Round)
+			return Screened{}, fmt.Errorf("%w: validator %d broadcast a proposal of validator %d for round %d",
+				chain.ErrInvalid, peer, header.Creator, header.Body.Round)
 		}
-		if header.Body.Round > c.highestRound+maxLiveLead {
-			message.Batch = message.Batch[len(message.Batch)-1:]
-		}
-		message.Batch = c.screenBatch(&screened, message.Batch)
+		expectedCost = c.takeBundleAllowance(peer, message)
+		message.Batch = c.screenBatch(&screened, message.Batch, peers.Work.CountTokens(c.now, peer, expectedCost))
 	case *wire.UnitResponse:
-		if c.peers[peer].requestDeadline == 0 {
+		if !peers.awaitsUnits(peer, message.IsOwnUnits) || !peers.Work.AllowsRequest(c.now, peer) {
 			return Screened{}, nil
 		}
-		message.Batch = c.screenBatch(&screened, message.Batch)
-	case *wire.UnitRequest:
-		message.Evidence = c.screenEvidence(&screened, message.Evidence)
+		message.Batch, isResponse = c.screenBatch(&screened, message.Batch, peers.Work.GetMaxCost()), true
+	case *wire.EvidenceResponse:
+		if !peers.Work.AllowsRequest(c.now, peer) {
+			return Screened{}, nil
+		}
+		message.Records, isResponse = c.screenRecords(&screened, message.Records), true
+	case *wire.UnitRequest, *wire.EvidenceRequest:
+		screened.cost, expectedCost = requestCost, requestCost
 	case *wire.TipRequest:
 		if message.Set.Signer != peer {
 			return Screened{}, fmt.Errorf("%w: validator %d sent the tips of validator %d", chain.ErrInvalid, peer, message.Set.Signer)
 		}
-		message.Evidence = c.screenEvidence(&screened, message.Evidence)
+		screened.cost = endorsementCost
+	case *wire.WindowRequest:
+		screened.cost = endorsementCost
 	case *wire.Endorsement:
-		if collector := c.findCollector(message.Digest); collector == nil || !collector.Needs(peer) {
+		if active := c.findCollection(message.Digest); active == nil || !active.Needs(peer) {
 			return Screened{}, nil
 		}
-		screened.checks = chain.QuorumSignatures{{Signer: peer, Signature: message.Signature}}.AppendSignatureChecks(nil, c.validators, message.Digest)
+		signatures := chain.QuorumSignatures{{Signer: peer, Signature: message.Signature}}
+		screened.checks = signatures.AppendSignatureChecks(nil, c.validators, message.Digest)
+		screened.cost, expectedCost = 1, 1
 	}
+	if err := c.chargeMessage(&screened.inbound, expectedCost, isResponse); err != nil {
+		return Screened{}, err
+	}
+	c.config.Counters.SignaturesChecked += uint64(len(screened.checks))
 	return screened, nil
 }
 
@@ -86,22 +107,46 @@ func (c *Core) checkOwnUnits(peer chain.ValidatorIndex, batch wire.Batch) error 
 	return nil
 }
 
-func (c *Core) screenBatch(screened *Screened, batch wire.Batch) wire.Batch {
-	screened.checks = make([]chain.SignatureCheck, 0, len(batch))
-	return slices.DeleteFunc(batch, func(item wire.Item) bool {
-		switch {
-		case item.Evidence != nil:
-			return !c.screenOneEvidence(screened, item.Evidence)
-		case item.Column != nil:
-			return !c.screenColumn(screened, item.Column)
-		case item.Proof != nil:
-			if digest := item.Proof.Set.ComputeDigest(c.config.Start.ID); !c.forks.IsEndorsedSetKnown(digest) {
-				screened.checks = item.Proof.Endorsements.AppendSignatureChecks(screened.checks, c.validators, digest)
-			}
-			return false
+// screenBatch returns the items of batch that are still of use. Once their cost exceeds maxCost, it returns batch itself.
+func (c *Core) screenBatch(screened *Screened, batch wire.Batch, maxCost int) wire.Batch {
+	capacity := min(len(batch), maxCost+1)
+	screened.checks, screened.itemCosts = make([]chain.SignatureCheck, 0, capacity), make([]int32, 0, capacity)
+	kept := make(wire.Batch, 0, capacity)
+	var lastBody *chain.HeaderBody
+	for _, item := range batch {
+		checkCount := len(screened.checks)
+		if !c.screenItem(screened, item) {
+			continue
 		}
-		return !c.screenUnit(screened, item.Unit)
-	})
+		cost := max(1, len(screened.checks)-checkCount)
+		if item.Unit != nil && item.Unit.Header.Body != lastBody {
+			lastBody = item.Unit.Header.Body
+			cost += len(item.Unit.Citations.Entries) / entriesPerToken
+		}
+		screened.cost += cost
+		if screened.cost > maxCost {
+			return batch
+		}
+		kept, screened.itemCosts = append(kept, item), append(screened.itemCosts, int32(cost))
+	}
+	screened.cost = min(screened.cost+(len(batch)-len(kept))/duplicatesPerToken, maxCost)
+	return kept
+}
+
+// screenItem reports whether item is still of use, and then adds its checks to screened.
+func (c *Core) screenItem(screened *Screened, item wire.Item) bool {
+	switch {
+	case item.Evidence != nil:
+		return c.screenEvidence(screened, item.Evidence)
+	case item.Column != nil:
+		return c.screenColumn(screened, item.Column)
+	case item.Proof != nil:
+		if digest := item.Proof.Set.ComputeDigest(c.config.Start.ID); !c.forks.IsEndorsedSetKnown(digest) {
+			screened.checks = item.Proof.Endorsements.AppendSignatureChecks(screened.checks, c.validators, digest)
+		}
+		return true
+	}
+	return c.screenUnit(screened, item.Unit)
 }
 
 func (c *Core) screenUnit(screened *Screened, unit *dag.Candidate) bool {
@@ -112,19 +157,13 @@ func (c *Core) screenUnit(screened *Screened, unit *dag.Candidate) bool {
 	if _, isUnsolicited := screened.message.(*wire.Units); isUnsolicited && c.isExposed(header.Creator) {
 		return false
 	}
-	// A peer whose budget is nearly full gets no signature checks for units that could only wait.
-	_, isResponse := screened.message.(*wire.UnitResponse)
-	isDistant := int(header.Sequence) > len(c.graph.GetChain(header.Creator))+c.getMaxOwnUnits()+2*maxLiveLead
-	if isDistant && !isResponse && c.pending.GetBytes(screened.peer) > admission.MaxPendingBytes*3/4 {
-		return false
-	}
 	if !slices.ContainsFunc(c.pending.GetCopies(header), func(pending *admission.Pending) bool {
 		return pending.Candidate.Header.ID == header.ID && pending.Candidate.Header.Signature == header.Signature
 	}) {
 		screened.checks = append(screened.checks, header.GetSignatureCheck(c.validators))
 	}
-	if unit.Window != nil {
-		screened.checks = unit.Window.Signatures.AppendSignatureChecks(screened.checks, c.validators, dag.ComputeWindowDigest(unit.Window.UnitID))
+	if window := unit.Window; window != nil {
+		screened.checks = window.Signatures.AppendSignatureChecks(screened.checks, c.validators, dag.ComputeWindowDigest(window.UnitID))
 	}
 	if unit.Block != nil {
 		for _, evidence := range unit.Block.Evidence {
@@ -134,13 +173,20 @@ func (c *Core) screenUnit(screened *Screened, unit *dag.Candidate) bool {
 	return true
 }
 
-func (c *Core) screenEvidence(screened *Screened, records []*chain.Evidence) []*chain.Evidence {
-	return slices.DeleteFunc(records, func(evidence *chain.Evidence) bool { return !c.screenOneEvidence(screened, evidence) })
+// screenRecords returns the records against the validators that this node holds none against.
+func (c *Core) screenRecords(screened *Screened, records []*chain.Evidence) []*chain.Evidence {
+	isHeld := func(evidence *chain.Evidence) bool { return c.findEvidence(evidence.GetValidator()) != nil }
+	records = slices.DeleteFunc(records, isHeld)
+	for _, evidence := range records {
+		screened.checks = evidence.AppendSignatureChecks(screened.checks, c.validators)
+	}
+	screened.cost = len(screened.checks)
+	return records
 }
 
-// screenOneEvidence reports whether evidence is still of use. Against a suspect
+// screenEvidence reports whether evidence is still of use. Against a suspect
 // it is replaced by the pair that was already verified.
-func (c *Core) screenOneEvidence(screened *Screened, evidence *chain.Evidence) bool {
+func (c *Core) screenEvidence(screened *Screened, evidence *chain.Evidence) bool {
 	validator := evidence.GetValidator()
 	if c.forks.GetEquivocator(validator) != nil {
 		return false
@@ -163,10 +209,49 @@ func Verify(verifier chain.Verifier, messages []Screened) (verified []Verified, 
 	invalid := sigverify.FindInvalid(verifier, groups)
 	for index, screened := range messages {
 		if slices.Contains(invalid, index) {
-			penalties = append(penalties, Penalty{screened.peer, fmt.Errorf("%w: bad signature in a message of kind %d", chain.ErrInvalid, screened.message.GetKind())})
+			cause := fmt.Errorf("%w: bad signature in a message of kind %d", chain.ErrInvalid, screened.message.GetKind())
+			penalties = append(penalties, Penalty{screened.peer, cause})
 		} else if screened.message != nil {
-			verified = append(verified, Verified{screened.peer, screened.message})
+			verified = append(verified, Verified{screened.inbound})
 		}
 	}
 	return verified, penalties
+}
+
+// Handle processes one message. Its effects appear in the next Output.
+func (c *Core) Handle(now time.Duration, verified Verified) {
+	c.now = now
+	peer := verified.peer
+	var err error
+	switch message := verified.message.(type) {
+	case *wire.Units:
+		err = c.receiveBatch(peer, message.Batch, sourceDirect)
+	case *wire.Proposal:
+		c.noteProposedRound(message)
+		err = c.receiveBatch(peer, message.Batch, sourceBundle)
+		c.mustDetect = true
+	case *resolvedColumn:
+		err = c.receiveBatch(peer, message.Batch, sourceBundle)
+		c.mustDetect = true
+	case *wire.UnitResponse:
+		err = c.receiveResponse(peer, message)
+	case *wire.UnitRequest:
+		c.receiveUnitRequest(peer, message)
+	case *wire.EvidenceResponse:
+		c.receiveEvidenceResponse(peer, message)
+	case *wire.EvidenceRequest:
+		c.peers[peer].evidenceRequest = message
+		c.output.Requests = append(c.output.Requests, Request{peer, wire.KindEvidenceRequest})
+	case *wire.TipRequest:
+		c.endorseTips(&message.Set)
+	case *wire.WindowRequest:
+		c.receiveWindowRequest(peer, message)
+	case *wire.Endorsement:
+		c.receiveEndorsement(peer, message)
+	}
+	if err != nil {
+		c.penalizePeer(peer, err)
+		return
+	}
+	c.config.Peers.Work.RefundCharge(now, verified.charge, c.computeWastedCost(&verified.inbound))
 }

@@ -3,11 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 )
@@ -70,37 +70,17 @@ func chooseDegradedShape(size, relayCount int, isRecovering bool) codeShape {
 
 func (s codeShape) getRelayCount() int { return s.totalShards * s.groupCount }
 
-// relayBudget limits the bytes that this node forwards for one leader.
-type relayBudget struct {
-	bytesPerSecond, burstBytes int64
-	// repaidAt is the time at which the charges are paid off.
-	repaidAt time.Duration
-}
-
-// newRelayBudgets returns a budget for each leader. The burst covers one proposal of the largest size,
+// newRelayBudgets returns the bytes that this node forwards for each leader. The burst covers one proposal of the largest size,
 // of which an honest leader's relay sends a 14th to a third of the validators, or to at most 95.
-func newRelayBudgets(network *chain.Network) []relayBudget {
+func newRelayBudgets(network *chain.Network) []tokenbucket.Bucket {
 	validators := network.Validators
 	burstBytes := (int64(network.Parameters.MaxPayloadBytes) + maxBundleBytes) * int64(max(8, validators.Len()/32))
-	budgets := make([]relayBudget, validators.Len())
+	budgets := make([]tokenbucket.Bucket, validators.Len())
 	for index, weight := range validators.Weights {
 		share := float64(weight) / float64(validators.TotalWeight)
-		budgets[index] = relayBudget{bytesPerSecond: max(1, int64(relayedBytesPerSecond*share)), burstBytes: burstBytes}
+		budgets[index] = tokenbucket.New(int64(relayedBytesPerSecond*share), burstBytes)
 	}
 	return budgets
-}
-
-// chargeBytes reports whether the budget covers byteCount, and charges it only then.
-func (b *relayBudget) chargeBytes(now time.Duration, byteCount int64) bool {
-	if byteCount > b.burstBytes || b.repaidAt > now+b.getDuration(b.burstBytes-byteCount) {
-		return false
-	}
-	b.repaidAt = max(b.repaidAt, now) + b.getDuration(byteCount)
-	return true
-}
-
-func (b *relayBudget) getDuration(byteCount int64) time.Duration {
-	return time.Duration(byteCount * int64(time.Second) / b.bytesPerSecond)
 }
 
 // broadcastProposal sends a proposal to every validator: directly if that is cheap, else through relays.
@@ -164,9 +144,16 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	if key == r.lastProposalKey && !mustRelay {
 		return
 	}
+	// The leader pays for a new root, once the signature has shown that it made it.
+	rootCost := r.assembler.ComputeRootCost(shard)
+	if rootCost > r.peers.Work.CountTokens(r.now, key.Leader, rootCost) {
+		r.counters.MessagesOverBudget++
+		return
+	}
 	begin := r.beginStage()
 	result, err := r.assembler.Add(shard, peer)
 	if result.Verified {
+		r.peers.Work.TryCharge(r.now, key.Leader, rootCost, rootCost)
 		if mustRelay {
 			r.relayShard(shard, group, encoded)
 		}
@@ -199,7 +186,7 @@ func (r *Replica) relayShard(shard *broadcast.Shard, group int, encoded []byte) 
 		}
 	}
 	// A small group is charged as a third of the validators, so a leader cannot spend its budget on a few connections.
-	if cost := int64(max(len(receivers), count/3)) * int64(len(encoded)+relayedMessageCost); !r.relayBudgets[leader].chargeBytes(r.now, cost) {
+	if cost := int64(max(len(receivers), count/3)) * int64(len(encoded)+relayedMessageCost); !r.relayBudgets[leader].TryTakeTokens(r.now, cost) {
 		return
 	}
 	r.counters.ShardsRelayed++

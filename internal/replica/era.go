@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -83,7 +84,7 @@ func (r *Replica) createCore(previous *consensus.Core) {
 	config := consensus.Config{
 		Network: r.config.Network, Start: start, Self: r.self, Threshold: r.config.Threshold, Timing: r.config.Timing,
 		Host: host{r}, Logger: r.config.Logger.With("era", start.Era), Evidence: r.evidence,
-		Random: r.random, Estimator: r.estimator, Budgets: r.budgets, Counters: &r.counters.Counters,
+		Random: r.random, Estimator: r.estimator, Peers: r.peers, Counters: &r.counters.Counters,
 	}
 	if previous != nil {
 		config.WasInactive, config.WasRecovering = previous.ListInactive(), previous.IsRecovering()
@@ -184,9 +185,11 @@ func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.K
 		if r.isRunning && era == r.era+1 && len(waiting.messages) < maxFutureMessages && waiting.bytes+len(encoded) <= maxFutureBytes {
 			waiting.messages, waiting.bytes = append(waiting.messages, encoded), waiting.bytes+len(encoded)
 		}
-	case era < r.getProvenEra() && (kind == wire.KindUnits || kind == wire.KindUnitRequest) && !r.budgets.IsExhausted(r.now, int(peer)):
-		// The era in the envelope is the news. The peer asks for the checkpoint if it does not complete it itself.
-		r.budgets.Charge(r.now, int(peer), r.sendMessage(peer, r.getProvenEra(), &wire.CheckpointRequest{}))
+	case era < r.getProvenEra() && (kind == wire.KindUnits || kind == wire.KindUnitRequest):
+		// The envelope's era tells peer that it is behind. It requests the checkpoint unless it completes it itself.
+		r.enqueueResponse(peer, scheduler.ClassControl, func(int) ([]byte, int) {
+			return wire.Encode(r.getProvenEra(), &wire.CheckpointRequest{}), 0
+		})
 	}
 	return era == r.era && r.isRunning
 }
@@ -231,7 +234,7 @@ func (r *Replica) serveCheckpoint(peer chain.ValidatorIndex, peerEra chain.Era) 
 }
 
 func (r *Replica) handleCheckpoint(peer chain.ValidatorIndex, checkpoint *chain.Checkpoint) {
-	if getEraAfter(checkpoint) <= r.getProvenEra() {
+	if getEraAfter(checkpoint) <= r.getProvenEra() || !r.chargeWork(peer, len(checkpoint.Certificate.Headers)) {
 		return
 	}
 	if _, err := checkpoint.Verify(r.config.Network, r.config.Verifier); err != nil {

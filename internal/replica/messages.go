@@ -1,13 +1,15 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -58,11 +60,11 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 	case wire.KindShard:
 		r.handleShard(peer, encoded)
 		return
-	case wire.KindUnitResponse, wire.KindPayloadResponse:
+	case wire.KindUnitResponse, wire.KindPayloadResponse, wire.KindEvidenceResponse:
 		r.traffic[peer].FetchedBytes += uint64(len(encoded))
 	}
-	isBoundToEra := kind <= wire.KindEndorsement && reader.Err() == nil
-	if isBoundToEra && !r.admitEra(peer, era, kind, encoded) {
+	isBoundToEra := wire.IsBoundToEra(kind) && reader.Err() == nil
+	if isBoundToEra && (!r.admitEra(peer, era, kind, encoded) || !r.core.ScreenEnvelope(r.now, peer, kind, len(encoded))) {
 		return
 	}
 	_, message := r.decodeMessage(transport.PeerID(peer), encoded)
@@ -80,6 +82,8 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 		r.servePayload(peer, message)
 	case *wire.PayloadResponse:
 		r.handlePayloadResponse(peer, message)
+	case *wire.Refusal:
+		r.peers.RecordRefusal(r.now, peer, message)
 	case *wire.Forward:
 		r.handleForward(transport.PeerID(peer), message)
 	case *wire.Proposal:
@@ -99,29 +103,61 @@ func (r *Replica) handleForward(peer transport.PeerID, message *wire.Forward) {
 	}
 }
 
-func (r *Replica) sendMessage(peer chain.ValidatorIndex, era chain.Era, message wire.Message) int {
-	encoded := wire.Encode(era, message)
-	r.sendEncoded(peer, encoded)
-	return len(encoded)
+func (r *Replica) sendMessage(peer chain.ValidatorIndex, era chain.Era, message wire.Message) {
+	r.sendEncoded(peer, wire.Encode(era, message))
 }
 
 func (r *Replica) sendEncoded(peer chain.ValidatorIndex, encoded []byte) {
-	r.sendOnLane(peer, transport.LaneLive, encoded)
+	r.config.Transport.Send(transport.PeerID(peer), transport.LaneLive, encoded)
 }
 
-func (r *Replica) sendOnLane(peer chain.ValidatorIndex, lane transport.Lane, encoded []byte) {
-	if kind := encoded[0]; kind == wire.KindUnitResponse || kind == wire.KindPayloadResponse || kind == wire.KindCheckpoint {
-		r.traffic[peer].ServedBytes += uint64(len(encoded))
+// chargeWork reports whether the work budget of peer covers signatureCount checks, and charges them only then.
+func (r *Replica) chargeWork(peer chain.ValidatorIndex, signatureCount int) bool {
+	_, isCharged := r.peers.Work.TryCharge(r.now, peer, signatureCount, r.validators.Len())
+	if !isCharged {
+		r.counters.MessagesOverBudget++
 	}
-	r.config.Transport.Send(transport.PeerID(peer), lane, encoded)
+	return isCharged
 }
 
-// serveRequest answers a request of peer within its budget. build is not called if the budget is exhausted.
-func (r *Replica) serveRequest(peer chain.ValidatorIndex, build func() wire.Message) {
-	if !r.budgets.IsExhausted(r.now, int(peer)) {
-		r.budgets.Charge(r.now, int(peer), r.sendMessage(peer, getEraAfter(r.getDurableCheckpoint()), build()))
+// handleInbox verifies the queued consensus messages as one batch and hands them to the core.
+// Messages that exceed a work budget form the next batch, if units were accepted and have refunded tokens.
+func (r *Replica) handleInbox() {
+	for screened := r.core.ScreenDeferred(); len(screened)+len(r.inbox) != 0; screened = r.core.ScreenDeferred() {
+		unitCount := r.counters.UnitsAccepted
+		r.handleBatch(screened)
+		if r.counters.UnitsAccepted == unitCount {
+			for _, inbound := range r.inbox {
+				r.core.DropMessage(inbound.peer, inbound.message)
+			}
+			r.inbox = slices.Delete(r.inbox, 0, len(r.inbox))
+		}
 	}
 }
 
-// GetScheduler returns the node's response scheduler, which the catch-up server shares.
-func (r *Replica) GetScheduler() *scheduler.Scheduler { return r.scheduler }
+// handleBatch moves the messages that the budgets cover from the inbox to screened, and verifies and handles the result.
+func (r *Replica) handleBatch(screened []consensus.Screened) {
+	begin := r.beginStage()
+	r.inbox = slices.DeleteFunc(r.inbox, func(inbound inboundMessage) bool {
+		message, err := r.core.Screen(inbound.peer, inbound.message)
+		switch {
+		case errors.Is(err, consensus.ErrOverBudget):
+			return false
+		case err != nil:
+			r.penalizePeer(transport.PeerID(inbound.peer), err)
+		default:
+			screened = append(screened, message)
+		}
+		return true
+	})
+	verified, penalties := consensus.Verify(r.config.Verifier, screened)
+	r.endStage(StageVerifyUnits, begin)
+	for _, penalty := range penalties {
+		r.penalizePeer(transport.PeerID(penalty.Peer), penalty.Cause)
+	}
+	begin = r.beginStage()
+	for _, message := range verified {
+		r.core.Handle(r.now, message)
+	}
+	r.endStage(StageConsensus, begin)
+}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
-	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
@@ -17,9 +16,6 @@ const (
 	maxOffers = 16
 	// maxOffersPerLeader keeps one leader from evicting the payloads of others.
 	maxOffersPerLeader = 3
-	// The wait for the answer to a payload request doubles every second request, within these limits.
-	minPayloadRetry = 100 * time.Millisecond
-	maxPayloadRetry = 2 * time.Second
 )
 
 // payloadEntry is the state of the payload of one unexecuted block.
@@ -32,8 +28,8 @@ type payloadEntry struct {
 	payload application.Payload
 	// isLogged is set if encoded was validated before a restart.
 	isLogged, isInvalid bool
-	requestAt           time.Duration
-	requestCount        int
+	// requestAt is the earliest time of the first request.
+	requestAt time.Duration
 }
 
 // releasablePayload is a payload whose memory the application can reuse. Only GetBytes works after Release.
@@ -49,6 +45,8 @@ type payloadOffer struct {
 type payloadState struct {
 	payloads map[chain.Hash]*payloadEntry
 	offers   []payloadOffer
+	// missingPayloads lists the blocks whose payload the core has needed during this Advance.
+	missingPayloads []chain.Hash
 	// built is the payload of this node's proposal in builtRound, until it is logged.
 	built      application.Payload
 	builtRound chain.Round
@@ -167,40 +165,4 @@ func (r *Replica) storePayload(entry *payloadEntry, payload application.Payload)
 	if len(entry.encoded) != 0 {
 		r.log.Append(encodePayloadPrefix(entry), entry.encoded)
 	}
-}
-
-func (r *Replica) requestPayload(block *dag.Block, entry *payloadEntry) {
-	if !r.hasReached(entry.requestAt) {
-		return
-	}
-	if voter, found := r.core.FindVoter(block, entry.requestCount); found {
-		r.sendMessage(voter, r.era, &wire.PayloadRequest{Height: block.Height, BlockID: block.ID})
-	}
-	entry.requestAt = r.now + min(max(r.estimator.GetEstimate(), minPayloadRetry)<<min(entry.requestCount/2, 4), maxPayloadRetry)
-	entry.requestCount++
-	r.hasReached(entry.requestAt)
-}
-
-func (r *Replica) handlePayloadResponse(peer chain.ValidatorIndex, response *wire.PayloadResponse) {
-	entry := r.payloads[response.BlockID]
-	switch {
-	case entry == nil || entry.header == nil || entry.encoded != nil || entry.isInvalid || len(response.Payload) == 0:
-	case entry.header.MatchesPayload(response.Payload):
-		entry.encoded = response.Payload
-		r.counters.PayloadsFetched++
-	default:
-		r.penalizePeer(transport.PeerID(peer), fmt.Errorf("%w: payload does not match block %s", chain.ErrInvalid, response.BlockID))
-	}
-}
-
-func (r *Replica) servePayload(peer chain.ValidatorIndex, request *wire.PayloadRequest) {
-	r.serveRequest(peer, func() wire.Message {
-		response := &wire.PayloadResponse{BlockID: request.BlockID, Payload: r.unstoredPayloads[request.BlockID]}
-		if entry := r.payloads[request.BlockID]; entry != nil {
-			response.Payload = entry.encoded
-		} else if record, err := r.config.Store.ReadRecord(request.Height); err == nil && record.Block.ID == request.BlockID {
-			response.Payload = record.Payload
-		}
-		return response
-	})
 }

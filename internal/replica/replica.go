@@ -13,9 +13,9 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
-	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
+	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
@@ -62,7 +62,7 @@ type Replica struct {
 
 	random    *rand.Rand
 	estimator *schedule.DelayEstimator
-	budgets   *admission.Budgets
+	peers     *consensus.Peers
 	assembler *broadcast.Assembler
 	scheduler *scheduler.Scheduler
 	catchUp   *catchup.Client
@@ -70,7 +70,7 @@ type Replica struct {
 	traffic   []PeerTraffic
 	peakForks []int
 	// relayBudgets is indexed by leader.
-	relayBudgets []relayBudget
+	relayBudgets []tokenbucket.Bucket
 
 	// core belongs to the era of the log. It is nil in an observer and while the signing state is lost.
 	core *consensus.Core
@@ -101,10 +101,11 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r := &Replica{
 		config: config, validators: config.Network.Validators, now: now,
 		random: rand.New(rand.NewPCG(config.Seed, 0)), estimator: schedule.NewDelayEstimator(config.Timing.InitialDelay),
-		budgets: admission.NewBudgets(count), assembler: broadcast.NewAssembler(config.Network, config.Verifier),
-		traffic: make([]PeerTraffic, count), peakForks: make([]int, count), relayBudgets: newRelayBudgets(config.Network),
+		assembler: broadcast.NewAssembler(config.Network, config.Verifier),
+		traffic:   make([]PeerTraffic, count), peakForks: make([]int, count), relayBudgets: newRelayBudgets(config.Network),
 	}
 	r.scheduler = scheduler.New(r.validators.Weights, config.Transport)
+	r.peers = consensus.NewPeers(r.validators, r.isConnected, r.random)
 	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
 	selfID := transport.PeerID(count)
 	if r.isValidator {
@@ -147,6 +148,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 		return
 	}
 	r.servedCheckpoints[peer] = servedCheckpoint{}
+	r.peers.ResetPeer(chain.ValidatorIndex(peer))
 	r.queryPeer(chain.ValidatorIndex(peer))
 	if r.isRunning {
 		r.core.HandleConnected(chain.ValidatorIndex(peer))
@@ -168,6 +170,8 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		for r.err == nil && r.isRunning && r.advanceCore() {
 		}
 		r.requestCheckpoint()
+		r.requestPayloads()
+		r.sendResponses()
 	} else if r.err == nil {
 		r.advanceObserver()
 	}
@@ -211,11 +215,10 @@ func (r *Replica) advanceCore() bool {
 		r.forwardEntries(forward)
 	}
 	for _, send := range output.Sends {
-		lane := transport.LaneLive
-		if send.IsBulk {
-			lane = transport.LaneBulk
-		}
-		r.sendOnLane(send.Peer, lane, send.Message)
+		r.sendEncoded(send.Peer, send.Message)
+	}
+	for _, request := range output.Requests {
+		r.serveCoreRequest(request)
 	}
 	for _, penalty := range output.Penalties {
 		r.penalizePeer(transport.PeerID(penalty.Peer), penalty.Cause)
@@ -240,37 +243,6 @@ func (r *Replica) advanceCore() bool {
 	r.deadline = min(r.deadline, output.Deadline)
 	r.assembler.Prune(r.era, max(r.core.GetRound(), prunedShardRounds)-prunedShardRounds)
 	return false
-}
-
-// handleInbox verifies the queued consensus messages as one batch and hands them to the core.
-func (r *Replica) handleInbox() {
-	for screened := r.core.ScreenDeferred(); len(screened)+len(r.inbox) != 0; screened = r.core.ScreenDeferred() {
-		r.handleBatch(screened)
-	}
-}
-
-// handleBatch empties the inbox into screened, and verifies and handles the result.
-func (r *Replica) handleBatch(screened []consensus.Screened) {
-	begin := r.beginStage()
-	for _, inbound := range r.inbox {
-		if message, err := r.core.Screen(inbound.peer, inbound.message); err != nil {
-			r.penalizePeer(transport.PeerID(inbound.peer), err)
-		} else {
-			screened = append(screened, message)
-		}
-	}
-	clear(r.inbox)
-	r.inbox = r.inbox[:0]
-	verified, penalties := consensus.Verify(r.config.Verifier, screened)
-	r.endStage(StageVerifyUnits, begin)
-	for _, penalty := range penalties {
-		r.penalizePeer(transport.PeerID(penalty.Peer), penalty.Cause)
-	}
-	begin = r.beginStage()
-	for _, message := range verified {
-		r.core.Handle(r.now, message)
-	}
-	r.endStage(StageConsensus, begin)
 }
 
 func (r *Replica) recordFailure(err error) {

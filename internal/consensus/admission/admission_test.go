@@ -134,15 +134,15 @@ func TestProofAdmitsExactlyTheChainUpToTheEndorsedTip(t *testing.T) {
 	}
 	// Neither a later unit nor replayed evidence moves the tip.
 	later := builder.AddRound(3, 0, 1, 2, 3)[3]
-	request := forks.BuildTipRequest(0)
-	if forks.Record(chaintest.NewEvidence(3)) || !slices.Equal(request.Set.Tips, []wire.Tip{{Equivocator: 3, UnitID: ownChain[2].ID}}) {
-		t.Fatalf("tips are %v, expected the last unit before the evidence", request.Set.Tips)
+	set := forks.BuildTipSet(0, 1)
+	if forks.Record(chaintest.NewEvidence(3)) || !slices.Equal(set.Tips, []wire.Tip{{Equivocator: 3, UnitID: ownChain[2].ID}}) {
+		t.Fatalf("tips are %v, expected the last unit before the evidence", set.Tips)
 	}
-	forks.SetOwnEndorsements(request.Set, nil)
-	proofs := BuildProofs(ownChain[1:2], func(*dag.Unit) *Grant { return forks.GetOwnGrant(3) })
+	forks.SetOwnEndorsements(*set, nil)
+	proofs := BuildProofs(ownChain[1:2], forks.GetOwnGrant)
 	receiver, grants := NewForks(dagtest.NewBuilder(t, 1, 1, 1, 1).Graph), Grants{}
 	testutil.RequireNoError(t, receiver.AddProof(grants, proofs[0]))
-	if len(grants) != 2 || grants[ownChain[1].ID] == nil || grants[ownChain[2].ID] == nil || forks.BuildTipRequest(0) != nil {
+	if len(grants) != 2 || grants[ownChain[1].ID] == nil || grants[ownChain[2].ID] == nil || forks.BuildTipSet(0, 1) != nil {
 		t.Fatalf("proof admits %d units, expected sequences 1 and 2", len(grants))
 	}
 	for description, modify := range map[string]func(*wire.Branch){
@@ -151,7 +151,7 @@ func TestProofAdmitsExactlyTheChainUpToTheEndorsedTip(t *testing.T) {
 		"fork under the tip":    func(b *wire.Branch) { b.BodyHashes = []chain.Hash{{1}, b.BodyHashes[1]} },
 		"another equivocator":   func(b *wire.Branch) { b.Equivocator = 2 },
 	} {
-		forged := &wire.TipProof{Set: request.Set, Branches: slices.Clone(proofs[0].Branches)}
+		forged := &wire.TipProof{Set: *set, Branches: slices.Clone(proofs[0].Branches)}
 		modify(&forged.Branches[0])
 		if clear(grants); !errors.Is(receiver.AddProof(grants, forged), chain.ErrInvalid) || len(grants) != 0 {
 			t.Errorf("%s: proof was not refused, or admits %d units", description, len(grants))
@@ -159,43 +159,66 @@ func TestProofAdmitsExactlyTheChainUpToTheEndorsedTip(t *testing.T) {
 	}
 }
 
-func TestBudgetLimitsOnePeersRateOnly(t *testing.T) {
-	budgets, servedBytes := NewBudgets(1000), 0
-	const duration, answerSize = 100 * time.Second, 20 << 10
-	for now := time.Duration(0); now < duration; now += time.Millisecond {
-		if !budgets.IsExhausted(now, 1) {
-			budgets.Charge(now, 1, answerSize)
-			servedBytes += answerSize + RequestCost
-		}
+func TestLongChainIsProvedInPagesThatShareTheirLinks(t *testing.T) {
+	const chainLength = wire.TipPageSize + 76
+	builder := dagtest.NewBuilder(t, 1, 1, 1, 1)
+	for round := range chain.Round(chainLength) {
+		builder.AddRound(round, 0, 1, 2, 3)
 	}
-	expected := minServedBytesPerSecond * int((duration + budgets.burst).Seconds())
-	if servedBytes < expected || servedBytes > expected+answerSize+RequestCost || budgets.GetUsage(duration, 2) != 0 {
-		t.Fatalf("served %d bytes, expected %d and no charge to another peer", servedBytes, expected)
+	sender, receiver := NewForks(builder.Graph), NewForks(dagtest.NewBuilder(t, 1, 1, 1, 1).Graph)
+	sender.Record(chaintest.NewEvidence(3))
+	for _, page := range []wire.TipPage{2, 1} {
+		sender.SetOwnEndorsements(*sender.BuildTipSet(0, page), nil)
+	}
+	storedGrants := map[*Grant]bool{}
+	for _, unit := range builder.Graph.GetChain(3)[wire.TipPageSize-50:] {
+		grants := Grants{}
+		testutil.RequireNoError(t, receiver.AddProof(grants, BuildProofs([]*dag.Unit{unit}, sender.GetOwnGrant)[0]))
+		if grants[unit.ID] == nil || len(grants) > 76 {
+			t.Fatalf("proof for sequence %d admits %d units, expected it and the rest of its page", unit.Sequence, len(grants))
+		}
+		receiver.SetGrant(unit, grants[unit.ID])
+		storedGrants[grants[unit.ID]] = true
+	}
+	if len(storedGrants) != 2 || sender.BuildTipSet(0, 3) != nil {
+		t.Errorf("the receiver stores %d branches, expected one for each of two pages", len(storedGrants))
 	}
 }
 
-func TestEndorsementsHaveALimitedBudgetOfTheirOwn(t *testing.T) {
-	budgets, endorsementCount := NewBudgets(1000), 0
-	budgets.Charge(0, 1, 1<<20)
-	for range 1000 {
-		if budgets.ChargeEndorsement(0, 1) {
-			endorsementCount++
+func newEqualValidators(count int) *chain.ValidatorSet {
+	return &chain.ValidatorSet{Keys: make([]chain.PublicKey, count), Weights: slices.Repeat([]chain.Weight{1}, count)}
+}
+
+func TestColludingPeersCannotSpendTheirSavedTokensAtOnce(t *testing.T) {
+	const hostileCount, honestPeer, cost = 100, 299, 1000
+	budget, spentCount := NewWorkBudget(newEqualValidators(300)), 0
+	for index := range 20 * hostileCount {
+		if _, isCharged := budget.TryCharge(0, chain.ValidatorIndex(index%hostileCount), cost, 0); isCharged {
+			spentCount += cost
 		}
 	}
-	if expected := minBurstBytes/RequestCost + 1; endorsementCount != expected || !budgets.ChargeEndorsement(0, 2) {
-		t.Fatalf("allowed %d endorsements, expected %d and no charge to another peer", endorsementCount, expected)
+	if spentCount == 0 || spentCount > budget.GetMaxCost() {
+		t.Errorf("%d peers spent %d tokens at once, expected 1 to %d", hostileCount, spentCount, budget.GetMaxCost())
+	}
+	_, takesUnit := budget.TryCharge(0, honestPeer, 3, 0)
+	_, takesBundle := budget.TryCharge(0, honestPeer, cost, cost)
+	if !takesUnit || !takesBundle {
+		t.Errorf("another peer's unit is taken: %t, and its expected bundle: %t", takesUnit, takesBundle)
 	}
 }
 
-func TestNodeIsBusyOnlyBrieflyAfterManyAnswers(t *testing.T) {
-	budgets := NewBudgets(1000)
-	if budgets.Charge(0, 0, sharedBytesPerSecond); budgets.IsBusy(0) {
-		t.Fatal("IsBusy is true within the burst")
+func TestRefundedWorkIsNotLimited(t *testing.T) {
+	budget := NewWorkBudget(newEqualValidators(300))
+	for index := range 100 {
+		charge, isCharged := budget.TryCharge(0, 1, budget.GetMaxCost(), 0)
+		budget.RefundCharge(0, charge, 0)
+		budget.RefundCharge(0, budget.ChargeResponse(0, 1, budget.GetMaxCost()), 0)
+		if !isCharged || !budget.AllowsRequest(0, 1) {
+			t.Fatalf("message %d exceeded the budget", index)
+		}
 	}
-	for peer := 1; peer < 100; peer++ {
-		budgets.Charge(0, peer, sharedBytesPerSecond)
-	}
-	if !budgets.IsBusy(0) || budgets.IsBusy(sharedBurst) || budgets.IsExhausted(0, 100) {
-		t.Fatalf("IsBusy is %t at once and %t after %s, expected true, false and no charge to another peer", budgets.IsBusy(0), budgets.IsBusy(sharedBurst), sharedBurst)
+	budget.ChargeResponse(0, 1, budget.GetMaxCost())
+	if budget.AllowsRequest(time.Minute, 1) {
+		t.Error("a peer gets requests a minute after a response of the highest cost that was of no use")
 	}
 }

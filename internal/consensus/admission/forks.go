@@ -17,8 +17,8 @@ type Equivocator struct {
 	// Tip is the last unit accepted before then, or nil.
 	Tip *dag.Unit
 
-	// ownGrant links the first chain to Tip, once a quorum has endorsed it.
-	ownGrant *Grant
+	// ownGrants has the proofs for the pages of the first chain, up to Tip, that a quorum has endorsed.
+	ownGrants map[wire.TipPage]*Grant
 }
 
 // EndorsedSet is a tip set with a quorum's endorsements.
@@ -33,6 +33,10 @@ type Grant struct {
 	Branch   wire.Branch
 }
 
+func (g *Grant) getTipKey() tipKey {
+	return tipKey{g.Endorsed.Set.Signer, g.Branch.Equivocator, g.Endorsed.Set.Page}
+}
+
 // Grants maps the ids of units to the proofs that admit them.
 type Grants map[chain.Hash]*Grant
 
@@ -40,20 +44,22 @@ type Grants map[chain.Hash]*Grant
 //
 // Invariant: every accepted unit of an equivocator is at or below this node's
 // own tip, or has a grant. So the node can prove each of them to any peer,
-// after at most one collection of endorsements.
+// after at most one collection of endorsements per page.
 type Forks struct {
 	graph        *dag.DAG
 	equivocators []*Equivocator
 	recorded     []chain.ValidatorIndex
 	grants       map[*dag.Unit]*Grant
 	endorsedSets map[chain.Hash]*EndorsedSet
+	// grantsByTip lets the units of all messages share one branch per tip.
+	grantsByTip map[tipKey]*Grant
 }
 
 // NewForks returns the state without evidence.
 func NewForks(graph *dag.DAG) *Forks {
 	return &Forks{
 		graph: graph, equivocators: make([]*Equivocator, graph.Validators.Len()),
-		grants: map[*dag.Unit]*Grant{}, endorsedSets: map[chain.Hash]*EndorsedSet{},
+		grants: map[*dag.Unit]*Grant{}, endorsedSets: map[chain.Hash]*EndorsedSet{}, grantsByTip: map[tipKey]*Grant{},
 	}
 }
 
@@ -71,7 +77,10 @@ func (f *Forks) Record(evidence *chain.Evidence) bool {
 	if f.equivocators[validator] != nil {
 		return false
 	}
-	f.equivocators[validator] = &Equivocator{Evidence: evidence, Position: uint32(len(f.graph.GetUnits())), Tip: f.graph.GetLatest(validator)}
+	f.equivocators[validator] = &Equivocator{
+		Evidence: evidence, Position: uint32(len(f.graph.GetUnits())), Tip: f.graph.GetLatest(validator),
+		ownGrants: map[wire.TipPage]*Grant{},
+	}
 	f.recorded = append(f.recorded, validator)
 	f.graph.MarkFaulty(validator)
 	return true
@@ -88,10 +97,17 @@ func (f *Forks) AddProof(grants Grants, proof *wire.TipProof) error {
 	}
 	for _, branch := range proof.Branches {
 		ids := branch.ComputeIDs()
-		if !slices.Contains(proof.Set.Tips, wire.Tip{Equivocator: branch.Equivocator, UnitID: ids[len(ids)-1]}) {
+		tip := wire.Tip{Equivocator: branch.Equivocator, UnitID: ids[len(ids)-1]}
+		if !slices.Contains(proof.Set.Tips, tip) {
 			return fmt.Errorf("%w: branch of validator %d does not end in a tip of validator %d", chain.ErrInvalid, branch.Equivocator, proof.Set.Signer)
 		}
 		grant := &Grant{endorsed, branch}
+		if stored := f.grantsByTip[grant.getTipKey()]; stored != nil && slices.Contains(stored.Endorsed.Set.Tips, tip) {
+			grant = stored
+		}
+		if branch.FirstSequence < grant.Branch.FirstSequence {
+			grant.Branch = branch
+		}
 		for _, id := range ids {
 			grants[id] = grant
 		}
@@ -102,44 +118,60 @@ func (f *Forks) AddProof(grants Grants, proof *wire.TipProof) error {
 // SetGrant keeps the proof that admitted unit.
 func (f *Forks) SetGrant(unit *dag.Unit, grant *Grant) {
 	f.grants[unit] = grant
-	f.endorsedSets[grant.Endorsed.Set.ComputeDigest(f.graph.Start.ID)] = grant.Endorsed
+	if key := grant.getTipKey(); f.grantsByTip[key] != grant {
+		f.grantsByTip[key] = grant
+		f.endorsedSets[grant.Endorsed.Set.ComputeDigest(f.graph.Start.ID)] = grant.Endorsed
+	}
 }
 
 // GetGrant returns the proof that admitted unit, or nil if it was accepted without evidence.
 func (f *Forks) GetGrant(unit *dag.Unit) *Grant { return f.grants[unit] }
 
-// GetOwnGrant returns the proof for the units at or below this node's tip for validator, or nil if it is not endorsed.
-func (f *Forks) GetOwnGrant(validator chain.ValidatorIndex) *Grant {
-	if equivocator := f.equivocators[validator]; equivocator != nil {
-		return equivocator.ownGrant
+// GetOwnGrant returns the proof for unit, which is at or below this node's tip, or nil if its page is not endorsed.
+func (f *Forks) GetOwnGrant(unit *dag.Unit) *Grant {
+	if equivocator := f.equivocators[unit.Creator]; equivocator != nil {
+		return equivocator.ownGrants[wire.GetTipPage(unit.Sequence)]
 	}
 	return nil
 }
 
-// BuildTipRequest returns the request for this node's tips that are not endorsed, or nil.
-func (f *Forks) BuildTipRequest(self chain.ValidatorIndex) *wire.TipRequest {
-	request := &wire.TipRequest{Set: wire.TipSet{Signer: self}}
-	for index, equivocator := range f.equivocators {
-		if equivocator != nil && equivocator.Tip != nil && equivocator.ownGrant == nil {
-			request.Set.Tips = append(request.Set.Tips, wire.Tip{Equivocator: chain.ValidatorIndex(index), UnitID: equivocator.Tip.ID})
-			request.Evidence = append(request.Evidence, equivocator.Evidence)
-		}
-	}
-	if len(request.Evidence) == 0 {
+// listOwnUnits returns the units of page that are at or below this node's tip for equivocator.
+func (f *Forks) listOwnUnits(equivocator *Equivocator, page wire.TipPage) []*dag.Unit {
+	tip, first := equivocator.Tip, page.GetFirstSequence()
+	if tip == nil || tip.Sequence < first {
 		return nil
 	}
-	return request
+	return f.graph.GetChain(tip.Creator)[first:min(tip.Sequence+1, first+wire.TipPageSize)]
 }
 
-// SetOwnEndorsements stores the quorum that endorsed a set from BuildTipRequest.
+// BuildTipSet returns this node's tips in page that are not endorsed, or nil.
+func (f *Forks) BuildTipSet(self chain.ValidatorIndex, page wire.TipPage) *wire.TipSet {
+	set := &wire.TipSet{Signer: self, Page: page}
+	for _, equivocator := range f.equivocators {
+		if equivocator == nil || equivocator.ownGrants[page] != nil {
+			continue
+		}
+		if units := f.listOwnUnits(equivocator, page); len(units) != 0 {
+			last := units[len(units)-1]
+			set.Tips = append(set.Tips, wire.Tip{Equivocator: last.Creator, UnitID: last.ID})
+		}
+	}
+	if len(set.Tips) == 0 {
+		return nil
+	}
+	return set
+}
+
+// SetOwnEndorsements stores the quorum that endorsed a set from BuildTipSet.
 func (f *Forks) SetOwnEndorsements(set wire.TipSet, endorsements chain.QuorumSignatures) {
 	endorsed := &EndorsedSet{set, endorsements}
 	for _, tip := range set.Tips {
 		equivocator := f.equivocators[tip.Equivocator]
-		equivocator.ownGrant = &Grant{endorsed, wire.Branch{Equivocator: tip.Equivocator}}
-		for _, unit := range f.graph.GetChain(tip.Equivocator)[:equivocator.Tip.Sequence+1] {
-			equivocator.ownGrant.Branch.BodyHashes = append(equivocator.ownGrant.Branch.BodyHashes, unit.Body.Hash)
+		grant := &Grant{endorsed, wire.Branch{Equivocator: tip.Equivocator, FirstSequence: set.Page.GetFirstSequence()}}
+		for _, unit := range f.listOwnUnits(equivocator, set.Page) {
+			grant.Branch.BodyHashes = append(grant.Branch.BodyHashes, unit.Body.Hash)
 		}
+		equivocator.ownGrants[set.Page] = grant
 	}
 }
 

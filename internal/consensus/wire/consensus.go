@@ -8,9 +8,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 )
 
-// MaxKnownIDs limits UnitRequest.KnownIDs.
-const MaxKnownIDs = 1 << 15
-
 // Units carries the sender's own latest units, and evidence.
 type Units struct{ Batch Batch }
 
@@ -56,82 +53,18 @@ func (m *Proposal) readBody(reader *codec.Reader, network *chain.Network, era ch
 	m.Payload = reader.ReadPrefixed(int(network.Parameters.MaxPayloadBytes))
 }
 
-// UnitRequest asks for the oldest units that the sender lacks.
-type UnitRequest struct {
-	// Have is the length of each first chain, or dag.Faulty where the sender holds evidence.
-	Have []dag.Entry
-	// IsPrecise asks for forks too, with their proofs. The remaining fields are empty otherwise.
-	IsPrecise bool
-	// HeadIDs has the id of the last unit for each correct entry of Have, in order.
-	HeadIDs []chain.Hash
-	// KnownIDs lists units of equivocators that the sender holds, with their ancestors.
-	KnownIDs []chain.Hash
-	// Evidence lets the receiver issue tips for the sender's equivocators.
-	Evidence []*chain.Evidence
-}
-
-// GetKind returns KindUnitRequest.
-func (*UnitRequest) GetKind() Kind { return KindUnitRequest }
-
-func (m *UnitRequest) appendBody(buffer []byte) []byte {
-	buffer = codec.AppendBool(appendEntries(buffer, m.Have, nil), m.IsPrecise)
-	if !m.IsPrecise {
-		return buffer
-	}
-	return AppendEvidenceList(appendHashes(appendHashes(buffer, m.HeadIDs), m.KnownIDs), m.Evidence)
-}
-
-func (m *UnitRequest) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
-	m.Have = readEntries(reader, network.Validators.Len(), nil)
-	if m.IsPrecise = reader.ReadBool(); !m.IsPrecise {
-		return
-	}
-	m.HeadIDs, m.KnownIDs = readHashes(reader, len(m.Have)), readHashes(reader, MaxKnownIDs)
-	m.Evidence = ReadEvidenceList(reader, network)
-	correctCount := 0
-	for _, entry := range m.Have {
-		if entry.IsCorrect() {
-			correctCount++
-		}
-	}
-	if len(m.HeadIDs) != correctCount {
-		reader.Failf("request has %d head ids for %d chains", len(m.HeadIDs), correctCount)
-	}
-}
-
-// UnitResponse answers a UnitRequest.
-type UnitResponse struct {
-	Batch Batch
-	// IsComplete is set if the sender has nothing more that the requester lacks.
-	IsComplete bool
-}
-
-// GetKind returns KindUnitResponse.
-func (*UnitResponse) GetKind() Kind { return KindUnitResponse }
-
-func (m *UnitResponse) appendBody(buffer []byte) []byte {
-	return codec.AppendBool(m.Batch.Append(buffer), m.IsComplete)
-}
-
-func (m *UnitResponse) readBody(reader *codec.Reader, network *chain.Network, era chain.Era) {
-	m.Batch, m.IsComplete = readBatchWithoutColumns(reader, network, era), reader.ReadBool()
-}
-
-// TipRequest asks for an endorsement of the sender's own tips. It has the evidence that the receiver may lack.
-type TipRequest struct {
-	Set      TipSet
-	Evidence []*chain.Evidence
-}
+// TipRequest asks for an endorsement of the sender's own tips.
+type TipRequest struct{ Set TipSet }
 
 // GetKind returns KindTipRequest.
 func (*TipRequest) GetKind() Kind { return KindTipRequest }
 
 func (m *TipRequest) appendBody(buffer []byte) []byte {
-	return AppendEvidenceList(m.Set.Append(buffer), m.Evidence)
+	return m.Set.Append(buffer)
 }
 
 func (m *TipRequest) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
-	m.Set, m.Evidence = ReadTipSet(reader, network.Validators), ReadEvidenceList(reader, network)
+	m.Set = ReadTipSet(reader, network.Validators)
 }
 
 // WindowRequest asks the receiver to sign a window certificate for the sender's own unit.

@@ -30,7 +30,15 @@ const (
 	KindCheckpoint
 	KindStartupQuery
 	KindStartupAnswer
+	KindEvidenceRequest
+	KindEvidenceResponse
+	KindRefusal
 )
+
+// IsBoundToEra reports whether messages of kind are for the consensus core of the era in their envelope.
+func IsBoundToEra(kind Kind) bool {
+	return kind <= KindEndorsement || kind == KindEvidenceRequest || kind == KindEvidenceResponse
+}
 
 // Message is the body of one message.
 type Message interface {
@@ -76,6 +84,12 @@ func newMessage(kind Kind) Message {
 		return new(UnitRequest)
 	case KindUnitResponse:
 		return new(UnitResponse)
+	case KindEvidenceRequest:
+		return new(EvidenceRequest)
+	case KindEvidenceResponse:
+		return new(EvidenceResponse)
+	case KindRefusal:
+		return new(Refusal)
 	case KindTipRequest:
 		return new(TipRequest)
 	case KindWindowRequest:

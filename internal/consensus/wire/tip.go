@@ -7,21 +7,36 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
 
-// getMaxTipLinks limits the chain between an admitted unit and its tip: two
-// units per round, in an era that overruns by 256 rounds. A hostile signer can
-// invent the links, and a node keeps, logs and relays them with the unit.
-func getMaxTipLinks(network *chain.Network) int { return 2 * (int(network.Parameters.EraRounds) + 256) }
+// TipPageSize is the number of sequences that one tip covers, and so the limit on the links of a branch.
+// A hostile signer can invent links, and a node keeps, logs and relays them with the unit.
+const TipPageSize = 1024
 
-// Tip names the last unit of Equivocator that a validator accepted before it held evidence.
+// TipPage numbers the runs of TipPageSize sequences, from 1.
+type TipPage uint32
+
+// Unpaged is the page of a stored set whose tips cover a whole chain. Such a set is no longer endorsed.
+const Unpaged TipPage = 0
+
+// pagedFlag is added to the signer's index if a page number follows.
+const pagedFlag = 1 << 15
+
+// GetTipPage returns the page of sequence.
+func GetTipPage(sequence uint32) TipPage { return TipPage(sequence/TipPageSize + 1) }
+
+// GetFirstSequence returns the lowest sequence of p, which must not be Unpaged.
+func (p TipPage) GetFirstSequence() uint32 { return uint32(p-1) * TipPageSize }
+
+// Tip names the last unit of Equivocator, within one page, that a validator accepted before it held evidence.
 type Tip struct {
 	Equivocator chain.ValidatorIndex
 	UnitID      chain.Hash
 }
 
-// TipSet is a batch of one signer's tips, in ascending order of equivocator.
+// TipSet is a batch of one signer's tips for one page, in ascending order of equivocator.
 // One endorsement covers the whole set.
 type TipSet struct {
 	Signer chain.ValidatorIndex
+	Page   TipPage
 	Tips   []Tip
 }
 
@@ -32,7 +47,13 @@ func (s *TipSet) ComputeDigest(eraID chain.Hash) chain.Hash {
 
 // Append appends the canonical encoding.
 func (s *TipSet) Append(buffer []byte) []byte {
-	buffer = codec.AppendCount(binary.BigEndian.AppendUint16(buffer, uint16(s.Signer)), len(s.Tips))
+	if s.Page == Unpaged {
+		buffer = binary.BigEndian.AppendUint16(buffer, uint16(s.Signer))
+	} else {
+		buffer = binary.BigEndian.AppendUint16(buffer, uint16(s.Signer)|pagedFlag)
+		buffer = binary.AppendUvarint(buffer, uint64(s.Page-1))
+	}
+	buffer = codec.AppendCount(buffer, len(s.Tips))
 	for _, tip := range s.Tips {
 		buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(tip.Equivocator)), tip.UnitID[:]...)
 	}
@@ -41,7 +62,14 @@ func (s *TipSet) Append(buffer []byte) []byte {
 
 // ReadTipSet reads a set with at least one tip.
 func ReadTipSet(reader *codec.Reader, validators *chain.ValidatorSet) TipSet {
-	set := TipSet{Signer: validators.ReadIndex(reader)}
+	tag := reader.ReadUint16()
+	set := TipSet{Signer: chain.ValidatorIndex(tag &^ pagedFlag)}
+	if int(set.Signer) >= validators.Len() {
+		reader.Failf("tips of validator %d in a set of %d", set.Signer, validators.Len())
+	}
+	if tag&pagedFlag != 0 {
+		set.Page = 1 + TipPage(reader.ReadUvarint(chain.MaxSequence/TipPageSize))
+	}
 	for index := range reader.ReadCount(validators.Len(), 2+len(chain.Hash{})) {
 		tip := Tip{Equivocator: validators.ReadIndex(reader), UnitID: chain.ReadHash(reader)}
 		if index > 0 && tip.Equivocator <= set.Tips[index-1].Equivocator {
@@ -95,13 +123,21 @@ func (p *TipProof) Append(buffer []byte) []byte {
 func readTipProof(reader *codec.Reader, network *chain.Network) *TipProof {
 	validators := network.Validators
 	proof := &TipProof{Set: ReadTipSet(reader, validators), Endorsements: chain.ReadQuorumSignatures(reader, validators)}
+	page, maxLinkCount := proof.Set.Page, TipPageSize
+	if page == Unpaged {
+		maxLinkCount = 2 * (int(network.Parameters.EraRounds) + 256)
+	}
 	for range reader.ReadCount(len(proof.Set.Tips), 2*len(chain.Hash{})) {
 		branch := Branch{
 			Equivocator: validators.ReadIndex(reader), FirstSequence: uint32(reader.ReadUvarint(chain.MaxSequence)),
-			Previous: chain.ReadHash(reader), BodyHashes: readHashes(reader, getMaxTipLinks(network)),
+			Previous: chain.ReadHash(reader), BodyHashes: readHashes(reader, maxLinkCount),
 		}
 		if len(branch.BodyHashes) == 0 {
 			reader.Failf("branch of validator %d is empty", branch.Equivocator)
+		}
+		lastSequence := branch.FirstSequence + uint32(len(branch.BodyHashes)) - 1
+		if page != Unpaged && (GetTipPage(branch.FirstSequence) != page || GetTipPage(lastSequence) != page) {
+			reader.Failf("branch of sequences %d to %d is outside page %d", branch.FirstSequence, lastSequence, page)
 		}
 		proof.Branches = append(proof.Branches, branch)
 	}

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
@@ -47,10 +48,14 @@ var samples = map[string]wire.Message{
 	"units":    &wire.Units{Batch: buildBundle()[2:3]},
 	"proposal": &wire.Proposal{Batch: buildBundle(), Payload: []byte("payload")},
 	"unit-request": &wire.UnitRequest{
-		Have: []dag.Entry{dag.Faulty, 3, 0, 0}, IsPrecise: true, HeadIDs: []chain.Hash{{1}}, KnownIDs: []chain.Hash{{2}}, Evidence: sampleEvidence,
+		Have: []dag.Entry{dag.Faulty, 3, 0, 0}, OwnUnitCount: 2, NeedsHeads: true, Salt: 7,
+		HeadIDs: []wire.ShortID{wire.ComputeShortID(7, &sampleHash)}, KnownIDs: []wire.ShortID{2},
 	},
+	"evidence-request":   &wire.EvidenceRequest{IsHeld: []bool{true, false, false, true}},
+	"evidence-response":  &wire.EvidenceResponse{Records: sampleEvidence},
+	"refusal":            &wire.Refusal{RequestKind: wire.KindUnitRequest, RetryAfter: time.Second},
 	"unit-response":      &wire.UnitResponse{Batch: buildBundle()[:1], IsComplete: true},
-	"tip-request":        &wire.TipRequest{Set: sampleTips, Evidence: sampleEvidence},
+	"tip-request":        &wire.TipRequest{Set: wire.TipSet{Signer: 1, Page: 2, Tips: sampleTips.Tips}},
 	"window-request":     &wire.WindowRequest{Sequence: 9, UnitID: sampleHash},
 	"endorsement":        &wire.Endorsement{Digest: sampleHash, Signature: chain.Signature{1}},
 	"payload-request":    &wire.PayloadRequest{Height: 9, BlockID: sampleHash},
@@ -101,13 +106,15 @@ func TestDecodeRejectsInvalidShapes(t *testing.T) {
 		"confirmation as the last item":  &wire.Proposal{Batch: endsInConfirmation},
 		"payload above the limit":        &wire.PayloadResponse{Payload: make([]byte, chaintest.Network.Parameters.MaxPayloadBytes+1)},
 		"too many items":                 &wire.Units{Batch: slices.Repeat(buildBundle()[2:3], wire.MaxBatchItems+1)},
-		"head id missing":                &wire.UnitRequest{Have: []dag.Entry{1, 0, 0, 0}, IsPrecise: true},
+		"head id missing":                &wire.UnitRequest{Have: []dag.Entry{1, 0, 0, 0}},
 		"too many entries":               &wire.UnitRequest{Have: make([]dag.Entry, 5)},
 		"empty tip set":                  &wire.TipRequest{},
 		"repeated tip":                   modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Set.Tips = slices.Repeat(p.Set.Tips, 2) }),
 		"endorsements below a quorum":    modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Endorsements = p.Endorsements[1:] }),
 		"empty branch":                   modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Branches[0].BodyHashes = nil }),
-		"branch longer than an era":      modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Branches[0].BodyHashes = make([]chain.Hash, 1025) }),
+		"branch of another page":         modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Set.Page = 2 }),
+		"branch across two pages":        modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Set.Page, p.Branches[0].FirstSequence = 1, 1023 }),
+		"unpaged branch above its limit": modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Branches[0].BodyHashes = make([]chain.Hash, 1025) }),
 		"unit of another era":            modifyBundle(func(_ *wire.TipProof, u *dag.Candidate) { u.Header.Body.Era++ }),
 		"entry above the limit":          modifyBundle(func(_ *wire.TipProof, u *dag.Candidate) { u.Citations.Entries[1] = chain.MaxSequence + 1 }),
 		"explicit id for an empty entry": modifyBundle(func(_ *wire.TipProof, u *dag.Candidate) { u.Citations.IDs[0].Validator = 3 }),

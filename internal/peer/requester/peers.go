@@ -37,7 +37,7 @@ func (t *peerTable) isAvailable(now time.Duration, peer transport.PeerID) bool {
 
 // getNextRetryTime returns the time at which to search again for an available peer.
 func (t *peerTable) getNextRetryTime(now time.Duration) time.Duration {
-	next := now + t.config.MaxTimeout
+	next := now + t.config.MaxBackoff
 	for index := range t.states {
 		if retryAt := t.states[index].retryAt; retryAt > now {
 			next = min(next, retryAt)
@@ -94,7 +94,7 @@ func (t *peerTable) recordFailure(peer transport.PeerID) {
 // recordTimeout starts a backoff, which is 0 after the first failure.
 func (t *peerTable) recordTimeout(now time.Duration, peer transport.PeerID, timeout time.Duration) {
 	state := &t.states[peer]
-	interval := min(timeout<<state.failureCount, t.config.MaxTimeout)
+	interval := min(timeout<<state.failureCount, t.config.MaxBackoff)
 	state.retryAt = max(state.retryAt, now+interval-timeout)
 	t.recordFailure(peer)
 }

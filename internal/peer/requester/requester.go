@@ -11,6 +11,7 @@
 package requester
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -35,8 +36,10 @@ type Config struct {
 	Random   *rand.Rand
 	// MaxInFlight and MaxInFlightPerPeer limit the attempts that have not timed out.
 	MaxInFlight, MaxInFlightPerPeer int
-	// MinTimeout and MaxTimeout bound the timeout. MaxTimeout also bounds every backoff.
+	// MinTimeout and MaxTimeout bound the timeout.
 	MinTimeout, MaxTimeout time.Duration
+	// MaxBackoff bounds every wait that grows by failures, not by measured response times. 0 means MaxTimeout.
+	MaxBackoff time.Duration
 }
 
 // Rank is what the caller knows of a peer's ability to respond to one request.
@@ -109,6 +112,7 @@ type Requester[K comparable] struct {
 
 // New returns a requester without requests.
 func New[K comparable](config Config) *Requester[K] {
+	config.MaxBackoff = cmp.Or(config.MaxBackoff, config.MaxTimeout)
 	return &Requester[K]{
 		config:        config,
 		peers:         peerTable{config: config, states: make([]peerState, len(config.Weights))},
@@ -168,12 +172,13 @@ func (r *Requester[K]) TakeDueRequests(
 ) (requests []Request[K], deadline time.Duration) {
 	r.expireAttempts(now)
 	deadline = NoDeadline
+	lacksPeer := false
 	for _, state := range r.requests {
 		hasCapacity := r.inFlightCount < r.config.MaxInFlight
 		if !state.isInFlight && state.dueAt <= now && hasCapacity {
 			peer := r.choosePeer(now, state, getRank)
 			if peer == noPeer {
-				deadline = min(deadline, r.peers.getNextRetryTime(now))
+				lacksPeer = true
 				continue
 			}
 			requests = append(requests, Request[K]{state.key, peer, state.attemptCount})
@@ -184,6 +189,9 @@ func (r *Requester[K]) TakeDueRequests(
 		} else if state.dueAt > now {
 			deadline = min(deadline, state.dueAt)
 		}
+	}
+	if lacksPeer {
+		deadline = min(deadline, r.peers.getNextRetryTime(now))
 	}
 	return requests, deadline
 }
@@ -282,7 +290,7 @@ func (r *Requester[K]) RecordResponse(now time.Duration, key K, peer transport.P
 		// A late response must not postpone the next attempt.
 		if wasInFlight && !state.isInFlight {
 			pause := r.timeout.value / 4 << min(state.emptyCount/emptyResponsesPerDoubling, maxFailureCount)
-			state.dueAt = now + min(pause, r.config.MaxTimeout/2)
+			state.dueAt = now + min(pause, r.config.MaxBackoff/2)
 			state.emptyCount++
 		}
 	}
@@ -310,4 +318,11 @@ func (r *Requester[K]) ResetPeer(peer transport.PeerID) {
 		}
 	}
 	r.peers.states[peer].retryAt = 0
+}
+
+// RecordRefusals calls RecordRefusal for every open request.
+func (r *Requester[K]) RecordRefusals(now time.Duration, peer transport.PeerID, retryAfter time.Duration) {
+	for _, state := range r.requests {
+		r.RecordRefusal(now, state.key, peer, retryAfter)
+	}
 }

@@ -45,7 +45,7 @@ func (e *timeoutEstimator) recordTimeout(now, sentAt time.Duration) {
 	}
 	e.timeoutCount++
 	if e.timeoutCount == timeoutsPerDoubling {
-		e.value = min(2*e.value, e.config.MaxTimeout)
+		e.value = max(e.value, min(2*e.value, e.config.MaxBackoff))
 		e.timeoutCount, e.countedFrom = 0, now
 	}
 }

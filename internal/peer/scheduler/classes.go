@@ -22,10 +22,13 @@ type limits struct {
 	name string
 	// bytesPerSecond limits all peers together.
 	bytesPerSecond int64
-	// A peer's rate is its share of bytesPerSecond by weight, and at least minPeerBytesPerSecond.
+	// A peer's rate is its share of bytesPerSecond, and at least minPeerBytesPerSecond.
 	minPeerBytesPerSecond int64
 	// A peer can save its rate for a second, or for longer up to minPeerBurstBytes.
 	minPeerBurstBytes int64
+	// spareBytesPerSecond and spareBurstBytes describe a bucket that pays for peers that have used up their own.
+	// It lets a node that alone holds some data pass it on quickly.
+	spareBytesPerSecond, spareBurstBytes int64
 	// requestCost is charged for each response, beside its bytes.
 	requestCost int
 	// minResponseBytes and maxResponseBytes bound the size that a builder is offered.
@@ -40,13 +43,13 @@ type limits struct {
 
 var classLimits = [ClassCount]limits{
 	ClassControl: {
-		name: "control", bytesPerSecond: 4 << 20,
-		minPeerBytesPerSecond: 8 << 10, minPeerBurstBytes: 32 << 10,
-		requestCost: 2 << 10, minResponseBytes: 8 << 10, maxResponseBytes: 8 << 10,
+		name: "control", bytesPerSecond: 2 << 20,
+		minPeerBytesPerSecond: 8 << 10, minPeerBurstBytes: 96 << 10,
+		requestCost: 2 << 10, minResponseBytes: 8 << 10, maxResponseBytes: 32 << 10,
 		maxUnsentBytes: 1 << 20, maxPeerUnsentBytes: 8 << 20,
 	},
 	ClassFetch: {
-		name: "fetch", bytesPerSecond: 8 << 20,
+		name: "fetch", bytesPerSecond: 4 << 20, spareBytesPerSecond: 256 << 10, spareBurstBytes: 8 << 20,
 		minPeerBytesPerSecond: 16 << 10, minPeerBurstBytes: 256 << 10,
 		requestCost: 4 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 256 << 10,
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,

@@ -2,7 +2,8 @@
 // node sends on its own initiative, such as units and shards, bypass it.
 //
 // A response waits as a function, so it holds no memory and is never stale. It is built when:
-//  1. the token buckets of its class and of its peer in that class are not in debt;
+//  1. the token buckets of its class and of its peer in that class are not in debt, or the
+//     spare bucket of the class can pay for the peer;
 //  2. the connection to its peer has few unsent bytes;
 //  3. the recent responses of its class and of all higher ones have few unsent bytes.
 //
@@ -25,7 +26,7 @@ const NoDeadline time.Duration = math.MaxInt64
 
 const (
 	// maxQueuedPerPeer limits the responses of one class that wait for one peer.
-	maxQueuedPerPeer = 4
+	maxQueuedPerPeer = 24
 	// maxRefillWait is the longest wait for a peer's tokens that does not lead to a refusal.
 	maxRefillWait = 50 * time.Millisecond
 	// windowDuration is the time for which a response counts against the window of the uplink.
@@ -67,8 +68,9 @@ type peerQueue struct {
 }
 
 type classState struct {
-	limits *limits
-	bucket tokenbucket.Bucket
+	limits        *limits
+	bucket, spare tokenbucket.Bucket
+	peerRates     []int64
 	// queues has one entry for each peer that ever sent a request. The transport bounds the peer ids.
 	queues map[transport.PeerID]*peerQueue
 	// waiting lists the queues that are not empty.
@@ -88,9 +90,7 @@ type sentResponse struct {
 // Scheduler holds the responses of one node. It is safe for concurrent use,
 // and holds no lock while a builder runs.
 type Scheduler struct {
-	weights     []chain.Weight
-	totalWeight chain.Weight
-	uplink      Uplink
+	uplink Uplink
 
 	mutex   sync.Mutex
 	classes [ClassCount]classState
@@ -100,27 +100,33 @@ type Scheduler struct {
 
 // New returns an idle scheduler. weights is indexed by peer; other peers have weight 0.
 func New(weights []chain.Weight, uplink Uplink) *Scheduler {
-	s := &Scheduler{weights: weights, uplink: uplink}
-	for _, weight := range weights {
-		s.totalWeight += weight
-	}
+	s := &Scheduler{uplink: uplink}
 	for class := range s.classes {
 		limits := &classLimits[class]
 		s.classes[class] = classState{
 			limits: limits, bucket: tokenbucket.New(limits.bytesPerSecond, limits.bytesPerSecond/2),
-			queues: map[transport.PeerID]*peerQueue{},
+			spare:     tokenbucket.New(limits.spareBytesPerSecond, limits.spareBurstBytes),
+			peerRates: tokenbucket.DivideRate(limits.bytesPerSecond, weights),
+			queues:    map[transport.PeerID]*peerQueue{},
 		}
 	}
 	return s
 }
 
-func (s *Scheduler) newQueue(limits *limits, peer transport.PeerID) *peerQueue {
-	rate := limits.minPeerBytesPerSecond
-	if int(peer) < len(s.weights) {
-		share := float64(s.weights[peer]) / float64(s.totalWeight)
-		rate = max(rate, int64(share*float64(limits.bytesPerSecond)))
+func (c *classState) newQueue(peer transport.PeerID) *peerQueue {
+	rate := c.limits.minPeerBytesPerSecond
+	if int(peer) < len(c.peerRates) {
+		rate = max(rate, c.peerRates[peer])
 	}
-	return &peerQueue{peer: peer, bucket: tokenbucket.New(rate, max(rate, limits.minPeerBurstBytes))}
+	return &peerQueue{peer: peer, bucket: tokenbucket.New(rate, max(rate, c.limits.minPeerBurstBytes))}
+}
+
+// selectBucket returns the bucket that pays for the next response of queue.
+func (c *classState) selectBucket(now time.Duration, queue *peerQueue) *tokenbucket.Bucket {
+	if queue.bucket.GetRefillTime(0) > now && c.spare.CountTokens(now) >= int64(c.limits.maxResponseBytes) {
+		return &c.spare
+	}
+	return &queue.bucket
 }
 
 // EnqueueResponse queues a response and returns 0, or refuses it and returns the time after
@@ -133,10 +139,10 @@ func (s *Scheduler) EnqueueResponse(
 	state := &s.classes[class]
 	queue := state.queues[peer]
 	if queue == nil {
-		queue = s.newQueue(state.limits, peer)
+		queue = state.newQueue(peer)
 		state.queues[peer] = queue
 	}
-	refillWait := queue.bucket.GetRefillTime(0) - now
+	refillWait := state.selectBucket(now, queue).GetRefillTime(0) - now
 	if refillWait > maxRefillWait || len(queue.builders) == maxQueuedPerPeer {
 		state.stats.RefusedCount++
 		return max(refillWait, maxRefillWait)
@@ -179,7 +185,7 @@ func (s *Scheduler) selectQueue(now time.Duration, class Class) (*peerQueue, tim
 		var next *peerQueue
 		deadline := NoDeadline
 		for _, queue := range state.waiting {
-			readyAt := max(state.bucket.GetRefillTime(0), queue.bucket.GetRefillTime(0), queue.pollAt)
+			readyAt := max(state.bucket.GetRefillTime(0), state.selectBucket(now, queue).GetRefillTime(0), queue.pollAt)
 			if readyAt > now {
 				deadline = min(deadline, readyAt)
 			} else if next == nil || queue.startTag < next.startTag {
@@ -236,7 +242,8 @@ func (c *classState) takeBuilder(now time.Duration, queue *peerQueue) (build Bui
 	build = queue.builders[0]
 	c.removeBuilders(queue, 1)
 	c.virtualTime = max(c.virtualTime, queue.startTag)
-	return build, min(max(int(queue.bucket.CountTokens(now)), c.limits.minResponseBytes), c.limits.maxResponseBytes)
+	tokenCount := int(c.selectBucket(now, queue).CountTokens(now))
+	return build, min(max(tokenCount, c.limits.minResponseBytes), c.limits.maxResponseBytes)
 }
 
 func (s *Scheduler) chargeResponse(queue *peerQueue, sent sentResponse, extraCost int) {
@@ -245,7 +252,7 @@ func (s *Scheduler) chargeResponse(queue *peerQueue, sent sentResponse, extraCos
 	state := &s.classes[sent.class]
 	cost := int64(sent.size + extraCost + state.limits.requestCost)
 	state.bucket.TakeTokens(sent.sentAt, cost)
-	queue.bucket.TakeTokens(sent.sentAt, cost)
+	state.selectBucket(sent.sentAt, queue).TakeTokens(sent.sentAt, cost)
 	queue.startTag += queue.bucket.ComputeRefillDuration(cost)
 	if sent.size == 0 {
 		return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -99,6 +100,7 @@ func TestPeerThatDoesNotReadDelaysOnlyItself(t *testing.T) {
 
 func TestRefusalNamesTheTimeOfTheNextResponse(t *testing.T) {
 	f := newFixture()
+	f.classes[ClassFetch].spare = tokenbucket.New(0, 0)
 	f.EnqueueResponse(0, 0, ClassFetch, func(maxBytes int) ([]byte, int) { return []byte{1}, 2 * maxBytes })
 	f.SendResponses(0, ClassFetch, f.sendMessage)
 	retryAfter := f.EnqueueResponse(0, 0, ClassFetch, buildFullResponse)

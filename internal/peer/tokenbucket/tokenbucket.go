@@ -17,6 +17,20 @@ func New(tokensPerSecond, capacity int64) Bucket {
 	return Bucket{tokensPerSecond: max(1, tokensPerSecond), capacity: capacity}
 }
 
+// DivideRate returns the rate of each of several owners. Half of totalRate is divided by weight,
+// because hostile validators may be most of the peers, and half equally, because light ones have work too.
+func DivideRate[Weight ~uint64](totalRate int64, weights []Weight) []int64 {
+	var totalWeight float64
+	for _, weight := range weights {
+		totalWeight += float64(weight)
+	}
+	rates := make([]int64, len(weights))
+	for index, weight := range weights {
+		rates[index] = int64(float64(totalRate) * (float64(weight)/totalWeight + 1/float64(len(weights))) / 2)
+	}
+	return rates
+}
+
 // ComputeRefillDuration returns the time in which the bucket gains tokenCount tokens, rounded down.
 func (b *Bucket) ComputeRefillDuration(tokenCount int64) time.Duration {
 	return time.Duration(tokenCount * int64(time.Second) / b.tokensPerSecond)

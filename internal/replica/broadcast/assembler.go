@@ -133,6 +133,18 @@ func (a *Assembler) Add(shard *Shard, sender chain.ValidatorIndex) (Result, erro
 	return Result{Verified: true}, nil
 }
 
+// ComputeRootCost returns the work, in batched signature checks, of verifying and
+// decoding the broadcast of shard, or 0 if its root is known.
+func (a *Assembler) ComputeRootCost(shard *Shard) int {
+	const signatureCost, matrixEntriesPerCheck, codedBytesPerCheck = 16, 32, 16 << 10
+	hasHeader := func(candidate *assembly) bool { return bytes.Equal(candidate.header, shard.header) }
+	if slices.ContainsFunc(a.assemblies[shard.Key.Leader], hasHeader) {
+		return 0
+	}
+	matrixCost := shard.DataShards * shard.TotalShards / matrixEntriesPerCheck
+	return signatureCost + matrixCost + shard.TotalShards*len(shard.body)/codedBytesPerCheck
+}
+
 // Prune drops every broadcast before round belowRound of era, and makes Add drop
 // their shards from now on. It never moves that limit back.
 func (a *Assembler) Prune(era chain.Era, belowRound chain.Round) {

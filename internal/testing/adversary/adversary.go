@@ -87,6 +87,10 @@ func (passive) interceptReceive(transport.PeerID, []byte) bool { return false }
 func (passive) advanceAttack()                                 {}
 
 var constructors = map[string]func(*Attacker) attack{
+	"backoff_reset":    newBackoffReset,
+	"evidence_flood":   newEvidenceFlood,
+	"signature_flood":  newSignatureFlood,
+	"shard_flood":      newShardFlood,
 	"fork_bomb":        newForkBomb,
 	"layered_bomb":     newLayeredBomb,
 	"private_chains":   newPrivateChains,

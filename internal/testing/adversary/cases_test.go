@@ -149,10 +149,9 @@ func TestFullPendingSetStillDetectsPendingForks(t *testing.T) {
 func TestOneTipPerSignerIsEndorsedAcrossRestart(t *testing.T) {
 	s, _, first, second := newForkScript(t, true)
 	isEndorsed := func(tip *scriptedUnit) bool {
-		return containsKind(s.deliverMessage(1, &wire.TipRequest{
-			Set:      wire.TipSet{Signer: 1, Tips: []wire.Tip{{Equivocator: equivocator, UnitID: tip.Header.ID}}},
-			Evidence: []*chain.Evidence{chain.NewEvidence(first.Header, second.Header)},
-		}), wire.KindEndorsement)
+		s.deliverMessage(1, &wire.Units{Batch: wire.Batch{{Evidence: chain.NewEvidence(first.Header, second.Header)}}})
+		set := wire.TipSet{Signer: 1, Page: 1, Tips: []wire.Tip{{Equivocator: equivocator, UnitID: tip.Header.ID}}}
+		return containsKind(s.deliverMessage(1, &wire.TipRequest{Set: set}), wire.KindEndorsement)
 	}
 	if !isEndorsed(first) || isEndorsed(second) {
 		t.Fatal("expected an endorsement of the first tip only")
@@ -227,7 +226,7 @@ func TestConflictBelowNetworkThreshold(t *testing.T) {
 
 func TestTipIsEndorsedOnlyWithEvidence(t *testing.T) {
 	s, _, first, second := newForkScript(t, true)
-	request := &wire.TipRequest{Set: wire.TipSet{Signer: 1, Tips: []wire.Tip{{Equivocator: equivocator, UnitID: first.Header.ID}}}}
+	request := &wire.TipRequest{Set: wire.TipSet{Signer: 1, Page: 1, Tips: []wire.Tip{{Equivocator: equivocator, UnitID: first.Header.ID}}}}
 	if containsKind(s.deliverMessage(1, request), wire.KindEndorsement) {
 		t.Fatal("a tip was endorsed without evidence against its validator")
 	}

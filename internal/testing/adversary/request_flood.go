@@ -28,8 +28,13 @@ func (f *requestFlood) advanceAttack() {
 		return
 	}
 	graph := f.getDAG()
+	// This claims evidence against one validator, and needs a proof for each of its units.
+	accusation := &wire.UnitRequest{Have: make([]dag.Entry, graph.Validators.Len())}
+	accusation.Have[f.random.IntN(len(accusation.Have))] = dag.Faulty
 	requests := [][]byte{
-		f.encodeMessage(&wire.UnitRequest{Have: make([]dag.Entry, graph.Validators.Len()), IsPrecise: f.random.IntN(2) == 0}),
+		f.encodeMessage(&wire.UnitRequest{Have: make([]dag.Entry, graph.Validators.Len()), OwnUnitCount: f.random.Uint32N(2) << 20}),
+		f.encodeMessage(&wire.EvidenceRequest{IsHeld: make([]bool, graph.Validators.Len())}),
+		f.encodeMessage(accusation),
 		wire.Encode(0, &wire.CheckpointRequest{}),
 		f.encodeMessage(&wire.StartupQuery{}),
 		wire.Encode(graph.Start.Era+1+chain.Era(f.random.IntN(2)), &wire.CheckpointRequest{}),

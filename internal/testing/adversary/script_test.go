@@ -9,7 +9,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
-	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
@@ -62,7 +61,8 @@ func (s *script) startCore(threshold chain.Percent, isSigning bool) {
 	config := consensus.Config{
 		Network: s.network, Start: s.start, Self: s.self, Threshold: threshold, Timing: timing, Host: scriptHost{},
 		Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)), Counters: new(consensus.Counters),
-		Estimator: schedule.NewDelayEstimator(timing.InitialDelay), Budgets: admission.NewBudgets(s.network.Validators.Len()),
+		Estimator: schedule.NewDelayEstimator(timing.InitialDelay),
+		Peers:     consensus.NewPeers(s.network.Validators, scriptHost{}.IsConnected, rand.New(rand.NewPCG(1, 2))),
 	}
 	if isSigning {
 		config.Signer = s.config.Accomplices[s.self]

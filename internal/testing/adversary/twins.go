@@ -7,7 +7,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
-	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
@@ -22,6 +21,8 @@ type twins struct {
 	twin  *consensus.Core
 }
 
+const twinPageBytes = 256 << 10
+
 func newTwins(attacker *Attacker) attack { return &twins{Attacker: attacker} }
 
 func (t *twins) isTwinPeer(peer transport.PeerID) bool {
@@ -33,7 +34,7 @@ func (t *twins) interceptSend(peer transport.PeerID, message []byte) bool {
 }
 
 func (t *twins) interceptReceive(peer transport.PeerID, encoded []byte) bool {
-	if t.graph != t.getDAG() || int(peer) >= t.config.Network.Validators.Len() || encoded[0] > wire.KindEndorsement {
+	if t.graph != t.getDAG() || int(peer) >= t.config.Network.Validators.Len() || !wire.IsBoundToEra(encoded[0]) {
 		return false
 	}
 	isProposal := encoded[0] == wire.KindProposal
@@ -76,6 +77,15 @@ func (t *twins) sendOutput(output *consensus.Output) {
 			t.sendAttackMessage(peer, send.Message)
 		}
 	}
+	for _, request := range output.Requests {
+		response, _, mustAdvance := t.twin.BuildResponse(t.now, request, twinPageBytes)
+		if response != nil {
+			t.sendAttackMessage(transport.PeerID(request.Peer), response)
+		}
+		if mustAdvance {
+			t.deadline = t.now
+		}
+	}
 	for _, proposal := range output.Proposals {
 		encoded := t.encodeMessage(proposal)
 		for _, peer := range t.listTargets() {
@@ -94,7 +104,8 @@ func (t *twins) startTwin(graph *dag.DAG) bool {
 	twin := consensus.New(consensus.Config{
 		Network: t.config.Network, Start: graph.Start, Self: t.config.Index, Signer: t.config.Signer, Threshold: chain.NetworkThreshold,
 		Timing: timing, Host: twinHost{t.transport}, Logger: slog.New(slog.DiscardHandler), Evidence: records, Random: t.random,
-		Estimator: schedule.NewDelayEstimator(timing.InitialDelay), Budgets: admission.NewBudgets(graph.Validators.Len()), Counters: new(consensus.Counters),
+		Estimator: schedule.NewDelayEstimator(timing.InitialDelay), Counters: new(consensus.Counters),
+		Peers: consensus.NewPeers(graph.Validators, twinHost{t.transport}.IsConnected, t.random),
 	})
 	for _, unit := range graph.GetUnits() {
 		if twin.Replay(toBatch(t.getCandidate(unit)).Append([]byte{consensus.FirstRecordKind})) != nil {

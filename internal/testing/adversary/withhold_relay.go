@@ -15,7 +15,8 @@ func newWithholdingRelay(attacker *Attacker) attack { return withholdingRelay{At
 
 func (w withholdingRelay) interceptSend(_ transport.PeerID, message []byte) bool {
 	switch message[0] {
-	case wire.KindUnitResponse, wire.KindPayloadResponse, wire.KindEndorsement, wire.KindCheckpoint:
+	case wire.KindUnitResponse, wire.KindPayloadResponse, wire.KindEndorsement, wire.KindCheckpoint,
+		wire.KindEvidenceResponse, wire.KindRefusal:
 		return true
 	}
 	return message[0] == wire.KindShard && !w.isOwnProposal(message)

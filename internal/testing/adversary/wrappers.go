@@ -2,7 +2,6 @@ package adversary
 
 import (
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
@@ -20,8 +19,8 @@ type wrappedTransport struct {
 
 func (t wrappedTransport) Send(peer transport.PeerID, lane transport.Lane, message []byte) {
 	attacker := t.attacker
-	// Attacks intercept only the live lane, and a large unit response may take the bulk lane.
-	if message[0] == wire.KindUnitResponse {
+	// Attacks intercept only the live lane, and a large response of the replica takes the bulk lane.
+	if message[0] < transport.FirstCatchUpRequestKind {
 		lane = transport.LaneLive
 	}
 	switch {

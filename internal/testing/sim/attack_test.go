@@ -37,14 +37,17 @@ func requireRecords(t *testing.T, result *Result, count int) {
 func TestRandomAttacksKeepPromises(t *testing.T) {
 	t.Parallel()
 	effectCounts := map[FaultKind]int{}
-	RunSeeds(0, 60, 2, func(seed uint64) *Scenario { return GenerateAttackScenario(seed, 4+int(seed%7)) }, func(result *Result) bool {
+	runCount := 0
+	lacksEffect := func(behavior string) bool { return effectCounts[FaultKind(behavior)] == 0 }
+	RunSeeds(0, 200, 2, func(seed uint64) *Scenario { return GenerateAttackScenario(seed, 4+int(seed%7)) }, func(result *Result) bool {
 		if result.Violation != nil {
 			t.Errorf("%v\n%s", result.Violation, result.Scenario)
 		}
 		for kind, count := range result.FaultCounts {
 			effectCounts[kind] += count
 		}
-		return true
+		runCount++
+		return runCount < 60 || slices.ContainsFunc(adversary.ListBehaviors(), lacksEffect)
 	})
 	for _, behavior := range adversary.ListBehaviors() {
 		if effectCounts[FaultKind(behavior)] == 0 {
@@ -194,8 +197,8 @@ func TestRequestFloodLeavesUplinksForUnits(t *testing.T) {
 		scenario.Nodes[index].Bandwidth = 2 << 20
 	}
 	result := runChecked(t, scenario)
-	if refusedCount := result.Nodes[15].Status.Counters.UnitRequestsRefused; refusedCount == 0 || result.Height < 30 {
-		t.Errorf("%d refused requests and height %d, expected some and at least 30", refusedCount, result.Height)
+	if servedBytes := result.Nodes[15].Views[0].ServedBytes; servedBytes < 1<<20 || result.Height < 30 {
+		t.Errorf("served one attacker %d bytes and reached height %d, expected at least 1 MiB and 30", servedBytes, result.Height)
 	}
 }
 

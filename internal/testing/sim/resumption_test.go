@@ -93,43 +93,32 @@ func TestFetchAfterFirstTimeoutRepairsPartialBundle(t *testing.T) {
 
 func TestLostWindowRequestIsRepeated(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(7).useFullRounds()
-	var activeRound chain.Round
+	scenario := newLongEraScenario(7)
+	var stalledHeight, resumedHeight chain.Height
 	requestCount := 0
 	scenario.script = func(r *run) {
-		// Nobody cites the units of validator 3 for 2 s, so it exhausts its window, and its first requests are lost too.
+		// Nobody cites the units of validator 3, so it exhausts its window. Then the quorum needs it.
+		stopTime := time.Hour
 		r.dropsMessage = func(sender, _ *node, message []byte) bool {
-			isDropped := sender.id == 3 && r.now > 500*time.Millisecond && r.now < 2500*time.Millisecond
-			if isDropped && message[0] == wire.KindWindowRequest {
+			if sender.id == 3 && message[0] == wire.KindWindowRequest && r.now < stopTime+3*time.Second {
 				requestCount++
+				return true
 			}
-			return isDropped
+			return sender.id == 3 && r.frontier.round > 2 && r.now < stopTime+2*time.Second
 		}
-		r.runWhen(func() bool { return r.frontier.round == 39 }, func() { activeRound = r.nodes[0].replica.GetCore().GetValidatorView(3).LastRound })
-	}
-	if runChecked(t, scenario); requestCount <= 6 || activeRound < 37 {
-		t.Errorf("dropped %d window requests and last saw validator 3 in round %d, expected more than 6 and at least round 37", requestCount, activeRound)
-	}
-}
-
-func TestPayloadRequestsAvoidVotersThatFailed(t *testing.T) {
-	t.Parallel()
-	scenario := newLongEraScenario(7)
-	scenario.script = func(r *run) {
-		r.runWhen(func() bool { return r.frontier.round == 10 }, func() {
-			core := r.nodes[0].replica.GetCore()
-			block, askedPeers := core.GetDAG().GetLatest(0).Finalized, map[chain.ValidatorIndex]bool{}
-			for requestCount := range 6 {
-				if voter, found := core.FindVoter(block, requestCount); found {
-					askedPeers[voter] = true
-				}
-			}
-			if len(askedPeers) != 6 {
-				t.Errorf("6 requests went to %d voters, expected 6", len(askedPeers))
-			}
+		r.runWhen(func() bool { return r.frontier.round >= 15 }, func() {
+			stopTime = r.now
+			r.remainingFaults++
+			r.beginFault(Fault{Kind: FaultKill, Nodes: []int{5, 6}, Start: r.now, Duration: 8 * time.Second})
+			r.scheduleAction(r.now+2*time.Second, func() { stalledHeight = r.finalHeight })
+			r.scheduleAction(r.now+7*time.Second, func() { resumedHeight = r.finalHeight })
 		})
 	}
 	runChecked(t, scenario)
+	if requestCount <= 6 || resumedHeight == stalledHeight {
+		t.Errorf("dropped %d window requests and went from height %d to %d, expected more than 6 and progress",
+			requestCount, stalledHeight, resumedHeight)
+	}
 }
 
 func TestFullRoundsAfterAStallDoNotCountAsStalls(t *testing.T) {

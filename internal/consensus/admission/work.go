@@ -1,0 +1,117 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
+)
+
+// Work is measured in tokens. One token is the CPU time of one signature check in a batch.
+const (
+	// totalTokensPerSecond is divided among the validators, for each of their three buckets.
+	totalTokensPerSecond = 6000
+	minTokensPerSecond   = 20
+	// smallCapacity is the work that a peer can cause at once, whatever the other peers do.
+	smallCapacity = 128
+	// maxPageCost exceeds the cost of the units and proofs of the largest batch that a node builds.
+	maxPageCost = 10 << 10
+	// maxCostPerValidator covers evidence against each validator, and a first unit with two certificates.
+	maxCostPerValidator = 4
+)
+
+type peerBuckets struct {
+	// small pays for a message if it can, and large otherwise.
+	small, large tokenbucket.Bucket
+	// response pays for responses to this node's requests, and may go into debt.
+	response tokenbucket.Bucket
+}
+
+// WorkBudget limits the CPU time that each validator can make a node waste. Work is charged before
+// it is done, and refunded as far as it was of use, so the rates do not limit honest throughput.
+//
+// Large messages that the node does not expect also draw on a shared reserve. That spreads the
+// saved tokens of colluding peers over time. They can exhaust the reserve only briefly, because
+// their own rates are lower; the node then fetches what it has dropped from other peers.
+type WorkBudget struct {
+	peers   []peerBuckets
+	reserve tokenbucket.Bucket
+	maxCost int
+}
+
+// Charge records the tokens that one message took.
+type Charge struct {
+	bucket            *tokenbucket.Bucket
+	cost, reserveCost int
+}
+
+// NewWorkBudget returns full budgets.
+func NewWorkBudget(validators *chain.ValidatorSet) *WorkBudget {
+	maxCost := int64(maxPageCost + maxCostPerValidator*validators.Len())
+	budget := &WorkBudget{reserve: tokenbucket.New(totalTokensPerSecond, maxCost), maxCost: int(maxCost)}
+	for _, share := range tokenbucket.DivideRate(totalTokensPerSecond, validators.Weights) {
+		rate := max(share, minTokensPerSecond)
+		budget.peers = append(budget.peers, peerBuckets{
+			small:    tokenbucket.New(rate, smallCapacity),
+			large:    tokenbucket.New(rate, maxCost),
+			response: tokenbucket.New(rate, maxCost/4),
+		})
+	}
+	return budget
+}
+
+// GetMaxCost returns a cost that no message of an honest peer exceeds.
+func (b *WorkBudget) GetMaxCost() int { return b.maxCost }
+
+// CountTokens returns the highest cost for which TryCharge succeeds.
+func (b *WorkBudget) CountTokens(now time.Duration, peer chain.ValidatorIndex, expectedCost int) int {
+	buckets := &b.peers[peer]
+	largeCount := min(buckets.large.CountTokens(now), b.reserve.CountTokens(now)+int64(expectedCost))
+	return int(max(buckets.small.CountTokens(now), largeCount))
+}
+
+// TryCharge charges cost to peer if its budget covers it. Up to expectedCost does not draw on the reserve.
+func (b *WorkBudget) TryCharge(now time.Duration, peer chain.ValidatorIndex, cost, expectedCost int) (Charge, bool) {
+	buckets := &b.peers[peer]
+	if buckets.small.TryTakeTokens(now, int64(cost)) {
+		return Charge{bucket: &buckets.small, cost: cost}, true
+	}
+	if cost > b.CountTokens(now, peer, expectedCost) {
+		return Charge{}, false
+	}
+	charge := Charge{bucket: &buckets.large, cost: cost, reserveCost: max(0, cost-expectedCost)}
+	buckets.large.TakeTokens(now, int64(cost))
+	b.reserve.TakeTokens(now, int64(charge.reserveCost))
+	return charge, true
+}
+
+// ChargeDropped charges peer, as far as it has tokens, for the work on a message that its budget did not cover.
+func (b *WorkBudget) ChargeDropped(now time.Duration, peer chain.ValidatorIndex, cost int) {
+	large := &b.peers[peer].large
+	large.TakeTokens(now, min(int64(cost), large.CountTokens(now)))
+}
+
+// ChargeResponse charges cost to peer for a response that this node has requested.
+func (b *WorkBudget) ChargeResponse(now time.Duration, peer chain.ValidatorIndex, cost int) Charge {
+	bucket := &b.peers[peer].response
+	bucket.TakeTokens(now, int64(cost))
+	return Charge{bucket: bucket, cost: cost}
+}
+
+// AllowsRequest reports whether the earlier responses of peer are paid for.
+func (b *WorkBudget) AllowsRequest(now time.Duration, peer chain.ValidatorIndex) bool {
+	return b.peers[peer].response.GetRefillTime(0) <= now
+}
+
+// RefundCharge returns the tokens of charge, except for wastedCost. A zero Charge has none.
+func (b *WorkBudget) RefundCharge(now time.Duration, charge Charge, wastedCost int) {
+	if refund := charge.cost - wastedCost; refund > 0 {
+		charge.bucket.ReturnTokens(now, int64(refund))
+		b.reserve.ReturnTokens(now, int64(min(refund, charge.reserveCost)))
+	}
+}
+
+// GetUsage returns the used fraction of the budget of peer.
+func (b *WorkBudget) GetUsage(now time.Duration, peer chain.ValidatorIndex) float64 {
+	return b.peers[peer].large.GetUsage(now)
+}

@@ -1,0 +1,154 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// These are the costs, in tokens of admission.WorkBudget, of the work other than signature checks.
+const (
+	// requestCost covers a refusal. The response is charged to the budget of the send scheduler.
+	requestCost = 1
+	// endorsementCost covers one signature and a part of a log sync.
+	endorsementCost = 8
+	// entriesPerToken is the number of panorama entries that are resolved and hashed for a token.
+	entriesPerToken = 128
+	// duplicatesPerToken is the number of items that are decoded and dropped for a token.
+	duplicatesPerToken = 8
+	// A batch of up to maxUnscreenedBytes is decoded for any peer; the transport limits their number.
+	maxUnscreenedBytes = 2 << 10
+	// expectedCostPerValidator is the allowance for a leader's bundle: a unit and a half per validator, and a proof.
+	expectedCostPerValidator = 3
+)
+
+// ScreenEnvelope reports whether a message of kind and of size bytes is worth decoding.
+func (c *Core) ScreenEnvelope(now time.Duration, peer chain.ValidatorIndex, kind wire.Kind, size int) bool {
+	c.now = now
+	peers := c.config.Peers
+	switch kind {
+	case wire.KindUnitResponse:
+		return peers.awaitsUnits(peer, false) || peers.awaitsUnits(peer, true)
+	case wire.KindEvidenceResponse:
+		return peers.evidence.IsAwaited(singleKey{}, transport.PeerID(peer))
+	case wire.KindUnits, wire.KindProposal:
+		cost := min(size/chain.MinHeaderFieldsSize, wire.MaxBatchItems) / duplicatesPerToken
+		if size > maxUnscreenedBytes && cost > peers.Work.CountTokens(now, peer, cost) {
+			c.config.Counters.MessagesOverBudget++
+			return false
+		}
+	}
+	return true
+}
+
+// DropMessage charges peer for the decoding of a message for which Screen has returned ErrOverBudget.
+func (c *Core) DropMessage(peer chain.ValidatorIndex, message wire.Message) {
+	c.config.Counters.MessagesOverBudget++
+	c.config.Peers.Work.ChargeDropped(c.now, peer, len(getBatch(message))/duplicatesPerToken)
+}
+
+// takeBundleAllowance returns the cost of bundle that does not draw on the shared reserve.
+// A leader has one allowance for each slot, from shortly before the current round on.
+func (c *Core) takeBundleAllowance(leader chain.ValidatorIndex, bundle *wire.Proposal) int {
+	state, slot, round := &c.peers[leader], bundle.GetUnit().Header.Body.GetSlot(), bundle.GetLeaderRound()
+	if slot < state.nextBundleSlot || round+1 < c.round || round > c.round+1 {
+		return 0
+	}
+	state.nextBundleSlot = slot + 1
+	return expectedCostPerValidator * c.validators.Len()
+}
+
+func (c *Core) chargeMessage(message *inbound, expectedCost int, isResponse bool) error {
+	work := c.config.Peers.Work
+	if message.cost > work.GetMaxCost() {
+		return fmt.Errorf("%w: message of kind %d needs more than %d signature checks",
+			chain.ErrInvalid, message.message.GetKind(), work.GetMaxCost())
+	}
+	if isResponse {
+		message.charge = work.ChargeResponse(c.now, message.peer, message.cost)
+		return nil
+	}
+	charge, isCharged := work.TryCharge(c.now, message.peer, message.cost, expectedCost)
+	if !isCharged {
+		return ErrOverBudget
+	}
+	message.charge = charge
+	return nil
+}
+
+// getBatch returns the batch of message, or nil if its kind has none.
+func getBatch(message wire.Message) wire.Batch {
+	switch message := message.(type) {
+	case *wire.Units:
+		return message.Batch
+	case *wire.Proposal:
+		return message.Batch
+	case *resolvedColumn:
+		return message.Batch
+	case *wire.UnitResponse:
+		return message.Batch
+	}
+	return nil
+}
+
+// computeWastedCost returns the part of the cost of a handled message that has added nothing to the DAG or the evidence.
+func (c *Core) computeWastedCost(handled *inbound) int {
+	if _, isEvidence := handled.message.(*wire.EvidenceResponse); isEvidence {
+		// Each response with a cost has exposed a validator, which happens once.
+		return 0
+	}
+	c.messageCount++
+	wastedCost := handled.cost
+	// Of items that repeat each other, only the first is refunded.
+	var accused []chain.ValidatorIndex
+	var digests []chain.Hash
+	for index, item := range getBatch(handled.message) {
+		cost := int(handled.itemCosts[index])
+		switch {
+		case item.Evidence != nil:
+			if !slices.Contains(accused, item.Evidence.GetValidator()) {
+				accused = append(accused, item.Evidence.GetValidator())
+				wastedCost -= cost
+			}
+		case item.Proof != nil:
+			digest := item.Proof.Set.ComputeDigest(c.config.Start.ID)
+			if c.forks.IsEndorsedSetKnown(digest) && !slices.Contains(digests, digest) {
+				digests = append(digests, digest)
+				wastedCost -= cost
+			}
+		case item.Column != nil:
+			for position := range item.Column.Members {
+				member := &item.Column.Members[position]
+				if int(member.Sequence) < len(c.graph.GetChain(member.Creator)) && c.markRefunded(member.Creator, member.Sequence) {
+					wastedCost--
+				}
+			}
+		default:
+			header := &item.Unit.Header
+			unit := c.graph.FindUnit(header.Creator, header.Sequence, header.ID)
+			if unit == nil || !c.markRefunded(header.Creator, header.Sequence) {
+				continue
+			}
+			wastedCost -= cost
+			if item.Unit.Window != nil && c.graph.GetSentCertificate(unit) == nil {
+				wastedCost += len(item.Unit.Window.Signatures)
+			}
+		}
+	}
+	return wastedCost
+}
+
+// markRefunded records a refund for a unit of the current message, and reports whether it is the
+// first. The units of one chain are in ascending order, so a lower sequence counts as a repeat.
+func (c *Core) markRefunded(creator chain.ValidatorIndex, sequence uint32) bool {
+	state := &c.peers[creator]
+	if state.refundedMessage == c.messageCount && sequence <= state.refundedSequence {
+		return false
+	}
+	state.refundedMessage, state.refundedSequence = c.messageCount, sequence
+	return true
+}
