@@ -238,7 +238,7 @@ func TestEveryTransferBecomesFinalAmongRandomFaults(t *testing.T) {
 // uncertifiedBackend never returns a certificate.
 type uncertifiedBackend struct{ *rpctest.Chain }
 
-func (uncertifiedBackend) WaitForCommitChain(ctx context.Context, _ Height, _ Percent) (*api.CommitChain, error) {
+func (uncertifiedBackend) WaitForCommitChain(ctx context.Context, _ Height, _ Percent, _ bool) (*api.CommitChain, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }

@@ -99,6 +99,8 @@ type EraStart struct {
 	Commit    Commit
 	Standings []Standing
 	Rules     RulesVersion
+	// Block is the last block of the previous era, or nil in era 0.
+	Block *Block
 }
 
 // GetEraStart returns the start of the era that follows checkpoint, or of era 0 if checkpoint is nil.
@@ -107,10 +109,14 @@ func (n *Network) GetEraStart(checkpoint *Checkpoint) *EraStart {
 	if checkpoint != nil {
 		start = &EraStart{
 			Era: checkpoint.Block.Era + 1, Commit: checkpoint.Certificate.Commit,
-			Standings: checkpoint.Block.NextStandings, Rules: checkpoint.Block.GetNextRules(),
+			Standings: checkpoint.Block.NextStandings, Rules: checkpoint.Block.GetNextRules(), Block: checkpoint.Block,
 		}
 	}
-	commitHash := start.Commit.ComputeHash()
-	start.ID = HashParts(DomainEra, n.ChainID[:], binary.BigEndian.AppendUint64(nil, uint64(start.Era)), start.Commit.BlockID[:], commitHash[:])
+	start.ID = n.ComputeEraID(start.Era, start.Commit.BlockID, start.Commit.ComputeHash())
 	return start
+}
+
+// ComputeEraID returns the id of era, which starts from the block with blockID and commitHash.
+func (n *Network) ComputeEraID(era Era, blockID, commitHash Hash) Hash {
+	return HashParts(DomainEra, n.ChainID[:], binary.BigEndian.AppendUint64(nil, uint64(era)), blockID[:], commitHash[:])
 }

@@ -1,7 +1,135 @@
 package consensus
 
-import "github.com/bulrush-network/bulrush/internal/consensus/dag"
+import (
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+)
+
+// attestationRounds is the number of rounds for which late confirmations can extend a summit proof.
+const attestationRounds = 3
+
+// attestationTally holds the confirmations of one proposal that have one attestation.
+type attestationTally struct {
+	// first is the first of these confirmations, and headers has all of them.
+	first   *dag.Unit
+	headers []*chain.Header
+	weight  chain.Weight
+	// reportedCounts has, by claim, the number of headers when its proof was last built.
+	reportedCounts [chain.MaxLevelCount]int
+}
+
+type attestationState struct {
+	// attestationTallies is keyed by the panorama hash field. A validator adds at most one per round.
+	attestationTallies map[chain.Hash]*attestationTally
+	// lastTally saves the look-up for consecutive confirmations with one body.
+	lastTally *attestationTally
+	// attestedRound is the highest round of a tally.
+	attestedRound chain.Round
+	// quorumTallies lists the tallies that are a quorum together with their proposer, oldest first.
+	quorumTallies []*attestationTally
+}
 
 // buildAttestation returns the attestation of this node's shared-body confirmation, given its
-// proposal and its vote. An empty attestation claims nothing.
-func (c *Core) buildAttestation(*dag.Unit, *dag.Block) []byte { return nil }
+// proposal and its vote. It omits the claims that this node cannot sign.
+func (c *Core) buildAttestation(proposal *dag.Unit, vote *dag.Block) []byte {
+	var attestation chain.Attestation
+	for _, claim := range c.detector.ListClaims(proposal) {
+		block := c.graph.FindBlock(claim.BlockID)
+		commit, isExecuted := c.commits[block]
+		if isExecuted && (!claim.HasMember(c.config.Self) || c.hasUnbrokenSupport(block, proposal, vote)) {
+			claim.CommitHash = commit.ComputeHash()
+			attestation = append(attestation, claim)
+		}
+	}
+	return attestation.Append(nil)
+}
+
+// hasUnbrokenSupport reports whether vote, and every own unit from the one that proposal cites,
+// supports block.
+func (c *Core) hasUnbrokenSupport(block *dag.Block, proposal *dag.Unit, vote *dag.Block) bool {
+	units := c.graph.GetChain(c.config.Self)[proposal.Panorama.GetEntries()[c.config.Self]-1:]
+	isDissenting := func(unit *dag.Unit) bool { return !unit.Vote.Supports(block) }
+	return vote.Supports(block) && !slices.ContainsFunc(units, isDissenting)
+}
+
+// countAttestation adds unit to the tally of its attestation.
+func (c *Core) countAttestation(unit *dag.Unit) {
+	round := unit.Body.Round
+	if len(unit.Attestation) == 0 || unit.IsFork || round+attestationRounds < c.attestedRound {
+		return
+	}
+	if round > c.attestedRound {
+		c.attestedRound = round
+		c.pruneAttestations()
+	}
+	counted := c.lastTally
+	if counted == nil || counted.first.Body != unit.Body {
+		counted = c.attestationTallies[unit.Body.PanoramaHash]
+	}
+	if counted == nil {
+		counted = &attestationTally{first: unit}
+		c.attestationTallies[unit.Body.PanoramaHash] = counted
+	}
+	c.lastTally = counted
+	proposerWeight := c.validators.Weights[unit.Proposal.Creator]
+	isListed := counted.weight != 0 && c.validators.IsQuorum(counted.weight+proposerWeight)
+	counted.headers = append(counted.headers, &unit.Header)
+	counted.weight += c.validators.Weights[unit.Creator]
+	if !isListed && c.validators.IsQuorum(counted.weight+proposerWeight) {
+		c.quorumTallies = append(c.quorumTallies, counted)
+	}
+}
+
+func (c *Core) pruneAttestations() {
+	isOld := func(counted *attestationTally) bool {
+		return counted.first.Body.Round+attestationRounds < c.attestedRound
+	}
+	for hash, counted := range c.attestationTallies {
+		if isOld(counted) {
+			delete(c.attestationTallies, hash)
+		}
+	}
+	c.quorumTallies = slices.DeleteFunc(c.quorumTallies, isOld)
+}
+
+// buildSummitProofs reports a proof for each claim that has gained signers and that names this
+// node's own commit hash. Proofs never reach the detector.
+func (c *Core) buildSummitProofs() {
+	for _, counted := range c.quorumTallies {
+		attestation, err := chain.DecodeAttestation(counted.first.Attestation, c.validators)
+		if err != nil {
+			continue
+		}
+		for index, claim := range attestation[:min(len(attestation), chain.MaxLevelCount)] {
+			block := c.graph.FindBlock(claim.BlockID)
+			commit, isExecuted := c.commits[block]
+			isReported := counted.reportedCounts[index] == len(counted.headers)
+			if isReported || !isExecuted || commit.ComputeHash() != claim.CommitHash {
+				continue
+			}
+			counted.reportedCounts[index] = len(counted.headers)
+			if c.validators.IsQuorum(counted.weight) {
+				c.raiseSigned(block)
+			}
+			chain.SortByCreator(counted.headers)
+			proof := &chain.SummitProof{
+				Commit: commit, PreviousEra: c.getCreditedEraEnd(), Attestation: attestation,
+				Proposal: &counted.first.Proposal.Header, Confirmations: slices.Clone(counted.headers),
+			}
+			if proof.GetThreshold(c.validators) > c.getUnsafeThreshold() {
+				c.output.SummitProofs = append(c.output.SummitProofs, proof)
+			}
+		}
+	}
+}
+
+// getCreditedEraEnd returns the end of the previous era, or nil if this era has no ban credit.
+func (c *Core) getCreditedEraEnd() *chain.EraEnd {
+	start := c.config.Start
+	if c.validators.GetBanCredit(start.Block) == 0 {
+		return nil
+	}
+	return &chain.EraEnd{Block: start.Block, CommitHash: start.Commit.ComputeHash()}
+}

@@ -106,6 +106,8 @@ type Output struct {
 	Evidence []*chain.Evidence
 	// Certificates are for executed blocks, each newer or heavier than the last.
 	Certificates []*chain.Certificate
+	// SummitProofs are for clients. Their blocks may not be executed or final at this node yet.
+	SummitProofs []*chain.SummitProof
 	// Checkpoint ends the era. The core must not be used to sign afterwards.
 	Checkpoint *chain.Checkpoint
 	// Deadline is the time of the next call to Advance if no message arrives.
@@ -133,6 +135,7 @@ type Core struct {
 	leaderWitnessState
 	finalityState
 	executionState
+	attestationState
 	evidenceState
 	fetchState
 	endorsementState
@@ -151,6 +154,7 @@ func New(config Config) *Core {
 	}
 	core.proposals = map[chain.Round][]*dag.Unit{}
 	core.payloads = map[*dag.Block]payloadStatus{}
+	core.attestationTallies = map[chain.Hash]*attestationTally{}
 	core.commits = map[*dag.Block]chain.Commit{}
 	core.certifiedHeight = graph.Genesis.Height
 	core.suspects = make([]*suspect, count)
@@ -194,6 +198,9 @@ func (c *Core) Advance(now time.Duration) Output {
 	}
 	if c.mustLogUnits() {
 		c.appendUnitRecords()
+	}
+	if !c.output.IsBlocking {
+		c.requestSpeculation(c.head)
 	}
 	output := c.output
 	c.output, c.hasUnsyncedUnit = Output{}, false

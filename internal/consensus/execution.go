@@ -24,8 +24,12 @@ type Tasks struct {
 	// FinalBlocks are to be executed in order, once the log is synced if Output.MustSync is set.
 	// The event is HandleExecuted.
 	FinalBlocks []*dag.Block
-	// IsBlocking is set if the round cannot continue before these tasks are complete.
-	IsBlocking bool
+	// SpeculativeBlocks extend FinalBlocks, or else the last executed block. They are to be executed
+	// in order without any lasting effect. The event is HandleSpeculated.
+	SpeculativeBlocks []*dag.Block
+	// IsBlocking is set if the round cannot continue before Payloads and Build are complete, and
+	// NeedsCommits if it waits for FinalBlocks and SpeculativeBlocks too.
+	IsBlocking, NeedsCommits bool
 }
 
 // BuildRequest identifies the block for which a payload is needed.
@@ -53,7 +57,12 @@ type executionState struct {
 	// once the DAG has it. Catch-up may have executed blocks whose units are still missing.
 	lastCommit chain.Commit
 	executed   *dag.Block
-	commits    map[*dag.Block]chain.Commit
+	// lastFinal is the last of Tasks.FinalBlocks, or else executed.
+	lastFinal *dag.Block
+	// commits holds the results of execution, speculative or not.
+	commits map[*dag.Block]chain.Commit
+	// isSpeculationPaused is set from a refused speculation to the next execution.
+	isSpeculationPaused bool
 }
 
 // HandlePayload completes an entry of Tasks.Payloads. isReady is set if the payload is valid and
@@ -79,8 +88,18 @@ func (c *Core) HandleExecuted(block *dag.Block, commit chain.Commit) {
 		panic("executed block does not extend the last executed block")
 	}
 	c.executed, c.lastCommit, c.commits[block] = block, commit, commit
-	c.mustCertify = true
+	c.mustCertify, c.isSpeculationPaused = true, false
 	delete(c.payloads, block)
+}
+
+// HandleSpeculated completes an entry of Tasks.SpeculativeBlocks. commit is nil if the application
+// cannot compute it before it has executed another final block.
+func (c *Core) HandleSpeculated(block *dag.Block, commit *chain.Commit) {
+	if commit == nil {
+		c.isSpeculationPaused = true
+	} else {
+		c.commits[block] = *commit
+	}
 }
 
 // requirePayloads requests the missing payloads up to block, oldest first, and returns true if
@@ -132,7 +151,7 @@ func (c *Core) resolveExecutedBlock() {
 
 // requestExecution sets Tasks.FinalBlocks to the blocks up to target whose payloads are ready.
 func (c *Core) requestExecution(target *dag.Block) {
-	c.output.FinalBlocks = nil
+	c.output.FinalBlocks, c.output.SpeculativeBlocks, c.lastFinal = nil, nil, c.executed
 	if c.isDiverged || target == c.executed || !target.Supports(c.executed) {
 		return
 	}
@@ -141,11 +160,37 @@ func (c *Core) requestExecution(target *dag.Block) {
 		if c.payloads[block] != payloadReady {
 			break
 		}
-		c.output.FinalBlocks = append(c.output.FinalBlocks, block)
+		c.output.FinalBlocks, c.lastFinal = append(c.output.FinalBlocks, block), block
 		// The next unit names the commit hash of the block.
-		if _, isKnown := c.commits[block]; !isKnown {
-			c.output.IsBlocking = true
+		if !c.hasCommit(block) || block.IsLastOfEra() {
+			c.output.IsBlocking, c.output.NeedsCommits = true, true
 		}
+	}
+}
+
+func (c *Core) hasCommit(block *dag.Block) bool {
+	_, found := c.commits[block]
+	return found
+}
+
+// requestSpeculation sets Tasks.SpeculativeBlocks if the commit of target, which may be nil, is
+// unknown and can be computed.
+func (c *Core) requestSpeculation(target *dag.Block) {
+	if target == nil || c.executed == nil || c.isDiverged || c.isSpeculationPaused || c.hasCommit(target) {
+		return
+	}
+	blocks := target.ListAbove(c.lastFinal.Height)
+	isMissing := func(block *dag.Block) bool { return c.payloads[block] != payloadReady }
+	if target.Supports(c.lastFinal) && !slices.ContainsFunc(blocks, isMissing) {
+		c.output.SpeculativeBlocks = blocks
+	}
+}
+
+// requireCommit makes the round wait for the speculative execution of block, if that is possible.
+func (c *Core) requireCommit(block *dag.Block) {
+	c.requestSpeculation(block)
+	if len(c.output.SpeculativeBlocks) != 0 {
+		c.output.IsBlocking, c.output.NeedsCommits = true, true
 	}
 }
 

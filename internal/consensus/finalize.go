@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -38,8 +37,12 @@ type finalityState struct {
 	hasUnsyncedUnit bool
 	// summits are at the network threshold, oldest first.
 	summits []*finality.Summit
+	// signed is the latest block for which a quorum has signed this node's commit hash, or nil.
+	signed *dag.Block
 	// isDiverged is set once the executed blocks contradict the network.
 	isDiverged bool
+	// hasExecutionFault is set if they do because a quorum computed another commit hash.
+	hasExecutionFault bool
 
 	tallies []*tally
 	// mustCertify is set by a new quorum or commit, and cleared by buildCertificates.
@@ -56,6 +59,7 @@ type finalityState struct {
 // countFinalized adds unit to the tally of the block that it names as finalized.
 func (c *Core) countFinalized(unit *dag.Unit) {
 	c.hasNewUnits = true
+	c.countAttestation(unit)
 	if header := unit.Vote.Header; unit.Body.HasBlock && (header.PayloadSize != 0 || header.IsLastOfEra()) {
 		c.contentHeight = max(c.contentHeight, header.Height)
 	}
@@ -166,6 +170,7 @@ func (c *Core) requestFinalBlocks() {
 // buildCertificates reports each certificate of an executed block whose threshold has grown.
 func (c *Core) buildCertificates() {
 	c.mustCertify = false
+	c.buildSummitProofs()
 	for _, counted := range c.tallies {
 		threshold := c.validators.GetQuorumThreshold(counted.weight)
 		commit, isExecuted := c.commits[counted.block]
@@ -173,15 +178,20 @@ func (c *Core) buildCertificates() {
 			continue
 		}
 		if hash := commit.ComputeHash(); hash != counted.commitHash {
+			c.hasExecutionFault = true
 			c.haltOnDivergence("a quorum certified commit hash %s at height %d, but this node computed %s", counted.commitHash, commit.Height, hash)
 			return
+		}
+		c.raiseSigned(counted.block)
+		if c.executed == nil || !c.executed.Supports(counted.block) {
+			continue
 		}
 		counted.reportedThreshold = threshold
 		certificate := &chain.Certificate{Commit: commit, Headers: make([]*chain.Header, len(counted.units))}
 		for index, unit := range counted.units {
 			certificate.Headers[index] = &unit.Header
 		}
-		slices.SortFunc(certificate.Headers, func(a, b *chain.Header) int { return cmp.Compare(a.Creator, b.Creator) })
+		chain.SortByCreator(certificate.Headers)
 		if counted.block.IsLastOfEra() {
 			certificate = certificate.Clone()
 			c.output.Checkpoint = &chain.Checkpoint{Block: counted.block.Header, Certificate: certificate}
@@ -190,30 +200,41 @@ func (c *Core) buildCertificates() {
 	}
 }
 
-// chooseFinalized returns the highest executed block that a unit with panorama
+// HasExecutionFault reports whether a quorum has certified another commit hash than this node's.
+func (c *Core) HasExecutionFault() bool { return c.hasExecutionFault }
+
+// raiseSigned records that a quorum has signed this node's commit hash of block.
+func (c *Core) raiseSigned(block *dag.Block) {
+	if c.signed == nil || !c.signed.Supports(block) {
+		c.signed = block
+	}
+}
+
+// chooseFinalized returns the highest block with a known commit that a unit with panorama
 // may name as finalized. The panorama must cover the top level of a summit for
 // it, or rule V3 could later force a vote that rule V4 forbids.
 func (c *Core) chooseFinalized(panorama *dag.Panorama, previous, vote *dag.Block) *dag.Block {
 	for _, summit := range slices.Backward(c.summits) {
-		block := summit.Block.FindCommonAncestor(c.executed)
-		if _, isKnown := c.commits[block]; isKnown && block.Supports(previous) && vote.Supports(block) && summit.IsCoveredBy(panorama) {
+		block := summit.Block.FindCommonAncestor(c.lastFinal)
+		if c.hasCommit(block) && block.Supports(previous) && vote.Supports(block) && summit.IsCoveredBy(panorama) {
 			return block
 		}
 	}
 	return previous
 }
 
-// RaiseFinalHeights adds to heights the executed blocks that may be reported.
+// RaiseFinalHeights adds to heights the blocks that may be reported once Tasks.FinalBlocks are executed.
+// A quorum has signed this node's commit hash for them, so a local execution error reaches no client.
 // A threshold that known equivocation has reached gains no blocks of its own.
 func (c *Core) RaiseFinalHeights(heights *chain.FinalHeights) {
-	if c.executed == nil || c.isDiverged {
+	if c.signed == nil || c.isDiverged {
 		return
 	}
-	last := c.graph.Genesis
+	last, limit := c.graph.Genesis, c.signed.FindCommonAncestor(c.lastFinal)
 	for threshold, floor := chain.MaxThreshold, c.getUnsafeThreshold(); threshold > floor; threshold-- {
 		if block := c.detector.GetFinalBlock(threshold); block != last {
 			last = block
-			if reportable := block.FindCommonAncestor(c.executed); reportable != c.graph.Genesis {
+			if reportable := block.FindCommonAncestor(limit); reportable != c.graph.Genesis {
 				heights.Raise(reportable.Height, threshold)
 			}
 		}

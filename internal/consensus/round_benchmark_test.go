@@ -47,6 +47,9 @@ func advanceUntilUnblocked(core *Core, now time.Duration) Output {
 		for _, block := range output.FinalBlocks {
 			core.HandleExecuted(block, chain.Commit{Height: block.Height, BlockID: block.ID})
 		}
+		for _, block := range output.SpeculativeBlocks {
+			core.HandleSpeculated(block, &chain.Commit{Height: block.Height, BlockID: block.ID})
+		}
 		if !output.IsBlocking {
 			output.Penalties = penalties
 			return output

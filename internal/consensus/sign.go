@@ -59,6 +59,9 @@ func (c *Core) signConfirmation(round chain.Round, proposal *dag.Unit) (unit *da
 		return nil, true
 	}
 	c.detectFinality()
+	if isShared {
+		c.requireCommit(proposal.Panorama.Majority)
+	}
 	var preferred *dag.Block
 	if proposal != nil {
 		preferred = proposal.Vote

@@ -181,10 +181,17 @@ func (s *Service) ReadBlock(ctx context.Context, height chain.Height, threshold 
 }
 
 // WaitForCommitChain implements api.DataBackend.
-func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent) (*api.CommitChain, error) {
+func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent, acceptsSummit bool) (*api.CommitChain, error) {
+	var summitChain *api.CommitChain
 	var certificate *chain.Certificate
 	var findErr error
 	if err := s.waitForReport(ctx, func(current *report) bool {
+		if acceptsSummit && height != 0 {
+			summitChain = s.FindSummitChain(height, threshold)
+		}
+		if summitChain != nil {
+			return true
+		}
 		if certificate = current.certificates[threshold]; height != 0 {
 			if findErr = s.checkRetained(height); findErr == nil {
 				certificate, findErr = s.store.FindCertificate(height, threshold)
@@ -200,6 +207,9 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 		return certificate != nil && certificate.Commit.Height <= current.heights[1]
 	}); err != nil {
 		return nil, err
+	}
+	if summitChain != nil {
+		return summitChain, nil
 	}
 	if findErr != nil {
 		return nil, s.translateStoreError(findErr, height)

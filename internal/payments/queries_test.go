@@ -79,7 +79,7 @@ func TestNodeThatIsCatchingUpServesNoUncertifiedBlock(t *testing.T) {
 		_, failures[1] = node.GetAccount(t.Context(), sent.Sender)
 		_, failures[2] = node.ReadBlock(t.Context(), 1, 33, false)
 		_, failures[3] = node.ListAccountTransfers(t.Context(), api.HistoryRequest{Address: sent.Sender, Limit: 1})
-		_, failures[4] = node.WaitForCommitChain(t.Context(), 1, 33)
+		_, failures[4] = node.WaitForCommitChain(t.Context(), 1, 33, false)
 		for _, err := range failures {
 			checkUnavailable(t, err, reason)
 		}
@@ -155,13 +155,13 @@ func TestHistoryPagesListEachTransferOnce(t *testing.T) {
 func TestCommitChainLeadsToACertificate(t *testing.T) {
 	node := newTestNode(t, false)
 	node.appendMixedBlocks()
-	_, err := node.WaitForCommitChain(newCanceledContext(), 2, 33)
+	_, err := node.WaitForCommitChain(newCanceledContext(), 2, 33, false)
 	checkErrorIs(t, err, context.Canceled)
 	certificate := testkit.NewCertificate(node.network, 0, node.store.GetLastCommit(), 3)
 	node.checkError(node.store.SetCertificate(certificate))
 	node.OnCertificate(certificate)
 	for _, height := range []chain.Height{2, certificate.Commit.Height - 3, certificate.Commit.Height} {
-		commitChain, err := node.WaitForCommitChain(t.Context(), height, 33)
+		commitChain, err := node.WaitForCommitChain(t.Context(), height, 33, false)
 		node.checkError(err)
 		commits := append(commitChain.Commits, commitChain.Certificate.Commit)
 		for index, commit := range commits {
@@ -170,7 +170,7 @@ func TestCommitChainLeadsToACertificate(t *testing.T) {
 			}
 		}
 	}
-	_, err = node.WaitForCommitChain(newCanceledContext(), 2, chain.MaxThreshold)
+	_, err = node.WaitForCommitChain(newCanceledContext(), 2, chain.MaxThreshold, false)
 	checkErrorIs(t, err, context.Canceled)
 }
 

@@ -39,7 +39,7 @@ func TestCertifiedBlocksAreServedInEveryState(t *testing.T) {
 		node.OnState(state)
 		result, lookupErr := node.LookupTransfer(ctx, pooltest.GetID(sent), 33, true)
 		block, blockErr := node.ReadBlock(ctx, 1, 33, true)
-		commitChain, chainErr := node.WaitForCommitChain(ctx, 1, 33)
+		commitChain, chainErr := node.WaitForCommitChain(ctx, 1, 33, false)
 		page, historyErr := node.ListAccountTransfers(ctx, api.HistoryRequest{Address: sent.Sender, Limit: 9})
 		node.checkError(errors.Join(lookupErr, blockErr, chainErr, historyErr, node.WaitUntilFinal(ctx, 2, 33)))
 		if result.Status != api.StatusFinal || *block.Entries[0].Transfer != sent || len(commitChain.Commits) != 1 ||
@@ -52,7 +52,7 @@ func TestCertifiedBlocksAreServedInEveryState(t *testing.T) {
 		_, failures[2] = node.GetAccount(ctx, sent.Sender)
 		_, failures[3] = node.ReadBlock(ctx, 3, 33, false)
 		_, failures[4] = node.ListAccountTransfers(ctx, api.HistoryRequest{Address: sent.Sender, From: *page.Next, Limit: 9})
-		_, failures[5] = node.WaitForCommitChain(ctx, 0, 33)
+		_, failures[5] = node.WaitForCommitChain(ctx, 0, 33, false)
 		for _, err := range failures {
 			checkUnavailable(t, err, api.Reason(state))
 		}

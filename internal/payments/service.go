@@ -102,6 +102,8 @@ type report struct {
 	heights chain.FinalHeights
 	// certificates[t] is the latest certificate with at least threshold t.
 	certificates [chain.MaxThreshold + 1]*chain.Certificate
+	// summits holds the recent summit proofs, in ascending order of height.
+	summits []*heldSummit
 	// refusalReason is empty while the node takes transfers.
 	refusalReason api.Reason
 	// hasHeights is set by the first OnFinality. Until then the disk may be an old one.
@@ -294,6 +296,7 @@ func (s *Service) OnCertificate(certificate *chain.Certificate) {
 		if latest := next.certificates[0]; latest != nil && latest.Headers[0].Body.Era < certificate.Headers[0].Body.Era {
 			next.cloneCertificates()
 		}
+		next.dropOldSummits(certificate.Commit.Height)
 		for threshold := range min(certificate.GetThreshold(s.config.Network.Validators), chain.MaxThreshold) + 1 {
 			if latest := next.certificates[threshold]; latest == nil || latest.Commit.Height <= certificate.Commit.Height {
 				next.certificates[threshold] = certificate

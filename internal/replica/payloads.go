@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -152,6 +154,10 @@ func (r *Replica) validatePayload(entry *payloadEntry) {
 		return
 	}
 	payload, err := r.config.Application.ValidatePayload(entry.encoded)
+	if err != nil && !errors.Is(err, chain.ErrInvalid) && !errors.Is(err, codec.ErrMalformed) {
+		r.recordFailure(fmt.Errorf("validate the payload of block %d: %w", entry.height, err))
+		return
+	}
 	if err != nil {
 		entry.encoded, entry.isInvalid = nil, true
 		r.penalizePeer(transport.PeerID(entry.header.Proposer), fmt.Errorf("payload of block %d: %w", entry.height, err))

@@ -76,7 +76,10 @@ type Replica struct {
 	core *consensus.Core
 	// isRunning is set from core.Begin until the era ends or catch-up starts.
 	isRunning bool
-	inbox     []inboundMessage
+	// hasUnflushedUnit is set from the sending of an own unit to the end of that Advance, after which
+	// the transport writes it.
+	hasUnflushedUnit bool
+	inbox            []inboundMessage
 	// lastProposalKey names the last proposal that arrived whole, whose further shards are of no use.
 	lastProposalKey broadcast.Key
 
@@ -158,7 +161,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 // Advance processes the queued messages and timers, and returns the time at
 // which it must be called again. An error is fatal.
 func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
-	r.now, r.deadline = now, consensus.NoDeadline
+	r.now, r.deadline, r.hasUnflushedUnit = now, consensus.NoDeadline, false
 	if r.err == nil {
 		deadline, err := r.catchUp.Advance(now)
 		r.deadline = deadline
@@ -233,6 +236,8 @@ func (r *Replica) advanceCore() bool {
 		r.recordFailure(r.config.Store.SetCertificate(certificate))
 	}
 	r.newCertificates = append(r.newCertificates, output.Certificates...)
+	r.newSummitProofs = append(r.newSummitProofs, output.SummitProofs...)
+	r.hasUnflushedUnit = r.hasUnflushedUnit || output.MustSync
 	if output.Checkpoint != nil {
 		r.finishEra(output.Checkpoint, true)
 		return true

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 // reportState tracks what the listener has been told.
@@ -16,6 +17,7 @@ type reportState struct {
 	hasCaughtUp           bool
 	reportedEvidenceCount int
 	newCertificates       []*chain.Certificate
+	newSummitProofs       []*chain.SummitProof
 }
 
 func (r *Replica) addEvidence(evidence *chain.Evidence) bool {
@@ -51,6 +53,9 @@ func (r *Replica) raiseCertified(certificate *chain.Certificate) {
 func (r *Replica) noteHalt() {
 	if r.haltReason == "" && r.core != nil {
 		r.haltReason = r.core.GetHaltReason()
+		if r.core.HasExecutionFault() {
+			r.haltReason += "; " + blockstore.LedgerRepair
+		}
 	}
 }
 
@@ -71,6 +76,11 @@ func (r *Replica) reportChanges() {
 	for index := range heights {
 		heights[index] = max(min(heights[index], executedHeight), r.reportedHeights[index])
 	}
+	// A result that the new heights release finds its proof.
+	for _, proof := range r.newSummitProofs {
+		listener.OnSummitProof(proof)
+	}
+	r.newSummitProofs = nil
 	if isFirst || (r.hasCaughtUp && heights != r.reportedHeights) {
 		r.reportedHeights = heights
 		listener.OnFinality(&r.reportedHeights)

@@ -36,6 +36,7 @@ func (*testHost) IsConnected(transport.PeerID) bool { return true }
 func (*testHost) Block(transport.PeerID)            {}
 func (*testHost) OnFinality(*chain.FinalHeights)    {}
 func (*testHost) OnCertificate(*chain.Certificate)  {}
+func (*testHost) OnSummitProof(*chain.SummitProof)  {}
 func (*testHost) OnEvidence(*chain.Evidence)        {}
 func (*testHost) OnState(State)                     {}
 

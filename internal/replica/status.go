@@ -26,6 +26,8 @@ type Listener interface {
 	OnFinality(heights *chain.FinalHeights)
 	// OnCertificate gives each certificate that is newer or heavier than the last.
 	OnCertificate(certificate *chain.Certificate)
+	// OnSummitProof gives each new or heavier summit proof. OnFinality may not cover its block yet.
+	OnSummitProof(proof *chain.SummitProof)
 	// OnEvidence gives one record per equivocator, and all records again at every start.
 	OnEvidence(evidence *chain.Evidence)
 	// OnState gives the first state and each change.
@@ -35,7 +37,7 @@ type Listener interface {
 // Stage names a part of the replica's work, for timing.
 type Stage string
 
-// The stages. Stages that run inside StageConsensus are not subtracted from it.
+// The stages.
 const (
 	StageDecode          Stage = "decode"
 	StageShards          Stage = "shards"
@@ -44,6 +46,7 @@ const (
 	StageValidatePayload Stage = "validate_payload"
 	StageBuildPayload    Stage = "build_payload"
 	StageExecute         Stage = "execute"
+	StageSpeculate       Stage = "speculate"
 	StageSync            Stage = "fsync"
 	StageBroadcast       Stage = "broadcast"
 	StageForward         Stage = "forward"

@@ -28,19 +28,43 @@ func (r *Replica) runTasks(tasks *consensus.Tasks) (hasProgress bool) {
 		isNew := r.core.HandlePayload(block, r.loadPayload(block))
 		hasProgress = hasProgress || isNew
 	}
-	for _, block := range tasks.FinalBlocks {
-		commit := r.executeBlock(block)
-		if r.err != nil {
-			return false
-		}
-		r.core.HandleExecuted(block, commit)
+	switch {
+	case len(tasks.FinalBlocks)+len(tasks.SpeculativeBlocks) == 0:
+	case tasks.NeedsCommits || (!tasks.IsBlocking && !r.hasUnflushedUnit):
+		r.executeBlocks(tasks)
 		hasProgress = true
+	default:
+		// The own unit leaves first.
+		r.deadline = r.now
 	}
 	if request := tasks.Build; request != nil {
 		r.core.HandleBuiltPayload(*request, r.buildPayload(request))
 		hasProgress = true
 	}
 	return hasProgress
+}
+
+// executeBlocks executes the final blocks of tasks, and then the speculative ones.
+func (r *Replica) executeBlocks(tasks *consensus.Tasks) {
+	for _, block := range tasks.FinalBlocks {
+		commit := r.executeBlock(block)
+		if r.err != nil {
+			return
+		}
+		r.core.HandleExecuted(block, commit)
+	}
+	defer r.endStage(StageSpeculate, r.beginStage())
+	for _, block := range tasks.SpeculativeBlocks {
+		commit, ok, err := r.config.Application.Speculate(block.Header, r.payloads[block.ID].payload)
+		if err != nil {
+			r.recordFailure(fmt.Errorf("execute block %d speculatively: %w", block.Height, err))
+		}
+		if !ok {
+			r.core.HandleSpeculated(block, nil)
+			return
+		}
+		r.core.HandleSpeculated(block, &commit)
+	}
 }
 
 // recoverExecution executes the blocks that were final before the restart, from logged payloads.

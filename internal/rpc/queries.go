@@ -49,7 +49,7 @@ func (s *service) GetProof(ctx context.Context, request *connect.Request[bulrush
 	if result.Status != api.StatusFinal {
 		return nil, convert.EncodeError(fmt.Errorf("transfer %s is pending, so its proof is %w", id, api.ErrNotFound))
 	}
-	commitChain, err := s.waitForCommitChain(ctx, result.Height, threshold)
+	commitChain, err := s.waitForCommitChain(ctx, result.Height, threshold, request.Msg.GetAcceptSummitProof())
 	if err != nil {
 		return nil, err
 	}
@@ -82,8 +82,10 @@ func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulru
 	return connect.NewResponse(convert.EncodeAccount(account)), nil
 }
 
-func (s *service) waitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent) (*api.CommitChain, error) {
-	commitChain, err := s.backend.WaitForCommitChain(ctx, height, threshold)
+func (s *service) waitForCommitChain(
+	ctx context.Context, height chain.Height, threshold chain.Percent, acceptsSummit bool,
+) (*api.CommitChain, error) {
+	commitChain, err := s.backend.WaitForCommitChain(ctx, height, threshold, acceptsSummit)
 	if err != nil {
 		return nil, convert.EncodeError(fmt.Errorf("certificate of threshold %d%% for height %d: %w", threshold, height, err))
 	}
@@ -97,7 +99,7 @@ func (s *service) GetCommitChain(ctx context.Context, request *connect.Request[b
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	commitChain, err := s.waitForCommitChain(ctx, chain.Height(request.Msg.GetHeight()), threshold)
+	commitChain, err := s.waitForCommitChain(ctx, chain.Height(request.Msg.GetHeight()), threshold, request.Msg.GetAcceptSummitProof())
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +115,7 @@ func (s *service) StreamCommitChains(ctx context.Context, request *connect.Reque
 		return err
 	}
 	for height := chain.Height(request.Msg.GetFromHeight()); ; {
-		commitChain, err := s.waitForCommitChain(ctx, height, threshold)
+		commitChain, err := s.waitForCommitChain(ctx, height, threshold, false)
 		if err != nil {
 			return err
 		}
@@ -129,5 +131,8 @@ func (s *service) StreamCommitChains(ctx context.Context, request *connect.Reque
 
 // getCommitChainCost returns the number of requests that sending commitChain counts as.
 func getCommitChainCost(commitChain *api.CommitChain) int {
+	if commitChain.Summit != nil {
+		return 1 + (len(commitChain.Commits)+len(commitChain.Summit.Confirmations))/entriesPerRequest
+	}
 	return 1 + (len(commitChain.Commits)+len(commitChain.Certificate.Headers))/entriesPerRequest
 }

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// MaxUndecidedPerStream limits the transfers of one stream that have no result yet. Further ones are refused as overloaded.
+	// MaxUndecidedPerStream limits the transfers of one stream that have no result yet. Further ones get unknown: overloaded.
 	MaxUndecidedPerStream = 8 * api.MaxSubmitCount
 	// maxUnansweredPerStream also counts the results that are not written yet. At this
 	// limit, which only a client that does not read reaches, the server stops reading the stream.
@@ -88,6 +88,7 @@ type resultQueue struct {
 	unanswered     *semaphore.Weighted
 	undecidedCount atomic.Int64
 	wake           chan struct{}
+	proofs         streamProofs
 
 	mutex    sync.Mutex
 	results  []taggedResult
@@ -150,6 +151,7 @@ func (s *service) writeResults(ctx context.Context, q *resultQueue, stream *subm
 				return convert.EncodeTaggedResult(queued.tag, &queued.result)
 			})
 			message := &bulrushv1.SubmitStreamResponse{Results: results, ValidatorIndex: encodeIndex(s.validatorIndex)}
+			message.CommitChains = q.proofs.takeUnsent(s.backend, batch)
 			if s.findLeader != nil {
 				message.LeaderIndex = encodeIndex(s.findLeader())
 			}
@@ -192,19 +194,20 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 		if err := errors.Join(current.waitForRate(ctx, 1), queue.unanswered.Acquire(ctx, int64(len(transfers)))); err != nil {
 			return convert.EncodeError(err)
 		}
+		queue.proofs.setRequested(message.GetWithSummitProofs(), request.Threshold)
 		firstTag := message.GetFirstTag()
 		if queue.undecidedCount.Add(int64(len(transfers))) > MaxUndecidedPerStream {
-			queue.pushResults(firstTag, buildOverloadRefusals(len(transfers)))
+			queue.pushResults(firstTag, buildOverloadResults(len(transfers)))
 		} else {
 			s.backend.Submit(ctx, request, func(results []api.Result) { queue.pushResults(firstTag, results) })
 		}
 	}
 }
 
-func buildOverloadRefusals(count int) []api.Result {
+func buildOverloadResults(count int) []api.Result {
 	results := make([]api.Result, count)
 	for index := range results {
-		results[index] = api.Result{RequestIndex: index, Status: api.StatusRefused, Reason: api.ReasonOverloaded, RetryAfter: overloadRetryDelay}
+		results[index] = api.Result{RequestIndex: index, Status: api.StatusUnknown, Reason: api.ReasonOverloaded, RetryAfter: overloadRetryDelay}
 	}
 	return results
 }

@@ -51,7 +51,8 @@ type Detector struct {
 
 // NewDetector returns a detector whose latches are at the genesis block of graph.
 func NewDetector(graph *dag.DAG) *Detector {
-	detector := &Detector{graph: graph, votes: newVoteIndex(graph), builder: newLevelBuilder(graph), quorums: newQuorumTable(graph.Validators)}
+	quorums := newQuorumTable(graph.Validators, graph.Validators.GetBanCredit(graph.Start.Block))
+	detector := &Detector{graph: graph, votes: newVoteIndex(graph), builder: newLevelBuilder(graph), quorums: quorums}
 	for threshold := range detector.latches {
 		detector.latches[threshold], detector.returned[threshold] = graph.Genesis, graph.Genesis
 	}

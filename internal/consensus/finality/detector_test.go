@@ -14,7 +14,7 @@ func newEqualWeightBuilder(test testing.TB, count int) *dagBuilder {
 }
 
 func TestQuorumsForNetworkThreshold(t *testing.T) {
-	table := newQuorumTable(newEqualWeightBuilder(t, 300).graph.Validators)
+	table := newQuorumTable(newEqualWeightBuilder(t, 300).graph.Validators, 0)
 	if actual, expected := table[chain.NetworkThreshold][1:], []chain.Weight{249, 216, 207, 203, 201, 201, 201}; !slices.Equal(actual, expected) {
 		t.Fatalf("quorums by level count are %v, expected %v", actual, expected)
 	}
@@ -23,10 +23,10 @@ func TestQuorumsForNetworkThreshold(t *testing.T) {
 func TestSmallestQuorumReachesNetworkThresholdAtMaxLevelCount(t *testing.T) {
 	validators := newDAGBuilder(t, []chain.Weight{chain.MaxTotalWeight}).graph.Validators
 	quorum := 2*validators.TotalWeight/3 + 1
-	if ComputeThreshold(validators, quorum, MaxLevelCount) != chain.NetworkThreshold || ComputeThreshold(validators, quorum, MaxLevelCount-1) >= chain.NetworkThreshold {
-		t.Fatal("MaxLevelCount is not the lowest level count at which the smallest quorum reaches the network threshold")
+	if validators.GetSummitThreshold(quorum, chain.MaxLevelCount, 0) != chain.NetworkThreshold || validators.GetSummitThreshold(quorum, chain.MaxLevelCount-1, 0) >= chain.NetworkThreshold {
+		t.Fatal("chain.MaxLevelCount is not the lowest level count at which the smallest quorum reaches the network threshold")
 	}
-	if threshold := ComputeThreshold(validators, quorum-1, MaxLevelCount); threshold != 0 {
+	if threshold := validators.GetSummitThreshold(quorum-1, chain.MaxLevelCount, 0); threshold != 0 {
 		t.Fatalf("two-thirds of the weight reach threshold %d, expected 0", threshold)
 	}
 }

@@ -29,6 +29,8 @@ type citedWeight struct {
 type levelBuilder struct {
 	graph   *dag.DAG
 	weights []chain.Weight
+	// limits, unless nil, restricts the DAG to the units up to these entries of the first chains.
+	limits []dag.Entry
 	// current is C_i, and C'_i after step 1.
 	current, next level
 	// memo is indexed by Panorama.Index. Entries of another generation are stale.
@@ -41,6 +43,14 @@ type levelBuilder struct {
 func newLevelBuilder(graph *dag.DAG) levelBuilder {
 	count := graph.Validators.Len()
 	return levelBuilder{graph: graph, weights: graph.Validators.Weights, current: make(level, count), next: make(level, count)}
+}
+
+func (b *levelBuilder) getChain(validator int) []*dag.Unit {
+	units := b.graph.GetChain(chain.ValidatorIndex(validator))
+	if b.limits != nil {
+		return units[:b.limits[validator]]
+	}
+	return units
 }
 
 // countLevels returns the highest k up to limit for which base starts a
@@ -77,7 +87,8 @@ func (b *levelBuilder) pruneSenders(quorum chain.Weight) bool {
 			if start == excluded {
 				continue
 			}
-			latest := b.graph.GetLatest(chain.ValidatorIndex(index))
+			units := b.getChain(index)
+			latest := units[len(units)-1]
 			if b.memo[latest.Panorama.Index].generation != b.generation {
 				b.latestPanoramas = append(b.latestPanoramas, latest.Panorama)
 			}
@@ -102,7 +113,7 @@ func (b *levelBuilder) pruneSenders(quorum chain.Weight) bool {
 func (b *levelBuilder) advanceLevel(quorum chain.Weight) {
 	for index, start := range b.current {
 		if b.next[index] = excluded; start != excluded {
-			units := b.graph.GetChain(chain.ValidatorIndex(index))[start-1:]
+			units := b.getChain(index)[start-1:]
 			// Step 1 has shown that the last unit qualifies.
 			b.next[index] = start + int64(findFirst(len(units)-1, func(offset int) bool {
 				return b.getDownsetWeight(units[offset].Panorama, index) >= quorum

@@ -64,7 +64,7 @@ func (n *naiveDetector) buildSummit(block *dag.Block, quorum chain.Weight) []uni
 			levels[0][unit] = true
 		}
 	}
-	for len(levels) <= MaxLevelCount {
+	for len(levels) <= chain.MaxLevelCount {
 		lower := levels[len(levels)-1]
 		// The next level is the greatest subset that satisfies the density condition.
 		next := maps.Clone(lower)
@@ -156,7 +156,7 @@ func (c *comparison) compareLatches() {
 		}
 		return
 	}
-	if summit == nil || summit.Block != expected || ComputeThreshold(c.graph.Validators, summit.Quorum, summit.LevelCount) < c.threshold {
+	if summit == nil || summit.Block != expected || c.graph.Validators.GetSummitThreshold(summit.Quorum, summit.LevelCount, 0) < c.threshold {
 		c.test.Fatalf("Detect(%d) returned %+v, expected height %d", c.threshold, summit, expected.Height)
 	}
 	c.returned, c.summits[summit] = expected, c.naive.buildSummit(expected, summit.Quorum)[summit.LevelCount]

@@ -7,33 +7,31 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 )
 
-// MaxLevelCount caps the number of levels k above level 0. It is the lowest k
-// at which every quorum reaches the network threshold: (1 - 2^-7) / 3 > 33%.
-const MaxLevelCount = 7
-
-// ComputeThreshold returns the threshold of a summit with quorum weight q and
-// k = levelCount: min(d - (d >> k), q - W/3) with d = 2q - W, or 0 if q is no quorum.
-func ComputeThreshold(validators *chain.ValidatorSet, quorum chain.Weight, levelCount int) chain.Percent {
-	if !validators.IsQuorum(quorum) {
-		return 0
-	}
-	overlap := 2*quorum - validators.TotalWeight
-	return min(validators.ToPercent(overlap-overlap>>levelCount), validators.GetQuorumThreshold(quorum))
-}
-
 // quorumTable holds, by threshold and level count, the lowest q that reaches
 // the threshold. It exceeds the total weight where no q does.
-type quorumTable [chain.MaxThreshold + 1][MaxLevelCount + 1]chain.Weight
+type quorumTable [chain.MaxThreshold + 1][chain.MaxLevelCount + 1]chain.Weight
 
-func newQuorumTable(validators *chain.ValidatorSet) (table quorumTable) {
+func newQuorumTable(validators *chain.ValidatorSet, banCredit chain.Weight) (table quorumTable) {
 	for threshold := chain.Percent(1); threshold <= chain.MaxThreshold; threshold++ {
-		for levelCount := 1; levelCount <= MaxLevelCount; levelCount++ {
+		for levelCount := 1; levelCount <= chain.MaxLevelCount; levelCount++ {
 			table[threshold][levelCount] = chain.Weight(sort.Search(int(validators.TotalWeight)+1, func(quorum int) bool {
-				return ComputeThreshold(validators, chain.Weight(quorum), levelCount) >= threshold
+				return validators.GetSummitThreshold(chain.Weight(quorum), levelCount, banCredit) >= threshold
 			}))
 		}
 	}
 	return table
+}
+
+// GetQuorum returns the lowest q at which a summit of levelCount levels reaches threshold in this
+// era, ban credit included. It exceeds the total weight if no q does.
+func (d *Detector) GetQuorum(threshold chain.Percent, levelCount int) chain.Weight {
+	return d.quorums[threshold][levelCount]
+}
+
+// CountLevels returns the fewest levels with which senders of weight reach threshold, or
+// chain.MaxLevelCount+1 if they cannot.
+func (d *Detector) CountLevels(threshold chain.Percent, weight chain.Weight) int {
+	return 1 + sort.Search(chain.MaxLevelCount, func(index int) bool { return d.quorums[threshold][index+1] <= weight })
 }
 
 // candidate is what one search has learned about one block.
@@ -41,7 +39,7 @@ type candidate struct {
 	block *dag.Block
 	base  level
 	// failedQuorums holds, by level count, the lowest q that is known to have no summit.
-	failedQuorums [MaxLevelCount + 1]chain.Weight
+	failedQuorums [chain.MaxLevelCount + 1]chain.Weight
 	// isBounded is set once the level count was bounded with the lowest q of a threshold.
 	isBounded bool
 	// quorum and levelCount describe the last summit that was found.
@@ -78,7 +76,7 @@ func (d *Detector) hasSummit(subject *candidate, quorum chain.Weight, levelCount
 		subject.quorum, subject.levelCount = quorum, levelCount
 		return true
 	}
-	for failed := reached + 1; failed <= MaxLevelCount; failed++ {
+	for failed := reached + 1; failed <= chain.MaxLevelCount; failed++ {
 		subject.failedQuorums[failed] = min(subject.failedQuorums[failed], quorum)
 	}
 	return false
@@ -88,14 +86,14 @@ func (d *Detector) hasSummit(subject *candidate, quorum chain.Weight, levelCount
 // levels, because their top-level units are the earliest.
 func (d *Detector) isFinal(subject *candidate, threshold chain.Percent) bool {
 	quorums := &d.quorums[threshold]
-	for levelCount := 1; levelCount <= MaxLevelCount; levelCount++ {
+	for levelCount := 1; levelCount <= chain.MaxLevelCount; levelCount++ {
 		if quorums[levelCount] == quorums[levelCount-1] {
 			continue
 		}
 		if levelCount > 1 && !subject.isBounded {
 			// One run with the lowest q usually rules out all remaining level counts.
 			subject.isBounded = true
-			d.hasSummit(subject, quorums[MaxLevelCount], MaxLevelCount)
+			d.hasSummit(subject, quorums[chain.MaxLevelCount], chain.MaxLevelCount)
 		}
 		if d.hasSummit(subject, quorums[levelCount], levelCount) {
 			return true

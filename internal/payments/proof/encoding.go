@@ -2,6 +2,7 @@ package proof
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -32,15 +33,26 @@ func DecodeCommit(encoded []byte) (chain.Commit, error) {
 }
 
 // DecodeCommitChain parses canonical encodings. The caller must verify the chain.
-func DecodeCommitChain[Bytes ~[]byte](commits []Bytes, certificate Bytes, network *chain.Network) (*api.CommitChain, error) {
+func DecodeCommitChain[Bytes ~[]byte](
+	commits []Bytes, certificate, summit Bytes, network *chain.Network,
+) (*api.CommitChain, error) {
 	if len(commits) > api.MaxCommitChainLength {
 		return nil, fmt.Errorf("commit chain has %d commits, expected at most %d", len(commits), api.MaxCommitChainLength)
 	}
-	reader := codec.NewReader(certificate)
-	commitChain := &api.CommitChain{Commits: make([]chain.Commit, len(commits)), Certificate: chain.ReadCertificate(reader, network)}
+	commitChain := &api.CommitChain{Commits: make([]chain.Commit, len(commits))}
+	name, reader := "certificate", codec.NewReader(certificate)
+	switch {
+	case len(summit) == 0:
+		commitChain.Certificate = chain.ReadCertificate(reader, network)
+	case len(certificate) == 0:
+		name, reader = "summit proof", codec.NewReader(summit)
+		commitChain.Summit = chain.ReadSummitProof(reader, network)
+	default:
+		return nil, errors.New("commit chain has both a certificate and a summit proof, expected one")
+	}
 	err := reader.Finish()
 	if err != nil {
-		return nil, fmt.Errorf("certificate: %w", err)
+		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	for index, encoded := range commits {
 		if commitChain.Commits[index], err = DecodeCommit(encoded); err != nil {

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// FileVersion is the version of the proof file format.
-	FileVersion = 1
+	// A proof file has one of these versions, by what it holds.
+	certificateFileVersion = 1
+	summitFileVersion      = 2
 	// MaxFileSize limits a proof file. The longest commit chain and the largest certificate fit.
 	MaxFileSize = 4 << 20
 )
@@ -29,7 +30,15 @@ type proofFile struct {
 	Index       uint32           `json:"index"`
 	Path        []chain.Hash     `json:"path"`
 	Commits     []HexBytes       `json:"commits"`
-	Certificate HexBytes         `json:"certificate"`
+	Certificate HexBytes         `json:"certificate,omitempty"`
+	SummitProof HexBytes         `json:"summit_proof,omitempty"`
+}
+
+func (f *proofFile) getExpectedVersion() int {
+	if len(f.SummitProof) != 0 {
+		return summitFileVersion
+	}
+	return certificateFileVersion
 }
 
 // transferFields are the fields that the id covers. The signature is not among them.
@@ -43,10 +52,11 @@ type transferFields struct {
 // EncodeFile returns the contents of a proof file.
 func (p *Proof) EncodeFile(chainID chain.Hash) ([]byte, error) {
 	file := proofFile{
-		Version: FileVersion, ChainID: chainID, ID: p.ID, Outcome: p.Outcome, Height: p.Height, Index: p.Index,
+		ChainID: chainID, ID: p.ID, Outcome: p.Outcome, Height: p.Height, Index: p.Index,
 		Path: append([]chain.Hash{}, p.Path...), Commits: make([]HexBytes, len(p.Chain.Commits)),
-		Certificate: p.Chain.Certificate.Append(nil),
 	}
+	file.Certificate, file.SummitProof = p.Chain.EncodeSignatures()
+	file.Version = file.getExpectedVersion()
 	if p.Transfer != nil {
 		file.Transfer = &transferFields{Sender: p.Transfer.Sender, Recipient: p.Transfer.Recipient, Amount: p.Transfer.Amount, Nonce: p.Transfer.Nonce}
 	}
@@ -71,12 +81,12 @@ func DecodeFile(contents []byte, network *chain.Network) (*Proof, error) {
 	switch _, err := decoder.Token(); {
 	case !errors.Is(err, io.EOF):
 		return nil, errors.New("proof file has data after the JSON object")
-	case file.Version != FileVersion:
-		return nil, fmt.Errorf("proof file has version %d, expected %d", file.Version, FileVersion)
+	case file.Version != file.getExpectedVersion():
+		return nil, fmt.Errorf("proof file has version %d, expected %d", file.Version, file.getExpectedVersion())
 	case file.ChainID != network.ChainID:
 		return nil, fmt.Errorf("proof file is for chain id %s, but the genesis has chain id %s", file.ChainID, network.ChainID)
 	}
-	commitChain, err := DecodeCommitChain(file.Commits, file.Certificate, network)
+	commitChain, err := DecodeCommitChain(file.Commits, file.Certificate, file.SummitProof, network)
 	if err != nil {
 		return nil, err
 	}

@@ -4,8 +4,8 @@
 //
 //  1. A Merkle path leads from the leaf (id, outcome) to the outcome root in the
 //     commit of the transfer's block.
-//  2. Each commit names the hash of the one before it, up to the certified commit.
-//  3. A quorum of validators signed headers that name the certified commit.
+//  2. Each commit names the hash of the one before it, up to the signed commit.
+//  3. A quorum of validators signed that commit, in a certificate or a summit proof.
 //
 // A proof at threshold t is false only if validators with at least t percent of the weight are Byzantine.
 package proof
@@ -34,8 +34,8 @@ func (p *Proof) Verify(network *chain.Network, verifier chain.Verifier, minimumT
 	if err := verifyEntry(network.ChainID, &p.Entry); err != nil {
 		return 0, err
 	}
-	if p.Chain.Certificate == nil {
-		return 0, fmt.Errorf("%w: proof has no certificate", chain.ErrInvalid)
+	if p.Chain.Certificate == nil && p.Chain.Summit == nil {
+		return 0, fmt.Errorf("%w: proof has no certificate and no summit proof", chain.ErrInvalid)
 	}
 	if err := VerifyInclusion(GetFirstCommit(&p.Chain), p.ID, p.Outcome, p.Position, p.Path); err != nil {
 		return 0, err
@@ -48,13 +48,13 @@ func GetFirstCommit(commitChain *api.CommitChain) *chain.Commit {
 	if len(commitChain.Commits) > 0 {
 		return &commitChain.Commits[0]
 	}
-	return &commitChain.Certificate.Commit
+	return commitChain.GetSignedCommit()
 }
 
-// VerifyCommitChain checks the links and the certificate of commitChain and
-// returns the certificate's threshold, which is at least minimumThreshold.
+// VerifyCommitChain checks the links and the signatures of commitChain and
+// returns its threshold, which is at least minimumThreshold.
 func VerifyCommitChain(network *chain.Network, verifier chain.Verifier, commitChain *api.CommitChain, minimumThreshold chain.Percent) (chain.Percent, error) {
-	successor := &commitChain.Certificate.Commit
+	successor := commitChain.GetSignedCommit()
 	for index := len(commitChain.Commits) - 1; index >= 0; index-- {
 		commit := &commitChain.Commits[index]
 		if commit.Height+1 != successor.Height || commit.ComputeHash() != successor.Previous {
@@ -62,12 +62,16 @@ func VerifyCommitChain(network *chain.Network, verifier chain.Verifier, commitCh
 		}
 		successor = commit
 	}
-	threshold, err := commitChain.Certificate.Verify(network, verifier)
+	verifySignatures := commitChain.Certificate.Verify
+	if commitChain.Summit != nil {
+		verifySignatures = commitChain.Summit.Verify
+	}
+	threshold, err := verifySignatures(network, verifier)
 	if err != nil {
 		return 0, err
 	}
 	if threshold < minimumThreshold {
-		return 0, fmt.Errorf("%w: the certificate reaches threshold %d%%, expected at least %d%%", chain.ErrInvalid, threshold, minimumThreshold)
+		return 0, fmt.Errorf("%w: the proof reaches threshold %d%%, expected at least %d%%", chain.ErrInvalid, threshold, minimumThreshold)
 	}
 	return threshold, nil
 }

@@ -23,7 +23,7 @@ func buildProof(tb testing.TB) (*rpctest.Chain, *proof.Proof, []byte) {
 	ledger.Order(ledger.SignTransfer(0, 1, 1))
 	signed.Signature = chain.Signature{}
 	result, lookupErr := ledger.LookupTransfer(tb.Context(), signed.ComputeID(ledger.Network.ChainID), 1, true)
-	commitChain, chainErr := ledger.WaitForCommitChain(tb.Context(), 1, 1)
+	commitChain, chainErr := ledger.WaitForCommitChain(tb.Context(), 1, 1, false)
 	built := &proof.Proof{
 		Entry: api.Entry{ID: result.ID, Outcome: result.Outcome, Transfer: &signed}, Position: api.Position{Height: 1, Index: 1}, Path: result.Inclusion.Path, Chain: *commitChain,
 	}
@@ -117,7 +117,7 @@ func FuzzDecodeCommitChain(f *testing.F) {
 	ledger, built, _ := buildProof(f)
 	f.Add(built.Chain.Commits[0].Append(nil), built.Chain.Certificate.Append(nil))
 	f.Fuzz(func(t *testing.T, commit, certificate []byte) {
-		decoded, err := proof.DecodeCommitChain([][]byte{commit}, certificate, ledger.Network)
+		decoded, err := proof.DecodeCommitChain([][]byte{commit}, certificate, nil, ledger.Network)
 		if err != nil {
 			return
 		}

@@ -29,7 +29,8 @@ type Application interface {
 type Executor interface {
 	// ValidatePayload decodes a payload of the current era and checks every
 	// signature. The result depends only on encoded and on the state at the last
-	// checkpoint. An error means that the payload is invalid.
+	// checkpoint. The error for an invalid payload wraps chain.ErrInvalid or
+	// codec.ErrMalformed; any other error is fatal.
 	ValidatePayload(encoded []byte) (Payload, error)
 	// DecodePayload decodes, without signature checks, a payload that is
 	// certified or that this node validated before it restarted.
@@ -38,6 +39,11 @@ type Executor interface {
 	// commit and the encoded outcomes, which the block store keeps beside the
 	// payload. An error is fatal.
 	Execute(block *chain.Block, payload Payload) (commit chain.Commit, outcomes []byte, err error)
+	// Speculate returns the commit that Execute will return for block, and changes nothing that any
+	// other method or a reader can observe. The parent of block is the last executed block or one of
+	// the chain that was last speculated. If ok is false, more blocks must be executed first. An error
+	// is fatal.
+	Speculate(block *chain.Block, payload Payload) (commit chain.Commit, ok bool, err error)
 	// VerifyOutcomes checks that outcomes are the bytes that Execute returned for
 	// the block of commit, whose height is at most that of GetLastCommit. An error
 	// means that the source of the bytes lied.

@@ -55,8 +55,14 @@ type DataBackend interface {
 	// at least threshold and returns it with the commits from height up to it.
 	// Height 0 selects the latest such certificate, with no further commits. It
 	// returns a *PrunedError if height is deleted, and ErrNotFound if more than
-	// MaxCommitChainLength commits would be needed.
-	WaitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent) (*CommitChain, error)
+	// MaxCommitChainLength commits would be needed. If acceptsSummit is set and height
+	// is not 0, it prefers the result of FindSummitChain.
+	WaitForCommitChain(
+		ctx context.Context, height chain.Height, threshold chain.Percent, acceptsSummit bool,
+	) (*CommitChain, error)
+	// FindSummitChain returns the commits from height up to the nearest summit proof with at least
+	// threshold, or nil. Only recent blocks have one. It does not wait or read files.
+	FindSummitChain(height chain.Height, threshold chain.Percent) *CommitChain
 }
 
 // NodeBackend describes the node itself. It answers in every state.

@@ -44,11 +44,44 @@ type Block struct {
 	Entries []Entry
 }
 
-// CommitChain proves a range of consecutive commits with one certificate.
+// CommitChain proves a range of consecutive commits with one certificate or one summit proof.
 type CommitChain struct {
-	// Commits are in ascending order and end just below Certificate.Commit. It may be empty.
-	Commits     []chain.Commit
+	// Commits are in ascending order and end just below the signed commit. It may be empty.
+	Commits []chain.Commit
+	// Exactly one of Certificate and Summit is set.
 	Certificate *chain.Certificate
+	Summit      *chain.SummitProof
+	// EncodedSummit, unless nil, is the encoding of Summit, which responses share.
+	EncodedSummit []byte
+}
+
+// GetSignedCommit returns the commit of the certificate or the summit proof.
+func (c *CommitChain) GetSignedCommit() *chain.Commit {
+	if c.Summit != nil {
+		return &c.Summit.Commit
+	}
+	return &c.Certificate.Commit
+}
+
+// GetThreshold returns the threshold of a valid chain.
+func (c *CommitChain) GetThreshold(validators *chain.ValidatorSet) chain.Percent {
+	if c.Summit != nil {
+		return c.Summit.GetThreshold(validators)
+	}
+	return c.Certificate.GetThreshold(validators)
+}
+
+// EncodeSignatures returns the canonical encodings of Certificate and Summit, of which one is nil.
+func (c *CommitChain) EncodeSignatures() (certificate, summit []byte) {
+	switch {
+	case c.EncodedSummit != nil:
+		return nil, c.EncodedSummit
+	case c.Summit != nil:
+		return nil, c.Summit.Append(nil)
+	}
+	const typicalHeaderSize = chain.MinHeaderFieldsSize + 4
+	size := chain.CommitSize + 4*chain.HeaderBodySize + len(c.Certificate.Headers)*typicalHeaderSize
+	return c.Certificate.Append(make([]byte, 0, size)), nil
 }
 
 // Position identifies an entry in the finalized order.

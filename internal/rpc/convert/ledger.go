@@ -152,14 +152,14 @@ func encodeCommit(commit *chain.Commit) []byte {
 
 // EncodeCommitChain encodes commitChain.
 func EncodeCommitChain(commitChain *api.CommitChain) *bulrushv1.CommitChain {
-	const typicalHeaderSize = chain.MinHeaderFieldsSize + 4
-	buffer := make([]byte, 0, chain.CommitSize+4*chain.HeaderBodySize+len(commitChain.Certificate.Headers)*typicalHeaderSize)
-	return &bulrushv1.CommitChain{Commits: EncodeList(commitChain.Commits, encodeCommit), Certificate: commitChain.Certificate.Append(buffer)}
+	message := &bulrushv1.CommitChain{Commits: EncodeList(commitChain.Commits, encodeCommit)}
+	message.Certificate, message.SummitProof = commitChain.EncodeSignatures()
+	return message
 }
 
 // DecodeCommitChain does not verify the chain.
 func DecodeCommitChain(message *bulrushv1.CommitChain, network *chain.Network) (*api.CommitChain, error) {
-	return proof.DecodeCommitChain(message.GetCommits(), message.GetCertificate(), network)
+	return proof.DecodeCommitChain(message.GetCommits(), message.GetCertificate(), message.GetSummitProof(), network)
 }
 
 // EncodeAccount encodes account.

@@ -191,7 +191,7 @@ func (c *Chain) ReadBlockHeader(ctx context.Context, height chain.Height, thresh
 }
 
 // WaitForCommitChain implements api.Backend. It uses the next block's certificate if that block exists.
-func (c *Chain) WaitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent) (*api.CommitChain, error) {
+func (c *Chain) WaitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent, _ bool) (*api.CommitChain, error) {
 	if err := c.WaitUntilFinal(ctx, max(height, 1), threshold); err != nil {
 		return nil, err
 	}
@@ -201,6 +201,9 @@ func (c *Chain) WaitForCommitChain(ctx context.Context, height chain.Height, thr
 	}
 	return &api.CommitChain{Commits: []chain.Commit{blocks[height-1].Commit}, Certificate: blocks[height].getCertificate()}, nil
 }
+
+// FindSummitChain implements api.Backend. The chain has only certificates.
+func (c *Chain) FindSummitChain(chain.Height, chain.Percent) *api.CommitChain { return nil }
 
 // GetStatus implements api.Backend.
 func (c *Chain) GetStatus() api.NodeStatus {

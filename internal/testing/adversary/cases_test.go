@@ -201,8 +201,10 @@ func TestConflictBelowNetworkThreshold(t *testing.T) {
 		s.deliverUnits(firstRound...)
 		s.answerRequest(listItems(slices.Concat([]*scriptedUnit{losing, winning}, lower, upper)...)...)
 		var heights chain.FinalHeights
-		if s.core.RaiseFinalHeights(&heights); (threshold == 10) != (heights[17] == 1) || heights[chain.NetworkThreshold] != 0 {
-			t.Fatalf("threshold %d: heights are %v before the conflict", threshold, heights)
+		// No unit has signed the commit hash, so the executed block is not reported.
+		s.core.RaiseFinalHeights(&heights)
+		if (threshold == 10) != (len(s.executed) == 1) || heights[1] != 0 {
+			t.Fatalf("threshold %d: executed %v, and heights are %v before the conflict", threshold, s.executed, heights)
 		}
 
 		fork := s.signWitness(equivocator, 2, winning.Block.ID, lower[2], winning)

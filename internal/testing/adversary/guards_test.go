@@ -58,10 +58,9 @@ func TestConflictAtTheNetworkThresholdHaltsWithoutRetraction(t *testing.T) {
 	lower := s.signRound(senders, 1, first.Block.ID, first, second)
 	upper := s.signRound(senders, 2, first.Block.ID, lower...)
 	s.answerRequest(listItems(slices.Concat(firstRound, []*scriptedUnit{first, second}, lower, upper)...)...)
-	var before, after chain.FinalHeights
-	s.core.RaiseFinalHeights(&before)
-	if before[chain.NetworkThreshold] != 1 || s.core.GetHaltReason() != "" {
-		t.Fatalf("heights are %v and the halt reason is %q before the conflict", before, s.core.GetHaltReason())
+	var after chain.FinalHeights
+	if len(s.executed) != 1 || s.core.GetHaltReason() != "" {
+		t.Fatalf("executed %v and the halt reason is %q before the conflict", s.executed, s.core.GetHaltReason())
 	}
 
 	dissenting := s.signWitness(2, 1, second.Block.ID, second)

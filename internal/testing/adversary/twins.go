@@ -129,6 +129,9 @@ func advanceWithoutPayloads(core *consensus.Core, now time.Duration) (outputs []
 		for _, block := range output.FinalBlocks {
 			core.HandleExecuted(block, chain.Commit{Height: block.Height, BlockID: block.ID})
 		}
+		for _, block := range output.SpeculativeBlocks {
+			core.HandleSpeculated(block, &chain.Commit{Height: block.Height, BlockID: block.ID})
+		}
 		if output.Build != nil {
 			core.HandleBuiltPayload(*output.Build, nil)
 		}

@@ -71,6 +71,8 @@ type Result struct {
 	FaultCounts map[FaultKind]int
 	// Traffic is indexed by message kind.
 	Traffic [256]Traffic
+	// SummitProofCounts has the number of summit proofs that honest nodes released, by level count.
+	SummitProofCounts [chain.MaxLevelCount + 1]int
 	// MaxStoredForks is the most forks of one validator that an honest node stored in one era.
 	MaxStoredForks int
 	// DetectedRollbackCount counts restored disks that kept their signing state.

@@ -77,6 +77,9 @@ type Application struct {
 	// durableHeight is the height of the state in the file system.
 	durableHeight chain.Height
 
+	// speculated is the chain of speculatively executed blocks above commit.
+	speculated []speculatedBlock
+
 	accepted  []string
 	forwarded map[transport.PeerID][]string
 
@@ -113,6 +116,9 @@ func OpenApplication(network *chain.Network, fileSystem storage.FS, directory st
 // IsExecuted reports whether entry was executed.
 func (a *Application) IsExecuted(entry string) bool { return a.isExecuted[trimPadding(entry)] }
 
+// DamageState makes this application, unlike all others, drop entry.
+func (a *Application) DamageState(entry string) { a.isExecuted[entry] = true }
+
 // DecodePayload implements application.Executor.
 func (a *Application) DecodePayload(encoded []byte) (application.Payload, error) {
 	entries, err := readEntries(codec.NewReader(encoded))
@@ -136,13 +142,13 @@ func (a *Application) Execute(block *chain.Block, payload application.Payload) (
 	if block.Height != a.commit.Height+1 || block.Parent != a.commit.BlockID {
 		return chain.Commit{}, nil, fmt.Errorf("block %s at height %d does not extend block %s at height %d", block.ID, block.Height, a.commit.BlockID, a.commit.Height)
 	}
-	commit := a.commit
-	if commit.Height > 0 && commit.Height%a.network.Parameters.SnapshotInterval == 0 {
-		root, err := a.takeSnapshot()
-		if err != nil {
+	parent := a.commit
+	var snapshotRoot chain.Hash
+	if a.isSnapshotHeight(parent.Height) {
+		var err error
+		if snapshotRoot, err = a.takeSnapshot(); err != nil {
 			return chain.Commit{}, nil, err
 		}
-		commit.SnapshotHeight, commit.SnapshotRoot = commit.Height, root
 	}
 	var outcomes []byte
 	for _, entry := range payload.(*Payload).Entries {
@@ -152,9 +158,16 @@ func (a *Application) Execute(block *chain.Block, payload application.Payload) (
 			a.isExecuted[entry], a.executed = true, append(a.executed, entry)
 		}
 	}
-	commit.Height, commit.BlockID, commit.Previous = block.Height, block.ID, a.commit.ComputeHash()
-	commit.OutcomeRoot, commit.OutcomeCount = computeOutcomeRoot(block.ID, outcomes), uint32(len(outcomes))
+	commit := buildCommit(parent, block, outcomes)
+	if a.isSnapshotHeight(parent.Height) {
+		commit.SnapshotHeight, commit.SnapshotRoot = parent.Height, snapshotRoot
+	}
 	a.commit = commit
+	if len(a.speculated) != 0 && a.speculated[0].commit.BlockID == block.ID {
+		a.speculated = a.speculated[1:]
+	} else {
+		a.speculated = nil
+	}
 	return commit, outcomes, nil
 }
 
@@ -198,6 +211,7 @@ func (a *Application) loadState(state []byte) error {
 	}
 	a.commit, a.durableHeight, a.executed = commit, commit.Height, entries
 	clear(a.isExecuted)
+	a.speculated = nil
 	for _, entry := range entries {
 		a.isExecuted[entry] = true
 	}

@@ -355,6 +355,8 @@ type SubmitStreamRequest struct {
 	ThresholdPercent uint32 `protobuf:"varint,3,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
 	TimeoutMs        uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	WithPath         bool   `protobuf:"varint,5,opt,name=with_path,json=withPath,proto3" json:"with_path,omitempty"`
+	// Requests commit_chains in the responses. The value in the latest request applies to the whole stream.
+	WithSummitProofs bool `protobuf:"varint,6,opt,name=with_summit_proofs,json=withSummitProofs,proto3" json:"with_summit_proofs,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *SubmitStreamRequest) GetTimeoutMs() uint32 {
 func (x *SubmitStreamRequest) GetWithPath() bool {
 	if x != nil {
 		return x.WithPath
+	}
+	return false
+}
+
+func (x *SubmitStreamRequest) GetWithSummitProofs() bool {
+	if x != nil {
+		return x.WithSummitProofs
 	}
 	return false
 }
@@ -548,8 +557,11 @@ type SubmitStreamResponse struct {
 	Results []*TaggedResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// The answering node's index in the genesis file; absent on an observer.
 	ValidatorIndex *uint32 `protobuf:"varint,2,opt,name=validator_index,json=validatorIndex,proto3,oneof" json:"validator_index,omitempty"`
-	// The validator that collects the next certificate, and so has it first. Both indexes are unproved hints.
-	LeaderIndex   *uint32 `protobuf:"varint,3,opt,name=leader_index,json=leaderIndex,proto3,oneof" json:"leader_index,omitempty"`
+	// The validator that collects the next summit proof and certificate, and so has them first.
+	// Both indexes are unproved hints.
+	LeaderIndex *uint32 `protobuf:"varint,3,opt,name=leader_index,json=leaderIndex,proto3,oneof" json:"leader_index,omitempty"`
+	// Summit proofs for the heights of the results, if the node has them and has not just sent them.
+	CommitChains  []*CommitChain `protobuf:"bytes,4,rep,name=commit_chains,json=commitChains,proto3" json:"commit_chains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +615,13 @@ func (x *SubmitStreamResponse) GetLeaderIndex() uint32 {
 		return *x.LeaderIndex
 	}
 	return 0
+}
+
+func (x *SubmitStreamResponse) GetCommitChains() []*CommitChain {
+	if x != nil {
+		return x.CommitChains
+	}
+	return nil
 }
 
 type LookupTransferRequest struct {
@@ -841,9 +860,11 @@ func (x *PositionedEntry) GetPath() []string {
 
 type CommitChain struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Consecutive commits, ascending, that end just below the certificate's commit.
-	Commits       [][]byte `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
-	Certificate   []byte   `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// Consecutive commits, ascending, that end just below the commit in the certificate or summit proof.
+	Commits [][]byte `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
+	// Exactly one of these is set, and summit_proof only on request.
+	Certificate   []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	SummitProof   []byte `protobuf:"bytes,3,opt,name=summit_proof,json=summitProof,proto3" json:"summit_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,13 +913,22 @@ func (x *CommitChain) GetCertificate() []byte {
 	return nil
 }
 
+func (x *CommitChain) GetSummitProof() []byte {
+	if x != nil {
+		return x.SummitProof
+	}
+	return nil
+}
+
 type GetProofRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Id               string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	ThresholdPercent uint32                 `protobuf:"varint,2,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
 	TimeoutMs        uint32                 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in GetCommitChainRequest.
+	AcceptSummitProof bool `protobuf:"varint,4,opt,name=accept_summit_proof,json=acceptSummitProof,proto3" json:"accept_summit_proof,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetProofRequest) Reset() {
@@ -950,6 +980,13 @@ func (x *GetProofRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *GetProofRequest) GetAcceptSummitProof() bool {
+	if x != nil {
+		return x.AcceptSummitProof
+	}
+	return false
 }
 
 type GetProofResponse struct {
@@ -1672,8 +1709,10 @@ type GetCommitChainRequest struct {
 	Height           uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	ThresholdPercent uint32 `protobuf:"varint,2,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
 	TimeoutMs        uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Prefers a summit proof, which a recent block has one round before its certificate.
+	AcceptSummitProof bool `protobuf:"varint,4,opt,name=accept_summit_proof,json=acceptSummitProof,proto3" json:"accept_summit_proof,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetCommitChainRequest) Reset() {
@@ -1725,6 +1764,13 @@ func (x *GetCommitChainRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *GetCommitChainRequest) GetAcceptSummitProof() bool {
+	if x != nil {
+		return x.AcceptSummitProof
+	}
+	return false
 }
 
 type GetCommitChainResponse struct {
@@ -2823,14 +2869,15 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\twith_path\x18\x04 \x01(\bR\bwithPath\">\n" +
 	"\x0eSubmitResponse\x12,\n" +
-	"\aresults\x18\x01 \x03(\v2\x12.bulrush.v1.ResultR\aresults\"\xb9\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x12.bulrush.v1.ResultR\aresults\"\xe7\x01\n" +
 	"\x13SubmitStreamRequest\x12\x1c\n" +
 	"\ttransfers\x18\x01 \x01(\fR\ttransfers\x12\x1b\n" +
 	"\tfirst_tag\x18\x02 \x01(\x04R\bfirstTag\x12+\n" +
 	"\x11threshold_percent\x18\x03 \x01(\rR\x10thresholdPercent\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1b\n" +
-	"\twith_path\x18\x05 \x01(\bR\bwithPath\"\xb8\x02\n" +
+	"\twith_path\x18\x05 \x01(\bR\bwithPath\x12,\n" +
+	"\x12with_summit_proofs\x18\x06 \x01(\bR\x10withSummitProofs\"\xb8\x02\n" +
 	"\fTaggedResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x16\n" +
@@ -2842,11 +2889,12 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x11threshold_percent\x18\b \x01(\rR\x10thresholdPercent\x12\x12\n" +
 	"\x04path\x18\t \x01(\fR\x04path\x127\n" +
 	"\bconflict\x18\n" +
-	" \x01(\v2\x1b.bulrush.v1.PositionedEntryR\bconflict\"\xc5\x01\n" +
+	" \x01(\v2\x1b.bulrush.v1.PositionedEntryR\bconflict\"\x83\x02\n" +
 	"\x14SubmitStreamResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.bulrush.v1.TaggedResultR\aresults\x12,\n" +
 	"\x0fvalidator_index\x18\x02 \x01(\rH\x00R\x0evalidatorIndex\x88\x01\x01\x12&\n" +
-	"\fleader_index\x18\x03 \x01(\rH\x01R\vleaderIndex\x88\x01\x01B\x12\n" +
+	"\fleader_index\x18\x03 \x01(\rH\x01R\vleaderIndex\x88\x01\x01\x12<\n" +
+	"\rcommit_chains\x18\x04 \x03(\v2\x17.bulrush.v1.CommitChainR\fcommitChainsB\x12\n" +
 	"\x10_validator_indexB\x0f\n" +
 	"\r_leader_index\"q\n" +
 	"\x15LookupTransferRequest\x12\x0e\n" +
@@ -2863,15 +2911,17 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\v2\x11.bulrush.v1.EntryR\x05entry\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x12\n" +
-	"\x04path\x18\x04 \x03(\tR\x04path\"I\n" +
+	"\x04path\x18\x04 \x03(\tR\x04path\"l\n" +
 	"\vCommitChain\x12\x18\n" +
 	"\acommits\x18\x01 \x03(\fR\acommits\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"m\n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12!\n" +
+	"\fsummit_proof\x18\x03 \x01(\fR\vsummitProof\"\x9d\x01\n" +
 	"\x0fGetProofRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x11threshold_percent\x18\x02 \x01(\rR\x10thresholdPercent\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x81\x01\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12.\n" +
+	"\x13accept_summit_proof\x18\x04 \x01(\bR\x11acceptSummitProof\"\x81\x01\n" +
 	"\x10GetProofResponse\x121\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1b.bulrush.v1.PositionedEntryR\x05entry\x12:\n" +
 	"\fcommit_chain\x18\x02 \x01(\v2\x17.bulrush.v1.CommitChainR\vcommitChain\"-\n" +
@@ -2919,12 +2969,13 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x13StreamBlocksRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.bulrush.v1.BlockRangeR\x05range\"?\n" +
 	"\x14StreamBlocksResponse\x12'\n" +
-	"\x05block\x18\x01 \x01(\v2\x11.bulrush.v1.BlockR\x05block\"{\n" +
+	"\x05block\x18\x01 \x01(\v2\x11.bulrush.v1.BlockR\x05block\"\xab\x01\n" +
 	"\x15GetCommitChainRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
 	"\x11threshold_percent\x18\x02 \x01(\rR\x10thresholdPercent\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"T\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12.\n" +
+	"\x13accept_summit_proof\x18\x04 \x01(\bR\x11acceptSummitProof\"T\n" +
 	"\x16GetCommitChainResponse\x12:\n" +
 	"\fcommit_chain\x18\x01 \x01(\v2\x17.bulrush.v1.CommitChainR\vcommitChain\"i\n" +
 	"\x19StreamCommitChainsRequest\x12\x1f\n" +
@@ -3089,61 +3140,62 @@ var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	1,  // 2: bulrush.v1.SubmitResponse.results:type_name -> bulrush.v1.Result
 	10, // 3: bulrush.v1.TaggedResult.conflict:type_name -> bulrush.v1.PositionedEntry
 	5,  // 4: bulrush.v1.SubmitStreamResponse.results:type_name -> bulrush.v1.TaggedResult
-	1,  // 5: bulrush.v1.LookupTransferResponse.result:type_name -> bulrush.v1.Result
-	0,  // 6: bulrush.v1.Entry.transfer:type_name -> bulrush.v1.Transfer
-	9,  // 7: bulrush.v1.PositionedEntry.entry:type_name -> bulrush.v1.Entry
-	10, // 8: bulrush.v1.GetProofResponse.entry:type_name -> bulrush.v1.PositionedEntry
-	11, // 9: bulrush.v1.GetProofResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	16, // 10: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
-	10, // 11: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
-	16, // 12: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
-	9,  // 13: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
-	20, // 14: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	19, // 15: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
-	20, // 16: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	19, // 17: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
-	11, // 18: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	11, // 19: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	31, // 20: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
-	34, // 21: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
-	37, // 22: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
-	0,  // 23: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
-	1,  // 24: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
-	2,  // 25: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
-	4,  // 26: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
-	7,  // 27: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
-	12, // 28: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
-	14, // 29: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
-	17, // 30: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
-	21, // 31: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
-	23, // 32: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	25, // 33: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	27, // 34: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	30, // 35: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	33, // 36: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	36, // 37: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	39, // 38: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	41, // 39: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	3,  // 40: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	6,  // 41: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	8,  // 42: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	13, // 43: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	15, // 44: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	18, // 45: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	22, // 46: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	24, // 47: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	26, // 48: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	28, // 49: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	32, // 50: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	35, // 51: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	38, // 52: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	40, // 53: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	42, // 54: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	40, // [40:55] is the sub-list for method output_type
-	25, // [25:40] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	11, // 5: bulrush.v1.SubmitStreamResponse.commit_chains:type_name -> bulrush.v1.CommitChain
+	1,  // 6: bulrush.v1.LookupTransferResponse.result:type_name -> bulrush.v1.Result
+	0,  // 7: bulrush.v1.Entry.transfer:type_name -> bulrush.v1.Transfer
+	9,  // 8: bulrush.v1.PositionedEntry.entry:type_name -> bulrush.v1.Entry
+	10, // 9: bulrush.v1.GetProofResponse.entry:type_name -> bulrush.v1.PositionedEntry
+	11, // 10: bulrush.v1.GetProofResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	16, // 11: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
+	10, // 12: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
+	16, // 13: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
+	9,  // 14: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
+	20, // 15: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	19, // 16: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
+	20, // 17: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	19, // 18: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
+	11, // 19: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	11, // 20: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	31, // 21: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
+	34, // 22: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
+	37, // 23: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
+	0,  // 24: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
+	1,  // 25: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
+	2,  // 26: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
+	4,  // 27: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
+	7,  // 28: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
+	12, // 29: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
+	14, // 30: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
+	17, // 31: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
+	21, // 32: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
+	23, // 33: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
+	25, // 34: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	27, // 35: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	30, // 36: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	33, // 37: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	36, // 38: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	39, // 39: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	41, // 40: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	3,  // 41: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	6,  // 42: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	8,  // 43: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	13, // 44: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	15, // 45: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	18, // 46: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	22, // 47: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	24, // 48: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	26, // 49: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	28, // 50: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	32, // 51: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	35, // 52: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	38, // 53: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	40, // 54: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	42, // 55: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	41, // [41:56] is the sub-list for method output_type
+	26, // [26:41] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_bulrush_v1_bulrush_proto_init() }

@@ -1,0 +1,66 @@
+package testkit
+
+import (
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+// speculatedBlock is the result of a speculative execution.
+type speculatedBlock struct {
+	commit  chain.Commit
+	applied []string
+}
+
+// Speculate implements application.Executor. Like the ledger, it refuses a block whose commit
+// needs a snapshot of a state that is not final yet.
+func (a *Application) Speculate(block *chain.Block, payload application.Payload) (chain.Commit, bool, error) {
+	depth := 1 + slices.IndexFunc(a.speculated, func(other speculatedBlock) bool {
+		return other.commit.BlockID == block.Parent
+	})
+	parent, isApplied := a.commit, map[string]bool{}
+	for _, ancestor := range a.speculated[:depth] {
+		parent = ancestor.commit
+		for _, entry := range ancestor.applied {
+			isApplied[entry] = true
+		}
+	}
+	if block.Parent != parent.BlockID || (a.isSnapshotHeight(parent.Height) && depth > 1) {
+		return chain.Commit{}, false, nil
+	}
+	var result speculatedBlock
+	var outcomes []byte
+	for _, entry := range payload.(*Payload).Entries {
+		isNew := !a.isExecuted[entry] && !isApplied[entry]
+		outcomes = codec.AppendBool(outcomes, isNew)
+		if isNew {
+			isApplied[entry], result.applied = true, append(result.applied, entry)
+		}
+	}
+	result.commit = buildCommit(parent, block, outcomes)
+	if a.isSnapshotHeight(parent.Height) {
+		state := appendEntries(parent.Append(nil), a.executed)
+		for _, ancestor := range a.speculated[:depth] {
+			state = appendEntries(state, ancestor.applied)
+		}
+		root := chain.HashParts(chain.DomainSnapshot, newSnapshot(parent.Height, state).manifest)
+		result.commit.SnapshotHeight, result.commit.SnapshotRoot = parent.Height, root
+	}
+	a.speculated = append(a.speculated[:depth], result)
+	return result.commit, true, nil
+}
+
+func (a *Application) isSnapshotHeight(height chain.Height) bool {
+	return height > 0 && height%a.network.Parameters.SnapshotInterval == 0
+}
+
+// buildCommit returns the commit of block with the snapshot fields of parent.
+func buildCommit(parent chain.Commit, block *chain.Block, outcomes []byte) chain.Commit {
+	return chain.Commit{
+		Height: block.Height, BlockID: block.ID, Previous: parent.ComputeHash(),
+		OutcomeRoot: computeOutcomeRoot(block.ID, outcomes), OutcomeCount: uint32(len(outcomes)),
+		SnapshotHeight: parent.SnapshotHeight, SnapshotRoot: parent.SnapshotRoot,
+	}
+}
