@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 )
@@ -17,7 +18,7 @@ import (
 func answerAfter(latency time.Duration) submitFunction {
 	return func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 		time.AfterFunc(latency*4/5+rand.N(latency*2/5), func() {
-			answerAll(api.Result{Status: StatusFinal, Outcome: Applied, Height: Height(time.Now().UnixMilli())})(ctx, request, deliver)
+			answerAll(api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: Height(time.Now().UnixMilli())})(ctx, request, deliver)
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
@@ -20,7 +21,7 @@ const (
 	// blockWaitTime is how long a node holds a request for a block that is not final yet.
 	blockWaitTime   = 5 * time.Second
 	blockHedgeDelay = time.Second
-	// pageTimeout ends a query whose nodes neither answer nor fail.
+	// pageTimeout ends a query whose nodes neither respond nor fail.
 	pageTimeout    = time.Minute
 	pageRetryDelay = 250 * time.Millisecond
 )
@@ -33,7 +34,8 @@ type BlockRange struct {
 	// From is the first height; 0 selects 1.
 	From Height
 	// To is the last height; 0 means no end.
-	To        Height
+	To Height
+	// Threshold is the lowest threshold at which a block must be final.
 	Threshold Percent
 	// WithTransfers sets Entry.Transfer.
 	WithTransfers bool
@@ -56,9 +58,9 @@ func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[
 			err = fmt.Errorf("first height %d is above last height %d", remaining.From, blocks.To)
 		}
 		var source atomic.Pointer[node]
-		var last *Block
+		var last *api.Block
 		for err == nil && (remaining.To == 0 || remaining.From <= remaining.To) {
-			var page []*Block
+			var page []*api.Block
 			if page, err = c.waitForPage(ctx, remaining, &source); err != nil {
 				break
 			}
@@ -68,7 +70,7 @@ func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[
 			}
 			last, remaining.From = new(*page[len(page)-1]), remaining.From+Height(len(page))
 			for _, block := range page {
-				if !yield(block, nil) {
+				if !yield(exportBlock(block), nil) {
 					return
 				}
 			}
@@ -80,10 +82,10 @@ func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[
 }
 
 // waitForPage returns a non-empty prefix of blocks.
-func (c *Client) waitForPage(ctx context.Context, blocks BlockRange, source *atomic.Pointer[node]) ([]*Block, error) {
+func (c *Client) waitForPage(ctx context.Context, blocks BlockRange, source *atomic.Pointer[node]) ([]*api.Block, error) {
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
-		page, err := runQuery(pageContext, c.Inspector, queryPolicy{preferred: source, hedgeDelay: blockHedgeDelay}, func(ctx context.Context, target *node) ([]*Block, error) {
+		page, err := runQuery(pageContext, c.Inspector, queryPolicy{preferred: source, hedgeDelay: blockHedgeDelay}, func(ctx context.Context, target *node) ([]*api.Block, error) {
 			return c.readPage(ctx, target, blocks)
 		})
 		cancel()
@@ -101,7 +103,7 @@ func (c *Client) waitForPage(ctx context.Context, blocks BlockRange, source *ato
 	}
 }
 
-func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) ([]*Block, error) {
+func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) ([]*api.Block, error) {
 	response, err := target.getService().ReadBlocks(ctx, connect.NewRequest(&bulrushv1.ReadBlocksRequest{
 		WaitMs: convert.ToMilliseconds(blockWaitTime),
 		Range: &bulrushv1.BlockRange{
@@ -125,7 +127,7 @@ func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) 
 		}
 		if blocks.HeadersOnly {
 			block.Entries = nil
-		} else if blocks.WithTransfers && slices.ContainsFunc(block.Entries, func(entry Entry) bool { return entry.Transfer == nil }) {
+		} else if blocks.WithTransfers && slices.ContainsFunc(block.Entries, func(entry api.Entry) bool { return entry.Transfer == nil }) {
 			return nil, fmt.Errorf("%w: the block at height %d lacks the requested transfers", ErrInvalid, block.Commit.Height)
 		}
 	}
@@ -136,7 +138,7 @@ func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) 
 }
 
 // verifyPage proves the last block with a certificate and each other block with its successor's commit.
-func (c *Client) verifyPage(ctx context.Context, source *node, blocks BlockRange, page []*Block) error {
+func (c *Client) verifyPage(ctx context.Context, source *node, blocks BlockRange, page []*api.Block) error {
 	proved, err := c.proveCommit(ctx, page[len(page)-1].Commit.Height, blocks.Threshold, source, nil)
 	if err != nil {
 		return err

@@ -5,13 +5,12 @@
 // after it has verified a proof against the genesis. It resends and fails over
 // by itself, which is safe because a transfer is ordered at most once.
 //
-// Balances, nonces, refusals and node status have no proof.
+// Balances, nonces, retryable refusals and node status have no proof.
 package client
 
 import (
 	"cmp"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"time"
 
@@ -32,7 +31,7 @@ type Config struct {
 	Network *Network
 	// TLSConfig applies to https URLs.
 	TLSConfig *tls.Config
-	// SkipProofs accepts a node's answers without verification. Set it only if every node is trusted.
+	// SkipProofs accepts a node's responses without verification. Set it only if every node is trusted.
 	SkipProofs bool
 	// FanOut is the number of nodes that receive each transfer at once. The default is 1.
 	FanOut int
@@ -46,7 +45,7 @@ type Config struct {
 // verified certificates and remembers faulty nodes.
 type Client struct {
 	*Inspector
-	network    *Network
+	network    *chain.Network
 	verifier   chain.Verifier
 	skipProofs bool
 	commits    *commitCache
@@ -55,8 +54,9 @@ type Client struct {
 
 // New returns a client without contacting any node.
 func New(config Config) (*Client, error) {
-	if config.Network == nil {
-		return nil, errors.New("client configuration has no Network; load it with LoadGenesis")
+	network, err := importNetwork(config.Network)
+	if err != nil {
+		return nil, fmt.Errorf("client configuration: %w", err)
 	}
 	if config.FanOut < 0 || config.RetryDelay < 0 || config.MaxInFlight < 0 {
 		return nil, fmt.Errorf("client configuration has FanOut %d, RetryDelay %s and MaxInFlight %d, expected no negative value", config.FanOut, config.RetryDelay, config.MaxInFlight)
@@ -66,7 +66,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{Inspector: inspector, network: config.Network, verifier: sigverify.New(), skipProofs: config.SkipProofs, commits: newCommitCache()}
+	client := &Client{Inspector: inspector, network: network, verifier: sigverify.New(), skipProofs: config.SkipProofs, commits: newCommitCache()}
 	client.submitter = newSubmitter(client, config)
 	return client, nil
 }
@@ -85,7 +85,7 @@ type Stats struct {
 	HedgedCount uint64
 	// ResentCount counts the copies sent after a refusal or a connection failure.
 	ResentCount uint64
-	// InvalidAnswerCount counts the answers that failed verification.
+	// InvalidAnswerCount counts the responses that failed verification.
 	InvalidAnswerCount uint64
 	// CertificateCount counts the verified certificates.
 	CertificateCount uint64
@@ -98,7 +98,7 @@ type Stats struct {
 // GetStats returns the current values.
 func (c *Client) GetStats() Stats {
 	stats := c.submitter.getStats()
-	stats.InvalidAnswerCount, stats.CertificateCount = c.nodes.invalidAnswerCount.Load(), c.commits.certificateCount.Load()
+	stats.InvalidAnswerCount, stats.CertificateCount = c.nodes.invalidResponseCount.Load(), c.commits.certificateCount.Load()
 	stats.AvoidedNodeCount = c.nodes.countAvoided()
 	return stats
 }

@@ -125,12 +125,12 @@ func (c *Client) verifyCommitChain(message *bulrushv1.CommitChain, height Height
 // verifyResult checks a final result against the proved commit of its height and sets its threshold to the proved one.
 func (p *provedCommit) verifyResult(result *api.Result) error {
 	result.Threshold = p.threshold
-	return proof.VerifyInclusion(&p.commit, result.ID, result.Outcome, Position{Height: result.Height, Index: result.Index}, result.Inclusion.Path)
+	return proof.VerifyInclusion(&p.commit, result.ID, result.Outcome, api.Position{Height: result.Height, Index: result.Index}, result.Inclusion.Path)
 }
 
 // proveResult applies verifyResult to a final result that source reported, unless proofs are skipped.
 func (c *Client) proveResult(ctx context.Context, result *api.Result, threshold Percent, source *node) error {
-	if c.skipProofs || result.Status != StatusFinal {
+	if c.skipProofs || result.Status != api.StatusFinal {
 		return nil
 	}
 	proved, err := c.proveCommit(ctx, result.Height, threshold, source, nil)

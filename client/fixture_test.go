@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -41,7 +44,7 @@ func answerAll(answer api.Result) submitFunction {
 }
 
 func refuseAll(reason Reason) submitFunction {
-	return answerAll(api.Result{Status: StatusRefused, Reason: reason})
+	return answerAll(api.Result{Status: api.StatusRefused, Reason: api.Reason(reason)})
 }
 
 // startClient serves each backend, of which nil ones are honest, and returns a client of all.
@@ -52,13 +55,43 @@ func startClient(t testing.TB, ledger *rpctest.Chain, config Config, backends ..
 		servers = append(servers, ledger.StartServer(t, rpc.Config{Backend: backend}))
 		config.Nodes = append(config.Nodes, servers[len(servers)-1].URL)
 	}
-	config.Network = ledger.Network
+	config.Network = parseNetwork(t, ledger)
 	client, err := New(config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(client.Close)
 	return client, servers
+}
+
+// serveManyNodes returns a configuration with 300 URLs on two servers. 40 URLs use the backend hostile.
+func serveManyNodes(t *testing.T, ledger *rpctest.Chain, honest, hostile api.Backend) Config {
+	config := Config{Network: parseNetwork(t, ledger)}
+	for urlCount, backend := range map[int]api.Backend{260: honest, 40: hostile} {
+		handler, err := rpc.NewHandler(rpc.Config{Network: ledger.Network, Backend: backend, Limits: rpc.Limits{RequestsPerSecond: 1_000_000}})
+		expectNoError(t, err)
+		routes := http.NewServeMux()
+		server := httptest.NewUnstartedServer(routes)
+		server.Config = handler.NewServer(routes, nil)
+		server.Start()
+		t.Cleanup((&rpctest.Server{Server: server, Handler: handler}).Stop)
+		for index := range urlCount {
+			prefix := fmt.Sprint("/node", index)
+			routes.Handle(prefix+"/", http.StripPrefix(prefix, handler))
+			config.Nodes = append(config.Nodes, server.URL+prefix)
+		}
+	}
+	return config
+}
+
+func parseNetwork(t testing.TB, ledger *rpctest.Chain) *Network {
+	network, err := ParseGenesis(ledger.Genesis)
+	expectNoError(t, err)
+	return network
+}
+
+func signTransfer(ledger *rpctest.Chain, senderIndex int, nonce, amount uint64) Transfer {
+	return Transfer(ledger.SignTransfer(senderIndex, nonce, amount))
 }
 
 // preferFirstNode makes the next submission of every sender and the next read start at Config.Nodes[0].

@@ -76,7 +76,7 @@ func (i *Inspector) GetStatus(ctx context.Context) (NodeStatus, error) {
 			return NodeStatus{}, err
 		}
 		status, err := convert.DecodeStatus(response.Msg)
-		return status, markMalformed(err)
+		return exportStatus(&status), markMalformed(err)
 	})
 }
 
@@ -87,7 +87,10 @@ func (i *Inspector) ListPeers(ctx context.Context) ([]Peer, error) {
 		if err != nil {
 			return nil, err
 		}
-		peers, err := convert.DecodeList(response.Msg.GetPeers(), "peers", convert.DecodePeer)
+		peers, err := convert.DecodeList(response.Msg.GetPeers(), "peers", func(message *bulrushv1.Peer) (Peer, error) {
+			peer, err := convert.DecodePeer(message)
+			return Peer(peer), err
+		})
 		return peers, markMalformed(err)
 	})
 }
@@ -102,11 +105,11 @@ func (n *node) getAccount(ctx context.Context, address Address) (Account, error)
 	if err != nil {
 		return Account{}, err
 	}
-	return convert.DecodeAccount(response.Msg), nil
+	return Account(convert.DecodeAccount(response.Msg)), nil
 }
 
 // FetchNetwork downloads the genesis and checks that it hashes to chainID. A
-// nil chainID accepts any genesis, so the answering node must be trusted.
+// nil chainID accepts any genesis, so the responding node must be trusted.
 func (i *Inspector) FetchNetwork(ctx context.Context, chainID *Hash) (*Network, error) {
 	return runRead(ctx, i, func(ctx context.Context, target *node) (*Network, error) {
 		response, err := target.getService().GetGenesis(ctx, connect.NewRequest(&bulrushv1.GetGenesisRequest{}))

@@ -88,8 +88,8 @@ func (n *node) pauseRequests(period time.Duration) {
 
 // nodeSet holds the nodes in a random cyclic order, so that different clients prefer different nodes.
 type nodeSet struct {
-	nodes              []*node
-	invalidAnswerCount atomic.Uint64
+	nodes                []*node
+	invalidResponseCount atomic.Uint64
 }
 
 func newNodeSet(urls []string, httpClient connect.HTTPClient) (*nodeSet, error) {
@@ -141,9 +141,9 @@ func (s *nodeSet) selectNode(start uint64, excluded ...*node) *node {
 	return best
 }
 
-// recordInvalidAnswer avoids a node whose answer failed verification for the longest period.
-func (s *nodeSet) recordInvalidAnswer(faulty *node) {
-	s.invalidAnswerCount.Add(1)
+// recordInvalidResponse avoids a node whose response failed verification for the longest period.
+func (s *nodeSet) recordInvalidResponse(faulty *node) {
+	s.invalidResponseCount.Add(1)
 	faulty.pauseRequests(maxAvoidance)
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 )
 
 func TestHedgeDelayFollowsLatencyAndIgnoresASlowMinority(t *testing.T) {
@@ -81,7 +83,7 @@ func TestSelectionSpreadsSendersOverUsableNodes(t *testing.T) {
 }
 
 func TestInvalidConfigurationIsRejected(t *testing.T) {
-	network := new(Network)
+	network := parseNetwork(t, rpctest.NewChain(t, "test"))
 	for _, config := range []Config{
 		{Nodes: []string{"http://127.0.0.1:1"}}, {Network: network}, {Network: network, Nodes: []string{"127.0.0.1:1"}},
 		{Network: network, Nodes: []string{"http://"}}, {Network: network, Nodes: []string{"http://127.0.0.1:1"}, FanOut: -1},

@@ -11,16 +11,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-
-	"github.com/bulrush-network/bulrush/internal/rpc/api"
-	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 )
 
 const (
 	queryHedgeDelay = 500 * time.Millisecond
 	// maxOpenCalls limits the concurrent calls of one query. A further hedge cancels the oldest.
 	maxOpenCalls = 4
-	// confirmationCount is the number of nodes that must give an unprovable negative answer.
+	// confirmationCount is the number of nodes that must give an unprovable negative response.
 	confirmationCount = 3
 )
 
@@ -28,7 +25,7 @@ var errClosed = errors.New("the client is closed")
 
 // queryPolicy tells runQuery which nodes to call and when.
 type queryPolicy struct {
-	// preferred holds the node to call first and receives the node that answered.
+	// preferred holds the node to call first and receives the node that responded.
 	preferred *atomic.Pointer[node]
 	// additional, if set, is called at once besides those.
 	additional *node
@@ -43,22 +40,22 @@ type openCall struct {
 	cancel context.CancelFunc
 }
 
-type queryAnswer[T any] struct {
+type queryResponse[T any] struct {
 	source *node
 	value  T
 	err    error
 }
 
-// runQuery returns the first successful answer to call. It calls another node
+// runQuery returns the first successful response to call. It calls another node
 // after each failure and each hedge delay, every node at most once. It gives
-// up early once confirmationCount nodes have answered ErrNotFound.
+// up early once confirmationCount nodes have returned ErrNotFound.
 func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPolicy, call func(context.Context, *node) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(inspector.lifetime, func() { cancel(errClosed) })()
-	answers := make(chan queryAnswer[T])
+	responses := make(chan queryResponse[T])
 	var called []*node
-	// openCalls holds the calls that are neither answered nor canceled, oldest first.
+	// openCalls holds the calls that are neither finished nor canceled, oldest first.
 	var openCalls []openCall
 	// startCall calls target if it is usable, and otherwise any node that was not called yet.
 	startCall := func(target *node) {
@@ -76,7 +73,7 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 		go func() {
 			value, err := call(callContext, target)
 			select {
-			case answers <- queryAnswer[T]{target, value, err}:
+			case responses <- queryResponse[T]{target, value, err}:
 			case <-ctx.Done():
 			}
 		}()
@@ -95,18 +92,18 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 	var queryErr error
 	for notFoundCount := 0; len(openCalls) > 0 && notFoundCount < confirmationCount; {
 		select {
-		case answer := <-answers:
-			if answer.err == nil {
-				policy.preferred.Store(answer.source)
-				return answer.value, nil
+		case response := <-responses:
+			if response.err == nil {
+				policy.preferred.Store(response.source)
+				return response.value, nil
 			}
 			// A call that a hedge canceled has its replacement. Another one would cancel the next call, and so on through all nodes.
-			index := slices.IndexFunc(openCalls, func(open openCall) bool { return open.target == answer.source })
+			index := slices.IndexFunc(openCalls, func(open openCall) bool { return open.target == response.source })
 			if index < 0 {
 				continue
 			}
 			openCalls = slices.Delete(openCalls, index, index+1)
-			err := inspector.nodes.recordQueryError(answer.source, answer.err)
+			err := inspector.nodes.recordQueryError(response.source, response.err)
 			if errors.Is(err, ErrNotFound) {
 				notFoundCount++
 			}
@@ -121,7 +118,7 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 			hedgeDelay *= 2
 			hedgeTimer.Reset(hedgeDelay)
 		case <-ctx.Done():
-			return zero, errors.Join(fmt.Errorf("no answer from node %s: %w", called[len(called)-1].url, context.Cause(ctx)), queryErr)
+			return zero, errors.Join(fmt.Errorf("no response from node %s: %w", called[len(called)-1].url, context.Cause(ctx)), queryErr)
 		}
 	}
 	return zero, queryErr
@@ -133,11 +130,11 @@ func (s *nodeSet) recordQueryError(source *node, err error) error {
 	case errors.Is(err, errNoCertificate):
 		return err
 	case errors.Is(err, ErrInvalid):
-		s.recordInvalidAnswer(source)
+		s.recordInvalidResponse(source)
 	case connect.CodeOf(err) == connect.CodeUnavailable:
 		source.recordFault(unreachableAvoidance)
 	}
-	return fmt.Errorf("node %s: %w", source.url, convert.DecodeError(err))
+	return fmt.Errorf("node %s: %w", source.url, decodeError(err))
 }
 
 // rankError orders errors by how much they tell the caller about the requested data.
@@ -155,25 +152,6 @@ func rankError(err error) int {
 	default:
 		return 1
 	}
-}
-
-// GetFailureReason returns the reason that a node gave for not answering a query, or else ReasonUnreachable.
-func GetFailureReason(err error) Reason {
-	if unavailable, found := errors.AsType[*api.UnavailableError](err); found {
-		return unavailable.Reason
-	}
-	if connect.CodeOf(err) == connect.CodeResourceExhausted {
-		return ReasonOverloaded
-	}
-	return ReasonUnreachable
-}
-
-// markMalformed wraps ErrInvalid around the error of a decoder. It returns nil for nil.
-func markMalformed(err error) error {
-	if err == nil || errors.Is(err, ErrInvalid) {
-		return err
-	}
-	return fmt.Errorf("%w answer: %w", ErrInvalid, err)
 }
 
 // waitForDuration returns after duration, or with the cause of ctx's end.

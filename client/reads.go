@@ -9,7 +9,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
@@ -32,64 +31,21 @@ func (c *Client) LookupTransfer(ctx context.Context, id Hash, threshold Percent)
 		if err != nil {
 			return Result{}, err
 		}
-		answer, err := convert.DecodeResult(response.Msg.GetResult())
+		claim, err := convert.DecodeResult(response.Msg.GetResult())
 		if err != nil {
 			return Result{}, markMalformed(err)
 		}
-		if answer.ID = id; answer.Status != StatusFinal {
+		claim.ID = id
+		if claim.Status != api.StatusFinal {
 			return Result{}, errPending
 		}
-		err = c.proveResult(ctx, &answer, threshold, target)
-		return buildResult(&answer, target), err
+		err = c.proveResult(ctx, &claim, threshold, target)
+		return exportResult(&claim, target), err
 	})
 	if errors.Is(err, errPending) {
-		return buildResult(&api.Result{ID: id, Status: StatusUnknown, Reason: ReasonPending}, nil), nil
+		return exportResult(&api.Result{ID: id, Status: api.StatusUnknown, Reason: api.ReasonPending}, nil), nil
 	}
 	return result, err
-}
-
-// GetProof returns a verified proof of a final transfer and the threshold that it reaches.
-func (c *Client) GetProof(ctx context.Context, id Hash, threshold Percent) (*Proof, Percent, error) {
-	threshold, err := resolveThreshold(threshold)
-	if err != nil {
-		return nil, 0, err
-	}
-	verified, err := runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (*Proof, error) {
-		response, err := target.getService().GetProof(ctx, connect.NewRequest(&bulrushv1.GetProofRequest{Id: id.String(), ThresholdPercent: uint32(threshold)}))
-		if err != nil {
-			return nil, err
-		}
-		received, entryErr := convert.DecodePositionedEntry(response.Msg.GetEntry())
-		commitChain, chainErr := convert.DecodeCommitChain(response.Msg.GetCommitChain(), c.network)
-		if err := errors.Join(entryErr, chainErr); err != nil {
-			return nil, markMalformed(err)
-		}
-		received.ID, received.Chain = id, *commitChain
-		_, err = received.Verify(c.network, c.verifier, threshold)
-		return &received, err
-	})
-	if err != nil {
-		return nil, 0, err
-	}
-	return verified, verified.Chain.Certificate.GetThreshold(c.network.Validators), nil
-}
-
-// VerifyProofFile checks the contents of a proof file without contacting a node.
-// It returns the proof and the threshold that it reaches, which is at least threshold.
-func VerifyProofFile(contents []byte, network *Network, threshold Percent) (*Proof, Percent, error) {
-	threshold, err := resolveThreshold(threshold)
-	if err != nil {
-		return nil, 0, err
-	}
-	decoded, err := proof.DecodeFile(contents, network)
-	if err != nil {
-		return nil, 0, err
-	}
-	reached, err := decoded.Verify(network, sigverify.New(), threshold)
-	if err != nil {
-		return nil, 0, err
-	}
-	return decoded, reached, nil
 }
 
 // ListAccountTransfers returns a page of an account's transfers from an archive node, oldest
@@ -98,7 +54,7 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 	if request.Limit < 0 || request.Limit > api.MaxHistoryLimit {
 		return HistoryPage{}, fmt.Errorf("history limit is %d, expected 0 to %d", request.Limit, api.MaxHistoryLimit)
 	}
-	message := &bulrushv1.ListAccountTransfersRequest{Address: request.Address.String(), From: convert.EncodePosition(&request.From), Limit: uint32(request.Limit), WithPath: !c.skipProofs}
+	message := &bulrushv1.ListAccountTransfersRequest{Address: request.Address.String(), From: convert.EncodePosition((*api.Position)(&request.From)), Limit: uint32(request.Limit), WithPath: !c.skipProofs}
 	return runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (page HistoryPage, err error) {
 		response, err := target.getService().ListAccountTransfers(ctx, connect.NewRequest(message))
 		if err != nil {
@@ -106,31 +62,31 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 		}
 		entries, err := convert.DecodeList(response.Msg.GetEntries(), "entries", convert.DecodePositionedEntry)
 		if next := response.Msg.GetNext(); next != nil {
-			page.Next = new(convert.DecodePosition(next))
+			page.Next = new(Position(convert.DecodePosition(next)))
 		}
 		if err := markMalformed(errors.Join(err, c.validateHistory(request, entries, page.Next))); err != nil {
 			return page, err
 		}
 		for _, entry := range entries {
-			result := api.Result{ID: entry.ID, Status: StatusFinal, Outcome: entry.Outcome, Height: entry.Height, Index: entry.Index, Inclusion: api.Inclusion{Path: entry.Path}}
+			result := api.Result{ID: entry.ID, Status: api.StatusFinal, Outcome: entry.Outcome, Height: entry.Height, Index: entry.Index, Inclusion: api.Inclusion{Path: entry.Path}}
 			if err := c.proveResult(ctx, &result, DefaultThreshold, target); err != nil {
 				return page, err
 			}
-			page.Entries = append(page.Entries, HistoryEntry{Entry: entry.Entry, Position: entry.Position})
+			page.Entries = append(page.Entries, HistoryEntry{Entry: exportEntry(entry.Entry), Position: Position(entry.Position)})
 		}
 		return page, nil
 	})
 }
 
 // validateHistory checks that entries belong to the account and that entries and next ascend from request.From.
-func (c *Client) validateHistory(request HistoryRequest, entries []Proof, next *Position) error {
+func (c *Client) validateHistory(request HistoryRequest, entries []proof.Proof, next *Position) error {
 	lowest := request.From
 	for _, entry := range entries {
 		signed := entry.Transfer
 		if signed == nil || signed.ComputeID(c.network.ChainID) != entry.ID || (signed.Sender != request.Address && signed.Recipient != request.Address) {
 			return fmt.Errorf("history entry %s is not a transfer of account %s", entry.ID, request.Address)
 		}
-		if entry.Height == 0 || entry.IsBefore(lowest) {
+		if entry.Height == 0 || Position(entry.Position).IsBefore(lowest) {
 			return fmt.Errorf("history entry %s is repeated or out of order", entry.ID)
 		}
 		lowest = Position{Height: entry.Height, Index: entry.Index + 1}
@@ -143,9 +99,12 @@ func (c *Client) validateHistory(request HistoryRequest, entries []Proof, next *
 
 // Evidence is a verified equivocation.
 type Evidence struct {
-	Validator      Address
+	// Validator is the equivocator's public key.
+	Validator Address
+	// ValidatorIndex is the equivocator's index in the genesis file.
 	ValidatorIndex ValidatorIndex
-	Era            Era
+	// Era is the era of the two headers.
+	Era Era
 	// Record is the canonical encoding of the two conflicting signed headers.
 	Record []byte
 }
@@ -182,15 +141,18 @@ func (c *Client) RequestFunds(ctx context.Context, recipient Address) (amount ui
 		if err != nil {
 			return grant{}, err
 		}
-		answer, resultErr := convert.DecodeResult(response.Msg.GetResult())
+		claim, resultErr := convert.DecodeResult(response.Msg.GetResult())
 		signed, transferErr := convert.DecodeTransfer(response.Msg.GetTransfer())
 		if err := errors.Join(resultErr, transferErr); err != nil {
 			return grant{}, markMalformed(err)
 		}
+		if claim.Status == api.StatusRefused && claim.Reason == api.ReasonStaleNonce {
+			claim.Status = api.StatusUnknown // Only a submission verifies that refusal.
+		}
 		signed.Recipient = recipient
-		answer.ID = signed.ComputeID(c.network.ChainID)
-		err = c.proveResult(ctx, &answer, DefaultThreshold, target)
-		return grant{signed.Amount, buildResult(&answer, target)}, err
+		claim.ID = signed.ComputeID(c.network.ChainID)
+		err = c.proveResult(ctx, &claim, DefaultThreshold, target)
+		return grant{signed.Amount, exportResult(&claim, target)}, err
 	})
 	return received.amount, received.result, err
 }

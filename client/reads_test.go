@@ -3,12 +3,11 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
@@ -17,10 +16,10 @@ import (
 // tamperingBackend changes or withholds what it reads.
 type tamperingBackend struct {
 	*rpctest.Chain
-	changeBlock func(*Block) error
+	changeBlock func(*api.Block) error
 }
 
-func (b *tamperingBackend) ReadBlock(ctx context.Context, height Height, threshold Percent, withTransfers bool) (*Block, error) {
+func (b *tamperingBackend) ReadBlock(ctx context.Context, height Height, threshold Percent, withTransfers bool) (*api.Block, error) {
 	block, err := b.Chain.ReadBlock(ctx, height, threshold, withTransfers)
 	if err == nil && b.changeBlock != nil {
 		err = b.changeBlock(block)
@@ -34,14 +33,14 @@ func (b *tamperingBackend) LookupTransfer(ctx context.Context, id Hash, threshol
 	return result, err
 }
 
-func (b *tamperingBackend) ListAccountTransfers(ctx context.Context, request HistoryRequest) (HistoryPage, error) {
+func (b *tamperingBackend) ListAccountTransfers(ctx context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
 	page, err := b.Chain.ListAccountTransfers(ctx, request)
-	page.Entries[0].Outcome = InsufficientFunds
+	page.Entries[0].Outcome = transfer.InsufficientFunds
 	return page, err
 }
 
-func (b *tamperingBackend) GetAccount(context.Context, Address) (Account, error) {
-	return Account{Exists: true, Nonce: 1000, Balance: MaxAmount}, nil
+func (b *tamperingBackend) GetAccount(context.Context, Address) (api.Account, error) {
+	return api.Account{Exists: true, Nonce: 1000, Balance: MaxAmount}, nil
 }
 
 func (b *tamperingBackend) ListEvidence() []*chain.Evidence {
@@ -71,18 +70,18 @@ func collectBlocks(ctx context.Context, client *Client, blocks BlockRange) (coll
 
 func TestStreamRejectsTamperedBlocks(t *testing.T) {
 	t.Parallel()
-	for name, change := range map[string]func(*Block){
-		"outcome":          func(block *Block) { block.Entries[0].Outcome = InsufficientFunds },
-		"omitted entry":    func(block *Block) { block.Entries = block.Entries[1:] },
-		"order of entries": func(block *Block) { block.Entries[0], block.Entries[1] = block.Entries[1], block.Entries[0] },
-		"amount":           func(block *Block) { block.Entries[0].Transfer.Amount++ },
-		"omitted transfer": func(block *Block) { block.Entries[0].Transfer = nil },
-		"hash":             func(block *Block) { block.Commit.BlockID[0]++ },
-		"height":           func(block *Block) { block.Commit.Height++ },
+	for name, change := range map[string]func(*api.Block){
+		"outcome":          func(block *api.Block) { block.Entries[0].Outcome = transfer.InsufficientFunds },
+		"omitted entry":    func(block *api.Block) { block.Entries = block.Entries[1:] },
+		"order of entries": func(block *api.Block) { block.Entries[0], block.Entries[1] = block.Entries[1], block.Entries[0] },
+		"amount":           func(block *api.Block) { block.Entries[0].Transfer.Amount++ },
+		"omitted transfer": func(block *api.Block) { block.Entries[0].Transfer = nil },
+		"hash":             func(block *api.Block) { block.Commit.BlockID[0]++ },
+		"height":           func(block *api.Block) { block.Commit.Height++ },
 	} {
 		t.Run(name, func(t *testing.T) {
 			ledger := buildChain(t, 5)
-			tampering := &tamperingBackend{Chain: ledger, changeBlock: func(block *Block) error {
+			tampering := &tamperingBackend{Chain: ledger, changeBlock: func(block *api.Block) error {
 				if block.Commit.Height == 3 {
 					change(block)
 				}
@@ -129,7 +128,7 @@ func TestStreamResumesAfterStallAndStop(t *testing.T) {
 func TestStreamErrors(t *testing.T) {
 	t.Parallel()
 	ledger := buildChain(t, 3)
-	pruned := &tamperingBackend{Chain: ledger, changeBlock: func(*Block) error { return &PrunedError{EarliestHeight: 7} }}
+	pruned := &tamperingBackend{Chain: ledger, changeBlock: func(*api.Block) error { return &api.PrunedError{EarliestHeight: 7} }}
 	client, _ := startClient(t, ledger, Config{}, pruned, pruned)
 	_, err := collectBlocks(t.Context(), client, BlockRange{})
 	if prunedErr, found := errors.AsType[*PrunedError](err); !found || prunedErr.EarliestHeight != 7 {
@@ -153,7 +152,7 @@ func TestStreamErrors(t *testing.T) {
 func TestReadsAreVerified(t *testing.T) {
 	t.Parallel()
 	ledger := buildChain(t, 3)
-	signed := ledger.SignTransfer(0, 1, 1)
+	signed := signTransfer(ledger, 0, 1, 1)
 	id, otherChainID := signed.ComputeID(ledger.Network.ChainID), Hash{1}
 	for name, read := range map[string]func(*Client) (isCorrect bool, err error){
 		"lookup": func(client *Client) (bool, error) {
@@ -202,58 +201,12 @@ func TestRequestFundsFindsTheFaucet(t *testing.T) {
 	if _, _, err := client.RequestFunds(t.Context(), recipient); !errors.Is(err, ErrUnsupported) {
 		t.Fatalf("error is %v, expected ErrUnsupported", err)
 	}
-	faucet := ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: GenerateKey(), Amount: 5000, GrantsPerHour: 10}})
-	client, err := New(Config{Network: ledger.Network, Nodes: []string{servers[0].URL, faucet.URL}})
+	faucet := ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: rpctest.DeriveKey("faucet", 0), Amount: 5000, GrantsPerHour: 10}})
+	client, err := New(Config{Network: parseNetwork(t, ledger), Nodes: []string{servers[0].URL, faucet.URL}})
 	expectNoError(t, err)
 	defer client.Close()
 	amount, result, err := client.RequestFunds(t.Context(), recipient)
 	if err != nil || amount != 5000 || result.Outcome != Applied {
 		t.Fatalf("amount is %d, result is %+v, error is %v", amount, result, err)
-	}
-}
-
-func TestWalletKeepsManyTransfersInFlight(t *testing.T) {
-	t.Parallel()
-	ledger, recipient := buildChain(t, 3), GenerateKey().GetPublicKey()
-	client, _ := startClient(t, ledger, Config{}, &tamperingBackend{Chain: ledger}, nil, nil)
-	wallet := client.NewWallet(rpctest.DeriveKey("account", 0))
-	var payments sync.WaitGroup
-	for range 200 {
-		payments.Go(func() {
-			if result, err := wallet.Send(t.Context(), recipient, 5, SubmitOptions{}); err != nil || result.Outcome != Applied {
-				t.Errorf("result is %+v, error is %v", result, err)
-			}
-		})
-	}
-	payments.Wait()
-	if account, _ := ledger.GetAccount(t.Context(), recipient); account.Balance != rpctest.InitialBalance+1000 {
-		t.Fatalf("balance is %d, expected 200 payments of 5", account.Balance)
-	}
-}
-
-func TestWalletLeavesNoNonceGap(t *testing.T) {
-	t.Parallel()
-	ledger, recipient := rpctest.NewChain(t, "test"), GenerateKey().GetPublicKey()
-	ledger.Order(ledger.SignTransfer(9, 0, 1))
-	var behavior atomic.Value
-	client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
-		behavior.Load().(submitFunction)(ctx, request, deliver)
-	}})
-	wallet := client.NewWallet(rpctest.DeriveKey("account", 0))
-	send := func(submit submitFunction, amount uint64, status Status, reason Reason) {
-		t.Helper()
-		behavior.Store(submit)
-		result, err := wallet.Send(t.Context(), recipient, amount, SubmitOptions{MaxRefusals: 1})
-		expectNoError(t, err)
-		expectResult(t, result, status, reason)
-	}
-	send(refuseAll(ReasonOverloaded), 1, StatusRefused, ReasonOverloaded)
-	send(answerAll(api.Result{Status: StatusFinal, Outcome: Applied, Height: 1}), 10, StatusUnknown, ReasonInvalidProof)
-	send(ledger.Submit, 100, StatusFinal, "")
-	ledger.Order(ledger.SignTransfer(0, 2, 1), ledger.SignTransfer(0, 3, 1))
-	send(ledger.Submit, 1000, StatusRefused, ReasonStaleNonce)
-	send(ledger.Submit, 10000, StatusFinal, "")
-	if account, _ := ledger.GetAccount(t.Context(), recipient); account.Balance != rpctest.InitialBalance+10110 {
-		t.Fatalf("balance is %d, expected the unknown and the final payments once each", account.Balance)
 	}
 }

@@ -182,10 +182,6 @@ func (s *submitter) hedgeLateRoutes() {
 func (s *submitter) hedgeRoute(current *route, isNodeSuspected bool) {
 	first := current.submissions[0]
 	first.hedgeCount++
-	if len(first.staleNodes) > 0 {
-		s.hedgeConfirmation(first)
-		return
-	}
 	if first.suspect = nil; isNodeSuspected && !first.followsGap && current.key.isolated == nil && first.threshold <= DefaultThreshold && len(s.client.nodes.nodes) > 1 {
 		first.suspect = current.entry
 	}
@@ -201,7 +197,7 @@ func (s *submitter) scheduleRetry(failed *submission, retryAfter time.Duration) 
 	}
 	current.retryAt = time.Now()
 	immediateCount := min(immediateRetryCount, len(s.client.nodes.nodes)-1)
-	if current.failureCount >= immediateCount || failed.lastAnswer.Reason == ReasonNonceConflict || !s.hedging.hasBudget(hedgeReserve) || s.isEntryWorking(current, current.retryAt) {
+	if current.failureCount >= immediateCount || failed.lastReason == ReasonNonceConflict || !s.hedging.hasBudget(hedgeReserve) || s.isEntryWorking(current, current.retryAt) {
 		backoff := s.retryDelay << min(max(current.failureCount-immediateCount, 0), maxBackoffShift)
 		current.retryAt = current.retryAt.Add(addJitter(max(backoff, min(retryAfter, maxRetryAfter))))
 	} else {

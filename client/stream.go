@@ -82,7 +82,7 @@ func (s *submitter) runStream(ctx context.Context, stream *submitStream) {
 		s.writeBatches(ctx, stream, call)
 		_ = call.CloseRequest() // Receive reports the error.
 	}()
-	err := s.readAnswers(stream, call)
+	err := s.readResponses(stream, call)
 	stream.cancel()
 	_ = call.CloseRequest()
 	<-writerDone
@@ -95,7 +95,7 @@ func (s *submitter) runStream(ctx context.Context, stream *submitStream) {
 	}
 	delete(s.streams, stream.target)
 	if errors.Is(err, ErrInvalid) {
-		s.client.nodes.recordInvalidAnswer(stream.target)
+		s.client.nodes.recordInvalidResponse(stream.target)
 	} else {
 		stream.target.recordFault(unreachableAvoidance)
 	}
@@ -106,11 +106,11 @@ func (s *submitter) runStream(ctx context.Context, stream *submitStream) {
 		if open.isClosed {
 			continue
 		}
-		answer := api.Result{Status: StatusRefused, Reason: ReasonUnreachable}
+		failed := failure{status: StatusRefused, reason: ReasonUnreachable, err: err}
 		if open.isWritten && stream.isEstablished {
-			answer.Status = StatusUnknown
+			failed.status = StatusUnknown
 		}
-		s.handleFailure(open, answer, err)
+		s.handleFailure(open, failed)
 	}
 }
 
@@ -209,8 +209,8 @@ func (s *submitter) applyHints(source *node, message *bulrushv1.SubmitStreamResp
 	return nil
 }
 
-// readAnswers returns the cause of the stream's end.
-func (s *submitter) readAnswers(stream *submitStream, call *bidiStream) error {
+// readResponses returns the cause of the stream's end.
+func (s *submitter) readResponses(stream *submitStream, call *bidiStream) error {
 	for {
 		message, err := call.Receive()
 		if errors.Is(err, io.EOF) {
@@ -218,15 +218,15 @@ func (s *submitter) readAnswers(stream *submitStream, call *bidiStream) error {
 		} else if err != nil {
 			return err
 		}
-		answers, err := convert.DecodeList(message.GetResults(), "results", convert.DecodeTaggedResult)
+		responses, err := convert.DecodeList(message.GetResults(), "results", convert.DecodeTaggedResult)
 		if err != nil {
 			return markMalformed(err)
 		}
 		s.mutex.Lock()
 		leader := s.applyHints(stream.target, message)
 		for index, result := range message.GetResults() {
-			if answered := stream.written[result.GetTag()]; answered != nil {
-				s.handleAnswer(answered, &answers[index], leader)
+			if responded := stream.written[result.GetTag()]; responded != nil {
+				s.handleResponse(responded, &responses[index], leader)
 			}
 		}
 		s.unlockAndDeliverResults()

@@ -7,12 +7,11 @@ import (
 	"fmt"
 	"sync"
 	"time"
-
-	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 // SubmitOptions apply to one submission. A zero field selects its default.
 type SubmitOptions struct {
+	// Threshold is the lowest threshold that the proof must reach.
 	Threshold Percent
 	// Timeout is the time until the result is StatusUnknown or the last refusal. The default is DefaultTimeout.
 	Timeout time.Duration
@@ -21,41 +20,10 @@ type SubmitOptions struct {
 	MaxRefusals int
 }
 
-// Result is the end of a submission or the answer to a look-up.
-//
-// StatusFinal is proved. StatusRefused is the statement of the nodes: with ReasonStaleNonce,
-// that the nonce is used, and otherwise that they did not accept the transfer. After any
-// status, resending the same transfer is safe; signing the payment again with another nonce may pay twice.
-type Result struct {
-	ID     Hash
-	Status Status
-	// Reason is set unless Status is StatusFinal.
-	Reason Reason
-	// Err details the last connection failure, invalid answer or invalid argument, if any.
-	Err error
-
-	// Outcome, Height, Index and Threshold are set if Status is StatusFinal.
-	Outcome   Outcome
-	Height    Height
-	Index     uint32
-	Threshold Percent
-
-	// Node is the URL of the node that gave the deciding answer, or empty.
-	Node string
-	// NodeIndex is that node's index in Config.Nodes, or -1.
-	NodeIndex int
-	// SendCount is the number of copies sent.
-	SendCount int
-}
-
-func buildResult(answer *api.Result, source *node) Result {
-	result := Result{ID: answer.ID, Status: answer.Status, Reason: answer.Reason, NodeIndex: -1}
-	if answer.Status == StatusFinal {
-		result.Reason, result.Outcome, result.Height, result.Index, result.Threshold = "", answer.Outcome, answer.Height, answer.Index, answer.Threshold
-	}
-	if source != nil {
-		result.Node, result.NodeIndex = source.url, source.index
-	}
+// buildRefusal returns the result of a transfer that the client does not send.
+func (c *Client) buildRefusal(signed Transfer, reason Reason, err error) Result {
+	result := buildResult(StatusRefused, reason, nil)
+	result.ID, result.Transfer, result.Err = signed.ComputeID(c.network.ChainID), signed, err
 	return result
 }
 
@@ -77,7 +45,7 @@ func (c *Client) SubmitMany(ctx context.Context, transfers []Transfer, options S
 	open.Add(len(transfers))
 	for index, signed := range transfers {
 		if ctx.Err() != nil {
-			results[index] = buildResult(&api.Result{ID: signed.ComputeID(c.network.ChainID), Status: StatusRefused, Reason: ReasonCanceled}, nil)
+			results[index] = c.buildRefusal(signed, ReasonCanceled, nil)
 			open.Done()
 			continue
 		}
@@ -102,7 +70,7 @@ func (c *Client) startSubmission(signed Transfer, options SubmitOptions, deliver
 		err = errors.Join(err, fmt.Errorf("timeout is %s and refusal limit is %d, expected no negative value", options.Timeout, options.MaxRefusals))
 	}
 	if err != nil {
-		deliver(Result{ID: id, Status: StatusRefused, Reason: ReasonInvalidTransfer, Err: err, NodeIndex: -1})
+		deliver(c.buildRefusal(signed, ReasonInvalidTransfer, err))
 		return nil
 	}
 	started := &submission{

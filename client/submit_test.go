@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
@@ -17,7 +18,7 @@ import (
 
 func signTransfers(ledger *rpctest.Chain, senderIndex, count int) (transfers []Transfer) {
 	for nonce := range uint64(count) {
-		transfers = append(transfers, ledger.SignTransfer(senderIndex, nonce, 1))
+		transfers = append(transfers, signTransfer(ledger, senderIndex, nonce, 1))
 	}
 	return transfers
 }
@@ -44,7 +45,7 @@ func TestOneSenderUsesOneNodeAndSharesCertificates(t *testing.T) {
 
 func TestFailoverFromFaultyEntryNode(t *testing.T) {
 	t.Parallel()
-	falseClaim := api.Result{Status: StatusFinal, Outcome: Applied, Height: 1, Threshold: MaxThreshold}
+	falseClaim := api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 1, Threshold: MaxThreshold}
 	futureClaim := falseClaim
 	futureClaim.Height = 1 << 40
 	for name, test := range map[string]struct {
@@ -63,7 +64,7 @@ func TestFailoverFromFaultyEntryNode(t *testing.T) {
 		"overloaded":              {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonOverloaded) }, false},
 		"no quorum":               {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonNoQuorum) }, false},
 		"unknown at once": {func(*rpctest.Chain) submitFunction {
-			return answerAll(api.Result{Status: StatusUnknown, Reason: ReasonTimeout})
+			return answerAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonTimeout})
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -96,7 +97,7 @@ func TestFalseFinalIsNeverBelieved(t *testing.T) {
 		"wrong outcome": func(ledger *rpctest.Chain) api.Backend {
 			return &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 				ledger.Submit(ctx, request, func(results []api.Result) {
-					results[0].Outcome = InsufficientFunds
+					results[0].Outcome = transfer.InsufficientFunds
 					deliver(results)
 				})
 			}}
@@ -110,13 +111,13 @@ func TestFalseFinalIsNeverBelieved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ledger := rpctest.NewChain(t, "test")
 			client, _ := startClient(t, ledger, Config{}, buildBackend(ledger))
-			result := client.Submit(t.Context(), ledger.SignTransfer(0, 0, 1), SubmitOptions{MaxRefusals: 1})
+			result := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 1})
 			expectResult(t, result, StatusUnknown, ReasonInvalidProof)
 			if !errors.Is(result.Err, ErrInvalid) || client.GetStats().InvalidAnswerCount == 0 {
 				t.Fatalf("error is %v and stats are %+v, expected an invalid answer", result.Err, client.GetStats())
 			}
 			trusting, _ := startClient(t, ledger, Config{SkipProofs: true}, buildBackend(ledger))
-			expectResult(t, trusting.Submit(t.Context(), ledger.SignTransfer(1, 0, 1), SubmitOptions{}), StatusFinal, "")
+			expectResult(t, trusting.Submit(t.Context(), signTransfer(ledger, 1, 0, 1), SubmitOptions{}), StatusFinal, "")
 		})
 	}
 }
@@ -129,7 +130,7 @@ func TestFailoverFromStoppedNode(t *testing.T) {
 	client.submitter.hedging.delay = maxHedgeDelay
 	preferFirstNode(client)
 	results := make(chan Result, 1)
-	client.SubmitAsync(ledger.SignTransfer(0, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
+	client.SubmitAsync(signTransfer(ledger, 0, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
 	testutil.WaitUntil(t, time.Minute, "the first node has the transfer", func() bool { return holding.receivedCount.Load() == 1 })
 	servers[0].Stop()
 	expectResult(t, <-results, StatusFinal, "")
@@ -142,29 +143,29 @@ func TestFailoverFromStoppedNode(t *testing.T) {
 		defer client.submitter.mutex.Unlock()
 		return len(client.submitter.streams) == 0
 	})
-	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(0, 1, 1), SubmitOptions{MaxRefusals: 2}), StatusRefused, ReasonUnreachable)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 1, 1), SubmitOptions{MaxRefusals: 2}), StatusRefused, ReasonUnreachable)
 }
 
 func TestRefusalsAndUnknownResults(t *testing.T) {
 	t.Parallel()
 	ledger := rpctest.NewChain(t, "test")
 	client, _ := startClient(t, ledger, Config{}, nil, nil, nil, nil)
-	first := client.Submit(t.Context(), ledger.SignTransfer(0, 0, rpctest.InitialBalance+1), SubmitOptions{})
-	replayed := client.Submit(t.Context(), ledger.SignTransfer(0, 0, rpctest.InitialBalance+1), SubmitOptions{})
+	first := client.Submit(t.Context(), signTransfer(ledger, 0, 0, rpctest.InitialBalance+1), SubmitOptions{})
+	replayed := client.Submit(t.Context(), signTransfer(ledger, 0, 0, rpctest.InitialBalance+1), SubmitOptions{})
 	if first.Outcome != InsufficientFunds || replayed.Outcome != first.Outcome || replayed.Height != first.Height {
 		t.Fatalf("first result is %+v and the replay's is %+v", first, replayed)
 	}
-	stale := client.Submit(t.Context(), ledger.SignTransfer(0, 0, 2), SubmitOptions{})
-	if expectResult(t, stale, StatusRefused, ReasonStaleNonce); stale.SendCount < confirmationCount {
-		t.Fatalf("stale_nonce was accepted from %d nodes", stale.SendCount)
+	stale := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{})
+	if expectResult(t, stale, StatusRefused, ReasonStaleNonce); stale.ConflictID != first.ID {
+		t.Fatalf("the conflicting transfer is %s, expected %s", stale.ConflictID, first.ID)
 	}
-	forged := ledger.SignTransfer(0, 1, 1)
+	forged := signTransfer(ledger, 0, 1, 1)
 	forged.Amount++
 	expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{}), StatusRefused, ReasonInvalidSignature)
 	expectResult(t, client.Submit(t.Context(), Transfer{Amount: MaxAmount + 1}, SubmitOptions{}), StatusRefused, ReasonInvalidTransfer)
 	expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{Threshold: 67}), StatusRefused, ReasonInvalidTransfer)
-	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(0, 5, 1), SubmitOptions{Timeout: time.Second}), StatusUnknown, ReasonTimeout)
-	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(1, 0, 1), SubmitOptions{Threshold: 50, Timeout: time.Second}), StatusUnknown, ReasonTimeout)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 5, 1), SubmitOptions{Timeout: time.Second}), StatusUnknown, ReasonTimeout)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 1, 0, 1), SubmitOptions{Threshold: 50, Timeout: time.Second}), StatusUnknown, ReasonTimeout)
 	expectReleased(t, client)
 }
 
@@ -174,7 +175,7 @@ func TestRetriesBackOffAndEndAtTheirLimit(t *testing.T) {
 	overloaded := &faultyBackend{Chain: ledger, submit: refuseAll(ReasonOverloaded)}
 	client, _ := startClient(t, ledger, Config{RetryDelay: 20 * time.Millisecond}, overloaded, overloaded)
 	start := time.Now()
-	result := client.Submit(t.Context(), ledger.SignTransfer(0, 0, 1), SubmitOptions{MaxRefusals: 6})
+	result := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 6})
 	expectResult(t, result, StatusRefused, ReasonOverloaded)
 	if elapsed, minimum := time.Since(start), (20+40+80+160)*time.Millisecond; result.SendCount != 6 || elapsed < minimum {
 		t.Fatalf("sent %d copies in %s, expected 6 in at least %s", result.SendCount, elapsed, minimum)
@@ -188,15 +189,15 @@ func TestFanOutLimitCancellationAndClose(t *testing.T) {
 	client, _ := startClient(t, ledger, Config{FanOut: 2, MaxInFlight: 2}, dropping, dropping)
 	results := make(chan Result, 2)
 	ctx, cancel := context.WithCancel(t.Context())
-	go func() { results <- client.Submit(ctx, ledger.SignTransfer(0, 0, 1), SubmitOptions{}) }()
-	client.SubmitAsync(ledger.SignTransfer(1, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
+	go func() { results <- client.Submit(ctx, signTransfer(ledger, 0, 0, 1), SubmitOptions{}) }()
+	client.SubmitAsync(signTransfer(ledger, 1, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
 	testutil.WaitUntil(t, time.Minute, "both nodes have both transfers", func() bool { return dropping.receivedCount.Load() == 4 })
-	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(2, 0, 1), SubmitOptions{}), StatusRefused, ReasonOverloaded)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 2, 0, 1), SubmitOptions{}), StatusRefused, ReasonOverloaded)
 	cancel()
 	expectResult(t, <-results, StatusUnknown, ReasonCanceled)
 	client.Close()
 	expectResult(t, <-results, StatusUnknown, ReasonCanceled)
-	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(2, 0, 1), SubmitOptions{}), StatusRefused, ReasonCanceled)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 2, 0, 1), SubmitOptions{}), StatusRefused, ReasonCanceled)
 	expectReleased(t, client)
 }
 
@@ -205,7 +206,7 @@ func TestEveryTransferBecomesFinalAmongRandomFaults(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	behaviors := []submitFunction{
 		ledger.Submit, ledger.Submit, ledger.Submit, ledger.WatchTransfers, refuseAll(ReasonOverloaded), refuseAll(ReasonNonceTooHigh),
-		answerAll(api.Result{Status: StatusFinal, Outcome: Applied, Height: 1}),
+		answerAll(api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 1}),
 	}
 	var mutex sync.Mutex
 	random := rand.New(rand.NewPCG(1, 1))
@@ -255,7 +256,7 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	client.submitter.hedging.delay = maxHedgeDelay
 	// The first transfer goes to every node, so the leader states its index.
 	client.submitter.fanOut = len(config.Nodes)
-	client.SubmitAsync(ledger.SignTransfer(0, 0, 1), SubmitOptions{}, func(Result) {})
+	client.SubmitAsync(signTransfer(ledger, 0, 0, 1), SubmitOptions{}, func(Result) {})
 	client.submitter.fanOut = 1
 	testutil.WaitUntil(t, time.Minute, "the client knows the leader's node", func() bool {
 		client.submitter.mutex.Lock()
@@ -264,7 +265,7 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	})
 	// Without the hint, a query asks at most 7 of the 21 nodes within the timeout.
 	for senderIndex := 1; senderIndex <= 10; senderIndex++ {
-		expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(senderIndex, 0, 1), SubmitOptions{Timeout: 9 * time.Second}), StatusFinal, "")
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1), SubmitOptions{Timeout: 9 * time.Second}), StatusFinal, "")
 	}
 }
 
@@ -275,7 +276,7 @@ func TestIrregularSubmissionsDoNotMoveTheSender(t *testing.T) {
 	entry := &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 		for index, signed := range request.Transfers {
 			if signed.Amount == 2 {
-				deliver([]api.Result{{RequestIndex: index, Status: StatusRefused, Reason: ReasonNonceConflict}})
+				deliver([]api.Result{{RequestIndex: index, Status: api.StatusRefused, Reason: api.ReasonNonceConflict}})
 			}
 		}
 	}}
@@ -283,8 +284,8 @@ func TestIrregularSubmissionsDoNotMoveTheSender(t *testing.T) {
 	client.submitter.hedging.delay = maxHedgeDelay
 	preferFirstNode(client)
 	results := make(chan Result, 1)
-	client.SubmitAsync(ledger.SignTransfer(0, 1, 1), SubmitOptions{}, func(result Result) { results <- result })
-	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(0, 0, 2), SubmitOptions{}), StatusRefused, ReasonStaleNonce)
+	client.SubmitAsync(signTransfer(ledger, 0, 1, 1), SubmitOptions{}, func(result Result) { results <- result })
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{}), StatusRefused, ReasonStaleNonce)
 	client.Close()
 	if result := <-results; result.SendCount != 1 || entry.receivedCount.Load() < 2 {
 		t.Fatalf("result is %+v and the entry node received %d transfers, expected one copy of the valid transfer", result, entry.receivedCount.Load())
@@ -297,8 +298,9 @@ func TestStaleNonceIsDecidedDespiteASilentNode(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	ledger.Order(ledger.SignTransfer(0, 0, 1))
 	silent := &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {}}
-	client, _ := startClient(t, ledger, Config{}, nil, silent, nil)
-	expectResult(t, client.Submit(t.Context(), ledger.SignTransfer(0, 0, 2), SubmitOptions{}), StatusRefused, ReasonStaleNonce)
+	client, _ := startClient(t, ledger, Config{}, silent, nil, nil)
+	preferFirstNode(client)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{}), StatusRefused, ReasonStaleNonce)
 	if silent.receivedCount.Load() == 0 {
 		t.Fatal("the silent node was not asked")
 	}

@@ -23,7 +23,7 @@ type submission struct {
 	// route is nil once the submission has a result.
 	route        *route
 	timeoutTimer *time.Timer
-	// attempts are the copies that await an answer or a certificate, at most one per node.
+	// attempts are the copies that await a response or a certificate, at most one per node.
 	attempts []*attempt
 	// sentAt is the time of the last send to the route's entry node.
 	sentAt       time.Time
@@ -33,10 +33,10 @@ type submission struct {
 	mayBeAccepted bool
 	// needsResend is set from the failure of the entry node's copy until the next send.
 	needsResend bool
-	// staleNodes answered stale_nonce. probedNodes were asked to confirm that, or gave that answer.
-	staleNodes, probedNodes []*node
-	// lastAnswer is the last refusal or failure, from lastNode.
-	lastAnswer api.Result
+	// prunedCount counts the responses with ReasonNoncePruned.
+	prunedCount int
+	// lastReason is that of the last refusal or failure, from lastNode.
+	lastReason Reason
 	lastNode   *node
 	lastErr    error
 	hedgeCount int
@@ -53,11 +53,11 @@ type attempt struct {
 	startedAt  time.Time
 	// knownHeight is the submitter's at startedAt.
 	knownHeight Height
-	// stream holds the attempt until it has an answer, under tag once isWritten is set.
+	// stream holds the attempt until it has a response, under tag once isWritten is set.
 	stream    *submitStream
 	tag       uint64
 	isWritten bool
-	// claim is a final answer that waits in group for a certificate.
+	// claim is a final response that waits in group for a certificate.
 	claim    *api.Result
 	group    *claimGroup
 	isClosed bool
@@ -124,11 +124,11 @@ func (s *submitter) startSubmission(started *submission) {
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
 	if s.isClosed || s.stats.InFlightCount >= s.maxInFlight {
-		refusal := api.Result{ID: started.id, Status: StatusRefused, Reason: ReasonOverloaded}
+		reason := ReasonOverloaded
 		if s.isClosed {
-			refusal.Reason = ReasonCanceled
+			reason = ReasonCanceled
 		}
-		s.completions = append(s.completions, completion{started.deliver, buildResult(&refusal, nil)})
+		s.completions = append(s.completions, completion{started.deliver, s.client.buildRefusal(started.transfer, reason, nil)})
 		return
 	}
 	s.stats.InFlightCount++
@@ -175,7 +175,7 @@ func (s *submitter) closeAttempt(closed *attempt) {
 }
 
 // finishSubmission decides the result of a submission that has none yet.
-func (s *submitter) finishSubmission(finished *submission, answer api.Result, source *node) {
+func (s *submitter) finishSubmission(finished *submission, result Result) {
 	finished.timeoutTimer.Stop()
 	for len(finished.attempts) > 0 {
 		s.closeAttempt(finished.attempts[0])
@@ -184,9 +184,8 @@ func (s *submitter) finishSubmission(finished *submission, answer api.Result, so
 	finished.route = nil
 	s.trimRoute(former)
 	s.stats.InFlightCount--
-	answer.ID = finished.id
-	result := buildResult(&answer, source)
-	if result.SendCount = finished.sendCount; result.Status != StatusFinal {
+	result.ID, result.Transfer, result.SendCount = finished.id, finished.transfer, finished.sendCount
+	if result.Status != StatusFinal {
 		result.Err = finished.lastErr
 	}
 	s.completions = append(s.completions, completion{finished.deliver, result})
@@ -200,10 +199,12 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 		if open == nil || open.route == nil {
 			continue
 		}
-		if open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool { return other.isWritten }) {
-			s.finishSubmission(open, api.Result{Status: StatusUnknown, Reason: reason}, nil)
+		if open.prunedCount > 0 {
+			s.finishSubmission(open, buildResult(StatusUnknown, ReasonNoncePruned, nil))
+		} else if open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool { return other.isWritten }) {
+			s.finishSubmission(open, buildResult(StatusUnknown, reason, nil))
 		} else {
-			s.finishSubmission(open, api.Result{Status: StatusRefused, Reason: cmp.Or(open.lastAnswer.Reason, reason)}, open.lastNode)
+			s.finishSubmission(open, buildResult(StatusRefused, cmp.Or(open.lastReason, reason), open.lastNode))
 		}
 	}
 }

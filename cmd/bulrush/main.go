@@ -20,7 +20,7 @@ import (
 func main() {
 	if err := newRootCommand().Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "bulrush:", err)
-		os.Exit(1)
+		os.Exit(cli.GetExitStatus(err))
 	}
 }
 

@@ -59,7 +59,7 @@ func findViolations(t *testing.T, listed goPackage, isForbidden func(node ast.No
 	t.Helper()
 	fileSet := token.NewFileSet()
 	for _, name := range listed.GoFiles {
-		file, err := parser.ParseFile(fileSet, filepath.Join(listed.Dir, name), nil, parser.SkipObjectResolution)
+		file, err := parser.ParseFile(fileSet, filepath.Join(listed.Dir, name), nil, parser.SkipObjectResolution|parser.ParseComments)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -111,7 +111,7 @@ func isNondeterministic(node ast.Node, reference string) bool {
 
 func TestConsensusKnowsNothingOfTransfersStorageOrTheNetwork(t *testing.T) {
 	for _, listed := range listLinkedPackages(t, "internal/consensus") {
-		if !isWithin(listed.ImportPath, "internal/consensus", "internal/chain", "internal/crypto/sigverify", "internal/crypto/shabatch",
+		if !isWithin(listed.ImportPath, "types", "internal/consensus", "internal/chain", "internal/crypto/sigverify", "internal/crypto/shabatch",
 			"internal/peer/requester", "internal/peer/tokenbucket", "internal/peer/transport") {
 			t.Errorf("consensus depends on %s", listed.ImportPath)
 		}

@@ -1,9 +1,11 @@
 package chain
 
+import "github.com/bulrush-network/bulrush/types"
+
 // RulesVersion selects the rules of validity, scheduling and execution of one era. Era 0 has the
 // version in the genesis. An era's last block may activate the following version for the next
 // era, so an era always ends under the rules that it began with.
-type RulesVersion uint32
+type RulesVersion = types.RulesVersion
 
 const (
 	// RulesVersion0 applies to a genesis without rules_version.

@@ -132,7 +132,7 @@ func (i *invocation) runWithInspector(action func(context.Context, *client.Inspe
 	ctx, cancel := i.createTimeoutContext()
 	defer cancel()
 	if err := action(ctx, inspector); err != nil {
-		return errors.New(stripControlCharacters(err.Error()))
+		return sanitizedError{err}
 	}
 	return nil
 }

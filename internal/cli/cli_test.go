@@ -32,7 +32,7 @@ func newFixture(t *testing.T) *fixture {
 	directory, ledger := t.TempDir(), rpctest.NewChain(t, "test")
 	f := &fixture{
 		t: t, ledger: ledger, keyPath: filepath.Join(directory, accountsDirectory, "payer.key"), genesisPath: filepath.Join(directory, "genesis.json"),
-		url:   ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: client.GenerateKey(), Amount: 5000, GrantsPerHour: 1}}).URL,
+		url:   ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: rpctest.DeriveKey("faucet", 0), Amount: 5000, GrantsPerHour: 1}}).URL,
 		payee: rpctest.DeriveKey("account", 1).GetPublicKey().String(),
 	}
 	if err := errors.Join(os.Mkdir(filepath.Dir(f.keyPath), 0o700), rpctest.DeriveKey("account", 0).Save(f.keyPath), os.WriteFile(f.genesisPath, ledger.Genesis, 0o600)); err != nil {
@@ -93,7 +93,7 @@ func TestFixedCommandsAndFields(t *testing.T) {
 	f.expectJSON(true, final, "lookup", f.computeID(0), "--node", f.url)
 	f.expectJSON(false, formatLine(`{"status":"refused","reason":"stale_nonce","outcome":"","height":0}`), f.buildTransferArguments(f.url, "--nonce", "0", "--amount", "3")...)
 	f.expectJSON(false, formatLine(`{"status":"unknown","reason":"timeout","id":%q}`, f.computeID(9)), f.buildTransferArguments(f.url, "--nonce", "9", "--timeout", "3s")...)
-	f.expectJSON(true, formatLine(`{"status":"final","outcome":"insufficient_funds"}`), f.buildTransferArguments(f.url, "--amount", "9007199254740991")...)
+	f.expectJSON(false, formatLine(`{"status":"final","outcome":"insufficient_funds"}`), f.buildTransferArguments(f.url, "--amount", "9007199254740991")...)
 	f.expectJSON(true, formatLine(`{"balance":1000010,"nonce":0,"height":2}`), "account", f.payee, "--node", f.url)
 	f.expectJSON(true, formatLine(`{"state":"voting","era":0,"round":0,"finalized_height":2,"earliest_height":1}`), "status", "--node", f.url)
 	f.expectJSON(true, formatLine(`{"validator":"%s","era":0}`, f.ledger.Network.Validators.Keys[0]), "evidence", "--node", f.url)
@@ -198,6 +198,9 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 		"ADDRESS":             {"account", "abc", "--node", f.url},
 		"--amount are":        {"transfer", "--node", f.url, "--key", f.keyPath, "--to", f.payee},
 		"--to":                f.buildTransferArguments(f.url, "--to", strings.Repeat("z", 64)),
+		"small order":         f.buildTransferArguments(f.url, "--to", strings.Repeat("0", 64)),
+		"not a point":         f.buildTransferArguments(f.url, "--to", client.Address{2}.String()),
+		"--nonce-file":        f.buildTransferArguments(f.url, "--nonce-file", f.keyPath+".absent/nonces"),
 		"decimal integer":     f.buildTransferArguments(f.url, "--amount", "-1"),
 		"--threshold is 67":   f.buildTransferArguments(f.url, "--threshold", "67"),
 		"--timeout is 0s":     f.buildTransferArguments(f.url, "--timeout", "0"),

@@ -15,11 +15,14 @@ import (
 
 func (i *invocation) printProof(verified *client.Proof, threshold client.Percent) error {
 	output := positionedOutput{Height: verified.Height, Index: verified.Index, entryOutput: buildEntryOutput(verified.Entry), ThresholdPercent: threshold}
-	return i.printOutput(output, "valid proof: final at %d%% at height %d, index %d\n%s\n", threshold, verified.Height, verified.Index, output.entryOutput)
+	err := i.printOutput(output, "valid proof: final at %d%% at height %d, index %d\n%s\n",
+		threshold, verified.Height, verified.Index, output.entryOutput)
+	return errors.Join(err, checkApplied(verified.Outcome))
 }
 
 func newProofCommand() *cobra.Command {
 	command, current := newNodeCommand("proof ID --node URL [--out FILE]", "Fetch a proof of a final transfer that `bulrush verify` checks offline", client.DefaultTimeout, "ID")
+	command.Long = command.Short + exitStatusHelp
 	current.addThresholdFlag()
 	current.addTrustFlags()
 	outputPath := command.Flags().String("out", "", "the proof file to write (default: standard output)")
@@ -41,7 +44,7 @@ func newProofCommand() *cobra.Command {
 				return err
 			}
 			if *outputPath == "" {
-				return writeProof(command.OutOrStdout())
+				return errors.Join(writeProof(command.OutOrStdout()), checkApplied(verified.Outcome))
 			}
 			if err := fileio.WriteAtomically(*outputPath, writeProof); err != nil {
 				return err
@@ -54,6 +57,7 @@ func newProofCommand() *cobra.Command {
 
 func newVerifyCommand() *cobra.Command {
 	command, current := newOfflineCommand("verify FILE --genesis FILE", "Check a proof file against the genesis alone, without any node", "FILE")
+	command.Long = command.Short + exitStatusHelp
 	current.addThresholdFlag()
 	current.addGenesisFlag()
 	command.RunE = func(_ *cobra.Command, arguments []string) error {

@@ -39,7 +39,7 @@ type testNode struct {
 	directory string
 	key       *keys.PrivateKey
 	settings  config.Config
-	network   *chain.Network
+	network   *client.Network
 }
 
 func createNodes(t *testing.T, count int) (nodes []*testNode) {
@@ -57,10 +57,10 @@ func createNodes(t *testing.T, count int) (nodes []*testNode) {
 		nodes = append(nodes, created)
 	}
 	genesisPath := filepath.Join(t.TempDir(), genesis.FileName)
-	document, err := genesis.Build(genesisPath, "test", chain.GetDefaultParameters(), validators, genesis.StreamAccounts(accounts))
+	_, err = genesis.Build(genesisPath, "test", chain.GetDefaultParameters(), validators, genesis.StreamAccounts(accounts))
 	testutil.RequireNoError(t, err)
 	for _, created := range nodes {
-		created.network, err = document.BuildNetwork()
+		created.network, err = client.LoadGenesis(genesisPath)
 		testutil.RequireNoError(t, err)
 		_, err = home.Create(created.directory, home.CreateOptions{GenesisPath: genesisPath, Key: created.key})
 		testutil.RequireNoError(t, err)
@@ -124,7 +124,7 @@ func (n *testNode) newClient(t *testing.T, scheme string, tlsConfig *tls.Config)
 
 func requireFinalTransfer(t *testing.T, nodeClient *client.Client, key *keys.PrivateKey) client.Result {
 	t.Helper()
-	result, err := nodeClient.NewWallet(key).Send(t.Context(), keys.Generate().GetPublicKey(), 5000, client.SubmitOptions{Timeout: testTimeout})
+	result, err := nodeClient.NewWallet(key.ToEd25519()).Send(t.Context(), keys.Generate().GetPublicKey(), 5000, client.SubmitOptions{Timeout: testTimeout})
 	if err != nil || result.Status != client.StatusFinal || result.Outcome != client.Applied {
 		t.Fatalf("transfer has result %+v and error %v", result, err)
 	}

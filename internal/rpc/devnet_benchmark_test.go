@@ -17,6 +17,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/cli/devnet"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
@@ -107,7 +108,7 @@ func (n *benchmarkNetwork) buildServiceMethods(b *testing.B, name string, isHTTP
 	return interfaceMethods{
 		name: name,
 		submit: func(transfers []client.Transfer) error {
-			response, err := service.Submit(ctx, connect.NewRequest(&bulrushv1.SubmitRequest{Transfers: convert.EncodeList(transfers, convert.EncodeTransfer)}))
+			response, err := service.Submit(ctx, connect.NewRequest(&bulrushv1.SubmitRequest{Transfers: convert.EncodeList(transfers, encodeTransfer)}))
 			if err != nil {
 				return err
 			}
@@ -219,4 +220,8 @@ func BenchmarkInterfaces(b *testing.B) {
 			})
 		}
 	}
+}
+
+func encodeTransfer(signed *client.Transfer) *bulrushv1.Transfer {
+	return convert.EncodeTransfer((*transfer.Transfer)(signed))
 }

@@ -152,7 +152,7 @@ func runNodes(ctx context.Context, options Options, network *chain.Network) erro
 	for _, process := range processes {
 		fmt.Fprintf(options.Output, "  %-13s %s  pid %d\n", filepath.Base(process.Home), process.APIURL, process.PID)
 	}
-	if err := sendSampleTransfer(startContext, options, network, manifest); err != nil {
+	if err := sendSampleTransfer(startContext, options, manifest); err != nil {
 		return fmt.Errorf("sample transfer: %w", err)
 	}
 	manifestPath := filepath.Join(options.Directory, ManifestFileName)

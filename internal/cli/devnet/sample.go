@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/client"
-	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
 const sampleAmount = 100
 
 // sendSampleTransfer pays the faucet, so that no listed account changes.
-func sendSampleTransfer(ctx context.Context, options Options, network *chain.Network, manifest *Manifest) error {
+func sendSampleTransfer(ctx context.Context, options Options, manifest *Manifest) error {
 	sender, senderError := client.LoadKey(getKeyPath(options.Directory, sampleKeyName))
 	recipient, recipientError := client.LoadKey(getKeyPath(options.Directory, faucetKeyName))
-	if err := errors.Join(senderError, recipientError); err != nil {
+	network, networkError := client.LoadGenesis(manifest.GenesisFile)
+	if err := errors.Join(senderError, recipientError, networkError); err != nil {
 		return err
 	}
 	sampleClient, err := client.New(client.Config{Nodes: []string{manifest.Validators[0].APIURL}, Network: network})

@@ -7,7 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
@@ -75,7 +75,7 @@ func (g *generator) sendSubmission(submission scheduledSubmission) {
 	result.SendMillis = g.getElapsedMillis(submission.index, now)
 	g.pending.Add(1)
 	index, sender, takesNonce := submission.index, submission.Sender, submission.Kind.TakesNonce()
-	g.submit(signed, options, func(answer client.Result) { g.recordAnswer(index, sender, takesNonce, &answer) })
+	g.submit(client.Transfer(signed), options, func(answer client.Result) { g.recordAnswer(index, sender, takesNonce, &answer) })
 }
 
 func (g *generator) chooseNonce(submission workload.Submission) uint32 {
@@ -121,7 +121,7 @@ func (g *generator) recordAnswer(index, sender int, takesNonce bool, answer *cli
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	if result.Result == record.ResultFinal {
-		result.Outcome, result.Threshold, result.Height, result.Position = answer.Outcome, answer.Threshold, uint32(answer.Height), answer.Index
+		result.Outcome, result.Threshold, result.Height, result.Position = transfer.Outcome(answer.Outcome), answer.Threshold, uint32(answer.Height), answer.Index
 		g.highestHeight = max(g.highestHeight, answer.Height)
 		return
 	}
@@ -135,11 +135,11 @@ func (g *generator) recordAnswer(index, sender int, takesNonce bool, answer *cli
 
 func classifyAnswer(answer *client.Result) record.Result {
 	switch {
-	case answer.Status == api.StatusFinal:
+	case answer.Status == client.StatusFinal:
 		return record.ResultFinal
-	case answer.Status != api.StatusRefused:
+	case answer.Status != client.StatusRefused:
 		return record.ResultUnfinished
-	case answer.Reason == api.ReasonStaleNonce:
+	case answer.Reason == client.ReasonStaleNonce:
 		return record.ResultStaleNonce
 	case answer.Reason.IsRetryable():
 		return record.ResultAbandoned

@@ -8,7 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
-	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record/recordtest"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
@@ -46,7 +46,7 @@ func TestGeneratorSendsEveryKindWithoutWaitingForAnswers(t *testing.T) {
 		t.Fatalf("sent %d transfers before the first answer, expected %d", len(callbacks), run.Workload.Len())
 	}
 	for _, deliver := range callbacks {
-		deliver(client.Result{Status: api.StatusFinal, Height: 7})
+		deliver(client.Result{Status: client.StatusFinal, Height: 7})
 	}
 	kindCounts, nextNonces := map[workload.Kind]int{}, map[int]uint32{}
 	for index, result := range generator.results {
@@ -68,7 +68,7 @@ func TestGeneratorSendsEveryKindWithoutWaitingForAnswers(t *testing.T) {
 	}
 	badSignatureCount, verifier := 0, sigverify.New()
 	for signed := range sendCounts {
-		if !verifier.VerifyAll([]chain.SignatureCheck{signed.GetSignatureCheck(signed.ComputeID(run.Network.ChainID))}) {
+		if !verifier.VerifyAll([]chain.SignatureCheck{(*transfer.Transfer)(&signed).GetSignatureCheck(signed.ComputeID(run.Network.ChainID))}) {
 			badSignatureCount++
 		}
 	}
@@ -88,11 +88,11 @@ func TestAbandonedNonceIsReused(t *testing.T) {
 			t.Errorf("nonce is %d and MaxRefusals is %d, expected %d and 1", signed.Nonce, options.MaxRefusals, nextNonces[signed.Sender])
 		}
 		if signed.Amount%2 == 0 {
-			deliver(client.Result{Status: api.StatusRefused, Reason: api.ReasonOverloaded})
+			deliver(client.Result{Status: client.StatusRefused, Reason: client.ReasonOverloaded})
 			return
 		}
 		nextNonces[signed.Sender]++
-		deliver(client.Result{Status: api.StatusFinal})
+		deliver(client.Result{Status: client.StatusFinal})
 	})
 	generator.sendAll(t.Context(), 0)
 	if count := generator.reasonCounts["refused_overloaded"]; count != 500 {
@@ -106,7 +106,7 @@ func TestClientHostsPartitionTheWorkload(t *testing.T) {
 	sendCounts := make([]int, run.Workload.Len())
 	for clientIndex := range run.Plan.ClientCount {
 		generator := newGenerator(run, func(_ client.Transfer, _ client.SubmitOptions, deliver func(client.Result)) {
-			deliver(client.Result{Status: api.StatusUnknown})
+			deliver(client.Result{Status: client.StatusUnknown})
 		})
 		generator.sendAll(t.Context(), clientIndex)
 		for index, result := range generator.results {

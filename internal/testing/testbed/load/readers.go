@@ -36,7 +36,7 @@ func startReaders(ctx context.Context, run *record.Run, clientIndex int, recorde
 		if planned.ClientIndex != clientIndex {
 			continue
 		}
-		source, err := client.New(client.Config{Nodes: []string{run.APIURLs[planned.Node]}, Network: run.Network, SkipProofs: run.Plan.Clients.SkipProofs})
+		source, err := client.New(client.Config{Nodes: []string{run.APIURLs[planned.Node]}, Network: run.BuildClientNetwork(), SkipProofs: run.Plan.Clients.SkipProofs})
 		if err != nil {
 			cancel()
 			return nil, fmt.Errorf("create reader %d: %w", index, err)
@@ -64,7 +64,7 @@ func (r *readerSet) followOrder(ctx context.Context, source *client.Client, inde
 		if pruned, isPruned := errors.AsType[*client.PrunedError](err); isPruned && pruned.EarliestHeight > max(from, received.Digests.GetEnd()) {
 			return pruned.EarliestHeight
 		}
-		if err == nil && !received.Digests.Append(&block.Commit) {
+		if err == nil && !received.Digests.Append((*chain.Commit)(&block.Commit)) {
 			err = fmt.Errorf("received height %d, expected %d", block.Commit.Height, received.Digests.GetEnd())
 		}
 		if err != nil {

@@ -36,7 +36,7 @@ func newSubmitter(run *record.Run, clientIndex int) (*submitter, error) {
 	}
 	for _, nodes := range nodeLists {
 		created, err := client.New(client.Config{
-			Nodes: nodes, Network: run.Network, SkipProofs: s.settings.SkipProofs,
+			Nodes: nodes, Network: run.BuildClientNetwork(), SkipProofs: s.settings.SkipProofs,
 			FanOut: s.settings.FanOut, RetryDelay: s.settings.RetryDelay, MaxInFlight: maxInFlight,
 		})
 		if err != nil {

@@ -61,7 +61,7 @@ func Start(ctx context.Context, run *record.Run, hostIndex int, recorder *record
 			continue
 		}
 		var err error
-		if node.client, err = client.New(client.Config{Nodes: []string{run.APIURLs[index]}, Network: run.Network, SkipProofs: true}); err != nil {
+		if node.client, err = client.New(client.Config{Nodes: []string{run.APIURLs[index]}, Network: run.BuildClientNetwork(), SkipProofs: true}); err != nil {
 			recorder.AddEvent(record.Event{At: run.GetOffset(), Kind: record.EventError, Node: index, Detail: err.Error()})
 			continue
 		}

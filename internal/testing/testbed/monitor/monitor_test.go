@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
-	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record/recordtest"
 )
@@ -21,7 +21,7 @@ const scenarioText = "{duration: 10s, groups: [{name: honest, count: 4}], accoun
 func TestCompactBlockExposesAlteredTransfers(t *testing.T) {
 	run := recordtest.NewRun(t, scenarioText)
 	reader := &orderReader{Run: run, node: &watchedNode{Node: run.Plan.GetArchive()}, recorder: record.NewRecorder(run, 0)}
-	block := &api.Block{}
+	block := &client.Block{}
 	for index := range 3 {
 		submission := run.Workload.GetSubmission(10 + index)
 		signed := run.Book.BuildTransfer(submission, 4)
@@ -29,12 +29,12 @@ func TestCompactBlockExposesAlteredTransfers(t *testing.T) {
 			signed.Recipient[0] ^= 1
 		}
 		id := signed.Sign(run.Network.ChainID, run.Workload.DeriveAccountKey(submission.Sender))
-		block.Entries = append(block.Entries, api.Entry{ID: id, Outcome: transfer.Applied, Transfer: &signed})
+		block.Entries = append(block.Entries, client.Entry{ID: id, Outcome: client.Applied, Transfer: (*client.Transfer)(&signed)})
 	}
 	block.Entries[2].Transfer.Signature[40] ^= 1
 	expected := []record.Entry{
 		{Index: 10, Nonce: 4, Outcome: transfer.Applied},
-		{Outcome: transfer.Applied, Foreign: block.Entries[1].Transfer},
+		{Outcome: transfer.Applied, Foreign: (*transfer.Transfer)(block.Entries[1].Transfer)},
 		{Index: 12, Nonce: 4, Outcome: transfer.Applied, HasBadSignature: true},
 	}
 	if entries := reader.compactBlock(block, sigverify.New()).Entries; !reflect.DeepEqual(entries, expected) {

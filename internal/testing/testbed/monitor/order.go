@@ -11,7 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
-	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 )
 
@@ -55,21 +55,21 @@ func (r *orderReader) addProblem(detail string) {
 }
 
 // compactBlock verifies the signatures of block and replaces each transfer that equals a submission by its index.
-func (r *orderReader) compactBlock(block *api.Block, verifier chain.Verifier) record.Block {
-	compact := record.Block{Commit: block.Commit, Era: block.Era, Round: block.Round, Proposer: block.Proposer, Entries: make([]record.Entry, len(block.Entries))}
+func (r *orderReader) compactBlock(block *client.Block, verifier chain.Verifier) record.Block {
+	compact := record.Block{Commit: chain.Commit(block.Commit), Era: block.Era, Round: block.Round, Proposer: block.Proposer, Entries: make([]record.Entry, len(block.Entries))}
 	checks := make([][]chain.SignatureCheck, len(block.Entries))
 	for position, entry := range block.Entries {
-		signed := entry.Transfer
+		signed := (*transfer.Transfer)(entry.Transfer)
 		id := signed.ComputeID(r.Network.ChainID)
 		if id != entry.ID {
 			r.addProblem(fmt.Sprintf("entry %d at height %d has id %s, expected %s", position, block.Commit.Height, entry.ID, id))
 		}
 		checks[position] = []chain.SignatureCheck{signed.GetSignatureCheck(id)}
-		compact.Entries[position] = record.Entry{Outcome: entry.Outcome, Foreign: signed}
+		compact.Entries[position] = record.Entry{Outcome: transfer.Outcome(entry.Outcome), Foreign: signed}
 		if index, isInRange := r.Workload.GuessIndex(signed.Amount, signed.Recipient); isInRange && signed.Nonce <= math.MaxUint32 {
 			expected := r.Book.BuildTransfer(r.Workload.GetSubmission(index), signed.Nonce)
 			if expected.Signature = signed.Signature; expected == *signed {
-				compact.Entries[position] = record.Entry{Index: uint32(index), Nonce: uint32(signed.Nonce), Outcome: entry.Outcome}
+				compact.Entries[position] = record.Entry{Index: uint32(index), Nonce: uint32(signed.Nonce), Outcome: transfer.Outcome(entry.Outcome)}
 			}
 		}
 	}

@@ -98,7 +98,7 @@ func readDigests(ctx context.Context, node *watchedNode) (digests record.DigestR
 		if err != nil {
 			return digests, fmt.Errorf("read heights %d to %d: %w", from, status.FinalizedHeight, err)
 		}
-		if (digests.Len() > 0 && block.Commit.Previous != previous) || !digests.Append(&block.Commit) {
+		if (digests.Len() > 0 && block.Commit.Previous != previous) || !digests.Append((*chain.Commit)(&block.Commit)) {
 			return digests, fmt.Errorf("the commit at height %d does not extend the one before it", block.Commit.Height)
 		}
 		previous = block.Commit.ComputeHash()

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+type claimKey struct {
+	height    Height
+	threshold Percent
+}
+
+// claimGroup holds the claims that wait for the certificate of one height. One query serves them all.
+type claimGroup struct {
+	key         claimKey
+	attempts    []*attempt
+	openCount   int
+	cancelQuery context.CancelFunc
+}
+
+// handleClaim verifies claim, the final result of the attempt's transfer or of one that conflicts
+// with it. Sooner or later it calls acceptClaim or handleFailure, unless the attempt is closed.
+func (s *submitter) handleClaim(claiming *attempt, claim *api.Result, leader *node) {
+	claiming.claim = claim
+	key := claimKey{claim.Height, claiming.submission.threshold}
+	if s.client.skipProofs {
+		s.acceptClaim(claiming)
+		return
+	}
+	if proved := s.client.commits.findCommit(key.height, key.threshold); proved != nil {
+		s.verifyClaim(claiming, proved)
+		return
+	}
+	group := s.claimGroups[key]
+	if group == nil {
+		ctx, cancel := context.WithCancel(s.client.lifetime)
+		group = &claimGroup{key: key, cancelQuery: cancel}
+		s.claimGroups[key] = group
+		go s.resolveClaimGroup(ctx, group, claiming.target, leader)
+	}
+	claiming.group, group.attempts = group, append(group.attempts, claiming)
+	group.openCount++
+}
+
+func (s *submitter) leaveClaimGroup(leaving *attempt) {
+	group := leaving.group
+	if group == nil {
+		return
+	}
+	leaving.group = nil
+	if group.openCount--; group.openCount == 0 {
+		group.cancelQuery()
+		delete(s.claimGroups, group.key)
+	}
+}
+
+// resolveClaimGroup obtains the group's certificate and verifies or fails each claim.
+func (s *submitter) resolveClaimGroup(ctx context.Context, group *claimGroup, claimant, leader *node) {
+	proved, err := s.client.proveCommit(ctx, group.key.height, group.key.threshold, claimant, leader)
+	s.mutex.Lock()
+	defer s.unlockAndDeliverResults()
+	for _, claiming := range group.attempts {
+		switch {
+		case claiming.isClosed:
+		case err == nil:
+			s.verifyClaim(claiming, proved)
+		case errors.Is(err, ErrInvalid):
+			s.handleFailure(claiming, failure{status: StatusUnknown, reason: ReasonInvalidProof, err: err})
+		default:
+			s.handleFailure(claiming, failure{status: StatusUnknown, reason: ReasonUnreachable, err: err})
+		}
+	}
+}
+
+func (s *submitter) verifyClaim(claiming *attempt, proved *provedCommit) {
+	if err := proved.verifyResult(claiming.claim); err != nil {
+		s.client.nodes.recordInvalidResponse(claiming.target)
+		s.handleFailure(claiming, failure{status: StatusUnknown, reason: ReasonInvalidProof, err: err})
+		return
+	}
+	s.acceptClaim(claiming)
+}

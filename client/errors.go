@@ -1,0 +1,58 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+)
+
+var (
+	// ErrNotFound reports a transfer or certificate that the queried nodes do not have.
+	ErrNotFound = api.ErrNotFound
+	// ErrUnsupported reports that no node is an archive or has a faucet.
+	ErrUnsupported = api.ErrUnsupported
+	// ErrInvalid is wrapped by the error for a response or proof that fails verification.
+	ErrInvalid = chain.ErrInvalid
+)
+
+// PrunedError reports a read below a node's retention, or in a gap of its blocks.
+type PrunedError struct {
+	// EarliestHeight is the first height after the missing blocks.
+	EarliestHeight Height
+}
+
+// Error names the earliest height that the node holds.
+func (e *PrunedError) Error() string { return (*api.PrunedError)(e).Error() }
+
+// decodeError converts the error of a call into one of the errors that callers test for.
+func decodeError(err error) error {
+	err = convert.DecodeError(err)
+	if pruned, found := errors.AsType[*api.PrunedError](err); found {
+		return (*PrunedError)(pruned)
+	}
+	return err
+}
+
+// GetFailureReason returns the reason that a node gave for not serving a query, or else ReasonUnreachable.
+func GetFailureReason(err error) Reason {
+	if unavailable, found := errors.AsType[*api.UnavailableError](err); found {
+		return Reason(unavailable.Reason)
+	}
+	if connect.CodeOf(err) == connect.CodeResourceExhausted {
+		return ReasonOverloaded
+	}
+	return ReasonUnreachable
+}
+
+// markMalformed wraps ErrInvalid around the error of a decoder. It returns nil for nil.
+func markMalformed(err error) error {
+	if err == nil || errors.Is(err, ErrInvalid) {
+		return err
+	}
+	return fmt.Errorf("%w response: %w", ErrInvalid, err)
+}

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+// Account is the state of one address, as one node reports it.
+type Account struct {
+	// Exists is false for an address that has never received funds.
+	Exists bool
+	// Balance is the amount that the account holds.
+	Balance uint64
+	// Nonce is the nonce of the account's next transfer.
+	Nonce uint64
+	// Height is the last block that the state reflects.
+	Height Height
+}
+
+// Commit is the result of executing a block. Validators sign its hash.
+type Commit struct {
+	// Height is the block's height.
+	Height Height
+	// BlockID is the block's hash.
+	BlockID Hash
+	// Previous is the hash of the commit at Height-1.
+	Previous Hash
+	// OutcomeRoot is the Merkle root of the ids and outcomes of the block's transfers.
+	OutcomeRoot Hash
+	// OutcomeCount is the number of those transfers.
+	OutcomeCount uint32
+	// SnapshotHeight is the height of the latest committed ledger snapshot, or 0.
+	SnapshotHeight Height
+	// SnapshotRoot is the hash of that snapshot.
+	SnapshotRoot Hash
+}
+
+// ComputeHash returns the hash that validators sign and that the next commit names as Previous.
+func (c *Commit) ComputeHash() Hash { return (*chain.Commit)(c).ComputeHash() }
+
+// Block is a finalized block.
+type Block struct {
+	// Commit has the block's height and hash.
+	Commit Commit
+	// Era is the era in which the block was proposed. It has no proof.
+	Era Era
+	// Round is the round in which the block was proposed. It has no proof.
+	Round Round
+	// Proposer is the validator that proposed the block. It has no proof.
+	Proposer ValidatorIndex
+	// Threshold is the threshold that the block has reached.
+	Threshold Percent
+	// Entries are the block's transfers, in order.
+	Entries []Entry
+}
+
+// Entry is one transfer in the finalized order.
+type Entry struct {
+	// ID is the transfer's id.
+	ID Hash
+	// Outcome is the transfer's effect.
+	Outcome Outcome
+	// Transfer is nil in a Block unless BlockRange.WithTransfers was set.
+	Transfer *Transfer
+}
+
+// Position identifies an entry in the finalized order.
+type Position struct {
+	// Height is the entry's block.
+	Height Height
+	// Index is the entry's index in Block.Entries.
+	Index uint32
+}
+
+// IsBefore reports whether p precedes other in the finalized order.
+func (p Position) IsBefore(other Position) bool { return api.Position(p).IsBefore(api.Position(other)) }
+
+// HistoryRequest selects a page of an account's transfers.
+type HistoryRequest struct {
+	// Address is the account, as sender or recipient.
+	Address Address
+	// From is the first position that the page may include.
+	From Position
+	// Limit is the highest number of entries, at most 1000; 0 selects 100.
+	Limit int
+}
+
+// HistoryEntry is an Entry, with its Transfer, and its Position.
+type HistoryEntry struct {
+	Entry
+	Position
+}
+
+// HistoryPage is a page of an account's transfers.
+type HistoryPage struct {
+	// Entries are in the finalized order.
+	Entries []HistoryEntry
+	// Next is the value of HistoryRequest.From for the next page, or nil after the last page.
+	Next *Position
+}
+
+func exportEntry(entry api.Entry) Entry {
+	return Entry{ID: entry.ID, Outcome: Outcome(entry.Outcome), Transfer: (*Transfer)(entry.Transfer)}
+}
+
+func exportBlock(block *api.Block) *Block {
+	exported := &Block{
+		Commit: Commit(block.Commit), Era: block.Era, Round: block.Round, Proposer: block.Proposer, Threshold: block.Threshold,
+	}
+	if block.Entries != nil {
+		exported.Entries = make([]Entry, len(block.Entries))
+	}
+	for index, entry := range block.Entries {
+		exported.Entries[index] = exportEntry(entry)
+	}
+	return exported
+}

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+)
+
+// Network is the part of a genesis file that proofs are checked against.
+type Network struct {
+	// ChainID is the hash of the genesis. Every signature covers it.
+	ChainID Hash
+	// Validators sign the certificates.
+	Validators *ValidatorSet
+	// Parameters are the consensus and ledger parameters.
+	Parameters Parameters
+}
+
+// ValidatorSet lists the validators in the order of the genesis file.
+type ValidatorSet struct {
+	// Keys holds each validator's public key at its ValidatorIndex.
+	Keys []Address
+	// Weights holds each validator's weight at its ValidatorIndex.
+	Weights []Weight
+	// TotalWeight is the sum of Weights.
+	TotalWeight Weight
+}
+
+// Len returns the number of validators.
+func (s *ValidatorSet) Len() int { return len(s.Keys) }
+
+// Parameters are the constants that a genesis file sets.
+type Parameters struct {
+	// EraRounds is the first round whose block ends the era.
+	EraRounds Round `json:"era_rounds"`
+	// Window is the number of units that a validator may sign beyond its last one that a quorum backs.
+	Window uint32 `json:"window"`
+	// MaxPayloadBytes limits the payload of one block.
+	MaxPayloadBytes uint32 `json:"max_payload_bytes"`
+	// MinimumBalance is the smallest amount that creates an account.
+	MinimumBalance uint64 `json:"minimum_balance"`
+	// LockMinimumBalance keeps MinimumBalance in each account that a transfer created.
+	LockMinimumBalance bool `json:"lock_minimum_balance,omitempty"`
+	// SnapshotInterval is the number of blocks between ledger snapshots.
+	SnapshotInterval Height `json:"snapshot_interval"`
+	// Rules is the rules version of era 0.
+	Rules RulesVersion `json:"rules_version,omitempty"`
+}
+
+// LoadGenesis reads a genesis.json.
+func LoadGenesis(path string) (*Network, error) { return exportNetwork(genesis.Load(path)) }
+
+// ParseGenesis parses the contents of a genesis.json.
+func ParseGenesis(contents []byte) (*Network, error) { return exportNetwork(genesis.Parse(contents)) }
+
+func exportNetwork(network *chain.Network, err error) (*Network, error) {
+	if err != nil {
+		return nil, err
+	}
+	set := network.Validators
+	return &Network{
+		ChainID: network.ChainID, Parameters: Parameters(network.Parameters),
+		Validators: &ValidatorSet{Keys: set.Keys, Weights: set.Weights, TotalWeight: set.TotalWeight},
+	}, nil
+}
+
+// importNetwork copies network, so that the caller cannot change what a client trusts.
+func importNetwork(network *Network) (*chain.Network, error) {
+	if network == nil || network.Validators == nil {
+		return nil, errors.New("the Network is nil or has no Validators; load it with LoadGenesis")
+	}
+	set, err := chain.NewValidatorSet(slices.Clone(network.Validators.Keys), slices.Clone(network.Validators.Weights))
+	if err != nil {
+		return nil, err
+	}
+	return &chain.Network{ChainID: network.ChainID, Validators: set, Parameters: chain.Parameters(network.Parameters)}, nil
+}

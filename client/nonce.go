@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// nonceTimeout limits GetNonce.
+	nonceTimeout    = 5 * time.Second
+	nonceRetryDelay = 100 * time.Millisecond
+	// With 40 hostile nodes among 300, the first initialSampleSize nodes of a sample are
+	// all hostile, or half of its nonceSampleSize nodes are, once in about 10 million samples.
+	nonceSampleSize   = 31
+	initialSampleSize = 8
+)
+
+var errNoncesDiffer = errors.New("the nodes report different nonces")
+
+// GetNonce returns the nonce of an account's next transfer, which has no proof. It queries
+// a random sample of the nodes: 8 that all agree, or else 31, of which it takes the median.
+// It fails unless at least half of the sample responds.
+func (i *Inspector) GetNonce(ctx context.Context, address Address) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, nonceTimeout)
+	defer cancel()
+	defer context.AfterFunc(i.lifetime, cancel)()
+	for delay := nonceRetryDelay; ; delay *= 2 {
+		nonce, err := i.sampleNonce(ctx, address)
+		if err == nil {
+			return nonce, nil
+		}
+		if !errors.Is(err, errNoncesDiffer) || waitForDuration(ctx, delay) != nil {
+			return 0, fmt.Errorf("read the nonce of %s: %w", address, err)
+		}
+	}
+}
+
+// sampleNonce ignores how the nodes are ranked and replaces none that fails,
+// because hostile nodes can be the quickest, or the only ones that are not overloaded.
+func (i *Inspector) sampleNonce(ctx context.Context, address Address) (uint64, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sample := rand.Perm(len(i.nodes.nodes))[:min(nonceSampleSize, len(i.nodes.nodes))]
+	responses := make(chan queryResponse[Account], len(sample))
+	calledCount := 0
+	startCalls := func(totalCount int) {
+		for ; calledCount < min(totalCount, len(sample)); calledCount++ {
+			target := i.nodes.nodes[sample[calledCount]]
+			go func() {
+				account, err := target.getAccount(ctx, address)
+				responses <- queryResponse[Account]{target, account, err}
+			}()
+		}
+	}
+	startCalls(initialSampleSize)
+	hedgeTimer := time.NewTimer(queryHedgeDelay)
+	defer hedgeTimer.Stop()
+	var nonces []uint64
+	var queryErr error
+	for responseCount := 0; responseCount < len(sample); {
+		select {
+		case <-hedgeTimer.C:
+			startCalls(len(sample))
+		case response := <-responses: // Every call ends with ctx.
+			responseCount++
+			if response.err != nil {
+				err := i.nodes.recordQueryError(response.source, response.err)
+				if queryErr == nil || GetFailureReason(err) != ReasonUnreachable {
+					queryErr = err
+				}
+				startCalls(len(sample))
+				continue
+			}
+			nonces = append(nonces, response.value.Nonce)
+			slices.Sort(nonces)
+			if nonces[0] != nonces[len(nonces)-1] {
+				startCalls(len(sample))
+			} else if len(nonces) == calledCount {
+				return nonces[0], nil
+			}
+			if median, found := findMedian(nonces, len(sample)/2+1); found {
+				return median, nil
+			}
+		}
+	}
+	requiredCount := (len(sample) + 1) / 2
+	if len(nonces) < requiredCount {
+		return 0, fmt.Errorf("%d of %d nodes responded, expected at least %d: %w",
+			len(nonces), len(sample), requiredCount, queryErr)
+	}
+	median, found := findMedian(nonces, requiredCount)
+	if !found {
+		return 0, fmt.Errorf("%w, from %d to %d: %w", errNoncesDiffer, nonces[0], nonces[len(nonces)-1], queryErr)
+	}
+	return median, nil
+}
+
+// findMedian returns the lowest element of sorted that requiredCount elements
+// do not exceed, if requiredCount elements are also at least as high.
+func findMedian(sorted []uint64, requiredCount int) (median uint64, found bool) {
+	if len(sorted) < requiredCount {
+		return 0, false
+	}
+	median = sorted[requiredCount-1]
+	return median, sorted[len(sorted)-requiredCount] >= median
+}

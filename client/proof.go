@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+// Proof is a verified proof of the Entry at Position. Its hashes and signatures are opaque.
+type Proof struct {
+	Entry
+	Position
+
+	verified  *proof.Proof
+	threshold Percent
+}
+
+// EncodeFile returns the contents of a proof file, which VerifyProofFile and `bulrush verify` check.
+func (p *Proof) EncodeFile(chainID Hash) ([]byte, error) {
+	if p.verified == nil {
+		return nil, errors.New("the proof is empty, expected one from GetProof or VerifyProofFile")
+	}
+	return p.verified.EncodeFile(chainID)
+}
+
+func verifyProof(received *proof.Proof, network *chain.Network, threshold Percent) (*Proof, error) {
+	reached, err := received.Verify(network, sigverify.New(), threshold)
+	if err != nil {
+		return nil, err
+	}
+	return &Proof{exportEntry(received.Entry), Position(received.Position), received, reached}, nil
+}
+
+// GetProof returns a verified proof of a final transfer and the threshold that it reaches.
+func (c *Client) GetProof(ctx context.Context, id Hash, threshold Percent) (*Proof, Percent, error) {
+	threshold, err := resolveThreshold(threshold)
+	if err != nil {
+		return nil, 0, err
+	}
+	request := &bulrushv1.GetProofRequest{Id: id.String(), ThresholdPercent: uint32(threshold)}
+	verified, err := runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (*Proof, error) {
+		response, err := target.getService().GetProof(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		received, entryErr := convert.DecodePositionedEntry(response.Msg.GetEntry())
+		commitChain, chainErr := convert.DecodeCommitChain(response.Msg.GetCommitChain(), c.network)
+		if err := errors.Join(entryErr, chainErr); err != nil {
+			return nil, markMalformed(err)
+		}
+		received.ID, received.Chain = id, *commitChain
+		return verifyProof(&received, c.network, threshold)
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return verified, verified.threshold, nil
+}
+
+// VerifyProofFile checks the contents of a proof file without contacting a node.
+// It returns the proof and the threshold that it reaches, which is at least threshold.
+// A valid proof shows a payment only if its Outcome is Applied.
+func VerifyProofFile(contents []byte, network *Network, threshold Percent) (*Proof, Percent, error) {
+	threshold, thresholdErr := resolveThreshold(threshold)
+	trusted, networkErr := importNetwork(network)
+	if err := errors.Join(thresholdErr, networkErr); err != nil {
+		return nil, 0, err
+	}
+	decoded, err := proof.DecodeFile(contents, trusted)
+	if err != nil {
+		return nil, 0, err
+	}
+	verified, err := verifyProof(decoded, trusted, threshold)
+	if err != nil {
+		return nil, 0, err
+	}
+	return verified, verified.threshold, nil
+}

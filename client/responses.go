@@ -1,0 +1,119 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+const (
+	// maxRetryAfter limits the retry hint of a node.
+	maxRetryAfter = 2 * time.Second
+	// maxPrunedCount is the number of nonce_pruned responses that end the search for a node with the block.
+	maxPrunedCount = 8
+)
+
+// failure is the end of an attempt that brought no proof.
+type failure struct {
+	status     Status
+	reason     Reason
+	retryAfter time.Duration
+	err        error
+}
+
+func (s *submitter) handleResponse(responded *attempt, response *api.Result, leader *node) {
+	responded.detachFromStream()
+	current, target := responded.submission, responded.target
+	if response.Status == api.StatusFinal {
+		response.ID = current.id
+		s.handleClaim(responded, response, leader)
+		return
+	}
+	failed := failure{status: Status(response.Status), reason: Reason(response.Reason), retryAfter: response.RetryAfter}
+	switch failed.reason {
+	case ReasonStaleNonce:
+		if conflict := response.Conflict; conflict != nil {
+			// The id binds the proof to this sender and nonce, whatever the node states.
+			conflict.Transfer.Sender, conflict.Transfer.Nonce = current.transfer.Sender, current.transfer.Nonce
+			conflict.Result.ID = conflict.Transfer.ComputeID(s.client.network.ChainID)
+			s.handleClaim(responded, &conflict.Result, leader)
+			return
+		}
+		s.client.nodes.recordInvalidResponse(target)
+		failed.status, failed.reason = StatusUnknown, ReasonInvalidProof
+		failed.err = fmt.Errorf("%w response: stale_nonce without the conflicting transfer", ErrInvalid)
+	case ReasonInvalidSignature, ReasonInvalidTransfer, ReasonInvalidRecipient:
+		if reason := s.findDefect(current); reason != "" {
+			status := StatusRefused
+			// An invalid recipient may have an account from the genesis, so another node may have taken the transfer.
+			if reason == ReasonInvalidRecipient && (current.mayBeAccepted || len(current.attempts) > max(s.fanOut, 1)) {
+				status = StatusUnknown
+			}
+			s.finishSubmission(current, buildResult(status, reason, target))
+			return
+		}
+		s.client.nodes.recordInvalidResponse(target)
+		failed.err = fmt.Errorf("the transfer is valid for chain id %s, but was refused with %s; the node may run another chain",
+			s.client.network.ChainID, failed.reason)
+	case ReasonNoQuorum, ReasonCatchingUp, ReasonHalted:
+		target.pauseRequests(maxRetryAfter)
+	}
+	s.handleFailure(responded, failed)
+}
+
+// findDefect returns the reason for which honest nodes always refuse the transfer, or "".
+func (s *submitter) findDefect(checked *submission) Reason {
+	signed := (*transfer.Transfer)(&checked.transfer)
+	switch {
+	case ValidateAddress(signed.Sender) != nil,
+		!s.client.verifier.VerifyAll([]chain.SignatureCheck{signed.GetSignatureCheck(checked.id)}):
+		return ReasonInvalidSignature
+	case ValidateAddress(signed.Recipient) != nil:
+		return ReasonInvalidRecipient
+	default:
+		return ""
+	}
+}
+
+// handleFailure ends an attempt that brought no proof and decides what follows.
+func (s *submitter) handleFailure(ended *attempt, failed failure) {
+	current, target := ended.submission, ended.target
+	s.closeAttempt(ended)
+	current.lastReason, current.lastNode = failed.reason, target
+	if failed.err != nil {
+		current.lastErr = fmt.Errorf("node %s: %w", target.url, failed.err)
+	}
+	current.mayBeAccepted = current.mayBeAccepted || failed.status != StatusRefused
+	current.refusalCount++
+	if failed.reason == ReasonNoncePruned {
+		current.prunedCount++
+	}
+	if current.prunedCount > 0 || failed.reason == ReasonNonceConflict || current.transfer.Nonce < current.route.nextNonce {
+		s.isolateSubmission(current)
+	}
+	isLimitReached := current.maxRefusals > 0 && current.refusalCount >= current.maxRefusals && len(current.attempts) == 0
+	switch {
+	case current.prunedCount > 0 && isLimitReached, current.prunedCount >= min(maxPrunedCount, len(s.client.nodes.nodes)):
+		s.finishSubmission(current, buildResult(StatusUnknown, ReasonNoncePruned, nil))
+	case isLimitReached && (!current.mayBeAccepted || failed.reason == ReasonInvalidProof):
+		s.finishSubmission(current, buildResult(failed.status, failed.reason, target))
+	case target == current.route.entry:
+		s.scheduleRetry(current, failed.retryAfter)
+	}
+}
+
+// acceptClaim ends a submission with the verified claim of one of its attempts.
+func (s *submitter) acceptClaim(claiming *attempt) {
+	current := claiming.submission
+	if claiming.claim.ID != current.id {
+		result := buildResult(StatusRefused, ReasonStaleNonce, claiming.target)
+		result.ConflictID = claiming.claim.ID
+		s.finishSubmission(current, result)
+		return
+	}
+	s.recordProgress(claiming)
+	s.finishSubmission(current, exportResult(claiming.claim, claiming.target))
+}
