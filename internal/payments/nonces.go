@@ -60,12 +60,13 @@ func (c *consumerSearch) findConsumer(
 			result, nonceErr = c.findByNonce(offered, decision.ID, height)
 		}
 	})
+	_, isPruned := errors.AsType[*api.PrunedError](idErr)
 	switch {
 	case !hasRun:
 		return result, api.ReasonOverloaded
 	case result.Status == api.StatusFinal || result.Conflict != nil:
 		return result, ""
-	case idErr != nil || nonceErr != nil:
+	case !isPruned && (idErr != nil || nonceErr != nil):
 		return result, api.ReasonCatchingUp
 	default:
 		return result, api.ReasonNoncePruned

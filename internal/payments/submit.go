@@ -41,14 +41,13 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 	})
 	var consumedIndexes []int
 	for index := range decisions {
-		switch decision := &decisions[index]; {
-		case decision.Verdict == mempool.VerdictRefused:
+		decision := &decisions[index]
+		switch decision.Verdict {
+		case mempool.VerdictRefused:
 			addResult(index, decision.ID, api.StatusRefused, decision.Reason)
-		case decision.Verdict == mempool.VerdictRefusedAfterExpiry:
+		case mempool.VerdictRefusedAfterExpiry:
 			addResult(index, decision.ID, api.StatusUnknown, decision.Reason)
-		case decision.Verdict == mempool.VerdictConsumed && unavailableReason != "":
-			addResult(index, decision.ID, api.StatusUnknown, unavailableReason)
-		case decision.Verdict == mempool.VerdictConsumed:
+		case mempool.VerdictConsumed:
 			consumedIndexes = append(consumedIndexes, index)
 		}
 	}
@@ -64,7 +63,11 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 			found, reason := search.findConsumer(waitContext, &request.Transfers[index], decision)
 			switch {
 			case reason != "":
-				addResult(index, decision.ID, api.StatusUnknown, reason)
+				addResult(index, decision.ID, api.StatusUnknown, cmp.Or(unavailableReason, reason))
+			case unavailableReason != "":
+				result := s.buildStoredResult(found, request.Threshold, unavailableReason)
+				result.RequestIndex, result.ID = index, decision.ID
+				results = append(results, result)
 			case found.Conflict == nil:
 				settlements = append(settlements, settleFinal(s.waiters.addWaiter(owner, index, decision.ID, false), found))
 			default:
@@ -76,4 +79,18 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		s.waiters.deliverResults(owner, results)
 	}
 	s.waiters.armSubmission(ctx, owner, request.Timeout-time.Since(start))
+}
+
+// buildStoredResult completes the result of findConsumer on a node that does not follow the
+// chain and so cannot wait. Below threshold, the status is unknown with unavailableReason.
+func (s *Service) buildStoredResult(found api.Result, threshold chain.Percent, unavailableReason api.Reason) api.Result {
+	final := &found
+	if found.Conflict != nil {
+		final, found.Status, found.Reason = &found.Conflict.Result, api.StatusRefused, api.ReasonStaleNonce
+	}
+	final.Threshold = max(s.getServedHeights().GetThreshold(final.Height), s.report.Load().heights.GetThreshold(final.Height))
+	if final.Threshold < threshold {
+		return api.Result{Status: api.StatusUnknown, Reason: unavailableReason, RetryAfter: retryDelay}
+	}
+	return found
 }

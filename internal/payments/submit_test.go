@@ -74,7 +74,8 @@ func TestTakenTransferIsNeverRefused(t *testing.T) {
 		node.OnState(state)
 		node.submitTransfers(33, fresh).expectResult(api.StatusRefused, reason)
 		node.submitTransfers(33, queued).expectResult(api.StatusUnknown, reason)
-		node.submitTransfers(33, final).expectResult(api.StatusUnknown, reason)
+		node.submitTransfers(33, final).expectResult(api.StatusFinal, "")
+		node.submitTransfers(34, final).expectResult(api.StatusUnknown, reason)
 	}
 	node.OnState(replica.StateNoQuorum)
 	if result := node.submitTransfers(33, fresh).expectResult(api.StatusRefused, api.ReasonNoQuorum); result.RetryAfter == 0 {

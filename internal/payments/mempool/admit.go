@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -59,17 +60,17 @@ func (p *Pool) Admit(submission Submission) []Decision {
 
 func (p *Pool) admitSubmission(submission *Submission, runCharged func(connectionID uint64, itemCount int, work func()) bool) []Decision {
 	decisions := make([]Decision, len(submission.Transfers))
-	for start := 0; start < len(decisions); start += admissionChunkSize {
-		end := min(start+admissionChunkSize, len(decisions))
-		chunk := admission{pool: p, Submission: submission, offset: start, transfers: submission.Transfers[start:end], decisions: decisions[start:end]}
+	for offers := range slices.Chunk(orderOffers(submission.Transfers, decisions), admissionChunkSize) {
+		chunk := admission{pool: p, Submission: submission, offers: offers}
 		var ids [admissionChunkSize]chain.Hash
-		transfer.ComputeIDs(ids[:end-start], p.config.Network.ChainID, func(index int) *transfer.Transfer { return &chunk.transfers[index] })
-		for index := range chunk.decisions {
-			chunk.decisions[index].ID = ids[index]
+		transfer.ComputeIDs(ids[:len(offers)], p.config.Network.ChainID, func(index int) *transfer.Transfer { return offers[index].Transfer })
+		for index := range offers {
+			offers[index].ID = ids[index]
 		}
 		chunk.readAccounts()
 		if undecidedCount := chunk.decideAll(); undecidedCount > 0 {
-			if chunk.isVerified = runCharged(submission.ConnectionID, undecidedCount, chunk.verifySignatures); !chunk.isVerified {
+			chunk.isVerified = runCharged(submission.ConnectionID, undecidedCount, chunk.verifyTransfers)
+			if !chunk.isVerified {
 				chunk.closedReason = api.ReasonOverloaded
 			}
 			chunk.decideAll()
@@ -78,42 +79,83 @@ func (p *Pool) admitSubmission(submission *Submission, runCharged func(connectio
 	return decisions
 }
 
+// offer is one transfer of a submission.
+type offer struct {
+	*transfer.Transfer
+	*Decision
+	// index is the index in Submission.Transfers.
+	index int
+	// previous is the sender's preceding offer, or nil.
+	previous *offer
+	plan     *senderPlan
+}
+
+// senderPlan is what a sender's queue will be once the offers that await their signature check are inserted.
+type senderPlan struct {
+	isCurrent         bool
+	countByClass      [classCount]int
+	firstMissingNonce uint64
+	coverage
+}
+
+// orderOffers returns the offers in the order of the submission, except that the nonces of each sender ascend.
+func orderOffers(transfers []transfer.Transfer, decisions []Decision) []offer {
+	offers, plans := make([]offer, len(transfers)), make([]senderPlan, len(transfers))
+	lastOffers := make(map[chain.PublicKey]*offer, len(transfers))
+	isOrdered := true
+	for index := range transfers {
+		current := &offers[index]
+		*current = offer{&transfers[index], &decisions[index], index, lastOffers[transfers[index].Sender], &plans[index]}
+		if current.previous != nil {
+			current.plan = current.previous.plan
+			isOrdered = isOrdered && current.previous.Nonce <= current.Nonce
+		}
+		lastOffers[current.Sender] = current
+	}
+	if isOrdered {
+		return offers
+	}
+	for _, last := range lastOffers {
+		var indexes []int
+		for current := last; current != nil; current = current.previous {
+			indexes = append(indexes, current.index)
+		}
+		slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(transfers[b].Nonce, transfers[a].Nonce) })
+		for _, index := range indexes {
+			last.Transfer, last.Decision, last.index = &transfers[index], &decisions[index], index
+			last = last.previous
+		}
+	}
+	return offers
+}
+
 // admission is one chunk of a submission. decideAll runs twice: before the
 // signature check it only refuses, and afterwards it also inserts.
 type admission struct {
 	*Submission
-	pool      *Pool
-	offset    int
-	transfers []transfer.Transfer
-	decisions []Decision
-	// accountHeight is at most the height of every account in decisions.
+	pool   *Pool
+	offers []offer
+	// accountHeight is at most the height of every offer's account.
 	accountHeight chain.Height
 	closedReason  api.Reason
 	isVerified    bool
-	// planned describes the transfers that passed the first run and are not inserted yet.
-	planned plannedEntries
+	// plannedCounts counts the offers that passed the first run and are not inserted yet.
+	plannedCounts [classCount]int
 	// spareQueue stands for a sender without a queue, so that a refusal allocates nothing.
 	spareQueue *senderQueue
 }
 
-// plannedEntries approximates the effect of a chunk on the quotas. It follows one
-// sender at a time; the second run of decideAll is exact.
-type plannedEntries struct {
-	countByClass       [classCount]int
-	sender             chain.PublicKey
-	senderCountByClass [classCount]int
-	firstMissingNonce  uint64
-}
-
 func (a *admission) readAccounts() {
 	a.accountHeight = a.pool.config.Ledger.GetLastCommit().Height
-	for index := range a.decisions {
-		if decision := &a.decisions[index]; decision.Verdict == verdictUndecided {
-			var err error
-			if decision.Account, err = a.pool.config.Ledger.GetAccount(a.transfers[index].Sender); err != nil {
-				a.closedReason = api.ReasonHalted
-			}
+	for _, offered := range a.offers {
+		if offered.Verdict != verdictUndecided {
+			continue
 		}
+		account, err := a.pool.config.Ledger.GetAccount(offered.Sender)
+		if err != nil {
+			a.closedReason = api.ReasonHalted
+		}
+		offered.Account = account
 	}
 }
 
@@ -125,19 +167,23 @@ func (a *admission) decideAll() (undecidedCount int) {
 		pool.mutex.Unlock()
 		a.readAccounts()
 	}
-	a.planned = plannedEntries{}
-	for index := range a.decisions {
-		decision := &a.decisions[index]
-		if decision.Verdict != verdictUndecided {
+	a.plannedCounts = [classCount]int{}
+	for _, offered := range a.offers {
+		offered.plan.isCurrent = false
+	}
+	for index := range a.offers {
+		offered := &a.offers[index]
+		if offered.Verdict != verdictUndecided {
 			continue
 		}
-		switch decision.Verdict, decision.Reason = a.decideAdmission(&a.transfers[index], decision); {
-		case decision.Verdict == verdictUndecided:
+		offered.Verdict, offered.Reason = a.decideAdmission(offered)
+		switch {
+		case offered.Verdict == verdictUndecided:
 			undecidedCount++
-		case decision.Verdict == VerdictQueued && a.OnQueued != nil:
-			a.OnQueued(a.offset+index, decision.ID)
-		case decision.Verdict == VerdictRefused && pool.hasExpired(decision.ID):
-			decision.Verdict = VerdictRefusedAfterExpiry
+		case offered.Verdict == VerdictQueued && a.OnQueued != nil:
+			a.OnQueued(offered.index, offered.ID)
+		case offered.Verdict == VerdictRefused && pool.hasExpired(offered.ID):
+			offered.Verdict = VerdictRefusedAfterExpiry
 		}
 	}
 	if pool.unlockAndPublishCount() && pool.config.OnPending != nil {
@@ -147,9 +193,9 @@ func (a *admission) decideAll() (undecidedCount int) {
 }
 
 // decideAdmission requires the pool's lock.
-func (a *admission) decideAdmission(offered *transfer.Transfer, decision *Decision) (Verdict, api.Reason) {
-	account := &decision.Account
-	if _, isQueued := a.pool.ids[decision.ID]; isQueued {
+func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
+	account := &offered.Account
+	if _, isQueued := a.pool.ids[offered.ID]; isQueued {
 		return VerdictQueued, ""
 	}
 	switch {
@@ -157,56 +203,104 @@ func (a *admission) decideAdmission(offered *transfer.Transfer, decision *Decisi
 		return VerdictRefused, api.ReasonInvalidTransfer
 	case offered.Nonce < account.Nonce:
 		return VerdictConsumed, ""
-	case decision.Reason != "":
-		return VerdictRefused, decision.Reason
+	case offered.Reason != "":
+		return VerdictRefused, offered.Reason
+	case sigverify.IsSmallOrder(offered.Sender):
+		return VerdictRefused, api.ReasonInvalidSignature
 	case a.RefusalReason != "":
 		return VerdictRefused, a.RefusalReason
 	case a.closedReason != "":
 		return VerdictRefused, a.closedReason
 	case !account.Exists:
 		return VerdictRefused, api.ReasonUnknownSender
-	case offered.Nonce-account.Nonce >= NonceWindow:
-		return VerdictRefused, api.ReasonNonceTooHigh
 	}
-	queue := a.pool.senders[offered.Sender]
-	if queue == nil {
-		if a.spareQueue == nil || len(a.spareQueue.entries) > 0 {
-			a.spareQueue = new(senderQueue)
-		}
-		queue = a.spareQueue
-		*queue = senderQueue{sender: offered.Sender, ledgerNonce: account.Nonce, expectedNonce: account.Nonce, progressRound: a.pool.round}
-	}
+	queue, plan := a.findQueue(offered), offered.plan
 	position, isTaken := queue.findNonce(offered.Nonce)
 	if isTaken {
 		return VerdictRefused, api.ReasonNonceConflict
 	}
-
-	planned := &a.planned
-	if a.isVerified || planned.sender != offered.Sender {
-		planned.sender, planned.senderCountByClass = offered.Sender, [classCount]int{}
-		planned.firstMissingNonce = max(queue.getFirstMissingNonce(), account.Nonce)
+	if a.isVerified || !plan.isCurrent {
+		*plan = senderPlan{true, queue.countByClass, max(queue.getFirstMissingNonce(), account.Nonce), queue.coverage}
 	}
-	class := classReady
-	if offered.Nonce > planned.firstMissingNonce {
-		if class = classEarly; queue.isParked {
-			class = classParked
-		}
+	class := classEarly
+	if offered.Nonce <= plan.firstMissingNonce {
+		class = classReady
+	} else if queue.isParked {
+		class = classParked
 	}
-	quota := &a.pool.quotas[class]
-	heldCount := max(quota.countByConnection[a.ConnectionID]+planned.countByClass[class], queue.countByClass[class]+planned.senderCountByClass[class])
-	if heldCount >= shareFactor*(a.pool.congestion.getCapacity(class)-quota.count-planned.countByClass[class]) {
-		return VerdictRefused, api.ReasonOverloaded
+	if reason := cmp.Or(offered.findInheritedRefusal(queue), a.findExceededLimit(offered, class)); reason != "" {
+		queue.recordRefusal(offered.Nonce)
+		return VerdictRefused, reason
 	}
 	if a.isVerified {
-		a.pool.insertEntry(queue, position, &entry{Transfer: *offered, id: decision.ID, connectionID: a.ConnectionID, class: class})
+		a.pool.insertEntry(queue, position, &entry{
+			Transfer: *offered.Transfer, id: offered.ID, connectionID: a.ConnectionID, class: class,
+			coveredAmount: queue.addTransfer(offered.Amount, account.Spendable),
+		})
 		return VerdictQueued, ""
 	}
-	planned.countByClass[class]++
-	planned.senderCountByClass[class]++
-	if offered.Nonce == planned.firstMissingNonce {
-		planned.firstMissingNonce++
+	a.plannedCounts[class]++
+	plan.countByClass[class]++
+	plan.addTransfer(offered.Amount, account.Spendable)
+	if offered.Nonce == plan.firstMissingNonce {
+		plan.firstMissingNonce++
 	}
 	return verdictUndecided, ""
+}
+
+// findQueue returns the sender's queue, or an empty one that the pool does not hold yet.
+func (a *admission) findQueue(offered *offer) *senderQueue {
+	if queue := a.pool.senders[offered.Sender]; queue != nil {
+		return queue
+	}
+	if a.spareQueue == nil || len(a.spareQueue.entries) > 0 {
+		a.spareQueue = new(senderQueue)
+	}
+	nonce := offered.Account.Nonce
+	*a.spareQueue = senderQueue{
+		sender: offered.Sender, ledgerNonce: nonce, expectedNonce: nonce, progressRound: a.pool.round, refusedNonce: noNonce,
+	}
+	return a.spareQueue
+}
+
+// findInheritedRefusal returns a reason if the offer would wait for a nonce that the same submission was refused.
+func (o *offer) findInheritedRefusal(queue *senderQueue) api.Reason {
+	previous := o.previous
+	if previous == nil || previous.Reason == "" {
+		return ""
+	}
+	_, isQueued := queue.findNonce(previous.Nonce)
+	switch {
+	case isQueued || previous.Nonce < o.plan.firstMissingNonce:
+		return ""
+	case previous.Reason.IsRetryable():
+		return previous.Reason
+	case previous.Nonce < o.Nonce:
+		return api.ReasonNonceTooHigh
+	default:
+		return "" // The offer replaces an invalid transfer.
+	}
+}
+
+func (a *admission) findExceededLimit(offered *offer, class class) api.Reason {
+	switch {
+	case offered.Nonce-offered.Account.Nonce >= NonceWindow:
+		return api.ReasonNonceTooHigh
+	case !offered.plan.canAdd(offered.Amount, offered.Account.Spendable):
+		return api.ReasonUncoveredLimit
+	// Without space for a ready transfer, the pool would refuse the nonce that an early one waits for.
+	case !a.hasSpace(offered.plan, class) || !a.hasSpace(offered.plan, classReady):
+		return api.ReasonOverloaded
+	default:
+		return ""
+	}
+}
+
+// hasSpace reports whether the connection and the sender are below their share of a class.
+func (a *admission) hasSpace(plan *senderPlan, class class) bool {
+	quota, plannedCount := &a.pool.quotas[class], a.plannedCounts[class]
+	heldCount := max(quota.countByConnection[a.ConnectionID]+plannedCount, plan.countByClass[class])
+	return heldCount < shareFactor*(a.pool.congestion.getCapacity(class)-quota.count-plannedCount)
 }
 
 func (p *Pool) insertEntry(queue *senderQueue, position int, inserted *entry) {
@@ -224,19 +318,36 @@ func (p *Pool) insertEntry(queue *senderQueue, position int, inserted *entry) {
 	p.stats.AcceptedTotal++
 }
 
-// verifySignatures sets the Reason of each undecided transfer with an invalid signature.
-func (a *admission) verifySignatures() {
-	checks := make([]chain.SignatureCheck, 0, len(a.decisions))
-	messages := make([]transfer.SigningMessage, len(a.decisions))
-	groups := make([][]chain.SignatureCheck, 0, len(a.decisions))
-	checked := make([]*Decision, 0, len(a.decisions))
-	for index := range a.decisions {
-		if decision := &a.decisions[index]; decision.Verdict == verdictUndecided {
-			checks = append(checks, a.transfers[index].FillSignatureCheck(decision.ID, &messages[index]))
-			groups, checked = append(groups, checks[len(checks)-1:]), append(checked, decision)
+// verifyTransfers sets the Reason of each undecided transfer with an invalid recipient or signature.
+func (a *admission) verifyTransfers() {
+	checks := make([]chain.SignatureCheck, 0, len(a.offers))
+	messages := make([]transfer.SigningMessage, len(a.offers))
+	groups := make([][]chain.SignatureCheck, 0, len(a.offers))
+	checked := make([]*Decision, 0, len(a.offers))
+	for index, offered := range a.offers {
+		if offered.Verdict != verdictUndecided {
+			continue
+		}
+		offered.Reason = a.checkRecipient(offered.Recipient)
+		if offered.Reason == "" {
+			checks = append(checks, offered.FillSignatureCheck(offered.ID, &messages[index]))
+			groups, checked = append(groups, checks[len(checks)-1:]), append(checked, offered.Decision)
 		}
 	}
 	for _, invalid := range sigverify.FindInvalid(a.pool.config.Verifier, groups) {
 		checked[invalid].Reason = api.ReasonInvalidSignature
+	}
+}
+
+// checkRecipient returns the reason for refusing a payment to recipient, or "".
+func (a *admission) checkRecipient(recipient chain.PublicKey) api.Reason {
+	account, err := a.pool.config.Ledger.GetAccount(recipient)
+	switch {
+	case err != nil:
+		return api.ReasonHalted
+	case !account.Exists && sigverify.ValidatePublicKey(recipient) != nil:
+		return api.ReasonInvalidRecipient
+	default:
+		return ""
 	}
 }

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"iter"
 	"math"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -13,257 +12,223 @@ import (
 )
 
 const (
-	// maxVerifiedSelections is the number of selections that may contain unverified transfers.
-	maxVerifiedSelections = 2
-	// A signature batch has initialBatchSize checks, or retryBatchSize after a failed
-	// one, and doubles after a valid one. So the work that a forwarder wastes is
-	// proportional to the valid signatures before its invalid one.
-	initialBatchSize = 1024
-	retryBatchSize   = 128
-	// One part in reservedDivisor of a block is divided equally among the sources.
-	reservedDivisor = 2
-	// proportionalSteps is the resolution with which the rest is divided.
-	proportionalSteps = 64
-	// noNonce is the next nonce of a sender without an account. Every nonce is stale for it.
+	// minPassSize is the number of candidates that a pass requests for a nearly full payload.
+	minPassSize = 128
+	// noNonce is the next nonce of a sender that cannot spend. Every nonce is stale for it.
 	noNonce = math.MaxUint64
 )
 
 // candidate is one transfer of one source.
 type candidate struct {
-	*transfer.Transfer
+	transfer.Transfer
+	source   *source
+	sender   *senderState
 	id       chain.Hash
 	accounts ledger.TransferAccounts
-	// senderSlot indexes blockAssembly.firstNonces.
-	senderSlot             int32
-	isVerified, isSelected bool
+	// priority is the position in the order of reading.
+	priority int
+	// alternative is the next candidate with the same sender and nonce, from another source.
+	alternative *candidate
+	isVerified  bool
 }
 
-// source is this node's pool or the batch of one validator.
-type source struct {
-	peer       transport.PeerID
-	candidates []candidate
-	isInvalid  bool
+// senderProgress describes a sender's transfers in the payload.
+type senderProgress struct {
+	nextNonce uint64
+	coverage
 }
 
-// blockAssembly builds one payload:
+type senderState struct {
+	// firstNonce is the sender's next nonce after the ledger and the unexecuted blocks.
+	firstNonce, spendable uint64
+	// selected is added, followed by the selection that awaits its signature check.
+	added, selected senderProgress
+	// passIndex is the pass that first read the sender.
+	passIndex int
+}
+
+type nonceKey struct {
+	sender *senderState
+	nonce  uint64
+}
+
+// blockAssembly builds one payload in passes, until it is full or no source can be read:
 //
-//  1. Find each sender's next nonce after the ledger and the unexecuted blocks.
-//  2. Visit the candidates in the order of iterateCandidates. Select a candidate that has
-//     its sender's next nonce, then the visited candidates that continue it. Stop when
-//     the payload is full. Duplicates, stale nonces and gaps cost no signature check.
-//  3. Verify the selection. If sources fail, select again without them, so that a
-//     forgery does not displace the real transfer with its nonce.
-//  4. After maxVerifiedSelections failures, select among verified candidates only.
+//  1. Read as many candidates as the payload has space for.
+//  2. Select each candidate that has its sender's next nonce, and then the earlier
+//     candidates that continue it. Duplicates, stale nonces and gaps cost no signature check.
+//  3. Verify the selection. If sources fail, repeat step 2 without them, so a
+//     forgery takes neither the nonce nor the space of a real transfer.
+//  4. Add the selection to the payload, and credit each source that offered one of its nonces.
 type blockAssembly struct {
-	config         *Config
-	payloadLimit   int
-	sources        []*source
-	candidateCount int
-	firstNonces    []uint64
-	// A sender with n candidates can use only its next n nonces. Those of the sender in
-	// slot s are numbered from nonceOffsets[s], and end before nonceOffsets[s+1].
-	nonceOffsets []int
+	config     *Config
+	unexecuted []application.Payload
+	builder    *ledger.PayloadBuilder
+	senders    map[chain.PublicKey]*senderState
+	// offers holds the first candidate of each sender and nonce.
+	offers               map[nonceKey]*candidate
+	passIndex, readCount int
 }
 
 // BuildPayload implements application.Pool. It empties the inbox.
-func (p *Pool) BuildPayload(unexecuted []application.Payload) (payload application.Payload, invalidForwarders []transport.PeerID) {
-	assembly := blockAssembly{config: &p.config}
-	p.addSources(&assembly, p.collectEntries(unexecuted, false))
+func (p *Pool) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
+	local := p.collectEntries(unexecuted, false)
 	// Only the loop writes payloadLimit, so the loop reads it without the lock.
-	assembly.payloadLimit = p.congestion.payloadLimit
-	assembly.findFirstNonces(unexecuted)
-	for failureCount := 0; payload == nil; failureCount++ {
-		if selected := assembly.selectCandidates(failureCount == maxVerifiedSelections); assembly.verifySelection() {
-			payload = selected
-		}
+	payloadLimit := p.congestion.payloadLimit
+	offeredCount, blockCapacity := len(local)+int(p.inbox.count.Load()), payloadLimit/typicalEntryBytes
+	sources := p.takeSources(local)
+	reader := newSourceReader(sources, blockCapacity)
+	verifier := candidateVerifier{verifier: p.config.Verifier, batchSize: initialBatchSize}
+	assembly := blockAssembly{
+		config: &p.config, unexecuted: unexecuted, builder: p.config.Ledger.NewPayloadBuilder(payloadLimit, offeredCount),
+		senders: make(map[chain.PublicKey]*senderState, min(offeredCount, blockCapacity)),
+		offers:  make(map[nonceKey]*candidate, min(offeredCount, blockCapacity)),
 	}
-	p.inbox.turn++
-	for _, checked := range assembly.sources {
-		if checked.isInvalid {
-			invalidForwarders = append(invalidForwarders, checked.peer)
-			p.inbox.forwarders[checked.peer].resumeTurn = p.inbox.turn + suspensionTurns
-			p.inbox.invalidBatchesTotal.Add(1)
+	for hasSpace := true; hasSpace; assembly.passIndex++ {
+		candidates := reader.readCandidates(max(minPassSize, (payloadLimit-assembly.builder.GetSize())/typicalEntryBytes))
+		if len(candidates) == 0 {
+			break
 		}
+		assembly.resolveSenders(candidates)
+		assembly.recordOffers(candidates)
+		selected := assembly.selectCandidates(candidates)
+		for !verifier.verifyCandidates(selected) {
+			selected = assembly.selectCandidates(candidates)
+		}
+		hasSpace = assembly.addSelection(selected)
 	}
-	return payload, invalidForwarders
+	p.inbox.readTotal.Add(uint64(assembly.readCount))
+	return assembly.builder.Build(), p.inbox.finishTurn(sources)
 }
 
-// addSources moves the inbox into assembly. The first forwarder rotates, because
+// takeSources empties the inbox. The first forwarder rotates, because
 // the sources that come first get one more transfer into a full block.
-func (p *Pool) addSources(assembly *blockAssembly, local []*entry) {
-	assembly.candidateCount = len(local) + int(p.inbox.count.Load())
-	candidates := make([]candidate, 0, assembly.candidateCount)
-	for _, queued := range local {
-		candidates = append(candidates, candidate{Transfer: &queued.Transfer, isVerified: true})
+func (p *Pool) takeSources(local []*entry) (sources []*source) {
+	if len(local) > 0 {
+		sources = append(sources, &source{local: local, transferCount: len(local)})
 	}
-	sources := make([]source, 0, 1+len(p.inbox.forwarders))
-	sources = append(sources, source{candidates: candidates})
 	for offset := range p.inbox.forwarders {
 		peer := (uint64(p.executedHeight) + uint64(offset)) % uint64(len(p.inbox.forwarders))
-		forwarder, start := &p.inbox.forwarders[peer], len(candidates)
-		for index := range forwarder.batch {
-			candidates = append(candidates, candidate{Transfer: &forwarder.batch[index]})
-		}
-		sources = append(sources, source{peer: transport.PeerID(peer), candidates: candidates[start:]})
-		p.inbox.replaceBatch(forwarder, nil)
-	}
-	p.resolveCandidates(candidates)
-	for index := range sources {
-		if len(sources[index].candidates) > 0 {
-			assembly.sources = append(assembly.sources, &sources[index])
+		if batch := p.inbox.forwarders[peer].batch; len(batch) > 0 {
+			sources = append(sources, &source{peer: transport.PeerID(peer), batch: batch, transferCount: batch.Len()})
+			p.inbox.replaceBatch(&p.inbox.forwarders[peer], nil)
 		}
 	}
+	return sources
 }
 
-// resolveCandidates sets the id and the accounts of each candidate.
-func (p *Pool) resolveCandidates(candidates []candidate) {
-	transfers, ids := make([]*transfer.Transfer, len(candidates)), make([]chain.Hash, len(candidates))
+// resolveSenders sets the accounts and the sender of each candidate.
+func (a *blockAssembly) resolveSenders(candidates []candidate) {
+	transfers := make([]*transfer.Transfer, len(candidates))
 	for index := range candidates {
-		transfers[index] = candidates[index].Transfer
+		transfers[index] = &candidates[index].Transfer
 	}
-	transfer.ComputeIDs(ids, p.config.Network.ChainID, func(index int) *transfer.Transfer { return transfers[index] })
-	for index, accounts := range p.config.Ledger.FindAccounts(transfers) {
-		candidates[index].id, candidates[index].accounts = ids[index], accounts
-	}
-}
-
-func (a *blockAssembly) findFirstNonces(unexecuted []application.Payload) {
-	if a.candidateCount == 0 {
-		return
-	}
-	slots := make(map[chain.PublicKey]int32, a.candidateCount)
-	a.firstNonces, a.nonceOffsets = make([]uint64, 0, a.candidateCount), make([]int, a.candidateCount+1)
-	for _, scanned := range a.sources {
-		for index := range scanned.candidates {
-			offered := &scanned.candidates[index]
-			slot, found := slots[offered.Sender]
-			if !found {
-				nonce := offered.accounts.SenderNonce
-				if offered.accounts.SenderIndex == ledger.NoAccount {
-					nonce = noNonce
-				}
-				slot = int32(len(a.firstNonces))
-				slots[offered.Sender], a.firstNonces = slot, append(a.firstNonces, nonce)
-			}
-			offered.senderSlot = slot
-			a.nonceOffsets[slot+1]++
+	var filter senderFilter
+	created := make([]senderState, 0, len(candidates))
+	for index, accounts := range a.config.Ledger.FindAccounts(transfers) {
+		offered := &candidates[index]
+		offered.accounts, offered.sender = accounts, a.senders[offered.Sender]
+		if offered.sender != nil {
+			continue
 		}
+		sender := senderState{firstNonce: accounts.SenderNonce, spendable: accounts.SenderSpendable, passIndex: a.passIndex}
+		if accounts.SenderIndex == ledger.NoAccount || sigverify.IsSmallOrder(offered.Sender) {
+			sender.firstNonce = noNonce
+		}
+		created = append(created, sender)
+		offered.sender = &created[len(created)-1]
+		a.senders[offered.Sender] = offered.sender
+		filter.addSender(&offered.Sender)
 	}
-	for slot := range a.firstNonces {
-		a.nonceOffsets[slot+1] += a.nonceOffsets[slot]
-	}
-	advanceNonces(unexecuted, func(sender *chain.PublicKey) *uint64 {
-		if slot, found := slots[*sender]; found {
-			return &a.firstNonces[slot]
+	advanceNonces(a.unexecuted, &filter, func(address *chain.PublicKey) *uint64 {
+		if sender := a.senders[*address]; sender != nil && sender.passIndex == a.passIndex {
+			return &sender.firstNonce
 		}
 		return nil
 	})
+	for index := range created {
+		created[index].added.nextNonce = created[index].firstNonce
+	}
 }
 
-func (a *blockAssembly) selectCandidates(isVerifiedOnly bool) *ledger.Payload {
-	builder := a.config.Ledger.NewPayloadBuilder(a.payloadLimit, a.candidateCount)
-	nextNonces := append([]uint64(nil), a.firstNonces...)
-	visited := make([]*candidate, a.candidateCount)
-	for offered := range a.iterateCandidates() {
-		nextNonce := &nextNonces[offered.senderSlot]
-		if offered.Nonce < *nextNonce || (isVerifiedOnly && !offered.isVerified) {
+// recordOffers files the candidates by sender and nonce. A source's repetitions of a nonce are ignored.
+func (a *blockAssembly) recordOffers(candidates []candidate) {
+	for index := range candidates {
+		offered := &candidates[index]
+		offered.priority = a.readCount
+		a.readCount++
+		if offered.Nonce < offered.sender.firstNonce {
 			continue
 		}
-		firstNonce, waiting := a.firstNonces[offered.senderSlot], visited[a.nonceOffsets[offered.senderSlot]:a.nonceOffsets[offered.senderSlot+1]]
-		distance := offered.Nonce - firstNonce
-		if distance >= uint64(len(waiting)) || waiting[distance] != nil {
+		key := nonceKey{offered.sender, offered.Nonce}
+		last := a.offers[key]
+		if last == nil {
+			a.offers[key] = offered
 			continue
 		}
-		waiting[distance] = offered
-		for _, offered := range waiting[*nextNonce-firstNonce:] {
-			if offered == nil {
-				break
-			}
-			if !builder.AddWithAccounts(offered.Transfer, offered.id, offered.accounts) {
-				return builder.Build()
-			}
-			offered.isSelected = true
-			*nextNonce++
+		for last.source != offered.source && last.alternative != nil {
+			last = last.alternative
 		}
-	}
-	return builder.Build()
-}
-
-// iterateCandidates yields the candidates of the valid sources in order of priority.
-// Step 0 yields each source's reserved share of the block. Each further step yields
-// the same fraction of the rest of every source, which approximates the order of arrival.
-func (a *blockAssembly) iterateCandidates() iter.Seq[*candidate] {
-	reservedCount := 1 + a.payloadLimit/typicalEntryBytes/reservedDivisor/max(1, len(a.sources))
-	return func(yield func(*candidate) bool) {
-		positions := make([]int, len(a.sources))
-		for step := range proportionalSteps + 1 {
-			for index, offering := range a.sources {
-				restCount := max(0, len(offering.candidates)-reservedCount)
-				end := len(offering.candidates) - restCount*(proportionalSteps-step)/proportionalSteps
-				for ; positions[index] < end && !offering.isInvalid; positions[index]++ {
-					if !yield(&offering.candidates[positions[index]]) {
-						return
-					}
-				}
-			}
+		if last.source == offered.source {
+			continue
+		}
+		last.alternative = offered
+		if offered.Nonce < offered.sender.added.nextNonce {
+			offered.source.usableCount++
 		}
 	}
 }
 
-// verifySelection verifies the selected candidates, clears the selection and
-// reports whether every source passed.
-func (a *blockAssembly) verifySelection() bool {
-	batch := signatureBatch{verifier: a.config.Verifier, limit: initialBatchSize}
-	for _, offering := range a.sources {
-		for index := range offering.candidates {
-			selected := &offering.candidates[index]
-			if selected.isSelected && !selected.isVerified && !offering.isInvalid {
-				batch.addCandidate(offering, selected, a.candidateCount)
-			}
-			selected.isSelected = false
+// findNextOffer returns the candidate that continues the sender's selection, if its priority is at most maxPriority.
+func (a *blockAssembly) findNextOffer(sender *senderState, maxPriority int) *candidate {
+	offered := a.offers[nonceKey{sender, sender.selected.nextNonce}]
+	for ; offered != nil && offered.priority <= maxPriority; offered = offered.alternative {
+		if !offered.source.isInvalid && sender.selected.canAdd(offered.Amount, sender.spendable) {
+			return offered
 		}
 	}
-	batch.verifySignatures()
-	return !batch.hasFailed
+	return nil
 }
 
-// signatureBatch collects checks, grouped by source, and marks the sources that fail.
-type signatureBatch struct {
-	verifier  chain.Verifier
-	limit     int
-	hasFailed bool
-
-	checks   []chain.SignatureCheck
-	messages []transfer.SigningMessage
-	groups   [][]chain.SignatureCheck
-	// groupSources[i] is the source of groups[i].
-	groupSources []*source
+// selectCandidates returns the transfers that the candidates of one pass make executable, with their ids.
+func (a *blockAssembly) selectCandidates(candidates []candidate) []*candidate {
+	for index := range candidates {
+		sender := candidates[index].sender
+		sender.selected = sender.added
+	}
+	selected, unhashed := make([]*candidate, 0, len(candidates)), make([]*candidate, 0, len(candidates))
+	for index := range candidates {
+		sender, priority := candidates[index].sender, candidates[index].priority
+		if candidates[index].Nonce != sender.selected.nextNonce {
+			continue
+		}
+		for next := a.findNextOffer(sender, priority); next != nil; next = a.findNextOffer(sender, priority) {
+			sender.selected.nextNonce++
+			sender.selected.addTransfer(next.Amount, sender.spendable)
+			selected = append(selected, next)
+			if next.id == (chain.Hash{}) {
+				unhashed = append(unhashed, next)
+			}
+		}
+	}
+	ids := make([]chain.Hash, len(unhashed))
+	transfer.ComputeIDs(ids, a.config.Network.ChainID, func(index int) *transfer.Transfer { return &unhashed[index].Transfer })
+	for index, hashed := range unhashed {
+		hashed.id = ids[index]
+	}
+	return selected
 }
 
-// addCandidate marks selected as verified at once: if its check fails, its source is never visited again.
-func (b *signatureBatch) addCandidate(offering *source, selected *candidate, maxCount int) {
-	if size := min(b.limit, maxCount); len(b.messages) < size {
-		b.checks, b.messages = make([]chain.SignatureCheck, 0, size), make([]transfer.SigningMessage, size)
+// addSelection reports whether all of selected fit into the payload.
+func (a *blockAssembly) addSelection(selected []*candidate) bool {
+	for _, added := range selected {
+		if !a.builder.AddWithAccounts(&added.Transfer, added.id, added.accounts) {
+			return false
+		}
+		added.sender.added = added.sender.selected
+		for offered := a.offers[nonceKey{added.sender, added.Nonce}]; offered != nil; offered = offered.alternative {
+			offered.source.usableCount++
+		}
 	}
-	if len(b.groups) == 0 || b.groupSources[len(b.groups)-1] != offering {
-		b.groups, b.groupSources = append(b.groups, b.checks[len(b.checks):]), append(b.groupSources, offering)
-	}
-	b.checks = append(b.checks, selected.FillSignatureCheck(selected.id, &b.messages[len(b.checks)]))
-	group := &b.groups[len(b.groups)-1]
-	*group = (*group)[:len(*group)+1]
-	selected.isVerified = true
-	if len(b.checks) == b.limit {
-		b.verifySignatures()
-	}
-}
-
-func (b *signatureBatch) verifySignatures() {
-	if len(b.checks) == 0 {
-		return
-	}
-	b.limit *= 2
-	for _, invalid := range sigverify.FindInvalid(b.verifier, b.groups) {
-		b.groupSources[invalid].isInvalid, b.hasFailed, b.limit = true, true, retryBatchSize
-	}
-	b.checks, b.groups, b.groupSources = b.checks[:0], b.groups[:0], b.groupSources[:0]
+	return true
 }

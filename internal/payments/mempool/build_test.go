@@ -74,7 +74,7 @@ func TestForgeryDoesNotDisplaceTheRealTransfer(t *testing.T) {
 }
 
 func TestHostileBatchesHaveBoundedCost(t *testing.T) {
-	const honestCount, hostileCount, batchSize = 260, 40, 800
+	const batchSize = 800
 	for _, sharesSenders := range []bool{false, true} {
 		c := newCluster(t, pooltest.NewNetwork(t, honestCount+hostileCount), 1000)
 		for peer := range honestCount {
@@ -167,11 +167,12 @@ func FuzzHandleForward(f *testing.F) {
 	c := newCluster(f, pooltest.NewNetwork(f, 4), 10)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		c.tb, c.pools[0] = t, New(c.pools[0].config)
-		batch, err := decodeBatch(encoded)
+		batch, err := unwrapBatch(encoded)
 		if handleErr := c.pools[0].HandleForward(1, encoded); (handleErr == nil) != (err == nil) || (err != nil && !errors.Is(handleErr, chain.ErrInvalid)) {
-			t.Fatalf("HandleForward returned %v and decodeBatch %v", handleErr, err)
+			t.Fatalf("HandleForward returned %v and unwrapBatch %v", handleErr, err)
 		}
-		if err == nil && len(encoded) > 0 && !bytes.Equal(encodeTransfers(batch...), encoded) {
+		transfers, decodeErr := batch.decodeTransfers()
+		if err == nil && decodeErr == nil && len(encoded) > 0 && !bytes.Equal(encodeTransfers(transfers...), encoded) {
 			t.Fatal("the batch has a second encoding")
 		}
 		c.buildPayload(0)

@@ -29,8 +29,14 @@ func encodeBatch(entries []*entry) []byte {
 	return encoded
 }
 
-// decodeBatch treats the empty string as an empty batch.
-func decodeBatch(encoded []byte) ([]transfer.Transfer, error) {
+// packedBatch is the concatenated transfers of a batch.
+type packedBatch []byte
+
+// Len returns the number of transfers.
+func (b packedBatch) Len() int { return len(b) / transfer.Size }
+
+// unwrapBatch checks the header and the size of a batch. It treats the empty string as an empty batch.
+func unwrapBatch(encoded []byte) (packedBatch, error) {
 	if len(encoded) == 0 {
 		return nil, nil
 	}
@@ -38,7 +44,15 @@ func decodeBatch(encoded []byte) ([]transfer.Transfer, error) {
 	if version := reader.ReadUint8(); version != batchVersion {
 		reader.Failf("version is %d, expected %d", version, batchVersion)
 	}
-	transfers := make([]transfer.Transfer, reader.ReadCount(maxBatchCount, transfer.Size))
+	batch := reader.ReadBytes(transfer.Size * reader.ReadCount(maxBatchCount, transfer.Size))
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("%w forwarded batch: %w", chain.ErrInvalid, err)
+	}
+	return batch, nil
+}
+
+func (b packedBatch) decodeTransfers() ([]transfer.Transfer, error) {
+	reader, transfers := codec.NewReader(b), make([]transfer.Transfer, b.Len())
 	for index := range transfers {
 		transfers[index] = transfer.Read(reader)
 	}
@@ -131,10 +145,7 @@ func (p *Pool) refreshQueues(unexecuted []application.Payload) {
 		queue.scannedNonce = queue.ledgerNonce
 		filter.addSender(&queue.sender)
 	}
-	advanceNonces(unexecuted, func(sender *chain.PublicKey) *uint64 {
-		if !filter.mayContain(sender) {
-			return nil
-		}
+	advanceNonces(unexecuted, &filter, func(sender *chain.PublicKey) *uint64 {
 		if queue := p.senders[*sender]; queue != nil {
 			return &queue.scannedNonce
 		}
@@ -161,12 +172,15 @@ func (f *senderFilter) mayContain(sender *chain.PublicKey) bool {
 	return f[sender[0]][sender[1]/8]&(1<<(sender[1]%8)) != 0
 }
 
-// advanceNonces applies the ledger's nonce rule to the next nonces of the senders
+// advanceNonces applies the ledger's nonce rule to the next nonces of the senders in filter
 // for which findNonce returns one. Stale and out-of-order entries have no effect.
-func advanceNonces(unexecuted []application.Payload, findNonce func(sender *chain.PublicKey) *uint64) {
+func advanceNonces(unexecuted []application.Payload, filter *senderFilter, findNonce func(*chain.PublicKey) *uint64) {
 	for _, payload := range unexecuted {
 		entries := payload.(*ledger.Payload).GetEntries()
 		for index := range entries {
+			if !filter.mayContain(&entries[index].Sender) {
+				continue
+			}
 			if nonce := findNonce(&entries[index].Sender); nonce != nil && *nonce == entries[index].Nonce {
 				*nonce++
 			}

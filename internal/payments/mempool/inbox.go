@@ -29,12 +29,12 @@ type inbox struct {
 	// turn counts the calls to BuildPayload.
 	turn uint64
 
-	count               atomic.Int64
-	invalidBatchesTotal atomic.Uint64
+	count                          atomic.Int64
+	invalidBatchesTotal, readTotal atomic.Uint64
 }
 
 type forwarder struct {
-	batch          []transfer.Transfer
+	batch          packedBatch
 	receivedHeight chain.Height
 	// resumeTurn is the first turn for which its batches are taken.
 	resumeTurn uint64
@@ -44,14 +44,14 @@ func (i *inbox) initializeInbox(validatorCount, capacity int) {
 	i.forwarders, i.capacity = make([]forwarder, validatorCount), int64(capacity)
 }
 
-func (i *inbox) replaceBatch(source *forwarder, batch []transfer.Transfer) {
-	i.count.Add(int64(len(batch) - len(source.batch)))
+func (i *inbox) replaceBatch(source *forwarder, batch packedBatch) {
+	i.count.Add(int64(batch.Len() - source.batch.Len()))
 	source.batch = batch
 }
 
 // storeBatch halves the longest batch while the inbox is over its capacity, so a
 // forwarder can displace only those that sent more than it keeps.
-func (i *inbox) storeBatch(source *forwarder, batch []transfer.Transfer, height chain.Height) {
+func (i *inbox) storeBatch(source *forwarder, batch packedBatch, height chain.Height) {
 	source.receivedHeight = height
 	i.replaceBatch(source, batch)
 	for i.count.Load() > i.capacity {
@@ -61,7 +61,7 @@ func (i *inbox) storeBatch(source *forwarder, batch []transfer.Transfer, height 
 				longest = &i.forwarders[index]
 			}
 		}
-		i.replaceBatch(longest, slices.Clone(longest.batch[:len(longest.batch)/2]))
+		i.replaceBatch(longest, slices.Clone(longest.batch[:longest.batch.Len()/2*transfer.Size]))
 	}
 }
 
@@ -73,13 +73,27 @@ func (i *inbox) expireBatches(height chain.Height) {
 	}
 }
 
-// HandleForward implements application.Pool. It only decodes a validator's batch.
+// finishTurn suspends and returns the forwarders among sources that sent an invalid transfer.
+func (i *inbox) finishTurn(sources []*source) (invalidForwarders []transport.PeerID) {
+	i.turn++
+	for _, checked := range sources {
+		if checked.isInvalid {
+			invalidForwarders = append(invalidForwarders, checked.peer)
+			i.forwarders[checked.peer].resumeTurn = i.turn + suspensionTurns
+			i.invalidBatchesTotal.Add(1)
+		}
+	}
+	return invalidForwarders
+}
+
+// HandleForward implements application.Pool. It keeps a validator's batch without
+// decoding or copying it, so the caller must not modify encoded afterwards.
 func (p *Pool) HandleForward(peer transport.PeerID, encoded []byte) error {
 	isValidator := int(peer) < len(p.inbox.forwarders)
 	if isValidator && p.inbox.turn < p.inbox.forwarders[peer].resumeTurn {
 		return nil
 	}
-	batch, err := decodeBatch(encoded)
+	batch, err := unwrapBatch(encoded)
 	if err != nil {
 		return err
 	}
@@ -88,8 +102,12 @@ func (p *Pool) HandleForward(peer transport.PeerID, encoded []byte) error {
 		p.inbox.storeBatch(&p.inbox.forwarders[peer], batch, p.executedHeight)
 		return nil
 	}
+	transfers, err := batch.decodeTransfers()
+	if err != nil {
+		return err
+	}
 	// Connection ids of clients count up from zero, and those of observers down from the maximum.
-	submission := Submission{Transfers: batch, ConnectionID: math.MaxUint64 - uint64(peer)}
+	submission := Submission{Transfers: transfers, ConnectionID: math.MaxUint64 - uint64(peer)}
 	for _, decision := range p.admitSubmission(&submission, p.config.Budget.runWithoutSlot) {
 		if decision.Reason == api.ReasonInvalidSignature {
 			p.inbox.invalidBatchesTotal.Add(1)

@@ -69,6 +69,8 @@ type Stats struct {
 	ForwardedTotal uint64
 	// InvalidBatchesTotal counts forwarded batches with an invalid signature.
 	InvalidBatchesTotal uint64
+	// CandidatesTotal counts the transfers that this node examined for its own payloads.
+	CandidatesTotal uint64
 }
 
 // Pool holds the transfers that this node accepted and those forwarded to it.
@@ -137,6 +139,7 @@ func (p *Pool) GetStats() Stats {
 	stats.Capacity, stats.ForwardLimit = p.congestion.getCapacity(classReady), p.congestion.forwardLimit
 	stats.PayloadLimit = p.congestion.payloadLimit
 	stats.InboxCount, stats.InvalidBatchesTotal = int(p.inbox.count.Load()), p.inbox.invalidBatchesTotal.Load()
+	stats.CandidatesTotal = p.inbox.readTotal.Load()
 	return stats
 }
 
@@ -256,6 +259,7 @@ func (p *Pool) consumeNonce(queue *senderQueue, nextNonce uint64) *entry {
 
 func (p *Pool) releaseEntry(queue *senderQueue, released *entry) {
 	p.chargeEntry(queue, released, -1)
+	queue.removeTransfer(released.coveredAmount)
 	delete(p.ids, released.id)
 }
 
@@ -268,8 +272,8 @@ func (p *Pool) deleteEmptyQueues() {
 	})
 }
 
-// expireTransfers removes the transfers behind a missing nonce that are too old,
-// and the parked ones of the oldest senders while that class is over its capacity.
+// expireTransfers removes the transfers behind a missing nonce that are too old, the parked ones behind
+// a nonce that this pool refused, and the parked ones of the oldest senders while that class is over its capacity.
 func (p *Pool) expireTransfers(removals []Removal) []Removal {
 	const scanIntervalRounds = 16
 	isOverCapacity := func() bool { return p.quotas[classParked].count > p.congestion.getCapacity(classParked) }
@@ -279,8 +283,9 @@ func (p *Pool) expireTransfers(removals []Removal) []Removal {
 	p.expiryRound = p.round + scanIntervalRounds
 	for _, queue := range p.queues {
 		_, readyEnd := queue.findReadyRange()
+		isBehindRefusal := queue.isParkedBehindRefusal()
 		kept := slices.DeleteFunc(queue.entries[readyEnd:], func(early *entry) bool {
-			if p.round-early.round < ExpiryRounds && (early.class != classParked || !isOverCapacity()) {
+			if !isBehindRefusal && p.round-early.round < ExpiryRounds && (early.class != classParked || !isOverCapacity()) {
 				return false
 			}
 			p.releaseEntry(queue, early)
@@ -315,4 +320,6 @@ type entry struct {
 	// sequence and round are the pool's counters at admission.
 	sequence, round uint64
 	class           class
+	// coveredAmount is the result of the queue's addTransfer.
+	coveredAmount uint64
 }

@@ -116,8 +116,8 @@ func TestTransferInAnUnexecutedBlockIsNotForwarded(t *testing.T) {
 	if encoded := c.pools[0].CollectForward(c.unexecuted); encoded != nil || !c.pools[0].HasPending() {
 		t.Errorf("the batch has %d bytes, expected none while the transfers stay pending", len(encoded))
 	}
-	if batch, _ := decodeBatch(c.pools[0].CollectForward(nil)); len(batch) != 3 {
-		t.Errorf("the batch has %d transfers after the block was orphaned, expected 3", len(batch))
+	if batch, _ := unwrapBatch(c.pools[0].CollectForward(nil)); batch.Len() != 3 {
+		t.Errorf("the batch has %d transfers after the block was orphaned, expected 3", batch.Len())
 	}
 }
 

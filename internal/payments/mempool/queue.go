@@ -47,6 +47,21 @@ type senderQueue struct {
 	progressRound uint64
 	countByClass  [classCount]int
 	isParked      bool
+	coverage
+	// refusedNonce is the lowest missing nonce that a limit of the pool refused, or noNonce.
+	refusedNonce uint64
+}
+
+func (q *senderQueue) recordRefusal(nonce uint64) {
+	if nonce < q.refusedNonce || q.refusedNonce < q.getFirstMissingNonce() {
+		q.refusedNonce = nonce
+	}
+}
+
+// isParkedBehindRefusal reports whether the pool itself caused the gap. A refusal precedes the
+// signature check, so it must have no effect on a sender that makes progress.
+func (q *senderQueue) isParkedBehindRefusal() bool {
+	return q.isParked && q.refusedNonce == q.expectedNonce
 }
 
 // findNonce returns the index of the first entry with at least nonce.
@@ -97,6 +112,9 @@ func (p *Pool) setParked(queue *senderQueue, isParked bool) {
 		return
 	}
 	queue.isParked = isParked
+	if queue.isParkedBehindRefusal() {
+		p.expiryRound = p.round
+	}
 	class := classEarly
 	if isParked {
 		class = classParked

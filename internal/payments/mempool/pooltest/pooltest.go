@@ -50,7 +50,11 @@ var chainID = chain.Hash{'t', 'e', 's', 't'}
 
 // NewTransfer returns a transfer that Verifier accepts in a network from NewNetwork.
 func NewTransfer(sender, recipient int, amount, nonce uint64) transfer.Transfer {
-	signed := transfer.Transfer{Sender: GetAddress(sender), Recipient: GetAddress(recipient), Amount: amount, Nonce: nonce}
+	return SignTransfer(transfer.Transfer{Sender: GetAddress(sender), Recipient: GetAddress(recipient), Amount: amount, Nonce: nonce})
+}
+
+// SignTransfer is NewTransfer for any addresses.
+func SignTransfer(signed transfer.Transfer) transfer.Transfer {
 	signed.Sign(chainID, signer{})
 	return signed
 }

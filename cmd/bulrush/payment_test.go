@@ -1,0 +1,95 @@
+package main
+
+import (
+	"errors"
+	"net/http"
+	"os/exec"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/cli/devnet"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
+)
+
+func TestTransferCommandReportsWhatWasPaid(t *testing.T) {
+	w, recipient := newWorkspace(t), client.GenerateKey().GetPublicKey()
+	_, manifest := w.startDevnet(4)
+	nodes, keyFile := manifest.Validators, manifest.Accounts[0].KeyFile
+	const format = "transfer --node %s --key %s --to %s --amount %d --timeout 1m"
+	var commands sync.WaitGroup
+	for _, node := range nodes {
+		commands.Go(func() {
+			if _, err := w.tryCommand(format, node.APIURL, keyFile, recipient, 4242); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	commands.Wait()
+	w.waitForBalance(nodes[0].APIURL, recipient, 4*4242)
+
+	_, err := w.tryCommand(format, nodes[0].APIURL, keyFile, recipient, uint64(client.MaxAmount))
+	if exit, found := errors.AsType[*exec.ExitError](err); !found || exit.ExitCode() != 3 {
+		t.Errorf("the error of an overdraft is %v, expected exit status 3", err)
+	}
+
+	// A node that restarts without a quorum still returns the result that it reported.
+	paid := w.requireTransfer(nodes[0].APIURL, keyFile, recipient, 77)
+	for _, node := range append(nodes, manifest.Archive) {
+		killDevnetNode(t, node)
+	}
+	w.startNode(nodes[0].Home)
+	w.waitForStatus(nodes[0].APIURL, "no_quorum", 0)
+	resent, err := w.tryJSONCommand(format+" --nonce 5", nodes[0].APIURL, keyFile, recipient, 77)
+	if err != nil || resent != paid {
+		t.Errorf("the resend has result %+v and error %v, expected %+v", resent, err, paid)
+	}
+	w.requireFailure("refused: stale_nonce", format+" --nonce 0", nodes[0].APIURL, keyFile, recipient, 77)
+	w.requireFailure("refused: no_quorum", format+" --nonce 6", nodes[0].APIURL, keyFile, recipient, 77)
+}
+
+func buildFullRequest(t *testing.T, manifest *devnet.Manifest, account devnet.Account) *bulrushv1.SubmitRequest {
+	key, err := keys.Load(account.KeyFile)
+	testutil.RequireNoError(t, err)
+	request := &bulrushv1.SubmitRequest{TimeoutMs: convert.ToMilliseconds(testTimeout)}
+	for nonce := range uint64(api.MaxSubmitCount) {
+		signed := transfer.Transfer{Sender: account.Address, Recipient: manifest.Accounts[3].Address, Amount: 1, Nonce: nonce}
+		signed.Sign(manifest.ChainID, key)
+		request.Transfers = append(request.Transfers, convert.EncodeTransfer(&signed))
+	}
+	return request
+}
+
+func TestConcurrentFullRequestsAreFinalOrRefused(t *testing.T) {
+	_, manifest := newWorkspace(t).startDevnet(4)
+	service := bulrushv1connect.NewBulrushServiceClient(http.DefaultClient, manifest.Validators[0].APIURL)
+	var requests []*bulrushv1.SubmitRequest
+	for _, account := range manifest.Accounts[:3] {
+		requests = append(requests, buildFullRequest(t, &manifest, account))
+	}
+	var calls sync.WaitGroup
+	for _, request := range requests {
+		calls.Go(func() {
+			response, err := service.Submit(t.Context(), connect.NewRequest(request))
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			for nonce, result := range response.Msg.GetResults() {
+				if result.GetStatus() == string(api.StatusUnknown) {
+					t.Errorf("nonce %d is unknown with reason %s", nonce, result.GetReason())
+					return
+				}
+			}
+		})
+	}
+	calls.Wait()
+}

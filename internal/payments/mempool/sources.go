@@ -1,0 +1,105 @@
+package mempool
+
+import (
+	"sort"
+
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+const (
+	// One part in reservedDivisor of a block is divided equally among the sources.
+	reservedDivisor = 2
+	// proportionalSteps is the resolution with which the rest is divided.
+	proportionalSteps = 64
+	// A source's read limit starts at an equal share of the block, and at least at minReadLimit.
+	// It doubles as long as each usable transfer accounts for at most readsPerUsable further reads.
+	minReadLimit   = 32
+	readsPerUsable = 3
+)
+
+// source is this node's pool or the batch of one validator.
+type source struct {
+	peer transport.PeerID
+	// Either local or batch holds the source's transferCount transfers.
+	local         []*entry
+	batch         packedBatch
+	transferCount int
+	// The first readCount transfers were read. usableCount of them have a sender and nonce that the block has.
+	readCount, readLimit, usableCount int
+	isInvalid                         bool
+}
+
+// readCandidate decodes the source's next transfer.
+func (s *source) readCandidate() candidate {
+	index := s.readCount
+	s.readCount++
+	if s.local != nil {
+		return candidate{Transfer: s.local[index].Transfer, source: s, isVerified: true}
+	}
+	read := candidate{Transfer: transfer.Read(codec.NewReader(s.batch[index*transfer.Size:])), source: s}
+	s.isInvalid = s.isInvalid || !read.IsInRange()
+	return read
+}
+
+// sourceReader reads the sources in order of priority. Step 0 of that order is each
+// source's reserved share of the block. Each further step is the same fraction of
+// the rest of every source, which approximates the order of arrival.
+type sourceReader struct {
+	sources                         []*source
+	reservedCount, initialReadLimit int
+}
+
+func newSourceReader(sources []*source, blockCapacity int) sourceReader {
+	equalShare := blockCapacity / max(1, len(sources))
+	reader := sourceReader{sources, 1 + equalShare/reservedDivisor, max(minReadLimit, equalShare)}
+	for _, limited := range sources {
+		limited.readLimit = reader.initialReadLimit
+	}
+	return reader
+}
+
+// countUnread returns the number of unread transfers that a source has in the steps up to step.
+func (r *sourceReader) countUnread(counted *source, step int) int {
+	restCount := max(0, counted.transferCount-r.reservedCount)
+	end := counted.transferCount - restCount*(proportionalSteps-step)/proportionalSteps
+	return max(0, end-counted.readCount)
+}
+
+// readCandidates reads the next steps that together hold at least count transfers. A source that
+// reaches its read limit in this call keeps its part of count, since its limit may rise before the next.
+func (r *sourceReader) readCandidates(count int) []candidate {
+	var readable []*source
+	for _, limited := range r.sources {
+		for 2*limited.readLimit <= r.initialReadLimit+readsPerUsable*limited.usableCount {
+			limited.readLimit *= 2
+		}
+		if !limited.isInvalid && limited.readCount < min(limited.readLimit, limited.transferCount) {
+			readable = append(readable, limited)
+		}
+	}
+	lastStep := sort.Search(proportionalSteps, func(step int) bool {
+		unreadCount := 0
+		for _, counted := range readable {
+			unreadCount += r.countUnread(counted, step)
+		}
+		return unreadCount >= count
+	})
+	countReadable := func(counted *source, step int) int {
+		return min(r.countUnread(counted, step), counted.readLimit-counted.readCount)
+	}
+	totalCount := 0
+	for _, counted := range readable {
+		totalCount += countReadable(counted, lastStep)
+	}
+	candidates := make([]candidate, 0, totalCount)
+	for step := 0; len(candidates) < totalCount; step++ {
+		for _, offering := range readable {
+			for range countReadable(offering, step) {
+				candidates = append(candidates, offering.readCandidate())
+			}
+		}
+	}
+	return candidates
+}
