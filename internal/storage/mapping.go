@@ -8,7 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Mapping is a read-only view of a file. It stays valid after the file is closed or unlinked.
+// Mapping is a read-only view of a file for random access: a page fault reads only its page. It
+// stays valid after the file is closed or unlinked.
 type Mapping interface {
 	// GetBytes returns the first length bytes, which must have been written. An access faults if
 	// the device fails or another process has truncated the file.
@@ -26,13 +27,21 @@ func (f osFile) Map(capacity int) (Mapping, error) {
 	if err != nil {
 		return nil, &fs.PathError{Op: "mmap", Path: f.Name(), Err: err}
 	}
+	// By default a page fault reads up to megabytes around the page, which makes a file that is
+	// larger than the memory unusable.
+	_ = unix.Madvise(mapped, unix.MADV_RANDOM)
 	return osMapping(mapped), nil
 }
 
 func (m osMapping) GetBytes(length int) []byte { return m[:length:length] }
 
 func (m osMapping) StartRead(offset, length int) {
-	_ = unix.Madvise(m[offset-offset%os.Getpagesize():offset+length], unix.MADV_WILLNEED)
+	// Linux limits one call to the device's readahead or request size.
+	const stepSize = 128 << 10
+	end := offset + length
+	for start := offset - offset%os.Getpagesize(); start < end; start += stepSize {
+		_ = unix.Madvise(m[start:min(start+stepSize, end)], unix.MADV_WILLNEED)
+	}
 }
 
 // Close panics on an error, because munmap fails only for a range that is not a mapping.

@@ -105,3 +105,26 @@ func (s *store) removeDataFiles(files []*dataFile) (err error) {
 	}
 	return err
 }
+
+// warmPageCache requests the files of y in order, which is far cheaper after a reboot than a page
+// fault per account. It skips a state above maxWarmBytes, which the memory may not hold.
+func (s *store) warmPageCache(y *layout) {
+	const maxWarmBytes, stepSize = 1 << 30, 1 << 20
+	addresses := &dataFile{mapping: s.addressMapping, size: s.getAddressFormat().GetStoredSize(y.getAddressBytes())}
+	if int64(addresses.size)+s.getRewriteSize(y.accountCount) > maxWarmBytes {
+		return
+	}
+	for _, f := range append(y.listDataFiles(), addresses) {
+		for offset := 0; offset < f.size; offset += stepSize {
+			err := s.readCatalog(func() error {
+				if f == addresses || s.mappedFiles[f.getName()] != nil {
+					f.mapping.StartRead(offset, min(stepSize, f.size-offset))
+				}
+				return nil
+			})
+			if err != nil {
+				return
+			}
+		}
+	}
+}

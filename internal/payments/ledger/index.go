@@ -47,7 +47,7 @@ func (y *layout) readAddress(index AccountIndex, address *chain.PublicKey) error
 
 // prefetchAddresses loads the addresses of those indexes that are in range.
 func (y *layout) prefetchAddresses(indexes []AccountIndex) {
-	var prefetcher statefile.Prefetcher
+	prefetcher := statefile.Prefetcher{Tracker: &y.missTracker}
 	for _, index := range indexes {
 		if index < y.accountCount {
 			prefetcher.AddBlock(&y.addresses, int(index))
@@ -90,7 +90,7 @@ func (y *layout) hasAddress(index AccountIndex, address *chain.PublicKey) (bool,
 
 // findAddresses is findAddress for at most prefetchBatchSize addresses, with overlapping misses.
 func (y *layout) findAddresses(indexes []AccountIndex, addresses []*chain.PublicKey) (err error) {
-	var prefetcher statefile.Prefetcher
+	prefetcher := statefile.Prefetcher{Tracker: &y.missTracker}
 	keys := make([]uint32, 0, prefetchBatchSize)
 	for _, address := range addresses {
 		keys = append(keys, y.hasher.hashAddress(address))
@@ -161,12 +161,16 @@ func (s *store) extendIndex(y *layout, first AccountIndex, pacer *pacer) error {
 // sortIndexEntries returns one source with the index entries of the accounts from first up to end.
 func (y *layout) sortIndexEntries(first, end AccountIndex) ([]statefile.Source, error) {
 	entries := make([]uint64, 0, end-first)
-	for index := first; index < end; index++ {
-		var address chain.PublicKey
-		if err := y.readAddress(index, &address); err != nil {
+	buffer := y.newChunkBuffer()
+	for index := first; index < end; {
+		addresses := buffer[:min(len(buffer), int(end-index)*addressSize)]
+		if err := y.addresses.ReadRange(addresses, int(index)*addressSize); err != nil {
 			return nil, err
 		}
-		entries = append(entries, uint64(y.hasher.hashAddress(&address))<<32|uint64(index))
+		for address := range slices.Chunk(addresses, addressSize) {
+			entries = append(entries, uint64(y.hasher.hashAddress((*chain.PublicKey)(address)))<<32|uint64(index))
+			index++
+		}
 	}
 	slices.Sort(entries)
 	encoded, err := binary.Append(nil, binary.BigEndian, entries)

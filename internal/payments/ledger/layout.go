@@ -24,8 +24,9 @@ type layout struct {
 	// indexRuns is ordered from oldest to newest.
 	indexRuns []*dataFile
 
-	hasher    addressHasher
-	addresses statefile.Array
+	hasher      addressHasher
+	addresses   statefile.Array
+	missTracker statefile.MissTracker
 }
 
 var staleHash chain.Hash

@@ -140,6 +140,7 @@ func openLedger(config Config, limits limits) (*Ledger, error) {
 	}
 	l.flushContext, l.cancelFlushes = context.WithCancel(context.Background())
 	l.resetState(l.store.catalog.getNewest())
+	go l.store.warmPageCache(l.table.layout)
 	return l, nil
 }
 

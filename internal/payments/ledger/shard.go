@@ -38,7 +38,7 @@ func (y *layout) getRecord(index AccountIndex) (record, error) {
 
 // prefetchRecords loads what getRecord reads for those indexes that are in range.
 func (y *layout) prefetchRecords(indexes []AccountIndex) {
-	var prefetcher statefile.Prefetcher
+	prefetcher := statefile.Prefetcher{Tracker: &y.missTracker}
 	for _, index := range indexes {
 		if index < y.accountCount {
 			shard, key := y.locateAccount(index)

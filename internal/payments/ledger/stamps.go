@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -43,8 +44,15 @@ func decodeStamp(encoded []byte) changeStamp {
 
 // clearStamps turns a stored chunk into the chunk of a snapshot.
 func clearStamps(chunk []byte, location chunkRange) {
-	for ; len(chunk) >= recordSize && !location.isAddresses; chunk = chunk[recordSize:] {
-		decodeRecord(chunk).encodeRecord(chunk, 0)
+	if location.isAddresses {
+		return
+	}
+	// This loop runs over every record of a snapshot, so it avoids byte swaps.
+	mask := bits.ReverseBytes64(valueMask)
+	for offset := 0; offset+recordSize <= len(chunk); offset += recordSize {
+		encoded := (*[recordSize]byte)(chunk[offset : offset+recordSize : offset+recordSize])
+		binary.LittleEndian.PutUint64(encoded[:], binary.LittleEndian.Uint64(encoded[:])&mask)
+		binary.LittleEndian.PutUint64(encoded[8:], binary.LittleEndian.Uint64(encoded[8:])&mask)
 	}
 }
 

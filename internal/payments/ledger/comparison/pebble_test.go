@@ -15,14 +15,11 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
-	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // writeBackLimit equals the number of accounts at which the ledger flushes an overlay.
 const writeBackLimit = 400_000
-
-type account struct{ balance, nonce uint64 }
 
 // pebbleStore keeps accounts by address behind a write-back map. Like the ledger it has no redo log.
 type pebbleStore struct {
@@ -39,14 +36,28 @@ func openPebble(tb testing.TB, directory string, accountCount int, isNew bool) s
 	testutil.RequireNoError(tb, err)
 	opened := &pebbleStore{tb, database, map[chain.PublicKey]account{}}
 	if isNew {
-		for number := range accountCount {
-			opened.changed[pooltest.GetAddress(number)] = account{balance: pooltest.InitialBalance}
-		}
-		opened.flushChanges()
-		opened.changed = map[chain.PublicKey]account{}
+		opened.createAccounts(accountCount)
 		testutil.RequireNoError(tb, database.Compact(tb.Context(), []byte{0}, bytes.Repeat([]byte{0xff}, 33), false))
 	}
 	return opened
+}
+
+// createAccounts writes one range of addresses after another, so that their tables do not overlap.
+func (s *pebbleStore) createAccounts(accountCount int) {
+	var numbersByFirstByte [256][]int32
+	for number := range accountCount {
+		firstByte := getAddress(number)[0]
+		numbersByFirstByte[firstByte] = append(numbersByFirstByte[firstByte], int32(number))
+	}
+	for _, numbers := range numbersByFirstByte {
+		for _, number := range numbers {
+			s.changed[getAddress(int(number))] = account{balance: pooltest.InitialBalance}
+		}
+		if len(s.changed) >= writeBackLimit {
+			s.flushChanges()
+		}
+	}
+	s.flushChanges()
 }
 
 func (s *pebbleStore) getAccount(address chain.PublicKey) account {
@@ -59,21 +70,23 @@ func (s *pebbleStore) getAccount(address chain.PublicKey) account {
 	return account{binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:])}
 }
 
-func (s *pebbleStore) prepareBlock(transfers []transfer.Transfer) func() {
+func (s *pebbleStore) prepareBlock(payments []payment) func() {
+	senders, recipients := make([]chain.PublicKey, len(payments)), make([]chain.PublicKey, len(payments))
+	for index, prepared := range payments {
+		senders[index], recipients[index] = getAddress(prepared.sender), getAddress(prepared.recipient)
+	}
 	return func() {
-		for index := range transfers {
-			executed := &transfers[index]
-			sender := s.getAccount(executed.Sender)
-			if sender.nonce != executed.Nonce {
+		for index, executed := range payments {
+			sender := s.getAccount(senders[index])
+			if sender.nonce != executed.nonce {
 				continue
 			}
-			amount := executed.Amount
-			if amount > sender.balance {
-				amount = 0
+			if executed.amount > sender.balance {
+				executed.amount = 0
 			}
-			s.changed[executed.Sender] = account{sender.balance - amount, sender.nonce + 1}
-			recipient := s.getAccount(executed.Recipient)
-			s.changed[executed.Recipient] = account{recipient.balance + amount, recipient.nonce}
+			s.changed[senders[index]] = account{sender.balance - executed.amount, sender.nonce + 1}
+			recipient := s.getAccount(recipients[index])
+			s.changed[recipients[index]] = account{recipient.balance + executed.amount, recipient.nonce}
 		}
 		if len(s.changed) >= writeBackLimit {
 			s.flushChanges()
@@ -102,3 +115,5 @@ func (s *pebbleStore) flushChanges() {
 }
 
 func (s *pebbleStore) closeStore() { testutil.RequireNoError(s.tb, s.database.Close()) }
+
+func BenchmarkPebble(b *testing.B) { runStoreBenchmarks(b, openPebble) }

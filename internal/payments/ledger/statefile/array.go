@@ -94,8 +94,8 @@ func (a *Array) ReadRange(destination []byte, offset int) error {
 	if len(destination) == 0 {
 		return nil
 	}
-	a.mapping.StartRead(a.format.GetStoredSize(offset), a.format.GetStoredSize(len(destination)))
 	blockIndex := offset / a.format.BlockSize
+	a.startRead(blockIndex, len(destination)/a.format.BlockSize)
 	for block := range slices.Chunk(destination, a.format.BlockSize) {
 		if err := a.ReadBlock(block, blockIndex, 0); err != nil {
 			return err
@@ -103,6 +103,11 @@ func (a *Array) ReadRange(destination []byte, offset int) error {
 		blockIndex++
 	}
 	return nil
+}
+
+func (a *Array) startRead(blockIndex, blockCount int) {
+	storedSize := a.format.BlockSize + checksumSize
+	a.mapping.StartRead(a.fileOffset+blockIndex*storedSize, blockCount*storedSize)
 }
 
 // CatchFaults calls read, and returns ErrCorrupt if it accesses a mapped page that is unreadable.

@@ -25,6 +25,7 @@ const (
 	bucketSize      = 4
 	bucketsPerBlock = 2
 	storedBlockSize = 2 * cacheLineSize
+	readAheadBlocks = 1024
 	runBlockSize    = storedBlockSize - checksumSize
 )
 
@@ -138,5 +139,9 @@ func (c *Cursor) SkipEntry() error {
 	if c.offset < runBlockSize {
 		return nil
 	}
-	return c.loadBlock(c.blockIndex + 1)
+	next := c.blockIndex + 1
+	if next%(readAheadBlocks/4) == 0 {
+		c.run.blocks.startRead(next, min(readAheadBlocks, c.run.blockCount-next))
+	}
+	return c.loadBlock(next)
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
+	"sync"
 )
 
 // hugePageSize is the size of an aligned write that Linux can cache and map as one page, which
@@ -20,8 +22,24 @@ type pageWriter struct {
 	err    error
 }
 
+// pageBuffers spares each large file the page faults of a new buffer.
+var pageBuffers = sync.Pool{New: func() any { return new([hugePageSize]byte) }}
+
 func newPageWriter(file io.WriterAt, offset, expectedSize int) pageWriter {
-	return pageWriter{file: file, offset: offset, buffer: make([]byte, 0, min(expectedSize, hugePageSize))}
+	if expectedSize < hugePageSize/8 {
+		return pageWriter{file: file, offset: offset, buffer: make([]byte, 0, expectedSize)}
+	}
+	return pageWriter{file: file, offset: offset, buffer: pageBuffers.Get().(*[hugePageSize]byte)[:0]}
+}
+
+// finishWriting writes what is buffered and releases the buffer.
+func (w *pageWriter) finishWriting() error {
+	w.flushBuffer()
+	if cap(w.buffer) == hugePageSize {
+		pageBuffers.Put((*[hugePageSize]byte)(w.buffer[:hugePageSize]))
+	}
+	w.buffer = nil
+	return w.err
 }
 
 func (w *pageWriter) appendBytes(content []byte) {
@@ -59,17 +77,17 @@ func NewArrayWriter(file io.WriterAt, format ArrayFormat, contentOffset, content
 
 // AppendContent appends whole blocks. Only the last call may end with a partial one.
 func (w *ArrayWriter) AppendContent(content []byte) error {
-	w.stored = w.format.AppendBlocks(w.stored[:0], content, w.contentOffset)
-	w.contentOffset += len(content)
-	w.pages.appendBytes(w.stored)
+	const blocksPerStep = 128
+	for blocks := range slices.Chunk(content, blocksPerStep*w.format.BlockSize) {
+		w.stored = w.format.AppendBlocks(w.stored[:0], blocks, w.contentOffset)
+		w.contentOffset += len(blocks)
+		w.pages.appendBytes(w.stored)
+	}
 	return w.pages.err
 }
 
-// Flush writes what is buffered. It does not sync.
-func (w *ArrayWriter) Flush() error {
-	w.pages.flushBuffer()
-	return w.pages.err
-}
+// Flush writes what is buffered, after the last content. It does not sync.
+func (w *ArrayWriter) Flush() error { return w.pages.finishWriting() }
 
 // RunWriter writes a run to an empty file.
 type RunWriter struct {
@@ -119,6 +137,5 @@ func (w *RunWriter) FinishRun() error {
 	if err := w.finishBlock(w.format.getBucketCount()); err != nil {
 		return err
 	}
-	w.directory.flushBuffer()
-	return errors.Join(w.directory.err, w.blocks.Flush())
+	return errors.Join(w.directory.finishWriting(), w.blocks.Flush())
 }

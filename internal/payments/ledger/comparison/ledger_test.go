@@ -1,0 +1,107 @@
+//go:build linux
+
+package comparison
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// ledgerStore also decodes payloads and computes ids, outcome trees and snapshot roots; pebbleStore does not.
+type ledgerStore struct {
+	tb     testing.TB
+	ledger *ledger.Ledger
+}
+
+func openLedger(tb testing.TB, directory string, accountCount int, _ bool) store {
+	config := ledger.Config{Directory: directory, Network: pooltest.NewNetwork(tb, 1), GenesisCount: uint64(accountCount)}
+	config.GenesisAccounts = func(yield func(ledger.Account, error) bool) {
+		for number := range accountCount {
+			if !yield(ledger.Account{Address: getAddress(number), Balance: pooltest.InitialBalance}, nil) {
+				return
+			}
+		}
+	}
+	opened, err := ledger.Open(config)
+	testutil.RequireNoError(tb, err)
+	return ledgerStore{tb, opened}
+}
+
+func (s ledgerStore) prepareBlock(payments []payment) func() {
+	builder := s.ledger.NewPayloadBuilder(chain.MaxPayloadLimit, len(payments))
+	for _, added := range payments {
+		accounts := ledger.TransferAccounts{
+			SenderIndex: ledger.AccountIndex(added.sender), RecipientIndex: ledger.AccountIndex(added.recipient),
+		}
+		if !builder.AddWithAccounts(&transfer.Transfer{Amount: added.amount, Nonce: added.nonce}, chain.Hash{}, accounts) {
+			s.tb.Fatalf("%d transfers do not fit in a block", len(payments))
+		}
+	}
+	encoded := builder.Build().GetBytes()
+	return func() {
+		payload, err := s.ledger.DecodePayload(encoded)
+		if err == nil {
+			_, _, err = s.ledger.Execute(pooltest.NewBlock(s.ledger.GetLastCommit(), nil), payload)
+		}
+		testutil.RequireNoError(s.tb, err)
+		payload.(*ledger.Payload).Release()
+	}
+}
+
+func (s ledgerStore) getAccount(address chain.PublicKey) account {
+	state, err := s.ledger.GetAccount(address)
+	testutil.RequireNoError(s.tb, err)
+	return account{state.Balance, state.Nonce}
+}
+
+func (s ledgerStore) flushChanges() { testutil.RequireNoError(s.tb, s.ledger.Flush()) }
+
+func (s ledgerStore) closeStore() { testutil.RequireNoError(s.tb, s.ledger.Close()) }
+
+func BenchmarkLedger(b *testing.B) { runStoreBenchmarks(b, openLedger) }
+
+// BenchmarkRestore brings a ledger from the genesis to the snapshot four intervals later.
+func BenchmarkRestore(b *testing.B) {
+	for _, accountCount := range accountCounts {
+		b.Run(fmt.Sprintf("accounts=%dM", accountCount/1_000_000), func(b *testing.B) {
+			source, payments := openLedger(b, b.TempDir(), accountCount, true), newTraffic(accountCount)
+			defer source.closeStore()
+			for range chain.GetDefaultParameters().SnapshotInterval * 9 / 2 {
+				source.prepareBlock(payments.generatePayments(*blockSize))()
+			}
+			source.flushChanges()
+			for b.Loop() {
+				destination := openLedger(b, b.TempDir(), accountCount, true)
+				measureRestore(b, destination.(ledgerStore).ledger, source.(ledgerStore).ledger)
+				destination.closeStore()
+			}
+		})
+	}
+}
+
+func measureRestore(b *testing.B, destination, source *ledger.Ledger) {
+	commit, start, startCPUTime := source.GetLastCommit(), time.Now(), testutil.GetProcessTime(b)
+	manifest, err := source.ReadSnapshotManifest(commit.SnapshotHeight)
+	testutil.RequireNoError(b, err)
+	restorer, err := destination.BeginRestore(commit.SnapshotHeight, commit.SnapshotRoot, manifest)
+	testutil.RequireNoError(b, err)
+	fetchedBytes := len(manifest)
+	for _, index := range restorer.ListMissingChunks() {
+		chunk, err := source.ReadSnapshotDifference(commit.SnapshotHeight, index, 0)
+		testutil.RequireNoError(b, err)
+		testutil.RequireNoError(b, restorer.WriteChunk(index, chunk))
+		fetchedBytes += len(chunk)
+	}
+	testutil.RequireNoError(b, restorer.Finish())
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(time.Since(start).Seconds(), "wall-s")
+	b.ReportMetric((testutil.GetProcessTime(b) - startCPUTime).Seconds(), "cpu-s")
+	b.ReportMetric(float64(fetchedBytes)/1e6, "fetched-MB")
+}
