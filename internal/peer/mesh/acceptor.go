@@ -115,7 +115,7 @@ func (m *Mesh) acceptConnections() {
 			if err := m.handleInbound(link, element); err != nil {
 				m.counters.rejectedCount.Add(1)
 				if reason, found := errors.AsType[refusal](err); found && link.tls == nil {
-					_, _ = conn.Write([]byte{byte(reason)}) // The reason is a courtesy.
+					_, _ = conn.Write(encodeRefusal(reason, m.versions)) // The reason is a courtesy.
 					// A reset takes one packet instead of three, and leaves no socket in TIME_WAIT.
 					link.abortConnection(err)
 				}
@@ -177,7 +177,7 @@ func (m *Mesh) readPreamble(source *socket) (preamble, error) {
 		return preamble{}, err
 	}
 	source.prefetched = buffer[preambleSize:count]
-	received, reason := decodePreamble(buffer[:preambleSize])
+	received, reason := decodePreamble(buffer[:preambleSize], m.versions)
 	switch {
 	case reason != 0:
 		return preamble{}, reason

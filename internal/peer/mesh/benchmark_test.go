@@ -91,7 +91,7 @@ func BenchmarkHandshake(b *testing.B) {
 		},
 	} {
 		b.Run(name, func(b *testing.B) {
-			config, err := buildTLSConfig(keys.Generate(), chain.Hash{})
+			config, err := buildTLSConfig(keys.Generate(), chain.Hash{}, supportedVersions)
 			testutil.RequireNoError(b, err)
 			adjustConfig(config)
 			listener, results := openListener(b), make(chan error)

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -196,7 +197,7 @@ func TestWrongKeyFailsTheHandshakeInBothDirections(t *testing.T) {
 	honest := f.startMesh(f.buildConfig(0))
 	impostor, err := New(f.buildConfig(1))
 	testutil.RequireNoError(t, err)
-	impostor.tlsConfig, err = buildTLSConfig(keys.Generate(), f.network.ChainID)
+	impostor.tlsConfig, err = buildTLSConfig(keys.Generate(), f.network.ChainID, supportedVersions)
 	testutil.RequireNoError(t, err)
 	impostor.Start()
 	defer impostor.Close()
@@ -219,17 +220,17 @@ func TestBadPreamblesAreRefusedBeforeTLS(t *testing.T) {
 	otherVersion := (&preamble{}).encodePreamble()
 	otherVersion[len(preambleMagic)] = 9
 	for expected, encoded := range map[refusal][]byte{
-		refusalMalformed: (&preamble{chainID: f.network.ChainID, dialer: 2}).encodePreamble(),
+		refusalMalformed: (&preamble{versions: supportedVersions, chainID: f.network.ChainID, dialer: 2}).encodePreamble(),
 		refusalVersion:   otherVersion,
-		refusalChain:     (&preamble{dialer: 1}).encodePreamble(),
-		refusalTarget:    (&preamble{chainID: f.network.ChainID, dialer: 1, target: 1}).encodePreamble(),
-		refusalTag:       (&preamble{chainID: f.network.ChainID, dialer: 1}).encodePreamble(),
+		refusalChain:     (&preamble{versions: supportedVersions, dialer: 1}).encodePreamble(),
+		refusalTarget:    (&preamble{versions: supportedVersions, chainID: f.network.ChainID, dialer: 1, target: 1}).encodePreamble(),
+		refusalTag:       (&preamble{versions: supportedVersions, chainID: f.network.ChainID, dialer: 1}).encodePreamble(),
 	} {
 		conn, err := Dial(context.Background(), 0, f.addresses[0].HostPort)
 		testutil.RequireNoError(t, err)
 		_, err = conn.Write(encoded)
 		testutil.RequireNoError(t, err)
-		if answer, _ := io.ReadAll(conn); len(answer) != 1 || refusal(answer[0]) != expected {
+		if answer, _ := io.ReadAll(conn); !bytes.Equal(answer, encodeRefusal(expected, supportedVersions)) {
 			t.Errorf("answer is %x, expected %q", answer, expected)
 		}
 		_ = conn.Close()
@@ -252,7 +253,7 @@ func TestConnectionFloodFromTheSameAddressDoesNotLockOutAValidator(t *testing.T)
 		defer conn.Close()
 		// Half are silent; the others claim to be the validator or an observer.
 		if index%2 == 0 {
-			_, _ = conn.Write((&preamble{chainID: f.network.ChainID, dialer: []uint16{1, observerIndex}[index/2%2]}).encodePreamble())
+			_, _ = conn.Write((&preamble{versions: supportedVersions, chainID: f.network.ChainID, dialer: []uint16{1, observerIndex}[index/2%2]}).encodePreamble())
 		}
 	}
 	testutil.WaitUntil(t, testTimeout, "the flood is accepted", func() bool { return target.GetStats().AcceptedCount == floodCount })
@@ -266,7 +267,7 @@ func TestHandshakeLayouts(t *testing.T) {
 	first, second := keys.FromSeed([32]byte{1}), keys.FromSeed([32]byte{2})
 	key, err := derivePreambleKey(first, second.GetPublicKey())
 	testutil.RequireNoError(t, err)
-	sent := preamble{chainID: chain.Hash{7}, dialer: 1, target: 2, session: 3}
+	sent := preamble{versions: versionRange{0, 3}, chainID: chain.Hash{7}, dialer: 1, target: 2, session: 3}
 	sent.tag = sent.computeTag(key)
 	const expectedPreamble = "424c52530003" + "0700000000000000000000000000000000000000000000000000000000000000" +
 		"00010002" + "0000000000000003" + "4d1e05ad26e895aac7b471dd1be907bd"

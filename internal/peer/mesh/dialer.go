@@ -35,9 +35,13 @@ type timing struct {
 	blockedBackoff time.Duration
 	// stableDuration is how long a connection must last to reset the backoff.
 	stableDuration time.Duration
-	// Connections with unacknowledged data are checked every pathCheckInterval. One is closed
-	// after retransmitting without progress for pathTimeout, which grows with the network delay.
-	pathCheckInterval, pathTimeout time.Duration
+	// Connections with unacknowledged data are checked every pathCheckInterval. A path that retransmits without
+	// progress is stalled after stallTimeout and dead after pathTimeout. Both grow with the network delay.
+	pathCheckInterval, stallTimeout, pathTimeout time.Duration
+	// recoveryTime is how long a dead path gets to recover once a new connection has shown that the host is reachable.
+	recoveryTime time.Duration
+	// urgencyExtension is how long urgentHandshakeRate outlasts the urgent state, which ends with a mere quorum.
+	urgencyExtension time.Duration
 	// A connection may be probed after probeInterval or urgentProbeInterval of silence.
 	probeInterval, urgentProbeInterval time.Duration
 	// probeRate limits the probes of all connections together.
@@ -58,7 +62,8 @@ func getDefaultTiming(validatorCount int) timing {
 		retryRate: eventRate{time.Second / 5, time.Second}, retryCreditTime: 2 * time.Second,
 		minBackoff: 100 * time.Millisecond, maxBackoff: 5 * time.Second, maxUrgentBackoff: time.Second,
 		secondDialerDelay: 500 * time.Millisecond, blockedBackoff: time.Minute, stableDuration: 3 * time.Second,
-		pathCheckInterval: time.Second, pathTimeout: 4 * time.Second,
+		pathCheckInterval: 250 * time.Millisecond, stallTimeout: 500 * time.Millisecond, pathTimeout: 3 * time.Second,
+		recoveryTime: 1500 * time.Millisecond, urgencyExtension: 3 * time.Second,
 		probeInterval: max(count*50*time.Millisecond, 2*time.Second), urgentProbeInterval: max(count*10*time.Millisecond, 500*time.Millisecond),
 		probeRate: eventRate{time.Second / 2, 4 * time.Second}, unresponsiveAfter: 2 * time.Second, probeTimeout: 30 * time.Second,
 		rotationInterval: 10 * time.Second, minSleep: 20 * time.Millisecond, maxSleep: time.Second,
@@ -142,6 +147,9 @@ func (m *Mesh) finishDial(target *peer, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	target.isDialing = false
+	if errors.Is(err, refusalVersion) && !errors.Is(target.dialError, refusalVersion) {
+		m.config.Logger.Warn("cannot connect to a validator", "peer", target.id, "error", err)
+	}
 	if err != nil && !errors.Is(err, errRedundant) {
 		target.dialError, target.isUnreachable = err, target.connection.Load() == nil
 		m.counters.failedDialCount.Add(1)
@@ -162,6 +170,7 @@ func (m *Mesh) dialValidator(target *peer, address string, timeout time.Duration
 	}
 	target.recordRoundTrip(start, m.getTime())
 	link := m.newConnection(conn, true)
+	m.closeDeadConnection(target)
 	if err := m.handleOutbound(link, target); err != nil {
 		return link.closeWithError(err)
 	}
@@ -176,7 +185,9 @@ func (m *Mesh) handleOutbound(link *connection, target *peer) error {
 	if isRedundant {
 		return errRedundant
 	}
-	sent := preamble{chainID: m.config.Network.ChainID, dialer: m.selfIndex, target: uint16(target.id), session: m.session}
+	sent := preamble{
+		versions: m.versions, chainID: m.config.Network.ChainID, dialer: m.selfIndex, target: uint16(target.id), session: m.session,
+	}
 	if !m.isObserver() {
 		key, err := target.getPreambleKey()
 		if err != nil {
@@ -189,7 +200,11 @@ func (m *Mesh) handleOutbound(link *connection, target *peer) error {
 	if err = errors.Join(err, link.socket.SetDeadline(time.Now().Add(m.timing.handshakeTimeout))); err != nil {
 		return fmt.Errorf("send preamble: %w", err)
 	}
-	return m.authenticateValidator(link, target)
+	err = m.authenticateValidator(link, target)
+	if errors.Is(err, refusalVersion) {
+		return fmt.Errorf("%w, and this node speaks %s", err, m.versions)
+	}
+	return err
 }
 
 // detectDuplicateKey dials the node's own address once. If another process

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -26,26 +27,26 @@ var errDuplicateKey = errors.New("another process holds this node's key")
 // carries the key: its names, dates and signature are never checked, so the
 // wall clock is irrelevant. The application protocol name, which both ends
 // sign as part of the transcript, binds the chain id and the protocol version.
-func buildTLSConfig(key *keys.PrivateKey, chainID chain.Hash) (*tls.Config, error) {
+func buildTLSConfig(key *keys.PrivateKey, chainID chain.Hash, versions versionRange) (*tls.Config, error) {
 	privateKey := key.ToEd25519()
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: time.Unix(0, 0), NotAfter: time.Unix(1<<32, 0)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("create peer certificate: %w", err)
 	}
-	protocol := fmt.Sprintf("bulrush/%d/%s", ProtocolVersion, chainID)
+	protocols := versions.listProtocols(chainID)
 	return &tls.Config{
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		NextProtos:                  []string{protocol},
+		NextProtos:                  protocols,
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // The callers of runTLSHandshake compare the key instead.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol != protocol {
-				return fmt.Errorf("application protocol is %q, expected %q", state.NegotiatedProtocol, protocol)
+			if !slices.Contains(protocols, state.NegotiatedProtocol) {
+				return fmt.Errorf("application protocol is %q, expected one of %q", state.NegotiatedProtocol, protocols)
 			}
 			if len(state.PeerCertificates) != 1 || state.PeerCertificates[0].PublicKeyAlgorithm != x509.Ed25519 {
 				return errors.New("expected exactly one certificate, with an Ed25519 key")
@@ -66,7 +67,9 @@ func (m *Mesh) runTLSHandshake(link *connection) (chain.PublicKey, error) {
 	if err := link.tls.Handshake(); err != nil {
 		return chain.PublicKey{}, fmt.Errorf("handshake: %w", err)
 	}
-	key := chain.PublicKey(link.tls.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey))
+	state := link.tls.ConnectionState()
+	link.version = m.versions.highest - uint8(slices.Index(m.tlsConfig.NextProtos, state.NegotiatedProtocol))
+	key := chain.PublicKey(state.PeerCertificates[0].PublicKey.(ed25519.PublicKey))
 	if key == m.config.Key.GetPublicKey() {
 		// The last flight lets the other process detect the duplicate too.
 		return key, errors.Join(m.reportDuplicateKey(link), link.socket.flushBlocking())

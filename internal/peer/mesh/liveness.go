@@ -1,8 +1,11 @@
 package mesh
 
 import (
+	"cmp"
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,6 +14,20 @@ const (
 	delaySampleLifetime = 5 * time.Second
 	// maxNetworkDelay bounds the timeouts that grow with the network delay.
 	maxNetworkDelay = 4 * time.Second
+	// maxRetransmissionWait is the kernel's retransmission timeout above which a dead path would recover too late.
+	maxRetransmissionWait = 2 * time.Second
+)
+
+// pathState is the condition of the network path of a connection.
+type pathState uint32
+
+const (
+	pathLive pathState = iota
+	// pathStalled makes the peer count as not connected. Messages are still queued.
+	pathStalled
+	// pathDead also drops new messages, and makes the node dial the validator again. The connection
+	// is kept until that succeeds, so the end of a partition needs no handshakes.
+	pathDead
 )
 
 var (
@@ -24,8 +41,9 @@ type pathStatus struct {
 	isDrained bool
 	// isRetransmitting is true while data or window probes are repeated for lack
 	// of an acknowledgment. It is false for a zero window that the peer confirms.
-	isRetransmitting  bool
-	acknowledgedBytes uint64
+	isRetransmitting                 bool
+	acknowledgedBytes                uint64
+	roundTrip, retransmissionTimeout time.Duration
 }
 
 // livenessState is the part of a connection that detects its failure. Mesh.mutex guards it.
@@ -35,6 +53,8 @@ type pathStatus struct {
 // reading. Probes only give an idle connection something to acknowledge, and
 // detect, much later, a process that has stopped for good.
 type livenessState struct {
+	// pathState holds a pathState. It may be read without the mutex.
+	pathState atomic.Uint32
 	// probeSent is the time of the unanswered probe, or 0.
 	probeSent time.Duration
 	// pauseReported is when the peer was last told that a paused reader is alive.
@@ -50,6 +70,8 @@ type livenessState struct {
 	retransmissionExtension time.Duration
 }
 
+func (s *livenessState) getPathState() pathState { return pathState(s.pathState.Load()) }
+
 func (s *livenessState) recordPathStatus(now time.Duration, status pathStatus) {
 	hasProgress := status.acknowledgedBytes != s.path.acknowledgedBytes
 	s.path = status
@@ -60,7 +82,7 @@ func (s *livenessState) recordPathStatus(now time.Duration, status pathStatus) {
 	}
 }
 
-// checkPaths closes the connections whose path is dead, and returns the time
+// checkPaths updates the state of each path, and returns the time
 // of its next call. The caller holds m.mutex.
 func (m *Mesh) checkPaths(now time.Duration) time.Duration {
 	if now < m.nextPathCheck {
@@ -84,17 +106,56 @@ func (m *Mesh) checkPaths(now time.Duration) time.Duration {
 			link.retransmissionExtension = extension
 			extendRetransmissionLimit(link.socket.rawConn, extension)
 		}
-		if link.stallStart == 0 {
-			continue
-		}
-		link.stallDelay = max(link.stallDelay, m.networkDelay)
-		if deadline := link.stallStart + m.timing.pathTimeout + 4*link.stallDelay; now >= deadline {
-			link.abortConnection(errPathTimeout)
-		} else {
-			m.nextPathCheck = min(m.nextPathCheck, deadline)
-		}
+		m.updatePathState(link, now)
 	}
 	return m.nextPathCheck
+}
+
+// updatePathState sets the state that the last status of link implies. The caller holds m.mutex.
+func (m *Mesh) updatePathState(link *connection, now time.Duration) {
+	state := pathLive
+	if link.stallStart != 0 {
+		link.stallDelay = max(link.stallDelay, m.networkDelay)
+		start := link.stallStart + max(4*link.stallDelay, 2*min(link.path.roundTrip, maxNetworkDelay))
+		for _, deadline := range [...]time.Duration{start + m.timing.stallTimeout, start + m.timing.pathTimeout} {
+			if now < deadline {
+				m.nextPathCheck = min(m.nextPathCheck, deadline)
+				break
+			}
+			state++
+		}
+	}
+	previous := pathState(link.pathState.Swap(uint32(state)))
+	// An observer has few connections and takes a slot, so neither end waits for a recovery.
+	canRecover := link.peer.isValidator && !m.isObserver() &&
+		link.path.retransmissionTimeout <= maxRetransmissionWait+link.retransmissionExtension
+	switch {
+	case state == pathDead && !canRecover:
+		link.abortConnection(errPathTimeout)
+	case state == pathLive && previous != pathLive:
+		link.peer.failureCount, link.peer.dialError = 0, nil
+		m.Live.pushNotification(link.peer.id)
+	}
+}
+
+// closeDeadConnection closes the connection to target, whose host has just accepted a new one, if its path
+// is dead and stays so for timing.recoveryTime. That happens if a middlebox has forgotten the connection.
+func (m *Mesh) closeDeadConnection(target *peer) {
+	link := target.connection.Load()
+	if link == nil || link.getPathState() != pathDead {
+		return
+	}
+	select {
+	case <-time.After(m.timing.recoveryTime):
+	case <-link.ctx.Done():
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if link.getPathState() == pathDead {
+		link.abortConnection(errPathTimeout)
+		m.detachConnection(link)
+		target.isUnreachable = target.connection.Load() == nil
+	}
 }
 
 // recordRoundTrip records the duration of a probe or of a TCP connect. The kernel's
@@ -104,19 +165,25 @@ func (p *peer) recordRoundTrip(start, end time.Duration) {
 	p.roundTripEnd.Store(int64(end))
 }
 
-// computeNetworkDelay returns the lower quartile of the recent round-trip times, one per
-// validator. Overload raises it; a partition or some slow validators do not.
-func (m *Mesh) computeNetworkDelay(now time.Duration) time.Duration {
+// listRoundTrips returns the recent round-trip times in ascending order, at most one per validator.
+func (m *Mesh) listRoundTrips(now time.Duration) []time.Duration {
 	var delays []time.Duration
 	for _, target := range m.peers {
 		if end := time.Duration(target.roundTripEnd.Load()); target.isValidator && end != 0 && now-end < delaySampleLifetime {
 			delays = append(delays, time.Duration(target.roundTrip.Load()))
 		}
 	}
+	slices.Sort(delays)
+	return delays
+}
+
+// computeNetworkDelay returns the lower quartile of the recent round-trip times.
+// Overload raises it; a partition or some slow validators do not.
+func (m *Mesh) computeNetworkDelay(now time.Duration) time.Duration {
+	delays := m.listRoundTrips(now)
 	if len(delays) == 0 {
 		return 0
 	}
-	slices.Sort(delays)
 	return min(delays[(len(delays)-1)/4], maxNetworkDelay)
 }
 
@@ -135,6 +202,12 @@ func (m *Mesh) probeConnections(now time.Duration, wasSuspended bool) time.Durat
 			if link == nil {
 				continue
 			}
+			if link.getPathState() != pathLive {
+				// The response to a probe across the stall would not be a sample of the network delay.
+				link.probeSent = 0
+				link.pingSent.Store(0)
+				continue
+			}
 			lastReceived := m.updateProbeState(link, now, wasSuspended)
 			dueTime := lastReceived + interval + time.Duration(target.jitter*float64(interval/2))
 			if link.probeSent == 0 && (oldest == nil || dueTime < oldestDueTime) {
@@ -148,7 +221,11 @@ func (m *Mesh) probeConnections(now time.Duration, wasSuspended bool) time.Durat
 			return min(nextTime, dueTime)
 		}
 		m.probePacer.recordEvent(now, m.timing.probeRate)
-		m.counters.probeCount.Add(1)
+		probeCount := m.counters.probeCount.Add(1)
+		// Hostile validators can attract all probes by their silence, so a slow response is checked against other validators.
+		if delays := m.listRoundTrips(now); probeCount%3 != 0 && len(delays) != 0 && delays[len(delays)-1] > congestionDelay {
+			oldest = cmp.Or(m.drawUnprobedConnection(), oldest)
+		}
 		oldest.probeSent, wasSuspended = now, false
 		oldest.pingSent.Store(int64(now))
 		m.outbox.enqueueControl(oldest, framePing)
@@ -173,4 +250,18 @@ func (m *Mesh) updateProbeState(link *connection, now time.Duration, wasSuspende
 		link.abortConnection(errProbeTimeout)
 	}
 	return lastReceived
+}
+
+// drawUnprobedConnection draws, by weight, a live connection to a validator without an open probe. It may return nil.
+func (m *Mesh) drawUnprobedConnection() (drawn *connection) {
+	var totalWeight uint64
+	for index, weight := range m.config.Network.Validators.Weights {
+		if link := m.peers[index].connection.Load(); link != nil && link.probeSent == 0 && link.getPathState() == pathLive {
+			totalWeight += uint64(weight)
+			if rand.Uint64N(totalWeight) < uint64(weight) {
+				drawn = link
+			}
+		}
+	}
+	return drawn
 }

@@ -3,6 +3,8 @@ package mesh
 import (
 	"context"
 	"errors"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,7 +83,7 @@ func TestPathTimeoutGrowsWithTheHighestDelayOfTheStall(t *testing.T) {
 	link.peer = mesh.peers[1]
 	link.peer.connection.Store(link)
 	// isDrained keeps checkPaths from reading the kernel's status.
-	link.recordPathStatus(mesh.now, pathStatus{isDrained: true, isRetransmitting: true})
+	link.recordPathStatus(mesh.now, pathStatus{isDrained: true, isRetransmitting: true, retransmissionTimeout: time.Minute})
 	link.peer.recordRoundTrip(0, time.Second)
 	expectedTime := mesh.now + mesh.timing.pathTimeout + 4*time.Second
 	for nextTime := mesh.now; link.ctx.Err() == nil && mesh.now < time.Minute; {
@@ -90,5 +92,48 @@ func TestPathTimeoutGrowsWithTheHighestDelayOfTheStall(t *testing.T) {
 	}
 	if mesh.now != expectedTime {
 		t.Errorf("connection was closed at %s, expected %s", mesh.now, expectedTime)
+	}
+}
+
+func TestCutPathIsReportedAndRecoversWithoutAHandshake(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	var isCut atomic.Bool
+	var meshes []*Mesh
+	for index := range 2 {
+		config := f.buildConfig(index)
+		config.Dial = func(ctx context.Context, id transport.PeerID, address string) (net.Conn, error) {
+			if isCut.Load() {
+				return nil, errFirewall
+			}
+			return Dial(ctx, id, address)
+		}
+		meshes = append(meshes, f.startMesh(config, shortenPathTimeout))
+	}
+	waitUntilSettled(t, meshes...)
+	link, reverse := meshes[0].peers[1].connection.Load(), meshes[1].peers[0].connection.Load()
+	testutil.RequireNoError(t, link.socket.rawConn.Control(func(descriptor uintptr) {
+		_, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+		isCut.Store(err == nil)
+	}))
+	if !isCut.Load() {
+		t.Skip("needs TCP_RTO_MAX_MS, from Linux 6.15")
+	}
+	dropInboundPackets(t, reverse)
+	meshes[0].Send(1, transport.LaneLive, []byte{1})
+	testutil.WaitUntil(t, testTimeout, "a redial fails", func() bool {
+		return errors.Is(findPeerStats(meshes[0], 1).DialError, errFirewall)
+	})
+	if meshes[0].IsConnected(1) {
+		t.Fatal("the peer counts as connected while its path is dead")
+	}
+	meshes[0].discardReceived(link.peer)
+	testutil.RequireNoError(t, reverse.socket.rawConn.Control(func(descriptor uintptr) {
+		testutil.RequireNoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+	}))
+	receiveData(t, meshes[1].Live)
+	testutil.WaitUntil(t, testTimeout, "the recovery is notified", func() bool { return meshes[0].Live.GetStats().QueuedCount == 1 })
+	if !meshes[0].IsConnected(1) || meshes[0].peers[1].connection.Load() != link {
+		t.Error("the first connection is not in use after the recovery")
 	}
 }

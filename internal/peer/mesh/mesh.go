@@ -12,7 +12,7 @@
 //  3. outbox.go: Send queues a message, and Flush encrypts and writes without blocking.
 //  4. reader.go, inbox.go: one goroutine per connection reads within the
 //     peer's budget, and Receive takes the messages of all peers in turn.
-//  5. dialer.go: one goroutine closes dead connections (liveness.go) and starts
+//  5. dialer.go: one goroutine detects dead paths (liveness.go) and starts
 //     dials and inbound handshakes at limited rates (pacing.go).
 //
 // Lock order: Mesh.mutex, then outbox.mutex or Inbox.mutex or memoryPool.mutex.
@@ -35,9 +35,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
-
-// ProtocolVersion is the version of the peer protocol. Both ends must have the same.
-const ProtocolVersion = 3
 
 const (
 	minPenalty = time.Second
@@ -94,6 +91,7 @@ type Mesh struct {
 	selfIndex uint16
 	// session distinguishes this process from another one with the same key.
 	session   uint64
+	versions  versionRange
 	tlsConfig *tls.Config
 	// peers holds the validators and then the observer slots. It never changes.
 	peers []*peer
@@ -123,7 +121,9 @@ type Mesh struct {
 }
 
 // New returns a Mesh that does nothing until Start.
-func New(config Config) (*Mesh, error) {
+func New(config Config) (*Mesh, error) { return newMesh(config, supportedVersions) }
+
+func newMesh(config Config, versions versionRange) (*Mesh, error) {
 	validators := config.Network.Validators
 	if len(config.Addresses) != validators.Len() {
 		return nil, fmt.Errorf("mesh: %d addresses for %d validators", len(config.Addresses), validators.Len())
@@ -134,13 +134,13 @@ func New(config Config) (*Mesh, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	tlsConfig, err := buildTLSConfig(config.Key, config.Network.ChainID)
+	tlsConfig, err := buildTLSConfig(config.Key, config.Network.ChainID, versions)
 	if err != nil {
 		return nil, err
 	}
 	m := &Mesh{
 		config: config, timing: getDefaultTiming(validators.Len()), startTime: time.Now(), selfIndex: observerIndex,
-		session: generateUint64(), generation: generateUint64(), tlsConfig: tlsConfig,
+		session: generateUint64(), generation: generateUint64(), versions: versions, tlsConfig: tlsConfig,
 		memoryPools:   [laneCount]*memoryPool{newMemoryPool(liveMemoryCapacity), newMemoryPool(bulkMemoryCapacity)},
 		sharedBudgets: newSharedBudgets(), admission: newAdmission(validators.Len()),
 		maintenanceSignal: make(chan struct{}, 1),
@@ -193,7 +193,8 @@ func (m *Mesh) Send(id transport.PeerID, lane transport.Lane, message []byte) {
 		return
 	}
 	link := target.connection.Load()
-	if link == nil || len(message) == 0 || len(message) > transport.MaxMessageSize || !m.outbox.enqueueMessage(link, lane, message) {
+	isValid := len(message) != 0 && len(message) <= transport.MaxMessageSize
+	if link == nil || link.getPathState() == pathDead || !isValid || !m.outbox.enqueueMessage(link, lane, message) {
 		target.droppedSendCount.Add(1)
 		return
 	}
@@ -207,10 +208,14 @@ func (m *Mesh) Send(id transport.PeerID, lane transport.Lane, message []byte) {
 // background goroutine is scheduled.
 func (m *Mesh) Flush() { m.outbox.flushConnections() }
 
-// IsConnected reports whether a connection to peer exists.
+// IsConnected reports whether a connection to peer exists and its path is not stalled.
 func (m *Mesh) IsConnected(id transport.PeerID) bool {
 	target := m.findPeer(id)
-	return target != nil && target.connection.Load() != nil
+	if target == nil {
+		return false
+	}
+	link := target.connection.Load()
+	return link != nil && link.getPathState() == pathLive
 }
 
 // GetUnsentBytes returns the bytes for peer in the send queues and in the kernel's send buffer.

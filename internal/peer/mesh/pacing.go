@@ -41,6 +41,8 @@ type pacingState struct {
 	// retryCredit is the number of retries that may bypass retryPacer before retryCreditExpiry.
 	retryCredit       int
 	retryCreditExpiry time.Duration
+	// urgentUntil is the end of timing.urgentHandshakeRate.
+	urgentUntil time.Duration
 }
 
 // candidate is a peer whose dial, inbound handshake or probe has been due since dueTime.
@@ -79,13 +81,15 @@ func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 			}
 			continue
 		}
-		if !target.isValidator || uint16(target.id) == m.selfIndex || target.isBlocked || target.isDialing || target.connection.Load() != nil {
+		link := target.connection.Load()
+		needsDial := link == nil || link.getPathState() == pathDead
+		if !target.isValidator || uint16(target.id) == m.selfIndex || target.isBlocked || target.isDialing || !needsDial {
 			continue
 		}
 		switch dueTime := m.getDialTime(target); {
 		case dueTime > now:
 			queues.nextTime = min(queues.nextTime, dueTime)
-		case target.failureCount == 0:
+		case target.failureCount == 0 && link == nil:
 			queues.firstDials = append(queues.firstDials, candidate{target, dueTime})
 		default:
 			queues.retries = append(queues.retries, candidate{target, dueTime})
@@ -109,6 +113,9 @@ func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 func (m *Mesh) scheduleHandshakes(now time.Duration) (dials []*peer, nextTime time.Duration) {
 	queues, limit := m.buildHandshakeQueues(now), m.timing.handshakeRate
 	if m.isUrgent.Load() {
+		m.urgentUntil = now + m.timing.urgencyExtension
+	}
+	if now < m.urgentUntil {
 		limit = m.timing.urgentHandshakeRate
 	}
 	if m.networkDelay > congestionDelay {

@@ -262,3 +262,45 @@ func TestRepeatedFirstDialsDoNotStarveARetry(t *testing.T) {
 		t.Errorf("the retry waited for %s, expected at most %s", wait, 2*mesh.timing.maxBackoff)
 	}
 }
+
+func TestSilentValidatorsWithSlowProbesDoNotSetTheNetworkDelay(t *testing.T) {
+	t.Parallel()
+	const hostileCount, step = 40, 100 * time.Millisecond
+	mesh := newPacedMesh(t, false)
+	for _, target := range mesh.peers[1:] {
+		mesh.connectPeer(target)
+	}
+	var congestedTime time.Duration
+	for ; mesh.now < 10*time.Minute; mesh.now += step {
+		mesh.probeConnections(mesh.now, false)
+		for index, target := range mesh.peers[1:] {
+			link, roundTrip := target.connection.Load(), time.Millisecond
+			if index < hostileCount {
+				roundTrip = maxNetworkDelay
+			}
+			if link.probeSent != 0 {
+				target.recordRoundTrip(mesh.now-roundTrip, mesh.now)
+			}
+			if link.probeSent != 0 || index >= hostileCount {
+				link.lastReceived.Store(int64(mesh.now))
+			}
+		}
+		if mesh.computeNetworkDelay(mesh.now) > congestionDelay {
+			congestedTime += step
+		}
+	}
+	if mesh.GetStats().ProbeCount < 1000 || congestedTime > 30*time.Second {
+		t.Errorf("%d probes left the delay high for %s of 10 min, expected at most 30 s", mesh.GetStats().ProbeCount, congestedTime)
+	}
+}
+
+func TestUrgentHandshakeRateOutlastsTheQuorum(t *testing.T) {
+	t.Parallel()
+	mesh := newPacedMesh(t, true)
+	mesh.runDials(2*time.Second, reachAll)
+	mesh.SetUrgent(false)
+	mesh.runDials(time.Second, reachAll)
+	if count := mesh.countConnections(); count != pacedValidatorCount-1 {
+		t.Errorf("%d connections after 3 s, expected %d", count, pacedValidatorCount-1)
+	}
+}

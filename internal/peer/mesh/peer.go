@@ -100,6 +100,8 @@ type connection struct {
 	socket     *socket
 	tls        *tls.Conn
 	isOutbound bool
+	// version is the negotiated version of the peer protocol.
+	version uint8
 	// cancel closes the socket and records the cause.
 	ctx    context.Context
 	cancel context.CancelCauseFunc

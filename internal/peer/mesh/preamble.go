@@ -29,6 +29,7 @@ const (
 // validators' keys. So nobody off the network path can use up another
 // validator's handshake budget, even from the same source address.
 type preamble struct {
+	versions       versionRange
 	chainID        chain.Hash
 	dialer, target uint16
 	session        uint64
@@ -36,7 +37,7 @@ type preamble struct {
 }
 
 func (p *preamble) appendFields(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint16(append(buffer, preambleMagic...), ProtocolVersion)
+	buffer = append(append(buffer, preambleMagic...), p.versions.lowest, p.versions.highest)
 	buffer = append(buffer, p.chainID[:]...)
 	buffer = binary.BigEndian.AppendUint16(buffer, p.dialer)
 	buffer = binary.BigEndian.AppendUint16(buffer, p.target)
@@ -51,15 +52,19 @@ func (p *preamble) computeTag(key []byte) [tagSize]byte {
 	return [tagSize]byte(mac.Sum(nil))
 }
 
-func decodePreamble(encoded []byte) (preamble, refusal) {
+func decodePreamble(encoded []byte, ownVersions versionRange) (preamble, refusal) {
 	reader := codec.NewReader(encoded)
 	if string(reader.ReadBytes(len(preambleMagic))) != preambleMagic {
 		return preamble{}, refusalMalformed
 	}
-	if reader.ReadUint16() != ProtocolVersion {
+	versions := versionRange{lowest: reader.ReadUint8(), highest: reader.ReadUint8()}
+	if !versions.overlapsRange(ownVersions) {
 		return preamble{}, refusalVersion
 	}
-	decoded := preamble{chainID: chain.ReadHash(reader), dialer: reader.ReadUint16(), target: reader.ReadUint16(), session: reader.ReadUint64()}
+	decoded := preamble{
+		versions: versions, chainID: chain.ReadHash(reader),
+		dialer: reader.ReadUint16(), target: reader.ReadUint16(), session: reader.ReadUint64(),
+	}
 	reader.ReadInto(decoded.tag[:])
 	if reader.Finish() != nil {
 		return preamble{}, refusalMalformed
@@ -85,6 +90,7 @@ func derivePreambleKey(own *keys.PrivateKey, other chain.PublicKey) ([]byte, err
 
 // refusal is the one cleartext byte that an acceptor sends instead of a TLS
 // record. It is not authenticated, so it affects only diagnostics and backoff.
+// The acceptor's lowest and highest version follow refusalVersion.
 type refusal uint8
 
 // The values are part of the peer protocol. No TLS record starts with one.

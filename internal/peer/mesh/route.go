@@ -10,7 +10,7 @@ func ReadRoute(reader io.Reader) (dialer, target int, err error) {
 	if _, err := io.ReadFull(reader, encoded); err != nil {
 		return 0, 0, err
 	}
-	decoded, reason := decodePreamble(encoded)
+	decoded, reason := decodePreamble(encoded, supportedVersions)
 	if reason != 0 {
 		return 0, 0, reason
 	}

@@ -122,7 +122,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.expectsRefusal && count > 0 {
 		s.expectsRefusal = false
 		if isRefusal(buffer[0]) {
-			return 0, refusal(buffer[0])
+			return 0, decodeRefusal(buffer[:count])
 		}
 	}
 	return count, err

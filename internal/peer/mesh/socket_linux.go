@@ -12,12 +12,12 @@ import (
 const (
 	// handshakeUserTimeoutMilliseconds closes a connection whose handshake data stays unacknowledged that long.
 	handshakeUserTimeoutMilliseconds = 8000
-	// userTimeoutMilliseconds applies afterwards. It is long because it also ends a zero
-	// window, which is no failure. Mesh.checkPaths detects a dead path much sooner.
-	userTimeoutMilliseconds = 120_000
+	// userTimeoutMilliseconds applies afterwards. It is long, so that a connection outlasts a zero
+	// window or a partition. Mesh.checkPaths detects a dead path much sooner.
+	userTimeoutMilliseconds = 900_000
 	// maxRetransmissionTimeoutMilliseconds (Linux 6.15 and later) stops the
 	// retransmission backoff from delaying a connection that survives a partition.
-	// On an older kernel timing.pathTimeout bounds the backoff instead.
+	// On an older kernel maxRetransmissionWait ends such a connection.
 	maxRetransmissionTimeoutMilliseconds = 1000
 	unsentLimitBytes                     = 32 << 10
 )
@@ -78,8 +78,10 @@ func convertTCPInfo(info *unix.TCPInfo) pathStatus {
 	return pathStatus{
 		isDrained: info.Unacked == 0 && info.Notsent_bytes == 0,
 		// Every acknowledgment resets Probes, so one window probe may simply be in flight.
-		isRetransmitting:  info.Retransmits > 0 || info.Probes > 1,
-		acknowledgedBytes: info.Bytes_acked,
+		isRetransmitting:      info.Retransmits > 0 || info.Probes > 1,
+		acknowledgedBytes:     info.Bytes_acked,
+		roundTrip:             time.Duration(info.Rtt) * time.Microsecond,
+		retransmissionTimeout: time.Duration(info.Rto) * time.Microsecond,
 	}
 }
 

@@ -36,6 +36,8 @@ type PeerStats struct {
 	Address     string
 
 	IsConnected, IsOutbound bool
+	// ProtocolVersion is that of the connection, or 0.
+	ProtocolVersion int
 	// IsResponsive is true if the peer is connected and has no overdue probe or acknowledgment.
 	IsResponsive bool
 	IsBlocked    bool
@@ -101,8 +103,9 @@ func (m *Mesh) ListPeers() []PeerStats {
 		}
 		if link != nil {
 			isProbeOverdue := link.probeSent > time.Duration(link.lastReceived.Load()) && now-link.probeSent > m.timing.unresponsiveAfter
-			isPathStalled := link.stallStart != 0 && now-link.stallStart > m.timing.unresponsiveAfter
+			isPathStalled := link.getPathState() != pathLive
 			stats.IsConnected, stats.IsOutbound, stats.IsResponsive = true, link.isOutbound, !isProbeOverdue && !isPathStalled
+			stats.ProtocolVersion = int(link.version)
 			stats.SendQueueBytes = m.GetQueuedBytes(source.id, transport.LaneLive) + m.GetQueuedBytes(source.id, transport.LaneBulk)
 		}
 		listed = append(listed, stats)
