@@ -25,7 +25,7 @@ const (
 const (
 	frameHeaderSize = 4
 	// bulkChunkSize is the size of every chunk but a message's last. With its
-	// header, a chunk fills three TLS records.
+	// header, a chunk fills a whole number of TLS records.
 	bulkChunkSize = 3*(16<<10) - frameHeaderSize
 	laneCount     = 2
 )

@@ -117,12 +117,13 @@ func (m *Mesh) updatePathState(link *connection, now time.Duration) {
 	if link.stallStart != 0 {
 		link.stallDelay = max(link.stallDelay, m.networkDelay)
 		start := link.stallStart + max(4*link.stallDelay, 2*min(link.path.roundTrip, maxNetworkDelay))
-		for _, deadline := range [...]time.Duration{start + m.timing.stallTimeout, start + m.timing.pathTimeout} {
-			if now < deadline {
-				m.nextPathCheck = min(m.nextPathCheck, deadline)
-				break
-			}
-			state++
+		switch {
+		case now >= start+m.timing.pathTimeout:
+			state = pathDead
+		case now >= start+m.timing.stallTimeout:
+			state = pathStalled
+		default:
+			m.nextPathCheck = min(m.nextPathCheck, start+m.timing.stallTimeout)
 		}
 	}
 	previous := pathState(link.pathState.Swap(uint32(state)))

@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -11,6 +12,9 @@ import (
 const (
 	// maxBatchSize limits the plaintext of one write.
 	maxBatchSize = 128 << 10
+	// maxRecordSize limits the plaintext of one TLS record. The receiver keeps a buffer of
+	// twice the largest record for the life of the connection (journal/connection-load.md).
+	maxRecordSize = 4 << 10
 	// maxOvertakingBytes is the live data after which waiting bulk data gets one chunk.
 	maxOvertakingBytes = 256 << 10
 	// maxPeerSendBytes limits one lane's queue for one peer.
@@ -293,8 +297,12 @@ func (o *outbox) encryptBatch(link *connection) (hasBulkLeft bool, err error) {
 	o.mutex.Unlock()
 	link.socket.limitUnsentBytes(hasBulk || len(batch)-liveSize > bulkChunkSize/4)
 	link.peer.sentBytes.Add(uint64(len(batch)))
-	_, err = link.tls.Write(batch)
-	return hasBulk && isLiveDrained, err
+	for record := range slices.Chunk(batch, maxRecordSize) {
+		if _, err := link.tls.Write(record); err != nil {
+			return false, err
+		}
+	}
+	return hasBulk && isLiveDrained, nil
 }
 
 func (o *outbox) appendLiveFrames(batch []byte, link *connection) []byte {
