@@ -52,6 +52,8 @@ func (n *node) collectConsensus(w *metricWriter) {
 		lag = progress.TargetHeight - progress.Height
 	}
 	writeMetric(w, "catch_up_lag_blocks", "Certified blocks that the node has yet to fetch.", lag)
+	writeMetric(w, "catch_up_window_bytes", "Limit on the blocks and chunks in transit.", current.status.CatchUp.WindowBytes)
+	writeMetric(w, "catch_up_queued_bytes", "Fetched blocks that wait for execution.", current.status.CatchUp.QueuedBytes)
 	pendingBytes := 0
 	for index, view := range current.validators {
 		pendingBytes += view.PendingBytes

@@ -244,7 +244,9 @@ func (n *node) openReplica() error {
 	n.inspector.requestSignal, n.inspector.unitRequests = make(chan struct{}, 1), make(chan chan []consensus.UnitView)
 	n.publishSnapshot()
 	n.process = n.hooks.WrapProcess.wrapComponent(n.replica)
-	n.catchUpServer = catchup.NewServer(catchup.ServerConfig{Network: network, Store: n.store, Executor: wrappedApplication, Transport: peerTransport})
+	n.catchUpServer = catchup.NewServer(catchup.ServerConfig{
+		Store: n.store, Executor: wrappedApplication, Transport: peerTransport, Scheduler: n.replica.GetScheduler(),
+	})
 	return nil
 }
 

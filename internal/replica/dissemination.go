@@ -90,7 +90,7 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	nextLeader, hasNextLeader := r.core.FindLeader()
 	var peers, relays []chain.ValidatorIndex
 	for index, isInactive := range r.core.ListInactive() {
-		if peer := chain.ValidatorIndex(index); peer != r.self && r.isConnected(peer) {
+		if peer := chain.ValidatorIndex(index); peer != r.self && r.isSubscribed(peer) {
 			if peers = append(peers, peer); !isInactive && (peer != nextLeader || !hasNextLeader) {
 				relays = append(relays, peer)
 			}
@@ -181,7 +181,7 @@ func (r *Replica) relayShard(shard *broadcast.Shard, group int, encoded []byte) 
 	receivers := make([]chain.ValidatorIndex, 0, count/shard.GroupCount+1)
 	for offset := 1; offset < count; offset++ {
 		index := (int(r.self) + offset) % count
-		if peer := chain.ValidatorIndex(index); index%shard.GroupCount == group && peer != leader && r.isConnected(peer) {
+		if peer := chain.ValidatorIndex(index); index%shard.GroupCount == group && peer != leader && r.isSubscribed(peer) {
 			receivers = append(receivers, peer)
 		}
 	}

@@ -178,6 +178,9 @@ func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 // admitEra reports whether the core takes a message of era now. It keeps a few
 // messages of the next era, and tells a sender in an earlier era that it is behind.
 func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.Kind, encoded []byte) bool {
+	if era >= r.era && kind == wire.KindUnits {
+		r.pausedUntil[peer] = 0
+	}
 	switch {
 	case era > r.era:
 		r.notePeerEra(peer, era)

@@ -28,6 +28,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case r.err != nil:
 	case len(encoded) == 0:
 		r.penalizePeer(peer, fmt.Errorf("%w: empty message", codec.ErrMalformed))
+	case encoded[0] == kindSubscription:
+		r.handleSubscription(peer, encoded)
 	case encoded[0] >= transport.FirstOptionalKind:
 	case encoded[0] >= transport.FirstCatchUpResponseKind:
 		r.recordFailure(r.catchUp.HandleMessage(now, peer, encoded))

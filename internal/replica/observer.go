@@ -32,6 +32,10 @@ func (r *Replica) advanceObserver() {
 	if certificate := store.GetLatestCertificate(); certificate != r.certificate && certificate != nil && certificate.Commit.Height <= store.GetLastCommit().Height {
 		r.followCertificate(certificate)
 	}
+	r.forwardPending()
+}
+
+func (r *Replica) forwardPending() {
 	if r.config.Application.HasPending() && r.hasReached(r.forwardAt) {
 		r.forwardAt = r.now + observerForwardInterval
 		r.hasReached(r.forwardAt)

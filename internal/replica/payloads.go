@@ -92,8 +92,14 @@ func (r *Replica) loadPayload(block *dag.Block) bool {
 		return true
 	}
 	if entry.encoded == nil && !r.takeOffer(entry) {
-		r.requestPayload(block, entry)
-		return false
+		prefetched, isQueued := r.catchUp.FindPayload(block.Header)
+		if !isQueued {
+			r.requestPayload(block, entry)
+		}
+		if prefetched == nil {
+			return false
+		}
+		entry.encoded, r.streamNeededAt = prefetched, r.now
 	}
 	r.validatePayload(entry)
 	return entry.payload != nil

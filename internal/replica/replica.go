@@ -90,6 +90,7 @@ type Replica struct {
 	reportState
 	observerState
 	recoveryState
+	subscriptionState
 }
 
 // Open recovers a replica from its log. It signs nothing before a quorum has answered its start-up query.
@@ -119,6 +120,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		Transport: config.Transport, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
 		FindHeldBlock: r.findHeldBlock,
 	})
+	r.pausedUntil = make([]time.Duration, count)
 	r.futureMessages, r.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
 	if err := r.openLog(); err != nil {
 		return nil, err
@@ -147,11 +149,13 @@ func (r *Replica) Close() error {
 // HandleConnected tells the replica that a connection to peer was established.
 func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	r.now = now
+	r.catchUp.HandleConnected(peer)
 	if r.err != nil || !r.isValidator || int(peer) >= r.validators.Len() {
 		return
 	}
 	r.servedCheckpoints[peer] = servedCheckpoint{}
 	r.peers.ResetPeer(chain.ValidatorIndex(peer))
+	r.resetSubscription(chain.ValidatorIndex(peer))
 	r.queryPeer(chain.ValidatorIndex(peer))
 	if r.isRunning {
 		r.core.HandleConnected(chain.ValidatorIndex(peer))
@@ -175,6 +179,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.requestCheckpoint()
 		r.requestPayloads()
 		r.sendResponses()
+		r.advanceSubscription()
 	} else if r.err == nil {
 		r.advanceObserver()
 	}

@@ -69,7 +69,7 @@ func (r *Replica) reportChanges() {
 	r.reportedEvidenceCount = len(r.evidence)
 
 	r.noteHalt()
-	state, reason := r.evaluateState()
+	state, reason := r.refineState(r.evaluateState())
 	isFirst := !r.hasCaughtUp && state != StateCatchingUp && r.isStarted
 	r.hasCaughtUp = r.hasCaughtUp || isFirst
 	heights, executedHeight := r.syncedHeights, r.config.Store.GetLastCommit().Height

@@ -1,22 +1,22 @@
 package catchup
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 const (
 	initialRecordSize = 32 << 10
+	// rangeBytes is the size of one requested range of blocks, which either side handles in about a millisecond.
+	rangeBytes = 128 << 10
 	// maxBufferedBytes limits the blocks that are requested or wait for an earlier one.
 	maxBufferedBytes = 12 << 20
 	// maxExecutedBytes limits the work of one Advance.
-	maxExecutedBytes = 1 << 20
-	// maxOptionalFailures is the number of failed requests after which a validator that holds its target rejoins.
-	maxOptionalFailures = 3
+	maxExecutedBytes = 256 << 10
 )
 
 // queuedBlock is a block that a certificate proves and that is not executed yet.
@@ -29,11 +29,11 @@ type queuedBlock struct {
 }
 
 type blockState struct {
-	// queue starts at the height after the store's last commit.
-	queue             []queuedBlock
+	// queue starts at the height after the store's last commit, once dropExecutedBlocks has run.
+	queue []queuedBlock
+	// queuedBytes is the size of the records in queue.
+	queuedBytes       int
 	averageRecordSize int
-	// isQueueLong is set if many blocks were queued at the last answer with commits. That answer is stale once they are executed.
-	isQueueLong bool
 	// blockFailureCount counts the failed requests for the next block.
 	blockFailureCount int
 }
@@ -54,158 +54,170 @@ func (c *Client) findQueued(height chain.Height) *queuedBlock {
 	return &c.queue[height-c.queue[0].commit.Height]
 }
 
-func (c *Client) handleCommits(asked request, answer *response) error {
-	c.isQueueLong = len(c.queue)+len(answer.commits) > currentDistance
-	if answer.certificate == nil {
-		if answer.earliest > asked.height || (c.target != nil && c.target.Block.Height >= asked.height) {
-			return errUnavailable
-		}
-		c.pollInterval = min(max(2*c.pollInterval, minPollInterval), maxPollInterval)
-		c.isNearEnd, c.pollAt = true, c.now+c.pollInterval
-		return nil
+// FindPayload reports whether block is certified and queued. If so, payload is nil until the client has received it.
+func (c *Client) FindPayload(block *chain.Block) (payload []byte, isQueued bool) {
+	queued := c.findQueued(block.Height)
+	if queued == nil || queued.commit.BlockID != block.ID {
+		return nil, false
 	}
-	if err := c.verifyCommits(asked.height, answer); err != nil {
-		return err
+	if queued.record == nil {
+		// Peers that have lost the block may still hold its payload in their logs.
+		return nil, c.mode != modeMonitoring && c.blockFailureCount < maxOptionalFailures
 	}
-	if proven := c.getProvenCommit(); answer.commits[0].Previous != proven.ComputeHash() {
-		return fmt.Errorf("a quorum certified a chain with commit hash %s at height %d, but this node has %s; %s",
-			answer.commits[0].Previous, proven.Height, proven.ComputeHash(), blockstore.LedgerRepair)
-	}
-	for _, commit := range answer.commits {
-		c.queue = append(c.queue, queuedBlock{commit: commit})
-	}
-	c.queue[len(c.queue)-1].certificate = answer.certificate
-	if c.isNearEnd, c.pollInterval = len(answer.commits) <= currentDistance, 0; c.isNearEnd && c.config.Follow {
-		c.pollAt = c.now + minPollInterval
-	}
-	return nil
+	return queued.record.Payload, true
 }
 
-// verifyCommits checks that the commits of answer form a hash chain from height first to its valid certificate.
-func (c *Client) verifyCommits(first chain.Height, answer *response) error {
-	commits := answer.commits
-	if len(commits) == 0 || commits[0].Height != first || commits[len(commits)-1] != answer.certificate.Commit {
-		return fmt.Errorf("%w: %d commits do not lead from height %d to the certificate", chain.ErrInvalid, len(commits), first)
+// dropExecutedBlocks removes the blocks that the store holds from the queue, and the requests for them.
+func (c *Client) dropExecutedBlocks() {
+	height := c.getHeight()
+	for len(c.queue) != 0 && c.queue[0].commit.Height <= height {
+		if record := c.queue[0].record; record != nil {
+			c.queuedBytes -= getRecordSize(record)
+		}
+		c.queue[0], c.queue, c.blockFailureCount = queuedBlock{}, c.queue[1:], 0
 	}
+	for key := range c.openRequests {
+		if key.query == queryBlocks && key.height+chain.Height(key.argument) <= height+1 {
+			c.removeRequest(key)
+		}
+	}
+}
+
+func (c *Client) clearQueue() {
+	c.cancelSubscription()
+	c.cancelRequests(queryCommits, queryBlocks)
+	c.queue, c.queuedBytes, c.blockFailureCount = nil, 0, 0
+	c.markers, c.reached, c.isLagging, c.roundTrip = nil, nil, false, 0
+}
+
+// queueCommits appends the commits of received that are new. Its first height is at most one above the proven one.
+func (c *Client) queueCommits(received *response) error {
+	commits, proven := received.commits, c.getProvenCommit()
+	if len(commits) == 0 || commits[0].Height != received.height || commits[len(commits)-1] != received.certificate.Commit {
+		return fmt.Errorf("%w: %d commits do not lead from height %d to the certificate",
+			chain.ErrInvalid, len(commits), received.height)
+	}
+	firstNew := slices.IndexFunc(commits, func(commit chain.Commit) bool { return commit.Height == proven.Height+1 })
+	if firstNew < 0 {
+		return nil
+	}
+	commits = commits[firstNew:]
 	for index := 1; index < len(commits); index++ {
 		if commits[index].Previous != commits[index-1].ComputeHash() {
 			return fmt.Errorf("%w: commit %d does not extend the one before", chain.ErrInvalid, commits[index].Height)
 		}
 	}
-	_, err := answer.certificate.Verify(c.config.Network, c.config.Verifier)
-	return err
+	if _, err := received.certificate.Verify(c.config.Network, c.config.Verifier); err != nil {
+		return err
+	}
+	if commits[0].Previous != proven.ComputeHash() {
+		if c.IsAssisting() {
+			// The core finds the conflict too, and halts.
+			c.becomeIdle()
+			return nil
+		}
+		return fmt.Errorf("a quorum certified a chain with commit hash %s at height %d, but this node has %s; %s",
+			commits[0].Previous, proven.Height, proven.ComputeHash(), blockstore.LedgerRepair)
+	}
+	for _, commit := range commits {
+		c.queue = append(c.queue, queuedBlock{commit: commit})
+	}
+	c.queue[len(c.queue)-1].certificate, c.provenAt = received.certificate, c.now
+	return nil
 }
 
-func (c *Client) markRequested(asked request, isRequested bool) {
-	for offset := range chain.Height(asked.argument) {
-		if queued := c.findQueued(asked.height + offset); queued != nil {
+func (c *Client) markRequested(key request, isRequested bool) {
+	for offset := range chain.Height(key.argument) {
+		if queued := c.findQueued(key.height + offset); queued != nil {
 			queued.isRequested = isRequested
 		}
 	}
 }
 
-// requestBlocks asks for the lowest missing ranges, as far as the buffer allows.
+// requestBlocks requests the lowest missing ranges, as far as the window and the buffer allow.
 func (c *Client) requestBlocks() {
-	bufferedBytes, responseBytes := 0, targetResponseBytes
-	if c.isPaced() {
-		responseBytes = pacedResponseBytes
-	}
-	for index := 0; index < len(c.queue) && bufferedBytes < maxBufferedBytes; index++ {
+	bufferedBytes := 0
+	for index := 0; index < len(c.queue) && bufferedBytes < maxBufferedBytes && (index == 0 || c.hasCredit()); index++ {
 		queued := &c.queue[index]
 		if queued.record != nil {
 			bufferedBytes += getRecordSize(queued.record)
 			continue
 		}
-		if bufferedBytes += c.averageRecordSize; queued.isRequested {
+		bufferedBytes += c.averageRecordSize
+		if queued.isRequested {
 			continue
 		}
-		count, limit := 1, min(responseBytes/c.averageRecordSize, maxRecordCount, len(c.queue)-index)
+		count, limit := 1, min(rangeBytes/c.averageRecordSize, maxRecordCount, len(c.queue)-index)
 		for count < limit && c.queue[index+count].record == nil && !c.queue[index+count].isRequested {
 			count++
 		}
-		asked := request{query: queryBlocks, height: queued.commit.Height, argument: uint64(count)}
-		if !c.sendPacedRequest(asked, count*c.averageRecordSize) {
-			return
-		}
-		c.markRequested(asked, true)
+		key := request{query: queryBlocks, height: queued.commit.Height, argument: uint64(count)}
+		c.addRequest(key, count*c.averageRecordSize)
+		c.markRequested(key, true)
 	}
 }
 
 // verifyRecord checks the block and payload of record against a proven commit.
 func verifyRecord(record *blockstore.Record, commit *chain.Commit) error {
 	if record.Commit != *commit || record.Block.ID != commit.BlockID || !record.Block.MatchesPayload(record.Payload) {
-		return fmt.Errorf("%w: block or payload does not match the certified commit at height %d", chain.ErrInvalid, commit.Height)
+		return fmt.Errorf("%w: block or payload does not match the certified commit at height %d",
+			chain.ErrInvalid, commit.Height)
 	}
 	return nil
 }
 
-func (c *Client) handleBlocks(asked request, answer *response) error {
-	if len(answer.records) == 0 {
+func (c *Client) handleBlocks(received *response) error {
+	if len(received.records) == 0 {
 		return errUnavailable
 	}
-	// A record keeps its whole response in memory, so padding would bypass maxBufferedBytes.
-	isPadded := len(answer.content) != 0 || len(answer.commits) != 0 || answer.certificate != nil || answer.checkpoint != nil ||
-		slices.ContainsFunc(answer.records, func(record *blockstore.Record) bool { return len(record.Outcomes) != 0 })
-	if uint64(len(answer.records)) > asked.argument || isPadded {
-		return fmt.Errorf("%w: response has more than the %d requested blocks", chain.ErrInvalid, asked.argument)
+	if uint64(len(received.records)) > received.argument || len(received.commits) != 0 {
+		return fmt.Errorf("%w: response has more than the %d requested blocks", chain.ErrInvalid, received.argument)
 	}
-	size := 0
-	for offset, record := range answer.records {
-		queued := c.findQueued(asked.height + chain.Height(offset))
-		if err := verifyRecord(record, &queued.commit); err != nil {
+	return c.queueRecords(received)
+}
+
+// queueRecords adds the records of received to their queued commits.
+func (c *Client) queueRecords(received *response) error {
+	recordBytes := 0
+	for _, record := range received.records {
+		recordBytes += getRecordSize(record)
+	}
+	for offset, record := range received.records {
+		queued := c.findQueued(received.height + chain.Height(offset))
+		if len(record.Outcomes) != 0 {
+			return fmt.Errorf("%w: block %d has outcomes that were not requested", chain.ErrInvalid, record.Commit.Height)
+		}
+		if queued == nil || queued.record != nil {
+			recordBytes -= getRecordSize(record)
+			received.records[offset] = nil
+		} else if err := verifyRecord(record, &queued.commit); err != nil {
 			return err
 		}
-		queued.record, size = record, size+getRecordSize(record)
 	}
-	if c.averageRecordSize = (c.averageRecordSize + size/len(answer.records)) / 2; c.isForNextBlock(asked) {
-		c.blockFailureCount = 0
-	}
-	return nil
-}
-
-// isForNextBlock reports whether execution waits for asked. Later blocks may be available while the next one is pruned.
-func (c *Client) isForNextBlock(asked request) bool {
-	return asked.height == c.config.Store.GetLastCommit().Height+1
-}
-
-// executeBlocks executes the received blocks at the head of the queue.
-func (c *Client) executeBlocks() error {
-	store := c.config.Store
-	for size := 0; len(c.queue) != 0 && c.queue[0].record != nil; {
-		if size >= maxExecutedBytes {
-			c.deadline = c.now
-			break
+	for _, record := range received.records {
+		if record == nil {
+			continue
 		}
-		queued := c.queue[0]
-		c.queue[0], c.queue = queuedBlock{}, c.queue[1:]
-		size += getRecordSize(queued.record)
-		block := queued.record.Block
-		payload, err := c.config.Executor.DecodePayload(queued.record.Payload)
-		if err != nil {
-			return fmt.Errorf("decode the certified block %d: %w", block.Height, err)
+		// A payload keeps its whole message in memory, so padding would bypass maxBufferedBytes.
+		if received.size > recordBytes+recordBytes/8 {
+			record.Payload = bytes.Clone(record.Payload)
 		}
-		if _, err := executor.New(c.config.Executor, store).ExecuteBlock(block, payload, &queued.commit); err != nil {
-			return fmt.Errorf("execute the certified block %d: %w", block.Height, err)
-		}
-		if queued.certificate != nil {
-			if err := store.SetCertificate(queued.certificate); err != nil {
-				return err
-			}
-			if block.IsLastOfEra() {
-				c.raiseTarget(&chain.Checkpoint{Block: block, Certificate: queued.certificate})
-			}
-		}
-	}
-	if len(c.queue) == 0 && c.isQueueLong {
-		c.isNearEnd, c.isQueueLong = false, false
+		c.findQueued(record.Commit.Height).record = record
+		c.queuedBytes += getRecordSize(record)
+		c.averageRecordSize += (getRecordSize(record) - c.averageRecordSize) / 4
 	}
 	return nil
 }
 
-// findLocalBlock returns the next block if this node holds it, or nil. No peer may have it.
-func (c *Client) findLocalBlock() (*chain.Block, []byte) {
-	store := c.config.Store
-	height := store.GetLastCommit().Height + 1
+// isForNextBlock reports whether execution waits for key. Later blocks may be available while the next one is pruned.
+func (c *Client) isForNextBlock(key request) bool { return key.height <= c.getHeight()+1 }
+
+// findNextBlock returns the block after the last commit, or nil. It may be one that only this node holds.
+func (c *Client) findNextBlock() (*chain.Block, []byte) {
+	store, height := c.config.Store, c.getHeight()+1
+	if queued := c.findQueued(height); queued != nil && queued.record != nil {
+		return queued.record.Block, queued.record.Payload
+	}
 	if store.HasBlock(height) {
 		if record, err := store.ReadRecord(height); err == nil {
 			return record.Block, record.Payload
@@ -217,17 +229,43 @@ func (c *Client) findLocalBlock() (*chain.Block, []byte) {
 	return c.config.FindHeldBlock(c.target.Block, height)
 }
 
-func (c *Client) executeLocalBlocks() error {
-	for block, encoded := c.findLocalBlock(); block != nil && c.snapshot == nil; block, encoded = c.findLocalBlock() {
-		c.cancelRequests(queryCommits, queryBlocks)
-		c.queue = nil
-		payload, err := c.config.Executor.DecodePayload(encoded)
-		if err == nil {
-			_, err = executor.New(c.config.Executor, c.config.Store).ExecuteBlock(block, payload, nil)
+// executeBlocks executes the blocks that follow the last commit, as far as they are held.
+func (c *Client) executeBlocks() error {
+	defer c.dropExecutedBlocks()
+	for size := 0; size < maxExecutedBytes; {
+		block, encoded := c.findNextBlock()
+		if block == nil {
+			return nil
 		}
-		if err != nil {
+		if err := c.executeBlock(block, encoded); err != nil {
 			return fmt.Errorf("execute block %d: %w", block.Height, err)
 		}
+		size += recordOverhead + len(encoded)
 	}
+	c.scheduleAdvance(c.now)
 	return nil
+}
+
+func (c *Client) executeBlock(block *chain.Block, encoded []byte) error {
+	payload, err := c.config.Executor.DecodePayload(encoded)
+	if err != nil {
+		return err
+	}
+	if releasable, isReleasable := payload.(interface{ Release() }); isReleasable {
+		defer releasable.Release()
+	}
+	queued := c.findQueued(block.Height)
+	if queued == nil {
+		// The peers may lack the height of the open poll.
+		c.cancelRequests(queryCommits)
+		_, err := c.executor.ExecuteBlock(block, payload, nil)
+		return err
+	}
+	if _, err := c.executor.ExecuteBlock(block, payload, &queued.commit); err != nil || queued.certificate == nil {
+		return err
+	}
+	if block.IsLastOfEra() {
+		c.raiseTarget(&chain.Checkpoint{Block: block, Certificate: queued.certificate})
+	}
+	return c.config.Store.SetCertificate(queued.certificate)
 }

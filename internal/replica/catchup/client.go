@@ -4,28 +4,42 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
-const (
-	// currentDistance is the number of missing blocks up to which a node counts as current.
-	currentDistance = 16
-	// A follower polls at an interval that doubles while nothing is new.
-	minPollInterval = 40 * time.Millisecond
-	maxPollInterval = 320 * time.Millisecond
-	// probeInterval is the time between a follower's questions for all peers' ranges, until it is current.
-	probeInterval = time.Second
-)
+// maxOptionalFailures is the number of failed requests after which a validator that holds its target rejoins.
+const maxOptionalFailures = 3
+
+// stallTimeout, after a request's timeout, is the time without a new certificate after which the chain may need this validator.
+const stallTimeout = time.Second
+
+// longRoundTrip is about ten of the shortest rounds.
+const longRoundTrip = 250 * time.Millisecond
 
 // errUnavailable reports a response that is valid but lacks the requested data.
 var errUnavailable = errors.New("peer does not hold the data")
+
+// mode says what the client does with certified blocks.
+type mode uint8
+
+const (
+	// modeIdle only fills the gaps of an archive.
+	modeIdle mode = iota
+	// modeExecuting fetches and executes blocks. An observer never leaves it.
+	modeExecuting
+	// modePrefetching follows modeExecuting while the validator fetches the era's units. The
+	// core executes the blocks, with payloads from the queue. If the era ends first, the queue
+	// holds all of its blocks, and the validator joins the next era at its start.
+	modePrefetching
+	// modeMonitoring only polls, to measure whether the core keeps up with the live broadcasts.
+	modeMonitoring
+)
 
 // ClientConfig configures a Client.
 type ClientConfig struct {
@@ -50,295 +64,312 @@ type Progress struct {
 	// TargetHeight is the highest block that a certificate has proven.
 	Height, TargetHeight                chain.Height
 	RestoredChunkCount, TotalChunkCount int
-	// IsCurrent is set in a follower that is at most a few blocks behind most of its peers.
+	// WindowBytes is the limit on the bytes in transit, and QueuedBytes the size of the blocks that wait for execution.
+	WindowBytes, QueuedBytes int
+	// IsCurrent is set in a follower that has reached the heights of its peers and keeps up with them.
 	IsCurrent bool
 }
 
 // Client fetches, checks and executes certified blocks. The replica's goroutine calls all methods.
 type Client struct {
 	config        ClientConfig
-	random        *rand.Rand
+	executor      executor.Executor
 	now, deadline time.Duration
-
-	peers   []peerState
-	pending []pendingRequest
-	lastID  uint32
-	// expired holds the latest requests that timed out, so that late responses count in their peers' latency.
-	expired []pendingRequest
-	timeout time.Duration
-	// answeredAt is the time of the last useful response, and silentCount the timeouts since.
-	answeredAt  time.Duration
-	silentCount int
-	// refusalCount is the number of responses without valid data since answeredAt.
-	refusalCount int
-	// fallbackPeer is the last peer that served data, or noPeer if it has failed since.
-	fallbackPeer transport.PeerID
-
-	isActive, isCurrent bool
+	mode          mode
+	peers         []peerState
 	// target is the latest verified checkpoint, or nil.
 	target *chain.Checkpoint
 	// latestSnapshot is the certified commit that names the highest snapshot.
 	latestSnapshot chain.Commit
-	// isNearEnd is set if the last request for commits found few new ones.
-	isNearEnd       bool
-	pollAt, probeAt time.Duration
-	pollInterval    time.Duration
-
-	blockState
-	snapshotState
-	pacingState
-	backfillAt time.Duration
 	// restoreCount is the number of completed restores since the node was last current. Each doubles the distance
 	// for the next, or a node whose restores outlast snapshotDistance intervals would repeat them for ever.
 	restoreCount int
+	// joinAt is set by PostponeJoin, and provenAt is the time at which the queue last grew.
+	joinAt, provenAt time.Duration
+
+	requestState
+	blockState
+	subscriptionState
+	lagState
+	snapshotState
+	backfillState
 }
 
-// NewClient returns an inactive client.
+// NewClient returns an idle client.
 func NewClient(config ClientConfig) *Client {
-	return &Client{
-		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), timeout: minRequestTimeout, fallbackPeer: noPeer,
-		peers: make([]peerState, config.Network.Validators.Len()), blockState: blockState{averageRecordSize: initialRecordSize},
+	c := &Client{
+		config: config, executor: executor.New(config.Executor, config.Store),
+		peers: make([]peerState, config.Network.Validators.Len()),
 	}
+	c.averageRecordSize, c.source, c.fasterPeer = initialRecordSize, noPeer, noPeer
+	c.initializeRequests()
+	return c
 }
 
-// Start activates the client until the store holds target, which is verified or
-// nil, and most certified blocks after it. It may be called again with a later target.
+// Start makes the client execute blocks until the store holds target, which is verified
+// or nil, and has reached the peers' latest certificate. It may be called again with a later target.
 func (c *Client) Start(now time.Duration, target *chain.Checkpoint) {
-	if c.now = now; !c.isActive {
-		c.startPacing()
-	}
-	c.isActive, c.isNearEnd, c.pollAt = true, false, now
+	c.now, c.mode = now, modeExecuting
 	c.raiseTarget(c.config.Store.GetLatestCheckpoint())
 	c.raiseTarget(target)
+	c.dropExecutedBlocks()
+	c.pollAt = now
+}
+
+// PostponeJoin keeps a validator's client executing blocks until the given time, for as long as the chain grows without it.
+func (c *Client) PostponeJoin(until time.Duration) { c.joinAt = until }
+
+// IsJoinPostponed reports whether PostponeJoin applies.
+func (c *Client) IsJoinPostponed() bool {
+	return c.now < c.joinAt && c.IsChainGrowing()
+}
+
+// IsChainGrowing reports whether the client has just received a new certificate.
+func (c *Client) IsChainGrowing() bool {
+	return c.provenAt != 0 && c.now < c.provenAt+stallTimeout+c.polls.GetTimeout()
+}
+
+// AssistCore makes a client that does not execute blocks measure the lag of the core. It also fetches the
+// payloads unless the core gets them live, since a narrow link cannot carry both. Over a long round trip
+// it does so anyway: broadcasts then arrive many rounds out of order, and the core fetches too slowly.
+func (c *Client) AssistCore(isSubscribed bool) {
+	switch {
+	case c.mode == modeExecuting:
+	case !isSubscribed || c.roundTrip > longRoundTrip:
+		c.mode = modePrefetching
+	case c.mode != modeMonitoring:
+		c.mode = modeMonitoring
+		c.raiseTarget(c.config.Store.GetLatestCheckpoint())
+		c.cancelSubscription()
+		c.cancelRequests(queryBlocks)
+	}
+}
+
+// FinishAssistance makes an assisting client idle once a poll after the time since has shown that the core keeps up.
+func (c *Client) FinishAssistance(since time.Duration) {
+	if c.IsAssisting() && c.IsRecent() && c.reached.learnedAt > since && c.lag < maxLiveLag {
+		c.becomeIdle()
+	}
+}
+
+func (c *Client) becomeIdle() {
+	c.mode = modeIdle
+	c.clearQueue()
 }
 
 func (c *Client) raiseTarget(checkpoint *chain.Checkpoint) {
-	if checkpoint != nil && (c.target == nil || checkpoint.Block.Era > c.target.Block.Era) {
-		if c.target = checkpoint; checkpoint.Certificate.Commit.SnapshotHeight > c.latestSnapshot.SnapshotHeight {
-			c.latestSnapshot = checkpoint.Certificate.Commit
-		}
+	if checkpoint == nil || checkpoint.Block.Era < c.getTargetEra() {
+		return
+	}
+	c.target = checkpoint
+	if commit := checkpoint.Certificate.Commit; commit.SnapshotHeight > c.latestSnapshot.SnapshotHeight {
+		c.latestSnapshot = commit
 	}
 }
 
+// getTargetEra returns the era after the target.
+func (c *Client) getTargetEra() chain.Era {
+	if c.target == nil {
+		return 0
+	}
+	return c.target.Block.Era + 1
+}
+
+func (c *Client) getTargetHeight() chain.Height {
+	if c.target == nil {
+		return 0
+	}
+	return c.target.Block.Height
+}
+
+func (c *Client) getHeight() chain.Height { return c.config.Store.GetLastCommit().Height }
+
 // IsActive reports whether the client may append to the store. Nothing else may while it is.
-func (c *Client) IsActive() bool { return c.isActive }
+func (c *Client) IsActive() bool { return c.mode == modeExecuting }
+
+// IsAssisting reports whether the client runs beside a core that has not kept up for long.
+func (c *Client) IsAssisting() bool { return c.mode == modePrefetching || c.mode == modeMonitoring }
 
 // GetProgress returns the current Progress.
 func (c *Client) GetProgress() Progress {
-	progress := Progress{Phase: "blocks", Height: c.config.Store.GetLastCommit().Height, TargetHeight: c.getProvenCommit().Height, IsCurrent: c.isCurrent}
-	if c.target != nil {
-		progress.TargetHeight = max(progress.TargetHeight, c.target.Block.Height)
+	progress := Progress{
+		Phase: "blocks", Height: c.getHeight(), TargetHeight: max(c.getProvenCommit().Height, c.getTargetHeight()),
+		WindowBytes: c.window.bytes, QueuedBytes: c.queuedBytes, IsCurrent: c.isCurrent,
 	}
 	if c.snapshot != nil {
-		progress.Phase, progress.TotalChunkCount, progress.RestoredChunkCount = "snapshot", c.chunkCount, c.chunkCount-len(c.missingChunks)
+		progress.Phase = "snapshot"
+		progress.TotalChunkCount, progress.RestoredChunkCount = c.chunkCount, c.chunkCount-len(c.missingChunks)
 	}
 	return progress
 }
 
-// hasReached reports whether deadline has passed, and otherwise schedules the next Advance no later than it.
-func (c *Client) hasReached(deadline time.Duration) bool {
-	if c.now >= deadline {
-		return true
+func (c *Client) scheduleAdvance(deadline time.Duration) { c.deadline = min(c.deadline, deadline) }
+
+// HandleConnected records a new connection to peer, which has lost the requests of the old one.
+func (c *Client) HandleConnected(peer transport.PeerID) {
+	for _, source := range c.listRequesters() {
+		source.ResetPeer(peer)
 	}
-	c.deadline = min(c.deadline, deadline)
-	return false
+	if peer == c.source {
+		c.source = noPeer
+	}
+	c.claimRequestAt = 0
 }
 
-// HandleMessage takes one response. Call Advance afterwards. An error is fatal.
+// HandleMessage takes one response or push. Call Advance afterwards. An error is fatal.
 func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded []byte) error {
-	if c.now = now; int(peer) >= len(c.peers) || (!c.isActive && len(c.pending) == 0) {
+	c.now = now
+	if int(peer) >= len(c.peers) || !c.isExpected(peer, encoded) {
 		return nil
 	}
-	answer, err := decodeResponse(c.config.Network, encoded)
+	received, err := decodeResponse(c.config.Network, encoded)
 	if err != nil {
-		c.rejectPeer(peer, err)
+		c.penalizePeer(peer, err)
 		return nil
 	}
-	state := &c.peers[peer]
-	state.hasAdvanced = state.hasAdvanced || (state.hasAnswered && answer.last > state.last)
-	state.hasAnswered, state.hasClaim, state.earliest, state.last = true, true, answer.earliest, answer.last
-	c.updateClaimedHeight()
-	isAnswered := func(pending pendingRequest) bool {
-		return pending.id == answer.id && pending.peer == peer && pending.query == answer.query
+	key := received.request
+	if received.retryAfter != 0 {
+		c.recordRefusal(key, peer, received.retryAfter)
+		return nil
 	}
-	position := slices.IndexFunc(c.pending, isAnswered)
-	if position < 0 {
-		if late := slices.IndexFunc(c.expired, isAnswered); late >= 0 {
-			c.recordLatency(c.expired[late])
-			c.expired = slices.Delete(c.expired, late, late+1)
+	c.recordClaim(peer, received)
+	c.dropExecutedBlocks()
+	switch err := c.handleResponse(peer, received); {
+	case err == nil:
+		if key.query != queryRange {
+			c.recordSuccess(key, peer, len(encoded))
 		}
 		return nil
-	}
-	asked := c.takeRequest(position)
-	switch err := c.handleResponse(asked.request, answer); {
-	case err == nil:
-		c.recordLatency(asked)
-		state.avoidance, c.answeredAt, c.silentCount, c.refusalCount, c.fallbackPeer = 0, now, 0, 0, peer
-		return nil
 	case errors.Is(err, errUnavailable):
-		// This wait does not double, or the peer's snapshot would be replaced before each next request.
-		state.avoidUntil = max(state.avoidUntil, now+minAvoidance)
+		c.recordRefusal(key, peer, unavailableBackoff)
 	case errors.Is(err, chain.ErrInvalid):
-		c.rejectPeer(peer, err)
+		c.recordRefusal(key, peer, maxBackoff)
+		c.penalizePeer(peer, err)
 	default:
 		return err
 	}
 	c.refusalCount++
-	c.dropFallbackPeer(peer)
-	c.noteFailure(asked.request)
+	if peer == c.holder && c.progressAt != now {
+		c.holder = noPeer
+	}
+	c.recordFailure(key)
 	return nil
 }
 
-func (c *Client) rejectPeer(peer transport.PeerID, cause error) {
-	c.avoidPeer(peer, maxAvoidance)
+// isExpected reports, without decoding its content, whether the client waits for the message encoded.
+func (c *Client) isExpected(peer transport.PeerID, encoded []byte) bool {
+	switch key := readResponseKey(encoded); key.query {
+	case queryRange:
+		return c.config.Follow
+	case querySubscribe:
+		return peer == c.source && c.credit > 0
+	default:
+		return c.selectRequester(key).IsAwaited(key, peer)
+	}
+}
+
+func (c *Client) penalizePeer(peer transport.PeerID, cause error) {
+	if peer == c.source {
+		c.cancelSubscription()
+	}
 	c.config.Transport.Penalize(peer, fmt.Errorf("catch-up response: %w", cause))
 }
 
 // handleResponse returns errUnavailable, an error that wraps chain.ErrInvalid, or a fatal one.
-func (c *Client) handleResponse(asked request, answer *response) error {
-	if checkpoint := answer.checkpoint; checkpoint != nil && (c.target == nil || checkpoint.Block.Era > c.target.Block.Era) {
+func (c *Client) handleResponse(peer transport.PeerID, received *response) error {
+	if checkpoint := received.checkpoint; checkpoint != nil && checkpoint.Block.Era >= c.getTargetEra() {
 		if _, err := checkpoint.Verify(c.config.Network, c.config.Verifier); err != nil {
 			return err
 		}
 		c.raiseTarget(checkpoint)
 	}
-	// A peer that lacks the requested data, or has a later snapshot, sends its latest certificate, which names a snapshot that it serves.
-	if hint := answer.certificate; hint != nil && len(answer.commits) == 0 && asked.query != queryBackfill {
+	// A peer that lacks the requested data, or has a later snapshot, sends
+	// its latest certificate, which names a snapshot that it serves.
+	if hint := received.certificate; hint != nil && len(received.commits) == 0 && received.query != queryBackfill {
 		if hint.Commit.SnapshotHeight > c.latestSnapshot.SnapshotHeight {
 			if _, err := hint.Verify(c.config.Network, c.config.Verifier); err != nil {
 				return err
 			}
-			c.latestSnapshot = hint.Commit
+			c.latestSnapshot, c.holder, c.progressAt = hint.Commit, peer, c.now
 		}
-		if asked.query != queryChunk {
+		if received.query != queryChunk {
 			return errUnavailable
 		}
 	}
-	switch asked.query {
+	switch received.query {
 	case queryCommits:
-		return c.handleCommits(asked, answer)
+		return c.handlePoll(peer, received)
+	case querySubscribe:
+		return c.handlePush(received)
 	case queryBlocks:
-		return c.handleBlocks(asked, answer)
+		return c.handleBlocks(received)
 	case queryBackfill:
 		if c.snapshot != nil {
-			return c.handleRedoBlocks(asked, answer)
+			return c.handleRedoBlocks(received)
 		}
-		return c.handleBackfill(asked, answer)
+		return c.handleBackfill(received)
 	case queryManifest:
-		return c.handleManifest(answer)
-	}
-	return c.handleChunk(asked, answer)
-}
-
-func (c *Client) noteFailure(failed request) {
-	switch failed.query {
-	case queryCommits, queryBlocks:
-		if c.isForNextBlock(failed) {
-			c.blockFailureCount++
-		}
-	case queryManifest, queryChunk:
-		c.snapshotFailureCount++
-	case queryBackfill:
-		if c.snapshot != nil {
-			c.snapshotFailureCount++
-		} else {
-			c.backfillAt = c.now + backfillRetryInterval
-		}
-	}
-}
-
-// Advance executes blocks and sends requests, and returns the time at which it
-// must be called again. An inactive client only fills an archive's gaps. An error is fatal.
-func (c *Client) Advance(now time.Duration) (time.Duration, error) {
-	c.now, c.deadline = now, noDeadline
-	c.expireRequests()
-	if c.isActive {
-		if err := c.advanceActive(); err != nil {
-			return 0, err
-		}
-	}
-	if !c.isActive || c.isCurrent {
-		c.requestBackfill()
-	}
-	return c.deadline, nil
-}
-
-func (c *Client) advanceActive() error {
-	if err := c.executeBlocks(); err != nil {
-		return err
-	}
-	if err := c.executeLocalBlocks(); err != nil {
-		return err
-	}
-	if err := c.advanceSnapshot(); err != nil || c.snapshot != nil {
-		return err
-	}
-	store := c.config.Store
-	if held := store.GetLatestCheckpoint(); c.target != nil && c.target.Block.Height <= store.GetLastCommit().Height && (held == nil || held.Block.Era < c.target.Block.Era) {
-		if err := store.SaveCheckpoint(c.target); err != nil {
-			return fmt.Errorf("save the checkpoint of era %d: %w", c.target.Block.Era, err)
-		}
-	}
-	hasTarget := c.target == nil || c.target.Block.Height <= store.GetLastCommit().Height
-	if c.config.Follow {
-		c.updateIsCurrent(hasTarget)
-	} else if hasTarget && ((c.isNearEnd && len(c.queue) == 0) || c.blockFailureCount >= maxOptionalFailures) {
-		// The blocks after the target are optional, since the core fetches whatever is left.
-		c.cancelRequests(queryCommits, queryBlocks)
-		c.isActive, c.queue, c.blockFailureCount, c.restoreCount = false, nil, 0, 0
-		return nil
-	}
-	c.requestBlocks()
-	// After a short chain, its blocks come first. Otherwise a validator would follow for ever.
-	if len(c.queue) < targetCommitCount && (!c.isNearEnd || len(c.queue) == 0) && !c.isPending(queryCommits) && c.hasReached(c.pollAt) {
-		asked := request{query: queryCommits, height: c.getProvenCommit().Height + 1}
-		if c.target != nil {
-			asked.argument = uint64(c.target.Block.Era) + 1
-		}
-		c.sendRequest(asked)
+		return c.handleManifest(received)
+	case queryChunk:
+		return c.handleChunk(received)
 	}
 	return nil
 }
 
-// updateIsCurrent requires that most connected weight claims a height near the follower's. A follower has few
-// peers, which may all have old disks or be cut off. So their heights must also rise, unless more than
-// a third of the total weight agrees, which includes a signer of every certificate.
-func (c *Client) updateIsCurrent(hasTarget bool) {
-	progress := c.GetProgress()
-	if progress.TargetHeight > progress.Height+4*currentDistance {
-		c.isCurrent = false
-	}
-	if c.isCurrent || !hasTarget || !c.isNearEnd {
-		return
-	}
-	mustProbe := c.hasReached(c.probeAt)
-	validators := c.config.Network.Validators
-	// totalAgreeingWeight includes the peers that are no longer connected.
-	var connectedWeight, agreeingWeight, advancingWeight, totalAgreeingWeight chain.Weight
-	for index, weight := range validators.Weights {
-		peer, state := transport.PeerID(index), &c.peers[index]
-		isConnected := c.isConnected(peer)
-		if isConnected {
-			if connectedWeight += weight; mustProbe {
-				state.hasClaim = false
-				c.config.Transport.Send(peer, transport.LaneBulk, request{query: queryRange}.encodeMessage())
-			}
-		}
-		if !state.hasClaim || state.last > progress.Height+currentDistance {
-			continue
-		}
-		if totalAgreeingWeight += weight; isConnected {
-			if agreeingWeight += weight; state.hasAdvanced {
-				advancingWeight += weight
-			}
+// Advance executes blocks and sends requests, and returns the time at which it
+// must be called again. An error is fatal.
+func (c *Client) Advance(now time.Duration) (time.Duration, error) {
+	c.now, c.deadline = now, noDeadline
+	if c.mode == modeExecuting {
+		if err := c.advanceExecution(); err != nil {
+			return 0, err
 		}
 	}
-	c.isCurrent = 2*advancingWeight > connectedWeight || (2*agreeingWeight > connectedWeight && validators.ExceedsOneThird(totalAgreeingWeight))
-	if c.isCurrent {
-		c.restoreCount = 0
+	if c.mode != modeIdle && c.snapshot == nil {
+		c.dropExecutedBlocks()
+		c.measureLag()
+		c.requestBlocks()
+		c.advanceSubscription()
 	}
-	if mustProbe {
-		c.probeAt = c.now + probeInterval
-		c.hasReached(c.probeAt)
+	if c.mode != modeExecuting || c.isCurrent {
+		c.requestBackfill()
 	}
+	c.sendDueRequests()
+	return c.deadline, nil
+}
+
+func (c *Client) advanceExecution() error {
+	if c.snapshot == nil {
+		if err := c.executeBlocks(); err != nil {
+			return err
+		}
+	}
+	if err := c.advanceSnapshot(); err != nil || c.snapshot != nil {
+		return err
+	}
+	hasTarget := c.getTargetHeight() <= c.getHeight()
+	held := c.config.Store.GetLatestCheckpoint()
+	if hasTarget && c.target != nil && (held == nil || held.Block.Era < c.target.Block.Era) {
+		if err := c.config.Store.SaveCheckpoint(c.target); err != nil {
+			return fmt.Errorf("save the checkpoint of era %d: %w", c.target.Block.Era, err)
+		}
+	}
+	c.measureLag()
+	if c.config.Follow {
+		c.updateIsCurrent()
+	} else if hasTarget && !c.IsJoinPostponed() &&
+		(c.isCaughtUp() || c.blockFailureCount >= maxOptionalFailures || !c.hasConnectedPeer()) {
+		// No block after the target is required, since it may need this validator's vote.
+		c.mode, c.blockFailureCount, c.restoreCount = modePrefetching, 0, 0
+	}
+	return nil
+}
+
+func (c *Client) hasConnectedPeer() bool {
+	for index := range c.peers {
+		if c.isConnected(transport.PeerID(index)) {
+			return true
+		}
+	}
+	return false
 }

@@ -74,7 +74,7 @@ var corruptions = map[string]func(answer *response) bool{
 	},
 	"certificate of a future snapshot": func(answer *response) bool {
 		if answer.query != queryBackfill {
-			*answer = response{query: answer.query, id: answer.id, certificate: &chain.Certificate{Commit: chain.Commit{SnapshotHeight: 1 << 50}}}
+			*answer = response{request: answer.request, certificate: &chain.Certificate{Commit: chain.Commit{SnapshotHeight: 1 << 50}}}
 		}
 		return answer.query != queryBackfill
 	},
@@ -132,14 +132,14 @@ func TestPeersThatWithholdDataDoNotPreventCatchUp(t *testing.T) {
 	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 7, 125, 10)}, 125)
 	answerEmpty := func(earliest, last chain.Height) behavior {
 		return func(_ request, answer *response) time.Duration {
-			*answer = response{query: answer.query, id: answer.id, earliest: earliest, last: last}
+			*answer = response{request: answer.request, earliest: earliest, last: last}
 			return 0
 		}
 	}
 	for name, withhold := range map[string]behavior{
 		"stall":                    func(request, *response) time.Duration { return noDeadline },
 		"answer after the timeout": func(request, *response) time.Duration { return 1500 * time.Millisecond },
-		"answer with another id":   func(_ request, answer *response) time.Duration { answer.id++; return 0 },
+		"answer another request":   func(_ request, answer *response) time.Duration { answer.height += 1 << 40; return 0 },
 		"claim to hold nothing":    answerEmpty(1, 0),
 		"claim to have pruned all": answerEmpty(math.MaxUint64, math.MaxUint64),
 		"claim an unserved height": answerEmpty(1, 1<<50),
@@ -174,7 +174,7 @@ func TestBulkTransfer(t *testing.T) {
 			f, truncatedCount := newBulkFixture(t, source, seed), 0
 			f.setHostileThird(func(_ request, answer *response) time.Duration {
 				answer.records, truncatedCount = answer.records[:min(1, len(answer.records))], truncatedCount+1
-				return f.client.timeout - roundTrip - time.Millisecond
+				return f.client.selectRequester(answer.request).GetTimeout() - roundTrip - time.Millisecond
 			})
 			f.requireCaughtUp(15 * time.Second)
 			if t.Logf("%d truncated responses, finished after %v", truncatedCount, f.now); truncatedCount == 0 {
@@ -200,7 +200,7 @@ func TestBulkTransfer(t *testing.T) {
 			}
 		}
 		testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return f.now > 10*time.Second }))
-		if f.node.GetHeight() != 0 || f.receivedBytes < maxBufferedBytes/2 || f.receivedBytes > maxBufferedBytes+maxRequests*targetResponseBytes {
+		if f.node.GetHeight() != 0 || f.receivedBytes < maxBufferedBytes/2 || f.receivedBytes > maxBufferedBytes+maxWindowBytes {
 			t.Fatalf("received %d bytes at height %d, expected about %d at height 0", f.receivedBytes, f.node.GetHeight(), maxBufferedBytes)
 		}
 	})
@@ -259,6 +259,7 @@ func TestClientWaitsForPeersToReconnect(t *testing.T) {
 	f.deliveries = nil
 	testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return f.now > 30*time.Second }))
 	f.sources[3] = source
+	f.client.HandleConnected(3)
 	f.requireCaughtUp(time.Second)
 }
 
@@ -298,7 +299,7 @@ func TestFollowerIsCurrentOnlyNearMostPeers(t *testing.T) {
 		f.behaviors[3] = func(_ request, answer *response) time.Duration { answer.last = 1 << 50; return 0 }
 		f.startClient(seed, true, nil)
 		testutil.RequireNoError(t, f.runUntil(5*time.Second, func() bool { return f.client.GetProgress().IsCurrent }))
-		if f.node.GetHeight()+currentDistance < source.GetHeight() {
+		if f.node.GetHeight() < source.GetHeight() {
 			t.Fatalf("follower is current at height %d of %d", f.node.GetHeight(), source.GetHeight())
 		}
 		testutil.RequireNoError(t, source.AppendUntil(source.GetHeight()+10))

@@ -3,11 +3,13 @@ package catchup
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
@@ -18,6 +20,8 @@ import (
 
 // roundTrip is the virtual time from a request to its response.
 const roundTrip = 100 * time.Millisecond
+
+const tickInterval = 10 * time.Millisecond
 
 // behavior may modify a correct response. It returns the delay of the response, or noDeadline to drop it.
 type behavior func(asked request, answer *response) time.Duration
@@ -36,6 +40,7 @@ type fixture struct {
 	// sources and behaviors are indexed by peer. A peer without a source is disconnected.
 	sources   []*blockstoretest.Node
 	behaviors []behavior
+	servers   map[transport.PeerID]*Server
 	// sourceExecutor, if set, replaces the application of every source.
 	sourceExecutor application.Executor
 	// bytesPerSecond, if not 0, limits the client's downlink, which is busy until linkFreeAt.
@@ -66,6 +71,7 @@ func newFixture(t *testing.T, node, source *blockstoretest.Node, seed uint64) *f
 }
 
 func (f *fixture) startClient(seed uint64, follows bool, target *chain.Checkpoint) {
+	f.servers = map[transport.PeerID]*Server{}
 	f.deliveries, f.client = nil, NewClient(ClientConfig{
 		Network: f.node.Chain.Network, Verifier: testkit.Verifier{}, Store: f.node.Store, Executor: f.node.GetExecutor(),
 		Transport: f, Seed: seed, Follow: follows, Logger: slog.New(slog.DiscardHandler),
@@ -77,13 +83,37 @@ func (f *fixture) Send(peer transport.PeerID, _ transport.Lane, encoded []byte) 
 	asked, err := decodeRequest(encoded)
 	testutil.RequireNoError(f.t, err)
 	f.requestCounts[asked.query]++
-	source, arrival := f.sources[peer], f.now+roundTrip
-	answer := NewServer(ServerConfig{Network: source.Chain.Network, Store: source.Store, Executor: cmp.Or(f.sourceExecutor, application.Executor(source.App))}).buildResponse(asked)
+	source := f.sources[peer]
+	if source == nil {
+		return
+	}
+	if server := f.servers[peer]; server == nil || server.store != source.Store {
+		f.servers[peer] = newServer(source, cmp.Or(f.sourceExecutor, application.Executor(source.App)), serverLink{f, peer})
+	}
+	f.servers[peer].HandleMessage(f.now, 0, encoded)
+}
+
+func newServer(source *blockstoretest.Node, snapshots application.Executor, link transport.Transport) *Server {
+	return NewServer(ServerConfig{
+		Store: source.Store, Executor: snapshots, Transport: link,
+		Scheduler: scheduler.New(source.Chain.Network.Validators.Weights, link),
+	})
+}
+
+// serverLink is the transport of the server of peer.
+type serverLink struct {
+	*fixture
+	peer transport.PeerID
+}
+
+func (serverLink) IsConnected(transport.PeerID) bool { return true }
+
+func (l serverLink) Send(_ transport.PeerID, _ transport.Lane, encoded []byte) {
+	f, peer, arrival := l.fixture, l.peer, l.now+roundTrip
+	answer, err := decodeResponse(f.node.Chain.Network, encoded)
+	testutil.RequireNoError(f.t, err)
 	if f.behaviors[peer] != nil {
-		// A decoded copy shares no memory with the source's store.
-		answer, err = decodeResponse(source.Chain.Network, answer.encodeMessage())
-		testutil.RequireNoError(f.t, err)
-		arrival += f.behaviors[peer](asked, answer)
+		arrival += f.behaviors[peer](answer.request, answer)
 	}
 	if arrival >= noDeadline {
 		return
@@ -106,11 +136,20 @@ func (f *fixture) Block(peer transport.PeerID)             { f.t.Errorf("peer %d
 // client's fatal error, and fails if isDone is still false after timeout of virtual time.
 func (f *fixture) runUntil(timeout time.Duration, isDone func() bool) error {
 	f.t.Helper()
-	for end := f.now + timeout; ; {
-		deadline, err := f.client.Advance(f.now)
+	for end, clientDeadline := f.now+timeout, f.now; ; {
+		var err error
+		if f.now >= clientDeadline {
+			clientDeadline, err = f.client.Advance(f.now)
+		}
+		deadline := clientDeadline
 		if err != nil || isDone() {
 			return err
 		}
+		for _, peer := range slices.Sorted(maps.Keys(f.servers)) {
+			deadline = min(deadline, f.servers[peer].Advance(f.now))
+		}
+		// isDone may depend on the time, and may extend the chain.
+		deadline = min(deadline, f.now+tickInterval)
 		if len(f.deliveries) != 0 {
 			deadline = min(deadline, f.deliveries[0].at)
 		}
@@ -118,6 +157,7 @@ func (f *fixture) runUntil(timeout time.Duration, isDone func() bool) error {
 			f.t.Fatalf("not done after %v: progress %+v, requests by query %v", timeout, f.client.GetProgress(), f.requestCounts)
 		}
 		for ; len(f.deliveries) != 0 && f.deliveries[0].at <= f.now; f.deliveries = f.deliveries[1:] {
+			clientDeadline = f.now
 			f.receivedBytes += len(f.deliveries[0].encoded)
 			if err := f.client.HandleMessage(f.now, f.deliveries[0].peer, f.deliveries[0].encoded); err != nil {
 				return err

@@ -5,11 +5,13 @@
 //
 //  1. a certificate and the hash chain of commits from its own last commit up to it;
 //  2. the blocks of those commits, in ranges, from many peers at once;
-//  3. instead, if the blocks are pruned or too many, the snapshot that the latest certificate commits to.
+//  3. instead, if the blocks are pruned or too many, the snapshot that the latest certificate commits to;
+//  4. at the end of the chain, the new certificates and blocks that one peer pushes.
 package catchup
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -34,6 +36,10 @@ const (
 	queryManifest
 	// queryChunk asks for chunk argument of the snapshot at height.
 	queryChunk
+	// querySubscribe asks for pushes: responses as to queryCommits, with the blocks. Height 0 ends the subscription.
+	querySubscribe
+	// queryCredit allows argument more bytes of pushes. It has no response.
+	queryCredit
 	queryCount
 )
 
@@ -42,44 +48,52 @@ const (
 	maxCommitCount    = 16384
 	targetCommitCount = 1024
 	maxRecordCount    = 1024
-	// targetResponseBytes is the size at which a response takes no further record.
-	targetResponseBytes = 512 << 10
+	// recordOverhead is about the size of a record without content.
+	recordOverhead = 320
 )
 
 type request struct {
 	query    query
-	id       uint32
 	height   chain.Height
 	argument uint64
 }
 
-func (r request) encodeMessage() []byte {
-	buffer := binary.BigEndian.AppendUint32([]byte{transport.FirstCatchUpRequestKind + byte(r.query)}, r.id)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(r.height)), r.argument)
+func (r request) appendFields(buffer []byte, firstKind byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, firstKind+byte(r.query)), uint64(r.height))
+	return binary.BigEndian.AppendUint64(buffer, r.argument)
 }
 
-func readQuery(reader *codec.Reader, firstKind byte) query {
+func (r request) encodeMessage() []byte {
+	return r.appendFields(nil, transport.FirstCatchUpRequestKind)
+}
+
+func readRequest(reader *codec.Reader, firstKind byte) request {
 	kind := reader.ReadUint8()
 	if query(kind-firstKind) >= queryCount {
 		reader.Failf("unknown catch-up message kind %d", kind)
 	}
-	return query(kind - firstKind)
+	return request{query: query(kind - firstKind), height: chain.Height(reader.ReadUint64()), argument: reader.ReadUint64()}
 }
 
 func decodeRequest(encoded []byte) (request, error) {
 	reader := codec.NewReader(encoded)
-	decoded := request{
-		query: readQuery(reader, transport.FirstCatchUpRequestKind), id: reader.ReadUint32(),
-		height: chain.Height(reader.ReadUint64()), argument: reader.ReadUint64(),
-	}
+	decoded := readRequest(reader, transport.FirstCatchUpRequestKind)
 	return decoded, reader.Finish()
+}
+
+// readResponseKey returns the request that a response repeats.
+func readResponseKey(encoded []byte) request {
+	return readRequest(codec.NewReader(encoded), transport.FirstCatchUpResponseKind)
 }
 
 // response leaves empty whatever the server does not hold or the query does not ask for.
 type response struct {
-	query query
-	id    uint32
-	// earliest and last are the server's own claim of its stored range.
+	request
+	// retryAfter is nonzero in a refusal, which has no other content. It is sent in milliseconds.
+	retryAfter time.Duration
+	// size is that of the decoded message.
+	size int
+	// earliest and last are the server's own claim of its certified range.
 	earliest, last chain.Height
 	checkpoint     *chain.Checkpoint
 	certificate    *chain.Certificate
@@ -94,12 +108,15 @@ func (r *response) encodeMessage() []byte {
 	for _, record := range r.records {
 		size += getRecordSize(record)
 	}
-	buffer := binary.BigEndian.AppendUint32(append(make([]byte, 0, size), transport.FirstCatchUpResponseKind+byte(r.query)), r.id)
+	buffer := r.appendFields(make([]byte, 0, size), transport.FirstCatchUpResponseKind)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.retryAfter.Milliseconds()))
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(r.earliest)), uint64(r.last))
-	if buffer = codec.AppendBool(buffer, r.checkpoint != nil); r.checkpoint != nil {
+	buffer = codec.AppendBool(buffer, r.checkpoint != nil)
+	if r.checkpoint != nil {
 		buffer = r.checkpoint.Append(buffer)
 	}
-	if buffer = codec.AppendBool(buffer, r.certificate != nil); r.certificate != nil {
+	buffer = codec.AppendBool(buffer, r.certificate != nil)
+	if r.certificate != nil {
 		buffer = r.certificate.Append(buffer)
 	}
 	buffer = codec.AppendCount(buffer, len(r.commits))
@@ -116,7 +133,8 @@ func (r *response) encodeMessage() []byte {
 func decodeResponse(network *chain.Network, encoded []byte) (*response, error) {
 	reader := codec.NewReader(encoded)
 	decoded := &response{
-		query: readQuery(reader, transport.FirstCatchUpResponseKind), id: reader.ReadUint32(),
+		request:    readRequest(reader, transport.FirstCatchUpResponseKind),
+		retryAfter: time.Duration(reader.ReadUint32()) * time.Millisecond, size: len(encoded),
 		earliest: chain.Height(reader.ReadUint64()), last: chain.Height(reader.ReadUint64()),
 	}
 	if reader.ReadBool() {
@@ -137,5 +155,5 @@ func decodeResponse(network *chain.Network, encoded []byte) (*response, error) {
 
 // getRecordSize estimates the encoded size of record.
 func getRecordSize(record *blockstore.Record) int {
-	return 320 + len(record.Payload) + len(record.Outcomes) + 3*len(record.Block.NextStandings) + 1024*len(record.Block.Evidence)
+	return recordOverhead + len(record.Payload) + len(record.Outcomes) + 3*len(record.Block.NextStandings) + 1024*len(record.Block.Evidence)
 }

@@ -28,16 +28,19 @@ func (r *recordingTransport) Send(peer transport.PeerID, _ transport.Lane, encod
 
 func (r *recordingTransport) Penalize(transport.PeerID, error) { r.penaltyCount++ }
 
+func (*recordingTransport) IsConnected(transport.PeerID) bool   { return true }
+func (*recordingTransport) GetUnsentBytes(transport.PeerID) int { return 0 }
+
 func newRecordedServer(source *blockstoretest.Node) (*Server, *recordingTransport) {
 	recorder := &recordingTransport{sentBytes: map[transport.PeerID]int{}}
-	return NewServer(ServerConfig{Network: source.Chain.Network, Store: source.Store, Executor: source.GetExecutor(), Transport: recorder}), recorder
+	return newServer(source, source.App, recorder), recorder
 }
 
 func TestFloodingPeersAreLimitedAndDoNotStarveAnother(t *testing.T) {
-	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 64, 9, 100_000)}, 9)
+	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 128, 9, 100_000)}, 9)
 	const duration, correctPeer = 20 * time.Second, 63
 	flood := request{query: queryBlocks, height: 1, argument: math.MaxUint64}.encodeMessage()
-	for floodingPeerCount, expectedRate := range map[int]int{1: minBytesPerSecond / 2, 20: minBytesPerSecond} {
+	for floodingPeerCount, expectedRate := range map[int]int{1: 2 << 20, 20: 16 << 20} {
 		server, recorder := newRecordedServer(source)
 		for now := time.Duration(0); now < duration; now += 10 * time.Millisecond {
 			for peer := range floodingPeerCount {
@@ -46,16 +49,13 @@ func TestFloodingPeersAreLimitedAndDoNotStarveAnother(t *testing.T) {
 			if now == duration/2 {
 				server.HandleMessage(now, correctPeer, flood)
 			}
-			if deadline := server.Advance(now); deadline <= now || (now >= duration/2+minRequestTimeout/2 && recorder.sentBytes[correctPeer] == 0) {
+			if deadline := server.Advance(now); deadline <= now || (now >= duration/2+time.Second/2 && recorder.sentBytes[correctPeer] == 0) {
 				t.Fatalf("%d flooding peers: at %v the deadline is %v and the correct peer has %d bytes", floodingPeerCount, now, deadline, recorder.sentBytes[correctPeer])
 			}
 		}
 		servedBytes := 0
 		for peer := range floodingPeerCount {
 			servedBytes += recorder.sentBytes[transport.PeerID(peer)]
-			if count := len(server.queues[peer].requests); count > maxQueuedRequests {
-				t.Fatalf("peer %d has %d queued requests", peer, count)
-			}
 		}
 		if rate := servedBytes / int(duration.Seconds()); rate > expectedRate*11/10 || rate < expectedRate*9/10 {
 			t.Errorf("%d flooding peers got %d bytes a second, expected %d", floodingPeerCount, rate, expectedRate)
@@ -70,15 +70,13 @@ func TestRebuildingASegmentIndexIsCharged(t *testing.T) {
 	for _, asked := range []query{queryCommits, queryBlocks, queryBackfill} {
 		// A restart empties the cache of indexes.
 		testutil.RequireNoError(t, source.Open())
-		var charges [2]time.Duration
+		var charges [2]int
 		for attempt := range charges {
 			server, _ := newRecordedServer(source)
-			server.HandleMessage(0, 1, request{query: asked, height: 1, argument: 1}.encodeMessage())
-			server.Advance(0)
-			charges[attempt] = server.repaidAt
+			_, charges[attempt] = server.encodeResponse(server.buildResponse(request{query: asked, height: 1, argument: 1}, 1))
 		}
-		expected := segmentBlockCount * indexReadCost * time.Second / minBytesPerSecond
-		if difference := charges[0] - charges[1]; (difference - expected).Abs() > time.Microsecond {
+		expected := segmentBlockCount * indexReadCost
+		if charges[0]-charges[1] != expected {
 			t.Errorf("query %d: charge is %v without the index and %v with it, expected a difference of %v", asked, charges[0], charges[1], expected)
 		}
 	}
@@ -87,10 +85,10 @@ func TestRebuildingASegmentIndexIsCharged(t *testing.T) {
 func TestMessagesMatchGoldenVectors(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 1, 10, 1)
 	answer := &response{
-		query: queryBlocks, id: 1, earliest: 2, last: 3, checkpoint: blocks.BuildCheckpoint(10), certificate: blocks.BuildCertificate(9),
+		request: request{queryBlocks, 4, 5}, retryAfter: time.Second, earliest: 2, last: 3, checkpoint: blocks.BuildCheckpoint(10), certificate: blocks.BuildCertificate(9),
 		commits: []chain.Commit{blocks.Records[9].Commit}, records: blocks.Records[9:10], content: []byte("content"),
 	}
-	chaintest.CheckGolden(t, "request", request{query: queryChunk, id: 1, height: 2, argument: 3}.encodeMessage())
+	chaintest.CheckGolden(t, "request", request{query: queryChunk, height: 2, argument: 3}.encodeMessage())
 	chaintest.CheckGolden(t, "response", answer.encodeMessage())
 }
 
@@ -104,7 +102,11 @@ func FuzzServeRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		server, recorder := newRecordedServer(source)
 		server.HandleMessage(0, 1, encoded)
-		if server.Advance(0); len(recorder.responses)+recorder.penaltyCount != 1 {
+		server.HandleMessage(0, 1, request{query: queryCredit, argument: 1}.encodeMessage())
+		server.Advance(0)
+		decoded, err := decodeRequest(encoded)
+		isResponseOptional := err == nil && decoded.query >= querySubscribe
+		if count := len(recorder.responses) + recorder.penaltyCount; count > 1 || (count == 0 && !isResponseOptional) {
 			t.Fatalf("%d responses and %d penalties, expected one in total", len(recorder.responses), recorder.penaltyCount)
 		}
 		for _, answer := range recorder.responses {
@@ -119,7 +121,7 @@ func FuzzHandleResponse(f *testing.F) {
 	source := openNode(f, blockstoretest.Node{Chain: blockstoretest.NewChain(f, 4, 22, 1)}, 22)
 	server, _ := newRecordedServer(source)
 	for asked := range queryCount {
-		f.Add(server.buildResponse(request{query: asked, height: 16, argument: 2}).encodeMessage())
+		f.Add(server.buildResponse(request{query: asked, height: 16, argument: 2}, rangeBytes).encodeMessage())
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		forged, err := decodeResponse(source.Chain.Network, encoded)
@@ -134,7 +136,7 @@ func FuzzHandleResponse(f *testing.F) {
 		for peer := range run.behaviors {
 			run.behaviors[peer] = func(asked request, answer *response) time.Duration {
 				if !isReplaced && asked.query == forged.query {
-					*answer, answer.id, isReplaced = *forged, asked.id, true
+					*answer, answer.request, isReplaced = *forged, asked, true
 				}
 				return 0
 			}

@@ -1,12 +1,13 @@
 package catchup
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
-	"github.com/bulrush-network/bulrush/internal/replica/executor"
 )
 
 const (
@@ -19,6 +20,10 @@ const (
 	maxSnapshotFailures     = 24
 	// maxRetryShift limits the doubling of the distance between attempts to restore a snapshot.
 	maxRetryShift = 10
+	// holderTimeout is the time for which a restore waits for the last peer that served it, while all others fail.
+	holderTimeout = 30 * time.Second
+	// initialChunkSize is the estimate before the first chunks arrive.
+	initialChunkSize = 512 << 10
 )
 
 type snapshotState struct {
@@ -27,12 +32,11 @@ type snapshotState struct {
 	// requestedSnapshot is the commit for the last manifest request.
 	requestedSnapshot chain.Commit
 	// restorer is nil until the manifest has arrived.
-	restorer      application.Restorer
-	missingChunks []int
-	chunkCount    int
-	// largestChunkSize is that of the receivedChunkCount chunks so far.
-	largestChunkSize, receivedChunkCount int
-	snapshotFailureCount                 int
+	restorer             application.Restorer
+	missingChunks        []int
+	chunkCount           int
+	averageChunkSize     int
+	snapshotFailureCount int
 	// After a snapshot that peers did not serve to the end, only failing blocks lead to one at or
 	// below retryHeight. The distance doubles with abandonCount, so that the blocks get their turn.
 	retryHeight  chain.Height
@@ -57,8 +61,9 @@ func (c *Client) advanceSnapshot() error {
 		if !c.needsSnapshot() {
 			return nil
 		}
-		c.cancelRequests(queryCommits, queryBlocks, queryBackfill)
-		c.queue, c.blockFailureCount, c.isCurrent, c.isNearEnd = nil, 0, false, false
+		c.cancelRequests(queryBackfill)
+		c.clearQueue()
+		c.clearCurrency()
 		c.snapshot = new(c.latestSnapshot)
 		c.config.Logger.Info("restoring a snapshot", "height", c.snapshot.SnapshotHeight)
 	}
@@ -74,10 +79,14 @@ func (c *Client) advanceSnapshot() error {
 		restorer := c.restorer
 		c.snapshotState = snapshotState{}
 		c.restoreCount++
-		return executor.New(c.config.Executor, c.config.Store).FinishRestore(restorer)
-	case c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)) && !c.hasFallbackPeer():
+		c.pollAt = c.now
+		c.scheduleAdvance(c.now)
+		return c.executor.FinishRestore(restorer)
+	case c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)) &&
+		(!c.hasHolder() || c.now > c.progressAt+holderTimeout):
 		// The peers, including the last one that served data, have probably moved on to a later snapshot.
-		if c.cancelRequests(queryManifest, queryChunk, queryBackfill); c.restorer != nil {
+		c.cancelRequests(queryManifest, queryChunk, queryBackfill)
+		if c.restorer != nil {
 			c.restorer.Abort()
 		}
 		// The next offer may be an earlier snapshot, if the nodes that held this one have lost it.
@@ -87,20 +96,19 @@ func (c *Client) advanceSnapshot() error {
 	case c.isPending(queryManifest) || c.isPending(queryBackfill):
 	case c.restorer == nil || (blockCount == 0 && c.canRollForward()):
 		// The chunks in transit are of use only before the change.
+		c.cancelUnsentRequests()
 		if !c.isPending(queryChunk) {
 			c.requestedSnapshot = c.latestSnapshot
-			c.sendRequest(request{query: queryManifest, height: c.requestedSnapshot.SnapshotHeight})
+			c.addRequest(request{query: queryManifest, height: c.requestedSnapshot.SnapshotHeight}, 0)
 		}
 	case len(c.missingChunks) == 0:
-		c.sendRequest(request{query: queryBackfill, height: lastBlock, argument: blockCount})
+		c.addRequest(request{query: queryBackfill, height: lastBlock, argument: blockCount}, 0)
 	default:
 		for _, index := range c.missingChunks {
-			isRequested := slices.ContainsFunc(c.pending, func(pending pendingRequest) bool {
-				return pending.query == queryChunk && pending.argument == uint64(index)
-			})
-			if !isRequested && !c.sendPacedRequest(request{query: queryChunk, height: height, argument: uint64(index)}, c.estimateChunkSize()) {
+			if !c.hasCredit() {
 				break
 			}
+			c.addRequest(request{query: queryChunk, height: height, argument: uint64(index)}, cmp.Or(c.averageChunkSize, initialChunkSize))
 		}
 	}
 	return nil
@@ -125,14 +133,21 @@ func (c *Client) getRedoBlocks() (last chain.Height, count uint64) {
 	return 0, 0
 }
 
-func (c *Client) handleRedoBlocks(asked request, answer *response) error {
-	if len(answer.records) == 0 {
+func (c *Client) handleRedoBlocks(received *response) error {
+	if len(received.records) == 0 {
 		return errUnavailable
 	}
-	if uint64(len(answer.records)) > asked.argument {
-		return fmt.Errorf("%w: response has more than the %d requested blocks", chain.ErrInvalid, asked.argument)
+	if uint64(len(received.records)) > received.argument {
+		return fmt.Errorf("%w: response has more than the %d requested blocks", chain.ErrInvalid, received.argument)
 	}
-	for _, record := range answer.records {
+	// An invalid response to the same request may have begun with valid blocks.
+	last, _ := c.getRedoBlocks()
+	appliedCount := int(received.height - last)
+	if len(received.records) <= appliedCount {
+		c.removeRequest(received.request)
+		return nil
+	}
+	for _, record := range received.records[appliedCount:] {
 		if err := c.restorer.(application.RollingRestorer).ApplyBlock(&record.Commit, record.Payload, record.Outcomes); err != nil {
 			return fmt.Errorf("apply block %d to the snapshot at height %d: %w", record.Commit.Height, c.snapshot.SnapshotHeight, err)
 		}
@@ -146,14 +161,14 @@ func (c *Client) updateMissingChunks() {
 	c.chunkCount = max(c.chunkCount, len(c.missingChunks))
 }
 
-func (c *Client) handleManifest(answer *response) (err error) {
-	if len(answer.content) == 0 {
+func (c *Client) handleManifest(received *response) (err error) {
+	if len(received.content) == 0 {
 		return errUnavailable
 	}
 	restorer, commit := c.restorer, c.requestedSnapshot
 	if restorer == nil {
-		restorer, err = c.config.Executor.BeginRestore(commit.SnapshotHeight, commit.SnapshotRoot, answer.content)
-	} else if err = restorer.(application.RollingRestorer).RollForward(commit.SnapshotHeight, commit.SnapshotRoot, answer.content); err == nil {
+		restorer, err = c.config.Executor.BeginRestore(commit.SnapshotHeight, commit.SnapshotRoot, received.content)
+	} else if err = restorer.(application.RollingRestorer).RollForward(commit.SnapshotHeight, commit.SnapshotRoot, received.content); err == nil {
 		c.config.Logger.Info("continuing with a later snapshot", "height", commit.SnapshotHeight)
 	}
 	if err != nil {
@@ -164,14 +179,15 @@ func (c *Client) handleManifest(answer *response) (err error) {
 	return nil
 }
 
-func (c *Client) handleChunk(asked request, answer *response) error {
-	if len(answer.content) == 0 {
+func (c *Client) handleChunk(received *response) error {
+	if len(received.content) == 0 {
 		return errUnavailable
 	}
-	if err := c.restorer.WriteChunk(int(asked.argument), answer.content); err != nil {
-		return fmt.Errorf("chunk %d of the snapshot at height %d: %w", asked.argument, asked.height, err)
+	if err := c.restorer.WriteChunk(int(received.argument), received.content); err != nil {
+		return fmt.Errorf("chunk %d of the snapshot at height %d: %w", received.argument, received.height, err)
 	}
-	c.missingChunks = slices.DeleteFunc(c.missingChunks, func(index int) bool { return index == int(asked.argument) })
-	c.snapshotFailureCount, c.largestChunkSize, c.receivedChunkCount = 0, max(c.largestChunkSize, len(answer.content)), c.receivedChunkCount+1
+	c.missingChunks = slices.DeleteFunc(c.missingChunks, func(index int) bool { return index == int(received.argument) })
+	c.snapshotFailureCount = 0
+	c.averageChunkSize = (3*cmp.Or(c.averageChunkSize, initialChunkSize) + len(received.content)) / 4
 	return nil
 }

@@ -74,7 +74,7 @@ func TestSnapshotThatOutlastsItsRetentionIsRestored(t *testing.T) {
 	}
 	f := newFixture(t, node, source, 1)
 	f.bytesPerSecond, f.sourceExecutor = bytesPerSecond, sourceLedger
-	f.client.config.Executor = nodeLedger
+	f.client.config.Executor, f.client.executor = nodeLedger, executor.New(nodeLedger, node.Store)
 	f.setHostileThird(func(asked request, answer *response) time.Duration {
 		if asked.query == queryBackfill && len(answer.records) > 1 {
 			answer.records[1].Outcomes[1] ^= 1
@@ -136,7 +136,7 @@ func TestTrickledObsoleteSnapshotIsAbandoned(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		f := newFixture(t, openNode(t, blockstoretest.Node{Chain: blocks}, 0), stale, seed)
 		clear(f.sources[2:])
-		f.behaviors[1] = func(request, *response) time.Duration { return minRequestTimeout - 2*roundTrip }
+		f.behaviors[1] = func(request, *response) time.Duration { return time.Second - 2*roundTrip }
 		testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return f.client.GetProgress().RestoredChunkCount > 0 }))
 		for peer := 2; peer < len(f.sources); peer++ {
 			f.sources[peer] = source

@@ -115,6 +115,10 @@ func TestMissingPayloadLimitsThePayloadsThatWaitBehindIt(t *testing.T) {
 	var withheldHeight, highestHeight chain.Height
 	scenario.script = func(r *run) {
 		r.dropsMessage = func(sender, _ *node, message []byte) bool {
+			// Catch-up would supply the payload too.
+			if message[0] >= transport.FirstCatchUpResponseKind {
+				return r.now <= 9*time.Second
+			}
 			if sender.id != 3 || message[0] != wire.KindPayloadRequest || r.now > 9*time.Second {
 				return false
 			}

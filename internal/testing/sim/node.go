@@ -150,7 +150,9 @@ func (n *node) openComponents() (err error) {
 	if err != nil {
 		return err
 	}
-	server := catchup.NewServer(catchup.ServerConfig{Network: network, Store: n.store, Executor: wrappedApplication, Transport: wrappedTransport})
+	server := catchup.NewServer(catchup.ServerConfig{
+		Store: n.store, Executor: wrappedApplication, Transport: wrappedTransport, Scheduler: n.replica.GetScheduler(),
+	})
 	n.process = behavior.WrapProcess(honestProcess{n.replica, server})
 	return nil
 }

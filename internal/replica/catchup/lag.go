@@ -1,0 +1,147 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+const (
+	// claimRequestInterval is the time between a follower's requests for its peers' heights, until it is current.
+	claimRequestInterval = 250 * time.Millisecond
+	// These limit the lag beyond a typical response time: for a node that catches up, and for one that has.
+	maxCaughtUpLag = 1500 * time.Millisecond
+	maxCurrentLag  = 4 * time.Second
+	// maxLiveLag is the lag above which a validator keeps prefetching beside the live broadcasts.
+	maxLiveLag = time.Second
+)
+
+// marker is a height that a peer had certified at or after some time. The node's lag is
+// the time from then until it reaches that height, whatever the number of blocks.
+type marker struct {
+	height    chain.Height
+	learnedAt time.Duration
+}
+
+// peerState holds a peer's unverified claims.
+type peerState struct {
+	earliest, last chain.Height
+	// claim is the height that the follower must reach to agree with the peer, or nil.
+	claim *marker
+	// hasAdvanced is set once a response claims a higher last than the response before it.
+	hasResponded, hasAdvanced bool
+}
+
+type lagState struct {
+	// markers holds the results of recent polls that the store has not reached, oldest first.
+	markers []marker
+	// reached is the last marker that the store reached, after lag. It is nil at first.
+	reached *marker
+	lag     time.Duration
+	// roundTrip is the shortest response time of a poll since the queue was cleared, or 0.
+	roundTrip time.Duration
+	// isLagging is set from a marker that is overdue until one is reached in time.
+	isLagging      bool
+	isCurrent      bool
+	claimRequestAt time.Duration
+}
+
+// getResponseTime returns the time that a small request typically takes.
+func (c *Client) getResponseTime() time.Duration { return c.polls.GetTimeout() / 3 }
+
+// isCaughtUp reports whether the store has just reached the latest certificate of a peer.
+func (c *Client) isCaughtUp() bool {
+	return c.IsRecent() && c.lag <= maxCaughtUpLag+c.getResponseTime()
+}
+
+// IsRecent reports whether the store holds every block that a peer had certified a few seconds ago.
+func (c *Client) IsRecent() bool {
+	return c.reached != nil && !c.isLagging && c.now < c.getExpiryTime(*c.reached)
+}
+
+// IsLagging reports whether the node needs over a few seconds to get a block that a peer has certified.
+func (c *Client) IsLagging() bool { return c.isLagging }
+
+func (c *Client) getExpiryTime(m marker) time.Duration {
+	return m.learnedAt + maxCurrentLag + c.getResponseTime()
+}
+
+func (c *Client) measureLag() {
+	for len(c.markers) != 0 {
+		oldest := c.markers[0]
+		if c.now >= c.getExpiryTime(oldest) {
+			c.isLagging = true
+			c.clearCurrency()
+		} else if oldest.height <= c.getHeight() {
+			c.reached, c.lag, c.isLagging = &oldest, c.now-oldest.learnedAt, false
+		} else {
+			break
+		}
+		c.markers = c.markers[1:]
+	}
+	if c.IsRecent() {
+		c.scheduleAdvance(c.getExpiryTime(*c.reached))
+	}
+}
+
+// clearCurrency records that the node is behind, so that earlier claims no longer count.
+func (c *Client) clearCurrency() {
+	c.isCurrent = false
+	for index := range c.peers {
+		c.peers[index].claim = nil
+	}
+}
+
+// recordClaim keeps a claim for as long as the follower may take to reach it.
+func (c *Client) recordClaim(peer transport.PeerID, received *response) {
+	state := &c.peers[peer]
+	state.hasAdvanced = state.hasAdvanced || (state.hasResponded && received.last > state.last)
+	state.hasResponded, state.earliest, state.last = true, received.earliest, received.last
+	if state.claim == nil || c.now > state.claim.learnedAt+maxCaughtUpLag+c.getResponseTime() {
+		state.claim = &marker{height: received.last, learnedAt: c.now}
+	}
+}
+
+// updateIsCurrent requires a certificate at or above the claims of over two-thirds of the connected weight. A
+// follower has few peers, which may all have old disks or be cut off. So their heights must also rise, unless
+// more than a third of the total weight agrees, which includes a signer of every certificate.
+func (c *Client) updateIsCurrent() {
+	if c.isCurrent {
+		return
+	}
+	certifiedHeight := getCertifiedHeight(c.config.Store)
+	mustRequest := c.now >= c.claimRequestAt
+	if mustRequest {
+		c.claimRequestAt = c.now + claimRequestInterval
+	}
+	c.scheduleAdvance(c.claimRequestAt)
+	validators := c.config.Network.Validators
+	// totalAgreeingWeight includes the peers that are no longer connected.
+	var connectedWeight, agreeingWeight, advancingWeight, totalAgreeingWeight chain.Weight
+	for index, weight := range validators.Weights {
+		peer, state := transport.PeerID(index), &c.peers[index]
+		agrees := state.claim != nil && state.claim.height <= certifiedHeight
+		if agrees {
+			totalAgreeingWeight += weight
+		}
+		if !c.isConnected(peer) {
+			continue
+		}
+		connectedWeight += weight
+		if agrees {
+			agreeingWeight += weight
+		}
+		if agrees && state.hasAdvanced {
+			advancingWeight += weight
+		}
+		if mustRequest {
+			c.sendRequest(peer, request{query: queryRange})
+		}
+	}
+	c.isCurrent = c.isCaughtUp() && c.getTargetHeight() <= c.getHeight() && 3*agreeingWeight > 2*connectedWeight &&
+		(2*advancingWeight > connectedWeight || validators.ExceedsOneThird(totalAgreeingWeight))
+	if c.isCurrent {
+		c.restoreCount = 0
+	}
+}

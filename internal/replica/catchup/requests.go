@@ -1,0 +1,205 @@
+package catchup
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/requester"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+const (
+	// unavailableBackoff is the pause for a peer that lacked the data. It does
+	// not double, or the peer's snapshot would be replaced before each next request.
+	unavailableBackoff = 100 * time.Millisecond
+	// maxBackoff is the pause for a peer that sent invalid data, and limits the one that a peer asks for.
+	maxBackoff = 3 * time.Second
+	// After scarceRefusalCount responses in a row without data, the client prefers the last peer that had some.
+	scarceRefusalCount = 3
+	// minRequestBytes is the least that a request takes of the window.
+	minRequestBytes = 32 << 10
+
+	noPeer = transport.PeerID(math.MaxUint32)
+)
+
+// openRequest is a request without a useful response.
+type openRequest struct {
+	// expectedBytes is its part of the credit window.
+	expectedBytes int
+	addedAt       time.Duration
+	// peer got the last attempt at sentAt. It is noPeer before the first attempt and after a response.
+	peer   transport.PeerID
+	sentAt time.Duration
+}
+
+type requestState struct {
+	// Each size of response has a requester with its own timeout: polls and
+	// manifests; ranges of blocks; chunks and blocks with outcomes.
+	polls, ranges, chunks *requester.Requester[request]
+	openRequests          map[request]*openRequest
+	window                creditWindow
+	// requestedBytes is the sum of expectedBytes.
+	requestedBytes int
+	// holder is the last peer that sent new data, at progressAt. It is noPeer if it has lacked data since.
+	holder     transport.PeerID
+	progressAt time.Duration
+	// refusalCount is the number of responses without valid data since progressAt.
+	refusalCount int
+}
+
+func (c *Client) initializeRequests() {
+	config := requester.Config{
+		Weights: c.config.Network.Validators.Weights, IsUsable: c.isConnected,
+		Random:      rand.New(rand.NewPCG(c.config.Seed, 0)),
+		MaxInFlight: 64, MaxInFlightPerPeer: 3, MinTimeout: time.Second, MaxTimeout: 8 * time.Second,
+	}
+	c.ranges = requester.New[request](config)
+	config.MinTimeout, config.MaxTimeout = 1500*time.Millisecond, 16*time.Second
+	c.chunks = requester.New[request](config)
+	config.MinTimeout, config.MaxTimeout = 500*time.Millisecond, 4*time.Second
+	c.polls = requester.New[request](config)
+	c.openRequests, c.window.bytes, c.holder = map[request]*openRequest{}, minWindowBytes, noPeer
+}
+
+func (c *Client) isConnected(peer transport.PeerID) bool {
+	return peer != noPeer && peer != c.config.Self && c.config.Transport.IsConnected(peer)
+}
+
+func (c *Client) selectRequester(key request) *requester.Requester[request] {
+	switch key.query {
+	case queryBlocks:
+		return c.ranges
+	case queryChunk, queryBackfill:
+		return c.chunks
+	}
+	return c.polls
+}
+
+func (c *Client) listRequesters() [3]*requester.Requester[request] {
+	return [...]*requester.Requester[request]{c.polls, c.ranges, c.chunks}
+}
+
+func (c *Client) hasCredit() bool { return c.requestedBytes < c.window.bytes }
+
+// addRequest opens a request, unless it is open. It is retried until it has a useful response or is removed.
+func (c *Client) addRequest(key request, expectedBytes int) {
+	if c.openRequests[key] != nil {
+		return
+	}
+	if expectedBytes != 0 {
+		expectedBytes = max(expectedBytes, minRequestBytes)
+	}
+	c.openRequests[key] = &openRequest{expectedBytes: expectedBytes, addedAt: c.now, peer: noPeer}
+	c.requestedBytes += expectedBytes
+	c.selectRequester(key).AddRequest(key, c.now)
+}
+
+func (c *Client) removeRequest(key request) {
+	open := c.openRequests[key]
+	if open == nil {
+		return
+	}
+	c.requestedBytes -= open.expectedBytes
+	delete(c.openRequests, key)
+	c.selectRequester(key).RemoveRequest(key)
+	if key.query == queryBlocks {
+		c.markRequested(key, false)
+	}
+}
+
+// cancelRequests removes the requests of the given queries, so their responses are ignored.
+func (c *Client) cancelRequests(queries ...query) {
+	for key := range c.openRequests {
+		if slices.Contains(queries, key.query) {
+			c.removeRequest(key)
+		}
+	}
+}
+
+// cancelUnsentRequests removes the requests that wait for their first attempt, or for the next after a response.
+func (c *Client) cancelUnsentRequests() {
+	for key, open := range c.openRequests {
+		if open.peer == noPeer {
+			c.removeRequest(key)
+		}
+	}
+}
+
+func (c *Client) isPending(pending query) bool {
+	for key := range c.openRequests {
+		if key.query == pending {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Client) rankPeer(key request, peer transport.PeerID) requester.Rank {
+	isHolder := key.query == queryManifest || key.query == queryChunk || c.peers[peer].earliest <= key.height
+	if c.refusalCount >= scarceRefusalCount && c.hasHolder() {
+		isHolder = peer == c.holder
+	}
+	if isHolder {
+		return requester.RankHolder
+	}
+	return requester.RankOther
+}
+
+// hasHolder is false during the restore of an obsolete snapshot, which a hostile peer could otherwise trickle to the end.
+func (c *Client) hasHolder() bool { return c.isConnected(c.holder) && !c.isSnapshotObsolete() }
+
+func (c *Client) sendRequest(peer transport.PeerID, sent request) {
+	c.config.Transport.Send(peer, transport.LaneBulk, sent.encodeMessage())
+}
+
+func (c *Client) sendDueRequests() {
+	for _, source := range c.listRequesters() {
+		requests, deadline := source.TakeDueRequests(c.now, c.rankPeer)
+		c.scheduleAdvance(deadline)
+		for _, due := range requests {
+			open := c.openRequests[due.Key]
+			// While other responses arrive, a timeout shows a full link and not missing data.
+			hasTimedOut := open.peer != noPeer && c.progressAt <= open.sentAt
+			open.peer, open.sentAt = due.Peer, c.now
+			c.sendRequest(due.Peer, due.Key)
+			if hasTimedOut {
+				c.recordFailure(due.Key)
+				c.scheduleAdvance(c.now)
+			}
+		}
+	}
+}
+
+// recordSuccess closes the request that peer has responded to with size bytes.
+func (c *Client) recordSuccess(key request, peer transport.PeerID, size int) {
+	if open := c.openRequests[key]; open != nil && open.expectedBytes != 0 {
+		sentAt := open.sentAt
+		if open.peer != peer {
+			sentAt -= c.selectRequester(key).GetTimeout()
+		}
+		c.window.recordResponse(c.now, sentAt, max(size, minRequestBytes), c.requestedBytes)
+	}
+	c.selectRequester(key).RecordResponse(c.now, key, peer, requester.OutcomeComplete)
+	c.removeRequest(key)
+	c.holder, c.progressAt, c.refusalCount = peer, c.now, 0
+}
+
+// recordRefusal passes the request to another peer at once.
+func (c *Client) recordRefusal(key request, peer transport.PeerID, backoff time.Duration) {
+	c.selectRequester(key).RecordRefusal(c.now, key, peer, min(backoff, maxBackoff))
+	if open := c.openRequests[key]; open != nil && open.peer == peer {
+		open.peer = noPeer
+	}
+}
+
+// recordFailure counts a timeout, or a response without valid data.
+func (c *Client) recordFailure(failed request) {
+	switch {
+	case c.snapshot != nil:
+		c.snapshotFailureCount++
+	case failed.query != queryBackfill && c.isForNextBlock(failed):
+		c.blockFailureCount++
+	}
+}

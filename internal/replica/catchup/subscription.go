@@ -1,0 +1,121 @@
+package catchup
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// pollInterval is the pause after a response that had a peer's latest certificate.
+const pollInterval = 400 * time.Millisecond
+
+// Near the end of the chain one peer, the source, pushes each certificate with its blocks:
+//
+//  1. The source sends only while it has credit, so a slow link gets fewer certificates for more blocks.
+//  2. Blocks that exceed the credit are left out, and are then requested from all peers.
+//  3. The client also polls other peers. One that proves a block well before the source
+//     replaces it, so no claim can attract the subscription, and a silent source costs one poll interval.
+type subscriptionState struct {
+	// source is noPeer without a subscription.
+	source transport.PeerID
+	// credit is the number of bytes granted to the source and not received.
+	credit       int
+	pushedHeight chain.Height
+	// fasterPeer, unless it is noPeer, becomes the source at replaceAt if pushedHeight is below polledHeight.
+	fasterPeer   transport.PeerID
+	polledHeight chain.Height
+	replaceAt    time.Duration
+	pollAt       time.Duration
+}
+
+// startSubscription only ends the last one while the client has a backlog, whose blocks it would get twice.
+func (c *Client) startSubscription(peer transport.PeerID) {
+	c.cancelSubscription()
+	if c.mode == modeMonitoring || (c.requestedBytes != 0 && !c.isCaughtUp()) {
+		return
+	}
+	c.source, c.credit, c.pushedHeight = peer, 0, c.getProvenCommit().Height
+	c.sendRequest(peer, request{query: querySubscribe, height: c.pushedHeight + 1, argument: uint64(c.getTargetEra())})
+}
+
+func (c *Client) cancelSubscription() {
+	if c.source != noPeer {
+		c.sendRequest(c.source, request{query: querySubscribe})
+	}
+	c.source, c.fasterPeer = noPeer, noPeer
+}
+
+func (c *Client) advanceSubscription() {
+	switch {
+	case c.fasterPeer == noPeer:
+	case c.pushedHeight >= c.polledHeight:
+		c.fasterPeer = noPeer
+	case c.now >= c.replaceAt:
+		c.startSubscription(c.fasterPeer)
+	default:
+		c.scheduleAdvance(c.replaceAt)
+	}
+	if len(c.queue) >= targetCommitCount {
+		return
+	}
+	// Pushes and requests share the window. A grant of less than a quarter of it is not worth a message.
+	grant := c.window.bytes - c.requestedBytes - c.credit
+	if c.source != noPeer && grant >= minWindowBytes/4 && c.queuedBytes < maxBufferedBytes {
+		c.credit += grant
+		c.sendRequest(c.source, request{query: queryCredit, argument: uint64(grant)})
+	}
+	if c.isPending(queryCommits) {
+		return
+	}
+	if c.now < c.pollAt {
+		c.scheduleAdvance(c.pollAt)
+		return
+	}
+	next := c.getProvenCommit().Height + 1
+	c.addRequest(request{query: queryCommits, height: next, argument: uint64(c.getTargetEra())}, 0)
+}
+
+func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
+	provenHeight := c.getProvenCommit().Height
+	if received.certificate == nil && (received.earliest > received.height || c.getTargetHeight() > provenHeight) {
+		return errUnavailable
+	}
+	if received.certificate != nil {
+		if err := c.queueCommits(received); err != nil || c.mode == modeIdle {
+			return err
+		}
+	}
+	polledHeight := c.getProvenCommit().Height
+	isLatest := polledHeight == provenHeight || received.last <= polledHeight
+	polled := marker{height: max(polledHeight, c.getTargetHeight()), learnedAt: c.openRequests[received.request].addedAt}
+	c.roundTrip = min(cmp.Or(c.roundTrip, noDeadline), c.now-polled.learnedAt)
+	if isLatest || polled.height > polledHeight {
+		c.markers = append(c.markers, polled)
+	}
+	if !isLatest || polledHeight < c.getTargetHeight() {
+		return nil
+	}
+	c.pollAt = c.now + pollInterval
+	if !c.isConnected(c.source) {
+		c.startSubscription(peer)
+	} else if polledHeight > provenHeight && c.fasterPeer == noPeer {
+		c.fasterPeer, c.polledHeight, c.replaceAt = peer, polledHeight, c.now+c.getResponseTime()
+	}
+	return nil
+}
+
+func (c *Client) handlePush(received *response) error {
+	c.credit -= received.size
+	if received.certificate == nil || received.height > c.getProvenCommit().Height+1 {
+		// The source lacks the blocks, or the push belongs to an earlier subscription.
+		c.cancelSubscription()
+		return nil
+	}
+	if err := c.queueCommits(received); err != nil {
+		return err
+	}
+	c.pushedHeight = min(received.certificate.Commit.Height, c.getProvenCommit().Height)
+	return c.queueRecords(received)
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+const (
+	// kindSubscription is followed by one byte: 0 to pause the live broadcasts to the sender, 1 to resume them.
+	kindSubscription = transport.FirstOptionalKind
+	// pauseDelay is the time for which a validator is behind before it turns to the stream.
+	pauseDelay = 250 * time.Millisecond
+	// A pause ends after pauseDuration unless it is renewed.
+	pauseDuration        = 30 * time.Second
+	pauseRenewalInterval = 20 * time.Second
+	// liveTrialDuration is the time for which the live broadcasts must suffice before catch-up ends.
+	liveTrialDuration = 3 * time.Second
+	// From the second failed trial in a row, the next waits for a time that doubles within these limits.
+	minTrialBackoff, maxTrialBackoff = 15 * time.Second, 2 * time.Minute
+)
+
+// A validator that is behind moves from the stream of certified blocks back to the live broadcasts:
+//
+//  1. While catch-up executes blocks, and then while the core fetches the era's units, its peers pause the broadcasts.
+//  2. It resumes them, and measures its lag until they have sufficed for liveTrialDuration.
+//  3. If it falls behind instead, its link may not carry them. It pauses them again, and after
+//     repeated failures follows the stream as an observer does, unless the chain stops.
+//
+// The message that resumes the broadcasts may be lost, so a pause also ends with a unit of the current era.
+type subscriptionState struct {
+	// pausedUntil is indexed by validator.
+	pausedUntil []time.Duration
+	// isPaused is this node's own state, which it last sent at announcedAt.
+	isPaused    bool
+	announcedAt time.Duration
+	// isCoreBehind has been set since behindSince.
+	isCoreBehind bool
+	behindSince  time.Duration
+	// streamNeededAt is the last time at which the live broadcasts did not suffice.
+	streamNeededAt   time.Duration
+	failedTrialCount int
+	// wasAssisted is the result of IsAssisting after the last Advance.
+	wasAssisted bool
+}
+
+// isSubscribed reports whether validator gets live broadcasts.
+func (r *Replica) isSubscribed(validator chain.ValidatorIndex) bool {
+	return r.now >= r.pausedUntil[validator] && r.isConnected(validator)
+}
+
+func (r *Replica) handleSubscription(peer transport.PeerID, encoded []byte) {
+	reader := codec.NewReader(encoded[1:])
+	isSubscribed := reader.ReadBool()
+	switch err := reader.Finish(); {
+	case err != nil:
+		r.penalizePeer(peer, fmt.Errorf("subscription message: %w", err))
+	case int(peer) >= len(r.pausedUntil):
+	case isSubscribed:
+		r.pausedUntil[peer] = 0
+	default:
+		r.pausedUntil[peer] = r.now + pauseDuration
+	}
+}
+
+func (r *Replica) sendSubscription(peer chain.ValidatorIndex) {
+	r.sendEncoded(peer, codec.AppendBool([]byte{kindSubscription}, !r.isPaused))
+}
+
+// resetSubscription follows a new connection, on which both ends start subscribed.
+func (r *Replica) resetSubscription(peer chain.ValidatorIndex) {
+	r.pausedUntil[peer] = 0
+	if r.isPaused {
+		r.sendSubscription(peer)
+	}
+}
+
+func (r *Replica) advanceSubscription() {
+	client := r.catchUp
+	if !r.isCoreBehind {
+		r.behindSince = r.now
+	}
+	r.isCoreBehind = client.IsActive() || (r.isRunning && r.core.IsBehind())
+	needsStream := r.isCoreBehind && r.hasReached(r.behindSince+pauseDelay)
+	if r.isCoreBehind || r.isPaused {
+		r.streamNeededAt = r.now
+	}
+	switch {
+	// A paused validator has until the end of the era to fetch its units.
+	case r.wasAssisted && client.IsLagging() && (!r.isPaused || client.IsActive()):
+		r.recordFailedTrial()
+	case !r.isPaused && needsStream && client.IsActive() && !client.IsRecent():
+		r.setPaused(true)
+	case r.isPaused && !r.isCoreBehind && !client.IsLagging() && !client.IsJoinPostponed():
+		r.setPaused(false)
+	case r.isPaused && r.hasReached(r.announcedAt+pauseRenewalInterval):
+		r.setPaused(true)
+	}
+	if needsStream || client.IsAssisting() {
+		client.AssistCore(!r.isPaused)
+		client.FinishAssistance(r.streamNeededAt + liveTrialDuration)
+	}
+	if client.IsAssisting() && !r.wasAssisted {
+		r.deadline = r.now
+	}
+	r.wasAssisted = client.IsAssisting()
+	if client.IsActive() && client.IsJoinPostponed() {
+		r.followStream()
+	}
+}
+
+func (r *Replica) recordFailedTrial() {
+	if r.now > r.announcedAt+maxTrialBackoff/2 {
+		r.failedTrialCount = 0
+	}
+	r.failedTrialCount++
+	r.setPaused(true)
+	if r.failedTrialCount > 1 {
+		backoff := min(minTrialBackoff<<min(r.failedTrialCount-2, 8), maxTrialBackoff)
+		r.catchUp.PostponeJoin(r.now + backoff)
+		r.config.Logger.Warn("the validator cannot keep up with live rounds and follows certified blocks",
+			"retry_after", backoff)
+	}
+}
+
+func (r *Replica) setPaused(isPaused bool) {
+	if isPaused != r.isPaused {
+		r.config.Logger.Info("changed the subscription to live broadcasts", "is_paused", isPaused)
+	}
+	r.isPaused, r.announcedAt = isPaused, r.now
+	for index := range r.pausedUntil {
+		if peer := chain.ValidatorIndex(index); peer != r.self && r.isConnected(peer) {
+			r.sendSubscription(peer)
+		}
+	}
+}
+
+// followStream reports the blocks that catch-up has executed, and forwards pending entries.
+func (r *Replica) followStream() {
+	store := r.config.Store
+	if certificate := store.GetLatestCertificate(); certificate != nil && certificate != r.certificate {
+		r.recordFailure(store.Sync())
+		if r.err != nil {
+			return
+		}
+		r.raiseCertified(certificate)
+		r.syncLog()
+		r.certificate, r.newCertificates = certificate, append(r.newCertificates, certificate)
+	}
+	r.forwardPending()
+}
+
+// refineState corrects the state of a validator whose core is behind. While
+// the stream keeps it within seconds of its peers, it continues to serve clients.
+func (r *Replica) refineState(state State, reason string) (State, string) {
+	if state == StateNoQuorum && r.catchUp.IsAssisting() && r.catchUp.IsChainGrowing() {
+		state, reason = StateCatchingUp, "the other validators finalize blocks whose units have not arrived"
+	}
+	switch {
+	case state != StateCatchingUp || !r.isValidator:
+		return state, reason
+	case !r.catchUp.IsRecent() || r.isBelowStartupHeight():
+	case r.catchUp.IsJoinPostponed():
+		return StateObserving, "the validator cannot keep up with live rounds, so it follows certified blocks"
+	case r.state == StateVoting || r.state == StateObserving:
+		return r.state, r.reason
+	}
+	return StateCatchingUp, reason
+}

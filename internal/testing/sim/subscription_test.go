@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica"
+)
+
+// The chain grows by about 35 blocks per round trip of the returning validator.
+func TestValidatorReturnsOverARoundTripOfOneSecond(t *testing.T) {
+	t.Parallel()
+	const returnTime, deadline, end = 15 * time.Second, 45 * time.Second, 60 * time.Second
+	scenario := NewScenario(1, 7)
+	scenario.Parameters, scenario.Timing = chain.GetDefaultParameters(), consensus.GetDefaultTiming()
+	scenario.SubmitInterval, scenario.StopsAtHeal = 10*time.Millisecond, true
+	for index := range 6 {
+		scenario.Nodes[index].Weight = 100
+	}
+	scenario.Nodes[6].Latency = 350 * time.Millisecond
+	scenario.Faults = []Fault{
+		{Kind: FaultKill, Nodes: []int{6}, Duration: returnTime},
+		{Kind: FaultDelay, Nodes: []int{6}, Start: returnTime, Duration: end - returnTime, Period: 200 * time.Millisecond},
+	}
+	scenario.script = func(r *run) {
+		for at := deadline; at < end; at += time.Second {
+			var expectedHeight chain.Height
+			r.runAt(at-5*time.Second, func() { expectedHeight = r.finalHeight })
+			r.runAt(at, func() {
+				status := r.nodes[6].getStatus()
+				if status.State != replica.StateVoting || status.FinalizedHeight < expectedHeight {
+					t.Errorf("at %s: state is %s at height %d, expected voting at height %d or above",
+						r.now, status.State, status.FinalizedHeight, expectedHeight)
+				}
+			})
+		}
+	}
+	result := runChecked(t, scenario)
+	requireFault(t, result, FaultDelay)
+	if height := result.Nodes[0].Status.FinalizedHeight; height < 1500 {
+		t.Errorf("the chain has %d blocks, expected at least 25 a second", height)
+	}
+}
+
+func TestValidatorGetsNoProposalsWhileItCatchesUp(t *testing.T) {
+	t.Parallel()
+	for _, losesResume := range []bool{false, true} {
+		scenario := NewScenario(1, 4)
+		scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: time.Second, Duration: 6 * time.Second}}
+		scenario.MinDuration = 16 * time.Second
+		pausedCount, resumedCount, lostCount := 0, 0, 0
+		scenario.script = func(r *run) {
+			r.dropsMessage = func(_, receiver *node, message []byte) bool {
+				switch isProposal := receiver.id == 3 && message[0] == wire.KindProposal; {
+				case isProposal && r.now > 10*time.Second:
+					resumedCount++
+				case isProposal && r.now > 8*time.Second:
+					pausedCount++
+				case losesResume && bytes.Equal(message, []byte{transport.FirstOptionalKind, 1}):
+					lostCount++
+					return true
+				}
+				isResponse := message[0] >= transport.FirstCatchUpResponseKind && message[0] < transport.FirstOptionalKind
+				return isResponse && r.now < 10*time.Second
+			}
+		}
+		runChecked(t, scenario)
+		if pausedCount != 0 || resumedCount == 0 || (lostCount != 0) != losesResume {
+			t.Errorf("validator 3 got %d proposals during catch-up and %d after it, with %d lost messages",
+				pausedCount, resumedCount, lostCount)
+		}
+	}
+}
