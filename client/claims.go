@@ -12,12 +12,14 @@ type claimKey struct {
 	threshold Percent
 }
 
-// claimGroup holds the claims that wait for the certificate of one height. One query serves them all.
+// claimGroup holds the claims that wait for the proof of one height. One query serves them all.
 type claimGroup struct {
 	key         claimKey
 	attempts    []*attempt
 	openCount   int
 	cancelQuery context.CancelFunc
+	// claimant sent the first claim, and named leader, which may be nil.
+	claimant, leader *node
 }
 
 // handleClaim verifies claim, the final result of the attempt's transfer or of one that conflicts
@@ -30,15 +32,16 @@ func (s *submitter) handleClaim(claiming *attempt, claim *api.Result, leader *no
 		return
 	}
 	if proved := s.client.commits.findCommit(key.height, key.threshold); proved != nil {
+		s.prefetchNextProof(key, claiming.target, leader)
 		s.verifyClaim(claiming, proved)
 		return
 	}
 	group := s.claimGroups[key]
 	if group == nil {
 		ctx, cancel := context.WithCancel(s.client.lifetime)
-		group = &claimGroup{key: key, cancelQuery: cancel}
+		group = &claimGroup{key: key, cancelQuery: cancel, claimant: claiming.target, leader: leader}
 		s.claimGroups[key] = group
-		go s.resolveClaimGroup(ctx, group, claiming.target, leader)
+		go s.resolveClaimGroup(ctx, group)
 	}
 	claiming.group, group.attempts = group, append(group.attempts, claiming)
 	group.openCount++
@@ -56,11 +59,18 @@ func (s *submitter) leaveClaimGroup(leaving *attempt) {
 	}
 }
 
-// resolveClaimGroup obtains the group's certificate and verifies or fails each claim.
-func (s *submitter) resolveClaimGroup(ctx context.Context, group *claimGroup, claimant, leader *node) {
-	proved, err := s.client.proveCommit(ctx, group.key.height, group.key.threshold, claimant, leader)
+// resolveClaimGroup obtains the group's proof and verifies or fails each claim.
+func (s *submitter) resolveClaimGroup(ctx context.Context, group *claimGroup) {
+	proved, err := s.client.proveCommit(ctx, group.key.height, group.key.threshold, group.claimant, group.leader)
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
+	s.settleClaimGroup(group, proved, err)
+}
+
+func (s *submitter) settleClaimGroup(group *claimGroup, proved *provedCommit, err error) {
+	if err == nil {
+		s.prefetchNextProof(group.key, group.claimant, group.leader)
+	}
 	for _, claiming := range group.attempts {
 		switch {
 		case claiming.isClosed:

@@ -89,6 +89,8 @@ type Stats struct {
 	InvalidAnswerCount uint64
 	// CertificateCount counts the verified certificates.
 	CertificateCount uint64
+	// SummitProofCount counts the verified summit proofs.
+	SummitProofCount uint64
 	// AvoidedNodeCount is the number of nodes that are currently avoided.
 	AvoidedNodeCount int
 	// HedgeDelay is the current time after which a transfer is late.
@@ -99,6 +101,7 @@ type Stats struct {
 func (c *Client) GetStats() Stats {
 	stats := c.submitter.getStats()
 	stats.InvalidAnswerCount, stats.CertificateCount = c.nodes.invalidResponseCount.Load(), c.commits.certificateCount.Load()
+	stats.SummitProofCount = c.commits.summitProofCount.Load()
 	stats.AvoidedNodeCount = c.nodes.countAvoided()
 	return stats
 }

@@ -28,7 +28,7 @@ const (
 // errNoCertificate marks the failure of a certificate query, for which the node that reported the height is not at fault.
 var errNoCertificate = errors.New("no valid certificate")
 
-// provedCommit is a commit that a verified certificate covers at threshold.
+// provedCommit is a commit that a verified certificate or summit proof covers at threshold.
 type provedCommit struct {
 	commit    chain.Commit
 	threshold Percent
@@ -36,7 +36,7 @@ type provedCommit struct {
 
 // commitCache holds the most recently proved commits, so that one certificate serves every transfer of the blocks below it.
 type commitCache struct {
-	certificateCount atomic.Uint64
+	certificateCount, summitProofCount atomic.Uint64
 	// verifyMutex makes a second copy of a certificate wait for the verification of the first.
 	verifyMutex sync.Mutex
 
@@ -70,8 +70,8 @@ func (c *commitCache) addCommit(commit *chain.Commit, threshold Percent) {
 	c.current[commit.Height] = &provedCommit{commit: *commit, threshold: threshold}
 }
 
-// proveCommit returns the commit at height, waiting for its certificate if needed. claimant
-// reported that height as final. leader, which may be nil, is expected to have the certificate first.
+// proveCommit returns the commit at height, waiting for its proof if needed. claimant
+// reported that height as final. leader, which may be nil, is expected to have the proof first.
 func (c *Client) proveCommit(ctx context.Context, height Height, threshold Percent, claimant, leader *node) (*provedCommit, error) {
 	if proved := c.commits.findCommit(height, threshold); proved != nil {
 		return proved, nil
@@ -79,7 +79,9 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 	policy := queryPolicy{preferred: new(atomic.Pointer[node]), additional: leader, initialCount: certificateSourceCount, hedgeDelay: certificateHedgeDelay}
 	policy.preferred.Store(claimant)
 	proved, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (*provedCommit, error) {
-		response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{Height: uint64(height), ThresholdPercent: uint32(threshold)}))
+		response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{
+			Height: uint64(height), ThresholdPercent: uint32(threshold), AcceptSummitProof: true,
+		}))
 		if err != nil {
 			return nil, err
 		}
@@ -110,16 +112,25 @@ func (c *Client) verifyCommitChain(message *bulrushv1.CommitChain, height Height
 	if first.Height != height {
 		return nil, fmt.Errorf("%w: the commit chain starts at height %d, expected %d", ErrInvalid, first.Height, height)
 	}
+	return c.cacheCommitChain(commitChain, threshold)
+}
+
+// cacheCommitChain verifies commitChain, caches its commits and returns the first.
+func (c *Client) cacheCommitChain(commitChain *api.CommitChain, threshold Percent) (*provedCommit, error) {
 	reached, err := proof.VerifyCommitChain(c.network, c.verifier, commitChain, threshold)
 	if err != nil {
 		return nil, err
 	}
-	c.commits.certificateCount.Add(1)
+	if commitChain.Summit != nil {
+		c.commits.summitProofCount.Add(1)
+	} else {
+		c.commits.certificateCount.Add(1)
+	}
 	for index := range commitChain.Commits {
 		c.commits.addCommit(&commitChain.Commits[index], reached)
 	}
-	c.commits.addCommit(&commitChain.Certificate.Commit, reached)
-	return &provedCommit{commit: *first, threshold: reached}, nil
+	c.commits.addCommit(commitChain.GetSignedCommit(), reached)
+	return &provedCommit{commit: *proof.GetFirstCommit(commitChain), threshold: reached}, nil
 }
 
 // verifyResult checks a final result against the proved commit of its height and sets its threshold to the proved one.

@@ -39,12 +39,24 @@ func verifyProof(received *proof.Proof, network *chain.Network, threshold Percen
 }
 
 // GetProof returns a verified proof of a final transfer and the threshold that it reaches.
+// It holds a certificate, so its file has version 1.
 func (c *Client) GetProof(ctx context.Context, id Hash, threshold Percent) (*Proof, Percent, error) {
+	return c.fetchProof(ctx, id, threshold, false)
+}
+
+// GetSummitProof is GetProof, but prefers a summit proof, whose file has version 2. Nodes have one
+// for their latest blocks only, one round before the certificate.
+func (c *Client) GetSummitProof(ctx context.Context, id Hash, threshold Percent) (*Proof, Percent, error) {
+	return c.fetchProof(ctx, id, threshold, true)
+}
+
+func (c *Client) fetchProof(ctx context.Context, id Hash, threshold Percent, acceptsSummit bool) (*Proof, Percent, error) {
 	threshold, err := resolveThreshold(threshold)
 	if err != nil {
 		return nil, 0, err
 	}
 	request := &bulrushv1.GetProofRequest{Id: id.String(), ThresholdPercent: uint32(threshold)}
+	request.AcceptSummitProof = acceptsSummit
 	verified, err := runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (*Proof, error) {
 		response, err := target.getService().GetProof(ctx, connect.NewRequest(request))
 		if err != nil {

@@ -173,6 +173,7 @@ func (s *submitter) takeBatch(stream *submitStream) *bulrushv1.SubmitStreamReque
 	message := &bulrushv1.SubmitStreamRequest{
 		FirstTag: stream.nextTag, WithPath: !s.client.skipProofs, Transfers: make([]byte, 0, min(stream.queuedCount, maxBatchCount)*transfer.Size),
 	}
+	message.WithSummitProofs = s.usesInlineProofs()
 	var deadline time.Time
 	stream.queue = slices.DeleteFunc(stream.queue, func(queued *attempt) bool {
 		current := queued.submission
@@ -221,6 +222,9 @@ func (s *submitter) readResponses(stream *submitStream, call *bidiStream) error 
 		responses, err := convert.DecodeList(message.GetResults(), "results", convert.DecodeTaggedResult)
 		if err != nil {
 			return markMalformed(err)
+		}
+		if err := s.cacheInlineProofs(stream, message); err != nil {
+			return err
 		}
 		s.mutex.Lock()
 		leader := s.applyHints(stream.target, message)

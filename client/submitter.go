@@ -86,6 +86,8 @@ type submitter struct {
 	knownHeight Height
 	streams     map[*node]*submitStream
 	claimGroups map[claimKey]*claimGroup
+	// prefetchedHeights holds, by threshold, the highest height whose proof was requested ahead.
+	prefetchedHeights [MaxThreshold + 1]Height
 	// validatorNodes holds, by validator index, the node that says it is that validator.
 	validatorNodes []*node
 	hedging        hedgePolicy

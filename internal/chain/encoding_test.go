@@ -50,6 +50,7 @@ var (
 		headerFormat, evidenceFormat, blockFormat, quorumFormat,
 		newFormat("commit", &sampleCheckpoint.Certificate.Commit, func(reader *codec.Reader, _ *chain.Network) *chain.Commit { return new(chain.ReadCommit(reader)) }),
 		newFormat("certificate", sampleCheckpoint.Certificate, chain.ReadCertificate),
+		newFormat("summit-proof", newSampleSummitProof(), chain.ReadSummitProof),
 		newFormat("checkpoint", sampleCheckpoint, chain.ReadCheckpoint),
 	}
 )

@@ -26,13 +26,18 @@ func newProofCommand() *cobra.Command {
 	current.addThresholdFlag()
 	current.addTrustFlags()
 	outputPath := command.Flags().String("out", "", "the proof file to write (default: standard output)")
+	prefersSummit := command.Flags().Bool("summit", false, "prefer a summit proof, which only the latest blocks have")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		var id client.Hash
 		if err := parseHex(&id, arguments[0], "ID"); err != nil {
 			return err
 		}
 		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
-			verified, threshold, err := connected.GetProof(ctx, id, current.getThreshold())
+			getProof := connected.GetProof
+			if *prefersSummit {
+				getProof = connected.GetSummitProof
+			}
+			verified, threshold, err := getProof(ctx, id, current.getThreshold())
 			if err != nil {
 				return err
 			}

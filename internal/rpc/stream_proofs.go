@@ -9,9 +9,6 @@ import (
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
-// maxProofsPerMessage keeps a message of a submission stream small. The client requests the others.
-const maxProofsPerMessage = 4
-
 // streamProofs selects the summit proofs of one submission stream: at most one per height.
 type streamProofs struct {
 	// threshold is 0 while the client requests no proofs.
@@ -30,7 +27,7 @@ func (p *streamProofs) setRequested(isRequested bool, threshold chain.Percent) {
 // takeUnsent returns the proofs to send with results, and records them as sent.
 func (p *streamProofs) takeUnsent(backend api.DataBackend, results []taggedResult) (proofs []*bulrushv1.CommitChain) {
 	threshold := chain.Percent(p.threshold.Load())
-	for index := 0; index < len(results) && threshold != 0 && len(proofs) < maxProofsPerMessage; index++ {
+	for index := 0; index < len(results) && threshold != 0 && len(proofs) < convert.MaxProofsPerMessage; index++ {
 		result := &results[index].result
 		if result.Status != api.StatusFinal || result.Height <= p.sentHeight {
 			continue

@@ -17,6 +17,9 @@ import (
 // MaxResultsPerMessage limits the results in one message of a submission stream.
 const MaxResultsPerMessage = 1024
 
+// MaxProofsPerMessage limits the commit chains in such a message. The client requests the others.
+const MaxProofsPerMessage = 4
+
 const hashSize = len(chain.Hash{})
 
 var reasonPattern = regexp.MustCompile(`^[a-z_]{1,40}$`)

@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
 
 const (
@@ -151,6 +152,12 @@ func (c *Chain) Certify(commit chain.Commit, signerCount int) *chain.Certificate
 		certificate.Headers = append(certificate.Headers, header)
 	}
 	return certificate
+}
+
+// BuildSummitProof returns a one-level proof by all validators for the block at height.
+func (c *Chain) BuildSummitProof(height chain.Height) *chain.SummitProof {
+	proof := testkit.NewSummitProof(c.Network, c.listBlocks()[height-1].Commit, nil, 0, 1, 2, 3)
+	return testkit.SignSummitProof(c.Network, proof, c.validatorKeys)
 }
 
 // BuildEvidence returns two conflicting headers of validator 0.

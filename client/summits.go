@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"fmt"
+"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+// A proof has about 100 bytes per validator. Up to either of these limits, each stream carries the
+// proofs of its results. Beyond both, that would cost a proof per transfer, so the client requests
+// each block's proof once, ahead of the results.
+const (
+	maxInlineProofStreams   = 4
+	maxInlineProofTransfers = 16
+)
+
+// prefetchTimeout ends the request for a block that has not become final.
+const prefetchTimeout = 2 * time.Second
+
+func (s *submitter) usesInlineProofs() bool {
+	isLight := len(s.streams) <= maxInlineProofStreams || s.stats.InFlightCount <= maxInlineProofTransfers
+	return isLight && !s.client.skipProofs
+}
+
+// awaitsResults reports whether message responds to an open attempt of stream.
+func (s *submitter) awaitsResults(stream *submitStream, message *bulrushv1.SubmitStreamResponse) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(message.GetResults(), func(result *bulrushv1.TaggedResult) bool {
+		return stream.written[result.GetTag()] != nil
+	})
+}
+
+// cacheInlineProofs verifies and caches the proofs in a message of a submission stream. A node can
+// cause no signature checks without responding to a transfer.
+func (s *submitter) cacheInlineProofs(stream *submitStream, message *bulrushv1.SubmitStreamResponse) error {
+	count := len(message.GetCommitChains())
+	if count > convert.MaxProofsPerMessage {
+		return markMalformed(fmt.Errorf("%d commit chains, expected at most %d", count, convert.MaxProofsPerMessage))
+	}
+	if count == 0 || !s.awaitsResults(stream, message) {
+		return nil
+	}
+	for _, encoded := range message.GetCommitChains() {
+		commitChain, err := convert.DecodeCommitChain(encoded, s.client.network)
+		if err != nil {
+			return markMalformed(err)
+		}
+		if _, err := s.client.cacheCommitChain(commitChain, 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prefetchNextProof requests the proof of the block after proved, once. leader, which may be nil,
+// collects that proof before any entry node has the block's results.
+func (s *submitter) prefetchNextProof(proved claimKey, claimant, leader *node) {
+	key := claimKey{proved.height + 1, proved.threshold}
+	if s.usesInlineProofs() || key.height <= s.prefetchedHeights[key.threshold] {
+		return
+	}
+	s.prefetchedHeights[key.threshold] = key.height
+	go func() {
+		ctx, cancel := context.WithTimeout(s.client.lifetime, prefetchTimeout)
+		defer cancel()
+		commit, err := s.client.proveCommit(ctx, key.height, key.threshold, claimant, leader)
+		s.mutex.Lock()
+		defer s.unlockAndDeliverResults()
+		// A claim that has arrived meanwhile has a query of its own, which handles errors.
+		if group := s.claimGroups[key]; group != nil && err == nil {
+			s.settleClaimGroup(group, commit, nil)
+		}
+	}()
+}
