@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
-"slices"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"

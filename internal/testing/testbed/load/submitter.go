@@ -85,6 +85,7 @@ func (s *submitter) getCounters() map[string]int {
 		counters["resent"] += int(stats.ResentCount)
 		counters["invalid_answers"] += int(stats.InvalidAnswerCount)
 		counters["certificates"] += int(stats.CertificateCount)
+		counters["summit_proofs"] += int(stats.SummitProofCount)
 	}
 	return counters
 }
