@@ -43,8 +43,8 @@ var plantedBugs = []plantedBug{
 		suite: "faults", expectedChecks: "double_signing",
 	},
 	{
-		name: "sign at once after losing the signing state", path: "internal/replica/startup.go",
-		original: "r.firstEra = max(r.firstEra, era+2)", replacement: "r.firstEra = max(r.firstEra, era)",
+		name: "sign at once after losing the signing state", path: "internal/replica/abstention.go",
+		original: "firstEra := era + abstentionEras", replacement: "firstEra := era",
 		suite: "faults", expectedChecks: "double_signing|halt",
 	},
 }

@@ -150,6 +150,8 @@ func TestHomesOfEarlierReleasesResume(t *testing.T) {
 				w.requireRecordedEvidence(&recorded, index)
 			}
 			w.requireRecordedArchive(&recorded)
+			w.startNode(getHome(recordedChain, bannedIndex))
+			w.waitForReason(bannedIndex, "halted", "banned: ")
 		})
 	}
 }

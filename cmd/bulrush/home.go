@@ -2,9 +2,11 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -108,6 +110,41 @@ func newDiscardCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Discarded the signing state of %s. The validator will sign nothing until the era after next.\n", *directory)
+		return nil
+	}
+	return command
+}
+
+func newRebuildCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "rebuild-signing-state --home DIR [--accept-risk]", Args: cobra.NoArgs,
+		Short: "Rebuild a stopped validator's lost signing state from its peers, to resume a stalled chain",
+		Long: "A validator without signing state signs nothing for two eras. If the others are no quorum, those eras never end.\n" +
+			"This command fetches the validator's own units from its peers, so that it continues after them at its next start.\n" +
+			"If a unit is held only by peers that do not report it, the validator signs twice and is banned.\n" +
+			"Without --accept-risk, it only prints which validators have not responded.",
+	}
+	directory := addHomeFlag(command)
+	var options node.RebuildOptions
+	flags := command.Flags()
+	flags.BoolVar(&options.AcceptsRisk, "accept-risk", false, "rebuild from the responses that arrive, at the risk of a ban")
+	flags.DurationVar(&options.ResponseTimeout, "response-timeout", 15*time.Second, "the longest wait for the responses")
+	flags.DurationVar(&options.FetchTimeout, "fetch-timeout", 5*time.Minute, "the longest wait for blocks and units")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if options.ResponseTimeout <= 0 || options.FetchTimeout <= 0 {
+			return fmt.Errorf("--response-timeout is %s and --fetch-timeout is %s, expected positive durations",
+				options.ResponseTimeout, options.FetchTimeout)
+		}
+		ctx, stop := createSignalContext(command)
+		defer stop()
+		options.Home, options.Output = *directory, command.OutOrStdout()
+		err := node.RebuildSigningState(ctx, options)
+		if errors.Is(err, node.ErrRiskNotAccepted) {
+			return fmt.Errorf("%w; to rebuild it, repeat the command with --accept-risk", err)
+		} else if err != nil {
+			return err
+		}
+		fmt.Fprintf(options.Output, "Rebuilt the signing state. Run: bulrush start --home %s\n", *directory)
 		return nil
 	}
 	return command

@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
 	addGroup(root, "operator", "Operator commands:", newDevnetCommand(), newKeygenCommand(), newGenesisCommand(), newInitCommand(),
-		newCheckConfigCommand(), newStartCommand(), newExportCommand(), newDiscardCommand())
+		newCheckConfigCommand(), newStartCommand(), newExportCommand(), newDiscardCommand(), newRebuildCommand())
 	addGroup(root, "client", "Client commands:", cli.NewClientCommands()...)
 	root.AddCommand(newVersionCommand())
 	return root

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -11,6 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulrush-network/bulrush/client"
+)
+
+const (
+	// defaultVotingTimeout covers a catch-up and the two eras after a loss of the signing state.
+	defaultVotingTimeout = 10 * time.Minute
+	votingPollInterval   = 250 * time.Millisecond
 )
 
 type statusOutput struct {
@@ -101,10 +108,46 @@ func describeProgress(status client.NodeStatus, peers []client.Peer) []string {
 	return append(rows, fmt.Sprintf("finalized\theight %d at %d%%, %s ago", status.FinalizedHeight, status.Threshold, status.SinceLastFinal.Round(10*time.Millisecond)))
 }
 
+// waitForVoting also waits for a node that does not listen yet.
+func waitForVoting(ctx context.Context, inspector *client.Inspector) error {
+	var cause error
+	for {
+		switch status, err := inspector.GetStatus(ctx); {
+		case err != nil:
+			if cause == nil || ctx.Err() == nil {
+				cause = err
+			}
+		case status.State == "voting":
+			return nil
+		case !status.IsValidator:
+			return errors.New("the node is an observer, which never votes")
+		case status.State == "halted":
+			return fmt.Errorf("the validator is halted: %s", status.Reason)
+		default:
+			cause = fmt.Errorf("%s: %s", status.State, status.Reason)
+		}
+		select {
+		case <-time.After(votingPollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("the validator was not voting within --timeout: %w", cause)
+		}
+	}
+}
+
 func newStatusCommand() *cobra.Command {
 	command, current := newNodeCommand("status --node URL", "Print a node's state and, if it is not finalizing, the cause", defaultQueryTimeout)
+	awaitsVoting := command.Flags().Bool("wait-for-voting", false,
+		"wait until the validator signs units, and fail if it does not within --timeout (then "+defaultVotingTimeout.String()+" by default)")
 	command.RunE = func(*cobra.Command, []string) error {
+		if *awaitsVoting && !command.Flags().Changed("timeout") {
+			current.timeout = defaultVotingTimeout
+		}
 		return current.runWithInspector(func(ctx context.Context, inspector *client.Inspector) error {
+			if *awaitsVoting {
+				if err := waitForVoting(ctx, inspector); err != nil {
+					return err
+				}
+			}
 			status, err := inspector.GetStatus(ctx)
 			if err != nil {
 				return err

@@ -102,6 +102,9 @@ type Output struct {
 	Penalties []Penalty
 	// Exposed lists validators that were just seen to equivocate.
 	Exposed []chain.ValidatorIndex
+	// UnknownOwnHeader is a received header with the validator's key that the DAG lacked, or nil.
+	// The core has stopped signing.
+	UnknownOwnHeader *chain.Header
 	// Evidence lists the new records.
 	Evidence []*chain.Evidence
 	// Certificates are for executed blocks, each newer or heavier than the last.
@@ -176,9 +179,6 @@ func (c *Core) Begin(now time.Duration, executed chain.Commit, isSynchronized bo
 	c.enterRound(c.getResumeRound())
 	c.beginFetch()
 }
-
-// StopSigning makes the core an observer for the rest of the era.
-func (c *Core) StopSigning() { c.config.Signer = nil }
 
 // Advance does everything that is due at now and returns the accumulated effects.
 func (c *Core) Advance(now time.Duration) Output {

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -73,8 +72,8 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 	if c.graph.FindUnit(header.Creator, header.Sequence, header.ID) != nil {
 		return false, nil
 	}
-	if header.Creator == c.config.Self && origin != sourceLog && c.config.Signer != nil {
-		c.haltCore(fmt.Sprintf("another process signed sequence %d of era %d with this validator's key", header.Sequence, header.Body.Era))
+	if header.Creator == c.config.Self && origin != sourceLog {
+		c.noteUnknownOwnUnit(header)
 	}
 	c.detectEquivocation(header, origin)
 	if origin == sourceDirect && c.isExposed(header.Creator) {

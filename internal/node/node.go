@@ -44,6 +44,8 @@ type Options struct {
 	Hooks     Hooks
 	// RoleListener may be nil.
 	RoleListener RoleListener
+	// rebuild is set by RebuildSigningState.
+	rebuild *RebuildOptions
 }
 
 // RoleListener learns how urgent the node's work is. The loop calls it.
@@ -77,6 +79,7 @@ type Hooks struct {
 type node struct {
 	home      *home.Home
 	hooks     Hooks
+	rebuild   *RebuildOptions
 	logger    *slog.Logger
 	startTime time.Time
 	// validatorIndex is meaningful only if isValidator.
@@ -128,7 +131,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	configureHeap(int64(opened.Config.Runtime.MemoryLimit))
-	n.roleListener = options.RoleListener
+	n.roleListener, n.rebuild = options.RoleListener, options.rebuild
 	if err := n.openComponents(); err != nil {
 		return err
 	}
@@ -237,6 +240,10 @@ func (n *node) openReplica() error {
 	n.mesh.SetUrgent(true)
 	replicaConfig := state.buildReplicaConfig(n.store, wrappedApplication, peerTransport, n.logger)
 	replicaConfig.Listener, replicaConfig.Profiler = &n.events, n.profiler
+	replicaConfig.HasDuplicate = func() bool { return n.mesh.GetDuplicateKeyAddress() != "" }
+	if n.rebuild != nil {
+		replicaConfig.Signer = nil
+	}
 	if n.replica, err = replica.Open(replicaConfig, n.getTime()); err != nil {
 		return err
 	}
@@ -247,6 +254,9 @@ func (n *node) openReplica() error {
 	n.catchUpServer = catchup.NewServer(catchup.ServerConfig{
 		Store: n.store, Executor: wrappedApplication, Transport: peerTransport, Scheduler: n.replica.GetScheduler(),
 	})
+	if n.rebuild != nil {
+		n.process = n.newRebuildProcess()
+	}
 	return nil
 }
 

@@ -137,7 +137,7 @@ func TestReadinessAndQuorumMarginFollowPeers(t *testing.T) {
 	first := nodes[0]
 	first.startNode(t)
 	nodes[1].startNode(t)
-	first.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "reaches weight 2 of 4 and a quorum is 3, missing v2, v3")
+	first.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "signing weight 2 of 4 and a quorum is 3; unreachable: v2, v3")
 	first.waitForMetricsPage(t, "/healthz", http.StatusOK, "ok")
 	first.waitForMetricsPage(t, "/metrics", http.StatusOK, "bulrush_quorum_margin_ratio -0.25\n")
 	stopThird := nodes[2].startNode(t)

@@ -137,6 +137,7 @@ func (n *node) newHealthRoutes() *http.ServeMux {
 		}
 		writeHealth(writer, true, status.State)
 	})
+	routes.HandleFunc("GET /readyz/voting", n.serveVotingProbe)
 	return routes
 }
 

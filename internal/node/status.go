@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"time"
 
@@ -23,14 +24,41 @@ type backend struct {
 	api.NodeBackend
 }
 
-// reachability is the weight that a node can exchange units with.
+// reachability is the signing weight that a node can exchange units with.
 type reachability struct {
 	reachableWeight chain.Weight
-	missing         []chain.ValidatorIndex
+	// missing lists all other validators, and missingByCause divides them.
+	missing        []chain.ValidatorIndex
+	missingByCause map[absenceCause][]chain.ValidatorIndex
 }
 
-// computeReachability counts, on a validator, itself and the validators that
-// answer. An observer connects to few validators, so it counts the signers of the latest certificate.
+// absenceCause says why a validator's weight does not count.
+type absenceCause string
+
+const (
+	causeBanned      absenceCause = "banned"
+	causeUnreachable absenceCause = "unreachable"
+	causeAbstaining  absenceCause = "connected, but without signing state"
+	causeSilent      absenceCause = "connected, but not signing"
+)
+
+// findAbsenceCause returns "" if the validator's weight counts.
+func findAbsenceCause(view *replica.ValidatorView, isReachable bool) absenceCause {
+	switch {
+	case view.IsBanned || view.IsEquivocator:
+		return causeBanned
+	case !isReachable:
+		return causeUnreachable
+	case view.IsAbstaining:
+		return causeAbstaining
+	case view.IsSilent:
+		return causeSilent
+	}
+	return ""
+}
+
+// computeReachability counts, on a validator, those that respond and sign, itself included. An
+// observer connects to few validators, so it counts the signers of the latest certificate.
 func (n *node) computeReachability(views []replica.ValidatorView, peers []mesh.PeerStats) (result reachability) {
 	isReachable := make([]bool, len(views))
 	if n.isValidator {
@@ -49,14 +77,51 @@ func (n *node) computeReachability(views []replica.ValidatorView, peers []mesh.P
 			isReachable[peer.ID] = peer.IsResponsive
 		}
 	}
-	for index, view := range views {
-		if isReachable[index] && !view.IsBanned && !view.IsEquivocator {
+	result.missingByCause = map[absenceCause][]chain.ValidatorIndex{}
+	for index := range views {
+		cause := findAbsenceCause(&views[index], isReachable[index])
+		if cause == "" {
 			result.reachableWeight += n.home.Network.Validators.Weights[index]
-		} else {
-			result.missing = append(result.missing, chain.ValidatorIndex(index))
+			continue
 		}
+		result.missing = append(result.missing, chain.ValidatorIndex(index))
+		result.missingByCause[cause] = append(result.missingByCause[cause], chain.ValidatorIndex(index))
 	}
 	return result
+}
+
+// describeMissing names the missing validators by cause, and the remedy if the return of the
+// unreachable and silent ones would not give a quorum.
+func (n *node) describeMissing(reach *reachability) (causes []string) {
+	for _, cause := range []absenceCause{causeUnreachable, causeBanned, causeAbstaining, causeSilent} {
+		if indexes := reach.missingByCause[cause]; len(indexes) != 0 {
+			causes = append(causes, fmt.Sprintf("%s: %s", cause, n.formatNames(indexes, maxNamedValidators)))
+		}
+	}
+	validators := n.home.Network.Validators
+	sumWeight := func(cause absenceCause) (weight chain.Weight) {
+		for _, index := range reach.missingByCause[cause] {
+			weight += validators.Weights[index]
+		}
+		return weight
+	}
+	switch eligibleWeight := validators.TotalWeight - sumWeight(causeBanned); {
+	case !validators.IsQuorum(eligibleWeight):
+		causes = append(causes, "the validators that are not banned are no quorum, so the network needs a new genesis")
+	case !validators.IsQuorum(eligibleWeight - sumWeight(causeAbstaining)):
+		causes = append(causes, "no era can end until a validator without signing state runs `bulrush rebuild-signing-state`")
+	}
+	return causes
+}
+
+// sumBlockingWeight returns the weight of the peers that refuse this node as an equivocator.
+func (n *node) sumBlockingWeight(peers []mesh.PeerStats) (weight chain.Weight) {
+	for _, peer := range peers {
+		if peer.IsValidator && peer.HasBlockedLocal {
+			weight += n.home.Network.Validators.Weights[peer.ID]
+		}
+	}
+	return weight
 }
 
 func getQuorumWeight(validators *chain.ValidatorSet) chain.Weight {
@@ -84,13 +149,27 @@ func (n *node) GetStatus() api.NodeStatus {
 			RestoredChunkCount: progress.RestoredChunkCount, TotalChunkCount: progress.TotalChunkCount,
 		}
 	}
-	status.Reason = strings.Join(n.listCauses(&status, current, peers), "; ")
+	status.Reason = strings.Join(n.listCauses(&status, current, peers, &reach), "; ")
+	// Peers disconnect an equivocator at once, so it may never receive the evidence.
+	if weight := n.sumBlockingWeight(peers); validators.ExceedsOneThird(weight) {
+		status.State = string(replica.StateHalted)
+		status.Reason = fmt.Sprintf("banned: validators with weight %d of %d refuse this validator's key for good, "+
+			"because it signed two units with one sequence", weight, validators.TotalWeight)
+	}
 	return status
 }
 
+// serveVotingProbe succeeds while the validator signs, which /readyz does not imply.
+func (n *node) serveVotingProbe(writer http.ResponseWriter, _ *http.Request) {
+	status := n.GetStatus()
+	text := strings.TrimSuffix(status.State+": "+status.Reason, ": ")
+	writeHealth(writer, replica.State(status.State) == replica.StateVoting, text)
+}
+
 // listCauses returns why the node is not voting or not finalizing, the most direct cause first.
-func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mesh.PeerStats) (causes []string) {
-	if address := n.mesh.GetStats().DuplicateKeyAddress; address != "" {
+func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mesh.PeerStats, reach *reachability) []string {
+	var causes []string
+	if address := n.mesh.GetDuplicateKeyAddress(); address != "" {
 		causes = append(causes, fmt.Sprintf("another process with this node's key was seen at %s", address))
 	}
 	if silence := current.getLoopSilence(); silence >= stallReportDelay {
@@ -115,15 +194,15 @@ func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mes
 	case connectedCount == 0 && validatorCount > 0:
 		causes = append(causes, fmt.Sprintf("no validator is connected (%s: %s)", n.getValidatorName(chain.ValidatorIndex(peers[0].ID)), n.describeProblem(&peers[0])))
 	case !status.IsValidator:
-	case status.ReachableWeight < status.QuorumWeight:
-		causes = append(causes, fmt.Sprintf("the node reaches weight %d of %d and a quorum is %d, missing %s",
-			status.ReachableWeight, status.TotalWeight, status.QuorumWeight, n.formatNames(status.MissingValidators)))
-	case state == replica.StateNoQuorum:
-		causes = append(causes, fmt.Sprintf("a quorum is connected, but only weight %d of %d has signed recent units", current.status.ActiveWeight, status.TotalWeight))
+	case status.ReachableWeight < status.QuorumWeight || state == replica.StateNoQuorum:
+		causes = append(causes, fmt.Sprintf("the node reaches signing weight %d of %d and a quorum is %d",
+			status.ReachableWeight, status.TotalWeight, status.QuorumWeight))
+		causes = append(causes, n.describeMissing(reach)...)
 	case state == replica.StateVoting && status.SinceLastFinal >= stallReportDelay:
 		causes = append(causes, fmt.Sprintf("no block has reached the node's threshold of %d%% for %s; the active weight can give at most %d%%, and equivocators hold %d%%",
 			status.Threshold, status.SinceLastFinal.Round(time.Second), n.home.Network.Validators.GetQuorumThreshold(current.status.ActiveWeight),
 			n.home.Network.Validators.ToPercent(current.status.FaultyWeight)))
+		causes = append(causes, n.describeMissing(reach)...)
 	}
 	return causes
 }
@@ -132,9 +211,9 @@ func (n *node) getValidatorName(index chain.ValidatorIndex) string {
 	return n.home.Genesis.Validators[index].Name
 }
 
-func (n *node) formatNames(indexes []chain.ValidatorIndex) string {
+func (n *node) formatNames(indexes []chain.ValidatorIndex, maxCount int) string {
 	var names []string
-	for _, index := range indexes[:min(len(indexes), maxNamedValidators)] {
+	for _, index := range indexes[:min(len(indexes), maxCount)] {
 		names = append(names, n.getValidatorName(index))
 	}
 	if len(indexes) > len(names) {
@@ -190,6 +269,9 @@ func (n *node) ListPeers() []api.Peer {
 			peer.ValidatorIndex, peer.Weight = chain.ValidatorIndex(stats.ID), n.home.Network.Validators.Weights[stats.ID]
 			peer.Name = n.home.Genesis.Validators[stats.ID].Name
 			peer.IsBanned, peer.IsEquivocator = view.IsBanned, view.IsEquivocator
+			if cause := findAbsenceCause(view, stats.IsResponsive); cause == causeAbstaining || cause == causeSilent {
+				peer.Problem = string(cause)
+			}
 			if view.HasUnit {
 				peer.LastRound = int64(view.LastRound)
 			}

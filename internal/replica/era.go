@@ -90,15 +90,13 @@ func (r *Replica) createCore(previous *consensus.Core) {
 		config.WasInactive, config.WasRecovering = previous.ListInactive(), previous.IsRecovering()
 	}
 	config.WasDegraded = r.core != nil && r.core.IsDegraded()
-	if r.isValidator && start.Era >= r.firstEra && r.haltReason == "" {
-		config.Signer = r.config.Signer
-	}
+	config.Signer = r.getSigner()
 	r.core = consensus.New(config)
 }
 
 // resumeCore starts the core once the start-up query and catch-up are complete.
 func (r *Replica) resumeCore() {
-	if r.err != nil || r.isRunning || !r.isStarted || r.catchUp.IsActive() {
+	if r.err != nil || r.isRunning || !r.isStarted() || r.catchUp.IsActive() {
 		return
 	}
 	if r.getStoreEra() < r.era {
@@ -150,6 +148,7 @@ func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	if isSynchronized {
 		previous = r.core
 	}
+	r.detectUnknownSignature(checkpoint)
 	graph := r.core.GetDAG()
 	for index := range r.highestHeaders {
 		validator := chain.ValidatorIndex(index)

@@ -11,33 +11,53 @@ import (
 // noQuorumDelay is the time without a new round after which a node reports StateNoQuorum.
 const noQuorumDelay = 2 * time.Second
 
-// isBelowStartupHeight is false once the known equivocators prevent the node from ever reaching that height.
-func (r *Replica) isBelowStartupHeight() bool {
-	return r.getDurableHeight(chain.NetworkThreshold) < r.startupHeight && r.getFaultyPercent() < chain.NetworkThreshold
+func (r *Replica) evaluateState() (State, string) {
+	if !r.isValidator {
+		return r.evaluateObserverState()
+	}
+	state, reason := r.evaluateValidatorState()
+	switch {
+	case state == StateHalted || !r.isAbstaining():
+		return state, reason
+	case state == StateVoting:
+		return StateObserving, r.describeAbstention()
+	}
+	return state, reason + "; " + r.describeAbstention()
 }
 
-func (r *Replica) evaluateState() (State, string) {
+func (r *Replica) describeAbstention() string {
+	if r.lacksSigningState() {
+		return "the signing state is lost or rolled back, so the validator's own weight does not count"
+	}
+	return fmt.Sprintf("the signing state may lack units of this key, so the validator signs nothing before era %d", r.firstEra)
+}
+
+// isBanned reports whether the node holds evidence against its own key, or a block that bans it.
+func (r *Replica) isBanned() bool { return r.core != nil && r.core.GetDAG().IsFaulty(r.self) }
+
+func (r *Replica) evaluateValidatorState() (State, string) {
 	switch {
-	case !r.isValidator:
-		return r.evaluateObserverState()
+	case r.isBanned():
+		return StateHalted, "banned: this validator's key signed two units with one sequence, and peers refuse it for good"
 	case r.haltReason != "":
 		return StateHalted, r.haltReason
 	case r.catchUp.IsActive():
 		return StateCatchingUp, "fetching certified blocks or a snapshot"
-	case !r.isStarted:
-		reason := fmt.Sprintf("weight %d of %d has answered the start-up query, and more than two-thirds must", r.sumAnsweredWeight(), r.validators.TotalWeight)
-		if r.log != nil && r.hasReached(r.startedAt+noQuorumDelay) {
+	case !r.isStarted():
+		reason := fmt.Sprintf("weight %d of %d has responded to the start-up query, and more than two-thirds must",
+			r.sumRespondedWeight(), r.validators.TotalWeight)
+		if r.startupPhase == awaitingQuorum && !r.lacksSigningState() && r.hasReached(r.startedAt+noQuorumDelay) {
 			return StateNoQuorum, reason
 		}
 		return StateCatchingUp, reason
-	case !r.isRunning || r.core.IsBehind() || r.isBelowStartupHeight():
+	case r.isBehind():
 		return StateCatchingUp, "fetching the units and payloads of the current era"
 	}
 	if since, isStalled := r.core.GetStallTime(); isStalled && r.hasReached(since+noQuorumDelay) {
 		return StateNoQuorum, fmt.Sprintf("no quorum of validators has reached round %d", r.core.GetRound())
 	}
-	if r.era < r.firstEra {
-		return StateObserving, fmt.Sprintf("the signing state was lost or rolled back, so the validator signs nothing before era %d", r.firstEra)
+	if r.hasReached(r.finalizedAt+minFinalityTimeout) && r.hasReached(r.finalizedAt+r.getFinalityTimeout()) {
+		return StateNoQuorum, fmt.Sprintf("no block has become final after height %d", r.lastFinalHeight)
 	}
 	return StateVoting, ""
 }
@@ -80,6 +100,9 @@ func (r *Replica) GetValidatorViews(now time.Duration) []ValidatorView {
 	}
 	if r.core == nil {
 		r.describeFromCertificate(views)
+	}
+	if r.isValidator {
+		r.describeParticipation(now, views)
 	}
 	return views
 }

@@ -19,7 +19,7 @@ import (
 const (
 	// recordEra holds everything that outlives an era.
 	recordEra = 1
-	// recordFirstEra raises the first era in which the validator may sign.
+	// recordFirstEra sets the first era in which the validator may sign. Only a rebuild lowers it.
 	recordFirstEra = 2
 	// recordPayload holds a validated payload.
 	recordPayload = 3
@@ -142,7 +142,7 @@ func (r *Replica) replayRecord(record []byte) error {
 		return r.core.Replay(record)
 	case kind == recordFirstEra:
 		r.firstEra = chain.Era(reader.ReadUint64())
-		r.core.StopSigning()
+		r.core.SetSigner(r.getSigner())
 	case kind == recordHeights:
 		for reader.Len() != 0 && reader.Err() == nil {
 			threshold := chain.Percent(reader.ReadUint8())

@@ -29,8 +29,9 @@ type Config struct {
 	Network *chain.Network
 	// The node is an observer if PublicKey is not in the validator set.
 	PublicKey chain.PublicKey
-	Signer    chain.Signer
-	Verifier  chain.Verifier
+	// With a nil Signer, a validator signs nothing.
+	Signer   chain.Signer
+	Verifier chain.Verifier
 	// Directory on FS holds the write-ahead log, which is the signing state.
 	FS          storage.FS
 	Directory   string
@@ -46,6 +47,8 @@ type Config struct {
 	Listener Listener
 	// Profiler may be nil.
 	Profiler Profiler
+	// HasDuplicate reports whether another process with the node's key is running. It may be nil.
+	HasDuplicate func() bool
 }
 
 // Replica is one node's deterministic state.
@@ -180,6 +183,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.requestPayloads()
 		r.sendResponses()
 		r.advanceSubscription()
+		r.trackProgress()
 	} else if r.err == nil {
 		r.advanceObserver()
 	}
@@ -201,6 +205,9 @@ func (r *Replica) advanceCore() bool {
 		if block := proposal.GetUnit().Block; block != nil {
 			r.loadPayload(r.core.GetDAG().FindBlock(block.ID))
 		}
+	}
+	if output.UnknownOwnHeader != nil {
+		r.handleUnknownOwnUnit(output.UnknownOwnHeader)
 	}
 	for _, record := range output.Records {
 		r.log.Append(record)

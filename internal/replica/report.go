@@ -70,7 +70,7 @@ func (r *Replica) reportChanges() {
 
 	r.noteHalt()
 	state, reason := r.refineState(r.evaluateState())
-	isFirst := !r.hasCaughtUp && state != StateCatchingUp && r.isStarted
+	isFirst := !r.hasCaughtUp && state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight()
 	r.hasCaughtUp = r.hasCaughtUp || isFirst
 	heights, executedHeight := r.syncedHeights, r.config.Store.GetLastCommit().Height
 	for index := range heights {

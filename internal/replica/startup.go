@@ -1,54 +1,98 @@
 package replica
 
 import (
-	"encoding/binary"
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// startupQueryInterval is the time between repeats of the query to peers that have not answered.
-const startupQueryInterval = time.Second
+const (
+	// startupQueryInterval is the time between repeats of the query to peers that have not responded.
+	startupQueryInterval = time.Second
+	// remainingPeersTimeout limits the wait for further responses after those of a quorum.
+	remainingPeersTimeout = 2 * time.Second
+	// connectionTimeout ends that wait earlier if no response has arrived for this long, and every
+	// connected peer has responded.
+	connectionTimeout = 500 * time.Millisecond
+)
 
-// At every start a validator asks its peers for its own highest header:
-//  1. An answer counts once a checkpoint proves the era that it claims.
-//  2. With a quorum of answers, itself included, the start-up is complete.
-//  3. If the signing state is lost, or an answer has a header that the log lacks,
-//     the validator durably refuses to sign in the highest proven era and the next. A
-//     quorum has not left that era, so it cannot have signed in a later one.
-//  4. The node answers no client until it has reached the final height that the answers claim.
+// startupPhase is the step of the start-up.
+type startupPhase int
+
+const (
+	awaitingQuorum startupPhase = iota
+	awaitingRemainingPeers
+	startupComplete
+)
+
+// At every start a validator queries its peers for its own highest header:
+//  1. A response counts once a checkpoint proves the era that it claims.
+//  2. The validator waits for the responses of a quorum. Its own weight counts only while its
+//     signing state is not known to be lost or rolled back.
+//  3. It then waits a bounded time for the other peers, because its last unit went to only one.
+//  4. Without signing state, it abstains in the highest proven era and the next. A quorum has not
+//     left that era, so it cannot have signed in a later one.
+//  5. It keeps querying the other peers until two eras have passed, and handles every late response.
 type startupState struct {
-	isStarted bool
-	startedAt time.Duration
-	nonce     uint64
-	queryAt   time.Duration
-	// answers holds each peer's answer, or nil.
-	answers []*startupAnswer
-	// unknownHeader is the own header of the highest era that the log lacks, or nil.
-	unknownHeader *chain.Header
-	// startupHeight is the result of findClaimedHeight when the start-up was complete.
-	startupHeight chain.Height
+	startupPhase startupPhase
+	startedAt    time.Duration
+	nonce        uint64
+	// queryAt is the time of the next query. quorumAt is the start of awaitingRemainingPeers.
+	queryAt, quorumAt, lastResponseAt time.Duration
+	// responses holds each peer's response, or nil.
+	responses []*startupResponse
+	// isRolledBack is set once a response has had a header that the log lacks.
+	isRolledBack bool
+	// startupEra is the proven era at startupComplete.
+	startupEra chain.Era
+	// hasSigned is set from this process's first signature until it abstains.
+	hasSigned bool
+
+	readBarrier
+	participationState
 }
 
-type startupAnswer struct {
-	era         chain.Era
-	finalHeight chain.Height
+type startupResponse struct {
+	*wire.StartupAnswer
+	era chain.Era
 }
 
 func (r *Replica) beginStartup() {
-	r.isStarted, r.startedAt, r.nonce, r.queryAt = !r.isValidator, r.now, r.random.Uint64(), r.now
-	r.answers = make([]*startupAnswer, r.validators.Len())
+	r.startedAt, r.nonce, r.queryAt = r.now, r.random.Uint64(), r.now
+	r.responses = make([]*startupResponse, r.validators.Len())
+	r.notices = make([]abstentionNotice, r.validators.Len())
 	if r.isValidator {
-		r.answers[r.self] = &startupAnswer{}
+		r.beginReadBarrier()
+	} else {
+		r.startupPhase = startupComplete
 	}
 }
 
+func (r *Replica) isStarted() bool { return r.startupPhase == startupComplete }
+
+// lacksSigningState reports whether the log is not known to bound the eras in which the key has signed.
+func (r *Replica) lacksSigningState() bool {
+	return r.log == nil || (r.isRolledBack && !r.isStarted())
+}
+
+// isStartupObsolete reports whether every era in which an earlier process can have signed has ended.
+func (r *Replica) isStartupObsolete() bool {
+	return r.isStarted() && r.era >= r.startupEra+abstentionEras
+}
+
+// isResponseMissing reports whether the validator still needs the response of peer.
+func (r *Replica) isResponseMissing(peer chain.ValidatorIndex) bool {
+	return peer != r.self && r.responses[peer] == nil && !r.isStartupObsolete()
+}
+
 func (r *Replica) queryPeer(peer chain.ValidatorIndex) {
-	if !r.isStarted && r.answers[peer] == nil {
-		r.sendMessage(peer, r.getStoreEra(), &wire.StartupQuery{Nonce: r.nonce})
+	if r.isResponseMissing(peer) || r.isAbstaining() {
+		r.sendMessage(peer, r.getStoreEra(), &wire.StartupQuery{Nonce: r.nonce, IsAbstaining: r.isAbstaining()})
 	}
 }
 
@@ -62,112 +106,131 @@ func (r *Replica) getHighestHeader(validator chain.ValidatorIndex) *chain.Header
 	return r.highestHeaders[validator]
 }
 
-// answerStartupQuery answers at once, also during this node's own start-up, unless its records are lost.
-func (r *Replica) answerStartupQuery(peer chain.ValidatorIndex, query *wire.StartupQuery) {
-	if r.log != nil {
-		r.serveRequest(peer, func() wire.Message {
-			return &wire.StartupAnswer{Nonce: query.Nonce, FinalHeight: r.getDurableHeight(chain.NetworkThreshold), Header: r.getHighestHeader(peer)}
-		})
+// findHighestReceivedHeader is getHighestHeader, but includes a unit that is still pending.
+func (r *Replica) findHighestReceivedHeader(validator chain.ValidatorIndex) *chain.Header {
+	if r.core == nil {
+		return r.highestHeaders[validator]
 	}
+	return cmp.Or(r.core.FindHighestHeader(validator), r.highestHeaders[validator])
 }
 
-func (r *Replica) handleStartupAnswer(peer chain.ValidatorIndex, era chain.Era, answer *wire.StartupAnswer) {
-	if r.isStarted || answer.Nonce != r.nonce || r.answers[peer] != nil {
+// answerStartupQuery responds at once, also during this node's own start-up. After a loss of its
+// signing state, the node first regains the era that it had, which its response must not understate.
+func (r *Replica) answerStartupQuery(peer chain.ValidatorIndex, query *wire.StartupQuery) {
+	r.recordNotice(peer, query.IsAbstaining)
+	if r.lacksSigningState() || getEraAfter(r.getDurableCheckpoint())+abstentionEras < r.firstEra {
 		return
 	}
-	if header := answer.Header; header != nil && r.isUnknownOwnHeader(header) {
-		if header.Creator != r.self || !r.config.Verifier.VerifyAll([]chain.SignatureCheck{header.GetSignatureCheck(r.validators)}) {
-			r.penalizePeer(transport.PeerID(peer), fmt.Errorf("%w: start-up answer has a header that this validator did not sign", chain.ErrInvalid))
+	r.serveRequest(peer, func() wire.Message {
+		return &wire.StartupAnswer{
+			Nonce: query.Nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold],
+			VoteHeight: r.core.FindHighestVote(), Header: r.findHighestReceivedHeader(peer),
+		}
+	})
+}
+
+func (r *Replica) handleStartupAnswer(peer chain.ValidatorIndex, era chain.Era, response *wire.StartupAnswer) {
+	if response.Nonce != r.nonce || r.responses[peer] != nil {
+		return
+	}
+	if header := response.Header; header != nil && !r.isLogged(header) {
+		if !r.chargeWork(peer, 1) {
 			return
 		}
-		r.unknownHeader = header
+		if header.Creator != r.self ||
+			!r.config.Verifier.VerifyAll([]chain.SignatureCheck{header.GetSignatureCheck(r.validators)}) {
+			r.penalizePeer(transport.PeerID(peer),
+				fmt.Errorf("%w: start-up response has a header that this validator did not sign", chain.ErrInvalid))
+			return
+		}
+		r.handleRollback(header)
 	}
-	r.answers[peer] = &startupAnswer{era, answer.FinalHeight}
+	r.responses[peer], r.lastResponseAt = &startupResponse{response, era}, r.now
+	r.updateReadBarrier()
 	r.notePeerEra(peer, era)
 }
 
-// isUnknownOwnHeader reports whether header, if it is authentic, shows a rollback that is not handled yet.
-func (r *Replica) isUnknownOwnHeader(header *chain.Header) bool {
-	era := header.Body.Era
-	if era < r.firstEra || (r.unknownHeader != nil && era <= r.unknownHeader.Body.Era) {
-		return false
-	}
-	if r.core != nil && era == r.era {
-		return r.core.GetDAG().FindUnit(r.self, header.Sequence, header.ID) == nil
-	}
-	mark := r.getHighestHeader(r.self)
-	return mark == nil || era > mark.Body.Era || (era == mark.Body.Era && header.Sequence > mark.Sequence)
+// hasProvenResponse reports whether peer has responded from an era that is proven.
+func (r *Replica) hasProvenResponse(peer chain.ValidatorIndex) bool {
+	return r.responses[peer] != nil && r.responses[peer].era <= r.getProvenEra()
 }
 
-func (r *Replica) sumAnsweredWeight() (weight chain.Weight) {
-	provenEra := r.getProvenEra()
-	for index, answer := range r.answers {
-		if answer != nil && answer.era <= provenEra {
-			weight += r.validators.Weights[index]
+func (r *Replica) sumRespondedWeight() (weight chain.Weight) {
+	for index, validatorWeight := range r.validators.Weights {
+		validator := chain.ValidatorIndex(index)
+		if r.hasProvenResponse(validator) || (validator == r.self && !r.lacksSigningState()) {
+			weight += validatorWeight
 		}
 	}
 	return weight
 }
 
-// findClaimedHeight returns the highest final height that more than a third of the weight claims, and so an honest validator.
-func (r *Replica) findClaimedHeight() (height chain.Height) {
-	for _, candidate := range r.answers {
-		if candidate == nil || candidate.finalHeight <= height {
-			continue
-		}
-		var weight chain.Weight
-		for index, answer := range r.answers {
-			if answer != nil && answer.finalHeight >= candidate.finalHeight {
-				weight += r.validators.Weights[index]
-			}
-		}
-		if r.validators.ExceedsOneThird(weight) {
-			height = candidate.finalHeight
-		}
+func (r *Replica) advanceStartup() {
+	switch {
+	case r.isStarted():
+	case !r.validators.IsQuorum(r.sumRespondedWeight()):
+		// The proof of a rollback removes the validator's own weight from a quorum.
+		r.startupPhase = awaitingQuorum
+	case r.startupPhase == awaitingQuorum:
+		r.startupPhase, r.quorumAt = awaitingRemainingPeers, r.now
 	}
-	return height
+	if r.startupPhase == awaitingRemainingPeers && r.hasReached(r.getRemainingPeersDeadline()) {
+		r.finishStartup()
+	}
+	if r.log != nil && !r.hasSigned && r.hasDuplicate() {
+		r.abstainFrom(r.getProvenEra(), "another process holds this validator's key")
+	}
+	if !r.isStartupObsolete() {
+		r.repeatQueries()
+	}
 }
 
-func (r *Replica) advanceStartup() {
-	if r.isStarted {
-		return
-	}
-	if r.validators.IsQuorum(r.sumAnsweredWeight()) {
-		r.finishStartup()
-		return
-	}
-	if r.hasReached(r.queryAt) {
-		for index, answer := range r.answers {
-			if peer := chain.ValidatorIndex(index); answer != nil {
-				r.notePeerEra(peer, answer.era)
-			} else if r.isConnected(peer) {
-				r.queryPeer(peer)
-			}
+// getRemainingPeersDeadline returns the end of awaitingRemainingPeers.
+func (r *Replica) getRemainingPeersDeadline() time.Duration {
+	deadline, limit := r.quorumAt, r.quorumAt+remainingPeersTimeout
+	for index := range r.responses {
+		peer := chain.ValidatorIndex(index)
+		if !r.isResponseMissing(peer) {
+			continue
 		}
-		r.queryAt = r.now + startupQueryInterval
-		r.hasReached(r.queryAt)
+		if r.isConnected(peer) {
+			return limit
+		}
+		deadline = min(r.lastResponseAt+connectionTimeout, limit)
 	}
+	return deadline
+}
+
+func (r *Replica) repeatQueries() {
+	if !r.hasReached(r.queryAt) {
+		return
+	}
+	mustRepeat := !r.isStarted()
+	for index, response := range r.responses {
+		peer := chain.ValidatorIndex(index)
+		mustRepeat = mustRepeat || r.isResponseMissing(peer)
+		if r.isResponseMissing(peer) && r.isConnected(peer) {
+			r.queryPeer(peer)
+		} else if response != nil && !r.isStarted() {
+			r.notePeerEra(peer, response.era)
+		}
+	}
+	r.queryAt = consensus.NoDeadline
+	if mustRepeat {
+		r.queryAt = r.now + startupQueryInterval
+	}
+	r.deadline = min(r.deadline, r.queryAt)
 }
 
 func (r *Replica) finishStartup() {
-	r.startupHeight = r.findClaimedHeight()
-	r.isStarted, r.answers = true, nil
-	if r.log != nil && r.unknownHeader == nil {
-		return
+	r.startupEra = r.getProvenEra()
+	if r.lacksSigningState() {
+		r.abstainFrom(r.startupEra, "the signing state is lost or rolled back")
 	}
-	era := r.getProvenEra()
-	if r.unknownHeader != nil {
-		era = max(era, r.unknownHeader.Body.Era)
-	}
-	r.firstEra = max(r.firstEra, era+2)
-	r.config.Logger.Warn("signing state is missing or older than a unit that peers hold", "first_era", r.firstEra)
+	r.startupPhase = startupComplete
 	if r.log == nil {
 		r.checkpoint = r.config.Store.GetLatestCheckpoint()
 		r.rewriteLog()
 		r.createCore(nil)
-		return
 	}
-	r.log.Append(binary.BigEndian.AppendUint64([]byte{recordFirstEra}, uint64(r.firstEra)))
-	r.syncLog()
-	r.core.StopSigning()
 }

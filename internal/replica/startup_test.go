@@ -96,11 +96,12 @@ func TestStartupCountsOnlyFreshProvenAndAuthenticAnswers(t *testing.T) {
 	deliverMessage(t, starting, 2, 2, &wire.StartupAnswer{Nonce: starting.nonce + 1})
 	deliverMessage(t, starting, 2, 2, &wire.StartupAnswer{Nonce: starting.nonce, Header: forged})
 	deliverMessage(t, starting, 3, 9, &wire.StartupAnswer{Nonce: starting.nonce})
-	if starting.isStarted || host.sent[wire.KindUnits] != nil || host.penaltyCount != 1 {
-		t.Fatalf("started is %t with %d penalties, expected no start and one penalty", starting.isStarted, host.penaltyCount)
+	if starting.isStarted() || host.sent[wire.KindUnits] != nil || host.penaltyCount != 1 {
+		t.Fatalf("started is %t with %d penalties, expected no start and one penalty", starting.isStarted(), host.penaltyCount)
 	}
-	if deliverMessage(t, starting, 2, 2, &wire.StartupAnswer{Nonce: starting.nonce}); !starting.isStarted || starting.firstEra != 0 {
-		t.Fatalf("started is %t with first era %d, expected a normal start", starting.isStarted, starting.firstEra)
+	deliverMessage(t, starting, 2, 2, &wire.StartupAnswer{Nonce: starting.nonce})
+	if !starting.isStarted() || starting.firstEra != 0 {
+		t.Fatalf("started is %t with first era %d, expected a normal start", starting.isStarted(), starting.firstEra)
 	}
 }
 
@@ -130,6 +131,7 @@ func TestLostOrRolledBackSigningStateDurablySitsOutTwoEras(t *testing.T) {
 			starting := openReplica(t, config)
 			deliverMessage(t, starting, 1, 2, &wire.StartupAnswer{Nonce: starting.nonce, Header: testCase.header})
 			deliverMessage(t, starting, 2, 2, &wire.StartupAnswer{Nonce: starting.nonce})
+			deliverMessage(t, starting, 3, 2, &wire.StartupAnswer{Nonce: starting.nonce})
 			for now := time.Second; now < time.Minute; now += time.Second {
 				_, err := starting.Advance(now)
 				testutil.RequireNoError(t, err)
@@ -161,7 +163,7 @@ func FuzzReplayLog(f *testing.F) {
 	config, _ := newConfig(f, blocks, 0)
 	createLog(f, config, signingState{})
 	signing := openReplica(f, config)
-	for peer := range transport.PeerID(2) {
+	for peer := range transport.PeerID(3) {
 		deliverMessage(f, signing, peer+1, 0, &wire.StartupAnswer{Nonce: signing.nonce})
 	}
 	_, err := signing.Advance(time.Minute)
@@ -183,18 +185,18 @@ func FuzzReplayLog(f *testing.F) {
 		log, err := wal.OpenLog(config.FS, signingDirectory, func([]byte) error { return nil })
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, log.Rotate(first, second))
-		if opened, err := Open(config, 0); err == nil && (opened.log == nil || opened.isStarted) {
+		if opened, err := Open(config, 0); err == nil && (opened.log == nil || opened.isStarted()) {
 			t.Fatal("a readable log counts as lost, or skips the start-up query")
 		}
 	})
 }
 
-func TestStartupIgnoresAHeightThatAThirdOfTheWeightClaims(t *testing.T) {
-	blocks := blockstoretest.NewChain(t, 6, 20, 1)
+func TestStartupHeightIsTheHighestClaimOfTheLowestQuorum(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 7, 20, 1)
 	config, _ := newConfig(t, blocks, 20)
 	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(20)})
 	starting := openReplica(t, config)
-	for index, height := range []chain.Height{1 << 60, 0, 25, 1 << 60} {
+	for index, height := range []chain.Height{1 << 60, 0, 25, 1 << 60, 0, 0} {
 		deliverMessage(t, starting, transport.PeerID(index+1), 2, &wire.StartupAnswer{Nonce: starting.nonce, FinalHeight: height})
 	}
 	if starting.startupHeight != 25 {

@@ -104,4 +104,7 @@ type ValidatorView struct {
 	PeakStoredForks int
 	// BudgetUsage is the used fraction of its request budget.
 	BudgetUsage float64
+	// IsAbstaining is set if it has stated that it signs nothing, and has signed nothing since.
+	// IsSilent is set if the DAG is current and has no recent unit of it.
+	IsAbstaining, IsSilent bool
 }

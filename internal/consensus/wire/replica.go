@@ -76,17 +76,21 @@ func (m *Checkpoint) readBody(reader *codec.Reader, network *chain.Network, _ ch
 }
 
 // StartupQuery asks a peer for the sender's own highest header that it holds.
-type StartupQuery struct{ Nonce uint64 }
+type StartupQuery struct {
+	Nonce uint64
+	// IsAbstaining states that the sender signs nothing, because it lacks its signing state.
+	IsAbstaining bool
+}
 
 // GetKind returns KindStartupQuery.
 func (*StartupQuery) GetKind() Kind { return KindStartupQuery }
 
 func (m *StartupQuery) appendBody(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint64(buffer, m.Nonce)
+	return codec.AppendBool(binary.BigEndian.AppendUint64(buffer, m.Nonce), m.IsAbstaining)
 }
 
 func (m *StartupQuery) readBody(reader *codec.Reader, _ *chain.Network, _ chain.Era) {
-	m.Nonce = reader.ReadUint64()
+	m.Nonce, m.IsAbstaining = reader.ReadUint64(), reader.ReadBool()
 }
 
 // StartupAnswer answers a StartupQuery. Header is nil if the sender holds none.
@@ -94,7 +98,9 @@ type StartupAnswer struct {
 	Nonce uint64
 	// FinalHeight is the sender's unproven claim of its highest block that is final at chain.NetworkThreshold.
 	FinalHeight chain.Height
-	Header      *chain.Header
+	// VoteHeight is its unproven claim of the highest block that it has voted for.
+	VoteHeight chain.Height
+	Header     *chain.Header
 }
 
 // GetKind returns KindStartupAnswer.
@@ -102,7 +108,7 @@ func (*StartupAnswer) GetKind() Kind { return KindStartupAnswer }
 
 func (m *StartupAnswer) appendBody(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, m.Nonce), uint64(m.FinalHeight))
-	buffer = codec.AppendBool(buffer, m.Header != nil)
+	buffer = codec.AppendBool(binary.BigEndian.AppendUint64(buffer, uint64(m.VoteHeight)), m.Header != nil)
 	if m.Header != nil {
 		buffer = m.Header.Append(buffer)
 	}
@@ -110,7 +116,9 @@ func (m *StartupAnswer) appendBody(buffer []byte) []byte {
 }
 
 func (m *StartupAnswer) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
-	if m.Nonce, m.FinalHeight = reader.ReadUint64(), chain.Height(reader.ReadUint64()); reader.ReadBool() {
+	m.Nonce = reader.ReadUint64()
+	m.FinalHeight, m.VoteHeight = chain.Height(reader.ReadUint64()), chain.Height(reader.ReadUint64())
+	if reader.ReadBool() {
 		m.Header = chain.ReadHeader(reader, network)
 	}
 }

@@ -63,8 +63,8 @@ var samples = map[string]wire.Message{
 	"forward":            &wire.Forward{Entries: []byte("entries")},
 	"checkpoint-request": &wire.CheckpointRequest{},
 	"checkpoint":         &wire.Checkpoint{Checkpoint: chaintest.NewCheckpoint()},
-	"startup-query":      &wire.StartupQuery{Nonce: 9},
-	"startup-answer":     &wire.StartupAnswer{Nonce: 9, FinalHeight: 11, Header: chaintest.NewHeader(1, 1)},
+	"startup-query":      &wire.StartupQuery{Nonce: 9, IsAbstaining: true},
+	"startup-answer":     &wire.StartupAnswer{Nonce: 9, FinalHeight: 11, VoteHeight: 13, Header: chaintest.NewHeader(1, 1)},
 }
 
 func TestMessagesMatchGoldenVectorsAndRoundTrip(t *testing.T) {

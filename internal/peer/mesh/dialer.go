@@ -206,12 +206,3 @@ func (m *Mesh) handleOutbound(link *connection, target *peer) error {
 	}
 	return err
 }
-
-// detectDuplicateKey dials the node's own address once. If another process
-// answers there with the same key, the handshake reports it at both ends.
-func (m *Mesh) detectDuplicateKey() {
-	err := m.dialValidator(m.peers[m.selfIndex], m.config.Addresses[m.selfIndex].HostPort, m.timing.dialTimeout)
-	if !errors.Is(err, refusalSelf) {
-		m.config.Logger.Debug("the node's own address did not lead to this process", "error", err)
-	}
-}

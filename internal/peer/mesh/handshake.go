@@ -21,8 +21,6 @@ import (
 
 const maxHelloSize = 8 + 2 + genesis.MaxAddressLength
 
-var errDuplicateKey = errors.New("another process holds this node's key")
-
 // buildTLSConfig returns the configuration of both ends. The certificate only
 // carries the key: its names, dates and signature are never checked, so the
 // wall clock is irrelevant. The application protocol name, which both ends
@@ -71,8 +69,7 @@ func (m *Mesh) runTLSHandshake(link *connection) (chain.PublicKey, error) {
 	link.version = m.versions.highest - uint8(slices.Index(m.tlsConfig.NextProtos, state.NegotiatedProtocol))
 	key := chain.PublicKey(state.PeerCertificates[0].PublicKey.(ed25519.PublicKey))
 	if key == m.config.Key.GetPublicKey() {
-		// The last flight lets the other process detect the duplicate too.
-		return key, errors.Join(m.reportDuplicateKey(link), link.socket.flushBlocking())
+		return key, m.rejectOwnKey(link)
 	}
 	return key, nil
 }
@@ -119,15 +116,6 @@ func (m *Mesh) authenticateObserver(link *connection) error {
 	}
 	slot.key, slot.address.HostPort = key, link.socket.RemoteAddr().String()
 	return m.installConnection(slot, link, received)
-}
-
-func (m *Mesh) reportDuplicateKey(link *connection) error {
-	address := link.socket.RemoteAddr().String()
-	m.config.Logger.Error("another process holds this node's key; stop one of them before they equivocate", "address", address)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.duplicateKeyAddress = address
-	return errDuplicateKey
 }
 
 // hello is the first frame of the dialer and of the arbiter.

@@ -89,6 +89,7 @@ type Mesh struct {
 	startTime time.Time
 	// selfIndex is the node's validator index, or observerIndex.
 	selfIndex uint16
+	duplicate atomic.Pointer[duplicateRecord]
 	// session distinguishes this process from another one with the same key.
 	session   uint64
 	versions  versionRange
@@ -110,11 +111,10 @@ type Mesh struct {
 	goroutines sync.WaitGroup
 
 	// mutex guards the fields below and those of peerState.
-	mutex               sync.Mutex
-	generation          uint64
-	duplicateKeyAddress string
-	nextRotation        time.Duration
-	nextPathCheck       time.Duration
+	mutex         sync.Mutex
+	generation    uint64
+	nextRotation  time.Duration
+	nextPathCheck time.Duration
 	// networkDelay is the last result of computeNetworkDelay.
 	networkDelay time.Duration
 	pacingState

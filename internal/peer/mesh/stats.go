@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,7 @@ type Stats struct {
 	// AcceptedCount counts inbound connections, and RejectedCount those that were never installed.
 	AcceptedCount, RejectedCount                uint64
 	FailedDialCount, HandshakeCount, ProbeCount uint64
-	// DuplicateKeyAddress is where another process last proved this node's key, or empty.
+	// DuplicateKeyAddress is where another process has recently proved this node's key, or empty.
 	DuplicateKeyAddress string
 }
 
@@ -41,6 +42,8 @@ type PeerStats struct {
 	// IsResponsive is true if the peer is connected and has no overdue probe or acknowledgment.
 	IsResponsive bool
 	IsBlocked    bool
+	// HasBlockedLocal is true if the peer refused the last dial, because it holds evidence against this node.
+	HasBlockedLocal bool
 	// DialError is the failure of the last dial, also while the peer is connected inbound.
 	DialError error
 	// InboundError is the failure of the peer's last attempt to connect since it was last connected.
@@ -73,7 +76,7 @@ func (m *Mesh) GetStats() Stats {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	stats.DuplicateKeyAddress = m.duplicateKeyAddress
+	stats.DuplicateKeyAddress = m.GetDuplicateKeyAddress()
 	m.outbox.mutex.Lock()
 	defer m.outbox.mutex.Unlock()
 	for lane := range laneCount {
@@ -95,7 +98,7 @@ func (m *Mesh) ListPeers() []PeerStats {
 		}
 		stats := PeerStats{
 			ID: source.id, Key: source.key, IsValidator: source.isValidator, Address: source.address.HostPort,
-			IsBlocked: source.isBlocked,
+			IsBlocked: source.isBlocked, HasBlockedLocal: link == nil && errors.Is(source.dialError, refusalBlocked),
 			DialError: source.dialError, InboundError: source.inboundError, DisconnectError: source.disconnectError,
 			SentBytes: source.sentBytes.Load(), ReceivedBytes: source.receivedBytes.Load(), ReceivedCount: source.receivedCount.Load(),
 			DroppedSendCount: source.droppedSendCount.Load(), ConnectCount: source.connectCount, PenaltyCount: source.penaltyCount,

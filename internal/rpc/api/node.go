@@ -30,12 +30,12 @@ type NodeStatus struct {
 	SinceLastFinal time.Duration
 	PendingCount   int
 
-	// ReachableWeight is the weight of the connected validators that are not banned, this node included.
+	// ReachableWeight is the weight of the connected validators that sign, this node included.
 	ReachableWeight chain.Weight
 	// QuorumWeight is the smallest weight that finalizes.
 	QuorumWeight chain.Weight
 	TotalWeight  chain.Weight
-	// MissingValidators are the validators that this node does not reach.
+	// MissingValidators are the validators that are unreachable, banned or not signing.
 	MissingValidators []chain.ValidatorIndex
 
 	// CatchUp is nil unless the node is catching up.

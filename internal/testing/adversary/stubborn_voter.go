@@ -27,7 +27,7 @@ func (v *stubbornVoter) advanceAttack() {
 		if own == nil {
 			return
 		}
-		v.getCore().StopSigning()
+		v.getCore().SetSigner(nil)
 		v.graph, v.previous, v.scanned = graph, &own.Header, int(own.Position)
 	}
 	for units := graph.GetUnits(); v.scanned < len(units); v.scanned++ {

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/node/config"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func (w *workspace) waitForReason(index int, expectedState string, expectedTexts ...string) {
+	w.t.Helper()
+	waitUntil(w.t, func() error {
+		status, err := w.tryJSONCommand("status --node %s", w.getURL(index))
+		for _, expectedText := range expectedTexts {
+			if err == nil && (status.State != expectedState || !strings.Contains(status.Reason, expectedText)) {
+				return fmt.Errorf("node %d is %s because %q, expected %s because %q",
+					index, status.State, status.Reason, expectedState, expectedText)
+			}
+		}
+		return err
+	})
+}
+
+// waitForResponse polls a path of a node's metrics listener.
+func (w *workspace) waitForResponse(index int, path string, expectedCode int, expectedText string) {
+	w.t.Helper()
+	waitUntil(w.t, func() error {
+		response, err := http.Get("http://" + w.getAddress(index, 2) + path)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if err == nil && (response.StatusCode != expectedCode || !strings.Contains(string(body), expectedText)) {
+			return fmt.Errorf("%s has status %d, expected %d and %q", path, response.StatusCode, expectedCode, expectedText)
+		}
+		return err
+	})
+}
+
+// replaceDisk kills a validator and gives it an empty home.
+func (w *workspace) replaceDisk(process *exec.Cmd, index int) {
+	w.killProcess(process)
+	testutil.RequireNoError(w.t, os.RemoveAll(w.getPath(getHome("first", index))))
+	w.initializeHome("first", index, fmt.Sprintf("--key %d.key --recover", index))
+}
+
+func TestRebuiltSigningStateResumesTheSameChain(t *testing.T) {
+	w := newWorkspace(t)
+	processes, _, payee := w.launchFundedNetwork()
+	w.requireTransfer(w.getURL(0), "payer.key", payee, 5000)
+	w.waitForStatus(w.getURL(0), "voting", 1)
+	const rebuild = "rebuild-signing-state --response-timeout 5s --home "
+	for _, index := range []int{2, 3} {
+		w.replaceDisk(processes[index], index)
+	}
+	for _, index := range []int{2, 3} {
+		processes[index] = w.startNode(getHome("first", index))
+	}
+	w.waitForReason(0, "no_quorum",
+		"signing weight 2 of 4", "without signing state: operator-2, operator-3", "rebuild-signing-state")
+	w.waitForResponse(0, "/metrics", http.StatusOK, "bulrush_quorum_margin_ratio -0.25\n")
+	w.waitForResponse(2, "/readyz/voting", http.StatusServiceUnavailable, "the signing state is lost")
+	w.requireFailure("was not voting", "status --node %s --wait-for-voting --timeout 300ms", w.getURL(2))
+
+	// Restarted peers lack a start-up quorum, and serve units only once the rebuild gives them one.
+	for _, index := range []int{0, 1} {
+		w.killProcess(processes[index])
+		w.startNode(getHome("first", index))
+		w.waitForSuccess("status --node %s", w.getURL(index))
+	}
+	w.stopProcess(processes[2])
+	w.requireFailure("Weight 1 has not responded: operator-3", rebuild+"first-2")
+	w.runCommand(rebuild + "first-2 --accept-risk")
+	w.startNode(getHome("first", 2))
+	w.requireTransfer(w.getURL(0), "payer.key", payee, 70)
+	w.runCommand("status --node %s --wait-for-voting --timeout %s", w.getURL(3), testTimeout)
+	w.waitForResponse(3, "/readyz/voting", http.StatusOK, "voting")
+	w.waitForBalance(w.getURL(3), payee, 5070)
+	w.requireNoEvidence(0)
+}
+
+func (w *workspace) requireNoEvidence(index int) {
+	w.t.Helper()
+	if evidence := w.runCommand("evidence --node %s --json", w.getURL(index)); evidence != "" {
+		w.t.Errorf("a validator equivocated: %s", evidence)
+	}
+}
+
+func TestTruncatedLogIsDetectedWithoutPeersAndLowersTheMargin(t *testing.T) {
+	w := newWorkspace(t)
+	processes, _, payee := w.launchFundedNetwork()
+	w.requireTransfer(w.getURL(3), "payer.key", payee, 5000)
+	for _, process := range processes {
+		w.killProcess(process)
+	}
+	w.requireFailure("intact", "rebuild-signing-state --home first-3 --accept-risk --response-timeout 1ms")
+	testutil.RequireNoError(t, os.Truncate(w.getPath("first-3/data/signing/log.batches"), 4096))
+	w.startNode(getHome("first", 3))
+	w.waitForReason(3, "catching_up", "the signing state is lost")
+	for index := range 3 {
+		w.startNode(getHome("first", index))
+	}
+	w.waitForResponse(0, "/metrics", http.StatusOK, "bulrush_quorum_margin_ratio 0\n")
+	w.waitForStatus(w.getURL(3), "voting", 2)
+	w.waitForResponse(0, "/metrics", http.StatusOK, "bulrush_quorum_margin_ratio 0.25\n")
+	w.requireNoEvidence(0)
+}
+
+func TestSecondProcessWithOneKeyNeverBeginsToSign(t *testing.T) {
+	const duplicateIndex = 4
+	w := newWorkspace(t)
+	w.launchFundedNetwork()
+	w.initializeHome("first", duplicateIndex, "--key 3.key --recover")
+	w.editConfig(getHome("first", duplicateIndex), func(settings *config.Config) {
+		settings.Peers.ListenAddress = w.getAddress(duplicateIndex, 0)
+	})
+	duplicate := w.startNode(getHome("first", duplicateIndex))
+	era := w.waitForStatus(w.getURL(duplicateIndex), "observing", 0).Era
+	w.waitForStatus(w.getURL(duplicateIndex), "observing", era+3)
+	w.waitForReason(duplicateIndex, "observing", "another process with this node's key")
+	w.stopProcess(duplicate)
+	w.waitForStatus(w.getURL(3), "voting", era+3)
+	w.requireNoEvidence(0)
+}

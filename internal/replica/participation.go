@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+const (
+	// signingRounds is the age, in rounds, up to which a validator's latest unit shows that it signs.
+	signingRounds = 8
+	// A node reports StateNoQuorum after finalityTimeoutRounds typical rounds without a final block,
+	// which is more than an era change takes with a bare quorum. The duration of a typical round
+	// counts only up to maxTypicalRound, because hostile leaders can raise it.
+	finalityTimeoutRounds = 24
+	maxTypicalRound       = 500 * time.Millisecond
+	minFinalityTimeout    = 5 * time.Second
+)
+
+// participationState tracks which validators sign and whether the chain advances, independently of
+// the round logic.
+type participationState struct {
+	// notices is indexed by validator.
+	notices []abstentionNotice
+	// finalizedAt is when the final height became lastFinalHeight, or when the node was last behind.
+	lastFinalHeight chain.Height
+	finalizedAt     time.Duration
+	// roundEnteredAt is when the round became lastRound.
+	lastRound      chain.Round
+	roundEnteredAt time.Duration
+	wasBehind      bool
+}
+
+// abstentionNotice is a peer's statement that it signs nothing. It expires with the peer's next unit.
+type abstentionNotice struct {
+	isAbstaining bool
+	// lastHeader is a copy of the peer's highest header at the time of the statement, or nil.
+	lastHeader *chain.Header
+}
+
+func (r *Replica) recordNotice(peer chain.ValidatorIndex, isAbstaining bool) {
+	r.notices[peer] = abstentionNotice{isAbstaining: isAbstaining}
+	if header := r.findHighestReceivedHeader(peer); isAbstaining && header != nil {
+		r.notices[peer].lastHeader = new(*header)
+	}
+}
+
+func (r *Replica) isPeerAbstaining(peer chain.ValidatorIndex) bool {
+	notice, header := &r.notices[peer], r.getHighestHeader(peer)
+	return notice.isAbstaining && (header == nil || !isHigherHeader(header, notice.lastHeader))
+}
+
+func (r *Replica) isBehind() bool {
+	return !r.isRunning || r.core.IsBehind() || r.isBelowStartupHeight()
+}
+
+func (r *Replica) trackProgress() {
+	height, isBehind := r.getDurableHeight(chain.NetworkThreshold), r.isBehind()
+	if height != r.lastFinalHeight || isBehind || r.wasBehind {
+		r.lastFinalHeight, r.finalizedAt, r.roundEnteredAt = height, r.now, r.now
+	}
+	r.wasBehind = isBehind
+	if r.isRunning && r.core.GetRound() != r.lastRound {
+		r.lastRound, r.roundEnteredAt = r.core.GetRound(), r.now
+	}
+}
+
+func (r *Replica) getFinalityTimeout() time.Duration {
+	round := max(min(r.core.GetStatus().RoundEstimate, maxTypicalRound), r.config.Timing.IdleRound)
+	return max(minFinalityTimeout, finalityTimeoutRounds*round)
+}
+
+// describeParticipation sets IsAbstaining and IsSilent in a validator's views.
+func (r *Replica) describeParticipation(now time.Duration, views []ValidatorView) {
+	var highestRound chain.Round
+	for index := range views {
+		highestRound = max(highestRound, views[index].LastRound)
+	}
+	maxAge := chain.Round(signingRounds)
+	if now >= r.roundEnteredAt+noQuorumDelay {
+		// Each validator that signs has had the time to reach the highest round.
+		maxAge = 0
+	}
+	hasCurrentUnits := r.isRunning && !r.core.IsBehind()
+	for index := range views {
+		validator, view := chain.ValidatorIndex(index), &views[index]
+		view.IsAbstaining = r.isPeerAbstaining(validator)
+		view.IsSilent = hasCurrentUnits && !r.hasRecentUnit(validator, highestRound, maxAge)
+	}
+	views[r.self].IsAbstaining = r.isAbstaining()
+}
+
+// hasRecentUnit reports whether validator has a unit at most maxAge rounds before round, counted across an era change.
+func (r *Replica) hasRecentUnit(validator chain.ValidatorIndex, round, maxAge chain.Round) bool {
+	switch header := r.getHighestHeader(validator); {
+	case header == nil:
+		return false
+	case header.Body.Era == r.era:
+		return header.Body.Round+maxAge >= round
+	default:
+		return header.Body.Era+1 == r.era && round < maxAge &&
+			header.Body.Round+maxAge >= r.checkpoint.Block.Round+round
+	}
+}

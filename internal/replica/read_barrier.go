@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// readBarrier keeps a starting validator from reporting a state that is older than its start.
+//
+// The barrier is the lowest height that no response of some quorum exceeds. That quorum shares an
+// honest validator with the quorum behind each final block, so low claims cannot lower the barrier.
+// High claims raise it only until an honest quorum has responded.
+//
+// After a loss of data, the validator may have reported a block that no peer has finalized yet. But
+// a quorum had voted for that block, so the barrier then uses the heights of the peers' votes.
+type readBarrier struct {
+	// hasLostData is set if the log may lack heights that were reported.
+	hasLostData bool
+	// loggedHeight is the log's final height at the start.
+	loggedHeight chain.Height
+	// startupHeight is the barrier. It is the maximum value until a quorum has responded.
+	startupHeight chain.Height
+}
+
+func (r *Replica) beginReadBarrier() {
+	r.hasLostData, r.loggedHeight = r.isAbstaining(), r.syncedHeights[chain.NetworkThreshold]
+	r.updateReadBarrier()
+}
+
+func (r *Replica) updateReadBarrier() {
+	type claim struct {
+		height chain.Height
+		weight chain.Weight
+	}
+	claims := make([]claim, 0, len(r.responses))
+	if !r.hasLostData {
+		claims = append(claims, claim{r.loggedHeight, r.validators.Weights[r.self]})
+	}
+	for index, response := range r.responses {
+		if response == nil {
+			continue
+		}
+		height := response.FinalHeight
+		if r.hasLostData {
+			height = max(height, response.VoteHeight)
+		}
+		claims = append(claims, claim{height, r.validators.Weights[index]})
+	}
+	slices.SortFunc(claims, func(first, second claim) int { return cmp.Compare(first.height, second.height) })
+	r.startupHeight = math.MaxUint64
+	var weight chain.Weight
+	for _, claimed := range claims {
+		weight += claimed.weight
+		if r.validators.IsQuorum(weight) {
+			r.startupHeight = max(claimed.height, r.loggedHeight)
+			return
+		}
+	}
+}
+
+func (r *Replica) isBelowStartupHeight() bool {
+	isBelow := r.getDurableHeight(chain.NetworkThreshold) < r.startupHeight
+	switch {
+	case r.startupHeight == 0 || r.isStartupObsolete():
+		return false
+	case r.hasLostData:
+		certificate := r.config.Store.GetLatestCertificate()
+		return isBelow || certificate == nil || certificate.Commit.Height < r.startupHeight
+	}
+	// Equivocators of this weight prevent the node from ever reaching the barrier.
+	return isBelow && r.getFaultyPercent() < chain.NetworkThreshold
+}

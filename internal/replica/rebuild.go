@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// A rebuild replaces a lost signing state by the units that peers hold, and ends the abstention.
+// It is the one exception to the rule that a validator never signs twice: a unit that no responding
+// peer reports is signed again, differently. Only an operator's command calls these methods:
+//
+//  1. GetStartupReport, until the operator's timeout. The operator accepts the risk.
+//  2. BeginRebuild. The validator abstains, and fetches the era's units.
+//  3. FinishRebuild, after each Advance until it succeeds. The process then ends.
+
+// StartupReport describes the responses to the start-up query.
+type StartupReport struct {
+	// IsAbstaining is set if the signing state is lost, or forbids the current era.
+	IsAbstaining bool
+	// RespondedWeight, MissingWeight and Missing exclude the validator itself.
+	RespondedWeight, MissingWeight chain.Weight
+	Missing                        []chain.ValidatorIndex
+}
+
+// GetStartupReport returns the current StartupReport of a validator.
+func (r *Replica) GetStartupReport() StartupReport {
+	report := StartupReport{IsAbstaining: r.isAbstaining()}
+	for index, weight := range r.validators.Weights {
+		switch peer := chain.ValidatorIndex(index); {
+		case r.hasProvenResponse(peer):
+			report.RespondedWeight += weight
+		case peer != r.self:
+			report.MissingWeight, report.Missing = report.MissingWeight+weight, append(report.Missing, peer)
+		}
+	}
+	return report
+}
+
+// BeginRebuild completes the start-up with the responses so far, even if they are no quorum.
+func (r *Replica) BeginRebuild() error {
+	if r.GetStartupReport().RespondedWeight == 0 {
+		return errors.New("no validator that holds its own signing state has responded, so there is nothing to rebuild from")
+	}
+	if !r.isStarted() {
+		r.finishStartup()
+	}
+	return r.err
+}
+
+// FinishRebuild lets the next process sign in the current era. If that is not possible yet, it
+// changes nothing and returns the reason.
+func (r *Replica) FinishRebuild() error {
+	switch {
+	case r.haltReason != "":
+		return errors.New(r.haltReason)
+	case r.hasDuplicate():
+		return errors.New("another process holds this validator's key")
+	case !r.isRunning || r.core.IsBehind():
+		return fmt.Errorf("peers have not served the blocks and units of era %d", r.getProvenEra())
+	}
+	for index, response := range r.responses {
+		if response == nil || response.Header == nil {
+			continue
+		}
+		header := response.Header
+		if header.Body.Era >= r.era && !r.isLogged(header) {
+			return fmt.Errorf("validator %d reports the unit with sequence %d of era %d, but no peer has served it",
+				index, header.Sequence, header.Body.Era)
+		}
+	}
+	for _, record := range r.core.TakeRecords() {
+		r.log.Append(record)
+	}
+	r.logFirstEra(r.era)
+	return r.err
+}
