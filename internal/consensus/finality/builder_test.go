@@ -72,7 +72,22 @@ func (b *dagBuilder) addUnit(creator chain.ValidatorIndex, round chain.Round, ph
 		candidate.Block = (&chain.Block{EraID: graph.Start.ID, Rules: graph.Start.Rules, Height: parent.Height + 1, Parent: parent.ID, Round: round, Proposer: creator}).Seal()
 		body.HasBlock, body.Vote = true, candidate.Block.ID
 	}
-	previous := graph.GetCited(panorama, creator)
+	return b.signAndAdd(candidate, graph.GetCited(panorama, creator))
+}
+
+// addConfirmation adds a shared-body confirmation of proposal.
+func (b *dagBuilder) addConfirmation(creator chain.ValidatorIndex, previous, proposal *dag.Unit, vote *dag.Block) *dag.Unit {
+	body := &chain.HeaderBody{
+		EraID: b.graph.Start.ID, Round: proposal.Body.Round, Phase: chain.PhaseConfirmation,
+		PanoramaHash: chain.HashConfirmation(proposal.ID, nil), Vote: vote.ID, Finalized: b.graph.Genesis.ID,
+	}
+	citations := b.graph.GetCitations(b.graph.GetBase(proposal))
+	return b.signAndAdd(&dag.Candidate{Header: chain.Header{Body: body, Creator: creator}, Citations: citations}, previous)
+}
+
+// signAndAdd adds candidate after previous, which may be nil.
+func (b *dagBuilder) signAndAdd(candidate *dag.Candidate, previous *dag.Unit) *dag.Unit {
+	graph, body, creator := b.graph, candidate.Header.Body, candidate.Header.Creator
 	if previous != nil {
 		candidate.Header.Sequence, candidate.Header.Previous = previous.Sequence+1, previous.ID
 	}
@@ -124,9 +139,32 @@ type signingProcess struct {
 	latest  *dag.Unit
 }
 
+// addRandomConfirmation extends process with a shared-body confirmation of a recent proposal that
+// casts a random valid vote, and reports whether the rules allow one.
+func (b *dagBuilder) addRandomConfirmation(random *rand.Rand, process *signingProcess) bool {
+	for _, proposal := range slices.Backward(b.graph.GetUnits()) {
+		if proposal.Body.Phase != chain.PhaseProposal || random.IntN(4) == 0 ||
+			!dag.IsSlotOpen(process.latest, proposal.Body.Round, chain.PhaseConfirmation) {
+			continue
+		}
+		if derived := b.graph.DerivePanorama(proposal, process.creator, process.latest); derived != nil {
+			vote := derived.Majority
+			if b.graph.AllowsVote(derived, proposal.Vote) && random.IntN(8) != 0 {
+				vote = proposal.Vote
+			}
+			process.latest = b.addConfirmation(process.creator, process.latest, proposal, vote)
+			return true
+		}
+	}
+	return false
+}
+
 // addRandomUnit extends process with a unit that cites the recent units of
 // random peers and casts a random valid vote, if rule V2 allows one.
 func (b *dagBuilder) addRandomUnit(random *rand.Rand, process *signingProcess, peers []*signingProcess, citeProbability float64) {
+	if random.IntN(2) == 0 && b.addRandomConfirmation(random, process) {
+		return
+	}
 	var cited []*dag.Unit
 	for _, peer := range peers {
 		if unit := peer.latest; unit != nil && peer == process {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/testing/naivedag"
 )
 
 var seedCount = flag.Int("seeds", 300, "number of random DAGs to compare with the naive detector")
@@ -28,8 +29,8 @@ type naiveDetector struct {
 func (n *naiveDetector) getDownset(unit *dag.Unit) unitSet {
 	if n.downsets[unit] == nil {
 		downset := unitSet{unit: true}
-		for index := range unit.Panorama.GetEntries() {
-			if cited := n.graph.GetCited(unit.Panorama, chain.ValidatorIndex(index)); cited != nil {
+		for _, cited := range naivedag.GetPanorama(n.graph, unit).Cited {
+			if cited != nil {
 				maps.Copy(downset, n.getDownset(cited))
 			}
 		}
@@ -220,7 +221,7 @@ func runComparison(t *testing.T, seed uint64) *comparison {
 }
 
 func TestDetectorMatchesNaiveDefinition(t *testing.T) {
-	levelCounts, forkedCount := map[int]int{}, 0
+	levelCounts, forkedCount, lateCount := map[int]int{}, 0, 0
 	for seed := range uint64(*seedCount) {
 		run := runComparison(t, seed)
 		for summit := range run.summits {
@@ -229,12 +230,17 @@ func TestDetectorMatchesNaiveDefinition(t *testing.T) {
 		if run.graph.GetFaultyWeight() > 0 && len(run.summits) > 0 {
 			forkedCount++
 		}
+		isLate := func(unit *dag.Unit) bool { return run.graph.GetCited(unit.Panorama, unit.Creator) != unit.PreviousUnit }
+		if len(run.summits) > 0 && slices.ContainsFunc(run.graph.GetUnits(), isLate) {
+			lateCount++
+		}
 		if conflict := run.detector.GetConflict(); conflict != nil && conflict.GetThreshold() > run.graph.Validators.ToPercent(run.graph.GetFaultyWeight()) {
 			t.Fatalf("seed %d: conflict %+v exceeds the equivocating weight", seed, conflict)
 		}
 	}
-	t.Logf("summits by level count: %v; DAGs with summits and equivocators: %d", levelCounts, forkedCount)
-	if forkedCount == 0 || slices.Contains([]int{levelCounts[1], levelCounts[2], levelCounts[3]}, 0) {
-		t.Fatal("the random DAGs do not cover equivocators and summits of 1 to 3 levels")
+	t.Logf("summits by level count: %v; DAGs with summits and equivocators: %d, and late shared-body confirmations: %d",
+		levelCounts, forkedCount, lateCount)
+	if forkedCount == 0 || lateCount == 0 || slices.Contains([]int{levelCounts[1], levelCounts[2], levelCounts[3]}, 0) {
+		t.Fatal("the random DAGs do not cover equivocators, late confirmations and summits of 1 to 3 levels")
 	}
 }

@@ -86,8 +86,10 @@ func (f *forgedShards) advanceAttack() {
 
 func (f *forgedShards) forgeShards(key broadcast.Key, tactic shardTactic, dataShards int, relays []chain.ValidatorIndex) [][]byte {
 	fillBodies := func(bodies [][]byte) error {
-		for _, body := range bodies {
-			if tactic == tacticInconsistent || tactic == tacticManyRoots {
+		switch tactic {
+		case tacticUndecodable, tacticIncomplete, tacticCorrupted:
+		case tacticInconsistent, tacticManyRoots:
+			for _, body := range bodies {
 				content := f.generateHash()
 				copy(body, content[:])
 			}

@@ -13,13 +13,14 @@ import (
 // The first behavior of a random attacker must take effect. The optional ones act only on a request or on evidence.
 var (
 	requiredBehaviors = []string{
+		"both_forms", "endorsed_confirmations",
 		"fork_bomb", "fork_bomb", "private_chains", "private_chains", "late_forks", "twins", "twins", "layered_bomb", "forked_proposals", "forked_proposals",
 		"bad_leader", "bad_leader", "bad_leader", "stubborn_voter", "phantom_units", "bad_signatures", "request_flood", "drop_transfers",
 		"mutated_units", "early_proposals",
 		"backoff_reset", "evidence_flood", "signature_flood", "shard_flood",
 		"slow_leader", "excluding_leader", "slow_excluding_leader", "bare_quorum_leader", "late_confirmations",
 	}
-	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards"}
+	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards", "wrong_preimages", "invalid_confirmations"}
 )
 
 // maxLongEraValidators keeps large random networks affordable.
@@ -49,14 +50,15 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 		}
 	}
 	start, spread := source.drawBetween(0, 1500*time.Millisecond), pickOne(source, 0, 300*time.Millisecond, time.Second)
-	var bombBuilders []int
+	// The attackers with one of these behaviors share their keys.
+	accomplices := map[string][]int{"layered_bomb": nil, "endorsed_confirmations": nil}
 	for _, index := range attackers {
 		attack := Attack{
 			Behaviors: []string{pickOne(source, palette...)}, Start: start + source.drawBetween(0, spread),
 			ForksPerRound: 1 + source.IntN(len(scenario.Nodes)), BombSize: pickOne(source, 1, 4, 16, 64), PayloadBytes: pickOne(source, 100, 100, 4<<10, 64<<10),
 		}
-		if attack.Behaviors[0] == "layered_bomb" {
-			bombBuilders = append(bombBuilders, index)
+		if group, sharesKeys := accomplices[attack.Behaviors[0]]; sharesKeys {
+			accomplices[attack.Behaviors[0]] = append(group, index)
 		}
 		if strings.HasSuffix(attack.Behaviors[0], "excluding_leader") {
 			attack.Accomplices = attackers
@@ -66,8 +68,9 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 		}
 		scenario.AddAttacker(index, attack)
 	}
-	for _, index := range bombBuilders {
-		scenario.Nodes[index].Attack.Accomplices = bombBuilders
+	for _, index := range attackers {
+		attack := scenario.Nodes[index].Attack
+		attack.Accomplices = accomplices[attack.Behaviors[0]]
 	}
 	switch source.IntN(5) {
 	case 0, 1:

@@ -34,6 +34,8 @@ type nodeRecord struct {
 	knownEvidence   []chain.ValidatorIndex
 	// isolation is set while the node cannot hear a quorum.
 	isolation *isolation
+	// validatedUnits holds the ids of this validator's units that checkNewUnits has evaluated.
+	validatedUnits map[chain.Hash]bool
 }
 
 // processRecord is what the checks remember about one process.
@@ -48,6 +50,7 @@ type processRecord struct {
 	pendingEntries []string
 	// timerStreak counts the steps since the last message.
 	timerStreak int
+	validity    validityCursor
 }
 
 func (n *node) forgetDurableState() {
@@ -223,6 +226,7 @@ func (n *node) checkStep() {
 		n.recordViolation(CheckEvidence, "holds evidence against %v after a restart, expected %v", n.evidence, n.knownEvidence)
 	}
 	n.checkRestartedHeights()
+	n.checkNewUnits()
 	n.checkPosition()
 }
 

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/testing/naivedag"
+)
+
+// CheckValidity fails if an honest node accepts an attacker's shared-body confirmation that the naive rules reject.
+const CheckValidity Check = "validity"
+
+// validityCursor is the part of a process's DAG that checkNewUnits has read.
+type validityCursor struct {
+	graph     *dag.DAG
+	unitCount int
+}
+
+// checkNewUnits evaluates each unit once per run, at the first honest node that accepts it.
+func (n *node) checkNewUnits() {
+	core := n.replica.GetCore()
+	if core == nil {
+		return
+	}
+	graph := core.GetDAG()
+	if graph != n.validity.graph {
+		n.validity = validityCursor{graph: graph}
+	}
+	for _, unit := range graph.GetUnits()[n.validity.unitCount:] {
+		creator := n.run.nodes[unit.Creator]
+		if unit.Proposal == nil || creator.isHonest() || creator.validatedUnits[unit.ID] {
+			continue
+		}
+		if creator.validatedUnits == nil {
+			creator.validatedUnits = map[chain.Hash]bool{}
+		}
+		creator.validatedUnits[unit.ID] = true
+		if rule := naivedag.FindViolation(graph, naivedag.GetPanorama(graph, unit), unit.Creator, unit.Body); rule != "" {
+			n.recordViolation(CheckValidity, "accepted sequence %d of validator %d, which breaks rule %s", unit.Sequence, unit.Creator, rule)
+		}
+	}
+	n.validity.unitCount = len(graph.GetUnits())
+}
