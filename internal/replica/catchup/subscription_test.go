@@ -168,7 +168,7 @@ func TestWindowFollowsTheCapacityOfTheLink(t *testing.T) {
 			}
 		}
 		product := int(link.bytesPerSecond * link.roundTrip.Seconds())
-		if lowest < product*3/4 || highest > 3*product+1<<20 {
+		if lowest < product/2 || highest > 3*product+1<<20 {
 			t.Errorf("%+v: window is %d to %d bytes, for a bandwidth-delay product of %d", link, lowest, highest, product)
 		}
 	}

@@ -21,6 +21,8 @@ type creditWindow struct {
 	bytes int
 	// baseResponseTime is the lowest median since the window was last at its minimum.
 	baseResponseTime time.Duration
+	// lastResponseTime is the median before the last change.
+	lastResponseTime time.Duration
 
 	// The fields below describe the requests that were sent since measuredFrom.
 	measuredFrom  time.Duration
@@ -46,7 +48,10 @@ func (w *creditWindow) recordResponse(now, sentAt time.Duration, size, requested
 	if w.bytes == minWindowBytes || median < w.baseResponseTime {
 		w.baseResponseTime = median
 	}
-	if median > w.baseResponseTime*3/2+toleratedDelay {
+	// The base may have been measured behind other traffic. A median that falls with the window shows a queue too.
+	isDraining := w.bytes > minWindowBytes && median+toleratedDelay < w.lastResponseTime*6/10
+	w.lastResponseTime = median
+	if isDraining || median > w.baseResponseTime*3/2+toleratedDelay {
 		w.bytes /= 2
 	} else if w.wasFull {
 		w.bytes = min(2*w.bytes, maxWindowBytes)
