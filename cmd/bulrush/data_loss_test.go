@@ -2,11 +2,14 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -93,4 +96,60 @@ func TestArchiveServesItsBlocksAfterItsNetworkHasEnded(t *testing.T) {
 		w.requireFailure("catching_up", "lookup %s --node %s --timeout 1s --genesis first/genesis.json", payee, url)
 		w.killProcess(process)
 	}
+}
+
+// No validator runs, so only the other archive has the lost blocks.
+func TestArchiveFillsItsGapFromAnotherArchive(t *testing.T) {
+	const sourceIndex = archiveIndex + 1
+	w := newWorkspace(t)
+	processes, _, payee := w.launchFundedNetwork()
+	paid := w.requireTransfer(w.getURL(0), "payer.key", payee, 5000)
+	era := w.waitForStatus(w.getURL(0), "voting", 0).Era
+	for _, index := range []int{archiveIndex, sourceIndex} {
+		w.initializeHome("first", index, "--archive")
+		processes[index] = w.startNode(getHome("first", index))
+	}
+	url := w.getURL(archiveIndex)
+	w.waitForStatus(url, "observing", era+3)
+	w.stopProcess(processes[archiveIndex])
+	w.waitForStatus(w.getURL(sourceIndex), "observing", w.waitForStatus(w.getURL(0), "voting", 0).Era+1)
+	for index := range archiveIndex {
+		w.killProcess(processes[index])
+	}
+	w.damageFiles(archiveIndex, "blocks/*.active")
+	w.removeData(archiveIndex, "index")
+	process := w.startNode(getHome("first", archiveIndex))
+	w.waitForMetric(archiveIndex, "bulrush_block_file_repairs_total 1\n")
+	w.stopProcess(process)
+	segments, _ := filepath.Glob(w.getPath(getHome("first", archiveIndex) + "/data/blocks/*.blocks"))
+	testutil.RequireNoError(t, os.Remove(segments[0]))
+
+	configPath := w.getPath(getHome("first", archiveIndex) + "/config.toml")
+	settings, err := config.Load(configPath)
+	testutil.RequireNoError(t, err)
+	settings.Storage.ArchiveSources = []string{w.getURL(0), w.getURL(sourceIndex) + "/"}
+	testutil.RequireNoError(t, settings.Save(configPath))
+	w.startNode(getHome("first", archiveIndex))
+	w.waitForMetric(archiveIndex, "bulrush_archive_missing_blocks 0\n")
+	w.waitForOutput(paid.ID, "history %s --to %d --node %s", payee, paid.Height, url)
+	output, err := os.ReadFile(w.getPath(getHome("first", archiveIndex) + ".log"))
+	if err != nil || !strings.Contains(string(output), "the archive lacks blocks") {
+		t.Errorf("the log has no warning of the gap, with error %v", err)
+	}
+}
+
+func (w *workspace) waitForMetric(index int, expectedLine string) {
+	w.t.Helper()
+	waitUntil(w.t, func() error {
+		response, err := http.Get("http://" + w.getAddress(index, 2) + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if err == nil && !strings.Contains(string(body), expectedLine) {
+			return fmt.Errorf("the metrics lack %q", expectedLine)
+		}
+		return err
+	})
 }

@@ -167,7 +167,7 @@ func (n *node) openComponents() error {
 		return fmt.Errorf("api.listen_address: %w", err)
 	}
 	n.closeListenerAtExit(apiListener)
-	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.addressBook.runSaver)
+	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.addressBook.runSaver)
 	if metricsListener != nil {
 		n.addHTTPService("metrics", n.newMetricsServer(), metricsListener)
 	}

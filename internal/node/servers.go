@@ -79,7 +79,7 @@ func (n *node) newAPIServer() (*http.Server, error) {
 	handlerConfig := rpc.Config{
 		Backend: n.hooks.WrapBackend.wrapComponent(backend{n.payments, n}), Network: n.home.Network, Logger: n.logger,
 		Limits:     rpc.Limits{MaxConnections: settings.MaxConnections, RequestsPerSecond: settings.RequestsPerSecond},
-		FindLeader: n.events.leader.Load,
+		FindLeader: n.events.leader.Load, ReadRecords: n.getRecordReader(),
 	}
 	if index, found := n.home.Network.Validators.FindIndex(n.home.Key.GetPublicKey()); found {
 		handlerConfig.ValidatorIndex = &index

@@ -43,6 +43,8 @@ type Config struct {
 	ValidatorIndex *chain.ValidatorIndex
 	// FindLeader, if set, returns the leader that followed the last final block, or nil. It must not block.
 	FindLeader func() *chain.ValidatorIndex
+	// ReadRecords is nil unless the node is an archive.
+	ReadRecords RecordReader
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -78,6 +80,7 @@ func NewHandler(config Config) (*Handler, error) {
 	}
 	methods := &service{backend: config.Backend, network: config.Network, counters: &handler.counters, readSlots: make(chan struct{}, maxConcurrentReads)}
 	methods.validatorIndex, methods.findLeader = config.ValidatorIndex, config.FindLeader
+	methods.readRecords = config.ReadRecords
 	if config.Faucet != nil {
 		var err error
 		if methods.faucet, err = newFaucet(*config.Faucet, config.Network); err != nil {

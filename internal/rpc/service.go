@@ -23,6 +23,7 @@ type service struct {
 	faucet    *faucet
 	readSlots chan struct{}
 
+	readRecords    RecordReader
 	validatorIndex *chain.ValidatorIndex
 	findLeader     func() *chain.ValidatorIndex
 }

@@ -69,6 +69,8 @@ type Metrics struct {
 type Storage struct {
 	DiskCap ByteSize `toml:"disk_cap"`
 	Archive bool     `toml:"archive"`
+	// ArchiveSources holds the API URLs of the archives from which this one fills its gaps.
+	ArchiveSources []string `toml:"archive_sources"`
 }
 
 // Consensus configures finality reports and round timing.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,6 +45,12 @@ func (c *Config) Validate() error {
 		checkKey("metrics.listen_address", validateListenAddress(c.Metrics.ListenAddress))
 	}
 	checkKey("storage.disk_cap", validateRange(c.Storage.DiskCap, MinDiskCap, maxByteSize))
+	for _, source := range c.Storage.ArchiveSources {
+		checkKey("storage.archive_sources", validateURL(source))
+	}
+	if len(c.Storage.ArchiveSources) != 0 && !c.Storage.Archive {
+		checkKey("storage.archive_sources", errors.New("list is not empty, expected storage.archive = true"))
+	}
 	checkKey("consensus.threshold_percent", validateRange(c.Consensus.ThresholdPercent, 1, int(chain.MaxThreshold)))
 	checkKey("consensus", c.Consensus.GetTiming().Validate())
 	checkKey("log.level", validateChoice(c.Log.Level, slices.Sorted(maps.Keys(logLevels))...))
@@ -73,6 +80,14 @@ func validateListenAddress(address string) error {
 	}
 	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
 		return fmt.Errorf("%q has port %q, expected 0 to 65535", address, port)
+	}
+	return nil
+}
+
+func validateURL(text string) error {
+	parsed, err := url.Parse(text)
+	if err != nil || !slices.Contains([]string{"http", "https"}, parsed.Scheme) || parsed.Hostname() == "" {
+		return fmt.Errorf("URL is %q, expected http://HOST:PORT or https://HOST:PORT", text)
 	}
 	return nil
 }

@@ -89,7 +89,13 @@ func (l *Ledger) applyResult(result *blockResult) {
 	l.lastCommit.Store(new(result.commit))
 }
 
-func (l *Ledger) buildOutcomeTree(tree *transfer.Tree, entries []Entry, outcomes []byte) (uint32, chain.Hash) {
+// outcomeLeaves is the reusable memory for the leaves of an outcome tree.
+type outcomeLeaves struct {
+	leafIDs      []chain.Hash
+	leafOutcomes []transfer.Outcome
+}
+
+func (l *outcomeLeaves) buildOutcomeTree(tree *transfer.Tree, entries []Entry, outcomes []byte) (uint32, chain.Hash) {
 	l.leafIDs, l.leafOutcomes = l.leafIDs[:0], l.leafOutcomes[:0]
 	for index, outcome := range outcomes {
 		if outcome != Dropped {
@@ -123,7 +129,7 @@ func (l *Ledger) verifyEntryOutcomes(commit *chain.Commit, payload *Payload, out
 	if err := payload.checkOutcomes(outcomes); err != nil {
 		return err
 	}
-	count, root := l.buildOutcomeTree(&l.outcomeTree, payload.entries, outcomes)
+	count, root := new(outcomeLeaves).buildOutcomeTree(new(transfer.Tree), payload.entries, outcomes)
 	if count != commit.OutcomeCount || root != commit.OutcomeRoot {
 		return fmt.Errorf("%w outcomes at height %d: count is %d and root is %s, expected %d and %s",
 			chain.ErrInvalid, commit.Height, count, root, commit.OutcomeCount, commit.OutcomeRoot)

@@ -84,7 +84,7 @@ func (l *limits) getGeometry(accountCount AccountIndex) geometry {
 	return geometry{accountCount: accountCount, chunkSize: l.chunkSize, shardBits: l.shardBits}
 }
 
-// Ledger implements application.Executor. Execute, Speculate, TakeOutcomeTree, VerifyOutcomes, Flush,
+// Ledger implements application.Executor. Execute, Speculate, TakeOutcomeTree, Flush,
 // BeginRestore, the restorer and Close belong to one goroutine; all other methods are safe for concurrent use.
 type Ledger struct {
 	config Config
@@ -105,11 +105,10 @@ type Ledger struct {
 	// checkpointSnapshotHeight is Commit.SnapshotHeight at the last checkpoint.
 	checkpointSnapshotHeight chain.Height
 	outcomeTree              transfer.Tree
-	leafIDs                  []chain.Hash
-	leafOutcomes             []transfer.Outcome
-	flushes                  []*flush
-	flushContext             context.Context
-	cancelFlushes            context.CancelFunc
+	outcomeLeaves
+	flushes       []*flush
+	flushContext  context.Context
+	cancelFlushes context.CancelFunc
 	// speculated is a chain of blocks that starts after the last executed one.
 	speculated []*blockResult
 	// spareResult, if not nil, provides the memory of the next result.

@@ -11,11 +11,12 @@
 package bulrushv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2837,6 +2838,113 @@ func (x *RequestFundsResponse) GetResult() *Result {
 	return nil
 }
 
+type ReadRecordsRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	LastHeight uint64                 `protobuf:"varint,1,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	// The greatest number of blocks. A page also ends at 1,024 blocks, or with the block that reaches 512 KiB.
+	Limit         uint64 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRecordsRequest) Reset() {
+	*x = ReadRecordsRequest{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRecordsRequest) ProtoMessage() {}
+
+func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRecordsRequest.ProtoReflect.Descriptor instead.
+func (*ReadRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *ReadRecordsRequest) GetLastHeight() uint64 {
+	if x != nil {
+		return x.LastHeight
+	}
+	return 0
+}
+
+func (x *ReadRecordsRequest) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ReadRecordsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Commit, block, payload and outcomes, from last_height downward. Empty if the node lacks that certified block.
+	Records [][]byte `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// A certificate for one of the blocks, or empty.
+	Certificate   []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRecordsResponse) Reset() {
+	*x = ReadRecordsResponse{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRecordsResponse) ProtoMessage() {}
+
+func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRecordsResponse.ProtoReflect.Descriptor instead.
+func (*ReadRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ReadRecordsResponse) GetRecords() [][]byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ReadRecordsResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 var File_bulrush_v1_bulrush_proto protoreflect.FileDescriptor
 
 const file_bulrush_v1_bulrush_proto_rawDesc = "" +
@@ -3055,7 +3163,15 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"t\n" +
 	"\x14RequestFundsResponse\x120\n" +
 	"\btransfer\x18\x01 \x01(\v2\x14.bulrush.v1.TransferR\btransfer\x12*\n" +
-	"\x06result\x18\x02 \x01(\v2\x12.bulrush.v1.ResultR\x06result2\xe9\t\n" +
+	"\x06result\x18\x02 \x01(\v2\x12.bulrush.v1.ResultR\x06result\"K\n" +
+	"\x12ReadRecordsRequest\x12\x1f\n" +
+	"\vlast_height\x18\x01 \x01(\x04R\n" +
+	"lastHeight\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"Q\n" +
+	"\x13ReadRecordsResponse\x12\x18\n" +
+	"\arecords\x18\x01 \x03(\fR\arecords\x12 \n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\xb9\n" +
+	"\n" +
 	"\x0eBulrushService\x12?\n" +
 	"\x06Submit\x12\x19.bulrush.v1.SubmitRequest\x1a\x1a.bulrush.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.bulrush.v1.SubmitStreamRequest\x1a .bulrush.v1.SubmitStreamResponse(\x010\x01\x12W\n" +
@@ -3066,7 +3182,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x14ListAccountTransfers\x12'.bulrush.v1.ListAccountTransfersRequest\x1a(.bulrush.v1.ListAccountTransfersResponse\x12K\n" +
 	"\n" +
 	"ReadBlocks\x12\x1d.bulrush.v1.ReadBlocksRequest\x1a\x1e.bulrush.v1.ReadBlocksResponse\x12S\n" +
-	"\fStreamBlocks\x12\x1f.bulrush.v1.StreamBlocksRequest\x1a .bulrush.v1.StreamBlocksResponse0\x01\x12W\n" +
+	"\fStreamBlocks\x12\x1f.bulrush.v1.StreamBlocksRequest\x1a .bulrush.v1.StreamBlocksResponse0\x01\x12N\n" +
+	"\vReadRecords\x12\x1e.bulrush.v1.ReadRecordsRequest\x1a\x1f.bulrush.v1.ReadRecordsResponse\x12W\n" +
 	"\x0eGetCommitChain\x12!.bulrush.v1.GetCommitChainRequest\x1a\".bulrush.v1.GetCommitChainResponse\x12e\n" +
 	"\x12StreamCommitChains\x12%.bulrush.v1.StreamCommitChainsRequest\x1a&.bulrush.v1.StreamCommitChainsResponse0\x01\x12H\n" +
 	"\tGetStatus\x12\x1c.bulrush.v1.GetStatusRequest\x1a\x1d.bulrush.v1.GetStatusResponse\x12H\n" +
@@ -3088,7 +3205,7 @@ func file_bulrush_v1_bulrush_proto_rawDescGZIP() []byte {
 	return file_bulrush_v1_bulrush_proto_rawDescData
 }
 
-var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*Transfer)(nil),                     // 0: bulrush.v1.Transfer
 	(*Result)(nil),                       // 1: bulrush.v1.Result
@@ -3133,6 +3250,8 @@ var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*GetGenesisResponse)(nil),           // 40: bulrush.v1.GetGenesisResponse
 	(*RequestFundsRequest)(nil),          // 41: bulrush.v1.RequestFundsRequest
 	(*RequestFundsResponse)(nil),         // 42: bulrush.v1.RequestFundsResponse
+	(*ReadRecordsRequest)(nil),           // 43: bulrush.v1.ReadRecordsRequest
+	(*ReadRecordsResponse)(nil),          // 44: bulrush.v1.ReadRecordsResponse
 }
 var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	10, // 0: bulrush.v1.Result.conflict:type_name -> bulrush.v1.PositionedEntry
@@ -3169,30 +3288,32 @@ var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	17, // 31: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
 	21, // 32: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
 	23, // 33: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	25, // 34: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	27, // 35: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	30, // 36: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	33, // 37: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	36, // 38: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	39, // 39: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	41, // 40: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	3,  // 41: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	6,  // 42: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	8,  // 43: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	13, // 44: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	15, // 45: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	18, // 46: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	22, // 47: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	24, // 48: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	26, // 49: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	28, // 50: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	32, // 51: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	35, // 52: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	38, // 53: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	40, // 54: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	42, // 55: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	41, // [41:56] is the sub-list for method output_type
-	26, // [26:41] is the sub-list for method input_type
+	43, // 34: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
+	25, // 35: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	27, // 36: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	30, // 37: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	33, // 38: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	36, // 39: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	39, // 40: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	41, // 41: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	3,  // 42: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	6,  // 43: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	8,  // 44: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	13, // 45: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	15, // 46: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	18, // 47: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	22, // 48: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	24, // 49: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	44, // 50: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
+	26, // 51: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	28, // 52: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	32, // 53: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	35, // 54: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	38, // 55: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	40, // 56: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	42, // 57: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	42, // [42:58] is the sub-list for method output_type
+	26, // [26:42] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name
@@ -3210,7 +3331,7 @@ func file_bulrush_v1_bulrush_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulrush_v1_bulrush_proto_rawDesc), len(file_bulrush_v1_bulrush_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,12 +8,13 @@
 package bulrushv1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	v1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+	v1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -58,6 +59,9 @@ const (
 	// BulrushServiceStreamBlocksProcedure is the fully-qualified name of the BulrushService's
 	// StreamBlocks RPC.
 	BulrushServiceStreamBlocksProcedure = "/bulrush.v1.BulrushService/StreamBlocks"
+	// BulrushServiceReadRecordsProcedure is the fully-qualified name of the BulrushService's
+	// ReadRecords RPC.
+	BulrushServiceReadRecordsProcedure = "/bulrush.v1.BulrushService/ReadRecords"
 	// BulrushServiceGetCommitChainProcedure is the fully-qualified name of the BulrushService's
 	// GetCommitChain RPC.
 	BulrushServiceGetCommitChainProcedure = "/bulrush.v1.BulrushService/GetCommitChain"
@@ -99,6 +103,8 @@ type BulrushServiceClient interface {
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
 	// Streams finalized blocks in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest]) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
+	// Returns stored blocks in their canonical encoding, to fill the gaps of another archive. Archive nodes only.
+	ReadRecords(context.Context, *connect.Request[v1.ReadRecordsRequest]) (*connect.Response[v1.ReadRecordsResponse], error)
 	// Returns the commits from a height up to the nearest certificate.
 	GetCommitChain(context.Context, *connect.Request[v1.GetCommitChainRequest]) (*connect.Response[v1.GetCommitChainResponse], error)
 	// Streams each new certificate with the commits since the previous one.
@@ -174,6 +180,12 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(bulrushServiceMethods.ByName("StreamBlocks")),
 			connect.WithClientOptions(opts...),
 		),
+		readRecords: connect.NewClient[v1.ReadRecordsRequest, v1.ReadRecordsResponse](
+			httpClient,
+			baseURL+BulrushServiceReadRecordsProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("ReadRecords")),
+			connect.WithClientOptions(opts...),
+		),
 		getCommitChain: connect.NewClient[v1.GetCommitChainRequest, v1.GetCommitChainResponse](
 			httpClient,
 			baseURL+BulrushServiceGetCommitChainProcedure,
@@ -229,6 +241,7 @@ type bulrushServiceClient struct {
 	listAccountTransfers *connect.Client[v1.ListAccountTransfersRequest, v1.ListAccountTransfersResponse]
 	readBlocks           *connect.Client[v1.ReadBlocksRequest, v1.ReadBlocksResponse]
 	streamBlocks         *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
+	readRecords          *connect.Client[v1.ReadRecordsRequest, v1.ReadRecordsResponse]
 	getCommitChain       *connect.Client[v1.GetCommitChainRequest, v1.GetCommitChainResponse]
 	streamCommitChains   *connect.Client[v1.StreamCommitChainsRequest, v1.StreamCommitChainsResponse]
 	getStatus            *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
@@ -276,6 +289,11 @@ func (c *bulrushServiceClient) ReadBlocks(ctx context.Context, req *connect.Requ
 // StreamBlocks calls bulrush.v1.BulrushService.StreamBlocks.
 func (c *bulrushServiceClient) StreamBlocks(ctx context.Context, req *connect.Request[v1.StreamBlocksRequest]) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error) {
 	return c.streamBlocks.CallServerStream(ctx, req)
+}
+
+// ReadRecords calls bulrush.v1.BulrushService.ReadRecords.
+func (c *bulrushServiceClient) ReadRecords(ctx context.Context, req *connect.Request[v1.ReadRecordsRequest]) (*connect.Response[v1.ReadRecordsResponse], error) {
+	return c.readRecords.CallUnary(ctx, req)
 }
 
 // GetCommitChain calls bulrush.v1.BulrushService.GetCommitChain.
@@ -331,6 +349,8 @@ type BulrushServiceHandler interface {
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
 	// Streams finalized blocks in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error
+	// Returns stored blocks in their canonical encoding, to fill the gaps of another archive. Archive nodes only.
+	ReadRecords(context.Context, *connect.Request[v1.ReadRecordsRequest]) (*connect.Response[v1.ReadRecordsResponse], error)
 	// Returns the commits from a height up to the nearest certificate.
 	GetCommitChain(context.Context, *connect.Request[v1.GetCommitChainRequest]) (*connect.Response[v1.GetCommitChainResponse], error)
 	// Streams each new certificate with the commits since the previous one.
@@ -402,6 +422,12 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		connect.WithSchema(bulrushServiceMethods.ByName("StreamBlocks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	bulrushServiceReadRecordsHandler := connect.NewUnaryHandler(
+		BulrushServiceReadRecordsProcedure,
+		svc.ReadRecords,
+		connect.WithSchema(bulrushServiceMethods.ByName("ReadRecords")),
+		connect.WithHandlerOptions(opts...),
+	)
 	bulrushServiceGetCommitChainHandler := connect.NewUnaryHandler(
 		BulrushServiceGetCommitChainProcedure,
 		svc.GetCommitChain,
@@ -462,6 +488,8 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 			bulrushServiceReadBlocksHandler.ServeHTTP(w, r)
 		case BulrushServiceStreamBlocksProcedure:
 			bulrushServiceStreamBlocksHandler.ServeHTTP(w, r)
+		case BulrushServiceReadRecordsProcedure:
+			bulrushServiceReadRecordsHandler.ServeHTTP(w, r)
 		case BulrushServiceGetCommitChainProcedure:
 			bulrushServiceGetCommitChainHandler.ServeHTTP(w, r)
 		case BulrushServiceStreamCommitChainsProcedure:
@@ -515,6 +543,10 @@ func (UnimplementedBulrushServiceHandler) ReadBlocks(context.Context, *connect.R
 
 func (UnimplementedBulrushServiceHandler) StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.StreamBlocks is not implemented"))
+}
+
+func (UnimplementedBulrushServiceHandler) ReadRecords(context.Context, *connect.Request[v1.ReadRecordsRequest]) (*connect.Response[v1.ReadRecordsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.ReadRecords is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) GetCommitChain(context.Context, *connect.Request[v1.GetCommitChainRequest]) (*connect.Response[v1.GetCommitChainResponse], error) {

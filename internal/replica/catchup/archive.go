@@ -1,0 +1,89 @@
+package catchup
+
+import (
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+)
+
+// archiveBatchBytes is the size at which the blocks from another archive are written as one segment.
+const archiveBatchBytes = 8 << 20
+
+// RecordPage holds canonical encodings of consecutive blocks with their outcomes, in descending order.
+type RecordPage struct {
+	Records [][]byte
+	// Certificate is for one of the blocks, or empty.
+	Certificate []byte
+}
+
+// ReadRecordPage returns up to count certified blocks from height last downward. It adds none once it has maxBytes.
+func ReadRecordPage(store *blockstore.Store, last chain.Height, count uint64, maxBytes int) (page RecordPage) {
+	if last > getCertifiedHeight(store) {
+		return page
+	}
+	built := newResponder(store, nil).buildResponse(request{query: queryBackfill, height: last, argument: count}, maxBytes)
+	for _, record := range built.records {
+		page.Records = append(page.Records, record.Append(nil))
+	}
+	if built.certificate != nil {
+		page.Certificate = built.certificate.Append(nil)
+	}
+	return page
+}
+
+// RecordSource returns the result of ReadRecordPage on another node, which is not trusted.
+type RecordSource func(last chain.Height, count uint64) (RecordPage, error)
+
+// FillGap stores the blocks of gap that source has, from the top down, and returns their number.
+func FillGap(config BackfillConfig, gap chain.HeightRange, source RecordSource) (storedCount int, err error) {
+	for gap.First <= gap.Last {
+		batch := backfillBatch{BackfillConfig: config}
+		fetchErr := batch.fetchPages(gap, source)
+		if err := batch.storeBlocks(); err != nil {
+			return storedCount, err
+		}
+		storedCount += len(batch.records)
+		if fetchErr != nil || len(batch.records) == 0 {
+			return storedCount, fetchErr
+		}
+		gap.Last -= chain.Height(len(batch.records))
+	}
+	return storedCount, nil
+}
+
+func (b *backfillBatch) fetchPages(gap chain.HeightRange, source RecordSource) error {
+	for size := 0; size < archiveBatchBytes && gap.First <= gap.Last && len(b.records) < maxRecordCount; {
+		key := buildBackfillRequest(gap)
+		page, err := source(key.height, key.argument)
+		if err != nil || len(page.Records) == 0 {
+			return err
+		}
+		received, err := decodeRecordPage(b.Network, key, page)
+		if err == nil {
+			err = b.addResponse(received)
+		}
+		if err != nil {
+			return err
+		}
+		size += received.size
+		gap.Last -= chain.Height(len(page.Records))
+	}
+	return nil
+}
+
+func decodeRecordPage(network *chain.Network, key request, page RecordPage) (*response, error) {
+	decoded := &response{request: key}
+	for _, encoded := range page.Records {
+		reader := codec.NewReader(encoded)
+		decoded.records = append(decoded.records, blockstore.ReadRecord(reader, network))
+		decoded.size += len(encoded)
+		if err := reader.Finish(); err != nil {
+			return nil, err
+		}
+	}
+	reader := codec.NewReader(page.Certificate)
+	if reader.Len() != 0 {
+		decoded.certificate = chain.ReadCertificate(reader, network)
+	}
+	return decoded, reader.Finish()
+}
