@@ -20,6 +20,7 @@ const (
 	CheckDurability    Check = "durability"
 	CheckDoubleSigning Check = "double_signing"
 	CheckCertificate   Check = "certificate"
+	CheckSummitProof   Check = "summit_proof"
 	CheckEvidence      Check = "evidence"
 	CheckForkBound     Check = "fork_bound"
 	CheckIsolation     Check = "isolation"

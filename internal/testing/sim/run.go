@@ -39,6 +39,7 @@ type Options struct {
 type run struct {
 	clock
 	progress
+	proofRecord
 	scenario *Scenario
 	options  Options
 	network  *chain.Network
@@ -94,6 +95,7 @@ func newRun(scenario *Scenario, options Options) *run {
 		scenario: scenario, options: options, network: network, random: rand.New(rand.NewPCG(scenario.Seed, 1)),
 		result: &Result{Scenario: scenario, FaultCounts: map[FaultKind]int{}}, commits: map[chain.Height]chain.Commit{},
 	}
+	created.checkedProofs, created.speculatedCommits = map[proofKey]bool{}, map[chain.Hash]chain.Commit{}
 	created.logger = created.newLogger()
 	var hostileWeight chain.Weight
 	for index, spec := range scenario.Nodes {
