@@ -40,13 +40,13 @@ type NodeStatus struct {
 	// PendingCount is the number of transfers in the node's pool.
 	PendingCount int
 
-	// ReachableWeight is the weight of the connected validators that are not banned, this node included.
+	// ReachableWeight is the weight of the connected validators that sign, this node included.
 	ReachableWeight Weight
 	// QuorumWeight is the smallest weight that finalizes.
 	QuorumWeight Weight
 	// TotalWeight is the weight of all validators.
 	TotalWeight Weight
-	// MissingValidators are the validators that the node does not reach.
+	// MissingValidators are the validators that are unreachable, banned or not signing.
 	MissingValidators []ValidatorIndex
 
 	// CatchUp is nil unless the node is catching up.

@@ -58,7 +58,8 @@ func (r *Replica) FinishRebuild() error {
 	case r.hasDuplicate():
 		return errors.New("another process holds this validator's key")
 	case !r.isRunning || r.core.IsBehind():
-		return fmt.Errorf("peers have not served the blocks and units of era %d", r.getProvenEra())
+		return fmt.Errorf("peers have not served the blocks and units of era %d; if they lack a start-up quorum, "+
+			"rebuild several validators at the same time", r.getProvenEra())
 	}
 	for index, response := range r.responses {
 		if response == nil || response.Header == nil {
