@@ -84,16 +84,13 @@ func (f *latencyFlags) measureLatency(destination io.Writer) error {
 
 func (f *latencyFlags) writeLatencies(output io.Writer, result *sim.LatencyResult) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "from\tround, ms\tfinal p50\tp99\tmax\tcertified p50\tp99\t")
+	fmt.Fprintln(table, "from\tround, ms\tp50\tp90\tp99\tmax\t")
 	length := f.duration / time.Duration(f.windowCount)
 	for index := range f.windowCount {
 		start := length * time.Duration(index)
 		summary := result.SummarizeWindow(start, start+length)
 		fmt.Fprintf(table, "%s\t", start.Round(100*time.Millisecond))
-		for _, duration := range []time.Duration{
-			summary.MeanRound, summary.Final.P50, summary.Final.P99, summary.Final.Max,
-			summary.Certified.P50, summary.Certified.P99,
-		} {
+		for _, duration := range []time.Duration{summary.MeanRound, summary.P50, summary.P90, summary.P99, summary.Max} {
 			fmt.Fprintf(table, "%d\t", duration.Milliseconds())
 		}
 		fmt.Fprintln(table)

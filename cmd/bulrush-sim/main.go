@@ -30,13 +30,15 @@ var generators = map[string]func(seed uint64, validatorCount int) *sim.Scenario{
 
 // selection is the flags that, with a seed, determine a scenario.
 type selection struct {
-	suite          string
-	validatorCount int
+	suite             string
+	validatorCount    int
+	stopsAtResumption bool
 }
 
 func (s *selection) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&s.suite, "suite", "faults", "kind of scenarios: "+strings.Join(slices.Sorted(maps.Keys(generators)), ", "))
 	command.Flags().IntVar(&s.validatorCount, "validators", 0, "number of validators; 0 draws 4 to 40 from the seed")
+	command.Flags().BoolVar(&s.stopsAtResumption, "until-resumed", false, "end each run at the first final block after the heal")
 }
 
 func (s *selection) getGenerator() (func(seed uint64) *sim.Scenario, error) {
@@ -49,7 +51,11 @@ func (s *selection) getGenerator() (func(seed uint64) *sim.Scenario, error) {
 			return nil, err
 		}
 	}
-	return func(seed uint64) *sim.Scenario { return generate(seed, s.validatorCount) }, nil
+	return func(seed uint64) *sim.Scenario {
+		scenario := generate(seed, s.validatorCount)
+		scenario.StopsAtResumption = s.stopsAtResumption
+		return scenario
+	}, nil
 }
 
 func checkValidatorCount(count int) error {
@@ -84,7 +90,7 @@ func newRunCommand() *cobra.Command {
 		sim.RunSeeds(firstSeed, seedCount, workerCount, generate, func(result *sim.Result) bool {
 			if totals.addResult(result); result.Violation != nil {
 				firstLine, _, _ := strings.Cut(result.Violation.Error(), "\n")
-				fmt.Fprintf(command.OutOrStdout(), "seed %d (%d nodes, %s): %s\n", result.Scenario.Seed, len(result.Scenario.Nodes), result.Scenario.Timing.Mode, firstLine)
+				fmt.Fprintf(command.OutOrStdout(), "seed %d (%d nodes): %s\n", result.Scenario.Seed, len(result.Scenario.Nodes), firstLine)
 			}
 			return totals.failureCount < maxFailures
 		})

@@ -46,6 +46,8 @@ type Block struct {
 	Rules RulesVersion
 	// ActivatesNextRules is set in the last block of an era if the next era has version Rules+1.
 	ActivatesNextRules bool
+	// Complaints are in ascending order. Blocks have them from RulesVersion1 on.
+	Complaints []Complaint
 
 	// ID covers the fields above. Seal sets it.
 	ID Hash
@@ -105,6 +107,9 @@ func (b *Block) Append(buffer []byte) []byte {
 	for _, standing := range b.NextStandings {
 		buffer = append(codec.AppendBool(buffer, standing.Banned), standing.Strikes, standing.Suspension)
 	}
+	if b.Rules >= RulesVersion1 {
+		buffer = appendComplaints(buffer, b.Complaints)
+	}
 	return buffer
 }
 
@@ -136,6 +141,9 @@ func ReadBlock(reader *codec.Reader, network *Network) *Block {
 		for index := range block.NextStandings {
 			block.NextStandings[index] = Standing{Banned: reader.ReadBool(), Strikes: reader.ReadUint8(), Suspension: reader.ReadUint8()}
 		}
+	}
+	if block.Rules >= RulesVersion1 {
+		block.Complaints = readComplaints(reader)
 	}
 	return block.Seal()
 }

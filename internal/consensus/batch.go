@@ -153,17 +153,15 @@ func (b *batchBuilder) addUnit(unit *dag.Unit) *dag.Candidate {
 // buildBundle returns proposal with the part of its downset that the peers do not hold yet.
 func (c *Core) buildBundle(proposal *dag.Unit) wire.Batch {
 	base, units := c.base, []*dag.Unit{proposal}
-	if base != nil && (base.Creator != c.config.Self || base == c.leaderWitness) && !c.isCitedByQuorum(base, proposal.Panorama) {
+	if base != nil && !c.isCitedByQuorum(base, proposal.Panorama) {
 		base = c.previousBase
 	}
-	if c.config.Timing.Mode == ModePipelined {
-		units = c.graph.CollectDownset(units, func(unit *dag.Unit) bool { return isBelow(unit, base) })
-		sortByPosition(units)
-		// Peers fetch the oldest units if not all fit.
-		slices.Reverse(units)
-		units = units[:c.countPageUnits(units, maxPageBytes, c.forks.GetGrant)]
-		slices.Reverse(units)
-	}
+	units = c.graph.CollectDownset(units, func(unit *dag.Unit) bool { return isBelow(unit, base) })
+	sortByPosition(units)
+	// Peers fetch the oldest units if not all fit.
+	slices.Reverse(units)
+	units = units[:c.countPageUnits(units, maxPageBytes, c.forks.GetGrant)]
+	slices.Reverse(units)
 	// A receiver checks all signatures before it accepts a proposal of the same bundle.
 	isResolvable := func(confirmed *dag.Unit) bool { return !slices.Contains(units, confirmed) }
 	return c.buildColumnBatch(units, c.listUnsharedEquivocators(base), c.forks.GetGrant, isResolvable)

@@ -19,6 +19,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/finality"
+	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
@@ -48,13 +49,9 @@ type Config struct {
 	Evidence []*chain.Evidence
 	// WasInactive marks the validators that were absent when the last era ended. It may be nil.
 	WasInactive []bool
-	// WasRecovering is the result of IsRecovering when the last era ended.
-	WasRecovering bool
-	// WasDegraded is the result of IsDegraded when the last era ended.
-	WasDegraded bool
 
 	Random    *rand.Rand
-	Estimator *schedule.DelayEstimator
+	Estimator *pacemaker.DelayEstimator
 	Peers     *Peers
 	Counters  *Counters
 }
@@ -135,7 +132,6 @@ type Core struct {
 	haltReason string
 
 	roundState
-	leaderWitnessState
 	finalityState
 	executionState
 	attestationState
@@ -155,7 +151,7 @@ func New(config Config) *Core {
 		config: config, validators: graph.Validators, graph: graph, schedule: leaders, detector: finality.NewDetector(graph),
 		pending: admission.NewPendingSet(count), forks: admission.NewForks(graph), endorser: admission.NewEndorser(),
 	}
-	core.proposals = map[chain.Round][]*dag.Unit{}
+	core.initializeRounds()
 	core.payloads = map[*dag.Block]payloadStatus{}
 	core.attestationTallies = map[chain.Hash]*attestationTally{}
 	core.commits = map[*dag.Block]chain.Commit{}
@@ -175,8 +171,7 @@ func New(config Config) *Core {
 func (c *Core) Begin(now time.Duration, executed chain.Commit, isSynchronized bool) {
 	c.now, c.lastCommit, c.isSynchronized = now, executed, isSynchronized
 	c.mustDetect = true
-	c.limitCongestion()
-	c.enterRound(c.getResumeRound())
+	c.resumeRounds()
 	c.beginFetch()
 }
 

@@ -108,7 +108,7 @@ func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 	for _, request := range due {
 		needsHeads := len(blocked) != 0 && request.Attempt >= headAttemptCount
 		c.sendUnitRequest(chain.ValidatorIndex(request.Peer), 0, needsHeads || slices.ContainsFunc(blocked, c.isAmbiguous))
-		if c.isStalled {
+		if c.isStalled() {
 			c.sendOwnUnits(chain.ValidatorIndex(request.Peer))
 		}
 	}
@@ -161,7 +161,7 @@ func (c *Core) requestOwnUnits(blocked []*admission.Pending) time.Duration {
 	ownUnits := c.config.Peers.ownUnits
 	for index := range unitCounts {
 		peer := chain.ValidatorIndex(index)
-		if window := c.peers[index].deferredWindow; window != nil && c.isStalled {
+		if window := c.peers[index].deferredWindow; window != nil && c.isStalled() {
 			unitCounts[index] = max(unitCounts[index], window.Sequence+1)
 		}
 		if unitCounts[index] != 0 && c.rankPeer(peer, true) == requester.RankExcluded {
@@ -299,5 +299,3 @@ func (c *Core) RankVoter(block *dag.Block, peer chain.ValidatorIndex) requester.
 	}
 	return c.rankPeer(peer, unit != nil && unit.Vote.Supports(block))
 }
-
-func (c *Core) hasTimedOut() bool { return c.escalation > 0 || c.isStalled }

@@ -81,15 +81,16 @@ func (c *Core) countFinalized(unit *dag.Unit) {
 			c.publishRound = unit.Body.Round + 1
 		}
 		c.certifiedHeight, c.certifiedRound = block.Height, max(c.round, unit.Body.Round)
+		c.pacemaker.RecordCertificate(c.certifiedRound)
 		c.tallies = slices.DeleteFunc(c.tallies, func(old *tally) bool { return old.block.Height+tallyDepth < block.Height })
-		c.mustDetect = c.mustDetect || c.isFullMode()
+		c.mustDetect = c.mustDetect || c.isStalled()
 		c.mustCertify = c.mustCertify || !block.IsLastOfEra()
 	}
 }
 
 // advanceFinality detects finality after a bundle, a response or a round, not after every unit.
 func (c *Core) advanceFinality() {
-	if c.mustDetect || (c.isStalled && c.hasNewUnits && c.hasReached(c.detectedAt+c.config.Timing.MinTimeout/2)) {
+	if c.mustDetect || (c.isStalled() && c.hasNewUnits && c.hasReached(c.detectedAt+c.config.Timing.MinTimeout/2)) {
 		c.detectFinality()
 		return
 	}
@@ -130,7 +131,7 @@ func (c *Core) detectFinality() {
 // several times as much as the network threshold alone. In healthy pipelined rounds the
 // certificates raise the higher thresholds a round later, so the search can be rare.
 func (c *Core) needsAllThresholds() bool {
-	isHealthy := !c.isFullMode() && c.round <= c.certifiedRound+2 && c.contentHeight > c.certifiedHeight
+	isHealthy := !c.isStalled() && c.round <= c.certifiedRound+2 && c.contentHeight > c.certifiedHeight
 	return !isHealthy || c.config.Threshold != chain.NetworkThreshold || (c.round+chain.Round(c.config.Self))%allThresholdsRounds == 0
 }
 

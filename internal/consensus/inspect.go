@@ -26,7 +26,9 @@ func (c *Core) IsBehind() bool {
 }
 
 // GetStallTime returns the time at which the node entered the current round, if that round is stalled.
-func (c *Core) GetStallTime() (since time.Duration, isStalled bool) { return c.enteredAt, c.isStalled }
+func (c *Core) GetStallTime() (since time.Duration, isStalled bool) {
+	return c.pacemaker.GetEntryTime(), c.isStalled()
+}
 
 // ListInactive marks the validators without a recent unit.
 func (c *Core) ListInactive() []bool {
@@ -51,22 +53,20 @@ func (c *Core) ListEvidence() []*chain.Evidence {
 
 // GetStatus returns a summary.
 func (c *Core) GetStatus() Status {
-	status := Status{
-		Round: c.round, Mode: ModePipelined, RoundEstimate: c.config.Estimator.GetEstimate(),
-		ActiveWeight: c.sumWeightFrom(max(c.round, activeRounds)-activeRounds, chain.PhaseProposal),
-		FaultyWeight: c.graph.GetFaultyWeight(), StoredUnits: len(c.graph.GetUnits()), HighestSeenRound: c.highestRound,
+	return Status{
+		Round: c.round, Attempt: c.pacemaker.GetAttempt(), Step: c.pacemaker.GetStep(), Timeout: c.pacemaker.GetTimeout(),
+		RoundEstimate: c.config.Estimator.GetEstimate(),
+		ActiveWeight:  c.sumWeightFrom(max(c.round, activeRounds)-activeRounds, chain.PhaseProposal),
+		FaultyWeight:  c.graph.GetFaultyWeight(), StoredUnits: len(c.graph.GetUnits()), HighestSeenRound: c.highestRound,
 	}
-	if c.isFullMode() {
-		status.Mode = ModeFull
-	}
-	return status
 }
 
 // GetValidatorView returns what the node knows of validator.
 func (c *Core) GetValidatorView(validator chain.ValidatorIndex) ValidatorView {
 	standing, forkCount := c.config.Start.Standings[validator], len(c.graph.GetForks(validator))
 	view := ValidatorView{
-		IsActive: c.isActive(validator, c.round), IsBanned: standing.Banned, IsSuspended: standing.Suspension > 0, IsEquivocator: c.isExposed(validator),
+		IsActive: c.isActive(validator, c.round), IsBanned: standing.Banned, IsEquivocator: c.isExposed(validator),
+		IsSuspended: standing.Suspension > 0 || c.scoreboard.IsDemoted(validator, c.round),
 		StoredUnits: len(c.graph.GetChain(validator)) + forkCount, StoredForks: c.graph.CountForks(validator), PendingBytes: c.pending.GetBytes(validator),
 	}
 	if latest := c.graph.GetLatest(validator); latest != nil {
@@ -96,6 +96,6 @@ func (c *Core) GetRecentUnits(roundCount int) []UnitView {
 
 // IsLeading reports whether the validators wait for this node's proposal, or will after the proposal of the current round.
 func (c *Core) IsLeading() bool {
-	leader, found := c.FindLeader()
-	return (found && leader == c.config.Self && !c.isConfirmed) || slices.Index(c.listActiveLeaders(c.round+1), c.config.Self) == 0
+	next, found := c.FindFirstLeader(c.round + 1)
+	return c.isCollecting() || (found && next == c.config.Self)
 }

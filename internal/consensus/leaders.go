@@ -5,15 +5,75 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 )
 
-func (c *Core) isActingLeader() bool {
-	rank := slices.Index(c.leaders, c.config.Self)
-	return rank >= 0 && rank <= c.escalation
+const (
+	// activeRounds is the age of a validator's latest unit, in rounds, up to which it counts as active.
+	activeRounds = 4
+	// timelyRounds is the number of rounds in one of whose bundles a validator must be on time to lead.
+	// Only that many hostile leaders in succession can keep an honest one from its turn.
+	timelyRounds = 4
+	// rankingLag is the age of the latest bundle that the order of a round's leaders depends on.
+	// Validators that confirm different proposals then still send them to the same leader.
+	rankingLag = 2
+	// retainedProposalRounds is the age up to which proposals are needed for that order.
+	retainedProposalRounds = rankingLag + timelyRounds
+)
+
+// rankLeaders returns the schedule's leaders of round, with those that are not expected to lead
+// moved to the end. Validators that follow one base, or two that differ only in its round, get one order.
+func (c *Core) rankLeaders(round chain.Round) []chain.ValidatorIndex {
+	scheduled, bundles := c.schedule.GetLeaders(round), c.listRecentBundles(max(round, rankingLag)-rankingLag)
+	preferred := make([]chain.ValidatorIndex, 0, len(scheduled))
+	var skipped []chain.ValidatorIndex
+	for _, leader := range scheduled {
+		switch {
+		case c.graph.IsFaulty(leader):
+		case c.isTimely(leader, bundles) && !c.scoreboard.IsDemoted(leader, round):
+			preferred = append(preferred, leader)
+		default:
+			skipped = append(skipped, leader)
+		}
+	}
+	return append(preferred, skipped...)
+}
+
+// listRecentBundles returns the proposals in the base's downset from its last timelyRounds up to lastRound.
+func (c *Core) listRecentBundles(lastRound chain.Round) (bundles []*dag.Unit) {
+	if c.base == nil {
+		return nil
+	}
+	lastRound = min(lastRound, c.base.Body.Round)
+	for age := range min(timelyRounds, lastRound) {
+		for _, proposal := range c.proposals[lastRound-age] {
+			if !c.graph.IsFaulty(proposal.Creator) && (proposal == c.base || c.base.HasCited(proposal)) {
+				bundles = append(bundles, proposal)
+			}
+		}
+	}
+	return bundles
+}
+
+// isOnTime reports whether the bundle that ends in top has a unit of validator from the collected round.
+func (c *Core) isOnTime(validator chain.ValidatorIndex, top *dag.Unit) bool {
+	collectedRound := top.Body.Round
+	if top.Body.Phase == chain.PhaseProposal {
+		collectedRound--
+	}
+	cited := c.graph.GetCited(top.Panorama, validator)
+	return cited != nil && cited.Body.Round >= collectedRound
+}
+
+// isTimely reports whether validator is on time in any of bundles. Without bundles, the last era decides.
+func (c *Core) isTimely(validator chain.ValidatorIndex, bundles []*dag.Unit) bool {
+	if len(bundles) == 0 {
+		return c.config.WasInactive == nil || !c.config.WasInactive[validator]
+	}
+	return slices.ContainsFunc(bundles, func(top *dag.Unit) bool { return c.isOnTime(validator, top) })
 }
 
 // isActive reports whether validator has a recent unit in the base panorama.
-// Most validators share that panorama, so they skip the same leaders.
 func (c *Core) isActive(validator chain.ValidatorIndex, round chain.Round) bool {
 	var unit *dag.Unit
 	switch {
@@ -27,48 +87,53 @@ func (c *Core) isActive(validator chain.ValidatorIndex, round chain.Round) bool 
 	if unit != nil {
 		return unit.Body.Round+activeRounds >= round
 	}
-	return (c.base == nil || round <= 2) && (c.config.WasInactive == nil || !c.config.WasInactive[validator])
+	return (c.base == nil || round <= 2) && c.isTimely(validator, nil)
 }
 
-func (c *Core) sumActiveWeight(round chain.Round) (weight chain.Weight) {
-	for index, validatorWeight := range c.validators.Weights {
-		if c.isActive(chain.ValidatorIndex(index), round) {
-			weight += validatorWeight
-		}
+// IsRelayCandidate reports whether validator was on time in the last bundle, so that it probably
+// runs and has a fast link. A node that has no quorum takes the active validators instead.
+func (c *Core) IsRelayCandidate(validator chain.ValidatorIndex) bool {
+	if c.base == nil || c.base.Creator != c.config.Self {
+		return c.isActive(validator, c.round)
 	}
-	return weight
+	return c.isOnTime(validator, c.base)
 }
 
-func (c *Core) listActiveLeaders(round chain.Round) []chain.ValidatorIndex {
-	ranked := c.schedule.GetLeaders(round)
-	active := slices.DeleteFunc(slices.Clone(ranked), func(leader chain.ValidatorIndex) bool { return !c.isActive(leader, round) })
-	if len(active) == 0 {
-		return ranked
+// listCollectors returns the leaders that get the own units in the current attempt.
+func (c *Core) listCollectors() []chain.ValidatorIndex {
+	return c.leaders[:pacemaker.CountCollectors(len(c.leaders), c.pacemaker.GetAttempt())]
+}
+
+// listNewCollectors returns the collectors that the current attempt has added.
+func (c *Core) listNewCollectors() []chain.ValidatorIndex {
+	if !c.hasTimedOut() {
+		return c.listCollectors()
 	}
-	return active
+	return c.listCollectors()[pacemaker.CountCollectors(len(c.leaders), c.pacemaker.GetAttempt()-1):]
 }
 
-// isEligible reports whether proposer ranks at or above leaders[escalation] in round.
-func (c *Core) isEligible(proposer chain.ValidatorIndex, round chain.Round, leaders []chain.ValidatorIndex, escalation int) bool {
-	ranked := c.schedule.GetLeaders(round)
-	rank := slices.Index(ranked, proposer)
-	return rank >= 0 && !c.graph.IsFaulty(proposer) && (escalation >= len(leaders) || rank <= slices.Index(ranked, leaders[escalation]))
-}
-
-// findProposal returns the first accepted proposal of round that is eligible, or nil.
-func (c *Core) findProposal(round chain.Round, leaders []chain.ValidatorIndex, escalation int) *dag.Unit {
+// listEligibleProposals returns the proposals of round that the node may confirm: those of
+// collectors, and those that over a third of the weight, and so an honest validator, has cited.
+// A proposal that could have a block but has none would only waste the round.
+func (c *Core) listEligibleProposals(round chain.Round, collectors []chain.ValidatorIndex) (eligible []*dag.Unit) {
 	for _, proposal := range c.proposals[round] {
-		if c.isEligible(proposal.Creator, round, leaders, escalation) {
-			return proposal
+		if c.graph.IsFaulty(proposal.Creator) || (!proposal.Body.HasBlock && !proposal.Vote.IsLastOfEra()) {
+			continue
+		}
+		if slices.Contains(collectors, proposal.Creator) || c.validators.ExceedsOneThird(c.sumCitingWeight(proposal)) {
+			eligible = append(eligible, proposal)
 		}
 	}
-	// More than a third includes an honest validator that has timed out, so this one need not wait for its own timeouts.
-	for _, proposal := range c.proposals[round] {
-		if !c.graph.IsFaulty(proposal.Creator) && c.validators.ExceedsOneThird(c.sumCitingWeight(proposal)) {
-			return proposal
-		}
+	return eligible
+}
+
+// hasNextProposal reports whether the next round already has an eligible proposal.
+func (c *Core) hasNextProposal() bool {
+	if len(c.proposals[c.round+1]) == 0 {
+		return false
 	}
-	return nil
+	leaders := c.rankLeaders(c.round + 1)
+	return len(c.listEligibleProposals(c.round+1, leaders[:min(1, len(leaders))])) != 0
 }
 
 // sumCitingWeight returns the weight of the validators, equivocators aside, whose latest unit is or cites unit.
@@ -76,7 +141,7 @@ func (c *Core) sumCitingWeight(unit *dag.Unit) (weight chain.Weight) {
 	for index, validatorWeight := range c.validators.Weights {
 		validator := chain.ValidatorIndex(index)
 		latest := c.graph.GetLatest(validator)
-		if latest != nil && !c.graph.IsFaulty(validator) && (latest == unit || latest.Panorama.GetEntries()[unit.Creator] >= unit.GetEntry()) {
+		if latest != nil && !c.graph.IsFaulty(validator) && (latest == unit || latest.HasCited(unit)) {
 			weight += validatorWeight
 		}
 	}
@@ -84,31 +149,33 @@ func (c *Core) sumCitingWeight(unit *dag.Unit) (weight chain.Weight) {
 }
 
 // ExpectsBroadcast reports whether a broadcast of leader for round is worth relaying and decoding.
+// Other validators may be one attempt ahead, and a node that lags may have an outdated order.
 func (c *Core) ExpectsBroadcast(round chain.Round, leader chain.ValidatorIndex) bool {
+	leaders, attempt := c.leaders, c.pacemaker.GetAttempt()+1
 	switch {
 	case round+pendingRounds < c.round:
 		return false
-	case round == c.round:
-		return c.isEligible(leader, round, c.leaders, c.escalation+1)
-	case round > c.round+maxLiveLead:
-		return c.isEligible(leader, round, c.schedule.GetLeaders(round), 1)
+	case c.base != nil && round == c.base.Body.Round && leader == c.base.Creator:
+		return true
+	case round != c.round:
+		leaders, attempt = c.rankLeaders(round), 1
 	}
-	return c.isEligible(leader, round, c.listActiveLeaders(round), 1)
+	return slices.Contains(leaders[:pacemaker.CountCollectors(len(leaders), attempt)], leader)
 }
 
-// FindLeader returns the validator whose proposal the node waits for.
+// FindLeader returns the validator whose proposal the node waits for first in the current attempt.
 func (c *Core) FindLeader() (leader chain.ValidatorIndex, found bool) {
-	if c.escalation >= len(c.leaders) {
-		return 0, false
-	}
-	return c.leaders[c.escalation], true
+	return getFirst(c.listNewCollectors())
 }
 
 // FindFirstLeader returns the leader that the node would await first in round.
 func (c *Core) FindFirstLeader(round chain.Round) (leader chain.ValidatorIndex, found bool) {
-	leaders := c.listActiveLeaders(round)
-	if len(leaders) == 0 {
+	return getFirst(c.rankLeaders(round))
+}
+
+func getFirst(validators []chain.ValidatorIndex) (first chain.ValidatorIndex, found bool) {
+	if len(validators) == 0 {
 		return 0, false
 	}
-	return leaders[0], true
+	return validators[0], true
 }

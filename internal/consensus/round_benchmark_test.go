@@ -11,7 +11,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
-	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
+	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
@@ -82,7 +82,7 @@ func newRoundGenerator(t testing.TB, faultyCount int) (*roundGenerator, *Core) {
 	config := Config{
 		Network: network, Start: network.GetEraStart(nil), Threshold: chain.NetworkThreshold, Timing: GetDefaultTiming(),
 		Host: benchmarkHost{}, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
-		Estimator: schedule.NewDelayEstimator(benchmarkRoundTime), Counters: new(Counters),
+		Estimator: pacemaker.NewDelayEstimator(benchmarkRoundTime), Counters: new(Counters),
 		Peers: NewPeers(validators, benchmarkHost{}.IsConnected, rand.New(rand.NewPCG(1, 2))),
 	}
 	for _, index := range config.Random.Perm(len(publicKeys)) {

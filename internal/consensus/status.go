@@ -5,6 +5,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 )
 
 // Counters are totals since the process started. The cores of successive eras share them.
@@ -24,10 +25,11 @@ type Counters struct {
 // Status is a summary of one era's core.
 type Status struct {
 	Round chain.Round
-	// Mode is the mode of the current round.
-	Mode Mode
-	// RoundEstimate is the median duration of recent rounds.
-	RoundEstimate time.Duration
+	// Attempt is the number of attempts that have ended in the current round.
+	Attempt int
+	Step    pacemaker.Step
+	// RoundEstimate is the duration of recent rounds with the better leaders, and Timeout the wait for one leader.
+	RoundEstimate, Timeout time.Duration
 	// ActiveWeight is the weight of the validators with a unit in the last few rounds.
 	ActiveWeight chain.Weight
 	// FaultyWeight is the weight of the known equivocators.

@@ -5,116 +5,164 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
-// tryPropose signs and broadcasts the round's proposal if this node leads and has waited enough.
+// tryPropose signs and broadcasts the round's proposal, if the validity rules allow one.
 func (c *Core) tryPropose() bool {
-	if c.round == 0 || c.isStalled || !c.isActingLeader() || !c.canOccupy(c.round, chain.PhaseProposal) ||
-		c.findProposal(c.round, c.leaders, c.escalation) != nil || !c.hasEnoughUnits(c.round-1) || c.awaitsWitnesses() {
-		return false
-	}
-	wait := c.getMinRound()
-	// A leader holds a new certificate before the others do, and clients wait for it.
-	if c.hasNothingToOrder() && c.round > c.publishRound {
-		wait = max(wait, c.config.Timing.IdleRound)
-	}
-	if !c.hasReached(c.enteredAt + wait) {
+	if !c.canOccupy(c.round, chain.PhaseProposal) {
 		return false
 	}
 	c.recordSuspects(0)
-	panorama := c.buildLatestPanorama(c.round, chain.PhaseProposal)
-	// A proposal on an older majority block would orphan the block that this node confirmed.
-	// Once all expected units are here, a wait would only let the next leader split the votes again.
-	isIncomplete := c.sumWeightFrom(c.round-1, chain.PhaseProposal) < c.sumExpectedWeight(c.round-1)
-	if isIncomplete && c.head != nil && !panorama.Majority.Supports(c.head) && !c.hasReached(c.enteredAt+c.getTimeout()/2) {
+	proposal := c.signProposal(c.round, c.buildLatestPanorama(c.round, chain.PhaseProposal))
+	if proposal == nil {
 		return false
 	}
-	if c.tryBroadcastWitness() {
-		// The next Advance schedules the end of the wait for witnesses.
-		c.output.Deadline = c.now
-		return false
-	}
-	return c.proposeBlock(panorama)
-}
-
-func (c *Core) proposeBlock(panorama *dag.Panorama) bool {
-	unit := c.signProposal(c.round, panorama)
-	if unit == nil {
-		return false
-	}
-	if c.isFullMode() && c.config.Timing.Mode != ModeFull {
-		c.sendToAll(c.encodeUnits([]*dag.Unit{unit}))
-	}
-	c.setBase(unit)
+	c.completeRound(proposal)
 	return true
 }
 
-// finishEra broadcasts the units that complete the checkpoint, if this node collected them as leader.
+// finishEra broadcasts the units that complete the checkpoint, if this node has collected them.
 func (c *Core) finishEra() {
-	if c.round > 0 && !c.isConfirmed && c.isActingLeader() && c.canOccupy(c.round, chain.PhaseProposal) {
-		c.proposeBlock(c.buildLatestPanorama(c.round, chain.PhaseProposal))
+	if c.isCollecting() && len(c.proposals[c.round]) == 0 && c.canOccupy(c.round, chain.PhaseProposal) {
+		c.signProposal(c.round, c.buildLatestPanorama(c.round, chain.PhaseProposal))
 	}
 	c.recordSuspects(0)
 }
 
-// tryConfirm follows an eligible proposal and reports whether the round's
-// confirmation step is over. It is also over for a node that cannot sign it.
+// tryConfirm follows the first eligible proposal whose payloads are ready, and reports whether the
+// round is over. It is also over for a node that cannot sign the confirmation.
 func (c *Core) tryConfirm() bool {
 	var proposal *dag.Unit
 	if c.round > 0 {
-		if proposal = c.findProposal(c.round, c.leaders, c.escalation); proposal == nil {
+		eligible := c.listEligibleProposals(c.round, c.listCollectors())
+		index := slices.IndexFunc(eligible, func(unit *dag.Unit) bool {
+			return !c.output.IsBlocking && c.requirePayloads(unit.Vote)
+		})
+		if index < 0 {
 			return false
 		}
-		// The payload may still arrive; after a timeout the validator confirms without voting for the block.
-		if !c.requirePayloads(proposal.Vote) && c.escalation <= max(0, slices.Index(c.leaders, proposal.Creator)) {
-			return false
-		}
+		proposal = eligible[index]
 	}
 	if c.canOccupy(c.round, chain.PhaseConfirmation) {
-		unit, mustWait := c.signConfirmation(c.round, proposal)
+		_, mustWait := c.signConfirmation(c.round, proposal)
 		if mustWait {
 			return false
 		}
-		if unit != nil && c.isFullByDefault() {
-			c.sendToAll(c.encodeUnits([]*dag.Unit{unit}))
-		}
 	}
-	if proposal == nil {
-		return true
-	}
-	if c.requirePayloads(proposal.Vote) {
-		c.head = proposal.Vote
-	}
-	if !c.isFullByDefault() && !c.isStalled && c.leaderWitness == nil && c.isEligible(proposal.Creator, c.round, c.leaders, 0) {
-		c.sampleRoundDuration()
-	}
-	c.setBase(proposal)
+	c.completeRound(proposal)
 	return true
 }
 
-// sampleRoundDuration feeds the delay estimate, except with rounds that were slowed on purpose or skipped.
-func (c *Core) sampleRoundDuration() {
-	if duration := c.now - c.enteredAt; c.isIdle {
-		c.config.Estimator.NoteTimelyRound(duration - c.config.Timing.IdleRound)
-	} else {
-		c.config.Estimator.NoteTimelyRound(duration)
+// completeRound leaves a round whose proposal the node has made or followed. Round 0 has none.
+func (c *Core) completeRound(proposal *dag.Unit) {
+	if proposal != nil {
+		isLate := c.pacemaker.RecordExchange(c.now)
+		c.judgeTurns(proposal, isLate)
+		c.head = proposal.Vote
+		c.setBase(proposal)
 	}
-	if c.now > c.enteredAt && (!c.isIdle || c.escalation > 0) && c.getBackoffShift() == 0 {
-		c.config.Estimator.AddSample(min(c.now-c.enteredAt, c.config.Timing.MaxTimeout))
-	}
+	c.enterRound(c.round + 1)
 }
 
-// tryWitness signs a witness for the current round or, if rule V2 does not allow that yet, for the latest one that it allows.
-func (c *Core) tryWitness() bool {
-	unit := c.signWitness(c.round)
-	if unit == nil {
+// tryCloseRound leaves a round without a proposal. A node that cannot sign the witness stays until
+// a later round has begun.
+func (c *Core) tryCloseRound() bool {
+	witness := c.signRoundWitness(c.round, c.buildLatestPanorama(c.round, chain.PhaseWitness))
+	if witness == nil && (c.highestRound <= c.round || c.output.IsBlocking) {
 		return false
 	}
-	if c.isConfirmed && !c.isStalled && c.escalation == 0 {
-		c.sampleRoundDuration()
-	}
-	c.escalateAt = c.now + c.getTimeout()
-	c.sendToAll(c.encodeUnits([]*dag.Unit{unit}))
-	c.setBase(unit)
+	c.enterRound(c.round + 1)
 	return true
+}
+
+// tryCompletePreviousRound signs, after a timeout, a witness for a previous round that the node has
+// left without a unit. The quorum of the collectors may need it.
+func (c *Core) tryCompletePreviousRound() bool {
+	if c.round == 0 || !c.hasTimedOut() || !c.canOccupy(c.round-1, chain.PhaseConfirmation) {
+		return false
+	}
+	if c.signWitness(c.round-1) == nil {
+		return false
+	}
+	c.sendOwnUnits(c.listCollectors()...)
+	return true
+}
+
+// signRoundWitness signs a witness of exactly round. It returns nil if the rules allow none with panorama.
+func (c *Core) signRoundWitness(round chain.Round, panorama *dag.Panorama) *dag.Unit {
+	if !c.canOccupy(round, chain.PhaseWitness) {
+		return nil
+	}
+	c.detectFinality()
+	draft, ok := c.draftUnit(round, chain.PhaseWitness, panorama, nil)
+	if !ok {
+		return nil
+	}
+	return c.signUnit(draft)
+}
+
+// broadcastWitness broadcasts the collected units as a bundle that ends in an own witness of the
+// previous round. It returns nil if the rules allow none.
+func (c *Core) broadcastWitness() *dag.Unit {
+	c.recordSuspects(0)
+	witness := c.signRoundWitness(c.round-1, c.buildLatestPanorama(c.round-1, chain.PhaseWitness))
+	if witness != nil {
+		c.output.Proposals = append(c.output.Proposals, &wire.Proposal{Batch: c.buildBundle(witness)})
+	}
+	return witness
+}
+
+// A network that is close to a bare quorum needs up to seven summit levels. A witness step adds a
+// second level to a round:
+//  1. The leader broadcasts the confirmations with its own witness of the previous round.
+//  2. Validators sign a witness that cites that one, and send it to the leader.
+//  3. The proposal carries the witnesses.
+//
+// Nobody waits for step 1, so validators need not agree on the active weight.
+func (c *Core) tryBeginWitnessStep() bool {
+	// A complete checkpoint needs no further level.
+	c.detectFinality()
+	if c.output.Checkpoint != nil {
+		return true
+	}
+	witness := c.broadcastWitness()
+	if witness == nil {
+		return false
+	}
+	c.recordWitnessStep(witness)
+	return true
+}
+
+// tryFollowWitness is step 2. A network with enough weight ignores the step, so a hostile leader gains no second timeout.
+func (c *Core) tryFollowWitness() bool {
+	if !c.allowsWitnessStep() {
+		return false
+	}
+	for _, leader := range c.listCollectors() {
+		witness := c.graph.GetLatest(leader)
+		if witness == nil || witness.Body.GetSlot() != chain.NewSlot(c.round-1, chain.PhaseWitness) ||
+			c.graph.IsFaulty(leader) || !c.graph.AllowsRound(witness.Panorama, c.round) ||
+			!c.quorums.NeedsWitnessStep(c.tallyUnits(chain.PhaseProposal).Expected) {
+			continue
+		}
+		if c.signRoundWitness(c.round-1, c.buildJoinedPanorama(witness)) != nil {
+			c.recordWitnessStep(witness)
+			c.sendOwnUnits(c.listCollectors()...)
+			return true
+		}
+	}
+	return false
+}
+
+// allowsWitnessStep excludes round 1, because the units of round 0 vote for no block.
+func (c *Core) allowsWitnessStep() bool {
+	return c.round > 1 && !c.pacemaker.HasWitnessStep() && c.canOccupy(c.round-1, chain.PhaseWitness)
+}
+
+func (c *Core) recordWitnessStep(witness *dag.Unit) {
+	c.pacemaker.RecordWitnessStep(c.now)
+	c.setBase(witness)
+	c.expectations = c.expectations[:0]
+	c.forwardEntries(c.listNewCollectors())
 }

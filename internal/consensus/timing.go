@@ -1,59 +1,12 @@
 package consensus
 
-import (
-	"fmt"
-	"math"
-	"time"
-)
+import "github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 
 // NoDeadline is the deadline of a component that waits only for messages.
-const NoDeadline time.Duration = math.MaxInt64
-
-// Mode selects what a validator sends in a round.
-type Mode string
-
-const (
-	// ModePipelined sends one confirmation per round to the next leader, which broadcasts a bundle.
-	ModePipelined Mode = "pipelined"
-	// ModeFull sends a confirmation and a witness per round to every peer.
-	ModeFull Mode = "full"
-)
+const NoDeadline = pacemaker.NoDeadline
 
 // Timing holds the local settings that affect speed and liveness, never safety.
-type Timing struct {
-	// Mode is the normal mode. A pipelined validator still uses full rounds to
-	// recover. ModeFull needs no relays and one step fewer per summit level, but
-	// its cost grows with the square of the validator count, so it is off by
-	// default; use it only to compare the modes (journal/round-modes.md).
-	Mode Mode
-	// MinRound is the shortest round. It limits the CPU use of small networks.
-	MinRound time.Duration
-	// IdleRound is the duration of a round while there is nothing to order.
-	IdleRound time.Duration
-	// InitialDelay is the estimate of a round's duration before any is measured.
-	InitialDelay time.Duration
-	// MinTimeout and MaxTimeout bound the wait for one leader.
-	MinTimeout, MaxTimeout time.Duration
-}
+type Timing = pacemaker.Timing
 
 // GetDefaultTiming returns the shipped settings.
-func GetDefaultTiming() Timing {
-	return Timing{
-		Mode: ModePipelined, MinRound: 25 * time.Millisecond, IdleRound: 250 * time.Millisecond,
-		InitialDelay: 250 * time.Millisecond, MinTimeout: 150 * time.Millisecond, MaxTimeout: 4 * time.Second,
-	}
-}
-
-// Validate returns an error that names the first bad setting.
-func (t Timing) Validate() error {
-	if t.Mode != ModePipelined && t.Mode != ModeFull {
-		return fmt.Errorf("round mode is %q, expected %q or %q", t.Mode, ModePipelined, ModeFull)
-	}
-	if t.MinRound <= 0 || t.IdleRound < t.MinRound || t.InitialDelay <= 0 {
-		return fmt.Errorf("min_round %s, idle_round %s and initial_delay %s must be positive, with idle_round at least min_round", t.MinRound, t.IdleRound, t.InitialDelay)
-	}
-	if t.MinTimeout < 2*t.MinRound || t.MaxTimeout < t.MinTimeout {
-		return fmt.Errorf("min_timeout %s must be at least twice min_round %s and at most max_timeout %s", t.MinTimeout, t.MinRound, t.MaxTimeout)
-	}
-	return nil
-}
+func GetDefaultTiming() Timing { return pacemaker.GetDefaultTiming() }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -19,8 +18,6 @@ const (
 	maxSmallBroadcastBytes = 128 << 10
 	// maxMediumBroadcastBytes is the largest broadcast that takes fewer than the most shards.
 	maxMediumBroadcastBytes = 320 << 10
-	// maxRedundantBroadcastBytes is the largest broadcast of a degraded network that a slow uplink sends quickly at 4 of 11 shards.
-	maxRedundantBroadcastBytes = 32 << 10
 	// prunedShardRounds is the age in rounds at which an incomplete broadcast is dropped.
 	prunedShardRounds = 4
 	// maxRoundLead is the number of rounds by which a relayed shard or an awaited payload may be ahead. A leader has turns in any number of later rounds.
@@ -53,13 +50,7 @@ func chooseShape(size int) codeShape {
 
 // chooseDegradedShape returns the code for size bytes in a degraded network. A third of
 // its relayCount relays may have just failed, and the quorum needs every group.
-func chooseDegradedShape(size, relayCount int, isRecovering bool) codeShape {
-	// Large groups tolerate that third as well as 4 of 11 does, with less than half the leader's upload.
-	// Each receiver then reads three times as many messages, which slows the rounds of a network that is only degraded.
-	wide := codeShape{16, 32, 3}
-	if isRecovering && size > maxRedundantBroadcastBytes && size <= maxMediumBroadcastBytes && relayCount >= wide.getRelayCount() {
-		return wide
-	}
+func chooseDegradedShape(size, relayCount int) codeShape {
 	shape := chooseShape(size)
 	// More shards of large data would fill the uplink.
 	if redundantCount := shape.totalShards * 5 / 3; size <= maxSmallBroadcastBytes && relayCount >= redundantCount {
@@ -89,23 +80,24 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	encoded := wire.Encode(r.era, proposal)
 	nextLeader, hasNextLeader := r.core.FindLeader()
 	var peers, relays []chain.ValidatorIndex
-	for index, isInactive := range r.core.ListInactive() {
+	for index := range r.validators.Len() {
 		if peer := chain.ValidatorIndex(index); peer != r.self && r.isSubscribed(peer) {
-			if peers = append(peers, peer); !isInactive && (peer != nextLeader || !hasNextLeader) {
+			if peers = append(peers, peer); r.core.IsRelayCandidate(peer) && (peer != nextLeader || !hasNextLeader) {
 				relays = append(relays, peer)
 			}
 		}
 	}
 	shape := chooseShape(len(encoded))
-	if r.core.IsDegraded() {
-		shape = chooseDegradedShape(len(encoded), len(relays), r.core.IsLargeRecovery())
+	// Without a margin of a sixth, the quorum needs every group.
+	if !r.validators.IsQuorum(r.core.GetStatus().ActiveWeight * 5 / 6) {
+		shape = chooseDegradedShape(len(encoded), len(relays))
 	}
 	if len(relays) < shape.getRelayCount() {
 		// A smaller network forms one group, which tolerates the loss of a third of its relays.
 		shape.totalShards, shape.groupCount = min(len(relays), shape.totalShards), 1
 		shape.dataShards = 2 * shape.totalShards / 3
 	}
-	if r.config.Timing.Mode == consensus.ModeFull || len(peers)*len(encoded) <= maxDirectBytes || shape.dataShards < 4 {
+	if len(peers)*len(encoded) <= maxDirectBytes || shape.dataShards < 4 {
 		for _, peer := range peers {
 			r.sendEncoded(peer, encoded)
 		}
@@ -135,8 +127,7 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 		return
 	}
 	key := shard.Key
-	if !r.admitEra(peer, key.Era, wire.KindShard, encoded) || !r.core.ExpectsBroadcast(key.Round, key.Leader) ||
-		(key.IsWitness && !r.core.AllowsLeaderWitness(key.Round)) {
+	if !r.admitEra(peer, key.Era, wire.KindShard, encoded) || !r.core.ExpectsBroadcast(key.Round, key.Leader) {
 		return
 	}
 	group, isRelay := shard.FindGroup(r.self)
@@ -157,7 +148,6 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 		if mustRelay {
 			r.relayShard(shard, group, encoded)
 		}
-		r.core.NoteBroadcast(r.now, key.Round, key.Leader)
 	}
 	r.endStage(StageShards, begin)
 	switch {

@@ -87,9 +87,8 @@ func (r *Replica) createCore(previous *consensus.Core) {
 		Random: r.random, Estimator: r.estimator, Peers: r.peers, Counters: &r.counters.Counters,
 	}
 	if previous != nil {
-		config.WasInactive, config.WasRecovering = previous.ListInactive(), previous.IsRecovering()
+		config.WasInactive = previous.ListInactive()
 	}
-	config.WasDegraded = r.core != nil && r.core.IsDegraded()
 	config.Signer = r.getSigner()
 	r.core = consensus.New(config)
 }

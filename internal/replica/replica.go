@@ -13,7 +13,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
-	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
+	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -64,7 +64,7 @@ type Replica struct {
 	err error
 
 	random    *rand.Rand
-	estimator *schedule.DelayEstimator
+	estimator *pacemaker.DelayEstimator
 	peers     *consensus.Peers
 	assembler *broadcast.Assembler
 	scheduler *scheduler.Scheduler
@@ -107,7 +107,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	count := config.Network.Validators.Len()
 	r := &Replica{
 		config: config, validators: config.Network.Validators, now: now,
-		random: rand.New(rand.NewPCG(config.Seed, 0)), estimator: schedule.NewDelayEstimator(config.Timing.InitialDelay),
+		random: rand.New(rand.NewPCG(config.Seed, 0)), estimator: pacemaker.NewDelayEstimator(config.Timing.InitialDelay),
 		assembler: broadcast.NewAssembler(config.Network, config.Verifier),
 		traffic:   make([]PeerTraffic, count), peakForks: make([]int, count), relayBudgets: newRelayBudgets(config.Network),
 	}

@@ -1,8 +1,7 @@
-// Package schedule assigns ranked leaders to rounds and adapts round timeouts.
+// Package schedule assigns ranked leaders to rounds and scores their turns.
 package schedule
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -11,12 +10,11 @@ import (
 )
 
 const (
-	// LeaderCount is the greatest number of ranked leaders in one round.
-	LeaderCount = 8
+	// version0LeaderCount is the greatest number of leaders of one round under rules version 0.
+	// With a third of the weight absent, all of them fail once in 6,600 rounds.
+	version0LeaderCount = 8
 	// maxDraws ends the sampling when few validators are eligible.
 	maxDraws = 96
-	// maxStrikes limits a suspension to 2^maxStrikes eras.
-	maxStrikes = 6
 	// maxCachedRounds bounds the cache of leader lists.
 	maxCachedRounds = 64
 )
@@ -59,8 +57,12 @@ func (s *Schedule) GetLeaders(round chain.Round) []chain.ValidatorIndex {
 	}
 	position := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(s.start.Era)), uint32(round))
 	stream := rand.NewChaCha8(chain.HashParts(chain.DomainSchedule, s.network.ChainID[:], position))
-	leaders := make([]chain.ValidatorIndex, 0, LeaderCount)
-	for draw := 0; draw < maxDraws && len(leaders) < min(LeaderCount, len(s.cumulativeWeights)); draw++ {
+	leaderCount := chain.MaxLeaderCount
+	if s.start.Rules < chain.RulesVersion1 {
+		leaderCount = version0LeaderCount
+	}
+	leaders := make([]chain.ValidatorIndex, 0, leaderCount)
+	for draw := 0; draw < maxDraws && len(leaders) < min(leaderCount, len(s.cumulativeWeights)); draw++ {
 		index, _ := slices.BinarySearch(s.cumulativeWeights, chain.Weight(stream.Uint64())%s.network.Validators.TotalWeight+1)
 		standing, validator := s.start.Standings[index], chain.ValidatorIndex(index)
 		if !standing.Banned && standing.Suspension == 0 && !slices.Contains(leaders, validator) {
@@ -76,64 +78,21 @@ func (s *Schedule) IsLeader(round chain.Round, validator chain.ValidatorIndex) b
 	return slices.Contains(s.GetLeaders(round), validator)
 }
 
-// ComputeNextStandings returns the standings of the next era from the era's
-// chain of blocks, oldest first. Evidence in a block bans a validator. One that
-// missed at least half of its turns is suspended, for twice as many eras with
-// each strike. Suspensions stop at a third of the weight, bans included, so
-// hostile leaders cannot capture the schedule by making others miss turns.
+// ComputeNextStandings returns the standings of the next era from the era's chain of blocks,
+// oldest first. Evidence in a block bans a validator. Suspensions stop at a third of the weight,
+// bans included, so hostile leaders cannot capture the schedule by making others miss turns.
 func (s *Schedule) ComputeNextStandings(blocks []*chain.Block) []chain.Standing {
-	validators := s.network.Validators
-	standings := slices.Clone(s.start.Standings)
+	standings, board := slices.Clone(s.start.Standings), s.NewScoreboard()
 	for _, block := range blocks {
+		board.AddBlock(block)
 		for _, evidence := range block.Evidence {
 			standings[evidence.GetValidator()].Banned = true
 		}
 	}
-	ledCounts, missedCounts := s.countTurns(blocks)
-	var excludedWeight chain.Weight
-	var struck []int
-	for index := range standings {
-		standing := &standings[index]
-		standing.Suspension -= min(standing.Suspension, 1)
-		switch {
-		case standing.Banned || standing.Suspension > 0:
-			excludedWeight += validators.Weights[index]
-		case missedCounts[index] > 0 && missedCounts[index] >= ledCounts[index]:
-			standing.Strikes = min(standing.Strikes+1, maxStrikes)
-			struck = append(struck, index)
-		case ledCounts[index] > 0:
-			standing.Strikes -= min(standing.Strikes, 1)
-		}
-	}
-	slices.SortStableFunc(struck, func(a, b int) int { return cmp.Compare(standings[b].Strikes, standings[a].Strikes) })
-	for _, index := range struck {
-		if weight := excludedWeight + validators.Weights[index]; !validators.ExceedsOneThird(weight) {
-			excludedWeight = weight
-			standings[index].Suspension = 1 << standings[index].Strikes
-		}
+	if s.start.Rules >= chain.RulesVersion1 {
+		board.updateStandings(standings)
+	} else {
+		s.suspendForMissedTurns(standings, blocks)
 	}
 	return standings
-}
-
-// countTurns counts a missed turn for each leader ranked above a block's
-// proposer, and for the first leader of each round without a block.
-func (s *Schedule) countTurns(blocks []*chain.Block) (ledCounts, missedCounts []int) {
-	ledCounts, missedCounts = make([]int, len(s.start.Standings)), make([]int, len(s.start.Standings))
-	round := chain.Round(1)
-	for _, block := range blocks {
-		for ; round < block.Round; round++ {
-			if leaders := s.GetLeaders(round); len(leaders) != 0 {
-				missedCounts[leaders[0]]++
-			}
-		}
-		round = block.Round + 1
-		for _, leader := range s.GetLeaders(block.Round) {
-			if leader == block.Proposer {
-				ledCounts[leader]++
-				break
-			}
-			missedCounts[leader]++
-		}
-	}
-	return ledCounts, missedCounts
 }

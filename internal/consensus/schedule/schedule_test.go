@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/chaintest"
@@ -13,8 +12,11 @@ import (
 
 const eraRounds = 256
 
+// newEqualNetwork returns a network that starts under rules version 0.
 func newEqualNetwork(count int) *chain.Network {
-	network, _ := testkit.NewNetwork(slices.Repeat([]chain.Weight{1}, count), chain.GetDefaultParameters())
+	parameters := chain.GetDefaultParameters()
+	parameters.Rules = 0
+	network, _ := testkit.NewNetwork(slices.Repeat([]chain.Weight{1}, count), parameters)
 	return network
 }
 
@@ -30,7 +32,7 @@ func TestLeadersMatchGoldenVector(t *testing.T) {
 		}
 	}
 	chaintest.CheckGolden(t, "leaders", leaders)
-	if len(leaders) != 4*LeaderCount || !slices.Equal(leaders[:LeaderCount], leaders[3*LeaderCount:]) {
+	if len(leaders) != 4*version0LeaderCount || !slices.Equal(leaders[:version0LeaderCount], leaders[3*version0LeaderCount:]) {
 		t.Fatalf("leaders are %v, expected none in round 0 and the same list for round 1 twice", leaders)
 	}
 }
@@ -115,17 +117,5 @@ func TestLeadersThatOrphanAllOtherBlocksExcludeAtMostAThird(t *testing.T) {
 	}
 	if peakCount != 10 {
 		t.Fatalf("up to %d of 30 validators were suspended, expected 10", peakCount)
-	}
-}
-
-func TestDelayEstimateIgnoresAMinorityOfSlowRoundsAndFollowsAChange(t *testing.T) {
-	estimator := NewDelayEstimator(time.Second)
-	for _, usual := range []time.Duration{100 * time.Millisecond, 3 * time.Second} {
-		for round := range delaySampleCount {
-			estimator.AddSample([]time.Duration{usual, usual, time.Minute}[round%3])
-		}
-		if estimate := estimator.GetEstimate(); estimate != usual {
-			t.Errorf("estimate is %v, expected %v", estimate, usual)
-		}
 	}
 }

@@ -75,19 +75,26 @@ type Storage struct {
 
 // Consensus configures finality reports and round timing.
 type Consensus struct {
-	ThresholdPercent int            `toml:"threshold_percent"`
-	Mode             consensus.Mode `toml:"mode"`
-	MinRound         Duration       `toml:"min_round"`
-	IdleRound        Duration       `toml:"idle_round"`
-	InitialDelay     Duration       `toml:"initial_delay"`
-	MinTimeout       Duration       `toml:"min_timeout"`
-	MaxTimeout       Duration       `toml:"max_timeout"`
+	ThresholdPercent int      `toml:"threshold_percent"`
+	MinRound         Duration `toml:"min_round"`
+	IdleRound        Duration `toml:"idle_round"`
+	InitialDelay     Duration `toml:"initial_delay"`
+	MinTimeout       Duration `toml:"min_timeout"`
+	MaxTimeout       Duration `toml:"max_timeout"`
+	// IgnoredMode accepts a key that files of earlier releases may have.
+	IgnoredMode ignoredKey `toml:"mode"`
 }
+
+// ignoredKey accepts any text and keeps none.
+type ignoredKey struct{}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (*ignoredKey) UnmarshalText([]byte) error { return nil }
 
 // GetTiming returns the round timing.
 func (c Consensus) GetTiming() consensus.Timing {
 	timing := consensus.GetDefaultTiming()
-	timing.Mode, timing.MinRound, timing.IdleRound = c.Mode, c.MinRound.Duration, c.IdleRound.Duration
+	timing.MinRound, timing.IdleRound = c.MinRound.Duration, c.IdleRound.Duration
 	timing.InitialDelay, timing.MinTimeout, timing.MaxTimeout = c.InitialDelay.Duration, c.MinTimeout.Duration, c.MaxTimeout.Duration
 	return timing
 }
@@ -117,7 +124,7 @@ func GetDefault() Config {
 		Metrics: Metrics{ListenAddress: "127.0.0.1:7102"},
 		Storage: Storage{DiskCap: 20 << 30},
 		Consensus: Consensus{
-			ThresholdPercent: int(chain.NetworkThreshold), Mode: timing.Mode, MinRound: Duration{timing.MinRound}, IdleRound: Duration{timing.IdleRound},
+			ThresholdPercent: int(chain.NetworkThreshold), MinRound: Duration{timing.MinRound}, IdleRound: Duration{timing.IdleRound},
 			InitialDelay: Duration{timing.InitialDelay}, MinTimeout: Duration{timing.MinTimeout}, MaxTimeout: Duration{timing.MaxTimeout},
 		},
 		Log:     Log{Level: "info", Format: "text"},

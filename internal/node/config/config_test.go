@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/bulrush-network/bulrush/internal/consensus"
 )
 
 func TestSavedFileLoadsBackAndMentionsEveryKey(t *testing.T) {
@@ -20,7 +18,7 @@ func TestSavedFileLoadsBackAndMentionsEveryKey(t *testing.T) {
 		},
 		Storage: Storage{DiskCap: 1e9 + 1, Archive: true},
 		Consensus: Consensus{
-			ThresholdPercent: 50, Mode: consensus.ModeFull, MinRound: Duration{time.Millisecond}, IdleRound: Duration{time.Second},
+			ThresholdPercent: 50, MinRound: Duration{time.Millisecond}, IdleRound: Duration{time.Second},
 			InitialDelay: Duration{time.Minute}, MinTimeout: Duration{3 * time.Millisecond}, MaxTimeout: Duration{time.Hour},
 		},
 		Log: Log{Level: "DEBUG", Format: "json"}, Runtime: Runtime{MemoryLimit: 1 << 40},
@@ -41,6 +39,9 @@ func TestSavedFileLoadsBackAndMentionsEveryKey(t *testing.T) {
 	text, _ := os.ReadFile(path)
 	for table := range reflect.TypeFor[Config]().Fields() {
 		for key := range table.Type.Fields() {
+			if key.Type == reflect.TypeFor[ignoredKey]() {
+				continue
+			}
 			if name := key.Tag.Get("toml"); !strings.Contains(string(text), name+" = ") && !strings.Contains(string(text), "."+name+"]") {
 				t.Errorf("the template lacks the key %s", name)
 			}
@@ -72,7 +73,6 @@ var invalidFiles = map[string]string{
 	"[consensus]\nthreshold_percent = 67":      "consensus.threshold_percent: value is 67",
 	"[consensus]\nmin_round = 25":              "min_round",
 	"[consensus]\nmin_round = \"-1s\"":         "min_round",
-	"[consensus]\nmode = \"fast\"":             `mode is "fast"`,
 	"[api]\nlisten_address = \"7101\"":         "api.listen_address",
 	"[api]\ntls_key_file = \"key.pem\"":        "api.tls_certificate_file",
 	"[peers]\nadvertised_address = \":7100\"":  "peers.advertised_address",
@@ -107,4 +107,13 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("%+v is read back as %+v with error %v", parsed, again, err)
 		}
 	})
+}
+
+func TestRemovedModeKeyIsIgnored(t *testing.T) {
+	for _, mode := range []string{"pipelined", "full"} {
+		loaded, err := Parse([]byte("[consensus]\nmode = \"" + mode + "\""))
+		if err != nil || !reflect.DeepEqual(loaded, GetDefault()) {
+			t.Errorf("mode %s: loaded %+v with error %v, expected the defaults", mode, loaded, err)
+		}
+	}
 }

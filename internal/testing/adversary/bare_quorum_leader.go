@@ -2,7 +2,6 @@ package adversary
 
 import (
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -25,7 +24,7 @@ func newBareQuorumLeader(attacker *Attacker) attack {
 }
 
 func (l *bareQuorumLeader) interceptReceive(peer transport.PeerID, message []byte) bool {
-	if message[0] != wire.KindUnits || l.getCore().GetStatus().Mode == consensus.ModeFull {
+	if message[0] != wire.KindUnits {
 		return false
 	}
 	_, decoded, err := wire.Decode(l.config.Network, message)

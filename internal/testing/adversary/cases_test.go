@@ -34,6 +34,7 @@ func (s *script) requirePenalty(rule string) {
 
 func (s *script) requireOneRecord() {
 	s.t.Helper()
+	s.stallRound()
 	if len(s.output.Evidence) != 1 || s.output.Evidence[0].GetValidator() != equivocator || len(s.output.Penalties) != 0 {
 		s.t.Fatalf("%d records and penalties %v, expected one record against validator %d and no penalty", len(s.output.Evidence), s.output.Penalties, equivocator)
 	}

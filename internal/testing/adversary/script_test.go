@@ -10,6 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
@@ -35,7 +36,7 @@ type scriptedUnit struct {
 	citations view
 }
 
-// newScript returns a core in full mode, which accepts unsolicited units. It signs only if isSigning is set.
+// newScript returns a core that signs only if isSigning is set.
 func newScript(t *testing.T, threshold chain.Percent, isSigning bool, weights ...chain.Weight) *script {
 	t.Helper()
 	parameters := chain.GetDefaultParameters()
@@ -57,11 +58,10 @@ func newScript(t *testing.T, threshold chain.Percent, isSigning bool, weights ..
 // startCore replaces the core by one that has replayed the records so far.
 func (s *script) startCore(threshold chain.Percent, isSigning bool) {
 	timing := consensus.GetDefaultTiming()
-	timing.Mode = consensus.ModeFull
 	config := consensus.Config{
 		Network: s.network, Start: s.start, Self: s.self, Threshold: threshold, Timing: timing, Host: scriptHost{},
 		Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)), Counters: new(consensus.Counters),
-		Estimator: schedule.NewDelayEstimator(timing.InitialDelay),
+		Estimator: pacemaker.NewDelayEstimator(timing.InitialDelay),
 		Peers:     consensus.NewPeers(s.network.Validators, scriptHost{}.IsConnected, rand.New(rand.NewPCG(1, 2))),
 	}
 	if isSigning {
@@ -199,11 +199,25 @@ func (s *script) deliverMessage(peer chain.ValidatorIndex, message wire.Message)
 	return s.advanceCore()
 }
 
-// deliverUnits sends each unit from its creator.
+// stallRound advances the time until the core is a collector, if it leads in its round, and has recorded all evidence.
+func (s *script) stallRound() {
+	for s.advanceCore(); s.core.GetStatus().Attempt < pacemaker.StalledAttempt; s.advanceCore() {
+		s.now += 10 * time.Millisecond
+	}
+}
+
+// deliverUnits sends each unit from its creator, or in a response if the core cannot collect.
 func (s *script) deliverUnits(units ...*scriptedUnit) {
 	s.t.Helper()
 	for _, unit := range units {
-		s.deliverMessage(unit.Header.Creator, &wire.Units{Batch: listItems(unit)})
+		if s.core.GetStatus().Step == pacemaker.StepFollowing {
+			s.stallRound()
+		}
+		if s.core.GetStatus().Step == pacemaker.StepFollowing {
+			s.answerRequest(listItems(unit)...)
+		} else {
+			s.deliverMessage(unit.Header.Creator, &wire.Units{Batch: listItems(unit)})
+		}
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
-	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
+	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
@@ -104,7 +104,7 @@ func (t *twins) startTwin(graph *dag.DAG) bool {
 	twin := consensus.New(consensus.Config{
 		Network: t.config.Network, Start: graph.Start, Self: t.config.Index, Signer: t.config.Signer, Threshold: chain.NetworkThreshold,
 		Timing: timing, Host: twinHost{t.transport}, Logger: slog.New(slog.DiscardHandler), Evidence: records, Random: t.random,
-		Estimator: schedule.NewDelayEstimator(timing.InitialDelay), Counters: new(consensus.Counters),
+		Estimator: pacemaker.NewDelayEstimator(timing.InitialDelay), Counters: new(consensus.Counters),
 		Peers: consensus.NewPeers(graph.Validators, twinHost{t.transport}.IsConnected, t.random),
 	})
 	for _, unit := range graph.GetUnits() {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
@@ -92,10 +91,24 @@ func TestAdjacentEquivocatorsAreRecordedOnceAndBanned(t *testing.T) {
 	}
 }
 
-// Full rounds accept unsolicited units, so each validator takes another chain and needs the tips of all others.
+// stallAtFirstFork drops all bundles and unit responses for 4 s from the first fork of validator 0. Every
+// validator becomes a collector meanwhile, accepts the attackers' unsolicited units and cites them.
+func (s *Scenario) stallAtFirstFork() *Scenario {
+	s.script = func(r *run) {
+		r.runWhen(func() bool { return r.nodes[0].attackStats.ForksSent.Load() > 0 }, func() {
+			r.dropsMessage = func(_, _ *node, message []byte) bool {
+				return message[0] == wire.KindProposal || message[0] == wire.KindUnitResponse
+			}
+			r.runAt(r.now+4*time.Second, func() { r.dropsMessage = nil })
+		})
+	}
+	return s
+}
+
+// Each collector takes another chain, and needs the tips of the others.
 func TestPrivateChainsForEveryValidatorStayInsideTheBound(t *testing.T) {
 	t.Parallel()
-	result := runChecked(t, newLongEraScenario(10).useFullRounds().addAttackers(3, "private_chains", "withhold_relay"))
+	result := runChecked(t, newLongEraScenario(10).addAttackers(3, "private_chains", "withhold_relay").stallAtFirstFork())
 	requireRecords(t, result, 3)
 	if window := int(result.Scenario.Parameters.Window); result.MaxStoredForks <= window || result.TipCollectionCount == 0 {
 		t.Errorf("%d stored forks and %d tip collections, expected more than %d and at least one", result.MaxStoredForks, result.TipCollectionCount, window)
@@ -104,8 +117,8 @@ func TestPrivateChainsForEveryValidatorStayInsideTheBound(t *testing.T) {
 
 func TestReturningValidatorAdmitsForksWithoutHostileEndorsers(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(13).useFullRounds().addAttackers(3, "private_chains", "withhold_relay")
-	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{12}, Start: attackStart, Duration: 2 * time.Second}}
+	scenario := newLongEraScenario(13).addAttackers(3, "private_chains", "withhold_relay").stallAtFirstFork()
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{12}, Start: attackStart, Duration: 6 * time.Second}}
 	result := runChecked(t, scenario)
 	requireRecords(t, result, 3)
 	if counters := result.Nodes[12].Status.Counters; counters.ForksAccepted == 0 || counters.CatchUps != 0 {
@@ -191,14 +204,14 @@ func TestFarFutureUnitsStayInsideThePendingBudget(t *testing.T) {
 
 func TestRequestFloodLeavesUplinksForUnits(t *testing.T) {
 	t.Parallel()
-	scenario := NewScenario(1, 16).useFullRounds().addAttackers(5, "request_flood")
-	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 100, 8*time.Second, true
+	scenario := NewScenario(1, 16).addAttackers(5, "request_flood")
+	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 200, 12*time.Second, true
 	for index := range scenario.Nodes {
 		scenario.Nodes[index].Bandwidth = 2 << 20
 	}
 	result := runChecked(t, scenario)
-	if servedBytes := result.Nodes[15].Views[0].ServedBytes; servedBytes < 1<<20 || result.Height < 30 {
-		t.Errorf("served one attacker %d bytes and reached height %d, expected at least 1 MiB and 30", servedBytes, result.Height)
+	if servedBytes := result.Nodes[15].Views[0].ServedBytes; servedBytes < 1<<20 || result.Height < 45 {
+		t.Errorf("served one attacker %d bytes and reached height %d, expected at least 1 MiB and 45", servedBytes, result.Height)
 	}
 }
 
@@ -277,7 +290,7 @@ func runRestartAfterEvidence(t *testing.T, seed uint64) {
 		subject := r.nodes[9]
 		r.runWhen(func() bool {
 			// Only pipelined rounds leave a block between the two thresholds for a whole round.
-			return r.now > attackStart && r.finalHeight > 8 && subject.getStatus().Mode == consensus.ModePipelined && subject.heights[10] > subject.heights[chain.NetworkThreshold]
+			return r.now > attackStart && r.finalHeight > 8 && subject.getStatus().Attempt == 0 && subject.heights[10] > subject.heights[chain.NetworkThreshold]
 		}, func() {
 			for creator := range chain.ValidatorIndex(2) {
 				r.sendMessage(r.nodes[creator], subject, encodeFork(subject, creator))

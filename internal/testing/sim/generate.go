@@ -58,11 +58,13 @@ func GenerateNetwork(seed uint64, validatorCount int) *Scenario {
 	}
 	scenario := NewScenario(seed, validatorCount)
 	scenario.Parameters.EraRounds = pickOne[chain.Round](source, 4, 6, 8, 8, 12, 24)
-	scenario.Parameters.Window = pickOne[uint32](source, 3, 4, 6, 6, 6)
+	scenario.Parameters.Window = pickOne[uint32](source, 3, 4, 6, 6, 6, 6, 6, 6, 6, 6)
 	scenario.Parameters.SnapshotInterval = pickOne[chain.Height](source, 4, 8, 16)
-	if source.IntN(8) == 0 {
-		scenario.Timing.MinRound, scenario.Timing.MinTimeout = consensus.GetDefaultTiming().MinRound, consensus.GetDefaultTiming().MinTimeout
+	if source.IntN(4) != 0 {
+		scenario.Timing = consensus.GetDefaultTiming()
 	}
+	scenario.Costs = GetTestbedCosts()
+	scenario.Costs.NodesPerCore = pickOne(source, 1, scenario.Costs.NodesPerCore)
 	scenario.Jitter = pickOne(source, 0, 2*time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)
 	scenario.SubmitInterval = pickOne(source, 0, 50*time.Millisecond, 200*time.Millisecond, time.Second)
 	source.drawWeights(scenario.Nodes)

@@ -20,12 +20,12 @@ const (
 	maxDrainTime = time.Minute
 )
 
-// LatencySample describes one entry. Its latencies run from its submission to an event at its entry node.
+// LatencySample describes one entry.
 type LatencySample struct {
 	// SubmittedAt counts from the start of the measurement.
 	SubmittedAt time.Duration
-	// Final ends when the entry is final, and Certified when a certificate covers it.
-	Final, Certified time.Duration
+	// Latency ends when the entry node holds a certificate or summit proof that covers the entry.
+	Latency time.Duration
 }
 
 // LatencyResult is the result of MeasureLatency.
@@ -40,7 +40,7 @@ type LatencyResult struct {
 	MaxDemotedHonest, MaxDemotedHostile int
 }
 
-// probe is an entry whose latencies are not known yet.
+// probe is an entry whose latency is not known yet.
 type probe struct {
 	entry       string
 	entryNode   *node
@@ -104,7 +104,7 @@ func (m *latencyMeter) advanceMeasurement() {
 	case r.now >= m.endTime && len(m.probes) == 0:
 		r.isFinished = true
 	case r.now >= m.endTime+maxDrainTime:
-		r.recordViolation(CheckProgress, "%d entries have no certificate %s after the load\n%s",
+		r.recordViolation(CheckProgress, "%d entries have no proof %s after the load\n%s",
 			len(m.probes), maxDrainTime, r.describeNodes())
 	}
 	r.scheduleAction(r.now+probeInterval, m.advanceMeasurement)
@@ -126,7 +126,7 @@ func (m *latencyMeter) submitEntry() {
 	}
 }
 
-// updateProbe records the latencies that have ended, and reports whether all have.
+// updateProbe records the latency so far, and reports whether it has ended.
 func (m *latencyMeter) updateProbe(p *probe) bool {
 	if p.height == 0 {
 		if !p.entryNode.application.IsExecuted(p.entry) {
@@ -135,13 +135,8 @@ func (m *latencyMeter) updateProbe(p *probe) bool {
 		p.height = p.entryNode.store.GetLastCommit().Height
 	}
 	sample := &m.result.Samples[p.sampleIndex]
-	latency := m.run.now - measurementStart - sample.SubmittedAt
-	if sample.Final == 0 {
-		sample.Final = latency
-	}
-	sample.Certified = latency
-	certificate := p.entryNode.store.GetLatestCertificate()
-	return certificate != nil && certificate.Commit.Height >= p.height
+	sample.Latency = m.run.now - measurementStart - sample.SubmittedAt
+	return p.entryNode.provenHeight >= p.height
 }
 
 func (m *latencyMeter) countDemotions() {
@@ -159,34 +154,23 @@ func (m *latencyMeter) countDemotions() {
 	m.result.MaxDemotedHostile = max(m.result.MaxDemotedHostile, hostileCount)
 }
 
-// Percentiles summarizes latencies.
-type Percentiles struct{ P50, P99, Max time.Duration }
-
-func computePercentiles(latencies []time.Duration) Percentiles {
-	if len(latencies) == 0 {
-		return Percentiles{}
-	}
-	slices.Sort(latencies)
-	count := len(latencies)
-	return Percentiles{latencies[count/2], latencies[count*99/100], latencies[count-1]}
-}
-
 // LatencySummary describes the entries and rounds of one time window.
-type LatencySummary struct {
-	Final, Certified Percentiles
-	MeanRound        time.Duration
-}
+type LatencySummary struct{ MeanRound, P50, P90, P99, Max time.Duration }
 
-// SummarizeWindow covers the entries that were submitted from start until before end.
+// SummarizeWindow covers the entries that were submitted from start until before end. There must be at least one.
 func (r *LatencyResult) SummarizeWindow(start, end time.Duration) LatencySummary {
-	var final, certified []time.Duration
+	var latencies []time.Duration
 	for _, sample := range r.Samples {
 		if sample.SubmittedAt >= start && sample.SubmittedAt < end {
-			final, certified = append(final, sample.Final), append(certified, sample.Certified)
+			latencies = append(latencies, sample.Latency)
 		}
 	}
+	slices.Sort(latencies)
 	firstRound, _ := slices.BinarySearch(r.RoundStarts, start)
 	endRound, _ := slices.BinarySearch(r.RoundStarts, end)
-	meanRound := (end - start) / time.Duration(max(1, endRound-firstRound))
-	return LatencySummary{computePercentiles(final), computePercentiles(certified), meanRound}
+	count := len(latencies)
+	return LatencySummary{
+		MeanRound: (end - start) / time.Duration(max(1, endRound-firstRound)),
+		P50:       latencies[count/2], P90: latencies[count*9/10], P99: latencies[count*99/100], Max: latencies[count-1],
+	}
 }

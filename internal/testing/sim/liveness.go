@@ -145,6 +145,7 @@ func (r *run) noteFinality(reporter *node) {
 	if r.heal != nil && !r.heal.hasResumed {
 		r.checkResumption()
 		r.heal.hasResumed = true
+		r.isFinished = r.isFinished || r.scenario.StopsAtResumption
 	}
 }
 
@@ -263,9 +264,9 @@ func (r *run) describeNodes() string {
 			continue
 		}
 		status := subject.replica.GetStatus()
-		fmt.Fprintf(&text, "  node %d: weight %d, honest %t, %s, era %d (first %d), %s round %d (seen %d), height %d, %s\n",
+		fmt.Fprintf(&text, "  node %d: weight %d, honest %t, %s, era %d (first %d), round %d (seen %d), attempt %d, height %d, %s\n",
 			subject.id, subject.spec.Weight, subject.isHonest(), status.State, status.Era, status.FirstEra,
-			status.Mode, status.Round, status.HighestSeenRound, subject.store.GetLastCommit().Height, status.Reason)
+			status.Round, status.HighestSeenRound, status.Attempt, subject.store.GetLastCommit().Height, status.Reason)
 	}
 	return text.String()
 }

@@ -36,6 +36,7 @@ func (l listener) OnSummitProof(proof *chain.SummitProof) {
 		return
 	}
 	l.run.result.SummitProofCounts[proof.GetClaim().LevelCount]++
+	l.recordProof(proof.Commit.Height, threshold)
 	if threshold >= l.run.safeThreshold {
 		l.checkCommit(proof.Commit)
 	}
@@ -142,4 +143,10 @@ func (r *run) countOrphanedSpeculations() (count int) {
 		}
 	}
 	return count
+}
+
+func (n *node) recordProof(height chain.Height, threshold chain.Percent) {
+	if threshold >= chain.NetworkThreshold {
+		n.provenHeight = max(n.provenHeight, height)
+	}
 }

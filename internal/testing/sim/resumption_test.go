@@ -123,7 +123,7 @@ func TestLostWindowRequestIsRepeated(t *testing.T) {
 
 func TestFullRoundsAfterAStallDoNotCountAsStalls(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(4).useFullRounds()
+	scenario := newLongEraScenario(4)
 	scenario.Faults = []Fault{{Kind: FaultPartition, Nodes: []int{0, 1}, Start: 500 * time.Millisecond, Duration: 4 * time.Second}}
 	if result := runChecked(t, scenario); result.StallCount == 0 || result.StallCount > 12 {
 		t.Errorf("%d stalls, expected 1 to 12, which is at most three for each validator", result.StallCount)
@@ -157,7 +157,7 @@ func TestProposalWithoutBlockTakesNoVoteBack(t *testing.T) {
 
 func TestLeaderExposedDuringItsRoundIsSkipped(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(7).useFullRounds()
+	scenario := newLongEraScenario(7)
 	scenario.markByzantine(0)
 	scenario.script = func(r *run) {
 		subject := r.nodes[1]

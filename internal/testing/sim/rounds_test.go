@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -16,10 +16,16 @@ import (
 
 func TestDifferentCertificatesStartOneEra(t *testing.T) {
 	t.Parallel()
-	scenario := NewScenario(1, 10).useFullRounds()
+	scenario := NewScenario(1, 10)
 	scenario.Jitter = 40 * time.Millisecond
 	certificates, eraIDs := map[string]bool{}, map[chain.Hash]bool{}
 	scenario.script = func(r *run) {
+		// The first leader with a checkpoint keeps it, so the next one collects another.
+		r.dropsMessage = func(sender, _ *node, message []byte) bool {
+			proposal := r.decodeProposal(message)
+			isLastBundle := proposal != nil && sender.getStatus().Era == 0 && countFinalizers(proposal, sender) >= 7
+			return len(certificates) < 2 && (isLastBundle || message[0] == wire.KindCheckpoint)
+		}
 		for _, subject := range r.nodes {
 			r.runWhen(func() bool { return subject.getStatus().Era == 1 }, func() {
 				certificates[string(subject.store.GetLatestCheckpoint().Certificate.Append(nil))] = true
@@ -174,7 +180,7 @@ func TestPartialBundleIsFollowedByFullRounds(t *testing.T) {
 			r.dropsMessage = func(_, receiver *node, message []byte) bool {
 				if message[0] == wire.KindUnitResponse {
 					// A fetch after the first timeout would repair the round without a switch of modes.
-					return r.frontier.era == 0 && r.frontier.round >= 5 && r.frontier.round <= 7 && receiver.replica.GetStatus().Mode != consensus.ModeFull
+					return r.frontier.era == 0 && r.frontier.round >= 5 && r.frontier.round <= 7 && receiver.replica.GetStatus().Attempt < pacemaker.StalledAttempt
 				}
 				round := r.getProposalRound(message)
 				return r.frontier.era == 0 && ((round == 5 && int(receiver.id) >= receiverCount) || round == 6 || round == 7)

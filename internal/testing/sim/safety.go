@@ -44,8 +44,10 @@ type processRecord struct {
 	heights          chain.FinalHeights
 	// checkedHeight is the highest block that was compared with the other nodes.
 	checkedHeight chain.Height
-	evidence      []chain.ValidatorIndex
-	state         replica.State
+	// provenHeight is the highest block with a certificate or summit proof at the network threshold.
+	provenHeight chain.Height
+	evidence     []chain.ValidatorIndex
+	state        replica.State
 	// pendingEntries were submitted to this process and are not known to be final.
 	pendingEntries []string
 	// timerStreak counts the steps since the last message.
@@ -160,7 +162,9 @@ func (l listener) OnCertificate(certificate *chain.Certificate) {
 	if !l.isHonest() {
 		return
 	}
-	if threshold, err := certificate.Verify(l.run.network, testkit.Verifier{}); err != nil {
+	threshold, err := certificate.Verify(l.run.network, testkit.Verifier{})
+	l.recordProof(certificate.Commit.Height, threshold)
+	if err != nil {
 		l.recordViolation(CheckCertificate, "%v", err)
 	} else if threshold >= l.run.safeThreshold {
 		l.checkCommit(certificate.Commit)

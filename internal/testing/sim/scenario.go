@@ -36,6 +36,8 @@ type Scenario struct {
 	// StopsAtHeal ends the run at the heal time and requires no progress. It is
 	// for scenarios with a third or more of the weight hostile.
 	StopsAtHeal bool
+	// StopsAtResumption ends the run at the first final block after the heal.
+	StopsAtResumption bool
 
 	// script, if set, is called before the first event. It may schedule actions and set run.dropsMessage.
 	script func(*run)

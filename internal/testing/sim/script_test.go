@@ -80,8 +80,3 @@ func listIndexes(first, count int) []int {
 	}
 	return indexes
 }
-
-func (s *Scenario) useFullRounds() *Scenario {
-	s.Timing.Mode = "full"
-	return s
-}

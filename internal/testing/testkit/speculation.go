@@ -2,6 +2,7 @@ package testkit
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -33,6 +34,7 @@ func (a *Application) Speculate(block *chain.Block, payload application.Payload)
 	var result speculatedBlock
 	var outcomes []byte
 	for _, entry := range payload.(*Payload).Entries {
+		entry = strings.Clone(trimPadding(entry))
 		isNew := !a.isExecuted[entry] && !isApplied[entry]
 		outcomes = codec.AppendBool(outcomes, isNew)
 		if isNew {

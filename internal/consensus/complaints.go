@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
+)
+
+// A payload is underfilled if it is smaller, by a factor of underfillFactor, than the median of the
+// comparedBlockCount blocks before it, and that median is at least minComparedPayloadBytes.
+const (
+	underfillFactor         = 8
+	comparedBlockCount      = 5
+	minComparedPayloadBytes = 2 << 10
+)
+
+// turn is a round and a rank in its schedule.
+type turn struct {
+	round chain.Round
+	rank  int
+}
+
+// A validator records the turns that it found poor, and reports them in its next block. What it
+// finds poor is its own choice; the scoreboard only counts the reports.
+type complaintState struct {
+	// poorTurns has the turns of the last chain.MaxComplaintAge rounds.
+	poorTurns []turn
+	// scoreboard has scored the chain up to scoredBlock.
+	scoreboard  *schedule.Scoreboard
+	scoredBlock *dag.Block
+}
+
+// judgeTurns records the poor turns of the round that ends with proposal. A stall is no leader's fault.
+func (c *Core) judgeTurns(proposal *dag.Unit, isLate bool) {
+	c.poorTurns = slices.DeleteFunc(c.poorTurns, func(old turn) bool { return old.round+chain.MaxComplaintAge <= c.round })
+	rank := slices.Index(c.leaders, proposal.Creator)
+	if c.isStalled() || rank < 0 {
+		return
+	}
+	poorLeaders := c.leaders[:rank]
+	if (isLate && rank == 0) || isUnderfilled(proposal) || c.omitsUnits(proposal) {
+		poorLeaders = c.leaders[:rank+1]
+	}
+	for _, leader := range poorLeaders {
+		if leader != c.config.Self {
+			c.poorTurns = append(c.poorTurns, turn{c.round, slices.Index(c.schedule.GetLeaders(c.round), leader)})
+		}
+	}
+}
+
+func isUnderfilled(proposal *dag.Unit) bool {
+	block := proposal.Vote
+	if !proposal.Body.HasBlock || block.Height <= comparedBlockCount {
+		return false
+	}
+	var sizes []uint32
+	for _, earlier := range block.Parent.ListAbove(block.Parent.Height - comparedBlockCount) {
+		sizes = append(sizes, earlier.Header.PayloadSize)
+	}
+	usualSize := computeMedian(sizes)
+	return len(sizes) == comparedBlockCount && usualSize >= minComparedPayloadBytes &&
+		block.Header.PayloadSize < usualSize/underfillFactor
+}
+
+// omitsUnits reports whether the units that are on time in proposal need more summit levels than those of a usual bundle.
+func (c *Core) omitsUnits(proposal *dag.Unit) bool {
+	var weights []chain.Weight
+	for _, earlier := range c.listRecentBundles(c.round - 1) {
+		weights = append(weights, getCollectedWeight(earlier))
+	}
+	weight := getCollectedWeight(proposal)
+	return weight != 0 && c.quorums.CountLevels(weight) > c.quorums.CountLevels(computeMedian(weights))
+}
+
+// getCollectedWeight returns the weight of the previous round that proposal cites, or 0 if it cites its own round.
+func getCollectedWeight(proposal *dag.Unit) chain.Weight {
+	if proposal.Panorama.MaxRound == proposal.Body.Round {
+		return 0
+	}
+	return proposal.Panorama.MaxRoundWeight
+}
+
+// computeMedian sorts values. It returns zero if there are none.
+func computeMedian[T cmp.Ordered](values []T) (median T) {
+	if len(values) == 0 {
+		return median
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// listComplaints returns the complaints for an own block of round, the latest first.
+func (c *Core) listComplaints(round chain.Round) (complaints []chain.Complaint) {
+	for _, poor := range c.poorTurns {
+		if c.config.Start.Rules >= chain.RulesVersion1 && poor.round+chain.MaxComplaintAge >= round {
+			complaints = append(complaints, chain.NewComplaint(round-poor.round, poor.rank))
+		}
+	}
+	slices.Sort(complaints)
+	return complaints[:min(len(complaints), chain.MaxComplaints)]
+}
+
+// scoreChain brings the scoreboard to the chain that ends in head.
+func (c *Core) scoreChain(head *dag.Block) {
+	if c.scoreboard == nil || !head.Supports(c.scoredBlock) {
+		c.scoreboard, c.scoredBlock = c.schedule.NewScoreboard(), c.graph.Genesis
+	}
+	for _, block := range head.ListAbove(c.scoredBlock.Height) {
+		c.scoreboard.AddBlock(block.Header)
+	}
+	c.scoredBlock = head
+}

@@ -1,0 +1,303 @@
+// Package pacemaker decides when a validator acts in a round, and to how many leaders it sends its
+// units. It affects speed and liveness, never validity. It is deterministic, sees the DAG only
+// through Progress, and has one set of rules for every validator count.
+//
+// A round has ranked leaders, and runs in attempts:
+//  1. In attempt a, the validator sends its units to the first 2^a leaders, the collectors.
+//  2. A collector that holds a quorum of units of the previous round proposes when its turn comes.
+//     The turns of the collectors follow each other in rank order.
+//  3. The validator confirms the proposal of any collector and enters the next round.
+//  4. A timeout begins the next attempt. If no leader succeeds, the validator closes the round with a witness.
+//
+// Invariants:
+//  1. The round only grows. Within a round, the attempt only grows.
+//  2. The step is StepFollowing if and only if the validator is not a collector of the attempt.
+//  3. A round has at most one witness step.
+//  4. Every Duty has a deadline after the current time, so a round never waits without a timer.
+//
+// journal/pacemaker.md has the measurements behind the constants.
+package pacemaker
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// NoDeadline is the expiry time of a timer that is not running.
+const NoDeadline time.Duration = math.MaxInt64
+
+const (
+	// StalledAttempt is the attempt from which a round counts as stalled.
+	StalledAttempt = 3
+	// maxSkippedAttempts is the number of attempts that have one new collector, and so end at once
+	// if that collector is unreachable.
+	maxSkippedAttempts = 2
+	// sharingLeaderCount is the number of leaders that share their units if they get no quorum.
+	sharingLeaderCount = 2
+)
+
+// Step is the validator's state within a round.
+type Step uint8
+
+const (
+	// StepFollowing waits for the proposal of another validator.
+	StepFollowing Step = iota
+	// StepCollecting waits, as a collector, for a quorum of units of the previous round.
+	StepCollecting
+	// StepPreparing holds that quorum, and waits for its turn and for further units.
+	StepPreparing
+	// StepWitnessing waits for the witnesses that respond to a leader's witness.
+	StepWitnessing
+)
+
+func (s Step) String() string {
+	return [...]string{"following", "collecting", "preparing", "witnessing"}[s]
+}
+
+// nextSteps lists the legal transitions within a round. Evidence can take a quorum away again.
+var nextSteps = [...][]Step{
+	StepFollowing:  {StepCollecting},
+	StepCollecting: {StepPreparing},
+	StepPreparing:  {StepCollecting, StepWitnessing},
+	StepWitnessing: {StepCollecting},
+}
+
+// Action is what the validator must do now.
+type Action uint8
+
+const (
+	// ActionWait does nothing.
+	ActionWait Action = iota
+	// ActionTimeOut and ActionSkipLeader send the own units to the collectors of a new attempt.
+	ActionTimeOut
+	ActionSkipLeader
+	// ActionShareUnits broadcasts the collected units, which are no quorum, with the proposal that
+	// they confirm. Validators that never got that proposal can then complete the quorum.
+	ActionShareUnits
+	// ActionBeginWitnessStep broadcasts the collected quorum with a witness, to which the
+	// validators respond with theirs. The caller then calls RecordWitnessStep.
+	ActionBeginWitnessStep
+	// ActionPropose signs and broadcasts the proposal, and enters the next round.
+	ActionPropose
+	// ActionCloseRound signs a witness instead of a confirmation, and enters the next round.
+	ActionCloseRound
+)
+
+func (a Action) String() string {
+	return [...]string{
+		"wait", "time-out", "skip-leader", "share-units", "begin-witness-step", "propose", "close-round",
+	}[a]
+}
+
+// Duty is the result of AdvanceRound. The last three actions are repeated until the caller performs them.
+type Duty struct {
+	Action Action
+	// Deadline is the time of the next call if the progress does not change.
+	Deadline time.Duration
+}
+
+// Config describes the pacemaker of one era.
+type Config struct {
+	Timing Timing
+	// Estimator outlives the era.
+	Estimator   *DelayEstimator
+	TotalWeight chain.Weight
+	Quorums     QuorumTable
+}
+
+// RoundStart describes a round that the validator enters.
+type RoundStart struct {
+	Round chain.Round
+	// OwnRank is the validator's index among the LeaderCount leaders, or LeaderCount if it is none of them.
+	LeaderCount, OwnRank int
+	// IsIdle is set if there is nothing to order, so that the leader may wait for Timing.IdleRound.
+	IsIdle bool
+	// AbsentCount is the number of inactive validators if this validator is a quorum alone, and else 0.
+	AbsentCount int
+}
+
+// Pacemaker is the round state of one validator in one era.
+type Pacemaker struct {
+	config Config
+	roundState
+	backoffState
+}
+
+// roundState is reset in each round. A time is NoDeadline until its event has occurred.
+type roundState struct {
+	start   RoundStart
+	step    Step
+	attempt int
+	// enteredAt is the start of the round, collectingAt that of StepCollecting, and witnessStepAt
+	// that of the witness step.
+	enteredAt, collectingAt, witnessStepAt time.Duration
+	// quorumAt and witnessQuorumAt are the times since which Progress.Units and Progress.Witnesses
+	// are a quorum. quorumAttempt is the attempt at quorumAt.
+	quorumAt, witnessQuorumAt time.Duration
+	quorumAttempt             int
+	// timeoutAt ends the attempt.
+	timeoutAt      time.Duration
+	hasSharedUnits bool
+	backoff        backoffMode
+}
+
+// New returns a pacemaker in round 0. The caller calls EnterRound before AdvanceRound.
+func New(config Config) *Pacemaker { return &Pacemaker{config: config} }
+
+// GetRound returns the round whose proposal the validator waits for.
+func (p *Pacemaker) GetRound() chain.Round { return p.start.Round }
+
+// GetStep returns the step.
+func (p *Pacemaker) GetStep() Step { return p.step }
+
+// GetAttempt returns the number of attempts that have ended in this round.
+func (p *Pacemaker) GetAttempt() int { return p.attempt }
+
+// GetEntryTime returns the time at which the round began.
+func (p *Pacemaker) GetEntryTime() time.Duration { return p.enteredAt }
+
+// IsIdle reports whether there was nothing to order when the round began.
+func (p *Pacemaker) IsIdle() bool { return p.start.IsIdle }
+
+// HasWitnessStep reports whether RecordWitnessStep was called in this round.
+func (p *Pacemaker) HasWitnessStep() bool { return p.witnessStepAt != NoDeadline }
+
+// CountCollectors returns how many of leaderCount leaders are collectors in attempt.
+func CountCollectors(leaderCount, attempt int) int {
+	return min(leaderCount, 1<<min(attempt, getFirstAttempt(leaderCount)))
+}
+
+// getFirstAttempt returns the first attempt in which the leader of rank is a collector.
+func getFirstAttempt(rank int) int { return bits.Len(uint(rank)) }
+
+func (p *Pacemaker) isCollector() bool {
+	return p.start.OwnRank < CountCollectors(p.start.LeaderCount, p.attempt)
+}
+
+// EnterRound begins attempt 0 of a later round, or of round 0 in a new pacemaker.
+func (p *Pacemaker) EnterRound(now time.Duration, start RoundStart) {
+	p.assertInvariant(start.Round > p.start.Round || p.start.Round == 0, "the next round is not later")
+	p.countBackoffRound(now)
+	p.roundState = roundState{
+		start: start, enteredAt: now, timeoutAt: now + p.GetTimeout(),
+		collectingAt: NoDeadline, witnessStepAt: NoDeadline, quorumAt: NoDeadline, witnessQuorumAt: NoDeadline,
+	}
+	if p.start.IsIdle {
+		p.timeoutAt += p.config.Timing.IdleRound
+	}
+	if p.isCollector() {
+		p.becomeCollector(now)
+	}
+}
+
+// AdvanceRound updates the state and returns what is due. The caller first confirms a proposal if it can.
+func (p *Pacemaker) AdvanceRound(now time.Duration, progress *Progress) Duty {
+	p.backoff = p.evaluateBackoff(progress)
+	p.recordQuorums(now, progress)
+	p.updateStep()
+	duty := Duty{Deadline: NoDeadline}
+	for _, each := range p.listTimers(progress) {
+		if each.expiresAt <= now && duty.Action == ActionWait {
+			duty.Action = each.action
+		}
+	}
+	switch duty.Action {
+	case ActionTimeOut, ActionSkipLeader:
+		p.beginNextAttempt(now)
+	case ActionShareUnits:
+		p.hasSharedUnits = true
+	}
+	for _, each := range p.listTimers(progress) {
+		if each.expiresAt > now {
+			duty.Deadline = min(duty.Deadline, each.expiresAt)
+		}
+	}
+	p.assertInvariant(p.isCollector() == (p.step != StepFollowing), "the step contradicts the rank")
+	p.assertInvariant(duty.Deadline != NoDeadline, "no timer is running")
+	return duty
+}
+
+// RecordWitnessStep records that the validator has broadcast a witness as leader, or has responded
+// to one. The proposal needs a second exchange, so the timeout restarts.
+func (p *Pacemaker) RecordWitnessStep(now time.Duration) {
+	p.assertInvariant(!p.HasWitnessStep(), "second witness step")
+	p.RecordExchange(now)
+	p.witnessStepAt = now
+	p.timeoutAt = max(p.timeoutAt, now+p.GetTimeout())
+}
+
+// RecordExchange gives the estimator the time since the round or its witness step began. The caller
+// calls it when the validator has proposed or confirmed. It returns whether the leader was late.
+func (p *Pacemaker) RecordExchange(now time.Duration) (isLate bool) {
+	duration := now - p.enteredAt
+	switch {
+	case p.HasWitnessStep():
+		duration = now - p.witnessStepAt
+	case p.backoff != backoffNone || (p.start.IsIdle && p.attempt == 0):
+		return false
+	case p.start.IsIdle:
+		duration -= p.config.Timing.IdleRound
+	}
+	isLate = duration > p.GetTimeout()*latePercent/100
+	if duration > 0 {
+		p.config.Estimator.AddSample(min(duration, p.config.Timing.MaxTimeout))
+	}
+	return isLate
+}
+
+func (p *Pacemaker) beginNextAttempt(now time.Duration) {
+	p.attempt++
+	p.timeoutAt = max(p.timeoutAt, now+p.getAttemptDuration())
+	if p.step == StepFollowing && p.isCollector() {
+		p.becomeCollector(now)
+	}
+}
+
+func (p *Pacemaker) becomeCollector(now time.Duration) {
+	p.collectingAt = now
+	p.changeStep(StepCollecting)
+}
+
+// recordQuorums ignores a quorum during the backoff, so that the turns follow each other after it.
+func (p *Pacemaker) recordQuorums(now time.Duration, progress *Progress) {
+	switch {
+	case !p.isQuorum(progress.Units.Arrived) || now < p.getBackoffEnd(progress):
+		p.quorumAt = NoDeadline
+	case p.quorumAt == NoDeadline:
+		p.quorumAt, p.quorumAttempt = now, p.attempt
+	}
+	if p.isQuorum(progress.Witnesses.Arrived) {
+		p.witnessQuorumAt = min(p.witnessQuorumAt, now)
+	}
+}
+
+func (p *Pacemaker) isQuorum(weight chain.Weight) bool { return 3*weight > 2*p.config.TotalWeight }
+
+func (p *Pacemaker) updateStep() {
+	hasQuorum := p.quorumAt != NoDeadline
+	if p.step == StepCollecting && hasQuorum {
+		p.changeStep(StepPreparing)
+	}
+	if p.step == StepPreparing && p.HasWitnessStep() {
+		p.changeStep(StepWitnessing)
+	}
+	if p.step >= StepPreparing && !hasQuorum {
+		p.changeStep(StepCollecting)
+	}
+}
+
+func (p *Pacemaker) changeStep(next Step) {
+	p.assertInvariant(slices.Contains(nextSteps[p.step], next), "illegal transition to step "+next.String())
+	p.step = next
+}
+
+func (p *Pacemaker) assertInvariant(holds bool, violation string) {
+	if !holds {
+		panic(fmt.Sprintf("pacemaker in round %d, attempt %d, step %s: %s", p.start.Round, p.attempt, p.step, violation))
+	}
+}

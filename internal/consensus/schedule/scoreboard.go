@@ -1,0 +1,183 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// These constants are part of rules version 1, because the standings of a checkpoint depend on them.
+const (
+	// minReporterCount is the fewest blocks that can judge a round.
+	minReporterCount = 4
+	// A turn adds missedTurnStrikes if the chain has no block of it, and else poorTurnStrikes.
+	// A turn with a block and too few complaints removes one strike.
+	missedTurnStrikes, poorTurnStrikes = 4, 3
+	// predecessorStrikes go to the leader before a poor turn, if the block of that turn complains of it.
+	// A leader can make its successor late, and nobody else can tell which of the two was the cause.
+	predecessorStrikes = 2
+	// demotionStrikes is the count from which further strikes demote a leader.
+	demotionStrikes = 6
+	// A demotion lasts for the rest of its era and minSuspensionEras more, which doubles with
+	// every strikesPerDoubling above demotionStrikes.
+	minSuspensionEras, strikesPerDoubling = 4, 2
+	maxScoredStrikes                      = 14
+)
+
+// demotionDelay is the number of rounds from the block that demotes a leader to the first round in
+// which validators skip it. By then they agree on that block.
+const demotionDelay = 4
+
+// notDemoted is the demotion round of a validator that is not demoted.
+const notDemoted chain.Round = math.MaxUint32
+
+// Scoreboard scores the leaders of one era from a chain of its blocks. A turn is poor if at least
+// half of the blocks of the following chain.MaxComplaintAge rounds complain of it. Their proposers
+// are a sample by weight, so a minority rarely decides one verdict, and a demotion takes two.
+//
+// Invariant: the banned, suspended and demoted validators together have at most a third of the
+// weight, unless the banned alone have more.
+type Scoreboard struct {
+	schedule *Schedule
+	// blocks holds the added blocks from the last judged round on.
+	blocks []*chain.Block
+	// nextRound is the first round without a verdict.
+	nextRound      chain.Round
+	strikes        []uint8
+	demotionRounds []chain.Round
+	// hasOffended marks the validators that got strikes in this era and then had at least demotionStrikes.
+	hasOffended    []bool
+	excludedWeight chain.Weight
+}
+
+// NewScoreboard returns the scores at the start of the era.
+func (s *Schedule) NewScoreboard() *Scoreboard {
+	count := len(s.start.Standings)
+	board := &Scoreboard{
+		schedule: s, nextRound: 1, strikes: make([]uint8, count), hasOffended: make([]bool, count),
+		demotionRounds: slices.Repeat([]chain.Round{notDemoted}, count),
+	}
+	for index, standing := range s.start.Standings {
+		board.strikes[index] = standing.Strikes
+		if standing.Banned || standing.Suspension > 0 {
+			board.excludedWeight += s.network.Validators.Weights[index]
+		}
+	}
+	return board
+}
+
+// IsDemoted reports whether validators skip leader in round, although the schedule may name it.
+func (b *Scoreboard) IsDemoted(leader chain.ValidatorIndex, round chain.Round) bool {
+	return round >= b.demotionRounds[leader]
+}
+
+// AddBlock adds the next block of the chain.
+func (b *Scoreboard) AddBlock(block *chain.Block) {
+	b.blocks = append(b.blocks, block)
+	for b.nextRound+chain.MaxComplaintAge <= block.Round {
+		b.judgeNextRound()
+	}
+}
+
+func (b *Scoreboard) judgeNextRound() {
+	round := b.nextRound
+	b.nextRound++
+	b.blocks = slices.DeleteFunc(b.blocks, func(block *chain.Block) bool { return block.Round+1 < round })
+	var complaintCounts [chain.MaxLeaderCount]int
+	var judged, previous *chain.Block
+	reporterCount := 0
+	for _, block := range b.blocks {
+		switch {
+		case block.Round < round:
+			previous = block
+		case block.Round == round:
+			judged = block
+		case block.Round <= round+chain.MaxComplaintAge:
+			reporterCount++
+			for _, complaint := range block.Complaints {
+				if round+complaint.GetAge() == block.Round {
+					complaintCounts[complaint.GetRank()]++
+				}
+			}
+		}
+	}
+	if reporterCount < minReporterCount {
+		return
+	}
+	for rank, leader := range b.schedule.GetLeaders(round) {
+		hasBlock, isPoor := judged != nil && judged.Proposer == leader, 2*complaintCounts[rank] >= reporterCount
+		switch {
+		case isPoor && hasBlock:
+			b.addStrikes(leader, poorTurnStrikes)
+			b.blamePredecessor(judged, previous)
+		case isPoor:
+			b.addStrikes(leader, missedTurnStrikes)
+		case hasBlock && b.demotionRounds[leader] == notDemoted:
+			b.strikes[leader] -= min(b.strikes[leader], 1)
+		}
+	}
+}
+
+func (b *Scoreboard) blamePredecessor(judged, previous *chain.Block) {
+	if previous == nil {
+		return
+	}
+	rank := slices.Index(b.schedule.GetLeaders(previous.Round), previous.Proposer)
+	if slices.Contains(judged.Complaints, chain.NewComplaint(1, rank)) {
+		b.addStrikes(previous.Proposer, predecessorStrikes)
+	}
+}
+
+// addStrikes ignores the turns that a demoted leader had before validators skipped it.
+func (b *Scoreboard) addStrikes(leader chain.ValidatorIndex, count uint8) {
+	if b.demotionRounds[leader] != notDemoted {
+		return
+	}
+	b.strikes[leader] = min(b.strikes[leader]+count, maxScoredStrikes)
+	if b.strikes[leader] < demotionStrikes {
+		return
+	}
+	b.hasOffended[leader] = true
+	validators := b.schedule.network.Validators
+	if !validators.ExceedsOneThird(b.excludedWeight + validators.Weights[leader]) {
+		b.excludedWeight += validators.Weights[leader]
+		b.demotionRounds[leader] = b.blocks[len(b.blocks)-1].Round + demotionDelay
+	}
+}
+
+// updateStandings judges the remaining rounds and sets the strikes and suspensions of the next era
+// in standings, which has its bans. The validators with the most strikes are suspended first.
+func (b *Scoreboard) updateStandings(standings []chain.Standing) {
+	for b.nextRound < b.blocks[len(b.blocks)-1].Round {
+		b.judgeNextRound()
+	}
+	validators := b.schedule.network.Validators
+	var excludedWeight chain.Weight
+	var candidates []int
+	for index := range standings {
+		standing := &standings[index]
+		standing.Strikes = b.strikes[index]
+		standing.Suspension -= min(standing.Suspension, 1)
+		if b.hasOffended[index] && standing.Strikes >= demotionStrikes {
+			standing.Suspension = minSuspensionEras << ((standing.Strikes - demotionStrikes) / strikesPerDoubling)
+		}
+		if standing.Banned {
+			*standing = chain.Standing{Banned: true}
+			excludedWeight += validators.Weights[index]
+		} else if standing.Suspension > 0 {
+			candidates = append(candidates, index)
+		}
+	}
+	slices.SortStableFunc(candidates, func(first, second int) int {
+		return cmp.Compare(standings[second].Strikes, standings[first].Strikes)
+	})
+	for _, index := range candidates {
+		if validators.ExceedsOneThird(excludedWeight + validators.Weights[index]) {
+			standings[index].Suspension = 0
+		} else {
+			excludedWeight += validators.Weights[index]
+		}
+	}
+}
