@@ -129,3 +129,30 @@ func TestSecondProcessWithOneKeyNeverBeginsToSign(t *testing.T) {
 	w.waitForStatus(w.getURL(3), "voting", era+3)
 	w.requireNoEvidence(0)
 }
+
+func TestRestoredValidatorReportsNoBalanceBeforeAQuorumOfPeersResponds(t *testing.T) {
+	const stopped, lagging, restored = 1, 2, 3
+	w := newWorkspace(t)
+	processes, _, payee := w.launchFundedNetwork()
+	dataDirectory, backup := w.getPath(getHome("first", restored)+"/data"), w.getPath("backup")
+	w.stopProcess(processes[restored])
+	testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(dataDirectory)))
+	processes[restored] = w.startNode(getHome("first", restored))
+	w.waitForStatus(w.getURL(restored), "voting", 0)
+	w.killProcess(processes[lagging])
+	w.requireTransfer(w.getURL(restored), "payer.key", payee, 5000)
+	w.killProcess(processes[restored])
+	w.killProcess(processes[stopped])
+	testutil.RequireNoError(t, os.RemoveAll(dataDirectory))
+	testutil.RequireNoError(t, os.Rename(backup, dataDirectory))
+
+	w.startNode(getHome("first", lagging))
+	w.startNode(getHome("first", restored))
+	w.waitForReason(restored, "catching_up", "weight 2 of 4 has responded", "rolled back")
+	w.requireFailure("catching_up", "account %s --node %s", payee, w.getURL(restored))
+	w.startNode(getHome("first", stopped))
+	output := w.waitForSuccess("account %s --node %s --json", payee, w.getURL(restored))
+	if balance := decodeLines[commandOutput](t, output)[0].Balance; balance != 5000 {
+		t.Errorf("the first balance after the restore is %d, expected 5000", balance)
+	}
+}
