@@ -210,7 +210,7 @@ func (n *node) closeListenerAtExit(listener net.Listener) {
 }
 
 func (n *node) openReplica() error {
-	network, settings, verifier := n.home.Network, &n.home.Config, sigverify.New()
+	network, settings, verifier := n.home.Network, &n.home.Config, sigverify.New(n.home.Network.Validators.Keys...)
 	threshold := chain.Percent(settings.Consensus.ThresholdPercent)
 	peerTransport := n.hooks.WrapTransport.wrapComponent(n.mesh)
 	state, err := openState(n.home, verifier)
