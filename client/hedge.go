@@ -1,64 +1,94 @@
 package client
 
 import (
-	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 )
 
 const (
 	initialHedgeDelay = time.Second
-	minHedgeDelay     = 250 * time.Millisecond
+	minHedgeDelay     = 150 * time.Millisecond
 	maxHedgeDelay     = 10 * time.Second
-	// The hedge delay is 1.5 times the upper quartile of the last latencySampleCount samples. Samples are
-	// at least sampleInterval apart, so that they span many blocks and one busy sender cannot supply all.
+	// The hedge delay is 1.5 times the upper quartile of the last latencySampleCount samples. The
+	// transfers in flight supply samplesPerLatency of them, so at any rate they span a few latencies.
 	latencySampleCount = 128
+	samplesPerLatency  = 16
 	minSampleCount     = 8
-	sampleInterval     = 17 * time.Millisecond
+	maxFrontierLength  = 256
 
 	// minComparableRoutes is the number of active senders from which a slow node can be told from a slow network.
 	minComparableRoutes = 8
-	// stallFactor is the number of further hedge delays that a late route waits while the whole network is slow.
-	stallFactor = 3
-
-	// Each submission earns hedgeRatio of an extra copy, so hedges cannot multiply an overload.
-	hedgeRatio      = 0.25
-	hedgesPerSecond = 100
-	maxHedgeBudget  = 4096
-	// hedgeReserve is the part of the budget that immediate retries leave to hedges.
-	hedgeReserve = maxHedgeBudget / 2
 )
 
-// hedgePolicy derives the hedge delay from recent latencies and limits the extra copies.
+// frontierPoint is a final result whose attempt started later than those of all results before it.
+type frontierPoint struct {
+	startedAt, finishedAt time.Time
+}
+
+// hedgePolicy tells from recent latencies when a transfer is late, and whether its node or the network is the cause.
 type hedgePolicy struct {
-	delay       time.Duration
-	samples     [latencySampleCount]time.Duration
-	sampleCount int
-	sampledAt   time.Time
-	// latestStart is the latest start time of an attempt that brought a final result.
-	latestStart time.Time
-	budget      float64
-	refilledAt  time.Time
+	delay, median, lowerQuartile time.Duration
+	samples                      [latencySampleCount]time.Duration
+	sampleCount, skippedCount    int
+	// frontier ascends in both fields.
+	frontier []frontierPoint
 }
 
-func newHedgePolicy() hedgePolicy {
-	return hedgePolicy{delay: initialHedgeDelay, budget: maxHedgeBudget, refilledAt: time.Now()}
-}
+func newHedgePolicy() hedgePolicy { return hedgePolicy{delay: initialHedgeDelay} }
 
-func (h *hedgePolicy) recordLatency(start, end time.Time) {
-	if start.After(h.latestStart) {
-		h.latestStart = start
+func (h *hedgePolicy) recordLatency(start, end time.Time, inFlightCount int) {
+	// A much quicker result than usual is that of a transfer that was submitted before.
+	if end.Sub(start) >= h.lowerQuartile/2 {
+		h.extendFrontier(start, end)
 	}
-	if end.Sub(h.sampledAt) < sampleInterval {
+	h.skippedCount++
+	if h.skippedCount <= inFlightCount/samplesPerLatency && h.sampleCount > 0 {
 		return
 	}
-	h.sampledAt, h.samples[h.sampleCount%latencySampleCount] = end, end.Sub(start)
-	if h.sampleCount++; h.sampleCount >= minSampleCount {
-		samples := h.samples
-		sorted := samples[:min(h.sampleCount, latencySampleCount)]
-		slices.Sort(sorted)
+	h.skippedCount, h.samples[h.sampleCount%latencySampleCount] = 0, end.Sub(start)
+	h.sampleCount++
+	samples := h.samples
+	sorted := samples[:min(h.sampleCount, latencySampleCount)]
+	slices.Sort(sorted)
+	h.lowerQuartile, h.median = sorted[len(sorted)/4], sorted[len(sorted)/2]
+	if h.sampleCount >= minSampleCount {
 		h.delay = min(max(sorted[len(sorted)*3/4]*3/2, minHedgeDelay), maxHedgeDelay)
 	}
+}
+
+func (h *hedgePolicy) extendFrontier(start, end time.Time) {
+	if len(h.frontier) > 0 {
+		last := &h.frontier[len(h.frontier)-1]
+		if !start.After(last.startedAt) {
+			return
+		}
+		if end.Sub(last.finishedAt) < h.median/64 {
+			last.startedAt = start
+			return
+		}
+	}
+	h.frontier = append(h.frontier[max(0, len(h.frontier)+1-maxFrontierLength):], frontierPoint{start, end})
+}
+
+// getOvertakenTime returns for how long a transfer that was sent at or after sentAt has been final, or 0.
+func (h *hedgePolicy) getOvertakenTime(sentAt, now time.Time) time.Duration {
+	index := sort.Search(len(h.frontier), func(index int) bool { return !h.frontier[index].startedAt.Before(sentAt) })
+	if index == len(h.frontier) {
+		return 0
+	}
+	return now.Sub(h.frontier[index].finishedAt)
+}
+
+// computeExcess returns the time that a better entry node would have saved. Unlike
+// the latency, it depends neither on the phase of the round nor on a stall of the network.
+func (h *hedgePolicy) computeExcess(start, end time.Time) time.Duration {
+	return max(0, min(h.getOvertakenTime(start, end), end.Sub(start)-h.lowerQuartile))
+}
+
+// isOvertaken reports whether a transfer that was sent at sentAt is clearly behind those of other nodes.
+func (h *hedgePolicy) isOvertaken(sentAt, now time.Time) bool {
+	return h.getOvertakenTime(sentAt, now) > h.delay/4
 }
 
 // getDelay returns the delay before a further hedge. A threshold above the default takes more rounds.
@@ -69,25 +99,3 @@ func (h *hedgePolicy) getDelay(hedgeCount int, threshold Percent) time.Duration 
 	}
 	return min(h.delay<<shift, maxHedgeDelay)
 }
-
-// isOvertaken reports whether a transfer that was sent clearly after sentAt is already final.
-func (h *hedgePolicy) isOvertaken(sentAt time.Time) bool {
-	return h.latestStart.Sub(sentAt) > h.delay/4
-}
-
-func (h *hedgePolicy) recordSubmission() { h.budget = min(h.budget+hedgeRatio, maxHedgeBudget) }
-
-func (h *hedgePolicy) hasBudget(reserve float64) bool {
-	now := time.Now()
-	h.budget, h.refilledAt = min(h.budget+hedgesPerSecond*now.Sub(h.refilledAt).Seconds(), maxHedgeBudget), now
-	return h.budget >= reserve+1
-}
-
-// spendBudget returns copyCount. It may overdraw the budget by a limited amount, because a route moves as a whole.
-func (h *hedgePolicy) spendBudget(copyCount int) int {
-	h.budget = max(h.budget-float64(copyCount), -hedgesPerSecond)
-	return copyCount
-}
-
-// addJitter lengthens delay by up to a quarter, so that senders that were refused together do not retry together.
-func addJitter(delay time.Duration) time.Duration { return delay + rand.N(delay/4+1) }

@@ -38,10 +38,13 @@ type node struct {
 	// index is the index in Config.Nodes.
 	index      int
 	getService func() bulrushv1connect.BulrushServiceClient
+	entryRecord
 
 	mutex        sync.Mutex
 	faultCount   int
 	avoidedUntil time.Time
+	// suspectedUntil also avoids the node, but does not delay the decay of faultCount.
+	suspectedUntil time.Time
 	// isOnlyLate is set if the last fault was a late result, which a stall of the network also causes.
 	isOnlyLate atomic.Bool
 }
@@ -49,6 +52,9 @@ type node struct {
 func (n *node) getAvoidedUntil() time.Time {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.suspectedUntil.After(n.avoidedUntil) {
+		return n.suspectedUntil
+	}
 	return n.avoidedUntil
 }
 
@@ -76,6 +82,16 @@ func (n *node) recordLateness() {
 	n.isOnlyLate.Store(true)
 }
 
+// recordSuspicion avoids a node whose transfers are late for period, without counting a fault.
+func (n *node) recordSuspicion(period time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if now := time.Now(); !n.avoidedUntil.After(now) {
+		n.suspectedUntil = now.Add(period)
+		n.isOnlyLate.Store(true)
+	}
+}
+
 // pauseRequests avoids the node for period without counting a fault.
 func (n *node) pauseRequests(period time.Duration) {
 	n.isOnlyLate.Store(false)
@@ -88,7 +104,9 @@ func (n *node) pauseRequests(period time.Duration) {
 
 // nodeSet holds the nodes in a random cyclic order, so that different clients prefer different nodes.
 type nodeSet struct {
-	nodes                []*node
+	nodes []*node
+	// preferred holds the quick nodes, if the client has submitted transfers. The slice is immutable.
+	preferred            atomic.Pointer[[]*node]
 	invalidResponseCount atomic.Uint64
 }
 
@@ -139,6 +157,17 @@ func (s *nodeSet) selectNode(start uint64, excluded ...*node) *node {
 		}
 	}
 	return best
+}
+
+// selectQuickNode is selectNode from a random start, but tries a preferred node first.
+func (s *nodeSet) selectQuickNode(excluded []*node) *node {
+	if preferred := s.preferred.Load(); preferred != nil && len(*preferred) > 0 {
+		candidate := (*preferred)[rand.N(len(*preferred))]
+		if !slices.Contains(excluded, candidate) && !candidate.isAvoided(time.Now()) {
+			return candidate
+		}
+	}
+	return s.selectNode(rand.Uint64(), excluded...)
 }
 
 // recordInvalidResponse avoids a node whose response failed verification for the longest period.

@@ -18,8 +18,8 @@ func TestHedgeDelayFollowsLatencyAndIgnoresASlowMinority(t *testing.T) {
 			if index%5 == 0 {
 				latency = time.Hour
 			}
-			now = now.Add(sampleInterval)
-			policy.recordLatency(now.Add(-latency), now)
+			now = now.Add(time.Second)
+			policy.recordLatency(now.Add(-latency), now, 1)
 		}
 		if policy.delay != test.expected {
 			t.Errorf("delay for latency %s is %s, expected %s", test.latency, policy.delay, test.expected)
@@ -28,16 +28,16 @@ func TestHedgeDelayFollowsLatencyAndIgnoresASlowMinority(t *testing.T) {
 }
 
 func TestHedgeBudgetGrowsWithSubmissions(t *testing.T) {
-	policy := newHedgePolicy()
-	policy.spendBudget(1 << 20)
-	if policy.budget >= 0 {
-		t.Fatalf("budget is %f after an overdraft", policy.budget)
+	budget, now := newCopyBudget(), time.Now()
+	budget.addTokens(now, -1<<20)
+	if tokens := budget.getTokens(now); tokens >= 0 {
+		t.Fatalf("the budget is %f after a large route", tokens)
 	}
 	for range 1000 {
-		policy.recordSubmission()
+		budget.addTokens(now, hedgeRatio)
 	}
-	if expected := 1000*hedgeRatio - hedgesPerSecond; policy.budget != expected || !policy.hasBudget(0) {
-		t.Fatalf("budget is %f, expected %f", policy.budget, expected)
+	if tokens, expected := budget.getTokens(now), 1000*hedgeRatio-budgetTokensPerSecond; tokens != expected {
+		t.Fatalf("the budget is %f, expected %f", tokens, expected)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -60,7 +59,7 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 	// startCall calls target if it is usable, and otherwise any node that was not called yet.
 	startCall := func(target *node) {
 		if target == nil || target.isAvoided(time.Now()) || slices.Contains(called, target) {
-			if target = inspector.nodes.selectNode(rand.Uint64(), called...); target == nil {
+			if target = inspector.nodes.selectQuickNode(called); target == nil {
 				return
 			}
 		}

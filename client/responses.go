@@ -60,6 +60,8 @@ func (s *submitter) handleResponse(responded *attempt, response *api.Result, lea
 			s.client.network.ChainID, failed.reason)
 	case ReasonNoQuorum, ReasonCatchingUp, ReasonHalted:
 		target.pauseRequests(maxRetryAfter)
+	case ReasonOverloaded:
+		s.recordOverload(target)
 	}
 	s.handleFailure(responded, failed)
 }
@@ -82,6 +84,9 @@ func (s *submitter) findDefect(checked *submission) Reason {
 func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	current, target := ended.submission, ended.target
 	s.closeAttempt(ended)
+	if target.isAvoided(time.Now()) {
+		target.recordFailure()
+	}
 	current.lastReason, current.lastNode = failed.reason, target
 	if failed.err != nil {
 		current.lastErr = fmt.Errorf("node %s: %w", target.url, failed.err)
@@ -100,8 +105,10 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 		s.finishSubmission(current, buildResult(StatusUnknown, ReasonNoncePruned, nil))
 	case isLimitReached && (!current.mayBeAccepted || failed.reason == ReasonInvalidProof):
 		s.finishSubmission(current, buildResult(failed.status, failed.reason, target))
-	case target == current.route.entry:
-		s.scheduleRetry(current, failed.retryAfter)
+	case failed.lacksCapacity() && len(current.attempts) > 0:
+		// Another node holds the transfer. If that one stays silent, a hedge follows.
+	case target == current.entry, len(current.attempts) == 0 && !current.isWaiting:
+		s.scheduleRetry(current, failed)
 	}
 }
 

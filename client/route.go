@@ -1,20 +1,25 @@
 package client
 
 import (
-	"hash/maphash"
+	"container/heap"
 	"slices"
 	"sort"
 	"time"
 )
 
 const (
-	// immediateRetryCount is the number of consecutive failures after which a route starts to back off.
-	immediateRetryCount = 2
-	maxBackoffShift     = 3
 	// maxRecentNodes is the number of earlier entry nodes that a route does not return to.
 	maxRecentNodes = 8
-	// lateRouteInterval is the time between two examinations of the routes that wait for a hedge.
-	lateRouteInterval = 20 * time.Millisecond
+	// The limits of a route's window. maxWindow is below the number of nonces that a node holds for a sender.
+	minWindow     = 16
+	initialWindow = 4096
+	maxWindow     = 16000
+	// While the window limits a route, each final result raises it by fastWindowGrowth,
+	// or by slowWindowGrowth once a node has refused the route for lack of capacity.
+	fastWindowGrowth = 2
+	slowWindowGrowth = 0.5
+	// queueInterval is the time between two examinations of the routes that wait for a hedge or a retry.
+	queueInterval = 10 * time.Millisecond
 )
 
 type routeKey struct {
@@ -23,53 +28,106 @@ type routeKey struct {
 	isolated *submission
 }
 
-// route holds the open submissions of one sender and their entry node. A node
-// forwards a transfer only if it has the sender's lower nonces, so the
-// submissions of a route move to another node together.
+// route holds the open submissions of one sender. Each waits for all lower nonces, so
+// they share one entry node, the lowest decides whether they are late, and they are sent in order.
 type route struct {
 	key routeKey
-	// start is where the route's search for a node begins.
-	start uint64
-	entry *node
+	// entry receives the next copies. The route has used it since enteredAt.
+	entry     *node
+	enteredAt time.Time
+	// fanOutNodes receive each first send if Config.FanOut exceeds 1.
+	fanOutNodes []*node
 	// recentNodes are the earlier entry nodes, the latest last.
 	recentNodes []*node
 	// submissions ascend by nonce. The first is open and on this route; later ones may have left it.
 	submissions []*submission
+	// waiting holds the submissions that await a first send or a resend, and some that have left the route.
+	waiting nonceHeap
+	// inFlightCount counts the open submissions that do not wait. window limits it.
+	inFlightCount        int
+	window, windowGrowth float64
 	// nextNonce follows the highest nonce that has become final on this route.
 	nextNonce uint64
-
-	timer   *time.Timer
-	timerAt time.Time
-	// retryAt is the time of the next resend after a failure, or zero.
-	retryAt time.Time
-	// progressAt is the time of the last final result since the route moved, or zero.
+	// progressAt is the time of the last final result, or zero.
 	progressAt time.Time
+
+	retry retryState
 	// failureCount counts the retries since the last final result.
 	failureCount int
-	// isLate is set while the route is in submitter.lateRoutes.
-	isLate bool
+	timer        *time.Timer
+	timerAt      time.Time
+	// isLate and isRetryQueued are set while the route is in submitter.lateRoutes or submitter.retryRoutes.
+	isLate, isRetryQueued bool
 }
 
-func (s *submitter) joinRoute(joining *submission) *route {
-	key := routeKey{sender: joining.transfer.Sender}
+// nonceHeap implements heap.Interface with the lowest nonce first.
+type nonceHeap []*submission
+
+func (h nonceHeap) Len() int           { return len(h) }
+func (h nonceHeap) Less(i, j int) bool { return h[i].transfer.Nonce < h[j].transfer.Nonce }
+func (h nonceHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *nonceHeap) Push(pushed any)   { *h = append(*h, pushed.(*submission)) }
+
+func (h *nonceHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return last
+}
+
+func (s *submitter) createRoute(key routeKey, entry *node) *route {
+	s.routes[key] = &route{key: key, entry: entry, enteredAt: time.Now(), window: initialWindow, windowGrowth: fastWindowGrowth}
+	return s.routes[key]
+}
+
+// addSubmission puts added on the route in its current state.
+func (r *route) addSubmission(added *submission) {
+	index := sort.Search(len(r.submissions), func(index int) bool { return r.submissions[index].transfer.Nonce > added.transfer.Nonce })
+	if index < len(r.submissions) {
+		// The next submission has waited for this nonce, not for its node.
+		r.submissions[index].suspect, r.submissions[index].followsGap = nil, true
+	}
+	added.route, r.submissions = r, slices.Insert(r.submissions, index, added)
+	if added.isWaiting {
+		heap.Push(&r.waiting, added)
+	} else {
+		r.inFlightCount++
+	}
+}
+
+func (r *route) markWaiting(failed *submission) {
+	if !failed.isWaiting {
+		failed.isWaiting = true
+		r.inFlightCount--
+		heap.Push(&r.waiting, failed)
+	}
+}
+
+func (s *submitter) rankNodes(now time.Time) {
+	s.entries.rankNodes(now, s.hedging.median, len(s.routes), s.isOverloaded())
+}
+
+func (s *submitter) joinRoute(joining *submission) {
+	now, key := time.Now(), routeKey{sender: joining.transfer.Sender}
+	s.rankNodes(now)
 	current := s.routes[key]
 	if current == nil {
-		current = &route{key: key, start: maphash.Comparable(s.routeSeed, key.sender)}
-		current.entry = s.client.nodes.selectNode(current.start)
-		s.routes[key] = current
+		current = s.createRoute(key, s.entries.selectFirstEntry(now, s.isStalled(now)))
+	} else {
+		s.reviewEntry(current, now)
 	}
-	index := sort.Search(len(current.submissions), func(index int) bool { return current.submissions[index].transfer.Nonce > joining.transfer.Nonce })
-	if index == 0 && len(current.submissions) > 0 {
-		// The former first submission may have waited for this nonce, not for its node.
-		current.submissions[0].suspect, current.submissions[0].followsGap = nil, true
-		// The route may have reached its entry node while no node could have served it.
-		if now := time.Now(); current.entry.isAvoided(now) && !s.client.nodes.selectNode(current.start).isAvoided(now) && s.hedging.hasBudget(0) {
-			current.recentNodes = nil
-			s.stats.HedgedCount += uint64(s.hedging.spendBudget(s.moveRoute(current)))
-		}
+	joining.isWaiting = true
+	current.addSubmission(joining)
+	s.sendWaiting(current)
+	s.scheduleRoute(current)
+}
+
+// leaveRoute removes a submission from its route, which the caller must then pass to trimRoute.
+func (s *submitter) leaveRoute(leaving *submission) (former *route) {
+	former, leaving.route = leaving.route, nil
+	if !leaving.isWaiting {
+		former.inFlightCount--
 	}
-	joining.route, current.submissions = current, slices.Insert(current.submissions, index, joining)
-	return current
+	return former
 }
 
 // trimRoute follows the departure of a submission from current.
@@ -79,33 +137,89 @@ func (s *submitter) trimRoute(current *route) {
 	}
 	if len(current.submissions) == 0 {
 		current.timer.Stop()
+		current.waiting = nil
 		delete(s.routes, current.key)
-	} else {
-		s.scheduleRoute(current)
+		return
 	}
+	s.sendWaiting(current)
+	s.scheduleRoute(current)
 }
 
 // isolateSubmission gives a submission whose nonce is used or contested a route of
 // its own, so that its refusals and delays do not move the sender's other transfers.
 func (s *submitter) isolateSubmission(isolated *submission) {
-	shared := isolated.route
-	if shared.key.isolated != nil {
+	if isolated.route.key.isolated != nil {
 		return
 	}
-	own := &route{key: routeKey{isolated: isolated}, start: shared.start, entry: shared.entry, submissions: []*submission{isolated}}
-	isolated.route, isolated.suspect, s.routes[own.key] = own, nil, own
+	shared := s.leaveRoute(isolated)
+	own := s.createRoute(routeKey{isolated: isolated}, shared.entry)
+	isolated.suspect = nil
+	own.addSubmission(isolated)
 	s.trimRoute(shared)
-	s.scheduleRoute(own)
-	if isolated.needsResend {
-		s.scheduleRetry(isolated, 0)
+	s.trimRoute(own)
+}
+
+// reviewEntry moves a sender that always has transfers in flight to a better node. That needs no
+// copies: the old node forwards the lower nonces, the new one the higher, and the leader joins them.
+func (s *submitter) reviewEntry(current *route, now time.Time) {
+	entry, age := current.entry, now.Sub(current.enteredAt)
+	switch {
+	case age < s.hedging.delay:
+	case entry.score > s.entries.slowScore && len(s.entries.preferred) > 0:
+		s.changeEntry(current, time.Time{})
+	case s.entries.measuredCount < min(comparedNodeCount, len(s.client.nodes.nodes)):
+		isUnmeasured := func(candidate *node) bool { return !candidate.isMeasured && !candidate.hasFailed }
+		if probed := s.entries.takeProbe(now, isUnmeasured); probed != nil {
+			current.entry, current.enteredAt = probed, now
+		}
+	}
+}
+
+// changeEntry gives the route another entry node, if possible one with a final result at or after aliveAt.
+func (s *submitter) changeEntry(current *route, aliveAt time.Time) {
+	now, nodeCount := time.Now(), len(s.client.nodes.nodes)
+	// Half of the nodes stay eligible, so that a route need not go to an avoided node.
+	maxCount := min(maxRecentNodes, nodeCount/2)
+	if current.submissions[0].prunedCount > 0 {
+		maxCount = min(maxRecentNodes, nodeCount-1) // Only one node may be an archive.
+	}
+	current.recentNodes = append(current.recentNodes, current.entry)
+	current.recentNodes = slices.Delete(current.recentNodes, 0, max(0, len(current.recentNodes)-maxCount))
+	s.rankNodes(now)
+	current.entry, current.enteredAt = s.entries.selectEntry(now, aliveAt, current.recentNodes), now
+}
+
+// sendWaiting sends the lowest waiting nonces, as far as the window and a pending retry allow.
+func (s *submitter) sendWaiting(current *route) {
+	for len(current.waiting) > 0 {
+		next := current.waiting[0]
+		if next.route == current {
+			// The lowest nonce ignores the window, because the others cannot become final before it.
+			isWindowFull := float64(current.inFlightCount+1) > current.window && next != current.submissions[0]
+			if isWindowFull || current.retry.blocksNonce(next.transfer.Nonce) {
+				return
+			}
+			if next.sendCount > 0 {
+				s.stats.ResentCount++
+			}
+			next.isWaiting = false
+			current.inFlightCount++
+			s.sendToEntry(next)
+		}
+		heap.Pop(&current.waiting)
 	}
 }
 
 // scheduleRoute makes sure that the route's timer fires no later than its next retry or hedge.
 func (s *submitter) scheduleRoute(current *route) {
-	next := current.retryAt
-	if hedgeAt := s.getHedgeTime(current); !current.isLate && (next.IsZero() || hedgeAt.Before(next)) {
-		next = hedgeAt
+	var next time.Time
+	if !current.isRetryQueued {
+		next = current.retry.dueAt
+	}
+	if !current.isLate && !current.submissions[0].isWaiting {
+		if hedgeAt := s.getHedgeTime(current); next.IsZero() || hedgeAt.Before(next) {
+			next = hedgeAt
+		}
 	}
 	switch {
 	case next.IsZero():
@@ -115,16 +229,6 @@ func (s *submitter) scheduleRoute(current *route) {
 		current.timerAt = next
 		current.timer.Reset(time.Until(next))
 	}
-}
-
-// getHedgeTime returns when the route's lowest nonce is late. Progress postpones that, but not without limit.
-func (s *submitter) getHedgeTime(current *route) time.Time {
-	first := current.submissions[0]
-	if first.needsResend && !current.retryAt.IsZero() {
-		return current.retryAt // A hedge must not shorten a backoff.
-	}
-	delay := s.hedging.getDelay(first.hedgeCount, first.threshold)
-	return first.sentAt.Add(delay + min(max(current.progressAt.Sub(first.sentAt), 0), 3*delay))
 }
 
 func (s *submitter) handleRouteTimer(current *route) {
@@ -137,128 +241,34 @@ func (s *submitter) handleRouteTimer(current *route) {
 	if len(current.submissions) == 0 {
 		return
 	}
-	if now := time.Now(); !current.retryAt.IsZero() && !now.Before(current.retryAt) {
-		s.retryRoute(current)
-	} else if !current.isLate && !now.Before(s.getHedgeTime(current)) {
-		current.isLate, s.lateRoutes = true, append(s.lateRoutes, current)
-		if !s.hasLateTimer {
-			s.hedgeLateRoutes()
-		}
-	}
-	if len(current.submissions) > 0 {
-		s.scheduleRoute(current)
-	}
-}
-
-// hedgeLateRoutes hedges the late routes in order, as far as the budget allows. While no
-// later transfer has become final, the whole network is slow and they wait longer. One
-// timer serves them all, so a stall costs nothing per waiting route.
-func (s *submitter) hedgeLateRoutes() {
 	now := time.Now()
-	for len(s.lateRoutes) > 0 {
-		current := s.lateRoutes[0]
-		isDue := len(current.submissions) > 0 && !now.Before(s.getHedgeTime(current))
-		isNodeSuspected := isDue && (s.hedging.isOvertaken(current.submissions[0].sentAt) || len(s.routes) < minComparableRoutes)
-		if isDue && (!s.hedging.hasBudget(0) || (!isNodeSuspected && now.Sub(s.getHedgeTime(current)) < stallFactor*s.hedging.delay)) {
-			s.hasLateTimer = true
-			time.AfterFunc(lateRouteInterval, func() {
-				s.mutex.Lock()
-				defer s.unlockAndDeliverResults()
-				s.hasLateTimer = false
-				s.hedgeLateRoutes()
-			})
-			return
-		}
-		current.isLate, s.lateRoutes[0], s.lateRoutes = false, nil, s.lateRoutes[1:]
-		if isDue {
-			s.hedgeRoute(current, isNodeSuspected)
-		}
-		if len(current.submissions) > 0 {
-			s.scheduleRoute(current)
-		}
+	switch {
+	case !current.retry.isDue(now):
+	case current.retry.isFree:
+		s.retryRoute(current)
+	case !current.isRetryQueued:
+		current.isRetryQueued, s.retryRoutes = true, append(s.retryRoutes, current)
 	}
-}
-
-func (s *submitter) hedgeRoute(current *route, isNodeSuspected bool) {
-	first := current.submissions[0]
-	first.hedgeCount++
-	if first.suspect = nil; isNodeSuspected && !first.followsGap && current.key.isolated == nil && first.threshold <= DefaultThreshold && len(s.client.nodes.nodes) > 1 {
-		first.suspect = current.entry
+	if !current.isLate && s.isHedgeDue(current, now) {
+		current.isLate, s.lateRoutes = true, append(s.lateRoutes, current)
 	}
-	s.stats.HedgedCount += uint64(s.hedging.spendBudget(s.moveRoute(current)))
-}
-
-// scheduleRetry is called when the entry node's copy of failed has ended without a final result.
-func (s *submitter) scheduleRetry(failed *submission, retryAfter time.Duration) {
-	current := failed.route
-	failed.needsResend = true
-	if !current.retryAt.IsZero() {
-		return
-	}
-	current.retryAt = time.Now()
-	immediateCount := min(immediateRetryCount, len(s.client.nodes.nodes)-1)
-	if current.failureCount >= immediateCount || failed.lastReason == ReasonNonceConflict || !s.hedging.hasBudget(hedgeReserve) || s.isEntryWorking(current, current.retryAt) {
-		backoff := s.retryDelay << min(max(current.failureCount-immediateCount, 0), maxBackoffShift)
-		current.retryAt = current.retryAt.Add(addJitter(max(backoff, min(retryAfter, maxRetryAfter))))
-	} else {
-		s.hedging.spendBudget(len(current.submissions))
-	}
-	current.failureCount++
 	s.scheduleRoute(current)
-}
-
-// isEntryWorking reports whether the entry node still finalizes the route's lower nonces.
-func (s *submitter) isEntryWorking(current *route, now time.Time) bool {
-	return !current.submissions[0].needsResend && now.Before(s.getHedgeTime(current))
-}
-
-func (s *submitter) retryRoute(current *route) {
-	current.retryAt = time.Time{}
-	if current.submissions[0].needsResend {
-		current.submissions[0].suspect = nil
-		s.stats.ResentCount += uint64(s.moveRoute(current))
-		return
-	}
-	for _, open := range current.submissions {
-		if open.route == current && open.needsResend && s.sendToEntry(open) {
-			s.stats.ResentCount++
-		}
+	if !s.hasQueueTimer {
+		s.serveQueues()
 	}
 }
 
-// moveRoute sends every open submission to the next entry node and returns the number of copies. Earlier copies stay open.
-func (s *submitter) moveRoute(current *route) (sentCount int) {
-	nodes := s.client.nodes
-	current.recentNodes = append(current.recentNodes, current.entry)
-	// Half of the nodes stay eligible, so that a route need not go to an avoided node.
-	keptCount := min(len(current.recentNodes), maxRecentNodes, len(nodes.nodes)/2)
-	current.recentNodes = slices.Delete(current.recentNodes, 0, len(current.recentNodes)-keptCount)
-	current.start++
-	current.entry = nodes.selectNode(current.start, current.recentNodes...)
-	current.progressAt, current.retryAt = time.Time{}, time.Time{}
-	current.submissions = slices.DeleteFunc(current.submissions, func(open *submission) bool { return open.route != current })
-	for _, open := range current.submissions {
-		if s.sendToEntry(open) {
-			sentCount++
-		}
-	}
-	return sentCount
-}
-
-// recordProgress updates the route and the hedge policy for the attempt that brought a final result.
-func (s *submitter) recordProgress(successful *attempt) {
-	now, finished := time.Now(), successful.submission
-	current := finished.route
-	current.nextNonce = max(current.nextNonce, finished.transfer.Nonce+1)
-	if finished.suspect != nil && now.Sub(finished.sentAt) < 2*s.hedging.delay {
-		finished.suspect.recordLateness()
-	}
-	if successful.claim.Height <= successful.knownHeight {
-		return // The transfer was final before this attempt began, so the attempt measures nothing.
-	}
-	s.knownHeight = max(s.knownHeight, successful.claim.Height)
-	current.progressAt, current.failureCount = now, 0
-	if finished.threshold <= DefaultThreshold {
-		s.hedging.recordLatency(successful.startedAt, now)
+// serveQueues starts the hedges and retries that the budgets allow. One
+// timer serves all others, so a stall costs nothing per waiting route.
+func (s *submitter) serveQueues() {
+	s.hedgeLateRoutes()
+	s.retryQueuedRoutes()
+	s.hasQueueTimer = len(s.lateRoutes)+len(s.retryRoutes) > 0
+	if s.hasQueueTimer {
+		time.AfterFunc(queueInterval, func() {
+			s.mutex.Lock()
+			defer s.unlockAndDeliverResults()
+			s.serveQueues()
+		})
 	}
 }

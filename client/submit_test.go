@@ -312,7 +312,7 @@ func TestStalledRoutesShareOneTimer(t *testing.T) {
 	silent := &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {}}
 	client, _ := startClient(t, ledger, Config{}, silent, silent)
 	s := client.submitter
-	s.hedging.delay, s.hedging.budget = time.Millisecond, -1e9
+	s.hedging.delay, s.hedgeBudget.tokens = time.Millisecond, -1e9
 	const routeCount = 200
 	for index := range routeCount {
 		client.SubmitAsync(Transfer{Sender: Address{byte(index)}}, SubmitOptions{Timeout: time.Hour}, func(Result) {})
@@ -323,7 +323,7 @@ func TestStalledRoutesShareOneTimer(t *testing.T) {
 		return len(s.lateRoutes) == routeCount && !slices.ContainsFunc(s.lateRoutes, func(late *route) bool { return !late.timerAt.IsZero() })
 	})
 	s.mutex.Lock()
-	s.hedging.budget = maxHedgeBudget
+	s.hedgeBudget = newCopyBudget()
 	s.mutex.Unlock()
 	testutil.WaitUntil(t, time.Minute, "every route is hedged", func() bool { return silent.receivedCount.Load() == 2*routeCount })
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
@@ -25,14 +24,17 @@ type submission struct {
 	timeoutTimer *time.Timer
 	// attempts are the copies that await a response or a certificate, at most one per node.
 	attempts []*attempt
-	// sentAt is the time of the last send to the route's entry node.
+	// entry is the entry node of the last send, and sentAt its time.
+	entry        *node
 	sentAt       time.Time
 	sendCount    int
 	refusalCount int
 	// mayBeAccepted is set once a copy has ended without a refusal.
 	mayBeAccepted bool
-	// needsResend is set from the failure of the entry node's copy until the next send.
-	needsResend bool
+	// isWaiting is set until the first send, and from the failure of the entry node's copy until the next.
+	isWaiting bool
+	// isDependent is set if, at the last send, the transfer or a lower nonce was in flight at another node.
+	isDependent bool
 	// prunedCount counts the responses with ReasonNoncePruned.
 	prunedCount int
 	// lastReason is that of the last refusal or failure, from lastNode.
@@ -75,13 +77,19 @@ type submitter struct {
 	fanOut      int
 	retryDelay  time.Duration
 	maxInFlight int
-	routeSeed   maphash.Seed
 
 	mutex  sync.Mutex
 	routes map[routeKey]*route
-	// lateRoutes wait for a hedge, oldest first. While hasLateTimer is set, a timer examines them.
-	lateRoutes   []*route
-	hasLateTimer bool
+	// lateRoutes wait for a hedge and retryRoutes for the retry budget, oldest
+	// first. While hasQueueTimer is set, a timer examines them.
+	lateRoutes, retryRoutes  []*route
+	hasQueueTimer            bool
+	hedgeBudget, retryBudget copyBudget
+	// progressAt is the time of the last final result, and stallHedgeAt that of the last hedge without a suspected node.
+	progressAt, stallHedgeAt time.Time
+	// overloadLevel is the moving fraction of the responses with ReasonOverloaded.
+	overloadLevel float64
+	entries       entrySelector
 	// knownHeight is the highest height of a final result.
 	knownHeight Height
 	streams     map[*node]*submitStream
@@ -98,7 +106,8 @@ type submitter struct {
 
 func newSubmitter(client *Client, config Config) *submitter {
 	return &submitter{
-		client: client, fanOut: config.FanOut, retryDelay: config.RetryDelay, maxInFlight: config.MaxInFlight, routeSeed: maphash.MakeSeed(),
+		client: client, fanOut: config.FanOut, retryDelay: config.RetryDelay, maxInFlight: config.MaxInFlight,
+		hedgeBudget: newCopyBudget(), retryBudget: newCopyBudget(), entries: entrySelector{nodes: client.nodes},
 		routes: map[routeKey]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{}, hedging: newHedgePolicy(),
 		validatorNodes: make([]*node, client.network.Validators.Len()),
 	}
@@ -134,24 +143,15 @@ func (s *submitter) startSubmission(started *submission) {
 		return
 	}
 	s.stats.InFlightCount++
-	s.hedging.recordSubmission()
+	s.hedgeBudget.addTokens(time.Now(), hedgeRatio)
 	started.timeoutTimer = time.AfterFunc(time.Until(started.deadline), func() { s.abandonSubmissions(ReasonTimeout, started) })
-	current := s.joinRoute(started)
-	s.sendToEntry(started)
-	if s.fanOut > 1 {
-		targets := []*node{current.entry}
-		for len(targets) < min(s.fanOut, len(s.client.nodes.nodes)) {
-			targets = append(targets, s.client.nodes.selectNode(current.start, targets...))
-			s.sendCopy(started, targets[len(targets)-1])
-		}
-	}
-	s.scheduleRoute(current)
+	s.joinRoute(started)
 }
 
-// sendCopy reports whether it sent a copy, which it does unless target already has one.
-func (s *submitter) sendCopy(sent *submission, target *node) bool {
+// sendCopy sends a copy unless target already has one.
+func (s *submitter) sendCopy(sent *submission, target *node) {
 	if slices.ContainsFunc(sent.attempts, func(open *attempt) bool { return open.target == target }) {
-		return false
+		return
 	}
 	if len(sent.attempts) >= max(maxOpenCalls, s.fanOut+1) {
 		sent.mayBeAccepted = true
@@ -160,17 +160,32 @@ func (s *submitter) sendCopy(sent *submission, target *node) bool {
 	started := &attempt{submission: sent, target: target, startedAt: time.Now(), knownHeight: s.knownHeight}
 	sent.attempts = append(sent.attempts, started)
 	sent.sendCount++
+	target.attemptCount++
 	s.enqueueAttempt(started)
-	return true
 }
 
-func (s *submitter) sendToEntry(sent *submission) bool {
-	sent.needsResend, sent.sentAt = false, time.Now()
-	return s.sendCopy(sent, sent.route.entry)
+func (s *submitter) sendToEntry(sent *submission) {
+	current, isFirstSend := sent.route, sent.sendCount == 0
+	sent.entry, sent.sentAt = current.entry, time.Now()
+	sent.isDependent = len(sent.attempts) > 0 || current.submissions[0].entry != current.entry
+	s.sendCopy(sent, current.entry)
+	if !isFirstSend || s.fanOut <= 1 {
+		return
+	}
+	if len(current.fanOutNodes) == 0 || current.fanOutNodes[0] != current.entry {
+		current.fanOutNodes = []*node{current.entry}
+		for len(current.fanOutNodes) < min(s.fanOut, len(s.client.nodes.nodes)) {
+			current.fanOutNodes = append(current.fanOutNodes, s.entries.selectEntry(sent.sentAt, time.Time{}, current.fanOutNodes))
+		}
+	}
+	for _, target := range current.fanOutNodes[1:] {
+		s.sendCopy(sent, target)
+	}
 }
 
 func (s *submitter) closeAttempt(closed *attempt) {
 	closed.isClosed = true
+	closed.target.attemptCount--
 	closed.detachFromStream()
 	s.leaveClaimGroup(closed)
 	closed.submission.attempts = slices.DeleteFunc(closed.submission.attempts, func(open *attempt) bool { return open == closed })
@@ -182,9 +197,7 @@ func (s *submitter) finishSubmission(finished *submission, result Result) {
 	for len(finished.attempts) > 0 {
 		s.closeAttempt(finished.attempts[0])
 	}
-	former := finished.route
-	finished.route = nil
-	s.trimRoute(former)
+	s.trimRoute(s.leaveRoute(finished))
 	s.stats.InFlightCount--
 	result.ID, result.Transfer, result.SendCount = finished.id, finished.transfer, finished.sendCount
 	if result.Status != StatusFinal {

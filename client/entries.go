@@ -1,0 +1,165 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	rankingInterval = 50 * time.Millisecond
+	// A client prefers at least one node per routesPerNode active senders, up to one in preferredDivisor of all nodes.
+	routesPerNode    = 4
+	preferredDivisor = 8
+	// One new route in probePeriod tries a random node that is not known to be
+	// slow, and one in slowProbePeriod any node. A node gets one probe per probeInterval.
+	probePeriod     = 16
+	slowProbePeriod = 256
+	probeInterval   = 2 * time.Second
+	// stallProbePeriod replaces both periods while no transfer becomes final.
+	stallProbePeriod = 8
+	// comparedNodeCount is the number of nodes that a client with few senders tries before it stays with one.
+	comparedNodeCount = 8
+	// maxCandidateCount limits the search for a node that has finalized a transfer recently.
+	maxCandidateCount = 64
+)
+
+// entryRecord is a node's performance as an entry node. The submitter's mutex guards it.
+type entryRecord struct {
+	// latency and excess are moving averages, if isMeasured is set. See hedgePolicy.computeExcess.
+	latency, excess time.Duration
+	isMeasured      bool
+	// hasFailed is set from a failure until the next sample.
+	hasFailed     bool
+	sampledHeight Height
+	// score is the expected excess at the last ranking.
+	score time.Duration
+	// progressAt is the time of the node's last final result, and probedAt that of its last probe.
+	progressAt, probedAt time.Time
+	attemptCount         int
+}
+
+// recordSample takes one sample per height. One sample raises an average by at most a quarter of maxIncrease.
+func (r *entryRecord) recordSample(height Height, latency, excess, maxIncrease time.Duration) {
+	switch {
+	case !r.isMeasured:
+		r.latency, r.excess = latency, excess
+	case height != r.sampledHeight:
+		r.latency += min(latency-r.latency, maxIncrease) / 4
+		r.excess += min(excess-r.excess, maxIncrease) / 4
+	}
+	r.isMeasured, r.hasFailed, r.sampledHeight = true, false, height
+}
+
+func (r *entryRecord) recordFailure() { r.isMeasured, r.hasFailed = false, true }
+
+// entrySelector chooses entry nodes. It spreads the senders over the preferred nodes: the
+// quickest ones, and all others within a sixteenth of the median latency of those. Every
+// limit is a fraction of the measured latency, so none depends on the length of a round.
+type entrySelector struct {
+	nodes     *nodeSet
+	preferred []*node
+	rankedAt  time.Time
+	// A node whose score exceeds slowScore gets few probes, and its senders leave it.
+	slowScore time.Duration
+	// senderCount and measuredCount count the active senders and the tried nodes at rankedAt.
+	senderCount, measuredCount int
+	routeCount                 uint64
+}
+
+// rankNodes updates the scores and the preferred nodes, unless that was done recently for about as many senders.
+func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCount int, isOverloaded bool) {
+	if now.Sub(e.rankedAt) < rankingInterval && senderCount <= 2*e.senderCount+routesPerNode {
+		return
+	}
+	e.rankedAt, e.senderCount, e.measuredCount = now, senderCount, 0
+	ranked := make([]*node, 0, len(e.nodes.nodes))
+	for _, member := range e.nodes.nodes {
+		record := &member.entryRecord
+		switch {
+		case record.hasFailed:
+			record.score = maxHedgeDelay
+		case isOverloaded:
+			record.score = 0 // Latencies show the backlog, and the capacity of every node is needed.
+		case !record.isMeasured:
+			record.score = median / 6
+		case senderCount < minComparableRoutes:
+			record.score = record.latency - median
+		default:
+			record.score = record.excess
+		}
+		if record.isMeasured || record.hasFailed {
+			e.measuredCount++
+		}
+		if !member.isAvoided(now) {
+			ranked = append(ranked, member)
+		}
+	}
+	slices.SortFunc(ranked, func(a, b *node) int { return cmp.Compare(a.score, b.score) })
+	if len(ranked) > 0 {
+		last := min(senderCount/routesPerNode, max(1, len(e.nodes.nodes)/preferredDivisor), len(ranked)-1)
+		for last > 0 && ranked[last].hasFailed {
+			last--
+		}
+		maxScore := ranked[last].score + median/16
+		e.slowScore = maxScore + median/8
+		ranked = slices.DeleteFunc(ranked, func(member *node) bool { return member.score > maxScore })
+	}
+	rand.Shuffle(len(ranked), func(first, second int) { ranked[first], ranked[second] = ranked[second], ranked[first] })
+	e.preferred = ranked
+	e.nodes.preferred.Store(&ranked)
+}
+
+// selectFirstEntry returns the entry node of a new route.
+func (e *entrySelector) selectFirstEntry(now time.Time, isStalled bool) *node {
+	e.routeCount++
+	isAnyProbeDue := e.routeCount%slowProbePeriod == 0 || (isStalled && e.routeCount%stallProbePeriod == 0)
+	if isAnyProbeDue || e.routeCount%probePeriod == 0 {
+		probed := e.takeProbe(now, func(candidate *node) bool {
+			return (isAnyProbeDue || candidate.score <= e.slowScore) && !slices.Contains(e.preferred, candidate)
+		})
+		if probed != nil {
+			return probed
+		}
+	}
+	return e.selectEntry(now, time.Time{}, nil)
+}
+
+// takeProbe returns a random node that isEligible accepts and whose probe is due, or nil.
+func (e *entrySelector) takeProbe(now time.Time, isEligible func(*node) bool) *node {
+	nodes := e.nodes.nodes
+	start := rand.N(len(nodes))
+	for offset := range min(len(nodes), candidateCount) {
+		candidate := nodes[(start+offset)%len(nodes)]
+		if now.Sub(candidate.probedAt) >= probeInterval && !candidate.isAvoided(now) && isEligible(candidate) {
+			candidate.probedAt = now
+			return candidate
+		}
+	}
+	return nil
+}
+
+// selectEntry returns the less busy of two preferred nodes with a final result at or after aliveAt.
+// Without one it returns a random node, because the preferred ones may have failed together.
+// It returns one of excluded only if there is no other node.
+func (e *entrySelector) selectEntry(now, aliveAt time.Time, excluded []*node) *node {
+	var alive *node
+	start := rand.N(max(1, len(e.preferred)))
+	for offset := range min(len(e.preferred), maxCandidateCount) {
+		candidate := e.preferred[(start+offset)%len(e.preferred)]
+		switch {
+		case slices.Contains(excluded, candidate) || candidate.isAvoided(now) || candidate.progressAt.Before(aliveAt):
+		case alive == nil:
+			alive = candidate
+		case candidate.attemptCount < alive.attemptCount:
+			return candidate
+		default:
+			return alive
+		}
+	}
+	if alive != nil {
+		return alive
+	}
+	return cmp.Or(e.nodes.selectNode(rand.Uint64(), excluded...), e.nodes.selectNode(rand.Uint64()))
+}

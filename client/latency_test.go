@@ -1,0 +1,212 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
+)
+
+var modelDuration = flag.Duration("model-duration", 5*time.Second, "the virtual duration of each run of TestLatency")
+
+const (
+	modelNodeCount = 300
+	// modelWarmup precedes the measured transfers, and modelFaultTime is the time of a scenario's fault.
+	modelWarmup    = 3 * time.Second
+	modelFaultTime = modelWarmup + time.Second
+)
+
+// latencyScenario is an open load on a networkModel. With no fault, its latency is 150 to 210 ms.
+type latencyScenario struct {
+	name string
+	// rate is in transfers per second, and senderCount the size of their Zipf distribution. 0 selects 3,000 and 1 million.
+	rate, senderCount int
+	configureModel    func(*networkModel)
+	// configureNode is called for each node at the start, and injectFault at modelFaultTime.
+	configureNode, injectFault func(index int, node *modelNode)
+	stallTime                  time.Duration
+
+	// Every transfer must become final. A zero limit does not apply.
+	maxP90, maxP99       time.Duration
+	minUsedNodeCount     int
+	maxCopiesPerTransfer float64
+}
+
+type latencyReport struct {
+	// latencies are sorted.
+	latencies         []time.Duration
+	copiesPerTransfer float64
+	// usedNodeCount is the number of nodes that together received nine tenths of the copies.
+	usedNodeCount int
+}
+
+func (r *latencyReport) getPercentile(percent float64) time.Duration {
+	return r.latencies[int(float64(len(r.latencies)-1)*percent/100)].Round(time.Millisecond)
+}
+
+func countUsedNodes(nodes []*modelNode) (count int) {
+	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b *modelNode) int { return b.receivedCount - a.receivedCount })
+	totalCount := 0
+	for _, member := range nodes {
+		totalCount += member.receivedCount
+	}
+	for remainingCount := totalCount * 9 / 10; remainingCount > 0; count++ {
+		remainingCount -= nodes[count].receivedCount
+	}
+	return count
+}
+
+func (s *latencyScenario) startModel(ctx context.Context) (model *networkModel, nodes []*modelNode, urls []string) {
+	model = &networkModel{
+		roundTime: 50 * time.Millisecond, blockCapacity: 8192, poolCapacity: 8192, nodes: map[string]*modelNode{},
+		nextNonces: map[Address]uint64{}, finalNonces: map[Address]uint64{}, heights: map[transfer.Transfer]Height{},
+	}
+	if s.configureModel != nil {
+		s.configureModel(model)
+	}
+	for index := range modelNodeCount {
+		host, created := fmt.Sprint("127.0.0.1:", 1+index), &modelNode{delay: time.Duration(1+index%3) * time.Millisecond}
+		if s.configureNode != nil {
+			s.configureNode(index, created)
+		}
+		model.nodes[host], nodes, urls = created, append(nodes, created), append(urls, "http://"+host)
+	}
+	time.AfterFunc(modelFaultTime, func() {
+		model.mutex.Lock()
+		defer model.mutex.Unlock()
+		model.stalledUntil = time.Now().Add(s.stallTime)
+		for index := 0; index < len(nodes) && s.injectFault != nil; index++ {
+			s.injectFault(index, nodes[index])
+		}
+	})
+	go model.runRounds(ctx)
+	return model, nodes, urls
+}
+
+func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
+	ctx, cancel := context.WithCancel(t.Context())
+	model, nodes, urls := s.startModel(ctx)
+	client, err := New(Config{Network: parseNetwork(t, rpctest.NewChain(t, "test")), Nodes: urls, SkipProofs: true})
+	expectNoError(t, err)
+	for _, member := range client.nodes.nodes {
+		service := bulrushv1connect.NewBulrushServiceClient(model, member.url, connect.WithAcceptCompression("gzip", nil, nil))
+		member.getService = func() bulrushv1connect.BulrushServiceClient { return service }
+	}
+	var mutex sync.Mutex
+	var open sync.WaitGroup
+	random, nextNonces, start, copyCount := rand.New(rand.NewPCG(1, 1)), map[int]uint64{}, time.Now(), 0
+	for index := 0; time.Since(start) < modelWarmup+*modelDuration; index++ {
+		offset := (time.Duration(index) * time.Second / time.Duration(cmp.Or(s.rate, 3000))).Truncate(time.Millisecond)
+		time.Sleep(time.Until(start.Add(offset)))
+		sender := int(math.Pow(float64(1+cmp.Or(s.senderCount, 1_000_000)), random.Float64()))
+		signed := Transfer{Sender: Address{byte(sender), byte(sender >> 8), byte(sender >> 16)}, Nonce: nextNonces[sender]}
+		nextNonces[sender]++
+		open.Add(1)
+		client.SubmitAsync(signed, SubmitOptions{Timeout: 5 * time.Minute}, func(result Result) {
+			defer open.Done()
+			mutex.Lock()
+			defer mutex.Unlock()
+			if result.Status != StatusFinal && !t.Failed() {
+				t.Errorf("result is %+v, expected final", result)
+			}
+			if offset >= modelWarmup {
+				report.latencies, copyCount = append(report.latencies, time.Since(start)-offset), copyCount+result.SendCount
+			}
+		})
+	}
+	open.Wait()
+	expectReleased(t, client)
+	client.Close()
+	cancel()
+	time.Sleep(time.Minute) // Every goroutine of the bubble must end.
+	slices.Sort(report.latencies)
+	report.copiesPerTransfer, report.usedNodeCount = float64(copyCount)/float64(len(report.latencies)), countUsedNodes(nodes)
+	return report
+}
+
+// setBehavior returns a function that gives behavior to the first nodeCount nodes.
+func setBehavior(nodeCount int, behavior modelBehavior) func(int, *modelNode) {
+	return func(index int, node *modelNode) {
+		if index < nodeCount {
+			node.behavior = behavior
+		}
+	}
+}
+
+// configureHostileMix makes 20 nodes silent, 10 censoring and 10 slow.
+func configureHostileMix(index int, node *modelNode) {
+	setBehavior(30, behaviorCensoring)(index, node)
+	setBehavior(20, behaviorSilent)(index, node)
+	if index >= 30 && index < 40 {
+		node.delay = 150 * time.Millisecond
+	}
+}
+
+// configureSites spreads the nodes over 8 sites, with round trips of 2 to 310 ms to the client.
+func configureSites(index int, node *modelNode) {
+	node.delay = time.Duration(1+22*(8*index/modelNodeCount)) * time.Millisecond
+}
+
+func listLatencyScenarios() []latencyScenario {
+	const millisecond = time.Millisecond
+	slowDownBusiest := func(index int, node *modelNode) {
+		if index < 36 || node.receivedCount > 250 {
+			node.delay = 60 * millisecond
+		}
+	}
+	silenceUsedNodes := func(index int, node *modelNode) {
+		if index < 20 || node.receivedCount > 0 {
+			node.behavior = behaviorSilent
+		}
+	}
+	lengthenRounds := func(model *networkModel) { model.roundTime = 190 * millisecond }
+	limitCapacity := func(model *networkModel) {
+		model.transferTime, model.blockCapacity, model.poolCapacity = 250*time.Microsecond, 600, 32
+	}
+	return []latencyScenario{
+		{name: "honest", maxP99: 220 * millisecond, maxCopiesPerTransfer: 1, minUsedNodeCount: 200},
+		{name: "hostile mix", configureNode: configureHostileMix, maxP99: 250 * millisecond, maxCopiesPerTransfer: 1.02},
+		{name: "busiest nodes slow down", injectFault: slowDownBusiest, maxP90: 220 * millisecond},
+		{name: "8 sites", configureNode: configureSites, configureModel: lengthenRounds, maxP90: 900 * millisecond, minUsedNodeCount: 30},
+		{name: "90 nodes go silent", injectFault: setBehavior(90, behaviorSilent), maxP99: 750 * millisecond},
+		{name: "90 nodes are killed", injectFault: setBehavior(90, behaviorKilled), maxP99: 750 * millisecond},
+		{name: "90 nodes lose the quorum", injectFault: setBehavior(90, behaviorNoQuorum), maxP99: 750 * millisecond},
+		{name: "240 nodes go silent", injectFault: setBehavior(240, behaviorSilent), maxP99: time.Second},
+		{name: "the near sites go silent", configureNode: configureSites, injectFault: setBehavior(100, behaviorSilent), maxP99: 1400 * millisecond},
+		{name: "one sender loses its nodes", rate: 500, senderCount: 1, injectFault: silenceUsedNodes},
+		{name: "one sender on 8 sites", rate: 500, senderCount: 1, configureNode: configureSites, minUsedNodeCount: 2},
+		{name: "stall of 1 s", stallTime: time.Second, maxP99: 1250 * millisecond, maxCopiesPerTransfer: 1.05},
+		{name: "overload", rate: 4000, configureModel: limitCapacity, maxCopiesPerTransfer: 1.5},
+	}
+}
+
+// TestLatency runs in virtual time, so its limits do not depend on the machine.
+func TestLatency(t *testing.T) {
+	for _, scenario := range listLatencyScenarios() {
+		t.Run(scenario.name, func(t *testing.T) {
+			t.Parallel()
+			var report latencyReport
+			synctest.Test(t, func(t *testing.T) { report = scenario.runLoad(t) })
+			p90, p99 := report.getPercentile(90), report.getPercentile(99)
+			t.Logf("%s: p50 %s, p90 %s, p99 %s, max %s, %.3f copies per transfer, %d nodes", scenario.name,
+				report.getPercentile(50), p90, p99, report.getPercentile(100), report.copiesPerTransfer, report.usedNodeCount)
+			if p90 > cmp.Or(scenario.maxP90, p90) || p99 > cmp.Or(scenario.maxP99, p99) || report.usedNodeCount < scenario.minUsedNodeCount ||
+				report.copiesPerTransfer > cmp.Or(scenario.maxCopiesPerTransfer, math.Inf(1)) {
+				t.Errorf("the run exceeds a limit of %+v", scenario)
+			}
+		})
+	}
+}

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// immediateRetryCount is the number of consecutive failures after which a route starts to back off.
+	immediateRetryCount = 2
+	maxBackoffShift     = 3
+	// A final result earns retriesPerResult resends, or retriesPerResentResult if it needed a retry itself. So
+	// the resends that fail are proportional to the network's throughput, and a backlog drains exponentially.
+	retriesPerResult       = 0.125
+	retriesPerResentResult = 1.5
+	// The network is overloaded while overloadedFraction of about the last overloadSampleCount responses say so.
+	overloadedFraction  = 0.25
+	overloadSampleCount = 1024
+)
+
+// retryState is a route's pending retry. The zero value means that there is none.
+type retryState struct {
+	dueAt time.Time
+	// nonce is the lowest nonce that failed. It and all higher ones wait for the retry.
+	nonce uint64
+	// isFree is set if the retry replaces lost copies. It adds no load, so it needs no budget.
+	isFree bool
+	// lacksCapacity is set if a limit of the node was reached. A final result on the route ends that wait.
+	lacksCapacity bool
+}
+
+func (r *retryState) isPending() bool               { return !r.dueAt.IsZero() }
+func (r *retryState) isDue(now time.Time) bool      { return r.isPending() && !now.Before(r.dueAt) }
+func (r *retryState) blocksNonce(nonce uint64) bool { return r.isPending() && nonce >= r.nonce }
+
+func (f *failure) lacksCapacity() bool {
+	return f.reason == ReasonOverloaded || f.reason == ReasonUncoveredLimit
+}
+
+func (s *submitter) isOverloaded() bool { return s.overloadLevel > overloadedFraction }
+
+// recordOverload counts a refusal for lack of capacity, against the network and against the node.
+func (s *submitter) recordOverload(target *node) {
+	s.overloadLevel += (1 - s.overloadLevel) / overloadSampleCount
+	target.recordSample(s.knownHeight, s.hedging.delay, s.hedging.delay/3, s.hedging.median)
+}
+
+// recordSuccess opens the route's window and the retry budget after a final result.
+func (s *submitter) recordSuccess(finished *submission, now time.Time) {
+	s.overloadLevel -= s.overloadLevel / overloadSampleCount
+	current := finished.route
+	current.failureCount = 0
+	if current.retry.lacksCapacity {
+		current.retry = retryState{}
+	}
+	if len(current.waiting) > 0 {
+		current.window = min(current.window+current.windowGrowth, maxWindow)
+	}
+	if finished.refusalCount > 0 {
+		s.retryBudget.addTokens(now, retriesPerResentResult)
+	} else {
+		s.retryBudget.addTokens(now, retriesPerResult)
+	}
+}
+
+// scheduleRetry is called when the latest copy of a submission has ended without a result.
+func (s *submitter) scheduleRetry(retried *submission, cause failure) {
+	now, current := time.Now(), retried.route
+	current.markWaiting(retried)
+	if current.retry.isPending() {
+		current.retry.nonce = min(current.retry.nonce, retried.transfer.Nonce)
+		return
+	}
+	// A node that holds the lower nonces is worth waiting for.
+	isEntryWorking := !current.submissions[0].isWaiting && !retried.entry.isAvoided(now)
+	immediateCount := min(immediateRetryCount, len(s.client.nodes.nodes)-1)
+	isImmediate := current.failureCount < immediateCount && cause.reason != ReasonNonceConflict && !isEntryWorking
+	current.retry = retryState{
+		dueAt: now, nonce: retried.transfer.Nonce, isFree: isImmediate && !cause.lacksCapacity(), lacksCapacity: cause.lacksCapacity(),
+	}
+	if cause.lacksCapacity() {
+		isImmediate = isImmediate && s.retryBudget.hasSurplus(now) && !s.isOverloaded()
+		// A submission with a refusal limit must reach the nodes, or it would end only at its timeout.
+		if retried.maxRefusals == 0 {
+			current.window = max(minWindow, min(current.window, float64(current.inFlightCount))*2/3)
+			current.windowGrowth = slowWindowGrowth
+		}
+	}
+	if !isImmediate {
+		backoff := s.retryDelay << min(max(current.failureCount-immediateCount, 0), maxBackoffShift)
+		delay := max(backoff, min(cause.retryAfter, maxRetryAfter))
+		// Senders that were refused together must not retry together.
+		current.retry.dueAt = now.Add(delay + rand.N(delay/4+1))
+	}
+	current.failureCount++
+	s.scheduleRoute(current)
+}
+
+// retryQueuedRoutes starts the due retries in order, as far as the budget allows.
+func (s *submitter) retryQueuedRoutes() {
+	now := time.Now()
+	for len(s.retryRoutes) > 0 {
+		current := s.retryRoutes[0]
+		if len(current.submissions) > 0 && current.retry.isDue(now) {
+			tokens, previousCount := s.retryBudget.getTokens(now), s.stats.ResentCount
+			if tokens < 1 {
+				return
+			}
+			current.window = max(minWindow, min(current.window, float64(current.inFlightCount)+tokens))
+			s.retryRoute(current)
+			s.retryBudget.addTokens(now, -float64(s.stats.ResentCount-previousCount))
+		}
+		current.isRetryQueued, s.retryRoutes[0], s.retryRoutes = false, nil, s.retryRoutes[1:]
+		if len(current.submissions) > 0 {
+			s.scheduleRoute(current)
+		}
+	}
+}
+
+func (s *submitter) retryRoute(current *route) {
+	now, first := time.Now(), current.submissions[0]
+	current.retry = retryState{}
+	if first.isWaiting || current.entry.isAvoided(now) {
+		first.suspect = nil
+		s.changeEntry(current, now.Add(-s.hedging.delay/2))
+	}
+	s.sendWaiting(current)
+}
