@@ -91,6 +91,7 @@ var constructors = map[string]func(*Attacker) attack{
 	"evidence_flood":         newEvidenceFlood,
 	"signature_flood":        newSignatureFlood,
 	"shard_flood":            newShardFlood,
+	"private_proposals":      newPrivateProposals,
 	"fork_bomb":              newForkBomb,
 	"layered_bomb":           newLayeredBomb,
 	"private_chains":         newPrivateChains,

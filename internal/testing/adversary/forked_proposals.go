@@ -26,9 +26,16 @@ type forkedProposals struct {
 	*Attacker
 	lastForked *dag.Unit
 	fallback   haltFallback
+	// isPrivate gives each target a fork of its own, with an empty payload.
+	isPrivate bool
 }
 
 func newForkedProposals(attacker *Attacker) attack { return &forkedProposals{Attacker: attacker} }
+
+// newPrivateProposals returns the attack after which every validator needs endorsements for a tip of its own.
+func newPrivateProposals(attacker *Attacker) attack {
+	return &forkedProposals{Attacker: attacker, isPrivate: true}
+}
 
 func (f *forkedProposals) interceptSend(_ transport.PeerID, message []byte) bool {
 	own := f.getDAG().GetLatest(f.config.Index)
@@ -55,6 +62,14 @@ func (f *forkedProposals) sendVariants(proposal *dag.Unit) {
 		if unit.GetEntry() <= proposal.Panorama.GetEntries()[unit.Creator] && !graph.IsFaulty(unit.Creator) {
 			bundle = append(bundle, f.getCandidate(unit))
 		}
+	}
+	if f.isPrivate {
+		f.config.Stats.ForksScheduled.Add(uint64(len(targets)))
+		for _, target := range targets {
+			f.config.Stats.ForksSent.Add(1)
+			f.sendAttackMessage(target, f.encodeVariant(proposal, bundle, nil))
+		}
+		return
 	}
 	f.config.Stats.ForksScheduled.Add(proposalVariantCount)
 	f.random.Shuffle(len(targets), func(a, b int) { targets[a], targets[b] = targets[b], targets[a] })

@@ -32,7 +32,7 @@ type Attack struct {
 const forkInterval = 200 * time.Millisecond
 
 // equivocatingBehaviors take effect when an honest node holds evidence against the attacker.
-var equivocatingBehaviors = []string{"fork_bomb", "private_chains", "late_forks", "twins", "forked_proposals", "both_forms"}
+var equivocatingBehaviors = []string{"fork_bomb", "private_chains", "late_forks", "twins", "forked_proposals", "private_proposals", "both_forms"}
 
 // attackRecord counts what an attacker did, across its restarts.
 type attackRecord struct{ attackStats adversary.Stats }

@@ -17,7 +17,7 @@ var (
 		"fork_bomb", "fork_bomb", "private_chains", "private_chains", "late_forks", "twins", "twins", "layered_bomb", "forked_proposals", "forked_proposals",
 		"bad_leader", "bad_leader", "bad_leader", "stubborn_voter", "phantom_units", "bad_signatures", "request_flood", "drop_transfers",
 		"mutated_units", "early_proposals",
-		"backoff_reset", "evidence_flood", "signature_flood", "shard_flood",
+		"backoff_reset", "evidence_flood", "signature_flood", "shard_flood", "private_proposals",
 		"slow_leader", "excluding_leader", "slow_excluding_leader", "bare_quorum_leader", "late_confirmations",
 	}
 	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards", "wrong_preimages", "invalid_confirmations"}

@@ -21,6 +21,14 @@ var latencyScenarios = map[string]func(*scenarioBuilder){
 	"slow-leaders": func(b *scenarioBuilder) { b.addAttackers(40, 0, 0, slowLeaderBehaviors...) },
 	"bad-leaders":  func(b *scenarioBuilder) { b.addAttackers(40, 0, 0, "bad_leader", "withhold_relay") },
 	"partition":    func(b *scenarioBuilder) { b.addFault(FaultPartition, 150, b.duration/3, b.duration/3) },
+	"deep-forks": func(b *scenarioBuilder) {
+		for _, behavior := range []string{"private_chains", "late_forks", "forked_proposals"} {
+			b.addAttackers(13, 0, b.duration/2, behavior)
+		}
+	},
+	"private-proposals": func(b *scenarioBuilder) { b.addAttackers(40, 0, 0, "private_proposals") },
+	"signature-flood":   func(b *scenarioBuilder) { b.addAttackers(40, 0, 0, "signature_flood") },
+	"request-flood":     func(b *scenarioBuilder) { b.addAttackers(40, 0, 0, "request_flood") },
 	"burst": func(b *scenarioBuilder) {
 		b.Burst = Burst{Start: measurementStart + b.duration/3, Duration: b.duration / 3, Factor: 5}
 		b.addHostileMix()
