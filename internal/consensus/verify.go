@@ -41,7 +41,7 @@ type Verified struct{ inbound }
 // result is nil, and Verify drops it, if nothing is left to handle.
 func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened, error) {
 	screened := Screened{inbound: inbound{peer: peer, message: message}}
-	peers, expectedCost, isResponse := c.config.Peers, 0, false
+	peers, exemptCost, isAwaited := c.config.Peers, 0, false
 	switch message := message.(type) {
 	case *wire.Units:
 		if err := c.checkOwnUnits(peer, message.Batch); err != nil {
@@ -54,20 +54,25 @@ func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened
 			return Screened{}, fmt.Errorf("%w: validator %d broadcast a proposal of validator %d for round %d",
 				chain.ErrInvalid, peer, header.Creator, header.Body.Round)
 		}
-		expectedCost = c.takeBundleAllowance(peer, message)
-		message.Batch = c.screenBatch(&screened, message.Batch, peers.Work.CountTokens(c.now, peer, expectedCost))
+		maxCost := peers.Work.CountTokens(c.now, peer, 0)
+		isAwaited = c.isBundleAwaited(peer, message)
+		if isAwaited {
+			maxCost = peers.Work.GetMaxCost()
+			c.peers[peer].nextBundleSlot = header.Body.GetSlot() + 1
+		}
+		message.Batch = c.screenBatch(&screened, message.Batch, maxCost)
 	case *wire.UnitResponse:
-		if !peers.awaitsUnits(peer, message.IsOwnUnits) || !peers.Work.AllowsRequest(c.now, peer) {
+		if !peers.awaitsUnits(peer, message.IsOwnUnits) || !peers.Work.AllowsAwaited(c.now, peer) {
 			return Screened{}, nil
 		}
-		message.Batch, isResponse = c.screenBatch(&screened, message.Batch, peers.Work.GetMaxCost()), true
+		message.Batch, isAwaited = c.screenBatch(&screened, message.Batch, peers.Work.GetMaxCost()), true
 	case *wire.EvidenceResponse:
-		if !peers.Work.AllowsRequest(c.now, peer) {
+		if !peers.Work.AllowsAwaited(c.now, peer) {
 			return Screened{}, nil
 		}
-		message.Records, isResponse = c.screenRecords(&screened, message.Records), true
+		message.Records, isAwaited = c.screenRecords(&screened, message.Records), true
 	case *wire.UnitRequest, *wire.EvidenceRequest:
-		screened.cost, expectedCost = requestCost, requestCost
+		screened.cost, exemptCost = requestCost, requestCost
 	case *wire.TipRequest:
 		if message.Set.Signer != peer {
 			return Screened{}, fmt.Errorf("%w: validator %d sent the tips of validator %d", chain.ErrInvalid, peer, message.Set.Signer)
@@ -81,9 +86,9 @@ func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened
 		}
 		signatures := chain.QuorumSignatures{{Signer: peer, Signature: message.Signature}}
 		screened.checks = signatures.AppendSignatureChecks(nil, c.validators, message.Digest)
-		screened.cost, expectedCost = 1, 1
+		screened.cost, exemptCost = 1, 1
 	}
-	if err := c.chargeMessage(&screened.inbound, expectedCost, isResponse); err != nil {
+	if err := c.chargeMessage(&screened.inbound, exemptCost, isAwaited); err != nil {
 		return Screened{}, err
 	}
 	c.config.Counters.SignaturesChecked += uint64(len(screened.checks))

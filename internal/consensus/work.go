@@ -22,8 +22,6 @@ const (
 	duplicatesPerToken = 8
 	// A batch of up to maxUnscreenedBytes is decoded for any peer; the transport limits their number.
 	maxUnscreenedBytes = 2 << 10
-	// expectedCostPerValidator is the allowance for a leader's bundle: a unit and a half per validator, and a proof.
-	expectedCostPerValidator = 3
 )
 
 // ScreenEnvelope reports whether a message of kind and of size bytes is worth decoding.
@@ -45,34 +43,41 @@ func (c *Core) ScreenEnvelope(now time.Duration, peer chain.ValidatorIndex, kind
 	return true
 }
 
-// DropMessage charges peer for the decoding of a message for which Screen has returned ErrOverBudget.
-func (c *Core) DropMessage(peer chain.ValidatorIndex, message wire.Message) {
+// DropMessage charges peer for the decoding of a message for which Screen has returned ErrOverBudget. It reduces a
+// bundle to its last unit, whose dependencies the node can then fetch, and reports whether that is left to screen.
+func (c *Core) DropMessage(peer chain.ValidatorIndex, message wire.Message) (hasRemainder bool) {
 	c.config.Counters.MessagesOverBudget++
 	c.config.Peers.Work.ChargeDropped(c.now, peer, len(getBatch(message))/duplicatesPerToken)
-}
-
-// takeBundleAllowance returns the cost of bundle that does not draw on the shared reserve.
-// A leader has one allowance for each slot, from shortly before the current round on.
-func (c *Core) takeBundleAllowance(leader chain.ValidatorIndex, bundle *wire.Proposal) int {
-	state, slot, round := &c.peers[leader], bundle.GetUnit().Header.Body.GetSlot(), bundle.GetLeaderRound()
-	if slot < state.nextBundleSlot || round+1 < c.round || round > c.round+1 {
-		return 0
+	bundle, isBundle := message.(*wire.Proposal)
+	if !isBundle || len(bundle.Batch) <= 1 {
+		return false
 	}
-	state.nextBundleSlot = slot + 1
-	return expectedCostPerValidator * c.validators.Len()
+	bundle.Batch = bundle.Batch[len(bundle.Batch)-1:]
+	return true
 }
 
-func (c *Core) chargeMessage(message *inbound, expectedCost int, isResponse bool) error {
+// isBundleAwaited reports whether bundle is the first for its slot from a leader that the node may follow now or next.
+func (c *Core) isBundleAwaited(leader chain.ValidatorIndex, bundle *wire.Proposal) bool {
+	round := bundle.GetLeaderRound()
+	if bundle.GetUnit().Header.Body.GetSlot() < c.peers[leader].nextBundleSlot || round < c.round || round > c.round+1 {
+		return false
+	}
+	first, _ := c.FindFirstLeader(round)
+	mayFollow := leader == first || (c.hasTimedOut() && c.ExpectsBroadcast(round, leader))
+	return mayFollow && c.config.Peers.Work.AllowsAwaited(c.now, leader)
+}
+
+func (c *Core) chargeMessage(message *inbound, exemptCost int, isAwaited bool) error {
 	work := c.config.Peers.Work
 	if message.cost > work.GetMaxCost() {
 		return fmt.Errorf("%w: message of kind %d needs more than %d signature checks",
 			chain.ErrInvalid, message.message.GetKind(), work.GetMaxCost())
 	}
-	if isResponse {
-		message.charge = work.ChargeResponse(c.now, message.peer, message.cost)
+	if isAwaited {
+		message.charge = work.ChargeAwaited(c.now, message.peer, message.cost)
 		return nil
 	}
-	charge, isCharged := work.TryCharge(c.now, message.peer, message.cost, expectedCost)
+	charge, isCharged := work.TryCharge(c.now, message.peer, message.cost, exemptCost)
 	if !isCharged {
 		return ErrOverBudget
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
+	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -91,6 +92,12 @@ func (n *node) collectMesh(w *metricWriter) {
 		writeMetric(w, "p2p_inbox_messages", "Received messages that wait for delivery.", inbox.QueuedCount, "inbox", name)
 		writeMetric(w, "p2p_inbox_bytes", "Size of the received messages that wait for delivery.", inbox.QueuedBytes, "inbox", name)
 		writeMetric(w, "p2p_inbox_dropped_total", "Received messages that were dropped.", inbox.DroppedCount, "inbox", name)
+	}
+	for class := range scheduler.ClassCount {
+		responses, labels := n.replica.GetScheduler().GetStats(class), []string{"class", class.String()}
+		writeMetric(w, "p2p_queued_responses", "Responses that wait to be built.", responses.QueuedCount, labels...)
+		writeMetric(w, "p2p_response_bytes_total", "Bytes sent in responses.", responses.SentBytes, labels...)
+		writeMetric(w, "p2p_refused_requests_total", "Requests beyond a peer's budget.", responses.RefusedCount, labels...)
 	}
 	for lane, name := range []string{"live", "bulk"} {
 		writeMetric(w, "p2p_send_queue_bytes", "Memory of the messages that wait to be written.", stats.SendQueueBytes[lane], "lane", name)

@@ -129,10 +129,9 @@ func (r *Replica) handleInbox() {
 		unitCount := r.counters.UnitsAccepted
 		r.handleBatch(screened)
 		if r.counters.UnitsAccepted == unitCount {
-			for _, inbound := range r.inbox {
-				r.core.DropMessage(inbound.peer, inbound.message)
-			}
-			r.inbox = slices.Delete(r.inbox, 0, len(r.inbox))
+			r.inbox = slices.DeleteFunc(r.inbox, func(inbound inboundMessage) bool {
+				return !r.core.DropMessage(inbound.peer, inbound.message)
+			})
 		}
 	}
 }

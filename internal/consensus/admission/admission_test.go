@@ -197,8 +197,8 @@ func TestColludingPeersCannotSpendTheirSavedTokensAtOnce(t *testing.T) {
 			spentCount += cost
 		}
 	}
-	if spentCount == 0 || spentCount > budget.GetMaxCost() {
-		t.Errorf("%d peers spent %d tokens at once, expected 1 to %d", hostileCount, spentCount, budget.GetMaxCost())
+	if spentCount == 0 || spentCount > 2*cost {
+		t.Errorf("%d peers spent %d tokens at once, expected 1 to %d", hostileCount, spentCount, 2*cost)
 	}
 	_, takesUnit := budget.TryCharge(0, honestPeer, 3, 0)
 	_, takesBundle := budget.TryCharge(0, honestPeer, cost, cost)
@@ -210,15 +210,15 @@ func TestColludingPeersCannotSpendTheirSavedTokensAtOnce(t *testing.T) {
 func TestRefundedWorkIsNotLimited(t *testing.T) {
 	budget := NewWorkBudget(newEqualValidators(300))
 	for index := range 100 {
-		charge, isCharged := budget.TryCharge(0, 1, budget.GetMaxCost(), 0)
+		charge, isCharged := budget.TryCharge(0, 1, 2000, 0)
 		budget.RefundCharge(0, charge, 0)
-		budget.RefundCharge(0, budget.ChargeResponse(0, 1, budget.GetMaxCost()), 0)
-		if !isCharged || !budget.AllowsRequest(0, 1) {
+		budget.RefundCharge(0, budget.ChargeAwaited(0, 1, budget.GetMaxCost()), 0)
+		if !isCharged || !budget.AllowsAwaited(0, 1) {
 			t.Fatalf("message %d exceeded the budget", index)
 		}
 	}
-	budget.ChargeResponse(0, 1, budget.GetMaxCost())
-	if budget.AllowsRequest(time.Minute, 1) {
+	budget.ChargeAwaited(0, 1, budget.GetMaxCost())
+	if budget.AllowsAwaited(time.Minute, 1) {
 		t.Error("a peer gets requests a minute after a response of the highest cost that was of no use")
 	}
 }

@@ -10,10 +10,14 @@ import (
 // Work is measured in tokens. One token is the CPU time of one signature check in a batch.
 const (
 	// totalTokensPerSecond is divided among the validators, for each of their three buckets.
-	totalTokensPerSecond = 6000
-	minTokensPerSecond   = 20
+	totalTokensPerSecond = 4500
+	minTokensPerSecond   = 15
 	// smallCapacity is the work that a peer can cause at once, whatever the other peers do.
 	smallCapacity = 128
+	// The capacity for large messages is minLargeCapacity, and maxCostPerValidator for each validator.
+	minLargeCapacity = 1024
+	// reserveTokensPerSecond is the rate of a third of the validators, so those cannot keep the reserve empty.
+	reserveTokensPerSecond = totalTokensPerSecond / 3
 	// maxPageCost exceeds the cost of the units and proofs of the largest batch that a node builds.
 	maxPageCost = 10 << 10
 	// maxCostPerValidator covers evidence against each validator, and a first unit with two certificates.
@@ -23,14 +27,14 @@ const (
 type peerBuckets struct {
 	// small pays for a message if it can, and large otherwise.
 	small, large tokenbucket.Bucket
-	// response pays for responses to this node's requests, and may go into debt.
-	response tokenbucket.Bucket
+	// awaited pays for the responses and bundles that the node waits for, and may go into debt.
+	awaited tokenbucket.Bucket
 }
 
 // WorkBudget limits the CPU time that each validator can make a node waste. Work is charged before
 // it is done, and refunded as far as it was of use, so the rates do not limit honest throughput.
 //
-// Large messages that the node does not expect also draw on a shared reserve. That spreads the
+// Large messages that the node does not wait for also draw on a shared reserve. That spreads the
 // saved tokens of colluding peers over time. They can exhaust the reserve only briefly, because
 // their own rates are lower; the node then fetches what it has dropped from other peers.
 type WorkBudget struct {
@@ -48,13 +52,14 @@ type Charge struct {
 // NewWorkBudget returns full budgets.
 func NewWorkBudget(validators *chain.ValidatorSet) *WorkBudget {
 	maxCost := int64(maxPageCost + maxCostPerValidator*validators.Len())
-	budget := &WorkBudget{reserve: tokenbucket.New(totalTokensPerSecond, maxCost), maxCost: int(maxCost)}
+	largeCapacity := int64(minLargeCapacity + maxCostPerValidator*validators.Len())
+	budget := &WorkBudget{reserve: tokenbucket.New(reserveTokensPerSecond, largeCapacity), maxCost: int(maxCost)}
 	for _, share := range tokenbucket.DivideRate(totalTokensPerSecond, validators.Weights) {
 		rate := max(share, minTokensPerSecond)
 		budget.peers = append(budget.peers, peerBuckets{
-			small:    tokenbucket.New(rate, smallCapacity),
-			large:    tokenbucket.New(rate, maxCost),
-			response: tokenbucket.New(rate, maxCost/4),
+			small:   tokenbucket.New(rate, smallCapacity),
+			large:   tokenbucket.New(rate, largeCapacity),
+			awaited: tokenbucket.New(rate, largeCapacity/2),
 		})
 	}
 	return budget
@@ -64,22 +69,22 @@ func NewWorkBudget(validators *chain.ValidatorSet) *WorkBudget {
 func (b *WorkBudget) GetMaxCost() int { return b.maxCost }
 
 // CountTokens returns the highest cost for which TryCharge succeeds.
-func (b *WorkBudget) CountTokens(now time.Duration, peer chain.ValidatorIndex, expectedCost int) int {
+func (b *WorkBudget) CountTokens(now time.Duration, peer chain.ValidatorIndex, exemptCost int) int {
 	buckets := &b.peers[peer]
-	largeCount := min(buckets.large.CountTokens(now), b.reserve.CountTokens(now)+int64(expectedCost))
+	largeCount := min(buckets.large.CountTokens(now), b.reserve.CountTokens(now)+int64(exemptCost))
 	return int(max(buckets.small.CountTokens(now), largeCount))
 }
 
-// TryCharge charges cost to peer if its budget covers it. Up to expectedCost does not draw on the reserve.
-func (b *WorkBudget) TryCharge(now time.Duration, peer chain.ValidatorIndex, cost, expectedCost int) (Charge, bool) {
+// TryCharge charges cost to peer if its budget covers it. Up to exemptCost does not draw on the reserve.
+func (b *WorkBudget) TryCharge(now time.Duration, peer chain.ValidatorIndex, cost, exemptCost int) (Charge, bool) {
 	buckets := &b.peers[peer]
 	if buckets.small.TryTakeTokens(now, int64(cost)) {
 		return Charge{bucket: &buckets.small, cost: cost}, true
 	}
-	if cost > b.CountTokens(now, peer, expectedCost) {
+	if cost > b.CountTokens(now, peer, exemptCost) {
 		return Charge{}, false
 	}
-	charge := Charge{bucket: &buckets.large, cost: cost, reserveCost: max(0, cost-expectedCost)}
+	charge := Charge{bucket: &buckets.large, cost: cost, reserveCost: max(0, cost-exemptCost)}
 	buckets.large.TakeTokens(now, int64(cost))
 	b.reserve.TakeTokens(now, int64(charge.reserveCost))
 	return charge, true
@@ -91,16 +96,16 @@ func (b *WorkBudget) ChargeDropped(now time.Duration, peer chain.ValidatorIndex,
 	large.TakeTokens(now, min(int64(cost), large.CountTokens(now)))
 }
 
-// ChargeResponse charges cost to peer for a response that this node has requested.
-func (b *WorkBudget) ChargeResponse(now time.Duration, peer chain.ValidatorIndex, cost int) Charge {
-	bucket := &b.peers[peer].response
+// ChargeAwaited charges cost to peer for a message that the node waits for. AllowsAwaited must hold.
+func (b *WorkBudget) ChargeAwaited(now time.Duration, peer chain.ValidatorIndex, cost int) Charge {
+	bucket := &b.peers[peer].awaited
 	bucket.TakeTokens(now, int64(cost))
 	return Charge{bucket: bucket, cost: cost}
 }
 
-// AllowsRequest reports whether the earlier responses of peer are paid for.
-func (b *WorkBudget) AllowsRequest(now time.Duration, peer chain.ValidatorIndex) bool {
-	return b.peers[peer].response.GetRefillTime(0) <= now
+// AllowsAwaited reports whether the earlier awaited messages of peer are paid for.
+func (b *WorkBudget) AllowsAwaited(now time.Duration, peer chain.ValidatorIndex) bool {
+	return b.peers[peer].awaited.GetRefillTime(0) <= now
 }
 
 // RefundCharge returns the tokens of charge, except for wastedCost. A zero Charge has none.

@@ -17,8 +17,8 @@ func runFlood(t *testing.T, behavior string) NodeResult {
 
 func TestFloodOfValidSignaturesStaysInsideTheWorkBudget(t *testing.T) {
 	t.Parallel()
-	// Each attacker has 10,428 saved tokens and gains 800 a second. The honest units take under 5,000 checks.
-	const maxCheckCount = 2*(10_428+5*800) + 5000
+	// Each attacker has 1,212 saved tokens and gains 600 a second. The honest units take under 5,000 checks.
+	const maxCheckCount = 2*(1212+5*600) + 5000
 	for _, behavior := range []string{"evidence_flood", "signature_flood"} {
 		counters := runFlood(t, behavior).Status.Counters
 		if counters.SignaturesChecked > maxCheckCount || counters.MessagesOverBudget+counters.Penalties == 0 {
