@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
@@ -54,6 +55,8 @@ func (f *relayFixture) deliverShard(now time.Duration, round chain.Round, size i
 func (f *relayFixture) deliverDistantShards(firstRound chain.Round, roundCount int) (relayedBytes uint64) {
 	for round := firstRound; roundCount > 0; round++ {
 		if f.leaders.GetLeaders(round)[0] == f.leader {
+			// The work budget would stop these shards before the limits under test do.
+			f.peers.Work = admission.NewWorkBudget(f.validators)
 			relayedBytes += f.deliverShard(time.Second, round, 1000, codeShape{2, 2, 1})
 			roundCount--
 		}

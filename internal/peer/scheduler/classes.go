@@ -49,8 +49,8 @@ var classLimits = [ClassCount]limits{
 		maxUnsentBytes: 1 << 20, maxPeerUnsentBytes: 8 << 20,
 	},
 	ClassFetch: {
-		name: "fetch", bytesPerSecond: 4 << 20, spareBytesPerSecond: 256 << 10, spareBurstBytes: 8 << 20,
-		minPeerBytesPerSecond: 16 << 10, minPeerBurstBytes: 256 << 10,
+		name: "fetch", bytesPerSecond: 4 << 20, spareBytesPerSecond: 256 << 10, spareBurstBytes: 2 << 20,
+		minPeerBytesPerSecond: 8 << 10, minPeerBurstBytes: 160 << 10,
 		requestCost: 4 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 256 << 10,
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
 	},

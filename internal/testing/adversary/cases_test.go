@@ -119,6 +119,8 @@ func TestCompactCitationResolvesAfterSiblingArrives(t *testing.T) {
 func (s *script) floodPendingSet(creator chain.ValidatorIndex) {
 	s.t.Helper()
 	for sequence := range dag.Entry(2000) {
+		// This rate is within the work budget.
+		s.now += time.Millisecond
 		citations := s.joinViews(nil)
 		citations.entries[creator], citations.ids[creator] = 1000+sequence, new(s.generateHash())
 		s.deliverUnits(s.signView(creator, 1_000_000, chain.PhaseWitness, s.start.Commit.BlockID, citations))
