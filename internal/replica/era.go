@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/requester"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
@@ -16,8 +17,8 @@ const (
 	// maxFutureMessages and maxFutureBytes are one peer's budget for messages of the next era.
 	maxFutureMessages = 4
 	maxFutureBytes    = 192 << 10
-	// minCheckpointInterval is the shortest time between checkpoint requests.
-	minCheckpointInterval = 100 * time.Millisecond
+	// These bound the timeout of a checkpoint request.
+	minCheckpointTimeout, maxCheckpointTimeout = 100 * time.Millisecond, time.Second
 	// checkpointRepeatInterval is the shortest time between two copies of one checkpoint on one connection. A peer
 	// repeats its request until the answer arrives, so further copies would keep a full send queue from draining.
 	checkpointRepeatInterval = 2 * time.Second
@@ -39,9 +40,17 @@ type eraState struct {
 	servedCheckpoints []servedCheckpoint
 	// target is the latest verified checkpoint that catch-up was asked to reach, or nil.
 	target *chain.Checkpoint
-	// peersAhead have claimed a later era than the proven one. One of them is asked at checkpointRequestAt.
-	peersAhead          []chain.ValidatorIndex
-	checkpointRequestAt time.Duration
+	// peersAhead have claimed a later era than the proven one since they last got a checkpoint request.
+	peersAhead         []chain.ValidatorIndex
+	checkpointRequests *requester.Requester[struct{}]
+}
+
+func (r *Replica) newCheckpointRequester() *requester.Requester[struct{}] {
+	return requester.New[struct{}](requester.Config{
+		Weights: r.validators.Weights, IsUsable: r.config.Transport.IsConnected, Random: r.random,
+		MaxInFlight: 1, MaxInFlightPerPeer: 1, MinTimeout: minCheckpointTimeout, MaxTimeout: maxCheckpointTimeout,
+		MaxBackoff: 2 * minCheckpointTimeout,
+	})
 }
 
 func getEraAfter(checkpoint *chain.Checkpoint) chain.Era {
@@ -168,7 +177,7 @@ func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	r.counters.Eras++
 	r.config.Logger.Info("started era", "era", getEraAfter(checkpoint), "height", checkpoint.Block.Height,
 		"rules_version", r.config.Network.GetEraStart(checkpoint).Rules)
-	r.peersAhead = nil
+	r.cancelCheckpointRequest()
 	r.createCore(previous)
 	r.beginCore(isSynchronized)
 }
@@ -201,26 +210,35 @@ func (r *Replica) notePeerEra(peer chain.ValidatorIndex, era chain.Era) {
 		return
 	}
 	// A running node normally completes the checkpoint itself, from a bundle that is in transit.
-	if len(r.peersAhead) == 0 && r.isRunning && era == r.era+1 {
-		r.checkpointRequestAt = max(r.checkpointRequestAt, r.now+r.getCheckpointInterval())
+	requestAt := r.now
+	if r.isRunning && era == r.era+1 {
+		requestAt += r.checkpointRequests.GetTimeout()
 	}
+	r.checkpointRequests.AddRequest(struct{}{}, requestAt)
 	r.peersAhead = append(r.peersAhead, peer)
 }
 
-func (r *Replica) getCheckpointInterval() time.Duration {
-	return max(min(r.estimator.GetEstimate(), time.Second), minCheckpointInterval)
-}
-
 func (r *Replica) requestCheckpoint() {
-	if r.err != nil || len(r.peersAhead) == 0 || !r.hasReached(r.checkpointRequestAt) {
+	if r.err != nil || len(r.peersAhead) == 0 {
 		return
 	}
-	index := r.random.IntN(len(r.peersAhead))
-	r.sendMessage(r.peersAhead[index], r.getProvenEra(), &wire.CheckpointRequest{})
-	r.peersAhead, r.checkpointRequestAt = slices.Delete(r.peersAhead, index, index+1), r.now+r.getCheckpointInterval()
-	if len(r.peersAhead) != 0 {
-		r.hasReached(r.checkpointRequestAt)
+	due, deadline := r.checkpointRequests.TakeDueRequests(r.now, func(_ struct{}, peer transport.PeerID) requester.Rank {
+		if slices.Contains(r.peersAhead, chain.ValidatorIndex(peer)) {
+			return requester.RankOther
+		}
+		return requester.RankExcluded
+	})
+	r.deadline = min(r.deadline, deadline)
+	for _, request := range due {
+		peer := chain.ValidatorIndex(request.Peer)
+		r.sendMessage(peer, r.getProvenEra(), &wire.CheckpointRequest{})
+		r.peersAhead = slices.DeleteFunc(r.peersAhead, func(other chain.ValidatorIndex) bool { return other == peer })
 	}
+}
+
+func (r *Replica) cancelCheckpointRequest() {
+	r.peersAhead = nil
+	r.checkpointRequests.RemoveRequest(struct{}{})
 }
 
 func (r *Replica) serveCheckpoint(peer chain.ValidatorIndex, peerEra chain.Era) {
@@ -242,7 +260,8 @@ func (r *Replica) handleCheckpoint(peer chain.ValidatorIndex, checkpoint *chain.
 		r.penalizePeer(transport.PeerID(peer), err)
 		return
 	}
-	r.peersAhead = nil
+	r.checkpointRequests.RecordResponse(r.now, struct{}{}, transport.PeerID(peer), requester.OutcomeComplete)
+	r.cancelCheckpointRequest()
 	if r.isRunning && r.config.Store.GetLastCommit() == checkpoint.Certificate.Commit {
 		r.finishEra(checkpoint, false)
 	} else {

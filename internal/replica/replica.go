@@ -123,7 +123,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		Transport: config.Transport, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
 		FindHeldBlock: r.findHeldBlock,
 	})
-	r.pausedUntil = make([]time.Duration, count)
+	r.pausedUntil, r.checkpointRequests = make([]time.Duration, count), r.newCheckpointRequester()
 	r.futureMessages, r.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
 	if err := r.openLog(); err != nil {
 		return nil, err

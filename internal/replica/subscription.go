@@ -83,7 +83,8 @@ func (r *Replica) advanceSubscription() {
 	if !r.isCoreBehind {
 		r.behindSince = r.now
 	}
-	r.isCoreBehind = client.IsActive() || (r.isRunning && r.core.IsBehind())
+	isInEarlierEra := client.IsActive() || (!r.isRunning && r.checkpointRequests.CountRequests() != 0)
+	r.isCoreBehind = isInEarlierEra || (r.isRunning && r.core.IsBehind())
 	needsStream := r.isCoreBehind && r.hasReached(r.behindSince+pauseDelay)
 	if r.isCoreBehind || r.isPaused {
 		r.streamNeededAt = r.now
@@ -92,14 +93,14 @@ func (r *Replica) advanceSubscription() {
 	// A paused validator has until the end of the era to fetch its units.
 	case r.wasAssisted && client.IsLagging() && (!r.isPaused || client.IsActive()):
 		r.recordFailedTrial()
-	case !r.isPaused && needsStream && client.IsActive() && !client.IsRecent():
+	case !r.isPaused && needsStream && isInEarlierEra && !client.IsRecent():
 		r.setPaused(true)
 	case r.isPaused && !r.isCoreBehind && !client.IsLagging() && !client.IsJoinPostponed():
 		r.setPaused(false)
 	case r.isPaused && r.hasReached(r.announcedAt+pauseRenewalInterval):
 		r.setPaused(true)
 	}
-	if needsStream || client.IsAssisting() {
+	if (needsStream && r.isRunning) || client.IsAssisting() {
 		client.AssistCore(!r.isPaused)
 		client.FinishAssistance(r.streamNeededAt + liveTrialDuration)
 	}
@@ -107,6 +108,10 @@ func (r *Replica) advanceSubscription() {
 		r.deadline = r.now
 	}
 	r.wasAssisted = client.IsAssisting()
+	r.peers.SetPageTime(0)
+	if r.isPaused {
+		r.peers.SetPageTime(client.GetTransferTime())
+	}
 	if client.IsActive() && client.IsJoinPostponed() {
 		r.followStream()
 	}

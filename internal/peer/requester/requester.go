@@ -165,6 +165,12 @@ func (r *Requester[K]) RemoveRequests(matches func(K) bool) {
 // GetTimeout returns the time after which an attempt counts as failed.
 func (r *Requester[K]) GetTimeout() time.Duration { return r.timeout.value }
 
+// SetMinTimeout replaces Config.MinTimeout, within the configured bounds.
+func (r *Requester[K]) SetMinTimeout(minTimeout time.Duration) {
+	r.timeout.config.MinTimeout = min(max(minTimeout, r.config.MinTimeout), r.config.MaxTimeout)
+	r.timeout.value = max(r.timeout.value, r.timeout.config.MinTimeout)
+}
+
 // TakeDueRequests returns the messages to send now, and the time of the next call. It must
 // also be called after any other change. getRank may be nil if all peers have RankOther.
 func (r *Requester[K]) TakeDueRequests(

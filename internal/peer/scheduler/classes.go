@@ -22,6 +22,9 @@ type limits struct {
 	name string
 	// bytesPerSecond limits all peers together.
 	bytesPerSecond int64
+	// networkBytesPerSecond, unless it is 0, is divided among the validators, because requests spread over all of
+	// them. It lowers bytesPerSecond, at most to minPeerBytesPerSecond.
+	networkBytesPerSecond int64
 	// A peer's rate is its share of bytesPerSecond, and at least minPeerBytesPerSecond.
 	minPeerBytesPerSecond int64
 	// A peer can save its rate for a second, or for longer up to minPeerBurstBytes.
@@ -55,9 +58,16 @@ var classLimits = [ClassCount]limits{
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
 	},
 	ClassCatchUp: {
-		name: "catch_up", bytesPerSecond: 16 << 20,
+		name: "catch_up", bytesPerSecond: 64 << 20, networkBytesPerSecond: 512 << 20,
 		minPeerBytesPerSecond: 2 << 20, minPeerBurstBytes: 2 << 20,
 		requestCost: 8 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 512 << 10,
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
 	},
+}
+
+func (l *limits) computeRate(validatorCount int) int64 {
+	if l.networkBytesPerSecond == 0 {
+		return l.bytesPerSecond
+	}
+	return min(l.bytesPerSecond, max(l.networkBytesPerSecond/int64(validatorCount), l.minPeerBytesPerSecond))
 }

@@ -103,10 +103,11 @@ func New(weights []chain.Weight, uplink Uplink) *Scheduler {
 	s := &Scheduler{uplink: uplink}
 	for class := range s.classes {
 		limits := &classLimits[class]
+		rate := limits.computeRate(len(weights))
 		s.classes[class] = classState{
-			limits: limits, bucket: tokenbucket.New(limits.bytesPerSecond, limits.bytesPerSecond/2),
+			limits: limits, bucket: tokenbucket.New(rate, rate/2),
 			spare:     tokenbucket.New(limits.spareBytesPerSecond, limits.spareBurstBytes),
-			peerRates: tokenbucket.DivideRate(limits.bytesPerSecond, weights),
+			peerRates: tokenbucket.DivideRate(rate, weights),
 			queues:    map[transport.PeerID]*peerQueue{},
 		}
 	}
@@ -148,7 +149,8 @@ func (s *Scheduler) EnqueueResponse(
 		return max(refillWait, maxRefillWait)
 	}
 	if len(queue.builders) == 0 {
-		queue.startTag = max(queue.startTag, state.virtualTime)
+		// A peer that was idle precedes the busy ones of the current turn.
+		queue.startTag = max(queue.startTag, state.virtualTime-1)
 		state.waiting = append(state.waiting, queue)
 	}
 	queue.builders = append(queue.builders, build)

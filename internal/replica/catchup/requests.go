@@ -54,6 +54,7 @@ func (c *Client) initializeRequests() {
 		Weights: c.config.Network.Validators.Weights, IsUsable: c.isConnected,
 		Random:      rand.New(rand.NewPCG(c.config.Seed, 0)),
 		MaxInFlight: 64, MaxInFlightPerPeer: 3, MinTimeout: time.Second, MaxTimeout: 8 * time.Second,
+		MaxBackoff: maxBackoff,
 	}
 	c.ranges = requester.New[request](config)
 	config.MinTimeout, config.MaxTimeout = 1500*time.Millisecond, 16*time.Second
@@ -80,6 +81,9 @@ func (c *Client) selectRequester(key request) *requester.Requester[request] {
 func (c *Client) listRequesters() [3]*requester.Requester[request] {
 	return [...]*requester.Requester[request]{c.polls, c.ranges, c.chunks}
 }
+
+// GetTransferTime returns the time that a window of at least 256 KiB last took to arrive, or 0.
+func (c *Client) GetTransferTime() time.Duration { return c.window.lastResponseTime }
 
 func (c *Client) hasCredit() bool { return c.requestedBytes < c.window.bytes }
 

@@ -40,7 +40,7 @@ func TestFloodingPeersAreLimitedAndDoNotStarveAnother(t *testing.T) {
 	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 128, 9, 100_000)}, 9)
 	const duration, correctPeer = 20 * time.Second, 63
 	flood := request{query: queryBlocks, height: 1, argument: math.MaxUint64}.encodeMessage()
-	for floodingPeerCount, expectedRate := range map[int]int{1: 2 << 20, 20: 16 << 20} {
+	for floodingPeerCount, expectedRate := range map[int]int{1: 2 << 20, 20: 4 << 20} {
 		server, recorder := newRecordedServer(source)
 		for now := time.Duration(0); now < duration; now += 10 * time.Millisecond {
 			for peer := range floodingPeerCount {

@@ -76,3 +76,36 @@ func TestValidatorGetsNoProposalsWhileItCatchesUp(t *testing.T) {
 		}
 	}
 }
+
+// No units reach validator 3, as if its link carried the certified blocks and nothing more.
+func TestValidatorThatCannotJoinFollowsUntilTheChainNeedsIt(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 4)
+	scenario.Parameters.EraRounds, scenario.EraChanges = 64, 1
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: time.Second, Duration: 10 * time.Second}}
+	scenario.script = func(r *run) {
+		subject := r.nodes[3]
+		r.dropsMessage = func(_, receiver *node, message []byte) bool {
+			return receiver == subject && r.now > time.Second && wire.IsBoundToEra(message[0])
+		}
+		r.runWhen(func() bool { return subject.getStatus().State == replica.StateObserving }, func() {
+			subject.application.Submit("forwarded")
+			r.runAt(r.now+5*time.Second, func() {
+				status := subject.getStatus()
+				if status.State != replica.StateObserving || status.FinalizedHeight+10 < r.finalHeight ||
+					!subject.application.IsExecuted("forwarded") {
+					t.Errorf("state is %s at height %d of %d", status.State, status.FinalizedHeight, r.finalHeight)
+				}
+				stopTime, resumedHeight := r.now, r.finalHeight+5
+				r.dropsMessage = nil
+				r.stopUntil(r.nodes[2], func() bool {
+					if r.finalHeight >= resumedHeight && r.now > stopTime+6*time.Second {
+						t.Errorf("the chain resumed after %s", r.now-stopTime)
+					}
+					return r.finalHeight >= resumedHeight
+				})
+			})
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultKill)
+}
