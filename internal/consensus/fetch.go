@@ -73,6 +73,14 @@ func (c *Core) scheduleFetch() {
 	c.fetchAt = min(c.fetchAt, c.now+min(c.config.Peers.units.GetTimeout(), maxRequestBackoff)/3)
 }
 
+// HandleCertifiedBlock makes the core fetch units at once if it lacks the block of
+// commit. Proposals that are many rounds ahead are dropped, and so start no fetch.
+func (c *Core) HandleCertifiedBlock(commit chain.Commit) {
+	if !c.isBehind && commit.Height > c.graph.Genesis.Height && c.graph.FindBlock(commit.BlockID) == nil {
+		c.isBehind, c.fetchAt = true, c.now
+	}
+}
+
 // fetchNow requests the dependencies of all pending units at once, and for the rest of the round.
 func (c *Core) fetchNow() { c.fetchAt, c.urgentRoundCount = c.now, c.round+1 }
 

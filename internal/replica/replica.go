@@ -177,6 +177,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	if r.err == nil && r.isValidator {
 		r.advanceStartup()
 		r.resumeCore()
+		r.reportCertifiedBlock()
 		for r.err == nil && r.isRunning && r.advanceCore() {
 		}
 		r.requestCheckpoint()

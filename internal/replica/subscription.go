@@ -78,6 +78,13 @@ func (r *Replica) resetSubscription(peer chain.ValidatorIndex) {
 	}
 }
 
+// reportCertifiedBlock tells the core of the latest block that the stream has proven.
+func (r *Replica) reportCertifiedBlock() {
+	if r.isRunning && r.catchUp.IsAssisting() {
+		r.core.HandleCertifiedBlock(r.catchUp.GetProvenCommit())
+	}
+}
+
 func (r *Replica) advanceSubscription() {
 	client := r.catchUp
 	if !r.isCoreBehind {

@@ -38,8 +38,8 @@ type blockState struct {
 	blockFailureCount int
 }
 
-// getProvenCommit returns the commit that the next chain of commits must extend.
-func (c *Client) getProvenCommit() chain.Commit {
+// GetProvenCommit returns the commit that the next chain of commits must extend.
+func (c *Client) GetProvenCommit() chain.Commit {
 	if len(c.queue) == 0 {
 		return c.config.Store.GetLastCommit()
 	}
@@ -48,7 +48,7 @@ func (c *Client) getProvenCommit() chain.Commit {
 
 // findQueued returns nil unless the block at height is in the queue.
 func (c *Client) findQueued(height chain.Height) *queuedBlock {
-	if len(c.queue) == 0 || height < c.queue[0].commit.Height || height > c.getProvenCommit().Height {
+	if len(c.queue) == 0 || height < c.queue[0].commit.Height || height > c.GetProvenCommit().Height {
 		return nil
 	}
 	return &c.queue[height-c.queue[0].commit.Height]
@@ -92,7 +92,7 @@ func (c *Client) clearQueue() {
 
 // queueCommits appends the commits of received that are new. Its first height is at most one above the proven one.
 func (c *Client) queueCommits(received *response) error {
-	commits, proven := received.commits, c.getProvenCommit()
+	commits, proven := received.commits, c.GetProvenCommit()
 	if len(commits) == 0 || commits[0].Height != received.height || commits[len(commits)-1] != received.certificate.Commit {
 		return fmt.Errorf("%w: %d commits do not lead from height %d to the certificate",
 			chain.ErrInvalid, len(commits), received.height)

@@ -193,7 +193,7 @@ func (c *Client) IsAssisting() bool { return c.mode == modePrefetching || c.mode
 // GetProgress returns the current Progress.
 func (c *Client) GetProgress() Progress {
 	progress := Progress{
-		Phase: "blocks", Height: c.getHeight(), TargetHeight: max(c.getProvenCommit().Height, c.getTargetHeight()),
+		Phase: "blocks", Height: c.getHeight(), TargetHeight: max(c.GetProvenCommit().Height, c.getTargetHeight()),
 		WindowBytes: c.window.bytes, QueuedBytes: c.queuedBytes, IsCurrent: c.isCurrent,
 	}
 	if c.snapshot != nil {

@@ -85,7 +85,7 @@ func TestRebuildingASegmentIndexIsCharged(t *testing.T) {
 func TestMessagesMatchGoldenVectors(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 1, 10, 1)
 	answer := &response{
-		request: request{queryBlocks, 4, 5}, retryAfter: time.Second, earliest: 2, last: 3, checkpoint: blocks.BuildCheckpoint(10), certificate: blocks.BuildCertificate(9),
+		request: request{query: queryBlocks, height: 4, argument: 5}, retryAfter: time.Second, earliest: 2, last: 3, checkpoint: blocks.BuildCheckpoint(10), certificate: blocks.BuildCertificate(9),
 		commits: []chain.Commit{blocks.Records[9].Commit}, records: blocks.Records[9:10], content: []byte("content"),
 	}
 	chaintest.CheckGolden(t, "request", request{query: queryChunk, height: 2, argument: 3}.encodeMessage())

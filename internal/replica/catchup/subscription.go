@@ -36,7 +36,7 @@ func (c *Client) startSubscription(peer transport.PeerID) {
 	if c.mode == modeMonitoring || (c.requestedBytes != 0 && !c.isCaughtUp()) {
 		return
 	}
-	c.source, c.credit, c.pushedHeight = peer, 0, c.getProvenCommit().Height
+	c.source, c.credit, c.pushedHeight = peer, 0, c.GetProvenCommit().Height
 	c.sendRequest(peer, request{query: querySubscribe, height: c.pushedHeight + 1, argument: uint64(c.getTargetEra())})
 }
 
@@ -73,12 +73,12 @@ func (c *Client) advanceSubscription() {
 		c.scheduleAdvance(c.pollAt)
 		return
 	}
-	next := c.getProvenCommit().Height + 1
+	next := c.GetProvenCommit().Height + 1
 	c.addRequest(request{query: queryCommits, height: next, argument: uint64(c.getTargetEra())}, 0)
 }
 
 func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
-	provenHeight := c.getProvenCommit().Height
+	provenHeight := c.GetProvenCommit().Height
 	if received.certificate == nil && (received.earliest > received.height || c.getTargetHeight() > provenHeight) {
 		return errUnavailable
 	}
@@ -87,7 +87,7 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 			return err
 		}
 	}
-	polledHeight := c.getProvenCommit().Height
+	polledHeight := c.GetProvenCommit().Height
 	isLatest := polledHeight == provenHeight || received.last <= polledHeight
 	polled := marker{height: max(polledHeight, c.getTargetHeight()), learnedAt: c.openRequests[received.request].addedAt}
 	c.roundTrip = min(cmp.Or(c.roundTrip, noDeadline), c.now-polled.learnedAt)
@@ -108,7 +108,7 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 
 func (c *Client) handlePush(received *response) error {
 	c.credit -= received.size
-	if received.certificate == nil || received.height > c.getProvenCommit().Height+1 {
+	if received.certificate == nil || received.height > c.GetProvenCommit().Height+1 {
 		// The source lacks the blocks, or the push belongs to an earlier subscription.
 		c.cancelSubscription()
 		return nil
@@ -116,6 +116,6 @@ func (c *Client) handlePush(received *response) error {
 	if err := c.queueCommits(received); err != nil {
 		return err
 	}
-	c.pushedHeight = min(received.certificate.Commit.Height, c.getProvenCommit().Height)
+	c.pushedHeight = min(received.certificate.Commit.Height, c.GetProvenCommit().Height)
 	return c.queueRecords(received)
 }
