@@ -23,9 +23,17 @@ type plantedBug struct {
 var plantedBugs = []plantedBug{
 	{
 		name: "count units instead of senders", path: "internal/consensus/finality/levels.go",
-		original:    "sum += weights[index] &^ chain.Weight((int64(entry)-starts[index])>>63)",
-		replacement: "sum += weights[index] * chain.Weight(max(0, int64(entry)-starts[index]+1))",
-		suite:       "scramble", expectedChecks: "order|halt",
+		original: "citedWeight := b.planes.sumWeight(b.cited)",
+		replacement: `var citedWeight chain.Weight
+			for _, first := range b.current {
+				senders := newBitmap(len(b.weights))
+				senders.setIntersection(first.senders, b.senders)
+				for sender := range senders.iterateValidators() {
+					earlierCount := b.citations.openBoundary(first.slot).earlierCounts[sender]
+					citedWeight += b.weights[sender] * chain.Weight(max(panorama.GetEntries()[sender], earlierCount)-earlierCount)
+				}
+			}`,
+		suite: "scramble", expectedChecks: "order|halt|summit_proof",
 	},
 	{
 		name: "skip rule V3", path: "internal/consensus/dag/validate.go",

@@ -10,6 +10,8 @@ import (
 type Block struct {
 	ID     chain.Hash
 	Height chain.Height
+	// Index numbers the blocks of the DAG densely from 0.
+	Index int
 	// Parent and Header are nil in the era's genesis block.
 	Parent *Block
 	Header *chain.Block
@@ -18,8 +20,8 @@ type Block struct {
 	jump *Block
 }
 
-func newBlock(header *chain.Block, parent *Block) *Block {
-	block := &Block{ID: header.ID, Height: header.Height, Parent: parent, Header: header, jump: parent}
+func newBlock(header *chain.Block, parent *Block, index int) *Block {
+	block := &Block{ID: header.ID, Index: index, Height: header.Height, Parent: parent, Header: header, jump: parent}
 	if parent.Height-parent.jump.Height == parent.jump.Height-parent.jump.jump.Height {
 		block.jump = parent.jump.jump
 	}

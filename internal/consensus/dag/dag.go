@@ -149,6 +149,9 @@ func (d *DAG) GetLatest(validator chain.ValidatorIndex) *Unit {
 // GetPanoramaCount returns the number of distinct panoramas, which bounds Panorama.Index.
 func (d *DAG) GetPanoramaCount() int { return d.panoramaCount }
 
+// GetBlockCount returns the number of blocks, which bounds Block.Index.
+func (d *DAG) GetBlockCount() int { return len(d.blocks) }
+
 // FindUnit returns the unit with the given creator, sequence and id, or nil.
 func (d *DAG) FindUnit(creator chain.ValidatorIndex, sequence uint32, id chain.Hash) *Unit {
 	if units := d.chains[creator]; int(sequence) < len(units) && units[sequence].ID == id {

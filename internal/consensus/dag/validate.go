@@ -149,7 +149,7 @@ func (d *DAG) checkBody(candidate *Candidate) (*checkedBody, error) {
 			return nil, err
 		}
 		if vote == nil {
-			vote = newBlock(candidate.Block, panorama.Majority)
+			vote = newBlock(candidate.Block, panorama.Majority, len(d.blocks))
 		}
 	} else if vote == nil || !d.AllowsVote(panorama, vote) {
 		return nil, newRuleError("V3", "vote %s is not allowed with majority block %s", body.Vote, panorama.Majority.ID)

@@ -114,21 +114,26 @@ func (b *dagBuilder) citeLatestUnits() *dag.Panorama {
 	return b.resolveCitations(&dag.Citations{Entries: entries})
 }
 
-// addPipelinedRound adds a proposal and one confirmation by each other of the
-// first activeCount validators. If isDistinct is set, each confirmation cites
-// those before it, so all panoramas differ.
-func (b *dagBuilder) addPipelinedRound(round chain.Round, activeCount int, isDistinct bool) {
-	vote, leader := b.graph.Genesis, int(round)%activeCount
+// addPipelinedRound adds a proposal and one confirmation by each other of the first activeCount
+// validators. The last distinctCount of them cite the confirmations before them, so their
+// panoramas differ. The others share one body.
+func (b *dagBuilder) addPipelinedRound(round chain.Round, activeCount, distinctCount int) {
+	var proposal *dag.Unit
+	vote := b.graph.Genesis
 	if round > 0 {
-		vote = b.addUnit(chain.ValidatorIndex(leader), round, chain.PhaseProposal, b.citeLatestUnits(), vote).Vote
+		proposal = b.addUnit(chain.ValidatorIndex(int(round)%activeCount), round, chain.PhaseProposal, b.citeLatestUnits(), vote)
+		vote = proposal.Vote
 	}
 	panorama := b.citeLatestUnits()
-	for index := range activeCount {
-		if isDistinct {
-			panorama = b.citeLatestUnits()
-		}
-		if index != leader || round == 0 {
-			b.addUnit(chain.ValidatorIndex(index), round, chain.PhaseConfirmation, panorama, vote)
+	for creator := range chain.ValidatorIndex(activeCount) {
+		switch {
+		case proposal == nil:
+			b.addUnit(creator, round, chain.PhaseConfirmation, panorama, vote)
+		case creator == proposal.Creator:
+		case int(creator) >= activeCount-distinctCount:
+			b.addUnit(creator, round, chain.PhaseConfirmation, b.citeLatestUnits(), vote)
+		default:
+			b.addConfirmation(creator, b.graph.GetLatest(creator), proposal, vote)
 		}
 	}
 }

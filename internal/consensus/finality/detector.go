@@ -2,7 +2,7 @@
 // threshold, the highest block that is final at it.
 //
 // A search has three layers:
-//  1. voteIndex follows each validator's chain and yields level 0 of any block.
+//  1. voteIndex groups the units into columns and keeps level 0 of every block.
 //  2. levelBuilder derives each level from the one below for one quorum weight q.
 //  3. Detector searches over q, the level count k and the height.
 //
@@ -35,7 +35,7 @@ type blockByThreshold [chain.MaxThreshold + 1]*dag.Block
 // Detector evaluates finality on one era's DAG. It is not safe for concurrent use.
 type Detector struct {
 	graph   *dag.DAG
-	votes   voteIndex
+	votes   *voteIndex
 	builder levelBuilder
 	quorums quorumTable
 
@@ -52,7 +52,8 @@ type Detector struct {
 // NewDetector returns a detector whose latches are at the genesis block of graph.
 func NewDetector(graph *dag.DAG) *Detector {
 	quorums := newQuorumTable(graph.Validators, graph.Validators.GetBanCredit(graph.Start.Block))
-	detector := &Detector{graph: graph, votes: newVoteIndex(graph), builder: newLevelBuilder(graph), quorums: quorums}
+	votes := newVoteIndex(graph)
+	detector := &Detector{graph: graph, votes: votes, builder: newLevelBuilder(votes), quorums: quorums}
 	for threshold := range detector.latches {
 		detector.latches[threshold], detector.returned[threshold] = graph.Genesis, graph.Genesis
 	}
@@ -144,5 +145,7 @@ func (d *Detector) DetectAll() {
 // beginSearch reads the new units and returns the highest block that a quorum supports.
 func (d *Detector) beginSearch() *dag.Block {
 	d.candidateCount = 0
-	return d.votes.updateVotes()
+	d.builder.readNewUnits()
+	d.builder.latestColumns = d.votes.appendLatestColumns(d.builder.latestColumns[:0])
+	return d.votes.quorumBlock
 }

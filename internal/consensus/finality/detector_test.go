@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
@@ -44,7 +45,7 @@ func TestThresholdsGrowWithRounds(t *testing.T) {
 		builder := newEqualWeightBuilder(t, 300)
 		detector := NewDetector(builder.graph)
 		for round := range chain.Round(12) {
-			builder.addPipelinedRound(round, testCase.activeCount, false)
+			builder.addPipelinedRound(round, testCase.activeCount, 0)
 			detector.DetectAll()
 		}
 		var heights chain.FinalHeights
@@ -62,7 +63,7 @@ func TestThresholdsGrowWithRounds(t *testing.T) {
 func TestLatchDoesNotSuppressSummit(t *testing.T) {
 	builder := newEqualWeightBuilder(t, 4)
 	for round := range chain.Round(4) {
-		builder.addPipelinedRound(round, 4, false)
+		builder.addPipelinedRound(round, 4, 0)
 	}
 	detector, latest := NewDetector(builder.graph), builder.graph.GetLatest(0).Vote
 	detector.Latch(latest, chain.MaxThreshold)
@@ -76,7 +77,7 @@ func TestLatchDoesNotSuppressSummit(t *testing.T) {
 
 func TestConflictFreezesLowerThresholds(t *testing.T) {
 	builder := newEqualWeightBuilder(t, 4)
-	builder.addPipelinedRound(0, 4, false)
+	builder.addPipelinedRound(0, 4, 0)
 	panorama, genesis := builder.citeLatestUnits(), builder.graph.Genesis
 	first := builder.addUnit(0, 1, chain.PhaseProposal, panorama, genesis).Vote
 	second := builder.addUnit(1, 1, chain.PhaseProposal, panorama, genesis).Vote
@@ -105,43 +106,51 @@ func TestConflictFreezesLowerThresholds(t *testing.T) {
 	}
 }
 
-// BenchmarkRound times the detector's work for the last round of a DAG of 300 validators.
+// BenchmarkRound reports the detector's median time per round, with warm caches, in the first and
+// the last 32 rounds of an era.
 func BenchmarkRound(b *testing.B) {
 	for _, shape := range []struct {
-		name                   string
-		activeCount            int
-		isDistinct, isStalling bool
+		name                                       string
+		validatorCount, activeCount, distinctCount int
 	}{
-		{"shared", 300, false, false}, {"absent", 260, false, false}, {"bare_quorum", 201, false, false},
-		{"distinct", 300, true, false}, {"distinct_bare_quorum", 201, true, false}, {"stalled", 300, false, true},
+		{"shared", 300, 300, 0}, {"absent", 300, 260, 0}, {"bare_quorum", 300, 201, 0}, {"hostile", 300, 300, 40},
+		{"distinct", 300, 300, 300}, {"distinct_bare_quorum", 300, 201, 300}, {"stalled", 300, 300, 0},
+		{"uneven", 300, 260, 0}, {"thousand", 1000, 870, 0}, {"thousand_hostile", 1000, 1000, 133},
 	} {
-		for _, roundCount := range []chain.Round{12, 256} {
-			builder := newEqualWeightBuilder(b, 300)
-			detector := NewDetector(builder.graph)
-			for round := range roundCount {
-				detector.Detect(chain.NetworkThreshold)
-				detector.DetectAll()
-				if shape.isStalling && round > 3 {
-					builder.addOrphanedRound(round)
-				} else {
-					builder.addPipelinedRound(round, shape.activeCount, shape.isDistinct)
-				}
+		b.Run(shape.name, func(b *testing.B) {
+			weights := slices.Repeat([]chain.Weight{1}, shape.validatorCount)
+			for index := 0; shape.name == "uneven" && index < len(weights); index++ {
+				weights[index] = 1e12 / chain.Weight(index+100)
 			}
-			before, voters := *detector, slices.Clone(detector.votes.voters)
-			runFromState := func(name string, detect func()) {
-				b.Run(fmt.Sprintf("%s/%s/rounds=%d", name, shape.name, roundCount), func(b *testing.B) {
-					for b.Loop() {
-						detector.latches, detector.returned = before.latches, before.returned
-						copy(detector.votes.voters, voters)
-						detect()
-					}
-					if hasGrown := detector.latches != before.latches; hasGrown == shape.isStalling {
-						b.Fatalf("latches changed: %t", hasGrown)
+			for b.Loop() {
+				builder := newDAGBuilder(b, weights)
+				measureDetector(b, builder, func(round chain.Round) {
+					if shape.name == "stalled" && round > 3 {
+						builder.addOrphanedRound(round)
+					} else {
+						builder.addPipelinedRound(round, shape.activeCount, shape.distinctCount)
 					}
 				})
 			}
-			runFromState("Detect", func() { detector.Detect(chain.NetworkThreshold) })
-			runFromState("DetectAll", detector.DetectAll)
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+func measureDetector(b *testing.B, builder *dagBuilder, addRound func(chain.Round)) {
+	detector, samples := NewDetector(builder.graph), map[string][]time.Duration{}
+	for round := range chain.Round(256) {
+		addRound(round)
+		begin := time.Now()
+		detector.Detect(chain.NetworkThreshold)
+		middle := time.Now()
+		detector.DetectAll()
+		samples["all"], samples["one"] = append(samples["all"], time.Since(middle)), append(samples["one"], middle.Sub(begin))
+	}
+	for name, durations := range samples {
+		for part, window := range map[string][]time.Duration{"early": durations[:32], "late": durations[224:]} {
+			slices.Sort(window)
+			b.ReportMetric(window[16].Seconds()*1e6, fmt.Sprintf("%s-%s-µs", name, part))
 		}
 	}
 }

@@ -1,21 +1,39 @@
 package finality
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 )
 
-// level is one set C_i of a summit. It holds, for each validator, the entry of
-// its first unit in the set, or excluded. The set has all its later units too.
-type level []int64
+// cohort is the senders whose first unit in a level is at slot.
+type cohort struct {
+	slot    chain.Slot
+	senders bitmap
+}
 
-// excluded is greater than every entry, dag.Faulty included.
-const excluded = 1 << 40
+// level is one set C_i of a summit: the first units of its senders, in disjoint cohorts, and all
+// their later units. Slots ascend along a chain, so a slot identifies a unit of a sender.
+type level []cohort
 
-// citedWeight memoizes the weight that one panorama cites in the current level.
-type citedWeight struct {
-	generation uint64
-	weight     chain.Weight
+// openCohort returns the senders at slot, and adds an empty cohort if there is none. It reuses the
+// bitmaps beyond the length of l.
+func (l *level) openCohort(slot chain.Slot, validatorCount int) bitmap {
+	for _, existing := range slices.Backward(*l) {
+		if existing.slot == slot {
+			return existing.senders
+		}
+	}
+	*l = slices.Grow(*l, 1)[:len(*l)+1]
+	added := &(*l)[len(*l)-1]
+	if added.senders == nil {
+		added.senders = newBitmap(validatorCount)
+	}
+	added.slot = slot
+	clear(added.senders)
+	return added.senders
 }
 
 // levelBuilder computes the maximal summit for a level 0 and a quorum weight q.
@@ -25,41 +43,52 @@ type citedWeight struct {
 //     of weight under q, until none is left to remove. What remains is C'_i.
 //  2. Find each remaining sender's first unit that cites weight q in C'_i.
 //
-// A unit is in its own downset, so it always counts its creator.
+// Both steps judge a whole column at once. A unit is in its own downset, so it always counts its creator.
 type levelBuilder struct {
-	graph   *dag.DAG
-	weights []chain.Weight
-	// limits, unless nil, restricts the DAG to the units up to these entries of the first chains.
-	limits []dag.Entry
-	// current is C_i, and C'_i after step 1.
+	votes     *voteIndex
+	citations citationIndex
+	weights   []chain.Weight
+	planes    weightPlanes
+	maxWeight chain.Weight
+	// latestColumns has the latest unit of each sender in the part of the DAG that is searched.
+	latestColumns []column
+	// current, restricted to senders, is C_i, and C'_i after step 1.
 	current, next level
-	// memo is indexed by Panorama.Index. Entries of another generation are stale.
-	memo       []citedWeight
-	generation uint64
-	// latestPanoramas are the distinct panoramas of the senders' latest units.
-	latestPanoramas []*dag.Panorama
+	senders       bitmap
+	// The remaining bitmaps are temporaries.
+	members, cited, awaited bitmap
 }
 
-func newLevelBuilder(graph *dag.DAG) levelBuilder {
-	count := graph.Validators.Len()
-	return levelBuilder{graph: graph, weights: graph.Validators.Weights, current: make(level, count), next: make(level, count)}
-}
-
-func (b *levelBuilder) getChain(validator int) []*dag.Unit {
-	units := b.graph.GetChain(chain.ValidatorIndex(validator))
-	if b.limits != nil {
-		return units[:b.limits[validator]]
+func newLevelBuilder(votes *voteIndex) levelBuilder {
+	weights := votes.graph.Validators.Weights
+	count := len(weights)
+	return levelBuilder{
+		votes: votes, citations: citationIndex{graph: votes.graph},
+		weights: weights, planes: newWeightPlanes(weights), maxWeight: slices.Max(weights),
+		senders: newBitmap(count), members: newBitmap(count), cited: newBitmap(count), awaited: newBitmap(count),
 	}
-	return units
 }
 
-// countLevels returns the highest k up to limit for which base starts a
+// readNewUnits brings the indexes up to date with the DAG.
+func (b *levelBuilder) readNewUnits() {
+	b.votes.updateVotes()
+	b.citations.updateBoundaries()
+}
+
+// setLevel makes a copy of bottom the current level.
+func (b *levelBuilder) setLevel(bottom level) {
+	b.current = b.current[:0]
+	clear(b.senders)
+	for _, members := range bottom {
+		b.current.openCohort(members.slot, len(b.weights)).addAll(members.senders)
+		b.senders.addAll(members.senders)
+	}
+}
+
+// countLevels returns the highest k up to limit for which bottom starts a
 // (quorum, k)-summit. If that is limit, advanceLevel then yields the top level.
-func (b *levelBuilder) countLevels(base level, quorum chain.Weight, limit int) int {
-	if missing := b.graph.GetPanoramaCount() - len(b.memo); missing > 0 {
-		b.memo = append(b.memo, make([]citedWeight, missing)...)
-	}
-	copy(b.current, base)
+func (b *levelBuilder) countLevels(bottom level, quorum chain.Weight, limit int) int {
+	b.setLevel(bottom)
 	for levelCount := 1; ; levelCount++ {
 		if !b.pruneSenders(quorum) {
 			return levelCount - 1
@@ -73,77 +102,77 @@ func (b *levelBuilder) countLevels(base level, quorum chain.Weight, limit int) i
 
 // pruneSenders is step 1. It reports whether any sender remains.
 func (b *levelBuilder) pruneSenders(quorum chain.Weight) bool {
-	b.generation++
-	b.latestPanoramas = b.latestPanoramas[:0]
-	var remaining chain.Weight
-	for index, start := range b.current {
-		if start != excluded {
-			remaining += b.weights[index]
-		}
-	}
-	for isStable := false; !isStable; {
-		isStable = true
-		for index, start := range b.current {
-			if start == excluded {
+	for remaining := b.planes.sumWeight(b.senders); remaining >= quorum; {
+		previous := remaining
+		for _, latest := range b.latestColumns {
+			if !b.members.setIntersection(latest.creators, b.senders) || b.keepCitingMembers(latest.panorama, quorum) {
 				continue
 			}
-			units := b.getChain(index)
-			latest := units[len(units)-1]
-			if b.memo[latest.Panorama.Index].generation != b.generation {
-				b.latestPanoramas = append(b.latestPanoramas, latest.Panorama)
-			}
-			if b.getDownsetWeight(latest.Panorama, index) >= quorum {
-				continue
-			}
-			if remaining -= b.weights[index]; remaining < quorum {
+			b.senders.removeAll(latest.creators)
+			b.senders.addAll(b.members)
+			remaining = b.planes.sumWeight(b.senders)
+			if remaining < quorum {
 				return false
 			}
-			isStable, b.current[index] = false, excluded
-			for _, panorama := range b.latestPanoramas {
-				if int64(panorama.GetEntries()[index]) >= start {
-					b.memo[panorama.Index].weight -= b.weights[index]
-				}
-			}
+		}
+		if remaining == previous {
+			return true
 		}
 	}
-	return remaining >= quorum
+	return false
 }
 
 // advanceLevel is step 2. It replaces b.current by the next level.
 func (b *levelBuilder) advanceLevel(quorum chain.Weight) {
-	for index, start := range b.current {
-		if b.next[index] = excluded; start != excluded {
-			units := b.getChain(index)[start-1:]
-			// Step 1 has shown that the last unit qualifies.
-			b.next[index] = start + int64(findFirst(len(units)-1, func(offset int) bool {
-				return b.getDownsetWeight(units[offset].Panorama, index) >= quorum
-			}))
+	b.next = b.next[:0]
+	slices.SortFunc(b.current, func(left, right cohort) int { return cmp.Compare(left.slot, right.slot) })
+	// awaited has the senders that are in the current level at slot, and not yet in the next one.
+	// Step 1 has shown that the latest unit of each qualifies, so the loop ends with none.
+	var slot chain.Slot
+	for upcoming := b.current; len(upcoming) != 0 || !b.awaited.isEmpty(); slot++ {
+		if len(upcoming) != 0 && (upcoming[0].slot == slot || b.awaited.isEmpty()) {
+			b.awaited.addIntersection(upcoming[0].senders, b.senders)
+			slot, upcoming = upcoming[0].slot, upcoming[1:]
+		}
+		for _, units := range b.votes.columnsBySlot[slot] {
+			if !b.members.setIntersection(units.creators, b.awaited) {
+				continue
+			}
+			if b.keepCitingMembers(units.panorama, quorum) || !b.members.isEmpty() {
+				b.next.openCohort(slot, len(b.weights)).addAll(b.members)
+				b.awaited.removeAll(b.members)
+			}
 		}
 	}
 	b.current, b.next = b.next, b.current
 }
 
-// getDownsetWeight returns the weight of the senders that have a unit of
-// b.current in the downset of a unit of b.current with panorama and creator.
-func (b *levelBuilder) getDownsetWeight(panorama *dag.Panorama, creator int) chain.Weight {
-	memo := &b.memo[panorama.Index]
-	if memo.generation != b.generation {
-		*memo = citedWeight{b.generation, sumCitedWeight(panorama.GetEntries(), b.current, b.weights)}
+// keepCitingMembers removes from b.members, which are senders with a unit of the current level
+// that has panorama, those whose downset has senders of that level of weight under quorum. It
+// returns true only if it has removed none.
+func (b *levelBuilder) keepCitingMembers(panorama *dag.Panorama, quorum chain.Weight) bool {
+	clear(b.cited)
+	for _, first := range b.current {
+		if first.slot <= panorama.MaxSlot {
+			b.cited.addIntersection(first.senders, b.citations.getCitedFrom(panorama, first.slot))
+		}
 	}
-	if int64(panorama.GetEntries()[creator]) < b.current[creator] {
-		return memo.weight + b.weights[creator]
+	b.cited.setIntersection(b.cited, b.senders)
+	citedWeight := b.planes.sumWeight(b.cited)
+	if citedWeight >= quorum {
+		return true
 	}
-	return memo.weight
-}
-
-// sumCitedWeight returns the weight of the validators whose entry reaches its
-// start. It has no branch on the data, which hostile panoramas would make unpredictable.
-func sumCitedWeight(entries []dag.Entry, starts level, weights []chain.Weight) (sum chain.Weight) {
-	starts, weights = starts[:len(entries)], weights[:len(entries)]
-	for index, entry := range entries {
-		sum += weights[index] &^ chain.Weight((int64(entry)-starts[index])>>63)
+	if citedWeight+b.maxWeight < quorum {
+		clear(b.members)
+		return false
 	}
-	return sum
+	b.members.removeAll(b.cited)
+	for creator := range b.members.iterateValidators() {
+		if citedWeight+b.weights[creator] < quorum {
+			b.members.removeValidator(creator)
+		}
+	}
+	return false
 }
 
 // findFirst returns the lowest index in [0, count) at which the monotonic

@@ -1,6 +1,7 @@
 package finality
 
 import (
+	"encoding/binary"
 	"flag"
 	"maps"
 	"math/rand/v2"
@@ -23,6 +24,8 @@ type naiveDetector struct {
 	downsets map[*dag.Unit]unitSet
 	// thresholds holds the highest threshold that each block has had.
 	thresholds map[*dag.Block]chain.Percent
+	// limit, unless nil, restricts the DAG to the downset of that unit.
+	limit *dag.Unit
 }
 
 // getDownset returns unit and everything below it.
@@ -61,7 +64,11 @@ func (n *naiveDetector) buildSummit(block *dag.Block, quorum chain.Weight) []uni
 	levels := []unitSet{{}}
 	for index := range n.graph.Validators.Len() {
 		validator := chain.ValidatorIndex(index)
-		for unit := n.graph.GetLatest(validator); !n.graph.IsFaulty(validator) && unit != nil && unit.Vote.Supports(block); unit = unit.PreviousUnit {
+		unit := n.graph.GetLatest(validator)
+		for n.limit != nil && unit != nil && !n.getDownset(n.limit)[unit] {
+			unit = unit.PreviousUnit
+		}
+		for ; !n.graph.IsFaulty(validator) && unit != nil && unit.Vote.Supports(block); unit = unit.PreviousUnit {
 			levels[0][unit] = true
 		}
 	}
@@ -139,6 +146,8 @@ type comparison struct {
 	threshold chain.Percent
 	returned  *dag.Block
 	summits   map[*Summit]unitSet
+	// deepClaimCount is the number of compared claims with more than one level.
+	deepClaimCount int
 }
 
 func (c *comparison) compareLatches() {
@@ -184,6 +193,28 @@ func (c *comparison) compareCoverage() {
 	}
 }
 
+// compareClaims checks the members of each claim against the summit in the downset of its proposal.
+func (c *comparison) compareClaims() {
+	for _, proposal := range c.graph.GetUnits() {
+		if proposal.Body.Phase != chain.PhaseProposal || proposal.Panorama.GetFaultyWeight() != c.graph.GetFaultyWeight() {
+			continue
+		}
+		c.naive.limit = proposal
+		for _, claim := range c.detector.ListClaims(proposal) {
+			levels := c.naive.buildSummit(c.graph.FindBlock(claim.BlockID), claim.Quorum)
+			if len(levels) < claim.LevelCount {
+				c.test.Fatalf("claim %+v has only %d levels below its confirmations", claim, len(levels))
+			}
+			top := levels[claim.LevelCount-1]
+			expected := binary.LittleEndian.AppendUint64(nil, listSenders(top, top))[:len(claim.Members)]
+			if !slices.Equal(claim.Members, expected) {
+				c.test.Fatalf("claim is %+v, expected members %v", claim, expected)
+			}
+			c.deepClaimCount += min(1, claim.LevelCount-1)
+		}
+	}
+}
+
 func runComparison(t *testing.T, seed uint64) *comparison {
 	random := rand.New(rand.NewPCG(seed, 0))
 	weights, maxWeight := make([]chain.Weight, 4+random.IntN(6)), 1+random.IntN(6)
@@ -198,7 +229,7 @@ func runComparison(t *testing.T, seed uint64) *comparison {
 	builder := newDAGBuilder(t, weights)
 	graph := builder.graph
 	run := &comparison{
-		dagBuilder: builder, naive: naiveDetector{graph, map[*dag.Unit]unitSet{}, map[*dag.Block]chain.Percent{}},
+		dagBuilder: builder, naive: naiveDetector{graph, map[*dag.Unit]unitSet{}, map[*dag.Block]chain.Percent{}, nil},
 		detector: NewDetector(graph), single: NewDetector(graph), threshold: chain.Percent(1 + random.IntN(50)),
 		returned: graph.Genesis, summits: map[*Summit]unitSet{},
 	}
@@ -217,11 +248,12 @@ func runComparison(t *testing.T, seed uint64) *comparison {
 	}
 	run.compareLatches()
 	run.compareCoverage()
+	run.compareClaims()
 	return run
 }
 
 func TestDetectorMatchesNaiveDefinition(t *testing.T) {
-	levelCounts, forkedCount, lateCount := map[int]int{}, 0, 0
+	levelCounts, forkedCount, lateCount, deepClaimCount := map[int]int{}, 0, 0, 0
 	for seed := range uint64(*seedCount) {
 		run := runComparison(t, seed)
 		for summit := range run.summits {
@@ -230,6 +262,7 @@ func TestDetectorMatchesNaiveDefinition(t *testing.T) {
 		if run.graph.GetFaultyWeight() > 0 && len(run.summits) > 0 {
 			forkedCount++
 		}
+		deepClaimCount += run.deepClaimCount
 		isLate := func(unit *dag.Unit) bool { return run.graph.GetCited(unit.Panorama, unit.Creator) != unit.PreviousUnit }
 		if len(run.summits) > 0 && slices.ContainsFunc(run.graph.GetUnits(), isLate) {
 			lateCount++
@@ -240,7 +273,7 @@ func TestDetectorMatchesNaiveDefinition(t *testing.T) {
 	}
 	t.Logf("summits by level count: %v; DAGs with summits and equivocators: %d, and late shared-body confirmations: %d",
 		levelCounts, forkedCount, lateCount)
-	if forkedCount == 0 || lateCount == 0 || slices.Contains([]int{levelCounts[1], levelCounts[2], levelCounts[3]}, 0) {
-		t.Fatal("the random DAGs do not cover equivocators, late confirmations and summits of 1 to 3 levels")
+	if forkedCount == 0 || slices.Contains([]int{lateCount, deepClaimCount, levelCounts[1], levelCounts[2], levelCounts[3]}, 0) {
+		t.Fatal("the random DAGs do not cover equivocators, late confirmations, deep claims and summits of 1 to 3 levels")
 	}
 }

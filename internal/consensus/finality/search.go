@@ -36,8 +36,8 @@ func (d *Detector) CountLevels(threshold chain.Percent, weight chain.Weight) int
 
 // candidate is what one search has learned about one block.
 type candidate struct {
-	block *dag.Block
-	base  level
+	block  *dag.Block
+	bottom level
 	// failedQuorums holds, by level count, the lowest q that is known to have no summit.
 	failedQuorums [chain.MaxLevelCount + 1]chain.Weight
 	// isBounded is set once the level count was bounded with the lowest q of a threshold.
@@ -54,14 +54,14 @@ func (d *Detector) getCandidate(block *dag.Block) *candidate {
 		}
 	}
 	if d.candidateCount == len(d.candidates) {
-		d.candidates = append(d.candidates, &candidate{base: make(level, d.graph.Validators.Len())})
+		d.candidates = append(d.candidates, new(candidate))
 	}
 	added := d.candidates[d.candidateCount]
 	d.candidateCount++
-	*added = candidate{block: block, base: added.base}
-	weight := d.votes.fillBaseLevel(added.base, block)
+	support := d.votes.supports[block.Index]
+	*added = candidate{block: block, bottom: support.bottom}
 	for levelCount := range added.failedQuorums {
-		added.failedQuorums[levelCount] = weight + 1
+		added.failedQuorums[levelCount] = support.weight + 1
 	}
 	return added
 }
@@ -71,7 +71,7 @@ func (d *Detector) hasSummit(subject *candidate, quorum chain.Weight, levelCount
 	if quorum >= subject.failedQuorums[levelCount] {
 		return false
 	}
-	reached := d.builder.countLevels(subject.base, quorum, levelCount)
+	reached := d.builder.countLevels(subject.bottom, quorum, levelCount)
 	if reached == levelCount {
 		subject.quorum, subject.levelCount = quorum, levelCount
 		return true

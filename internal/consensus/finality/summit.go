@@ -1,6 +1,8 @@
 package finality
 
 import (
+	"slices"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 )
@@ -13,22 +15,16 @@ type Summit struct {
 	LevelCount int
 
 	graph *dag.DAG
-	// topUnits holds each sender's first unit of the top level.
-	topUnits []*dag.Unit
+	top   level
 }
 
 // buildSummit returns the last summit that was found for subject.
 func (d *Detector) buildSummit(subject *candidate) *Summit {
-	summit := &Summit{
-		Block: subject.block, Quorum: subject.quorum, LevelCount: subject.levelCount,
-		graph: d.graph, topUnits: make([]*dag.Unit, 0, len(subject.base)),
-	}
-	d.builder.countLevels(subject.base, subject.quorum, subject.levelCount)
+	d.builder.countLevels(subject.bottom, subject.quorum, subject.levelCount)
 	d.builder.advanceLevel(subject.quorum)
-	for index, start := range d.builder.current {
-		if start != excluded {
-			summit.topUnits = append(summit.topUnits, d.graph.GetChain(chain.ValidatorIndex(index))[start-1])
-		}
+	summit := &Summit{Block: subject.block, Quorum: subject.quorum, LevelCount: subject.levelCount, graph: d.graph}
+	for _, first := range d.builder.current {
+		summit.top = append(summit.top, cohort{first.slot, slices.Clone(first.senders)})
 	}
 	return summit
 }
@@ -36,10 +32,15 @@ func (d *Detector) buildSummit(subject *candidate) *Summit {
 // IsCoveredBy reports whether panorama has a correct entry at or above a
 // top-level unit. An entry on another branch of a fork does not count.
 func (s *Summit) IsCoveredBy(panorama *dag.Panorama) bool {
-	for _, top := range s.topUnits {
-		cited := s.graph.GetCited(panorama, top.Creator)
-		if cited != nil && cited.Sequence >= top.Sequence && s.graph.GetAncestor(cited, top.Sequence) == top {
-			return true
+	for _, first := range s.top {
+		for sender := range first.senders.iterateValidators() {
+			cited := s.graph.GetCited(panorama, sender)
+			for cited != nil && cited.IsFork {
+				cited = cited.PreviousUnit
+			}
+			if cited != nil && cited.Body.GetSlot() >= first.slot {
+				return true
+			}
 		}
 	}
 	return false

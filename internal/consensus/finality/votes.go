@@ -2,165 +2,168 @@ package finality
 
 import (
 	"slices"
-	"sort"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 )
 
-// voteRun states that a validator's units from start to its latest all support
-// the ancestor of its latest vote at depth blocks above the era's genesis.
-type voteRun struct {
-	start dag.Entry
-	depth uint32
+// column is a set of first-chain units that have one body, and so one slot, panorama and vote.
+type column struct {
+	panorama *dag.Panorama
+	vote     *dag.Block
+	creators bitmap
 }
 
-// voter summarizes the votes of one validator's first chain.
-type voter struct {
-	// runs ascend strictly in start and in depth.
-	runs      []voteRun
-	unitCount int
-	vote      *dag.Block
-	// group indexes voteIndex.groups, or is -1 if the validator does not count.
-	group int
+// indexedColumn holds all first-chain units of one body.
+type indexedColumn struct {
+	column
+	// latestCreators has the creators, equivocators aside, that have no later unit.
+	latestCreators bitmap
+	// isLatest is set while the column is in voteIndex.latestColumns.
+	isLatest bool
 }
 
-// voteGroup is the validators whose latest vote is block.
-type voteGroup struct {
-	block  *dag.Block
+// blockSupport is level 0 of one block, and the weight of its senders.
+type blockSupport struct {
+	bottom level
 	weight chain.Weight
-	// supportedDepth is the depth of the highest block that both block and a quorum support.
-	supportedDepth uint32
 }
 
-// voteIndex finds the start of each validator's unbroken run of votes for a
-// block without walking its chain. Each unit costs amortized constant time.
+// voteIndex groups the units of the first chains into columns, and keeps level 0 of every block.
+// A unit costs one step for each block between its vote and the previous one.
 type voteIndex struct {
-	graph  *dag.DAG
-	voters []voter
-	groups []voteGroup
+	graph *dag.DAG
+	// unitCount, equivocators and faultyWeight describe the part of graph that was read.
+	unitCount    int
+	equivocators bitmap
+	faultyWeight chain.Weight
+
+	// columnsBySlot is indexed by chain.Slot.
+	columnsBySlot [][]*indexedColumn
+	columnsByBody map[*chain.HeaderBody]*indexedColumn
+	// latestByValidator is nil for an equivocator and for a validator without units.
+	latestByValidator []*indexedColumn
+	// latestColumns lists the distinct values of latestByValidator.
+	latestColumns []*indexedColumn
+	// supports is indexed by Block.Index. That of the era's genesis is unused.
+	supports []blockSupport
+	// quorumBlock is the highest block that the latest votes of a quorum support, or the era's genesis.
+	quorumBlock *dag.Block
 }
 
-func newVoteIndex(graph *dag.DAG) voteIndex {
-	return voteIndex{graph: graph, voters: make([]voter, graph.Validators.Len())}
+func newVoteIndex(graph *dag.DAG) *voteIndex {
+	return &voteIndex{
+		graph: graph, columnsByBody: map[*chain.HeaderBody]*indexedColumn{}, quorumBlock: graph.Genesis,
+		latestByValidator: make([]*indexedColumn, graph.Validators.Len()), equivocators: newBitmap(graph.Validators.Len()),
+	}
 }
 
-func (v *voteIndex) getDepth(block *dag.Block) uint32 {
-	return uint32(block.Height - v.graph.Genesis.Height)
-}
-
-// updateVotes reads the units that were added since the last call, and returns the
-// highest block that the latest votes of a quorum support, or the era's genesis.
-func (v *voteIndex) updateVotes() *dag.Block {
-	v.groups = v.groups[:0]
-	var total chain.Weight
-	for index, weight := range v.graph.Validators.Weights {
-		validator, state := chain.ValidatorIndex(index), &v.voters[index]
-		units := v.graph.GetChain(validator)
-		if state.group = -1; len(units) == 0 || v.graph.IsFaulty(validator) {
+// updateVotes reads the units and equivocators that were added since the last call.
+func (v *voteIndex) updateVotes() {
+	v.supports = extendSlice(v.supports, v.graph.GetBlockCount())
+	if v.faultyWeight != v.graph.GetFaultyWeight() {
+		v.faultyWeight = v.graph.GetFaultyWeight()
+		v.removeEquivocators()
+	}
+	var lastBody *chain.HeaderBody
+	var target *indexedColumn
+	for _, unit := range v.graph.GetUnits()[v.unitCount:] {
+		if slot := int(unit.Body.GetSlot()); slot >= len(v.columnsBySlot) {
+			v.columnsBySlot = extendSlice(v.columnsBySlot, slot+1)
+		}
+		if v.graph.IsFaulty(unit.Creator) {
 			continue
 		}
-		for _, unit := range units[state.unitCount:] {
-			v.addVote(state, unit.Vote)
+		if unit.Body != lastBody {
+			lastBody, target = unit.Body, v.openColumn(unit)
 		}
-		state.group = slices.IndexFunc(v.groups, func(group voteGroup) bool { return group.block == state.vote })
-		if state.group < 0 {
-			state.group, v.groups = len(v.groups), append(v.groups, voteGroup{block: state.vote})
-		}
-		v.groups[state.group].weight += weight
-		total += weight
+		v.addUnit(unit, target)
 	}
-	if !v.graph.Validators.IsQuorum(total) {
-		return v.graph.Genesis
-	}
-	top := v.findQuorumBlock()
-	for index := range v.groups {
-		v.groups[index].supportedDepth = v.getDepth(top.FindCommonAncestor(v.groups[index].block))
-	}
-	return top
-}
-
-func (v *voteIndex) addVote(state *voter, vote *dag.Block) {
-	state.unitCount++
-	if previous := state.vote; previous != nil && previous != vote && previous != vote.Parent {
-		// The runs above the common ancestor end here and merge into its run.
-		depth := v.getDepth(vote.FindCommonAncestor(previous))
-		first := state.findRun(depth)
-		state.runs = state.runs[:first+1]
-		state.runs[first].depth = depth
-	}
-	if depth := v.getDepth(vote); len(state.runs) == 0 || state.runs[len(state.runs)-1].depth < depth {
-		state.runs = append(state.runs, voteRun{start: dag.Entry(state.unitCount), depth: depth})
-	}
-	state.vote = vote
-}
-
-// findRun returns the index of the longest run that reaches depth, which must
-// not exceed that of the latest vote. The cost is logarithmic in the distance from the end.
-func (s *voter) findRun(depth uint32) int {
-	high := len(s.runs) - 1
-	for step := 1; ; step *= 2 {
-		low := high - step
-		if low < 0 || s.runs[low].depth < depth {
-			low = max(low+1, 0)
-			return low + sort.Search(high-low, func(offset int) bool { return s.runs[low+offset].depth >= depth })
-		}
-		high = low
-	}
-}
-
-// findQuorumBlock returns the highest block that a quorum of v.groups supports. Their total weight must be a quorum.
-func (v *voteIndex) findQuorumBlock() *dag.Block {
-	var highest uint32
-	for _, group := range v.groups {
-		highest = max(highest, v.getDepth(group.block))
-	}
-	result := v.graph.Genesis
-	findFirst(int(highest), func(distance int) bool {
-		block := v.findQuorumBlockAt(v.graph.Genesis.Height + chain.Height(highest) - chain.Height(distance))
-		if block != nil {
-			result = block
-		}
-		return block != nil
+	v.unitCount = len(v.graph.GetUnits())
+	v.latestColumns = slices.DeleteFunc(v.latestColumns, func(listed *indexedColumn) bool {
+		listed.isLatest = !listed.latestCreators.isEmpty()
+		return !listed.isLatest
 	})
-	return result
 }
 
-// findQuorumBlockAt returns the block at height that a quorum supports, or nil.
-// The first pass is the weighted Boyer-Moore majority vote.
-func (v *voteIndex) findQuorumBlockAt(height chain.Height) *dag.Block {
-	var leading *dag.Block
-	var margin, weight chain.Weight
-	for _, group := range v.groups {
-		switch block := group.block.GetAncestor(height); {
-		case block == leading:
-			margin += group.weight
-		case group.weight > margin:
-			leading, margin = block, group.weight-margin
-		default:
-			margin -= group.weight
-		}
-	}
-	for _, group := range v.groups {
-		if group.block.GetAncestor(height) == leading {
-			weight += group.weight
-		}
-	}
-	if leading.Height != height || !v.graph.Validators.IsQuorum(weight) {
-		return nil
-	}
-	return leading
+// extendSlice appends zero values to slice up to length.
+func extendSlice[T any](slice []T, length int) []T {
+	return append(slice, make([]T, max(0, length-len(slice)))...)
 }
 
-// fillBaseLevel sets base to level 0 of block, an ancestor of the last result of update, and returns its weight.
-func (v *voteIndex) fillBaseLevel(base level, block *dag.Block) (weight chain.Weight) {
-	depth := v.getDepth(block)
-	for index := range v.voters {
-		state := &v.voters[index]
-		if base[index] = excluded; state.group >= 0 && v.groups[state.group].supportedDepth >= depth {
-			base[index] = int64(state.runs[state.findRun(depth)].start)
-			weight += v.graph.Validators.Weights[index]
+func (v *voteIndex) removeEquivocators() {
+	for index, latest := range v.latestByValidator {
+		validator := chain.ValidatorIndex(index)
+		if !v.graph.IsFaulty(validator) {
+			continue
+		}
+		v.equivocators.addValidator(validator)
+		if latest != nil {
+			v.removeSupport(validator, latest.vote, v.graph.Genesis)
+			latest.latestCreators.removeValidator(validator)
+			v.latestByValidator[index] = nil
 		}
 	}
-	return weight
+}
+
+// openColumn returns the column of the body of unit, and lists it among the latest ones.
+func (v *voteIndex) openColumn(unit *dag.Unit) *indexedColumn {
+	opened := v.columnsByBody[unit.Body]
+	if opened == nil {
+		count, slot := len(v.latestByValidator), unit.Body.GetSlot()
+		opened = &indexedColumn{column: column{unit.Panorama, unit.Vote, newBitmap(count)}, latestCreators: newBitmap(count)}
+		v.columnsByBody[unit.Body] = opened
+		v.columnsBySlot[slot] = append(v.columnsBySlot[slot], opened)
+	}
+	if !opened.isLatest {
+		opened.isLatest, v.latestColumns = true, append(v.latestColumns, opened)
+	}
+	return opened
+}
+
+// addUnit makes unit, whose column is target, the latest one of its creator.
+func (v *voteIndex) addUnit(unit *dag.Unit, target *indexedColumn) {
+	creator, common := unit.Creator, v.graph.Genesis
+	if previous := v.latestByValidator[creator]; previous != nil {
+		previous.latestCreators.removeValidator(creator)
+		common = previous.vote
+		if common != target.vote.Parent {
+			common = common.FindCommonAncestor(target.vote)
+			v.removeSupport(creator, previous.vote, common)
+		}
+	}
+	target.creators.addValidator(creator)
+	target.latestCreators.addValidator(creator)
+	v.latestByValidator[creator] = target
+	for block := target.vote; block != common; block = block.Parent {
+		support := &v.supports[block.Index]
+		support.bottom.openCohort(unit.Body.GetSlot(), len(v.latestByValidator)).addValidator(creator)
+		support.weight += v.graph.Validators.Weights[creator]
+		if block.Height > v.quorumBlock.Height && v.graph.Validators.IsQuorum(support.weight) {
+			v.quorumBlock = block
+		}
+	}
+}
+
+// removeSupport removes validator from level 0 of the blocks from vote down to above ancestor.
+func (v *voteIndex) removeSupport(validator chain.ValidatorIndex, vote, ancestor *dag.Block) {
+	for block := vote; block != ancestor; block = block.Parent {
+		support := &v.supports[block.Index]
+		support.bottom = slices.DeleteFunc(support.bottom, func(members cohort) bool {
+			members.senders.removeValidator(validator)
+			return members.senders.isEmpty()
+		})
+		support.weight -= v.graph.Validators.Weights[validator]
+		if block == v.quorumBlock && !v.graph.Validators.IsQuorum(support.weight) {
+			v.quorumBlock = block.Parent
+		}
+	}
+}
+
+// appendLatestColumns appends the latest unit of each validator but the equivocators, by column.
+func (v *voteIndex) appendLatestColumns(columns []column) []column {
+	for _, latest := range v.latestColumns {
+		columns = append(columns, column{latest.panorama, latest.vote, latest.latestCreators})
+	}
+	return columns
 }
