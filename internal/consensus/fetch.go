@@ -201,7 +201,8 @@ func (c *Core) listBlockedUnits() []*admission.Pending {
 	isHonestPeerAhead := c.validators.ExceedsOneThird(aheadWeight)
 	isUrgent := c.isBehind || c.hasTimedOut() || c.round < c.urgentRoundCount
 	return c.pending.Filter(func(pending *admission.Pending) bool {
-		return pending.IsBundled || isHonestPeerAhead || (isUrgent && !pending.IsDeferred)
+		isAwaited := pending.IsBundled && c.round < c.peers[pending.Peer].awaitedRoundCount
+		return isAwaited || isHonestPeerAhead || (isUrgent && !pending.IsDeferred)
 	})
 }
 

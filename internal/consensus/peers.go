@@ -120,6 +120,8 @@ type peerState struct {
 	accusedUntil time.Duration
 	// nextBundleSlot is the lowest slot of a bundle of it that is still expected.
 	nextBundleSlot chain.Slot
+	// awaitedRoundCount is one above the last round that it has led with an awaited bundle, or 0.
+	awaitedRoundCount chain.Round
 	// refundedSequence is its last unit whose cost was refunded, in message number refundedMessage.
 	refundedMessage  uint64
 	refundedSequence uint32

@@ -59,6 +59,7 @@ func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened
 		if isAwaited {
 			maxCost = peers.Work.GetMaxCost()
 			c.peers[peer].nextBundleSlot = header.Body.GetSlot() + 1
+			c.peers[peer].awaitedRoundCount = message.GetLeaderRound() + 1
 		}
 		message.Batch = c.screenBatch(&screened, message.Batch, maxCost)
 	case *wire.UnitResponse:
