@@ -45,9 +45,9 @@ func (c *Core) countPageUnits(units []*dag.Unit, byteLimit int, getGrant func(*d
 			size += quorumBytes
 		}
 		if grant := getGrant(unit); grant != nil && !grants[grant] {
-			grants[grant], size = true, size+32*len(grant.Branch.BodyHashes)
+			grants[grant], size = true, size+40+32*len(grant.Branch.BodyHashes)
 			if !sets[grant.Endorsed] {
-				sets[grant.Endorsed], size = true, size+quorumBytes
+				sets[grant.Endorsed], size = true, size+quorumBytes+34*len(grant.Endorsed.Set.Tips)
 			}
 		}
 		if count == maxPageUnits || (size > byteLimit && count > 0) {
@@ -160,11 +160,11 @@ func (c *Core) buildBundle(proposal *dag.Unit) wire.Batch {
 	sortByPosition(units)
 	// Peers fetch the oldest units if not all fit.
 	slices.Reverse(units)
-	units = units[:c.countPageUnits(units, maxPageBytes, c.forks.GetGrant)]
+	units = units[:c.countPageUnits(units, maxPageBytes, c.forks.FindProof)]
 	slices.Reverse(units)
 	// A receiver checks all signatures before it accepts a proposal of the same bundle.
 	isResolvable := func(confirmed *dag.Unit) bool { return !slices.Contains(units, confirmed) }
-	return c.buildColumnBatch(units, c.listUnsharedEquivocators(base), c.forks.GetGrant, isResolvable)
+	return c.buildColumnBatch(units, c.listUnsharedEquivocators(base), c.forks.FindProof, isResolvable)
 }
 
 // isBelow reports whether unit is probably base or in its downset. For a

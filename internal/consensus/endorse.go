@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
@@ -18,12 +16,16 @@ type collection struct {
 	// Exactly one of tipSet and windowUnit is set.
 	tipSet     *wire.TipSet
 	windowUnit *dag.Unit
+	// ownTips, which may be nil, and the offers of offerers are the parts of tipSet.
+	ownTips  *wire.TipSet
+	offerers []chain.ValidatorIndex
 	// isRequested is set while the requester holds its requests.
 	isRequested bool
 }
 
 type endorsementState struct {
-	// tipCollections has at most one incomplete collection per page. An endorser may need
+	offerState
+	// tipCollections has at most one collection for own tips per page. An endorser may need
 	// the units of one page before it endorses the next, so they must not wait for each other.
 	tipCollections []*collection
 	// windowCollection is the last collection for an own unit, or nil.
@@ -82,33 +84,6 @@ func (c *Core) setRequested(active *collection, isRequested bool) {
 	}
 }
 
-// mustProve reports whether a request for fork makes this node collect endorsements. A collection costs two
-// messages per validator, and while rounds are timely the recent leaders can prove every fork that was in a bundle.
-func (c *Core) mustProve(fork *dag.Unit) bool {
-	units := c.graph.GetChain(c.config.Self)
-	isProposal := func(unit *dag.Unit) bool { return unit.Body.Phase == chain.PhaseProposal }
-	hasLed := slices.ContainsFunc(units[max(0, len(units)-pendingRounds):], isProposal)
-	followsEquivocator := c.base != nil && (c.isExposed(c.base.Creator) || c.base.Creator == fork.Creator)
-	return c.canSign() && (hasLed || followsEquivocator || c.isCollecting() || c.hasTimedOut())
-}
-
-// startProof takes the next step toward a proof for unit, whose creator is an equivocator to peer.
-func (c *Core) startProof(peer chain.ValidatorIndex, unit *dag.Unit) {
-	c.noteEvidenceClaim(peer, unit.Creator)
-	c.recordSuspects(0)
-	page := wire.GetTipPage(unit.Sequence)
-	isOfPage := func(active *collection) bool { return active.tipSet.Page == page }
-	if !c.graph.IsFaulty(unit.Creator) || slices.ContainsFunc(c.tipCollections, isOfPage) {
-		return
-	}
-	if set := c.forks.BuildTipSet(c.config.Self, page); set != nil && c.canSign() {
-		c.config.Counters.TipCollections++
-		started := c.newCollection(set.ComputeDigest(c.config.Start.ID), &wire.TipRequest{Set: *set})
-		started.tipSet = set
-		c.tipCollections = append(c.tipCollections, started)
-	}
-}
-
 // getWindowCertificate returns a certificate for the unit after previous, or nil. Before a
 // timeout it requests none, because a later bundle brings the citations that replace it.
 func (c *Core) getWindowCertificate(previous *dag.Unit) *dag.WindowCertificate {
@@ -144,25 +119,11 @@ func (c *Core) receiveEndorsement(peer chain.ValidatorIndex, endorsement *wire.E
 }
 
 func (c *Core) advanceCollections() {
-	hasNewEvidence := len(c.output.Exposed) != 0
-	incomplete := c.tipCollections[:0]
-	for _, active := range c.tipCollections {
-		signatures := active.GetQuorum()
-		c.setRequested(active, signatures == nil)
-		if signatures == nil {
-			incomplete = append(incomplete, active)
-		} else {
-			c.forks.SetOwnEndorsements(*active.tipSet, signatures)
-		}
-	}
-	if hasNewEvidence || len(incomplete) < len(c.tipCollections) {
-		c.resumeUnitRequests()
-	}
-	c.tipCollections = incomplete
+	c.advanceTipCollections()
 	if active := c.windowCollection; active != nil {
 		c.setRequested(active, c.isWindowAwaited && active.GetQuorum() == nil)
 	}
-	c.endorseDeferred(hasNewEvidence)
+	c.endorseDeferred(len(c.output.Exposed) != 0)
 	due, deadline := c.config.Peers.endorsements.TakeDueRequests(c.now, nil)
 	c.output.Deadline = min(c.output.Deadline, deadline)
 	for _, request := range due {
@@ -173,8 +134,8 @@ func (c *Core) advanceCollections() {
 // endorseDeferred retries the requests that waited for evidence or for a unit.
 func (c *Core) endorseDeferred(hasNewEvidence bool) {
 	for index := 0; hasNewEvidence && index < len(c.peers); index++ {
-		if set := c.peers[index].deferredTips; set != nil {
-			c.endorseTips(set)
+		if request := c.peers[index].deferredTips; request != nil {
+			c.endorseTips(chain.ValidatorIndex(index), request)
 		}
 	}
 	if c.hasTimedOut() {
@@ -192,32 +153,6 @@ func (c *Core) endorseDeferred(hasNewEvidence bool) {
 		}
 	}
 	c.windowRequesters = remaining
-}
-
-// endorseTips endorses set once this node holds evidence against each of its equivocators. It ignores a page
-// that no unit with held dependencies can be in: a chain has at most two units per round.
-func (c *Core) endorseTips(set *wire.TipSet) {
-	state := &c.peers[set.Signer]
-	state.deferredTips = nil
-	if !c.canSign() || set.Page == wire.Unpaged || chain.Round(set.Page.GetFirstSequence()/2) > c.highestRound+1 {
-		return
-	}
-	for _, tip := range set.Tips {
-		if !c.isExposed(tip.Equivocator) {
-			c.noteEvidenceClaim(set.Signer, tip.Equivocator)
-			state.deferredTips = set
-		}
-	}
-	if state.deferredTips != nil {
-		return
-	}
-	isEndorsed, isNew := c.endorser.Endorse(set)
-	if isNew {
-		c.appendRecord(set.Append([]byte{recordEndorsement}))
-	}
-	if isEndorsed {
-		c.sendEndorsement(set.Signer, set.ComputeDigest(c.config.Start.ID))
-	}
 }
 
 // receiveWindowRequest accepts only every Kth unit of a chain, where K is the window. Any K successive

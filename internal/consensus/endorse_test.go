@@ -80,7 +80,7 @@ func TestTipsAreEndorsedWhenTheirEvidenceArrives(t *testing.T) {
 	// Only page 1 can hold units yet.
 	for page, signer := range generator.peerIndexes[:3] {
 		set := wire.TipSet{Signer: signer, Page: wire.TipPage(page), Tips: []wire.Tip{{Equivocator: equivocator}}}
-		handleMessage(core, signer, &wire.TipRequest{Set: set})
+		handleMessage(core, signer, &wire.TipRequest{Sets: []wire.SignedTips{{Set: set}}})
 	}
 	core.advanceCollections()
 	if len(takeSends(core, wire.KindEndorsement)) != 0 {

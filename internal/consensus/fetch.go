@@ -34,8 +34,6 @@ type fetchState struct {
 	fetchAt time.Duration
 	// pollAt is the earliest time of a request whose only cause is a timeout. pollInterval doubles with each.
 	pollAt, pollInterval time.Duration
-	// hasResponse is set once the current fetch has had a response.
-	hasResponse bool
 	// urgentRoundCount is one above the last round in which fetchNow was called, or 0.
 	urgentRoundCount chain.Round
 	// isBehind is set while a peer is known to hold more units.
@@ -89,7 +87,6 @@ func (c *Core) advanceFetch() {
 	if c.now >= c.fetchAt || peers.hasRefusal {
 		peers.hasRefusal = false
 		blocked := c.listBlockedUnits()
-		c.hasResponse = c.hasResponse && len(blocked) != 0
 		c.fetchAt = min(c.requestUnits(blocked), c.requestOwnUnits(blocked))
 	}
 	c.output.Deadline = min(c.output.Deadline, c.fetchAt)
@@ -161,7 +158,7 @@ func (c *Core) requestOwnUnits(blocked []*admission.Pending) time.Duration {
 	for _, pending := range blocked {
 		header := &pending.Candidate.Header
 		isDirect := header.Creator == pending.Peer && !pending.IsBundled
-		if c.hasResponse && isDirect && c.isBlockedOnFork(pending) && !isRequested[header.Body.PanoramaHash] {
+		if isDirect && c.isBlockedOnFork(pending) && !isRequested[header.Body.PanoramaHash] {
 			isRequested[header.Body.PanoramaHash] = true
 			unitCounts[pending.Peer], needsHeads[pending.Peer] = header.Sequence+1, c.isAmbiguous(pending)
 		}
@@ -172,7 +169,7 @@ func (c *Core) requestOwnUnits(blocked []*admission.Pending) time.Duration {
 		if window := c.peers[index].deferredWindow; window != nil && c.isStalled() {
 			unitCounts[index] = max(unitCounts[index], window.Sequence+1)
 		}
-		if unitCounts[index] != 0 && c.rankPeer(peer, true) == requester.RankExcluded {
+		if unitCounts[index] != 0 && (c.peers[index].offer != nil || c.rankPeer(peer, true) == requester.RankExcluded) {
 			unitCounts[index] = 0
 		}
 		if unitCounts[index] != 0 {
@@ -223,6 +220,7 @@ func (c *Core) isBlockedOnFork(pending *admission.Pending) bool {
 func (c *Core) sendUnitRequest(peer chain.ValidatorIndex, ownUnitCount uint32, needsHeads bool) {
 	request := c.buildUnitRequest()
 	request.OwnUnitCount, request.NeedsHeads = ownUnitCount, needsHeads
+	request.AcceptsOffer = ownUnitCount != 0 && c.acceptsOffer(peer)
 	c.sendMessage(peer, c.encodeMessage(request))
 	c.config.Counters.UnitRequestsSent++
 }
@@ -271,12 +269,16 @@ func appendForks(units, forks []*dag.Unit, limit int) []*dag.Unit {
 }
 
 func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitResponse) error {
+	if response.Offer != nil && response.IsOwnUnits {
+		c.receiveOffer(peer, response)
+		return nil
+	}
 	unitCount, evidenceCount := len(c.graph.GetUnits()), len(c.forks.ListEquivocators())
 	err := c.receiveBatch(peer, response.Batch, sourceResponse)
 	fetchedCount := len(c.graph.GetUnits()) - unitCount
 	c.config.Counters.UnitsFetched += uint64(fetchedCount)
 	c.mustDetect = c.mustDetect || fetchedCount > 0
-	c.hasResponse, c.fetchAt = true, c.now
+	c.fetchAt = c.now
 	outcome := requester.OutcomeEmpty
 	if fetchedCount > 0 || len(c.forks.ListEquivocators()) > evidenceCount {
 		outcome = requester.OutcomePartial

@@ -85,7 +85,7 @@ func buildResponses(t *testing.T, core *Core) (responses []wire.Message) {
 	return responses
 }
 
-func TestForkRequestStartsACollectionOnlyAfterATimeout(t *testing.T) {
+func TestForkRequestStartsACollectionOnlyInAStall(t *testing.T) {
 	generator, core := newLargeCore(t, 2)
 	first := core.graph.GetUnits()[1]
 	peer, request := core.graph.GetUnits()[2].Creator, buildForkRequest(first.Creator)
@@ -97,7 +97,9 @@ func TestForkRequestStartsACollectionOnlyAfterATimeout(t *testing.T) {
 		t.Fatalf("%d responses and %d evidence requests in a timely round, expected 1 and 0", len(responses), len(core.accusedList))
 	}
 
-	expireRound(core)
+	for !core.isStalled() {
+		advanceUntilUnblocked(core, core.now+10*time.Millisecond)
+	}
 	handleMessage(core, peer, request)
 	responses := buildResponses(t, core)
 	core.advanceEvidenceFetch()
@@ -106,6 +108,9 @@ func TestForkRequestStartsACollectionOnlyAfterATimeout(t *testing.T) {
 	}
 	handleMessage(core, peer, &wire.EvidenceResponse{Records: []*chain.Evidence{generator.forgeEvidence(first.Creator)}})
 	core.advanceCollections()
+	buildResponses(t, core)
+	// That has recorded the evidence, and the request resumes after the sync.
+	core.output.Requests = core.Advance(core.now).Requests
 	if responses := buildResponses(t, core); len(responses) != 0 || len(core.tipCollections) != 1 {
 		t.Fatalf("%d responses and %d collections with the evidence, expected 0 and 1", len(responses), len(core.tipCollections))
 	}

@@ -89,8 +89,7 @@ func (c *Core) Replay(record []byte) error {
 		}
 		c.markLogged()
 	case recordEndorsement:
-		set := wire.ReadTipSet(reader, c.validators)
-		c.endorser.Endorse(&set)
+		c.endorser.RecordTips(wire.SignedTips{Set: wire.ReadTipSet(reader, c.validators)})
 	case recordLatch:
 		for reader.Len() != 0 {
 			threshold, id := chain.Percent(reader.ReadUint8()), chain.ReadHash(reader)

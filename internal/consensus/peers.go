@@ -19,7 +19,7 @@ const (
 	// maxRequestBackoff bounds the time from the end of a fault to the next request.
 	maxRequestBackoff = 500 * time.Millisecond
 	// maxOwnUnitRequests and maxPayloadRequests limit the requests in flight.
-	maxOwnUnitRequests = 32
+	maxOwnUnitRequests = 128
 	maxPayloadRequests = 64
 	// maxPayloadRequestsPerPeer must not exceed the length of a peer's response queue.
 	maxPayloadRequestsPerPeer = 16
@@ -112,8 +112,12 @@ type peerState struct {
 	unitRequest     *unitRequest
 	evidenceRequest *wire.EvidenceRequest
 	// deferredTips and deferredWindow are its last requests that this node cannot endorse yet, or nil.
-	deferredTips   *wire.TipSet
+	deferredTips   *wire.TipRequest
 	deferredWindow *wire.WindowRequest
+	// offer is its response that waits for the endorsement of its tips, or nil.
+	offer *wire.UnitResponse
+	// hasConflictingTips is set once it is known to have signed two tips for one equivocator and page.
+	hasConflictingTips bool
 	// claimsEvidenceUntil is the end of the period in which it counts as a holder of missing evidence.
 	claimsEvidenceUntil time.Duration
 	// accusedUntil is the end of the period in which the evidence against it is requested.

@@ -23,6 +23,8 @@ type unitRequest struct {
 	receivedAt time.Duration
 	// awaitsProof is set while the response waits for evidence or for endorsements.
 	awaitsProof bool
+	// page has the units that the last attempt to respond would have sent with all proofs.
+	page []*dag.Unit
 	// scanCount is the number of ids and units that were examined for it.
 	scanCount int
 }
@@ -61,49 +63,70 @@ func (c *Core) BuildResponse(now time.Duration, request Request, maxBytes int) (
 	}
 	stored.scanCount = len(stored.Have) + len(stored.KnownIDs)
 	response, unproven := c.buildUnitResponse(stored, maxBytes)
-	if unproven != nil && c.mustProve(unproven) {
-		c.startProof(request.Peer, unproven)
-		mustAdvance = true
-		if len(response.Batch) == 0 {
-			state.unitRequest, stored.awaitsProof = stored, true
-			return nil, scanCost * stored.scanCount, true
-		}
+	cost = scanCost * stored.scanCount
+	if len(unproven) == 0 || !c.mustProve(stored, unproven[0]) {
+		return c.encodeMessage(response), cost, false
 	}
-	return c.encodeMessage(response), scanCost * stored.scanCount, mustAdvance
+	c.closeChains(request.Peer, unproven)
+	// A tip is fixed, and may be signed, once the evidence is recorded and synced.
+	isOpen := func(unit *dag.Unit) bool { return !c.graph.IsFaulty(unit.Creator) }
+	if len(c.output.Evidence) == 0 && !isOpen(unproven[0]) {
+		if offer := c.buildOffer(stored, unproven); offer != nil {
+			return offer, cost, false
+		}
+		c.collectOwnTips(wire.GetTipPage(unproven[0].Sequence))
+	}
+	if len(response.Batch) == 0 || stored.AcceptsOffer {
+		state.unitRequest, stored.awaitsProof = stored, true
+		return nil, cost, true
+	}
+	return c.encodeMessage(response), cost, true
 }
 
 // buildUnitResponse returns the oldest units that the requester lacks. A unit of an equivocator is included only
-// as a dependency of another validator's unit. The page ends before unproven, a unit whose proof this node lacks.
-func (c *Core) buildUnitResponse(request *unitRequest, maxBytes int) (response *wire.UnitResponse, unproven *dag.Unit) {
+// as a dependency of another validator's unit. The response ends before unproven, the
+// units of the page whose proof this node lacks.
+func (c *Core) buildUnitResponse(request *unitRequest, maxBytes int) (response *wire.UnitResponse, unproven []*dag.Unit) {
 	response = &wire.UnitResponse{IsOwnUnits: request.OwnUnitCount != 0}
 	if probes := c.listProbes(request); len(probes) != 0 {
 		response.Batch = c.buildBatch(probes[:c.countPageUnits(probes, maxBytes, c.forks.GetGrant)], nil, c.forks.GetGrant)
 		return response, nil
 	}
-	getGrant := func(unit *dag.Unit) *admission.Grant {
-		if grant := c.forks.GetGrant(unit); grant != nil || request.Have[unit.Creator] != dag.Faulty {
-			return grant
-		}
-		return c.forks.GetOwnGrant(unit)
-	}
+	getGrant := c.selectGrants(request)
 	units, isComplete := c.listMissingUnits(request)
 	count := c.countPageUnits(units, maxBytes, getGrant)
-	isUnproven := func(unit *dag.Unit) bool { return request.Have[unit.Creator] == dag.Faulty && getGrant(unit) == nil }
-	if index := slices.IndexFunc(units[:count], isUnproven); index >= 0 {
-		count, unproven = index, units[index]
+	request.page = units[:count]
+	for index, unit := range request.page {
+		if request.Have[unit.Creator] == dag.Faulty && getGrant(unit) == nil {
+			count, unproven = min(count, index), append(unproven, unit)
+		}
 	}
 	response.IsComplete = isComplete && count == len(units)
-	includesAllEvidence := response.IsComplete && !response.IsOwnUnits
+	response.Batch = c.buildPage(request, units[:count], response.IsComplete && !response.IsOwnUnits)
+	return response, unproven
+}
+
+// selectGrants returns a function that yields the proof that the requester needs for a unit, if this node has it.
+func (c *Core) selectGrants(request *unitRequest) func(*dag.Unit) *admission.Grant {
+	return func(unit *dag.Unit) *admission.Grant {
+		if request.Have[unit.Creator] == dag.Faulty {
+			return c.forks.FindProof(unit)
+		}
+		return c.forks.GetGrant(unit)
+	}
+}
+
+// buildPage returns units with their proofs, and with the evidence that the requester lacks and that precedes the last.
+func (c *Core) buildPage(request *unitRequest, units []*dag.Unit, includesAllEvidence bool) wire.Batch {
 	var equivocators []*admission.Equivocator
 	for _, validator := range c.forks.ListEquivocators() {
 		equivocator := c.forks.GetEquivocator(validator)
-		isInPage := count > 0 && equivocator.Position <= units[count-1].Position
+		isInPage := len(units) != 0 && equivocator.Position <= units[len(units)-1].Position
 		if request.Have[validator] != dag.Faulty && (includesAllEvidence || isInPage) {
 			equivocators = append(equivocators, equivocator)
 		}
 	}
-	response.Batch = c.buildBatch(units[:count], equivocators, getGrant)
-	return response, unproven
+	return c.buildBatch(units, equivocators, c.selectGrants(request))
 }
 
 // listProbes returns this node's units that conflict with a head of the requester. They give it evidence.

@@ -18,8 +18,8 @@ type Counters struct {
 	// MessagesOverBudget counts the messages that were dropped because their sender lacked work tokens.
 	MessagesOverBudget uint64
 	// SignaturesChecked counts the checks for consensus messages.
-	SignaturesChecked                                     uint64
-	TipCollections, WindowCollections, EndorsementsSigned uint64
+	SignaturesChecked                                                      uint64
+	TipCollections, TipOffersMerged, WindowCollections, EndorsementsSigned uint64
 }
 
 // Status is a summary of one era's core.

@@ -67,6 +67,9 @@ func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened
 			return Screened{}, nil
 		}
 		message.Batch, isAwaited = c.screenBatch(&screened, message.Batch, peers.Work.GetMaxCost()), true
+		if message.Offer != nil {
+			c.screenSignedTips(&screened, &message.Offer.SignedTips)
+		}
 	case *wire.EvidenceResponse:
 		if !peers.Work.AllowsAwaited(c.now, peer) {
 			return Screened{}, nil
@@ -75,10 +78,16 @@ func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened
 	case *wire.UnitRequest, *wire.EvidenceRequest:
 		screened.cost, exemptCost = requestCost, requestCost
 	case *wire.TipRequest:
-		if message.Set.Signer != peer {
-			return Screened{}, fmt.Errorf("%w: validator %d sent the tips of validator %d", chain.ErrInvalid, peer, message.Set.Signer)
+		for index := range message.Sets {
+			if _, isNew := c.endorser.CheckTips(&message.Sets[index].Set); isNew {
+				c.screenSignedTips(&screened, &message.Sets[index])
+			}
 		}
-		screened.cost = endorsementCost
+		screened.cost += endorsementCost
+	case *wire.TipConflict:
+		for index := range message.Sets {
+			c.screenSignedTips(&screened, &message.Sets[index])
+		}
 	case *wire.WindowRequest:
 		screened.cost = endorsementCost
 	case *wire.Endorsement:
@@ -179,6 +188,13 @@ func (c *Core) screenUnit(screened *Screened, unit *dag.Candidate) bool {
 	return true
 }
 
+func (c *Core) screenSignedTips(screened *Screened, signed *wire.SignedTips) {
+	signatures := chain.QuorumSignatures{{Signer: signed.Set.Signer, Signature: signed.Signature}}
+	digest := signed.Set.ComputeSignerDigest(c.config.Start.ID)
+	screened.checks = signatures.AppendSignatureChecks(screened.checks, c.validators, digest)
+	screened.cost++
+}
+
 // screenRecords returns the records against the validators that this node holds none against.
 func (c *Core) screenRecords(screened *Screened, records []*chain.Evidence) []*chain.Evidence {
 	isHeld := func(evidence *chain.Evidence) bool { return c.findEvidence(evidence.GetValidator()) != nil }
@@ -249,7 +265,9 @@ func (c *Core) Handle(now time.Duration, verified Verified) {
 		c.peers[peer].evidenceRequest = message
 		c.output.Requests = append(c.output.Requests, Request{peer, wire.KindEvidenceRequest})
 	case *wire.TipRequest:
-		c.endorseTips(&message.Set)
+		c.endorseTips(peer, message)
+	case *wire.TipConflict:
+		c.receiveTipConflict(message)
 	case *wire.WindowRequest:
 		c.receiveWindowRequest(peer, message)
 	case *wire.Endorsement:

@@ -103,7 +103,11 @@ func TestEndorserSignsOneTipPerSignerAndEquivocator(t *testing.T) {
 		{wire.TipSet{Signer: 0, Tips: []wire.Tip{newTip(2, 2), newTip(3, 1)}}, true, true},
 		{wire.TipSet{Signer: 1, Tips: []wire.Tip{newTip(3, 2)}}, true, true},
 	} {
-		if isEndorsed, isNew := endorser.Endorse(&step.set); isEndorsed != step.isEndorsed || isNew != step.isNew {
+		conflict, isNew := endorser.CheckTips(&step.set)
+		if isNew {
+			endorser.RecordTips(wire.SignedTips{Set: step.set})
+		}
+		if isEndorsed := conflict == nil; isEndorsed != step.isEndorsed || isNew != step.isNew {
 			t.Errorf("step %d: endorsed %t and new %t, expected %t and %t", index, isEndorsed, isNew, step.isEndorsed, step.isNew)
 		}
 	}
@@ -138,7 +142,7 @@ func TestProofAdmitsExactlyTheChainUpToTheEndorsedTip(t *testing.T) {
 	if forks.Record(chaintest.NewEvidence(3)) || !slices.Equal(set.Tips, []wire.Tip{{Equivocator: 3, UnitID: ownChain[2].ID}}) {
 		t.Fatalf("tips are %v, expected the last unit before the evidence", set.Tips)
 	}
-	forks.SetOwnEndorsements(*set, nil)
+	forks.SetOwnEndorsements(set, &EndorsedSet{Set: *set})
 	proofs := BuildProofs(ownChain[1:2], forks.GetOwnGrant)
 	receiver, grants := NewForks(dagtest.NewBuilder(t, 1, 1, 1, 1).Graph), Grants{}
 	testutil.RequireNoError(t, receiver.AddProof(grants, proofs[0]))
@@ -168,7 +172,8 @@ func TestLongChainIsProvedInPagesThatShareTheirLinks(t *testing.T) {
 	sender, receiver := NewForks(builder.Graph), NewForks(dagtest.NewBuilder(t, 1, 1, 1, 1).Graph)
 	sender.Record(chaintest.NewEvidence(3))
 	for _, page := range []wire.TipPage{2, 1} {
-		sender.SetOwnEndorsements(*sender.BuildTipSet(0, page), nil)
+		set := sender.BuildTipSet(0, page)
+		sender.SetOwnEndorsements(set, &EndorsedSet{Set: *set})
 	}
 	storedGrants := map[*Grant]bool{}
 	for _, unit := range builder.Graph.GetChain(3)[wire.TipPageSize-50:] {

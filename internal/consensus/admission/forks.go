@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -31,11 +32,15 @@ type EndorsedSet struct {
 type Grant struct {
 	Endorsed *EndorsedSet
 	Branch   wire.Branch
+	tipID    chain.Hash
 }
 
-func (g *Grant) getTipKey() tipKey {
-	return tipKey{g.Endorsed.Set.Signer, g.Branch.Equivocator, g.Endorsed.Set.Page}
+type grantKey struct {
+	tipID chain.Hash
+	page  wire.TipPage
 }
+
+func (g *Grant) getTipKey() grantKey { return grantKey{g.tipID, g.Endorsed.Set.Page} }
 
 // Grants maps the ids of units to the proofs that admit them.
 type Grants map[chain.Hash]*Grant
@@ -52,14 +57,14 @@ type Forks struct {
 	grants       map[*dag.Unit]*Grant
 	endorsedSets map[chain.Hash]*EndorsedSet
 	// grantsByTip lets the units of all messages share one branch per tip.
-	grantsByTip map[tipKey]*Grant
+	grantsByTip map[grantKey]*Grant
 }
 
 // NewForks returns the state without evidence.
 func NewForks(graph *dag.DAG) *Forks {
 	return &Forks{
 		graph: graph, equivocators: make([]*Equivocator, graph.Validators.Len()),
-		grants: map[*dag.Unit]*Grant{}, endorsedSets: map[chain.Hash]*EndorsedSet{}, grantsByTip: map[tipKey]*Grant{},
+		grants: map[*dag.Unit]*Grant{}, endorsedSets: map[chain.Hash]*EndorsedSet{}, grantsByTip: map[grantKey]*Grant{},
 	}
 }
 
@@ -101,8 +106,8 @@ func (f *Forks) AddProof(grants Grants, proof *wire.TipProof) error {
 		if !slices.Contains(proof.Set.Tips, tip) {
 			return fmt.Errorf("%w: branch of validator %d does not end in a tip of validator %d", chain.ErrInvalid, branch.Equivocator, proof.Set.Signer)
 		}
-		grant := &Grant{endorsed, branch}
-		if stored := f.grantsByTip[grant.getTipKey()]; stored != nil && slices.Contains(stored.Endorsed.Set.Tips, tip) {
+		grant := &Grant{endorsed, branch, tip.UnitID}
+		if stored := f.grantsByTip[grant.getTipKey()]; stored != nil {
 			grant = stored
 		}
 		if branch.FirstSequence < grant.Branch.FirstSequence {
@@ -162,41 +167,52 @@ func (f *Forks) BuildTipSet(self chain.ValidatorIndex, page wire.TipPage) *wire.
 	return set
 }
 
-// SetOwnEndorsements stores the quorum that endorsed a set from BuildTipSet.
-func (f *Forks) SetOwnEndorsements(set wire.TipSet, endorsements chain.QuorumSignatures) {
-	endorsed := &EndorsedSet{set, endorsements}
-	for _, tip := range set.Tips {
-		equivocator := f.equivocators[tip.Equivocator]
-		grant := &Grant{endorsed, wire.Branch{Equivocator: tip.Equivocator, FirstSequence: set.Page.GetFirstSequence()}}
-		for _, unit := range f.listOwnUnits(equivocator, set.Page) {
-			grant.Branch.BodyHashes = append(grant.Branch.BodyHashes, unit.Body.Hash)
-		}
-		equivocator.ownGrants[set.Page] = grant
+// SetOwnEndorsements stores the proof for own, a result of BuildTipSet. endorsed includes its tips.
+func (f *Forks) SetOwnEndorsements(own *wire.TipSet, endorsed *EndorsedSet) {
+	for _, tip := range own.Tips {
+		f.equivocators[tip.Equivocator].ownGrants[own.Page] = f.BuildOwnGrant(tip, endorsed)
 	}
+}
+
+// BuildOwnGrant links this node's first chain to tip, which is from BuildTipSet and is part of endorsed.
+func (f *Forks) BuildOwnGrant(tip wire.Tip, endorsed *EndorsedSet) *Grant {
+	page := endorsed.Set.Page
+	grant := &Grant{endorsed, wire.Branch{Equivocator: tip.Equivocator, FirstSequence: page.GetFirstSequence()}, tip.UnitID}
+	for _, unit := range f.listOwnUnits(f.equivocators[tip.Equivocator], page) {
+		grant.Branch.BodyHashes = append(grant.Branch.BodyHashes, unit.Body.Hash)
+	}
+	return grant
+}
+
+// FindProof returns the proof that admitted unit, else the one for this node's own tip, else nil.
+func (f *Forks) FindProof(unit *dag.Unit) *Grant {
+	if f.equivocators[unit.Creator] == nil {
+		return nil
+	}
+	return cmp.Or(f.GetGrant(unit), f.GetOwnGrant(unit))
 }
 
 // BuildProofs returns the proofs that admit the units with the given grants,
 // one per endorsed set. Each branch starts at its lowest unit in units.
 func BuildProofs(units []*dag.Unit, getGrant func(*dag.Unit) *Grant) []*wire.TipProof {
 	var proofs []*wire.TipProof
-	proofBySet := map[*EndorsedSet]*wire.TipProof{}
+	proofBySet, hasBranch := map[*EndorsedSet]*wire.TipProof{}, map[grantKey]bool{}
 	for _, unit := range units {
 		grant := getGrant(unit)
-		if grant == nil {
+		// units is in acceptance order, so the first unit of a branch is its lowest.
+		if grant == nil || hasBranch[grant.getTipKey()] {
 			continue
 		}
+		hasBranch[grant.getTipKey()] = true
 		proof := proofBySet[grant.Endorsed]
 		if proof == nil {
 			proof = &wire.TipProof{Set: grant.Endorsed.Set, Endorsements: grant.Endorsed.Endorsements}
 			proofBySet[grant.Endorsed], proofs = proof, append(proofs, proof)
 		}
-		// units is in acceptance order, so the first unit of a branch is its lowest.
-		if !slices.ContainsFunc(proof.Branches, func(branch wire.Branch) bool { return branch.Equivocator == unit.Creator }) {
-			proof.Branches = append(proof.Branches, wire.Branch{
-				Equivocator: unit.Creator, FirstSequence: unit.Sequence, Previous: unit.Previous,
-				BodyHashes: grant.Branch.BodyHashes[unit.Sequence-grant.Branch.FirstSequence:],
-			})
-		}
+		proof.Branches = append(proof.Branches, wire.Branch{
+			Equivocator: unit.Creator, FirstSequence: unit.Sequence, Previous: unit.Previous,
+			BodyHashes: grant.Branch.BodyHashes[unit.Sequence-grant.Branch.FirstSequence:],
+		})
 	}
 	return proofs
 }

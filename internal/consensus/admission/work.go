@@ -72,7 +72,7 @@ func (b *WorkBudget) GetMaxCost() int { return b.maxCost }
 func (b *WorkBudget) CountTokens(now time.Duration, peer chain.ValidatorIndex, exemptCost int) int {
 	buckets := &b.peers[peer]
 	largeCount := min(buckets.large.CountTokens(now), b.reserve.CountTokens(now)+int64(exemptCost))
-	return int(max(buckets.small.CountTokens(now), largeCount))
+	return int(max(0, buckets.small.CountTokens(now), largeCount))
 }
 
 // TryCharge charges cost to peer if its budget covers it. Up to exemptCost does not draw on the reserve.

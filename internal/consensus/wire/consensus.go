@@ -53,20 +53,6 @@ func (m *Proposal) readBody(reader *codec.Reader, network *chain.Network, era ch
 	m.Payload = reader.ReadPrefixed(int(network.Parameters.MaxPayloadBytes))
 }
 
-// TipRequest asks for an endorsement of the sender's own tips.
-type TipRequest struct{ Set TipSet }
-
-// GetKind returns KindTipRequest.
-func (*TipRequest) GetKind() Kind { return KindTipRequest }
-
-func (m *TipRequest) appendBody(buffer []byte) []byte {
-	return m.Set.Append(buffer)
-}
-
-func (m *TipRequest) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
-	m.Set = ReadTipSet(reader, network.Validators)
-}
-
 // WindowRequest asks the receiver to sign a window certificate for the sender's own unit.
 type WindowRequest struct {
 	Sequence uint32

@@ -39,7 +39,9 @@ type UnitRequest struct {
 	OwnUnitCount uint32
 	// NeedsHeads requests the last unit of each chain that is shorter than the sender's, to expose a fork.
 	NeedsHeads bool
-	Salt       uint64
+	// AcceptsOffer is set if the sender would collect the endorsements for the receiver's tips.
+	AcceptsOffer bool
+	Salt         uint64
 	// HeadIDs has the last unit for each correct entry of Have, in order.
 	HeadIDs []ShortID
 	// KnownIDs lists units of equivocators that the sender holds, with their ancestors.
@@ -51,14 +53,14 @@ func (*UnitRequest) GetKind() Kind { return KindUnitRequest }
 
 func (m *UnitRequest) appendBody(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(appendEntries(buffer, m.Have, nil), uint64(m.OwnUnitCount))
-	buffer = binary.BigEndian.AppendUint64(codec.AppendBool(buffer, m.NeedsHeads), m.Salt)
+	buffer = binary.BigEndian.AppendUint64(codec.AppendBool(codec.AppendBool(buffer, m.NeedsHeads), m.AcceptsOffer), m.Salt)
 	return appendShortIDs(appendShortIDs(buffer, m.HeadIDs), m.KnownIDs)
 }
 
 func (m *UnitRequest) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
 	m.Have = readEntries(reader, network.Validators.Len(), nil)
 	m.OwnUnitCount = uint32(reader.ReadUvarint(chain.MaxSequence + 1))
-	m.NeedsHeads, m.Salt = reader.ReadBool(), reader.ReadUint64()
+	m.NeedsHeads, m.AcceptsOffer, m.Salt = reader.ReadBool(), reader.ReadBool(), reader.ReadUint64()
 	m.HeadIDs, m.KnownIDs = readShortIDs(reader, len(m.Have)), readShortIDs(reader, MaxKnownIDs)
 	correctCount := 0
 	for _, entry := range m.Have {
@@ -94,18 +96,34 @@ type UnitResponse struct {
 	IsOwnUnits bool
 	// IsComplete is set if the sender has nothing more of what was requested.
 	IsComplete bool
+	// Offer, unless it is nil, stands for the proof that some units of Batch lack.
+	Offer *TipOffer
 }
 
 // GetKind returns KindUnitResponse.
 func (*UnitResponse) GetKind() Kind { return KindUnitResponse }
 
 func (m *UnitResponse) appendBody(buffer []byte) []byte {
-	return codec.AppendBool(codec.AppendBool(m.Batch.Append(buffer), m.IsOwnUnits), m.IsComplete)
+	buffer = codec.AppendBool(codec.AppendBool(m.Batch.Append(buffer), m.IsOwnUnits), m.IsComplete)
+	buffer = codec.AppendBool(buffer, m.Offer != nil)
+	if m.Offer != nil {
+		buffer = appendBranches(m.Offer.Append(buffer), m.Offer.Branches)
+	}
+	return buffer
 }
 
 func (m *UnitResponse) readBody(reader *codec.Reader, network *chain.Network, era chain.Era) {
+	size := reader.Len()
 	m.Batch = readBatchWithoutColumns(reader, network, era)
 	m.IsOwnUnits, m.IsComplete = reader.ReadBool(), reader.ReadBool()
+	if !reader.ReadBool() {
+		return
+	}
+	if size > MaxOfferBytes {
+		reader.Failf("response with an offer has %d bytes, the limit is %d", size, MaxOfferBytes)
+	}
+	m.Offer = &TipOffer{SignedTips: readSignedTips(reader, network.Validators)}
+	m.Offer.Branches = readBranches(reader, network, &m.Offer.Set)
 }
 
 // EvidenceRequest requests the evidence that the sender lacks.

@@ -33,11 +33,12 @@ const (
 	KindEvidenceRequest
 	KindEvidenceResponse
 	KindRefusal
+	KindTipConflict
 )
 
 // IsBoundToEra reports whether messages of kind are for the consensus core of the era in their envelope.
 func IsBoundToEra(kind Kind) bool {
-	return kind <= KindEndorsement || kind == KindEvidenceRequest || kind == KindEvidenceResponse
+	return kind <= KindEndorsement || kind == KindEvidenceRequest || kind == KindEvidenceResponse || kind == KindTipConflict
 }
 
 // Message is the body of one message.
@@ -90,6 +91,8 @@ func newMessage(kind Kind) Message {
 		return new(EvidenceResponse)
 	case KindRefusal:
 		return new(Refusal)
+	case KindTipConflict:
+		return new(TipConflict)
 	case KindTipRequest:
 		return new(TipRequest)
 	case KindWindowRequest:

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -32,13 +34,21 @@ type Tip struct {
 	UnitID      chain.Hash
 }
 
-// TipSet is a batch of one signer's tips for one page, in ascending order of equivocator.
-// One endorsement covers the whole set.
+// CompareTips orders tips by equivocator, and then by unit id.
+func CompareTips(a, b Tip) int {
+	return cmp.Or(cmp.Compare(a.Equivocator, b.Equivocator), bytes.Compare(a.UnitID[:], b.UnitID[:]))
+}
+
+// TipSet is a batch of tips for one page, in ascending order. One endorsement covers the whole set.
+// An endorsed set may merge the tips of several validators. Its Signer is then the one that collected them.
 type TipSet struct {
 	Signer chain.ValidatorIndex
 	Page   TipPage
 	Tips   []Tip
 }
+
+// GetMaxTipCount returns the limit on the tips of one set or request.
+func GetMaxTipCount(validators *chain.ValidatorSet) int { return 2 * validators.Len() }
 
 // ComputeDigest returns the digest that the endorsers of the set sign.
 func (s *TipSet) ComputeDigest(eraID chain.Hash) chain.Hash {
@@ -70,9 +80,9 @@ func ReadTipSet(reader *codec.Reader, validators *chain.ValidatorSet) TipSet {
 	if tag&pagedFlag != 0 {
 		set.Page = 1 + TipPage(reader.ReadUvarint(chain.MaxSequence/TipPageSize))
 	}
-	for index := range reader.ReadCount(validators.Len(), 2+len(chain.Hash{})) {
+	for index := range reader.ReadCount(GetMaxTipCount(validators), 2+len(chain.Hash{})) {
 		tip := Tip{Equivocator: validators.ReadIndex(reader), UnitID: chain.ReadHash(reader)}
-		if index > 0 && tip.Equivocator <= set.Tips[index-1].Equivocator {
+		if index > 0 && CompareTips(tip, set.Tips[index-1]) <= 0 {
 			reader.Failf("tip for validator %d is repeated or out of order", tip.Equivocator)
 		}
 		set.Tips = append(set.Tips, tip)
@@ -111,8 +121,12 @@ type TipProof struct {
 
 // Append appends the encoding.
 func (p *TipProof) Append(buffer []byte) []byte {
-	buffer = codec.AppendCount(p.Endorsements.Append(p.Set.Append(buffer)), len(p.Branches))
-	for _, branch := range p.Branches {
+	return appendBranches(p.Endorsements.Append(p.Set.Append(buffer)), p.Branches)
+}
+
+func appendBranches(buffer []byte, branches []Branch) []byte {
+	buffer = codec.AppendCount(buffer, len(branches))
+	for _, branch := range branches {
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(branch.Equivocator))
 		buffer = append(binary.AppendUvarint(buffer, uint64(branch.FirstSequence)), branch.Previous[:]...)
 		buffer = appendHashes(buffer, branch.BodyHashes)
@@ -123,11 +137,16 @@ func (p *TipProof) Append(buffer []byte) []byte {
 func readTipProof(reader *codec.Reader, network *chain.Network) *TipProof {
 	validators := network.Validators
 	proof := &TipProof{Set: ReadTipSet(reader, validators), Endorsements: chain.ReadQuorumSignatures(reader, validators)}
-	page, maxLinkCount := proof.Set.Page, TipPageSize
+	proof.Branches = readBranches(reader, network, &proof.Set)
+	return proof
+}
+
+func readBranches(reader *codec.Reader, network *chain.Network, set *TipSet) (branches []Branch) {
+	validators, page, maxLinkCount := network.Validators, set.Page, TipPageSize
 	if page == Unpaged {
 		maxLinkCount = 2 * (int(network.Parameters.EraRounds) + 256)
 	}
-	for range reader.ReadCount(len(proof.Set.Tips), 2*len(chain.Hash{})) {
+	for range reader.ReadCount(len(set.Tips), 2*len(chain.Hash{})) {
 		branch := Branch{
 			Equivocator: validators.ReadIndex(reader), FirstSequence: uint32(reader.ReadUvarint(chain.MaxSequence)),
 			Previous: chain.ReadHash(reader), BodyHashes: readHashes(reader, maxLinkCount),
@@ -139,9 +158,9 @@ func readTipProof(reader *codec.Reader, network *chain.Network) *TipProof {
 		if page != Unpaged && (GetTipPage(branch.FirstSequence) != page || GetTipPage(lastSequence) != page) {
 			reader.Failf("branch of sequences %d to %d is outside page %d", branch.FirstSequence, lastSequence, page)
 		}
-		proof.Branches = append(proof.Branches, branch)
+		branches = append(branches, branch)
 	}
-	return proof
+	return branches
 }
 
 func appendHashes(buffer []byte, hashes []chain.Hash) []byte {

@@ -44,6 +44,15 @@ func buildBundle() wire.Batch {
 	}
 }
 
+// buildSignedTips returns tips in page 2 for validator 0, one for each of ids.
+func buildSignedTips(signer chain.ValidatorIndex, ids ...byte) wire.SignedTips {
+	signed := wire.SignedTips{Set: wire.TipSet{Signer: signer, Page: 2}, Signature: chain.Signature{1}}
+	for _, id := range ids {
+		signed.Set.Tips = append(signed.Set.Tips, wire.Tip{UnitID: chain.Hash{id}})
+	}
+	return signed
+}
+
 var samples = map[string]wire.Message{
 	"units":    &wire.Units{Batch: buildBundle()[2:3]},
 	"proposal": &wire.Proposal{Batch: buildBundle(), Payload: []byte("payload")},
@@ -51,11 +60,15 @@ var samples = map[string]wire.Message{
 		Have: []dag.Entry{dag.Faulty, 3, 0, 0}, OwnUnitCount: 2, NeedsHeads: true, Salt: 7,
 		HeadIDs: []wire.ShortID{wire.ComputeShortID(7, &sampleHash)}, KnownIDs: []wire.ShortID{2},
 	},
-	"evidence-request":   &wire.EvidenceRequest{IsHeld: []bool{true, false, false, true}},
-	"evidence-response":  &wire.EvidenceResponse{Records: sampleEvidence},
-	"refusal":            &wire.Refusal{RequestKind: wire.KindUnitRequest, RetryAfter: time.Second},
-	"unit-response":      &wire.UnitResponse{Batch: buildBundle()[:1], IsComplete: true},
-	"tip-request":        &wire.TipRequest{Set: wire.TipSet{Signer: 1, Page: 2, Tips: sampleTips.Tips}},
+	"evidence-request":  &wire.EvidenceRequest{IsHeld: []bool{true, false, false, true}},
+	"evidence-response": &wire.EvidenceResponse{Records: sampleEvidence},
+	"refusal":           &wire.Refusal{RequestKind: wire.KindUnitRequest, RetryAfter: time.Second},
+	"unit-response":     &wire.UnitResponse{Batch: buildBundle()[:1], IsComplete: true},
+	"tip-request":       &wire.TipRequest{Sets: []wire.SignedTips{buildSignedTips(1, 1), buildSignedTips(2, 2)}},
+	"tip-conflict":      &wire.TipConflict{Sets: []wire.SignedTips{buildSignedTips(1, 1)}},
+	"tip-offer": &wire.UnitResponse{Batch: buildBundle()[:1], IsOwnUnits: true, Offer: &wire.TipOffer{
+		SignedTips: buildSignedTips(1, 1), Branches: []wire.Branch{{FirstSequence: 1024, BodyHashes: []chain.Hash{{1}}}},
+	}},
 	"window-request":     &wire.WindowRequest{Sequence: 9, UnitID: sampleHash},
 	"endorsement":        &wire.Endorsement{Digest: sampleHash, Signature: chain.Signature{1}},
 	"payload-request":    &wire.PayloadRequest{Height: 9, BlockID: sampleHash},
@@ -109,6 +122,8 @@ func TestDecodeRejectsInvalidShapes(t *testing.T) {
 		"head id missing":                &wire.UnitRequest{Have: []dag.Entry{1, 0, 0, 0}},
 		"too many entries":               &wire.UnitRequest{Have: make([]dag.Entry, 5)},
 		"empty tip set":                  &wire.TipRequest{},
+		"two tips of one signer":         &wire.TipRequest{Sets: []wire.SignedTips{buildSignedTips(1, 1, 2)}},
+		"two sets of one signer":         &wire.TipRequest{Sets: []wire.SignedTips{buildSignedTips(1, 1), buildSignedTips(1, 2)}},
 		"repeated tip":                   modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Set.Tips = slices.Repeat(p.Set.Tips, 2) }),
 		"endorsements below a quorum":    modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Endorsements = p.Endorsements[1:] }),
 		"empty branch":                   modifyBundle(func(p *wire.TipProof, _ *dag.Candidate) { p.Branches[0].BodyHashes = nil }),

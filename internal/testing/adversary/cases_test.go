@@ -154,7 +154,7 @@ func TestOneTipPerSignerIsEndorsedAcrossRestart(t *testing.T) {
 	isEndorsed := func(tip *scriptedUnit) bool {
 		s.deliverMessage(1, &wire.Units{Batch: wire.Batch{{Evidence: chain.NewEvidence(first.Header, second.Header)}}})
 		set := wire.TipSet{Signer: 1, Page: 1, Tips: []wire.Tip{{Equivocator: equivocator, UnitID: tip.Header.ID}}}
-		return containsKind(s.deliverMessage(1, &wire.TipRequest{Set: set}), wire.KindEndorsement)
+		return containsKind(s.deliverMessage(1, s.signTipRequest(set)), wire.KindEndorsement)
 	}
 	if !isEndorsed(first) || isEndorsed(second) {
 		t.Fatal("expected an endorsement of the first tip only")
@@ -231,7 +231,7 @@ func TestConflictBelowNetworkThreshold(t *testing.T) {
 
 func TestTipIsEndorsedOnlyWithEvidence(t *testing.T) {
 	s, _, first, second := newForkScript(t, true)
-	request := &wire.TipRequest{Set: wire.TipSet{Signer: 1, Page: 1, Tips: []wire.Tip{{Equivocator: equivocator, UnitID: first.Header.ID}}}}
+	request := s.signTipRequest(wire.TipSet{Signer: 1, Page: 1, Tips: []wire.Tip{{Equivocator: equivocator, UnitID: first.Header.ID}}})
 	if containsKind(s.deliverMessage(1, request), wire.KindEndorsement) {
 		t.Fatal("a tip was endorsed without evidence against its validator")
 	}

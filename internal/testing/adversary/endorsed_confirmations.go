@@ -59,7 +59,7 @@ func (e *endorsedConfirmations) advanceAttack() {
 	case e.unit == nil:
 		e.signConfirmation()
 	case e.collector.GetQuorum() == nil:
-		e.sendToTargets(e.encodeMessage(&wire.TipRequest{Set: e.tips}))
+		e.sendToTargets(e.encodeMessage(e.signTipRequest(e.tips)))
 	case ownProposal != nil:
 		header := &e.unit.Header
 		proof := &wire.TipProof{Set: e.tips, Endorsements: e.collector.GetQuorum(), Branches: []wire.Branch{{

@@ -61,11 +61,19 @@ func (a *Attacker) forgeUnit(creator chain.ValidatorIndex, citations view, body 
 	return unit
 }
 
-func (a *Attacker) signUnit(unit *dag.Candidate) {
-	signer := a.config.Signer
-	if unit.Header.Creator != a.config.Index {
-		signer = a.config.Accomplices[unit.Header.Creator]
+func (a *Attacker) getSigner(validator chain.ValidatorIndex) chain.Signer {
+	if validator == a.config.Index {
+		return a.config.Signer
 	}
+	return a.config.Accomplices[validator]
+}
+
+func (a *Attacker) signTipRequest(set wire.TipSet) *wire.TipRequest {
+	return &wire.TipRequest{Sets: []wire.SignedTips{wire.SignTips(set, a.getDAG().Start.ID, a.getSigner(set.Signer))}}
+}
+
+func (a *Attacker) signUnit(unit *dag.Candidate) {
+	signer := a.getSigner(unit.Header.Creator)
 	unit.Header.Body.Seal(a.config.Network.ChainID)
 	unit.Header.Sign(signer)
 }

@@ -29,9 +29,6 @@ func TestScreenRejectsProtocolViolations(t *testing.T) {
 	for name, pair := range map[string][2]wire.Message{
 		"proposal of another validator": {buildProposal(leader, 1), buildProposal(other, 1)},
 		"proposal without a rank":       {buildProposal(leader, 1), buildProposal(leader, foreignRound)},
-		"tips of another validator": {
-			&wire.TipRequest{Set: wire.TipSet{Signer: leader}}, &wire.TipRequest{Set: wire.TipSet{Signer: other}},
-		},
 		"unsolicited unit of another validator": {
 			&wire.Units{Batch: slices.Clone(ownUnit)}, &wire.Units{Batch: listItems(firstRound[other])},
 		},

@@ -24,9 +24,9 @@ func (i *inventedTips) advanceAttack() {
 		return
 	}
 	slices.SortFunc(records, func(a, b *chain.Evidence) int { return cmp.Compare(a.GetValidator(), b.GetValidator()) })
-	request := &wire.TipRequest{Set: wire.TipSet{Signer: i.config.Index, Page: wire.TipPage(1 + i.random.IntN(2))}}
+	set := wire.TipSet{Signer: i.config.Index, Page: wire.TipPage(1 + i.random.IntN(2))}
 	for _, evidence := range records[i.random.IntN(len(records)):] {
-		request.Set.Tips = append(request.Set.Tips, wire.Tip{Equivocator: evidence.GetValidator(), UnitID: i.generateHash()})
+		set.Tips = append(set.Tips, wire.Tip{Equivocator: evidence.GetValidator(), UnitID: i.generateHash()})
 	}
-	i.sendToTargets(i.encodeMessage(request))
+	i.sendToTargets(i.encodeMessage(i.signTipRequest(set)))
 }

@@ -51,6 +51,7 @@ func newScript(t *testing.T, threshold chain.Percent, isSigning bool, weights ..
 		t.Fatal(err)
 	}
 	created := &script{Attacker: attacker, t: t, network: network, start: network.GetEraStart(nil), self: self}
+	created.getCore = func() *consensus.Core { return created.core }
 	created.startCore(threshold, isSigning)
 	return created
 }
@@ -229,7 +230,10 @@ func (s *script) answerRequest(batch ...wire.Item) {
 			s.t.Fatal("the core sent no unit request within a minute")
 		}
 	}
-	s.deliverMessage(0, &wire.UnitResponse{Batch: batch, IsComplete: true})
+	// The core ignores the kind of response that it has not requested.
+	for _, isOwnUnits := range []bool{false, true} {
+		s.deliverMessage(0, &wire.UnitResponse{Batch: batch, IsOwnUnits: isOwnUnits, IsComplete: true})
+	}
 }
 
 func containsKind(sends []consensus.Send, kind wire.Kind) bool {

@@ -1,0 +1,153 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+)
+
+// mustProve reports whether request makes this node get a proof for fork. A collection costs two messages per validator,
+// so short of a stall only leaders collect. Other validators offer their tips to a leader that needs their units.
+func (c *Core) mustProve(request *unitRequest, fork *dag.Unit) bool {
+	units := c.graph.GetChain(c.config.Self)
+	isProposal := func(unit *dag.Unit) bool { return unit.Body.Phase == chain.PhaseProposal }
+	hasLed := slices.ContainsFunc(units[max(0, len(units)-pendingRounds):], isProposal)
+	followsEquivocator := c.base != nil && (c.isExposed(c.base.Creator) || c.base.Creator == fork.Creator)
+	isNeeded := request.OwnUnitCount != 0 && (followsEquivocator || c.hasTimedOut())
+	return c.canSign() && (hasLed || isNeeded || c.isCollecting() || c.isStalled())
+}
+
+// closeChains fetches or records the evidence against the creators of units, which holder claims to hold.
+func (c *Core) closeChains(holder chain.ValidatorIndex, units []*dag.Unit) {
+	for _, unit := range units {
+		c.noteEvidenceClaim(holder, unit.Creator)
+	}
+	c.recordSuspects(0)
+}
+
+func (c *Core) isCollectingOwnTips(page wire.TipPage) bool {
+	return slices.ContainsFunc(c.tipCollections, func(active *collection) bool {
+		return active.ownTips != nil && active.ownTips.Page == page
+	})
+}
+
+func (c *Core) collectOwnTips(page wire.TipPage) {
+	if !c.isCollectingOwnTips(page) {
+		c.startTipCollection(page, nil)
+	}
+}
+
+// startTipCollection returns a new collection for the offers of offerers, and for the
+// node's own tips in page unless another collection has those. It returns nil if there is no tip.
+func (c *Core) startTipCollection(page wire.TipPage, offerers []chain.ValidatorIndex) *collection {
+	if !c.canSign() {
+		return nil
+	}
+	request := new(wire.TipRequest)
+	for _, peer := range offerers {
+		request.Sets = append(request.Sets, c.peers[peer].offer.Offer.SignedTips)
+	}
+	var ownTips *wire.TipSet
+	if !c.isCollectingOwnTips(page) {
+		ownTips = c.forks.BuildTipSet(c.config.Self, page)
+	}
+	if ownTips != nil {
+		request.Sets = append(request.Sets, wire.SignTips(*ownTips, c.config.Start.ID, c.config.Signer))
+	}
+	if len(request.Sets) == 0 {
+		return nil
+	}
+	slices.SortFunc(request.Sets, func(a, b wire.SignedTips) int { return cmp.Compare(a.Set.Signer, b.Set.Signer) })
+	merged := request.MergeSets(c.config.Self)
+	started := c.newCollection(merged.ComputeDigest(c.config.Start.ID), request)
+	started.tipSet, started.ownTips, started.offerers = merged, ownTips, offerers
+	c.tipCollections = append(c.tipCollections, started)
+	c.config.Counters.TipCollections++
+	return started
+}
+
+func (c *Core) advanceTipCollections() {
+	for _, active := range slices.Clone(c.tipCollections) {
+		if signatures := active.GetQuorum(); signatures != nil {
+			endorsed := &admission.EndorsedSet{Set: *active.tipSet, Endorsements: signatures}
+			if active.ownTips != nil {
+				c.forks.SetOwnEndorsements(active.ownTips, endorsed)
+			}
+			c.admitOffers(active.offerers, endorsed)
+			c.removeTipCollection(active)
+		}
+	}
+	c.advanceOffers()
+	for _, active := range c.tipCollections {
+		c.setRequested(active, true)
+	}
+	if len(c.output.Exposed)+len(c.output.Evidence) != 0 {
+		c.resumeUnitRequests()
+	}
+}
+
+func (c *Core) removeTipCollection(removed *collection) {
+	c.setRequested(removed, false)
+	c.tipCollections = slices.DeleteFunc(c.tipCollections, func(active *collection) bool { return active == removed })
+	if c.offerCollection == removed {
+		c.offerCollection = nil
+	}
+	c.resumeUnitRequests()
+}
+
+// isPageReached reports whether a unit whose dependencies are held can be in page: a chain has at most two units per round.
+func (c *Core) isPageReached(page wire.TipPage) bool {
+	return page != wire.Unpaged && chain.Round(page.GetFirstSequence()/2) <= c.highestRound+1
+}
+
+// recordTips makes the tips of signed the only ones of their signer, unless it returns an earlier set that contradicts them.
+func (c *Core) recordTips(signed *wire.SignedTips) (conflict *wire.SignedTips) {
+	conflict, isNew := c.endorser.CheckTips(&signed.Set)
+	if isNew {
+		c.endorser.RecordTips(*signed)
+		c.appendRecord(signed.Set.Append([]byte{recordEndorsement}))
+	}
+	return conflict
+}
+
+// endorseTips responds to request once this node holds evidence against each of its equivocators.
+func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) {
+	state := &c.peers[peer]
+	state.deferredTips = nil
+	merged := request.MergeSets(peer)
+	if !c.canSign() || !c.isPageReached(merged.Page) {
+		return
+	}
+	for _, tip := range merged.Tips {
+		if !c.isExposed(tip.Equivocator) {
+			c.noteEvidenceClaim(peer, tip.Equivocator)
+			state.deferredTips = request
+		}
+	}
+	if state.deferredTips != nil {
+		return
+	}
+	var conflicts []wire.SignedTips
+	for index := range request.Sets {
+		if conflict := c.recordTips(&request.Sets[index]); conflict != nil {
+			conflicts = append(conflicts, *conflict)
+		}
+	}
+	if len(conflicts) == 0 {
+		c.sendEndorsement(peer, merged.ComputeDigest(c.config.Start.ID))
+		return
+	}
+	// A set from the log has no signature. The random samples of all endorsers cover the others.
+	conflicts = slices.DeleteFunc(conflicts, func(signed wire.SignedTips) bool { return signed.Signature == chain.Signature{} })
+	for len(conflicts) > wire.MaxConflictCount {
+		index := c.config.Random.IntN(len(conflicts))
+		conflicts = slices.Delete(conflicts, index, index+1)
+	}
+	if len(conflicts) != 0 {
+		c.sendMessage(peer, c.encodeMessage(&wire.TipConflict{Sets: conflicts}))
+	}
+}

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+)
+
+// runPrivateProposals runs 25 validators, of which the first sends each a proposal of its own.
+// It returns the result, and the collections and merged offers of all honest nodes.
+func runPrivateProposals(t *testing.T, modify func(*Scenario)) (result *Result, collectionCount, offerCount uint64) {
+	t.Helper()
+	scenario := newLongEraScenario(25).addAttackers(1, "private_proposals")
+	scenario.Nodes[0].Weight = 4
+	modify(scenario)
+	result = runChecked(t, scenario)
+	for _, summary := range result.Nodes[2:] {
+		collectionCount += summary.Status.Counters.TipCollections
+		offerCount += summary.Status.Counters.TipOffersMerged
+	}
+	if result.MaxStoredForks < 18 {
+		t.Fatalf("at most %d forks were stored, expected nearly one for each validator", result.MaxStoredForks)
+	}
+	return result, collectionCount, offerCount
+}
+
+func TestTipsOfAllValidatorsShareAFewCollections(t *testing.T) {
+	t.Parallel()
+	_, collectionCount, offerCount := runPrivateProposals(t, func(*Scenario) {})
+	if collectionCount > 8 || offerCount < 16 {
+		t.Errorf("%d collections with %d offers, expected at most 8 with at least 16", collectionCount, offerCount)
+	}
+}
+
+func TestOfferThatContradictsAnEarlierTipIsLeftOut(t *testing.T) {
+	t.Parallel()
+	result, _, offerCount := runPrivateProposals(t, func(scenario *Scenario) {
+		scenario.markByzantine(1)
+		scenario.script = func(r *run) {
+			// Along with each offer, validator 1 has the other validators endorse another tip.
+			r.dropsMessage = func(sender, collector *node, encoded []byte) bool {
+				if sender.id != 1 || encoded[0] != wire.KindUnitResponse {
+					return false
+				}
+				era, message, _ := wire.Decode(r.network, encoded)
+				if offer := message.(*wire.UnitResponse).Offer; offer != nil {
+					offer.Set.Tips[0].UnitID = chain.Hash{1}
+					signed := wire.SignTips(offer.Set, sender.replica.GetCore().GetDAG().Start.ID, sender.signer)
+					for _, endorser := range r.nodes[2:] {
+						if endorser != collector {
+							r.sendMessage(sender, endorser, wire.Encode(era, &wire.TipRequest{Sets: []wire.SignedTips{signed}}))
+						}
+					}
+				}
+				return false
+			}
+		}
+	})
+	if conflictCount := result.Traffic[wire.KindTipConflict].MessageCount; conflictCount == 0 || offerCount < 16 {
+		t.Errorf("%d conflicts and %d merged offers, expected some and at least 16", conflictCount, offerCount)
+	}
+}
