@@ -72,7 +72,6 @@ func (r *restorer) runStep(step func() error) error {
 	return r.ledger.detectDamage(step)
 }
 
-// GetBaseHeight returns the argument for a peer's ReadSnapshotDifference.
 func (r *restorer) GetBaseHeight() chain.Height { return r.baseHeight }
 
 func (r *restorer) ListMissingChunks() []int {

@@ -73,25 +73,21 @@ func (l *Ledger) ReadSnapshotManifest(height chain.Height) ([]byte, error) {
 	return snapshot.manifest.encodeManifest(), nil
 }
 
-// ReadSnapshotChunk returns one chunk of the snapshot at height. An index out of
-// range wraps application.ErrSnapshotUnavailable; a damaged chunk wraps ErrCorrupt.
-func (l *Ledger) ReadSnapshotChunk(height chain.Height, index int) ([]byte, error) {
-	chunk, location, err := l.readStoredChunk(height, index)
-	clearStamps(chunk, location)
-	return chunk, err
-}
-
-// ReadSnapshotDifference is ReadSnapshotChunk for a restorer that has the state at baseHeight. It
-// returns only the records that changed since, if that is shorter than the chunk.
-func (l *Ledger) ReadSnapshotDifference(height chain.Height, index int, baseHeight chain.Height) ([]byte, error) {
+// ReadSnapshotChunk returns one chunk of the snapshot at height, for a restorer that has the state
+// at baseHeight. If that is below height, it returns only the records that changed since, unless the
+// whole chunk is shorter. An index out of range wraps application.ErrSnapshotUnavailable; a
+// damaged chunk wraps ErrCorrupt.
+func (l *Ledger) ReadSnapshotChunk(height chain.Height, index int, baseHeight chain.Height) ([]byte, error) {
 	chunk, location, err := l.readStoredChunk(height, index)
 	if err != nil || location.isAddresses {
 		return chunk, err
 	}
-	completeStamp := changeStamp(min(baseHeight, height) / l.limits.stampBlocks)
-	if difference := encodeDifference(chunk, completeStamp, l.limits.getStamp(height)); len(difference) < len(chunk) {
-		l.spareChunk.Store(&chunk)
-		return difference, nil
+	if baseHeight < height {
+		completeStamp := changeStamp(baseHeight / l.limits.stampBlocks)
+		if difference := encodeDifference(chunk, completeStamp, l.limits.getStamp(height)); len(difference) < len(chunk) {
+			l.spareChunk.Store(&chunk)
+			return difference, nil
+		}
 	}
 	clearStamps(chunk, location)
 	return chunk, nil

@@ -29,7 +29,7 @@ func beginRestore(tb testing.TB, destination, source *Ledger) *restorer {
 
 func readChunk(tb testing.TB, source *Ledger, index int, baseHeight chain.Height) []byte {
 	tb.Helper()
-	chunk, err := source.ReadSnapshotDifference(source.GetLastCommit().SnapshotHeight, index, baseHeight)
+	chunk, err := source.ReadSnapshotChunk(source.GetLastCommit().SnapshotHeight, index, baseHeight)
 	testutil.RequireNoError(tb, err)
 	return chunk
 }
@@ -183,7 +183,7 @@ func TestCommittedSnapshotsAreServedAndOldFilesRemoved(t *testing.T) {
 		}
 	}
 	for _, request := range [][2]int{{8, 0}, {100, 0}, {96, -1}, {96, 1000}} {
-		_, err := l.ReadSnapshotChunk(chain.Height(request[0]), request[1])
+		_, err := l.ReadSnapshotChunk(chain.Height(request[0]), request[1], 0)
 		requireErrorIs(t, err, application.ErrSnapshotUnavailable)
 	}
 }

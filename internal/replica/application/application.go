@@ -61,8 +61,9 @@ type Executor interface {
 	// ReadSnapshotManifest returns the manifest of the snapshot at height. It is
 	// safe for concurrent use.
 	ReadSnapshotManifest(height chain.Height) ([]byte, error)
-	// ReadSnapshotChunk returns one chunk of at most 1 MiB. It is safe for concurrent use.
-	ReadSnapshotChunk(height chain.Height, index int) ([]byte, error)
+	// ReadSnapshotChunk returns one chunk of at most 1 MiB. It may omit what a restorer with the
+	// state at baseHeight already has. It is safe for concurrent use.
+	ReadSnapshotChunk(height chain.Height, index int, baseHeight chain.Height) ([]byte, error)
 	// BeginRestore checks manifest against the certified root and starts, or
 	// resumes after a crash, the replacement of the state by that snapshot.
 	// A mismatch wraps chain.ErrInvalid; any other error is fatal.
@@ -71,6 +72,8 @@ type Executor interface {
 
 // Restorer receives the chunks of one snapshot in any order.
 type Restorer interface {
+	// GetBaseHeight returns the baseHeight with which chunks must be requested.
+	GetBaseHeight() chain.Height
 	// ListMissingChunks returns the indexes of the chunks that are still needed.
 	ListMissingChunks() []int
 	// WriteChunk checks chunk against the manifest and stores it. A mismatch wraps

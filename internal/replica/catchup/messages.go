@@ -56,11 +56,17 @@ type request struct {
 	query    query
 	height   chain.Height
 	argument uint64
+	// baseHeight is the height of the state that the client has. Only queryChunk has it.
+	baseHeight chain.Height
 }
 
 func (r request) appendFields(buffer []byte, firstKind byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, firstKind+byte(r.query)), uint64(r.height))
-	return binary.BigEndian.AppendUint64(buffer, r.argument)
+	buffer = binary.BigEndian.AppendUint64(buffer, r.argument)
+	if r.query == queryChunk {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.baseHeight))
+	}
+	return buffer
 }
 
 func (r request) encodeMessage() []byte {
@@ -72,7 +78,11 @@ func readRequest(reader *codec.Reader, firstKind byte) request {
 	if query(kind-firstKind) >= queryCount {
 		reader.Failf("unknown catch-up message kind %d", kind)
 	}
-	return request{query: query(kind - firstKind), height: chain.Height(reader.ReadUint64()), argument: reader.ReadUint64()}
+	decoded := request{query: query(kind - firstKind), height: chain.Height(reader.ReadUint64()), argument: reader.ReadUint64()}
+	if decoded.query == queryChunk {
+		decoded.baseHeight = chain.Height(reader.ReadUint64())
+	}
+	return decoded
 }
 
 func decodeRequest(encoded []byte) (request, error) {

@@ -48,7 +48,8 @@ func (r responder) buildResponse(received request, maxBytes int) *response {
 		built.content, _ = r.snapshots.ReadSnapshotManifest(received.height)
 		isMissing = len(built.content) == 0
 	case queryChunk:
-		built.content, _ = r.snapshots.ReadSnapshotChunk(received.height, int(min(received.argument, math.MaxInt32)))
+		index := int(min(received.argument, math.MaxInt32))
+		built.content, _ = r.snapshots.ReadSnapshotChunk(received.height, index, received.baseHeight)
 		isMissing = len(built.content) == 0
 	}
 	if latest := r.store.GetLatestCertificate(); latest != nil && latest.Commit.SnapshotHeight >= received.height {

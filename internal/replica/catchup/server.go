@@ -16,6 +16,8 @@ const (
 	noDeadline = time.Duration(math.MaxInt64 / 2)
 	// indexReadCost is charged for each read that rebuilds a segment's index or gets one commit.
 	indexReadCost = 256
+	// minChunkCost is the least that a chunk is charged, because a short difference takes a scan of the whole chunk.
+	minChunkCost = 64 << 10
 )
 
 // ServerConfig configures a Server.
@@ -87,6 +89,9 @@ func (s *Server) sendMessage(peer transport.PeerID, message []byte) {
 func (s *Server) encodeResponse(built *response) (message []byte, extraCost int) {
 	extraCost = indexReadCost * (s.reader.IndexReadCount + len(built.commits))
 	s.reader.IndexReadCount = 0
+	if built.query == queryChunk && len(built.content) != 0 {
+		extraCost += max(0, minChunkCost-len(built.content))
+	}
 	return built.encodeMessage(), extraCost
 }
 

@@ -108,7 +108,8 @@ func (c *Client) advanceSnapshot() error {
 			if !c.hasCredit() {
 				break
 			}
-			c.addRequest(request{query: queryChunk, height: height, argument: uint64(index)}, cmp.Or(c.averageChunkSize, initialChunkSize))
+			key := request{query: queryChunk, height: height, argument: uint64(index), baseHeight: c.restorer.GetBaseHeight()}
+			c.addRequest(key, cmp.Or(c.averageChunkSize, initialChunkSize))
 		}
 	}
 	return nil

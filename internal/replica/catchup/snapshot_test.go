@@ -10,6 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
@@ -63,6 +64,47 @@ func appendTransfers(t *testing.T, node *blockstoretest.Node, state *ledger.Ledg
 	}
 }
 
+// wholeChunkSource serves the chunks that a client gets when every account has changed.
+type wholeChunkSource struct{ *ledger.Ledger }
+
+func (s wholeChunkSource) ReadSnapshotChunk(height chain.Height, index int, _ chain.Height) ([]byte, error) {
+	return s.Ledger.ReadSnapshotChunk(height, index, height)
+}
+
+func TestRestoreFetchesOnlyChangedAccounts(t *testing.T) {
+	// Each block changes up to 800 accounts, which take at most 9 bytes each.
+	const baseHeight, lastHeight, maxBytesPerBlock = 10, 104, 800 * 9
+	network := blockstoretest.NewChain(t, 7, 0, 0).Network
+	openAtHeight := func(height int) (*blockstoretest.Node, *ledger.Ledger) {
+		node, state := openLedgerNode(t, network)
+		random := rand.New(rand.NewPCG(1, 0))
+		for range height {
+			appendTransfers(t, node, state, random)
+		}
+		return node, state
+	}
+	source, sourceLedger := openAtHeight(lastHeight)
+	node, nodeLedger := openAtHeight(baseHeight)
+	f, chunkBytes := newFixture(t, node, source, 1), 0
+	f.sourceExecutor = sourceLedger
+	f.client.config.Executor, f.client.executor = nodeLedger, executor.New(nodeLedger, node.Store)
+	for peer := range f.sources {
+		f.behaviors[transport.PeerID(peer)] = func(sent request, received *response) time.Duration {
+			if sent.query == queryChunk && sent.baseHeight == baseHeight {
+				chunkBytes += len(received.content)
+			}
+			return 0
+		}
+	}
+	testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return node.GetHeight() == lastHeight }))
+	if limit := lastHeight * maxBytesPerBlock; chunkBytes == 0 || chunkBytes > limit {
+		t.Errorf("the chunks have %d bytes, expected 1 to %d", chunkBytes, limit)
+	}
+	if nodeLedger.GetLastCommit() != sourceLedger.GetLastCommit() || len(f.penalized) != 0 {
+		t.Errorf("the last commits differ, or the peers %v were penalized", f.penalized)
+	}
+}
+
 // The link needs 126 s for the snapshot. Peers keep one for at most 112 s, and no block below it.
 func TestSnapshotThatOutlastsItsRetentionIsRestored(t *testing.T) {
 	const blockTime, bytesPerSecond, timeout = 2 * time.Second, 200_000, 10 * time.Minute
@@ -73,7 +115,7 @@ func TestSnapshotThatOutlastsItsRetentionIsRestored(t *testing.T) {
 		appendTransfers(t, source, sourceLedger, random)
 	}
 	f := newFixture(t, node, source, 1)
-	f.bytesPerSecond, f.sourceExecutor = bytesPerSecond, sourceLedger
+	f.bytesPerSecond, f.sourceExecutor = bytesPerSecond, wholeChunkSource{sourceLedger}
 	f.client.config.Executor, f.client.executor = nodeLedger, executor.New(nodeLedger, node.Store)
 	f.setHostileThird(func(asked request, answer *response) time.Duration {
 		if asked.query == queryBackfill && len(answer.records) > 1 {

@@ -41,7 +41,7 @@ func restoreSnapshot(node, source *blockstoretest.Node) error {
 		return err
 	}
 	for _, index := range restorer.ListMissingChunks() {
-		chunk, err := source.App.ReadSnapshotChunk(commit.SnapshotHeight, index)
+		chunk, err := source.App.ReadSnapshotChunk(commit.SnapshotHeight, index, 0)
 		if err = errors.Join(err, restorer.WriteChunk(index, chunk)); err != nil {
 			return err
 		}

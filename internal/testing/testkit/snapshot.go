@@ -85,7 +85,7 @@ func (a *Application) ReadSnapshotManifest(height chain.Height) ([]byte, error) 
 }
 
 // ReadSnapshotChunk implements application.Executor.
-func (a *Application) ReadSnapshotChunk(height chain.Height, index int) ([]byte, error) {
+func (a *Application) ReadSnapshotChunk(height chain.Height, index int, _ chain.Height) ([]byte, error) {
 	if found := a.findSnapshot(height); found != nil && index >= 0 && index < len(found.chunks) {
 		return found.chunks[index], nil
 	}
@@ -105,6 +105,8 @@ type restorer struct {
 	manifest []byte
 	chunks   [][]byte
 }
+
+func (r *restorer) GetBaseHeight() chain.Height { return 0 }
 
 func (r *restorer) ListMissingChunks() (indexes []int) {
 	for index, chunk := range r.chunks {

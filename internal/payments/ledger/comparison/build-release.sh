@@ -11,7 +11,7 @@ git -C "$(git rev-parse --show-toplevel)" archive c0ae835 | tar -x -C "$release_
 mkdir "$release_directory/internal/comparison"
 for name in cache ledger store traffic; do
   # That commit has other import paths, and serves only whole chunks.
-  sed -E 's#internal/(payments|testing)/#internal/#; s#ReadSnapshot[A-Za-z]+\((.*), 0\)#ReadSnapshotChunk(\1)#' \
+  sed -E 's#internal/(payments|testing)/#internal/#; s#ReadSnapshotChunk\((.*), 0\)#ReadSnapshotChunk(\1)#' \
     "${name}_test.go" >"$release_directory/internal/comparison/${name}_test.go"
 done
 go -C "$release_directory" test -c -o "$output_file" ./internal/comparison

@@ -94,7 +94,7 @@ func measureRestore(b *testing.B, destination, source *ledger.Ledger) {
 	testutil.RequireNoError(b, err)
 	fetchedBytes := len(manifest)
 	for _, index := range restorer.ListMissingChunks() {
-		chunk, err := source.ReadSnapshotDifference(commit.SnapshotHeight, index, 0)
+		chunk, err := source.ReadSnapshotChunk(commit.SnapshotHeight, index, 0)
 		testutil.RequireNoError(b, err)
 		testutil.RequireNoError(b, restorer.WriteChunk(index, chunk))
 		fetchedBytes += len(chunk)
