@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
-	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 )
 
 func newGenesisCommand() *cobra.Command {
@@ -90,42 +88,23 @@ func newBuildCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var unowned unownedAddresses
+		var unowned genesis.UnownedAddresses
 		path, output := filepath.Join(*directory, genesis.FileName), command.OutOrStdout()
-		document, err := genesis.Build(path, *chainName, parameters, validators, unowned.scanAccounts(list.Accounts))
+		document, err := genesis.Build(path, *chainName, parameters, validators, unowned.ScanAccounts(list.Accounts))
 		if err != nil {
 			return err
 		}
 		if err := printGenesis(output, document); err != nil {
 			return err
 		}
-		if unowned.count > 0 {
-			fmt.Fprintf(output, "warning: no key can spend from %d of the accounts; the first: %v\n",
-				unowned.count, unowned.firstError)
+		if unowned.Count > 0 {
+			fmt.Fprintf(output, "warning: no key can spend from %d of the accounts, such as this one: %v\n",
+				unowned.Count, unowned.Example)
 		}
 		printAccountSource(output, list.Export, flags.Changed("commit-hash"))
 		return nil
 	}
 	return command
-}
-
-// unownedAddresses counts the addresses that no key can have.
-type unownedAddresses struct {
-	count      int
-	firstError error
-}
-
-func (u *unownedAddresses) scanAccounts(accounts genesis.AccountSequence) genesis.AccountSequence {
-	return func(yield func(genesis.Account, error) bool) {
-		for account, err := range accounts {
-			if keyError := sigverify.ValidatePublicKey(account.Address); keyError != nil {
-				u.count, u.firstError = u.count+1, cmp.Or(u.firstError, keyError)
-			}
-			if !yield(account, err) {
-				return
-			}
-		}
-	}
 }
 
 func checkCommitHash(export *genesis.Export, expected string) error {
