@@ -10,7 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
-// retryDelay is the hint for a retry at this node: a few rounds.
+// retryDelay is the hint for a retry at this node: about the round of a full block.
 const retryDelay = 500 * time.Millisecond
 
 // Submit implements api.DataBackend. It answers refused only for a transfer that

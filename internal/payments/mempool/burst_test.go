@@ -39,6 +39,10 @@ func (m burstModel) getArrivalTime(number int) time.Duration {
 	return time.Duration(number) * time.Second / time.Duration(m.transfersPerSecond)
 }
 
+func (m burstModel) getEntryNode(sender chain.PublicKey) int {
+	return (int(sender[0])<<8 + int(sender[1])) % m.validatorCount
+}
+
 // runRounds calls buildBlock for each leader that is not silent. It returns the arrival times of its block's transfers.
 func (m burstModel) runRounds(onTimeout func(), buildBlock func(now time.Duration) []time.Duration) (delays []time.Duration) {
 	random := rand.New(rand.NewPCG(1, 1))
@@ -69,7 +73,7 @@ func (m burstModel) runBurst(tb testing.TB) (result burstResult) {
 	var resends []resend
 	arrivalByID, arrivedCount, largestBlock := map[chain.Hash]time.Duration{}, 0, 0
 	submitTransfer := func(offered transfer.Transfer, at time.Duration) chain.Hash {
-		decision := c.submitTransfers((int(offered.Sender[0])<<8+int(offered.Sender[1]))%m.validatorCount, 1, offered)[0]
+		decision := c.submitTransfers(m.getEntryNode(offered.Sender), 1, offered)[0]
 		if decision.Verdict != VerdictQueued {
 			resends = append(resends, resend{offered, at + 500*time.Millisecond})
 			result.refusalCount++
@@ -128,7 +132,7 @@ func BenchmarkBurst(b *testing.B) {
 		b.Run(fmt.Sprintf("transfer=%s", transferTime), func(b *testing.B) {
 			result := burstModel{
 				validatorCount: 300, accountCount: 1_000_000, blockCapacity: 8192, transfersPerSecond: 15_000, roundCount: 150,
-				roundTime: 100 * time.Millisecond, transferTime: transferTime, silentPeriod: 20, silentTime: 700 * time.Millisecond,
+				roundTime: 45 * time.Millisecond, transferTime: transferTime, silentPeriod: 20, silentTime: 400 * time.Millisecond,
 			}.runBurst(b)
 			b.ReportMetric(getPercentile(result.delays, 50).Seconds(), "p50-s")
 			b.ReportMetric(getPercentile(result.delays, 99).Seconds(), "p99-s")

@@ -18,6 +18,11 @@ const (
 	// the two or three that are in unexecuted blocks.
 	capacityRounds = 5
 	minCapacity    = 256
+	// While blocks have max_payload_bytes, minSaturatedCapacity replaces minCapacity,
+	// which in a large network is many times a node's share of a block.
+	minSaturatedCapacity = 32
+	// backlogRounds is the number of batches in which a pool forwards a backlog of up to one block.
+	backlogRounds = 3
 	// maxSilentLeaders is the number of consecutive timeouts beyond which batches get no headroom.
 	maxSilentLeaders = 2
 )
@@ -43,6 +48,7 @@ type congestion struct {
 	payloadSizes, removedCounts [historyBlocks]int
 	// updateLimits sets payloadLimit, in bytes, and forwardLimit, in transfers.
 	payloadLimit, forwardLimit int
+	minCapacity                int
 }
 
 func newCongestion(network *chain.Network) congestion {
@@ -71,6 +77,10 @@ func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	slices.Sort(sizes[:])
 	recentBytes := sizes[historyBlocks-2]
 	c.payloadLimit = c.window.getSize(sizes[historyBlocks-1])
+	c.minCapacity = minCapacity
+	if recentBytes > c.window.maxBytes*9/10 && c.window.timeoutCount == 0 {
+		c.minCapacity = minSaturatedCapacity
+	}
 	blockCapacity := c.payloadLimit / typicalEntryBytes
 	free := max(0, 1-float64(recentBytes)/float64(c.payloadLimit))
 	if c.window.timeoutCount > maxSilentLeaders {
@@ -84,13 +94,22 @@ func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	c.forwardLimit = min(maxForwardLimit, blockCapacity, share+(share+1)/2+int(float64(blockCapacity)*free*free*free*free))
 }
 
+// getBatchLimit returns the limit on the ready transfers in a batch, of backlogCount that no block has. A pool
+// that filled while blocks had space forwards more than forwardLimit, and so gets a larger part of the next blocks.
+func (c *congestion) getBatchLimit(backlogCount int) int {
+	if c.window.timeoutCount > maxSilentLeaders {
+		return c.forwardLimit
+	}
+	return max(c.forwardLimit, min(backlogCount/backlogRounds, c.payloadLimit/typicalEntryBytes/backlogRounds, maxForwardLimit))
+}
+
 // getCapacity returns the limit on the transfers of a class.
 func (c *congestion) getCapacity(limited class) int {
 	switch limited {
 	case classReady:
-		return max(minCapacity, capacityRounds*c.forwardLimit)
+		return max(c.minCapacity, capacityRounds*c.forwardLimit)
 	case classEarly:
-		return max(minCapacity, capacityRounds*c.forwardLimit/2)
+		return max(c.minCapacity, capacityRounds*c.forwardLimit/2)
 	default:
 		return max(minCapacity, min(c.window.maxBytes/typicalEntryBytes, maxForwardLimit))
 	}

@@ -1,9 +1,7 @@
 package mempool
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -79,7 +77,7 @@ func (p *Pool) NoteLeaderTimeout() {
 }
 
 // collectEntries returns the queued transfers that unexecuted does not contain:
-// first the ready ones, then the early ones, each in turns among their senders.
+// first the ready ones, then the early ones, each in the order of appendInterleaved.
 // Early transfers take the part of the limit that is left, and at least half of it.
 func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool) []*entry {
 	p.mutex.Lock()
@@ -87,6 +85,7 @@ func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool
 	p.congestion.updateLimits(unexecuted)
 	p.refreshQueues(unexecuted)
 	var readyRuns, earlyRuns [][]*entry
+	backlogCount := 0
 	for _, queue := range p.queues {
 		if queue.isParked {
 			continue
@@ -94,39 +93,20 @@ func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool
 		start, end := queue.findReadyRange()
 		if start < end {
 			readyRuns = append(readyRuns, queue.entries[start:end])
+			backlogCount += end - start
 		}
 		if end < len(queue.entries) {
 			earlyRuns = append(earlyRuns, queue.entries[end:])
 		}
 	}
-	limit := p.congestion.forwardLimit
-	if !isForwarded {
-		limit = p.congestion.payloadLimit / typicalEntryBytes
+	limit := p.congestion.payloadLimit / typicalEntryBytes
+	if isForwarded {
+		limit = p.congestion.getBatchLimit(backlogCount)
 	}
 	entries := appendInterleaved(make([]*entry, 0, min(len(p.ids), limit)), readyRuns, limit)
 	entries = appendInterleaved(entries, earlyRuns, max(limit-len(entries), limit/2))
 	if isForwarded {
 		p.stats.ForwardedTotal += uint64(len(entries))
-	}
-	return entries
-}
-
-// appendInterleaved appends up to limit entries, one from each run in turn,
-// starting with the run whose first entry has waited longest.
-func appendInterleaved(entries []*entry, runs [][]*entry, limit int) []*entry {
-	slices.SortFunc(runs, func(a, b []*entry) int { return cmp.Compare(a[0].sequence, b[0].sequence) })
-	end := len(entries) + limit
-	for len(runs) > 0 {
-		remaining := runs[:0]
-		for _, run := range runs {
-			if len(entries) == end {
-				return entries
-			}
-			if entries = append(entries, run[0]); len(run) > 1 {
-				remaining = append(remaining, run[1:])
-			}
-		}
-		runs = remaining
 	}
 	return entries
 }
