@@ -17,8 +17,8 @@ const (
 	probePeriod     = 16
 	slowProbePeriod = 256
 	probeInterval   = 2 * time.Second
-	// stallProbePeriod replaces both periods while no transfer becomes final.
-	stallProbePeriod = 8
+	// urgentProbePeriod replaces both periods while no transfer becomes final or the preferred nodes are too few.
+	urgentProbePeriod = 8
 	// comparedNodeCount is the number of nodes that a client with few senders tries before it stays with one.
 	comparedNodeCount = 8
 	// maxCandidateCount limits the search for a node that has finalized a transfer recently.
@@ -65,7 +65,9 @@ type entrySelector struct {
 	slowScore time.Duration
 	// senderCount and measuredCount count the active senders and the tried nodes at rankedAt.
 	senderCount, measuredCount int
-	routeCount                 uint64
+	// needsNodes is set if failed nodes should return quickly, as after an outage.
+	needsNodes bool
+	routeCount uint64
 }
 
 // rankNodes updates the scores and the preferred nodes, unless that was done recently for about as many senders.
@@ -99,6 +101,7 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 	slices.SortFunc(ranked, func(a, b *node) int { return cmp.Compare(a.score, b.score) })
 	if len(ranked) > 0 {
 		last := min(senderCount/routesPerNode, max(1, len(e.nodes.nodes)/preferredDivisor), len(ranked)-1)
+		e.needsNodes = isOverloaded || ranked[last].hasFailed
 		for last > 0 && ranked[last].hasFailed {
 			last--
 		}
@@ -114,7 +117,7 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 // selectFirstEntry returns the entry node of a new route.
 func (e *entrySelector) selectFirstEntry(now time.Time, isStalled bool) *node {
 	e.routeCount++
-	isAnyProbeDue := e.routeCount%slowProbePeriod == 0 || (isStalled && e.routeCount%stallProbePeriod == 0)
+	isAnyProbeDue := e.routeCount%slowProbePeriod == 0 || ((isStalled || e.needsNodes) && e.routeCount%urgentProbePeriod == 0)
 	if isAnyProbeDue || e.routeCount%probePeriod == 0 {
 		probed := e.takeProbe(now, func(candidate *node) bool {
 			return (isAnyProbeDue || candidate.score <= e.slowScore) && !slices.Contains(e.preferred, candidate)

@@ -121,6 +121,9 @@ func (s *submitter) recordProgress(successful *attempt) {
 		return // The transfer was final before this attempt began, so the attempt measures nothing.
 	}
 	s.knownHeight = max(s.knownHeight, height)
+	if now.Sub(s.progressAt) > s.retryDelay<<(maxBackoffShift-1) {
+		s.endBackoffs(now)
+	}
 	s.progressAt, current.progressAt = now, now
 	// The oldest copy may have caused the result, whichever node reported it.
 	if finished.threshold <= DefaultThreshold && !finished.mayBeAccepted {

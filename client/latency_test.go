@@ -37,7 +37,8 @@ type latencyScenario struct {
 	configureModel    func(*networkModel)
 	// configureNode is called for each node at the start, and injectFault at modelFaultTime.
 	configureNode, injectFault func(index int, node *modelNode)
-	stallTime                  time.Duration
+	// stallTime stops the rounds at modelFaultTime. After faultDuration, if it is set, every node is honest again.
+	stallTime, faultDuration time.Duration
 
 	// Every transfer must become final. A zero limit does not apply.
 	maxP90, maxP99       time.Duration
@@ -92,6 +93,15 @@ func (s *latencyScenario) startModel(ctx context.Context) (model *networkModel, 
 			s.injectFault(index, nodes[index])
 		}
 	})
+	if s.faultDuration > 0 {
+		time.AfterFunc(modelFaultTime+s.faultDuration, func() {
+			model.mutex.Lock()
+			defer model.mutex.Unlock()
+			for _, member := range nodes {
+				member.behavior = behaviorHonest
+			}
+		})
+	}
 	go model.runRounds(ctx)
 	return model, nodes, urls
 }
@@ -189,6 +199,8 @@ func listLatencyScenarios() []latencyScenario {
 		{name: "one sender loses its nodes", rate: 500, senderCount: 1, injectFault: silenceUsedNodes},
 		{name: "one sender on 8 sites", rate: 500, senderCount: 1, configureNode: configureSites, minUsedNodeCount: 2},
 		{name: "stall of 1 s", stallTime: time.Second, maxP99: 1250 * millisecond, maxCopiesPerTransfer: 1.05},
+		{name: "no quorum for 3 s", injectFault: setBehavior(300, behaviorNoQuorum), faultDuration: 3 * time.Second, maxP99: 6 * time.Second},
+		{name: "all nodes down for 3 s", injectFault: setBehavior(300, behaviorKilled), faultDuration: 3 * time.Second, maxP99: 6 * time.Second},
 		{name: "overload", rate: 4000, configureModel: limitCapacity, maxCopiesPerTransfer: 1.5},
 	}
 }

@@ -96,6 +96,16 @@ func (s *submitter) scheduleRetry(retried *submission, cause failure) {
 	s.scheduleRoute(current)
 }
 
+// endBackoffs makes the retries due that wait for the end of an outage. The retry budget still paces them.
+func (s *submitter) endBackoffs(now time.Time) {
+	for _, current := range s.routes {
+		if current.retry.dueAt.After(now) && !current.retry.lacksCapacity {
+			current.retry.dueAt = now
+			s.scheduleRoute(current)
+		}
+	}
+}
+
 // retryQueuedRoutes starts the due retries in order, as far as the budget allows.
 func (s *submitter) retryQueuedRoutes() {
 	now := time.Now()
