@@ -116,7 +116,7 @@ func (n *node) collectPayments(w *metricWriter) {
 	writeMetric(w, "pool_payload_limit_bytes", "Current limit on the size of an own payload.", pool.PayloadLimit)
 	for event, count := range map[string]uint64{
 		"accepted": pool.AcceptedTotal, "superseded": pool.SupersededTotal, "expired": pool.ExpiredTotal,
-		"forwarded": pool.ForwardedTotal, "invalid_batch": pool.InvalidBatchesTotal,
+		"forwarded": pool.ForwardedTotal, "invalid_batch": pool.InvalidBatchesTotal, "candidate": pool.CandidatesTotal,
 	} {
 		writeMetric(w, "pool_events_total", "Events in the pool.", count, "event", event)
 	}
