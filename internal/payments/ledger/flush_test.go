@@ -90,6 +90,7 @@ func TestRestoreFetchesOnlyTheChangedAccounts(t *testing.T) {
 	executeUniformBlocks(t, source, baseHeight, 100)
 	executeUniformBlocks(t, source, snapshotInterval*3/2, transferCount)
 	restorer := beginRestore(t, l, source)
+	startBytes := l.GetStats().FlushedBytes
 	missing, fetchedBytes := restorer.ListMissingChunks(), 0
 	for _, index := range missing {
 		fetchedBytes += len(readChunk(t, source, index, baseHeight))
@@ -98,11 +99,11 @@ func TestRestoreFetchesOnlyTheChangedAccounts(t *testing.T) {
 		t.Errorf("%d changed accounts need %d chunks with %d bytes", changeCount, len(missing), fetchedBytes)
 	}
 	copyChunks(t, restorer, source, missing)
-	indexRun := l.table.layout.indexRuns[0]
 	testutil.RequireNoError(t, restorer.Finish())
 	requireSnapshot(t, l, source.GetLastCommit())
-	if l.table.layout.indexRuns[0] != indexRun {
-		t.Error("the restore rebuilt the address index")
+	// One shard may be due for a new base.
+	if size, limit := l.GetStats().FlushedBytes-startBytes, int64(2*recordSize)<<l.limits.shardBits; size > limit {
+		t.Errorf("the restore wrote %d bytes, expected at most %d", size, limit)
 	}
 	// The restored stamps serve a peer that has only the genesis.
 	executeUniformBlocks(t, l, snapshotInterval/2, transferCount)

@@ -64,6 +64,8 @@ type limits struct {
 	mergeRatio int
 	// sortAccounts is the number of index entries that are sorted in memory at once.
 	sortAccounts AccountIndex
+	// maxPatchSize is the size up to which a restore keeps the difference of a chunk in memory.
+	maxPatchSize int
 	// An overlay is flushed when it reaches one of these. The first bounds memory; the others bound replay.
 	overlayWeight, overlayEntries, overlayBlocks int
 	// maxFlushJitter is pacer.maxJitter.
@@ -74,7 +76,7 @@ type limits struct {
 func getDefaultLimits() limits {
 	return limits{
 		chunkSize: 512 << 10, maxAccounts: genesis.MaxAccounts, shardBits: 20, stampBlocks: 1024,
-		deltaPercent: 25, mergeRatio: 3, sortAccounts: 1 << 20,
+		deltaPercent: 25, mergeRatio: 3, sortAccounts: 1 << 20, maxPatchSize: 32 << 10,
 		overlayWeight: 400_000, overlayEntries: 1_000_000, overlayBlocks: 4096,
 		maxFlushJitter: 30 * time.Millisecond,
 	}

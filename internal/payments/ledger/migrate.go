@@ -85,13 +85,12 @@ func (s *store) migrateState(height chain.Height) error {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		isValid, err := staged.addChunk(index, staged.chunkBuffer[:size])
-		if err != nil {
-			return err
-		}
-		if !isValid {
+		if !staged.matchesManifest(index, staged.chunkBuffer[:size]) {
 			return fmt.Errorf("%w: the %d bytes at offset %d of %s do not match their hash",
 				ErrCorrupt, location.size, location.offset, name)
+		}
+		if err := staged.addChunk(index, staged.chunkBuffer[:size]); err != nil {
+			return err
 		}
 	}
 	_, err = staged.publishState()

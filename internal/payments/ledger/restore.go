@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -13,9 +14,10 @@ import (
 // restore in progress to a later snapshot.
 type restorer struct {
 	*stagedState
-	ledger     *Ledger
-	baseHeight chain.Height
-	isReleased bool
+	ledger           *Ledger
+	baseHeight       chain.Height
+	isReleased       bool
+	hasRolledForward bool
 	// redo is nil unless blocks must be applied to the record chunks.
 	redo *redoState
 }
@@ -98,12 +100,18 @@ func (r *restorer) WriteChunk(index int, content []byte) error {
 		if err != nil {
 			return err
 		}
-		isValid, err := r.addChunk(index, chunk)
-		if !isValid {
+		switch {
+		case !r.matchesManifest(index, chunk):
 			return fmt.Errorf("%w snapshot chunk: the %d bytes at index %d do not match the manifest",
 				chain.ErrInvalid, len(content), index)
+		case r.statuses[index] != chunkMissing:
+			return nil
+		case len(content) < len(chunk) && r.isPatchSize(len(content)):
+			r.statuses[index], r.patches[index] = chunkPatched, slices.Clone(content)
+			return nil
+		default:
+			return r.addChunk(index, chunk)
 		}
-		return err
 	})
 }
 

@@ -44,6 +44,14 @@ func (r *restorer) RollForward(height chain.Height, root chain.Hash, encodedMani
 		if err != nil {
 			return fmt.Errorf("%w snapshot: %w", chain.ErrInvalid, err)
 		}
+		// Patches are usually far smaller than an interval's blocks, so the first change of snapshot
+		// drops them. Later changes keep them, so that a restore ends on any link.
+		if r.hasRolledForward {
+			if err := r.stageChunks(0, len(earlierStatuses), chunkPatched); err != nil {
+				return err
+			}
+		}
+		r.hasRolledForward = true
 		if err := r.setManifest(later); err != nil {
 			return err
 		}

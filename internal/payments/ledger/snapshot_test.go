@@ -84,6 +84,7 @@ func TestRestoreFromEveryEarlierHeight(t *testing.T) {
 	testutil.RequireNoError(t, blocks.executeThrough(t, source, 28))
 	for height := range chain.Height(24) {
 		l := openNewLedger(t)
+		l.store.limits.maxPatchSize = int(height%4) * 15
 		testutil.RequireNoError(t, blocks.executeThrough(t, l, height))
 		restoreSnapshot(t, l, source)
 		if restored := l.GetLastCommit().Height; restored != 24 {
@@ -99,6 +100,7 @@ func TestRestoreFromEveryEarlierHeight(t *testing.T) {
 func TestRestoreResumesAndRejectsWrongData(t *testing.T) {
 	blocks, source := generateChain(t, 9, 29)
 	l, commit := openNewLedger(t), source.GetLastCommit()
+	l.store.limits.maxPatchSize = 0 // A patch does not survive a restart.
 	for _, height := range []chain.Height{16, 24} {
 		encoded, err := source.ReadSnapshotManifest(height)
 		testutil.RequireNoError(t, err)

@@ -19,6 +19,8 @@ const (
 	// chunkLocal is a chunk that the newest local state has. By the argument of stampChanges, every
 	// later local state below the staged height has it too.
 	chunkLocal
+	// chunkPatched is a chunk that the local state has after its patch is applied.
+	chunkPatched
 	// chunkStaged is a chunk in a restore file, or in the address table beyond the local accounts.
 	chunkStaged
 )
@@ -29,6 +31,7 @@ type stagedState struct {
 	store    *store
 	manifest *manifest
 	statuses []chunkStatus
+	patches  map[int][]byte
 	// restoreFiles holds the open restore file of each shard. It has the format of a base.
 	restoreFiles map[int]restoreFile
 
@@ -57,6 +60,7 @@ func (s *store) newStagedState() *stagedState {
 func (g *stagedState) setManifest(m *manifest) error {
 	s, local := g.store, g.store.getNewestLayout()
 	g.manifest, g.statuses = m, make([]chunkStatus, m.getChunkCount())
+	g.patches = map[int][]byte{}
 	if m.accountCount < local.accountCount {
 		return g.newPrefixError()
 	}
@@ -83,6 +87,10 @@ func (g *stagedState) setManifest(m *manifest) error {
 		}
 	}
 	return nil
+}
+
+func (g *stagedState) getStamp() changeStamp {
+	return g.store.limits.getStamp(g.manifest.commit.Height)
 }
 
 func (g *stagedState) newPrefixError() error {
@@ -166,7 +174,7 @@ func (g *stagedState) writeStagedChunk(chunk []byte, location chunkRange) error 
 		return err
 	}
 	if !location.isAddresses {
-		stampChanges(content, chunk, g.store.limits.getStamp(g.manifest.commit.Height))
+		stampChanges(content, chunk, g.getStamp())
 	} else if bytes.HasPrefix(chunk, content[:localSize]) {
 		content, destination.offset = chunk[localSize:], destination.offset+localSize
 	} else {
@@ -177,19 +185,17 @@ func (g *stagedState) writeStagedChunk(chunk []byte, location chunkRange) error 
 	return err
 }
 
-// addChunk stages chunk if it matches the manifest.
-func (g *stagedState) addChunk(index int, chunk []byte) (isValid bool, _ error) {
-	location := g.manifest.locateChunk(index)
-	if len(chunk) != location.size || hashChunk(chunk) != g.manifest.chunkHashes[index] {
-		return false, nil
+func (g *stagedState) matchesManifest(index int, chunk []byte) bool {
+	return len(chunk) == g.manifest.locateChunk(index).size && hashChunk(chunk) == g.manifest.chunkHashes[index]
+}
+
+// addChunk stages a missing chunk that matches the manifest.
+func (g *stagedState) addChunk(index int, chunk []byte) error {
+	if err := g.writeStagedChunk(chunk, g.manifest.locateChunk(index)); err != nil {
+		return err
 	}
-	if g.statuses[index] == chunkMissing {
-		if err := g.writeStagedChunk(chunk, location); err != nil {
-			return true, err
-		}
-		g.statuses[index] = chunkStaged
-	}
-	return true, nil
+	g.statuses[index] = chunkStaged
+	return nil
 }
 
 // adoptStagedChunks adds the missing chunks that the files already hold. They are written again,
@@ -200,8 +206,8 @@ func (g *stagedState) adoptStagedChunks() error {
 			continue
 		}
 		chunk, err := g.readStagedChunk(g.manifest.locateChunk(index))
-		if err == nil {
-			_, err = g.addChunk(index, chunk)
+		if err == nil && g.matchesManifest(index, chunk) {
+			err = g.addChunk(index, chunk)
 		}
 		if err != nil {
 			return err
@@ -211,7 +217,7 @@ func (g *stagedState) adoptStagedChunks() error {
 }
 
 // publishState makes the staged state the newest one. No chunk may be missing, and no flush may be
-// running. Shards without a change and the index of the local addresses keep their files.
+// running. Shards without a staged chunk and the index of the local addresses keep their files.
 func (g *stagedState) publishState() (*storedState, error) {
 	s, local := g.store, g.store.getNewestLayout()
 	next := local.deriveLayout(g.manifest.accountCount)
@@ -222,17 +228,19 @@ func (g *stagedState) publishState() (*storedState, error) {
 	if err := s.extendIndex(next, local.accountCount, nil); err != nil {
 		return nil, err
 	}
-	var changedShards []int
+	var stagedShards []int
 	for shardIndex := range next.shards {
 		if first, end := next.getShardChunks(shardIndex); slices.Contains(g.statuses[first:end], chunkStaged) {
 			if err := g.completeRestoreFile(shardIndex); err != nil {
 				return nil, err
 			}
-			changedShards = append(changedShards, shardIndex)
+			stagedShards = append(stagedShards, shardIndex)
+		} else if err := g.writePatches(local, next, shardIndex); err != nil {
+			return nil, err
 		}
 	}
 	// The renames come last, because a crash between one and the head loses that file's chunks.
-	for _, shardIndex := range changedShards {
+	for _, shardIndex := range stagedShards {
 		first, end := next.getShardRange(shardIndex)
 		base := &dataFile{prefix: baseFilePrefix, id: g.restoreFiles[shardIndex].id, count: int(end - first)}
 		if err := s.fileSystem.Rename(s.getPath(getRestoreFileName(shardIndex)), s.getPath(base.getName())); err != nil {
@@ -249,18 +257,8 @@ func (g *stagedState) publishState() (*storedState, error) {
 // completeRestoreFile copies the local chunks of a shard to its restore file, and syncs it.
 func (g *stagedState) completeRestoreFile(shardIndex int) error {
 	first, end := g.manifest.getShardChunks(shardIndex)
-	for index := first; index < end; index++ {
-		if g.statuses[index] != chunkLocal {
-			continue
-		}
-		location := g.manifest.locateChunk(index)
-		chunk, err := g.readLocalChunk(location)
-		if err == nil {
-			err = g.writeStagedChunk(chunk, location)
-		}
-		if err != nil {
-			return err
-		}
+	if err := errors.Join(g.stageChunks(first, end, chunkLocal), g.stageChunks(first, end, chunkPatched)); err != nil {
+		return err
 	}
 	return g.restoreFiles[shardIndex].file.Sync()
 }

@@ -90,16 +90,22 @@ func encodeDifference(stored []byte, after, last changeStamp) []byte {
 	return binary.AppendUvarint(difference, skippedCount)
 }
 
-// applyDifference overwrites the records of chunk that difference lists.
-func applyDifference(chunk, difference []byte) error {
+// visitDifference decodes the difference of a chunk with recordCount records.
+func visitDifference(difference []byte, recordCount int, visitRecord func(position int, changed record)) error {
 	reader := codec.NewReader(difference)
-	for reader.Err() == nil {
-		chunk = chunk[reader.ReadUvarint(uint64(len(chunk)/recordSize))*recordSize:]
-		if len(chunk) == 0 {
+	for position := 0; reader.Err() == nil; position++ {
+		position += int(reader.ReadUvarint(uint64(recordCount - position)))
+		if position == recordCount {
 			break
 		}
-		record{balance: reader.ReadUvarint(valueMask), nonce: reader.ReadUvarint(valueMask)}.encodeRecord(chunk, 0)
-		chunk = chunk[recordSize:]
+		visitRecord(position, record{balance: reader.ReadUvarint(valueMask), nonce: reader.ReadUvarint(valueMask)})
 	}
 	return reader.Finish()
+}
+
+// applyDifference overwrites the records of chunk that difference lists.
+func applyDifference(chunk, difference []byte) error {
+	return visitDifference(difference, len(chunk)/recordSize, func(position int, changed record) {
+		changed.encodeRecord(chunk[position*recordSize:], 0)
+	})
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
@@ -87,7 +89,7 @@ func BenchmarkRestore(b *testing.B) {
 }
 
 func measureRestore(b *testing.B, destination, source *ledger.Ledger) {
-	commit, start, startCPUTime := source.GetLastCommit(), time.Now(), testutil.GetProcessTime(b)
+	commit, start, startUsage := source.GetLastCommit(), time.Now(), getUsage(b, unix.RUSAGE_SELF)
 	manifest, err := source.ReadSnapshotManifest(commit.SnapshotHeight)
 	testutil.RequireNoError(b, err)
 	restorer, err := destination.BeginRestore(commit.SnapshotHeight, commit.SnapshotRoot, manifest)
@@ -102,6 +104,8 @@ func measureRestore(b *testing.B, destination, source *ledger.Ledger) {
 	testutil.RequireNoError(b, restorer.Finish())
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(time.Since(start).Seconds(), "wall-s")
-	b.ReportMetric((testutil.GetProcessTime(b) - startCPUTime).Seconds(), "cpu-s")
+	endUsage := getUsage(b, unix.RUSAGE_SELF)
+	b.ReportMetric((endUsage.cpuTime - startUsage.cpuTime).Seconds(), "cpu-s")
+	b.ReportMetric(float64(endUsage.writtenBytes-startUsage.writtenBytes)/1e6, "written-MB")
 	b.ReportMetric(float64(fetchedBytes)/1e6, "fetched-MB")
 }

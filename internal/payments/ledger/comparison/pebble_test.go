@@ -28,8 +28,14 @@ type pebbleStore struct {
 	changed  map[chain.PublicKey]account
 }
 
+// quietLogger keeps progress messages out of the benchmark results.
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
 func openPebble(tb testing.TB, directory string, accountCount int, isNew bool) store {
 	options := &pebble.Options{DisableWAL: true, CacheSize: 64 << 20, MemTableSize: 32 << 20}
+	options.Logger = quietLogger{pebble.DefaultLogger}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	database, err := pebble.Open(directory, options)
