@@ -85,6 +85,9 @@ func newBuildCommand() *cobra.Command {
 		if err == nil && flags.Changed("commit-hash") {
 			err = checkCommitHash(list.Export, *commitHash)
 		}
+		if err == nil && list.Export != nil {
+			err = list.Export.CheckSuccessor(*chainName, parameters, validators)
+		}
 		if err != nil {
 			return err
 		}

@@ -83,6 +83,17 @@ func (e *Export) checkAccounts(accounts AccountSequence) AccountSequence {
 	}
 }
 
+// CheckSuccessor rejects a genesis from e that would have the chain id of the exported chain, on
+// which the old transfers could be applied again.
+func (e *Export) CheckSuccessor(chainName string, parameters chain.Parameters, validators []Validator) error {
+	network, err := New(chainName, parameters, validators, e.Accounts).BuildNetwork()
+	if err == nil && network.ChainID == e.ChainID {
+		return fmt.Errorf("the new genesis would have the exported chain's id %s, so old transfers could "+
+			"be applied again; choose a chain name other than %s", e.ChainID, chainName)
+	}
+	return err
+}
+
 // WriteExport writes the account list that OpenAccountList reads as export.
 func WriteExport(destination io.Writer, export *Export, accounts AccountSequence) error {
 	if _, err := fmt.Fprintln(destination, export.formatLine()); err != nil {

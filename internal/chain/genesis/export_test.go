@@ -60,6 +60,14 @@ func TestPlainListRejectsSmallOrderAddress(t *testing.T) {
 	}
 }
 
+func TestSuccessorNeedsAnotherChainID(t *testing.T) {
+	_, document := buildTestGenesis(t)
+	export := Export{ChainID: document.computeChainID(), Accounts: document.Accounts}
+	err := export.CheckSuccessor(document.ChainName, testParameters, document.Validators)
+	testutil.CheckErrorContains(t, err, "choose a chain name")
+	testutil.RequireNoError(t, export.CheckSuccessor("other", testParameters, document.Validators))
+}
+
 func FuzzFindExport(f *testing.F) {
 	_, text := writeTestExport(f)
 	f.Add(text)
