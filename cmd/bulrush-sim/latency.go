@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testing/adversary"
 	"github.com/bulrush-network/bulrush/internal/testing/sim"
 )
 
@@ -22,6 +23,7 @@ const maxTransferRate = 100_000
 // latencyFlags are the flags of the command latency.
 type latencyFlags struct {
 	scenario                                  string
+	behaviors                                 []string
 	seed                                      uint64
 	validatorCount, transferRate, windowCount int
 	eraRounds                                 uint32
@@ -37,6 +39,7 @@ func newLatencyCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&f.scenario, "scenario", "steady", strings.Join(sim.ListLatencyScenarios(), ", "))
+	flags.StringSliceVar(&f.behaviors, "behaviors", nil, "behaviors that replace those of the scenario's attackers")
 	flags.Uint64Var(&f.seed, "seed", 1, "seed")
 	flags.IntVar(&f.validatorCount, "validators", 60, "number of validators")
 	flags.IntVar(&f.transferRate, "rate", 3000, "transfers per second")
@@ -48,6 +51,11 @@ func newLatencyCommand() *cobra.Command {
 }
 
 func (f *latencyFlags) validateFlags() error {
+	for _, behavior := range f.behaviors {
+		if !slices.Contains(adversary.ListBehaviors(), behavior) {
+			return fmt.Errorf("--behaviors has %q, expected some of %v", behavior, adversary.ListBehaviors())
+		}
+	}
 	switch {
 	case !slices.Contains(sim.ListLatencyScenarios(), f.scenario):
 		return fmt.Errorf("--scenario is %q, expected one of %v", f.scenario, sim.ListLatencyScenarios())
@@ -66,6 +74,9 @@ func (f *latencyFlags) measureLatency(destination io.Writer) error {
 		return err
 	}
 	scenario := sim.NewLatencyScenario(f.scenario, f.seed, f.validatorCount, f.duration)
+	if len(f.behaviors) != 0 {
+		scenario.ReplaceBehaviors(f.behaviors)
+	}
 	scenario.Parameters.EraRounds = chain.Round(f.eraRounds)
 	if err := scenario.Parameters.Validate(); err != nil {
 		return fmt.Errorf("--era-rounds: %w", err)

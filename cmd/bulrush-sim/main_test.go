@@ -7,7 +7,9 @@ import (
 
 func TestCommandsPrintTheirResults(t *testing.T) {
 	for commandLine, expected := range map[string]string{
-		"run --count 3 --validators 4":                 "3 runs in",
+		"run --count 3 --validators 4": "3 runs in",
+		"latency --validators 8 --duration 2s --scenario slow-leaders --behaviors bad_leader": "most demoted",
+
 		"run --count 2 --suite scramble":               "scramble:2",
 		"trace --seed 1 --validators 4":                "simulator: healed",
 		"traffic --validators 10":                      "\nproposal ",
@@ -24,6 +26,12 @@ func TestCommandsPrintTheirResults(t *testing.T) {
 func TestBadFlagsAreNamed(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"run --suite unknown":       "--suite",
+		"latency --scenario calm":   "--scenario",
+		"latency --behaviors calm":  "--behaviors",
+		"latency --rate 0":          "--rate",
+		"latency --windows 0":       "--windows",
+		"latency --duration 0s":     "--duration",
+		"latency --era-rounds 0":    "--era-rounds",
 		"run --count 0":             "--count",
 		"run --workers 0":           "--workers",
 		"trace --validators 1":      "--validators",

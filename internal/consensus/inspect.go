@@ -96,6 +96,5 @@ func (c *Core) GetRecentUnits(roundCount int) []UnitView {
 
 // IsLeading reports whether the validators wait for this node's proposal, or will after the proposal of the current round.
 func (c *Core) IsLeading() bool {
-	next, found := c.FindFirstLeader(c.round + 1)
-	return c.isCollecting() || (found && next == c.config.Self)
+	return c.isCollecting() || c.leadsNextRound
 }

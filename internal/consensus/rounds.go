@@ -20,6 +20,8 @@ type roundState struct {
 	// round is the pacemaker's round, and leaders are its leaders in the order in which this node awaits them.
 	round   chain.Round
 	leaders []chain.ValidatorIndex
+	// leadsNextRound is set if this node expects to be the first leader of the next round.
+	leadsNextRound bool
 	// hasForwarded is set once entries were sent in this round.
 	hasForwarded bool
 
@@ -92,6 +94,7 @@ func (c *Core) enterRound(round chain.Round) {
 	}
 	c.round, c.leaders = round, c.rankLeaders(round)
 	c.hasForwarded, c.expectations = false, c.expectations[:0]
+	c.leadsNextRound = slices.Index(c.rankLeaders(round+1), c.config.Self) == 0
 	ownRank := slices.Index(c.leaders, c.config.Self)
 	if ownRank < 0 {
 		ownRank = len(c.leaders)

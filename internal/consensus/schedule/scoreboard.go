@@ -13,7 +13,7 @@ const (
 	// minReporterCount is the fewest blocks that can judge a round.
 	minReporterCount = 4
 	// A turn adds missedTurnStrikes if the chain has no block of it, and else poorTurnStrikes.
-	// A turn with a block and too few complaints removes one strike.
+	// A turn with a block and too few complaints removes a quarter of the strikes, rounded up.
 	missedTurnStrikes, poorTurnStrikes = 4, 3
 	// predecessorStrikes go to the leader before a poor turn, if the block of that turn complains of it.
 	// A leader can make its successor late, and nobody else can tell which of the two was the cause.
@@ -23,7 +23,9 @@ const (
 	// A demotion lasts for the rest of its era and minSuspensionEras more, which doubles with
 	// every strikesPerDoubling above demotionStrikes.
 	minSuspensionEras, strikesPerDoubling = 4, 2
-	maxScoredStrikes                      = 14
+	maxSuspensionShift                    = 4
+	// maxScoredStrikes leaves room to rank the leaders that all have the longest suspension.
+	maxScoredStrikes = 40
 )
 
 // demotionDelay is the number of rounds from the block that demotes a leader to the first round in
@@ -115,7 +117,7 @@ func (b *Scoreboard) judgeNextRound() {
 		case isPoor:
 			b.addStrikes(leader, missedTurnStrikes)
 		case hasBlock && b.demotionRounds[leader] == notDemoted:
-			b.strikes[leader] -= min(b.strikes[leader], 1)
+			b.strikes[leader] = b.strikes[leader] * 3 / 4
 		}
 	}
 }
@@ -161,7 +163,8 @@ func (b *Scoreboard) updateStandings(standings []chain.Standing) {
 		standing.Strikes = b.strikes[index]
 		standing.Suspension -= min(standing.Suspension, 1)
 		if b.hasOffended[index] && standing.Strikes >= demotionStrikes {
-			standing.Suspension = minSuspensionEras << ((standing.Strikes - demotionStrikes) / strikesPerDoubling)
+			shift := min((standing.Strikes-demotionStrikes)/strikesPerDoubling, maxSuspensionShift)
+			standing.Suspension = minSuspensionEras << shift
 		}
 		if standing.Banned {
 			*standing = chain.Standing{Banned: true}

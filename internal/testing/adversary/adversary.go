@@ -120,6 +120,10 @@ var constructors = map[string]func(*Attacker) attack{
 	"slow_excluding_leader": newSlowExcludingLeader,
 	"bare_quorum_leader":    newBareQuorumLeader,
 	"late_confirmations":    newLateConfirmations,
+	"erratic_confirmations": newErraticConfirmations,
+	"deadline_leader":       newDeadlineLeader,
+	"stealthy_leader":       newStealthyLeader,
+	"splitting_leader":      newSplittingLeader,
 }
 
 // behaviorNames is set by init, because the constructors refer to it.

@@ -7,19 +7,27 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// lateConfirmations delivers each own unit exactly one round late. Every leader then
-// counts the validator in its expected weight, and waits the whole grace period for it.
+// lateConfirmations delivers each own unit exactly one round late. A leader that
+// expects the validator waits for it in vain. With isErratic, it is on time in every third round,
+// which keeps it among the expected validators and among the leaders.
 type lateConfirmations struct {
 	passive
 	*Attacker
+	isErratic  bool
 	lastRound  chain.Round
 	lastLeader chain.ValidatorIndex
 }
 
 func newLateConfirmations(attacker *Attacker) attack { return &lateConfirmations{Attacker: attacker} }
 
+func newErraticConfirmations(attacker *Attacker) attack {
+	return &lateConfirmations{Attacker: attacker, isErratic: true}
+}
+
 func (l *lateConfirmations) interceptSend(_ transport.PeerID, message []byte) bool {
-	return message[0] == wire.KindUnits || message[0] == wire.KindUnitResponse
+	status := l.getCore().GetStatus()
+	isOnTime := l.isErratic && status.Round%3 == 1 && status.Attempt == 0
+	return (message[0] == wire.KindUnits && !isOnTime) || message[0] == wire.KindUnitResponse
 }
 
 func (l *lateConfirmations) advanceAttack() {

@@ -16,19 +16,23 @@ import (
 const (
 	// timeoutPercent is the part of each leader timeout that a slow leader uses.
 	timeoutPercent = 80
+	// splitPercent is the part of the validators that a splitting leader serves.
+	splitPercent = 35
 	// unusedSequence is above every sequence that an era reaches, so a header with it conflicts with no unit.
 	unusedSequence = 1 << 20
 )
 
-// timedLeader never equivocates, and gets the block of each of its turns finalized.
+// timedLeader never equivocates, but chooses when and to whom it sends its proposals.
 //
-//   - With isSlow, it sends one shard just before the timeout, which restarts the timeout,
-//     and its proposal just before the second one.
+//   - With isSlow, it sends one shard late in twice the round estimate, and its proposal as late again.
 //   - With excludesNextLeader, it sends its proposal to everyone but the next round's first leader.
 //     Its accomplices direct that leader's unit requests to themselves, and do not answer them.
+//   - With deadlinePercent, it sends its proposal at that part of the timeout.
+//   - With isSplitting, it sends it to too many validators for a backup leader, and too few for a quorum.
 type timedLeader struct {
 	*Attacker
-	isSlow, excludesNextLeader bool
+	isSlow, excludesNextLeader, isSplitting bool
+	deadlinePercent                         time.Duration
 
 	round     chain.Round
 	enteredAt time.Duration
@@ -45,6 +49,20 @@ func newExcludingLeader(attacker *Attacker) attack {
 
 func newSlowExcludingLeader(attacker *Attacker) attack {
 	return &timedLeader{Attacker: attacker, isSlow: true, excludesNextLeader: true}
+}
+
+// newDeadlineLeader takes all the time that it can without a timeout.
+func newDeadlineLeader(attacker *Attacker) attack {
+	return &timedLeader{Attacker: attacker, deadlinePercent: 90, excludesNextLeader: true}
+}
+
+// newStealthyLeader takes all the time that it can without complaints of lateness.
+func newStealthyLeader(attacker *Attacker) attack {
+	return &timedLeader{Attacker: attacker, deadlinePercent: 60, excludesNextLeader: true}
+}
+
+func newSplittingLeader(attacker *Attacker) attack {
+	return &timedLeader{Attacker: attacker, deadlinePercent: 90, excludesNextLeader: true, isSplitting: true}
 }
 
 func (l *timedLeader) advanceAttack() {
@@ -93,10 +111,11 @@ func (l *timedLeader) scheduleProposal(round chain.Round, proposal []byte) {
 	key, self := broadcast.Key{Era: l.getDAG().Start.Era, Round: round, Leader: l.config.Index}, l.config.Index
 	// The shape is constant and valid. One of its two data shards never decodes.
 	shards, _ := broadcast.Encode(l.config.Network, l.config.Signer, key, []byte{0, 0}, 2, 2, []chain.ValidatorIndex{self, self}, wire.KindShard)
+	deadline := l.enteredAt + l.getCore().GetStatus().Timeout*l.deadlinePercent/100
 	excluded, hasExcluded := l.findExcludedLeader(round)
 	for index := range l.config.Network.Validators.Len() {
-		peer, sendAt := transport.PeerID(index), l.now
-		if peer == transport.PeerID(self) {
+		peer, sendAt := transport.PeerID(index), max(l.now, deadline)
+		if peer == transport.PeerID(self) || (l.isSplitting && l.random.IntN(100) >= splitPercent) {
 			continue
 		}
 		if l.isSlow {

@@ -19,6 +19,7 @@ var (
 		"mutated_units", "early_proposals",
 		"backoff_reset", "evidence_flood", "signature_flood", "shard_flood", "private_proposals",
 		"slow_leader", "excluding_leader", "slow_excluding_leader", "bare_quorum_leader", "late_confirmations",
+		"erratic_confirmations", "deadline_leader", "stealthy_leader", "splitting_leader",
 	}
 	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards", "wrong_preimages", "invalid_confirmations"}
 )
@@ -60,7 +61,7 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 		if group, sharesKeys := accomplices[attack.Behaviors[0]]; sharesKeys {
 			accomplices[attack.Behaviors[0]] = append(group, index)
 		}
-		if strings.HasSuffix(attack.Behaviors[0], "excluding_leader") {
+		if strings.HasSuffix(attack.Behaviors[0], "_leader") {
 			attack.Accomplices = attackers
 		}
 		if source.IntN(2) == 0 {

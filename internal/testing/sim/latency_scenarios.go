@@ -19,7 +19,6 @@ var latencyScenarios = map[string]func(*scenarioBuilder){
 	"fork-bomb":    (*scenarioBuilder).addHostileMix,
 	"outage":       (*scenarioBuilder).addOutage,
 	"slow-leaders": func(b *scenarioBuilder) { b.addAttackers(40, 0, 0, slowLeaderBehaviors...) },
-	"bad-leaders":  func(b *scenarioBuilder) { b.addAttackers(40, 0, 0, "bad_leader", "withhold_relay") },
 	"partition":    func(b *scenarioBuilder) { b.addFault(FaultPartition, 150, b.duration/3, b.duration/3) },
 	"deep-forks": func(b *scenarioBuilder) {
 		for _, behavior := range []string{"private_chains", "late_forks", "forked_proposals"} {
@@ -68,6 +67,15 @@ func NewLatencyScenario(name string, seed uint64, validatorCount int, duration t
 	builder := newScenarioBuilder(seed, validatorCount, duration)
 	latencyScenarios[name](builder)
 	return builder.Scenario
+}
+
+// ReplaceBehaviors gives all attackers of the scenario other behaviors.
+func (s *Scenario) ReplaceBehaviors(behaviors []string) {
+	for _, spec := range s.Nodes {
+		if spec.Attack != nil {
+			spec.Attack.Behaviors = behaviors
+		}
+	}
 }
 
 func newScenarioBuilder(seed uint64, validatorCount int, duration time.Duration) *scenarioBuilder {
