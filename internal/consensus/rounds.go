@@ -130,14 +130,12 @@ func (c *Core) advanceRound() bool {
 		c.forwardEntries(c.listNewCollectors())
 	}
 	progress := c.measureProgress()
-	if c.now >= c.pacemaker.GetConfirmationTime(&progress) && c.tryConfirm() {
-		return true
-	}
-	if c.tryFollowWitness() || c.tryCompletePreviousRound() {
-		return true
-	}
-	if c.output.IsBlocking {
-		return false
+	// A step that waits for tasks ends the call, because a later step would replace those tasks.
+	hasAdvanced := c.now >= c.pacemaker.GetConfirmationTime(&progress) && c.tryConfirm()
+	hasAdvanced = hasAdvanced || (!c.output.IsBlocking && c.tryFollowWitness())
+	hasAdvanced = hasAdvanced || (!c.output.IsBlocking && c.tryCompletePreviousRound())
+	if hasAdvanced || c.output.IsBlocking {
+		return hasAdvanced
 	}
 	duty := c.pacemaker.AdvanceRound(c.now, &progress)
 	if c.performAction(duty.Action) {

@@ -15,9 +15,10 @@ const (
 	// A turn adds missedTurnStrikes if the chain has no block of it, and else poorTurnStrikes.
 	// A turn with a block and too few complaints removes a quarter of the strikes, rounded up.
 	missedTurnStrikes, poorTurnStrikes = 4, 3
-	// predecessorStrikes go to the leader before a poor turn, if the block of that turn complains of it.
-	// A leader can make its successor late, and nobody else can tell which of the two was the cause.
-	predecessorStrikes = 2
+	// If the block of a poor turn complains of the leader before it, its proposer gets only
+	// successorStrikes and that leader gets predecessorStrikes. A leader can make its successor
+	// late, and nobody else can tell which of the two was the cause.
+	successorStrikes, predecessorStrikes = 2, 3
 	// demotionStrikes is the count from which further strikes demote a leader.
 	demotionStrikes = 6
 	// A demotion lasts for the rest of its era and minSuspensionEras more, which doubles with
@@ -111,9 +112,11 @@ func (b *Scoreboard) judgeNextRound() {
 	for rank, leader := range b.schedule.GetLeaders(round) {
 		hasBlock, isPoor := judged != nil && judged.Proposer == leader, 2*complaintCounts[rank] >= reporterCount
 		switch {
+		case isPoor && hasBlock && b.complainsOf(judged, previous):
+			b.addStrikes(leader, successorStrikes)
+			b.addStrikes(previous.Proposer, predecessorStrikes)
 		case isPoor && hasBlock:
 			b.addStrikes(leader, poorTurnStrikes)
-			b.blamePredecessor(judged, previous)
 		case isPoor:
 			b.addStrikes(leader, missedTurnStrikes)
 		case hasBlock && b.demotionRounds[leader] == notDemoted:
@@ -122,14 +125,13 @@ func (b *Scoreboard) judgeNextRound() {
 	}
 }
 
-func (b *Scoreboard) blamePredecessor(judged, previous *chain.Block) {
+// complainsOf reports whether block complains of the turn of previous, which is nil or one round older.
+func (b *Scoreboard) complainsOf(block, previous *chain.Block) bool {
 	if previous == nil {
-		return
+		return false
 	}
 	rank := slices.Index(b.schedule.GetLeaders(previous.Round), previous.Proposer)
-	if slices.Contains(judged.Complaints, chain.NewComplaint(1, rank)) {
-		b.addStrikes(previous.Proposer, predecessorStrikes)
-	}
+	return slices.Contains(block.Complaints, chain.NewComplaint(1, rank))
 }
 
 // addStrikes ignores the turns that a demoted leader had before validators skipped it.
