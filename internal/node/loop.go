@@ -21,8 +21,8 @@ const (
 // runLoop is the only goroutine that calls the replica. Each iteration:
 //
 //  1. hands over a bounded batch of live messages, and bulk messages if time is left;
-//  2. calls Advance, which verifies the batch, persists once and sends;
-//  3. waits for a message, a client's transfer or the replica's deadline.
+//  2. calls Advance, which verifies the batch, sends, and starts or completes the worker's job;
+//  3. waits for a message, a client's transfer, the worker or the replica's deadline.
 //
 // Sends are flushed after steps 1 and 2 on this goroutine, because on one core
 // no other goroutine runs until this one blocks.
@@ -48,7 +48,7 @@ func (n *node) runLoop(ctx context.Context) error {
 				n.mesh.ExpectMessages()
 			}
 		}
-		if hasBacklog {
+		if hasBacklog && n.replica.AcceptsMessages() {
 			deadline = 0
 		}
 		timer.Reset(deadline - n.getTime())
@@ -66,7 +66,10 @@ func (n *node) waitForWork(ctx context.Context, timer *time.Timer) bool {
 	for {
 		select {
 		case <-n.inspector.requestSignal:
-			n.publishSnapshot()
+			// A job that hangs counts as a loop that does not respond.
+			if !n.worker.hasRunLongerThan(snapshotTimeout) {
+				n.publishSnapshot()
+			}
 			continue
 		case reply := <-n.inspector.unitRequests:
 			reply <- n.replica.GetRecentUnits(statuspage.RoundCount)
@@ -74,6 +77,7 @@ func (n *node) waitForWork(ctx context.Context, timer *time.Timer) bool {
 		case <-ctx.Done():
 		case <-n.mesh.Live.GetSignal():
 		case <-n.pendingSignal:
+		case <-n.worker.doneSignal:
 		case <-timer.C:
 		}
 		return ctx.Err() == nil
@@ -83,6 +87,9 @@ func (n *node) waitForWork(ctx context.Context, timer *time.Timer) bool {
 // deliverBatch reports whether messages may be left. It takes at least one bulk
 // message, so that live traffic cannot starve a node that is catching up.
 func (n *node) deliverBatch() (hasBacklog bool, err error) {
+	if !n.replica.AcceptsMessages() {
+		return true, nil
+	}
 	// Every message that has raised the signal so far is in this batch or in the backlog.
 	select {
 	case <-n.mesh.Live.GetSignal():

@@ -95,6 +95,7 @@ type node struct {
 	process       transport.Process
 	catchUpServer *catchup.Server
 	rpcHandler    *rpc.Handler
+	worker        *worker
 	profiler      *stageProfiler
 	events        eventLog
 	inspector     inspector
@@ -102,7 +103,7 @@ type node struct {
 	pendingSignal chan struct{}
 	genesisJSON   []byte
 	roleListener  RoleListener
-	// peakLogBytes belongs to the loop.
+	// peakLogBytes belongs to the goroutine that appends blocks.
 	peakLogBytes int64
 
 	// services run until their context ends. closers run in reverse order afterwards.
@@ -244,10 +245,12 @@ func (n *node) openReplica() error {
 	if n.rebuild != nil {
 		replicaConfig.Signer = nil
 	}
+	n.worker = startWorker()
+	replicaConfig.Worker = n.worker
 	if n.replica, err = replica.Open(replicaConfig, n.getTime()); err != nil {
-		return err
+		return errors.Join(err, n.worker.Close())
 	}
-	n.closers = append(n.closers, n.replica.Close)
+	n.closers = append(n.closers, n.replica.Close, n.worker.Close)
 	n.inspector.requestSignal, n.inspector.unitRequests = make(chan struct{}, 1), make(chan chan []consensus.UnitView)
 	n.publishSnapshot()
 	n.process = n.hooks.WrapProcess.wrapComponent(n.replica)
@@ -260,11 +263,11 @@ func (n *node) openReplica() error {
 	return nil
 }
 
-// getReservedBytes returns the part of the disk cap that the indexes and the write-ahead log use. It runs on the loop.
+// getReservedBytes returns the part of the disk cap that the indexes and the write-ahead log use.
 func (n *node) getReservedBytes() int64 {
 	reserved := n.payments.GetDiskUsage()
 	if n.replica != nil {
-		n.peakLogBytes = max(n.peakLogBytes, n.replica.GetStatus().LogBytes)
+		n.peakLogBytes = max(n.peakLogBytes, n.replica.GetLogBytes())
 	}
 	return reserved + n.peakLogBytes
 }

@@ -142,12 +142,15 @@ func (r *Replica) finishEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	if r.err != nil {
 		return
 	}
-	defer r.endStage(StageEraChange, r.beginStage())
-	if err := r.config.Store.SaveCheckpoint(checkpoint); err != nil {
-		r.recordFailure(fmt.Errorf("save the checkpoint of era %d: %w", checkpoint.Block.Era, err))
-		return
-	}
-	r.startEra(checkpoint, isSynchronized)
+	var err error
+	r.startJob(StageSync, func() { err = r.config.Store.SaveCheckpoint(checkpoint) }, func() {
+		if err != nil {
+			r.recordFailure(fmt.Errorf("save the checkpoint of era %d: %w", checkpoint.Block.Era, err))
+			return
+		}
+		defer r.endStage(StageEraChange, r.beginStage())
+		r.startEra(checkpoint, isSynchronized)
+	})
 }
 
 // startEra deletes the old DAG from memory and disk, keeps what outlives it, and begins the era after checkpoint.

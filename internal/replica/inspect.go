@@ -73,9 +73,7 @@ func (r *Replica) GetStatus() Status {
 	if r.state == "" {
 		status.State = StateCatchingUp
 	}
-	if r.log != nil {
-		status.LogBytes = r.log.GetSize()
-	}
+	status.LogBytes = r.GetLogBytes()
 	if r.core != nil {
 		// During catch-up the core may belong to an earlier era, whose rounds say nothing of this one.
 		if status.Status = r.core.GetStatus(); r.era < status.Era {

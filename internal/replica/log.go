@@ -172,6 +172,7 @@ func (r *Replica) openLog() error {
 		return fmt.Errorf("open the write-ahead log in %s: %w", r.config.Directory, err)
 	}
 	r.log, r.syncedHeights = log, r.finalHeights
+	r.logBytes.Store(log.GetSize())
 	r.evidence = r.core.ListEvidence()
 	if !r.isValidator {
 		r.core = nil
@@ -193,17 +194,41 @@ func (r *Replica) rewriteLog() {
 		return
 	}
 	r.syncedHeights = r.finalHeights
+	r.logBytes.Store(r.log.GetSize())
 }
 
+// syncLog syncs the log on the replica's goroutine.
 func (r *Replica) syncLog() {
 	defer r.endStage(StageSync, r.beginStage())
-	r.counters.LogSyncs++
+	r.appendHeights()
+	r.completeSync(r.log.Sync())
+}
+
+// startSync syncs the log as a job, and then calls complete, also after a failure.
+func (r *Replica) startSync(complete func()) {
+	r.appendHeights()
+	var err error
+	r.startJob(StageSync, func() { err = r.log.Sync() }, func() {
+		r.completeSync(err)
+		complete()
+	})
+}
+
+func (r *Replica) appendHeights() {
 	if r.finalHeights != r.syncedHeights {
 		r.log.Append(encodeHeightsRecord(&r.finalHeights))
 	}
-	if err := r.log.Sync(); err != nil {
+}
+
+func (r *Replica) completeSync(err error) {
+	r.counters.LogSyncs++
+	if err != nil {
 		r.recordFailure(fmt.Errorf("sync the write-ahead log: %w", err))
 		return
 	}
 	r.syncedHeights = r.finalHeights
+	r.logBytes.Store(r.log.GetSize())
 }
+
+// GetLogBytes returns the size of the write-ahead log. It is safe for concurrent use.
+func (r *Replica) GetLogBytes() int64 { return r.logBytes.Load() }

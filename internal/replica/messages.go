@@ -28,6 +28,7 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case r.err != nil:
 	case len(encoded) == 0:
 		r.penalizePeer(peer, fmt.Errorf("%w: empty message", codec.ErrMalformed))
+	case r.deferEvent(deferredEvent{peer, encoded}):
 	case encoded[0] == kindSubscription:
 		r.handleSubscription(peer, encoded)
 	case encoded[0] >= transport.FirstOptionalKind:

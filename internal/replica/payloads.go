@@ -70,9 +70,21 @@ func (r *Replica) releasePayloads(height chain.Height) {
 	}
 }
 
-// loadPayload validates and logs the payload of block, or else fetches it unless it is known to be
-// invalid. It returns true if the payload is ready.
+// needsCheck reports whether the bytes are held but not validated yet.
+func (e *payloadEntry) needsCheck() bool { return e.encoded != nil && e.payload == nil }
+
+// loadPayload validates and logs the payload of block on the replica's goroutine, if its bytes are
+// held. It returns true if the payload is ready.
 func (r *Replica) loadPayload(block *dag.Block) bool {
+	entry := r.acquirePayload(block)
+	if entry.needsCheck() {
+		r.completeCheck(r.checkPayload(entry))
+	}
+	return entry.payload != nil
+}
+
+// acquirePayload returns the entry of block, and fetches its bytes unless they are held or invalid.
+func (r *Replica) acquirePayload(block *dag.Block) *payloadEntry {
 	entry := r.payloads[block.ID]
 	if entry == nil {
 		entry = &payloadEntry{height: block.Height}
@@ -83,13 +95,13 @@ func (r *Replica) loadPayload(block *dag.Block) bool {
 		}
 	}
 	if entry.payload != nil || entry.isInvalid {
-		return !entry.isInvalid
+		return entry
 	}
 	entry.header = block.Header
 	if built := r.built; built != nil && block.Header.Proposer == r.self && block.Header.MatchesPayload(built.GetBytes()) {
 		r.built = nil
 		r.storePayload(entry, built)
-		return true
+		return entry
 	}
 	if entry.encoded == nil && !r.takeOffer(entry) {
 		prefetched, isQueued := r.catchUp.FindPayload(block.Header)
@@ -97,12 +109,11 @@ func (r *Replica) loadPayload(block *dag.Block) bool {
 			r.requestPayload(block, entry)
 		}
 		if prefetched == nil {
-			return false
+			return entry
 		}
 		entry.encoded, r.streamNeededAt = prefetched, r.now
 	}
-	r.validatePayload(entry)
-	return entry.payload != nil
+	return entry
 }
 
 // takeOffer fills entry from the payloads that came with proposals. An empty payload needs no offer.
@@ -150,26 +161,36 @@ func (r *Replica) offerPayload(added payloadOffer) {
 	r.offers = append(r.offers, added)
 }
 
-func (r *Replica) validatePayload(entry *payloadEntry) {
-	defer r.endStage(StageValidatePayload, r.beginStage())
+// payloadCheck is the result of checkPayload.
+type payloadCheck struct {
+	entry   *payloadEntry
+	payload application.Payload
+	err     error
+}
+
+// checkPayload changes nothing in the replica, so a job may call it.
+func (r *Replica) checkPayload(entry *payloadEntry) payloadCheck {
+	check := r.config.Application.ValidatePayload
 	if entry.isLogged {
-		var err error
-		if entry.payload, err = r.config.Application.DecodePayload(entry.encoded); err != nil {
-			r.recordFailure(fmt.Errorf("decode the logged payload of block %d: %w", entry.height, err))
-		}
-		return
+		check = r.config.Application.DecodePayload
 	}
-	payload, err := r.config.Application.ValidatePayload(entry.encoded)
-	if err != nil && !errors.Is(err, chain.ErrInvalid) && !errors.Is(err, codec.ErrMalformed) {
-		r.recordFailure(fmt.Errorf("validate the payload of block %d: %w", entry.height, err))
-		return
-	}
-	if err != nil {
+	payload, err := check(entry.encoded)
+	return payloadCheck{entry, payload, err}
+}
+
+func (r *Replica) completeCheck(check payloadCheck) {
+	entry, err := check.entry, check.err
+	switch {
+	case err == nil && entry.isLogged:
+		entry.payload = check.payload
+	case err == nil:
+		r.storePayload(entry, check.payload)
+	case !entry.isLogged && (errors.Is(err, chain.ErrInvalid) || errors.Is(err, codec.ErrMalformed)):
 		entry.encoded, entry.isInvalid = nil, true
 		r.penalizePeer(transport.PeerID(entry.header.Proposer), fmt.Errorf("payload of block %d: %w", entry.height, err))
-		return
+	default:
+		r.recordFailure(fmt.Errorf("check the payload of block %d: %w", entry.height, err))
 	}
-	r.storePayload(entry, payload)
 }
 
 func (r *Replica) storePayload(entry *payloadEntry, payload application.Payload) {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -45,7 +46,8 @@ type Config struct {
 	Seed     uint64
 	Logger   *slog.Logger
 	Listener Listener
-	// Profiler may be nil.
+	// Profiler and Worker may be nil.
+	Worker   Worker
 	Profiler Profiler
 	// HasDuplicate reports whether another process with the node's key is running. It may be nil.
 	HasDuplicate func() bool
@@ -62,6 +64,8 @@ type Replica struct {
 	now, deadline time.Duration
 	// err is the first fatal error. Every later call returns it.
 	err error
+	// logBytes is the size of the log after its last write.
+	logBytes atomic.Int64
 
 	random    *rand.Rand
 	estimator *pacemaker.DelayEstimator
@@ -79,10 +83,7 @@ type Replica struct {
 	core *consensus.Core
 	// isRunning is set from core.Begin until the era ends or catch-up starts.
 	isRunning bool
-	// hasUnflushedUnit is set from the sending of an own unit to the end of that Advance, after which
-	// the transport writes it.
-	hasUnflushedUnit bool
-	inbox            []inboundMessage
+	inbox     []inboundMessage
 	// lastProposalKey names the last proposal that arrived whole, whose further shards are of no use.
 	lastProposalKey broadcast.Key
 
@@ -90,6 +91,7 @@ type Replica struct {
 	startupState
 	eraState
 	payloadState
+	jobState
 	reportState
 	observerState
 	recoveryState
@@ -152,6 +154,9 @@ func (r *Replica) Close() error {
 // HandleConnected tells the replica that a connection to peer was established.
 func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	r.now = now
+	if r.deferEvent(deferredEvent{peer: peer}) {
+		return
+	}
 	r.catchUp.HandleConnected(peer)
 	if r.err != nil || !r.isValidator || int(peer) >= r.validators.Len() {
 		return
@@ -168,25 +173,24 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 // Advance processes the queued messages and timers, and returns the time at
 // which it must be called again. An error is fatal.
 func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
-	r.now, r.deadline, r.hasUnflushedUnit = now, consensus.NoDeadline, false
-	if r.err == nil {
-		deadline, err := r.catchUp.Advance(now)
-		r.deadline = deadline
-		r.recordFailure(err)
-	}
-	if r.err == nil && r.isValidator {
-		r.advanceStartup()
-		r.resumeCore()
-		r.reportCertifiedBlock()
-		for r.err == nil && r.isRunning && r.advanceCore() {
+	r.now, r.deadline = now, consensus.NoDeadline
+	switch {
+	case r.err != nil:
+	case r.job == nil:
+		r.advanceComponents()
+	case r.config.Worker.TryFinish():
+		r.completeJob()
+		// A completion that has sent messages sets the deadline, so that the transport writes them first.
+		if r.job == nil && r.deadline != now {
+			r.advanceComponents()
 		}
+	}
+	if r.err == nil && r.job == nil && r.isValidator {
 		r.requestCheckpoint()
 		r.requestPayloads()
 		r.sendResponses()
 		r.advanceSubscription()
 		r.trackProgress()
-	} else if r.err == nil {
-		r.advanceObserver()
 	}
 	if r.err == nil {
 		r.reportChanges()
@@ -194,8 +198,27 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	return r.deadline, r.err
 }
 
-// advanceCore runs the core once, persists, sends and performs its tasks. It returns true if the
-// core must run again.
+// advanceComponents runs catch-up and then the core or the observer, until a job or a send ends the step.
+func (r *Replica) advanceComponents() {
+	r.handleDeferredEvents()
+	if r.err == nil {
+		deadline, err := r.catchUp.Advance(r.now)
+		r.deadline = min(r.deadline, deadline)
+		r.recordFailure(err)
+	}
+	if r.err == nil && r.isValidator {
+		r.advanceStartup()
+		r.resumeCore()
+		r.reportCertifiedBlock()
+		for r.err == nil && r.isRunning && r.job == nil && r.advanceCore() {
+		}
+	} else if r.err == nil {
+		r.advanceObserver()
+	}
+}
+
+// advanceCore runs the core once and starts on its effects. It returns true if the core must run
+// again in this step.
 func (r *Replica) advanceCore() bool {
 	r.handleInbox()
 	begin := r.beginStage()
@@ -215,12 +238,25 @@ func (r *Replica) advanceCore() bool {
 	}
 	r.core.RaiseFinalHeights(&r.finalHeights)
 	if output.MustSync || len(output.Evidence) != 0 || (!output.IsBlocking && r.finalHeights != r.syncedHeights) {
-		r.syncLog()
-	}
-	if r.err != nil {
+		r.startSync(func() {
+			r.sendOutput(&output)
+			r.deadline = r.now
+		})
 		return false
 	}
+	r.sendOutput(&output)
+	if output.Checkpoint != nil || r.runTasks(&output.Tasks) {
+		return true
+	}
+	r.deadline = min(r.deadline, output.Deadline)
+	return false
+}
 
+// sendOutput performs the effects of output that must follow its sync.
+func (r *Replica) sendOutput(output *consensus.Output) {
+	if r.err != nil {
+		return
+	}
 	for _, proposal := range output.Proposals {
 		r.broadcastProposal(proposal)
 	}
@@ -250,17 +286,10 @@ func (r *Replica) advanceCore() bool {
 	}
 	r.newCertificates = append(r.newCertificates, output.Certificates...)
 	r.newSummitProofs = append(r.newSummitProofs, output.SummitProofs...)
-	r.hasUnflushedUnit = r.hasUnflushedUnit || output.MustSync
+	r.assembler.Prune(r.era, max(r.core.GetRound(), prunedShardRounds)-prunedShardRounds)
 	if output.Checkpoint != nil {
 		r.finishEra(output.Checkpoint, true)
-		return true
 	}
-	if r.runTasks(&output.Tasks) {
-		return true
-	}
-	r.deadline = min(r.deadline, output.Deadline)
-	r.assembler.Prune(r.era, max(r.core.GetRound(), prunedShardRounds)-prunedShardRounds)
-	return false
 }
 
 func (r *Replica) recordFailure(err error) {

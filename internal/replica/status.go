@@ -64,6 +64,8 @@ type Profiler interface {
 // Counters are totals since the process started.
 type Counters struct {
 	consensus.Counters
+	// EventsDeferred counts the messages and connections that waited for a job.
+	EventsDeferred                                                      uint64
 	Eras, CatchUps, PayloadsFetched, ShardsRelayed, Penalties, LogSyncs uint64
 }
 

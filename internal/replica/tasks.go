@@ -22,49 +22,92 @@ func (h host) HasPending() bool {
 
 func (h host) IsConnected(validator chain.ValidatorIndex) bool { return h.isConnected(validator) }
 
-// runTasks performs tasks and reports whether the core got a completion event.
-func (r *Replica) runTasks(tasks *consensus.Tasks) (hasProgress bool) {
+// runTasks starts the most urgent of tasks, and reports whether the core has got or will get a
+// completion event. The core repeats the others.
+func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
+	var unchecked []*payloadEntry
+	hasProgress := false
 	for _, block := range tasks.Payloads {
-		isNew := r.core.HandlePayload(block, r.loadPayload(block))
-		hasProgress = hasProgress || isNew
+		if entry := r.acquirePayload(block); entry.needsCheck() {
+			unchecked = append(unchecked, entry)
+		} else if r.core.HandlePayload(block, entry.payload != nil) {
+			hasProgress = true
+		}
 	}
+	// Execution waits until the own unit has left, unless that unit needs its result.
+	mayExecute := tasks.NeedsCommits || !tasks.IsBlocking
 	switch {
-	case len(tasks.FinalBlocks)+len(tasks.SpeculativeBlocks) == 0:
-	case tasks.NeedsCommits || (!tasks.IsBlocking && !r.hasUnflushedUnit):
-		r.executeBlocks(tasks)
-		hasProgress = true
+	case len(unchecked) != 0:
+		r.startPayloadChecks(unchecked)
+	case hasProgress:
+	case mayExecute && len(tasks.FinalBlocks) != 0:
+		r.startExecution(tasks.FinalBlocks[0])
+	case mayExecute && len(tasks.SpeculativeBlocks) != 0:
+		r.startSpeculation(tasks.SpeculativeBlocks)
+	case tasks.Build != nil:
+		r.core.HandleBuiltPayload(*tasks.Build, r.buildPayload(tasks.Build))
 	default:
-		// The own unit leaves first.
-		r.deadline = r.now
+		return false
 	}
-	if request := tasks.Build; request != nil {
-		r.core.HandleBuiltPayload(*request, r.buildPayload(request))
-		hasProgress = true
-	}
-	return hasProgress
+	return true
 }
 
-// executeBlocks executes the final blocks of tasks, and then the speculative ones.
-func (r *Replica) executeBlocks(tasks *consensus.Tasks) {
-	for _, block := range tasks.FinalBlocks {
-		commit := r.executeBlock(block)
-		if r.err != nil {
-			return
+func (r *Replica) startPayloadChecks(entries []*payloadEntry) {
+	checks := make([]payloadCheck, len(entries))
+	r.startJob(StageValidatePayload, func() {
+		for index, entry := range entries {
+			checks[index] = r.checkPayload(entry)
 		}
-		r.core.HandleExecuted(block, commit)
-	}
-	defer r.endStage(StageSpeculate, r.beginStage())
-	for _, block := range tasks.SpeculativeBlocks {
-		commit, ok, err := r.config.Application.Speculate(block.Header, r.payloads[block.ID].payload)
+	}, func() {
+		for _, check := range checks {
+			r.completeCheck(check)
+			r.core.HandlePayload(r.core.GetDAG().FindBlock(check.entry.header.ID), check.entry.payload != nil)
+		}
+	})
+}
+
+func (r *Replica) startExecution(block *dag.Block) {
+	payload := r.payloads[block.ID].payload
+	var commit chain.Commit
+	var err error
+	r.startJob(StageExecute, func() { commit, err = r.executeBlock(block, payload) }, func() {
+		r.recordFailure(err)
+		if err == nil {
+			r.releasePayloads(block.Height)
+			r.core.HandleExecuted(block, commit)
+		}
+	})
+}
+
+func (r *Replica) startSpeculation(blocks []*dag.Block) {
+	payloads := r.listUnexecutedPayloads(blocks[len(blocks)-1])
+	var commits []chain.Commit
+	var err error
+	r.startJob(StageSpeculate, func() { commits, err = r.speculateBlocks(blocks, payloads) }, func() {
+		r.recordFailure(err)
+		for index := range commits {
+			r.core.HandleSpeculated(blocks[index], &commits[index])
+		}
+		if len(commits) < len(blocks) {
+			r.core.HandleSpeculated(blocks[len(commits)], nil)
+		}
+	})
+}
+
+// speculateBlocks returns the commits of blocks, up to the first that the application refuses.
+func (r *Replica) speculateBlocks(blocks []*dag.Block, payloads []application.Payload) ([]chain.Commit, error) {
+	var commits []chain.Commit
+	for index, block := range blocks {
+		commit, ok, err := r.config.Application.Speculate(block.Header, payloads[index])
 		if err != nil {
-			r.recordFailure(fmt.Errorf("execute block %d speculatively: %w", block.Height, err))
+			return nil, fmt.Errorf("execute block %d speculatively: %w", block.Height, err)
 		}
 		if !ok {
-			r.core.HandleSpeculated(block, nil)
-			return
+			break
 		}
-		r.core.HandleSpeculated(block, &commit)
+		commits = append(commits, commit)
 	}
+	return commits, nil
 }
 
 // recoverExecution executes the blocks that were final before the restart, from logged payloads.
@@ -73,20 +116,19 @@ func (r *Replica) recoverExecution() {
 		if r.err != nil || !r.loadPayload(block) {
 			return
 		}
-		r.executeBlock(block)
+		_, err := r.executeBlock(block, r.payloads[block.ID].payload)
+		r.recordFailure(err)
+		r.releasePayloads(block.Height)
 	}
 }
 
-// executeBlock executes and stores the next final block, whose payload is loaded.
-func (r *Replica) executeBlock(block *dag.Block) chain.Commit {
-	defer r.endStage(StageExecute, r.beginStage())
-	payload := r.payloads[block.ID].payload
+// executeBlock executes and stores the next final block.
+func (r *Replica) executeBlock(block *dag.Block, payload application.Payload) (chain.Commit, error) {
 	commit, err := executor.New(r.config.Application, r.config.Store).ExecuteBlock(block.Header, payload, nil)
 	if err != nil {
-		r.recordFailure(fmt.Errorf("execute block %d: %w", block.Height, err))
+		return commit, fmt.Errorf("execute block %d: %w", block.Height, err)
 	}
-	r.releasePayloads(block.Height)
-	return commit
+	return commit, nil
 }
 
 // listUnexecutedPayloads returns the loaded payloads up to head, oldest first. It returns none if

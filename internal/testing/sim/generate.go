@@ -87,6 +87,7 @@ func GenerateNetwork(seed uint64, validatorCount int) *Scenario {
 	if source.IntN(8) == 0 {
 		scenario.Nodes[source.IntN(len(scenario.Nodes))].IsArchive = true
 	}
+	scenario.MaxJobDelay = pickOne(source, 0, 200*time.Microsecond, 3*time.Millisecond)
 	return scenario
 }
 

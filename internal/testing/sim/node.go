@@ -54,6 +54,8 @@ type node struct {
 	extraDelay   time.Duration
 	delayedCount int
 
+	// extraJobDelay is added to the duration of each job.
+	extraJobDelay time.Duration
 	// downCount and pauseCount are the active faults that keep the process stopped or paused.
 	downCount, pauseCount int
 	// inbox holds the messages that arrived during a pause.
@@ -75,6 +77,7 @@ type incarnation struct {
 	application *testkit.Application
 	timerAt     time.Duration
 	timerID     uint32
+	worker      worker
 	processRecord
 }
 
@@ -146,6 +149,7 @@ func (n *node) openComponents() (err error) {
 		Network: network, PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: chargedVerifier{n},
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n},
+		Worker: n.getWorker(),
 	}, 0)
 	if err != nil {
 		return err

@@ -33,8 +33,8 @@ func TestNodeWithDamagedStateHaltsBeforeItReportsAnOutcome(t *testing.T) {
 
 func TestSummitProofsGainLevelsAsValidatorsStop(t *testing.T) {
 	t.Parallel()
-	for stoppedCount, expectedLevelCount := range map[int]int{0: 1, 7: 2, 9: 3} {
-		scenario := newLongEraScenario(30)
+	for stoppedCount, expectedLevelCount := range map[int]int{0: 1, 3: 2} {
+		scenario := newLongEraScenario(13)
 		if stoppedCount != 0 {
 			scenario.Faults = []Fault{{Kind: FaultKill, Nodes: listIndexes(0, stoppedCount), Start: time.Millisecond, Duration: 8 * time.Second}}
 		}

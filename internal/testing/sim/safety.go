@@ -89,6 +89,10 @@ func (n *node) inspectOutgoing(kind wire.Kind) {
 	if kind != wire.KindUnits && kind != wire.KindProposal && kind != wire.KindShard && kind != wire.KindUnitResponse {
 		return
 	}
+	// A shard that leaves during a job is a relayed one.
+	if kind == wire.KindShard && n.worker.work != nil {
+		return
+	}
 	for _, unit := range n.unpublishedUnits {
 		if earlier, found := n.publishedUnits[unit.unitPosition]; found && earlier != unit.id {
 			n.recordViolation(CheckDoubleSigning, "signed and sent units %s and %s at era %d, sequence %d", earlier, unit.id, unit.era, unit.sequence)

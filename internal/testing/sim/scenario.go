@@ -26,6 +26,9 @@ type Scenario struct {
 	Costs      Costs
 	// Burst applies to the load of MeasureLatency.
 	Burst Burst
+	// MaxJobDelay is the greatest random duration of a payload check, an execution or a sync.
+	// With zero they run inline.
+	MaxJobDelay time.Duration
 	// SubmitInterval is the mean time between client entries. Zero leaves the network idle.
 	SubmitInterval time.Duration
 	Faults         []Fault

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// Payload checks, execution and syncs are jobs: a Worker runs them, and the next Advance after
+// their completion takes the result.
+//
+// Invariants:
+//  1. At most one job runs at a time. It owns the application, the log and the store's writes.
+//  2. Meanwhile the replica relays and assembles shards. It defers every other event, in order,
+//     and does not advance the core, so no unit leaves before its sync.
+
+// From either of these limits on, the replica asks its caller to deliver no more messages.
+const (
+	maxDeferredEvents = 1024
+	maxDeferredBytes  = 4 << 20
+)
+
+// Worker runs the jobs of one replica. Only the replica's goroutine calls its methods.
+type Worker interface {
+	// Start begins work. The caller of the replica calls Advance once work has returned.
+	Start(work func())
+	// TryFinish returns true, and makes the worker idle, if work has returned.
+	TryFinish() bool
+}
+
+type job struct {
+	stage Stage
+	begin time.Duration
+	// complete takes the result, on the replica's goroutine.
+	complete func()
+}
+
+// deferredEvent is a message, or a new connection if encoded is nil.
+type deferredEvent struct {
+	peer    transport.PeerID
+	encoded []byte
+}
+
+type jobState struct {
+	// job is nil unless the worker is busy.
+	job            *job
+	deferredEvents []deferredEvent
+	deferredBytes  int
+}
+
+// startJob runs work and then complete. Without a worker, both have run when it returns.
+func (r *Replica) startJob(stage Stage, work, complete func()) {
+	if r.job != nil {
+		panic("a job of stage " + stage + " started during one of stage " + r.job.stage)
+	}
+	r.job = &job{stage: stage, begin: r.beginStage(), complete: complete}
+	if r.config.Worker == nil {
+		work()
+		r.completeJob()
+	} else {
+		r.config.Worker.Start(work)
+	}
+}
+
+func (r *Replica) completeJob() {
+	completed := r.job
+	r.job = nil
+	r.endStage(completed.stage, completed.begin)
+	completed.complete()
+}
+
+// deferEvent queues an event and returns true, unless it can be handled now.
+func (r *Replica) deferEvent(event deferredEvent) bool {
+	isShard := len(event.encoded) != 0 && event.encoded[0] == wire.KindShard
+	if isShard || (r.job == nil && len(r.deferredEvents) == 0) {
+		return false
+	}
+	r.deferredEvents = append(r.deferredEvents, event)
+	r.deferredBytes += len(event.encoded)
+	r.counters.EventsDeferred++
+	return true
+}
+
+func (r *Replica) handleDeferredEvents() {
+	events := r.deferredEvents
+	r.deferredEvents, r.deferredBytes = nil, 0
+	for _, event := range events {
+		if event.encoded == nil {
+			r.HandleConnected(r.now, event.peer)
+		} else {
+			r.recordFailure(r.HandleMessage(r.now, event.peer, event.encoded))
+		}
+	}
+}
+
+// AcceptsMessages is false while the queue of deferred events is full.
+func (r *Replica) AcceptsMessages() bool {
+	return len(r.deferredEvents) < maxDeferredEvents && r.deferredBytes < maxDeferredBytes
+}
