@@ -194,9 +194,7 @@ func (c *Core) Advance(now time.Duration) Output {
 	if c.mustLogUnits() {
 		c.appendUnitRecords()
 	}
-	if !c.output.IsBlocking {
-		c.requestSpeculation(c.head)
-	}
+	c.finishTasks()
 	output := c.output
 	c.output, c.hasUnsyncedUnit = Output{}, false
 	return output

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -61,6 +62,8 @@ type executionState struct {
 	lastFinal *dag.Block
 	// commits holds the results of execution, speculative or not.
 	commits map[*dag.Block]chain.Commit
+	// awaitedBlock is the block for whose commit the current Advance waits, or nil.
+	awaitedBlock *dag.Block
 	// isSpeculationPaused is set from a refused speculation to the next execution.
 	isSpeculationPaused bool
 }
@@ -151,7 +154,7 @@ func (c *Core) resolveExecutedBlock() {
 
 // requestExecution sets Tasks.FinalBlocks to the blocks up to target whose payloads are ready.
 func (c *Core) requestExecution(target *dag.Block) {
-	c.output.FinalBlocks, c.output.SpeculativeBlocks, c.lastFinal = nil, nil, c.executed
+	c.output.FinalBlocks, c.lastFinal = nil, c.executed
 	if c.isDiverged || target == c.executed || !target.Supports(c.executed) {
 		return
 	}
@@ -173,24 +176,34 @@ func (c *Core) hasCommit(block *dag.Block) bool {
 	return found
 }
 
-// requestSpeculation sets Tasks.SpeculativeBlocks if the commit of target, which may be nil, is
-// unknown and can be computed.
-func (c *Core) requestSpeculation(target *dag.Block) {
+// listSpeculativeBlocks returns the blocks from c.lastFinal, exclusive, to target, which may be nil.
+// It returns none unless the commit of target is unknown and can be computed.
+func (c *Core) listSpeculativeBlocks(target *dag.Block) []*dag.Block {
 	if target == nil || c.executed == nil || c.isDiverged || c.isSpeculationPaused || c.hasCommit(target) {
-		return
+		return nil
 	}
 	blocks := target.ListAbove(c.lastFinal.Height)
 	isMissing := func(block *dag.Block) bool { return c.payloads[block] != payloadReady }
-	if target.Supports(c.lastFinal) && !slices.ContainsFunc(blocks, isMissing) {
-		c.output.SpeculativeBlocks = blocks
+	if !target.Supports(c.lastFinal) || slices.ContainsFunc(blocks, isMissing) {
+		return nil
 	}
+	return blocks
 }
 
 // requireCommit makes the round wait for the speculative execution of block, if that is possible.
 func (c *Core) requireCommit(block *dag.Block) {
-	c.requestSpeculation(block)
-	if len(c.output.SpeculativeBlocks) != 0 {
-		c.output.IsBlocking, c.output.NeedsCommits = true, true
+	if len(c.listSpeculativeBlocks(block)) != 0 {
+		c.awaitedBlock, c.output.IsBlocking, c.output.NeedsCommits = block, true, true
+	}
+}
+
+// finishTasks sets Tasks.SpeculativeBlocks at the end of an Advance, when Tasks.FinalBlocks can no
+// longer change. A blocked round is due again at once, so it cannot outlive its tasks.
+func (c *Core) finishTasks() {
+	c.output.SpeculativeBlocks = c.listSpeculativeBlocks(cmp.Or(c.awaitedBlock, c.head))
+	c.awaitedBlock = nil
+	if c.output.IsBlocking {
+		c.output.Deadline = c.now
 	}
 }
 
