@@ -264,6 +264,11 @@ func (r *Replica) handleCheckpoint(peer chain.ValidatorIndex, checkpoint *chain.
 		return
 	}
 	r.checkpointRequests.RecordResponse(r.now, struct{}{}, transport.PeerID(peer), requester.OutcomeComplete)
+	r.adoptCheckpoint(checkpoint)
+}
+
+// adoptCheckpoint leaves the era for the one after the verified checkpoint.
+func (r *Replica) adoptCheckpoint(checkpoint *chain.Checkpoint) {
 	r.cancelCheckpointRequest()
 	if r.isRunning && r.config.Store.GetLastCommit() == checkpoint.Certificate.Commit {
 		r.finishEra(checkpoint, false)

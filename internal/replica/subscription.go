@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -79,8 +80,13 @@ func (r *Replica) resetSubscription(peer chain.ValidatorIndex) {
 }
 
 // reportCertifiedBlock tells the core of the latest block that the stream has proven.
+// Without live broadcasts, the stream is also the first to show that the era has ended.
 func (r *Replica) reportCertifiedBlock() {
-	if r.isRunning && r.catchUp.IsAssisting() {
+	switch target := r.catchUp.GetTarget(); {
+	case !r.isRunning || !r.catchUp.IsAssisting():
+	case r.isPaused && getEraAfter(target) > r.era:
+		r.adoptCheckpoint(target)
+	default:
 		r.core.HandleCertifiedBlock(r.catchUp.GetProvenCommit())
 	}
 }
@@ -98,7 +104,7 @@ func (r *Replica) advanceSubscription() {
 	}
 	switch {
 	// A paused validator has until the end of the era to fetch its units.
-	case r.wasAssisted && client.IsLagging() && (!r.isPaused || client.IsActive()):
+	case r.wasAssisted && client.IsLagging() && client.IsChainGrowing() && (!r.isPaused || client.IsActive()):
 		r.recordFailedTrial()
 	case !r.isPaused && needsStream && isInEarlierEra && !client.IsRecent():
 		r.setPaused(true)
@@ -180,5 +186,5 @@ func (r *Replica) refineState(state State, reason string) (State, string) {
 	case r.state == StateVoting || r.state == StateObserving:
 		return r.state, r.reason
 	}
-	return StateCatchingUp, reason
+	return StateCatchingUp, cmp.Or(r.catchUp.DescribeObstacle(), reason)
 }

@@ -17,6 +17,8 @@ const (
 	maxBufferedBytes = 12 << 20
 	// maxExecutedBytes limits the work of one Advance.
 	maxExecutedBytes = 256 << 10
+	// lostBlockFailureCount is the number of failed requests after which the status names the block.
+	lostBlockFailureCount = 32
 )
 
 // queuedBlock is a block that a certificate proves and that is not executed yet.
@@ -211,6 +213,15 @@ func (c *Client) queueRecords(received *response) error {
 
 // isForNextBlock reports whether execution waits for key. Later blocks may be available while the next one is pruned.
 func (c *Client) isForNextBlock(key request) bool { return key.height <= c.getHeight()+1 }
+
+// DescribeObstacle names the block that catch-up cannot get, and the repair. It returns "" if there is none.
+func (c *Client) DescribeObstacle() string {
+	if !c.IsActive() || min(c.blockFailureCount, c.refusalCount) < lostBlockFailureCount {
+		return ""
+	}
+	return fmt.Sprintf("no connected validator has block %d or a later snapshot; start one that does, "+
+		"or stop this node and copy the block files of an archive into data/blocks", c.getHeight()+1)
+}
 
 // findNextBlock returns the block after the last commit, or nil. It may be one that only this node holds.
 func (c *Client) findNextBlock() (*chain.Block, []byte) {

@@ -167,6 +167,9 @@ func (c *Client) raiseTarget(checkpoint *chain.Checkpoint) {
 	}
 }
 
+// GetTarget returns the latest verified checkpoint, or nil.
+func (c *Client) GetTarget() *chain.Checkpoint { return c.target }
+
 // getTargetEra returns the era after the target.
 func (c *Client) getTargetEra() chain.Era {
 	if c.target == nil {

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -189,6 +191,26 @@ func TestPrunedValidatorsThatLostTheirLedgersKeepTheirBlocks(t *testing.T) {
 			}
 			r.restartWithLosses(t, "ledger", "ledger", "ledger")
 			isLost = true
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultKill)
+}
+
+// The blocks from the ledgers' height, 16, to the start of the era are in no validator's store or log.
+func TestBlocksThatEveryValidatorLostAreNamedAndCopiedFromAnArchive(t *testing.T) {
+	t.Parallel()
+	scenario := newDataLossScenario(4, 16)
+	archiveSpec := scenario.Nodes[0]
+	archiveSpec.Weight, archiveSpec.IsArchive = 0, true
+	scenario.Nodes = append(scenario.Nodes, archiveSpec)
+	scenario.script = func(r *run) {
+		subject, archive := r.nodes[0], r.nodes[4]
+		r.runAtHeight(28, func() { r.restartWithLosses(t, "blocks", "blocks", "blocks", "blocks") })
+		r.runWhen(func() bool { return strings.Contains(subject.getStatus().Reason, "has block 17 ") }, func() {
+			r.restartWithLosses(t, "nothing")
+			path := filepath.Join(blockDirectory, "0000000000000001.active")
+			content, err := storage.ReadFile(archive.disk, path)
+			testutil.RequireNoError(t, errors.Join(err, storage.WriteFile(subject.disk, path, content)))
 		})
 	}
 	requireFault(t, runChecked(t, scenario), FaultKill)
