@@ -140,8 +140,9 @@ func (c *Client) isPending(pending query) bool {
 	return false
 }
 
+// rankPeer ignores the claims for a poll, or a stale peer that has pruned nothing would get them all.
 func (c *Client) rankPeer(key request, peer transport.PeerID) requester.Rank {
-	isHolder := key.query == queryManifest || key.query == queryChunk || c.peers[peer].earliest <= key.height
+	isHolder := (key.query != queryBlocks && key.query != queryBackfill) || c.peers[peer].earliest <= key.height
 	if c.refusalCount >= scarceRefusalCount && c.hasHolder() {
 		isHolder = peer == c.holder
 	}

@@ -52,6 +52,17 @@ func TestFollowerGetsBlocksWithoutRequestingThem(t *testing.T) {
 	}
 }
 
+func TestStalePeerThatPrunedNothingDoesNotGetEveryPoll(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 125, 200)
+	pruned := openNode(t, blockstoretest.Node{Chain: blocks, DiskCap: 1}, 125)
+	for seed := range uint64(12) {
+		f := newFixture(t, openNode(t, blockstoretest.Node{Chain: blocks}, 0), pruned, seed)
+		f.sources[1] = openNode(t, blockstoretest.Node{Chain: blocks}, 0)
+		f.startClient(seed, true, nil)
+		testutil.RequireNoError(t, f.runUntil(10*time.Second, func() bool { return f.node.GetHeight() == 125 }))
+	}
+}
+
 func TestFaultySourceIsReplaced(t *testing.T) {
 	for name, modifyPush := range map[string]func(*response) time.Duration{
 		"silent":        func(*response) time.Duration { return noDeadline },
