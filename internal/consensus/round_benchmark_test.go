@@ -50,6 +50,9 @@ func advanceUntilUnblocked(core *Core, now time.Duration) Output {
 		for _, block := range output.SpeculativeBlocks {
 			core.HandleSpeculated(block, &chain.Commit{Height: block.Height, BlockID: block.ID})
 		}
+		if output.Build != nil {
+			core.HandleBuiltPayload(*output.Build, []byte{1})
+		}
 		if !output.IsBlocking {
 			output.Penalties = penalties
 			return output
@@ -66,13 +69,20 @@ type roundGenerator struct {
 	peerIndexes []chain.ValidatorIndex
 	// proposalUnits and measuredUnits are indexed by round. Round 0 has no proposal.
 	proposalUnits, measuredUnits []*dag.Unit
+	// hostileIndexes sign the costliest valid units: a confirmation with a long attestation of their
+	// own, and a witness with a panorama of their own.
+	hostileIndexes []chain.ValidatorIndex
 }
 
 // newRoundGenerator returns a generator and the measured core, which never leads and has confirmed round 0.
 func newRoundGenerator(t testing.TB, faultyCount int) (*roundGenerator, *Core) {
+	return newSizedRoundGenerator(t, benchmarkValidatorCount, faultyCount)
+}
+
+func newSizedRoundGenerator(t testing.TB, validatorCount, faultyCount int) (*roundGenerator, *Core) {
 	g := &roundGenerator{TB: t, proposalUnits: []*dag.Unit{nil}}
 	var publicKeys []chain.PublicKey
-	for index := range benchmarkValidatorCount {
+	for index := range validatorCount {
 		g.signers = append(g.signers, keys.FromSeed([32]byte{byte(index), byte(index >> 8)}))
 		publicKeys = append(publicKeys, g.signers[index].GetPublicKey())
 	}
@@ -131,9 +141,28 @@ func (g *roundGenerator) addUnit(creator chain.ValidatorIndex, draft *dag.Candid
 
 // addConfirmations adds the missing confirmations of creator below endRound. They vote and finalize as the measured validator did.
 func (g *roundGenerator) addConfirmations(creator chain.ValidatorIndex, endRound chain.Round) {
-	for round := chain.Round(len(g.graph.GetChain(creator))); round < endRound; round++ {
+	var firstRound chain.Round
+	if latest := g.graph.GetLatest(creator); latest != nil {
+		firstRound = latest.Body.Round + 1
+	}
+	for round := firstRound; round < endRound; round++ {
 		measured := g.measuredUnits[round]
-		g.addUnit(creator, g.graph.GetCandidate(measured, g.graph.GetCitations(measured.Panorama)))
+		draft := g.graph.GetCandidate(measured, g.graph.GetCitations(measured.Panorama))
+		if round == 0 || !slices.Contains(g.hostileIndexes, creator) {
+			g.addUnit(creator, draft)
+			continue
+		}
+		draft.Header.Body, draft.Attestation = new(*measured.Body), make([]byte, g.validators.GetMaxAttestationSize())
+		copy(draft.Attestation, g.validators.Keys[creator][:])
+		draft.Header.Body.PanoramaHash = chain.HashConfirmation(measured.Proposal.ID, draft.Attestation)
+		g.addUnit(creator, draft)
+		if measured != g.measuredUnits[len(g.measuredUnits)-1] {
+			// The proposal after a late unit would not cover its witness.
+			continue
+		}
+		panorama, body := g.buildLatestPanorama(round, chain.PhaseWitness), *measured.Body
+		body.Phase, body.PanoramaHash = chain.PhaseWitness, panorama.Hash
+		g.addUnit(creator, &dag.Candidate{Header: chain.Header{Body: &body}, Citations: g.graph.GetCitations(panorama)})
 	}
 }
 
@@ -146,6 +175,8 @@ func (g *roundGenerator) buildProposal(confirmation *dag.Unit) (chain.ValidatorI
 		g.peerIndexes[a], g.peerIndexes[b] = g.peerIndexes[b], g.peerIndexes[a]
 	})
 	g.addConfirmations(leader, round)
+	// A validator that is late in this bundle could lose that turn.
+	g.addConfirmations(g.getLeader(round+rankingLag), round)
 	g.addConfirmations(confirmation.Creator, round)
 	// A late unit reaches the leader with its creator's next one, so the units of two rounds are interleaved.
 	for _, index := range g.config.Random.Perm(len(g.peerIndexes)) {
@@ -205,24 +236,29 @@ func handleRound(t testing.TB, core *Core, verifier chain.Verifier, leader chain
 // iteration is benchmarkRounds rounds. The metrics are per round: medians for times, and otherwise means.
 func BenchmarkRound(b *testing.B) {
 	evictionBuffer := make([]byte, evictionBytes)
-	for _, faultyCount := range []int{0, 20} {
-		b.Run(fmt.Sprintf("faulty=%d", faultyCount), func(b *testing.B) {
+	for _, shape := range []roundShape{{300, 0, 0}, {300, 20, 0}, {300, 0, 40}, {1000, 0, 0}, {1000, 0, 133}} {
+		name := fmt.Sprintf("validators=%d,faulty=%d,hostile=%d", shape.validatorCount, shape.faultyCount, shape.hostileCount)
+		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				measureRounds(b, faultyCount, evictionBuffer)
+				measureRounds(b, shape, evictionBuffer)
 			}
 			b.ReportMetric(0, "ns/op")
 		})
 	}
 }
 
-func measureRounds(b *testing.B, faultyCount int, evictionBuffer []byte) {
-	generator, core := newRoundGenerator(b, faultyCount)
+type roundShape struct{ validatorCount, faultyCount, hostileCount int }
+
+func measureRounds(b *testing.B, shape roundShape, evictionBuffer []byte) {
+	generator, core := newSizedRoundGenerator(b, shape.validatorCount, shape.faultyCount)
+	generator.hostileIndexes = slices.Clone(generator.peerIndexes[:shape.hostileCount])
 	verifier := sigverify.New(core.validators.Keys...)
 	var samples [len(roundSteps)][]time.Duration
 	var before, after runtime.MemStats
-	var allocatedBytes, allocationCount uint64
+	var allocatedBytes, allocationCount, bundleBytes uint64
 	for range benchmarkRounds {
 		leader, encoded := generator.buildProposal(core.graph.GetLatest(core.config.Self))
+		bundleBytes += uint64(len(encoded))
 		runtime.GC()
 		runtime.ReadMemStats(&before)
 		for offset := 0; offset < len(evictionBuffer); offset += 64 {
@@ -244,6 +280,7 @@ func measureRounds(b *testing.B, faultyCount int, evictionBuffer []byte) {
 	}
 	b.ReportMetric(float64(allocatedBytes/benchmarkRounds), "allocated-B")
 	b.ReportMetric(float64(allocationCount/benchmarkRounds), "allocations")
+	b.ReportMetric(float64(bundleBytes/benchmarkRounds), "bundle-B")
 	generator.measuredUnits = nil
 	measureLiveHeap() // This empties the verifier's pools.
 	withCore := measureLiveHeap()

@@ -27,7 +27,7 @@ func readPreimage(reader *codec.Reader, validators *chain.ValidatorSet, unit *da
 		ID: chain.ReadHash(reader),
 	}
 	unit.Citations = &dag.Citations{Proposal: reference}
-	unit.Attestation = append([]byte(nil), reader.ReadPrefixed(chain.MaxAttestationSize)...)
+	unit.Attestation = append([]byte(nil), reader.ReadPrefixed(validators.GetMaxAttestationSize())...)
 	body := unit.Header.Body
 	if body.Phase != chain.PhaseConfirmation || body.PanoramaHash != chain.HashConfirmation(reference.ID, unit.Attestation) {
 		reader.Failf("proposal %s and the attestation are not the preimage of the %s", reference.ID, body.Phase)

@@ -46,6 +46,16 @@ func TestColumnMatchesItsGoldenVectorAndRoundTrips(t *testing.T) {
 	}
 }
 
+func buildLongestAttestation() []byte {
+	return slices.Repeat(chain.Attestation{{Members: []byte{1}}}, chain.MaxLevelCount).Append(nil)
+}
+
+func TestAttestationLimitIsThatOfTheMostClaims(t *testing.T) {
+	if limit, expected := chaintest.Network.Validators.GetMaxAttestationSize(), len(buildLongestAttestation()); limit != expected {
+		t.Fatalf("limit is %d bytes, expected %d", limit, expected)
+	}
+}
+
 func TestUnitOfAColumnTakes64Bytes(t *testing.T) {
 	bundle := buildColumnBundle()
 	sizeBefore, column := len(bundle.Append(nil)), bundle[1].Column
@@ -68,7 +78,7 @@ func TestDecodeRejectsWrongPreimagesAndInvalidColumns(t *testing.T) {
 		"another proposal":    modifyColumn(func(c *dag.Column) { c.Template.Citations.Proposal.ID[0]++ }),
 		"witness":             modifyColumn(func(c *dag.Column) { c.Template.Header.Body.Phase = chain.PhaseWitness }),
 		"attestation above the limit": modifyColumn(func(c *dag.Column) {
-			c.Template.Attestation = make([]byte, chain.MaxAttestationSize+1)
+			c.Template.Attestation = append(buildLongestAttestation(), 0)
 			c.Template.Header.Body.PanoramaHash = chain.HashConfirmation(sampleHash, c.Template.Attestation)
 		}),
 		"no creator":               modifyColumn(func(c *dag.Column) { c.Creators[0], c.Links, c.Signatures = 0, nil, nil }),
