@@ -99,7 +99,15 @@ func (p *SummitProof) TrimSigners(validators *ValidatorSet, threshold Percent) *
 
 // SortByCreator sorts headers in ascending order of creator.
 func SortByCreator(headers []*Header) {
-	slices.SortFunc(headers, func(a, b *Header) int { return cmp.Compare(a.Creator, b.Creator) })
+	// Comparing integers reads each header only once.
+	original, keys := slices.Clone(headers), make([]uint64, len(headers))
+	for index, header := range headers {
+		keys[index] = uint64(header.Creator)<<32 | uint64(index)
+	}
+	slices.Sort(keys)
+	for index, key := range keys {
+		headers[index] = original[uint32(key)]
+	}
 }
 
 // Verify checks the proof against the genesis alone and returns its threshold.

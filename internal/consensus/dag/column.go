@@ -133,7 +133,7 @@ func (d *DAG) listMembers(column *Column, panorama *Panorama) []ColumnMember {
 			if len(links) != 0 && links[0].Creator == link.Creator {
 				link, links = links[0], links[1:]
 			} else if previous := d.GetCited(panorama, link.Creator); previous != nil {
-				link.Sequence, link.Previous = uint32(panorama.entries[link.Creator]), previous.ID
+				link.Sequence, link.Previous = previous.Sequence+1, previous.ID
 			}
 			members = append(members, ColumnMember{Link: link, signatureIndex: uint16(len(members))})
 		}

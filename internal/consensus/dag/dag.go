@@ -10,6 +10,8 @@
 package dag
 
 import (
+	"math/bits"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
@@ -74,8 +76,7 @@ type DAG struct {
 	// lastBody is the body of the last accepted unit, or nil.
 	lastBody      *checkedBody
 	panoramaCount int
-	// recentPanoramas is a ring, by Panorama.Index, of the panoramas that are too new to compact.
-	recentPanoramas []*Panorama
+	panoramaCache *panoramaCache
 	// stamp marks the panoramas and bodies that the current traversal has visited.
 	stamp       uint32
 	hasher      PanoramaHasher
@@ -94,8 +95,8 @@ func New(network *chain.Network, start *chain.EraStart, schedule LeaderSchedule)
 		chains: make([][]*Unit, count), forkLists: make([][]*Unit, count), faulty: make([]bool, count),
 		forks: map[chain.Hash]*Unit{}, panoramas: map[chain.Hash]*Panorama{}, bodies: map[chain.Hash]*checkedBody{},
 		blocks: map[chain.Hash]*Block{genesis.ID: genesis}, windows: map[*Unit]*WindowCertificate{},
-		bases:           map[*Unit]*Panorama{},
-		recentPanoramas: make([]*Panorama, recentPanoramasPerValidator*count), lastWindows: make([]*WindowCertificate, count),
+		bases:         map[*Unit]*Panorama{},
+		panoramaCache: newPanoramaCache(count), lastWindows: make([]*WindowCertificate, count),
 	}
 	for index, standing := range start.Standings {
 		if standing.Banned {
@@ -186,18 +187,15 @@ func (d *DAG) coversUnit(upper, lower *Unit) bool {
 	return upper != nil && upper.Sequence > lower.Sequence && d.GetAncestor(upper, lower.Sequence) == lower
 }
 
-// CollectDownset returns roots and the units below them, in no particular
+// CollectDownset returns roots and the units below them, in acceptance
 // order. It neither returns nor descends into a unit for which skip is true.
 func (d *DAG) CollectDownset(roots []*Unit, skip func(*Unit) bool) []*Unit {
 	d.stamp++
 	var collected []*Unit
-	seen := map[*Unit]struct{}{}
+	isSeen := make([]uint64, (len(d.units)+63)/64)
 	visit := func(unit *Unit) {
-		if unit == nil || skip(unit) {
-			return
-		}
-		if _, found := seen[unit]; !found {
-			seen[unit] = struct{}{}
+		if unit != nil && isSeen[unit.Position/64]>>(unit.Position%64)&1 == 0 && !skip(unit) {
+			isSeen[unit.Position/64] |= 1 << (unit.Position % 64)
 			collected = append(collected, unit)
 		}
 	}
@@ -211,6 +209,12 @@ func (d *DAG) CollectDownset(roots []*Unit, skip func(*Unit) bool) []*Unit {
 			for index := range panorama.GetEntries() {
 				visit(d.GetCited(panorama, chain.ValidatorIndex(index)))
 			}
+		}
+	}
+	collected = collected[:0]
+	for index, word := range isSeen {
+		for ; word != 0; word &= word - 1 {
+			collected = append(collected, d.units[64*index+bits.TrailingZeros64(word)])
 		}
 	}
 	return collected
@@ -244,5 +248,5 @@ func (d *DAG) insertBody(checked *checkedBody) {
 func (d *DAG) insertPanorama(panorama *Panorama) {
 	panorama.Index = d.panoramaCount
 	d.panoramaCount++
-	d.compactOldest(panorama)
+	d.panoramaCache.addPanorama(panorama)
 }

@@ -26,7 +26,7 @@ func (e Entry) IsCorrect() bool { return e != None && e != Faulty }
 // Panorama is a resolved vector of citations, shared by all units that have it.
 type Panorama struct {
 	Hash chain.Hash
-	// Index numbers the panoramas of stored units densely from 0, for memo tables.
+	// Index numbers the panoramas of stored units densely from 0.
 	Index int
 	// Majority is the majority block of rule V3.
 	Majority *Block
@@ -36,9 +36,9 @@ type Panorama struct {
 	// MaxRoundWeight is the weight of the cited units of MaxRound.
 	MaxRoundWeight chain.Weight
 
-	// entries is nil while the panorama is compacted. differences is nil if it never will be.
-	entries     []Entry
-	differences []entryDifference
+	// entries is nil while the panorama is compacted. compact is nil if it never will be.
+	entries []Entry
+	compact *compactEntries
 	// forks holds the cited units that are not on a first chain, by ascending creator.
 	forks []*Unit
 	// latest is the body of a cited unit at MaxSlot, or nil.

@@ -93,7 +93,9 @@ func (d *DAG) Add(candidate *Candidate) (*Unit, error) {
 	}
 	// The unit leaves the free list only in insertUnit, so an invalid one takes no memory.
 	if len(d.freeUnits) == 0 {
-		d.freeUnits = make([]Unit, d.Validators.Len())
+		// The allocator rounds the size up, by a seventh at 300 validators.
+		d.freeUnits = slices.Grow(d.freeUnits, d.Validators.Len())
+		d.freeUnits = d.freeUnits[:cap(d.freeUnits)]
 	}
 	unit := &d.freeUnits[0]
 	*unit = Unit{Header: *header, checkedBody: checked}
