@@ -157,7 +157,6 @@ func (c *Core) buildBundle(proposal *dag.Unit) wire.Batch {
 		base = c.previousBase
 	}
 	units = c.graph.CollectDownset(units, func(unit *dag.Unit) bool { return isBelow(unit, base) })
-	sortByPosition(units)
 	// Peers fetch the oldest units if not all fit.
 	slices.Reverse(units)
 	units = units[:c.countPageUnits(units, maxPageBytes, c.forks.FindProof)]

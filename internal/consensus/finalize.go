@@ -15,8 +15,6 @@ const (
 	maxSummits = 8
 	// tallyDepth is the number of heights below the latest certificate whose certificates can still grow.
 	tallyDepth = 2
-	// allThresholdsRounds is the number of healthy rounds between searches at every threshold.
-	allThresholdsRounds = 8
 )
 
 // tally holds the first unit of each validator that names one finalized block and commit hash.
@@ -113,9 +111,7 @@ func (c *Core) detectFinality() {
 		if summit := c.detector.Detect(chain.NetworkThreshold); summit != nil {
 			c.summits = append(c.summits[max(0, len(c.summits)-maxSummits+1):], summit)
 		}
-		if c.needsAllThresholds() {
-			c.detector.DetectAll()
-		}
+		c.detector.DetectAll()
 		for _, counted := range c.tallies {
 			if threshold := c.validators.GetQuorumThreshold(counted.weight); threshold > counted.reportedThreshold {
 				c.detector.Latch(counted.block, threshold)
@@ -125,14 +121,6 @@ func (c *Core) detectFinality() {
 	}
 	c.requestFinalBlocks()
 	c.buildCertificates()
-}
-
-// needsAllThresholds reports whether to search for summits at every threshold, which costs
-// several times as much as the network threshold alone. In healthy pipelined rounds the
-// certificates raise the higher thresholds a round later, so the search can be rare.
-func (c *Core) needsAllThresholds() bool {
-	isHealthy := !c.isStalled() && c.round <= c.certifiedRound+2 && c.contentHeight > c.certifiedHeight
-	return !isHealthy || c.config.Threshold != chain.NetworkThreshold || (c.round+chain.Round(c.config.Self))%allThresholdsRounds == 0
 }
 
 // getUnsafeThreshold returns the highest threshold that known equivocation has reached.
