@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -18,6 +20,8 @@ type plantedBug struct {
 	name, path, original, replacement string
 	// suite must report one of expectedChecks, a regular expression.
 	suite, expectedChecks string
+	// validatorCount is 4 unless it is set.
+	validatorCount int
 }
 
 var plantedBugs = []plantedBug{
@@ -39,6 +43,24 @@ var plantedBugs = []plantedBug{
 		name: "skip rule V3", path: "internal/consensus/dag/validate.go",
 		original: "if vote == panorama.Majority {", replacement: "if vote != nil {",
 		suite: "scramble", expectedChecks: "order|halt",
+	},
+	{
+		name: "let a confirmation drop its own entry", path: "internal/consensus/dag/shared.go",
+		original:    "if isFaulty || !d.coversUnit(previous, replaced) {",
+		replacement: "if previous == nil && (isFaulty || replaced != nil) {",
+		// The attack needs an equivocator and another hostile validator.
+		suite: "attacks", expectedChecks: "validity", validatorCount: 7,
+	},
+	{
+		name: "let a confirmation drop its previous panorama", path: "internal/consensus/dag/shared.go",
+		original: "replaced != previous && !d.coversOtherEntries(base, previous)", replacement: "false",
+		suite: "attacks", expectedChecks: "validity",
+	},
+	{
+		name: "compute the majority block once per body", path: "internal/consensus/dag/shared.go",
+		original:    "isVoteAllowed = d.allowsDerivedVote(",
+		replacement: "isVoteAllowed = isVoteAllowed || d.allowsDerivedVote(",
+		suite:       "attacks", expectedChecks: "validity",
 	},
 	{
 		name: "skip the fsync", path: "internal/storage/wal/log.go",
@@ -91,7 +113,8 @@ func TestPlantedBugsAreFound(t *testing.T) {
 				return
 			}
 			output, err := exec.CommandContext(t.Context(), "go", "run", "-overlay", overlayPath, ".",
-				"run", "--suite", bug.suite, "--validators", "4", "--count", "10000", "--max-failures", "5").CombinedOutput()
+				"run", "--suite", bug.suite, "--validators", strconv.Itoa(cmp.Or(bug.validatorCount, 4)),
+				"--count", "10000", "--max-failures", "5").CombinedOutput()
 			violation := regexp.MustCompile(`(?m)^seed \d+ \(.*?\): (` + bug.expectedChecks + `) at .*`).Find(output)
 			if err == nil || violation == nil {
 				t.Fatalf("no violation of %s (error: %v):\n%s", bug.expectedChecks, err, output)

@@ -22,6 +22,7 @@ const (
 	CheckCertificate   Check = "certificate"
 	CheckSummitProof   Check = "summit_proof"
 	CheckEvidence      Check = "evidence"
+	CheckValidity      Check = "validity"
 	CheckForkBound     Check = "fork_bound"
 	CheckIsolation     Check = "isolation"
 	CheckResumption    Check = "resumption"
@@ -114,7 +115,7 @@ var kindNames = map[wire.Kind]string{
 	wire.KindTipRequest: "tip_request", wire.KindWindowRequest: "window_request", wire.KindEndorsement: "endorsement",
 	wire.KindPayloadRequest: "payload_request", wire.KindPayloadResponse: "payload_response", wire.KindForward: "forward",
 	wire.KindEvidenceRequest: "evidence_request", wire.KindEvidenceResponse: "evidence_response", wire.KindRefusal: "refusal",
-	wire.KindTipConflict: "tip_conflict",
+	wire.KindTipConflict:       "tip_conflict",
 	wire.KindCheckpointRequest: "checkpoint_request", wire.KindCheckpoint: "checkpoint",
 	wire.KindStartupQuery: "startup_query", wire.KindStartupAnswer: "startup_answer",
 }

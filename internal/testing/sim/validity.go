@@ -6,16 +6,14 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/naivedag"
 )
 
-// CheckValidity fails if an honest node accepts an attacker's shared-body confirmation that the naive rules reject.
-const CheckValidity Check = "validity"
-
 // validityCursor is the part of a process's DAG that checkNewUnits has read.
 type validityCursor struct {
 	graph     *dag.DAG
 	unitCount int
 }
 
-// checkNewUnits evaluates each unit once per run, at the first honest node that accepts it.
+// checkNewUnits applies the naive rules to each shared-body confirmation of an attacker, at the
+// first honest node that accepts it.
 func (n *node) checkNewUnits() {
 	core := n.replica.GetCore()
 	if core == nil {
