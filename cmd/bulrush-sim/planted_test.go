@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -106,7 +107,7 @@ func (b plantedBug) writeOverlay(t *testing.T) string {
 
 // TestPlantedBugsAreFound checks that each replacement still applies and, with -planted, that random seeds expose it.
 func TestPlantedBugsAreFound(t *testing.T) {
-	for _, bug := range plantedBugs {
+	for _, bug := range slices.Concat(plantedBugs, plantedProofBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			overlayPath := bug.writeOverlay(t)
 			if !*buildsPlantedBugs {

@@ -134,3 +134,17 @@ func newSampleSummitProof() *chain.SummitProof {
 	end := &chain.EraEnd{Block: sampleCheckpoint.Block, CommitHash: commit.Previous}
 	return testkit.SignSummitProof(network, testkit.NewSummitProof(network, commit, end, 2, 1, 3), signers)
 }
+
+// One branch has bans and a summit. The other has no bans, and the smallest quorum completes the
+// same era on it, with the banned validators and as few of the summit's senders as possible.
+func TestBranchesWithDifferentBansShareTheThresholdInEquivocators(t *testing.T) {
+	validators := newSummitFixture(0, slices.Repeat([]chain.Weight{1}, 300)...).network.Validators
+	for banned := range chain.Weight(100) {
+		for quorum := chain.Weight(201); quorum <= 300-banned; quorum++ {
+			equivocating := validators.ToPercent(banned + quorum + 201 - 300)
+			if threshold := validators.GetSummitThreshold(quorum, chain.MaxLevelCount, banned); threshold > equivocating {
+				t.Fatalf("%d banned, q = %d: threshold is %d%%, but %d%% can revert it", banned, quorum, threshold, equivocating)
+			}
+		}
+	}
+}

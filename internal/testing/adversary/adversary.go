@@ -108,6 +108,7 @@ var constructors = map[string]func(*Attacker) attack{
 	"drop_transfers":         newTransferDropper,
 	"mutated_units":          newMutatedUnits,
 	"early_proposals":        newEarlyProposals,
+	"false_attestations":     newFalseAttestations,
 	"both_forms":             newBothForms,
 	"wrong_preimages":        newWrongPreimages,
 	"invalid_confirmations":  newInvalidConfirmations,

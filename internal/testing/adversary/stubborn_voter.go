@@ -12,46 +12,25 @@ import (
 type stubbornVoter struct {
 	passive
 	*Attacker
-	graph    *dag.DAG
-	previous *chain.Header
-	// scanned is the number of the DAG's units that were searched for a proposal.
-	scanned int
+	signer proposalSigner
 }
 
 func newStubbornVoter(attacker *Attacker) attack { return &stubbornVoter{Attacker: attacker} }
 
-func (v *stubbornVoter) advanceAttack() {
-	graph := v.getDAG()
-	if graph != v.graph {
-		own := graph.GetLatest(v.config.Index)
-		if own == nil {
-			return
-		}
-		v.getCore().SetSigner(nil)
-		v.graph, v.previous, v.scanned = graph, &own.Header, int(own.Position)
-	}
-	for units := graph.GetUnits(); v.scanned < len(units); v.scanned++ {
-		if unit := units[v.scanned]; unit.Body.Phase == chain.PhaseProposal && unit.Body.Round > v.previous.Body.Round {
-			v.extendProposal(unit)
-		}
-	}
-}
+func (v *stubbornVoter) advanceAttack() { v.signer.signNewProposals(v.Attacker, v.extendProposal) }
 
-// extendProposal signs two units on top of proposal, if it cites this validator's latest unit, which keeps them closed.
-func (v *stubbornVoter) extendProposal(proposal *dag.Unit) {
-	if cited := v.graph.GetCited(proposal.Panorama, v.config.Index); cited == nil || cited.ID != v.previous.ID {
-		return
-	}
-	body := *v.previous.Body
+// extendProposal signs two units on top of proposal.
+func (v *stubbornVoter) extendProposal(proposal *dag.Unit, previous *chain.Header) []*dag.Candidate {
+	body := *previous.Body
 	body.Round, body.HasBlock, body.CommitHash = proposal.Body.Round, false, v.generateHash()
 	body.Vote = []*dag.Block{proposal.Vote, proposal.Panorama.Majority}[v.random.IntN(2)].ID
 	var units []*dag.Candidate
 	for _, body.Phase = range []chain.Phase{chain.PhaseConfirmation, chain.PhaseWitness} {
-		citations := copyView(v.graph, proposal.Panorama)
+		citations := copyView(v.getDAG(), proposal.Panorama)
 		citations.citeHeader(&proposal.Header)
-		citations.citeHeader(v.previous)
+		citations.citeHeader(previous)
 		units = append(units, v.forgeUnit(v.config.Index, citations, body))
-		v.previous = &units[len(units)-1].Header
+		previous = &units[len(units)-1].Header
 	}
-	v.sendToTargets(encodeUnits(units...))
+	return units
 }

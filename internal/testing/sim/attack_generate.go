@@ -13,7 +13,7 @@ import (
 // The first behavior of a random attacker must take effect. The optional ones act only on a request or on evidence.
 var (
 	requiredBehaviors = []string{
-		"both_forms", "endorsed_confirmations",
+		"false_attestations", "both_forms", "endorsed_confirmations",
 		"fork_bomb", "fork_bomb", "private_chains", "private_chains", "late_forks", "twins", "twins", "layered_bomb", "forked_proposals", "forked_proposals",
 		"bad_leader", "bad_leader", "bad_leader", "stubborn_voter", "phantom_units", "bad_signatures", "request_flood", "drop_transfers",
 		"mutated_units", "early_proposals",
