@@ -23,6 +23,7 @@ import (
 var generators = map[string]func(seed uint64, validatorCount int) *sim.Scenario{
 	"faults":      sim.GenerateScenario,
 	"scramble":    sim.GenerateScramble,
+	"split-votes": sim.GenerateSplitVotes,
 	"attacks":     sim.GenerateAttackScenario,
 	"hostile-mix": sim.GenerateHostileMix,
 	"deep-forks":  sim.GenerateDeepForks,

@@ -61,7 +61,7 @@ var plantedBugs = []plantedBug{
 		name: "compute the majority block once per body", path: "internal/consensus/dag/shared.go",
 		original:    "isVoteAllowed = d.allowsDerivedVote(",
 		replacement: "isVoteAllowed = isVoteAllowed || d.allowsDerivedVote(",
-		suite:       "attacks", expectedChecks: "validity",
+		suite:       "split-votes", expectedChecks: "validity",
 	},
 	{
 		name: "skip the fsync", path: "internal/storage/wal/log.go",

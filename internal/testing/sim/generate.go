@@ -47,6 +47,18 @@ func GenerateScramble(seed uint64, validatorCount int) *Scenario {
 	return scenario
 }
 
+// GenerateSplitVotes returns the scenario of GenerateScramble without its other faults, and with
+// attackers that sign invalid confirmations. Only while honest votes are split can one late vote
+// change the majority block of a proposal.
+func GenerateSplitVotes(seed uint64, validatorCount int) *Scenario {
+	scenario := GenerateScramble(seed, validatorCount)
+	scenario.Faults = scenario.Faults[:1]
+	for _, index := range (generator{rand.New(rand.NewPCG(seed, 4))}).drawAttackers(scenario.GetWeights()) {
+		scenario.AddAttacker(index, Attack{Behaviors: []string{"invalid_confirmations"}})
+	}
+	return scenario
+}
+
 // GenerateNetwork returns the scenario of GenerateScenario without faults, so
 // that the caller can add attackers and then call AddRandomFaults.
 func GenerateNetwork(seed uint64, validatorCount int) *Scenario {
