@@ -169,6 +169,7 @@ func (c *Core) requestOwnUnits(blocked []*admission.Pending) time.Duration {
 		if window := c.peers[index].deferredWindow; window != nil && c.isStalled() {
 			unitCounts[index] = max(unitCounts[index], window.Sequence+1)
 		}
+		unitCounts[index] = max(unitCounts[index], c.countRepairUnits(peer))
 		if unitCounts[index] != 0 && (c.peers[index].offer != nil || c.rankPeer(peer, true) == requester.RankExcluded) {
 			unitCounts[index] = 0
 		}
@@ -308,5 +309,6 @@ func (c *Core) RankVoter(block *dag.Block, peer chain.ValidatorIndex) requester.
 	for unit != nil && unit.Body.Round >= block.Header.Round && !unit.Vote.Supports(block) {
 		unit = unit.PreviousUnit
 	}
-	return c.rankPeer(peer, unit != nil && unit.Vote.Supports(block))
+	// The proposer has already failed to deliver the payload once.
+	return c.rankPeer(peer, unit != nil && unit.Vote.Supports(block) && peer != block.Header.Proposer)
 }

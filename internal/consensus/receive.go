@@ -95,6 +95,9 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 			return false, nil
 		}
 	}
+	if pending.IsDeferred {
+		c.recordEarlyUnit(header)
+	}
 	if mayWait {
 		stored := pending
 		stored.Candidate = new(*pending.Candidate)

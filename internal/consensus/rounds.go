@@ -38,6 +38,7 @@ type roundState struct {
 	expectations []expectation
 
 	complaintState
+	repairState
 }
 
 func (c *Core) initializeRounds() {
@@ -80,6 +81,10 @@ func (c *Core) noteRoundProgress(unit *dag.Unit) {
 	if body.Phase == chain.PhaseProposal && body.Round+retainedProposalRounds >= c.round {
 		c.proposals[body.Round] = append(c.proposals[body.Round], unit)
 	}
+	// The unit that ends an own bundle may complete the checkpoint, which its receivers then hold.
+	if unit.Creator == c.config.Self && unit.Finalized.IsLastOfEra() {
+		c.mustDetect = true
+	}
 	hasMissedRound := unit.PreviousUnit == nil || unit.PreviousUnit.Body.Round+1 < body.Round
 	if hasMissedRound && body.Round+1 >= c.round {
 		c.pacemaker.RecordReturn(unit.Creator, c.validators.Weights[unit.Creator])
@@ -93,7 +98,7 @@ func (c *Core) enterRound(round chain.Round) {
 		c.scoreChain(c.base.Vote)
 	}
 	c.round, c.leaders = round, c.rankLeaders(round)
-	c.hasForwarded, c.expectations = false, c.expectations[:0]
+	c.hasForwarded, c.expectations, c.repairState = false, c.expectations[:0], repairState{}
 	c.leadsNextRound = slices.Index(c.rankLeaders(round+1), c.config.Self) == 0
 	ownRank := slices.Index(c.leaders, c.config.Self)
 	if ownRank < 0 {
@@ -188,21 +193,4 @@ func (c *Core) beginAttempt() {
 	c.sendToCollectors()
 	// A leader that reached only some validators has moved them to the next round, where they lack a quorum.
 	c.scheduleFetch()
-}
-
-// fetchForCollection requests the dependencies of blocked units that would complete a quorum or save a summit level.
-func (c *Core) fetchForCollection(tally *pacemaker.Tally) {
-	if !c.isCollecting() || c.pending.IsEmpty() || c.round < c.urgentRoundCount {
-		return
-	}
-	weight := tally.Arrived
-	for index, validatorWeight := range c.validators.Weights {
-		validator := chain.ValidatorIndex(index)
-		if len(c.pending.GetUnits(validator)) != 0 && !c.hasUnitFrom(validator, chain.NewSlot(c.round-1, 0)) {
-			weight += validatorWeight
-		}
-	}
-	if c.quorums.CountLevels(weight) < c.quorums.CountLevels(tally.Arrived) {
-		c.fetchNow()
-	}
 }

@@ -89,8 +89,8 @@ func (r *Replica) acquirePayload(block *dag.Block) *payloadEntry {
 	if entry == nil {
 		entry = &payloadEntry{height: block.Height}
 		r.payloads[block.ID] = entry
-		// The payload of the current round may still be in transit.
-		if block.Header.Round >= r.core.GetRound() {
+		// The payload of the current round may still be in transit, but a leader gets it with the unit.
+		if block.Header.Round >= r.core.GetRound() && !r.core.IsLeading() {
 			entry.requestAt = r.now + r.estimator.GetEstimate()/2
 		}
 	}
