@@ -159,7 +159,9 @@ func (r *Replica) setPaused(isPaused bool) {
 // followStream reports the blocks that catch-up has executed, and forwards pending entries.
 func (r *Replica) followStream() {
 	store := r.config.Store
-	if certificate := store.GetLatestCertificate(); certificate != nil && certificate != r.certificate {
+	// A validator that has lost its signing state has no log until its start-up is complete.
+	certificate := store.GetLatestCertificate()
+	if certificate != nil && certificate != r.certificate && r.log != nil {
 		r.recordFailure(store.Sync())
 		if r.err != nil {
 			return
