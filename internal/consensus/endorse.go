@@ -28,6 +28,9 @@ type endorsementState struct {
 	// tipCollections has at most one collection for own tips per page. An endorser may need
 	// the units of one page before it endorses the next, so they must not wait for each other.
 	tipCollections []*collection
+	// isVolunteer is the result of drawVolunteer for volunteerAttempt.
+	isVolunteer      bool
+	volunteerAttempt int
 	// windowCollection is the last collection for an own unit, or nil.
 	windowCollection *collection
 	// isWindowAwaited is set while the next own unit lacks only the certificate from windowCollection.

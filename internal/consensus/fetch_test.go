@@ -85,7 +85,7 @@ func buildResponses(t *testing.T, core *Core) (responses []wire.Message) {
 	return responses
 }
 
-func TestForkRequestStartsACollectionOnlyInAStall(t *testing.T) {
+func TestForkRequestStartsACollectionOnlyInAVolunteer(t *testing.T) {
 	generator, core := newLargeCore(t, 2)
 	first := core.graph.GetUnits()[1]
 	peer, request := core.graph.GetUnits()[2].Creator, buildForkRequest(first.Creator)
@@ -97,8 +97,8 @@ func TestForkRequestStartsACollectionOnlyInAStall(t *testing.T) {
 		t.Fatalf("%d responses and %d evidence requests in a timely round, expected 1 and 0", len(responses), len(core.accusedList))
 	}
 
-	for !core.isStalled() {
-		advanceUntilUnblocked(core, core.now+10*time.Millisecond)
+	for !core.isVolunteer {
+		advanceUntilUnblocked(core, core.now+time.Second)
 	}
 	handleMessage(core, peer, request)
 	responses := buildResponses(t, core)

@@ -10,15 +10,29 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
+// volunteerCount is the mean number of validators that prove forks in each attempt of a stalled round, beside the leaders.
+const volunteerCount = 6
+
+// drawVolunteer decides by weight, once per attempt, whether this node is a volunteer.
+func (c *Core) drawVolunteer() {
+	attempt := c.pacemaker.GetAttempt()
+	if attempt == c.volunteerAttempt {
+		return
+	}
+	c.volunteerAttempt = attempt
+	share := float64(c.validators.Weights[c.config.Self]) / float64(c.validators.TotalWeight)
+	c.isVolunteer = c.isStalled() && c.config.Random.Float64() < volunteerCount*share
+}
+
 // mustProve reports whether request makes this node get a proof for fork. A collection costs two messages per validator,
-// so short of a stall only leaders collect. Other validators offer their tips to a leader that needs their units.
+// so only leaders and volunteers collect. Other validators offer their tips to a leader that needs their units.
 func (c *Core) mustProve(request *unitRequest, fork *dag.Unit) bool {
 	units := c.graph.GetChain(c.config.Self)
 	isProposal := func(unit *dag.Unit) bool { return unit.Body.Phase == chain.PhaseProposal }
 	hasLed := slices.ContainsFunc(units[max(0, len(units)-pendingRounds):], isProposal)
 	followsEquivocator := c.base != nil && (c.isExposed(c.base.Creator) || c.base.Creator == fork.Creator)
 	isNeeded := request.OwnUnitCount != 0 && (followsEquivocator || c.hasTimedOut())
-	return c.canSign() && (hasLed || isNeeded || c.isCollecting() || c.isStalled())
+	return c.canSign() && (hasLed || isNeeded || c.isCollecting() || c.isVolunteer)
 }
 
 // closeChains fetches or records the evidence against the creators of units, which holder claims to hold.
@@ -71,6 +85,7 @@ func (c *Core) startTipCollection(page wire.TipPage, offerers []chain.ValidatorI
 }
 
 func (c *Core) advanceTipCollections() {
+	c.drawVolunteer()
 	for _, active := range slices.Clone(c.tipCollections) {
 		if signatures := active.GetQuorum(); signatures != nil {
 			endorsed := &admission.EndorsedSet{Set: *active.tipSet, Endorsements: signatures}

@@ -25,7 +25,7 @@ import (
 const NoDeadline time.Duration = math.MaxInt64
 
 // emptyResponsesPerDoubling is the number of empty responses that double the pause between attempts.
-const emptyResponsesPerDoubling = 4
+const emptyResponsesPerDoubling = 2
 
 // Config describes one kind of request.
 type Config struct {
