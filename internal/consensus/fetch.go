@@ -111,8 +111,13 @@ func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 		return c.rankPeer(chain.ValidatorIndex(peer), isHolder[peer])
 	})
 	for _, request := range due {
-		needsHeads := len(blocked) != 0 && request.Attempt >= headAttemptCount
-		c.sendUnitRequest(chain.ValidatorIndex(request.Peer), 0, needsHeads || slices.ContainsFunc(blocked, c.isAmbiguous))
+		message := c.buildUnitRequest()
+		isRepeated := request.Attempt >= headAttemptCount
+		message.NeedsHeads = (isRepeated && len(blocked) != 0) || slices.ContainsFunc(blocked, c.isAmbiguous)
+		if !isRepeated && !c.isBehind && !message.NeedsHeads {
+			message.SlotLimit = c.findBlockedSlot(blocked)
+		}
+		c.sendUnitRequest(chain.ValidatorIndex(request.Peer), message)
 		if c.isStalled() {
 			c.sendOwnUnits(chain.ValidatorIndex(request.Peer))
 		}
@@ -130,19 +135,29 @@ func (c *Core) rankPeer(peer chain.ValidatorIndex, isHolder bool) requester.Rank
 	return requester.RankOther
 }
 
-// markHolders marks the peers that can supply the dependencies of the recent units in blocked.
-// If a bundle waits for a fork, these are the senders of such bundles: a leader proves its forks at once.
+func (c *Core) isOfAwaitedBundle(pending *admission.Pending) bool {
+	return pending.IsBundled && c.round < c.peers[pending.Peer].awaitedRoundCount
+}
+
+// findBlockedSlot returns the lowest slot of the units in blocked that came in an awaited bundle, or 0.
+// The node has probably missed the broadcast before that slot, and with it a payload.
+func (c *Core) findBlockedSlot(blocked []*admission.Pending) (lowest chain.Slot) {
+	for _, pending := range blocked {
+		if slot := pending.Candidate.Header.Body.GetSlot(); c.isOfAwaitedBundle(pending) && (lowest == 0 || slot < lowest) {
+			lowest = slot
+		}
+	}
+	return lowest
+}
+
+// markHolders marks the peers that are preferred for the dependencies of the recent units in blocked. A leader is
+// preferred only for a fork, which it proves at once. It is busy, and nearly every peer holds what else its bundle needs.
 func (c *Core) markHolders(blocked []*admission.Pending) []bool {
 	isHolder := make([]bool, c.validators.Len())
-	isRecent := func(pending *admission.Pending) bool { return pending.Candidate.Header.Body.Round+1 >= c.round }
-	needsLeader := func(pending *admission.Pending) bool {
-		return pending.IsBundled && isRecent(pending) && c.isBlockedOnFork(pending)
-	}
-	includesCreators := !slices.ContainsFunc(blocked, needsLeader)
+	hasBundle := slices.ContainsFunc(blocked, c.isOfAwaitedBundle)
 	for _, pending := range blocked {
-		if isRecent(pending) && (includesCreators || pending.IsBundled) {
-			creator := pending.Candidate.Header.Creator
-			isHolder[creator] = isHolder[creator] || includesCreators
+		isRecent := pending.Candidate.Header.Body.Round+1 >= c.round
+		if (isRecent && !hasBundle) || (c.isOfAwaitedBundle(pending) && c.isBlockedOnFork(pending)) {
 			isHolder[pending.Peer] = true
 		}
 	}
@@ -180,7 +195,10 @@ func (c *Core) requestOwnUnits(blocked []*admission.Pending) time.Duration {
 	ownUnits.RemoveRequests(func(peer chain.ValidatorIndex) bool { return unitCounts[peer] == 0 })
 	due, deadline := ownUnits.TakeDueRequests(c.now, nil)
 	for _, request := range due {
-		c.sendUnitRequest(request.Key, unitCounts[request.Key], needsHeads[request.Key] || request.Attempt >= headAttemptCount)
+		message, peer := c.buildUnitRequest(), request.Key
+		message.OwnUnitCount, message.AcceptsOffer = unitCounts[peer], c.acceptsOffer(peer)
+		message.NeedsHeads = needsHeads[peer] || request.Attempt >= headAttemptCount
+		c.sendUnitRequest(peer, message)
 	}
 	return deadline
 }
@@ -199,8 +217,7 @@ func (c *Core) listBlockedUnits() []*admission.Pending {
 	isHonestPeerAhead := c.validators.ExceedsOneThird(aheadWeight)
 	isUrgent := c.isBehind || c.hasTimedOut() || c.round < c.urgentRoundCount
 	return c.pending.Filter(func(pending *admission.Pending) bool {
-		isAwaited := pending.IsBundled && c.round < c.peers[pending.Peer].awaitedRoundCount
-		return isAwaited || isHonestPeerAhead || (isUrgent && !pending.IsDeferred)
+		return c.isOfAwaitedBundle(pending) || isHonestPeerAhead || (isUrgent && !pending.IsDeferred)
 	})
 }
 
@@ -218,10 +235,7 @@ func (c *Core) isBlockedOnFork(pending *admission.Pending) bool {
 	return c.isAmbiguous(pending) || (pending.Missing.Entry.IsCorrect() && c.graph.IsFaulty(pending.Missing.Validator))
 }
 
-func (c *Core) sendUnitRequest(peer chain.ValidatorIndex, ownUnitCount uint32, needsHeads bool) {
-	request := c.buildUnitRequest()
-	request.OwnUnitCount, request.NeedsHeads = ownUnitCount, needsHeads
-	request.AcceptsOffer = ownUnitCount != 0 && c.acceptsOffer(peer)
+func (c *Core) sendUnitRequest(peer chain.ValidatorIndex, request *wire.UnitRequest) {
 	c.sendMessage(peer, c.encodeMessage(request))
 	c.config.Counters.UnitRequestsSent++
 }

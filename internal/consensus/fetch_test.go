@@ -76,7 +76,7 @@ func buildResponses(t *testing.T, core *Core) (responses []wire.Message) {
 	requests := core.output.Requests
 	core.output.Requests = nil
 	for _, request := range requests {
-		if encoded, _, _ := core.BuildResponse(core.now, request, maxPageBytes); encoded != nil {
+		if encoded, _, _ := core.BuildResponse(core.now, request, maxPageBytes, nil); encoded != nil {
 			_, message, err := wire.Decode(core.config.Network, encoded)
 			testutil.RequireNoError(t, err)
 			responses = append(responses, message)

@@ -15,6 +15,8 @@ const (
 	maxRequestAge = 2 * time.Second
 	// scanCost is charged, as bytes of the response, for each id or unit that a request makes the node examine.
 	scanCost = 4
+	// maxAttachedBytes limits the payloads of one unit response.
+	maxAttachedBytes = 1 << 20
 )
 
 // unitRequest is a peer's request without a response.
@@ -47,7 +49,10 @@ func (c *Core) resumeUnitRequests() {
 // BuildResponse returns the response to request in about maxBytes, or nil, and the cost of its work in
 // bytes. The caller must have synced the last Output if it required that. If mustAdvance is set,
 // the response has caused effects, and the caller calls Advance again at once.
-func (c *Core) BuildResponse(now time.Duration, request Request, maxBytes int) (message []byte, cost int, mustAdvance bool) {
+// findPayload returns the payload of a block, or nil.
+func (c *Core) BuildResponse(
+	now time.Duration, request Request, maxBytes int, findPayload func(*chain.Block) []byte,
+) (message []byte, cost int, mustAdvance bool) {
 	c.now = now
 	if request.Kind == wire.KindEvidenceRequest {
 		return c.buildEvidenceResponse(request.Peer, maxBytes), 0, false
@@ -64,6 +69,9 @@ func (c *Core) BuildResponse(now time.Duration, request Request, maxBytes int) (
 	stored.scanCount = len(stored.Have) + len(stored.KnownIDs)
 	response, unproven := c.buildUnitResponse(stored, maxBytes)
 	cost = scanCost * stored.scanCount
+	if stored.SlotLimit != 0 && response.IsComplete {
+		response.Payloads = listLastPayloads(stored.page, findPayload)
+	}
 	if len(unproven) == 0 || !c.mustProve(stored, unproven[0]) {
 		return c.encodeMessage(response), cost, false
 	}
@@ -104,6 +112,25 @@ func (c *Core) buildUnitResponse(request *unitRequest, maxBytes int) (response *
 	response.IsComplete = isComplete && count == len(units)
 	response.Batch = c.buildPage(request, units[:count], response.IsComplete && !response.IsOwnUnits)
 	return response, unproven
+}
+
+// listLastPayloads returns the payloads of the last blocks of units, within maxAttachedBytes.
+func listLastPayloads(units []*dag.Unit, findPayload func(*chain.Block) []byte) (payloads []wire.PayloadResponse) {
+	blockCount, byteCount := 0, 0
+	for _, unit := range slices.Backward(units) {
+		if !unit.Body.HasBlock {
+			continue
+		}
+		block := unit.Vote.Header
+		blockCount, byteCount = blockCount+1, byteCount+int(block.PayloadSize)
+		if blockCount > wire.MaxAttachedPayloads || byteCount > maxAttachedBytes {
+			break
+		}
+		if payload := findPayload(block); len(payload) != 0 {
+			payloads = append(payloads, wire.PayloadResponse{BlockID: block.ID, Payload: payload})
+		}
+	}
+	return payloads
 }
 
 // selectGrants returns a function that yields the proof that the requester needs for a unit, if this node has it.
@@ -165,7 +192,8 @@ func (c *Core) listMissingUnits(request *unitRequest) (units []*dag.Unit, isComp
 	}
 	next := first
 	for ; next < len(all) && len(units) < maxPageUnits; next++ {
-		if unit := all[next]; !isEquivocator(unit.Creator) && !isHeld(unit) {
+		unit := all[next]
+		if !isEquivocator(unit.Creator) && !isHeld(unit) && (request.SlotLimit == 0 || unit.Body.GetSlot() < request.SlotLimit) {
 			units = append(units, unit)
 		}
 	}

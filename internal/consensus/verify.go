@@ -251,6 +251,9 @@ func (c *Core) Handle(now time.Duration, verified Verified) {
 	case *wire.Proposal:
 		c.noteProposedRound(message)
 		err = c.receiveBatch(peer, message.Batch, sourceBundle)
+		if slices.ContainsFunc(c.pending.GetUnits(peer), c.isOfAwaitedBundle) {
+			c.fetchAt = now
+		}
 		c.mustDetect = true
 	case *resolvedColumn:
 		err = c.receiveBatch(peer, message.Batch, sourceBundle)

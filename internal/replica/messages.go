@@ -91,6 +91,11 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 		r.handleForward(transport.PeerID(peer), message)
 	case *wire.Proposal:
 		r.handleProposal(peer, message)
+	case *wire.UnitResponse:
+		for _, attached := range message.Payloads {
+			r.offerPayload(payloadOffer{leader: peer, blockID: attached.BlockID, encoded: attached.Payload})
+		}
+		r.inbox = append(r.inbox, inboundMessage{peer, message})
 	default:
 		r.inbox = append(r.inbox, inboundMessage{peer, message})
 	}

@@ -38,7 +38,10 @@ func (r *Replica) serveCoreRequest(request consensus.Request) {
 		if !r.isRunning {
 			return nil, 0
 		}
-		message, cost, mustAdvance := r.core.BuildResponse(r.now, request, maxBytes)
+		message, cost, mustAdvance := r.core.BuildResponse(r.now, request, maxBytes, func(block *chain.Block) []byte {
+			payload, _ := r.findPayload(&wire.PayloadRequest{Height: block.Height, BlockID: block.ID})
+			return payload
+		})
 		if mustAdvance {
 			r.deadline = r.now
 		}

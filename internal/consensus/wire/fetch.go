@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 const (
 	// MaxKnownIDs limits UnitRequest.KnownIDs.
 	MaxKnownIDs = 1 << 16
+	// MaxAttachedPayloads limits UnitResponse.Payloads.
+	MaxAttachedPayloads = 2
 	// MaxRetryAfter limits Refusal.RetryAfter.
 	MaxRetryAfter = 30 * time.Second
 )
@@ -37,6 +40,8 @@ type UnitRequest struct {
 	Have []dag.Entry
 	// OwnUnitCount, unless it is 0, limits the response to the downset of that many units of the receiver.
 	OwnUnitCount uint32
+	// SlotLimit, unless it is 0, limits the response to earlier slots, and requests the payloads of its last blocks.
+	SlotLimit chain.Slot
 	// NeedsHeads requests the last unit of each chain that is shorter than the sender's, to expose a fork.
 	NeedsHeads bool
 	// AcceptsOffer is set if the sender would collect the endorsements for the receiver's tips.
@@ -53,6 +58,7 @@ func (*UnitRequest) GetKind() Kind { return KindUnitRequest }
 
 func (m *UnitRequest) appendBody(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(appendEntries(buffer, m.Have, nil), uint64(m.OwnUnitCount))
+	buffer = binary.AppendUvarint(buffer, uint64(m.SlotLimit))
 	buffer = binary.BigEndian.AppendUint64(codec.AppendBool(codec.AppendBool(buffer, m.NeedsHeads), m.AcceptsOffer), m.Salt)
 	return appendShortIDs(appendShortIDs(buffer, m.HeadIDs), m.KnownIDs)
 }
@@ -60,6 +66,7 @@ func (m *UnitRequest) appendBody(buffer []byte) []byte {
 func (m *UnitRequest) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
 	m.Have = readEntries(reader, network.Validators.Len(), nil)
 	m.OwnUnitCount = uint32(reader.ReadUvarint(chain.MaxSequence + 1))
+	m.SlotLimit = chain.Slot(reader.ReadUvarint(math.MaxUint64))
 	m.NeedsHeads, m.AcceptsOffer, m.Salt = reader.ReadBool(), reader.ReadBool(), reader.ReadUint64()
 	m.HeadIDs, m.KnownIDs = readShortIDs(reader, len(m.Have)), readShortIDs(reader, MaxKnownIDs)
 	correctCount := 0
@@ -96,6 +103,8 @@ type UnitResponse struct {
 	IsOwnUnits bool
 	// IsComplete is set if the sender has nothing more of what was requested.
 	IsComplete bool
+	// Payloads belong to blocks of Batch, if the request had a SlotLimit.
+	Payloads []PayloadResponse
 	// Offer, unless it is nil, stands for the proof that some units of Batch lack.
 	Offer *TipOffer
 }
@@ -105,6 +114,10 @@ func (*UnitResponse) GetKind() Kind { return KindUnitResponse }
 
 func (m *UnitResponse) appendBody(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBool(m.Batch.Append(buffer), m.IsOwnUnits), m.IsComplete)
+	buffer = codec.AppendCount(buffer, len(m.Payloads))
+	for index := range m.Payloads {
+		buffer = m.Payloads[index].appendBody(buffer)
+	}
 	buffer = codec.AppendBool(buffer, m.Offer != nil)
 	if m.Offer != nil {
 		buffer = appendBranches(m.Offer.Append(buffer), m.Offer.Branches)
@@ -116,6 +129,10 @@ func (m *UnitResponse) readBody(reader *codec.Reader, network *chain.Network, er
 	size := reader.Len()
 	m.Batch = readBatchWithoutColumns(reader, network, era)
 	m.IsOwnUnits, m.IsComplete = reader.ReadBool(), reader.ReadBool()
+	for index := range reader.ReadCount(MaxAttachedPayloads, len(chain.Hash{})) {
+		m.Payloads = append(m.Payloads, PayloadResponse{})
+		m.Payloads[index].readBody(reader, network, era)
+	}
 	if !reader.ReadBool() {
 		return
 	}

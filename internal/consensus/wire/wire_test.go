@@ -57,15 +57,17 @@ var samples = map[string]wire.Message{
 	"units":    &wire.Units{Batch: buildBundle()[2:3]},
 	"proposal": &wire.Proposal{Batch: buildBundle(), Payload: []byte("payload")},
 	"unit-request": &wire.UnitRequest{
-		Have: []dag.Entry{dag.Faulty, 3, 0, 0}, OwnUnitCount: 2, NeedsHeads: true, Salt: 7,
+		Have: []dag.Entry{dag.Faulty, 3, 0, 0}, OwnUnitCount: 2, SlotLimit: 9, NeedsHeads: true, Salt: 7,
 		HeadIDs: []wire.ShortID{wire.ComputeShortID(7, &sampleHash)}, KnownIDs: []wire.ShortID{2},
 	},
 	"evidence-request":  &wire.EvidenceRequest{IsHeld: []bool{true, false, false, true}},
 	"evidence-response": &wire.EvidenceResponse{Records: sampleEvidence},
 	"refusal":           &wire.Refusal{RequestKind: wire.KindUnitRequest, RetryAfter: time.Second},
-	"unit-response":     &wire.UnitResponse{Batch: buildBundle()[:1], IsComplete: true},
-	"tip-request":       &wire.TipRequest{Sets: []wire.SignedTips{buildSignedTips(1, 1), buildSignedTips(2, 2)}},
-	"tip-conflict":      &wire.TipConflict{Sets: []wire.SignedTips{buildSignedTips(1, 1)}},
+	"unit-response": &wire.UnitResponse{
+		Batch: buildBundle()[:1], IsComplete: true, Payloads: []wire.PayloadResponse{{BlockID: sampleHash, Payload: []byte{1}}},
+	},
+	"tip-request":  &wire.TipRequest{Sets: []wire.SignedTips{buildSignedTips(1, 1), buildSignedTips(2, 2)}},
+	"tip-conflict": &wire.TipConflict{Sets: []wire.SignedTips{buildSignedTips(1, 1)}},
 	"tip-offer": &wire.UnitResponse{Batch: buildBundle()[:1], IsOwnUnits: true, Offer: &wire.TipOffer{
 		SignedTips: buildSignedTips(1, 1), Branches: []wire.Branch{{FirstSequence: 1024, BodyHashes: []chain.Hash{{1}}}},
 	}},

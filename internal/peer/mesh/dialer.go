@@ -64,7 +64,7 @@ func getDefaultTiming(validatorCount int) timing {
 		secondDialerDelay: 500 * time.Millisecond, blockedBackoff: time.Minute, stableDuration: 3 * time.Second,
 		pathCheckInterval: 250 * time.Millisecond, stallTimeout: 500 * time.Millisecond, pathTimeout: 3 * time.Second,
 		recoveryTime: 1500 * time.Millisecond, urgencyExtension: 3 * time.Second,
-		probeInterval: max(count*50*time.Millisecond, 2*time.Second), urgentProbeInterval: max(count*10*time.Millisecond, 500*time.Millisecond),
+		probeInterval: max(count*300*time.Millisecond, 2*time.Second), urgentProbeInterval: max(count*10*time.Millisecond, 500*time.Millisecond),
 		probeRate: eventRate{time.Second / 2, 4 * time.Second}, unresponsiveAfter: 2 * time.Second, probeTimeout: 30 * time.Second,
 		rotationInterval: 10 * time.Second, minSleep: 20 * time.Millisecond, maxSleep: time.Second,
 	}

@@ -12,6 +12,8 @@ import (
 const (
 	// delaySampleLifetime is how long a peer's round-trip time counts toward the network delay.
 	delaySampleLifetime = 5 * time.Second
+	// minDelaySampleCount leaves time to check a slow response against other validators.
+	minDelaySampleCount = 4
 	// maxNetworkDelay bounds the timeouts that grow with the network delay.
 	maxNetworkDelay = 4 * time.Second
 	// maxRetransmissionWait is the kernel's retransmission timeout above which a dead path would recover too late.
@@ -182,7 +184,13 @@ func (m *Mesh) listRoundTrips(now time.Duration) []time.Duration {
 // Overload raises it; a partition or some slow validators do not.
 func (m *Mesh) computeNetworkDelay(now time.Duration) time.Duration {
 	delays := m.listRoundTrips(now)
-	if len(delays) == 0 {
+	connectionCount := 0
+	for _, target := range m.peers {
+		if target.isValidator && target.connection.Load() != nil {
+			connectionCount++
+		}
+	}
+	if len(delays) == 0 || len(delays) < min(connectionCount, minDelaySampleCount) {
 		return 0
 	}
 	return min(delays[(len(delays)-1)/4], maxNetworkDelay)

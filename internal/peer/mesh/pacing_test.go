@@ -154,7 +154,7 @@ func TestOnlyADelayOfMostPeersSlowsHandshakes(t *testing.T) {
 
 func TestProbesHaveOneRateAndReachEveryPeer(t *testing.T) {
 	t.Parallel()
-	const duration = 3 * time.Minute
+	const duration = 4*time.Minute + 15*time.Second
 	for _, isUrgent := range []bool{false, true} {
 		mesh := newPacedMesh(t, isUrgent)
 		for _, target := range mesh.peers[1:] {
@@ -289,7 +289,7 @@ func TestSilentValidatorsWithSlowProbesDoNotSetTheNetworkDelay(t *testing.T) {
 			congestedTime += step
 		}
 	}
-	if mesh.GetStats().ProbeCount < 1000 || congestedTime > 30*time.Second {
+	if mesh.GetStats().ProbeCount < 300 || congestedTime > 30*time.Second {
 		t.Errorf("%d probes left the delay high for %s of 10 min, expected at most 30 s", mesh.GetStats().ProbeCount, congestedTime)
 	}
 }

@@ -78,7 +78,7 @@ func (t *twins) sendOutput(output *consensus.Output) {
 		}
 	}
 	for _, request := range output.Requests {
-		response, _, mustAdvance := t.twin.BuildResponse(t.now, request, twinPageBytes)
+		response, _, mustAdvance := t.twin.BuildResponse(t.now, request, twinPageBytes, func(*chain.Block) []byte { return nil })
 		if response != nil {
 			t.sendAttackMessage(transport.PeerID(request.Peer), response)
 		}

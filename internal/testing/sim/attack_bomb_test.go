@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
 const (
@@ -35,6 +37,10 @@ func runLayeredBomb(t *testing.T, forkCount int, script func(*run)) (cost bombCo
 	var builder *node
 	scenario.script = func(r *run) {
 		builder = r.nodes[bombColluderCount-1]
+		// No node fetches for the bomb while rounds are timely, so one round times out.
+		r.dropsMessage = func(_, _ *node, message []byte) bool {
+			return message[0] == wire.KindShard && r.now > 2*attackStart && r.now < 3*attackStart
+		}
 		script(r)
 	}
 	result := runChecked(t, scenario)
@@ -63,8 +69,11 @@ func TestLayeredBombCostDoesNotDependOnItsSize(t *testing.T) {
 	t.Parallel()
 	small, large := runLayeredBomb(t, 10_000, func(*run) {}), runLayeredBomb(t, 100_000, func(*run) {})
 	isClose := func(first, second uint64) bool { return 10*max(first, second) <= 11*min(first, second) }
-	if !isClose(small.storedUnits, large.storedUnits) || !isClose(small.fetchedBytes, large.fetchedBytes) {
-		t.Errorf("cost is %+v at 10,000 forks and %+v at 100,000, expected at most 10%% difference", small, large)
+	// A node fetches one page of the bomb if it happens to ask its builder. The smaller bomb has 32 pages.
+	const maxFetchedBytes = 4 << 20
+	if !isClose(small.storedUnits, large.storedUnits) || max(small.fetchedBytes, large.fetchedBytes) > maxFetchedBytes {
+		t.Errorf("cost is %+v at 10,000 forks and %+v at 100,000, expected units within 10%% and at most %d bytes",
+			small, large, maxFetchedBytes)
 	}
 }
 
