@@ -87,3 +87,30 @@ live validators peaked at 25 to 26 handshakes a second. The old code has no figu
 - A stopped process whose kernel still acknowledges stays connected until a probe times out, which can take 3 minutes at 300 validators.
 - Outside Linux only probes detect a dead path, now after 30 s instead of 6.
 - One-way loss has a test on one connection. Flapping ran only through the testbed's proxy, at 20 validators.
+
+## Keeping connections through a partition
+
+Three items above were built later. A dead path was noticed after 5 s, and a heal of two halves then cost 178 handshakes per validator.
+
+| part | rule |
+| --- | --- |
+| Detection | `TCP_INFO` is read every 250 ms. After 500 ms of retransmitting without progress the peer counts as unreachable: 0.7 to 0.95 s after the first lost packet, by arithmetic. No packet is added. |
+| Keeping | The connection stays. Linux 6.15 can cap the retransmission timeout at 1 s, so it resumes about 1 s after the heal. After 3 s new messages are dropped, so few stale ones arrive. If the kernel's timeout exceeds 2 s, the connection is closed as before. |
+| Replacing | A middlebox may forget a connection for good. So a dead peer is also dialed, at the usual 5 retries a second. If that succeeds, the old connection gets 1.5 s to recover before the handshake starts. Without that wait, the retries that a heal sets off would replace connections that were about to resume. |
+| Start | The high handshake rate ended with the quorum, so the last third of the connections took 4 s at 25/s. It now lasts 3 s longer: 299 dials take 3 s instead of about 5, in virtual time. |
+| Probes | A connection is probed after 300 ms of silence per validator instead of 50. At 0.64 ms a message, two probes a second cost five validators 1.3% of their core. |
+
+The price is one retransmission a second for each cut connection that has data in flight. An idle connection is not checked until it is used. Probing all of them after
+the first failures would cost 90,000 exchanges, which any peer could set off, and the DAG shows an absent validator sooner. Tests with packet filters cover one connection;
+`BenchmarkMeshLoad` was not run again.
+
+## Memory per connection
+
+`crypto/tls` keeps a read buffer of about twice the largest record. `go test ./internal/peer/mesh -run '^$' -bench Relay/direct -cpu 1 -benchtime 200x`, alternating, two runs each:
+
+| largest record | KiB per connection, with its goroutine | CPU time to relay 8 KB to 299 peers |
+| --- | --- | --- |
+| 16 KiB | 54.1, 54.2 | 13.6, 13.8 ms |
+| 4 KiB (shipped) | 23.4, 23.6 | 13.7, 14.0 ms |
+
+That is 23 MiB for 1,000 validators. One poller for all sockets would save the 8 KiB stacks too, but `crypto/tls` needs a blocking reader.

@@ -91,18 +91,25 @@ The unchanged harness then passed all five workloads on commit 72933e6 with furt
 
 The harness did not cover 300 validators, attackers together with crashes, TLS or the Go client.
 
+## Items that were once left open
+
+We had judged these from reading. Two of them broke a promise once an attacker was written.
+
+| item | result of the trial | fix |
+| --- | --- | --- |
+| The limit on tip links needs an era that overruns by 256 rounds. | 13% of the weight caused that, and a permanent stall. | [Pages of tips](tip-pages.md) |
+| Signature checks have no budget; bytes allow 2,500 a second. | They allowed 15,000, and 2 of 15 validators nearly stopped the network. | [A work budget](work-budget.md) |
+| No attacker signs shards. | Each new root cost an unbatched check, up to the limit on messages. | The leader pays for each root. |
+| Silent validators get most probes and can raise the network delay. | Only the fix was run: 40 of 300 such validators set the delay for under 5% of the time. | After a slow response, two of three probes go to validators drawn by weight, and the delay needs four samples. |
+| Forks from separate responses each keep their own links. | By calculation 16 MB per equivocator, if a page arrives one unit at a time. | One branch per tip. |
+
 ## Left open
 
 These come from reading and were not measured.
 
-- The limit on tip links refuses an honest proof for a unit more than 1,024 units below its tip. That takes an era that overruns by at least 256 rounds.
 - A restore [rolls forward](catch-up.md#a-snapshot-that-outlasts-its-retention) with one request at a time, so peers that answer slowly with one block each reduce the rate of transfers that it can follow.
   The simulator's application does not roll forward; only the tests of `ledger` and `catchup` cover it.
 - The in-memory file system never evicts a page. After a failed sync, Linux may also return the device's old content without a power loss.
 - No test cuts the power of a real disk at chosen points. The crash tests assume that a torn write leaves the other bytes of its sector intact.
-- Window certificates still cost up to 1.7 MB per validator in an era of full rounds, or 68 MB for 40 colluders.
-- Signature checks have no budget of their own. At 300 validators a peer's bytes allow about 2,500 a second, in window certificates of units that stay pending.
-- Hostile validators that stay silent get most probes, and can then raise the network delay to its limit. That cuts the handshake rate to a thirteenth.
+- Window certificates cost up to 1.7 MB per validator, or 68 MB for 40 colluders, in an era in which every second round times out.
 - Incomplete broadcasts of distant rounds can hold 48 MiB, until the limit is exceeded or the era ends.
-- Forks that are admitted by separate responses each keep their own links to the tip, up to 32 KiB. The threat model's table counts them once per tip.
-- No adversary of the simulator or the testbed sends shards of its own making, so the relay budget has only unit tests.

@@ -125,7 +125,7 @@ func (r *Replica) advanceSubscription() {
 	if r.isPaused {
 		r.peers.SetPageTime(client.GetTransferTime())
 	}
-	if client.IsActive() && client.IsJoinPostponed() {
+	if client.IsActive() && client.IsJoinPostponed() && r.log != nil {
 		r.followStream()
 	}
 }

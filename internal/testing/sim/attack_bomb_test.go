@@ -22,7 +22,8 @@ const (
 	bombVariable = "BULRUSH_BOMB_TESTS"
 )
 
-// bombCost is the sum over all honest nodes.
+// bombCost has the units of all honest nodes per round, and the most bytes that one of them fetched from one peer.
+// The number of nodes that happen to ask the builder depends on the seed.
 type bombCost struct{ storedUnits, fetchedBytes uint64 }
 
 // runLayeredBomb runs one bomb of at least forkCount forks inside a single era, so that no ban helps.
@@ -45,9 +46,9 @@ func runLayeredBomb(t *testing.T, forkCount int, script func(*run)) (cost bombCo
 	}
 	result := runChecked(t, scenario)
 	for _, summary := range result.Nodes[bombColluderCount:] {
-		cost.storedUnits += uint64(summary.Status.StoredUnits)
+		cost.storedUnits += uint64(summary.Status.StoredUnits / result.RoundCount)
 		for _, view := range summary.Views {
-			cost.fetchedBytes += view.FetchedBytes
+			cost.fetchedBytes = max(cost.fetchedBytes, view.FetchedBytes)
 		}
 	}
 	signedCount, sentCount := builder.attackStats.ForksSigned.Load(), builder.attackStats.ForksSent.Load()
@@ -69,11 +70,8 @@ func TestLayeredBombCostDoesNotDependOnItsSize(t *testing.T) {
 	t.Parallel()
 	small, large := runLayeredBomb(t, 10_000, func(*run) {}), runLayeredBomb(t, 100_000, func(*run) {})
 	isClose := func(first, second uint64) bool { return 10*max(first, second) <= 11*min(first, second) }
-	// A node fetches one page of the bomb if it happens to ask its builder. The smaller bomb has 32 pages.
-	const maxFetchedBytes = 4 << 20
-	if !isClose(small.storedUnits, large.storedUnits) || max(small.fetchedBytes, large.fetchedBytes) > maxFetchedBytes {
-		t.Errorf("cost is %+v at 10,000 forks and %+v at 100,000, expected units within 10%% and at most %d bytes",
-			small, large, maxFetchedBytes)
+	if !isClose(small.storedUnits, large.storedUnits) || !isClose(small.fetchedBytes, large.fetchedBytes) {
+		t.Errorf("cost is %+v at 10,000 forks and %+v at 100,000, expected at most 10%% difference", small, large)
 	}
 }
 

@@ -1,0 +1,45 @@
+# One collection for the tips of all validators
+
+## Problem
+
+A leader can send each validator a proposal of its own. Each confirms it, so each has its own tip, and the next leader needs a quorum of those confirmations. Every validator then collected
+endorsements from every other, and verified every other's proof. At 300 validators that is about 1,000 messages, 52,000 signature checks and 3.4 MB for each node: 5 s by estimate,
+at five validators to a core. It costs the attackers one ban, so 40 can do it 40 times. The existing attacker made only a few variants; `private_proposals` (8f80bd2) makes one per validator.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Admit a fork that a first-chain unit cites, without endorsements | The citing validator can equivocate too, which is the layered bomb. |
+| An echo step before each confirmation | It prevents the attack and lengthens every honest round. |
+| Aggregated signatures in proofs | They cut the checks and leave the messages. |
+| **Validators sign their tips, and one collector has them endorsed together** | Built. |
+
+A proof never needed the signers, only that a quorum endorsed a set with the tip. Endorsers apply the rule of one tip per signer to each signed part, so the bound is unchanged, and so is the stored proof,
+except that a set may now have several tips for one equivocator.
+
+Two traps:
+
+- **The collector's own endorsement must not pass as its signed tips.** Anyone could replay it and use up the collector's slot with another validator's tip. The two digests differ.
+- **One hostile offer can block the whole set.** Its signer first has the endorsers record another tip. A refusal without proof would let hostile endorsers exclude honest signers, so an endorser returns the
+  contradicting signed set. It also records all other parts at once, so no further conflict can be made afterwards. Endorsers do not log signatures; after a restart they refuse in silence, and the collector
+  falls back to separate collections after 3 s.
+
+## Results
+
+`bulrush-sim latency` with CPU costs and 3,000 transfers a second, single runs. The state before is commit 9db52b3, measured one commit earlier.
+
+| scenario | variant | collections | longest finality gap | p99 |
+| --- | --- | ---: | ---: | ---: |
+| `private-proposals`, 100 validators, 4 s | separate collections, 3 attacks | 177 | 1.81 s | 2.43 s |
+| | merged (3aaabc4), 5 attacks | 32 | 0.46 s | 1.06 s |
+| `deep-forks`, 100 validators, 8 s | separate | 55 | 1.07 s | 1.23 s |
+| | merged | 13 | 0.97 s | 1.19 s |
+| `private-proposals`, 300 validators, 3 s | merged, 5 attacks | 217 | 2.84 s | 3.8 s |
+| | and only volunteers collect in a stall, 3 attacks | 25 | 1.89 s | 2.8 s |
+| | the same with seed 2, 5 attacks | 156 | 2.23 s | 4.1 s |
+
+The run at 300 with separate collections did not finish within 280 s of real time.
+
+We had expected merging to be enough. But two such leaders in a row stall the round, and every stalled validator then collected for the first peer that polled it. What remains
+is several attacks in succession, after which three collectors each broadcast a bundle of 350 KB.
