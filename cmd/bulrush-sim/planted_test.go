@@ -35,7 +35,8 @@ var plantedBugs = []plantedBug{
 				senders.setIntersection(first.senders, b.senders)
 				for sender := range senders.iterateValidators() {
 					earlierCount := b.citations.openBoundary(first.slot).earlierCounts[sender]
-					citedWeight += b.weights[sender] * chain.Weight(max(panorama.GetEntries()[sender], earlierCount)-earlierCount)
+					unitCount := max(panorama.GetEntries()[sender], earlierCount) - earlierCount
+					citedWeight += b.weights[sender] * chain.Weight(unitCount)
 				}
 			}`,
 		suite: "scramble", expectedChecks: "order|halt|summit_proof",

@@ -131,7 +131,8 @@ func TestReplicaHasNoGoroutinesClockSocketsOrDisk(t *testing.T) {
 			t.Errorf("replica depends on %s, but payloads are opaque to it", listed.ImportPath)
 		} else if listed.ImportPath == "internal/storage" && len(violations) == 0 {
 			t.Error("the check finds no system call even in package storage")
-		} else if listed.ImportPath != "internal/storage" && !isWithin(listed.ImportPath, "internal/crypto/sigverify", "internal/crypto/shabatch") && len(violations) != 0 {
+		} else if listed.ImportPath != "internal/storage" &&
+			!isWithin(listed.ImportPath, "internal/crypto/sigverify", "internal/crypto/shabatch") && len(violations) != 0 {
 			t.Errorf("%s is not deterministic:\n%s", listed.ImportPath, strings.Join(violations, "\n"))
 		}
 	}

@@ -109,7 +109,8 @@ type Header struct {
 const UnitIDPreimageSize = 1 + 32 + 2 + 4 + 32
 
 // AppendUnitIDPreimage appends the bytes whose SHA-256 digest is the id of the unit with the given fields.
-func AppendUnitIDPreimage(buffer []byte, bodyHash *Hash, creator ValidatorIndex, sequence uint32, previous *Hash) []byte {
+func AppendUnitIDPreimage(buffer []byte, bodyHash *Hash, creator ValidatorIndex, sequence uint32,
+	previous *Hash) []byte {
 	buffer = append(append(buffer, DomainUnitID), bodyHash[:]...)
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(creator))
 	return append(binary.BigEndian.AppendUint32(buffer, sequence), previous[:]...)
@@ -117,7 +118,8 @@ func AppendUnitIDPreimage(buffer []byte, bodyHash *Hash, creator ValidatorIndex,
 
 // ComputeUnitID returns the id of the unit with the given fields.
 func ComputeUnitID(bodyHash Hash, creator ValidatorIndex, sequence uint32, previous Hash) Hash {
-	return sha256.Sum256(AppendUnitIDPreimage(make([]byte, 0, UnitIDPreimageSize), &bodyHash, creator, sequence, &previous))
+	buffer := make([]byte, 0, UnitIDPreimageSize)
+	return sha256.Sum256(AppendUnitIDPreimage(buffer, &bodyHash, creator, sequence, &previous))
 }
 
 // Sign sets h.ID and h.Signature. h.Body must be sealed.

@@ -96,7 +96,8 @@ func (c *Core) ScreenDeferred() (resolved []Screened) {
 }
 
 // receiveColumn processes the units of column, and stops at the first invalid one.
-func (c *Core) receiveColumn(peer chain.ValidatorIndex, column *dag.Column, grants admission.Grants, origin source) error {
+func (c *Core) receiveColumn(peer chain.ValidatorIndex, column *dag.Column, grants admission.Grants,
+	origin source) error {
 	if origin == sourceLog && !c.graph.ResolveColumn(column) {
 		return fmt.Errorf("column of the unknown proposal %s", column.Template.Citations.Proposal.ID)
 	}

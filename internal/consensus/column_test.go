@@ -60,7 +60,8 @@ func TestBundlesInReverseOrderNeedNoFetch(t *testing.T) {
 	f := newColumnFixture(t)
 	penalties, counters := f.deliverBundles(1, 4, 3, 2), f.core.config.Counters
 	if counters.ColumnsDeferred < 2 || counters.ColumnsDropped != 0 || len(f.core.deferredColumns)+len(penalties) != 0 {
-		t.Errorf("counters are %+v and penalties %v, expected only deferred columns that were resolved", counters, penalties)
+		t.Errorf("counters are %+v and penalties %v, expected only deferred columns that were resolved", counters,
+			penalties)
 	}
 	if count, expected := len(f.core.graph.GetUnits()), len(f.sender.GetUnits()); count != expected {
 		t.Errorf("the DAG has %d units, expected %d", count, expected)
@@ -76,7 +77,8 @@ func TestForgedSignatureInAColumnPenalizesItsSender(t *testing.T) {
 		if len(penalties) != 1 || penalties[0].Peer != leader || !errors.Is(penalties[0].Cause, chain.ErrInvalid) {
 			t.Errorf("%s: penalties are %v, expected one for validator %d", name, penalties, leader)
 		}
-		if forged := column.Members[len(column.Members)-1]; f.core.graph.FindUnit(forged.Creator, forged.Sequence, forged.GetID()) != nil {
+		forged := column.Members[len(column.Members)-1]
+		if f.core.graph.FindUnit(forged.Creator, forged.Sequence, forged.GetID()) != nil {
 			t.Errorf("%s: the forged unit was accepted", name)
 		}
 	}
@@ -90,12 +92,15 @@ func TestDeferredColumnsAreLimitedPerPeerAndExpire(t *testing.T) {
 		f.core.deferColumn(1, large)
 		f.core.deferColumn(2, &small)
 	}
-	if count, expected := len(f.core.deferredColumns), chain.MaxValidators/large.CountUnits()+maxDeferredColumns; count != expected {
+	count, expected := len(f.core.deferredColumns), chain.MaxValidators/large.CountUnits()+maxDeferredColumns
+	if count != expected {
 		t.Fatalf("%d columns are deferred, expected %d", count, expected)
 	}
 	f.core.highestRound, f.core.hasNewProposal = maxDeferredRounds+1, true
-	if resolved := f.core.ScreenDeferred(); len(resolved)+len(f.core.deferredColumns) != 0 || f.core.config.Counters.ColumnsDropped != 200 {
-		t.Errorf("%d columns remain and counters are %+v, expected 200 dropped ones", len(f.core.deferredColumns), f.core.config.Counters)
+	resolved := f.core.ScreenDeferred()
+	if len(resolved)+len(f.core.deferredColumns) != 0 || f.core.config.Counters.ColumnsDropped != 200 {
+		t.Errorf("%d columns remain and counters are %+v, expected 200 dropped ones", len(f.core.deferredColumns),
+			f.core.config.Counters)
 	}
 }
 

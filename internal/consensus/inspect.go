@@ -85,7 +85,8 @@ func (c *Core) GetRecentUnits(roundCount int) []UnitView {
 				if int(unit.Body.Round)+roundCount > int(c.highestRound) {
 					views = append(views, UnitView{
 						Creator: validator, Sequence: unit.Sequence, Round: unit.Body.Round, Phase: unit.Body.Phase, HasBlock: unit.Body.HasBlock,
-						IsFork: unit.IsFork, VoteHeight: unit.Vote.Height, FinalizedHeight: unit.Finalized.Height, Citations: c.graph.GetExactPanorama(unit).GetEntries(),
+						IsFork: unit.IsFork, VoteHeight: unit.Vote.Height, FinalizedHeight: unit.Finalized.Height,
+						Citations: c.graph.GetExactPanorama(unit).GetEntries(),
 					})
 				}
 			}

@@ -39,7 +39,8 @@ func measureCollections(b *testing.B, validatorCount, batchSize int) {
 			core.signConfirmation(round-1, core.base)
 		}
 		core.pacemaker = pacemaker.New(pacemaker.Config{
-			Timing: core.config.Timing, Estimator: core.config.Estimator, TotalWeight: core.validators.TotalWeight, Quorums: core.quorums,
+			Timing: core.config.Timing, Estimator: core.config.Estimator, TotalWeight: core.validators.TotalWeight,
+			Quorums: core.quorums,
 		})
 		core.enterRound(round)
 		advanceUntilUnblocked(core, core.now)
@@ -72,7 +73,8 @@ func (g *roundGenerator) encodeConfirmations(core *Core, round chain.Round) (mes
 	if own == core.base {
 		// A leader with two successive turns has no confirmation to copy.
 		body := *own.Body
-		body.Phase, body.HasBlock, body.PanoramaHash = chain.PhaseConfirmation, false, chain.HashConfirmation(own.ID, nil)
+		body.Phase, body.HasBlock, body.PanoramaHash = chain.PhaseConfirmation, false,
+			chain.HashConfirmation(own.ID, nil)
 		draft = &dag.Candidate{Citations: core.graph.GetCitations(core.graph.GetBase(own))}
 		draft.Header.Body = body.Seal(core.config.Network.ChainID)
 	}
@@ -86,7 +88,8 @@ func (g *roundGenerator) encodeConfirmations(core *Core, round chain.Round) (mes
 			draft.Header.Sequence, draft.Header.Previous = previous.Sequence+1, previous.ID
 		}
 		draft.Header.Sign(g.signers[index])
-		messages = append(messages, Send{Peer: draft.Header.Creator, Message: core.encodeMessage(&wire.Units{Batch: wire.Batch{{Unit: draft}}})})
+		messages = append(messages, Send{Peer: draft.Header.Creator,
+			Message: core.encodeMessage(&wire.Units{Batch: wire.Batch{{Unit: draft}}})})
 	}
 	return messages
 }

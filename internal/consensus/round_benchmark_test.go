@@ -197,7 +197,9 @@ func (g *roundGenerator) buildProposal(confirmation *dag.Unit) (chain.ValidatorI
 	body.PanoramaHash = panorama.Hash
 	draft := &dag.Candidate{Header: chain.Header{Body: &body}, Citations: g.graph.GetCitations(panorama), Block: block}
 	g.proposalUnits = append(g.proposalUnits, g.addUnit(leader, draft))
-	batch := g.buildColumnBatch(g.graph.GetUnits()[firstPosition:], nil, g.forks.GetGrant, func(*dag.Unit) bool { return true })
+	batch := g.buildColumnBatch(g.graph.GetUnits()[firstPosition:], nil, g.forks.GetGrant, func(*dag.Unit) bool {
+		return true
+	})
 	return leader, g.encodeMessage(&wire.Proposal{Batch: batch, Payload: payload})
 }
 
@@ -237,7 +239,8 @@ func handleRound(t testing.TB, core *Core, verifier chain.Verifier, leader chain
 func BenchmarkRound(b *testing.B) {
 	evictionBuffer := make([]byte, evictionBytes)
 	for _, shape := range []roundShape{{300, 0, 0}, {300, 20, 0}, {300, 0, 40}, {1000, 0, 0}, {1000, 0, 133}} {
-		name := fmt.Sprintf("validators=%d,faulty=%d,hostile=%d", shape.validatorCount, shape.faultyCount, shape.hostileCount)
+		name := fmt.Sprintf("validators=%d,faulty=%d,hostile=%d", shape.validatorCount, shape.faultyCount,
+			shape.hostileCount)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				measureRounds(b, shape, evictionBuffer)

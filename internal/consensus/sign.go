@@ -88,7 +88,8 @@ func (c *Core) signConfirmation(round chain.Round, proposal *dag.Unit) (unit *da
 // proposal in round, or nil if it must use the explicit form.
 func (c *Core) deriveOwnPanorama(round chain.Round, proposal *dag.Unit) *dag.Panorama {
 	// Each faulty entry of an accepted unit has recorded evidence, so equal weights mean equal sets.
-	if proposal == nil || proposal.Body.Round != round || proposal.Panorama.GetFaultyWeight() != c.graph.GetFaultyWeight() {
+	if proposal == nil || proposal.Body.Round != round ||
+		proposal.Panorama.GetFaultyWeight() != c.graph.GetFaultyWeight() {
 		return nil
 	}
 	return c.graph.DerivePanorama(proposal, c.config.Self, c.graph.GetLatest(c.config.Self))

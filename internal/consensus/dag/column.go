@@ -52,7 +52,8 @@ func (c *Column) getSignature(member *ColumnMember) *chain.Signature {
 }
 
 // AppendSignatureChecks appends one check for each of Members.
-func (c *Column) AppendSignatureChecks(checks []chain.SignatureCheck, validators *chain.ValidatorSet) []chain.SignatureCheck {
+func (c *Column) AppendSignatureChecks(checks []chain.SignatureCheck,
+	validators *chain.ValidatorSet) []chain.SignatureCheck {
 	checks = slices.Grow(checks, len(c.Members))
 	for index := range c.Members {
 		member := &c.Members[index]

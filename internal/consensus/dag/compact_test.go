@@ -17,11 +17,14 @@ func TestCompactedPanoramasKeepTheirEntries(t *testing.T) {
 	var cited units
 	var expected [][]dag.Entry
 	for position := range unitCount {
-		next := draft{Creator: position % validatorCount, Round: chain.Round(position / validatorCount), Phase: witness, Cited: cited}
+		next := draft{Creator: position % validatorCount, Round: chain.Round(position / validatorCount), Phase: witness,
+			Cited: cited}
 		// Validator 0 becomes faulty within round 10, so some entries are far from those of their anchor.
 		if position > 10*validatorCount+5 {
 			b.Graph.MarkFaulty(0)
-			next.Faulty, next.Cited = []int{0}, slices.DeleteFunc(slices.Clone(cited), func(unit *dag.Unit) bool { return unit.Creator == 0 })
+			next.Faulty, next.Cited = []int{0}, slices.DeleteFunc(slices.Clone(cited), func(unit *dag.Unit) bool {
+				return unit.Creator == 0
+			})
 		}
 		if slices.Contains(next.Faulty, next.Creator) {
 			continue

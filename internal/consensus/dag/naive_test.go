@@ -167,7 +167,8 @@ func TestValidityMatchesNaiveRules(t *testing.T) {
 			for index := range weights {
 				weights[index] = 1 + chain.Weight(random.IntN(maxWeight))
 			}
-			g := &unitGenerator{Builder: dagtest.NewBuilder(t, weights...), Rand: random, citeProbability: 0.4 + 0.5*random.Float64()}
+			g := &unitGenerator{Builder: dagtest.NewBuilder(t, weights...), Rand: random,
+				citeProbability: 0.4 + 0.5*random.Float64()}
 			g.Graph.Network.Parameters.Window = 3 + random.Uint32N(8)
 			for range 600 {
 				counts[g.compareUnit(t)]++

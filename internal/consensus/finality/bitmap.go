@@ -86,7 +86,9 @@ func newWeightPlanes(weights []chain.Weight) (planes weightPlanes) {
 				validators.addValidator(chain.ValidatorIndex(index))
 			}
 		}
-		equal := slices.IndexFunc(planes, func(plane weightPlane) bool { return slices.Equal(plane.validators, validators) })
+		equal := slices.IndexFunc(planes, func(plane weightPlane) bool {
+			return slices.Equal(plane.validators, validators)
+		})
 		if equal >= 0 {
 			planes[equal].weight += digit
 		} else if !validators.isEmpty() {

@@ -25,9 +25,11 @@ func TestBitmapsMatchListsAcrossWords(t *testing.T) {
 			}
 		}
 		builder := levelBuilder{weights: weights, senders: appendGreater(nil, entries, limits)}
-		members, weight := slices.Collect(builder.senders.iterateValidators()), newWeightPlanes(weights).sumWeight(builder.senders)
+		members, weight := slices.Collect(builder.senders.iterateValidators()),
+			newWeightPlanes(weights).sumWeight(builder.senders)
 		if !slices.Equal(members, expected) || weight != expectedWeight {
-			t.Fatalf("%d validators: members %v have weight %d, expected %v and %d", count, members, weight, expected, expectedWeight)
+			t.Fatalf("%d validators: members %v have weight %d, expected %v and %d", count, members, weight, expected,
+				expectedWeight)
 		}
 		claim := chain.Claim{Members: builder.encodeSenders()}
 		for validator := range chain.ValidatorIndex(count) {

@@ -76,13 +76,15 @@ func (b *dagBuilder) addUnit(creator chain.ValidatorIndex, round chain.Round, ph
 }
 
 // addConfirmation adds a shared-body confirmation of proposal.
-func (b *dagBuilder) addConfirmation(creator chain.ValidatorIndex, previous, proposal *dag.Unit, vote *dag.Block) *dag.Unit {
+func (b *dagBuilder) addConfirmation(creator chain.ValidatorIndex, previous, proposal *dag.Unit,
+	vote *dag.Block) *dag.Unit {
 	body := &chain.HeaderBody{
 		EraID: b.graph.Start.ID, Round: proposal.Body.Round, Phase: chain.PhaseConfirmation,
 		PanoramaHash: chain.HashConfirmation(proposal.ID, nil), Vote: vote.ID, Finalized: b.graph.Genesis.ID,
 	}
 	citations := b.graph.GetCitations(b.graph.GetBase(proposal))
-	return b.signAndAdd(&dag.Candidate{Header: chain.Header{Body: body, Creator: creator}, Citations: citations}, previous)
+	return b.signAndAdd(&dag.Candidate{Header: chain.Header{Body: body, Creator: creator}, Citations: citations},
+		previous)
 }
 
 // signAndAdd adds candidate after previous, which may be nil.
@@ -121,7 +123,8 @@ func (b *dagBuilder) addPipelinedRound(round chain.Round, activeCount, distinctC
 	var proposal *dag.Unit
 	vote := b.graph.Genesis
 	if round > 0 {
-		proposal = b.addUnit(chain.ValidatorIndex(int(round)%activeCount), round, chain.PhaseProposal, b.citeLatestUnits(), vote)
+		proposal = b.addUnit(chain.ValidatorIndex(int(round)%activeCount), round, chain.PhaseProposal,
+			b.citeLatestUnits(), vote)
 		vote = proposal.Vote
 	}
 	panorama := b.citeLatestUnits()

@@ -80,7 +80,9 @@ func (c *citationIndex) openBoundary(slot chain.Slot) *slotBoundary {
 	clear(boundary.citedOffsets)
 	for index := range boundary.earlierCounts {
 		units := c.graph.GetChain(chain.ValidatorIndex(index))
-		laterCount := findFirst(len(units), func(distance int) bool { return units[len(units)-1-distance].Body.GetSlot() < slot })
+		laterCount := findFirst(len(units), func(distance int) bool {
+			return units[len(units)-1-distance].Body.GetSlot() < slot
+		})
 		boundary.earlierCounts[index] = dag.Entry(len(units) - laterCount)
 	}
 	return boundary

@@ -145,7 +145,8 @@ func measureDetector(b *testing.B, builder *dagBuilder, addRound func(chain.Roun
 		detector.Detect(chain.NetworkThreshold)
 		middle := time.Now()
 		detector.DetectAll()
-		samples["all"], samples["one"] = append(samples["all"], time.Since(middle)), append(samples["one"], middle.Sub(begin))
+		samples["all"], samples["one"] = append(samples["all"], time.Since(middle)),
+			append(samples["one"], middle.Sub(begin))
 	}
 	for name, durations := range samples {
 		for part, window := range map[string][]time.Duration{"early": durations[:32], "late": durations[224:]} {

@@ -196,7 +196,8 @@ func (c *comparison) compareCoverage() {
 // compareClaims checks the members of each claim against the summit in the downset of its proposal.
 func (c *comparison) compareClaims() {
 	for _, proposal := range c.graph.GetUnits() {
-		if proposal.Body.Phase != chain.PhaseProposal || proposal.Panorama.GetFaultyWeight() != c.graph.GetFaultyWeight() {
+		if proposal.Body.Phase != chain.PhaseProposal ||
+			proposal.Panorama.GetFaultyWeight() != c.graph.GetFaultyWeight() {
 			continue
 		}
 		c.naive.limit = proposal
@@ -263,7 +264,9 @@ func TestDetectorMatchesNaiveDefinition(t *testing.T) {
 			forkedCount++
 		}
 		deepClaimCount += run.deepClaimCount
-		isLate := func(unit *dag.Unit) bool { return run.graph.GetCited(unit.Panorama, unit.Creator) != unit.PreviousUnit }
+		isLate := func(unit *dag.Unit) bool {
+			return run.graph.GetCited(unit.Panorama, unit.Creator) != unit.PreviousUnit
+		}
 		if len(run.summits) > 0 && slices.ContainsFunc(run.graph.GetUnits(), isLate) {
 			lateCount++
 		}
@@ -273,7 +276,8 @@ func TestDetectorMatchesNaiveDefinition(t *testing.T) {
 	}
 	t.Logf("summits by level count: %v; DAGs with summits and equivocators: %d, and late shared-body confirmations: %d",
 		levelCounts, forkedCount, lateCount)
-	if forkedCount == 0 || slices.Contains([]int{lateCount, deepClaimCount, levelCounts[1], levelCounts[2], levelCounts[3]}, 0) {
-		t.Fatal("the random DAGs do not cover equivocators, late confirmations, deep claims and summits of 1 to 3 levels")
+	caseCounts := []int{forkedCount, lateCount, deepClaimCount, levelCounts[1], levelCounts[2], levelCounts[3]}
+	if slices.Contains(caseCounts, 0) {
+		t.Fatal("the random DAGs lack equivocators, late confirmations, deep claims or summits of 1 to 3 levels")
 	}
 }

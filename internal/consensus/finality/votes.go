@@ -54,7 +54,8 @@ type voteIndex struct {
 func newVoteIndex(graph *dag.DAG) *voteIndex {
 	return &voteIndex{
 		graph: graph, columnsByBody: map[*chain.HeaderBody]*indexedColumn{}, quorumBlock: graph.Genesis,
-		latestByValidator: make([]*indexedColumn, graph.Validators.Len()), equivocators: newBitmap(graph.Validators.Len()),
+		latestByValidator: make([]*indexedColumn, graph.Validators.Len()),
+		equivocators:      newBitmap(graph.Validators.Len()),
 	}
 }
 
@@ -111,7 +112,8 @@ func (v *voteIndex) openColumn(unit *dag.Unit) *indexedColumn {
 	opened := v.columnsByBody[unit.Body]
 	if opened == nil {
 		count, slot := len(v.latestByValidator), unit.Body.GetSlot()
-		opened = &indexedColumn{column: column{unit.Panorama, unit.Vote, newBitmap(count)}, latestCreators: newBitmap(count)}
+		opened = &indexedColumn{column: column{unit.Panorama, unit.Vote, newBitmap(count)},
+			latestCreators: newBitmap(count)}
 		v.columnsByBody[unit.Body] = opened
 		v.columnsBySlot[slot] = append(v.columnsBySlot[slot], opened)
 	}

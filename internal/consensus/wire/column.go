@@ -29,7 +29,8 @@ func readPreimage(reader *codec.Reader, validators *chain.ValidatorSet, unit *da
 	unit.Citations = &dag.Citations{Proposal: reference}
 	unit.Attestation = append([]byte(nil), reader.ReadPrefixed(validators.GetMaxAttestationSize())...)
 	body := unit.Header.Body
-	if body.Phase != chain.PhaseConfirmation || body.PanoramaHash != chain.HashConfirmation(reference.ID, unit.Attestation) {
+	if body.Phase != chain.PhaseConfirmation ||
+		body.PanoramaHash != chain.HashConfirmation(reference.ID, unit.Attestation) {
 		reader.Failf("proposal %s and the attestation are not the preimage of the %s", reference.ID, body.Phase)
 	}
 }
@@ -54,7 +55,8 @@ func readColumn(reader *codec.Reader, validators *chain.ValidatorSet, template *
 		}
 	}
 	if unitCount == 0 || highestCreator >= validators.Len() {
-		reader.Failf("column has %d creators up to index %d in a set of %d", unitCount, highestCreator, validators.Len())
+		reader.Failf("column has %d creators up to index %d in a set of %d", unitCount, highestCreator,
+			validators.Len())
 	}
 	for index := range reader.ReadCount(unitCount, MinLinkSize) {
 		link := dag.Link{

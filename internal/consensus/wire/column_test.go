@@ -17,7 +17,8 @@ import (
 // buildColumnBundle returns a shared-body confirmation, a column of two more with one link, and a proposal.
 func buildColumnBundle() wire.Batch {
 	header, attestation := chaintest.NewHeader(0, 1), []byte("attestation")
-	header.Body.Phase, header.Body.PanoramaHash = chain.PhaseConfirmation, chain.HashConfirmation(sampleHash, attestation)
+	header.Body.Phase, header.Body.PanoramaHash = chain.PhaseConfirmation,
+		chain.HashConfirmation(sampleHash, attestation)
 	template := &dag.Candidate{
 		Header: *chaintest.SignHeader(header), Attestation: attestation,
 		Citations: &dag.Citations{Proposal: &dag.ProposalReference{Proposer: 2, Sequence: 299, ID: sampleHash}},
@@ -51,7 +52,8 @@ func buildLongestAttestation() []byte {
 }
 
 func TestAttestationLimitIsThatOfTheMostClaims(t *testing.T) {
-	if limit, expected := chaintest.Network.Validators.GetMaxAttestationSize(), len(buildLongestAttestation()); limit != expected {
+	limit, expected := chaintest.Network.Validators.GetMaxAttestationSize(), len(buildLongestAttestation())
+	if limit != expected {
 		t.Fatalf("limit is %d bytes, expected %d", limit, expected)
 	}
 }
@@ -81,7 +83,9 @@ func TestDecodeRejectsWrongPreimagesAndInvalidColumns(t *testing.T) {
 			c.Template.Attestation = append(buildLongestAttestation(), 0)
 			c.Template.Header.Body.PanoramaHash = chain.HashConfirmation(sampleHash, c.Template.Attestation)
 		}),
-		"no creator":               modifyColumn(func(c *dag.Column) { c.Creators[0], c.Links, c.Signatures = 0, nil, nil }),
+		"no creator": modifyColumn(func(c *dag.Column) {
+			c.Creators[0], c.Links, c.Signatures = 0, nil, nil
+		}),
 		"creator out of range":     modifyColumn(func(c *dag.Column) { c.Creators[0] = 0b11000 }),
 		"link without a signature": modifyColumn(func(c *dag.Column) { c.Links[0].Creator = 2 }),
 		"link out of range":        modifyColumn(func(c *dag.Column) { c.Links[0].Creator = 1000 }),
@@ -94,7 +98,8 @@ func TestDecodeRejectsWrongPreimagesAndInvalidColumns(t *testing.T) {
 		"unsolicited column":   &wire.Units{Batch: valid[:2]},
 		"column in a response": &wire.UnitResponse{Batch: valid[:2]},
 	} {
-		if _, _, err := wire.Decode(chaintest.Network, wire.Encode(chaintest.Era, message)); !errors.Is(err, codec.ErrMalformed) {
+		_, _, err := wire.Decode(chaintest.Network, wire.Encode(chaintest.Era, message))
+		if !errors.Is(err, codec.ErrMalformed) {
 			t.Errorf("%s: error is %v, expected ErrMalformed", name, err)
 		}
 	}

@@ -269,7 +269,8 @@ func TestCancellingErrorsAreRejected(t *testing.T) {
 }
 
 func FuzzVerifiersAgree(f *testing.F) {
-	verifiers, g := []chain.Verifier{requireVectorVerifier(f), requireTableVerifier(f), NewPortable()}, newCaseGenerator(0)
+	verifiers, g := []chain.Verifier{requireVectorVerifier(f), requireTableVerifier(f), NewPortable()},
+		newCaseGenerator(0)
 	companions := g.drawValidChecks(20)
 	for index, check := range companions {
 		f.Add(slices.Concat(check.Key[:], check.Signature[:], check.Message), uint8(index))

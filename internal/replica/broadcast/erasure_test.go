@@ -28,7 +28,8 @@ func TestEveryShapeDecodes(t *testing.T) {
 				}
 				data, _, err := shared.decodeBodies(received, totalShards)
 				if err != nil || !bytes.Equal(data, expected) {
-					t.Fatalf("%d of %d shards of %d bytes: wrong data, error %v", dataShards, totalShards, bodySize, err)
+					t.Fatalf("%d of %d shards of %d bytes: wrong data, error %v", dataShards, totalShards, bodySize,
+						err)
 				}
 			}
 		}

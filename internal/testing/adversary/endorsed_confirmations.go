@@ -90,12 +90,14 @@ func (e *endorsedConfirmations) signConfirmation() {
 	case dag.None:
 		return
 	case dag.Faulty:
-		template := chain.Header{Body: latest.Body, Creator: e.creator, Sequence: latest.Sequence + 1, Previous: latest.ID}
+		template := chain.Header{Body: latest.Body, Creator: e.creator, Sequence: latest.Sequence + 1,
+			Previous: latest.ID}
 		e.unit = e.forgeConfirmation(template, proposal, proposal.Vote, nil)
 	default:
 		sibling := e.graph.GetCited(proposal.Panorama, e.creator).Header
 		e.unit = e.forgeConfirmation(sibling, proposal, proposal.Vote, nil)
-		e.sendToTargets(e.encodeMessage(&wire.Units{Batch: wire.Batch{{Evidence: chain.NewEvidence(sibling, e.unit.Header)}}}))
+		evidence := chain.NewEvidence(sibling, e.unit.Header)
+		e.sendToTargets(e.encodeMessage(&wire.Units{Batch: wire.Batch{{Evidence: evidence}}}))
 	}
 	e.tips = wire.TipSet{
 		Signer: e.config.Index, Page: wire.GetTipPage(e.unit.Header.Sequence),

@@ -123,11 +123,13 @@ func (a *Attacker) revealsOwnUnits(message []byte) bool {
 
 // forgeConfirmation signs a shared-body confirmation of proposal with vote and attestation, whatever
 // the rules say. template supplies the creator, the sequence, the previous unit and the finalized block.
-func (a *Attacker) forgeConfirmation(template chain.Header, proposal *dag.Unit, vote *dag.Block, attestation []byte) *dag.Candidate {
+func (a *Attacker) forgeConfirmation(template chain.Header, proposal *dag.Unit, vote *dag.Block,
+	attestation []byte) *dag.Candidate {
 	graph, body := a.getDAG(), *template.Body
 	body.Round, body.Phase, body.HasBlock, body.Vote = proposal.Body.Round, chain.PhaseConfirmation, false, vote.ID
 	body.PanoramaHash, template.Body = chain.HashConfirmation(proposal.ID, attestation), &body
-	unit := &dag.Candidate{Header: template, Citations: graph.GetCitations(graph.GetBase(proposal)), Attestation: attestation}
+	unit := &dag.Candidate{Header: template, Citations: graph.GetCitations(graph.GetBase(proposal)),
+		Attestation: attestation}
 	a.signUnit(unit)
 	return unit
 }

@@ -84,7 +84,8 @@ func (f *forgedShards) advanceAttack() {
 	}
 }
 
-func (f *forgedShards) forgeShards(key broadcast.Key, tactic shardTactic, dataShards int, relays []chain.ValidatorIndex) [][]byte {
+func (f *forgedShards) forgeShards(key broadcast.Key, tactic shardTactic, dataShards int,
+	relays []chain.ValidatorIndex) [][]byte {
 	fillBodies := func(bodies [][]byte) error {
 		switch tactic {
 		case tacticUndecodable, tacticIncomplete, tacticCorrupted:

@@ -34,7 +34,8 @@ func TestScreenRejectsProtocolViolations(t *testing.T) {
 		},
 		"unsolicited proof": {&wire.Units{}, &wire.Units{Batch: wire.Batch{s.signProof(firstRound[other])}}},
 		"too many own units": {
-			&wire.Units{Batch: slices.Repeat(ownUnit, maxUnitCount)}, &wire.Units{Batch: slices.Repeat(ownUnit, maxUnitCount+1)},
+			&wire.Units{Batch: slices.Repeat(ownUnit, maxUnitCount)},
+			&wire.Units{Batch: slices.Repeat(ownUnit, maxUnitCount+1)},
 		},
 	} {
 		if _, err := s.core.Screen(leader, pair[0]); err != nil {

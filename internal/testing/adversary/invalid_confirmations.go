@@ -51,13 +51,15 @@ func (i *invalidConfirmations) buildReplacement(own *dag.Unit) []byte {
 	template.Body = previous.Body
 	units := graph.GetUnits()
 	for _, proposal := range slices.Backward(units[max(0, len(units)-4*graph.Validators.Len()):]) {
-		if proposal.Body.Phase != chain.PhaseProposal || proposal.Creator == own.Creator || proposal.Body.Round <= previous.Body.Round {
+		if proposal.Body.Phase != chain.PhaseProposal || proposal.Creator == own.Creator ||
+			proposal.Body.Round <= previous.Body.Round {
 			continue
 		}
 		derived := naivedag.DerivePanorama(graph, proposal, own.Creator, previous)
 		for _, vote := range []*dag.Block{proposal.Vote, graph.GetBase(proposal).Majority} {
 			sibling := i.forgeConfirmation(template, proposal, vote, nil)
-			if rule := naivedag.FindViolation(graph, derived, own.Creator, sibling.Header.Body); rule == "V1" || rule == "V3" {
+			rule := naivedag.FindViolation(graph, derived, own.Creator, sibling.Header.Body)
+			if rule == "V1" || rule == "V3" {
 				return encodeUnits(i.getCandidate(previous), sibling)
 			}
 		}

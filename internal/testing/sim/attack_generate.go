@@ -21,7 +21,8 @@ var (
 		"slow_leader", "excluding_leader", "slow_excluding_leader", "bare_quorum_leader", "late_confirmations",
 		"erratic_confirmations", "deadline_leader", "stealthy_leader", "splitting_leader",
 	}
-	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards", "wrong_preimages", "invalid_confirmations"}
+	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards",
+		"wrong_preimages", "invalid_confirmations"}
 )
 
 // maxLongEraValidators keeps large random networks affordable.

@@ -32,8 +32,10 @@ func (n *node) checkNewUnits() {
 			creator.validatedUnits = map[chain.Hash]bool{}
 		}
 		creator.validatedUnits[unit.ID] = true
-		if rule := naivedag.FindViolation(graph, naivedag.GetPanorama(graph, unit), unit.Creator, unit.Body); rule != "" {
-			n.recordViolation(CheckValidity, "accepted sequence %d of validator %d, which breaks rule %s", unit.Sequence, unit.Creator, rule)
+		rule := naivedag.FindViolation(graph, naivedag.GetPanorama(graph, unit), unit.Creator, unit.Body)
+		if rule != "" {
+			n.recordViolation(CheckValidity, "accepted sequence %d of validator %d, which breaks rule %s",
+				unit.Sequence, unit.Creator, rule)
 		}
 	}
 	n.validity.unitCount = len(graph.GetUnits())

@@ -91,7 +91,8 @@ func (b *Builder) Build(draft Draft) *dag.Candidate {
 		candidate.Block = &chain.Block{EraID: graph.Start.ID, Rules: graph.Start.Rules, Height: vote.Height + 1, Parent: vote.ID, Round: draft.Round, Proposer: creator}
 	}
 	if draft.Proposal != nil {
-		reference := &dag.ProposalReference{Proposer: draft.Proposal.Creator, Sequence: draft.Proposal.Sequence, ID: draft.Proposal.ID}
+		reference := &dag.ProposalReference{Proposer: draft.Proposal.Creator, Sequence: draft.Proposal.Sequence,
+			ID: draft.Proposal.ID}
 		candidate.Citations, candidate.Attestation = &dag.Citations{Proposal: reference}, draft.Attestation
 		body.PanoramaHash = chain.HashConfirmation(reference.ID, draft.Attestation)
 	}

@@ -62,7 +62,8 @@ func (w *workspace) sumTableTerms() {
 	}
 	for index, keyRange := range w.ranges {
 		biased := addWords(w.sums[index].reduceScalar(), bias)
-		w.tableScalars[keyRange.first], w.tableScalars[keyRange.first+1] = halfScalar(biased[:2]), halfScalar(biased[2:])
+		w.tableScalars[keyRange.first] = halfScalar(biased[:2])
+		w.tableScalars[keyRange.first+1] = halfScalar(biased[2:])
 	}
 	w.ranges = append(w.ranges, termRange{&w.terms.points[0], &randomizers[0], 0, len(randomizers)})
 	w.resetTotal()

@@ -102,7 +102,8 @@ func (m *multiscalar) addHalves(plan *windowPlan, ranges ...termRange) {
 // firstWide on have a high half.
 func (m *multiscalar) sumTerms(terms *termList) {
 	m.resetTotal()
-	m.addHalves(terms.highPlan, termRange{&terms.points[0], &terms.highHalves[0], terms.firstWide, len(terms.highHalves)})
+	wideTerms := termRange{&terms.points[0], &terms.highHalves[0], terms.firstWide, len(terms.highHalves)}
+	m.addHalves(terms.highPlan, wideTerms)
 	doublePoints(&m.total, laneCount*laneBits-int(terms.lowPlan.windows[0].shift))
 	m.addHalves(terms.lowPlan, termRange{&terms.points[0], &terms.lowHalves[0], 0, len(terms.lowHalves)})
 	m.combineLanes()
