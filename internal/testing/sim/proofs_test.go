@@ -103,3 +103,25 @@ func TestOrphanedSpeculationLeavesNoTrace(t *testing.T) {
 		t.Errorf("%d speculated blocks were orphaned, expected 2", count)
 	}
 }
+
+// Without the credit, five of seven validators need three levels.
+func TestBanCreditSavesSummitLevels(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 7)
+	scenario.EraChanges = 3
+	for index := range 2 {
+		scenario.AddAttacker(index, Attack{Behaviors: []string{"fork_bomb"}, Start: attackStart, ForksPerRound: 7})
+	}
+	creditedCount := 0
+	scenario.script = func(r *run) {
+		r.observeProof = func(_ *node, proof *chain.SummitProof) {
+			isSufficient := proof.GetThreshold(r.network.Validators) >= chain.NetworkThreshold
+			if isSufficient && len(proof.Confirmations) == 4 && proof.GetClaim().LevelCount == 1 {
+				creditedCount++
+			}
+		}
+	}
+	if runChecked(t, scenario); creditedCount == 0 {
+		t.Error("no one-level proof by five validators reached the network threshold")
+	}
+}
