@@ -12,12 +12,9 @@ import (
 )
 
 const (
-	// maxDirectBytes is the most that a leader sends in total without relays.
-	maxDirectBytes = 384 << 10
-	// maxSmallBroadcastBytes is the largest broadcast that takes the fewest shards.
-	maxSmallBroadcastBytes = 128 << 10
-	// maxMediumBroadcastBytes is the largest broadcast that takes fewer than the most shards.
-	maxMediumBroadcastBytes = 320 << 10
+	// A broadcast may miss usualFailureRate of the receivers, or bareQuorumFailureRate if the quorum needs nearly all.
+	usualFailureRate      = 0.02
+	bareQuorumFailureRate = 0.003
 	// prunedShardRounds is the age in rounds at which an incomplete broadcast is dropped.
 	prunedShardRounds = 4
 	// maxRoundLead is the number of rounds by which a relayed shard or an awaited payload may be ahead. A leader has turns in any number of later rounds.
@@ -30,36 +27,6 @@ const (
 	// maxBundleBytes exceeds the size of an honest proposal without its payload.
 	maxBundleBytes = 1 << 20
 )
-
-// codeShape is the Reed-Solomon code of one broadcast, and the number of groups into
-// which the receivers are split. Each group gets all shards, from relays of its own.
-type codeShape struct{ dataShards, totalShards, groupCount int }
-
-// chooseShape returns the code for size bytes. Small data takes few shards,
-// because each message costs as much as about 8 KB; large data takes more, so
-// that no relay's uplink limits the round (journal/dissemination.md).
-func chooseShape(size int) codeShape {
-	switch {
-	case size <= maxSmallBroadcastBytes:
-		return codeShape{4, 7, 5}
-	case size <= maxMediumBroadcastBytes:
-		return codeShape{8, 12, 4}
-	}
-	return codeShape{14, 21, 3}
-}
-
-// chooseDegradedShape returns the code for size bytes in a degraded network. A third of
-// its relayCount relays may have just failed, and the quorum needs every group.
-func chooseDegradedShape(size, relayCount int) codeShape {
-	shape := chooseShape(size)
-	// More shards of large data would fill the uplink.
-	if redundantCount := shape.totalShards * 5 / 3; size <= maxSmallBroadcastBytes && relayCount >= redundantCount {
-		shape.totalShards, shape.groupCount = redundantCount, min(shape.groupCount, relayCount/redundantCount)
-	}
-	return shape
-}
-
-func (s codeShape) getRelayCount() int { return s.totalShards * s.groupCount }
 
 // newRelayBudgets returns the bytes that this node forwards for each leader. The burst covers one proposal of the largest size,
 // of which an honest leader's relay sends a 14th to a third of the validators, or to at most 95.
@@ -87,17 +54,13 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 			}
 		}
 	}
-	shape := chooseShape(len(encoded))
-	// Without a margin of a sixth, the quorum needs every group.
+	failureRate := usualFailureRate
 	if !r.validators.IsQuorum(r.core.GetStatus().ActiveWeight * 5 / 6) {
-		shape = chooseDegradedShape(len(encoded), len(relays))
+		failureRate = bareQuorumFailureRate
 	}
-	if len(relays) < shape.getRelayCount() {
-		// A smaller network forms one group, which tolerates the loss of a third of its relays.
-		shape.totalShards, shape.groupCount = min(len(relays), shape.totalShards), 1
-		shape.dataShards = 2 * shape.totalShards / 3
-	}
-	if len(peers)*len(encoded) <= maxDirectBytes || shape.dataShards < 4 {
+	relays = r.relayScores.RemoveWorst(relays)
+	shape, isCoded := broadcast.ChooseShape(len(encoded), len(peers), len(relays), failureRate)
+	if !isCoded {
 		for _, peer := range peers {
 			r.sendEncoded(peer, encoded)
 		}
@@ -108,9 +71,11 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 		r.sendEncoded(nextLeader, encoded)
 	}
 	r.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
-	relays = relays[:shape.getRelayCount()]
+	relays = relays[:shape.CountRelays()]
+	groups := r.topology.AssignReceivers(r.self, relays, shape, r.random)
 	key := r.buildBroadcastKey(r.self, proposal)
-	shards, err := broadcast.Encode(r.config.Network, r.config.Signer, key, encoded, shape.dataShards, shape.totalShards, relays, wire.KindShard)
+	shards, err := broadcast.Encode(r.config.Network, r.config.Signer, key, encoded,
+		shape.DataShards, shape.TotalShards, relays, wire.KindShard, groups...)
 	if err != nil {
 		r.recordFailure(fmt.Errorf("encode the proposal of round %d: %w", key.Round, err))
 		return
@@ -130,8 +95,8 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	if !r.admitEra(peer, key.Era, wire.KindShard, encoded) || !r.core.ExpectsBroadcast(key.Round, key.Leader) {
 		return
 	}
-	group, isRelay := shard.FindGroup(r.self)
-	mustRelay := isRelay && peer == key.Leader && key.Round <= r.core.GetRound()+maxRoundLead
+	defer r.relayScores.RecordShard(r.now, key, peer)
+	mustRelay := peer == key.Leader && shard.IsRelay(r.self) && key.Round <= r.core.GetRound()+maxRoundLead
 	if key == r.lastProposalKey && !mustRelay {
 		return
 	}
@@ -146,7 +111,9 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	if result.Verified {
 		r.peers.Work.TryCharge(r.now, key.Leader, rootCost, rootCost)
 		if mustRelay {
-			r.relayShard(shard, group, encoded)
+			r.relayShard(shard, encoded)
+		} else {
+			r.relayScores.AwaitShards(r.now, shard)
 		}
 	}
 	r.endStage(StageShards, begin)
@@ -165,13 +132,13 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	}
 }
 
-// relayShard forwards this node's shard to group, starting after its own index, if the leader's budget allows.
-func (r *Replica) relayShard(shard *broadcast.Shard, group int, encoded []byte) {
+// relayShard forwards this node's shard to its receivers, starting after its own index, if the leader's budget allows.
+func (r *Replica) relayShard(shard *broadcast.Shard, encoded []byte) {
 	count, leader := r.validators.Len(), shard.Key.Leader
 	receivers := make([]chain.ValidatorIndex, 0, count/shard.GroupCount+1)
 	for offset := 1; offset < count; offset++ {
 		index := (int(r.self) + offset) % count
-		if peer := chain.ValidatorIndex(index); index%shard.GroupCount == group && peer != leader && r.isSubscribed(peer) {
+		if peer := chain.ValidatorIndex(index); shard.GetRelay(shard.Index, peer) == r.self && peer != leader && r.isSubscribed(peer) {
 			receivers = append(receivers, peer)
 		}
 	}

@@ -38,13 +38,13 @@ func newRelayFixture(t *testing.T) *relayFixture {
 }
 
 // deliverShard sends the first shard of size bytes from the leader, and returns the bytes that validator 0 forwards.
-func (f *relayFixture) deliverShard(now time.Duration, round chain.Round, size int, shape codeShape) uint64 {
-	relays := make([]chain.ValidatorIndex, shape.getRelayCount())
+func (f *relayFixture) deliverShard(now time.Duration, round chain.Round, size int, shape broadcast.Shape) uint64 {
+	relays := make([]chain.ValidatorIndex, shape.CountRelays())
 	for index := range relays {
 		relays[index] = chain.ValidatorIndex(index)
 	}
 	key := broadcast.Key{Round: round, Leader: f.leader}
-	shards, err := broadcast.Encode(f.config.Network, testkit.NewSigner(int(f.leader)), key, make([]byte, size), shape.dataShards, shape.totalShards, relays, wire.KindShard)
+	shards, err := broadcast.Encode(f.config.Network, testkit.NewSigner(int(f.leader)), key, make([]byte, size), shape.DataShards, shape.TotalShards, relays, wire.KindShard)
 	testutil.RequireNoError(f, err)
 	before := f.traffic[f.leader].RelayedBytes
 	testutil.RequireNoError(f, f.HandleMessage(now, transport.PeerID(f.leader), shards[0]))
@@ -57,7 +57,7 @@ func (f *relayFixture) deliverDistantShards(firstRound chain.Round, roundCount i
 		if f.leaders.GetLeaders(round)[0] == f.leader {
 			// The work budget would stop these shards before the limits under test do.
 			f.peers.Work = admission.NewWorkBudget(f.validators)
-			relayedBytes += f.deliverShard(time.Second, round, 1000, codeShape{2, 2, 1})
+			relayedBytes += f.deliverShard(time.Second, round, 1000, broadcast.Shape{DataShards: 2, TotalShards: 2, GroupCount: 1})
 			roundCount--
 		}
 	}
@@ -73,7 +73,7 @@ func TestShardsOfDistantRoundsAreNotRelayed(t *testing.T) {
 func TestOversizedShardIsNotRelayed(t *testing.T) {
 	// With many groups, a leader would direct every relay at the same few receivers.
 	for _, groupCount := range []int{1, 64} {
-		if relayedBytes := newRelayFixture(t).deliverShard(time.Second, 1, transport.MaxMessageSize, codeShape{2, 2, groupCount}); relayedBytes != 0 {
+		if relayedBytes := newRelayFixture(t).deliverShard(time.Second, 1, transport.MaxMessageSize, broadcast.Shape{DataShards: 2, TotalShards: 2, GroupCount: groupCount}); relayedBytes != 0 {
 			t.Errorf("relayed %d bytes with %d groups, expected none", relayedBytes, groupCount)
 		}
 	}
@@ -83,11 +83,12 @@ func TestOversizedShardIsNotRelayed(t *testing.T) {
 func TestRelayBudgetCoversTheLargestProposalAndIsRenewed(t *testing.T) {
 	f := newRelayFixture(t)
 	size := int(f.config.Network.Parameters.MaxPayloadBytes) + 700<<10
+	shape, _ := broadcast.ChooseShape(size, relayValidatorCount-1, relayValidatorCount-2, usualFailureRate)
 	for index, step := range []struct {
 		now       time.Duration
 		isRelayed bool
 	}{{time.Second, true}, {2 * time.Second, false}, {3 * time.Minute, true}} {
-		if relayedBytes := f.deliverShard(step.now, 1, size, chooseShape(size)); (relayedBytes != 0) != step.isRelayed {
+		if relayedBytes := f.deliverShard(step.now, 1, size, shape); (relayedBytes != 0) != step.isRelayed {
 			t.Errorf("relayed %d bytes at %s, expected relaying to be %t", relayedBytes, step.now, step.isRelayed)
 		}
 		f.deliverDistantShards(chain.Round(index+1)*1_000_000, 256)

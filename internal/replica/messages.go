@@ -31,6 +31,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case r.deferEvent(deferredEvent{peer, encoded}):
 	case encoded[0] == kindSubscription:
 		r.handleSubscription(peer, encoded)
+	case encoded[0] == kindDistances:
+		r.handleDistances(peer, encoded[1:])
 	case encoded[0] >= transport.FirstOptionalKind:
 	case encoded[0] >= transport.FirstCatchUpResponseKind:
 		r.recordFailure(r.catchUp.HandleMessage(now, peer, encoded))

@@ -39,6 +39,8 @@ type Config struct {
 	Store       *blockstore.Store
 	Application application.Application
 	Transport   transport.Transport
+	// MeasureRoundTrip returns the round-trip time to a validator, if it is known. It may be nil.
+	MeasureRoundTrip func(transport.PeerID) (time.Duration, bool)
 	// Threshold is the node's own finality threshold.
 	Threshold chain.Percent
 	Timing    consensus.Timing
@@ -78,6 +80,7 @@ type Replica struct {
 	peakForks []int
 	// relayBudgets is indexed by leader.
 	relayBudgets []tokenbucket.Bucket
+	relayScores  *broadcast.RelayScores
 
 	// core belongs to the era of the log. It is nil in an observer and while the signing state is lost.
 	core *consensus.Core
@@ -96,6 +99,7 @@ type Replica struct {
 	observerState
 	recoveryState
 	subscriptionState
+	topologyState
 }
 
 // Open recovers a replica from its log. It signs nothing before a quorum has answered its start-up query.
@@ -116,6 +120,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.scheduler = scheduler.New(r.validators.Weights, config.Transport)
 	r.peers = consensus.NewPeers(r.validators, r.isConnected, r.random)
 	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
+	r.relayScores, r.topologyState = broadcast.NewRelayScores(r.self, count), newTopologyState(count)
 	selfID := transport.PeerID(count)
 	if r.isValidator {
 		selfID = transport.PeerID(r.self)
@@ -163,6 +168,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	}
 	r.servedCheckpoints[peer] = servedCheckpoint{}
 	r.peers.ResetPeer(chain.ValidatorIndex(peer))
+	r.nextAnnouncementTimes[peer] = 0
 	r.resetSubscription(chain.ValidatorIndex(peer))
 	r.queryPeer(chain.ValidatorIndex(peer))
 	if r.isRunning {
@@ -267,6 +273,7 @@ func (r *Replica) sendOutput(output *consensus.Output) {
 		r.forwardEntries(forward)
 	}
 	for _, send := range output.Sends {
+		r.announceDistances(send.Peer)
 		r.sendEncoded(send.Peer, send.Message)
 	}
 	for _, request := range output.Requests {

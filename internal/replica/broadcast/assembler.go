@@ -98,7 +98,7 @@ func (a *Assembler) GetStats() Stats { return a.stats }
 // Add processes a shard that sender delivered, and may keep a reference to its
 // message. An error wraps ErrInvalidShard or ErrInconsistent; any other is a bug.
 func (a *Assembler) Add(shard *Shard, sender chain.ValidatorIndex) (Result, error) {
-	if _, isRelay := shard.FindGroup(sender); !isRelay && sender != shard.Key.Leader {
+	if !shard.IsRelay(sender) && sender != shard.Key.Leader {
 		return Result{}, fmt.Errorf("%w: sender %d is neither a relay of index %d nor leader %d", ErrInvalidShard, sender, shard.Index, shard.Key.Leader)
 	}
 	target, isNeeded := a.findAssembly(shard, sender)
@@ -128,7 +128,7 @@ func (a *Assembler) Add(shard *Shard, sender chain.ValidatorIndex) (Result, erro
 	if len(target.received) == shard.DataShards {
 		return a.decodeAssembly(target, shard)
 	}
-	a.chargeBytes(target, getBodyOffset(shard.TotalShards, shard.GroupCount*shard.TotalShards)+len(shard.body))
+	a.chargeBytes(target, getBodyOffset(shard.TotalShards, shard.GroupCount*shard.TotalShards)+len(shard.receiverGroups)+len(shard.body))
 	a.enforceByteLimits(shard.Key.Leader)
 	return Result{Verified: true}, nil
 }

@@ -160,9 +160,9 @@ func TestGroupsShareShards(t *testing.T) {
 		t.Fatalf("%d messages, error %v", len(messages), err)
 	}
 	for position, relay := range makeRelays(12) {
-		group, found := shard.FindGroup(relay)
-		if found != (position%3 == 1) || (found && group != position/3) {
-			t.Fatalf("relay %d has group %d, found %t", relay, group, found)
+		found := shard.IsRelay(relay)
+		if found != (position%3 == 1) || (found && shard.GetRelay(1, chain.ValidatorIndex(position/3)) != relay) {
+			t.Fatalf("relay %d has the wrong group, found %t", relay, found)
 		}
 		result, err := f.assembler.Add(shard, relay)
 		if errors.Is(err, ErrInvalidShard) == found || result.Verified != (position == 1) || result.Data != nil {

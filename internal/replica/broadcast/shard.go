@@ -9,7 +9,9 @@
 //	header, the same in every shard:
 //	  kind (1) version (1) era (8) round (4) witness flag and leader (2) data length (4)
 //	  data shard count (1) shard count n (1) group count g (1)
-//	  relays, by group and then by shard index (2gn) Merkle root (32)
+//	  relays, by group and then by shard index (2gn)
+//	  only in version 3: the group of each receiver, by shard index and then by validator
+//	  Merkle root (32)
 //	leader's signature over the chain id and the header (64)
 //	index (1)
 //	Merkle proof, leaf level first (32 * ceil(log2 n))
@@ -39,8 +41,10 @@ const (
 	// witnessFlag is the bit of the leader field that encodes Key.IsWitness.
 	witnessFlag = 1 << 15
 
-	formatVersion = 2
-	hashSize      = len(chain.Hash{})
+	// A header of assignedFormatVersion has the receivers' groups, and one of formatVersion has none.
+	formatVersion         = 2
+	assignedFormatVersion = 3
+	hashSize              = len(chain.Hash{})
 )
 
 var (
@@ -74,38 +78,52 @@ type Shard struct {
 
 	signature           chain.Signature
 	header, proof, body []byte
-	// encodedRelays is the relay list within header.
-	encodedRelays []byte
+	// encodedRelays and receiverGroups are within header. The latter is empty if the leader assigned none.
+	encodedRelays, receiverGroups []byte
 }
 
-// FindGroup returns the group to which relay forwards this shard.
-func (s *Shard) FindGroup(relay chain.ValidatorIndex) (group int, found bool) {
+func (s *Shard) getGroupRelay(index, group int) chain.ValidatorIndex {
+	return chain.ValidatorIndex(binary.BigEndian.Uint16(s.encodedRelays[2*(group*s.TotalShards+index):]))
+}
+
+// IsRelay reports whether validator forwards this shard to a group.
+func (s *Shard) IsRelay(validator chain.ValidatorIndex) bool {
 	for group := range s.GroupCount {
-		if binary.BigEndian.Uint16(s.encodedRelays[2*(group*s.TotalShards+s.Index):]) == uint16(relay) {
-			return group, true
+		if s.getGroupRelay(s.Index, group) == validator {
+			return true
 		}
 	}
-	return 0, false
+	return false
+}
+
+// GetRelay returns the relay that forwards the shard with index to receiver. By default each index
+// groups the receivers differently, so few receivers have the same relays.
+func (s *Shard) GetRelay(index int, receiver chain.ValidatorIndex) chain.ValidatorIndex {
+	group := int(receiver) + index*(int(receiver)/s.GroupCount)
+	if len(s.receiverGroups) != 0 {
+		group = int(s.receiverGroups[index*len(s.receiverGroups)/s.TotalShards+int(receiver)])
+	}
+	return s.getGroupRelay(index, group%s.GroupCount)
 }
 
 // Encode returns totalShards messages that start with kind. Any dataShards of them
 // yield data. relays holds totalShards relays for each group: relays[i] forwards
 // message i%totalShards to group i/totalShards. Only the leader may appear in
-// relays more than once.
+// relays more than once. receiverGroups is empty or comes from Topology.AssignReceivers.
 func Encode(network *chain.Network, signer chain.Signer, key Key, data []byte, dataShards, totalShards int,
-	relays []chain.ValidatorIndex, kind byte) ([][]byte, error) {
+	relays []chain.ValidatorIndex, kind byte, receiverGroups ...byte) ([][]byte, error) {
 	return BuildShards(network, signer, key, len(data), dataShards, totalShards, relays, kind,
-		func(bodies [][]byte) error { return encodeBodies(bodies, data, dataShards) })
+		func(bodies [][]byte) error { return encodeBodies(bodies, data, dataShards) }, receiverGroups...)
 }
 
 // BuildShards is Encode for the shard bodies that fillBodies writes into zeroed buffers.
 func BuildShards(network *chain.Network, signer chain.Signer, key Key, dataLength, dataShards, totalShards int,
-	relays []chain.ValidatorIndex, kind byte, fillBodies func(bodies [][]byte) error) ([][]byte, error) {
+	relays []chain.ValidatorIndex, kind byte, fillBodies func(bodies [][]byte) error, receiverGroups ...byte) ([][]byte, error) {
 	if err := validateShape(network, key, dataLength, dataShards, totalShards, relays); err != nil {
 		return nil, fmt.Errorf("encode broadcast: %w", err)
 	}
 	bodySize := getBodySize(dataLength, dataShards)
-	bodyOffset := getBodyOffset(totalShards, len(relays))
+	bodyOffset := getBodyOffset(totalShards, len(relays)) + len(receiverGroups)
 	messages, bodies := make([][]byte, totalShards), make([][]byte, totalShards)
 	for index := range messages {
 		messages[index] = make([]byte, bodyOffset+bodySize)
@@ -123,7 +141,7 @@ func BuildShards(network *chain.Network, signer chain.Signer, key Key, dataLengt
 		}
 	}
 	tree := buildTree(leaves[:totalShards])
-	header := appendHeader(nil, kind, key, dataLength, dataShards, totalShards, relays, tree.getRoot())
+	header := appendHeader(nil, kind, key, dataLength, dataShards, totalShards, relays, tree.getRoot(), receiverGroups...)
 	signature := signer.Sign(buildSigningMessage(network, header))
 	for index, message := range messages {
 		prefix := append(append(message[:0], header...), signature[:]...)
@@ -136,8 +154,9 @@ func BuildShards(network *chain.Network, signer chain.Signer, key Key, dataLengt
 func DecodeShard(network *chain.Network, message []byte) (*Shard, error) {
 	reader := codec.NewReader(message)
 	reader.ReadUint8() // The caller dispatches on the kind.
-	if version := reader.ReadUint8(); version != formatVersion {
-		reader.Failf("version %d, expected %d", version, formatVersion)
+	version := reader.ReadUint8()
+	if version != formatVersion && version != assignedFormatVersion {
+		reader.Failf("version %d, expected %d or %d", version, formatVersion, assignedFormatVersion)
 	}
 	era, round, leader := chain.Era(reader.ReadUint64()), chain.Round(reader.ReadUint32()), reader.ReadUint16()
 	shard := &Shard{Key: Key{era, round, chain.ValidatorIndex(leader &^ witnessFlag), leader&witnessFlag != 0}}
@@ -149,6 +168,9 @@ func DecodeShard(network *chain.Network, message []byte) (*Shard, error) {
 	relays := make([]chain.ValidatorIndex, 0, MaxRelays)
 	for encoded := range slices.Chunk(shard.encodedRelays, 2) {
 		relays = append(relays, chain.ValidatorIndex(binary.BigEndian.Uint16(encoded)))
+	}
+	if version == assignedFormatVersion {
+		shard.receiverGroups = reader.ReadBytes(shard.TotalShards * network.Validators.Len())
 	}
 	shard.Root = chain.ReadHash(reader)
 	shard.header = message[:len(message)-reader.Len()]
@@ -201,8 +223,13 @@ func validateShape(network *chain.Network, key Key, dataLength, dataShards, tota
 	return nil
 }
 
-func appendHeader(buffer []byte, kind byte, key Key, dataLength, dataShards, totalShards int, relays []chain.ValidatorIndex, root chain.Hash) []byte {
-	buffer = append(buffer, kind, formatVersion)
+func appendHeader(buffer []byte, kind byte, key Key, dataLength, dataShards, totalShards int,
+	relays []chain.ValidatorIndex, root chain.Hash, receiverGroups ...byte) []byte {
+	version := byte(formatVersion)
+	if len(receiverGroups) != 0 {
+		version = assignedFormatVersion
+	}
+	buffer = append(buffer, kind, version)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(key.Era))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(key.Round))
 	leader := uint16(key.Leader)
@@ -215,7 +242,7 @@ func appendHeader(buffer []byte, kind byte, key Key, dataLength, dataShards, tot
 	for _, relay := range relays {
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(relay))
 	}
-	return append(buffer, root[:]...)
+	return append(append(buffer, receiverGroups...), root[:]...)
 }
 
 // buildSigningMessage hashes more than 64 bytes, so it never collides with a tree node.

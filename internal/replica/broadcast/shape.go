@@ -1,0 +1,54 @@
+package broadcast
+
+import "math"
+
+const (
+	// messageCostBytes is the number of bytes that cost as much to send or receive as one more message.
+	messageCostBytes = 40 << 10
+	// relayLossRate is the share of withholding relays for which a shape is chosen.
+	relayLossRate = 0.135
+	// receiverCostFactor weighs a receiver's work against a relay's, because all validators of a machine receive at once.
+	receiverCostFactor = 5
+	// minCandidateCount is the fewest relays among which losses can be treated as independent.
+	minCandidateCount = 6
+	// maxDirectBytes is the most that a leader sends in total without relays.
+	maxDirectBytes = 384 << 10
+)
+
+// Shape is the Reed-Solomon code of one broadcast. Each shard has GroupCount relays, which share the receivers.
+type Shape struct{ DataShards, TotalShards, GroupCount int }
+
+// CountRelays returns the number of relays that s needs.
+func (s Shape) CountRelays() int { return s.TotalShards * s.GroupCount }
+
+// ChooseShape returns the shape that spreads size bytes soonest among those with which a receiver
+// fails to decode with a probability of at most maxFailureRate. It returns false if the leader
+// should send directly. journal/dissemination.md has the cost model.
+func ChooseShape(size, receiverCount, candidateCount int, maxFailureRate float64) (best Shape, isCoded bool) {
+	if size*receiverCount <= maxDirectBytes || candidateCount < minCandidateCount {
+		return Shape{}, false
+	}
+	bestCost := math.MaxInt
+	maxRelayCount := min(candidateCount, MaxRelays)
+	for totalShards := 1; totalShards <= min(maxRelayCount, MaxShards); totalShards++ {
+		dataShards := totalShards - countLostShards(totalShards, maxFailureRate)
+		for groupCount := 1; dataShards > 0 && groupCount*totalShards <= maxRelayCount; groupCount++ {
+			// The leader, a relay and a receiver handle their messages one after the other.
+			messageCount := groupCount*totalShards + receiverCount/groupCount + receiverCostFactor*totalShards
+			if cost := messageCount * (messageCostBytes + size/dataShards); cost < bestCost {
+				best, bestCost = Shape{dataShards, totalShards, groupCount}, cost
+			}
+		}
+	}
+	return best, bestCost != math.MaxInt
+}
+
+// countLostShards returns the smallest count that the losses among totalShards exceed with a probability of at most maxFailureRate.
+func countLostShards(totalShards int, maxFailureRate float64) (lostCount int) {
+	probability := math.Pow(1-relayLossRate, float64(totalShards))
+	for tail := 1 - probability; tail > maxFailureRate; tail -= probability {
+		probability *= float64(totalShards-lostCount) / float64(lostCount+1) * relayLossRate / (1 - relayLossRate)
+		lostCount++
+	}
+	return lostCount
+}

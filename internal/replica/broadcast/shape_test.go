@@ -1,0 +1,35 @@
+package broadcast
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+func TestChosenShapesKeepTheFailureRate(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	const trialCount, maxFailureRate = 20000, 0.01
+	for _, validatorCount := range []int{4, 10, 40, 300, 1000} {
+		for _, size := range []int{100, 20 << 10, 35 << 10, 100 << 10, 300 << 10, 2 << 20} {
+			shape, isCoded := ChooseShape(size, validatorCount-1, validatorCount-2, maxFailureRate)
+			if expected := validatorCount > 4 && size*(validatorCount-1) > maxDirectBytes; isCoded != expected {
+				t.Fatalf("%d bytes for %d validators: isCoded is %t", size, validatorCount, isCoded)
+			}
+			failureCount := 0
+			for range trialCount {
+				receivedCount := 0
+				for range shape.TotalShards {
+					if random.Float64() >= relayLossRate {
+						receivedCount++
+					}
+				}
+				if receivedCount < shape.DataShards {
+					failureCount++
+				}
+			}
+			t.Logf("%d bytes for %d validators: %+v, %d failures", size, validatorCount, shape, failureCount)
+			if failureCount > 1.25*maxFailureRate*trialCount || shape.CountRelays() > min(validatorCount-2, MaxRelays) {
+				t.Fail()
+			}
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
+)
+
+const (
+	// kindDistances is followed by the sender's broadcast.Distances.
+	kindDistances = transport.FirstOptionalKind + 16
+	// distanceMeasurementInterval is the time between two readings of the round-trip times.
+	distanceMeasurementInterval = 10 * time.Second
+	// distanceAnnouncementInterval is the time after which a peer gets the distances again.
+	distanceAnnouncementInterval = 2 * time.Minute
+)
+
+// topologyState holds the distances from which a leader assigns receivers to relays.
+type topologyState struct {
+	// topology has no entry for this node while its peers are all near.
+	topology            broadcast.Topology
+	nextMeasurementTime time.Duration
+	// nextAnnouncementTimes is indexed by validator.
+	nextAnnouncementTimes []time.Duration
+}
+
+func newTopologyState(validatorCount int) topologyState {
+	return topologyState{
+		topology:              make(broadcast.Topology, validatorCount),
+		nextAnnouncementTimes: make([]time.Duration, validatorCount),
+	}
+}
+
+func (r *Replica) measureDistances() {
+	if r.config.MeasureRoundTrip == nil || r.now < r.nextMeasurementTime {
+		return
+	}
+	r.nextMeasurementTime = r.now + distanceMeasurementInterval
+	distances := make(broadcast.Distances, r.validators.Len())
+	for index := range distances {
+		distances[index] = broadcast.UnknownDistance
+		if roundTrip, isKnown := r.config.MeasureRoundTrip(transport.PeerID(index)); isKnown {
+			distances[index] = broadcast.ToDistance(roundTrip)
+		}
+	}
+	if distances.IsLocal() {
+		distances = nil
+	}
+	r.topology[r.self] = distances
+}
+
+// announceDistances precedes a unit for collector, so that both travel in one packet.
+func (r *Replica) announceDistances(collector chain.ValidatorIndex) {
+	r.measureDistances()
+	if distances := r.topology[r.self]; distances != nil && r.now >= r.nextAnnouncementTimes[collector] {
+		r.nextAnnouncementTimes[collector] = r.now + distanceAnnouncementInterval
+		r.sendEncoded(collector, append([]byte{kindDistances}, distances...))
+	}
+}
+
+func (r *Replica) handleDistances(peer transport.PeerID, distances broadcast.Distances) {
+	if count := r.validators.Len(); int(peer) >= count || len(distances) != count {
+		r.penalizePeer(peer, fmt.Errorf("%w: %d distances, expected %d from a validator", codec.ErrMalformed, len(distances), count))
+		return
+	}
+	r.topology[peer] = distances
+}
