@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"time"
 )
 
 // By default the heap goal is twice the live heap, which grows through an era and then drops. The
@@ -20,28 +21,54 @@ const (
 	runtimeHeapMinimum = 4 << 20
 )
 
+const (
+	// A core counts as shared once the process has waited minRunQueueWait for it, and twice as long as it has run.
+	minRunQueueWait = 500 * time.Millisecond
+	// sharedCoreCheckInterval doubles up to maxSharedCoreCheckInterval.
+	sharedCoreCheckInterval    = 250 * time.Millisecond
+	maxSharedCoreCheckInterval = 8 * time.Second
+)
+
 var heapGoalOnce sync.Once
 
-// configureHeap sets the memory limit and the heap goal of the process, except
-// where the environment variables GOMEMLIMIT and GOGC do.
+// configureHeap sets the memory limit, and the constant heap goal once the process turns out to share
+// its core, where a page fault delays several nodes. GOMEMLIMIT and GOGC take precedence.
 func configureHeap(memoryLimit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimit)
 	}
 	if os.Getenv("GOGC") == "" {
-		heapGoalOnce.Do(func() {
-			goal := uint64(min(defaultHeapGoal, debug.SetMemoryLimit(-1)/3*2))
-			prefaultHeap(goal)
-			maintainHeapGoal(goal)
-		})
+		heapGoalOnce.Do(func() { watchForSharedCore(sharedCoreCheckInterval) })
 	}
+}
+
+func watchForSharedCore(interval time.Duration) {
+	if isCoreShared(readSchedulerTimes()) {
+		setConstantHeapGoal()
+		return
+	}
+	time.AfterFunc(interval, func() { watchForSharedCore(min(2*interval, maxSharedCoreCheckInterval)) })
+}
+
+func isCoreShared(runTime, waitTime time.Duration) bool {
+	return waitTime >= max(minRunQueueWait, 2*runTime)
+}
+
+func setConstantHeapGoal() {
+	goal := uint64(min(defaultHeapGoal, debug.SetMemoryLimit(-1)/3*2))
+	runtime.GC()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	// The heap has already used twice the live bytes.
+	prefaultHeap(goal - min(goal, 2*samples[0].Value.Uint64()))
+	maintainHeapGoal(goal)
 }
 
 // prefaultHeap makes size bytes of free heap resident, so that the first load does not wait for page
 // faults. The runtime never unmaps heap memory, so the advice outlasts the allocation.
 func prefaultHeap(size uint64) {
 	// The runtime releases free memory in proportion to a drop of the heap goal.
-	// With 0 percent, the goal of the second collection is size, as it is afterwards.
+	// With 0 percent, the goal of the second collection is about what it is afterwards.
 	debug.SetGCPercent(0)
 	memory := make([]byte, size)
 	adviseHugePages(memory)

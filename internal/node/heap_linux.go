@@ -1,6 +1,25 @@
 package node
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
 
 // adviseHugePages asks for transparent huge pages in memory. The kernel may refuse.
 func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+
+// readSchedulerTimes returns how long the process's threads have run, and waited for a core.
+// It omits a thread whose statistics are unreadable.
+func readSchedulerTimes() (runTime, waitTime time.Duration) {
+	threads, _ := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		if times, err := thread.Schedstat(); err == nil {
+			runTime += time.Duration(times.RunningNanoseconds)
+			waitTime += time.Duration(times.WaitingNanoseconds)
+		}
+	}
+	return runTime, waitTime
+}

@@ -2,4 +2,8 @@
 
 package node
 
+import "time"
+
 func adviseHugePages([]byte) {}
+
+func readSchedulerTimes() (runTime, waitTime time.Duration) { return 0, 0 }

@@ -2,15 +2,15 @@ package node
 
 import (
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"testing"
 	"time"
 )
 
 func TestHeapGoalIsConstantUntilTheLiveHeapNeedsMore(t *testing.T) {
-	t.Setenv("GOGC", "")
-	t.Setenv("GOMEMLIMIT", "")
-	configureHeap(192 << 20)
+	debug.SetMemoryLimit(192 << 20)
+	setConstantHeapGoal()
 	for _, liveBytes := range []int{0, 30 << 20, 90 << 20, 10 << 20} {
 		retained := make([]byte, liveBytes)
 		samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
