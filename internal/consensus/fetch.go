@@ -237,6 +237,7 @@ func (c *Core) isBlockedOnFork(pending *admission.Pending) bool {
 
 func (c *Core) sendUnitRequest(peer chain.ValidatorIndex, request *wire.UnitRequest) {
 	c.sendMessage(peer, c.encodeMessage(request))
+	c.peers[peer].statedEquivocatorCount = len(c.forks.ListEquivocators())
 	c.config.Counters.UnitRequestsSent++
 }
 

@@ -122,6 +122,8 @@ type peerState struct {
 	claimsEvidenceUntil time.Duration
 	// accusedUntil is the end of the period in which the evidence against it is requested.
 	accusedUntil time.Duration
+	// statedEquivocatorCount is the number of equivocators in the last unit request to it.
+	statedEquivocatorCount int
 	// nextBundleSlot is the lowest slot of a bundle of it that is still expected.
 	nextBundleSlot chain.Slot
 	// awaitedRoundCount is one above the last round that it has led with an awaited bundle, or 0.

@@ -60,6 +60,7 @@ func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened
 			maxCost = peers.Work.GetMaxCost()
 			c.peers[peer].nextBundleSlot = header.Body.GetSlot() + 1
 			c.peers[peer].awaitedRoundCount = message.GetLeaderRound() + 1
+			peers.Work.GrantTokens(c.now, peer, len(message.Payload)/payloadBytesPerToken)
 		}
 		message.Batch = c.screenBatch(&screened, message.Batch, maxCost)
 	case *wire.UnitResponse:

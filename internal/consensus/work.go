@@ -20,6 +20,8 @@ const (
 	entriesPerToken = 128
 	// duplicatesPerToken is the number of items that are decoded and dropped for a token.
 	duplicatesPerToken = 8
+	// payloadBytesPerToken refunds the shards of an awaited bundle, so that full blocks do not drain their leader.
+	payloadBytesPerToken = 4 << 10
 	// A batch of up to maxUnscreenedBytes is decoded for any peer; the transport limits their number.
 	maxUnscreenedBytes = 2 << 10
 )
@@ -104,6 +106,11 @@ func getBatch(message wire.Message) wire.Batch {
 func (c *Core) computeWastedCost(handled *inbound) int {
 	if _, isEvidence := handled.message.(*wire.EvidenceResponse); isEvidence {
 		// Each response with a cost has exposed a validator, which happens once.
+		return 0
+	}
+	_, isResponse := handled.message.(*wire.UnitResponse)
+	if isResponse && c.peers[handled.peer].statedEquivocatorCount != len(c.forks.ListEquivocators()) {
+		// Evidence that the request did not state can make a whole honest page useless.
 		return 0
 	}
 	c.messageCount++

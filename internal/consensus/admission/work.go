@@ -116,6 +116,11 @@ func (b *WorkBudget) RefundCharge(now time.Duration, charge Charge, wastedCost i
 	}
 }
 
+// GrantTokens gives peer tokens for large messages.
+func (b *WorkBudget) GrantTokens(now time.Duration, peer chain.ValidatorIndex, tokenCount int) {
+	b.peers[peer].large.ReturnTokens(now, int64(tokenCount))
+}
+
 // GetUsage returns the used fraction of the budget of peer.
 func (b *WorkBudget) GetUsage(now time.Duration, peer chain.ValidatorIndex) float64 {
 	return b.peers[peer].large.GetUsage(now)
