@@ -43,3 +43,9 @@ The run at 300 with separate collections did not finish within 280 s of real tim
 
 We had expected merging to be enough. But two such leaders in a row stall the round, and every stalled validator then collected for the first peer that polled it. What remains
 is several attacks in succession, after which three collectors each broadcast a bundle of 350 KB.
+
+## Who collects
+
+Any peer can claim to lack a fork. Each rule that we tried first let hostile peers start a collection at every node, once per exposed equivocator: a random delay (the first release),
+any timeout, any stall. Reading the code found the last gap, without a run: a hostile leader could cause a timeout and then request every validator's units while refusing offers. Now about eight volunteers
+collect on request, and so does a leader within eight rounds of the equivocator's last unit or after a timeout. Everyone else does so only in a stalled round, as a collector or for one.

@@ -28,7 +28,8 @@ type endorsementState struct {
 	// tipCollections has at most one collection for own tips per page. An endorser may need
 	// the units of one page before it endorses the next, so they must not wait for each other.
 	tipCollections []*collection
-	// isVolunteer is the result of drawVolunteer for volunteerAttempt.
+	// isVolunteer is drawn when the era begins, and for each attempt of a stalled round.
+	// volunteerAttempt is the last attempt that was considered.
 	isVolunteer      bool
 	volunteerAttempt int
 	// windowCollection is the last collection for an own unit, or nil.
@@ -101,7 +102,8 @@ func (c *Core) getWindowCertificate(previous *dag.Unit) *dag.WindowCertificate {
 		c.config.Counters.WindowCollections++
 		// A unit that needs a certificate has at least one window of units below it.
 		unit := c.graph.GetAncestor(previous, previous.Sequence-(previous.Sequence+1)%window)
-		active = c.newCollection(dag.ComputeWindowDigest(unit.ID), &wire.WindowRequest{Sequence: unit.Sequence, UnitID: unit.ID})
+		request := &wire.WindowRequest{Sequence: unit.Sequence, UnitID: unit.ID}
+		active = c.newCollection(dag.ComputeWindowDigest(unit.ID), request)
 		active.windowUnit = unit
 		c.windowCollection = active
 	}

@@ -51,6 +51,7 @@ func (c *Core) beginFetch() {
 		c.isBehind, c.fetchAt = true, c.now
 	}
 	c.requestBanEvidence()
+	c.drawVolunteer()
 }
 
 // isPulling reports whether the node is behind and has begun or made progress within synchronizationTimeout.
@@ -143,7 +144,8 @@ func (c *Core) isOfAwaitedBundle(pending *admission.Pending) bool {
 // The node has probably missed the broadcast before that slot, and with it a payload.
 func (c *Core) findBlockedSlot(blocked []*admission.Pending) (lowest chain.Slot) {
 	for _, pending := range blocked {
-		if slot := pending.Candidate.Header.Body.GetSlot(); c.isOfAwaitedBundle(pending) && (lowest == 0 || slot < lowest) {
+		slot := pending.Candidate.Header.Body.GetSlot()
+		if c.isOfAwaitedBundle(pending) && (lowest == 0 || slot < lowest) {
 			lowest = slot
 		}
 	}
@@ -151,7 +153,8 @@ func (c *Core) findBlockedSlot(blocked []*admission.Pending) (lowest chain.Slot)
 }
 
 // markHolders marks the peers that are preferred for the dependencies of the recent units in blocked. A leader is
-// preferred only for a fork, which it proves at once. It is busy, and nearly every peer holds what else its bundle needs.
+// preferred only for a fork, which it proves at once. It is busy,
+// and nearly every peer holds what else its bundle needs.
 func (c *Core) markHolders(blocked []*admission.Pending) []bool {
 	isHolder := make([]bool, c.validators.Len())
 	hasBundle := slices.ContainsFunc(blocked, c.isOfAwaitedBundle)
@@ -317,7 +320,8 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 	return err
 }
 
-// RankVoter ranks peer for a request for the payload of block. An honest validator holds the payloads that it has voted for.
+// RankVoter ranks peer for a request for the payload of block.
+// An honest validator holds the payloads that it has voted for.
 func (c *Core) RankVoter(block *dag.Block, peer chain.ValidatorIndex) requester.Rank {
 	// A vote for a block that is orphaned now may be a few units back.
 	unit := c.graph.GetLatest(peer)

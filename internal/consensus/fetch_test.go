@@ -92,9 +92,15 @@ func TestForkRequestStartsACollectionOnlyInAVolunteer(t *testing.T) {
 	// The requester holds the only earlier unit.
 	request.Have[core.config.Self] = 1
 	request.HeadIDs = []wire.ShortID{wire.ComputeShortID(0, &core.graph.GetUnits()[0].ID)}
+	core.isVolunteer = false
+	expireRound(core)
+	ownRequest := *request
+	ownRequest.OwnUnitCount = 3
+	handleMessage(core, core.listCollectors()[0], &ownRequest)
+	buildResponses(t, core)
 	handleMessage(core, peer, request)
 	if responses := buildResponses(t, core); len(responses) != 1 || len(core.accusedList) != 0 {
-		t.Fatalf("%d responses and %d evidence requests in a timely round, expected 1 and 0", len(responses), len(core.accusedList))
+		t.Fatalf("%d responses and %d evidence requests after one timeout, expected 1 and 0", len(responses), len(core.accusedList))
 	}
 
 	for !core.isVolunteer {

@@ -60,8 +60,9 @@ func NewPeers(validators *chain.ValidatorSet, isConnected func(chain.ValidatorIn
 		}
 	}
 	return &Peers{
-		Work:     admission.NewWorkBudget(validators),
-		Payloads: requester.New[chain.Hash](buildConfig(maxPayloadRequests, maxPayloadRequestsPerPeer, minRequestTimeout)),
+		Work: admission.NewWorkBudget(validators),
+		Payloads: requester.New[chain.Hash](buildConfig(
+			maxPayloadRequests, maxPayloadRequestsPerPeer, minRequestTimeout)),
 		units:    requester.New[singleKey](buildConfig(1, 1, minRequestTimeout)),
 		evidence: requester.New[singleKey](buildConfig(1, 1, minRequestTimeout)),
 		ownUnits: requester.New[chain.ValidatorIndex](buildConfig(maxOwnUnitRequests, 1, minRequestTimeout)),

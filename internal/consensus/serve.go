@@ -72,15 +72,21 @@ func (c *Core) BuildResponse(
 	if stored.SlotLimit != 0 && response.IsComplete {
 		response.Payloads = listLastPayloads(stored.page, findPayload)
 	}
-	if len(unproven) == 0 || !c.mustProve(stored, unproven[0]) {
+	if len(unproven) == 0 || !c.canSign() {
+		return c.encodeMessage(response), cost, false
+	}
+	mustCollect := c.mustCollect(request.Peer, stored, unproven[0])
+	if !mustCollect && !c.mayOffer(stored, unproven[0]) {
 		return c.encodeMessage(response), cost, false
 	}
 	c.closeChains(request.Peer, unproven)
 	// A tip is fixed, and may be signed, once the evidence is recorded and synced.
-	isOpen := func(unit *dag.Unit) bool { return !c.graph.IsFaulty(unit.Creator) }
-	if len(c.output.Evidence) == 0 && !isOpen(unproven[0]) {
+	if len(c.output.Evidence) == 0 && c.graph.IsFaulty(unproven[0].Creator) {
 		if offer := c.buildOffer(stored, unproven); offer != nil {
 			return offer, cost, false
+		}
+		if !mustCollect {
+			return c.encodeMessage(response), cost, false
 		}
 		c.collectOwnTips(wire.GetTipPage(unproven[0].Sequence))
 	}
@@ -94,10 +100,13 @@ func (c *Core) BuildResponse(
 // buildUnitResponse returns the oldest units that the requester lacks. A unit of an equivocator is included only
 // as a dependency of another validator's unit. The response ends before unproven, the
 // units of the page whose proof this node lacks.
-func (c *Core) buildUnitResponse(request *unitRequest, maxBytes int) (response *wire.UnitResponse, unproven []*dag.Unit) {
+func (c *Core) buildUnitResponse(
+	request *unitRequest, maxBytes int,
+) (response *wire.UnitResponse, unproven []*dag.Unit) {
 	response = &wire.UnitResponse{IsOwnUnits: request.OwnUnitCount != 0}
 	if probes := c.listProbes(request); len(probes) != 0 {
-		response.Batch = c.buildBatch(probes[:c.countPageUnits(probes, maxBytes, c.forks.GetGrant)], nil, c.forks.GetGrant)
+		probes = probes[:c.countPageUnits(probes, maxBytes, c.forks.GetGrant)]
+		response.Batch = c.buildBatch(probes, nil, c.forks.GetGrant)
 		return response, nil
 	}
 	getGrant := c.selectGrants(request)
@@ -193,7 +202,8 @@ func (c *Core) listMissingUnits(request *unitRequest) (units []*dag.Unit, isComp
 	next := first
 	for ; next < len(all) && len(units) < maxPageUnits; next++ {
 		unit := all[next]
-		if !isEquivocator(unit.Creator) && !isHeld(unit) && (request.SlotLimit == 0 || unit.Body.GetSlot() < request.SlotLimit) {
+		isInRange := request.SlotLimit == 0 || unit.Body.GetSlot() < request.SlotLimit
+		if isInRange && !isEquivocator(unit.Creator) && !isHeld(unit) {
 			units = append(units, unit)
 		}
 	}

@@ -17,7 +17,8 @@ const (
 	maxOfferedTips = 8
 	// maxOfferWait is the longest wait for further offers before a collection starts.
 	maxOfferWait = 150 * time.Millisecond
-	// offerCollectionTimeout ends a collection for offers. Their signers then collect for themselves, for as long again.
+	// offerCollectionTimeout ends a collection for offers. Their signers then collect for themselves,
+	// for as long again.
 	offerCollectionTimeout = 3 * time.Second
 )
 
@@ -26,7 +27,8 @@ const (
 //  1. A collector requests the units of each validator whose unit is blocked on a fork.
 //  2. That validator responds with an offer: the units, and its signed tips instead of a proof.
 //  3. The collector gets one endorsement per validator for all offers, and then admits their units.
-//  4. An endorser that knows another tip of a signer returns that instead. The collector starts again without that signer.
+//  4. An endorser that knows another tip of a signer returns that instead.
+//     The collector starts again without that signer.
 //
 // Endorsers check each signer's tips as they would in a request of that signer, so the bound on forks is the same.
 type offerState struct {
@@ -40,7 +42,8 @@ type offerState struct {
 	refusesOffersUntil time.Duration
 }
 
-// buildOffer returns a response with the whole page of request and the tips for unproven, or nil if that exceeds a limit.
+// buildOffer returns a response with the whole page of request and the tips for unproven,
+// or nil if that exceeds a limit.
 func (c *Core) buildOffer(request *unitRequest, unproven []*dag.Unit) []byte {
 	page := wire.GetTipPage(unproven[0].Sequence)
 	set := c.forks.BuildTipSet(c.config.Self, page)
@@ -64,8 +67,11 @@ func (c *Core) buildOffer(request *unitRequest, unproven []*dag.Unit) []byte {
 		grants[tip.Equivocator] = c.forks.BuildOwnGrant(tip, unendorsed)
 	}
 	proofs := admission.BuildProofs(unproven, func(unit *dag.Unit) *admission.Grant { return grants[unit.Creator] })
-	offer := &wire.TipOffer{SignedTips: wire.SignTips(*set, c.config.Start.ID, c.config.Signer), Branches: proofs[0].Branches}
-	encoded := c.encodeMessage(&wire.UnitResponse{Batch: c.buildPage(request, units, false), IsOwnUnits: true, Offer: offer})
+	signed := wire.SignTips(*set, c.config.Start.ID, c.config.Signer)
+	encoded := c.encodeMessage(&wire.UnitResponse{
+		Batch: c.buildPage(request, units, false), IsOwnUnits: true,
+		Offer: &wire.TipOffer{SignedTips: signed, Branches: proofs[0].Branches},
+	})
 	if len(encoded) > wire.MaxOfferBytes {
 		return nil
 	}
@@ -79,7 +85,9 @@ func (c *Core) acceptsOffer(peer chain.ValidatorIndex) bool {
 func (c *Core) receiveOffer(peer chain.ValidatorIndex, response *wire.UnitResponse) {
 	state, set := &c.peers[peer], &response.Offer.Set
 	// The endorsers may have to fetch the evidence from this node.
-	lacksEvidence := slices.ContainsFunc(set.Tips, func(tip wire.Tip) bool { return c.findEvidence(tip.Equivocator) == nil })
+	lacksEvidence := slices.ContainsFunc(set.Tips, func(tip wire.Tip) bool {
+		return c.findEvidence(tip.Equivocator) == nil
+	})
 	isValid := set.Signer == peer && len(set.Tips) <= maxOfferedTips && c.isPageReached(set.Page) && !lacksEvidence
 	outcome := requester.OutcomeEmpty
 	if isValid && state.offer == nil && c.acceptsOffer(peer) {
@@ -169,8 +177,10 @@ func (c *Core) admitOffers(offerers []chain.ValidatorIndex, endorsed *admission.
 	for _, peer := range offerers {
 		response := c.peers[peer].offer
 		c.peers[peer].offer = nil
-		proof := &wire.TipProof{Set: endorsed.Set, Endorsements: endorsed.Endorsements, Branches: response.Offer.Branches}
-		if err := c.receiveBatch(peer, append(wire.Batch{{Proof: proof}}, response.Batch...), sourceResponse); err != nil {
+		proof := &wire.TipProof{Set: endorsed.Set, Endorsements: endorsed.Endorsements}
+		proof.Branches = response.Offer.Branches
+		batch := append(wire.Batch{{Proof: proof}}, response.Batch...)
+		if err := c.receiveBatch(peer, batch, sourceResponse); err != nil {
 			c.penalizePeer(peer, err)
 		}
 		c.config.Counters.TipOffersMerged++

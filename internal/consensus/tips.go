@@ -10,29 +10,36 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
-// volunteerCount is the mean number of validators that prove forks in each attempt of a stalled round, beside the leaders.
-const volunteerCount = 6
+const (
+	// volunteerCount is the mean number of validators that prove any fork on request.
+	volunteerCount = 8
+	// recentChainRounds is the age of an equivocator's last unit up to which leaders prove its chain.
+	recentChainRounds = 8
+)
 
-// drawVolunteer decides by weight, once per attempt, whether this node is a volunteer.
+// drawVolunteer decides by weight whether this node is a volunteer.
 func (c *Core) drawVolunteer() {
-	attempt := c.pacemaker.GetAttempt()
-	if attempt == c.volunteerAttempt {
-		return
-	}
-	c.volunteerAttempt = attempt
 	share := float64(c.validators.Weights[c.config.Self]) / float64(c.validators.TotalWeight)
-	c.isVolunteer = c.isStalled() && c.config.Random.Float64() < volunteerCount*share
+	c.isVolunteer = c.config.Random.Float64() < volunteerCount*share
 }
 
-// mustProve reports whether request makes this node get a proof for fork. A collection costs two messages per validator,
-// so only leaders and volunteers collect. Other validators offer their tips to a leader that needs their units.
-func (c *Core) mustProve(request *unitRequest, fork *dag.Unit) bool {
+// mustCollect reports whether a request of peer makes this node collect endorsements for fork. A collection
+// costs two messages per validator, and any peer can claim to lack a fork, so few nodes may respond that way.
+func (c *Core) mustCollect(peer chain.ValidatorIndex, request *unitRequest, fork *dag.Unit) bool {
 	units := c.graph.GetChain(c.config.Self)
 	isProposal := func(unit *dag.Unit) bool { return unit.Body.Phase == chain.PhaseProposal }
 	hasLed := slices.ContainsFunc(units[max(0, len(units)-pendingRounds):], isProposal)
+	hasSentBundle := hasLed || (c.base != nil && c.base.Creator == c.config.Self)
+	isRecent := c.graph.GetLatest(fork.Creator).Body.Round+recentChainRounds >= c.round
+	isNeededByCollector := request.OwnUnitCount != 0 && slices.Contains(c.listCollectors(), peer)
+	return c.isVolunteer || (hasSentBundle && (isRecent || c.hasTimedOut())) ||
+		(c.isStalled() && (c.isCollecting() || isNeededByCollector))
+}
+
+// mayOffer reports whether the round may be waiting for the own units that request names, which depend on fork.
+func (c *Core) mayOffer(request *unitRequest, fork *dag.Unit) bool {
 	followsEquivocator := c.base != nil && (c.isExposed(c.base.Creator) || c.base.Creator == fork.Creator)
-	isNeeded := request.OwnUnitCount != 0 && (followsEquivocator || c.hasTimedOut())
-	return c.canSign() && (hasLed || isNeeded || c.isCollecting() || c.isVolunteer)
+	return request.AcceptsOffer && (followsEquivocator || c.hasTimedOut())
 }
 
 // closeChains fetches or records the evidence against the creators of units, which holder claims to hold.
@@ -85,7 +92,12 @@ func (c *Core) startTipCollection(page wire.TipPage, offerers []chain.ValidatorI
 }
 
 func (c *Core) advanceTipCollections() {
-	c.drawVolunteer()
+	if attempt := c.pacemaker.GetAttempt(); attempt != c.volunteerAttempt {
+		c.volunteerAttempt = attempt
+		if c.isStalled() {
+			c.drawVolunteer()
+		}
+	}
 	for _, active := range slices.Clone(c.tipCollections) {
 		if signatures := active.GetQuorum(); signatures != nil {
 			endorsed := &admission.EndorsedSet{Set: *active.tipSet, Endorsements: signatures}
@@ -114,12 +126,14 @@ func (c *Core) removeTipCollection(removed *collection) {
 	c.resumeUnitRequests()
 }
 
-// isPageReached reports whether a unit whose dependencies are held can be in page: a chain has at most two units per round.
+// isPageReached reports whether a unit whose dependencies are held can be in page:
+// a chain has at most two units per round.
 func (c *Core) isPageReached(page wire.TipPage) bool {
 	return page != wire.Unpaged && chain.Round(page.GetFirstSequence()/2) <= c.highestRound+1
 }
 
-// recordTips makes the tips of signed the only ones of their signer, unless it returns an earlier set that contradicts them.
+// recordTips makes the tips of signed the only ones of their signer,
+// unless it returns an earlier set that contradicts them.
 func (c *Core) recordTips(signed *wire.SignedTips) (conflict *wire.SignedTips) {
 	conflict, isNew := c.endorser.CheckTips(&signed.Set)
 	if isNew {
@@ -157,7 +171,8 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 		return
 	}
 	// A set from the log has no signature. The random samples of all endorsers cover the others.
-	conflicts = slices.DeleteFunc(conflicts, func(signed wire.SignedTips) bool { return signed.Signature == chain.Signature{} })
+	isUnsigned := func(signed wire.SignedTips) bool { return signed.Signature == chain.Signature{} }
+	conflicts = slices.DeleteFunc(conflicts, isUnsigned)
 	for len(conflicts) > wire.MaxConflictCount {
 		index := c.config.Random.IntN(len(conflicts))
 		conflicts = slices.Delete(conflicts, index, index+1)

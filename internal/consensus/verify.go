@@ -111,19 +111,22 @@ func (c *Core) checkOwnUnits(peer chain.ValidatorIndex, batch wire.Batch) error 
 	unitCount := 0
 	for _, item := range batch {
 		if item.Proof != nil || (item.Unit != nil && item.Unit.Header.Creator != peer) {
-			return fmt.Errorf("%w: validator %d sent a proof or another validator's unit without a request", chain.ErrInvalid, peer)
+			return fmt.Errorf("%w: validator %d sent a proof or another validator's unit without a request",
+				chain.ErrInvalid, peer)
 		}
 		if item.Unit != nil {
 			unitCount++
 		}
 	}
 	if limit := c.getMaxOwnUnits(); unitCount > limit {
-		return fmt.Errorf("%w: validator %d sent %d units at once, the limit is %d", chain.ErrInvalid, peer, unitCount, limit)
+		return fmt.Errorf("%w: validator %d sent %d units at once, the limit is %d",
+			chain.ErrInvalid, peer, unitCount, limit)
 	}
 	return nil
 }
 
-// screenBatch returns the items of batch that are still of use. Once their cost exceeds maxCost, it returns batch itself.
+// screenBatch returns the items of batch that are still of use. Once their cost exceeds maxCost,
+// it returns batch itself.
 func (c *Core) screenBatch(screened *Screened, batch wire.Batch, maxCost int) wire.Batch {
 	capacity := min(len(batch), maxCost+1)
 	screened.checks, screened.itemCosts = make([]chain.SignatureCheck, 0, capacity), make([]int32, 0, capacity)
@@ -179,7 +182,8 @@ func (c *Core) screenUnit(screened *Screened, unit *dag.Candidate) bool {
 		screened.checks = append(screened.checks, header.GetSignatureCheck(c.validators))
 	}
 	if window := unit.Window; window != nil {
-		screened.checks = window.Signatures.AppendSignatureChecks(screened.checks, c.validators, dag.ComputeWindowDigest(window.UnitID))
+		digest := dag.ComputeWindowDigest(window.UnitID)
+		screened.checks = window.Signatures.AppendSignatureChecks(screened.checks, c.validators, digest)
 	}
 	if unit.Block != nil {
 		for _, evidence := range unit.Block.Evidence {
@@ -232,7 +236,8 @@ func Verify(verifier chain.Verifier, messages []Screened) (verified []Verified, 
 	invalid := sigverify.FindInvalid(verifier, groups)
 	for index, screened := range messages {
 		if slices.Contains(invalid, index) {
-			cause := fmt.Errorf("%w: bad signature in a message of kind %d", chain.ErrInvalid, screened.message.GetKind())
+			cause := fmt.Errorf("%w: bad signature in a message of kind %d",
+				chain.ErrInvalid, screened.message.GetKind())
 			penalties = append(penalties, Penalty{screened.peer, cause})
 		} else if screened.message != nil {
 			verified = append(verified, Verified{screened.inbound})

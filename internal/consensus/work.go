@@ -102,7 +102,8 @@ func getBatch(message wire.Message) wire.Batch {
 	return nil
 }
 
-// computeWastedCost returns the part of the cost of a handled message that has added nothing to the DAG or the evidence.
+// computeWastedCost returns the part of the cost of a handled message that has
+// added nothing to the DAG or the evidence.
 func (c *Core) computeWastedCost(handled *inbound) int {
 	if _, isEvidence := handled.message.(*wire.EvidenceResponse); isEvidence {
 		// Each response with a cost has exposed a validator, which happens once.
@@ -135,7 +136,8 @@ func (c *Core) computeWastedCost(handled *inbound) int {
 		case item.Column != nil:
 			for position := range item.Column.Members {
 				member := &item.Column.Members[position]
-				if int(member.Sequence) < len(c.graph.GetChain(member.Creator)) && c.markRefunded(member.Creator, member.Sequence) {
+				isAccepted := int(member.Sequence) < len(c.graph.GetChain(member.Creator))
+				if isAccepted && c.markRefunded(member.Creator, member.Sequence) {
 					wastedCost--
 				}
 			}

@@ -17,7 +17,9 @@ const maxLiveResponseBytes = 8 << 10
 func (r *Replica) GetScheduler() *scheduler.Scheduler { return r.scheduler }
 
 // enqueueResponse queues a response and returns 0, or returns the time after which peer may retry.
-func (r *Replica) enqueueResponse(peer chain.ValidatorIndex, class scheduler.Class, build scheduler.Builder) time.Duration {
+func (r *Replica) enqueueResponse(
+	peer chain.ValidatorIndex, class scheduler.Class, build scheduler.Builder,
+) time.Duration {
 	return r.scheduler.EnqueueResponse(r.now, transport.PeerID(peer), class, build)
 }
 
@@ -78,5 +80,6 @@ func (r *Replica) sendResponse(peer transport.PeerID, message []byte) {
 
 // getBudgetUsage returns the used fraction of the fullest budget of peer.
 func (r *Replica) getBudgetUsage(now time.Duration, peer chain.ValidatorIndex) float64 {
-	return max(r.peers.Work.GetUsage(now, peer), r.scheduler.GetUsage(now, transport.PeerID(peer), scheduler.ClassFetch))
+	responseUsage := r.scheduler.GetUsage(now, transport.PeerID(peer), scheduler.ClassFetch)
+	return max(r.peers.Work.GetUsage(now, peer), responseUsage)
 }

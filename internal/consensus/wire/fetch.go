@@ -59,7 +59,8 @@ func (*UnitRequest) GetKind() Kind { return KindUnitRequest }
 func (m *UnitRequest) appendBody(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(appendEntries(buffer, m.Have, nil), uint64(m.OwnUnitCount))
 	buffer = binary.AppendUvarint(buffer, uint64(m.SlotLimit))
-	buffer = binary.BigEndian.AppendUint64(codec.AppendBool(codec.AppendBool(buffer, m.NeedsHeads), m.AcceptsOffer), m.Salt)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, m.NeedsHeads), m.AcceptsOffer)
+	buffer = binary.BigEndian.AppendUint64(buffer, m.Salt)
 	return appendShortIDs(appendShortIDs(buffer, m.HeadIDs), m.KnownIDs)
 }
 

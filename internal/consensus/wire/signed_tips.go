@@ -28,7 +28,8 @@ func (s *TipSet) ComputeSignerDigest(eraID chain.Hash) chain.Hash {
 
 // SignTips signs set with the key of its signer.
 func SignTips(set TipSet, eraID chain.Hash, signer chain.Signer) SignedTips {
-	return SignedTips{set, signer.Sign(chain.BuildSigningMessage(chain.DomainEndorsement, set.ComputeSignerDigest(eraID)))}
+	message := chain.BuildSigningMessage(chain.DomainEndorsement, set.ComputeSignerDigest(eraID))
+	return SignedTips{set, signer.Sign(message)}
 }
 
 // Append appends the encoding.

@@ -273,12 +273,19 @@ func (r *run) splitWithRollback(attackerCount int, start, duration time.Duration
 func TestRestartKeepsBlocksThatWereReportedBeforeTheEvidence(t *testing.T) {
 	t.Parallel()
 	// The power loss drops the unsynced block only with some seeds.
-	for seed := range uint64(6) {
-		runRestartAfterEvidence(t, seed)
+	caseCount := 0
+	for seed := uint64(0); seed < 20 && caseCount < 6; seed++ {
+		if runRestartAfterEvidence(t, seed) {
+			caseCount++
+		}
+	}
+	if caseCount < 6 {
+		t.Errorf("a block was final at 10%% only in %d of 20 seeds, expected at least 6", caseCount)
 	}
 }
 
-func runRestartAfterEvidence(t *testing.T, seed uint64) {
+// runRestartAfterEvidence reports whether a block was still final at 10% only when the evidence was recorded.
+func runRestartAfterEvidence(t *testing.T, seed uint64) (hasSuchBlock bool) {
 	t.Helper()
 	scenario := newLongEraScenario(10)
 	scenario.Seed = seed
@@ -297,13 +304,12 @@ func runRestartAfterEvidence(t *testing.T, seed uint64) {
 			}
 		})
 		r.runWhen(func() bool { return len(subject.evidence) == 2 }, func() {
-			if subject.heights[10] == subject.heights[chain.NetworkThreshold] {
-				t.Error("no block is final at 10% only")
-			}
+			hasSuchBlock = subject.heights[10] > subject.heights[chain.NetworkThreshold]
 			r.addFault(Fault{Kind: FaultPowerLoss, Nodes: []int{9}, Duration: 100 * time.Millisecond})
 		})
 	}
 	if result := runChecked(t, scenario); result.Nodes[9].Status.State != replica.StateVoting {
 		t.Errorf("the restarted node is %s, expected %s", result.Nodes[9].Status.State, replica.StateVoting)
 	}
+	return hasSuchBlock
 }
