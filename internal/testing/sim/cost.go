@@ -19,8 +19,9 @@ type Costs struct {
 	MaxSlowdownPercent int
 	// Step is charged for each call of Advance, and Sync for each one that signs.
 	Step, Sync time.Duration
-	// Packet is charged at both ends for the messages that one step sends to one peer in succession.
-	Packet time.Duration
+	// SentPacket and ReceivedPacket are charged for the messages that one step sends to one peer in
+	// succession. SentPacket includes the acknowledgment.
+	SentPacket, ReceivedPacket time.Duration
 	// SentKiB and ReceivedKiB are charged for the bytes of messages.
 	SentKiB, ReceivedKiB time.Duration
 	// SignatureBatch is charged for each call of the verifier. Signature is charged for each of
@@ -35,10 +36,11 @@ type Costs struct {
 func GetTestbedCosts() Costs {
 	return Costs{
 		NodesPerCore: 5, MaxSlowdownPercent: 60,
-		Step: 30 * time.Microsecond, Sync: 400 * time.Microsecond, Packet: 120 * time.Microsecond,
-		SentKiB: 11 * time.Microsecond, ReceivedKiB: 7 * time.Microsecond,
-		SignatureBatch: 45 * time.Microsecond, Signature: 10 * time.Microsecond,
-		PayloadKiB: 45 * time.Microsecond,
+		Step: 30 * time.Microsecond, Sync: 400 * time.Microsecond,
+		SentPacket: 260 * time.Microsecond, ReceivedPacket: 120 * time.Microsecond,
+		SentKiB: 7 * time.Microsecond, ReceivedKiB: 5 * time.Microsecond,
+		SignatureBatch: 45 * time.Microsecond, Signature: 7 * time.Microsecond,
+		PayloadKiB: 42 * time.Microsecond,
 	}
 }
 
@@ -125,14 +127,14 @@ type packetTracker struct {
 	time time.Duration
 }
 
-// recordMessage returns the packet cost of a message: zero if the last one had the same peer and time.
-func (p *packetTracker) recordMessage(peer transport.PeerID, sentAt time.Duration, costs *Costs) time.Duration {
+// recordMessage returns packetCost, or zero if the last message had the same peer and time.
+func (p *packetTracker) recordMessage(peer transport.PeerID, sentAt, packetCost time.Duration) time.Duration {
 	previous := *p
 	*p = packetTracker{peer, sentAt}
 	if previous == *p {
 		return 0
 	}
-	return costs.Packet
+	return packetCost
 }
 
 // chargedVerifier charges its node for signature checks.

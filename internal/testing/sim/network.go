@@ -62,7 +62,7 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	traffic.MessageCount++
 	traffic.ByteCount += uint64(len(message))
 	costs := &run.scenario.Costs
-	e.chargeCPU(e.sentPackets.recordMessage(peer, run.now, costs) + scaleByKiB(costs.SentKiB, len(message)))
+	e.chargeCPU(e.sentPackets.recordMessage(peer, run.now, costs.SentPacket) + scaleByKiB(costs.SentKiB, len(message)))
 	// Live messages wait only for live messages; bulk messages wait for both lanes.
 	start := max(e.getCompletionTime()+e.sendDelay, e.uplinkFreeAt[transport.LaneLive], e.uplinkFreeAt[lane])
 	e.uplinkFreeAt[lane] = start + time.Duration(int64(len(message)+framingBytes)*int64(time.Second)/e.spec.Bandwidth)
@@ -134,7 +134,7 @@ func (r *run) deliverMessage(delivery event) {
 		receiver.inbox = append(receiver.inbox, delivery)
 	default:
 		costs := &r.scenario.Costs
-		packetCost := receiver.receivedPackets.recordMessage(delivery.sender, delivery.sentAt, costs)
+		packetCost := receiver.receivedPackets.recordMessage(delivery.sender, delivery.sentAt, costs.ReceivedPacket)
 		receiver.chargeCPU(packetCost + scaleByKiB(costs.ReceivedKiB, len(delivery.message)))
 		receiver.handleMessage(delivery.sender, delivery.message)
 	}
