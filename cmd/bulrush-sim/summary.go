@@ -1,12 +1,37 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/testing/sim"
 )
+
+// listedSeedCount is the length of each list of slow seeds.
+const listedSeedCount = 8
+
+// resumption describes one passed run.
+type resumption struct {
+	seed       uint64
+	roundCount int
+	duration   time.Duration
+}
+
+func (r resumption) String() string {
+	return fmt.Sprintf("%d:%d/%.1fs", r.seed, r.roundCount, r.duration.Seconds())
+}
+
+// insertSlowest returns the listedSeedCount runs of slowest and added with the highest keys.
+func insertSlowest(slowest []resumption, added resumption, getKey func(resumption) int64) []resumption {
+	slowest = append(slowest, added)
+	slices.SortFunc(slowest, func(first, second resumption) int {
+		return cmp.Or(cmp.Compare(getKey(second), getKey(first)), cmp.Compare(first.seed, second.seed))
+	})
+	return slowest[:min(len(slowest), listedSeedCount)]
+}
 
 // summary shows what a range of seeds has covered.
 type summary struct {
@@ -22,6 +47,8 @@ type summary struct {
 	maxResumeTime  time.Duration
 	maxStoredForks int
 	longestGap     time.Duration
+
+	slowestByRounds, slowestByTime []resumption
 }
 
 func newSummary() *summary {
@@ -45,6 +72,9 @@ func (s *summary) addResult(result *sim.Result) {
 	} {
 		s.events[name] += count
 	}
+	resumed := resumption{result.Scenario.Seed, result.ResumeRounds, result.ResumeTime}
+	s.slowestByRounds = insertSlowest(s.slowestByRounds, resumed, func(r resumption) int64 { return int64(r.roundCount) })
+	s.slowestByTime = insertSlowest(s.slowestByTime, resumed, func(r resumption) int64 { return int64(r.duration) })
 	s.longestGap = max(s.longestGap, result.LongestGap)
 	s.resumeRounds[result.ResumeRounds]++
 	s.resumeSeconds[result.ResumeTime/time.Second]++
@@ -56,4 +86,5 @@ func (s *summary) writeTo(output io.Writer) {
 	fmt.Fprintf(output, "faults: %v\nevents: %v\n", s.faults, s.events)
 	fmt.Fprintf(output, "runs by rounds to resume, from 0: %v; by seconds: %v; longest time to resume: %s; longest finality gap: %s; most stored forks: %d\n",
 		s.resumeRounds, s.resumeSeconds, s.maxResumeTime.Round(time.Millisecond), s.longestGap.Round(time.Millisecond), s.maxStoredForks)
+	fmt.Fprintf(output, "slowest seeds by rounds: %v\nslowest seeds by time: %v\n", s.slowestByRounds, s.slowestByTime)
 }

@@ -137,7 +137,7 @@ func (g generator) drawAttackers(weights []chain.Weight) (attackers []int) {
 	return attackers
 }
 
-// newTestbedScenario returns a pipelined network with equal weights and the shipped
+// newTestbedScenario returns a network with equal weights and the shipped
 // timeouts, and a random 40/300 of its validators. A validatorCount of 0 means 60.
 func newTestbedScenario(seed uint64, validatorCount int) (*Scenario, []int) {
 	if validatorCount == 0 {

@@ -55,19 +55,27 @@ func TestRandomAttacksKeepPromises(t *testing.T) {
 	}
 }
 
-// In these seeds a bare quorum heals at an era's last block. With pipelined rounds only, each exceeds MaxResumeRounds.
-func TestBareQuorumResumesAcrossEraChange(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{13317, 21872, 43412, 54764, 86144} {
-		runChecked(t, GenerateAttackScenario(seed, 0))
-	}
-}
-
-// In these seeds an attacker's replica halts before any honest node holds evidence against it.
+// The attacker's first forks are lost, and evidence that only it holds then halts its replica.
 func TestHaltedAttackerStillEquivocates(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{8558, 81302, 98010} {
-		runChecked(t, GenerateAttackScenario(seed, 0))
+	for _, behavior := range []string{"late_forks", "forked_proposals"} {
+		scenario := NewScenario(1, 4).addAttackers(1, behavior)
+		scenario.script = func(r *run) {
+			attacker := r.nodes[0]
+			hasForked := func() bool { return attacker.attackStats.ForksSigned.Load() > 0 }
+			r.dropsMessage = func(sender, _ *node, _ []byte) bool { return sender == attacker && hasForked() }
+			r.runWhen(hasForked, func() {
+				era := attacker.getStatus().Era
+				_, evidence, _ := wire.Decode(r.network, encodeOwnEvidence(r.network, attacker))
+				r.sendMessage(r.nodes[1], attacker, wire.Encode(era, evidence))
+				r.runWhen(func() bool { return attacker.state == replica.StateHalted && r.frontier.era > era }, func() {
+					if r.dropsMessage = nil; r.isExposed(attacker) {
+						t.Errorf("%s: the attacker was exposed before it halted", behavior)
+					}
+				})
+			})
+		}
+		requireRecords(t, runChecked(t, scenario), 1)
 	}
 }
 
@@ -296,7 +304,6 @@ func runRestartAfterEvidence(t *testing.T, seed uint64) (hasSuchBlock bool) {
 	scenario.script = func(r *run) {
 		subject := r.nodes[9]
 		r.runWhen(func() bool {
-			// Only pipelined rounds leave a block between the two thresholds for a whole round.
 			return r.now > attackStart && r.finalHeight > 8 && subject.getStatus().Attempt == 0 && subject.heights[10] > subject.heights[chain.NetworkThreshold]
 		}, func() {
 			for creator := range chain.ValidatorIndex(2) {

@@ -26,13 +26,13 @@ func newBareQuorumScenario(seed uint64, validatorCount, activeCount int) *Scenar
 	return scenario
 }
 
-// Pipelined rounds alone take 8 rounds in each case, and the second takes over 10 s with congested timeouts.
-func TestLargeBareQuorumResumesAtEraEnd(t *testing.T) {
+// Without witness steps, 67 of 100 validators take 8 rounds.
+func TestBareQuorumResumesAtEraEnd(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
 		seed                        uint64
 		validatorCount, activeCount int
-	}{{0, 100, 67}, {1, 102, 69}} {
+	}{{0, 4, 3}, {1, 7, 5}, {2, 13, 9}, {3, 31, 21}, {0, 100, 67}, {1, 102, 69}} {
 		result := runChecked(t, newBareQuorumScenario(test.seed, test.validatorCount, test.activeCount))
 		if result.ResumeRounds > 6 || result.ResumeTime > 5*time.Second {
 			t.Errorf("%+v: resumed after %d rounds and %s, expected at most 6 and 5s", test, result.ResumeRounds, result.ResumeTime)

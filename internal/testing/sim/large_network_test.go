@@ -7,10 +7,10 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
-// largeValidatorCount is the smallest network that avoids full rounds and standby leaders.
+// largeValidatorCount is large enough for broadcasts through relays.
 const largeValidatorCount = 65
 
-func TestLargeNetworkReplacesASilentLeaderWithoutAStandby(t *testing.T) {
+func TestSilentLeaderCostsOneTimeoutAndOneMessageEach(t *testing.T) {
 	t.Parallel()
 	scenario := NewScenario(1, largeValidatorCount)
 	var silent *node

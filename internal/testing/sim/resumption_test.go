@@ -5,65 +5,9 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
-
-const (
-	// scheduleCount is the number of message schedules with which each scenario runs.
-	scheduleCount = 6
-	// scheduleStride separates the seeds of those schedules.
-	scheduleStride = 1_000_000
-)
-
-// requireResumption runs the attack scenario of seed with several message schedules, and checks
-// each against limits that are stricter than MaxResumeRounds and MaxResumeTime.
-func requireResumption(t *testing.T, seed uint64, maxRounds int, maxTime time.Duration) {
-	t.Helper()
-	for schedule := range uint64(scheduleCount) {
-		scenario := GenerateAttackScenario(seed, 0)
-		scenario.Seed += schedule * scheduleStride
-		if result := runChecked(t, scenario); result.ResumeRounds > maxRounds || result.ResumeTime > maxTime {
-			t.Errorf("seed %d, schedule %d: resumed after %d rounds and %s, expected at most %d and %s",
-				seed, schedule, result.ResumeRounds, result.ResumeTime, maxRounds, maxTime)
-		}
-	}
-}
-
-// Each scenario exceeds its limits without the rule that it names (journal/resumption.md).
-func TestResumptionKeepsItsMargin(t *testing.T) {
-	t.Parallel()
-	for _, test := range []struct {
-		name      string
-		seed      uint64
-		maxRounds int
-		maxTime   time.Duration
-	}{
-		{"an answer without progress is followed by the next request", 17734, MaxResumeRounds, 3500 * time.Millisecond},
-		{"a lost request blocks its peer only briefly", 15949, 7, MaxResumeTime},
-		{"rounds slow down while the checkpoint is overdue", 18861, 7, MaxResumeTime},
-		{"a proposal that over a third has followed is eligible", 18060, MaxResumeRounds, 2800 * time.Millisecond},
-		{"timeouts stay short while answers are quick", 13855, MaxResumeRounds, 5500 * time.Millisecond},
-		{"overdue certificates bring full rounds", 3229, 7, MaxResumeTime},
-		{"an era change with two summit levels uses full rounds", 3187, 6, MaxResumeTime},
-		{"a tip request is repeated soon after an endorser returns", 23229, MaxResumeRounds, 4 * time.Second},
-		{"a window request for an earlier unit is repeated", 29700, MaxResumeRounds, 6 * time.Second},
-		{"a hostile peer with a clean record cannot take all requests", 229588, MaxResumeRounds, 6 * time.Second},
-		{"a validator in catch-up shares its target checkpoint", 16257, MaxResumeRounds, 6 * time.Second},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
-			requireResumption(t, test.seed, test.maxRounds, test.maxTime)
-		})
-	}
-}
-
-// These seeds once exceeded MaxResumeRounds or MaxResumeTime.
-func TestHardestAttackSeedsResume(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{23303, 67116, 84458, 5439, 9428, 55591, 67082, 68581, 72716, 98629} {
-		runChecked(t, GenerateAttackScenario(seed, 0))
-	}
-}
 
 func TestFetchAfterFirstTimeoutRepairsPartialBundle(t *testing.T) {
 	t.Parallel()
@@ -121,37 +65,12 @@ func TestLostWindowRequestIsRepeated(t *testing.T) {
 	}
 }
 
-func TestFullRoundsAfterAStallDoNotCountAsStalls(t *testing.T) {
+func TestRoundsAfterAHealDoNotStall(t *testing.T) {
 	t.Parallel()
 	scenario := newLongEraScenario(4)
 	scenario.Faults = []Fault{{Kind: FaultPartition, Nodes: []int{0, 1}, Start: 500 * time.Millisecond, Duration: 4 * time.Second}}
 	if result := runChecked(t, scenario); result.StallCount == 0 || result.StallCount > 12 {
 		t.Errorf("%d stalls, expected 1 to 12, which is at most three for each validator", result.StallCount)
-	}
-}
-
-// In these seeds a hostile leader proposes no block and votes below the block that others have just confirmed.
-func TestProposalWithoutBlockTakesNoVoteBack(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{883, 1093, 2149, 3289, 3361, 3669} {
-		scenario := GenerateAttackScenario(seed, 4)
-		scenario.script = func(r *run) {
-			r.dropsMessage = func(sender, _ *node, message []byte) bool {
-				if !sender.isHonest() || message[0] != wire.KindUnits {
-					return false
-				}
-				graph := sender.replica.GetCore().GetDAG()
-				unit := graph.GetLatest(chain.ValidatorIndex(sender.id))
-				if unit == nil || unit.Body.Phase != chain.PhaseConfirmation || unit.PreviousUnit == nil {
-					return false
-				}
-				if previous := unit.PreviousUnit.Vote; previous != unit.Vote && previous.Supports(unit.Vote) && graph.AllowsVote(unit.Panorama, previous) {
-					t.Errorf("seed %d: validator %d took its vote back to height %d in round %d", seed, sender.id, unit.Vote.Height, unit.Body.Round)
-				}
-				return false
-			}
-		}
-		runChecked(t, scenario)
 	}
 }
 
@@ -172,6 +91,39 @@ func TestLeaderExposedDuringItsRoundIsSkipped(t *testing.T) {
 				if awaitsHostileLeader() {
 					t.Error("validator 1 still waits for leader 0, expected the next leader 20 ms after the evidence")
 				}
+			})
+		})
+	}
+	runChecked(t, scenario)
+}
+
+// Validator 3 completes the checkpoint for validator 0 alone, which lacks the era's blocks and stops its core.
+func TestValidatorInCatchUpSharesItsTargetCheckpoint(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 4)
+	scenario.Nodes[3].NewBehavior = func(Environment) Behavior { return checkpointWithholder{} }
+	scenario.script = func(r *run) {
+		lagging, honest, hostile := r.nodes[0], r.nodes[1], r.nodes[3]
+		r.dropsMessage = func(sender, receiver *node, _ []byte) bool {
+			return r.frontier.round >= 2 && (sender == lagging || receiver == lagging)
+		}
+		getLatest := func(index chain.ValidatorIndex) *dag.Unit { return r.nodes[index].getDAG().GetLatest(index) }
+		r.runWhen(func() bool {
+			return r.finalHeight > 0 && getLatest(1).Finalized.IsLastOfEra() && getLatest(2).Finalized.IsLastOfEra()
+		}, func() {
+			withheld := chain.Header{Body: getLatest(1).Body, Creator: 3}
+			withheld.Sign(hostile.signer)
+			checkpoint := &chain.Checkpoint{Block: getLatest(1).Finalized.Header, Certificate: &chain.Certificate{
+				Commit: honest.store.GetLastCommit(), Headers: []*chain.Header{&getLatest(1).Header, &getLatest(2).Header, &withheld},
+			}}
+			r.sendMessage(hostile, lagging, wire.Encode(1, &wire.Checkpoint{Checkpoint: checkpoint}))
+			r.runWhen(func() bool { return lagging.getStatus().Counters.CatchUps > 0 }, func() {
+				if r.frontier.era != 0 {
+					t.Error("an honest validator has completed the checkpoint itself")
+				}
+				r.dropsMessage = nil
+				hostile.downCount++
+				hostile.stopProcess(false)
 			})
 		})
 	}

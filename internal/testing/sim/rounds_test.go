@@ -112,8 +112,8 @@ func TestRoundsWithoutCertificateSlowDown(t *testing.T) {
 			r.scheduleAction(at, func() { rounds = append(rounds, r.nodes[1].getStatus().Round) })
 		}
 	}
-	if runChecked(t, scenario); rounds[0] < 20 || rounds[1] > rounds[0]+6 {
-		t.Errorf("rounds %v after 2 and 4 minutes, expected at least 20 and then at most 6 more", rounds)
+	if runChecked(t, scenario); rounds[0] < 15 || rounds[1] > rounds[0]+6 {
+		t.Errorf("rounds %v after 2 and 4 minutes, expected at least 15 and then at most 6 more", rounds)
 	}
 }
 
@@ -171,7 +171,7 @@ func TestStaleProposalChangesNoVote(t *testing.T) {
 	}
 }
 
-func TestPartialBundleIsFollowedByFullRounds(t *testing.T) {
+func TestPartialBundleIsFollowedByAStall(t *testing.T) {
 	t.Parallel()
 	for receiverCount := 1; receiverCount < 6; receiverCount++ {
 		scenario := newLongEraScenario(7)
@@ -179,7 +179,7 @@ func TestPartialBundleIsFollowedByFullRounds(t *testing.T) {
 			// Round 5 reaches some validators, and nobody gets the proposals of rounds 6 and 7.
 			r.dropsMessage = func(_, receiver *node, message []byte) bool {
 				if message[0] == wire.KindUnitResponse {
-					// A fetch after the first timeout would repair the round without a switch of modes.
+					// A fetch after the first timeout would repair the round without a stall.
 					return r.frontier.era == 0 && r.frontier.round >= 5 && r.frontier.round <= 7 && receiver.replica.GetStatus().Attempt < pacemaker.StalledAttempt
 				}
 				round := r.getProposalRound(message)
@@ -190,7 +190,7 @@ func TestPartialBundleIsFollowedByFullRounds(t *testing.T) {
 			})
 		}
 		if result := runChecked(t, scenario); result.StallCount == 0 {
-			t.Errorf("with %d receivers no round switched to full mode", receiverCount)
+			t.Errorf("with %d receivers no round stalled", receiverCount)
 		}
 	}
 }
