@@ -33,11 +33,11 @@ type complaintState struct {
 	scoredBlock *dag.Block
 }
 
-// judgeTurns records the poor turns of the round that ends with proposal. A stall is no leader's fault.
-func (c *Core) judgeTurns(proposal *dag.Unit, isLate bool) {
+// judgeTurns records the poor turns of the round that ends with the proposal of the leader of
+// rank. A stall is no leader's fault.
+func (c *Core) judgeTurns(proposal *dag.Unit, rank int, isLate bool) {
 	c.poorTurns = slices.DeleteFunc(c.poorTurns, func(old turn) bool { return old.round+chain.MaxComplaintAge <= c.round })
-	rank := slices.Index(c.leaders, proposal.Creator)
-	if c.isStalled() || rank < 0 {
+	if c.isStalled() {
 		return
 	}
 	poorLeaders := c.leaders[:rank]

@@ -88,12 +88,12 @@ func (c *Core) setRequested(active *collection, isRequested bool) {
 	}
 }
 
-// getWindowCertificate returns a certificate for the unit after previous, or nil. Before a
-// timeout it requests none, because a later bundle brings the citations that replace it.
+// getWindowCertificate returns a certificate for the unit after previous, or nil. Before the
+// second timeout it requests none, because a later bundle brings the citations that replace it.
 func (c *Core) getWindowCertificate(previous *dag.Unit) *dag.WindowCertificate {
 	window, active := c.config.Network.Parameters.Window, c.windowCollection
 	if active == nil || active.windowUnit.Sequence+window <= previous.Sequence {
-		if !c.hasTimedOut() {
+		if !c.hasBackupFailed() {
 			return nil
 		}
 		if active != nil {
@@ -143,7 +143,7 @@ func (c *Core) endorseDeferred(hasNewEvidence bool) {
 			c.endorseTips(chain.ValidatorIndex(index), request)
 		}
 	}
-	if c.hasTimedOut() {
+	if c.hasBackupFailed() {
 		c.timedOutRoundCount = c.round + 1
 	}
 	// Every node verifies and stores a window certificate, so none is signed while rounds are timely without it.

@@ -59,7 +59,7 @@ func buildForkRequest(equivocator chain.ValidatorIndex) *wire.UnitRequest {
 
 // expireRound advances the time until the round of core has timed out.
 func expireRound(core *Core) {
-	for !core.hasTimedOut() {
+	for !core.hasBackupFailed() {
 		advanceUntilUnblocked(core, core.now+10*time.Millisecond)
 	}
 }

@@ -36,10 +36,7 @@ func (c *Core) measureProgress() pacemaker.Progress {
 	if c.pacemaker.HasWitnessStep() {
 		progress.Witnesses = c.tallyUnits(chain.PhaseWitness)
 	}
-	// While each round certifies a block, a witness step would only halve the block rate.
-	isPipelineFull := c.certifiedRound > 0 && c.round <= c.certifiedRound+1 && (c.head == nil || !c.head.IsLastOfEra())
-	progress.NeedsWitnessStep = !isPipelineFull && c.allowsWitnessStep() &&
-		c.quorums.NeedsWitnessStep(progress.Units.Expected)
+	progress.NeedsWitnessStep = c.allowsWitnessStep() && c.quorums.NeedsWitnessStep(progress.Units.Arrived)
 	// A leader holds a new certificate before the others do, and clients wait for it.
 	progress.IsIdle = c.hasNothingToOrder() && c.round > c.publishRound
 	progress.HasRoundEnded = c.highestRound >= c.round &&

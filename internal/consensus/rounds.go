@@ -70,6 +70,10 @@ func (c *Core) resumeRounds() {
 // hasTimedOut reports whether the first leader of the round has failed.
 func (c *Core) hasTimedOut() bool { return c.pacemaker.GetAttempt() > 0 }
 
+// hasBackupFailed reports whether the second leader has failed too. Only then may the round lack a
+// quorum, rather than a leader, and justify requests from every validator.
+func (c *Core) hasBackupFailed() bool { return c.pacemaker.GetAttempt() > 1 }
+
 func (c *Core) isStalled() bool { return c.pacemaker.GetAttempt() >= pacemaker.StalledAttempt }
 
 // isCollecting reports whether the node accepts unsolicited units.

@@ -57,8 +57,9 @@ func (c *Core) tryConfirm() bool {
 // completeRound leaves a round whose proposal the node has made or followed. Round 0 has none.
 func (c *Core) completeRound(proposal *dag.Unit) {
 	if proposal != nil {
-		isLate := c.pacemaker.RecordExchange(c.now)
-		c.judgeTurns(proposal, isLate)
+		rank := slices.Index(c.leaders, proposal.Creator)
+		isLate := c.pacemaker.RecordExchange(c.now, rank)
+		c.judgeTurns(proposal, rank, isLate)
 		c.head = proposal.Vote
 		c.setBase(proposal)
 	}
@@ -143,7 +144,7 @@ func (c *Core) tryFollowWitness() bool {
 		witness := c.graph.GetLatest(leader)
 		if witness == nil || witness.Body.GetSlot() != chain.NewSlot(c.round-1, chain.PhaseWitness) ||
 			c.graph.IsFaulty(leader) || !c.graph.AllowsRound(witness.Panorama, c.round) ||
-			!c.quorums.NeedsWitnessStep(c.tallyUnits(chain.PhaseProposal).Expected) {
+			!c.quorums.NeedsWitnessStep(witness.Panorama.MaxRoundWeight) {
 			continue
 		}
 		if c.signRoundWitness(c.round-1, c.buildJoinedPanorama(witness)) != nil {
@@ -155,13 +156,15 @@ func (c *Core) tryFollowWitness() bool {
 	return false
 }
 
-// allowsWitnessStep excludes round 1, because the units of round 0 vote for no block.
+// allowsWitnessStep excludes round 1, because the units of round 0 vote for no block. It also
+// excludes rounds that each certify a block, in which the step would only halve the block rate.
 func (c *Core) allowsWitnessStep() bool {
-	return c.round > 1 && !c.pacemaker.HasWitnessStep() && c.canOccupy(c.round-1, chain.PhaseWitness)
+	isPipelineFull := c.certifiedRound > 0 && c.round <= c.certifiedRound+1 && (c.head == nil || !c.head.IsLastOfEra())
+	return c.round > 1 && !isPipelineFull && !c.pacemaker.HasWitnessStep() && c.canOccupy(c.round-1, chain.PhaseWitness)
 }
 
 func (c *Core) recordWitnessStep(witness *dag.Unit) {
-	c.pacemaker.RecordWitnessStep(c.now)
+	c.pacemaker.RecordWitnessStep(c.now, slices.Index(c.leaders, witness.Creator))
 	c.setBase(witness)
 	c.expectations = c.expectations[:0]
 	c.forwardEntries(c.listNewCollectors())

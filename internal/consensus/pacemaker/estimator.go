@@ -17,7 +17,7 @@ const (
 )
 
 // DelayEstimator estimates the duration of a round with one of the better leaders. Each round has
-// one sample and one first leader, so a third of the weight does not reach the percentile.
+// one sample and one leader, so a third of the weight does not reach the percentile.
 //
 // A sudden load slows every round, and the timeout must follow before backup leaders add to the load.
 // So the estimate also grows while all of the latest rounds are slow. One fast round undoes that.

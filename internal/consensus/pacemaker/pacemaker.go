@@ -140,6 +140,8 @@ type roundState struct {
 	// are a quorum. quorumAttempt is the attempt at quorumAt.
 	quorumAt, witnessQuorumAt time.Duration
 	quorumAttempt             int
+	// attemptStarts has the start of each attempt that adds some of chain.MaxLeaderCount collectors.
+	attemptStarts [5]time.Duration
 	// timeoutAt ends the attempt.
 	timeoutAt      time.Duration
 	hasSharedUnits bool
@@ -187,6 +189,7 @@ func (p *Pacemaker) EnterRound(now time.Duration, start RoundStart) {
 		start: start, enteredAt: now, timeoutAt: now + p.GetTimeout(),
 		collectingAt: NoDeadline, witnessStepAt: NoDeadline, quorumAt: NoDeadline, witnessQuorumAt: NoDeadline,
 	}
+	p.attemptStarts[0] = now
 	if p.start.IsIdle {
 		p.timeoutAt += p.config.Timing.IdleRound
 	}
@@ -224,24 +227,30 @@ func (p *Pacemaker) AdvanceRound(now time.Duration, progress *Progress) Duty {
 
 // RecordWitnessStep records that the validator has broadcast a witness as leader, or has responded
 // to one. The proposal needs a second exchange, so the timeout restarts.
-func (p *Pacemaker) RecordWitnessStep(now time.Duration) {
+func (p *Pacemaker) RecordWitnessStep(now time.Duration, leaderRank int) {
 	p.assertInvariant(!p.HasWitnessStep(), "second witness step")
-	p.RecordExchange(now)
+	p.RecordExchange(now, leaderRank)
 	p.witnessStepAt = now
 	p.timeoutAt = max(p.timeoutAt, now+p.GetTimeout())
 }
 
-// RecordExchange gives the estimator the time since the round or its witness step began. The caller
-// calls it when the validator has proposed or confirmed. It returns whether the leader was late.
-func (p *Pacemaker) RecordExchange(now time.Duration) (isLate bool) {
-	duration := now - p.enteredAt
+// RecordExchange records that the validator has made or followed a broadcast of the leader of
+// leaderRank, and returns whether that leader was late. The estimator gets the time since the
+// validator sent it its unit, so the timeouts of failed leaders do not lengthen later ones.
+func (p *Pacemaker) RecordExchange(now time.Duration, leaderRank int) (isLate bool) {
+	attempt := getFirstAttempt(leaderRank)
+	// A backup leader may have fetched its quorum, and then measures nothing.
+	if attempt > p.attempt || (attempt > 0 && leaderRank == p.start.OwnRank) {
+		return false
+	}
+	duration := now - p.attemptStarts[attempt]
 	switch {
 	case p.HasWitnessStep():
-		duration = now - p.witnessStepAt
+		duration = min(duration, now-p.witnessStepAt)
 	case p.backoff != backoffNone || (p.start.IsIdle && p.attempt == 0):
 		return false
 	case p.start.IsIdle:
-		duration -= p.config.Timing.IdleRound
+		duration = min(duration, now-p.enteredAt-p.config.Timing.IdleRound)
 	}
 	isLate = duration > p.GetTimeout()*latePercent/100
 	if duration > 0 {
@@ -252,6 +261,9 @@ func (p *Pacemaker) RecordExchange(now time.Duration) (isLate bool) {
 
 func (p *Pacemaker) beginNextAttempt(now time.Duration) {
 	p.attempt++
+	if p.attempt < len(p.attemptStarts) {
+		p.attemptStarts[p.attempt] = now
+	}
 	p.timeoutAt = max(p.timeoutAt, now+p.getAttemptDuration())
 	if p.step == StepFollowing && p.isCollector() {
 		p.becomeCollector(now)

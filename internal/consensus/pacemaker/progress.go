@@ -2,9 +2,6 @@ package pacemaker
 
 import "github.com/bulrush-network/bulrush/internal/chain"
 
-// maxPipelinedLevels is the highest level count of a summit for which rounds have no witness step.
-const maxPipelinedLevels = 2
-
 // Progress is the pacemaker's only view of the DAG and the network.
 type Progress struct {
 	// Units counts the units of the previous round, and Witnesses its witnesses. The caller may
@@ -56,7 +53,7 @@ func (t QuorumTable) GetRequiredWeight(weight chain.Weight) chain.Weight {
 	return min(weight, t[min(t.CountLevels(weight), len(t))-1])
 }
 
-// NeedsWitnessStep reports whether activeWeight needs so many levels that a round should add two.
-func (t QuorumTable) NeedsWitnessStep(activeWeight chain.Weight) bool {
-	return t.CountLevels(activeWeight) > maxPipelinedLevels
+// NeedsWitnessStep reports whether a summit of weight needs several levels, of which a round can then add two.
+func (t QuorumTable) NeedsWitnessStep(weight chain.Weight) bool {
+	return t.CountLevels(weight) > 1
 }

@@ -138,6 +138,10 @@ func (p *Pacemaker) getTurnTime(progress *Progress) time.Duration {
 	if p.quorumAttempt <= getFirstAttempt(rank)+1 {
 		earlierTurnCount -= getFirstAttempt(rank)
 	}
+	// An honest validator has confirmed another proposal, so its payload can be fetched.
+	if progress.HasRoundEnded {
+		earlierTurnCount++
+	}
 	return max(p.enteredAt+minRound, p.collectingAt+p.scaleEstimate(backupWaitPercent),
 		p.quorumAt+p.getTurnsDuration(earlierTurnCount))
 }

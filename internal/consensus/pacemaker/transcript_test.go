@@ -30,7 +30,7 @@ func newTranscript() *transcript {
 //	enter [round=N] [rank=N] [leaders=N] [absent=N] [idle]   enters a round, with empty progress
 //	wait for=D [PROGRESS]   follows the deadlines for D, or until the validator must sign
 //	witness-step            calls RecordWitnessStep
-//	confirm                 calls RecordExchange
+//	confirm [rank=N]        calls RecordExchange
 //	rounds count=N [PROGRESS]   leads N rounds and prints their durations
 //	samples ms=(N, ...)     adds samples and prints the timeout after each
 //	return validator=N weight=N, certificate   call RecordReturn and RecordCertificate
@@ -65,9 +65,10 @@ func (s *transcript) runCommand(t *testing.T, command *datadriven.TestData) stri
 		command.ScanArgs(t, "for", &duration)
 		s.followDeadlines(s.now+duration, &output)
 	case "witness-step":
-		s.RecordWitnessStep(s.now)
+		s.RecordWitnessStep(s.now, 0)
 	case "confirm":
-		fmt.Fprintf(&output, "late=%t", s.RecordExchange(s.now))
+		isLate := s.RecordExchange(s.now, readInteger(t, command, "rank", 0))
+		fmt.Fprintf(&output, "late=%t timeout=%s", isLate, s.GetTimeout())
 	case "rounds":
 		for range readInteger(t, command, "count", 1) {
 			s.EnterRound(s.now, RoundStart{Round: s.GetRound() + 1, LeaderCount: chain.MaxLeaderCount})

@@ -12,9 +12,10 @@ import (
 const (
 	// minReporterCount is the fewest blocks that can judge a round.
 	minReporterCount = 4
-	// A turn adds missedTurnStrikes if the chain has no block of it, and else poorTurnStrikes.
+	// A poor turn adds poorTurnStrikes. It adds missedTurnStrikes instead if the chain has no block
+	// of it and the round before was in order, so that no other leader can be the cause.
 	// A turn with a block and too few complaints removes a quarter of the strikes, rounded up.
-	missedTurnStrikes, poorTurnStrikes = 4, 3
+	missedTurnStrikes, poorTurnStrikes = 6, 3
 	// If the block of a poor turn complains of the leader before it, its proposer gets only
 	// successorStrikes and that leader gets predecessorStrikes. A leader can make its successor
 	// late, and nobody else can tell which of the two was the cause.
@@ -23,8 +24,8 @@ const (
 	demotionStrikes = 6
 	// A demotion lasts for the rest of its era and minSuspensionEras more, which doubles with
 	// every strikesPerDoubling above demotionStrikes.
-	minSuspensionEras, strikesPerDoubling = 4, 2
-	maxSuspensionShift                    = 4
+	minSuspensionEras, strikesPerDoubling = 8, 3
+	maxSuspensionShift                    = 3
 	// maxScoredStrikes leaves room to rank the leaders that all have the longest suspension.
 	maxScoredStrikes = 40
 )
@@ -38,7 +39,7 @@ const notDemoted chain.Round = math.MaxUint32
 
 // Scoreboard scores the leaders of one era from a chain of its blocks. A turn is poor if at least
 // half of the blocks of the following chain.MaxComplaintAge rounds complain of it. Their proposers
-// are a sample by weight, so a minority rarely decides one verdict, and a demotion takes two.
+// are a sample by weight, so a minority rarely decides one verdict, and the demotion of a leader with blocks takes two.
 //
 // Invariant: the banned, suspended and demoted validators together have at most a third of the
 // weight, unless the banned alone have more.
@@ -47,9 +48,11 @@ type Scoreboard struct {
 	// blocks holds the added blocks from the last judged round on.
 	blocks []*chain.Block
 	// nextRound is the first round without a verdict.
-	nextRound      chain.Round
-	strikes        []uint8
-	demotionRounds []chain.Round
+	nextRound chain.Round
+	// isLastRoundInOrder is set if the round before it has a block, and complaints in under a quarter of the reports.
+	isLastRoundInOrder bool
+	strikes            []uint8
+	demotionRounds     []chain.Round
 	// hasOffended marks the validators that got strikes in this era and then had at least demotionStrikes.
 	hasOffended    []bool
 	excludedWeight chain.Weight
@@ -106,6 +109,8 @@ func (b *Scoreboard) judgeNextRound() {
 			}
 		}
 	}
+	wasInOrder := b.isLastRoundInOrder
+	b.isLastRoundInOrder = judged != nil && 4*slices.Max(complaintCounts[:]) < reporterCount
 	if reporterCount < minReporterCount {
 		return
 	}
@@ -115,7 +120,7 @@ func (b *Scoreboard) judgeNextRound() {
 		case isPoor && hasBlock && b.complainsOf(judged, previous):
 			b.addStrikes(leader, successorStrikes)
 			b.addStrikes(previous.Proposer, predecessorStrikes)
-		case isPoor && hasBlock:
+		case isPoor && (hasBlock || !wasInOrder):
 			b.addStrikes(leader, poorTurnStrikes)
 		case isPoor:
 			b.addStrikes(leader, missedTurnStrikes)

@@ -68,11 +68,11 @@ func TestPoorLeaderIsDemotedAndRetriedEverMoreRarely(t *testing.T) {
 			ledEras = append(ledEras, era)
 		}
 	}
-	if expected := []int{0, 5, 14, 47}; !slices.Equal(ledEras, expected) || scored.turnCounts[5] > 10 {
+	if expected := []int{0, 9, 26, 59}; !slices.Equal(ledEras, expected) || scored.turnCounts[5] > 10 {
 		t.Fatalf("%d turns in eras %v, expected at most 10 in eras %v", scored.turnCounts[5], ledEras, expected)
 	}
 	scored.complains = func(_, _, _ chain.ValidatorIndex) bool { return false }
-	for range 8 {
+	for range 20 {
 		scored.advanceEra()
 	}
 	if standing := scored.start.Standings[5]; standing != (chain.Standing{}) {
