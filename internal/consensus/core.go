@@ -230,16 +230,6 @@ func (c *Core) sendMessage(peer chain.ValidatorIndex, message []byte) {
 	}
 }
 
-// sendToAll starts after the node's own index, so that no peer is last for every sender.
-func (c *Core) sendToAll(message []byte) {
-	count := c.validators.Len()
-	for offset := 1; offset < count; offset++ {
-		if peer := chain.ValidatorIndex((int(c.config.Self) + offset) % count); !c.isExposed(peer) {
-			c.sendMessage(peer, message)
-		}
-	}
-}
-
 func (c *Core) penalizePeer(peer chain.ValidatorIndex, cause error) {
 	c.output.Penalties = append(c.output.Penalties, Penalty{peer, cause})
 }
