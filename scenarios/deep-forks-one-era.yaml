@@ -1,8 +1,8 @@
-description: 40 colluders send nested bombs of 100,000 forks, long private chains, late forks and forked proposals with full payloads, all within one era so that no ban helps.
+description: 42 colluders send nested bombs of 100,000 forks, long private chains, late forks and forked proposals with full payloads, all within one era so that no ban helps.
 duration: 90s
 parameters: {era_rounds: 2048}
 groups:
-  - {name: honest, count: 250}
+  - {name: honest, count: 248}
   # The bomb doubles with every two colluders, so 100,000 forks need 33 and their sender.
   - name: layered
     count: 34
@@ -27,6 +27,7 @@ groups:
     attacker_hosts: true
     start: 20s
     stagger: 40s
+  - {name: private-proposers, count: 2, behaviors: [private_proposals], attacker_hosts: true}
   - {name: threshold-10, count: 5, threshold: 10}
   - {name: threshold-50, count: 5, threshold: 50}
 load: {rate: 3000}

@@ -1,7 +1,7 @@
-description: 40 colluders send nested bombs of 100,000 forks, long private chains, late forks and forked proposals with full payloads.
+description: 42 colluders send nested bombs of 100,000 forks, long private chains, late forks and forked proposals with full payloads.
 duration: 3m
 groups:
-  - {name: honest, count: 250}
+  - {name: honest, count: 248}
   # The bomb doubles with every two colluders, so 100,000 forks need 33 and their sender.
   - name: layered
     count: 34
@@ -26,6 +26,7 @@ groups:
     attacker_hosts: true
     start: 40s
     stagger: 100s
+  - {name: private-proposers, count: 2, behaviors: [private_proposals], attacker_hosts: true}
   - {name: threshold-10, count: 5, threshold: 10}
   - {name: threshold-50, count: 5, threshold: 50}
 load: {rate: 3000}
