@@ -73,3 +73,5 @@ Of the 2.3 ms, by the benchmark's steps and its profile:
 The single check of the shard header's signature stays, because a relay must verify before it forwards, and unverified shards could not be charged to their leader.
 Of the 87 KB that a round retains, 53 KB are units of 176 bytes, 128 of which are the id, the signature and the previous id. A peer that fetches old units expands
 their panoramas again until the era ends, so the worst case is about the old size.
+
+[columns.md](columns.md) continues from here, with a change of the format.
