@@ -16,8 +16,12 @@ const (
 func (s *submitter) getHedgeTime(current *route) time.Time {
 	first := current.submissions[0]
 	delay := s.hedging.getDelay(first.hedgeCount, first.threshold)
-	progressOffset := max(current.progressAt.Sub(first.sentAt), first.entry.progressAt.Sub(first.sentAt), 0)
-	return first.sentAt.Add(min(max(delay, progressOffset+delay/2), maxPostponedDelays*delay))
+	start := first.sentAt
+	if current.gapFilledAt.After(start) {
+		start = current.gapFilledAt
+	}
+	progressOffset := max(current.progressAt.Sub(start), first.entry.progressAt.Sub(start), 0)
+	return start.Add(min(max(delay, progressOffset+delay/2), maxPostponedDelays*delay))
 }
 
 func (s *submitter) isHedgeDue(current *route, now time.Time) bool {
@@ -47,7 +51,8 @@ func (s *submitter) hedgeLateRoutes() {
 				}
 				s.stallHedgeAt = now
 			}
-			s.hedgeRoute(current, isNodeSuspected, now)
+			isBehindGap := current.nextNonce > 0 && first.transfer.Nonce > current.nextNonce
+			s.hedgeRoute(current, isNodeSuspected && !isBehindGap, now)
 		}
 		current.isLate, s.lateRoutes[0], s.lateRoutes = false, nil, s.lateRoutes[1:]
 		if len(current.submissions) > 0 {
@@ -56,7 +61,8 @@ func (s *submitter) hedgeLateRoutes() {
 	}
 }
 
-// hedgeRoute sends the route's transfers in flight to another node. Earlier copies stay open.
+// hedgeRoute sends the route's transfers in flight to another node: all if their
+// node is suspected, and otherwise only the first few. Earlier copies stay open.
 func (s *submitter) hedgeRoute(current *route, isNodeSuspected bool, now time.Time) {
 	first := current.submissions[0]
 	late, aliveAt := first.entry, now.Add(-s.hedging.delay/2)

@@ -50,6 +50,8 @@ type route struct {
 	nextNonce uint64
 	// progressAt is the time of the last final result, or zero.
 	progressAt time.Time
+	// gapFilledAt is the last time that a missing nonce arrived. Higher nonces could not be ordered before it.
+	gapFilledAt time.Time
 
 	retry retryState
 	// failureCount counts the retries since the last final result.
@@ -85,6 +87,10 @@ func (r *route) addSubmission(added *submission) {
 	if index < len(r.submissions) {
 		// The next submission has waited for this nonce, not for its node.
 		r.submissions[index].suspect, r.submissions[index].followsGap = nil, true
+		isRepeated := index > 0 && r.submissions[index-1].route == r && r.submissions[index-1].transfer.Nonce == added.transfer.Nonce
+		if added.transfer.Nonce >= r.nextNonce && !isRepeated {
+			r.gapFilledAt = time.Now()
+		}
 	}
 	added.route, r.submissions = r, slices.Insert(r.submissions, index, added)
 	if added.isWaiting {

@@ -63,6 +63,24 @@ func TestTransferCommandReportsWhatWasPaid(t *testing.T) {
 	}
 }
 
+func TestObserverWithoutTheBlockDoesNotRefuseAPaidTransfer(t *testing.T) {
+	w := newWorkspace(t)
+	_, _, payee := w.launchFundedNetwork()
+	paid := w.requireTransfer(w.getURL(0), "payer.key", payee, 5000)
+	w.initializeHome("first", 4, "")
+	observer := w.startNode(getHome("first", 4))
+	w.waitForStatus(w.getURL(4), "observing", w.waitForStatus(w.getURL(0), "voting", 0).Era+3)
+	w.stopProcess(observer)
+	w.removeData(4, "blocks")
+	w.startNode(getHome("first", 4))
+	if status := w.waitForStatus(w.getURL(4), "observing", 0); status.EarliestHeight <= paid.Height {
+		t.Fatalf("the observer's earliest height is %d, expected more than %d", status.EarliestHeight, paid.Height)
+	}
+	const format = "transfer --node %s --key payer.key --to %s --amount 5000 --nonce 0"
+	w.requireFailure("unknown: nonce_pruned", format, w.getURL(4), payee)
+	w.runCommand(format, w.getURL(4)+","+w.getURL(0), payee)
+}
+
 func buildFullRequest(t *testing.T, manifest *devnet.Manifest, account devnet.Account) *bulrushv1.SubmitRequest {
 	key, err := keys.Load(account.KeyFile)
 	testutil.RequireNoError(t, err)
