@@ -45,6 +45,9 @@ type senderState struct {
 	added, selected senderProgress
 	// passIndex is the pass that first read the sender.
 	passIndex int
+	// firstOffer is the first candidate with firstNonce. Most senders have no other, and need no map entry.
+	firstOffer     *candidate
+	hasLaterOffers bool
 }
 
 type nonceKey struct {
@@ -65,7 +68,7 @@ type blockAssembly struct {
 	unexecuted []application.Payload
 	builder    *ledger.PayloadBuilder
 	senders    map[chain.PublicKey]*senderState
-	// offers holds the first candidate of each sender and nonce.
+	// offers holds the first candidate of each sender and nonce above firstNonce.
 	offers               map[nonceKey]*candidate
 	passIndex, readCount int
 }
@@ -82,7 +85,7 @@ func (p *Pool) BuildPayload(unexecuted []application.Payload) (application.Paylo
 	assembly := blockAssembly{
 		config: &p.config, unexecuted: unexecuted, builder: p.config.Ledger.NewPayloadBuilder(payloadLimit, offeredCount),
 		senders: make(map[chain.PublicKey]*senderState, min(offeredCount, blockCapacity)),
-		offers:  make(map[nonceKey]*candidate, min(offeredCount, blockCapacity)),
+		offers:  make(map[nonceKey]*candidate, min(offeredCount, blockCapacity)/2),
 	}
 	for hasSpace := true; hasSpace; assembly.passIndex++ {
 		candidates := reader.readCandidates(max(minPassSize, (payloadLimit-assembly.builder.GetSize())/typicalEntryBytes))
@@ -151,7 +154,26 @@ func (a *blockAssembly) resolveSenders(candidates []candidate) {
 	}
 }
 
-// recordOffers files the candidates by sender and nonce. A source's repetitions of a nonce are ignored.
+func (a *blockAssembly) getOffer(sender *senderState, nonce uint64) *candidate {
+	switch {
+	case nonce == sender.firstNonce:
+		return sender.firstOffer
+	case sender.hasLaterOffers:
+		return a.offers[nonceKey{sender, nonce}]
+	default:
+		return nil
+	}
+}
+
+func (a *blockAssembly) setOffer(offered *candidate) {
+	if offered.Nonce == offered.sender.firstNonce {
+		offered.sender.firstOffer = offered
+	} else {
+		a.offers[nonceKey{offered.sender, offered.Nonce}], offered.sender.hasLaterOffers = offered, true
+	}
+}
+
+// recordOffers indexes the candidates by sender and nonce. A source's repetitions of a nonce are ignored.
 func (a *blockAssembly) recordOffers(candidates []candidate) {
 	for index := range candidates {
 		offered := &candidates[index]
@@ -160,10 +182,9 @@ func (a *blockAssembly) recordOffers(candidates []candidate) {
 		if offered.Nonce < offered.sender.firstNonce {
 			continue
 		}
-		key := nonceKey{offered.sender, offered.Nonce}
-		last := a.offers[key]
+		last := a.getOffer(offered.sender, offered.Nonce)
 		if last == nil {
-			a.offers[key] = offered
+			a.setOffer(offered)
 			continue
 		}
 		for last.source != offered.source && last.alternative != nil {
@@ -181,7 +202,7 @@ func (a *blockAssembly) recordOffers(candidates []candidate) {
 
 // findNextOffer returns the candidate that continues the sender's selection, if its priority is at most maxPriority.
 func (a *blockAssembly) findNextOffer(sender *senderState, maxPriority int) *candidate {
-	offered := a.offers[nonceKey{sender, sender.selected.nextNonce}]
+	offered := a.getOffer(sender, sender.selected.nextNonce)
 	for ; offered != nil && offered.priority <= maxPriority; offered = offered.alternative {
 		if !offered.source.isInvalid && sender.selected.canAdd(offered.Amount, sender.spendable) {
 			return offered
@@ -226,7 +247,7 @@ func (a *blockAssembly) addSelection(selected []*candidate) bool {
 			return false
 		}
 		added.sender.added = added.sender.selected
-		for offered := a.offers[nonceKey{added.sender, added.Nonce}]; offered != nil; offered = offered.alternative {
+		for offered := a.getOffer(added.sender, added.Nonce); offered != nil; offered = offered.alternative {
 			offered.source.usableCount++
 		}
 	}
