@@ -12,27 +12,37 @@ const (
 	// A client prefers at least one node per routesPerNode active senders, up to one in preferredDivisor of all nodes.
 	routesPerNode    = 4
 	preferredDivisor = 8
+	// A message costs a node as much as hundreds of transfers in it, so a client
+	// sends few large batches to at most maxPreferredCount nodes, or to more if those refuse.
+	maxPreferredCount           = 16
+	maxOverloadedPreferredCount = 64
 	// One new route in probePeriod tries a random node that is not known to be
 	// slow, and one in slowProbePeriod any node. A node gets one probe per probeInterval.
-	probePeriod     = 16
+	probePeriod     = 32
 	slowProbePeriod = 256
 	probeInterval   = 2 * time.Second
 	// urgentProbePeriod replaces both periods while no transfer becomes final or the preferred nodes are too few.
 	urgentProbePeriod = 8
 	// comparedNodeCount is the number of nodes that a client with few senders tries before it stays with one.
 	comparedNodeCount = 8
-	// maxCandidateCount limits the search for a node that has finalized a transfer recently.
-	maxCandidateCount = 64
 )
+
+// entryTimes describes how quickly a node finalizes. See hedgePolicy.computeExcess.
+type entryTimes struct {
+	latency, excess time.Duration
+}
 
 // entryRecord is a node's performance as an entry node. The submitter's mutex guards it.
 type entryRecord struct {
-	// latency and excess are moving averages, if isMeasured is set. See hedgePolicy.computeExcess.
-	latency, excess time.Duration
-	isMeasured      bool
+	// average is a moving average, if isMeasured is set.
+	average    entryTimes
+	isMeasured bool
 	// hasFailed is set from a failure until the next sample.
-	hasFailed     bool
+	hasFailed bool
+	// previous is the average before sampledHeight, and sum that of the sampleCount samples at that height.
+	previous, sum entryTimes
 	sampledHeight Height
+	sampleCount   int
 	// score is the expected excess at the last ranking.
 	score time.Duration
 	// progressAt is the time of the node's last final result, and probedAt that of its last probe.
@@ -40,27 +50,34 @@ type entryRecord struct {
 	attemptCount         int
 }
 
-// recordSample takes one sample per height. One sample raises an average by at most a quarter of maxIncrease.
-func (r *entryRecord) recordSample(height Height, latency, excess, maxIncrease time.Duration) {
-	switch {
-	case !r.isMeasured:
-		r.latency, r.excess = latency, excess
-	case height != r.sampledHeight:
-		r.latency += min(latency-r.latency, maxIncrease) / 4
-		r.excess += min(excess-r.excess, maxIncrease) / 4
+// recordSample moves the averages a quarter of the way to the mean of
+// the samples at height. One height raises them by at most a quarter of maxIncrease.
+func (r *entryRecord) recordSample(height Height, sample entryTimes, maxIncrease time.Duration) {
+	if !r.isMeasured {
+		r.average = sample
+	}
+	if !r.isMeasured || height != r.sampledHeight {
+		r.previous, r.sum, r.sampleCount = r.average, entryTimes{}, 0
 	}
 	r.isMeasured, r.hasFailed, r.sampledHeight = true, false, height
+	r.sum = entryTimes{r.sum.latency + sample.latency, r.sum.excess + sample.excess}
+	r.sampleCount++
+	updateAverage := func(previous, sum time.Duration) time.Duration {
+		return previous + min(sum/time.Duration(r.sampleCount)-previous, maxIncrease)/4
+	}
+	r.average = entryTimes{updateAverage(r.previous.latency, r.sum.latency), updateAverage(r.previous.excess, r.sum.excess)}
 }
 
 func (r *entryRecord) recordFailure() { r.isMeasured, r.hasFailed = false, true }
 
-// entrySelector chooses entry nodes. It spreads the senders over the preferred nodes: the
-// quickest ones, and all others within a sixteenth of the median latency of those. Every
+// entrySelector chooses entry nodes. It spreads the senders over the preferred nodes: a random
+// subset of those within a sixteenth of the median latency of the quickest few. Every
 // limit is a fraction of the measured latency, so none depends on the length of a round.
 type entrySelector struct {
 	nodes     *nodeSet
 	preferred []*node
-	rankedAt  time.Time
+	// lostNodeAt is the last ranking at which a preferred node was avoided.
+	rankedAt, lostNodeAt time.Time
 	// A node whose score exceeds slowScore gets few probes, and its senders leave it.
 	slowScore time.Duration
 	// senderCount and measuredCount count the active senders and the tried nodes at rankedAt.
@@ -87,9 +104,9 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 		case !record.isMeasured:
 			record.score = median / 6
 		case senderCount < minComparableRoutes:
-			record.score = record.latency - median
+			record.score = record.average.latency - median
 		default:
-			record.score = record.excess
+			record.score = record.average.excess
 		}
 		if record.isMeasured || record.hasFailed {
 			e.measuredCount++
@@ -100,7 +117,7 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 	}
 	slices.SortFunc(ranked, func(a, b *node) int { return cmp.Compare(a.score, b.score) })
 	if len(ranked) > 0 {
-		last := min(senderCount/routesPerNode, max(1, len(e.nodes.nodes)/preferredDivisor), len(ranked)-1)
+		last := min(senderCount/routesPerNode, max(1, len(e.nodes.nodes)/preferredDivisor), maxPreferredCount-1, len(ranked)-1)
 		e.needsNodes = isOverloaded || ranked[last].hasFailed
 		for last > 0 && ranked[last].hasFailed {
 			last--
@@ -109,9 +126,38 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 		e.slowScore = maxScore + median/8
 		ranked = slices.DeleteFunc(ranked, func(member *node) bool { return member.score > maxScore })
 	}
-	rand.Shuffle(len(ranked), func(first, second int) { ranked[first], ranked[second] = ranked[second], ranked[first] })
-	e.preferred = ranked
-	e.nodes.preferred.Store(&ranked)
+	if slices.ContainsFunc(e.preferred, func(member *node) bool { return member.isAvoided(now) }) {
+		e.lostNodeAt = now
+	}
+	maxCount, aliveAt := maxPreferredCount, time.Time{}
+	if isOverloaded {
+		maxCount = maxOverloadedPreferredCount
+	} else if now.Sub(e.lostNodeAt) < 4*median {
+		// Other nodes may have failed at the same time, so a replacement must first pass a probe.
+		aliveAt = now.Add(-median)
+		e.needsNodes = e.needsNodes || len(e.preferred) < min(len(ranked), maxPreferredCount)/2
+	}
+	preferred := e.selectPreferred(ranked, maxCount, aliveAt)
+	e.preferred = preferred
+	e.nodes.preferred.Store(&preferred)
+}
+
+// selectPreferred returns up to maxCount of candidates: those that are preferred already, and then random ones,
+// if possible with a final result at or after aliveAt. Taking the quickest would favor attackers with idle machines.
+func (e *entrySelector) selectPreferred(candidates []*node, maxCount int, aliveAt time.Time) []*node {
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	var selected []*node
+	for _, candidate := range candidates {
+		if slices.Contains(e.preferred, candidate) {
+			selected = slices.Insert(selected, 0, candidate)
+		} else if !candidate.progressAt.Before(aliveAt) {
+			selected = append(selected, candidate)
+		}
+	}
+	if len(selected) == 0 {
+		selected = candidates
+	}
+	return selected[:min(len(selected), maxCount)]
 }
 
 // selectFirstEntry returns the entry node of a new route.
@@ -149,7 +195,7 @@ func (e *entrySelector) takeProbe(now time.Time, isEligible func(*node) bool) *n
 func (e *entrySelector) selectEntry(now, aliveAt time.Time, excluded []*node) *node {
 	var alive *node
 	start := rand.N(max(1, len(e.preferred)))
-	for offset := range min(len(e.preferred), maxCandidateCount) {
+	for offset := range len(e.preferred) {
 		candidate := e.preferred[(start+offset)%len(e.preferred)]
 		switch {
 		case slices.Contains(excluded, candidate) || candidate.isAvoided(now) || candidate.progressAt.Before(aliveAt):

@@ -146,5 +146,5 @@ func (s *submitter) recordProgress(successful *attempt) {
 
 func (s *submitter) sampleNode(successful *attempt, now time.Time) {
 	latency, excess := now.Sub(successful.startedAt), s.hedging.computeExcess(successful.startedAt, now)
-	successful.target.recordSample(successful.claim.Height, latency, excess, s.hedging.median)
+	successful.target.recordSample(successful.claim.Height, entryTimes{latency, excess}, s.hedging.median)
 }

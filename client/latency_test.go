@@ -41,15 +41,15 @@ type latencyScenario struct {
 	stallTime, faultDuration time.Duration
 
 	// Every transfer must become final. A zero limit does not apply.
-	maxP90, maxP99       time.Duration
-	minUsedNodeCount     int
-	maxCopiesPerTransfer float64
+	maxP90, maxP99                             time.Duration
+	minUsedNodeCount                           int
+	maxCopiesPerTransfer, maxMessagesPerSecond float64
 }
 
 type latencyReport struct {
 	// latencies are sorted.
-	latencies         []time.Duration
-	copiesPerTransfer float64
+	latencies                            []time.Duration
+	copiesPerTransfer, messagesPerSecond float64
 	// usedNodeCount is the number of nodes that together received nine tenths of the copies.
 	usedNodeCount int
 }
@@ -142,6 +142,7 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 	client.Close()
 	cancel()
 	time.Sleep(time.Minute) // Every goroutine of the bubble must end.
+	report.messagesPerSecond = float64(model.messageCount) / (modelWarmup + *modelDuration).Seconds()
 	slices.Sort(report.latencies)
 	report.copiesPerTransfer, report.usedNodeCount = float64(copyCount)/float64(len(report.latencies)), countUsedNodes(nodes)
 	return report
@@ -187,10 +188,10 @@ func listLatencyScenarios() []latencyScenario {
 		model.transferTime, model.blockCapacity, model.poolCapacity = 250*time.Microsecond, 600, 32
 	}
 	return []latencyScenario{
-		{name: "honest", maxP99: 220 * millisecond, maxCopiesPerTransfer: 1, minUsedNodeCount: 200},
+		{name: "honest", maxP99: 220 * millisecond, maxCopiesPerTransfer: 1, maxMessagesPerSecond: 2500, minUsedNodeCount: 12},
 		{name: "hostile mix", configureNode: configureHostileMix, maxP99: 250 * millisecond, maxCopiesPerTransfer: 1.02},
 		{name: "busiest nodes slow down", injectFault: slowDownBusiest, maxP90: 220 * millisecond},
-		{name: "8 sites", configureNode: configureSites, configureModel: lengthenRounds, maxP90: 900 * millisecond, minUsedNodeCount: 30},
+		{name: "8 sites", configureNode: configureSites, configureModel: lengthenRounds, maxP90: 900 * millisecond, minUsedNodeCount: 12},
 		{name: "90 nodes go silent", injectFault: setBehavior(90, behaviorSilent), maxP99: 750 * millisecond},
 		{name: "90 nodes are killed", injectFault: setBehavior(90, behaviorKilled), maxP99: 750 * millisecond},
 		{name: "90 nodes lose the quorum", injectFault: setBehavior(90, behaviorNoQuorum), maxP99: 750 * millisecond},
@@ -213,10 +214,11 @@ func TestLatency(t *testing.T) {
 			var report latencyReport
 			synctest.Test(t, func(t *testing.T) { report = scenario.runLoad(t) })
 			p90, p99 := report.getPercentile(90), report.getPercentile(99)
-			t.Logf("%s: p50 %s, p90 %s, p99 %s, max %s, %.3f copies per transfer, %d nodes", scenario.name,
-				report.getPercentile(50), p90, p99, report.getPercentile(100), report.copiesPerTransfer, report.usedNodeCount)
+			t.Logf("%s: p50 %s, p90 %s, p99 %s, max %s, %.3f copies per transfer, %d nodes, %.0f messages/s", scenario.name,
+				report.getPercentile(50), p90, p99, report.getPercentile(100), report.copiesPerTransfer, report.usedNodeCount, report.messagesPerSecond)
 			if p90 > cmp.Or(scenario.maxP90, p90) || p99 > cmp.Or(scenario.maxP99, p99) || report.usedNodeCount < scenario.minUsedNodeCount ||
-				report.copiesPerTransfer > cmp.Or(scenario.maxCopiesPerTransfer, math.Inf(1)) {
+				report.copiesPerTransfer > cmp.Or(scenario.maxCopiesPerTransfer, math.Inf(1)) ||
+				report.messagesPerSecond > cmp.Or(scenario.maxMessagesPerSecond, math.Inf(1)) {
 				t.Errorf("the run exceeds a limit of %+v", scenario)
 			}
 		})

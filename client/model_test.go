@@ -45,6 +45,8 @@ type networkModel struct {
 	mutex        sync.Mutex
 	nodes        map[string]*modelNode
 	stalledUntil time.Time
+	// messageCount counts the requests and the responses with final results.
+	messageCount int
 	pending      []*modelCopy
 	nextNonces   map[Address]uint64
 	// finalNonces is nextNonces after the final blocks only.
@@ -121,6 +123,7 @@ func (m *networkModel) finalizeBlock(block []transfer.Transfer) {
 		}
 		return true
 	})
+	m.messageCount += len(responses)
 	for output, response := range responses {
 		output <- response
 	}
@@ -131,6 +134,7 @@ func (m *networkModel) admitTransfers(holder *modelNode, message *bulrushv1.Subm
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	transfers, _ := convert.DecodePackedTransfers(message.GetTransfers())
+	m.messageCount++
 	holder.receivedCount += len(transfers)
 	refusals := modelResponse{dueAt: time.Now().Add(2 * holder.delay)}
 	for index, offered := range transfers {

@@ -42,7 +42,7 @@ func (s *submitter) isOverloaded() bool { return s.overloadLevel > overloadedFra
 // recordOverload counts a refusal for lack of capacity, against the network and against the node.
 func (s *submitter) recordOverload(target *node) {
 	s.overloadLevel += (1 - s.overloadLevel) / overloadSampleCount
-	target.recordSample(s.knownHeight, s.hedging.delay, s.hedging.delay/3, s.hedging.median)
+	target.recordSample(s.knownHeight, entryTimes{s.hedging.delay, s.hedging.delay / 3}, s.hedging.median)
 }
 
 // recordSuccess opens the route's window and the retry budget after a final result.

@@ -20,7 +20,7 @@ const (
 	// latency, within these limits. A message costs the node far more than a further transfer in it.
 	minBatchInterval       = 5 * time.Millisecond
 	maxBatchInterval       = 100 * time.Millisecond
-	batchIntervalsPerHedge = 50
+	batchIntervalsPerHedge = 30
 	maxBatchCount          = 1024
 	// streamIdleTimeout closes a stream that has nothing to send or receive.
 	streamIdleTimeout = time.Minute
