@@ -106,6 +106,11 @@ func preferFirstNode(client *Client) {
 	}
 }
 
+// postponeHedges keeps the hedge delay at its maximum, whatever the latencies are.
+func postponeHedges(client *Client) {
+	client.submitter.hedging.delay, client.submitter.hedging.minDelay = maxHedgeDelay, maxHedgeDelay
+}
+
 func findNode(client *Client, index int) *node {
 	for _, member := range client.nodes.nodes {
 		if member.index == index {

@@ -28,14 +28,16 @@ type frontierPoint struct {
 
 // hedgePolicy tells from recent latencies when a transfer is late, and whether its node or the network is the cause.
 type hedgePolicy struct {
-	delay, median, lowerQuartile time.Duration
-	samples                      [latencySampleCount]time.Duration
-	sampleCount, skippedCount    int
+	delay, minDelay, median, lowerQuartile time.Duration
+	samples                                [latencySampleCount]time.Duration
+	sampleCount, skippedCount              int
 	// frontier ascends in both fields.
 	frontier []frontierPoint
 }
 
-func newHedgePolicy() hedgePolicy { return hedgePolicy{delay: initialHedgeDelay} }
+func newHedgePolicy() hedgePolicy {
+	return hedgePolicy{delay: initialHedgeDelay, minDelay: minHedgeDelay}
+}
 
 func (h *hedgePolicy) recordLatency(start, end time.Time, inFlightCount int) {
 	// A much quicker result than usual is that of a transfer that was submitted before.
@@ -53,7 +55,7 @@ func (h *hedgePolicy) recordLatency(start, end time.Time, inFlightCount int) {
 	slices.Sort(sorted)
 	h.lowerQuartile, h.median = sorted[len(sorted)/4], sorted[len(sorted)/2]
 	if h.sampleCount >= minSampleCount {
-		h.delay = min(max(sorted[len(sorted)*3/4]*3/2, minHedgeDelay), maxHedgeDelay)
+		h.delay = min(max(sorted[len(sorted)*3/4]*3/2, h.minDelay), maxHedgeDelay)
 	}
 }
 

@@ -27,7 +27,7 @@ func TestOneSenderUsesOneNodeAndSharesCertificates(t *testing.T) {
 	t.Parallel()
 	ledger := rpctest.NewChain(t, "test")
 	client, servers := startClient(t, ledger, Config{}, nil, nil, nil)
-	client.submitter.hedging.delay = maxHedgeDelay
+	postponeHedges(client)
 	transfers := signTransfers(ledger, 0, 1500)
 	results := client.SubmitMany(t.Context(), transfers, SubmitOptions{})
 	for index, result := range results {
@@ -127,7 +127,7 @@ func TestFailoverFromStoppedNode(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	holding := &faultyBackend{Chain: ledger, submit: ledger.WatchTransfers}
 	client, servers := startClient(t, ledger, Config{}, holding, nil)
-	client.submitter.hedging.delay = maxHedgeDelay
+	postponeHedges(client)
 	preferFirstNode(client)
 	results := make(chan Result, 1)
 	client.SubmitAsync(signTransfer(ledger, 0, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
@@ -253,7 +253,7 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 		config.Nodes = append(config.Nodes, ledger.StartServer(t, rpc.Config{Backend: uncertifiedBackend{ledger}, FindLeader: func() *ValidatorIndex { return leaderIndex }}).URL)
 	}
 	client, _ := startClient(t, ledger, config)
-	client.submitter.hedging.delay = maxHedgeDelay
+	postponeHedges(client)
 	// The first transfer goes to every node, so the leader states its index.
 	client.submitter.fanOut = len(config.Nodes)
 	client.SubmitAsync(signTransfer(ledger, 0, 0, 1), SubmitOptions{}, func(Result) {})
@@ -281,7 +281,7 @@ func TestIrregularSubmissionsDoNotMoveTheSender(t *testing.T) {
 		}
 	}}
 	client, _ := startClient(t, ledger, Config{}, entry, nil, nil, nil)
-	client.submitter.hedging.delay = maxHedgeDelay
+	postponeHedges(client)
 	preferFirstNode(client)
 	results := make(chan Result, 1)
 	client.SubmitAsync(signTransfer(ledger, 0, 1, 1), SubmitOptions{}, func(result Result) { results <- result })
