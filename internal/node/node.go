@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -247,7 +248,10 @@ func (n *node) openReplica() error {
 		replicaConfig.Signer = nil
 	}
 	n.worker = startWorker()
-	replicaConfig.Worker = n.worker
+	// On one CPU, other goroutines run at each handoff and delay the own unit (journal/core-effects.md).
+	if runtime.GOMAXPROCS(0) > 1 {
+		replicaConfig.Worker = n.worker
+	}
 	if n.replica, err = replica.Open(replicaConfig, n.getTime()); err != nil {
 		return errors.Join(err, n.worker.Close())
 	}
