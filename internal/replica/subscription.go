@@ -44,7 +44,7 @@ type subscriptionState struct {
 	// streamNeededAt is the last time at which the live broadcasts did not suffice.
 	streamNeededAt   time.Duration
 	failedTrialCount int
-	// wasAssisted is the result of IsAssisting after the last Advance.
+	// wasAssisted is set if the core ran beside catch-up at the end of the last Advance.
 	wasAssisted bool
 }
 
@@ -117,15 +117,16 @@ func (r *Replica) advanceSubscription() {
 		client.AssistCore(!r.isPaused)
 		client.FinishAssistance(r.streamNeededAt + liveTrialDuration)
 	}
-	if client.IsAssisting() && !r.wasAssisted {
+	if client.IsAssisting() && r.isRunning && !r.wasAssisted {
 		r.deadline = r.now
 	}
-	r.wasAssisted = client.IsAssisting()
+	// No trial can fail before the start-up is complete, so a validator that follows the stream has a log.
+	r.wasAssisted = client.IsAssisting() && r.isRunning
 	r.peers.SetPageTime(0)
 	if r.isPaused {
 		r.peers.SetPageTime(client.GetTransferTime())
 	}
-	if client.IsActive() && client.IsJoinPostponed() && r.log != nil {
+	if client.IsActive() && client.IsJoinPostponed() {
 		r.followStream()
 	}
 }
@@ -159,9 +160,8 @@ func (r *Replica) setPaused(isPaused bool) {
 // followStream reports the blocks that catch-up has executed, and forwards pending entries.
 func (r *Replica) followStream() {
 	store := r.config.Store
-	// A validator that has lost its signing state has no log until its start-up is complete.
 	certificate := store.GetLatestCertificate()
-	if certificate != nil && certificate != r.certificate && r.log != nil {
+	if certificate != nil && certificate != r.certificate {
 		r.recordFailure(store.Sync())
 		if r.err != nil {
 			return

@@ -8,8 +8,14 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// pollInterval is the pause after a response that had a peer's latest certificate.
-const pollInterval = 400 * time.Millisecond
+const (
+	// pollInterval is the pause after a response that had a peer's latest certificate.
+	pollInterval = 400 * time.Millisecond
+	// After maxDelayedPolls polls in a row have waited for maxPushQueueDelay, the client only polls for pushBackoff.
+	maxDelayedPolls   = 3
+	maxPushQueueDelay = 250 * time.Millisecond
+	pushBackoff       = 30 * time.Second
+)
 
 // Near the end of the chain one peer, the source, pushes each certificate with its blocks:
 //
@@ -17,6 +23,7 @@ const pollInterval = 400 * time.Millisecond
 //  2. Blocks that exceed the credit are left out, and are then requested from all peers.
 //  3. The client also polls other peers. One that proves a block well before the source
 //     replaces it, so no claim can attract the subscription, and a silent source costs one poll interval.
+//  4. Certificates can be larger than their blocks. If the pushes fill the link, the polls replace them.
 type subscriptionState struct {
 	// source is noPeer without a subscription.
 	source transport.PeerID
@@ -24,16 +31,18 @@ type subscriptionState struct {
 	credit       int
 	pushedHeight chain.Height
 	// fasterPeer, unless it is noPeer, becomes the source at replaceAt if pushedHeight is below polledHeight.
-	fasterPeer   transport.PeerID
-	polledHeight chain.Height
-	replaceAt    time.Duration
-	pollAt       time.Duration
+	fasterPeer       transport.PeerID
+	polledHeight     chain.Height
+	replaceAt        time.Duration
+	pollAt           time.Duration
+	delayedPollCount int
+	subscribeAt      time.Duration
 }
 
 // startSubscription only ends the last one while the client has a backlog, whose blocks it would get twice.
 func (c *Client) startSubscription(peer transport.PeerID) {
 	c.cancelSubscription()
-	if c.mode == modeMonitoring || (c.requestedBytes != 0 && !c.isCaughtUp()) {
+	if c.mode == modeMonitoring || c.now < c.subscribeAt || (c.requestedBytes != 0 && !c.isCaughtUp()) {
 		return
 	}
 	c.source, c.credit, c.pushedHeight = peer, 0, c.GetProvenCommit().Height
@@ -91,6 +100,7 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 	isLatest := polledHeight == provenHeight || received.last <= polledHeight
 	polled := marker{height: max(polledHeight, c.getTargetHeight()), learnedAt: c.openRequests[received.request].addedAt}
 	c.roundTrip = min(cmp.Or(c.roundTrip, noDeadline), c.now-polled.learnedAt)
+	c.measurePushQueue(c.now - polled.learnedAt)
 	if isLatest || polled.height > polledHeight {
 		c.markers = append(c.markers, polled)
 	}
@@ -104,6 +114,18 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 		c.fasterPeer, c.polledHeight, c.replaceAt = peer, polledHeight, c.now+c.getResponseTime()
 	}
 	return nil
+}
+
+func (c *Client) measurePushQueue(pollTime time.Duration) {
+	if c.source == noPeer || pollTime < c.roundTrip*3/2+maxPushQueueDelay {
+		c.delayedPollCount = 0
+		return
+	}
+	c.delayedPollCount++
+	if c.delayedPollCount == maxDelayedPolls {
+		c.cancelSubscription()
+		c.subscribeAt = c.now + pushBackoff
+	}
 }
 
 func (c *Client) handlePush(received *response) error {

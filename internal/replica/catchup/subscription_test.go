@@ -105,6 +105,16 @@ func TestFollowerIsNotCurrentWhileItsLinkIsTooSlow(t *testing.T) {
 	}
 }
 
+// The blocks take half of the link, and a certificate for each would exceed it.
+func TestFollowerPollsIfPushesFillItsLink(t *testing.T) {
+	live := newLiveChain(t, 1400, 100, 20*time.Millisecond, true)
+	live.bytesPerSecond = 50_000
+	live.runToHeight(1000)
+	if lag := live.runToHeight(1400); lag > 2*time.Second || live.client.source != noPeer {
+		t.Fatalf("lag is %v with source %d, expected at most 2s and no subscription", lag, live.client.source)
+	}
+}
+
 // The chain grows by 50 blocks per round trip, or takes 80% of the link.
 func TestValidatorCatchesUpOnAnyLinkThatCarriesTheChain(t *testing.T) {
 	for name, slowLink := range map[string]func(*liveChain){
