@@ -1,5 +1,7 @@
 # Catch-up and the block store
 
+[catch-up-subscription.md](catch-up-subscription.md) replaced the pacing, peer choice and serving that are described here.
+
 ## What proves a block
 
 | option | cost | verdict |
