@@ -114,6 +114,27 @@ func TestDoubleSpendsDoNotLimitAnHonestForwarder(t *testing.T) {
 	}
 }
 
+func TestFalseBacklogTakesNoMoreThanALargeOne(t *testing.T) {
+	const blockCapacity, batchSize = 1000, 800
+	network := pooltest.NewNetwork(t, 4)
+	network.Parameters.MaxPayloadBytes = blockCapacity * typicalEntryBytes
+	c := newCluster(t, network, 4)
+	for peer, omittedCount := range map[int]int{1: maxBatchCount, 2: maxBatchCount, 3: maxWeightBlocks*blockCapacity/3 - batchSize} {
+		var entries []*entry
+		for _, signed := range pooltest.NewSequence(peer, 0, batchSize) {
+			entries = append(entries, &entry{Transfer: signed})
+		}
+		c.forwardBatch(0, peer, encodeBatch(entries, omittedCount))
+	}
+	payload, _ := c.buildPayload(0)
+	honest := slices.DeleteFunc(listTransfers(payload), func(included transfer.Transfer) bool {
+		return included.Sender != pooltest.GetAddress(3)
+	})
+	if len(honest) < blockCapacity/3 {
+		t.Errorf("the honest forwarder has %d of %d transfers, expected a third", len(honest), len(payload.GetEntries()))
+	}
+}
+
 func TestEmptyAccountHasFewTransfersInABlock(t *testing.T) {
 	for _, amount := range []uint64{0, 1} {
 		c := newCluster(t, pooltest.NewNetwork(t, 30), 10)

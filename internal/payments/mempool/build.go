@@ -75,7 +75,7 @@ type blockAssembly struct {
 
 // BuildPayload implements application.Pool. It empties the inbox.
 func (p *Pool) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
-	local := p.collectEntries(unexecuted, false)
+	local, _ := p.collectEntries(unexecuted, false)
 	// Only the loop writes payloadLimit, so the loop reads it without the lock.
 	payloadLimit := p.congestion.payloadLimit
 	offeredCount, blockCapacity := len(local)+int(p.inbox.count.Load()), payloadLimit/typicalEntryBytes
@@ -108,12 +108,15 @@ func (p *Pool) BuildPayload(unexecuted []application.Payload) (application.Paylo
 // the sources that come first get one more transfer into a full block.
 func (p *Pool) takeSources(local []*entry) (sources []*source) {
 	if len(local) > 0 {
-		sources = append(sources, &source{local: local, transferCount: len(local)})
+		sources = append(sources, &source{local: local, transferCount: len(local), weight: len(local)})
 	}
 	for offset := range p.inbox.forwarders {
 		peer := (uint64(p.executedHeight) + uint64(offset)) % uint64(len(p.inbox.forwarders))
 		if batch := p.inbox.forwarders[peer].batch; len(batch) > 0 {
-			sources = append(sources, &source{peer: transport.PeerID(peer), batch: batch, transferCount: batch.Len()})
+			sources = append(sources, &source{
+				peer: transport.PeerID(peer), batch: batch, transferCount: batch.Len(),
+				weight: batch.Len() + p.inbox.forwarders[peer].omittedCount,
+			})
 			p.inbox.replaceBatch(&p.inbox.forwarders[peer], nil)
 		}
 	}

@@ -76,7 +76,7 @@ func encodeTransfers(transfers ...transfer.Transfer) []byte {
 	for index := range transfers {
 		entries[index] = &entry{Transfer: transfers[index]}
 	}
-	return encodeBatch(entries)
+	return encodeBatch(entries, 0)
 }
 
 func (c *cluster) forwardBatch(leader, peer int, encoded []byte) {

@@ -10,17 +10,18 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
-// A batch is a version byte, a count and that many transfers in their canonical
-// encoding. Earlier transfers have priority.
+// A batch is a version byte, the number of ready transfers that it omits, a count and
+// that many transfers in their canonical encoding. Earlier transfers have priority.
 const (
-	batchVersion  = 1
+	batchVersion  = 2
 	maxBatchCount = maxForwardLimit + maxForwardLimit/2
 	// MaxForwardBytes limits the result of CollectForward.
-	MaxForwardBytes = 1 + 2 + maxBatchCount*transfer.Size
+	MaxForwardBytes = 1 + 2 + 2 + maxBatchCount*transfer.Size
 )
 
-func encodeBatch(entries []*entry) []byte {
-	encoded := codec.AppendCount(append(make([]byte, 0, 3+len(entries)*transfer.Size), batchVersion), len(entries))
+func encodeBatch(entries []*entry, omittedCount int) []byte {
+	encoded := append(make([]byte, 0, 5+len(entries)*transfer.Size), batchVersion)
+	encoded = codec.AppendCount(codec.AppendCount(encoded, min(omittedCount, maxBatchCount)), len(entries))
 	for _, forwarded := range entries {
 		encoded = forwarded.Append(encoded)
 	}
@@ -34,19 +35,20 @@ type packedBatch []byte
 func (b packedBatch) Len() int { return len(b) / transfer.Size }
 
 // unwrapBatch checks the header and the size of a batch. It treats the empty string as an empty batch.
-func unwrapBatch(encoded []byte) (packedBatch, error) {
+func unwrapBatch(encoded []byte) (batch packedBatch, omittedCount int, err error) {
 	if len(encoded) == 0 {
-		return nil, nil
+		return nil, 0, nil
 	}
 	reader := codec.NewReader(encoded)
 	if version := reader.ReadUint8(); version != batchVersion {
 		reader.Failf("version is %d, expected %d", version, batchVersion)
 	}
-	batch := reader.ReadBytes(transfer.Size * reader.ReadCount(maxBatchCount, transfer.Size))
+	omittedCount = reader.ReadCount(maxBatchCount, 0)
+	batch = reader.ReadBytes(transfer.Size * reader.ReadCount(maxBatchCount, transfer.Size))
 	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("%w forwarded batch: %w", chain.ErrInvalid, err)
+		return nil, 0, fmt.Errorf("%w forwarded batch: %w", chain.ErrInvalid, err)
 	}
-	return batch, nil
+	return batch, omittedCount, nil
 }
 
 func (b packedBatch) decodeTransfers() ([]transfer.Transfer, error) {
@@ -62,11 +64,11 @@ func (b packedBatch) decodeTransfers() ([]transfer.Transfer, error) {
 
 // CollectForward implements application.Pool.
 func (p *Pool) CollectForward(unexecuted []application.Payload) []byte {
-	entries := p.collectEntries(unexecuted, true)
+	entries, omittedCount := p.collectEntries(unexecuted, true)
 	if len(entries) == 0 {
 		return nil
 	}
-	return encodeBatch(entries)
+	return encodeBatch(entries, omittedCount)
 }
 
 // NoteLeaderTimeout implements application.Pool.
@@ -79,7 +81,7 @@ func (p *Pool) NoteLeaderTimeout() {
 // collectEntries returns the queued transfers that unexecuted does not contain:
 // first the ready ones, then the early ones, each in the order of appendInterleaved.
 // Early transfers take the part of the limit that is left, and at least half of it.
-func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool) []*entry {
+func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool) (entries []*entry, omittedCount int) {
 	p.mutex.Lock()
 	defer p.unlockAndPublishCount()
 	p.congestion.updateLimits(unexecuted)
@@ -103,12 +105,13 @@ func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool
 	if isForwarded {
 		limit = p.congestion.getBatchLimit(backlogCount)
 	}
-	entries := appendInterleaved(make([]*entry, 0, min(len(p.ids), limit)), readyRuns, limit)
+	entries = appendInterleaved(make([]*entry, 0, min(len(p.ids), limit)), readyRuns, limit)
+	omittedCount = backlogCount - len(entries)
 	entries = appendInterleaved(entries, earlyRuns, max(limit-len(entries), limit/2))
 	if isForwarded {
 		p.stats.ForwardedTotal += uint64(len(entries))
 	}
-	return entries
+	return entries, omittedCount
 }
 
 // refreshQueues recomputes each sender's expected nonce as execution would, so

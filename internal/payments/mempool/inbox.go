@@ -34,7 +34,9 @@ type inbox struct {
 }
 
 type forwarder struct {
-	batch          packedBatch
+	batch packedBatch
+	// omittedCount is the number of ready transfers that the forwarder claims to hold beyond batch.
+	omittedCount   int
 	receivedHeight chain.Height
 	// resumeTurn is the first turn for which its batches are taken.
 	resumeTurn uint64
@@ -93,11 +95,12 @@ func (p *Pool) HandleForward(peer transport.PeerID, encoded []byte) error {
 	if isValidator && p.inbox.turn < p.inbox.forwarders[peer].resumeTurn {
 		return nil
 	}
-	batch, err := unwrapBatch(encoded)
+	batch, omittedCount, err := unwrapBatch(encoded)
 	if err != nil {
 		return err
 	}
 	if isValidator {
+		p.inbox.forwarders[peer].omittedCount = omittedCount
 		// Only the loop writes executedHeight, so the loop reads it without the lock.
 		p.inbox.storeBatch(&p.inbox.forwarders[peer], batch, p.executedHeight)
 		return nil

@@ -5,9 +5,11 @@ import (
 	"slices"
 )
 
-// appendInterleaved appends up to limit entries from the starts of runs. Every second
-// entry is from the next run in turn, so a busy sender cannot delay the others. The
-// rest are from the oldest round, so the others cannot starve a busy sender's backlog.
+const turnPeriod = 8
+
+// appendInterleaved appends up to limit entries from the starts of runs. One entry in
+// turnPeriod is from the next run in turn, so a few transfers can pass a busy sender's backlog.
+// The rest are from the oldest round, so the others cannot starve that sender.
 func appendInterleaved(entries []*entry, runs [][]*entry, limit int) []*entry {
 	slices.SortFunc(runs, func(a, b []*entry) int { return cmp.Compare(a[0].sequence, b[0].sequence) })
 	type position struct {
@@ -27,7 +29,7 @@ func appendInterleaved(entries []*entry, runs [][]*entry, limit int) []*entry {
 	})
 	for count := range min(len(byAge), limit) {
 		var runIndex int
-		if count%2 == 0 {
+		if count%turnPeriod == 0 {
 			for takenCounts[turns[0]] == len(runs[turns[0]]) {
 				turns = turns[1:]
 			}

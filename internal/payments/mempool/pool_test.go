@@ -116,7 +116,7 @@ func TestTransferInAnUnexecutedBlockIsNotForwarded(t *testing.T) {
 	if encoded := c.pools[0].CollectForward(c.unexecuted); encoded != nil || !c.pools[0].HasPending() {
 		t.Errorf("the batch has %d bytes, expected none while the transfers stay pending", len(encoded))
 	}
-	if batch, _ := unwrapBatch(c.pools[0].CollectForward(nil)); batch.Len() != 3 {
+	if batch, _, _ := unwrapBatch(c.pools[0].CollectForward(nil)); batch.Len() != 3 {
 		t.Errorf("the batch has %d transfers after the block was orphaned, expected 3", batch.Len())
 	}
 }

@@ -13,6 +13,8 @@ const (
 	reservedDivisor = 2
 	// proportionalSteps is the resolution with which the rest is divided.
 	proportionalSteps = 64
+	// maxWeightBlocks limits the sum of the weights, in full blocks. The largest weights are lowered first.
+	maxWeightBlocks = 6
 	// A source's read limit starts at an equal share of the block, and at least at minReadLimit.
 	// It doubles as long as each usable transfer accounts for at most readsPerUsable further reads.
 	minReadLimit   = 32
@@ -26,6 +28,8 @@ type source struct {
 	local         []*entry
 	batch         packedBatch
 	transferCount int
+	// weight is the size of the backlog that the transfers are the start of.
+	weight int
 	// The first readCount transfers were read. usableCount of them have a sender and nonce that the block has.
 	readCount, readLimit, usableCount int
 	isInvalid                         bool
@@ -44,8 +48,8 @@ func (s *source) readCandidate() candidate {
 }
 
 // sourceReader reads the sources in order of priority. Step 0 of that order is each
-// source's reserved share of the block. Each further step is the same fraction of
-// the rest of every source, which approximates the order of arrival.
+// source's reserved share of the block. Each further step is the same fraction of the rest
+// of every source's weight, so all backlogs take equally long. The last step is all that is left.
 type sourceReader struct {
 	sources                         []*source
 	reservedCount, initialReadLimit int
@@ -54,16 +58,27 @@ type sourceReader struct {
 func newSourceReader(sources []*source, blockCapacity int) sourceReader {
 	equalShare := blockCapacity / max(1, len(sources))
 	reader := sourceReader{sources, 1 + equalShare/reservedDivisor, max(minReadLimit, equalShare)}
+	maxTotalWeight := maxWeightBlocks * blockCapacity
+	maxWeight := sort.Search(maxTotalWeight, func(limit int) bool {
+		totalWeight := 0
+		for _, weighed := range sources {
+			totalWeight += min(weighed.weight, limit)
+		}
+		return totalWeight >= maxTotalWeight
+	})
 	for _, limited := range sources {
-		limited.readLimit = reader.initialReadLimit
+		limited.readLimit, limited.weight = reader.initialReadLimit, min(limited.weight, maxWeight)
 	}
 	return reader
 }
 
 // countUnread returns the number of unread transfers that a source has in the steps up to step.
 func (r *sourceReader) countUnread(counted *source, step int) int {
-	restCount := max(0, counted.transferCount-r.reservedCount)
-	end := counted.transferCount - restCount*(proportionalSteps-step)/proportionalSteps
+	end := counted.transferCount
+	if step < proportionalSteps {
+		restCount := max(0, counted.weight-r.reservedCount)
+		end = min(end, counted.weight-restCount*(proportionalSteps-step)/proportionalSteps)
+	}
 	return max(0, end-counted.readCount)
 }
 
