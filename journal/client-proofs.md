@@ -31,9 +31,9 @@ real network never saw. The commands take a pinned genesis, which a devnet has b
 - **Per sender, not per transfer.** A node forwards nonce n + 1 only if it has n, so a single hedged transfer would wait at its new node.
 - **Blame needs a comparison.** A node that drops transfers still answers "final" once another node has forwarded them, so its answers look honest. It is avoided if a later
   transfer overtook its own and the hedge then succeeded promptly. A stall of the whole network blames nobody.
-- **`stale_nonce` needs three nodes,** because a caller who believes it may sign the payment again.
+- **`stale_nonce` needs three nodes,** because a caller who believes it may sign the payment again. That was wrong: see [refusals.md](refusals.md).
 
-With 300 mock nodes that answer in 0.5 s, for 30 s (`go test ./client -run '^$' -bench Hedging -benchtime 1x`):
+With 300 mock nodes that answer in 0.5 s, for 30 s (`BenchmarkHedging` of c0ae835; [entry-nodes.md](entry-nodes.md) has its successor):
 
 | Load | Faulty nodes | p50 | p99 | p99.9 | Copies per transfer |
 | --- | --- | --- | --- | --- | --- |

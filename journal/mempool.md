@@ -42,3 +42,42 @@ A silent leader causes one timeout and a backlog, which is the worst moment to s
 to seconds, and accepted transfers waited 13 to 30 s at the median, against 6 s when every timeout counted (the timeout's own backoff also changed
 in between). A target for the round duration would bound that wait. It was rejected because rounds that are slow for another reason, such
 as an attack, would then cut throughput below the offered load.
+
+## Hostile forwarders
+
+The leader used to resolve every forwarded transfer, select twice, and then fall back to those that it had verified. Two forgeries used up both
+selections, and transfers behind a nonce gap were never verified, so they were free to send.
+
+Verifying both candidates of a contested nonce would not help against forgeries that take the block's space. A record of each forwarder's usable
+fraction learns too slowly, because a validator leads once in 300 rounds. So the leader reads in passes, reads further only where transfers were usable, and repeats
+a pass's selection after each forgery. A transfer that loses to another with its nonce counts as usable, or double spends could limit honest forwarders.
+
+In `BenchmarkUnusableForwards`, 40 batches of 800 took a turn from 0.9 to 1.2 ms to 28 to 34 ms. They now take it from 0.8 to 1.3 ms to 2.0 to 3.1 ms.
+
+## The wait under overload
+
+`TestOverload` had uniform senders and skipped the onset. With Zipf senders, the busiest one fills its pool while blocks still have space, and then
+gets one turn among all others. `BenchmarkOverload` at 45 µs, with rounds of 0.45 s, each row on top of the one before:
+
+| change | p50 | p99 | longest |
+| --- | ---: | ---: | ---: |
+| senders take turns | 1.3 s | 13.9 s | 24 s |
+| half of a batch is the oldest transfers | 2.7 s | 4.9 s | 24 s |
+| a backlog enlarges the batch | 2.6 s | 4.5 s | 10 s |
+| no minimum of 256 in a saturated pool | 2.2 s | 4.4 s | 8 s |
+| seven eighths oldest, and stated backlogs (below) | 2.2 s | 4.0 s | 12 s |
+
+We thought that this settled the busy senders. On 300 validators at 15,000/s, just above their capacity, p50 was 1.6 s and p99 8.9 s. "In proportion to the batch"
+is not in proportion to the backlog: light nodes offered all of theirs, and the busiest a third. `BenchmarkBurst` at 62 µs, with 80 rounds and one silent leader
+in 40, reproduces it. One FIFO queue has a p99 of 2.3 s there.
+
+| change, each by itself unless stated | p99, 300 entry nodes | p99, 24 | forwards per transfer |
+| --- | ---: | ---: | ---: |
+| none | 4.5 s | 5.1 s | 1.3 |
+| forward the whole backlog | 3.3 s | 3.2 s | 1.9 |
+| reserve a quarter of the block instead of half | 4.1 s | 4.9 s | 1.4 |
+| seven eighths of a batch are the oldest | 4.1 s | 3.8 s | 1.3 |
+| all three | 2.7 s | 2.5 s | 1.9 |
+| seven eighths, and the batch states its backlog (chosen) | 3.0 s | 2.7 s | 1.4 |
+
+A stated backlog costs a liar nothing, so the backlogs count for at most six blocks together. Flooding forwarders could already claim four.
