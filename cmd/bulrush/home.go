@@ -88,6 +88,9 @@ func newCheckConfigCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := node.CheckReferences(filepath.Dir(arguments[0]), settings); err != nil {
+				return fmt.Errorf("configuration %s: %w", arguments[0], err)
+			}
 			return settings.WriteTOML(command.OutOrStdout())
 		},
 	}

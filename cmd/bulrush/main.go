@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,10 +18,15 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 )
 
+// errorOutputTimeout lets a failed node exit, and be restarted, although standard error is blocked.
+const errorOutputTimeout = 10 * time.Second
+
 func main() {
 	if err := newRootCommand().Execute(); err != nil {
+		exitStatus := cli.GetExitStatus(err)
+		time.AfterFunc(errorOutputTimeout, func() { os.Exit(exitStatus) })
 		fmt.Fprintln(os.Stderr, "bulrush:", err)
-		os.Exit(cli.GetExitStatus(err))
+		os.Exit(exitStatus)
 	}
 }
 

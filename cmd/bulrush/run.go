@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,9 +24,9 @@ func newStartCommand() *cobra.Command {
 	directory := addHomeFlag(command)
 	stopsOnInputClose := command.Flags().Bool(devnet.StopOnInputCloseFlag, false, "also stop when standard input closes, for a supervising process")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := raiseTimerSlack(); err != nil {
-			return err
-		}
+		// Neither a lost terminal nor a closed reader of the log may stop the node.
+		signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGTTOU)
+		raiseTimerSlack()
 		ctx, stop := createSignalContext(command)
 		defer stop()
 		if *stopsOnInputClose {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"runtime"
 	"time"
@@ -15,21 +14,20 @@ const timerSlack = time.Millisecond
 
 // raiseTimerSlack executes the program again unless its timer slack is at least timerSlack. A thread can
 // set only its own slack, and the monitor thread exists before main, so it must inherit the value.
-func raiseTimerSlack() error {
+// A failure costs only CPU time.
+func raiseTimerSlack() {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if getTimerSlack() >= timerSlack {
-		return nil
+		return
 	}
 	// A real-time thread or a sandbox ignores the setting.
 	if _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0); getTimerSlack() < timerSlack {
-		return nil
+		return
 	}
-	executable, err := os.Executable()
-	if err == nil {
-		err = unix.Exec(executable, os.Args, os.Environ())
+	if executable, err := os.Executable(); err == nil {
+		_ = unix.Exec(executable, os.Args, os.Environ())
 	}
-	return fmt.Errorf("execute the program again with a timer slack of %s: %w", timerSlack, err)
 }
 
 // getTimerSlack returns a negative value if the call fails.

@@ -3,4 +3,4 @@
 package main
 
 // raiseTimerSlack does nothing, because only Linux has the setting.
-func raiseTimerSlack() error { return nil }
+func raiseTimerSlack() {}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
@@ -54,17 +55,26 @@ func loadAddressBook(opened *home.Home, logger *slog.Logger) (*addressBook, erro
 		book.initialAddresses = append(book.initialAddresses, mesh.Address{HostPort: cmp.Or(book.advertised[validator.Key], validator.Address)})
 	}
 	settings := &opened.Config.Peers
-	for _, name := range slices.Sorted(maps.Keys(settings.Addresses)) {
-		index, found := opened.Genesis.FindValidator(name)
-		if !found {
-			return nil, fmt.Errorf("peers.addresses: the genesis has no validator named %q", name)
-		}
+	if err := checkPeerNames(opened.Genesis, settings); err != nil {
+		return nil, err
+	}
+	for name := range settings.Addresses {
+		index, _ := opened.Genesis.FindValidator(name)
 		book.initialAddresses[index] = mesh.Address{HostPort: settings.Addresses[name], IsPinned: true}
 	}
 	if index, found := opened.Network.Validators.FindIndex(opened.Key.GetPublicKey()); found && settings.AdvertisedAddress != "" {
 		book.initialAddresses[index].HostPort = settings.AdvertisedAddress
 	}
 	return book, nil
+}
+
+func checkPeerNames(document *genesis.Document, settings *config.Peers) error {
+	for _, name := range slices.Sorted(maps.Keys(settings.Addresses)) {
+		if _, found := document.FindValidator(name); !found {
+			return fmt.Errorf("peers.addresses: the genesis has no validator named %q", name)
+		}
+	}
+	return nil
 }
 
 func (b *addressBook) readAdvertised() error {

@@ -12,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments"
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/rpc/statuspage"
 )
 
 const (
@@ -38,16 +39,24 @@ type eventLog struct {
 	state         replica.State
 	finalHeight   chain.Height
 	lastFinalTime time.Time
-	evidence      []*chain.Evidence
+	// hasFinalizedLive is set while lastFinalTime is that of a new block, not of the start or of catch-up.
+	hasFinalizedLive bool
+	evidence         []*chain.Evidence
+	citations        citationTimer
 }
 
 func (e *eventLog) OnFinality(heights *chain.FinalHeights) {
+	core := e.getCore()
 	e.mutex.Lock()
 	if heights[e.threshold] > e.finalHeight {
+		e.hasFinalizedLive = e.finalHeight != 0 && e.state != replica.StateCatchingUp
 		e.finalHeight, e.lastFinalTime = heights[e.threshold], time.Now()
 	}
+	if core != nil && e.state == replica.StateVoting {
+		e.citations.measureLag(time.Now(), core.GetDAG())
+	}
 	e.mutex.Unlock()
-	if core := e.getCore(); core != nil {
+	if core != nil {
 		if leader, found := core.FindLeader(); found {
 			e.leader.Store(&leader)
 		}
@@ -78,6 +87,19 @@ func (e *eventLog) OnState(state replica.State) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.state = state
+	e.citations.resetTimer()
+}
+
+func (e *eventLog) getCitationLag() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.citations.lag
+}
+
+func (e *eventLog) hasFinalTime() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.hasFinalizedLive
 }
 
 func (e *eventLog) getProgress() (state replica.State, finalHeight chain.Height, lastFinalTime time.Time) {
@@ -97,6 +119,8 @@ type snapshot struct {
 	time       time.Time
 	status     replica.Status
 	validators []replica.ValidatorView
+	// listPeers reads the mesh at its first call.
+	listPeers func() []mesh.PeerStats
 	// superseded is closed when a newer snapshot exists.
 	superseded chan struct{}
 	// requestTime is when a query first asked for a newer snapshot, or nil.
@@ -131,6 +155,7 @@ func (i *inspector) getLatest() *snapshot {
 // publishSnapshot runs on the loop.
 func (n *node) publishSnapshot() {
 	next := &snapshot{time: time.Now(), status: n.replica.GetStatus(), validators: n.replica.GetValidatorViews(n.getTime()), superseded: make(chan struct{})}
+	next.listPeers = sync.OnceValue(n.mesh.ListPeers)
 	n.inspector.mutex.Lock()
 	defer n.inspector.mutex.Unlock()
 	if n.inspector.latest != nil {
@@ -149,21 +174,22 @@ func (n *node) getSnapshot() *snapshot {
 	sendSignal(n.inspector.requestSignal)
 	select {
 	case <-latest.superseded:
-	case <-time.After(snapshotTimeout):
+	case <-time.After(snapshotTimeout - latest.getLoopSilence()):
 	}
 	return n.inspector.getLatest()
 }
 
-// inspectDAG serves the status page. It returns no units if the loop does not respond.
-func (n *node) inspectDAG() (views []consensus.ValidatorView, units []consensus.UnitView) {
+// inspectNode serves the status page. It returns no units if the loop does not respond.
+func (n *node) inspectNode() statuspage.Inspection {
+	inspection := statuspage.Inspection{Status: n.GetStatus(), HasFinalTime: n.events.hasFinalTime()}
 	for _, view := range n.getSnapshot().validators {
-		views = append(views, view.ValidatorView)
+		inspection.Validators = append(inspection.Validators, view.ValidatorView)
 	}
 	reply := make(chan []consensus.UnitView, 1)
 	select {
 	case n.inspector.unitRequests <- reply:
-		return views, <-reply
+		inspection.Units = <-reply
 	case <-time.After(snapshotTimeout):
-		return views, nil
 	}
+	return inspection
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
 // newSummaryHandler serves the metrics whose number does not grow with the number of validators.
@@ -22,6 +23,7 @@ func (n *node) newSummaryHandler() http.Handler {
 	return newMetricsHandler(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.profiler.histograms,
 		collectorFunc(n.collectConsensus), collectorFunc(n.collectMesh), collectorFunc(n.collectPayments), collectorFunc(n.collectStorage),
+		collectorFunc(n.collectAPI),
 	)
 }
 
@@ -64,13 +66,15 @@ func (n *node) collectConsensus(w *metricWriter) {
 		}
 	}
 	writeMetric(w, "pending_unit_bytes", "Memory of the units that are not accepted yet.", pendingBytes)
+	writeMetric(w, "dropped_log_lines_total", "Lines that the reader of standard error did not take.",
+		n.logQueue.droppedCount.Load())
 	writeMetric(w, "log_bytes", "Size of the write-ahead log.", current.status.LogBytes)
 }
 
 func (n *node) collectMesh(w *metricWriter) {
 	stats := n.mesh.GetStats()
 	connectedCounts := map[bool]int{}
-	for _, peer := range n.mesh.ListPeers() {
+	for _, peer := range n.getSnapshot().listPeers() {
 		if peer.IsConnected {
 			connectedCounts[peer.IsValidator]++
 		}
@@ -106,7 +110,7 @@ func (n *node) collectMesh(w *metricWriter) {
 }
 
 func (n *node) collectPayments(w *metricWriter) {
-	stats, calls := n.payments.GetStats(), n.rpcHandler.GetStats()
+	stats := n.payments.GetStats()
 	pool := &stats.Pool
 	for class, count := range map[string]int{"ready": pool.ReadyCount, "early": pool.EarlyCount, "parked": pool.ParkedCount, "forwarded_here": pool.InboxCount} {
 		writeMetric(w, "pool_transfers", "Transfers in the pool.", count, "class", class)
@@ -136,9 +140,28 @@ func (n *node) collectPayments(w *metricWriter) {
 		writeMetric(w, "index_disk_bytes", "Size of the index files.", index.DiskBytes, "index", name)
 		writeMetric(w, "index_errors_total", "Failed reads and writes of index files.", index.ErrorCount, "index", name)
 	}
-	writeMetric(w, "api_open_connections", "Open client connections.", calls.OpenConnections)
-	writeMetric(w, "api_open_calls", "Open calls and streams.", calls.OpenCalls)
-	writeMetric(w, "api_buffered_bytes", "Memory of the requests that are being read.", calls.BufferedBytes)
+}
+
+func (n *node) collectAPI(w *metricWriter) {
+	calls := n.rpcHandler.GetStats()
+	for _, pool := range []struct {
+		name, help string
+		stats      quota.PoolStats
+	}{
+		{"open_connections", "Open client connections.", calls.Connections},
+		{"open_calls", "Open calls and streams.", calls.OpenCalls},
+		{"buffered_bytes", "Memory of the large requests of open calls.", calls.RequestBytes},
+		{"response_bytes", "Memory of the large responses that clients have yet to read.", calls.ResponseBytes},
+	} {
+		writeMetric(w, "api_"+pool.name, pool.help, pool.stats.Usage)
+		writeMetric(w, "api_limit_hits_total", "Evictions and refusals at a limit.",
+			pool.stats.EvictedCount+pool.stats.RefusedCount, "limit", pool.name)
+	}
+	for class := quota.ClassBulk; class < quota.ClassCount; class++ {
+		stats, labels := n.rpcHandler.GetScheduler().GetStats(class), []string{"class", class.String()}
+		writeMetric(w, "api_cpu_seconds_total", "Time charged to clients' calls.", stats.ChargedTime.Seconds(), labels...)
+		writeMetric(w, "api_waiting_calls", "Calls that wait for CPU time.", stats.WaitingCount, labels...)
+	}
 	writeMetric(w, "api_queued_results", "Results that wait to be written to clients.", calls.QueuedResults)
 	writeEventCounts(w, "api_events_total", "Events in the client API.", calls)
 }

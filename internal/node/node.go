@@ -82,6 +82,7 @@ type node struct {
 	hooks     Hooks
 	rebuild   *RebuildOptions
 	logger    *slog.Logger
+	logQueue  *logQueue
 	startTime time.Time
 	// validatorIndex is meaningful only if isValidator.
 	validatorIndex chain.ValidatorIndex
@@ -119,9 +120,11 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	logQueue := startLogQueue(cmp.Or(options.LogOutput, io.Writer(os.Stderr)))
+	defer logQueue.Close()
 	n := &node{
 		home: opened, hooks: options.Hooks, startTime: time.Now(), closers: []func() error{opened.Close},
-		logger:        newLogger(cmp.Or(options.LogOutput, io.Writer(os.Stderr)), opened.Config.Log),
+		logger: newLogger(logQueue, opened.Config.Log), logQueue: logQueue,
 		pendingSignal: make(chan struct{}, 1),
 	}
 	defer func() {
@@ -237,6 +240,7 @@ func (n *node) openReplica() error {
 
 	n.profiler = newStageProfiler(n.getTime)
 	n.events = eventLog{Service: n.payments, mesh: n.mesh, threshold: threshold, state: replica.StateCatchingUp, lastFinalTime: n.startTime, certificateSignal: make(chan struct{}, 1)}
+	n.events.citations = citationTimer{validators: network.Validators, self: n.validatorIndex}
 	n.events.roleListener = n.roleListener
 	n.events.getCore = func() *consensus.Core { return n.replica.GetCore() }
 	n.mesh.SetUrgent(true)

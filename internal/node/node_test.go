@@ -40,6 +40,7 @@ type testNode struct {
 	key       *keys.PrivateKey
 	settings  config.Config
 	network   *client.Network
+	hooks     Hooks
 }
 
 func createNodes(t *testing.T, count int) (nodes []*testNode) {
@@ -72,7 +73,7 @@ func (n *testNode) runNode(ctx context.Context, logOutput io.Writer) error {
 	if err := n.settings.Save(filepath.Join(n.directory, home.ConfigFile)); err != nil {
 		return err
 	}
-	return Run(ctx, Options{Home: n.directory, LogOutput: logOutput})
+	return Run(ctx, Options{Home: n.directory, LogOutput: logOutput, Hooks: n.hooks})
 }
 
 // startNode returns a function that stops the node and requires a clean shutdown.
@@ -200,7 +201,7 @@ func TestAPIAndStatusPageUseTLS(t *testing.T) {
 	waitForResponse(t, httpClient, "https://"+address+"/readyz", http.StatusOK, "voting")
 	result := requireFinalTransfer(t, only.newClient(t, "https", httpClient.Transport.(*http.Transport).TLSClientConfig.Clone()), only.key)
 	waitForResponse(t, httpClient, "https://"+address+"/", http.StatusOK, `<circle class="proposal block"`)
-	waitForResponse(t, httpClient, "https://"+address+"/transfer?id="+result.ID.String(), http.StatusOK, "<dd>applied</dd>")
+	waitForResponse(t, httpClient, "https://"+address+"/transfer?id="+result.ID.String(), http.StatusOK, ">applied</dd>")
 	waitForResponse(t, httpClient, "http://"+address+"/readyz", http.StatusBadRequest, "HTTPS")
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,20 +9,22 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
-	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	"github.com/bulrush-network/bulrush/internal/rpc/statuspage"
 )
 
 const (
 	shutdownTimeout = 3 * time.Second
 	metricsTimeout  = 10 * time.Second
-	// maxLoopSilence is how long the loop may be unresponsive before /healthz fails.
-	maxLoopSilence = 30 * time.Second
+	// metricsCPUPercent is the budget of the metrics listener, whose requests can use 40% of it.
+	metricsCPUPercent       = 25
+	metricsAcceptsPerSecond = 200
+	maxMetricsHeaderBytes   = 16 << 10
 )
 
 // openHTTPListeners returns a nil metrics listener if metrics are disabled.
@@ -76,36 +77,27 @@ func (n *node) newAPIServer() (*http.Server, error) {
 	if n.genesisJSON, err = json.MarshalIndent(n.home.Genesis, "", "  "); err != nil {
 		return nil, err
 	}
+	maxConnections, connectionsErr := computeMaxConnections(n.home, n.logger)
+	faucet, faucetErr := loadFaucet(n.home)
+	tlsConfig, tlsErr := loadTLSConfig(n.home)
+	if err := errors.Join(connectionsErr, faucetErr, tlsErr); err != nil {
+		return nil, err
+	}
+	pages := n.newHealthRoutes()
 	handlerConfig := rpc.Config{
 		Backend: n.hooks.WrapBackend.wrapComponent(backend{n.payments, n}), Network: n.home.Network, Logger: n.logger,
-		Limits:     rpc.Limits{MaxConnections: settings.MaxConnections, RequestsPerSecond: settings.RequestsPerSecond},
-		FindLeader: n.events.leader.Load, ReadRecords: n.getRecordReader(),
+		Limits:     rpc.Limits{MaxConnections: maxConnections, RequestsPerSecond: settings.RequestsPerSecond},
+		FindLeader: n.events.leader.Load, ReadRecords: n.getRecordReader(), Faucet: faucet,
+		Scheduler: quota.NewScheduler(n.getCPUPercent(), runtime.GOMAXPROCS(0)), Pages: pages, IsReady: n.isReady,
 	}
 	if index, found := n.home.Network.Validators.FindIndex(n.home.Key.GetPublicKey()); found {
 		handlerConfig.ValidatorIndex = &index
 	}
-	if settings.FaucetKeyFile != "" {
-		key, err := keys.Load(n.home.GetPath(settings.FaucetKeyFile))
-		if err != nil {
-			return nil, fmt.Errorf("api.faucet_key_file: %w", err)
-		}
-		handlerConfig.Faucet = &rpc.FaucetConfig{Key: key, Amount: uint64(settings.FaucetAmount), GrantsPerHour: settings.FaucetGrantsPerHour}
-	}
-	var tlsConfig *tls.Config
-	if settings.TLSKeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(n.home.GetPath(settings.TLSCertificateFile), n.home.GetPath(settings.TLSKeyFile))
-		if err != nil {
-			return nil, fmt.Errorf("api.tls_certificate_file and api.tls_key_file: %w", err)
-		}
-		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
-	}
 	if n.rpcHandler, err = rpc.NewHandler(handlerConfig); err != nil {
 		return nil, fmt.Errorf("api: %w", err)
 	}
-	routes := n.newHealthRoutes()
-	routes.Handle(rpc.PathPrefix, n.rpcHandler)
-	statuspage.AddRoutes(routes, statuspage.Config{Backend: handlerConfig.Backend, Genesis: n.home.Genesis, Inspect: n.inspectDAG})
-	return n.rpcHandler.NewServer(routes, tlsConfig), nil
+	statuspage.AddRoutes(pages, statuspage.Config{Backend: handlerConfig.Backend, Genesis: n.home.Genesis, Inspect: n.inspectNode})
+	return n.rpcHandler.NewServer(n.rpcHandler, tlsConfig), nil
 }
 
 func (n *node) newMetricsServer() *http.Server {
@@ -115,40 +107,44 @@ func (n *node) newMetricsServer() *http.Server {
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
 		routes.Handle("/debug/pprof/"+path, requireLocalClient(handler))
 	}
-	return &http.Server{Handler: routes, ReadHeaderTimeout: metricsTimeout, IdleTimeout: 10 * metricsTimeout}
-}
-
-// newHealthRoutes serves /healthz, which fails only if a restart could help,
-// and /readyz, which succeeds while the node accepts transfers.
-func (n *node) newHealthRoutes() *http.ServeMux {
-	routes := http.NewServeMux()
-	routes.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
-		if silence := n.getSnapshot().getLoopSilence(); silence > maxLoopSilence {
-			writeHealth(writer, false, fmt.Sprintf("the consensus loop has not responded for %s", silence.Round(time.Second)))
-			return
-		}
-		writeHealth(writer, true, "ok")
-	})
-	routes.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		status := n.GetStatus()
-		if state := replica.State(status.State); state != replica.StateVoting && state != replica.StateObserving {
-			writeHealth(writer, false, status.State+": "+status.Reason)
-			return
-		}
-		writeHealth(writer, true, status.State)
-	})
-	routes.HandleFunc("GET /readyz/voting", n.serveVotingProbe)
-	return routes
-}
-
-func writeHealth(writer http.ResponseWriter, isHealthy bool, text string) {
-	statusCode := http.StatusServiceUnavailable
-	if isHealthy {
-		statusCode = http.StatusOK
+	server := &http.Server{
+		Handler: limitMonitoring(routes), MaxHeaderBytes: maxMetricsHeaderBytes,
+		ReadTimeout: metricsTimeout, WriteTimeout: metricsTimeout, IdleTimeout: 10 * metricsTimeout,
 	}
-	// http.Error marks the body as plain text, with any status code.
-	http.Error(writer, text, statusCode)
+	quota.LimitConnections(server, quota.NewPool(maxMetricsConnections), metricsAcceptsPerSecond)
+	return server
 }
+
+// limitMonitoring gives routes a budget of their own, so that no client of the API can delay monitoring.
+func limitMonitoring(routes http.Handler) http.Handler {
+	scheduler := quota.NewScheduler(metricsCPUPercent, 1)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		ctx, class := request.Context(), rpc.GetPathClass(request.URL.Path)
+		connection := quota.GetConnection(ctx)
+		connection.AddCalls(class, 1)
+		defer connection.AddCalls(class, -1)
+		task := scheduler.NewTask(ctx, quota.ParseClient(request.RemoteAddr), class)
+		defer task.EndStep()
+		if task.BeginStep() == nil {
+			task.ChargeTime(rpc.CallCost)
+			routes.ServeHTTP(stepWriter{writer, task}, request.WithContext(quota.WithTask(ctx, task)))
+		}
+	})
+}
+
+// stepWriter ends the step of task before a write can block.
+type stepWriter struct {
+	http.ResponseWriter
+	task *quota.Task
+}
+
+func (w stepWriter) Write(data []byte) (int, error) {
+	w.task.EndStep()
+	return w.ResponseWriter.Write(data)
+}
+
+// Unwrap lets a profile extend the write deadline.
+func (w stepWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func requireLocalClient(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -157,6 +153,8 @@ func requireLocalClient(handler http.Handler) http.Handler {
 			http.Error(writer, "profiles are served to loopback clients only", http.StatusForbidden)
 			return
 		}
+		// A profile lasts for seconds.
+		quota.GetTask(request.Context()).EndStep()
 		handler.ServeHTTP(writer, request)
 	})
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"time"
 
@@ -130,7 +129,8 @@ func getQuorumWeight(validators *chain.ValidatorSet) chain.Weight {
 
 // GetStatus implements api.NodeBackend.
 func (n *node) GetStatus() api.NodeStatus {
-	current, peers, validators := n.getSnapshot(), n.mesh.ListPeers(), n.home.Network.Validators
+	current, validators := n.getSnapshot(), n.home.Network.Validators
+	peers := current.listPeers()
 	_, finalHeight, lastFinalTime := n.events.getProgress()
 	reach := n.computeReachability(current.validators, peers)
 	status := api.NodeStatus{
@@ -150,6 +150,9 @@ func (n *node) GetStatus() api.NodeStatus {
 		}
 	}
 	status.Reason = strings.Join(n.listCauses(&status, current, peers, &reach), "; ")
+	if lag := n.describeLag(current, status.SinceLastFinal); lag != "" {
+		status.State, status.Reason = string(replica.StateCatchingUp), lag
+	}
 	// Peers disconnect an equivocator at once, so it may never receive the evidence.
 	if weight := n.sumBlockingWeight(peers); validators.ExceedsOneThird(weight) {
 		status.State = string(replica.StateHalted)
@@ -157,13 +160,6 @@ func (n *node) GetStatus() api.NodeStatus {
 			"because it signed two units with one sequence", weight, validators.TotalWeight)
 	}
 	return status
-}
-
-// serveVotingProbe succeeds while the validator signs, which /readyz does not imply.
-func (n *node) serveVotingProbe(writer http.ResponseWriter, _ *http.Request) {
-	status := n.GetStatus()
-	text := strings.TrimSuffix(status.State+": "+status.Reason, ": ")
-	writeHealth(writer, replica.State(status.State) == replica.StateVoting, text)
 }
 
 // listCauses returns why the node is not voting or not finalizing, the most direct cause first.
@@ -236,8 +232,7 @@ func (n *node) describeProblem(peer *mesh.PeerStats) string {
 	case peer.IsConnected && !peer.IsResponsive:
 		return "connected, but it does not answer probes"
 	case peer.IsConnected:
-		// The error may date from before the peer started.
-		addError("connected inbound; last outbound attempt", peer.DialError)
+		return ""
 	case !n.isValidator:
 		addError("outbound", peer.DialError)
 	default:

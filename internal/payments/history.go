@@ -60,17 +60,13 @@ func (s *Service) readHistoryPage(ctx context.Context, request api.HistoryReques
 			page.Next = &api.Position{Height: height}
 			break
 		}
-		var transfers []ledger.OrderedTransfer
-		if err := s.runQuery(ctx, func() error {
-			record, decoded, err := s.readTransfers(height)
-			// The Merkle paths of the entries need this block next.
-			if err == nil && s.findCachedBlock(height) == nil {
-				s.cacheBlock(record, decoded)
-			}
-			transfers = decoded
-			return err
-		}); err != nil {
+		record, transfers, err := s.readTransfers(height)
+		if err != nil {
 			return api.HistoryPage{}, err
+		}
+		// The Merkle paths of the entries need this block next.
+		if s.findCachedBlock(height) == nil {
+			s.cacheBlock(record, transfers)
 		}
 		scannedCount += len(transfers) + blockOverhead
 		if !fillPage(&page, &request, height, transfers) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
@@ -12,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
 // computeNonceKey returns the index key of a sender and nonce. Two pairs have the
@@ -37,6 +39,8 @@ func (s *Service) visitNonces(height chain.Height, visit func(*blockindex.Key)) 
 type consumerSearch struct {
 	service *Service
 	request *api.SubmitRequest
+	// deadline is the time after which no search begins.
+	deadline time.Time
 	// decoded holds the transfers of the block at decodedHeight, since consecutive nonces share blocks.
 	decoded       []ledger.OrderedTransfer
 	decodedHeight chain.Height
@@ -53,17 +57,17 @@ func (c *consumerSearch) findConsumer(
 			return result, api.ReasonTimeout
 		}
 	}
-	var idErr, nonceErr error
-	hasRun := s.queryBudget.Run(c.request.ConnectionID, queryItemCount, func() {
-		result, idErr = s.findTransfer(decision.ID, height, c.request.WithInclusion)
-		if result.Status != api.StatusFinal {
-			result, nonceErr = c.findByNonce(offered, decision.ID, height)
-		}
-	})
+	// Each search can read a block, so it is a step of its own.
+	if quota.GetTask(ctx).BeginStep() != nil || time.Now().After(c.deadline) {
+		return result, api.ReasonOverloaded
+	}
+	var nonceErr error
+	result, idErr := s.findTransfer(decision.ID, height, c.request.WithInclusion)
+	if result.Status != api.StatusFinal {
+		result, nonceErr = c.findByNonce(offered, decision.ID, height)
+	}
 	_, isPruned := errors.AsType[*api.PrunedError](idErr)
 	switch {
-	case !hasRun:
-		return result, api.ReasonOverloaded
 	case result.Status == api.StatusFinal || result.Conflict != nil:
 		return result, ""
 	case !isPruned && (idErr != nil || nonceErr != nil):

@@ -17,12 +17,6 @@ import (
 const (
 	// briefTimeout limits the wait for an executed block to be reported or indexed.
 	briefTimeout = 3 * time.Second
-	// readerConnectionID is the one budget share of all reads. Connection ids start at 1.
-	readerConnectionID = 0
-	// queryItemCount is the cost limit of one query step in a budget.
-	queryItemCount = 16
-	// budgetRetryDelay is the delay of a read while the query budget is used up.
-	budgetRetryDelay = 20 * time.Millisecond
 	// recentBlockCount is the number of blocks that a look-up tries first, usually without a file read.
 	recentBlockCount = 64
 	// maxCandidateHeights is far above the number of 40-bit hash collisions that one id can have.
@@ -30,18 +24,6 @@ const (
 )
 
 var errIndexIncomplete = &api.UnavailableError{Reason: api.ReasonCatchingUp}
-
-// runQuery runs work, which reads stored blocks, as soon as the query budget allows.
-func (s *Service) runQuery(ctx context.Context, work func() error) (err error) {
-	for !s.queryBudget.Run(readerConnectionID, queryItemCount, func() { err = work() }) {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(budgetRetryDelay):
-		}
-	}
-	return err
-}
 
 // waitWithTimeout runs wait for at most briefTimeout, and returns expired if that is too short.
 func waitWithTimeout(ctx context.Context, expired error, wait func(context.Context) error) error {
@@ -88,14 +70,10 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 	if isQueued {
 		return pending, unavailable
 	}
-	var result api.Result
 	searched := s.store.ListRanges().Clip(1, executedHeight)
 	// An index that is still incomplete after the wait may have the transfer already.
 	_ = waitForIndex(ctx, s.transferIndex, executedHeight, executedHeight)
-	err := s.runQuery(ctx, func() (err error) {
-		result, err = s.findTransfer(id, executedHeight, withInclusion)
-		return err
-	})
+	result, err := s.findTransfer(id, executedHeight, withInclusion)
 	if result.Status != api.StatusFinal {
 		notFound := fmt.Errorf("transfer %s: %w; the heights searched are %s", id, api.ErrNotFound, searched)
 		return api.Result{}, cmp.Or(unavailable, err, notFound)
@@ -126,7 +104,7 @@ func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.
 }
 
 // ReadBlockHeader implements api.DataBackend.
-func (s *Service) ReadBlockHeader(ctx context.Context, height chain.Height, threshold chain.Percent) (*api.Block, error) {
+func (s *Service) ReadBlockHeader(_ context.Context, height chain.Height, threshold chain.Percent) (*api.Block, error) {
 	reached, err := s.getReachedThreshold(height, threshold)
 	if err != nil {
 		return nil, err
@@ -134,21 +112,19 @@ func (s *Service) ReadBlockHeader(ctx context.Context, height chain.Height, thre
 	var header api.Block
 	if cached := s.findCachedBlock(height); cached != nil {
 		header = cached.header
-	} else if err := s.runQuery(ctx, func() error {
+	} else {
 		record, err := s.store.ReadRecord(height)
-		if err == nil {
-			header = buildHeader(record.Block, record.Commit)
+		if err != nil {
+			return nil, s.translateStoreError(err, height)
 		}
-		return s.translateStoreError(err, height)
-	}); err != nil {
-		return nil, err
+		header = buildHeader(record.Block, record.Commit)
 	}
 	header.Threshold = reached
 	return &header, nil
 }
 
 // ReadBlock implements api.DataBackend.
-func (s *Service) ReadBlock(ctx context.Context, height chain.Height, threshold chain.Percent, withTransfers bool) (*api.Block, error) {
+func (s *Service) ReadBlock(_ context.Context, height chain.Height, threshold chain.Percent, withTransfers bool) (*api.Block, error) {
 	reached, err := s.getReachedThreshold(height, threshold)
 	if err != nil {
 		return nil, err
@@ -160,10 +136,10 @@ func (s *Service) ReadBlock(ctx context.Context, height chain.Height, threshold 
 		for index, id := range cached.ids {
 			block.Entries[index] = api.Entry{ID: id, Outcome: cached.outcomes[index]}
 		}
-	} else if err := s.runQuery(ctx, func() error {
+	} else {
 		record, transfers, err := s.readTransfers(height)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		block = buildHeader(record.Block, record.Commit)
 		block.Entries = make([]api.Entry, len(transfers))
@@ -172,9 +148,6 @@ func (s *Service) ReadBlock(ctx context.Context, height chain.Height, threshold 
 				block.Entries[index].Transfer = &transfers[index].Transfer
 			}
 		}
-		return nil
-	}); err != nil {
-		return nil, err
 	}
 	block.Threshold = reached
 	return &block, nil
@@ -224,14 +197,14 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 			threshold, length, height, api.MaxCommitChainLength, api.ErrNotFound)
 	}
 	commitChain.Commits = make([]chain.Commit, length)
-	if err := s.readCommits(ctx, height, commitChain.Commits); err != nil {
+	if err := s.readCommits(height, commitChain.Commits); err != nil {
 		return nil, err
 	}
 	return commitChain, nil
 }
 
-// readCommits fills commits from height upward. The proofs of new blocks need no budget.
-func (s *Service) readCommits(ctx context.Context, height chain.Height, commits []chain.Commit) error {
+// readCommits fills commits from height upward.
+func (s *Service) readCommits(height chain.Height, commits []chain.Commit) error {
 	for ; len(commits) > 0; height, commits = height+1, commits[1:] {
 		cached := s.recentBlocks.getBlock(height)
 		if cached == nil {
@@ -242,9 +215,7 @@ func (s *Service) readCommits(ctx context.Context, height chain.Height, commits 
 	if len(commits) == 0 {
 		return nil
 	}
-	return s.runQuery(ctx, func() error {
-		stored, err := s.store.ReadCommits(height, height+chain.Height(len(commits))-1)
-		copy(commits, stored)
-		return s.translateStoreError(err, height)
-	})
+	stored, err := s.store.ReadCommits(height, height+chain.Height(len(commits))-1)
+	copy(commits, stored)
+	return s.translateStoreError(err, height)
 }

@@ -80,8 +80,6 @@ type Service struct {
 	config      Config
 	pool        *mempool.Pool
 	application application.Application
-	// queryBudget limits the time for reading and decoding stored blocks.
-	queryBudget *mempool.Budget
 	waiters     *waiterSet
 	// recentBlocks is filled by the loop and loadedBlocks by queries, so a scan does not evict new blocks.
 	recentBlocks, loadedBlocks blockCache
@@ -139,7 +137,7 @@ func New(config Config) *Service {
 	if config.Threshold == 0 {
 		config.Threshold = chain.NetworkThreshold
 	}
-	service := &Service{config: config, queryBudget: mempool.NewBudget(time.Now)}
+	service := &Service{config: config}
 	service.pool = mempool.New(mempool.Config{
 		Network: config.Network, Ledger: config.Ledger, Verifier: config.Verifier,
 		Budget: mempool.NewBudget(time.Now), OnPending: config.OnPending,

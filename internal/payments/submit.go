@@ -57,7 +57,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		results = nil
 		waitContext, cancel := context.WithTimeout(ctx, min(request.Timeout, briefTimeout))
 		var settlements []settlement
-		search := consumerSearch{service: s, request: request}
+		search := consumerSearch{service: s, request: request, deadline: time.Now().Add(briefTimeout)}
 		for _, index := range consumedIndexes {
 			decision := &decisions[index]
 			found, reason := search.findConsumer(waitContext, &request.Transfers[index], decision)

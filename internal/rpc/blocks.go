@@ -11,15 +11,16 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
 const (
-	// entriesPerRequest is the number of entries that count as one request in the rate limit.
-	entriesPerRequest = 64
-	// A page of ReadBlocks ends with the block that reaches either of these counts.
+	// A page of ReadBlocks ends with the block that reaches one of these counts.
 	maxPageBlocks  = 256
 	maxPageEntries = 2048
+	// maxPageOutcomes applies to headers, for which the store reads whole blocks.
+	maxPageOutcomes = 64 * maxPageEntries
 )
 
 type blockRange struct {
@@ -40,25 +41,11 @@ func parseBlockRange(message *bulrushv1.BlockRange) (blockRange, error) {
 	return blocks, err
 }
 
-// readBlock reads and encodes one final block and charges it to the client's rate limit.
-func (s *service) readBlock(ctx context.Context, blocks blockRange, height chain.Height) (*bulrushv1.Block, error) {
-	message, err := runRead(ctx, s, func() (*bulrushv1.Block, error) {
-		var block *api.Block
-		var err error
-		if blocks.headersOnly {
-			block, err = s.backend.ReadBlockHeader(ctx, height, blocks.threshold)
-		} else {
-			block, err = s.backend.ReadBlock(ctx, height, blocks.threshold, blocks.withTransfers)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return convert.EncodeBlock(block), nil
-	})
-	if err != nil {
-		return nil, err
+func (s *service) readBlock(ctx context.Context, blocks blockRange, height chain.Height) (*api.Block, error) {
+	if blocks.headersOnly {
+		return s.backend.ReadBlockHeader(ctx, height, blocks.threshold)
 	}
-	return message, convert.EncodeError(getCall(ctx).waitForRate(ctx, 1+len(message.GetEntries())/entriesPerRequest))
+	return s.backend.ReadBlock(ctx, height, blocks.threshold, blocks.withTransfers)
 }
 
 func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulrushv1.ReadBlocksRequest]) (*connect.Response[bulrushv1.ReadBlocksResponse], error) {
@@ -75,14 +62,18 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 	}
 	finalHeight := s.backend.GetFinalHeight(blocks.threshold)
 	response := &bulrushv1.ReadBlocksResponse{FinalHeight: uint64(finalHeight)}
-	entryCount := 0
-	for height := blocks.from; height <= min(blocks.to, finalHeight) && len(response.Blocks) < maxPageBlocks && entryCount < maxPageEntries; height++ {
+	entryCount, outcomeCount := 0, 0
+	for height := blocks.from; height <= min(blocks.to, finalHeight); height++ {
 		block, err := s.readBlock(ctx, blocks, height)
 		if err != nil {
-			return nil, err
+			return nil, convert.EncodeError(err)
 		}
-		response.Blocks = append(response.Blocks, block)
-		entryCount += len(block.GetEntries())
+		response.Blocks = append(response.Blocks, convert.EncodeBlock(block))
+		entryCount += len(block.Entries)
+		outcomeCount += int(block.Commit.OutcomeCount)
+		if len(response.Blocks) == maxPageBlocks || entryCount >= maxPageEntries || outcomeCount >= maxPageOutcomes {
+			break
+		}
 	}
 	return connect.NewResponse(response), nil
 }
@@ -98,11 +89,19 @@ func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[bul
 		}
 		block, err := s.readBlock(ctx, blocks, height)
 		if err != nil {
-			return err
+			return convert.EncodeError(err)
 		}
-		if err := stream.Send(&bulrushv1.StreamBlocksResponse{Block: block}); err != nil {
+		if err := sendMessage(ctx, stream, &bulrushv1.StreamBlocksResponse{Block: convert.EncodeBlock(block)}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// sendMessage ends the current step with a write, and begins the next one.
+func sendMessage[Message any](ctx context.Context, stream *connect.ServerStream[Message], message *Message) error {
+	if err := stream.Send(message); err != nil {
+		return err
+	}
+	return convert.EncodeError(quota.GetTask(ctx).BeginStep())
 }

@@ -2,58 +2,104 @@ package rpc
 
 import (
 	"context"
-	"errors"
-	"hash/maphash"
-	"io"
 	"net/http"
-	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
+
+const (
+	// smallMessageBytes is the size up to which a message needs no lease: the limit on calls bounds those.
+	smallMessageBytes = 16 << 10
+
+	// CallCost and the costs below estimate the work of the HTTP server and the kernel, which no step covers.
+	CallCost  = 60 * time.Microsecond
+	chunkCost = 10 * time.Microsecond
+	byteCost  = 2 * time.Nanosecond
+)
+
+// pastDeadline fails pending reads or writes at once.
+var pastDeadline = time.Unix(1, 0)
 
 type callKey struct{}
 
-// call enforces the memory and time limits of one HTTP request. It wraps the
-// response writer and the request body.
+// call enforces the limits of one HTTP request, and wraps its response writer. A step of the call
+// begins when a request message has arrived and ends at the first write, so it covers decoding,
+// the method and encoding.
 //
 // A deadline on an HTTP/2 stream costs a hand-off to the connection's goroutine
 // each time it is set. So call runs its own timers around reads and writes, and
 // sets a deadline, in the past, only when one of them fires.
 type call struct {
 	http.ResponseWriter
-	handler        *Handler
-	body           io.ReadCloser
-	clientPrefix   netip.Prefix
-	limiter        *rate.Limiter
-	isSubmitStream bool
-	readTimer      *time.Timer
-	writeTimer     *time.Timer
-	// bufferedBytes counts the bytes read since releaseRequest.
-	bufferedBytes int64
+	handler    *Handler
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	client     quota.Client
+	class      quota.Class
+	connection *quota.Connection
+	// writerTask differs from task in a submission stream, which writes on a second goroutine.
+	task, writerTask                       *quota.Task
+	callLease, requestLease, responseLease *quota.Lease
+	body                                   requestBody
+	reading, writing                       ioTimer
 
-	// mutex keeps the timers from using the response writer after finish.
+	// mutex keeps other goroutines from using the response writer after finishCall.
 	mutex      sync.Mutex
 	isFinished bool
 	isAborted  bool
 }
 
-func (h *Handler) newCall(writer http.ResponseWriter, request *http.Request) *call {
-	current := &call{
-		ResponseWriter: writer, handler: h, body: request.Body, clientPrefix: getClientPrefix(request.RemoteAddr),
-		isSubmitStream: request.URL.Path == bulrushv1connect.BulrushServiceSubmitStreamProcedure,
+// ioTimer runs while a read or a write can block.
+type ioTimer struct {
+	timer     *time.Timer
+	isRunning atomic.Bool
+}
+
+func (t *ioTimer) startTimer(timeout time.Duration, current *call, handleTimeout func(*call)) {
+	t.isRunning.Store(true)
+	if t.timer == nil {
+		t.timer = time.AfterFunc(timeout, func() { handleTimeout(current) })
+	} else {
+		t.timer.Reset(timeout)
 	}
-	current.limiter = h.rateBuckets[maphash.Comparable(h.rateSeed, current.clientPrefix)%rateBucketCount]
-	current.readTimer = time.AfterFunc(h.limits.IOTimeout, current.abortCall)
-	current.writeTimer = time.AfterFunc(h.limits.IOTimeout, current.abortCall)
-	current.writeTimer.Stop()
-	return current
+}
+
+func (t *ioTimer) stopTimer() (hasFired bool) {
+	t.isRunning.Store(false)
+	return !t.timer.Stop()
+}
+
+func (h *Handler) newCall(writer http.ResponseWriter, request *http.Request, class quota.Class) *call {
+	c := &call{
+		ResponseWriter: writer, handler: h, client: quota.ParseClient(request.RemoteAddr), class: class,
+		connection: quota.GetConnection(request.Context()), body: requestBody{source: request.Body},
+	}
+	c.ctx, c.cancel = context.WithCancelCause(request.Context())
+	c.task = h.scheduler.NewTask(c.ctx, c.client, class)
+	c.writerTask = c.task
+	c.ctx = quota.WithTask(context.WithValue(c.ctx, callKey{}, c), c.task)
+	evictCall := c.evictCall
+	c.callLease = h.calls.NewLease(c.client, class, evictCall)
+	c.requestLease = h.requestBytes.NewLease(c.client, class, evictCall)
+	c.responseLease = h.responseBytes.NewLease(c.client, class, evictCall)
+	c.connection.AddCalls(class, 1)
+	return c
 }
 
 func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+// evictCall ends the call in favor of another one. The client gets an error, unless a write is blocked.
+func (c *call) evictCall() {
+	c.cancel(newExhaustedError("the node ended this call at its limit of open calls or buffered bytes"))
+	if c.writing.isRunning.Load() {
+		c.abortCall()
+	} else if c.reading.isRunning.Load() {
+		c.interruptReads()
+	}
+}
 
 // abortCall fails the pending and all later reads and writes.
 func (c *call) abortCall() {
@@ -62,8 +108,7 @@ func (c *call) abortCall() {
 	defer c.mutex.Unlock()
 	if !c.isFinished && !c.isAborted {
 		c.isAborted = true
-		c.handler.counters.slowClientsDropped.Add(1)
-		_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(time.Unix(1, 0))
+		_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(pastDeadline)
 	}
 }
 
@@ -72,16 +117,18 @@ func (c *call) interruptReads() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isFinished {
-		_ = http.NewResponseController(c.ResponseWriter).SetReadDeadline(time.Unix(1, 0))
+		_ = http.NewResponseController(c.ResponseWriter).SetReadDeadline(pastDeadline)
 	}
 }
 
 // finishCall releases the call and bounds the time that net/http spends on the
 // buffered response and on the unread part of the request.
 func (c *call) finishCall() {
-	isBodyUnread := c.readTimer.Stop()
-	c.writeTimer.Stop()
+	c.task.EndStep()
+	c.cancel(nil)
 	c.releaseRequest()
+	c.callLease.Release()
+	c.connection.AddCalls(c.class, -1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isFinished = true
@@ -90,55 +137,56 @@ func (c *call) finishCall() {
 	}
 	controller, deadline := http.NewResponseController(c.ResponseWriter), time.Now().Add(c.handler.limits.IOTimeout)
 	_ = controller.SetWriteDeadline(deadline)
-	if isBodyUnread {
+	if !c.body.isComplete {
 		_ = controller.SetReadDeadline(deadline)
 	}
 }
 
-// releaseRequest records that the received message is complete and no longer in memory.
-func (c *call) releaseRequest() {
-	c.readTimer.Stop()
-	c.handler.counters.bufferedBytes.Add(-c.bufferedBytes)
-	c.bufferedBytes = 0
-}
-
-// waitForRate delays the call until its client address may make requestCount more requests.
-func (c *call) waitForRate(ctx context.Context, requestCount int) error {
-	return c.limiter.WaitN(ctx, min(requestCount, c.limiter.Burst()))
+// WriteHeader implements http.ResponseWriter. HTTP clients retry status 429, which cannot help an oversized request.
+func (c *call) WriteHeader(statusCode int) {
+	if statusCode == http.StatusTooManyRequests && c.body.isOversized {
+		statusCode = http.StatusRequestEntityTooLarge
+	}
+	c.ResponseWriter.WriteHeader(statusCode)
 }
 
 // Write implements http.ResponseWriter.
 func (c *call) Write(data []byte) (int, error) {
-	c.writeTimer.Reset(c.handler.limits.IOTimeout)
-	defer c.writeTimer.Stop()
+	c.beginWrite()
+	defer c.endWrite()
+	// evictCall aborts only a write that has begun.
+	if len(data) > smallMessageBytes && c.ctx.Err() != nil {
+		c.abortCall()
+		return 0, context.Cause(c.ctx)
+	}
+	// The encoder reuses buffers, so a short message can hold a large one.
+	if cap(data) > smallMessageBytes {
+		if !c.responseLease.TryResize(int64(cap(data))) {
+			c.abortCall()
+			return 0, newExhaustedError("the node holds its limit of %d response bytes", maxResponseBytes)
+		}
+		defer c.responseLease.Release()
+	}
+	c.writerTask.ChargeTime(chunkCost + time.Duration(len(data))*byteCost)
 	return c.ResponseWriter.Write(data)
 }
 
 // Flush implements http.Flusher.
 func (c *call) Flush() {
-	c.writeTimer.Reset(c.handler.limits.IOTimeout)
-	defer c.writeTimer.Stop()
+	c.beginWrite()
+	defer c.endWrite()
 	_ = http.NewResponseController(c.ResponseWriter).Flush() // The next Write reports the error.
 }
 
-// requestBody is the request body of a call.
-type requestBody struct{ call *call }
-
-func (b requestBody) Read(buffer []byte) (int, error) {
-	c := b.call
-	size, err := c.body.Read(buffer)
-	if errors.Is(err, io.EOF) {
-		c.readTimer.Stop()
-	} else if c.isSubmitStream && c.bufferedBytes == 0 && size > 0 {
-		c.readTimer.Reset(c.handler.limits.IOTimeout)
-	}
-	c.bufferedBytes += int64(size)
-	// Small messages pass even when large ones have used the whole budget.
-	const smallMessageBytes = 16 << 10
-	if c.handler.counters.bufferedBytes.Add(int64(size)) > maxBufferedBytes && c.bufferedBytes > smallMessageBytes {
-		return size, newExhaustedError("the node holds its limit of %d request bytes", maxBufferedBytes)
-	}
-	return size, err
+func (c *call) beginWrite() {
+	c.writerTask.EndStep()
+	c.writing.startTimer(c.handler.limits.IOTimeout, c, (*call).abortCall)
 }
 
-func (b requestBody) Close() error { return b.call.body.Close() }
+func (c *call) endWrite() {
+	if c.writing.stopTimer() {
+		c.handler.counters.slowClientsDropped.Add(1)
+	}
+	c.callLease.NoteProgress()
+	c.connection.NoteProgress()
+}

@@ -32,12 +32,15 @@ type jsonCodec struct{ name string }
 
 func (c jsonCodec) Name() string { return c.name }
 
-func (jsonCodec) Marshal(value any) ([]byte, error) {
+func (c jsonCodec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, value) }
+
+// MarshalAppend lets package connect reuse buffers.
+func (jsonCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
 	message, err := toMessage(value)
 	if err != nil {
 		return nil, err
 	}
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.MarshalAppend(buffer, message)
 }
 
 func (jsonCodec) Unmarshal(data []byte, value any) error {
@@ -52,19 +55,26 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	if bytes.Count(data, []byte("{")) > maxRequestElements {
 		return errTooManyElements
 	}
-	return protojson.Unmarshal(data, message)
+	if err := protojson.Unmarshal(data, message); err != nil {
+		// The error quotes the input, which can have megabytes.
+		return fmt.Errorf("%.300s", err.Error())
+	}
+	return nil
 }
 
 type binaryCodec struct{}
 
 func (binaryCodec) Name() string { return "proto" }
 
-func (binaryCodec) Marshal(value any) ([]byte, error) {
+func (c binaryCodec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, value) }
+
+// MarshalAppend lets package connect reuse buffers.
+func (binaryCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
 	message, err := toMessage(value)
 	if err != nil {
 		return nil, err
 	}
-	return proto.Marshal(message)
+	return proto.MarshalOptions{}.MarshalAppend(buffer, message)
 }
 
 func (binaryCodec) Unmarshal(data []byte, value any) error {

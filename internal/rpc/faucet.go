@@ -17,6 +17,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -106,14 +107,18 @@ func (s *service) RequestFunds(ctx context.Context, request *connect.Request[bul
 
 func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*bulrushv1.RequestFundsResponse, error) {
 	f, current := s.faucet, getCall(ctx)
+	current.task.EndStep()
 	select {
 	case f.lock <- struct{}{}:
 		defer func() { <-f.lock }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	if err := current.task.BeginStep(); err != nil {
+		return nil, err
+	}
 	now := time.Now()
-	if err := f.checkLimits(now, recipient, current.clientPrefix); err != nil {
+	if err := f.checkLimits(now, recipient, current.client); err != nil {
 		return nil, err
 	}
 	account, err := s.backend.GetAccount(ctx, f.config.Key.GetPublicKey())
@@ -126,7 +131,7 @@ func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*b
 	signed := transfer.Transfer{Sender: f.config.Key.GetPublicKey(), Recipient: recipient, Amount: f.config.Amount, Nonce: account.Nonce}
 	signed.Sign(s.network.ChainID, f.config.Key)
 	// The wait outlasts a client that disconnects, or the next grant would reuse the nonce.
-	results, err := s.submitAndWait(current.handler.lifetime, &api.SubmitRequest{
+	results, err := s.submitAndWait(quota.WithTask(current.handler.lifetime, current.task), &api.SubmitRequest{
 		Transfers: []transfer.Transfer{signed}, Threshold: chain.NetworkThreshold, Timeout: api.DefaultTimeout, WithInclusion: true,
 	})
 	if err != nil {
@@ -134,7 +139,7 @@ func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*b
 	}
 	if results[0].Status != api.StatusRefused {
 		f.limiter.AllowN(now, 1)
-		f.grants[recipient] = grant{time: now, client: current.clientPrefix}
+		f.grants[recipient] = grant{time: now, client: current.client}
 		s.counters.faucetGrants.Add(1)
 	}
 	return &bulrushv1.RequestFundsResponse{Transfer: convert.EncodeTransfer(&signed), Result: convert.EncodeResult(&results[0])}, nil

@@ -8,13 +8,14 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"net/http"
-	"net/netip"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
 
@@ -26,10 +27,15 @@ const (
 
 	// maxBufferedBytes limits the request bytes that all calls together have received and not yet released.
 	maxBufferedBytes = 16 << 20
-	// rateBucketCount is the number of rate limiters. Client addresses share them by a keyed hash.
+	// maxResponseBytes limits the responses and results that wait for clients to read them.
+	maxResponseBytes = 24 << 20
+	// rateBucketCount is the number of rate limiters of a class. Client addresses share them by a keyed hash.
 	rateBucketCount = 1024
-	// maxConcurrentReads limits the queries that read from disk or hold a decoded block at one time.
-	maxConcurrentReads = 4
+
+	// A refusal costs CPU time too. Beyond this rate it is delayed, and beyond that delay the connection is closed.
+	refusalsPerSecond = 1000
+	refusalBurst      = 4096
+	maxRefusalDelay   = time.Second
 )
 
 // Config configures a Handler.
@@ -37,6 +43,12 @@ type Config struct {
 	Backend api.Backend
 	Network *chain.Network
 	Limits  Limits
+	// Scheduler limits the CPU time of all calls. If it is nil, they have no such limit.
+	Scheduler *quota.Scheduler
+	// Pages, if set, serves the paths that are no method, within the same limits.
+	Pages http.Handler
+	// IsReady, if set, is the result of the gRPC health service.
+	IsReady func(context.Context) bool
 	// Faucet is nil on a node without one.
 	Faucet *FaucetConfig
 	// ValidatorIndex is nil on an observer.
@@ -49,17 +61,21 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Handler serves the methods under PathPrefix.
+// Handler serves every path of the API listener.
 type Handler struct {
 	limits      Limits
 	logger      *slog.Logger
 	routes      http.Handler
 	errorWriter *connect.ErrorWriter
-	rateSeed    maphash.Seed
-	rateBuckets [rateBucketCount]*rate.Limiter
 	counters    counters
 	lifetime    context.Context
 	endLifetime context.CancelFunc
+
+	scheduler                                       *quota.Scheduler
+	connections, calls, requestBytes, responseBytes *quota.Pool
+	rateSeed                                        maphash.Seed
+	rateBuckets                                     [quota.ClassCount][rateBucketCount]*rate.Limiter
+	refusalLimiter                                  *rate.Limiter
 }
 
 // NewHandler returns a handler for config.Backend.
@@ -74,11 +90,17 @@ func NewHandler(config Config) (*Handler, error) {
 			RequestsPerSecond: cmp.Or(config.Limits.RequestsPerSecond, defaults.RequestsPerSecond), IOTimeout: cmp.Or(config.Limits.IOTimeout, defaults.IOTimeout),
 		},
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), errorWriter: connect.NewErrorWriter(), rateSeed: maphash.MakeSeed(),
+		scheduler: config.Scheduler, refusalLimiter: rate.NewLimiter(refusalsPerSecond, refusalBurst),
+		requestBytes: quota.NewPool(maxBufferedBytes), responseBytes: quota.NewPool(maxResponseBytes),
 	}
-	for index := range handler.rateBuckets {
-		handler.rateBuckets[index] = rate.NewLimiter(rate.Limit(handler.limits.RequestsPerSecond), handler.limits.RequestsPerSecond)
+	limits := &handler.limits
+	handler.connections, handler.calls = quota.NewPool(int64(limits.MaxConnections)), quota.NewPool(int64(limits.MaxCalls))
+	for class := quota.ClassBulk; class < quota.ClassCount; class++ {
+		for index := range rateBucketCount {
+			handler.rateBuckets[class][index] = rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond)
+		}
 	}
-	methods := &service{backend: config.Backend, network: config.Network, counters: &handler.counters, readSlots: make(chan struct{}, maxConcurrentReads)}
+	methods := &service{backend: config.Backend, network: config.Network, counters: &handler.counters}
 	methods.validatorIndex, methods.findLeader = config.ValidatorIndex, config.FindLeader
 	methods.readRecords = config.ReadRecords
 	if config.Faucet != nil {
@@ -87,11 +109,7 @@ func NewHandler(config Config) (*Handler, error) {
 			return nil, err
 		}
 	}
-	_, handler.routes = bulrushv1connect.NewBulrushServiceHandler(methods,
-		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithCodec(binaryCodec{}),
-		connect.WithCodec(jsonCodec{name: "json"}), connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
-		// Hashes and signatures do not compress, and compression would cost the node's CPU.
-		connect.WithCompression("gzip", nil, nil))
+	handler.routes = newRoutes(methods, &config)
 	handler.lifetime, handler.endLifetime = context.WithCancel(context.Background())
 	return handler, nil
 }
@@ -102,46 +120,57 @@ func (h *Handler) Close() { h.endLifetime() }
 // ServeHTTP applies the limits and runs one call.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.counters.calls.Add(1)
-	openCount := h.counters.openCalls.Add(1)
-	defer h.counters.openCalls.Add(-1)
-	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
-	defer context.AfterFunc(h.lifetime, cancel)()
-
-	current := h.newCall(writer, request)
+	target := classifyPath(request.URL.Path)
+	current := h.newCall(writer, request, target.class)
 	defer current.finishCall()
-	if err := h.admitCall(current, request, openCount); err != nil {
-		h.counters.refusedCalls.Add(1)
-		_ = h.errorWriter.Write(current, request, err)
+	defer context.AfterFunc(h.lifetime, func() { current.cancel(nil) })()
+
+	if err := h.admitCall(current, target, request.ContentLength); err != nil {
+		h.refuseCall(current, request, err)
 		return
 	}
-	request = request.WithContext(context.WithValue(ctx, callKey{}, current))
-	request.Body = requestBody{current}
+	request = request.WithContext(current.ctx)
+	request.Body = &current.body
 	h.routes.ServeHTTP(current, request)
 }
 
-func (h *Handler) admitCall(current *call, request *http.Request, openCount int64) error {
+// admitCall begins the first step of the call, unless it returns an error.
+func (h *Handler) admitCall(current *call, target route, contentLength int64) error {
 	switch {
 	case h.lifetime.Err() != nil:
 		return connect.NewError(connect.CodeUnavailable, errors.New("the node is shutting down"))
-	case request.ContentLength > MaxRequestBytes && !current.isSubmitStream:
-		return newExhaustedError("the request has %d bytes, expected at most %d", request.ContentLength, MaxRequestBytes)
-	case openCount > int64(h.limits.MaxCalls):
+	case !h.getRateLimiter(current).Allow():
+		return newExhaustedError("this address exceeds the limit of %d %s requests per second",
+			h.limits.RequestsPerSecond, target.class)
+	case !current.callLease.TryResize(1):
 		return newExhaustedError("the node has reached its limit of %d open calls", h.limits.MaxCalls)
-	case !current.limiter.Allow():
-		return newExhaustedError("this address exceeds the limit of %d requests per second", h.limits.RequestsPerSecond)
+	case target.hasRequestStream:
+		return current.beginRequestStep(CallCost)
 	}
-	return nil
+	return current.receiveBody(contentLength)
+}
+
+func (h *Handler) refuseCall(current *call, request *http.Request, cause error) {
+	h.counters.refusedCalls.Add(1)
+	current.releaseRequest()
+	current.callLease.Release()
+	// The delay also applies to a call that its client has canceled.
+	ctx, cancel := context.WithTimeout(context.Background(), maxRefusalDelay)
+	defer cancel()
+	if h.refusalLimiter.Wait(ctx) != nil {
+		current.connection.Close()
+	}
+	if request.ProtoMajor == 1 && !current.body.isComplete {
+		// Otherwise net/http would wait for the rest of the body before it sends the response.
+		current.Header().Set("Connection", "close")
+	}
+	_ = h.errorWriter.Write(current, request, cause) // The client may have disconnected.
+}
+
+func (h *Handler) getRateLimiter(current *call) *rate.Limiter {
+	return h.rateBuckets[current.class][maphash.Comparable(h.rateSeed, current.client)%rateBucketCount]
 }
 
 func newExhaustedError(format string, arguments ...any) error {
 	return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(format, arguments...))
-}
-
-// getClientPrefix returns the IPv4 address or the IPv6 /64 network that limits apply to.
-func getClientPrefix(remoteAddress string) netip.Prefix {
-	parsed, _ := netip.ParseAddrPort(remoteAddress) // Clients without an IP address share the zero prefix.
-	address := parsed.Addr().Unmap()
-	prefix, _ := address.Prefix(min(address.BitLen(), 64))
-	return prefix
 }

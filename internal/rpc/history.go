@@ -29,13 +29,8 @@ func (s *service) ListAccountTransfers(
 	if err := checkArguments(limitErr, addressErr); err != nil {
 		return nil, err
 	}
-	response, err := runRead(ctx, s, func() (*bulrushv1.ListAccountTransfersResponse, error) {
-		return s.readHistoryPage(ctx, query, request.Msg.GetWithPath())
-	})
+	response, err := s.readHistoryPage(ctx, query, request.Msg.GetWithPath())
 	if err != nil {
-		return nil, err
-	}
-	if err := getCall(ctx).waitForRate(ctx, 1+len(response.GetEntries())/entriesPerRequest); err != nil {
 		return nil, convert.EncodeError(err)
 	}
 	return connect.NewResponse(response), nil

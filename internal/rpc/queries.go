@@ -14,9 +14,8 @@ import (
 )
 
 func (s *service) lookupTransfer(ctx context.Context, id chain.Hash, threshold chain.Percent, withInclusion bool) (api.Result, error) {
-	return runRead(ctx, s, func() (api.Result, error) {
-		return s.backend.LookupTransfer(ctx, id, threshold, withInclusion)
-	})
+	result, err := s.backend.LookupTransfer(ctx, id, threshold, withInclusion)
+	return result, convert.EncodeError(err)
 }
 
 func (s *service) LookupTransfer(ctx context.Context, request *connect.Request[bulrushv1.LookupTransferRequest]) (*connect.Response[bulrushv1.LookupTransferResponse], error) {
@@ -53,19 +52,15 @@ func (s *service) GetProof(ctx context.Context, request *connect.Request[bulrush
 	if err != nil {
 		return nil, err
 	}
-	entry, err := runRead(ctx, s, func() (api.Entry, error) {
-		block, err := s.backend.ReadBlock(ctx, result.Height, lowestThreshold, true)
-		if err != nil {
-			return api.Entry{}, err
-		}
-		if int(result.Index) >= len(block.Entries) {
-			return api.Entry{}, fmt.Errorf("transfer %s has index %d in a block of %d entries", id, result.Index, len(block.Entries))
-		}
-		return block.Entries[result.Index], nil
-	})
+	block, err := s.backend.ReadBlock(ctx, result.Height, lowestThreshold, true)
 	if err != nil {
-		return nil, err
+		return nil, convert.EncodeError(err)
 	}
+	if int(result.Index) >= len(block.Entries) {
+		return nil, convert.EncodeError(
+			fmt.Errorf("transfer %s has index %d in a block of %d entries", id, result.Index, len(block.Entries)))
+	}
+	entry := block.Entries[result.Index]
 	entryProof := proof.Proof{Entry: entry, Position: api.Position{Height: result.Height, Index: result.Index}, Path: result.Inclusion.Path}
 	return connect.NewResponse(&bulrushv1.GetProofResponse{Entry: convert.EncodePositionedEntry(&entryProof), CommitChain: convert.EncodeCommitChain(commitChain)}), nil
 }
@@ -103,9 +98,6 @@ func (s *service) GetCommitChain(ctx context.Context, request *connect.Request[b
 	if err != nil {
 		return nil, err
 	}
-	if err := getCall(ctx).waitForRate(ctx, getCommitChainCost(commitChain)); err != nil {
-		return nil, convert.EncodeError(err)
-	}
 	return connect.NewResponse(&bulrushv1.GetCommitChainResponse{CommitChain: convert.EncodeCommitChain(commitChain)}), nil
 }
 
@@ -119,20 +111,10 @@ func (s *service) StreamCommitChains(ctx context.Context, request *connect.Reque
 		if err != nil {
 			return err
 		}
-		if err := stream.Send(&bulrushv1.StreamCommitChainsResponse{CommitChain: convert.EncodeCommitChain(commitChain)}); err != nil {
+		height = commitChain.Certificate.Commit.Height + 1
+		message := &bulrushv1.StreamCommitChainsResponse{CommitChain: convert.EncodeCommitChain(commitChain)}
+		if err := sendMessage(ctx, stream, message); err != nil {
 			return err
 		}
-		if err := getCall(ctx).waitForRate(ctx, getCommitChainCost(commitChain)); err != nil {
-			return convert.EncodeError(err)
-		}
-		height = commitChain.Certificate.Commit.Height + 1
 	}
-}
-
-// getCommitChainCost returns the number of requests that sending commitChain counts as.
-func getCommitChainCost(commitChain *api.CommitChain) int {
-	if commitChain.Summit != nil {
-		return 1 + (len(commitChain.Commits)+len(commitChain.Summit.Confirmations))/entriesPerRequest
-	}
-	return 1 + (len(commitChain.Commits)+len(commitChain.Certificate.Headers))/entriesPerRequest
 }

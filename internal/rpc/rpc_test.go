@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -57,10 +56,7 @@ func formatTransfer(signed transfer.Transfer) string {
 }
 
 func newGRPCClient(t *testing.T, server *rpctest.Server) bulrushv1connect.BulrushServiceClient {
-	transport := &http.Transport{Protocols: new(http.Protocols)}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	t.Cleanup(transport.CloseIdleConnections)
-	return bulrushv1connect.NewBulrushServiceClient(&http.Client{Transport: transport}, server.URL, connect.WithGRPC())
+	return bulrushv1connect.NewBulrushServiceClient(newHTTP2Client(t), server.URL, connect.WithGRPC())
 }
 
 func TestJSONSubmissionAndReads(t *testing.T) {
@@ -103,7 +99,7 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 	if height := ledger.GetFinalHeight(1); height != 0 {
 		t.Errorf("invalid requests ordered %d blocks", height)
 	}
-	testutil.WaitUntil(t, time.Minute, "no request bytes are held", func() bool { return server.Handler.GetStats().BufferedBytes == 0 })
+	testutil.WaitUntil(t, time.Minute, "no request bytes are held", func() bool { return server.Handler.GetStats().RequestBytes.Usage == 0 })
 }
 
 func TestOversizedRequestsAreRefused(t *testing.T) {
@@ -190,31 +186,27 @@ func TestFullStreamRefusesInsteadOfBlocking(t *testing.T) {
 
 func TestLimits(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
-	sendPartialRequest := func(server *rpctest.Server) {
-		connection, err := net.Dial("tcp", server.Listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = connection.Close() })
-		fmt.Fprintf(connection, "POST %sSubmit HTTP/1.1\r\nHost: node\r\nContent-Type: application/json\r\nContent-Length: 100\r\n\r\n{", rpc.PathPrefix)
-	}
+	sendPartialRequest := func(server *rpctest.Server) { sendRawRequest(t, server, "Submit", "{", 100) }
 
 	server := ledger.StartServer(t, rpc.Config{Limits: rpc.Limits{RequestsPerSecond: 1}})
 	testutil.WaitUntil(t, time.Minute, "the rate limit refuses a call", func() bool { return strings.Contains(postJSON(t, server, "GetStatus", "{}"), "requests per second") })
 
 	server = ledger.StartServer(t, rpc.Config{Limits: rpc.Limits{MaxCalls: 1, MaxConnections: 2, IOTimeout: time.Hour}})
 	sendPartialRequest(server)
-	testutil.WaitUntil(t, time.Minute, "one call is open", func() bool { return server.Handler.GetStats().OpenCalls == 1 })
-	expectContains(t, postJSON(t, server, "GetStatus", "{}"), "limit of 1 open calls")
+	testutil.WaitUntil(t, time.Minute, "one call is open", func() bool { return server.Handler.GetStats().OpenCalls.Usage == 1 })
+	expectContains(t, postJSON(t, server, "Submit", "{}"), "limit of 1 open calls")
 	sendPartialRequest(server)
 	sendPartialRequest(server)
-	testutil.WaitUntil(t, time.Minute, "a connection is refused", func() bool { return server.Handler.GetStats().RefusedConnections > 0 })
+	testutil.WaitUntil(t, time.Minute, "a connection is evicted", func() bool {
+		stats := server.Handler.GetStats().Connections
+		return stats.EvictedCount > 0 && stats.Usage <= 2
+	})
 
 	server = ledger.StartServer(t, rpc.Config{Limits: rpc.Limits{IOTimeout: 20 * time.Millisecond}})
 	sendPartialRequest(server)
 	testutil.WaitUntil(t, time.Minute, "the slow client is dropped", func() bool {
 		stats := server.Handler.GetStats()
-		return stats.SlowClientsDropped == 1 && stats.OpenCalls == 0 && stats.BufferedBytes == 0
+		return stats.SlowClientsDropped == 1 && stats.OpenCalls.Usage == 0 && stats.RequestBytes.Usage == 0
 	})
 }
 
@@ -258,8 +250,8 @@ func FuzzRequest(f *testing.F) {
 		request.Header.Set("Connect-Timeout-Ms", "20")
 		recorder := httptest.NewRecorder()
 		handler.ServeHTTP(recorder, request)
-		if stats := handler.GetStats(); recorder.Code == http.StatusInternalServerError || stats.BufferedBytes != 0 {
-			t.Fatalf("status is %d with body %q, and %d request bytes are held", recorder.Code, recorder.Body, stats.BufferedBytes)
+		if stats := handler.GetStats(); recorder.Code == http.StatusInternalServerError || stats.RequestBytes.Usage != 0 {
+			t.Fatalf("status is %d with body %q, and %d request bytes are held", recorder.Code, recorder.Body, stats.RequestBytes.Usage)
 		}
 	})
 }

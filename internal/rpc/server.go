@@ -3,14 +3,15 @@
 package rpc
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
 const (
@@ -21,11 +22,12 @@ const (
 	idleTimeout          = 2 * time.Minute
 	pingAfterIdle        = time.Minute
 	stalledSocketTimeout = 15 * time.Second
+	// These rates of new connections, per processor, take about a tenth of it.
+	acceptsPerSecond    = 1000
+	tlsAcceptsPerSecond = 100
 )
 
-type connectionIDKey struct{}
-
-// NewServer returns a server for routes, which must lead PathPrefix to h. It
+// NewServer returns a server for routes, which must lead to h. It
 // speaks HTTP/1.1 and HTTP/2, with TLS if tlsConfig is set (start it with
 // ServeTLS) and without otherwise. Its Shutdown ends the open calls of h.
 func (h *Handler) NewServer(routes http.Handler, tlsConfig *tls.Config) *http.Server {
@@ -33,7 +35,6 @@ func (h *Handler) NewServer(routes http.Handler, tlsConfig *tls.Config) *http.Se
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	var lastConnectionID atomic.Uint64
 	server := &http.Server{
 		Handler: routes, TLSConfig: tlsConfig, Protocols: protocols,
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
@@ -44,40 +45,23 @@ func (h *Handler) NewServer(routes http.Handler, tlsConfig *tls.Config) *http.Se
 			MaxReceiveBufferPerConnection: receiveBufferBytes, MaxReceiveBufferPerStream: receiveBufferBytes,
 			SendPingTimeout: pingAfterIdle, WriteByteTimeout: stalledSocketTimeout,
 		},
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return context.WithValue(ctx, connectionIDKey{}, lastConnectionID.Add(1))
-		},
-		ConnState: h.countConnection,
 	}
+	acceptRate := acceptsPerSecond
+	if tlsConfig != nil {
+		acceptRate = tlsAcceptsPerSecond
+	}
+	quota.LimitConnections(server, h.connections, acceptRate*runtime.GOMAXPROCS(0))
 	server.RegisterOnShutdown(h.Close)
 	return server
 }
 
-func (h *Handler) countConnection(connection net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		if h.counters.openConnections.Add(1) > int64(h.limits.MaxConnections) {
-			h.counters.refusedConnections.Add(1)
-			_ = connection.Close()
-		}
-	case http.StateClosed, http.StateHijacked:
-		h.counters.openConnections.Add(-1)
-	}
-}
-
-func getConnectionID(ctx context.Context) uint64 {
-	id, _ := ctx.Value(connectionIDKey{}).(uint64)
-	return id
-}
-
 // Limits bound what clients can make a node spend. A zero field selects its default.
 type Limits struct {
-	// MaxConnections limits the open connections; further ones are closed at once.
+	// MaxConnections limits the open connections.
 	MaxConnections int
 	// MaxCalls limits the open calls, streams included.
 	MaxCalls int
-	// RequestsPerSecond limits each client address. A call, a message of a
-	// submission stream, a block and every 64 entries of a block count as one request each.
+	// RequestsPerSecond limits the calls and stream messages of each client address in each quota.Class.
 	RequestsPerSecond int
 	// IOTimeout limits the time to receive one request message and the time that one write may block.
 	IOTimeout time.Duration
@@ -97,9 +81,8 @@ func (l Limits) validateLimits() error {
 
 // Stats are the counters and gauges of a Handler.
 type Stats struct {
-	OpenConnections    int64
-	OpenCalls          int64
-	BufferedBytes      int64
+	Connections, OpenCalls, RequestBytes, ResponseBytes quota.PoolStats
+
 	QueuedResults      int64
 	Calls              uint64
 	RefusedConnections uint64
@@ -109,16 +92,21 @@ type Stats struct {
 }
 
 type counters struct {
-	openConnections, openCalls, bufferedBytes, queuedResults                  atomic.Int64
-	calls, refusedConnections, refusedCalls, slowClientsDropped, faucetGrants atomic.Uint64
+	queuedResults                                         atomic.Int64
+	calls, refusedCalls, slowClientsDropped, faucetGrants atomic.Uint64
 }
 
 // GetStats returns the current values.
 func (h *Handler) GetStats() Stats {
-	c := &h.counters
+	c, connections := &h.counters, h.connections.GetStats()
 	return Stats{
-		OpenConnections: c.openConnections.Load(), OpenCalls: c.openCalls.Load(), BufferedBytes: c.bufferedBytes.Load(), QueuedResults: c.queuedResults.Load(),
-		Calls: c.calls.Load(), RefusedConnections: c.refusedConnections.Load(), RefusedCalls: c.refusedCalls.Load(),
+		Connections: connections, OpenCalls: h.calls.GetStats(),
+		RequestBytes: h.requestBytes.GetStats(), ResponseBytes: h.responseBytes.GetStats(),
+		QueuedResults: c.queuedResults.Load(), Calls: c.calls.Load(),
+		RefusedConnections: connections.RefusedCount, RefusedCalls: c.refusedCalls.Load(),
 		SlowClientsDropped: c.slowClientsDropped.Load(), FaucetGrants: c.faucetGrants.Load(),
 	}
 }
+
+// GetScheduler returns Config.Scheduler.
+func (h *Handler) GetScheduler() *quota.Scheduler { return h.scheduler }

@@ -12,16 +12,16 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
 // service implements the methods of the protobuf service.
 type service struct {
-	backend   api.Backend
-	network   *chain.Network
-	counters  *counters
-	faucet    *faucet
-	readSlots chan struct{}
+	backend  api.Backend
+	network  *chain.Network
+	counters *counters
+	faucet   *faucet
 
 	readRecords    RecordReader
 	validatorIndex *chain.ValidatorIndex
@@ -63,24 +63,16 @@ func checkArguments(errs ...error) error {
 	return nil
 }
 
-// runRead runs a query that may read from disk, once one of the read slots is free.
-func runRead[T any](ctx context.Context, s *service, read func() (T, error)) (T, error) {
-	select {
-	case s.readSlots <- struct{}{}:
-		defer func() { <-s.readSlots }()
-		value, err := read()
-		return value, convert.EncodeError(err)
-	case <-ctx.Done():
-		var zero T
-		return zero, convert.EncodeError(ctx.Err())
+func (s *service) GetStatus(ctx context.Context, _ *connect.Request[bulrushv1.GetStatusRequest]) (*connect.Response[bulrushv1.GetStatusResponse], error) {
+	status, err := quota.RunBetweenSteps(ctx, s.backend.GetStatus)
+	return connect.NewResponse(convert.EncodeStatus(status)), convert.EncodeError(err)
+}
+
+func (s *service) ListPeers(ctx context.Context, _ *connect.Request[bulrushv1.ListPeersRequest]) (*connect.Response[bulrushv1.ListPeersResponse], error) {
+	// This waits for a snapshot of the loop, which ListPeers then uses inside the step.
+	if _, err := quota.RunBetweenSteps(ctx, s.backend.GetStatus); err != nil {
+		return nil, convert.EncodeError(err)
 	}
-}
-
-func (s *service) GetStatus(context.Context, *connect.Request[bulrushv1.GetStatusRequest]) (*connect.Response[bulrushv1.GetStatusResponse], error) {
-	return connect.NewResponse(convert.EncodeStatus(s.backend.GetStatus())), nil
-}
-
-func (s *service) ListPeers(context.Context, *connect.Request[bulrushv1.ListPeersRequest]) (*connect.Response[bulrushv1.ListPeersResponse], error) {
 	return connect.NewResponse(&bulrushv1.ListPeersResponse{Peers: convert.EncodeList(s.backend.ListPeers(), convert.EncodePeer)}), nil
 }
 

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -27,6 +29,8 @@ const (
 	// limit, which only a client that does not read reaches, the server stops reading the stream.
 	maxUnansweredPerStream = MaxUndecidedPerStream + 2*api.MaxSubmitCount
 	overloadRetryDelay     = time.Second
+	// queuedResultBytes is about the memory of one queued result without its Merkle path.
+	queuedResultBytes = 192
 )
 
 // submitOptions is the part that the two submission requests have in common.
@@ -41,7 +45,8 @@ func buildSubmitRequest(ctx context.Context, options submitOptions, transfers []
 	}
 	threshold, timeout, optionsErr := parseWaitOptions(options)
 	return &api.SubmitRequest{
-		Transfers: transfers, Threshold: threshold, Timeout: timeout, WithInclusion: options.GetWithPath(), ConnectionID: getConnectionID(ctx),
+		Transfers: transfers, Threshold: threshold, Timeout: timeout, WithInclusion: options.GetWithPath(),
+		ConnectionID: getCall(ctx).connection.GetID(),
 	}, checkArguments(decodeErr, optionsErr)
 }
 
@@ -55,10 +60,13 @@ func (s *service) Submit(ctx context.Context, request *connect.Request[bulrushv1
 	if err != nil {
 		return nil, err
 	}
+	if err := quota.GetTask(ctx).BeginStep(); err != nil {
+		return nil, convert.EncodeError(err)
+	}
 	return connect.NewResponse(&bulrushv1.SubmitResponse{Results: convert.EncodeList(results, convert.EncodeResult)}), nil
 }
 
-// submitAndWait returns the results in the order of the request.
+// submitAndWait returns the results in the order of the request. It ends the current step.
 func (s *service) submitAndWait(ctx context.Context, request *api.SubmitRequest) ([]api.Result, error) {
 	var mutex sync.Mutex
 	results, remainingCount, done := make([]api.Result, len(request.Transfers)), len(request.Transfers), make(chan struct{})
@@ -72,6 +80,7 @@ func (s *service) submitAndWait(ctx context.Context, request *api.SubmitRequest)
 			}
 		}
 	})
+	quota.GetTask(ctx).EndStep()
 	select {
 	case <-done:
 		return results, nil
@@ -83,16 +92,19 @@ func (s *service) submitAndWait(ctx context.Context, request *api.SubmitRequest)
 // resultQueue carries results from the backend to the goroutine that writes a
 // stream. Results that arrive during a write share the next message.
 type resultQueue struct {
-	counters *counters
+	call *call
+	// lease holds unwrittenBytes, if they exceed smallMessageBytes.
+	lease *quota.Lease
 	// unanswered holds one unit per transfer from its receipt until its result is written.
 	unanswered     *semaphore.Weighted
 	undecidedCount atomic.Int64
 	wake           chan struct{}
 	proofs         streamProofs
 
-	mutex    sync.Mutex
-	results  []taggedResult
-	isClosed bool
+	mutex          sync.Mutex
+	results        []taggedResult
+	unwrittenBytes int64
+	isClosed       bool
 }
 
 type taggedResult struct {
@@ -111,11 +123,46 @@ func (q *resultQueue) pushResults(firstTag uint64, results []api.Result) {
 	for _, result := range results {
 		q.results = append(q.results, taggedResult{tag: firstTag + uint64(result.RequestIndex), result: result})
 	}
-	q.counters.queuedResults.Add(int64(len(results)))
+	q.call.handler.counters.queuedResults.Add(int64(len(results)))
+	q.addUnwrittenBytes(computeQueuedBytes(q.results[len(q.results)-len(results):]))
 	select {
 	case q.wake <- struct{}{}:
 	default:
 	}
+}
+
+func computeQueuedBytes(results []taggedResult) (size int64) {
+	for index := range results {
+		result := &results[index].result
+		if result.Conflict != nil {
+			size += 2 * queuedResultBytes
+			result = &result.Conflict.Result
+		}
+		size += queuedResultBytes + int64(len(result.Inclusion.Path)*len(chain.Hash{}))
+	}
+	return size
+}
+
+// addUnwrittenBytes requires the mutex. It ends a stream whose results the node has no memory for.
+func (q *resultQueue) addUnwrittenBytes(growth int64) {
+	hadLease := q.unwrittenBytes > smallMessageBytes
+	q.unwrittenBytes += growth
+	if q.unwrittenBytes <= smallMessageBytes {
+		if hadLease {
+			q.lease.Release()
+		}
+	} else if !q.lease.TryResize(q.unwrittenBytes) {
+		go q.call.evictCall()
+	}
+}
+
+// releaseWritten frees the memory and the window of the results in batch.
+func (q *resultQueue) releaseWritten(batch []taggedResult) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.addUnwrittenBytes(-computeQueuedBytes(batch))
+	q.unanswered.Release(int64(len(batch)))
+	clear(batch)
 }
 
 // takeAll empties the queue. If isLast is set, later results are discarded.
@@ -124,7 +171,7 @@ func (q *resultQueue) takeAll(isLast bool) []taggedResult {
 	defer q.mutex.Unlock()
 	results := q.results
 	q.results, q.isClosed = nil, isLast
-	q.counters.queuedResults.Add(-int64(len(results)))
+	q.call.handler.counters.queuedResults.Add(-int64(len(results)))
 	return results
 }
 
@@ -139,7 +186,9 @@ func encodeIndex(index *chain.ValidatorIndex) *uint32 {
 
 // writeResults runs until ctx is done or a write fails.
 func (s *service) writeResults(ctx context.Context, q *resultQueue, stream *submitStream) {
+	defer q.lease.Release()
 	defer q.takeAll(true)
+	defer q.call.writerTask.EndStep()
 	for {
 		select {
 		case <-q.wake:
@@ -147,6 +196,9 @@ func (s *service) writeResults(ctx context.Context, q *resultQueue, stream *subm
 			return
 		}
 		for batch := range slices.Chunk(q.takeAll(false), convert.MaxResultsPerMessage) {
+			if q.call.writerTask.BeginStep() != nil {
+				return
+			}
 			results := convert.EncodeList(batch, func(queued *taggedResult) *bulrushv1.TaggedResult {
 				return convert.EncodeTaggedResult(queued.tag, &queued.result)
 			})
@@ -158,30 +210,31 @@ func (s *service) writeResults(ctx context.Context, q *resultQueue, stream *subm
 			if stream.Send(message) != nil {
 				return
 			}
-			q.unanswered.Release(int64(len(batch)))
+			q.releaseWritten(batch)
 		}
 	}
 }
 
 func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error {
 	current := getCall(ctx)
-	current.releaseRequest() // A stream may be idle between messages.
-	queue := &resultQueue{counters: s.counters, unanswered: semaphore.NewWeighted(maxUnansweredPerStream), wake: make(chan struct{}, 1)}
-	ctx, cancel := context.WithCancel(ctx)
+	current.writerTask = current.handler.scheduler.NewTask(ctx, current.client, current.class)
+	queue := &resultQueue{
+		call: current, lease: current.handler.responseBytes.NewLease(current.client, current.class, current.evictCall),
+		unanswered: semaphore.NewWeighted(maxUnansweredPerStream), wake: make(chan struct{}, 1),
+	}
 	var writer sync.WaitGroup
 	defer writer.Wait()
-	defer cancel()
-	defer context.AfterFunc(ctx, current.interruptReads)()
+	defer current.cancel(nil)
+	defer current.task.EndStep()
 	writer.Go(func() {
 		s.writeResults(ctx, queue, stream)
-		cancel()
+		current.cancel(nil)
 	})
 	for {
 		message, err := stream.Receive()
-		current.releaseRequest()
 		if errors.Is(err, io.EOF) {
 			// The client has sent everything; the stream ends with its last result.
-			return convert.EncodeError(queue.unanswered.Acquire(ctx, maxUnansweredPerStream))
+			return queue.acquireWindow(ctx, maxUnansweredPerStream)
 		}
 		if err != nil {
 			return err
@@ -191,8 +244,8 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(current.waitForRate(ctx, 1), queue.unanswered.Acquire(ctx, int64(len(transfers)))); err != nil {
-			return convert.EncodeError(err)
+		if err := queue.acquireWindow(ctx, int64(len(transfers))); err != nil {
+			return err
 		}
 		queue.proofs.setRequested(message.GetWithSummitProofs(), request.Threshold)
 		firstTag := message.GetFirstTag()
@@ -202,6 +255,15 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 			s.backend.Submit(ctx, request, func(results []api.Result) { queue.pushResults(firstTag, results) })
 		}
 	}
+}
+
+// acquireWindow waits until the stream has room for transferCount further transfers.
+func (q *resultQueue) acquireWindow(ctx context.Context, transferCount int64) error {
+	if q.unanswered.TryAcquire(transferCount) {
+		return nil
+	}
+	acquireErr, stepErr := quota.RunBetweenSteps(ctx, func() error { return q.unanswered.Acquire(ctx, transferCount) })
+	return convert.EncodeError(cmp.Or(acquireErr, stepErr))
 }
 
 func buildOverloadResults(count int) []api.Result {

@@ -58,6 +58,7 @@ type API struct {
 	FaucetGrantsPerHour int    `toml:"faucet_grants_per_hour"`
 	MaxConnections      int    `toml:"max_connections"`
 	RequestsPerSecond   int    `toml:"requests_per_second"`
+	CPUPercent          int    `toml:"cpu_percent"`
 }
 
 // Metrics configures the listener for metrics, health checks and profiles.
@@ -151,7 +152,27 @@ func Parse(encoded []byte) (Config, error) {
 	if err := decodeTOML(encoded, &configuration); err != nil {
 		return Config{}, describeTOMLError(encoded, err)
 	}
-	return configuration, configuration.Validate()
+	var tables map[string]any
+	if err := toml.Unmarshal(encoded, &tables); err != nil {
+		return Config{}, describeTOMLError(encoded, err)
+	}
+	return configuration, errors.Join(checkRepeatedKeys(tables), configuration.Validate())
+}
+
+// checkRepeatedKeys refuses keys that differ only in case, of which the decoder would keep the last.
+func checkRepeatedKeys(tables map[string]any) error {
+	isSet := map[string]bool{}
+	for tableName, table := range tables {
+		values, _ := table.(map[string]any) // Config has only tables.
+		for name := range values {
+			key := strings.ToLower(tableName + "." + name)
+			if isSet[key] {
+				return fmt.Errorf("%s: the key is set twice, in different case", key)
+			}
+			isSet[key] = true
+		}
+	}
+	return nil
 }
 
 func decodeTOML(encoded []byte, configuration *Config) error {

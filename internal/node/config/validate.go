@@ -41,6 +41,7 @@ func (c *Config) Validate() error {
 	checkKey("api.faucet_grants_per_hour", validateRange(c.API.FaucetGrantsPerHour, 1, maxAPILimit))
 	checkKey("api.max_connections", validateRange(c.API.MaxConnections, 0, maxAPILimit))
 	checkKey("api.requests_per_second", validateRange(c.API.RequestsPerSecond, 0, maxAPILimit))
+	checkKey("api.cpu_percent", validateRange(c.API.CPUPercent, 0, 100))
 	if c.Metrics.ListenAddress != "" {
 		checkKey("metrics.listen_address", validateListenAddress(c.Metrics.ListenAddress))
 	}

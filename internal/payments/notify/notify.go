@@ -3,8 +3,11 @@
 package notify
 
 import (
+	"cmp"
 	"context"
 	"sync"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
 // Broadcaster wakes all waiters. The zero value is ready to use.
@@ -25,6 +28,7 @@ func (b *Broadcaster) Broadcast() {
 
 // WaitUntil returns nil once condition is true, or the error of ctx. It
 // evaluates condition without a lock, at once and after each Broadcast.
+// A client's call is charged for the evaluations, and not for the wait.
 func (b *Broadcaster) WaitUntil(ctx context.Context, condition func() bool) error {
 	if condition() {
 		return nil
@@ -34,10 +38,16 @@ func (b *Broadcaster) WaitUntil(ctx context.Context, condition func() bool) erro
 		if condition() {
 			return nil
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
+		hasChanged, err := quota.RunBetweenSteps(ctx, func() bool {
+			select {
+			case <-changed:
+				return true
+			case <-ctx.Done():
+				return false
+			}
+		})
+		if err != nil || !hasChanged {
+			return cmp.Or(err, ctx.Err())
 		}
 	}
 }

@@ -25,16 +25,19 @@ const (
 	stateEquivocator validatorState = "equivocator"
 	stateLate        validatorState = "late"
 	stateLive        validatorState = "live"
+	// stateUnknown applies if the node has no current units: a certificate names only some of the live validators.
+	stateUnknown validatorState = "unknown"
 )
 
 // stateOrder lists the validators that need attention first.
-var stateOrder = []validatorState{stateEquivocator, stateBanned, stateLate, stateLive}
+var stateOrder = []validatorState{stateEquivocator, stateBanned, stateLate, stateUnknown, stateLive}
 
 type overviewPage struct {
 	ChainName, NodeName string
 	Time                string
 	Status              api.NodeStatus
 	SinceLastFinal      time.Duration
+	HasFinalTime        bool
 	MaxThreshold        chain.Percent
 	Picture             picture
 	Blocks              []blockRow
@@ -54,6 +57,7 @@ type validatorRow struct {
 	Weight     chain.Weight
 	State      validatorState
 	Connection string
+	IsSelf     bool
 }
 
 type evidenceRow struct {
@@ -61,13 +65,13 @@ type evidenceRow struct {
 	ValidatorName string
 }
 
-func (h *handler) buildOverview(ctx context.Context) overviewPage {
-	status := h.Backend.GetStatus()
-	views, units := h.Inspect()
+func (h *handler) buildOverview(ctx context.Context, inspection *Inspection) overviewPage {
+	status, views, units := inspection.Status, inspection.Validators, inspection.Units
 	page := overviewPage{
 		ChainName: h.Genesis.ChainName, NodeName: "observer", Time: time.Now().UTC().Format(time.DateTime), Status: status,
-		SinceLastFinal: status.SinceLastFinal.Round(100 * time.Millisecond), MaxThreshold: chain.MaxThreshold,
-		Blocks: h.listBlocks(ctx), Validators: h.listValidators(&status, views), StateCounts: map[validatorState]int{},
+		SinceLastFinal: status.SinceLastFinal.Round(100 * time.Millisecond), HasFinalTime: inspection.HasFinalTime,
+		MaxThreshold: chain.MaxThreshold,
+		Blocks:       h.listBlocks(ctx), Validators: h.listValidators(&status, views), StateCounts: map[validatorState]int{},
 	}
 	if status.IsValidator {
 		page.NodeName = h.Genesis.Validators[status.ValidatorIndex].Name
@@ -102,16 +106,17 @@ func (h *handler) listValidators(status *api.NodeStatus, views []consensus.Valid
 	rows := make([]validatorRow, len(views))
 	for index, view := range views {
 		validator := &h.Genesis.Validators[index]
-		rows[index] = validatorRow{ValidatorView: view, Name: validator.Name, Weight: validator.Weight, State: classifyValidator(view)}
+		rows[index] = validatorRow{ValidatorView: view, Name: validator.Name, Weight: validator.Weight, State: classifyValidator(status, view)}
 	}
 	// Activity is measured in rounds, which do not advance without a quorum.
 	for _, index := range status.MissingValidators {
-		if status.ReachableWeight < status.QuorumWeight && rows[index].State == stateLive {
+		if status.IsValidator && status.ReachableWeight < status.QuorumWeight && rows[index].State == stateLive {
 			rows[index].State = stateLate
 		}
 	}
 	if status.IsValidator {
 		rows[status.ValidatorIndex].Connection = "this node"
+		rows[status.ValidatorIndex].IsSelf = true
 	}
 	for _, peer := range h.Backend.ListPeers() {
 		if peer.IsValidator {
@@ -121,12 +126,16 @@ func (h *handler) listValidators(status *api.NodeStatus, views []consensus.Valid
 	return rows
 }
 
-func classifyValidator(view consensus.ValidatorView) validatorState {
+func classifyValidator(status *api.NodeStatus, view consensus.ValidatorView) validatorState {
 	switch {
 	case view.IsBanned:
 		return stateBanned
 	case view.IsEquivocator:
 		return stateEquivocator
+	case status.State == "catching_up" || status.State == "halted":
+		return stateUnknown
+	case !status.IsValidator && (!view.IsActive || status.State != "observing"):
+		return stateUnknown
 	case view.IsActive:
 		return stateLive
 	}

@@ -29,7 +29,7 @@ const (
 
 // picture is the DAG with one row per validator and one column per round.
 type picture struct {
-	Width, Height, RoundWidth int
+	Width, Height, RoundWidth, LabelWidth int
 	// OmittedCount is the number of validators without a row.
 	OmittedCount int
 	Rows, Rounds []label
@@ -63,18 +63,23 @@ func layOutPicture(validators []validatorRow, units []consensus.UnitView) pictur
 	}
 	shown := selectValidators(validators, units)
 	result := picture{
-		Width: labelWidth + RoundCount*roundWidth, Height: headerHeight + len(shown)*rowHeight,
-		RoundWidth: roundWidth, OmittedCount: len(validators) - len(shown),
+		Height:     headerHeight + len(shown)*rowHeight,
+		RoundWidth: roundWidth, LabelWidth: labelWidth, OmittedCount: len(validators) - len(shown),
 	}
 	rowCenters := map[chain.ValidatorIndex]int{}
 	for row, index := range shown {
 		rowCenters[index] = headerHeight + row*rowHeight + rowHeight/2
-		result.Rows = append(result.Rows, label{point{Y: rowCenters[index]}, validators[index].Name, string(validators[index].State)})
+		class := string(validators[index].State)
+		if validators[index].IsSelf {
+			class += " self"
+		}
+		result.Rows = append(result.Rows, label{point{Y: rowCenters[index]}, validators[index].Name, class})
 	}
 	lastRound := int(slices.MaxFunc(units, func(first, second consensus.UnitView) int { return cmp.Compare(first.Round, second.Round) }).Round)
 	firstRound := max(0, lastRound-RoundCount+1)
+	result.Width = (lastRound - firstRound + 1) * roundWidth
 	for round := firstRound; round <= lastRound; round++ {
-		result.Rounds = append(result.Rounds, label{point{X: labelWidth + (round-firstRound)*roundWidth}, fmt.Sprint("round ", round), [...]string{"even", "odd"}[round%2]})
+		result.Rounds = append(result.Rounds, label{point{X: (round - firstRound) * roundWidth}, fmt.Sprint("round ", round), [...]string{"even", "odd"}[round%2]})
 	}
 	for _, unit := range units {
 		y, isShown := rowCenters[unit.Creator]
@@ -84,7 +89,7 @@ func layOutPicture(validators []validatorRow, units []consensus.UnitView) pictur
 		if unit.IsFork {
 			y += forkOffset
 		}
-		x := labelWidth + (int(unit.Round)-firstRound)*roundWidth + int(unit.Phase)*phaseWidth + phaseWidth/2
+		x := (int(unit.Round)-firstRound)*roundWidth + int(unit.Phase)*phaseWidth + phaseWidth/2
 		result.Units = append(result.Units, unitMark{point{x, y}, unit})
 	}
 	result.ChainPath, result.CitationPath = drawEdges(result.Units, shown)
@@ -92,13 +97,16 @@ func layOutPicture(validators []validatorRow, units []consensus.UnitView) pictur
 }
 
 // selectValidators returns at most maxRowCount indexes in ascending order. It
-// prefers the creators of proposals, then the validators that are not live.
+// prefers this node and the creators of proposals, then the validators that are not live.
 func selectValidators(validators []validatorRow, units []consensus.UnitView) []chain.ValidatorIndex {
 	selected := map[chain.ValidatorIndex]bool{}
 	selectValidator := func(index chain.ValidatorIndex) {
 		if len(selected) < maxRowCount {
 			selected[index] = true
 		}
+	}
+	if index := slices.IndexFunc(validators, func(row validatorRow) bool { return row.IsSelf }); index >= 0 {
+		selectValidator(chain.ValidatorIndex(index))
 	}
 	for _, unit := range units {
 		if unit.Phase == chain.PhaseProposal {

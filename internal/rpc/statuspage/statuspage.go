@@ -1,5 +1,5 @@
 // Package statuspage serves a node's read-only HTML pages. They are rendered on
-// the server and use no script and no outside asset.
+// the server and use no outside asset. One script refreshes the overview in place.
 package statuspage
 
 import (
@@ -13,12 +13,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
 const (
@@ -26,14 +25,15 @@ const (
 	RoundCount = 10
 
 	// maxOverviewAge limits how often the overview is rendered, whatever the number of clients.
-	maxOverviewAge   = time.Second
-	refreshSeconds   = "2"
-	lookupsPerSecond = 20
-	backendTimeout   = 5 * time.Second
-	writeTimeout     = 10 * time.Second
+	maxOverviewAge = time.Second
+	backendTimeout = 5 * time.Second
 
-	contentSecurityPolicy = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'"
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; connect-src 'self'; " +
+		"style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'"
 )
+
+//go:embed refresh.js
+var refreshScript []byte
 
 //go:embed *.tmpl
 var templateFiles embed.FS
@@ -44,14 +44,24 @@ var templates = template.Must(template.ParseFS(templateFiles, "*.tmpl"))
 type Config struct {
 	Backend api.Backend
 	Genesis *genesis.Document
-	// Inspect returns a view of each validator and the units of the last RoundCount rounds.
-	Inspect func() ([]consensus.ValidatorView, []consensus.UnitView)
+	// Inspect may wait for the consensus loop.
+	Inspect func() Inspection
+}
+
+// Inspection is the node's own state.
+type Inspection struct {
+	Status api.NodeStatus
+	// HasFinalTime is set if the node saw its last block become final, Status.SinceLastFinal ago.
+	HasFinalTime bool
+	Validators   []consensus.ValidatorView
+	// Units are those of the last RoundCount rounds.
+	Units []consensus.UnitView
 }
 
 type handler struct {
 	Config
-	lookupLimiter *rate.Limiter
 
+	// mutex guards the fields below. Its holder may wait for a step, so nobody acquires it inside one.
 	mutex        sync.Mutex
 	overviewHTML []byte
 	overviewTime time.Time
@@ -59,45 +69,55 @@ type handler struct {
 
 // AddRoutes serves the overview at / and the transfer lookup at /transfer.
 func AddRoutes(routes *http.ServeMux, config Config) {
-	h := &handler{Config: config, lookupLimiter: rate.NewLimiter(lookupsPerSecond, lookupsPerSecond)}
+	h := &handler{Config: config}
 	routes.HandleFunc("GET /{$}", h.serveOverview)
 	routes.HandleFunc("GET /transfer", h.serveLookup)
+	routes.HandleFunc("GET /refresh.js", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "text/javascript; charset=utf-8")
+		_, _ = writer.Write(refreshScript)
+	})
 }
 
 func (h *handler) serveOverview(writer http.ResponseWriter, request *http.Request) {
-	if !request.URL.Query().Has("paused") {
-		writer.Header().Set("Refresh", refreshSeconds)
-	}
-	page, err := h.getOverviewHTML()
+	page, err := h.getOverviewHTML(request.Context())
 	writePage(writer, http.StatusOK, page, err)
 }
 
-func (h *handler) getOverviewHTML() ([]byte, error) {
+func (h *handler) getOverviewHTML(ctx context.Context) ([]byte, error) {
+	quota.GetTask(ctx).EndStep()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if time.Since(h.overviewTime) >= maxOverviewAge {
-		// The result is shared, so it must not depend on one request's context.
-		ctx, cancel := context.WithTimeout(context.Background(), backendTimeout)
-		defer cancel()
-		page, err := renderPage("overview.html.tmpl", h.buildOverview(ctx))
-		if err != nil {
-			return nil, err
-		}
+	if time.Since(h.overviewTime) < maxOverviewAge {
+		return h.overviewHTML, nil
+	}
+	inspection, err := quota.RunBetweenSteps(ctx, h.Inspect)
+	if err != nil {
+		return nil, err
+	}
+	page, err := renderPage("overview.html.tmpl", h.buildOverview(ctx, &inspection))
+	if err == nil {
 		h.overviewHTML, h.overviewTime = page, time.Now()
 	}
-	return h.overviewHTML, nil
+	return page, err
 }
 
 // lookupPage has a Result or a Problem if Query is not empty.
 type lookupPage struct {
 	ChainName, Query, Problem string
 	Result                    *api.Result
+	// NodeThreshold is the threshold that the node itself requires.
+	NodeThreshold chain.Percent
 }
 
 func (h *handler) serveLookup(writer http.ResponseWriter, request *http.Request) {
 	page, statusCode := lookupPage{ChainName: h.Genesis.ChainName, Query: strings.TrimSpace(request.URL.Query().Get("id"))}, http.StatusOK
 	if page.Query != "" {
-		var err error
+		status, err := quota.RunBetweenSteps(request.Context(), h.Backend.GetStatus)
+		if err != nil {
+			writePage(writer, statusCode, nil, err)
+			return
+		}
+		page.NodeThreshold = status.Threshold
 		if page.Result, statusCode, err = h.lookUpTransfer(request.Context(), page.Query); err != nil {
 			page.Problem = err.Error()
 		}
@@ -111,12 +131,9 @@ func (h *handler) lookUpTransfer(ctx context.Context, query string) (_ *api.Resu
 	if err := id.UnmarshalText([]byte(query)); err != nil {
 		return nil, http.StatusBadRequest, err
 	}
-	if !h.lookupLimiter.Allow() {
-		return nil, http.StatusTooManyRequests, errors.New("too many lookups; try again in a second")
-	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
-	result, err := h.Backend.LookupTransfer(ctx, id, h.Backend.GetStatus().Threshold, false)
+	result, err := h.Backend.LookupTransfer(ctx, id, lowestThreshold, false)
 	if errors.Is(err, api.ErrNotFound) {
 		return nil, http.StatusNotFound, errors.New("not found in this node's pool or retained blocks; an archive node finds every finalized transfer")
 	} else if err != nil {
@@ -132,8 +149,6 @@ func renderPage(name string, data any) ([]byte, error) {
 }
 
 func writePage(writer http.ResponseWriter, statusCode int, page []byte, renderError error) {
-	// The API server has no write timeout, because it serves streams.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
 	if renderError != nil {
 		http.Error(writer, renderError.Error(), http.StatusInternalServerError)
 		return

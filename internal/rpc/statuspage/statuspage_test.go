@@ -26,21 +26,27 @@ import (
 
 var screenshotDirectory = flag.String("screenshots", "", "directory that keeps the screenshots of TestBrowserRendersPages")
 
-var finalID, pendingID = chain.Hash{1}, chain.Hash{2}
+var finalID, pendingID, rejectedID, weakID = chain.Hash{1}, chain.Hash{2}, chain.Hash{3}, chain.Hash{4}
 
 // fakeNode is a network in which validator 1 is late, 2 has equivocated, 3 is banned and 4 has just become unreachable.
 type fakeNode struct {
 	api.Backend
 	validatorCount  int
 	inspectionCount int
+	// editStatus may be nil.
+	editStatus func(*api.NodeStatus)
 }
 
 func (f *fakeNode) GetStatus() api.NodeStatus {
-	return api.NodeStatus{
-		State: "catching_up", Reason: "60 blocks behind the certified height 100", IsValidator: true, Threshold: 33, Era: 2, Round: 20,
+	status := api.NodeStatus{
+		State: "no_quorum", Reason: "60 blocks behind the certified height 100", IsValidator: true, Threshold: 33, Era: 2, Round: 20,
 		ReachableWeight: 3, QuorumWeight: 5, TotalWeight: 7, MissingValidators: []chain.ValidatorIndex{1, 2, 3, 4},
 		FinalizedHeight: 38, CatchUp: &api.CatchUpProgress{Phase: "blocks", Height: 40, TargetHeight: 100},
 	}
+	if f.editStatus != nil {
+		f.editStatus(&status)
+	}
+	return status
 }
 
 func (f *fakeNode) ListPeers() []api.Peer {
@@ -61,11 +67,16 @@ func (f *fakeNode) ReadBlockHeader(_ context.Context, height chain.Height, _ cha
 	return &api.Block{Commit: chain.Commit{Height: height}, Threshold: chain.Percent(11 * (41 - height))}, nil
 }
 
-func (f *fakeNode) LookupTransfer(_ context.Context, id chain.Hash, _ chain.Percent, _ bool) (api.Result, error) {
+func (f *fakeNode) LookupTransfer(_ context.Context, id chain.Hash, threshold chain.Percent, _ bool) (api.Result, error) {
 	switch id {
 	case finalID:
 		return api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 37, Threshold: 44}, nil
-	case pendingID:
+	case rejectedID:
+		return api.Result{Status: api.StatusFinal, Outcome: transfer.InsufficientFunds, Height: 37, Threshold: 44}, nil
+	case weakID, pendingID:
+		if id == weakID && threshold <= 20 {
+			return api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 39, Threshold: 20}, nil
+		}
 		return api.Result{Status: api.StatusUnknown, Reason: api.ReasonPending}, nil
 	}
 	return api.Result{}, api.ErrNotFound
@@ -102,7 +113,10 @@ func newRoutes(node *fakeNode) *http.ServeMux {
 		document.Validators = append(document.Validators, genesis.Validator{Name: fmt.Sprint("validator-", index), Weight: 1})
 	}
 	routes := http.NewServeMux()
-	AddRoutes(routes, Config{Backend: node, Genesis: document, Inspect: node.inspectDAG})
+	AddRoutes(routes, Config{Backend: node, Genesis: document, Inspect: func() Inspection {
+		views, units := node.inspectDAG()
+		return Inspection{Status: node.GetStatus(), Validators: views, Units: units}
+	}})
 	return routes
 }
 
@@ -128,8 +142,30 @@ func TestOverviewShowsNodeState(t *testing.T) {
 	if unitCount := strings.Count(page, "<circle"); unitCount != 5*RoundCount+1 {
 		t.Errorf("picture has %d units, expected %d", unitCount, 5*RoundCount+1)
 	}
-	if reference := regexp.MustCompile(`<script|src=|url\(|https?://`).FindString(page); reference != "" {
-		t.Errorf("page refers to a script or an outside asset: %s", reference)
+	if reference := regexp.MustCompile(`src="[^r]|url\(|https?://`).FindString(page); reference != "" {
+		t.Errorf("page refers to an outside asset: %s", reference)
+	}
+}
+
+func TestOverviewClaimsOnlyWhatTheNodeKnows(t *testing.T) {
+	for name, editStatus := range map[string]func(*api.NodeStatus){
+		"observer":    func(status *api.NodeStatus) { status.State, status.IsValidator = "observing", false },
+		"catching up": func(status *api.NodeStatus) { status.State = "catching_up" },
+	} {
+		routes := newRoutes(&fakeNode{validatorCount: 7, editStatus: editStatus})
+		page := sendRequest(routes, http.MethodGet, "/").Body.String()
+		requireSubstrings(t, page, "time unknown", `<td>validator-1</td><td class="unknown">`)
+		if strings.Contains(page, `class="late"`) {
+			t.Errorf("%s: page calls a validator late", name)
+		}
+	}
+}
+
+func TestPictureAlwaysHasTheOwnRow(t *testing.T) {
+	node := &fakeNode{validatorCount: 300, editStatus: func(status *api.NodeStatus) { status.ValidatorIndex = 298 }}
+	page := sendRequest(newRoutes(node), http.MethodGet, "/").Body.String()
+	if !regexp.MustCompile(`<text class="live self" y="\d+">validator-298`).MatchString(page) {
+		t.Error("picture has no row for validator-298")
 	}
 }
 
@@ -154,7 +190,9 @@ func TestLookupReportsEachResult(t *testing.T) {
 		expectedCode        int
 	}{
 		{" " + strings.ToUpper(finalID.String()) + "\n", "applied", http.StatusOK},
-		{pendingID.String(), "unknown (pending)", http.StatusOK},
+		{pendingID.String(), ">pending<", http.StatusOK},
+		{rejectedID.String(), `class="rejected">insufficient_funds: no funds moved`, http.StatusOK},
+		{weakID.String(), "final at 20%, below this node's threshold of 33%", http.StatusOK},
 		{chain.Hash{9}.String(), "archive node", http.StatusNotFound},
 		{`"><script>`, "expected 64 hex digits", http.StatusBadRequest},
 	} {
@@ -180,7 +218,7 @@ func TestBrowserRendersPages(t *testing.T) {
 	}{
 		{"overview-7", "/?paused", `<circle class="proposal block"`, 7},
 		{"overview-300", "/?paused", `<td>validator-299</td>`, 300},
-		{"lookup", "/transfer?id=" + finalID.String(), "<dd>applied</dd>", 7},
+		{"lookup", "/transfer?id=" + finalID.String(), ">applied</dd>", 7},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			server := httptest.NewServer(newRoutes(&fakeNode{validatorCount: test.validatorCount}))

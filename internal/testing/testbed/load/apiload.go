@@ -33,6 +33,22 @@ type expensiveClient struct {
 	httpClient *http.Client
 }
 
+// newExpensiveClients returns at least one client. On one machine, each has a loopback address of its own.
+func newExpensiveClients(run *record.Run, node, addressCount int) (clients []*expensiveClient) {
+	for index := range max(1, addressCount) {
+		dialer := new(net.Dialer)
+		if !run.Plan.Placement.IsDistributed {
+			// The other clients have the address 127.0.0.1.
+			dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, byte(index/250), byte(2+index%250))}
+		}
+		transport := &http.Transport{DialContext: dialer.DialContext, Protocols: new(http.Protocols)}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		httpClient := &http.Client{Transport: transport}
+		clients = append(clients, &expensiveClient{url: run.APIURLs[node], dialer: dialer, httpClient: httpClient})
+	}
+	return clients
+}
+
 // RunAPILoad runs the expensive clients of apiLoad during its interval. It records
 // an error for each node that accepted no attempt of one of the kinds.
 func RunAPILoad(ctx context.Context, run *record.Run, apiLoad scenario.APILoad, recorder *record.Recorder) {
@@ -41,11 +57,6 @@ func RunAPILoad(ctx context.Context, run *record.Run, apiLoad scenario.APILoad, 
 	}
 	ctx, cancel := context.WithDeadline(ctx, run.Start.Add(apiLoad.End))
 	defer cancel()
-	dialer := new(net.Dialer)
-	if !run.Plan.Placement.IsDistributed {
-		// The other clients have the address 127.0.0.1.
-		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
-	}
 	var workers sync.WaitGroup
 	shape := apiLoad.Fault.Load
 	for _, kind := range []struct {
@@ -58,13 +69,15 @@ func RunAPILoad(ctx context.Context, run *record.Run, apiLoad scenario.APILoad, 
 		{"idle_connections", shape.IdleConnections, minOpenInterval, (*expensiveClient).holdConnection},
 		{"unread_streams", shape.UnreadStreams, minOpenInterval, (*expensiveClient).holdStream},
 	} {
-		transport := &http.Transport{DialContext: dialer.DialContext, Protocols: new(http.Protocols)}
-		transport.Protocols.SetUnencryptedHTTP2(true)
-		defer transport.CloseIdleConnections()
 		for _, node := range apiLoad.Nodes {
-			caller := &expensiveClient{url: run.APIURLs[node], dialer: dialer, httpClient: &http.Client{Transport: transport}}
+			callers := newExpensiveClients(run, node, min(shape.Addresses, kind.clientCount))
 			workers.Go(func() {
-				acceptedCount := repeatAttempts(ctx, kind.clientCount, kind.minInterval, func() bool { return kind.makeAttempt(caller, ctx) })
+				acceptedCount := repeatAttempts(ctx, kind.clientCount, kind.minInterval, func(clientIndex int) bool {
+					return kind.makeAttempt(callers[clientIndex%len(callers)], ctx)
+				})
+				for _, caller := range callers {
+					caller.httpClient.CloseIdleConnections()
+				}
 				recorder.AddClientCounters(map[string]int{"api_load_" + kind.name: acceptedCount})
 				if acceptedCount == 0 && kind.clientCount > 0 {
 					detail := fmt.Sprintf("the node accepted no %s", kind.name)
@@ -77,14 +90,14 @@ func RunAPILoad(ctx context.Context, run *record.Run, apiLoad scenario.APILoad, 
 }
 
 // repeatAttempts calls makeAttempt from clientCount goroutines until ctx ends, and counts the accepted attempts.
-func repeatAttempts(ctx context.Context, clientCount int, minInterval time.Duration, makeAttempt func() bool) int {
+func repeatAttempts(ctx context.Context, clientCount int, minInterval time.Duration, makeAttempt func(int) bool) int {
 	var acceptedCount atomic.Int64
 	var clients sync.WaitGroup
-	for range clientCount {
+	for clientIndex := range clientCount {
 		clients.Go(func() {
 			limiter := rate.NewLimiter(rate.Every(minInterval), 1)
 			for limiter.Wait(ctx) == nil {
-				if makeAttempt() {
+				if makeAttempt(clientIndex) {
 					acceptedCount.Add(1)
 				}
 			}

@@ -239,6 +239,8 @@ type APILoadShape struct {
 	IdleConnections int `yaml:"idle_connections"`
 	// UnreadStreams request all blocks and never read them.
 	UnreadStreams int `yaml:"unread_streams"`
+	// Addresses is the number of loopback addresses that each kind uses in a run on one machine. 0 means 1.
+	Addresses int `yaml:"addresses"`
 }
 
 // LinkShape degrades each direction of a connection.

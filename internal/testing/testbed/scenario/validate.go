@@ -234,6 +234,7 @@ func (s *Scenario) validateFault(v *validation, key string, fault *Fault) {
 		requireRange(v, key+".load.json_readers", fault.Load.JSONReaders, 0, 1000)
 		requireRange(v, key+".load.idle_connections", fault.Load.IdleConnections, 0, 10_000)
 		requireRange(v, key+".load.unread_streams", fault.Load.UnreadStreams, 0, 10_000)
+		requireRange(v, key+".load.addresses", fault.Load.Addresses, 0, 10_000)
 	case FaultSlowLink:
 		v.requireCondition(isKeySet["link"], "%s.link is missing", key)
 		requireRange(v, key+".link.delay", fault.Link.Delay, 0, time.Minute)

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"syscall"
+
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/node/config"
+	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/rpc"
+)
+
+const (
+	// These are the defaults of api.cpu_percent. Nobody waits for an observer.
+	validatorCPUPercent = 50
+	observerCPUPercent  = 90
+
+	maxMetricsConnections = 64
+	minAPIConnections     = 16
+	// A validator can have an installed, an unauthenticated and a dialed connection.
+	descriptorsPerValidator = 3
+	// fixedDescriptorCount covers the mesh's further unauthenticated connections and the stores' files.
+	fixedDescriptorCount = 256 + 256
+)
+
+func (n *node) getCPUPercent() int {
+	if n.isValidator {
+		return cmp.Or(n.home.Config.API.CPUPercent, validatorCPUPercent)
+	}
+	return cmp.Or(n.home.Config.API.CPUPercent, observerCPUPercent)
+}
+
+// computeMaxConnections lowers api.max_connections to the file descriptors that storage and peers leave.
+func computeMaxConnections(opened *home.Home, logger *slog.Logger) (int, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, fmt.Errorf("read the limit on open files: %w", err)
+	}
+	reservedCount := uint64(fixedDescriptorCount + maxMetricsConnections + opened.Config.Peers.MaxObservers +
+		descriptorsPerValidator*opened.Network.Validators.Len())
+	configuredCount := uint64(cmp.Or(opened.Config.API.MaxConnections, rpc.GetDefaultLimits().MaxConnections))
+	if limit.Cur < reservedCount+minAPIConnections {
+		return 0, fmt.Errorf("the limit on open files (ulimit -n) is %d, expected at least %d",
+			limit.Cur, reservedCount+minAPIConnections)
+	}
+	if limit.Cur < reservedCount+configuredCount {
+		logger.Warn("the limit on open files lowers api.max_connections",
+			"open_files", limit.Cur, "max_connections", limit.Cur-reservedCount)
+	}
+	return int(min(configuredCount, limit.Cur-reservedCount)), nil
+}
+
+// loadFaucet returns nil if the node has no faucet.
+func loadFaucet(opened *home.Home) (*rpc.FaucetConfig, error) {
+	settings := &opened.Config.API
+	if settings.FaucetKeyFile == "" {
+		return nil, nil
+	}
+	key, err := keys.Load(opened.GetPath(settings.FaucetKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("api.faucet_key_file: %w", err)
+	}
+	return &rpc.FaucetConfig{Key: key, Amount: uint64(settings.FaucetAmount), GrantsPerHour: settings.FaucetGrantsPerHour}, nil
+}
+
+// loadTLSConfig returns nil if the API uses plain HTTP.
+func loadTLSConfig(opened *home.Home) (*tls.Config, error) {
+	settings := &opened.Config.API
+	if settings.TLSKeyFile == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(opened.GetPath(settings.TLSCertificateFile), opened.GetPath(settings.TLSKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("api.tls_certificate_file and api.tls_key_file: %w", err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
+}
+
+// CheckReferences checks the files that settings name and, if directory has a genesis, the
+// validators. It takes no lock, so the node may be running.
+func CheckReferences(directory string, settings config.Config) error {
+	unlocked := &home.Home{Directory: directory, Config: settings}
+	_, faucetErr := loadFaucet(unlocked)
+	_, tlsErr := loadTLSConfig(unlocked)
+	document, _, err := genesis.LoadDocument(unlocked.GetPath(genesis.FileName))
+	if err == nil {
+		err = checkPeerNames(document, &settings.Peers)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return errors.Join(faucetErr, tlsErr, err)
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+)
+
+// sampledValidatorCount is the number of validators whose latest unit one measurement reads.
+const sampledValidatorCount = 8
+
+// citationTimer measures the time from a unit of this validator until it receives a unit that cites
+// that one. Units have no timestamps, so this round trip is the only bound on the age of what it receives.
+type citationTimer struct {
+	validators *chain.ValidatorSet
+	self       chain.ValidatorIndex
+	// The timer awaits a citation of an own unit from era and sequence on, which did not exist at startTime.
+	era      chain.Era
+	sequence uint32
+	// startTime is zero while the timer is stopped.
+	startTime time.Time
+	// lag is the last round trip, or the duration of the current one if that is longer.
+	lag          time.Duration
+	sampledIndex int
+}
+
+func (t *citationTimer) resetTimer() { t.startTime, t.lag = time.Time{}, 0 }
+
+func (t *citationTimer) measureLag(now time.Time, graph *dag.DAG) {
+	own := graph.GetLatest(t.self)
+	// A validator that is a quorum by itself cannot be behind, and may be the only one.
+	if own == nil || t.validators.IsQuorum(t.validators.Weights[t.self]) {
+		return
+	}
+	if t.startTime.IsZero() {
+		t.startTimer(now, own)
+	}
+	t.lag = max(t.lag, now.Sub(t.startTime))
+	for range sampledValidatorCount {
+		t.sampledIndex = (t.sampledIndex + 1) % t.validators.Len()
+		latest := graph.GetLatest(chain.ValidatorIndex(t.sampledIndex))
+		if latest == nil || latest.Creator == t.self {
+			continue
+		}
+		cited := graph.GetCited(latest.Panorama, t.self)
+		if cited != nil && (cited.Body.Era > t.era || cited.Sequence >= t.sequence) {
+			t.lag = now.Sub(t.startTime)
+			t.startTimer(now, own)
+			return
+		}
+	}
+}
+
+func (t *citationTimer) startTimer(now time.Time, latestOwn *dag.Unit) {
+	t.era, t.sequence, t.startTime = latestOwn.Body.Era, latestOwn.Sequence+1, now
+}

@@ -1,0 +1,101 @@
+package quota
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Connection is an accepted connection. Its class is the highest of its open calls.
+// The methods of a nil Connection do nothing.
+type Connection struct {
+	id     uint64
+	socket net.Conn
+	lease  *Lease
+
+	mutex      sync.Mutex
+	callCounts [ClassCount]int
+}
+
+type connectionKey struct{}
+
+// LimitConnections makes each connection of server hold one unit of pool, and paces its accept loop.
+// A connection is idle unless the server's handler calls AddCalls.
+func LimitConnections(server *http.Server, pool *Pool, acceptsPerSecond int) {
+	acceptLimiter := rate.NewLimiter(rate.Limit(acceptsPerSecond), acceptsPerSecond/10+1)
+	var leases sync.Map
+	var lastID atomic.Uint64
+	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
+		time.Sleep(acceptLimiter.Reserve().Delay())
+		connection := &Connection{id: lastID.Add(1), socket: accepted}
+		// Closing a TLS connection writes an alert, which can block.
+		if encrypted, isTLS := accepted.(*tls.Conn); isTLS {
+			connection.socket = encrypted.NetConn()
+		}
+		// The first request is unknown yet, so the connection is admitted as if it were a payment.
+		connection.lease = pool.NewLease(ParseClient(accepted.RemoteAddr().String()), ClassPayment, connection.Close)
+		if !connection.lease.TryResize(1) {
+			connection.Close()
+		}
+		connection.lease.SetClass(ClassIdle)
+		leases.Store(accepted, connection.lease)
+		return context.WithValue(ctx, connectionKey{}, connection)
+	}
+	server.ConnState = func(accepted net.Conn, state http.ConnState) {
+		if state != http.StateClosed && state != http.StateHijacked {
+			return
+		}
+		if lease, found := leases.LoadAndDelete(accepted); found {
+			lease.(*Lease).Release()
+		}
+	}
+}
+
+// GetConnection returns the connection of a request's context, or nil.
+func GetConnection(ctx context.Context) *Connection {
+	connection, _ := ctx.Value(connectionKey{}).(*Connection)
+	return connection
+}
+
+// GetID returns the serial number of the connection, from 1.
+func (c *Connection) GetID() uint64 {
+	if c == nil {
+		return 0
+	}
+	return c.id
+}
+
+// AddCalls adds callCount, which may be negative, to the open calls of class.
+func (c *Connection) AddCalls(class Class, callCount int) {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.callCounts[class] += callCount
+	highest := ClassCount - 1
+	for highest > ClassIdle && c.callCounts[highest] == 0 {
+		highest--
+	}
+	c.lease.SetClass(highest)
+}
+
+// NoteProgress records that the client has accepted data.
+func (c *Connection) NoteProgress() {
+	if c != nil {
+		c.lease.NoteProgress()
+	}
+}
+
+// Close closes the socket without blocking.
+func (c *Connection) Close() {
+	if c != nil {
+		_ = c.socket.Close() // The server may have closed it already.
+	}
+}

@@ -1,0 +1,179 @@
+package quota
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
+)
+
+const (
+	// clientBucketCount is the number of usage counters of a class. Clients share them by a keyed hash.
+	clientBucketCount = 4096
+	// maxStepCost caps the charge of one step, so that a paused process does not run into debt.
+	maxStepCost = 200 * time.Millisecond
+	// maxClientCredit is how far the usage of a client can be below that of the backlogged clients.
+	maxClientCredit = 10 * time.Millisecond
+	// maxCreditDebt is the debt of a class up to which a client with credit still runs.
+	maxCreditDebt = 100 * time.Millisecond
+)
+
+// classLimits divides the budget. The token bucket of ClassPayment is the whole budget and pays for
+// every class, so payments can use all of it, and the other classes leave them at least 30%.
+var classLimits = [ClassCount]struct {
+	budgetPercent int64
+	// burstWindow is the period whose tokens can be spent at once.
+	burstWindow       time.Duration
+	slotsPerProcessor float64
+	// maxSlotCount bounds the decoded blocks and requests in memory on a machine with many processors.
+	maxSlotCount int
+}{
+	ClassBulk:    {30, 200 * time.Millisecond, 0.5, 4},
+	ClassQuery:   {30, 500 * time.Millisecond, 2, 8},
+	ClassStatus:  {10, time.Second, 2, 8},
+	ClassPayment: {100, 2 * time.Second, 4, 16},
+}
+
+// Scheduler limits the time that clients' calls take from consensus. A call computes in steps, each
+// of which needs a slot and tokens of its class, and is charged its elapsed time. That exceeds its
+// CPU time when consensus or another process needs the processor, so clients then get less.
+//
+// Within a class, the waiting client with the least usage goes first (start-time fair queuing).
+// A Scheduler is safe for concurrent use.
+type Scheduler struct {
+	startTime time.Time
+	seed      maphash.Seed
+
+	mutex  sync.Mutex
+	queues [ClassCount]*classQueue
+}
+
+type classQueue struct {
+	// bucket holds microseconds.
+	bucket        tokenbucket.Bucket
+	freeSlotCount int
+	waiting       []*Task
+	refillTimer   *time.Timer
+	// virtualTime is the highest usage at which a client has started a step.
+	virtualTime time.Duration
+	usages      [clientBucketCount]time.Duration
+	chargedTime time.Duration
+}
+
+// NewScheduler returns a scheduler whose budget is cpuPercent of each of processorCount processors.
+func NewScheduler(cpuPercent, processorCount int) *Scheduler {
+	s := &Scheduler{startTime: time.Now(), seed: maphash.MakeSeed()}
+	for class := ClassBulk; class < ClassCount; class++ {
+		limits := &classLimits[class]
+		rate := time.Second.Microseconds() * int64(cpuPercent*processorCount) / 100 * limits.budgetPercent / 100
+		queue := &classQueue{
+			bucket:        tokenbucket.New(rate, int64(float64(rate)*limits.burstWindow.Seconds())),
+			freeSlotCount: min(max(1, int(limits.slotsPerProcessor*float64(processorCount))), limits.maxSlotCount),
+		}
+		queue.refillTimer = time.AfterFunc(time.Hour, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			queue.dispatchTasks(s.getTime())
+		})
+		queue.refillTimer.Stop()
+		s.queues[class] = queue
+	}
+	return s
+}
+
+func (s *Scheduler) getTime() time.Duration { return time.Since(s.startTime) }
+
+func (q *classQueue) getUsage(task *Task) time.Duration {
+	return max(q.usages[task.clientIndex], q.virtualTime-maxClientCredit)
+}
+
+// getStartTime returns the time from which the bucket lets task run. A client with credit does not
+// wait for the debt of the others, or it would get one short step for each of their long ones.
+func (q *classQueue) getStartTime(task *Task) time.Duration {
+	if q.getUsage(task) < q.virtualTime {
+		return q.bucket.GetRefillTime(-maxCreditDebt.Microseconds())
+	}
+	return q.bucket.GetRefillTime(0)
+}
+
+func (q *classQueue) takeSlot(task *Task) {
+	q.freeSlotCount--
+	q.virtualTime = max(q.virtualTime, q.getUsage(task))
+}
+
+// dispatchTasks starts waiting tasks while there are slots and tokens.
+func (q *classQueue) dispatchTasks(now time.Duration) {
+	for q.freeSlotCount > 0 && len(q.waiting) > 0 {
+		nextIndex := 0
+		for index, task := range q.waiting {
+			if q.getUsage(task) < q.getUsage(q.waiting[nextIndex]) {
+				nextIndex = index
+			}
+		}
+		next := q.waiting[nextIndex]
+		delay := q.getStartTime(next) - now
+		if delay > 0 {
+			q.refillTimer.Reset(delay)
+			return
+		}
+		q.waiting = slices.Delete(q.waiting, nextIndex, nextIndex+1)
+		q.takeSlot(next)
+		close(next.granted)
+	}
+}
+
+// acquireSlot returns false if the context of task ends first.
+func (s *Scheduler) acquireSlot(task *Task) bool {
+	queue, now := s.queues[task.class], s.getTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(queue.waiting) == 0 && queue.freeSlotCount > 0 && queue.getStartTime(task) <= now {
+		queue.takeSlot(task)
+		return true
+	}
+	task.granted = make(chan struct{})
+	queue.waiting = append(queue.waiting, task)
+	queue.dispatchTasks(now)
+	s.mutex.Unlock()
+	select {
+	case <-task.granted:
+	case <-task.ctx.Done():
+	}
+	s.mutex.Lock()
+	index := slices.Index(queue.waiting, task)
+	if index >= 0 {
+		queue.waiting = slices.Delete(queue.waiting, index, index+1)
+	}
+	return index < 0
+}
+
+// chargeTask spends cost and frees slotCount slots.
+func (s *Scheduler) chargeTask(task *Task, now, cost time.Duration, slotCount int) {
+	queue := s.queues[task.class]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue.usages[task.clientIndex] = queue.getUsage(task) + cost
+	queue.chargedTime += cost
+	queue.bucket.TakeTokens(now, cost.Microseconds())
+	if task.class != ClassPayment {
+		s.queues[ClassPayment].bucket.TakeTokens(now, cost.Microseconds())
+	}
+	queue.freeSlotCount += slotCount
+	queue.dispatchTasks(now)
+}
+
+// ClassStats describes the work of one class.
+type ClassStats struct {
+	// ChargedTime only grows.
+	ChargedTime  time.Duration
+	WaitingCount int
+}
+
+// GetStats returns the statistics of a class other than ClassIdle.
+func (s *Scheduler) GetStats(class Class) ClassStats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return ClassStats{ChargedTime: s.queues[class].chargedTime, WaitingCount: len(s.queues[class].waiting)}
+}

@@ -1,0 +1,81 @@
+package quota
+
+import (
+	"context"
+	"hash/maphash"
+	"time"
+)
+
+// Task is the work of one goroutine for one call. A step lasts from BeginStep to EndStep, and must
+// not wait for the client or for consensus. A nil Task has no limit.
+type Task struct {
+	scheduler   *Scheduler
+	ctx         context.Context
+	class       Class
+	clientIndex int
+	// granted is closed when the task leaves the queue with a slot.
+	granted       chan struct{}
+	isRunning     bool
+	stepStartTime time.Duration
+}
+
+type taskKey struct{}
+
+// NewTask returns a task whose waits end with ctx. A nil Scheduler returns nil.
+func (s *Scheduler) NewTask(ctx context.Context, client Client, class Class) *Task {
+	if s == nil {
+		return nil
+	}
+	clientIndex := int(maphash.Comparable(s.seed, client) % clientBucketCount)
+	return &Task{scheduler: s, ctx: ctx, class: class, clientIndex: clientIndex}
+}
+
+// WithTask returns a context for the goroutine that runs task.
+func WithTask(ctx context.Context, task *Task) context.Context {
+	return context.WithValue(ctx, taskKey{}, task)
+}
+
+// GetTask returns the task of ctx, or nil.
+func GetTask(ctx context.Context) *Task {
+	task, _ := ctx.Value(taskKey{}).(*Task)
+	return task
+}
+
+// BeginStep ends the current step, if any, and waits until the task may compute again.
+// It fails only if the task's context ends.
+func (t *Task) BeginStep() error {
+	if t == nil {
+		return nil
+	}
+	t.EndStep()
+	if t.ctx.Err() != nil || !t.scheduler.acquireSlot(t) {
+		return t.ctx.Err()
+	}
+	t.isRunning, t.stepStartTime = true, t.scheduler.getTime()
+	return nil
+}
+
+// EndStep charges the current step, if any, and frees its slot.
+func (t *Task) EndStep() {
+	if t == nil || !t.isRunning {
+		return
+	}
+	t.isRunning = false
+	now := t.scheduler.getTime()
+	t.scheduler.chargeTask(t, now, min(now-t.stepStartTime, maxStepCost), 1)
+}
+
+// ChargeTime charges work outside a step, such as that of the HTTP server and the kernel.
+func (t *Task) ChargeTime(cost time.Duration) {
+	if t != nil {
+		t.scheduler.chargeTask(t, t.scheduler.getTime(), cost, 0)
+	}
+}
+
+// RunBetweenSteps calls wait, which blocks and computes little, between two steps of the task of ctx.
+func RunBetweenSteps[Result any](ctx context.Context, wait func() Result) (Result, error) {
+	task := GetTask(ctx)
+	task.EndStep()
+	result := wait()
+	return result, task.BeginStep()
+}
