@@ -17,7 +17,7 @@ import (
 )
 
 // maxLowPriorityTime bounds the delay of a start on a machine that has no idle time.
-const maxLowPriorityTime = 45 * time.Second
+const maxLowPriorityTime = 15 * time.Second
 
 func newStartCommand() *cobra.Command {
 	command := &cobra.Command{Use: "start --home DIR", Short: "Run a validator or an observer until it is interrupted", Args: cobra.NoArgs}
