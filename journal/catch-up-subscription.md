@@ -4,7 +4,7 @@ At c0ae835 a validator behind a round trip of 1 s stayed 17 to 20 blocks behind 
 kept sending proposals. Downloads were paced to end after 28 to 38 s, even for one validator on idle machines. Observers polled, and then requested each block.
 That design ([catch-up.md](catch-up.md)) is in working order at c0ae835, and 5fcd451 replaced it.
 
-**None of this was measured at 300 validators.** The runs below are single ones, with real processes on one machine that other jobs loaded heavily.
+Except in the last section, the runs are single ones with real processes on one machine that other jobs loaded heavily.
 
 ## Returning on a slow link
 
@@ -64,3 +64,16 @@ chain from one. A follower's lag is one delivery in `TestFollowerGetsBlocksWitho
 
 Polls first preferred the peers that claimed to hold the height. In one simulated attack a stale validator that had pruned nothing got every poll of an empty observer, for ever.
 The old code had a special case for this, which we had dropped with the rest of its peer choice. Polls now ignore claims.
+
+## 300 validators
+
+One run of `catch-up-storm` at 4960d3e, on the testbed's machines, missed all three of its conditions:
+
+| result | cause | change |
+| --- | --- | --- |
+| Most of the 51 voted within 20 s and 50 within 37 s, but the last after 64.5 s | Probably the lower priority on a saturated machine: that process took 8 s to write its first log line. | The priority returns after 15 s instead of 45. Not measured. |
+| The live p99 rose from 934 to 1,377 ms, 1.47 times | The hosts are about 90% busy, and the window cannot fall below 256 KiB. | None. A lower serving rate would trade the time to vote for it. |
+| One of five validators on a slow, lossy link left an era late and never joined another | By calculation, a page held 5.5 rounds of units, and one page per round trip did not outrun 10 rounds a second. | A peer that lacks many rounds gets the largest page, about 19 rounds. |
+
+With 64 simulated validators and a round trip of 1 s, the returning validator stayed in `catching_up` without the last change and voted with it. A network that signs
+more than that page per round trip would still keep it out; several pages in flight would remove the limit.

@@ -17,6 +17,9 @@ const (
 	scanCost = 4
 	// maxAttachedBytes limits the payloads of one unit response.
 	maxAttachedBytes = 1 << 20
+	// A peer that lacks over minJoinRounds rounds and has saved minJoinTokenBytes gets the largest page.
+	minJoinRounds     = 8
+	minJoinTokenBytes = 128 << 10
 )
 
 // unitRequest is a peer's request without a response.
@@ -111,6 +114,12 @@ func (c *Core) buildUnitResponse(
 	}
 	getGrant := c.selectGrants(request)
 	units, isComplete := c.listMissingUnits(request)
+	// A validator that joins the era gets one page per round trip, which must outrun the rounds.
+	// The excess over maxBytes is a debt in its token bucket, so its rate does not change.
+	if maxBytes >= minJoinTokenBytes && !response.IsOwnUnits && len(units) != 0 &&
+		units[0].Body.Round+minJoinRounds < c.highestRound {
+		maxBytes = maxPageBytes
+	}
 	count := c.countPageUnits(units, maxBytes, getGrant)
 	request.page = units[:count]
 	for index, unit := range request.page {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"os"
 	"testing"
 	"time"
 
@@ -15,14 +16,26 @@ import (
 // The chain grows by about 35 blocks per round trip of the returning validator.
 func TestValidatorReturnsOverARoundTripOfOneSecond(t *testing.T) {
 	t.Parallel()
+	checkReturnOverLongRoundTrip(t, 7)
+}
+
+// The network signs about 2,000 units per round trip, which is more than an ordinary page holds.
+func TestValidatorJoinsALargeEraOverALongRoundTrip(t *testing.T) {
+	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
+		t.Skip("set BULRUSH_LONG_TESTS to run this test")
+	}
+	checkReturnOverLongRoundTrip(t, 64)
+}
+
+func checkReturnOverLongRoundTrip(t *testing.T, validatorCount int) {
 	const returnTime, deadline, end = 15 * time.Second, 45 * time.Second, 60 * time.Second
-	scenario := NewScenario(1, 7)
+	scenario := NewScenario(1, validatorCount)
 	scenario.Parameters, scenario.Timing = chain.GetDefaultParameters(), consensus.GetDefaultTiming()
 	scenario.SubmitInterval, scenario.StopsAtHeal = 10*time.Millisecond, true
-	for index := range 6 {
+	for index := range validatorCount {
 		scenario.Nodes[index].Weight = 100
 	}
-	scenario.Nodes[6].Latency = 350 * time.Millisecond
+	scenario.Nodes[6].Weight, scenario.Nodes[6].Latency = 1, 350*time.Millisecond
 	scenario.Faults = []Fault{
 		{Kind: FaultKill, Nodes: []int{6}, Duration: returnTime},
 		{Kind: FaultDelay, Nodes: []int{6}, Start: returnTime, Duration: end - returnTime, Period: 200 * time.Millisecond},
