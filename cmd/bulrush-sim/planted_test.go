@@ -67,7 +67,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "skip the fsync", path: "internal/storage/wal/log.go",
 		original: "err = l.file.Sync()", replacement: "err = nil",
-		suite: "faults", expectedChecks: "double_signing|durability",
+		suite: "faults", expectedChecks: "double_signing|durability|retraction",
 	},
 	{
 		name: "send before the sync", path: "internal/consensus/sign.go",
