@@ -82,12 +82,15 @@ func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[
 }
 
 // waitForPage returns a non-empty prefix of blocks.
-func (c *Client) waitForPage(ctx context.Context, blocks BlockRange, source *atomic.Pointer[node]) ([]*api.Block, error) {
+func (c *Client) waitForPage(
+	ctx context.Context, blocks BlockRange, source *atomic.Pointer[node],
+) ([]*api.Block, error) {
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
-		page, err := runQuery(pageContext, c.Inspector, queryPolicy{preferred: source, hedgeDelay: blockHedgeDelay}, func(ctx context.Context, target *node) ([]*api.Block, error) {
-			return c.readPage(ctx, target, blocks)
-		})
+		page, err := runQuery(pageContext, c.Inspector, queryPolicy{preferred: source, hedgeDelay: blockHedgeDelay},
+			func(ctx context.Context, target *node) ([]*api.Block, error) {
+				return c.readPage(ctx, target, blocks)
+			})
 		cancel()
 		_, isPruned := errors.AsType[*PrunedError](err)
 		// A single node that sends invalid data has no replacement.
@@ -127,7 +130,9 @@ func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) 
 		}
 		if blocks.HeadersOnly {
 			block.Entries = nil
-		} else if blocks.WithTransfers && slices.ContainsFunc(block.Entries, func(entry api.Entry) bool { return entry.Transfer == nil }) {
+		} else if blocks.WithTransfers && slices.ContainsFunc(block.Entries, func(entry api.Entry) bool {
+			return entry.Transfer == nil
+		}) {
 			return nil, fmt.Errorf("%w: the block at height %d lacks the requested transfers", ErrInvalid, block.Commit.Height)
 		}
 	}

@@ -66,7 +66,8 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{Inspector: inspector, network: network, verifier: sigverify.New(), skipProofs: config.SkipProofs, commits: newCommitCache()}
+	client := &Client{Inspector: inspector, network: network, verifier: sigverify.New(),
+		skipProofs: config.SkipProofs, commits: newCommitCache()}
 	client.submitter = newSubmitter(client, config)
 	return client, nil
 }
@@ -100,7 +101,8 @@ type Stats struct {
 // GetStats returns the current values.
 func (c *Client) GetStats() Stats {
 	stats := c.submitter.getStats()
-	stats.InvalidAnswerCount, stats.CertificateCount = c.nodes.invalidResponseCount.Load(), c.commits.certificateCount.Load()
+	stats.InvalidAnswerCount, stats.CertificateCount = c.nodes.invalidResponseCount.Load(),
+		c.commits.certificateCount.Load()
 	stats.SummitProofCount = c.commits.summitProofCount.Load()
 	stats.AvoidedNodeCount = c.nodes.countAvoided()
 	return stats

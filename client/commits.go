@@ -136,7 +136,8 @@ func (c *Client) cacheCommitChain(commitChain *api.CommitChain, threshold Percen
 // verifyResult checks a final result against the proved commit of its height and sets its threshold to the proved one.
 func (p *provedCommit) verifyResult(result *api.Result) error {
 	result.Threshold = p.threshold
-	return proof.VerifyInclusion(&p.commit, result.ID, result.Outcome, api.Position{Height: result.Height, Index: result.Index}, result.Inclusion.Path)
+	return proof.VerifyInclusion(&p.commit, result.ID, result.Outcome,
+		api.Position{Height: result.Height, Index: result.Index}, result.Inclusion.Path)
 }
 
 // proveResult applies verifyResult to a final result that source reported, unless proofs are skipped.

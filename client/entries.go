@@ -65,7 +65,8 @@ func (r *entryRecord) recordSample(height Height, sample entryTimes, maxIncrease
 	updateAverage := func(previous, sum time.Duration) time.Duration {
 		return previous + min(sum/time.Duration(r.sampleCount)-previous, maxIncrease)/4
 	}
-	r.average = entryTimes{updateAverage(r.previous.latency, r.sum.latency), updateAverage(r.previous.excess, r.sum.excess)}
+	r.average = entryTimes{updateAverage(r.previous.latency, r.sum.latency),
+		updateAverage(r.previous.excess, r.sum.excess)}
 }
 
 func (r *entryRecord) recordFailure() { r.isMeasured, r.hasFailed = false, true }
@@ -117,7 +118,8 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 	}
 	slices.SortFunc(ranked, func(a, b *node) int { return cmp.Compare(a.score, b.score) })
 	if len(ranked) > 0 {
-		last := min(senderCount/routesPerNode, max(1, len(e.nodes.nodes)/preferredDivisor), maxPreferredCount-1, len(ranked)-1)
+		last := min(senderCount/routesPerNode, max(1, len(e.nodes.nodes)/preferredDivisor), maxPreferredCount-1,
+			len(ranked)-1)
 		e.needsNodes = isOverloaded || ranked[last].hasFailed
 		for last > 0 && ranked[last].hasFailed {
 			last--
@@ -163,7 +165,8 @@ func (e *entrySelector) selectPreferred(candidates []*node, maxCount int, aliveA
 // selectFirstEntry returns the entry node of a new route.
 func (e *entrySelector) selectFirstEntry(now time.Time, isStalled bool) *node {
 	e.routeCount++
-	isAnyProbeDue := e.routeCount%slowProbePeriod == 0 || ((isStalled || e.needsNodes) && e.routeCount%urgentProbePeriod == 0)
+	isAnyProbeDue := e.routeCount%slowProbePeriod == 0 ||
+		((isStalled || e.needsNodes) && e.routeCount%urgentProbePeriod == 0)
 	if isAnyProbeDue || e.routeCount%probePeriod == 0 {
 		probed := e.takeProbe(now, func(candidate *node) bool {
 			return (isAnyProbeDue || candidate.score <= e.slowScore) && !slices.Contains(e.preferred, candidate)

@@ -68,7 +68,8 @@ func startClient(t testing.TB, ledger *rpctest.Chain, config Config, backends ..
 func serveManyNodes(t *testing.T, ledger *rpctest.Chain, honest, hostile api.Backend) Config {
 	config := Config{Network: parseNetwork(t, ledger)}
 	for urlCount, backend := range map[int]api.Backend{260: honest, 40: hostile} {
-		handler, err := rpc.NewHandler(rpc.Config{Network: ledger.Network, Backend: backend, Limits: rpc.Limits{RequestsPerSecond: 1_000_000}})
+		handler, err := rpc.NewHandler(rpc.Config{Network: ledger.Network, Backend: backend,
+			Limits: rpc.Limits{RequestsPerSecond: 1_000_000}})
 		expectNoError(t, err)
 		routes := http.NewServeMux()
 		server := httptest.NewUnstartedServer(routes)

@@ -46,7 +46,8 @@ func NewInspector(config Config) (*Inspector, error) {
 	}
 	// A node must not be able to direct the client to another host.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	nodes, err := newNodeSet(config.Nodes, &http.Client{Transport: messageTransport{transport}, CheckRedirect: refuseRedirect})
+	nodes, err := newNodeSet(config.Nodes, &http.Client{Transport: messageTransport{transport},
+		CheckRedirect: refuseRedirect})
 	if err != nil {
 		return nil, err
 	}

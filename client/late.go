@@ -28,7 +28,8 @@ func (s *submitter) isHedgeDue(current *route, now time.Time) bool {
 	return len(current.submissions) > 0 && !current.submissions[0].isWaiting && !now.Before(s.getHedgeTime(current))
 }
 
-// isStalled reports whether transfers are late and no node has results. The cause may be the network or the preferred nodes.
+// isStalled reports whether transfers are late and no node has results. The cause may be the
+// network or the preferred nodes.
 func (s *submitter) isStalled(now time.Time) bool {
 	return len(s.lateRoutes) > 0 && now.Sub(s.progressAt) > s.hedging.delay/2
 }

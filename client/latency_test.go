@@ -112,7 +112,8 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 	client, err := New(Config{Network: parseNetwork(t, rpctest.NewChain(t, "test")), Nodes: urls, SkipProofs: true})
 	expectNoError(t, err)
 	for _, member := range client.nodes.nodes {
-		service := bulrushv1connect.NewBulrushServiceClient(model, member.url, connect.WithAcceptCompression("gzip", nil, nil))
+		service := bulrushv1connect.NewBulrushServiceClient(model, member.url,
+			connect.WithAcceptCompression("gzip", nil, nil))
 		member.getService = func() bulrushv1connect.BulrushServiceClient { return service }
 	}
 	var mutex sync.Mutex
@@ -144,7 +145,8 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 	time.Sleep(time.Minute) // Every goroutine of the bubble must end.
 	report.messagesPerSecond = float64(model.messageCount) / (modelWarmup + *modelDuration).Seconds()
 	slices.Sort(report.latencies)
-	report.copiesPerTransfer, report.usedNodeCount = float64(copyCount)/float64(len(report.latencies)), countUsedNodes(nodes)
+	report.copiesPerTransfer, report.usedNodeCount = float64(copyCount)/float64(len(report.latencies)),
+		countUsedNodes(nodes)
 	return report
 }
 
@@ -188,20 +190,25 @@ func listLatencyScenarios() []latencyScenario {
 		model.transferTime, model.blockCapacity, model.poolCapacity = 250*time.Microsecond, 600, 32
 	}
 	return []latencyScenario{
-		{name: "honest", maxP99: 220 * millisecond, maxCopiesPerTransfer: 1, maxMessagesPerSecond: 2500, minUsedNodeCount: 12},
+		{name: "honest", maxP99: 220 * millisecond, maxCopiesPerTransfer: 1, maxMessagesPerSecond: 2500,
+			minUsedNodeCount: 12},
 		{name: "hostile mix", configureNode: configureHostileMix, maxP99: 250 * millisecond, maxCopiesPerTransfer: 1.02},
 		{name: "busiest nodes slow down", injectFault: slowDownBusiest, maxP90: 220 * millisecond},
-		{name: "8 sites", configureNode: configureSites, configureModel: lengthenRounds, maxP90: 900 * millisecond, minUsedNodeCount: 12},
+		{name: "8 sites", configureNode: configureSites, configureModel: lengthenRounds, maxP90: 900 * millisecond,
+			minUsedNodeCount: 12},
 		{name: "90 nodes go silent", injectFault: setBehavior(90, behaviorSilent), maxP99: 750 * millisecond},
 		{name: "90 nodes are killed", injectFault: setBehavior(90, behaviorKilled), maxP99: 750 * millisecond},
 		{name: "90 nodes lose the quorum", injectFault: setBehavior(90, behaviorNoQuorum), maxP99: 750 * millisecond},
 		{name: "240 nodes go silent", injectFault: setBehavior(240, behaviorSilent), maxP99: time.Second},
-		{name: "the near sites go silent", configureNode: configureSites, injectFault: setBehavior(100, behaviorSilent), maxP99: 1400 * millisecond},
+		{name: "the near sites go silent", configureNode: configureSites, injectFault: setBehavior(100, behaviorSilent),
+			maxP99: 1400 * millisecond},
 		{name: "one sender loses its nodes", rate: 500, senderCount: 1, injectFault: silenceUsedNodes},
 		{name: "one sender on 8 sites", rate: 500, senderCount: 1, configureNode: configureSites, minUsedNodeCount: 2},
 		{name: "stall of 1 s", stallTime: time.Second, maxP99: 1250 * millisecond, maxCopiesPerTransfer: 1.05},
-		{name: "no quorum for 3 s", injectFault: setBehavior(300, behaviorNoQuorum), faultDuration: 3 * time.Second, maxP99: 6 * time.Second},
-		{name: "all nodes down for 3 s", injectFault: setBehavior(300, behaviorKilled), faultDuration: 3 * time.Second, maxP99: 6 * time.Second},
+		{name: "no quorum for 3 s", injectFault: setBehavior(300, behaviorNoQuorum), faultDuration: 3 * time.Second,
+			maxP99: 6 * time.Second},
+		{name: "all nodes down for 3 s", injectFault: setBehavior(300, behaviorKilled), faultDuration: 3 * time.Second,
+			maxP99: 6 * time.Second},
 		{name: "overload", rate: 4000, configureModel: limitCapacity, maxCopiesPerTransfer: 1.5},
 	}
 }
@@ -215,8 +222,10 @@ func TestLatency(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { report = scenario.runLoad(t) })
 			p90, p99 := report.getPercentile(90), report.getPercentile(99)
 			t.Logf("%s: p50 %s, p90 %s, p99 %s, max %s, %.3f copies per transfer, %d nodes, %.0f messages/s", scenario.name,
-				report.getPercentile(50), p90, p99, report.getPercentile(100), report.copiesPerTransfer, report.usedNodeCount, report.messagesPerSecond)
-			if p90 > cmp.Or(scenario.maxP90, p90) || p99 > cmp.Or(scenario.maxP99, p99) || report.usedNodeCount < scenario.minUsedNodeCount ||
+				report.getPercentile(50), p90, p99, report.getPercentile(100), report.copiesPerTransfer, report.usedNodeCount,
+				report.messagesPerSecond)
+			if p90 > cmp.Or(scenario.maxP90, p90) || p99 > cmp.Or(scenario.maxP99, p99) ||
+				report.usedNodeCount < scenario.minUsedNodeCount ||
 				report.copiesPerTransfer > cmp.Or(scenario.maxCopiesPerTransfer, math.Inf(1)) ||
 				report.messagesPerSecond > cmp.Or(scenario.maxMessagesPerSecond, math.Inf(1)) {
 				t.Errorf("the run exceeds a limit of %+v", scenario)

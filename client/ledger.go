@@ -105,7 +105,8 @@ func exportEntry(entry api.Entry) Entry {
 
 func exportBlock(block *api.Block) *Block {
 	exported := &Block{
-		Commit: Commit(block.Commit), Era: block.Era, Round: block.Round, Proposer: block.Proposer, Threshold: block.Threshold,
+		Commit: Commit(block.Commit), Era: block.Era, Round: block.Round, Proposer: block.Proposer,
+		Threshold: block.Threshold,
 	}
 	if block.Entries != nil {
 		exported.Entries = make([]Entry, len(block.Entries))

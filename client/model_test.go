@@ -130,7 +130,9 @@ func (m *networkModel) finalizeBlock(block []transfer.Transfer) {
 }
 
 // admitTransfers returns false if the node ends the stream.
-func (m *networkModel) admitTransfers(holder *modelNode, message *bulrushv1.SubmitStreamRequest, output chan modelResponse) bool {
+func (m *networkModel) admitTransfers(
+	holder *modelNode, message *bulrushv1.SubmitStreamRequest, output chan modelResponse,
+) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	transfers, _ := convert.DecodePackedTransfers(message.GetTransfers())
@@ -138,7 +140,8 @@ func (m *networkModel) admitTransfers(holder *modelNode, message *bulrushv1.Subm
 	holder.receivedCount += len(transfers)
 	refusals := modelResponse{dueAt: time.Now().Add(2 * holder.delay)}
 	for index, offered := range transfers {
-		tag, refusal := message.GetFirstTag()+uint64(index), api.Result{Status: api.StatusRefused, RetryAfter: 500 * time.Millisecond}
+		tag, refusal := message.GetFirstTag()+uint64(index),
+			api.Result{Status: api.StatusRefused, RetryAfter: 500 * time.Millisecond}
 		switch {
 		case holder.behavior == behaviorKilled:
 			return false

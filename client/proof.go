@@ -50,7 +50,9 @@ func (c *Client) GetSummitProof(ctx context.Context, id Hash, threshold Percent)
 	return c.fetchProof(ctx, id, threshold, true)
 }
 
-func (c *Client) fetchProof(ctx context.Context, id Hash, threshold Percent, acceptsSummit bool) (*Proof, Percent, error) {
+func (c *Client) fetchProof(
+	ctx context.Context, id Hash, threshold Percent, acceptsSummit bool,
+) (*Proof, Percent, error) {
 	threshold, err := resolveThreshold(threshold)
 	if err != nil {
 		return nil, 0, err

@@ -117,7 +117,8 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 			hedgeDelay *= 2
 			hedgeTimer.Reset(hedgeDelay)
 		case <-ctx.Done():
-			return zero, errors.Join(fmt.Errorf("no response from node %s: %w", called[len(called)-1].url, context.Cause(ctx)), queryErr)
+			return zero, errors.Join(fmt.Errorf("no response from node %s: %w", called[len(called)-1].url,
+				context.Cause(ctx)), queryErr)
 		}
 	}
 	return zero, queryErr

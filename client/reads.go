@@ -54,7 +54,8 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 	if request.Limit < 0 || request.Limit > api.MaxHistoryLimit {
 		return HistoryPage{}, fmt.Errorf("history limit is %d, expected 0 to %d", request.Limit, api.MaxHistoryLimit)
 	}
-	message := &bulrushv1.ListAccountTransfersRequest{Address: request.Address.String(), From: convert.EncodePosition((*api.Position)(&request.From)), Limit: uint32(request.Limit), WithPath: !c.skipProofs}
+	message := &bulrushv1.ListAccountTransfersRequest{Address: request.Address.String(),
+		From: convert.EncodePosition((*api.Position)(&request.From)), Limit: uint32(request.Limit), WithPath: !c.skipProofs}
 	return runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (page HistoryPage, err error) {
 		response, err := target.getService().ListAccountTransfers(ctx, connect.NewRequest(message))
 		if err != nil {
@@ -68,11 +69,13 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 			return page, err
 		}
 		for _, entry := range entries {
-			result := api.Result{ID: entry.ID, Status: api.StatusFinal, Outcome: entry.Outcome, Height: entry.Height, Index: entry.Index, Inclusion: api.Inclusion{Path: entry.Path}}
+			result := api.Result{ID: entry.ID, Status: api.StatusFinal, Outcome: entry.Outcome, Height: entry.Height,
+				Index: entry.Index, Inclusion: api.Inclusion{Path: entry.Path}}
 			if err := c.proveResult(ctx, &result, DefaultThreshold, target); err != nil {
 				return page, err
 			}
-			page.Entries = append(page.Entries, HistoryEntry{Entry: exportEntry(entry.Entry), Position: Position(entry.Position)})
+			page.Entries = append(page.Entries, HistoryEntry{Entry: exportEntry(entry.Entry),
+				Position: Position(entry.Position)})
 		}
 		return page, nil
 	})
@@ -116,14 +119,15 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 		if err != nil {
 			return nil, err
 		}
-		return convert.DecodeList(response.Msg.GetEvidence(), "evidence", func(message *bulrushv1.Evidence) (Evidence, error) {
-			verified, err := proof.VerifyEvidence(message.GetRecord(), c.network, c.verifier)
-			if err != nil {
-				return Evidence{}, err
-			}
-			index := verified.GetValidator()
-			return Evidence{Validator: c.network.Validators.Keys[index], ValidatorIndex: index, Era: verified.GetEra(), Record: message.GetRecord()}, nil
-		})
+		return convert.DecodeList(response.Msg.GetEvidence(), "evidence",
+			func(message *bulrushv1.Evidence) (Evidence, error) {
+				verified, err := proof.VerifyEvidence(message.GetRecord(), c.network, c.verifier)
+				if err != nil {
+					return Evidence{}, err
+				}
+				index := verified.GetValidator()
+				return Evidence{Validator: c.network.Validators.Keys[index], ValidatorIndex: index, Era: verified.GetEra(), Record: message.GetRecord()}, nil
+			})
 	})
 }
 

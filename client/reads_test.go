@@ -19,7 +19,9 @@ type tamperingBackend struct {
 	changeBlock func(*api.Block) error
 }
 
-func (b *tamperingBackend) ReadBlock(ctx context.Context, height Height, threshold Percent, withTransfers bool) (*api.Block, error) {
+func (b *tamperingBackend) ReadBlock(
+	ctx context.Context, height Height, threshold Percent, withTransfers bool,
+) (*api.Block, error) {
 	block, err := b.Chain.ReadBlock(ctx, height, threshold, withTransfers)
 	if err == nil && b.changeBlock != nil {
 		err = b.changeBlock(block)
@@ -33,7 +35,9 @@ func (b *tamperingBackend) LookupTransfer(ctx context.Context, id Hash, threshol
 	return result, err
 }
 
-func (b *tamperingBackend) ListAccountTransfers(ctx context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
+func (b *tamperingBackend) ListAccountTransfers(
+	ctx context.Context, request api.HistoryRequest,
+) (api.HistoryPage, error) {
 	page, err := b.Chain.ListAccountTransfers(ctx, request)
 	page.Entries[0].Outcome = transfer.InsufficientFunds
 	return page, err
@@ -71,9 +75,12 @@ func collectBlocks(ctx context.Context, client *Client, blocks BlockRange) (coll
 func TestStreamRejectsTamperedBlocks(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*api.Block){
-		"outcome":          func(block *api.Block) { block.Entries[0].Outcome = transfer.InsufficientFunds },
-		"omitted entry":    func(block *api.Block) { block.Entries = block.Entries[1:] },
-		"order of entries": func(block *api.Block) { block.Entries[0], block.Entries[1] = block.Entries[1], block.Entries[0] },
+		"outcome":       func(block *api.Block) { block.Entries[0].Outcome = transfer.InsufficientFunds },
+		"omitted entry": func(block *api.Block) { block.Entries = block.Entries[1:] },
+		"order of entries": func(block *api.Block) {
+			block.Entries[0], block.Entries[1] = block.Entries[1],
+				block.Entries[0]
+		},
 		"amount":           func(block *api.Block) { block.Entries[0].Transfer.Amount++ },
 		"omitted transfer": func(block *api.Block) { block.Entries[0].Transfer = nil },
 		"hash":             func(block *api.Block) { block.Commit.BlockID[0]++ },
@@ -128,7 +135,8 @@ func TestStreamResumesAfterStallAndStop(t *testing.T) {
 func TestStreamErrors(t *testing.T) {
 	t.Parallel()
 	ledger := buildChain(t, 3)
-	pruned := &tamperingBackend{Chain: ledger, changeBlock: func(*api.Block) error { return &api.PrunedError{EarliestHeight: 7} }}
+	pruned := &tamperingBackend{Chain: ledger,
+		changeBlock: func(*api.Block) error { return &api.PrunedError{EarliestHeight: 7} }}
 	client, _ := startClient(t, ledger, Config{}, pruned, pruned)
 	_, err := collectBlocks(t.Context(), client, BlockRange{})
 	if prunedErr, found := errors.AsType[*PrunedError](err); !found || prunedErr.EarliestHeight != 7 {
@@ -201,7 +209,8 @@ func TestRequestFundsFindsTheFaucet(t *testing.T) {
 	if _, _, err := client.RequestFunds(t.Context(), recipient); !errors.Is(err, ErrUnsupported) {
 		t.Fatalf("error is %v, expected ErrUnsupported", err)
 	}
-	faucet := ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: rpctest.DeriveKey("faucet", 0), Amount: 5000, GrantsPerHour: 10}})
+	faucet := ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: rpctest.DeriveKey("faucet", 0),
+		Amount: 5000, GrantsPerHour: 10}})
 	client, err := New(Config{Network: parseNetwork(t, ledger), Nodes: []string{servers[0].URL, faucet.URL}})
 	expectNoError(t, err)
 	defer client.Close()

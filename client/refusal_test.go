@@ -39,11 +39,13 @@ func TestAppliedTransferIsNeverRefusedAsStale(t *testing.T) {
 func TestHostileNodesCannotReportStaleNonceDuringAnOverload(t *testing.T) {
 	t.Parallel()
 	ledger := rpctest.NewChain(t, "test")
-	hostile := &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
-		ledger.Order(request.Transfers...)
-		refuseAll(ReasonStaleNonce)(ctx, request, deliver)
-	}}
-	client, err := New(serveManyNodes(t, ledger, &faultyBackend{Chain: ledger, submit: refuseAll(ReasonOverloaded)}, hostile))
+	hostile := &faultyBackend{Chain: ledger,
+		submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+			ledger.Order(request.Transfers...)
+			refuseAll(ReasonStaleNonce)(ctx, request, deliver)
+		}}
+	client, err := New(serveManyNodes(t, ledger, &faultyBackend{Chain: ledger, submit: refuseAll(ReasonOverloaded)},
+		hostile))
 	expectNoError(t, err)
 	defer client.Close()
 	var transfers []Transfer
@@ -51,7 +53,8 @@ func TestHostileNodesCannotReportStaleNonceDuringAnOverload(t *testing.T) {
 		transfers = append(transfers, signTransfer(ledger, senderIndex, 0, 1))
 	}
 	appliedCount := 0
-	for _, result := range client.SubmitMany(t.Context(), transfers, SubmitOptions{MaxRefusals: 1, Timeout: 5 * time.Second}) {
+	for _, result := range client.SubmitMany(t.Context(), transfers,
+		SubmitOptions{MaxRefusals: 1, Timeout: 5 * time.Second}) {
 		if _, err := ledger.LookupTransfer(t.Context(), result.ID, DefaultThreshold, false); err != nil {
 			continue
 		}
@@ -71,24 +74,27 @@ func TestRefusalAfterAnAcceptanceIsUnknown(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var requestCount atomic.Int64
-	restarting := &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
-		switch requestCount.Add(1) {
-		case 1:
-			answerAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonHalted})(ctx, request, deliver)
-			return
-		case 3:
-			defer cancel()
-		}
-		refuseAll(ReasonNoQuorum)(ctx, request, deliver)
-	}}
+	restarting := &faultyBackend{Chain: ledger,
+		submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+			switch requestCount.Add(1) {
+			case 1:
+				answerAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonHalted})(ctx, request, deliver)
+				return
+			case 3:
+				defer cancel()
+			}
+			refuseAll(ReasonNoQuorum)(ctx, request, deliver)
+		}}
 	client, _ := startClient(t, ledger, Config{RetryDelay: time.Millisecond}, restarting)
-	expectResult(t, client.Submit(ctx, signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 2}), StatusUnknown, ReasonCanceled)
+	expectResult(t, client.Submit(ctx, signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 2}), StatusUnknown,
+		ReasonCanceled)
 }
 
 func TestPrunedNonceIsUnknownUnlessAnArchiveDecides(t *testing.T) {
 	t.Parallel()
 	ledger := buildChain(t, 1)
-	pruned := &faultyBackend{Chain: ledger, submit: answerAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonNoncePruned})}
+	pruned := &faultyBackend{Chain: ledger, submit: answerAll(api.Result{Status: api.StatusUnknown,
+		Reason: api.ReasonNoncePruned})}
 	config, options := Config{RetryDelay: time.Millisecond}, SubmitOptions{Timeout: time.Hour}
 	client, _ := startClient(t, ledger, config, pruned, pruned, pruned)
 	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), options), StatusUnknown, ReasonNoncePruned)

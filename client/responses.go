@@ -96,7 +96,8 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	if failed.reason == ReasonNoncePruned {
 		current.prunedCount++
 	}
-	if current.prunedCount > 0 || failed.reason == ReasonNonceConflict || current.transfer.Nonce < current.route.nextNonce {
+	if current.prunedCount > 0 || failed.reason == ReasonNonceConflict ||
+		current.transfer.Nonce < current.route.nextNonce {
 		s.isolateSubmission(current)
 	}
 	isLimitReached := current.maxRefusals > 0 && current.refusalCount >= current.maxRefusals && len(current.attempts) == 0

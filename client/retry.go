@@ -76,7 +76,8 @@ func (s *submitter) scheduleRetry(retried *submission, cause failure) {
 	immediateCount := min(immediateRetryCount, len(s.client.nodes.nodes)-1)
 	isImmediate := current.failureCount < immediateCount && cause.reason != ReasonNonceConflict && !isEntryWorking
 	current.retry = retryState{
-		dueAt: now, nonce: retried.transfer.Nonce, isFree: isImmediate && !cause.lacksCapacity(), lacksCapacity: cause.lacksCapacity(),
+		dueAt: now, nonce: retried.transfer.Nonce, isFree: isImmediate && !cause.lacksCapacity(),
+		lacksCapacity: cause.lacksCapacity(),
 	}
 	if cause.lacksCapacity() {
 		isImmediate = isImmediate && s.retryBudget.hasSurplus(now) && !s.isOverloaded()

@@ -77,17 +77,21 @@ func (h *nonceHeap) Pop() any {
 }
 
 func (s *submitter) createRoute(key routeKey, entry *node) *route {
-	s.routes[key] = &route{key: key, entry: entry, enteredAt: time.Now(), window: initialWindow, windowGrowth: fastWindowGrowth}
+	s.routes[key] = &route{key: key, entry: entry, enteredAt: time.Now(), window: initialWindow,
+		windowGrowth: fastWindowGrowth}
 	return s.routes[key]
 }
 
 // addSubmission puts added on the route in its current state.
 func (r *route) addSubmission(added *submission) {
-	index := sort.Search(len(r.submissions), func(index int) bool { return r.submissions[index].transfer.Nonce > added.transfer.Nonce })
+	index := sort.Search(len(r.submissions), func(index int) bool {
+		return r.submissions[index].transfer.Nonce > added.transfer.Nonce
+	})
 	if index < len(r.submissions) {
 		// The next submission has waited for this nonce, not for its node.
 		r.submissions[index].suspect, r.submissions[index].followsGap = nil, true
-		isRepeated := index > 0 && r.submissions[index-1].route == r && r.submissions[index-1].transfer.Nonce == added.transfer.Nonce
+		isRepeated := index > 0 && r.submissions[index-1].route == r &&
+			r.submissions[index-1].transfer.Nonce == added.transfer.Nonce
 		if added.transfer.Nonce >= r.nextNonce && !isRepeated {
 			r.gapFilledAt = time.Now()
 		}

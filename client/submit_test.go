@@ -143,7 +143,8 @@ func TestFailoverFromStoppedNode(t *testing.T) {
 		defer client.submitter.mutex.Unlock()
 		return len(client.submitter.streams) == 0
 	})
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 1, 1), SubmitOptions{MaxRefusals: 2}), StatusRefused, ReasonUnreachable)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 1, 1), SubmitOptions{MaxRefusals: 2}),
+		StatusRefused, ReasonUnreachable)
 }
 
 func TestRefusalsAndUnknownResults(t *testing.T) {
@@ -164,8 +165,10 @@ func TestRefusalsAndUnknownResults(t *testing.T) {
 	expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{}), StatusRefused, ReasonInvalidSignature)
 	expectResult(t, client.Submit(t.Context(), Transfer{Amount: MaxAmount + 1}, SubmitOptions{}), StatusRefused, ReasonInvalidTransfer)
 	expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{Threshold: 67}), StatusRefused, ReasonInvalidTransfer)
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 5, 1), SubmitOptions{Timeout: time.Second}), StatusUnknown, ReasonTimeout)
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 1, 0, 1), SubmitOptions{Threshold: 50, Timeout: time.Second}), StatusUnknown, ReasonTimeout)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 5, 1), SubmitOptions{Timeout: time.Second}),
+		StatusUnknown, ReasonTimeout)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 1, 0, 1),
+		SubmitOptions{Threshold: 50, Timeout: time.Second}), StatusUnknown, ReasonTimeout)
 	expectReleased(t, client)
 }
 
@@ -192,12 +195,14 @@ func TestFanOutLimitCancellationAndClose(t *testing.T) {
 	go func() { results <- client.Submit(ctx, signTransfer(ledger, 0, 0, 1), SubmitOptions{}) }()
 	client.SubmitAsync(signTransfer(ledger, 1, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
 	testutil.WaitUntil(t, time.Minute, "both nodes have both transfers", func() bool { return dropping.receivedCount.Load() == 4 })
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 2, 0, 1), SubmitOptions{}), StatusRefused, ReasonOverloaded)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 2, 0, 1), SubmitOptions{}), StatusRefused,
+		ReasonOverloaded)
 	cancel()
 	expectResult(t, <-results, StatusUnknown, ReasonCanceled)
 	client.Close()
 	expectResult(t, <-results, StatusUnknown, ReasonCanceled)
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 2, 0, 1), SubmitOptions{}), StatusRefused, ReasonCanceled)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 2, 0, 1), SubmitOptions{}), StatusRefused,
+		ReasonCanceled)
 	expectReleased(t, client)
 }
 
@@ -239,7 +244,9 @@ func TestEveryTransferBecomesFinalAmongRandomFaults(t *testing.T) {
 // uncertifiedBackend never returns a certificate.
 type uncertifiedBackend struct{ *rpctest.Chain }
 
-func (uncertifiedBackend) WaitForCommitChain(ctx context.Context, _ Height, _ Percent, _ bool) (*api.CommitChain, error) {
+func (uncertifiedBackend) WaitForCommitChain(
+	ctx context.Context, _ Height, _ Percent, _ bool,
+) (*api.CommitChain, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
@@ -265,7 +272,8 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	})
 	// Without the hint, a query asks at most 7 of the 21 nodes within the timeout.
 	for senderIndex := 1; senderIndex <= 10; senderIndex++ {
-		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1), SubmitOptions{Timeout: 9 * time.Second}), StatusFinal, "")
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1),
+			SubmitOptions{Timeout: 9 * time.Second}), StatusFinal, "")
 	}
 }
 
@@ -285,7 +293,8 @@ func TestIrregularSubmissionsDoNotMoveTheSender(t *testing.T) {
 	preferFirstNode(client)
 	results := make(chan Result, 1)
 	client.SubmitAsync(signTransfer(ledger, 0, 1, 1), SubmitOptions{}, func(result Result) { results <- result })
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{}), StatusRefused, ReasonStaleNonce)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{}), StatusRefused,
+		ReasonStaleNonce)
 	client.Close()
 	if result := <-results; result.SendCount != 1 || entry.receivedCount.Load() < 2 {
 		t.Fatalf("result is %+v and the entry node received %d transfers, expected one copy of the valid transfer", result, entry.receivedCount.Load())
@@ -300,7 +309,8 @@ func TestStaleNonceIsDecidedDespiteASilentNode(t *testing.T) {
 	silent := &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {}}
 	client, _ := startClient(t, ledger, Config{}, silent, nil, nil)
 	preferFirstNode(client)
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{}), StatusRefused, ReasonStaleNonce)
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{}), StatusRefused,
+		ReasonStaleNonce)
 	if silent.receivedCount.Load() == 0 {
 		t.Fatal("the silent node was not asked")
 	}

@@ -139,7 +139,8 @@ func (s *submitter) startSubmission(started *submission) {
 		if s.isClosed {
 			reason = ReasonCanceled
 		}
-		s.completions = append(s.completions, completion{started.deliver, s.client.buildRefusal(started.transfer, reason, nil)})
+		s.completions = append(s.completions, completion{started.deliver,
+			s.client.buildRefusal(started.transfer, reason, nil)})
 		return
 	}
 	s.stats.InFlightCount++
@@ -175,7 +176,8 @@ func (s *submitter) sendToEntry(sent *submission) {
 	if len(current.fanOutNodes) == 0 || current.fanOutNodes[0] != current.entry {
 		current.fanOutNodes = []*node{current.entry}
 		for len(current.fanOutNodes) < min(s.fanOut, len(s.client.nodes.nodes)) {
-			current.fanOutNodes = append(current.fanOutNodes, s.entries.selectEntry(sent.sentAt, time.Time{}, current.fanOutNodes))
+			current.fanOutNodes = append(current.fanOutNodes,
+				s.entries.selectEntry(sent.sentAt, time.Time{}, current.fanOutNodes))
 		}
 	}
 	for _, target := range current.fanOutNodes[1:] {
@@ -216,7 +218,9 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 		}
 		if open.prunedCount > 0 {
 			s.finishSubmission(open, buildResult(StatusUnknown, ReasonNoncePruned, nil))
-		} else if open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool { return other.isWritten }) {
+		} else if open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool {
+			return other.isWritten
+		}) {
 			s.finishSubmission(open, buildResult(StatusUnknown, reason, nil))
 		} else {
 			s.finishSubmission(open, buildResult(StatusRefused, cmp.Or(open.lastReason, reason), open.lastNode))

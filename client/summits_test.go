@@ -65,7 +65,9 @@ func TestForgedSummitProofIsRejected(t *testing.T) {
 	client, _ := startClient(t, backend.Chain, Config{}, backend)
 	results := make(chan Result, 1)
 	client.SubmitAsync(signTransfer(backend.Chain, 0, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
-	testutil.WaitUntil(t, time.Minute, "the proof is rejected", func() bool { return client.GetStats().InvalidAnswerCount > 0 })
+	testutil.WaitUntil(t, time.Minute, "the proof is rejected", func() bool {
+		return client.GetStats().InvalidAnswerCount > 0
+	})
 	client.Close()
 	if result := <-results; result.Status != StatusUnknown {
 		t.Errorf("result is %+v, expected status %q", result, StatusUnknown)

@@ -45,9 +45,8 @@ Each mechanism removed by itself, at 59ce778:
 | leaving a silent node before the hedge's result | 90 nodes go silent, p99 | 343 ms | 452 ms |
 | the sender's window | overload, copies | 1.06 | 5.99 |
 | the retry budget | overload, copies | 1.06 | 1.06 |
+| the retry budget (4a19614) | overload with 9,000/s for 10 s, copies | 2.14 | 5.44 |
 | ending backoffs when results resume (ac1d89f) | all nodes down for 3 s, longest | 4.7 s | 5.4 s |
-
-That overload does not empty the retry budget. It is meant for the 100,000 waiting senders of a long overload, which we did not measure.
 
 The alternative, every transfer to two nodes, remains as `FanOut`. It gained 1 ms in the hostile mix and took "90 nodes go silent" to 206 ms, for twice the copies.
 

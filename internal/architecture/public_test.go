@@ -58,7 +58,9 @@ func TestPublicPackagesHaveDocumentedFieldsAndNoInternalType(t *testing.T) {
 			return len(field.Names) > 0 && field.Doc == nil
 		}
 		return strings.HasPrefix(reference, modulePrefix+"internal/") &&
-			slices.ContainsFunc(publicParts, func(part ast.Node) bool { return part.Pos() <= node.Pos() && node.End() <= part.End() })
+			slices.ContainsFunc(publicParts, func(part ast.Node) bool {
+				return part.Pos() <= node.Pos() && node.End() <= part.End()
+			})
 	}
 	for _, listed := range listLinkedPackages(t, "client") {
 		if !isWithin(listed.ImportPath, "client", "types") {

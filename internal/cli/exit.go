@@ -12,7 +12,8 @@ const (
 	// exitRejected is not 2, which is the status of a Go program that panics.
 	exitRejected = 3
 
-	exitStatusHelp = ".\nThe exit status is 0 if the transfer moved funds, 3 if it is final with another outcome, and otherwise 1."
+	exitStatusHelp = ".\nThe exit status is 0 if the transfer moved funds, " +
+		"3 if it is final with another outcome, and otherwise 1."
 )
 
 var errRejected = errors.New("the transfer is final, but moved no funds")

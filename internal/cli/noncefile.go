@@ -118,7 +118,9 @@ func (f *nonceFile) findOrAddRecord(chainID client.Hash, address client.Address)
 // chooseNonce returns the lowest unused nonce from reportedNonce on, and the
 // unresolved transfers that must become final before it. It deletes the consumed ones.
 func (r *nonceRecord) chooseNonce(reportedNonce uint64) (nonce uint64, preceding []client.Transfer) {
-	r.Unresolved = slices.DeleteFunc(r.Unresolved, func(stored storedTransfer) bool { return stored.Nonce < r.ProvedNonce })
+	r.Unresolved = slices.DeleteFunc(r.Unresolved, func(stored storedTransfer) bool {
+		return stored.Nonce < r.ProvedNonce
+	})
 	for nonce = max(reportedNonce, r.ProvedNonce); ; nonce++ {
 		index := slices.IndexFunc(r.Unresolved, func(stored storedTransfer) bool { return stored.Nonce == nonce })
 		if index < 0 {

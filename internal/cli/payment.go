@@ -42,7 +42,8 @@ func (p *payment) readNonce(ctx context.Context) (uint64, error) {
 
 func (p *payment) submitTransfer(ctx context.Context) client.Result {
 	for {
-		options := client.SubmitOptions{Threshold: p.getThreshold(), Timeout: getRemainingTime(ctx), MaxRefusals: len(p.nodes)}
+		options := client.SubmitOptions{Threshold: p.getThreshold(), Timeout: getRemainingTime(ctx),
+			MaxRefusals: len(p.nodes)}
 		result := p.client.Submit(p.command.Context(), p.transfer, options)
 		if result.Status != client.StatusRefused || !isWorthRetrying(ctx, result.Reason) {
 			return result
@@ -97,7 +98,8 @@ func (p *payment) payWithNextNonce(ctx context.Context, path string) (err error)
 	}
 	if len(preceding) >= maxUnresolvedCount {
 		p.client.Submit(ctx, preceding[len(preceding)-1], client.SubmitOptions{})
-		return fmt.Errorf("this payment was not sent: %s had %d transfers without a result, which were resent", path, len(preceding))
+		return fmt.Errorf("this payment was not sent: %s had %d transfers without a result, which were resent", path,
+			len(preceding))
 	}
 	p.transfer.Nonce = nonce
 	p.transfer.Sign(p.chainID, p.key)

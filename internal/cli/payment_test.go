@@ -20,14 +20,16 @@ func TestFinalRejectionHasItsOwnExitStatus(t *testing.T) {
 	id, path := overdraft.ComputeID(f.ledger.Network.ChainID).String(), filepath.Join(t.TempDir(), "proof.json")
 	for _, arguments := range [][]string{
 		f.buildTransferArguments(f.url, "--amount", "2000000"), {"lookup", id, "--node", f.url},
-		{"proof", id, "--node", f.url}, {"proof", id, "--node", f.url, "--out", path}, {"verify", path, "--genesis", f.genesisPath},
+		{"proof", id, "--node", f.url}, {"proof", id, "--node", f.url, "--out", path},
+		{"verify", path, "--genesis", f.genesisPath},
 	} {
 		output, err := f.runCommand(arguments...)
 		if GetExitStatus(err) != exitRejected || !strings.Contains(output, "insufficient_funds") {
 			t.Errorf("%v printed %q with error %v, expected exit status %d", arguments, output, err, exitRejected)
 		}
 	}
-	if _, err := f.runCommand(f.buildTransferArguments(f.url, "--nonce", "0")...); err == nil || GetExitStatus(err) != exitFailure {
+	if _, err := f.runCommand(f.buildTransferArguments(f.url, "--nonce", "0")...); err == nil ||
+		GetExitStatus(err) != exitFailure {
 		t.Errorf("the error of a refusal is %v, expected exit status %d", err, exitFailure)
 	}
 }
@@ -84,7 +86,8 @@ func TestDamagedNonceFileIsNamed(t *testing.T) {
 		if err := os.WriteFile(f.keyPath+nonceFileSuffix, []byte(contents), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := f.runCommand(f.buildTransferArguments(f.url)...); err == nil || !strings.Contains(err.Error(), "payer.key.nonces") {
+		if _, err := f.runCommand(f.buildTransferArguments(f.url)...); err == nil ||
+			!strings.Contains(err.Error(), "payer.key.nonces") {
 			t.Errorf("the error for the contents %q is %v, expected the file's name", contents, err)
 		}
 	}

@@ -47,7 +47,8 @@ func (i *invocation) printResult(result client.Result, output resultOutput) erro
 	if output.ID != "" {
 		text += "id " + output.ID + "\n"
 	}
-	return errors.Join(i.printOutput(output, "%s", text), fmt.Errorf("the transfer is not final: status %s, reason %s", output.Status, output.Reason), result.Err)
+	return errors.Join(i.printOutput(output, "%s", text),
+		fmt.Errorf("the transfer is not final: status %s, reason %s", output.Status, output.Reason), result.Err)
 }
 
 func newTransferCommand() *cobra.Command {
@@ -90,7 +91,8 @@ func newTransferCommand() *cobra.Command {
 }
 
 func newLookupCommand() *cobra.Command {
-	command, current := newNodeCommand("lookup ID --node URL", "Find the position and outcome of a transfer", defaultQueryTimeout, "ID")
+	command, current := newNodeCommand("lookup ID --node URL", "Find the position and outcome of a transfer",
+		defaultQueryTimeout, "ID")
 	command.Long = command.Short + exitStatusHelp
 	current.addThresholdFlag()
 	current.addTrustFlags()

@@ -63,7 +63,9 @@ func (p *Pool) admitSubmission(submission *Submission, runCharged func(connectio
 	for offers := range slices.Chunk(orderOffers(submission.Transfers, decisions), admissionChunkSize) {
 		chunk := admission{pool: p, Submission: submission, offers: offers}
 		var ids [admissionChunkSize]chain.Hash
-		transfer.ComputeIDs(ids[:len(offers)], p.config.Network.ChainID, func(index int) *transfer.Transfer { return offers[index].Transfer })
+		transfer.ComputeIDs(ids[:len(offers)], p.config.Network.ChainID, func(index int) *transfer.Transfer {
+			return offers[index].Transfer
+		})
 		for index := range offers {
 			offers[index].ID = ids[index]
 		}

@@ -25,7 +25,8 @@ func TestForgeriesNeverDelayARealTransfer(t *testing.T) {
 		for index, peer := range peers[:hostileCount] {
 			// The forgeries take the real nonces, with or without the real id, or the space of the block.
 			batch := [][]transfer.Transfer{
-				{pooltest.NewTransfer(1, 2, 7, 0)}, slices.Clone(real[random.IntN(len(real)):]), pooltest.NewSequence(2+index, 0, 800),
+				{pooltest.NewTransfer(1, 2, 7, 0)}, slices.Clone(real[random.IntN(len(real)):]),
+				pooltest.NewSequence(2+index, 0, 800),
 			}[leader%3]
 			for position := range batch {
 				batch[position] = pooltest.Forge(batch[position])
@@ -77,7 +78,8 @@ func TestLeaderReadsLittleOfAnUnusableBatch(t *testing.T) {
 		before := c.pools[0].GetStats().CandidatesTotal
 		payload, _ := c.buildPayload(0)
 		readCount, limit := int(c.pools[0].GetStats().CandidatesTotal-before), 2*honestCount+(hostileCount+1)*minReadLimit
-		if count := len(payload.GetEntries()); readCount > limit || count < 2*honestCount || count > 2*honestCount+MaxUncoveredCount {
+		if count := len(payload.GetEntries()); readCount > limit || count < 2*honestCount ||
+			count > 2*honestCount+MaxUncoveredCount {
 			t.Errorf("%s: the leader read %d transfers for a block of %d, expected at most %d", name, readCount, count, limit)
 		}
 	}
@@ -119,7 +121,8 @@ func TestFalseBacklogTakesNoMoreThanALargeOne(t *testing.T) {
 	network := pooltest.NewNetwork(t, 4)
 	network.Parameters.MaxPayloadBytes = blockCapacity * typicalEntryBytes
 	c := newCluster(t, network, 4)
-	for peer, omittedCount := range map[int]int{1: maxBatchCount, 2: maxBatchCount, 3: maxWeightBlocks*blockCapacity/3 - batchSize} {
+	for peer, omittedCount := range map[int]int{1: maxBatchCount, 2: maxBatchCount,
+		3: maxWeightBlocks*blockCapacity/3 - batchSize} {
 		var entries []*entry
 		for _, signed := range pooltest.NewSequence(peer, 0, batchSize) {
 			entries = append(entries, &entry{Transfer: signed})

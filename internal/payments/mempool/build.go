@@ -236,7 +236,9 @@ func (a *blockAssembly) selectCandidates(candidates []candidate) []*candidate {
 		}
 	}
 	ids := make([]chain.Hash, len(unhashed))
-	transfer.ComputeIDs(ids, a.config.Network.ChainID, func(index int) *transfer.Transfer { return &unhashed[index].Transfer })
+	transfer.ComputeIDs(ids, a.config.Network.ChainID, func(index int) *transfer.Transfer {
+		return &unhashed[index].Transfer
+	})
 	for index, hashed := range unhashed {
 		hashed.id = ids[index]
 	}

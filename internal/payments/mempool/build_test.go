@@ -116,7 +116,8 @@ func TestBlockSpaceIsSharedAmongForwardersAndSenders(t *testing.T) {
 	for _, included := range c.proposeHonestly().GetEntries() {
 		countBySender[included.Sender]++
 	}
-	// A block holds 117 transfers. Each of the 3 forwarders has 17 reserved; the rest follows the backlogs: 156 that the inbox kept, and 300.
+	// A block holds 117 transfers. Each of the 3 forwarders has 17 reserved; the rest follows
+	// the backlogs: 156 that the inbox kept, and 300.
 	for sender, expected := range map[int]int{1: 44, 2: 34, 3: 34, 4: 5} {
 		if count := countBySender[pooltest.GetAddress(sender)]; count < expected-1 || count > expected+1 {
 			t.Errorf("sender %d has %d transfers in the block, expected about %d", sender, count, expected)
@@ -151,17 +152,20 @@ func TestObserverBatchIsASubmission(t *testing.T) {
 func TestBatchGoldenVector(t *testing.T) {
 	encoded := encodeTransfers(pooltest.NewSequence(1, 7, 2)...)
 	const expected = "3311a21b8129c4c4a1909dcc4b661b961f68379b9ddfefd29430ae2a2089143a"
-	if digest := sha256.Sum256(encoded); hex.EncodeToString(digest[:]) != expected || !bytes.HasPrefix(encoded, []byte{2, 0, 2}) {
+	if digest := sha256.Sum256(encoded); hex.EncodeToString(digest[:]) != expected ||
+		!bytes.HasPrefix(encoded, []byte{2, 0, 2}) {
 		t.Errorf("the batch starts with %x and has the digest %x, expected 020002 and %s", encoded[:3], digest, expected)
 	}
-	if size := len(encodeBatch(slices.Repeat([]*entry{{}}, maxBatchCount), 1<<20)); size != MaxForwardBytes || size > transport.MaxMessageSize/2 {
+	if size := len(encodeBatch(slices.Repeat([]*entry{{}}, maxBatchCount), 1<<20)); size != MaxForwardBytes ||
+		size > transport.MaxMessageSize/2 {
 		t.Errorf("the largest batch has %d bytes, expected %d", size, MaxForwardBytes)
 	}
 }
 
 func FuzzHandleForward(f *testing.F) {
 	valid := encodeTransfers(pooltest.NewTransfer(1, 2, 3, 0), pooltest.Forge(pooltest.NewTransfer(1, 2, 3, 1)))
-	for _, seed := range [][]byte{nil, valid, valid[:len(valid)-1], {1, 0}, {2, 9, 0}, {2, 0, 0xff, 0xff, 0x7f}, encodeTransfers(pooltest.NewSequence(3, 0, 2)...)} {
+	for _, seed := range [][]byte{nil, valid, valid[:len(valid)-1], {1, 0}, {2, 9, 0}, {2, 0, 0xff, 0xff, 0x7f},
+		encodeTransfers(pooltest.NewSequence(3, 0, 2)...)} {
 		f.Add(seed)
 	}
 	c := newCluster(f, pooltest.NewNetwork(f, 4), 10)
@@ -172,7 +176,8 @@ func FuzzHandleForward(f *testing.F) {
 			t.Fatalf("HandleForward returned %v and unwrapBatch %v", handleErr, err)
 		}
 		transfers, decodeErr := batch.decodeTransfers()
-		if err == nil && decodeErr == nil && omittedCount == 0 && len(encoded) > 0 && !bytes.Equal(encodeTransfers(transfers...), encoded) {
+		if err == nil && decodeErr == nil && omittedCount == 0 && len(encoded) > 0 &&
+			!bytes.Equal(encodeTransfers(transfers...), encoded) {
 			t.Fatal("the batch has a second encoding")
 		}
 		c.buildPayload(0)

@@ -100,7 +100,8 @@ func (c *congestion) getBatchLimit(backlogCount int) int {
 	if c.window.timeoutCount > maxSilentLeaders {
 		return c.forwardLimit
 	}
-	return max(c.forwardLimit, min(backlogCount/backlogRounds, c.payloadLimit/typicalEntryBytes/backlogRounds, maxForwardLimit))
+	return max(c.forwardLimit, min(backlogCount/backlogRounds, c.payloadLimit/typicalEntryBytes/backlogRounds,
+		maxForwardLimit))
 }
 
 // getCapacity returns the limit on the transfers of a class.

@@ -16,7 +16,9 @@ func TestRefusalLeavesNoTransferOfItsRequestWaiting(t *testing.T) {
 		"descending": slices.Reverse[[]transfer.Transfer],
 		"forgery":    func(transfers []transfer.Transfer) { transfers[300] = pooltest.Forge(transfers[300]) },
 		"shuffled": func(transfers []transfer.Transfer) {
-			rand.New(rand.NewPCG(1, 1)).Shuffle(len(transfers), func(i, j int) { transfers[i], transfers[j] = transfers[j], transfers[i] })
+			rand.New(rand.NewPCG(1, 1)).Shuffle(len(transfers), func(i, j int) {
+				transfers[i], transfers[j] = transfers[j], transfers[i]
+			})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

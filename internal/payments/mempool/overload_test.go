@@ -47,8 +47,9 @@ func (m burstModel) runOverload(tb testing.TB) (delays []time.Duration, orderedP
 func TestAcceptedTransferHasABoundedWaitInASuddenOverload(t *testing.T) {
 	const roundTime, capacityPerSecond = 100 * time.Millisecond, 6000
 	delays, orderedPerSecond := burstModel{
-		validatorCount: 30, accountCount: 100_000, blockCapacity: 600, transfersPerSecond: 4 * capacityPerSecond, roundCount: 60,
-		roundTime: roundTime, silentPeriod: 1 << 30,
+		validatorCount: 30, accountCount: 100_000, blockCapacity: 600, transfersPerSecond: 4 * capacityPerSecond,
+		roundCount: 60,
+		roundTime:  roundTime, silentPeriod: 1 << 30,
 	}.runOverload(t)
 	p99, longest := getPercentile(delays, 99)/roundTime, getPercentile(delays, 100)/roundTime
 	t.Logf("p99 %d rounds, longest %d rounds, %.0f transfers/s", p99, longest, orderedPerSecond)
@@ -57,7 +58,8 @@ func TestAcceptedTransferHasABoundedWaitInASuddenOverload(t *testing.T) {
 	}
 }
 
-// BenchmarkOverload reports the queueing delay of the accepted part of 60,000 transfers/s on 300 pools, in virtual time.
+// BenchmarkOverload reports the queueing delay of the accepted part of 60,000 transfers/s on
+// 300 pools, in virtual time.
 func BenchmarkOverload(b *testing.B) {
 	for _, transferTime := range []time.Duration{20 * time.Microsecond, 45 * time.Microsecond} {
 		b.Run(fmt.Sprintf("transfer=%s", transferTime), func(b *testing.B) {
