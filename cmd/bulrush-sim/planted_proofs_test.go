@@ -61,6 +61,12 @@ var plantedProofBugs = []plantedBug{
 		original: "return target.ListAbove(executed.Height)", replacement: "return nil",
 		suite: "faults", expectedChecks: "durability|retraction",
 	},
+	{
+		name: "trust the signatures of a logged payload", path: "internal/replica/payloads.go",
+		original:    "entry.payload = check.payload",
+		replacement: "entry.payload = check.payload; check.payload.AdoptCommit(&chain.Commit{OutcomeCount: 1})",
+		suite:       "attacks", expectedChecks: "order",
+	},
 }
 
 // scriptedBugs need a situation that random scenarios do not contain. The named test must fail.

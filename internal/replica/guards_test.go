@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag/dagtest"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
@@ -120,15 +121,28 @@ func TestMismatchedPayloadPenalizesTheResponder(t *testing.T) {
 	penalties.requireOnly(t, responder, chain.ErrInvalid)
 }
 
-func TestInvalidPayloadPenalizesTheProposerAndGetsNoVote(t *testing.T) {
+func TestMalformedPayloadPenalizesTheProposerAndGetsNoVote(t *testing.T) {
+	f := newRelayFixture(t)
+	penalties, payload := f.recordPenalties(), testkit.NewPayload("truncated").GetBytes()[:3]
+	block := f.deliverBareProposal(payload)
+	f.deliverEncoded(f.leader%2+1, wire.Encode(0, &wire.PayloadResponse{BlockID: block.ID, Payload: payload}))
+	penalties.requireOnly(t, f.leader, codec.ErrMalformed)
+	if vote := f.core.GetDAG().GetLatest(f.self).Vote; vote.ID == block.ID {
+		t.Fatal("the validator voted for the block")
+	}
+}
+
+func TestForgedPayloadPenalizesTheProposerAfterTheVote(t *testing.T) {
 	f := newRelayFixture(t)
 	penalties, payload := f.recordPenalties(), testkit.NewPayload(testkit.ForgedPrefix).GetBytes()
 	block := f.deliverBareProposal(payload)
 	f.deliverEncoded(f.leader%2+1, wire.Encode(0, &wire.PayloadResponse{BlockID: block.ID, Payload: payload}))
-	penalties.requireOnly(t, f.leader, chain.ErrInvalid)
-	if vote := f.core.GetDAG().GetLatest(f.self).Vote; vote.ID == block.ID {
-		t.Fatal("the validator voted for the block")
+	if vote := f.core.GetDAG().GetLatest(f.self).Vote; vote.ID != block.ID || len(penalties.causes) != 0 {
+		t.Fatalf("vote is %s and penalties are %v, expected a vote for the unchecked block", vote.ID, penalties.causes)
 	}
+	_, err := f.Advance(f.speculateAt)
+	testutil.RequireNoError(t, err)
+	penalties.requireOnly(t, f.leader, chain.ErrInvalid)
 }
 
 // Hostile validators can complete a checkpoint for one validator alone. No honest peer can serve

@@ -47,6 +47,8 @@ type jobState struct {
 	job            *job
 	deferredEvents []deferredEvent
 	deferredBytes  int
+	// speculateAt is the earliest time for a speculation that no unit waits for.
+	speculateAt time.Duration
 }
 
 // startJob runs work and then complete. Without a worker, both have run when it returns.

@@ -173,6 +173,8 @@ func (r *Replica) checkPayload(entry *payloadEntry) payloadCheck {
 	check := r.config.Application.ValidatePayload
 	if entry.isLogged {
 		check = r.config.Application.DecodePayload
+	} else if entry.header.Rules >= chain.RulesVersion1 {
+		check = r.config.Application.PrecheckPayload
 	}
 	payload, err := check(entry.encoded)
 	return payloadCheck{entry, payload, err}

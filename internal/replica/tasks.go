@@ -2,11 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
 )
@@ -42,7 +44,7 @@ func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 	case hasProgress:
 	case mayExecute && len(tasks.FinalBlocks) != 0:
 		r.startExecution(tasks.FinalBlocks[0])
-	case mayExecute && len(tasks.SpeculativeBlocks) != 0:
+	case mayExecute && len(tasks.SpeculativeBlocks) != 0 && (tasks.NeedsCommits || r.hasReached(r.speculateAt)):
 		r.startSpeculation(tasks.SpeculativeBlocks)
 	case tasks.Build != nil:
 		r.core.HandleBuiltPayload(*tasks.Build, r.buildPayload(tasks.Build))
@@ -59,6 +61,10 @@ func (r *Replica) startPayloadChecks(entries []*payloadEntry) {
 			checks[index] = r.checkPayload(entry)
 		}
 	}, func() {
+		// Validators that share the core are about to confirm the same block. The next leader has no time to spare.
+		if !r.core.IsLeading() {
+			r.speculateAt = r.now + r.estimator.GetEstimate()/4
+		}
 		for _, check := range checks {
 			r.completeCheck(check)
 			r.core.HandlePayload(r.core.GetDAG().FindBlock(check.entry.header.ID), check.entry.payload != nil)
@@ -87,6 +93,10 @@ func (r *Replica) startSpeculation(blocks []*dag.Block) {
 		r.recordFailure(err)
 		for index := range commits {
 			r.core.HandleSpeculated(blocks[index], &commits[index])
+			if proposer := blocks[index].Header.Proposer; payloads[index].IsVoid() && proposer != r.self && index == len(blocks)-1 {
+				cause := fmt.Errorf("%w: block %d has a wrong signature", chain.ErrInvalid, blocks[index].Height)
+				r.penalizePeer(transport.PeerID(proposer), cause)
+			}
 		}
 		if len(commits) < len(blocks) {
 			r.core.HandleSpeculated(blocks[len(commits)], nil)
@@ -146,9 +156,14 @@ func (r *Replica) listUnexecutedPayloads(head *dag.Block) (payloads []applicatio
 	return payloads
 }
 
+// listEffectivePayloads omits the void payloads, whose entries are still to be ordered.
+func (r *Replica) listEffectivePayloads(head *dag.Block) []application.Payload {
+	return slices.DeleteFunc(r.listUnexecutedPayloads(head), application.Payload.IsVoid)
+}
+
 func (r *Replica) buildPayload(request *consensus.BuildRequest) []byte {
 	defer r.endStage(StageBuildPayload, r.beginStage())
-	payload, invalidForwarders := r.config.Application.BuildPayload(r.listUnexecutedPayloads(request.Parent))
+	payload, invalidForwarders := r.config.Application.BuildPayload(r.listEffectivePayloads(request.Parent))
 	for _, peer := range invalidForwarders {
 		r.penalizePeer(peer, fmt.Errorf("%w: forwarded entry with a bad signature", chain.ErrInvalid))
 	}
@@ -158,7 +173,7 @@ func (r *Replica) buildPayload(request *consensus.BuildRequest) []byte {
 
 func (r *Replica) forwardEntries(forward consensus.Forward) {
 	defer r.endStage(StageForward, r.beginStage())
-	entries := r.config.Application.CollectForward(r.listUnexecutedPayloads(forward.Head))
+	entries := r.config.Application.CollectForward(r.listEffectivePayloads(forward.Head))
 	if entries == nil {
 		return
 	}

@@ -72,13 +72,14 @@ func (b *PayloadBuilder) GetSize() int {
 	return len(b.payload.encoded)
 }
 
-// Build returns the payload. The builder must not be used afterwards.
+// Build returns the payload, whose signatures the caller has checked. The builder must not be used afterwards.
 func (b *PayloadBuilder) Build() *Payload {
 	if b.Len() == 0 {
 		return &Payload{}
 	}
 	// chain.MaxPayloadLimit / minEntrySize fits in 16 bits.
 	binary.BigEndian.PutUint16(b.payload.encoded[1:], uint16(b.Len()))
+	b.payload.signatures = signaturesValid
 	return &b.payload
 }
 

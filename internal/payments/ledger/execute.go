@@ -25,7 +25,7 @@ func (l *Ledger) Execute(block *chain.Block, payload application.Payload) (chain
 	if l.failure != nil {
 		return chain.Commit{}, nil, l.failure
 	}
-	entries, err := getPayloadEntries(block, payload)
+	decoded, err := getDecodedPayload(block, payload)
 	if err != nil {
 		return chain.Commit{}, nil, err
 	}
@@ -35,14 +35,14 @@ func (l *Ledger) Execute(block *chain.Block, payload application.Payload) (chain
 			block.Height, block.Parent, previous.Height+1, previous.BlockID)
 	}
 	var outcomes []byte
-	outcomes, l.failure = l.executeBlock(block, entries)
+	outcomes, l.failure = l.executeBlock(block, decoded)
 	if l.failure != nil {
 		return chain.Commit{}, nil, l.failure
 	}
 	return l.GetLastCommit(), outcomes, nil
 }
 
-func getPayloadEntries(block *chain.Block, payload application.Payload) ([]Entry, error) {
+func getDecodedPayload(block *chain.Block, payload application.Payload) (*Payload, error) {
 	decoded, isLedgerPayload := payload.(*Payload)
 	if !isLedgerPayload {
 		return nil, fmt.Errorf("payload has type %T, expected %T", payload, decoded)
@@ -50,10 +50,10 @@ func getPayloadEntries(block *chain.Block, payload application.Payload) ([]Entry
 	if len(decoded.entries) == 0 && len(decoded.encoded) != 0 {
 		return nil, fmt.Errorf("payload of block %d was released", block.Height)
 	}
-	return decoded.entries, nil
+	return decoded, nil
 }
 
-func (l *Ledger) executeBlock(block *chain.Block, entries []Entry) (outcomes []byte, err error) {
+func (l *Ledger) executeBlock(block *chain.Block, payload *Payload) (outcomes []byte, err error) {
 	if err := l.detectDamage(l.scheduleFlushes); err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (l *Ledger) executeBlock(block *chain.Block, entries []Entry) (outcomes []b
 				return nil, err
 			}
 		}
-		if err := l.pushResult(block, entries); err != nil {
+		if err := l.pushResult(block, payload); err != nil {
 			return nil, err
 		}
 	}

@@ -39,8 +39,9 @@ type Entry struct {
 
 // Payload is a decoded payload. It is immutable until Release and holds no mapped memory. The zero value is the empty payload.
 type Payload struct {
-	encoded []byte
-	entries []Entry
+	encoded    []byte
+	entries    []Entry
+	signatures signatureState
 }
 
 // GetBytes returns the encoding that the block commits to.
@@ -91,18 +92,18 @@ func (l *Ledger) ValidatePayload(encoded []byte) (application.Payload, error) {
 	if err != nil {
 		return nil, err
 	}
-	batch := signatureBatches.Get().(*signatureBatch)
-	defer signatureBatches.Put(batch)
-	entryCount := len(payload.entries)
-	batch.checks = slices.Grow(batch.checks[:0], entryCount)[:entryCount]
-	batch.messages = slices.Grow(batch.messages[:0], entryCount)[:entryCount]
-	defer clear(batch.checks)
-	for index := range payload.entries {
-		entry := &payload.entries[index]
-		batch.checks[index] = entry.FillSignatureCheck(entry.ID, &batch.messages[index])
+	l.checkSignatures(payload)
+	if payload.IsVoid() {
+		return nil, fmt.Errorf("%w payload: one of its %d signatures is wrong", chain.ErrInvalid, len(payload.entries))
 	}
-	if !l.config.Verifier.VerifyAll(batch.checks) {
-		return nil, fmt.Errorf("%w payload: one of its %d signatures is wrong", chain.ErrInvalid, entryCount)
+	return payload, nil
+}
+
+// PrecheckPayload is ValidatePayload without the signature checks, which execution then makes.
+func (l *Ledger) PrecheckPayload(encoded []byte) (application.Payload, error) {
+	payload, err := l.decodePayload(encoded, true)
+	if err != nil {
+		return nil, err
 	}
 	return payload, nil
 }

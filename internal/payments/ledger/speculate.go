@@ -38,12 +38,12 @@ func (l *Ledger) Speculate(block *chain.Block, payload application.Payload) (_ c
 			return chain.Commit{}, false, nil
 		}
 	}
-	entries, err := getPayloadEntries(block, payload)
+	decoded, err := getDecodedPayload(block, payload)
 	if err != nil {
 		return chain.Commit{}, false, err
 	}
 	l.discardSpeculation(depth)
-	if err := l.pushResult(block, entries); err != nil {
+	if err := l.pushResult(block, decoded); err != nil {
 		return chain.Commit{}, false, err
 	}
 	return l.speculated[depth].commit, true, nil
@@ -68,7 +68,7 @@ func (l *Ledger) discardSpeculation(depth int) {
 
 // pushResult computes the block that follows the speculated ones and appends it to them. A
 // snapshot root that is due at its height must have been computed.
-func (l *Ledger) pushResult(block *chain.Block, entries []Entry) error {
+func (l *Ledger) pushResult(block *chain.Block, payload *Payload) error {
 	result := l.spareResult
 	if result == nil {
 		result = new(blockResult)
@@ -84,11 +84,11 @@ func (l *Ledger) pushResult(block *chain.Block, entries []Entry) error {
 		commit.SnapshotRoot, _ = l.findSnapshotRoot(height)
 	}
 	view := blockView{ledger: l, rules: block.Rules, ancestors: l.speculated, changes: &result.changes}
-	outcomes, err := view.applyEntries(entries)
+	outcomes, err := view.applyPayload(payload)
 	if err != nil {
 		return err
 	}
-	commit.OutcomeCount, commit.OutcomeRoot = l.buildOutcomeTree(&result.tree, entries, outcomes)
+	commit.OutcomeCount, commit.OutcomeRoot = l.buildOutcomeTree(&result.tree, payload.entries, outcomes)
 	result.commit, result.outcomes, result.isLastOfEra = commit, outcomes, block.IsLastOfEra()
 	l.speculated = append(l.speculated, result)
 	return nil

@@ -16,6 +16,11 @@ var ErrSnapshotUnavailable = errors.New("snapshot unavailable")
 type Payload interface {
 	// GetBytes returns the encoding that the block commits to.
 	GetBytes() []byte
+	// AdoptCommit states the certified or stored commit of the payload's block, so that execution
+	// can omit the signature checks.
+	AdoptCommit(commit *chain.Commit)
+	// IsVoid reports whether execution has found a wrong signature, and so has dropped every entry.
+	IsVoid() bool
 }
 
 // Application is everything that a replica needs. Unless stated otherwise, one
@@ -32,8 +37,11 @@ type Executor interface {
 	// checkpoint. The error for an invalid payload wraps chain.ErrInvalid or
 	// codec.ErrMalformed; any other error is fatal.
 	ValidatePayload(encoded []byte) (Payload, error)
-	// DecodePayload decodes, without signature checks, a payload that is
-	// certified or that this node validated before it restarted.
+	// PrecheckPayload is ValidatePayload without the signature checks. From chain.RulesVersion1 on,
+	// Execute and Speculate make those.
+	PrecheckPayload(encoded []byte) (Payload, error)
+	// DecodePayload is PrecheckPayload for a payload of any era that is final, or that this node
+	// accepted before it restarted.
 	DecodePayload(encoded []byte) (Payload, error)
 	// Execute applies the block at the height after GetLastCommit. It returns the
 	// commit and the encoded outcomes, which the block store keeps beside the

@@ -53,6 +53,7 @@ func (e Executor) replayBlocks() error {
 		}
 		payload, err := e.state.DecodePayload(record.Payload)
 		if err == nil {
+			payload.AdoptCommit(&record.Commit)
 			_, err = e.ExecuteBlock(record.Block, payload, nil)
 		}
 		if err != nil {
@@ -66,6 +67,9 @@ func (e Executor) replayBlocks() error {
 func (e Executor) ExecuteBlock(
 	block *chain.Block, payload application.Payload, certified *chain.Commit,
 ) (chain.Commit, error) {
+	if certified != nil {
+		payload.AdoptCommit(certified)
+	}
 	commit, outcomes, err := e.state.Execute(block, payload)
 	if err != nil {
 		return chain.Commit{}, err

@@ -160,6 +160,22 @@ func (a chargedApplication) ValidatePayload(encoded []byte) (application.Payload
 	return a.Application.ValidatePayload(encoded)
 }
 
+// precheckPercent is the part of Costs.PayloadKiB that precedes the vote if signatures are checked after it.
+const precheckPercent = 30
+
+func (a chargedApplication) PrecheckPayload(encoded []byte) (application.Payload, error) {
+	a.node.chargeCPU(scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, len(encoded)) * precheckPercent / 100)
+	return a.Application.PrecheckPayload(encoded)
+}
+
+// chargeSpeculation charges the rest of the cost of a received block.
+func (a chargedApplication) chargeSpeculation(block *chain.Block) {
+	if block.Rules >= chain.RulesVersion1 && transport.PeerID(block.Proposer) != a.node.id && !a.IsSpeculated(block.ID) {
+		cost := scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, int(block.PayloadSize))
+		a.node.chargeCPU(cost * (100 - precheckPercent) / 100)
+	}
+}
+
 func (a chargedApplication) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
 	payload, invalidForwarders := a.Application.BuildPayload(unexecuted)
 	a.node.chargeCPU(scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, len(payload.GetBytes())))

@@ -128,6 +128,7 @@ func (r *run) forgeAttestation(proof *chain.SummitProof) *chain.SummitProof {
 
 // Speculate records the blocks that honest nodes execute speculatively.
 func (a chargedApplication) Speculate(block *chain.Block, payload application.Payload) (chain.Commit, bool, error) {
+	a.chargeSpeculation(block)
 	commit, ok, err := a.Application.Speculate(block, payload)
 	if ok && a.node.isHonest() {
 		a.node.run.speculatedCommits[block.ID] = commit

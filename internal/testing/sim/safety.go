@@ -233,6 +233,9 @@ func (n *node) checkStep() {
 	if len(n.evidence) < len(n.knownEvidence) {
 		n.recordViolation(CheckEvidence, "holds evidence against %v after a restart, expected %v", n.evidence, n.knownEvidence)
 	}
+	if n.application.IsExecuted(testkit.ForgedPrefix) {
+		n.recordViolation(CheckOrder, "applied a forged entry")
+	}
 	n.checkRestartedHeights()
 	n.checkNewUnits()
 	n.checkPosition()

@@ -24,6 +24,8 @@ const ForgedPrefix = "forged"
 type Payload struct {
 	Entries []string
 	encoded []byte
+	// isTrusted is set if execution omits the check for forged entries, and isVoid if it found one.
+	isTrusted, isVoid bool
 }
 
 // NewPayload returns the payload that holds entries.
@@ -33,6 +35,19 @@ func NewPayload(entries ...string) *Payload {
 
 // GetBytes implements application.Payload.
 func (p *Payload) GetBytes() []byte { return p.encoded }
+
+// AdoptCommit implements application.Payload.
+func (p *Payload) AdoptCommit(commit *chain.Commit) {
+	p.isTrusted = commit.OutcomeRoot != computeOutcomeRoot(commit.BlockID, make([]byte, len(p.Entries)))
+}
+
+// IsVoid implements application.Payload.
+func (p *Payload) IsVoid() bool { return p.isVoid }
+
+// checkEntries sets p.isVoid, as the first execution of block does.
+func (p *Payload) checkEntries(block *chain.Block) {
+	p.isVoid = block.Rules >= chain.RulesVersion1 && !p.isTrusted && slices.ContainsFunc(p.Entries, isForged)
+}
 
 func appendEntries(buffer []byte, entries []string) []byte {
 	for _, entry := range entries {
@@ -128,6 +143,11 @@ func (a *Application) DecodePayload(encoded []byte) (application.Payload, error)
 	return &Payload{Entries: entries, encoded: encoded}, nil
 }
 
+// PrecheckPayload implements application.Executor.
+func (a *Application) PrecheckPayload(encoded []byte) (application.Payload, error) {
+	return a.DecodePayload(encoded)
+}
+
 // ValidatePayload implements application.Executor.
 func (a *Application) ValidatePayload(encoded []byte) (application.Payload, error) {
 	payload, err := a.DecodePayload(encoded)
@@ -151,10 +171,12 @@ func (a *Application) Execute(block *chain.Block, payload application.Payload) (
 		}
 	}
 	var outcomes []byte
+	payload.(*Payload).checkEntries(block)
 	for _, entry := range payload.(*Payload).Entries {
 		entry = strings.Clone(trimPadding(entry))
-		outcomes = codec.AppendBool(outcomes, !a.isExecuted[entry])
-		if !a.isExecuted[entry] {
+		isNew := !a.isExecuted[entry] && !payload.IsVoid()
+		outcomes = codec.AppendBool(outcomes, isNew)
+		if isNew {
 			a.isExecuted[entry], a.executed = true, append(a.executed, entry)
 		}
 	}

@@ -18,9 +18,10 @@ type speculatedBlock struct {
 // Speculate implements application.Executor. Like the ledger, it refuses a block whose commit
 // needs a snapshot of a state that is not final yet.
 func (a *Application) Speculate(block *chain.Block, payload application.Payload) (chain.Commit, bool, error) {
-	depth := 1 + slices.IndexFunc(a.speculated, func(other speculatedBlock) bool {
-		return other.commit.BlockID == block.Parent
-	})
+	if index := a.findSpeculated(block.ID); index >= 0 {
+		return a.speculated[index].commit, true, nil
+	}
+	depth := 1 + a.findSpeculated(block.Parent)
 	parent, isApplied := a.commit, map[string]bool{}
 	for _, ancestor := range a.speculated[:depth] {
 		parent = ancestor.commit
@@ -33,9 +34,10 @@ func (a *Application) Speculate(block *chain.Block, payload application.Payload)
 	}
 	var result speculatedBlock
 	var outcomes []byte
+	payload.(*Payload).checkEntries(block)
 	for _, entry := range payload.(*Payload).Entries {
 		entry = strings.Clone(trimPadding(entry))
-		isNew := !a.isExecuted[entry] && !isApplied[entry]
+		isNew := !a.isExecuted[entry] && !isApplied[entry] && !payload.IsVoid()
 		outcomes = codec.AppendBool(outcomes, isNew)
 		if isNew {
 			isApplied[entry], result.applied = true, append(result.applied, entry)
@@ -53,6 +55,13 @@ func (a *Application) Speculate(block *chain.Block, payload application.Payload)
 	a.speculated = append(a.speculated[:depth], result)
 	return result.commit, true, nil
 }
+
+func (a *Application) findSpeculated(blockID chain.Hash) int {
+	return slices.IndexFunc(a.speculated, func(other speculatedBlock) bool { return other.commit.BlockID == blockID })
+}
+
+// IsSpeculated reports whether the application holds a speculative result for the block.
+func (a *Application) IsSpeculated(blockID chain.Hash) bool { return a.findSpeculated(blockID) >= 0 }
 
 func (a *Application) isSnapshotHeight(height chain.Height) bool {
 	return height > 0 && height%a.network.Parameters.SnapshotInterval == 0
