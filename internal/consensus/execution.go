@@ -171,6 +171,12 @@ func (c *Core) requestExecution(target *dag.Block) {
 	}
 }
 
+// GetHead returns the block that the node last voted for or followed, or nil.
+func (c *Core) GetHead() *dag.Block { return c.head }
+
+// IsCollecting reports whether the node collects units for a proposal of the current round.
+func (c *Core) IsCollecting() bool { return c.isCollecting() }
+
 func (c *Core) hasCommit(block *dag.Block) bool {
 	_, found := c.commits[block]
 	return found

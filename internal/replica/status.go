@@ -45,6 +45,7 @@ const (
 	StageConsensus       Stage = "consensus"
 	StageValidatePayload Stage = "validate_payload"
 	StageBuildPayload    Stage = "build_payload"
+	StagePreparePayload  Stage = "prepare_payload"
 	StageExecute         Stage = "execute"
 	StageSpeculate       Stage = "speculate"
 	StageSync            Stage = "fsync"

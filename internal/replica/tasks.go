@@ -44,10 +44,16 @@ func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 	case hasProgress:
 	case mayExecute && len(tasks.FinalBlocks) != 0:
 		r.startExecution(tasks.FinalBlocks[0])
-	case mayExecute && len(tasks.SpeculativeBlocks) != 0 && (tasks.NeedsCommits || r.hasReached(r.speculateAt)):
+	case tasks.NeedsCommits && len(tasks.SpeculativeBlocks) != 0:
 		r.startSpeculation(tasks.SpeculativeBlocks)
 	case tasks.Build != nil:
 		r.core.HandleBuiltPayload(*tasks.Build, r.buildPayload(tasks.Build))
+	case r.core.IsCollecting():
+		// A proposal attests nothing, so the leader speculates after its broadcast.
+		r.preparePayload()
+		return false
+	case len(tasks.SpeculativeBlocks) != 0 && mayExecute && r.hasReached(r.speculateAt):
+		r.startSpeculation(tasks.SpeculativeBlocks)
 	default:
 		return false
 	}
@@ -61,10 +67,8 @@ func (r *Replica) startPayloadChecks(entries []*payloadEntry) {
 			checks[index] = r.checkPayload(entry)
 		}
 	}, func() {
-		// Validators that share the core are about to confirm the same block. The next leader has no time to spare.
-		if !r.core.IsLeading() {
-			r.speculateAt = r.now + r.estimator.GetEstimate()/4
-		}
+		// Validators that share the core are about to confirm the same block.
+		r.speculateAt = r.now + r.estimator.GetEstimate()/4
 		for _, check := range checks {
 			r.completeCheck(check)
 			r.core.HandlePayload(r.core.GetDAG().FindBlock(check.entry.header.ID), check.entry.payload != nil)
@@ -159,6 +163,11 @@ func (r *Replica) listUnexecutedPayloads(head *dag.Block) (payloads []applicatio
 // listEffectivePayloads omits the void payloads, whose entries are still to be ordered.
 func (r *Replica) listEffectivePayloads(head *dag.Block) []application.Payload {
 	return slices.DeleteFunc(r.listUnexecutedPayloads(head), application.Payload.IsVoid)
+}
+
+func (r *Replica) preparePayload() {
+	defer r.endStage(StagePreparePayload, r.beginStage())
+	r.config.Application.PreparePayload(r.listEffectivePayloads(r.core.GetHead()))
 }
 
 func (r *Replica) buildPayload(request *consensus.BuildRequest) []byte {

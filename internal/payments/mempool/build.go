@@ -29,6 +29,8 @@ type candidate struct {
 	priority int
 	// alternative is the next candidate with the same sender and nonce, from another source.
 	alternative *candidate
+	// sourceIndex is the position in the source.
+	sourceIndex int32
 	isVerified  bool
 }
 
@@ -77,10 +79,18 @@ type blockAssembly struct {
 func (p *Pool) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
 	local, _ := p.collectEntries(unexecuted, false)
 	// Only the loop writes payloadLimit, so the loop reads it without the lock.
-	payloadLimit := p.congestion.payloadLimit
-	offeredCount, blockCapacity := len(local)+int(p.inbox.count.Load()), payloadLimit/typicalEntryBytes
+	blockCapacity := p.congestion.payloadLimit / typicalEntryBytes
+	offeredCount := len(local) + int(p.inbox.count.Load())
 	sources := p.takeSources(local)
 	reader := newSourceReader(sources, blockCapacity)
+	assembly := p.assemblePayload(&reader, unexecuted, offeredCount)
+	return assembly.builder.Build(), p.inbox.finishTurn(sources)
+}
+
+// assemblePayload runs the passes of a blockAssembly. offeredCount sizes its buffers.
+func (p *Pool) assemblePayload(reader *sourceReader, unexecuted []application.Payload, offeredCount int) *blockAssembly {
+	payloadLimit := p.congestion.payloadLimit
+	blockCapacity := payloadLimit / typicalEntryBytes
 	verifier := candidateVerifier{verifier: p.config.Verifier, batchSize: initialBatchSize}
 	assembly := blockAssembly{
 		config: &p.config, unexecuted: unexecuted, builder: p.config.Ledger.NewPayloadBuilder(payloadLimit, offeredCount),
@@ -101,7 +111,7 @@ func (p *Pool) BuildPayload(unexecuted []application.Payload) (application.Paylo
 		hasSpace = assembly.addSelection(selected)
 	}
 	p.inbox.readTotal.Add(uint64(assembly.readCount))
-	return assembly.builder.Build(), p.inbox.finishTurn(sources)
+	return &assembly
 }
 
 // takeSources empties the inbox. The first forwarder rotates, because
@@ -112,11 +122,8 @@ func (p *Pool) takeSources(local []*entry) (sources []*source) {
 	}
 	for offset := range p.inbox.forwarders {
 		peer := (uint64(p.executedHeight) + uint64(offset)) % uint64(len(p.inbox.forwarders))
-		if batch := p.inbox.forwarders[peer].batch; len(batch) > 0 {
-			sources = append(sources, &source{
-				peer: transport.PeerID(peer), batch: batch, transferCount: batch.Len(),
-				weight: batch.Len() + p.inbox.forwarders[peer].omittedCount,
-			})
+		if len(p.inbox.forwarders[peer].batch) > 0 {
+			sources = append(sources, p.inbox.newSource(int(peer)))
 			p.inbox.replaceBatch(&p.inbox.forwarders[peer], nil)
 		}
 	}

@@ -28,6 +28,9 @@ type inbox struct {
 	capacity   int64
 	// turn counts the calls to BuildPayload.
 	turn uint64
+	// unpreparedCount counts the transfers that arrived since the last PreparePayload or BuildPayload,
+	// and preparedCount those that PreparePayload has read since the last executed block.
+	unpreparedCount, preparedCount int
 
 	count                          atomic.Int64
 	invalidBatchesTotal, readTotal atomic.Uint64
@@ -40,6 +43,19 @@ type forwarder struct {
 	receivedHeight chain.Height
 	// resumeTurn is the first turn for which its batches are taken.
 	resumeTurn uint64
+	// These are the results of PreparePayload for batch. isVerified is nil before it.
+	isVerified []bool
+	isInvalid  bool
+	// wasPrepared is set if any batch was prepared since the last executed block.
+	wasPrepared bool
+}
+
+func (i *inbox) newSource(peer int) *source {
+	held := &i.forwarders[peer]
+	return &source{
+		peer: transport.PeerID(peer), batch: held.batch, transferCount: held.batch.Len(),
+		weight: held.batch.Len() + held.omittedCount, isVerified: held.isVerified, isInvalid: held.isInvalid,
+	}
 }
 
 func (i *inbox) initializeInbox(validatorCount, capacity int) {
@@ -48,13 +64,14 @@ func (i *inbox) initializeInbox(validatorCount, capacity int) {
 
 func (i *inbox) replaceBatch(source *forwarder, batch packedBatch) {
 	i.count.Add(int64(batch.Len() - source.batch.Len()))
-	source.batch = batch
+	source.batch, source.isVerified, source.isInvalid = batch, nil, false
 }
 
 // storeBatch halves the longest batch while the inbox is over its capacity, so a
 // forwarder can displace only those that sent more than it keeps.
 func (i *inbox) storeBatch(source *forwarder, batch packedBatch, height chain.Height) {
 	source.receivedHeight = height
+	i.unpreparedCount = min(i.unpreparedCount+batch.Len(), int(i.capacity))
 	i.replaceBatch(source, batch)
 	for i.count.Load() > i.capacity {
 		longest := source
@@ -68,7 +85,9 @@ func (i *inbox) storeBatch(source *forwarder, batch packedBatch, height chain.He
 }
 
 func (i *inbox) expireBatches(height chain.Height) {
-	for index := 0; index < len(i.forwarders) && i.count.Load() > 0; index++ {
+	i.preparedCount = 0
+	for index := range i.forwarders {
+		i.forwarders[index].wasPrepared = false
 		if source := &i.forwarders[index]; height >= source.receivedHeight+BatchLifetimeBlocks {
 			i.replaceBatch(source, nil)
 		}
@@ -78,6 +97,7 @@ func (i *inbox) expireBatches(height chain.Height) {
 // finishTurn suspends and returns the forwarders among sources that sent an invalid transfer.
 func (i *inbox) finishTurn(sources []*source) (invalidForwarders []transport.PeerID) {
 	i.turn++
+	i.unpreparedCount = 0
 	for _, checked := range sources {
 		if checked.isInvalid {
 			invalidForwarders = append(invalidForwarders, checked.peer)

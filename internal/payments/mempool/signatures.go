@@ -37,6 +37,9 @@ func (v *candidateVerifier) verifyCandidates(selected []*candidate) (areValid bo
 		}
 		for _, checked := range batch {
 			checked.isVerified = !checked.source.isInvalid
+			if checked.source.isVerified != nil {
+				checked.source.isVerified[checked.sourceIndex] = checked.isVerified
+			}
 		}
 		for len(unverified) > 0 && unverified[0].source.isInvalid {
 			unverified = unverified[1:]

@@ -28,6 +28,8 @@ type source struct {
 	local         []*entry
 	batch         packedBatch
 	transferCount int
+	// isVerified, unless nil, marks the transfers of batch whose signatures are valid.
+	isVerified []bool
 	// weight is the size of the backlog that the transfers are the start of.
 	weight int
 	// The first readCount transfers were read. usableCount of them have a sender and nonce that the block has.
@@ -43,6 +45,7 @@ func (s *source) readCandidate() candidate {
 		return candidate{Transfer: s.local[index].Transfer, source: s, isVerified: true}
 	}
 	read := candidate{Transfer: transfer.Read(codec.NewReader(s.batch[index*transfer.Size:])), source: s}
+	read.sourceIndex, read.isVerified = int32(index), s.isVerified != nil && s.isVerified[index]
 	s.isInvalid = s.isInvalid || !read.IsInRange()
 	return read
 }

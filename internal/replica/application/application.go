@@ -127,6 +127,9 @@ type Pool interface {
 	// HasPending reports whether this node holds accepted or forwarded entries
 	// that are not executed. An idle network lengthens its rounds.
 	HasPending() bool
+	// PreparePayload does a part of the next BuildPayload's work while the leader waits for units.
+	// It returns quickly if few entries are new.
+	PreparePayload(unexecuted []Payload)
 	// BuildPayload returns a valid payload from the accepted and forwarded
 	// entries, and the peers whose batches had invalid signatures.
 	BuildPayload(unexecuted []Payload) (payload Payload, invalidForwarders []transport.PeerID)

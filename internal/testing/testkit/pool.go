@@ -48,6 +48,9 @@ func (a *Application) HasPending() bool {
 	return len(a.accepted) > 0 || len(a.forwarded) > 0
 }
 
+// PreparePayload implements application.Pool. This pool has nothing to prepare.
+func (a *Application) PreparePayload([]application.Payload) {}
+
 // BuildPayload implements application.Pool.
 func (a *Application) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
 	a.removeExecuted()

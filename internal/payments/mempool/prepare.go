@@ -1,0 +1,34 @@
+package mempool
+
+import "github.com/bulrush-network/bulrush/internal/replica/application"
+
+// minPreparedCount keeps the signature batches of PreparePayload efficient.
+const minPreparedCount = 64
+
+// PreparePayload implements application.Pool. It assembles and discards a payload of the batches
+// that are new since the last call. That reads their accounts, and records the valid signatures
+// for BuildPayload, whose selection does not change. Between two executed blocks it reads one batch
+// per forwarder, and about one full block at most.
+func (p *Pool) PreparePayload(unexecuted []application.Payload) {
+	blockCapacity := p.congestion.payloadLimit / typicalEntryBytes
+	if p.inbox.unpreparedCount < minPreparedCount || p.inbox.preparedCount >= blockCapacity {
+		return
+	}
+	var sources []*source
+	for peer := range p.inbox.forwarders {
+		prepared := &p.inbox.forwarders[peer]
+		if len(prepared.batch) != 0 && prepared.isVerified == nil && !prepared.wasPrepared {
+			prepared.isVerified, prepared.wasPrepared = make([]bool, prepared.batch.Len()), true
+			sources = append(sources, p.inbox.newSource(peer))
+		}
+	}
+	// An equal share of the block is not known yet, so each source earns its read limit.
+	reader := newSourceReader(sources, minReadLimit*len(sources))
+	assembly := p.assemblePayload(&reader, unexecuted, p.inbox.unpreparedCount)
+	assembly.builder.Build().Release()
+	p.inbox.unpreparedCount = 0
+	p.inbox.preparedCount += assembly.readCount
+	for _, prepared := range sources {
+		p.inbox.forwarders[prepared.peer].isInvalid = prepared.isInvalid
+	}
+}

@@ -1,0 +1,59 @@
+package mempool
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+func TestPreparationMovesSignatureChecksAndKeepsThePayload(t *testing.T) {
+	const batchSize = 300
+	forged := pooltest.NewFirstTransfers(2*batchSize, batchSize)
+	forged[10] = pooltest.Forge(forged[10])
+	var expected []byte
+	for _, isPrepared := range []bool{false, true} {
+		c := newCluster(t, pooltest.NewNetwork(t, 4), 4*batchSize)
+		c.forwardBatch(0, 1, encodeTransfers(pooltest.NewFirstTransfers(0, batchSize)...))
+		c.forwardBatch(0, 2, encodeTransfers(forged...))
+		if isPrepared {
+			c.pools[0].PreparePayload(nil)
+		}
+		c.forwardBatch(0, 3, encodeTransfers(pooltest.NewFirstTransfers(batchSize, 5)...))
+		c.verifier.CheckCount.Store(0)
+		payload, invalid := c.buildPayload(0)
+		if !isPrepared {
+			expected = payload.GetBytes()
+		} else if count := c.verifier.CheckCount.Load(); count != 5 {
+			t.Errorf("BuildPayload checked %d signatures, expected the 5 of the late batch", count)
+		}
+		if !bytes.Equal(payload.GetBytes(), expected) || !slices.Equal(invalid, []transport.PeerID{2}) {
+			t.Errorf("isPrepared %t: %d entries and invalid forwarders %v", isPrepared, len(payload.GetEntries()), invalid)
+		}
+	}
+}
+
+func TestReplacedBatchLosesItsPreparation(t *testing.T) {
+	c, transfers := newCluster(t, pooltest.NewNetwork(t, 4), 200), pooltest.NewFirstTransfers(0, 100)
+	c.forwardBatch(0, 1, encodeTransfers(transfers...))
+	c.pools[0].PreparePayload(nil)
+	transfers[0] = pooltest.Forge(transfers[0])
+	c.forwardBatch(0, 1, encodeTransfers(transfers...))
+	if _, invalid := c.buildPayload(0); len(invalid) != 1 {
+		t.Errorf("invalid forwarders are %v, expected validator 1", invalid)
+	}
+}
+
+func TestRepeatedBatchesCannotProlongThePreparation(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 2000)
+	encoded := encodeTransfers(pooltest.NewFirstTransfers(0, 1000)...)
+	for range 100 {
+		c.forwardBatch(0, 1, encoded)
+		c.pools[0].PreparePayload(nil)
+	}
+	if count := c.verifier.CheckCount.Load(); count != 1000 {
+		t.Errorf("%d signatures were checked, expected those of one batch", count)
+	}
+}
