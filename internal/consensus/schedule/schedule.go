@@ -13,9 +13,6 @@ const (
 	// version0LeaderCount is the greatest number of leaders of one round under rules version 0.
 	// With a third of the weight absent, all of them fail once in 6,600 rounds.
 	version0LeaderCount = 8
-	// roundsPerTurn is the number of successive rounds that have the same leaders, from rules version 1 on.
-	// At 4 the median latency falls by 4%, but a bad leader costs several timeouts (journal/pacemaker.md).
-	roundsPerTurn = 1
 	// maxDraws ends the sampling when few validators are eligible.
 	maxDraws = 96
 	// maxCachedRounds bounds the cache of leader lists.
@@ -58,11 +55,7 @@ func (s *Schedule) GetLeaders(round chain.Round) []chain.ValidatorIndex {
 	if cached.round == round {
 		return cached.leaders
 	}
-	turn := round
-	if s.start.Rules >= chain.RulesVersion1 {
-		turn = (round + roundsPerTurn - 1) / roundsPerTurn
-	}
-	position := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(s.start.Era)), uint32(turn))
+	position := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(s.start.Era)), uint32(round))
 	stream := rand.NewChaCha8(chain.HashParts(chain.DomainSchedule, s.network.ChainID[:], position))
 	leaderCount := chain.MaxLeaderCount
 	if s.start.Rules < chain.RulesVersion1 {
