@@ -19,8 +19,8 @@ type Costs struct {
 	MaxSlowdownPercent int
 	// Step is charged for each call of Advance, and Sync for each one that signs.
 	Step, Sync time.Duration
-	// SentPacket and ReceivedPacket are charged for the messages that one step sends to one peer in
-	// succession. SentPacket includes the acknowledgment.
+	// SentPacket and ReceivedPacket are charged for the messages that one step sends to one peer.
+	// SentPacket includes the acknowledgment.
 	SentPacket, ReceivedPacket time.Duration
 	// SentKiB and ReceivedKiB are charged for the bytes of messages.
 	SentKiB, ReceivedKiB time.Duration
@@ -121,20 +121,33 @@ func scaleByKiB(costPerKiB time.Duration, byteCount int) time.Duration {
 	return costPerKiB * time.Duration(byteCount) >> 10
 }
 
-// packetTracker recognizes the messages that share a packet.
-type packetTracker struct {
-	peer transport.PeerID
-	time time.Duration
+// packetState recognizes the messages of one connection that share a packet.
+type packetState struct {
+	// sentAt is the time of the last step that sent to the peer.
+	sentAt time.Duration
+	// receivedSentAt is the sentAt of the last message from the peer, and readAt the end of its cost.
+	receivedSentAt, readAt time.Duration
 }
 
-// recordMessage returns packetCost, or zero if the last message had the same peer and time.
-func (p *packetTracker) recordMessage(peer transport.PeerID, sentAt, packetCost time.Duration) time.Duration {
-	previous := *p
-	*p = packetTracker{peer, sentAt}
-	if previous == *p {
-		return 0
+// chargeSend charges one packet for all messages of a step to peer, because the transport writes once per flush.
+func (n *node) chargeSend(peer transport.PeerID, byteCount int) {
+	costs, packets := &n.run.scenario.Costs, &n.links[peer].packets
+	if packets.sentAt != n.run.now {
+		n.chargeCPU(costs.SentPacket)
 	}
-	return packetCost
+	packets.sentAt = n.run.now
+	n.chargeCPU(scaleByKiB(costs.SentKiB, byteCount))
+}
+
+// chargeReceipt charges no packet for a message that one read gets together with the one before it.
+func (n *node) chargeReceipt(delivery *event) {
+	costs, packets := &n.run.scenario.Costs, &n.links[delivery.sender].packets
+	if packets.receivedSentAt != delivery.sentAt && packets.readAt <= n.run.now {
+		n.chargeCPU(costs.ReceivedPacket)
+		packets.readAt = n.getCompletionTime()
+	}
+	packets.receivedSentAt = delivery.sentAt
+	n.chargeCPU(scaleByKiB(costs.ReceivedKiB, len(delivery.message)))
 }
 
 // chargedVerifier charges its node for signature checks.

@@ -32,6 +32,7 @@ type link struct {
 	// lastArrivals keeps the messages of each lane in order.
 	lastArrivals [2]time.Duration
 	held         []event
+	packets      packetState
 	// bulkMessages includes the messages of the bulk lane that are not acknowledged.
 	bulkMessages []sentMessage
 }
@@ -61,8 +62,7 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	traffic := &run.result.Traffic[message[0]]
 	traffic.MessageCount++
 	traffic.ByteCount += uint64(len(message))
-	costs := &run.scenario.Costs
-	e.chargeCPU(e.sentPackets.recordMessage(peer, run.now, costs.SentPacket) + scaleByKiB(costs.SentKiB, len(message)))
+	e.chargeSend(peer, len(message))
 	// Live messages wait only for live messages; bulk messages wait for both lanes.
 	start := max(e.getCompletionTime()+e.sendDelay, e.uplinkFreeAt[transport.LaneLive], e.uplinkFreeAt[lane])
 	e.uplinkFreeAt[lane] = start + time.Duration(int64(len(message)+framingBytes)*int64(time.Second)/e.spec.Bandwidth)
@@ -133,9 +133,7 @@ func (r *run) deliverMessage(delivery event) {
 	case receiver.pauseCount > 0:
 		receiver.inbox = append(receiver.inbox, delivery)
 	default:
-		costs := &r.scenario.Costs
-		packetCost := receiver.receivedPackets.recordMessage(delivery.sender, delivery.sentAt, costs.ReceivedPacket)
-		receiver.chargeCPU(packetCost + scaleByKiB(costs.ReceivedKiB, len(delivery.message)))
+		receiver.chargeReceipt(&delivery)
 		receiver.handleMessage(delivery.sender, delivery.message)
 	}
 }

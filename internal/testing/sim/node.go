@@ -44,8 +44,7 @@ type node struct {
 	disk   *memfs.FS
 
 	// processor is nil if the node computes for free.
-	processor                    *processor
-	sentPackets, receivedPackets packetTracker
+	processor *processor
 
 	links        []link
 	uplinkFreeAt [2]time.Duration
