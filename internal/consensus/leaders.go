@@ -165,6 +165,9 @@ func (c *Core) ExpectsBroadcast(round chain.Round, leader chain.ValidatorIndex) 
 
 // FindLeader returns the validator whose proposal the node waits for first in the current attempt.
 func (c *Core) FindLeader() (leader chain.ValidatorIndex, found bool) {
+	if c.nextEraLeaders != nil {
+		return getFirst(c.nextEraLeaders)
+	}
 	return getFirst(c.listNewCollectors())
 }
 

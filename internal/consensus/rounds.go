@@ -22,6 +22,8 @@ type roundState struct {
 	leaders []chain.ValidatorIndex
 	// leadsNextRound is set if this node expects to be the first leader of the next round.
 	leadsNextRound bool
+	// nextEraLeaders are the leaders of the next era's first round, once this node has broadcast the checkpoint.
+	nextEraLeaders []chain.ValidatorIndex
 	// hasForwarded is set once entries were sent in this round.
 	hasForwarded bool
 

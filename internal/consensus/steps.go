@@ -5,6 +5,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
@@ -25,7 +26,13 @@ func (c *Core) tryPropose() bool {
 // finishEra broadcasts the units that complete the checkpoint, if this node has collected them.
 func (c *Core) finishEra() {
 	if c.isCollecting() && len(c.proposals[c.round]) == 0 && c.canOccupy(c.round, chain.PhaseProposal) {
-		c.signProposal(c.round, c.buildLatestPanorama(c.round, chain.PhaseProposal))
+		if proposal := c.signProposal(c.round, c.buildLatestPanorama(c.round, chain.PhaseProposal)); proposal != nil {
+			c.setBase(proposal)
+			next := schedule.New(c.config.Network, c.config.Network.GetEraStart(c.output.Checkpoint))
+			c.nextEraLeaders = slices.DeleteFunc(slices.Clone(next.GetLeaders(1)), func(leader chain.ValidatorIndex) bool {
+				return !c.isActive(leader, c.round)
+			})
+		}
 	}
 	c.recordSuspects(0)
 }
