@@ -136,7 +136,10 @@ func findLayout(prefix string) (accountListLayout, error) {
 		for _, separator := range ",;\t|" {
 			row, _ := newCSVReader(strings.NewReader(strings.ToLower(line)), separator).Read() // A line that is not CSV is not the header.
 			row = trimRow(row)
-			layout := accountListLayout{separator, lineIndex + 1, slices.Index(row, addressColumn), slices.Index(row, balanceColumn), len(row), false}
+			layout := accountListLayout{
+				separator: separator, headerLine: lineIndex + 1, columnCount: len(row),
+				addressIndex: slices.Index(row, addressColumn), balanceIndex: slices.Index(row, balanceColumn),
+			}
 			if layout.addressIndex < 0 || layout.balanceIndex < 0 {
 				continue
 			}
@@ -145,7 +148,8 @@ func findLayout(prefix string) (accountListLayout, error) {
 			}
 			return layout, nil
 		}
-		if addressPattern.MatchString(line) && strings.ContainsAny(line, ",;\t|") && !strings.HasPrefix(strings.TrimPrefix(line, `"`), "#") {
+		isComment := strings.HasPrefix(strings.TrimPrefix(line, `"`), "#")
+		if addressPattern.MatchString(line) && strings.ContainsAny(line, ",;\t|") && !isComment {
 			return accountListLayout{}, fmt.Errorf("line %d has an address but no header row precedes it; start the file with the line %s,%s and end lines with LF or CRLF", lineIndex+1, addressColumn, balanceColumn)
 		}
 	}

@@ -245,7 +245,8 @@ func FuzzReadAccountList(f *testing.F) {
 		}
 		var canonical strings.Builder
 		writeError := writeAccountList(&canonical, StreamAccounts(accounts))
-		if again, err := readListText(canonical.String()); errors.Join(writeError, err) != nil || !slices.Equal(again, accounts) {
+		again, err := readListText(canonical.String())
+		if errors.Join(writeError, err) != nil || !slices.Equal(again, accounts) {
 			t.Fatalf("%v is read back as %v with error %v", accounts, again, err)
 		}
 	})

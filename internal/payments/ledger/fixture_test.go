@@ -218,7 +218,8 @@ func (c testChain) checkState(tb testing.TB, l *Ledger) {
 	for number := range addressCount {
 		address := getTestAddress(number)
 		account, exists := expected.accounts[address]
-		expectedState := AccountState{exists, AccountIndex(slices.Index(addresses, address)), account.balance, account.balance, account.nonce, commit.Height}
+		index := AccountIndex(slices.Index(addresses, address))
+		expectedState := AccountState{exists, index, account.balance, account.balance, account.nonce, commit.Height}
 		if state, err := l.GetAccount(address); err != nil || state != expectedState {
 			tb.Fatalf("account %d is %+v with error %v, expected %+v", number, state, err, expectedState)
 		}

@@ -69,7 +69,8 @@ func TestWrittenBytesFollowTheChangedAccounts(t *testing.T) {
 	for _, accountCount := range []int{5_000, 50_000} {
 		l := openLargeLedger(t, accountCount, snapshotInterval)
 		firstBase := l.table.layout.shards[0].base
-		if size := measureWrites(t, l, blockCount, transferCount) / (2 * blockCount * transferCount); size > maxBytesPerChange {
+		size := measureWrites(t, l, blockCount, transferCount) / (2 * blockCount * transferCount)
+		if size > maxBytesPerChange {
 			t.Errorf("%d accounts: %d bytes per change, expected at most %d", accountCount, size, maxBytesPerChange)
 		}
 		if l.table.layout.shards[0].base == firstBase {
@@ -95,7 +96,8 @@ func TestRestoreFetchesOnlyTheChangedAccounts(t *testing.T) {
 	for _, index := range missing {
 		fetchedBytes += len(readChunk(t, source, index, baseHeight))
 	}
-	if changeCount := 2 * snapshotInterval * transferCount; len(missing) > changeCount || fetchedBytes > changeCount*maxBytesPerChange {
+	const changeCount = 2 * snapshotInterval * transferCount
+	if len(missing) > changeCount || fetchedBytes > changeCount*maxBytesPerChange {
 		t.Errorf("%d changed accounts need %d chunks with %d bytes", changeCount, len(missing), fetchedBytes)
 	}
 	copyChunks(t, restorer, source, missing)

@@ -113,7 +113,8 @@ func (r *restorer) ApplyBlock(commit *chain.Commit, payload, outcomes []byte) er
 			return fmt.Errorf("block %d was applied although no block is missing or an address chunk is", commit.Height)
 		}
 		if commit.ComputeHash() != redo.commitHash {
-			return fmt.Errorf("%w: commit %d is not the certified one at height %d", chain.ErrInvalid, commit.Height, redo.height)
+			return fmt.Errorf("%w: commit %d is not the certified one at height %d",
+				chain.ErrInvalid, commit.Height, redo.height)
 		}
 		entries, err := r.decodeVerifiedEntries(commit, payload, outcomes)
 		if err != nil {

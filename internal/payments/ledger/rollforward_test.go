@@ -103,7 +103,8 @@ func TestResumedRestoreWritesItsChunksAgain(t *testing.T) {
 	first.Abort()
 	chunkBytes := l.GetStats().FlushedBytes - genesisBytes
 	beginRestore(t, l, source).Abort()
-	if rewrittenBytes := l.GetStats().FlushedBytes - genesisBytes - chunkBytes; rewrittenBytes != chunkBytes || chunkBytes == 0 {
+	rewrittenBytes := l.GetStats().FlushedBytes - genesisBytes - chunkBytes
+	if rewrittenBytes != chunkBytes || chunkBytes == 0 {
 		t.Fatalf("%d bytes were written again, expected %d", rewrittenBytes, chunkBytes)
 	}
 }

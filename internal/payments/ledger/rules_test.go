@@ -11,7 +11,9 @@ import (
 )
 
 // requireOutcome executes a block with one transfer. The block ends an era if its height is even.
-func requireOutcome(t *testing.T, l *Ledger, rules chain.RulesVersion, sent transfer.Transfer, expected transfer.Outcome) {
+func requireOutcome(
+	t *testing.T, l *Ledger, rules chain.RulesVersion, sent transfer.Transfer, expected transfer.Outcome,
+) {
 	t.Helper()
 	payload, parent := buildTestPayload(t, l, sent), l.GetLastCommit()
 	block := testkit.NewBlock(l.config.Network, parent, 0, payload.GetBytes(), parent.Height%2 == 1)

@@ -233,7 +233,8 @@ func FuzzApplyDifference(f *testing.F) {
 		}
 		stampChanges(stored, chunk, stamp)
 		encoded := encodeDifference(stored, stamp-1, stamp)
-		if err := applyDifference(copied, encoded); err != nil || !slices.Equal(copied, chunk) || len(encoded) > len(difference) {
+		err := applyDifference(copied, encoded)
+		if err != nil || !slices.Equal(copied, chunk) || len(encoded) > len(difference) {
 			t.Fatalf("difference %x encodes as %x, with error %v", difference, encoded, err)
 		}
 	})
