@@ -247,6 +247,7 @@ func (n *node) openReplica() error {
 	replicaConfig := state.buildReplicaConfig(n.store, wrappedApplication, peerTransport, n.logger)
 	replicaConfig.Listener, replicaConfig.Profiler = &n.events, n.profiler
 	replicaConfig.MeasureRoundTrip = n.mesh.MeasureRoundTrip
+	replicaConfig.GetConnectionKey = n.mesh.GetConnectionKey
 	replicaConfig.HasDuplicate = func() bool { return n.mesh.GetDuplicateKeyAddress() != "" }
 	if n.rebuild != nil {
 		replicaConfig.Signer = nil

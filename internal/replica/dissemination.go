@@ -55,7 +55,7 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 		}
 	}
 	failureRate := usualFailureRate
-	if !r.validators.IsQuorum(r.core.GetStatus().ActiveWeight * 5 / 6) {
+	if !r.hasQuorumMargin() {
 		failureRate = bareQuorumFailureRate
 	}
 	relays = r.relayScores.RemoveWorst(relays)

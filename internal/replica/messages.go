@@ -11,6 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/aggregation"
 )
 
 // inboundMessage is a decoded message that waits for the next batch of signature checks.
@@ -62,6 +63,9 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 	reader := codec.NewReader(encoded)
 	kind, era := wire.ReadEnvelope(reader)
 	switch kind {
+	case aggregation.KindSealed, aggregation.KindAggregate:
+		r.handleAggregationMessage(peer, encoded)
+		return
 	case wire.KindShard:
 		r.handleShard(peer, encoded)
 		return

@@ -18,6 +18,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/aggregation"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
@@ -41,6 +42,8 @@ type Config struct {
 	Transport   transport.Transport
 	// MeasureRoundTrip returns the round-trip time to a validator, if it is known. It may be nil.
 	MeasureRoundTrip func(transport.PeerID) (time.Duration, bool)
+	// GetConnectionKey may be nil, in which case units never take aggregators.
+	GetConnectionKey aggregation.KeySource
 	// Threshold is the node's own finality threshold.
 	Threshold chain.Percent
 	Timing    consensus.Timing
@@ -100,6 +103,7 @@ type Replica struct {
 	recoveryState
 	subscriptionState
 	topologyState
+	aggregationState
 }
 
 // Open recovers a replica from its log. It signs nothing before a quorum has answered its start-up query.
@@ -121,6 +125,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.peers = consensus.NewPeers(r.validators, r.isConnected, r.random)
 	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
 	r.relayScores, r.topologyState = broadcast.NewRelayScores(r.self, count), newTopologyState(count)
+	r.aggregationState = newAggregationState(&config, r.self)
 	selfID := transport.PeerID(count)
 	if r.isValidator {
 		selfID = transport.PeerID(r.self)
@@ -169,6 +174,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	r.servedCheckpoints[peer] = servedCheckpoint{}
 	r.peers.ResetPeer(chain.ValidatorIndex(peer))
 	r.nextAnnouncementTimes[peer] = 0
+	r.sealer.ResetPeer(chain.ValidatorIndex(peer))
 	r.resetSubscription(chain.ValidatorIndex(peer))
 	r.queryPeer(chain.ValidatorIndex(peer))
 	if r.isRunning {
@@ -199,6 +205,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.trackProgress()
 	}
 	if r.err == nil {
+		r.deadline = min(r.deadline, r.aggregator.SendDue(now, r.sendEncoded))
 		r.reportChanges()
 	}
 	return r.deadline, r.err
@@ -269,13 +276,11 @@ func (r *Replica) sendOutput(output *consensus.Output) {
 	for range output.LeaderTimeoutCount {
 		r.config.Application.NoteLeaderTimeout()
 	}
+	hasForwarded := false
 	for _, forward := range output.Forwards {
-		r.forwardEntries(forward)
+		hasForwarded = r.forwardEntries(forward) || hasForwarded
 	}
-	for _, send := range output.Sends {
-		r.announceDistances(send.Peer)
-		r.sendEncoded(send.Peer, send.Message)
-	}
+	r.sendCoreMessages(output, hasForwarded)
 	for _, request := range output.Requests {
 		r.serveCoreRequest(request)
 	}

@@ -65,6 +65,8 @@ type Profiler interface {
 // Counters are totals since the process started.
 type Counters struct {
 	consensus.Counters
+	// AggregatedMessages counts the units that arrived through an aggregator.
+	AggregatedMessages uint64
 	// EventsDeferred counts the messages and connections that waited for a job.
 	EventsDeferred                                                      uint64
 	Eras, CatchUps, PayloadsFetched, ShardsRelayed, Penalties, LogSyncs uint64

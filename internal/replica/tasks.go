@@ -180,15 +180,16 @@ func (r *Replica) buildPayload(request *consensus.BuildRequest) []byte {
 	return payload.GetBytes()
 }
 
-func (r *Replica) forwardEntries(forward consensus.Forward) {
+func (r *Replica) forwardEntries(forward consensus.Forward) (hasSent bool) {
 	defer r.endStage(StageForward, r.beginStage())
 	entries := r.config.Application.CollectForward(r.listEffectivePayloads(forward.Head))
 	if entries == nil {
-		return
+		return false
 	}
 	encoded := wire.Encode(r.era, &wire.Forward{Entries: entries})
 	for _, leader := range forward.Leaders {
 		r.sendEncoded(leader, encoded)
 	}
 	r.core.HandleForwarded(forward)
+	return true
 }

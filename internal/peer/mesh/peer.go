@@ -97,6 +97,9 @@ func isArbiter(self, other uint16) bool { return (self < other) == ((self+other)
 
 // connection is one TLS connection, from its first byte on.
 type connection struct {
+	// exportedKey belongs to the caller of GetConnectionKey.
+	exportedKey []byte
+
 	socket     *socket
 	tls        *tls.Conn
 	isOutbound bool

@@ -3,6 +3,7 @@ package adversary
 import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/aggregation"
 )
 
 // withholdingRelay forwards no shard and answers no request, and endorses nothing.
@@ -16,7 +17,7 @@ func newWithholdingRelay(attacker *Attacker) attack { return withholdingRelay{At
 func (w withholdingRelay) interceptSend(_ transport.PeerID, message []byte) bool {
 	switch message[0] {
 	case wire.KindUnitResponse, wire.KindPayloadResponse, wire.KindEndorsement, wire.KindCheckpoint,
-		wire.KindEvidenceResponse, wire.KindRefusal:
+		wire.KindEvidenceResponse, wire.KindRefusal, aggregation.KindAggregate:
 		return true
 	}
 	return message[0] == wire.KindShard && !w.isOwnProposal(message)
