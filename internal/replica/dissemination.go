@@ -59,7 +59,7 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 		failureRate = bareQuorumFailureRate
 	}
 	relays = r.relayScores.RemoveWorst(relays)
-	shape, isCoded := broadcast.ChooseShape(len(encoded), len(peers), len(relays), failureRate)
+	shape, isCoded := broadcast.ChooseShape(len(encoded), len(peers), len(relays), r.config.UplinkBytesPerSecond, failureRate)
 	if !isCoded {
 		for _, peer := range peers {
 			r.sendEncoded(peer, encoded)

@@ -44,6 +44,8 @@ type Config struct {
 	MeasureRoundTrip func(transport.PeerID) (time.Duration, bool)
 	// GetConnectionKey may be nil, in which case units never take aggregators.
 	GetConnectionKey aggregation.KeySource
+	// UplinkBytesPerSecond selects the code of a broadcast: a slow uplink takes more and smaller shards.
+	UplinkBytesPerSecond int
 	// Threshold is the node's own finality threshold.
 	Threshold chain.Percent
 	Timing    consensus.Timing

@@ -44,6 +44,7 @@ type Peers struct {
 	ListenAddress     string `toml:"listen_address"`
 	AdvertisedAddress string `toml:"advertised_address"`
 	MaxObservers      int    `toml:"max_observers"`
+	UplinkMbit        int    `toml:"uplink_mbit_per_second"`
 	// Addresses overrides the addresses of validators, by validator name.
 	Addresses map[string]string `toml:"addresses"`
 }
@@ -120,7 +121,7 @@ func (l Log) GetLevel() slog.Level { return logLevels[strings.ToLower(l.Level)] 
 func GetDefault() Config {
 	timing := consensus.GetDefaultTiming()
 	return Config{
-		Peers:   Peers{MaxObservers: 16},
+		Peers:   Peers{MaxObservers: 16, UplinkMbit: 500},
 		API:     API{ListenAddress: "127.0.0.1:7101", FaucetAmount: 100_000, FaucetGrantsPerHour: 100},
 		Metrics: Metrics{ListenAddress: "127.0.0.1:7102"},
 		Storage: Storage{DiskCap: 20 << 30},

@@ -11,7 +11,7 @@ import (
 
 func TestSavedFileLoadsBackAndMentionsEveryKey(t *testing.T) {
 	changed := Config{
-		Peers: Peers{ListenAddress: ":1", AdvertisedAddress: "[2001:db8::1]:2", MaxObservers: 3, Addresses: map[string]string{"a.b": "host:4"}},
+		Peers: Peers{ListenAddress: ":1", AdvertisedAddress: "[2001:db8::1]:2", MaxObservers: 3, UplinkMbit: 20, Addresses: map[string]string{"a.b": "host:4"}},
 		API: API{
 			ListenAddress: "0.0.0.0:5", TLSCertificateFile: `C:\"x".pem`, TLSKeyFile: "k\ney", FaucetKeyFile: "é.key",
 			FaucetAmount: 6, FaucetGrantsPerHour: 7, MaxConnections: 8, RequestsPerSecond: 9,

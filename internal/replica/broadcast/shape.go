@@ -3,8 +3,9 @@ package broadcast
 import "math"
 
 const (
-	// messageCostBytes is the number of bytes that cost as much to send or receive as one more message.
-	messageCostBytes = 40 << 10
+	// A machine handles messagesPerSecond small messages, and one costs as much CPU time as maxMessageCostBytes.
+	messagesPerSecond   = 1600
+	maxMessageCostBytes = 40 << 10
 	// relayLossRate is the share of withholding relays for which a shape is chosen.
 	relayLossRate = 0.135
 	// receiverCostFactor weighs a receiver's work against a relay's, because all validators of a machine receive at once.
@@ -24,10 +25,11 @@ func (s Shape) CountRelays() int { return s.TotalShards * s.GroupCount }
 // ChooseShape returns the shape that spreads size bytes soonest among those with which a receiver
 // fails to decode with a probability of at most maxFailureRate. It returns false if the leader
 // should send directly. journal/dissemination.md has the cost model.
-func ChooseShape(size, receiverCount, candidateCount int, maxFailureRate float64) (best Shape, isCoded bool) {
+func ChooseShape(size, receiverCount, candidateCount, uplinkBytesPerSecond int, maxFailureRate float64) (best Shape, isCoded bool) {
 	if size*receiverCount <= maxDirectBytes || candidateCount < minCandidateCount {
 		return Shape{}, false
 	}
+	messageCostBytes := min(uplinkBytesPerSecond/messagesPerSecond, maxMessageCostBytes)
 	bestCost := math.MaxInt
 	maxRelayCount := min(candidateCount, MaxRelays)
 	for totalShards := 1; totalShards <= min(maxRelayCount, MaxShards); totalShards++ {

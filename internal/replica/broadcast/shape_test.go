@@ -10,7 +10,7 @@ func TestChosenShapesKeepTheFailureRate(t *testing.T) {
 	const trialCount, maxFailureRate = 20000, 0.01
 	for _, validatorCount := range []int{4, 10, 40, 300, 1000} {
 		for _, size := range []int{100, 20 << 10, 35 << 10, 100 << 10, 300 << 10, 2 << 20} {
-			shape, isCoded := ChooseShape(size, validatorCount-1, validatorCount-2, maxFailureRate)
+			shape, isCoded := ChooseShape(size, validatorCount-1, validatorCount-2, 60<<20, maxFailureRate)
 			if expected := validatorCount > 4 && size*(validatorCount-1) > maxDirectBytes; isCoded != expected {
 				t.Fatalf("%d bytes for %d validators: isCoded is %t", size, validatorCount, isCoded)
 			}
