@@ -108,6 +108,9 @@ func (r *Replica) hasQuorumMargin() bool {
 }
 
 func (r *Replica) handleAggregationMessage(peer chain.ValidatorIndex, encoded []byte) {
+	if r.validators.Len() < minAggregationGroups*aggregationGroupSize {
+		return
+	}
 	var err error
 	if encoded[0] == aggregation.KindSealed {
 		err = r.aggregator.AddMessage(r.now, peer, encoded)

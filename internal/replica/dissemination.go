@@ -137,8 +137,8 @@ func (r *Replica) relayShard(shard *broadcast.Shard, encoded []byte) {
 	count, leader := r.validators.Len(), shard.Key.Leader
 	receivers := make([]chain.ValidatorIndex, 0, count/shard.GroupCount+1)
 	for offset := 1; offset < count; offset++ {
-		index := (int(r.self) + offset) % count
-		if peer := chain.ValidatorIndex(index); shard.GetRelay(shard.Index, peer) == r.self && peer != leader && r.isSubscribed(peer) {
+		peer := chain.ValidatorIndex((int(r.self) + offset) % count)
+		if shard.GetRelay(shard.Index, peer) == r.self && peer != leader && !shard.IsServedByLeader(peer) && r.isSubscribed(peer) {
 			receivers = append(receivers, peer)
 		}
 	}

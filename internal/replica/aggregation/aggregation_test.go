@@ -90,6 +90,19 @@ func TestOriginCannotFloodThroughAnAggregator(t *testing.T) {
 	}
 }
 
+func TestOriginsTogetherCannotFloodOneCollector(t *testing.T) {
+	aggregator := NewAggregator(getValidators(), groupSize)
+	for origin := chain.ValidatorIndex(1); origin < 40; origin++ {
+		sealer := newSealer(origin, 0)
+		for range originMessageBurst {
+			testutil.RequireNoError(t, aggregator.AddMessage(0, origin, sealer.SealMessage(0, []byte{1})))
+		}
+	}
+	if count := countDelivered(newSealer(0, 0), listDue(aggregator, time.Second)...); count != collectorMessageBurst {
+		t.Errorf("%d messages were delivered, expected %d", count, collectorMessageBurst)
+	}
+}
+
 func FuzzDecoders(f *testing.F) {
 	f.Add(buildAggregate(f)[1:])
 	validators, collector := getValidators(), newSealer(0, 0)

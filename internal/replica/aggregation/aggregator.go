@@ -24,14 +24,17 @@ const (
 	// An origin has each aggregator in a small share of the rounds. These limit its messages through one.
 	originMessagesPerSecond = 4
 	originMessageBurst      = 8
+	// These limit the messages for one collector, which charges them to the aggregator.
+	collectorMessagesPerSecond = 16
+	collectorMessageBurst      = 144
 )
 
 // Aggregator queues the sealed messages of other validators by collector.
 type Aggregator struct {
-	validators    *chain.ValidatorSet
-	urgentCount   int
-	originBudgets []tokenbucket.Bucket
-	collections   []*collection
+	validators                      *chain.ValidatorSet
+	urgentCount                     int
+	originBudgets, collectorBudgets []tokenbucket.Bucket
+	collections                     []*collection
 }
 
 type collection struct {
@@ -45,18 +48,23 @@ type collection struct {
 // NewAggregator returns an aggregator that expects about groupSize messages for each collector.
 func NewAggregator(validators *chain.ValidatorSet, groupSize int) *Aggregator {
 	budget := tokenbucket.New(originMessagesPerSecond, originMessageBurst)
+	collectorBudget := tokenbucket.New(collectorMessagesPerSecond, collectorMessageBurst)
 	return &Aggregator{
 		validators: validators, urgentCount: groupSize * urgentPercent / 100,
-		originBudgets: slices.Repeat([]tokenbucket.Bucket{budget}, validators.Len()),
+		originBudgets:    slices.Repeat([]tokenbucket.Bucket{budget}, validators.Len()),
+		collectorBudgets: slices.Repeat([]tokenbucket.Bucket{collectorBudget}, validators.Len()),
 	}
 }
 
-// AddMessage queues a sealed message, unless origin exceeds its rate. An error is the fault of origin.
+// AddMessage queues a sealed message, unless it exceeds a rate. An error is the fault of origin.
 func (a *Aggregator) AddMessage(now time.Duration, origin chain.ValidatorIndex, encoded []byte) error {
 	reader := codec.NewReader(encoded[1:])
 	collector, sealed := a.validators.ReadIndex(reader), readEntry(reader)
-	if err := reader.Finish(); err != nil || !a.originBudgets[origin].TryTakeTokens(now, 1) {
+	if err := reader.Finish(); err != nil {
 		return err
+	}
+	if !a.originBudgets[origin].TryTakeTokens(now, 1) || !a.collectorBudgets[collector].TryTakeTokens(now, 1) {
+		return nil
 	}
 	index := slices.IndexFunc(a.collections, func(open *collection) bool { return open.collector == collector })
 	if index < 0 {

@@ -96,6 +96,16 @@ func (s *Shard) IsRelay(validator chain.ValidatorIndex) bool {
 	return false
 }
 
+// IsServedByLeader reports whether validator is a relay whose one shard is the whole data.
+func (s *Shard) IsServedByLeader(validator chain.ValidatorIndex) bool {
+	for position := 0; s.DataShards == 1 && position < s.GroupCount*s.TotalShards; position++ {
+		if s.getGroupRelay(position, 0) == validator {
+			return true
+		}
+	}
+	return false
+}
+
 // GetRelay returns the relay that forwards the shard with index to receiver. By default each index
 // groups the receivers differently, so few receivers have the same relays.
 func (s *Shard) GetRelay(index int, receiver chain.ValidatorIndex) chain.ValidatorIndex {
