@@ -36,7 +36,7 @@ type endorsementState struct {
 	windowCollection *collection
 	// isWindowAwaited is set while the next own unit lacks only the certificate from windowCollection.
 	isWindowAwaited bool
-	// timedOutRoundCount is one above the last round that has timed out, or 0.
+	// timedOutRoundCount is one above the last round that has timed out twice, or 0.
 	timedOutRoundCount chain.Round
 	// windowRequesters lists the peers that may have a deferredWindow.
 	windowRequesters []chain.ValidatorIndex
@@ -124,9 +124,12 @@ func (c *Core) receiveEndorsement(peer chain.ValidatorIndex, endorsement *wire.E
 }
 
 func (c *Core) advanceCollections() {
+	if c.hasBackupFailed() {
+		c.timedOutRoundCount = c.round + 1
+	}
 	c.advanceTipCollections()
 	if active := c.windowCollection; active != nil {
-		c.setRequested(active, c.isWindowAwaited && active.GetQuorum() == nil)
+		c.setRequested(active, c.isWindowAwaited && c.mayNeedWindows() && active.GetQuorum() == nil)
 	}
 	c.endorseDeferred(len(c.output.Exposed) != 0)
 	due, deadline := c.config.Peers.endorsements.TakeDueRequests(c.now, nil)
@@ -136,6 +139,12 @@ func (c *Core) advanceCollections() {
 	}
 }
 
+// mayNeedWindows reports whether this round or the last has timed out twice. Every node verifies and
+// stores a window certificate, so none is requested or signed while rounds are timely without it.
+func (c *Core) mayNeedWindows() bool {
+	return c.timedOutRoundCount != 0 && c.round <= c.timedOutRoundCount
+}
+
 // endorseDeferred retries the requests that waited for evidence or for a unit.
 func (c *Core) endorseDeferred(hasNewEvidence bool) {
 	for index := 0; hasNewEvidence && index < len(c.peers); index++ {
@@ -143,11 +152,7 @@ func (c *Core) endorseDeferred(hasNewEvidence bool) {
 			c.endorseTips(chain.ValidatorIndex(index), request)
 		}
 	}
-	if c.hasBackupFailed() {
-		c.timedOutRoundCount = c.round + 1
-	}
-	// Every node verifies and stores a window certificate, so none is signed while rounds are timely without it.
-	if c.timedOutRoundCount == 0 || c.round > c.timedOutRoundCount {
+	if !c.mayNeedWindows() {
 		return
 	}
 	remaining := c.windowRequesters[:0]

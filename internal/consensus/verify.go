@@ -148,6 +148,9 @@ func (c *Core) screenBatch(screened *Screened, batch wire.Batch, maxCost int) wi
 		}
 		kept, screened.itemCosts = append(kept, item), append(screened.itemCosts, int32(cost))
 	}
+	if len(kept) == 0 {
+		screened.cost = requestCost
+	}
 	screened.cost = min(screened.cost+(len(batch)-len(kept))/duplicatesPerToken, maxCost)
 	return kept
 }

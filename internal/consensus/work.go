@@ -12,8 +12,9 @@ import (
 
 // These are the costs, in tokens of admission.WorkBudget, of the work other than signature checks.
 const (
-	// requestCost covers a refusal. The response is charged to the budget of the send scheduler.
-	requestCost = 1
+	// requestCost is the least that a request or a useless message costs.
+	// A response is charged to the budget of the send scheduler.
+	requestCost = 4
 	// endorsementCost covers one signature and a part of a log sync.
 	endorsementCost = 8
 	// entriesPerToken is the number of panorama entries that are resolved and hashed for a token.
@@ -39,6 +40,7 @@ func (c *Core) ScreenEnvelope(now time.Duration, peer chain.ValidatorIndex, kind
 		cost := min(size/chain.MinHeaderFieldsSize, wire.MaxBatchItems) / duplicatesPerToken
 		if size > maxUnscreenedBytes && cost > peers.Work.CountTokens(now, peer, cost) {
 			c.config.Counters.MessagesOverBudget++
+			peers.Work.ChargeDropped(now, peer, cost)
 			return false
 		}
 	}
@@ -49,7 +51,7 @@ func (c *Core) ScreenEnvelope(now time.Duration, peer chain.ValidatorIndex, kind
 // bundle to its last unit, whose dependencies the node can then fetch, and reports whether that is left to screen.
 func (c *Core) DropMessage(peer chain.ValidatorIndex, message wire.Message) (hasRemainder bool) {
 	c.config.Counters.MessagesOverBudget++
-	c.config.Peers.Work.ChargeDropped(c.now, peer, len(getBatch(message))/duplicatesPerToken)
+	c.config.Peers.Work.ChargeDropped(c.now, peer, max(len(getBatch(message)), requestCost))
 	bundle, isBundle := message.(*wire.Proposal)
 	if !isBundle || len(bundle.Batch) <= 1 {
 		return false

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
@@ -79,6 +80,7 @@ type executorOnly struct {
 type offlineTransport struct{}
 
 func (offlineTransport) Send(transport.PeerID, transport.Lane, []byte) {}
+func (offlineTransport) PauseReading(transport.PeerID, time.Duration)  {}
 func (offlineTransport) GetUnsentBytes(transport.PeerID) int           { return 0 }
 func (offlineTransport) IsConnected(transport.PeerID) bool             { return false }
 func (offlineTransport) Penalize(transport.PeerID, error)              {}

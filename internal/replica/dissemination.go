@@ -104,6 +104,7 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	rootCost := r.assembler.ComputeRootCost(shard)
 	if rootCost > r.peers.Work.CountTokens(r.now, key.Leader, rootCost) {
 		r.counters.MessagesOverBudget++
+		r.throttlePeer(peer)
 		return
 	}
 	begin := r.beginStage()

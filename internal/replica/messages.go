@@ -73,7 +73,11 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 		r.traffic[peer].FetchedBytes += uint64(len(encoded))
 	}
 	isBoundToEra := wire.IsBoundToEra(kind) && reader.Err() == nil
-	if isBoundToEra && (!r.admitEra(peer, era, kind, encoded) || !r.core.ScreenEnvelope(r.now, peer, kind, len(encoded))) {
+	if isBoundToEra && !r.admitEra(peer, era, kind, encoded) {
+		return
+	}
+	if isBoundToEra && !r.core.ScreenEnvelope(r.now, peer, kind, len(encoded)) {
+		r.throttlePeer(peer)
 		return
 	}
 	_, message := r.decodeMessage(transport.PeerID(peer), encoded)
@@ -125,6 +129,13 @@ func (r *Replica) sendEncoded(peer chain.ValidatorIndex, encoded []byte) {
 	r.config.Transport.Send(transport.PeerID(peer), transport.LaneLive, encoded)
 }
 
+// throttlePeer pauses the reading from peer, after a dropped message, if its work budget is exhausted.
+func (r *Replica) throttlePeer(peer chain.ValidatorIndex) {
+	if pause := r.peers.Work.ComputePause(r.now, peer); pause != 0 {
+		r.config.Transport.PauseReading(transport.PeerID(peer), pause)
+	}
+}
+
 // chargeWork reports whether the work budget of peer covers signatureCount checks, and charges them only then.
 func (r *Replica) chargeWork(peer chain.ValidatorIndex, signatureCount int) bool {
 	_, isCharged := r.peers.Work.TryCharge(r.now, peer, signatureCount, r.validators.Len())
@@ -142,7 +153,9 @@ func (r *Replica) handleInbox() {
 		r.handleBatch(screened)
 		if r.counters.UnitsAccepted == unitCount {
 			r.inbox = slices.DeleteFunc(r.inbox, func(inbound inboundMessage) bool {
-				return !r.core.DropMessage(inbound.peer, inbound.message)
+				hasRemainder := r.core.DropMessage(inbound.peer, inbound.message)
+				r.throttlePeer(inbound.peer)
+				return !hasRemainder
 			})
 		}
 	}

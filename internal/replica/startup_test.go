@@ -29,8 +29,9 @@ type testHost struct {
 func (h *testHost) Send(_ transport.PeerID, _ transport.Lane, encoded []byte) {
 	h.sent[encoded[0]] = encoded
 }
-func (h *testHost) Penalize(transport.PeerID, error)  { h.penaltyCount++ }
-func (*testHost) GetUnsentBytes(transport.PeerID) int { return 0 }
+func (h *testHost) Penalize(transport.PeerID, error)           { h.penaltyCount++ }
+func (*testHost) PauseReading(transport.PeerID, time.Duration) {}
+func (*testHost) GetUnsentBytes(transport.PeerID) int          { return 0 }
 
 func (*testHost) IsConnected(transport.PeerID) bool { return true }
 func (*testHost) Block(transport.PeerID)            {}

@@ -18,6 +18,7 @@ const (
 	minLargeCapacity = 1024
 	// reserveTokensPerSecond is the rate of a third of the validators, so those cannot keep the reserve empty.
 	reserveTokensPerSecond = totalTokensPerSecond / 3
+	maxPause               = 4 * time.Second
 	// maxPageCost exceeds the cost of the units and proofs of the largest batch that a node builds.
 	maxPageCost = 10 << 10
 	// maxCostPerValidator covers evidence against each validator, and a first unit with two certificates.
@@ -114,6 +115,16 @@ func (b *WorkBudget) RefundCharge(now time.Duration, charge Charge, wastedCost i
 		charge.bucket.ReturnTokens(now, int64(refund))
 		b.reserve.ReturnTokens(now, int64(min(refund, charge.reserveCost)))
 	}
+}
+
+// ComputePause returns how long not to read from peer after a message of it was dropped. Receiving costs more than most
+// work on a message. The result is 0 unless peer has wasted nearly all its own tokens.
+func (b *WorkBudget) ComputePause(now time.Duration, peer chain.ValidatorIndex) time.Duration {
+	large := &b.peers[peer].large
+	if large.CountTokens(now) >= smallCapacity {
+		return 0
+	}
+	return min(large.ComputeRefillDuration(2*smallCapacity), maxPause)
 }
 
 // GrantTokens gives peer tokens for large messages.

@@ -63,6 +63,8 @@ type peerBudget struct {
 	// requests. They bypass the rates, so they never pause the live lane.
 	expectedBytes atomic.Int64
 	pausedNanos   atomic.Int64
+	// pausedUntil is the Mesh.getTime that Mesh.PauseReading has set.
+	pausedUntil atomic.Int64
 }
 
 func newPeerBudget(validatorCount int, isValidator bool, shared *sharedBudgets) *peerBudget {

@@ -231,6 +231,15 @@ func (m *Mesh) GetUnsentBytes(id transport.PeerID) int {
 	return m.outbox.getQueuedBytes(link) + link.socket.readUnacknowledgedBytes()
 }
 
+// PauseReading discards the undelivered messages of peer, and reads at most one more frame from it
+// for duration. TCP then slows its sender.
+func (m *Mesh) PauseReading(id transport.PeerID, duration time.Duration) {
+	if target := m.findPeer(id); target != nil {
+		target.budget.pausedUntil.Store(int64(m.getTime() + duration))
+		m.discardReceived(target)
+	}
+}
+
 // Penalize disconnects peer and refuses it for a time that doubles with each
 // penalty. For an observer the penalty applies to its slot, since keys cost nothing.
 func (m *Mesh) Penalize(id transport.PeerID, cause error) {

@@ -50,10 +50,27 @@ func (r *frameReader) readFrames() error {
 		}
 	}()
 	for {
+		if err := r.waitForPauseEnd(); err != nil {
+			return err
+		}
 		if err := r.readFrame(); err != nil {
 			return err
 		}
 	}
+}
+
+func (r *frameReader) waitForPauseEnd() error {
+	pausedUntil := time.Duration(r.link.peer.budget.pausedUntil.Load())
+	if pausedUntil == 0 || pausedUntil <= r.mesh.getTime() {
+		return nil
+	}
+	return r.link.pauseReading(func() error {
+		select {
+		case <-time.After(pausedUntil - r.mesh.getTime()):
+		case <-r.link.ctx.Done():
+		}
+		return context.Cause(r.link.ctx)
+	})
 }
 
 func (r *frameReader) readFrame() error {

@@ -282,3 +282,19 @@ func TestLiveBacklogDoesNotStarveBulk(t *testing.T) {
 		t.Errorf("%d bulk bytes arrived within %d live messages, expected %d", len(message.Data), liveCount/2, len(bulk))
 	}
 }
+
+func TestPausedPeerIsNotRead(t *testing.T) {
+	t.Parallel()
+	meshes := newFixture(t, 3).startValidators()
+	meshes[0].PauseReading(1, time.Hour)
+	for range 5 {
+		meshes[1].Send(0, transport.LaneLive, []byte{1})
+		meshes[2].Send(0, transport.LaneLive, []byte{1})
+	}
+	testutil.WaitUntil(t, testTimeout, "only the other peer is read", func() bool {
+		return findPeerStats(meshes[0], 2).ReceivedCount == 5 && meshes[0].peers[1].connection.Load().isPaused.Load()
+	})
+	if count := findPeerStats(meshes[0], 1).ReceivedCount; count > 1 {
+		t.Errorf("%d messages of the paused peer were read, expected at most 1", count)
+	}
+}

@@ -42,6 +42,9 @@ type Transport interface {
 	IsConnected(peer PeerID) bool
 	// GetUnsentBytes returns the bytes for peer that are queued, or sent and not acknowledged.
 	GetUnsentBytes(peer PeerID) int
+	// PauseReading delays or drops the messages from peer for duration.
+	// It is for a peer that wastes work, but not provably.
+	PauseReading(peer PeerID, duration time.Duration)
 	// Penalize disconnects, with backoff, a peer that sent provably invalid data.
 	Penalize(peer PeerID, cause error)
 	// Block disconnects an equivocator and refuses it from now on.

@@ -28,8 +28,9 @@ func (r *recordingTransport) Send(peer transport.PeerID, _ transport.Lane, encod
 
 func (r *recordingTransport) Penalize(transport.PeerID, error) { r.penaltyCount++ }
 
-func (*recordingTransport) IsConnected(transport.PeerID) bool   { return true }
-func (*recordingTransport) GetUnsentBytes(transport.PeerID) int { return 0 }
+func (*recordingTransport) IsConnected(transport.PeerID) bool            { return true }
+func (*recordingTransport) PauseReading(transport.PeerID, time.Duration) {}
+func (*recordingTransport) GetUnsentBytes(transport.PeerID) int          { return 0 }
 
 func newRecordedServer(source *blockstoretest.Node) (*Server, *recordingTransport) {
 	recorder := &recordingTransport{sentBytes: map[transport.PeerID]int{}}

@@ -1,6 +1,8 @@
 package adversary
 
 import (
+	"time"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -38,6 +40,9 @@ func (t wrappedTransport) Send(peer transport.PeerID, lane transport.Lane, messa
 
 // Penalize does nothing: an attacker keeps all its connections.
 func (wrappedTransport) Penalize(transport.PeerID, error) {}
+
+// PauseReading does nothing.
+func (wrappedTransport) PauseReading(transport.PeerID, time.Duration) {}
 
 // Block does nothing.
 func (wrappedTransport) Block(transport.PeerID) {}

@@ -29,6 +29,8 @@ type link struct {
 	hasIntercepted        bool
 	isBlocked, isDialing  bool
 	refusedUntil, cutTime time.Duration
+	// readsFrom is the end of a pause in reading.
+	readsFrom time.Duration
 	// lastArrivals keeps the messages of each lane in order.
 	lastArrivals [2]time.Duration
 	held         []event
@@ -100,6 +102,14 @@ func (e endpoint) IsConnected(peer transport.PeerID) bool {
 	return int(peer) < len(e.links) && e.links[peer].connectionID != 0
 }
 
+// PauseReading implements transport.Transport. The messages that arrive meanwhile are lost.
+func (e endpoint) PauseReading(peer transport.PeerID, duration time.Duration) {
+	e.links[peer].readsFrom = e.run.now + duration
+	if e.isHonest() && e.run.nodes[peer].isHonest() {
+		e.recordViolation(CheckHonestPeer, "paused reading from honest node %d", peer)
+	}
+}
+
 // Penalize implements transport.Transport.
 func (e endpoint) Penalize(peer transport.PeerID, cause error) {
 	e.run.result.PenaltyCount++
@@ -130,6 +140,7 @@ func (r *run) deliverMessage(delivery event) {
 		outgoing.hasIntercepted = true
 		outgoing.held = append(outgoing.held, delivery)
 	case receiver.links[delivery.sender].connectionID != delivery.id:
+	case r.now < receiver.links[delivery.sender].readsFrom:
 	case receiver.pauseCount > 0:
 		receiver.inbox = append(receiver.inbox, delivery)
 	default:
