@@ -47,5 +47,8 @@ is several attacks in succession, after which three collectors each broadcast a 
 ## Who collects
 
 Any peer can claim to lack a fork. Each rule that we tried first let hostile peers start a collection at every node, once per exposed equivocator: a random delay (the first release),
-any timeout, any stall. Reading the code found the last gap, without a run: a hostile leader could cause a timeout and then request every validator's units while refusing offers. Now about eight volunteers
+any timeout, any stall. Reading the code found the last gap, without a run: a hostile leader could cause a timeout and then request every validator's units while refusing offers. Now eight volunteers
 collect on request, and so does a leader within eight rounds of the equivocator's last unit or after a timeout. Everyone else does so only in a stalled round, as a collector or for one.
+
+The volunteers were first drawn in private. In `deep-forks` at 300 validators, seed 2, a validator that had fallen behind then searched for one at four requests a second, once for each old fork,
+and its clients waited 34 s. They now follow from the leader schedule.

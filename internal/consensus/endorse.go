@@ -28,7 +28,7 @@ type endorsementState struct {
 	// tipCollections has at most one collection for own tips per page. An endorser may need
 	// the units of one page before it endorses the next, so they must not wait for each other.
 	tipCollections []*collection
-	// isVolunteer is drawn when the era begins, and for each attempt of a stalled round.
+	// isVolunteer is drawn for each attempt of a stalled round.
 	// volunteerAttempt is the last attempt that was considered.
 	isVolunteer      bool
 	volunteerAttempt int

@@ -38,6 +38,8 @@ type fetchState struct {
 	urgentRoundCount chain.Round
 	// isBehind is set while a peer is known to hold more units.
 	isBehind bool
+	// needsProofs is set from a response that ended at a fork until one that makes progress without any.
+	needsProofs bool
 	// proposedRound is the round of the last proposal that arrived, accepted or not.
 	proposedRound chain.Round
 	// isSynchronized is set once the node holds the era's units and may sign.
@@ -51,7 +53,6 @@ func (c *Core) beginFetch() {
 		c.isBehind, c.fetchAt = true, c.now
 	}
 	c.requestBanEvidence()
-	c.drawVolunteer()
 }
 
 // isPulling reports whether the node is behind and has begun or made progress within synchronizationTimeout.
@@ -158,6 +159,15 @@ func (c *Core) findBlockedSlot(blocked []*admission.Pending) (lowest chain.Slot)
 func (c *Core) markHolders(blocked []*admission.Pending) []bool {
 	isHolder := make([]bool, c.validators.Len())
 	hasBundle := slices.ContainsFunc(blocked, c.isOfAwaitedBundle)
+	// After a timeout, the leader has failed to prove the fork or has moved on.
+	if c.needsProofs && (!hasBundle || c.hasTimedOut()) {
+		for _, volunteer := range c.listVolunteers() {
+			isHolder[volunteer] = true
+		}
+		if c.proposedRound > c.round+maxLiveLead {
+			return isHolder
+		}
+	}
 	for _, pending := range blocked {
 		isRecent := pending.Candidate.Header.Body.Round+1 >= c.round
 		if (isRecent && !hasBundle) || (c.isOfAwaitedBundle(pending) && c.isBlockedOnFork(pending)) {
@@ -293,6 +303,7 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 		return nil
 	}
 	unitCount, evidenceCount := len(c.graph.GetUnits()), len(c.forks.ListEquivocators())
+	hasProof := slices.ContainsFunc(response.Batch, func(item wire.Item) bool { return item.Proof != nil })
 	err := c.receiveBatch(peer, response.Batch, sourceResponse)
 	fetchedCount := len(c.graph.GetUnits()) - unitCount
 	c.config.Counters.UnitsFetched += uint64(fetchedCount)
@@ -311,6 +322,7 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 	peers.units.RecordResponse(c.now, singleKey{}, transport.PeerID(peer), outcome)
 	c.pollInterval = min(max(2*c.pollInterval, peers.units.GetTimeout()), maxRequestBackoff)
 	c.pollAt = c.now + c.pollInterval
+	c.needsProofs = !response.IsComplete && (hasProof || outcome == requester.OutcomeEmpty)
 	if !response.IsComplete && outcome == requester.OutcomePartial {
 		c.isBehind, c.synchronizeBy = true, c.now+synchronizationTimeout
 	}

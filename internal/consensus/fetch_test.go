@@ -92,7 +92,6 @@ func TestForkRequestStartsACollectionOnlyInAVolunteer(t *testing.T) {
 	// The requester holds the only earlier unit.
 	request.Have[core.config.Self] = 1
 	request.HeadIDs = []wire.ShortID{wire.ComputeShortID(0, &core.graph.GetUnits()[0].ID)}
-	core.isVolunteer = false
 	expireRound(core)
 	ownRequest := *request
 	ownRequest.OwnUnitCount = 3

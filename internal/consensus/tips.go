@@ -11,16 +11,23 @@ import (
 )
 
 const (
-	// volunteerCount is the mean number of validators that prove any fork on request.
+	// volunteerCount is the number of validators that prove any fork on request. About as many more
+	// do so in each attempt of a stalled round.
 	volunteerCount = 8
 	// recentChainRounds is the age of an equivocator's last unit up to which leaders prove its chain.
 	recentChainRounds = 8
 )
 
-// drawVolunteer decides by weight whether this node is a volunteer.
+// listVolunteers returns the volunteers of the whole era. They follow from the schedule, so a node that lags finds them.
+func (c *Core) listVolunteers() []chain.ValidatorIndex {
+	leaders := c.schedule.GetLeaders(1)
+	return leaders[:min(len(leaders), volunteerCount)]
+}
+
+// drawVolunteer decides by weight whether this node is a volunteer in the current attempt.
 func (c *Core) drawVolunteer() {
 	share := float64(c.validators.Weights[c.config.Self]) / float64(c.validators.TotalWeight)
-	c.isVolunteer = c.config.Random.Float64() < volunteerCount*share
+	c.isVolunteer = c.isStalled() && c.config.Random.Float64() < volunteerCount*share
 }
 
 // mustCollect reports whether a request of peer makes this node collect endorsements for fork. A collection
@@ -32,7 +39,8 @@ func (c *Core) mustCollect(peer chain.ValidatorIndex, request *unitRequest, fork
 	hasSentBundle := hasLed || (c.base != nil && c.base.Creator == c.config.Self)
 	isRecent := c.graph.GetLatest(fork.Creator).Body.Round+recentChainRounds >= c.round
 	isNeededByCollector := request.OwnUnitCount != 0 && slices.Contains(c.listCollectors(), peer)
-	return c.isVolunteer || (hasSentBundle && (isRecent || c.hasTimedOut())) ||
+	isVolunteer := c.isVolunteer || slices.Contains(c.listVolunteers(), c.config.Self)
+	return isVolunteer || (hasSentBundle && (isRecent || c.hasTimedOut())) ||
 		(c.isStalled() && (c.isCollecting() || isNeededByCollector))
 }
 
@@ -94,9 +102,7 @@ func (c *Core) startTipCollection(page wire.TipPage, offerers []chain.ValidatorI
 func (c *Core) advanceTipCollections() {
 	if attempt := c.pacemaker.GetAttempt(); attempt != c.volunteerAttempt {
 		c.volunteerAttempt = attempt
-		if c.isStalled() {
-			c.drawVolunteer()
-		}
+		c.drawVolunteer()
 	}
 	for _, active := range slices.Clone(c.tipCollections) {
 		if signatures := active.GetQuorum(); signatures != nil {

@@ -13,6 +13,9 @@ import (
 // maxLiveResponseBytes is the size above which a response takes the bulk lane, so that units and shards overtake it.
 const maxLiveResponseBytes = 8 << 10
 
+// refusalCost, in work tokens, makes a peer that ignores retry times exhaust its work budget.
+const refusalCost = 32
+
 // GetScheduler returns the node's response scheduler, which the catch-up server shares.
 func (r *Replica) GetScheduler() *scheduler.Scheduler { return r.scheduler }
 
@@ -20,7 +23,12 @@ func (r *Replica) GetScheduler() *scheduler.Scheduler { return r.scheduler }
 func (r *Replica) enqueueResponse(
 	peer chain.ValidatorIndex, class scheduler.Class, build scheduler.Builder,
 ) time.Duration {
-	return r.scheduler.EnqueueResponse(r.now, transport.PeerID(peer), class, build)
+	retryAfter := r.scheduler.EnqueueResponse(r.now, transport.PeerID(peer), class, build)
+	if retryAfter != 0 {
+		r.peers.Work.ChargeDropped(r.now, peer, refusalCost)
+		r.throttlePeer(peer)
+	}
+	return retryAfter
 }
 
 // serveRequest queues a small response, unless the budget of peer is exhausted.
