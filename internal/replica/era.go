@@ -137,13 +137,18 @@ func (r *Replica) beginCore(isSynchronized bool) {
 	}
 }
 
-// finishEra makes the checkpoint of the running era durable and starts the next era.
+// finishEra makes the checkpoint of the running era durable and starts the next era. Unless
+// isSynchronized is set, a peer has sent the checkpoint, and the era has changed when it returns.
 func (r *Replica) finishEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	if r.err != nil {
 		return
 	}
+	run := r.runJobInline
+	if isSynchronized {
+		run = r.startJob
+	}
 	var err error
-	r.startJob(StageSync, func() { err = r.config.Store.SaveCheckpoint(checkpoint) }, func() {
+	run(StageSync, func() { err = r.config.Store.SaveCheckpoint(checkpoint) }, func() {
 		if err != nil {
 			r.recordFailure(fmt.Errorf("save the checkpoint of era %d: %w", checkpoint.Block.Era, err))
 			return

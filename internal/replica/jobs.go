@@ -14,6 +14,7 @@ import (
 //  1. At most one job runs at a time. It owns the application, the log and the store's writes.
 //  2. Meanwhile the replica relays and assembles shards. It defers every other event, in order,
 //     and does not advance the core, so no unit leaves before its sync.
+//  3. Only an output of the core starts a job on the worker, as the last action of its Advance.
 
 // From either of these limits on, the replica asks its caller to deliver no more messages.
 const (
@@ -53,16 +54,25 @@ type jobState struct {
 
 // startJob runs work and then complete. Without a worker, both have run when it returns.
 func (r *Replica) startJob(stage Stage, work, complete func()) {
+	if r.config.Worker == nil {
+		r.runJobInline(stage, work, complete)
+		return
+	}
+	r.openJob(stage, complete)
+	r.config.Worker.Start(work)
+}
+
+func (r *Replica) runJobInline(stage Stage, work, complete func()) {
+	r.openJob(stage, complete)
+	work()
+	r.completeJob()
+}
+
+func (r *Replica) openJob(stage Stage, complete func()) {
 	if r.job != nil {
 		panic("a job of stage " + stage + " started during one of stage " + r.job.stage)
 	}
 	r.job = &job{stage: stage, begin: r.beginStage(), complete: complete}
-	if r.config.Worker == nil {
-		work()
-		r.completeJob()
-	} else {
-		r.config.Worker.Start(work)
-	}
 }
 
 func (r *Replica) completeJob() {
@@ -74,12 +84,15 @@ func (r *Replica) completeJob() {
 
 // deferEvent queues an event and returns true, unless it can be handled now.
 func (r *Replica) deferEvent(event deferredEvent) bool {
-	isShard := len(event.encoded) != 0 && event.encoded[0] == wire.KindShard
-	if isShard || (r.job == nil && len(r.deferredEvents) == 0) {
+	if r.job == nil && len(r.deferredEvents) == 0 {
+		return false
+	}
+	// A shard counts too, because the decoded broadcast waits in the inbox.
+	r.deferredBytes += len(event.encoded)
+	if len(event.encoded) != 0 && event.encoded[0] == wire.KindShard {
 		return false
 	}
 	r.deferredEvents = append(r.deferredEvents, event)
-	r.deferredBytes += len(event.encoded)
 	r.counters.EventsDeferred++
 	return true
 }

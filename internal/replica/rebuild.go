@@ -55,6 +55,8 @@ func (r *Replica) FinishRebuild() error {
 	switch {
 	case r.haltReason != "":
 		return errors.New(r.haltReason)
+	case r.job != nil:
+		return fmt.Errorf("the node is in stage %s, which owns the log", r.job.stage)
 	case r.hasDuplicate():
 		return errors.New("another process holds this validator's key")
 	case !r.isRunning || r.core.IsBehind():
