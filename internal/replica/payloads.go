@@ -158,6 +158,8 @@ func (r *Replica) offerPayload(added payloadOffer) {
 	if ownCount == maxOffersPerLeader || len(r.offers) == maxOffers {
 		r.offers = slices.Delete(r.offers, oldest, oldest+1)
 	}
+	// The payload aliases a message that its sender can pad to any size.
+	added.encoded = slices.Clone(added.encoded)
 	r.offers = append(r.offers, added)
 }
 

@@ -1,7 +1,6 @@
 package broadcast
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -43,10 +42,10 @@ type Assembler struct {
 
 // assembly is the state of one signed header.
 type assembly struct {
-	key       Key
-	header    []byte
-	signature chain.Signature
-	senders   []chain.ValidatorIndex
+	key        Key
+	headerHash chain.Hash
+	signature  chain.Signature
+	senders    []chain.ValidatorIndex
 	// verifiedIndexes has a bit for each verified shard, and leaderIndexes for each that the leader delivered.
 	verifiedIndexes, leaderIndexes uint64
 	received                       []verifiedBody
@@ -137,7 +136,7 @@ func (a *Assembler) Add(shard *Shard, sender chain.ValidatorIndex) (Result, erro
 // decoding the broadcast of shard, or 0 if its root is known.
 func (a *Assembler) ComputeRootCost(shard *Shard) int {
 	const signatureCost, matrixEntriesPerCheck, codedBytesPerCheck = 16, 32, 16 << 10
-	hasHeader := func(candidate *assembly) bool { return bytes.Equal(candidate.header, shard.header) }
+	hasHeader := func(candidate *assembly) bool { return candidate.headerHash == shard.headerHash }
 	if slices.ContainsFunc(a.assemblies[shard.Key.Leader], hasHeader) {
 		return 0
 	}
@@ -178,7 +177,7 @@ func (a *Assembler) findAssembly(shard *Shard, sender chain.ValidatorIndex) (tar
 		if candidate.key != shard.Key {
 			continue
 		}
-		if bytes.Equal(candidate.header, shard.header) {
+		if candidate.headerHash == shard.headerHash {
 			target = candidate
 		} else if slices.Contains(candidate.senders, sender) {
 			return nil, false
@@ -223,7 +222,7 @@ func (a *Assembler) createAssembly(shard *Shard) *assembly {
 		assemblies = slices.Delete(assemblies, 0, 1)
 		a.stats.Roots--
 	}
-	created := &assembly{key: shard.Key, header: bytes.Clone(shard.header), signature: shard.signature}
+	created := &assembly{key: shard.Key, headerHash: shard.headerHash, signature: shard.signature}
 	a.assemblies[shard.Key.Leader] = append(assemblies, created)
 	a.stats.Roots++
 	return created

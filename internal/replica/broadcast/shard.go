@@ -19,6 +19,7 @@
 package broadcast
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -78,6 +79,8 @@ type Shard struct {
 
 	signature           chain.Signature
 	header, proof, body []byte
+	// headerHash identifies the broadcast in place of header, which can take tens of kilobytes.
+	headerHash chain.Hash
 	// encodedRelays and receiverGroups are within header. The latter is empty if the leader assigned none.
 	encodedRelays, receiverGroups []byte
 }
@@ -160,7 +163,7 @@ func BuildShards(network *chain.Network, signer chain.Signer, key Key, dataLengt
 	return messages, nil
 }
 
-// DecodeShard parses message without hashing it. The shard aliases message.
+// DecodeShard parses message, and hashes only its header. The shard aliases message.
 func DecodeShard(network *chain.Network, message []byte) (*Shard, error) {
 	reader := codec.NewReader(message)
 	reader.ReadUint8() // The caller dispatches on the kind.
@@ -197,6 +200,7 @@ func DecodeShard(network *chain.Network, message []byte) (*Shard, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidShard, err)
 	}
+	shard.headerHash = sha256.Sum256(shard.header)
 	return shard, nil
 }
 
