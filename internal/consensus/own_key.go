@@ -20,7 +20,7 @@ func (c *Core) TakeRecords() [][]byte {
 
 // noteUnknownOwnUnit takes a received header with the validator's key that the DAG lacks.
 func (c *Core) noteUnknownOwnUnit(header *chain.Header) {
-	c.config.Signer, c.output.UnknownOwnHeader = nil, header
+	c.config.Signer, c.output.UnknownOwnHeader = nil, new(*header)
 }
 
 // FindHighestHeader returns the highest header of validator that is accepted, or that validator
