@@ -41,14 +41,34 @@ func (c *Core) judgeTurns(proposal *dag.Unit, rank int, isLate bool) {
 		return
 	}
 	poorLeaders := c.leaders[:rank]
-	if (isLate && rank == 0) || isUnderfilled(proposal) || c.omitsUnits(proposal) {
+	lacksEntries := isUnderfilled(proposal) && !c.dropsAllEntries(proposal.Vote.Parent)
+	if (isLate && rank == 0) || lacksEntries || c.omitsUnits(proposal) {
 		poorLeaders = c.leaders[:rank+1]
 	}
 	for _, leader := range poorLeaders {
-		if leader != c.config.Self {
-			c.poorTurns = append(c.poorTurns, turn{c.round, slices.Index(c.schedule.GetLeaders(c.round), leader)})
-		}
+		c.recordPoorTurn(c.round, leader)
 	}
+}
+
+func (c *Core) recordPoorTurn(round chain.Round, leader chain.ValidatorIndex) {
+	poor := turn{round, slices.Index(c.schedule.GetLeaders(round), leader)}
+	if leader != c.config.Self && !slices.Contains(c.poorTurns, poor) {
+		c.poorTurns = append(c.poorTurns, poor)
+	}
+}
+
+// judgeOutcomes records the turn of block as poor if its execution has dropped every entry. A leader
+// takes the entries of the parent as ordered, so it is not at fault if those were dropped too.
+func (c *Core) judgeOutcomes(block *dag.Block) {
+	if c.dropsAllEntries(block) && !c.dropsAllEntries(block.Parent) {
+		c.recordPoorTurn(block.Header.Round, block.Header.Proposer)
+	}
+}
+
+// dropsAllEntries reports whether block is known to have a payload but no outcomes.
+func (c *Core) dropsAllEntries(block *dag.Block) bool {
+	commit, isKnown := c.commits[block]
+	return isKnown && block.Header != nil && block.Header.PayloadSize != 0 && commit.OutcomeCount == 0
 }
 
 func isUnderfilled(proposal *dag.Unit) bool {
@@ -95,7 +115,8 @@ func computeMedian[T cmp.Ordered](values []T) (median T) {
 // listComplaints returns the complaints for an own block of round, the latest first.
 func (c *Core) listComplaints(round chain.Round) (complaints []chain.Complaint) {
 	for _, poor := range c.poorTurns {
-		if c.config.Start.Rules >= chain.RulesVersion1 && poor.round+chain.MaxComplaintAge >= round {
+		isInRange := poor.round < round && poor.round+chain.MaxComplaintAge >= round
+		if c.config.Start.Rules >= chain.RulesVersion1 && isInRange {
 			complaints = append(complaints, chain.NewComplaint(round-poor.round, poor.rank))
 		}
 	}

@@ -93,6 +93,7 @@ func (c *Core) HandleExecuted(block *dag.Block, commit chain.Commit) {
 	c.executed, c.lastCommit, c.commits[block] = block, commit, commit
 	c.mustCertify, c.isSpeculationPaused = true, false
 	delete(c.payloads, block)
+	c.judgeOutcomes(block)
 }
 
 // HandleSpeculated completes an entry of Tasks.SpeculativeBlocks. commit is nil if the application
@@ -102,6 +103,7 @@ func (c *Core) HandleSpeculated(block *dag.Block, commit *chain.Commit) {
 		c.isSpeculationPaused = true
 	} else {
 		c.commits[block] = *commit
+		c.judgeOutcomes(block)
 	}
 }
 

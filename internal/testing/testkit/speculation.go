@@ -69,9 +69,14 @@ func (a *Application) isSnapshotHeight(height chain.Height) bool {
 
 // buildCommit returns the commit of block with the snapshot fields of parent.
 func buildCommit(parent chain.Commit, block *chain.Block, outcomes []byte) chain.Commit {
+	// As in the ledger, a block that drops every entry has no outcomes.
+	var outcomeCount uint32
+	if slices.Contains(outcomes, 1) {
+		outcomeCount = uint32(len(outcomes))
+	}
 	return chain.Commit{
 		Height: block.Height, BlockID: block.ID, Previous: parent.ComputeHash(),
-		OutcomeRoot: computeOutcomeRoot(block.ID, outcomes), OutcomeCount: uint32(len(outcomes)),
+		OutcomeRoot: computeOutcomeRoot(block.ID, outcomes), OutcomeCount: outcomeCount,
 		SnapshotHeight: parent.SnapshotHeight, SnapshotRoot: parent.SnapshotRoot,
 	}
 }
