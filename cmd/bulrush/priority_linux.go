@@ -99,10 +99,16 @@ func canRestoreNice(original int) bool {
 	return <-result
 }
 
+// listThreads returns the ids of the process's threads in order of creation.
 func listThreads() (threadIDs []int, err error) {
-	entries, err := os.ReadDir("/proc/self/task")
-	for _, entry := range entries {
-		threadID, _ := strconv.Atoi(entry.Name()) // Every name is a number.
+	directory, err := os.Open("/proc/self/task")
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	names, err := directory.Readdirnames(0)
+	for _, name := range names {
+		threadID, _ := strconv.Atoi(name) // Every name is a number.
 		threadIDs = append(threadIDs, threadID)
 	}
 	return threadIDs, err
