@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -40,7 +41,7 @@ func runLayeredBomb(t *testing.T, forkCount int, script func(*run)) (cost bombCo
 		builder = r.nodes[bombColluderCount-1]
 		// No node fetches for the bomb while rounds are timely, so one round times out.
 		r.dropsMessage = func(_, _ *node, message []byte) bool {
-			return message[0] == wire.KindShard && r.now > 2*attackStart && r.now < 3*attackStart
+			return message[0] == wire.KindShard && r.now > attackStart && r.now < 4*attackStart
 		}
 		script(r)
 	}
@@ -97,6 +98,13 @@ func TestLayeredBombStaysUnderMemoryCap(t *testing.T) {
 
 // admissionRemovals turns the core into one that fetches and stores every valid fork, as the paper's basic protocol does.
 var admissionRemovals = map[string][][2]string{
+	"consensus/admission/work.go": {{"return b.peers[peer].awaited.GetRefillTime(0) <= now", "return true"}},
+	// It follows the dependencies of the builder for as long as the responses make progress.
+	"consensus/fetch.go": {
+		{"	isHolder := c.markHolders(blocked)\n", "	isHolder := c.markHolders(blocked)\n	isHolder[bombBuilder] = true\n"},
+		{"c.isBehind, c.isSynchronized = false, true", "c.isSynchronized = true"},
+		{"	headAttemptCount = 2\n", fmt.Sprintln("	headAttemptCount = 2\n	bombBuilder =", bombColluderCount-1)},
+	},
 	"consensus/receive.go": {{"if isFaulty && grant == nil {", "if false {"}, {"	if isFaulty {\n", "	if grant != nil {\n"}},
 }
 
