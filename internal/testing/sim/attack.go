@@ -31,11 +31,18 @@ type Attack struct {
 // forkInterval is the round length of fork_bomb.
 const forkInterval = 200 * time.Millisecond
 
+// maxPenaltiesPerPeer is the mean number of penalties above which an attacker counts as kept disconnected.
+const maxPenaltiesPerPeer = 5
+
 // equivocatingBehaviors take effect when an honest node holds evidence against the attacker.
 var equivocatingBehaviors = []string{"fork_bomb", "private_chains", "late_forks", "twins", "forked_proposals", "private_proposals", "both_forms"}
 
 // attackRecord counts what an attacker did, across its restarts.
-type attackRecord struct{ attackStats adversary.Stats }
+type attackRecord struct {
+	attackStats adversary.Stats
+	// penaltyCount is the number of times that a peer has penalized the node.
+	penaltyCount int
+}
 
 // attackBehavior adapts an attacker to Behavior.
 type attackBehavior struct{ *adversary.Attacker }
@@ -91,6 +98,11 @@ func (r *run) findAttackObstacle() string {
 			continue
 		}
 		behavior := subject.spec.Attack.Behaviors[0]
+		// An attacker that its other behaviors keep disconnected gets no turn.
+		needsTurn := strings.HasSuffix(behavior, "_leader") || behavior == "forked_proposals"
+		if needsTurn && subject.penaltyCount > maxPenaltiesPerPeer*len(r.nodes) {
+			continue
+		}
 		if !r.hasTakenEffect(behavior) || (behavior == "fork_bomb" && !r.isExposed(subject)) {
 			return fmt.Sprintf("behavior %s of validator %d has not taken effect", behavior, subject.id)
 		}

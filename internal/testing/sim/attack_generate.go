@@ -62,9 +62,6 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 		if group, sharesKeys := accomplices[attack.Behaviors[0]]; sharesKeys {
 			accomplices[attack.Behaviors[0]] = append(group, index)
 		}
-		if strings.HasSuffix(attack.Behaviors[0], "_leader") {
-			attack.Accomplices = attackers
-		}
 		if source.IntN(2) == 0 {
 			attack.Behaviors = append(attack.Behaviors, pickOne(source, optionalBehaviors...))
 		}
@@ -73,6 +70,9 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 	for _, index := range attackers {
 		attack := scenario.Nodes[index].Attack
 		attack.Accomplices = accomplices[attack.Behaviors[0]]
+		if strings.HasSuffix(attack.Behaviors[0], "_leader") {
+			attack.Accomplices = attackers
+		}
 	}
 	switch source.IntN(5) {
 	case 0, 1:
