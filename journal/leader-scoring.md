@@ -37,10 +37,13 @@ in a run with missing records. Rounds vary more there, which probably exposes it
 - **Blame.** A late leader first got 3 strikes, and 2 went to the predecessor that it complained of. Leaders that only delayed their successors then never reached 6: in a model of 100 eras,
   70 honest validators were suspended and no hostile one. With 2 and 3 it is at most 2 honest ones and at least 36 of 40 hostile ones. A slow leader gains one turn by always blaming its predecessor.
 - **Forgiveness.** One strike less per good turn let mediocre leaders drift to the maximum too, where they filled the third and kept all five of the worst out of it. A good turn now removes a quarter.
-- **Two offenses.** Demotion always took two poor turns. In 100 s of `fork-bomb` on the testbed, nine of the ten peaks above 1 s came in the first 54 s, which is two turns of each bad leader.
+- **Two offenses.** Demotion always took two poor turns. In 100 s of `fork-bomb` on the testbed, nine of the ten peaks above 1 s came in the first 54 s, in which each bad leader had one or two turns.
   One missed turn now demotes if the round before was in order, for 8 eras instead of 4. The price is that a sudden load or an outage sometimes demotes one honest leader.
 
-## A capture that remains
+## Capture by omission
 
-Leaders that were not on time in four bundles are skipped without any score. Four hostile leaders in succession can therefore omit honest candidates and choose a later leader, and may go on doing so.
-That starts once in 3,000 rounds with 13% of the weight. Omitting a few units draws no complaint. The rule for inactive leaders that it replaces had the same weakness. No attacker tries it yet.
+Leaders that were not on time in four bundles are skipped without any score. Five hostile leaders in succession can therefore omit honest candidates and choose the next leader, and so on.
+With a third of the weight, one of 16 ranks is hostile in 99.8% of the rounds, so they would keep the rest of the era. The older rule for inactive leaders had the same weakness.
+
+Only three late leaders are now skipped, which ends such a succession after five rounds on average. Validators without a unit for 32 rounds are skipped without limit.
+When 30% stop at once, 0.8% of the next 32 rounds therefore still time out. These figures are calculated; no attacker tries the capture.

@@ -14,6 +14,11 @@ const (
 	// timelyRounds is the number of rounds in one of whose bundles a validator must be on time to lead.
 	// Only that many hostile leaders in succession can keep an honest one from its turn.
 	timelyRounds = 4
+	// maxLateSkipCount limits the leaders of a round that are skipped for lateness. Without it, such a
+	// succession could omit every honest candidate, and so lead for the rest of the era.
+	maxLateSkipCount = 3
+	// absentRounds is the age of a validator's latest unit from which it is skipped beyond that limit.
+	absentRounds = 32
 	// rankingLag is the age of the latest bundle that the order of a round's leaders depends on.
 	// Validators that confirm different proposals then still send them to the same leader.
 	rankingLag = 2
@@ -27,13 +32,21 @@ func (c *Core) rankLeaders(round chain.Round) []chain.ValidatorIndex {
 	scheduled, bundles := c.schedule.GetLeaders(round), c.listRecentBundles(max(round, rankingLag)-rankingLag)
 	preferred := make([]chain.ValidatorIndex, 0, len(scheduled))
 	var skipped []chain.ValidatorIndex
+	lateCount := 0
 	for _, leader := range scheduled {
 		switch {
 		case c.graph.IsFaulty(leader):
-		case c.isTimely(leader, bundles) && !c.scoreboard.IsDemoted(leader, round):
+		case c.scoreboard.IsDemoted(leader, round):
+			skipped = append(skipped, leader)
+		case c.isTimely(leader, bundles):
+			preferred = append(preferred, leader)
+		case c.isAbsent(leader, bundles):
+			skipped = append(skipped, leader)
+		case lateCount == maxLateSkipCount && len(preferred) == 0:
 			preferred = append(preferred, leader)
 		default:
 			skipped = append(skipped, leader)
+			lateCount++
 		}
 	}
 	return append(preferred, skipped...)
@@ -71,6 +84,16 @@ func (c *Core) isTimely(validator chain.ValidatorIndex, bundles []*dag.Unit) boo
 		return c.config.WasInactive == nil || !c.config.WasInactive[validator]
 	}
 	return slices.ContainsFunc(bundles, func(top *dag.Unit) bool { return c.isOnTime(validator, top) })
+}
+
+// isAbsent reports whether no bundle cites a unit of validator from its last absentRounds.
+func (c *Core) isAbsent(validator chain.ValidatorIndex, bundles []*dag.Unit) bool {
+	return !slices.ContainsFunc(bundles, func(top *dag.Unit) bool {
+		if cited := c.graph.GetCited(top.Panorama, validator); cited != nil {
+			return cited.Body.Round+absentRounds >= top.Body.Round
+		}
+		return top.Body.Round < absentRounds && c.isTimely(validator, nil)
+	})
 }
 
 // isActive reports whether validator has a recent unit in the base panorama.

@@ -161,3 +161,25 @@ func TestReturningValidatorsCannotResetTheBackoff(t *testing.T) {
 	}
 	runChecked(t, scenario)
 }
+
+func TestOmittedUnitsSkipOnlyAFewLeaders(t *testing.T) {
+	t.Parallel()
+	const omittedCount, expectedRank = 6, 3
+	scenario := newLongEraScenario(31)
+	scenario.StopsAtResumption = true
+	scenario.script = func(r *run) {
+		scheduled := schedule.New(r.network, r.network.GetEraStart(nil)).GetLeaders(scriptedRound)
+		r.dropsMessage = func(sender, _ *node, _ []byte) bool {
+			return r.frontier.round >= 2 && slices.Contains(scheduled[:omittedCount], chain.ValidatorIndex(sender.id))
+		}
+		subject := r.nodes[scheduled[omittedCount]]
+		r.runWhen(func() bool { return subject.getStatus().Round == scriptedRound }, func() {
+			leader, _ := subject.replica.GetCore().FindLeader()
+			if rank := slices.Index(scheduled, leader); rank != expectedRank {
+				t.Errorf("the first awaited leader has rank %d, expected %d", rank, expectedRank)
+			}
+			r.dropsMessage = nil
+		})
+	}
+	runChecked(t, scenario)
+}
