@@ -1,5 +1,7 @@
 # Congestion collapse
 
+The full rounds and the timeout rules of this entry were later replaced by [one pacemaker](pacemaker.md).
+
 ## Problem
 
 The simulator's networks have no CPU limit, and every one of its runs recovered. On 60 one-core machines, a `fork-bomb` run did not. A hostile leader's partial

@@ -46,7 +46,7 @@ On the testbed, with 300 validators at 3,000 transfers a second, single runs. Th
 - A timeout of 2 estimates instead of 2.5 gave a p99 of 970 / 1,905 instead of 1,015 / 2,025 over several sites, with a quarter to a half more timeouts.
   On the testbed 0.6 to 0.9% of honest rounds already time out at 2.5.
 - The streak rule changes no latency in `burst`, where the percentile catches up within nine rounds.
-MARGIN
+- The margin gains nothing measurable here. It stays because all validators of one bundle must also be in the next, which cost a round in [an earlier trace](round-alternatives.md#witness-step).
 
 ## Rounds to resume
 

@@ -1,5 +1,7 @@
 # Resumption after a heal
 
+The full rounds and the timeout rules of this entry were later replaced by [one pacemaker](pacemaker.md).
+
 Times are virtual. Wall times are from 16 cores of a 32-core AMD EPYC (Zen 5) VM that other jobs shared.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Full rounds against pipelined rounds
 
+The full rounds and the timeout rules of this entry were later replaced by [one pacemaker](pacemaker.md).
+
 ## The baseline
 
 The baseline is commit `b02703e7ef60ff9258a7830b495ecda5572859ee`. It runs the paper's full rounds: the leader sends its block to every validator, and

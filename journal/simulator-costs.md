@@ -28,7 +28,8 @@ The testbed figures are single runs on 60 one-core machines. Mean round in ms:
 The first row has the costs of the step benchmark. The third follows a later measurement on the machines: 0.64 ms for a message at both ends, and 14 µs per KB.
 The four rates were used for the fit; `outage` and `slow-leaders` were not. The payload's cost went from 50 to 42 µs per KiB along the way.
 
-SLOWLEADERS
+In `slow-leaders` the attackers' delay follows the estimate that it raises, so a cluster of their turns dominates a minute. Seeds 2 and 3, run after the correction below, gave 264 and 212 ms.
+The three together have a mean round of 302 ms. So the model is within 30% over seeds, but not in each.
 
 ## What it does not reproduce
 

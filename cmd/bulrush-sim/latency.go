@@ -101,7 +101,8 @@ func (f *latencyFlags) writeLatencies(output io.Writer, result *sim.LatencyResul
 		start := length * time.Duration(index)
 		summary := result.SummarizeWindow(start, start+length)
 		fmt.Fprintf(table, "%s\t", start.Round(100*time.Millisecond))
-		for _, duration := range []time.Duration{summary.MeanRound, summary.P50, summary.P90, summary.P99, summary.Max} {
+		columns := []time.Duration{summary.MeanRound, summary.P50, summary.P90, summary.P99, summary.Max}
+		for _, duration := range columns {
 			fmt.Fprintf(table, "%d\t", duration.Milliseconds())
 		}
 		fmt.Fprintln(table)

@@ -36,7 +36,10 @@ type complaintState struct {
 // judgeTurns records the poor turns of the round that ends with the proposal of the leader of
 // rank. A stall is no leader's fault.
 func (c *Core) judgeTurns(proposal *dag.Unit, rank int, isLate bool) {
-	c.poorTurns = slices.DeleteFunc(c.poorTurns, func(old turn) bool { return old.round+chain.MaxComplaintAge <= c.round })
+	c.poorTurns = slices.DeleteFunc(
+		c.poorTurns,
+		func(old turn) bool { return old.round+chain.MaxComplaintAge <= c.round },
+	)
 	if c.isStalled() {
 		return
 	}
@@ -85,7 +88,8 @@ func isUnderfilled(proposal *dag.Unit) bool {
 		block.Header.PayloadSize < usualSize/underfillFactor
 }
 
-// omitsUnits reports whether the units that are on time in proposal need more summit levels than those of a usual bundle.
+// omitsUnits reports whether the units that are on time in proposal need more summit levels than those of a usual
+// bundle.
 func (c *Core) omitsUnits(proposal *dag.Unit) bool {
 	var weights []chain.Weight
 	for _, earlier := range c.listRecentBundles(c.round - 1) {

@@ -20,7 +20,7 @@ const (
 //
 // Recording evidence closes the equivocator's first chain. If each node did so
 // at its own time, the bundle in flight would cite a unit that some of them can
-// no longer accept without an endorsed tip. So in pipelined rounds a node cuts
+// no longer accept without an endorsed tip. So a node cuts
 // off the suspect at once and passes the pair to the next leader, and all nodes
 // record it at the same point of that leader's bundle. To the protocol this is
 // evidence that arrived a few rounds later. For the same reason, a node that

@@ -113,8 +113,8 @@ func (c *Core) isActive(validator chain.ValidatorIndex, round chain.Round) bool 
 	return (c.base == nil || round <= 2) && c.isTimely(validator, nil)
 }
 
-// IsRelayCandidate reports whether validator was on time in the last bundle, so that it probably
-// runs and has a fast link. A node that has no quorum takes the active validators instead.
+// IsRelayCandidate reports whether validator is on time in the bundle that this node has just made,
+// so that it probably runs and has a fast link. For a bundle without a quorum, any active one is.
 func (c *Core) IsRelayCandidate(validator chain.ValidatorIndex) bool {
 	if c.base == nil || c.base.Creator != c.config.Self {
 		return c.isActive(validator, c.round)

@@ -50,7 +50,8 @@ func (c *Core) initializeRounds() {
 		c.quorums = append(c.quorums, c.detector.GetQuorum(chain.NetworkThreshold, levelCount))
 	}
 	c.pacemaker = pacemaker.New(pacemaker.Config{
-		Timing: c.config.Timing, Estimator: c.config.Estimator, TotalWeight: c.validators.TotalWeight, Quorums: c.quorums,
+		Timing: c.config.Timing, Estimator: c.config.Estimator,
+		TotalWeight: c.validators.TotalWeight, Quorums: c.quorums,
 	})
 }
 
@@ -98,7 +99,10 @@ func (c *Core) noteRoundProgress(unit *dag.Unit) {
 }
 
 func (c *Core) enterRound(round chain.Round) {
-	maps.DeleteFunc(c.proposals, func(old chain.Round, _ []*dag.Unit) bool { return old+retainedProposalRounds < round })
+	maps.DeleteFunc(
+		c.proposals,
+		func(old chain.Round, _ []*dag.Unit) bool { return old+retainedProposalRounds < round },
+	)
 	c.config.Counters.Rounds++
 	if c.base != nil {
 		c.scoreChain(c.base.Vote)
@@ -115,7 +119,9 @@ func (c *Core) enterRound(round chain.Round) {
 		IsIdle: c.hasNothingToOrder(),
 	})
 	c.releaseDeferred()
-	c.pending.RemoveMatching(func(pending *admission.Pending) bool { return pending.ArrivalRound+pendingRounds < round })
+	c.pending.RemoveMatching(
+		func(pending *admission.Pending) bool { return pending.ArrivalRound+pendingRounds < round },
+	)
 	c.sendToFirstLeader()
 }
 

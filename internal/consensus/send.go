@@ -69,7 +69,8 @@ func (c *Core) findLaterLeader() (leader chain.ValidatorIndex, found bool) {
 	return c.FindFirstLeader(c.round + min(c.round-1-units[0].Body.Round, pendingRounds-1))
 }
 
-// sendToFirstLeader sends the entries and own units to the round's first leader, and to a later leader if they are late.
+// sendToFirstLeader sends the entries and own units to the round's first leader, and to a later leader if they are
+// late.
 func (c *Core) sendToFirstLeader() {
 	recipients := slices.Clone(c.listCollectors())
 	later, found := c.findLaterLeader()

@@ -29,9 +29,12 @@ func (c *Core) finishEra() {
 		if proposal := c.signProposal(c.round, c.buildLatestPanorama(c.round, chain.PhaseProposal)); proposal != nil {
 			c.setBase(proposal)
 			next := schedule.New(c.config.Network, c.config.Network.GetEraStart(c.output.Checkpoint))
-			c.nextEraLeaders = slices.DeleteFunc(slices.Clone(next.GetLeaders(1)), func(leader chain.ValidatorIndex) bool {
-				return !c.isActive(leader, c.round)
-			})
+			c.nextEraLeaders = slices.DeleteFunc(
+				slices.Clone(next.GetLeaders(1)),
+				func(leader chain.ValidatorIndex) bool {
+					return !c.isActive(leader, c.round)
+				},
+			)
 		}
 	}
 	c.recordSuspects(0)
@@ -142,7 +145,8 @@ func (c *Core) tryBeginWitnessStep() bool {
 	return true
 }
 
-// tryFollowWitness is step 2. A network with enough weight ignores the step, so a hostile leader gains no second timeout.
+// tryFollowWitness is step 2. A network with enough weight ignores the step, so a hostile leader gains no second
+// timeout.
 func (c *Core) tryFollowWitness() bool {
 	if !c.allowsWitnessStep() {
 		return false

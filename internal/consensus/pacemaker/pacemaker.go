@@ -310,6 +310,7 @@ func (p *Pacemaker) changeStep(next Step) {
 
 func (p *Pacemaker) assertInvariant(holds bool, violation string) {
 	if !holds {
-		panic(fmt.Sprintf("pacemaker in round %d, attempt %d, step %s: %s", p.start.Round, p.attempt, p.step, violation))
+		panic(fmt.Sprintf("pacemaker in round %d, attempt %d, step %s: %s",
+			p.start.Round, p.attempt, p.step, violation))
 	}
 }

@@ -28,7 +28,8 @@ func GetDefaultTiming() Timing {
 // Validate returns an error that names the first bad setting.
 func (t Timing) Validate() error {
 	if t.MinRound <= 0 || t.IdleRound < t.MinRound || t.InitialDelay <= 0 {
-		return fmt.Errorf("min_round %s, idle_round %s and initial_delay %s must be positive, with idle_round at least min_round",
+		return fmt.Errorf("min_round %s, idle_round %s and initial_delay %s must be positive, "+
+			"with idle_round at least min_round",
 			t.MinRound, t.IdleRound, t.InitialDelay)
 	}
 	if t.MinTimeout < 2*t.MinRound || t.MaxTimeout < t.MinTimeout {

@@ -32,7 +32,10 @@ func (c *scoredChain) advanceEra() {
 	var blocks []*chain.Block
 	for round := chain.Round(1); round <= eraRounds; round++ {
 		leaders := schedule.GetLeaders(round)
-		rank := slices.IndexFunc(leaders, func(leader chain.ValidatorIndex) bool { return !board.IsDemoted(leader, round) })
+		rank := slices.IndexFunc(
+			leaders,
+			func(leader chain.ValidatorIndex) bool { return !board.IsDemoted(leader, round) },
+		)
 		block := &chain.Block{Round: round, Proposer: leaders[rank], Evidence: c.evidence}
 		for age := chain.Round(1); age <= chain.MaxComplaintAge && age+1 < round; age++ {
 			leader := blocks[round-age-1].Proposer
@@ -45,7 +48,11 @@ func (c *scoredChain) advanceEra() {
 		blocks = append(blocks, block)
 		c.turnCounts[block.Proposer]++
 	}
-	c.start = &chain.EraStart{Era: c.start.Era + 1, Rules: c.start.Rules, Standings: schedule.ComputeNextStandings(blocks)}
+	c.start = &chain.EraStart{
+		Era:       c.start.Era + 1,
+		Rules:     c.start.Rules,
+		Standings: schedule.ComputeNextStandings(blocks),
+	}
 }
 
 func countExcluded(standings []chain.Standing) (count int) {

@@ -32,7 +32,8 @@ func (l *bareQuorumLeader) interceptReceive(peer transport.PeerID, message []byt
 		return false
 	}
 	batch, validators := decoded.(*wire.Units).Batch, l.config.Network.Validators
-	if len(batch) == 0 || batch[len(batch)-1].Unit == nil || batch[len(batch)-1].Unit.Header.Body.Round+1 != l.getCore().GetRound() {
+	if len(batch) == 0 || batch[len(batch)-1].Unit == nil ||
+		batch[len(batch)-1].Unit.Header.Body.Round+1 != l.getCore().GetRound() {
 		return false
 	}
 	if round := l.getCore().GetRound(); round != l.round {

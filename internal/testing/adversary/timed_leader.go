@@ -107,10 +107,20 @@ func (l *timedLeader) decodeProposal(message []byte) []byte {
 
 func (l *timedLeader) scheduleProposal(round chain.Round, proposal []byte) {
 	timing := consensus.GetDefaultTiming()
-	delay := min(max(2*l.getCore().GetStatus().RoundEstimate, timing.MinTimeout), timing.MaxTimeout) * timeoutPercent / 100
+	estimate := l.getCore().GetStatus().RoundEstimate
+	delay := min(max(2*estimate, timing.MinTimeout), timing.MaxTimeout) * timeoutPercent / 100
 	key, self := broadcast.Key{Era: l.getDAG().Start.Era, Round: round, Leader: l.config.Index}, l.config.Index
 	// The shape is constant and valid. One of its two data shards never decodes.
-	shards, _ := broadcast.Encode(l.config.Network, l.config.Signer, key, []byte{0, 0}, 2, 2, []chain.ValidatorIndex{self, self}, wire.KindShard)
+	shards, _ := broadcast.Encode(
+		l.config.Network,
+		l.config.Signer,
+		key,
+		[]byte{0, 0},
+		2,
+		2,
+		[]chain.ValidatorIndex{self, self},
+		wire.KindShard,
+	)
 	deadline := l.enteredAt + l.getCore().GetStatus().Timeout*l.deadlinePercent/100
 	excluded, hasExcluded := l.findExcludedLeader(round)
 	for index := range l.config.Network.Validators.Len() {
@@ -160,7 +170,10 @@ func (a *Attacker) buildAmbiguousProposal() *dag.Candidate {
 		round++
 	}
 	unit := &dag.Candidate{
-		Header:    chain.Header{Body: &chain.HeaderBody{Era: start.Era, EraID: start.ID, Round: round}, Creator: a.config.Index, Sequence: unusedSequence},
+		Header: chain.Header{
+			Body:    &chain.HeaderBody{Era: start.Era, EraID: start.ID, Round: round},
+			Creator: a.config.Index, Sequence: unusedSequence,
+		},
 		Citations: &dag.Citations{Entries: make([]dag.Entry, a.config.Network.Validators.Len())},
 	}
 	a.signUnit(unit)

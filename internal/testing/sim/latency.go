@@ -171,6 +171,7 @@ func (r *LatencyResult) SummarizeWindow(start, end time.Duration) LatencySummary
 	count := len(latencies)
 	return LatencySummary{
 		MeanRound: (end - start) / time.Duration(max(1, endRound-firstRound)),
-		P50:       latencies[count/2], P90: latencies[count*9/10], P99: latencies[count*99/100], Max: latencies[count-1],
+		P50:       latencies[count/2], P90: latencies[count*9/10],
+		P99: latencies[count*99/100], Max: latencies[count-1],
 	}
 }

@@ -113,7 +113,8 @@ func (b *scenarioBuilder) addAttackers(referenceSize int, start, stagger time.Du
 func (b *scenarioBuilder) addFault(kind FaultKind, referenceSize int, start, duration time.Duration) {
 	if group := b.takeGroup(referenceSize); len(group) != 0 {
 		b.Faults = append(b.Faults, Fault{
-			Kind: kind, Nodes: group, Start: measurementStart + start, Duration: duration, Period: 200 * time.Millisecond,
+			Kind: kind, Nodes: group, Start: measurementStart + start, Duration: duration,
+			Period: 200 * time.Millisecond,
 		})
 	}
 }
@@ -126,7 +127,8 @@ func (b *scenarioBuilder) addHostileMix() {
 	b.addFault(FaultDelay, 5, 0, b.duration)
 }
 
-// addOutage has its onsets at the starts of the second and the fourth of six windows, and the return at that of the last.
+// addOutage has its onsets at the starts of the second and the fourth of six windows, and the return at that of the
+// last.
 func (b *scenarioBuilder) addOutage() {
 	b.addAttackers(20, b.duration/6, 0, "fork_bomb")
 	b.addFault(FaultPause, 20, b.duration/6, b.duration*4/6)

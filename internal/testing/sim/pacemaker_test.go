@@ -18,10 +18,11 @@ const scriptedRound = 8
 func (n *node) getDAG() *dag.DAG { return n.replica.GetCore().GetDAG() }
 
 // runPartialProposal lets the first proposal of scriptedRound reach only the validators for which
-// isServed holds. Its leader sends nothing else in that round and the next.
+// isServed holds. Its leader sends nothing else in that round and the next, and the
+// first three unit requests after it go to peers that do not respond.
 func runPartialProposal(t *testing.T, isServed func(receiver *node, isNextLeader bool) bool) *Result {
 	t.Helper()
-	scenario, droppedCount := newLongEraScenario(22), 0
+	scenario, droppedCount, requestCount := newLongEraScenario(22), 0, 0
 	scenario.SubmitInterval = 10 * time.Millisecond
 	var block *chain.Block
 	var commits map[chain.Height]chain.Commit
@@ -30,6 +31,10 @@ func runPartialProposal(t *testing.T, isServed func(receiver *node, isNextLeader
 		r.dropsMessage = func(sender, receiver *node, message []byte) bool {
 			if block == nil && r.getProposalRound(message) == scriptedRound {
 				block = r.decodeProposal(message).GetUnit().Block
+			}
+			if block != nil && message[0] == wire.KindUnitRequest && requestCount < 3 {
+				requestCount++
+				return true
 			}
 			if block == nil || sender != r.nodes[block.Proposer] || r.finalHeight >= block.Height {
 				return false
@@ -53,16 +58,27 @@ func TestExcludedNextLeaderKeepsItsTurn(t *testing.T) {
 	t.Parallel()
 	result := runPartialProposal(t, func(_ *node, isNextLeader bool) bool { return !isNextLeader })
 	if result.FetchedUnitCount == 0 || result.LeaderTimeoutCount != 0 {
-		t.Errorf("%d fetched units and %d timeouts, expected some and none", result.FetchedUnitCount, result.LeaderTimeoutCount)
+		t.Errorf(
+			"%d fetched units and %d timeouts, expected some and none",
+			result.FetchedUnitCount,
+			result.LeaderTimeoutCount,
+		)
 	}
 }
 
 func TestLeaderWithoutAQuorumPassesOnTheProposal(t *testing.T) {
 	t.Parallel()
-	result := runPartialProposal(t, func(receiver *node, isNextLeader bool) bool { return isNextLeader || receiver.id < 9 })
+	result := runPartialProposal(
+		t,
+		func(receiver *node, isNextLeader bool) bool { return isNextLeader || receiver.id < 9 },
+	)
 	// A fetch of the proposal has at least a quorum of units.
 	if result.FetchedUnitCount >= 15 || result.StallCount != 0 {
-		t.Errorf("%d fetched units and %d stalls, expected under 15 and none", result.FetchedUnitCount, result.StallCount)
+		t.Errorf(
+			"%d fetched units and %d stalls, expected under 15 and none",
+			result.FetchedUnitCount,
+			result.StallCount,
+		)
 	}
 }
 
@@ -109,7 +125,8 @@ func TestProposalWithoutABlockIsNotConfirmed(t *testing.T) {
 			if proposal := r.decodeProposal(message); sent == nil && sender.id == 0 && proposal != nil {
 				unit, body := proposal.GetUnit(), *proposal.GetUnit().Header.Body
 				body.HasBlock, body.Vote = false, unit.Block.Parent
-				unit.Header.Body, unit.Block, proposal.Payload, sent = body.Seal(r.network.ChainID), nil, nil, &unit.Header
+				unit.Header.Body, unit.Block = body.Seal(r.network.ChainID), nil
+				proposal.Payload, sent = nil, &unit.Header
 				unit.Header.Sign(sender.signer)
 				for _, receiver := range r.nodes[1:] {
 					r.sendMessage(sender, receiver, wire.Encode(0, proposal))
@@ -120,8 +137,12 @@ func TestProposalWithoutABlockIsNotConfirmed(t *testing.T) {
 		r.runWhen(func() bool { return sent != nil && r.frontier.round > sent.Body.Round+2 }, func() {
 			graph := r.nodes[1].getDAG()
 			isOfRound := func(block *dag.Block) bool { return block.Header.Round == sent.Body.Round }
-			if graph.FindUnit(0, sent.Sequence, sent.ID) == nil || !slices.ContainsFunc(graph.GetLatest(1).Vote.ListAbove(0), isOfRound) {
-				t.Errorf("expected an accepted proposal without a block, and a backup leader's block of round %d", sent.Body.Round)
+			if graph.FindUnit(0, sent.Sequence, sent.ID) == nil ||
+				!slices.ContainsFunc(graph.GetLatest(1).Vote.ListAbove(0), isOfRound) {
+				t.Errorf(
+					"expected an accepted proposal without a block, and a backup leader's block of round %d",
+					sent.Body.Round,
+				)
 			}
 		})
 	}
@@ -143,7 +164,8 @@ func TestReturningValidatorsCannotResetTheBackoff(t *testing.T) {
 	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{0}, Start: time.Millisecond, Duration: healTime}}
 	for offset := range lightCount {
 		scenario.Faults = append(scenario.Faults, Fault{
-			Kind: FaultKill, Nodes: []int{4 + offset}, Start: time.Millisecond, Duration: time.Duration(offset+1) * returnInterval,
+			Kind: FaultKill, Nodes: []int{4 + offset}, Start: time.Millisecond,
+			Duration: time.Duration(offset+1) * returnInterval,
 		})
 	}
 	scenario.SubmitInterval = time.Second
@@ -154,7 +176,8 @@ func TestReturningValidatorsCannotResetTheBackoff(t *testing.T) {
 					t.Errorf("validator %d has no unit, expected a return", 4+index)
 				}
 			}
-			if overrun := r.frontier.round - scenario.Parameters.EraRounds; r.frontier.era != 0 || overrun > maxRoundCount {
+			if overrun := r.frontier.round - scenario.Parameters.EraRounds; r.frontier.era != 0 ||
+				overrun > maxRoundCount {
 				t.Errorf("reached %+v, expected at most %d rounds after the end of era 0", r.frontier, maxRoundCount)
 			}
 		})
