@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/testing/adversary"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
@@ -31,18 +32,14 @@ type Attack struct {
 // forkInterval is the round length of fork_bomb.
 const forkInterval = 200 * time.Millisecond
 
-// maxPenaltiesPerPeer is the mean number of penalties above which an attacker counts as kept disconnected.
-const maxPenaltiesPerPeer = 5
+// maxTurnWait limits the wait for the attack of a leader that the honest validators skip.
+const maxTurnWait = 30 * time.Second
 
 // equivocatingBehaviors take effect when an honest node holds evidence against the attacker.
 var equivocatingBehaviors = []string{"fork_bomb", "private_chains", "late_forks", "twins", "forked_proposals", "private_proposals", "both_forms"}
 
 // attackRecord counts what an attacker did, across its restarts.
-type attackRecord struct {
-	attackStats adversary.Stats
-	// penaltyCount is the number of times that a peer has penalized the node.
-	penaltyCount int
-}
+type attackRecord struct{ attackStats adversary.Stats }
 
 // attackBehavior adapts an attacker to Behavior.
 type attackBehavior struct{ *adversary.Attacker }
@@ -98,9 +95,8 @@ func (r *run) findAttackObstacle() string {
 			continue
 		}
 		behavior := subject.spec.Attack.Behaviors[0]
-		// An attacker that its other behaviors keep disconnected gets no turn.
-		needsTurn := strings.HasSuffix(behavior, "_leader") || behavior == "forked_proposals"
-		if needsTurn && subject.penaltyCount > maxPenaltiesPerPeer*len(r.nodes) {
+		needsTurn := strings.HasSuffix(behavior, "_leader") || strings.HasSuffix(behavior, "_proposals")
+		if needsTurn && r.now > r.heal.time+maxTurnWait && r.isSkippedAsLeader(subject) {
 			continue
 		}
 		if !r.hasTakenEffect(behavior) || (behavior == "fork_bomb" && !r.isExposed(subject)) {
@@ -108,6 +104,17 @@ func (r *run) findAttackObstacle() string {
 		}
 	}
 	return ""
+}
+
+// isSkippedAsLeader reports whether an honest validator has subject as demoted or inactive.
+func (r *run) isSkippedAsLeader(subject *node) bool {
+	return slices.ContainsFunc(r.nodes, func(other *node) bool {
+		if !other.isHonest() || !other.isRunning() || other.state != replica.StateVoting {
+			return false
+		}
+		view := other.replica.GetCore().GetValidatorView(chain.ValidatorIndex(subject.id))
+		return view.IsSuspended || !view.IsActive
+	})
 }
 
 // countAttacks adds each behavior that took effect to Result.FaultCounts, under its name.

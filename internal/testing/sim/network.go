@@ -113,7 +113,6 @@ func (e endpoint) PauseReading(peer transport.PeerID, duration time.Duration) {
 // Penalize implements transport.Transport.
 func (e endpoint) Penalize(peer transport.PeerID, cause error) {
 	e.run.result.PenaltyCount++
-	e.run.nodes[peer].penaltyCount++
 	e.logger.Info("simulator: penalized peer", "peer", peer, "cause", cause)
 	if e.run.nodes[peer].isHonest() {
 		e.recordViolation(CheckHonestPeer, "penalized honest node %d: %v", peer, cause)
