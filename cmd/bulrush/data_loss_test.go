@@ -153,3 +153,15 @@ func (w *workspace) waitForMetric(index int, expectedLine string) {
 		return err
 	})
 }
+
+func TestExportRefusesAHomeThatLostFinalBlocks(t *testing.T) {
+	w := newWorkspace(t)
+	processes, _, _ := w.launchFundedNetwork()
+	w.waitForStatus(w.getURL(0), "voting", 2)
+	w.killProcess(processes[0])
+	w.removeData(0, "blocks", "ledger")
+	home := getHome("first", 0)
+	w.requireFailure("its accounts and blocks now end at height 0", "export --home %s --out export.csv", home)
+	w.runCommand("discard-signing-state --home %s", home)
+	w.runCommand("export --home %s --out export.csv", home)
+}

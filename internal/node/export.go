@@ -58,6 +58,7 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 
 // recoverFinalBlocks executes the stored blocks, and then the final blocks that
 // only the write-ahead log holds after a crash. The replica is never advanced, so it signs nothing.
+// It fails if the log records a final block that the node can no longer execute.
 func recoverFinalBlocks(state *chainState) error {
 	store, err := state.openStore(state.ledger, blockstore.Config{})
 	if err != nil {
@@ -67,7 +68,13 @@ func recoverFinalBlocks(state *chainState) error {
 	if err != nil {
 		return err
 	}
-	return recovered.Close()
+	executedHeight, finalHeight := store.GetLastCommit().Height, recovered.GetLoggedFinalHeight()
+	if executedHeight < finalHeight {
+		err = fmt.Errorf("the node had finalized height %d, but its accounts and blocks now end at height %d; "+
+			"export from another node, or run `bulrush discard-signing-state` first to omit those final blocks",
+			finalHeight, executedHeight)
+	}
+	return errors.Join(err, recovered.Close())
 }
 
 // executorOnly is an application without a pool.

@@ -85,6 +85,10 @@ func (r *Replica) GetStatus() Status {
 	return status
 }
 
+// GetLoggedFinalHeight returns the highest block that the log records as final at the node's threshold.
+// After a loss of blocks, it can exceed the executed height.
+func (r *Replica) GetLoggedFinalHeight() chain.Height { return r.syncedHeights[r.config.Threshold] }
+
 // GetValidatorViews returns what the node knows of each validator.
 func (r *Replica) GetValidatorViews(now time.Duration) []ValidatorView {
 	views := make([]ValidatorView, r.validators.Len())
