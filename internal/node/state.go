@@ -38,7 +38,7 @@ func openState(opened *home.Home, verifier chain.Verifier) (*chainState, error) 
 		GenesisCount:    opened.Genesis.Accounts.Count, BeforeFlush: state.syncStore,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("open the ledger in %s: %w", opened.GetPath(home.LedgerDirectory), err)
+		return nil, err
 	}
 	return state, nil
 }
@@ -48,6 +48,10 @@ func (s *chainState) openStore(state application.Executor, storeConfig blockstor
 	storeConfig.FS, storeConfig.Directory, storeConfig.Network = storage.OSFS{}, s.home.GetPath(home.BlocksDirectory), s.home.Network
 	storeConfig.DiskCap, storeConfig.Archive = int64(s.home.Config.Storage.DiskCap), s.home.Config.Storage.Archive
 	store, err := executor.OpenStore(state, storeConfig)
+	if errors.Is(err, ledger.ErrCorrupt) {
+		// The operator removes the directory that the error names, and the blocks are intact.
+		return nil, err
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open the block store in %s: %w", storeConfig.Directory, err)
 	}
