@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -61,15 +62,31 @@ func getDefaultNonceFilePath(keyPath string) (string, error) {
 	return resolved + nonceFileSuffix, err
 }
 
+// acquireLock waits for lock. An error of the file system ends with remedy.
+func acquireLock(ctx context.Context, lock *flock.Flock, remedy string) error {
+	_, err := lock.TryLockContext(ctx, lockRetryDelay)
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return fmt.Errorf("nothing was sent: another command holds %s: %w", lock.Path(), context.Cause(ctx))
+	}
+	return fmt.Errorf("lock %s: %w; %s", lock.Path(), err, remedy)
+}
+
+// lockKeyFile serializes commands that share a key file but not a nonce file, as through
+// a hard link or a bind mount. Without O_NONBLOCK, opening a pipe would wait for a writer.
+func lockKeyFile(ctx context.Context, keyPath string) (release func(), err error) {
+	lock := flock.New(keyPath, flock.SetFlag(syscall.O_RDONLY|syscall.O_NONBLOCK))
+	return func() { _ = lock.Unlock() }, acquireLock(ctx, lock, "pass --nonce")
+}
+
 // openNonceFile waits for the file's lock and reads the file, which need not exist.
 func openNonceFile(ctx context.Context, path string) (*nonceFile, error) {
 	// The lock has a file of its own, because each write replaces the nonce file.
 	file := &nonceFile{Version: nonceFileVersion, path: path, lock: flock.New(path + ".lock")}
-	if _, err := file.lock.TryLockContext(ctx, lockRetryDelay); err != nil {
-		if ctx.Err() != nil {
-			return nil, fmt.Errorf("nothing was sent: another command holds %s: %w", file.lock.Path(), context.Cause(ctx))
-		}
-		return nil, fmt.Errorf("lock the nonce file: %w; pass a writable --nonce-file, or --nonce", err)
+	if err := acquireLock(ctx, file.lock, "pass a writable --nonce-file, or --nonce"); err != nil {
+		return nil, err
 	}
 	if err := file.readRecords(); err != nil {
 		file.releaseLock()

@@ -81,6 +81,11 @@ func (p *payment) payWithNextNonce(ctx context.Context, path string) (err error)
 			return err
 		}
 	}
+	releaseKeyFile, err := lockKeyFile(ctx, p.trust.keyPath)
+	if err != nil {
+		return err
+	}
+	defer releaseKeyFile()
 	file, err := openNonceFile(ctx, path)
 	if err != nil {
 		return err

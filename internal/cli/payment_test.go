@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/rpc"
@@ -46,22 +47,44 @@ func (f *fixture) expectPaidTotal(expected uint64) {
 	f.expectJSON(true, formatLine(`{"balance":%d}`, rpctest.InitialBalance+expected), "account", f.payee, "--node", f.url)
 }
 
+func (f *fixture) payConcurrently(url string, keyPaths ...string) {
+	var commands sync.WaitGroup
+	for _, keyPath := range keyPaths {
+		commands.Go(func() {
+			if output, err := f.runCommand(f.buildTransferArguments(url, "--key", keyPath)...); err != nil {
+				f.t.Errorf("the command printed %q with error %v", output, err)
+			}
+		})
+	}
+	commands.Wait()
+}
+
 func TestEqualCommandsAreSeparatePayments(t *testing.T) {
 	f := newFixture(t)
 	url, linkPath := f.ledger.StartServer(t, rpc.Config{Backend: laggingBackend{f.ledger}}).URL, f.keyPath+".link"
 	if err := os.Symlink(f.keyPath, linkPath); err != nil {
 		t.Fatal(err)
 	}
-	var commands sync.WaitGroup
-	for _, keyPath := range []string{f.keyPath, f.keyPath, f.keyPath, linkPath} {
-		commands.Go(func() {
-			if output, err := f.runCommand(f.buildTransferArguments(url, "--key", keyPath)...); err != nil {
-				t.Errorf("the command printed %q with error %v", output, err)
-			}
-		})
-	}
-	commands.Wait()
+	f.payConcurrently(url, f.keyPath, f.keyPath, f.keyPath, linkPath)
 	f.expectPaidTotal(40)
+}
+
+// slowBackend delays each submission, so that concurrent commands overlap.
+type slowBackend struct{ *rpctest.Chain }
+
+func (b slowBackend) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+	time.Sleep(200 * time.Millisecond)
+	b.Chain.Submit(ctx, request, deliver)
+}
+
+func TestEqualCommandsThroughAHardLinkAreSeparatePayments(t *testing.T) {
+	f := newFixture(t)
+	url, linkPath := f.ledger.StartServer(t, rpc.Config{Backend: slowBackend{f.ledger}}).URL, f.keyPath+".link"
+	if err := os.Link(f.keyPath, linkPath); err != nil {
+		t.Fatal(err)
+	}
+	f.payConcurrently(url, f.keyPath, linkPath)
+	f.expectPaidTotal(20)
 }
 
 // droppingBackend accepts transfers and orders none.
