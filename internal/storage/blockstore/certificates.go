@@ -252,6 +252,32 @@ func loadSingleFrame[Value any](s *Store, name string, read func(*codec.Reader, 
 	return value, nil
 }
 
+// findLastStoredCertificate returns the highest certificate in the last segment that has one, or nil.
+// It searches maxCertificateDistance executed blocks, and ends at a gap or a read error.
+func (s *Store) findLastStoredCertificate() (stored *chain.Certificate) {
+	reader, last := s.NewReader(), s.lastCommit.Height
+	var err error
+	for next := last; next > last-min(last, maxCertificateDistance) && stored == nil && err == nil; {
+		err = reader.readSegment(next, func(view *segmentView) (err error) {
+			var highest frame
+			for _, location := range view.certificates {
+				if location.height > highest.height && location.height <= last {
+					highest = location
+				}
+			}
+			if highest.height != 0 {
+				stored, err = s.readCertificate(view, highest)
+			}
+			next = view.first - 1
+			return err
+		})
+	}
+	if err != nil {
+		return nil
+	}
+	return stored
+}
+
 // loadCertificates reads the checkpoint and the latest certificates of the executed blocks.
 func (s *Store) loadCertificates() (err error) {
 	if s.checkpoint, err = loadSingleFrame(s, checkpointFileName, chain.ReadCheckpoint); err != nil {
@@ -271,6 +297,9 @@ func (s *Store) loadCertificates() (err error) {
 		}
 		stored, _ := s.FindCertificate(max(s.storedCertificateHeight, active.first), 1) // The segment may have none.
 		certificates = append(certificates, stored)
+	}
+	if latest == nil {
+		certificates = append(certificates, s.findLastStoredCertificate())
 	}
 	for _, certificate := range certificates {
 		if certificate != nil {

@@ -191,3 +191,19 @@ func TestRemovingADamagedLedgerRepairsTheNode(t *testing.T) {
 		}
 	}
 }
+
+func TestSealedSegmentSuppliesTheLatestCertificate(t *testing.T) {
+	node := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 1, 30, 1), Archive: true}, 22)
+	testutil.RequireNoError(t, node.Store.Sync())
+	expectedHeight := node.Store.GetLatestCheckpoint().Block.Height
+	getPath := func(name string) string { return filepath.Join(blockstoretest.Directory, name) }
+	testutil.RequireNoError(t, errors.Join(
+		node.FS.Remove(getPath("certificate")), node.FS.Remove(getPath("checkpoint")),
+		// A repair leaves only sealed segments.
+		node.FS.Rename(getPath("0000000000000001.active"), getPath("0000000000000001.active.damaged")),
+	))
+	latest := cloneNode(t, node).Store.GetLatestCertificate()
+	if latest == nil || latest.Commit.Height != expectedHeight {
+		t.Errorf("the latest certificate is %v, expected that of height %d", latest, expectedHeight)
+	}
+}
