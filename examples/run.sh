@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Lints the Node.js example, then runs it and the curl walk-through against a temporary devnet.
+# Lints and tests the Node.js examples, then runs them and the curl walk-through against a temporary devnet.
 # Needs Go, Node.js 20 with npm, curl, jq, xxd and OpenSSL 3.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
@@ -33,4 +33,23 @@ node_url=$(get_field '.validators[1].api_url')
 id=$(node examples/node/transfer.js "$node_url" "$(get_field .chain_id)" "$(get_field '.accounts[0].key_file')" "$(get_field '.accounts[1].address')" 1234 | jq -r .id)
 "$bulrush" proof "$id" --node "$node_url" --out "$work_directory/proof.json" >/dev/null
 "$bulrush" verify "$work_directory/proof.json" --genesis "$(get_field .genesis_file)" --json | jq --exit-status '.amount == 1234 and .outcome == "applied"'
+
+# Only most of the latest blocks have a summit proof, so this may take several payments.
+for _ in {1..20}; do
+  id=$("$bulrush" transfer --node "$node_url" --key "$(get_field '.accounts[0].key_file')" \
+    --to "$(get_field '.accounts[1].address')" --amount 1234 --json | jq -r .id)
+  "$bulrush" proof "$id" --node "$node_url" --summit --out "$work_directory/summit.json" >/dev/null
+  [[ $(jq .version "$work_directory/summit.json") == 1 ]] || break
+done
+jq --exit-status 'has("certificate")' "$work_directory/proof.json"
+jq --exit-status 'has("summit_proof")' "$work_directory/summit.json"
+verify_proof() { node examples/node/verify.js "$(get_field .genesis_file)" "$1"; }
+for proof_file in "$work_directory"/{proof,summit}.json; do
+  expected_threshold=$("$bulrush" verify "$proof_file" --genesis "$(get_field .genesis_file)" --json | jq .threshold_percent)
+  verify_proof "$proof_file" | jq --exit-status ".amount == 1234 and .threshold_percent == $expected_threshold"
+  jq '.transfer.amount += 1' "$proof_file" >"$work_directory/tampered.json"
+  if verify_proof "$work_directory/tampered.json"; then
+    echo "verify.js accepted a tampered proof" >&2 && exit 1
+  fi
+done
 echo "The examples passed."

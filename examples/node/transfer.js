@@ -10,6 +10,8 @@ import { readFileSync } from "node:fs";
 import process from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { parseHash } from "./encoding.js";
+
 /**
  * @typedef {{public_key: string, seed: string}} KeyFile
  * @typedef {{sender: string, recipient: string, amount: string, nonce: string, signature: string}} Transfer
@@ -44,18 +46,6 @@ async function callMethod(nodeUrl, method, request) {
 }
 
 /**
- * @param {string} name
- * @param {string} text
- * @returns {Buffer}
- */
-function parseHex32(name, text) {
-  if (!/^[0-9a-f]{64}$/i.test(text)) {
-    throw new Error(`${name} is not 64 hex digits`);
-  }
-  return Buffer.from(text, "hex");
-}
-
-/**
  * @param {string} chainId
  * @param {KeyFile} key
  * @param {string} recipient
@@ -69,12 +59,12 @@ function signTransfer(chainId, key, recipient, amount, nonce) {
   integers.writeBigUInt64BE(nonce, 8);
   const id = createHash("sha256")
     .update(Buffer.of(TRANSFER_ID_DOMAIN))
-    .update(parseHex32("CHAIN_ID", chainId))
-    .update(parseHex32("public_key", key.public_key))
-    .update(parseHex32("RECIPIENT", recipient))
+    .update(parseHash("CHAIN_ID", chainId))
+    .update(parseHash("public_key", key.public_key))
+    .update(parseHash("RECIPIENT", recipient))
     .update(integers)
     .digest();
-  const privateKey = createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, parseHex32("seed", key.seed)]), format: "der", type: "pkcs8" });
+  const privateKey = createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, parseHash("seed", key.seed)]), format: "der", type: "pkcs8" });
   const signature = sign(null, Buffer.concat([Buffer.of(TRANSFER_SIGNATURE_DOMAIN), id]), privateKey);
   return { sender: key.public_key, recipient, amount: String(amount), nonce: String(nonce), signature: signature.toString("hex") };
 }

@@ -1,0 +1,344 @@
+// Verifies proof files by "Proof format" in docs/api.md, with no dependencies.
+import { Buffer } from "node:buffer";
+import { createPublicKey, verify } from "node:crypto";
+
+import {
+  computeHash, encodeString, encodeUnsigned, encodeVarint, parseHash, parseHex, parseInteger, Reader, requireCondition,
+} from "./encoding.js";
+
+/**
+ * @typedef {{format_version: number, chain_name: string, parameters: Record<string, unknown>,
+ *   accounts: Record<string, unknown>, validators: {name: string, key: string, weight: number}[]}} Genesis
+ * @typedef {{version?: unknown, chain_id?: unknown, id?: unknown, transfer?: Record<string, unknown>,
+ *   outcome?: unknown, height?: unknown, index?: unknown, path?: unknown, commits?: unknown,
+ *   certificate?: unknown, summit_proof?: unknown}} ProofFile
+ * @typedef {{key: Buffer, weight: bigint}} Validator
+ * @typedef {{chainId: Buffer, validators: Validator[], totalWeight: bigint}} Network
+ * @typedef {{height: bigint, blockId: Buffer, previousHash: Buffer, outcomeRoot: Buffer, outcomeCount: bigint,
+ *   hash: Buffer}} Commit
+ * @typedef {{era: bigint, eraId: Buffer, phase: bigint, panoramaHash: Buffer, finalized: Buffer, commitHash: Buffer,
+ *   hash: Buffer}} Body
+ * @typedef {{body: Body, creator: number, validator: Validator, signature: Buffer, unitId: Buffer}} Header
+ * @typedef {{blockId: Buffer, commitHash: Buffer, levelCount: bigint, quorum: bigint, members: Buffer}} Claim
+ * @typedef {{commit: Commit, thresholdPercent: bigint}} SignedCommit
+ */
+
+export const OUTCOMES = ["applied", "insufficient_funds", "below_minimum_balance", "account_limit_reached"];
+const DOMAINS = {
+  chainId: 0x01, eraId: 0x02, body: 0x03, unitId: 0x04, unitSignature: 0x05, block: 0x07, commit: 0x08,
+  transferId: 0x0d, confirmation: 0x11, leaf: 0x80, innerNode: 0x81, root: 0x82,
+};
+const PARAMETER_BYTE_COUNTS = { era_rounds: 4, window: 4, max_payload_bytes: 4, minimum_balance: 8, snapshot_interval: 8 };
+const KNOWN_PARAMETERS = [...Object.keys(PARAMETER_BYTE_COUNTS), "rules_version", "lock_minimum_balance"];
+const PHASES = { proposal: 0n, confirmation: 1n, witness: 2n };
+const MAX_SEQUENCE = 2n ** 24n;
+const MAX_ATTESTATION_BYTES = 1536n;
+const MAX_EVIDENCE_COUNT = 4n;
+const MAX_LEVEL_COUNT = 7n;
+
+/**
+ * @param {Genesis} genesis the content of a trusted genesis.json
+ * @returns {Network}
+ */
+export function parseGenesis(genesis) {
+  const { parameters, accounts } = genesis;
+  requireCondition(genesis.format_version === 1, `format_version is ${genesis.format_version}, expected 1`);
+  for (const name of Object.keys(parameters)) {
+    requireCondition(KNOWN_PARAMETERS.includes(name), `the genesis has the unknown parameter ${name}`);
+  }
+  const validators = genesis.validators.map(({ name, key, weight }) => (
+    { name, key: parseHash("key", key), weight: parseInteger("weight", weight) }));
+  const rulesVersion = parseInteger("rules_version", parameters.rules_version ?? 0);
+  const chainId = computeHash(
+    DOMAINS.chainId, encodeUnsigned(4, 1n), encodeString(genesis.chain_name),
+    ...Object.entries(PARAMETER_BYTE_COUNTS).map(([name, size]) => encodeUnsigned(size, parseInteger(name, parameters[name]))),
+    ...["count", "supply"].map((name) => encodeUnsigned(8, parseInteger(name, accounts[name]))),
+    parseHash("sha256", accounts.sha256), encodeVarint(validators.length),
+    ...validators.flatMap(({ name, key, weight }) => [encodeString(name), key, encodeUnsigned(8, weight)]),
+    ...(rulesVersion === 0n ? [] : [Buffer.of(0), encodeUnsigned(8, rulesVersion)]),
+    ...(parameters.lock_minimum_balance === true ? [Buffer.of(1), encodeUnsigned(8, 1n)] : []),
+  );
+  return { chainId, validators, totalWeight: sumWeight(validators) };
+}
+
+/**
+ * @param {Validator[]} validators
+ * @returns {bigint}
+ */
+function sumWeight(validators) {
+  return validators.reduce((sum, validator) => sum + validator.weight, 0n);
+}
+
+/**
+ * @param {...bigint} values
+ * @returns {bigint}
+ */
+function findMinimum(...values) {
+  return values.reduce((minimum, value) => (value < minimum ? value : minimum));
+}
+
+/**
+ * @param {Network} network
+ * @param {bigint} weight
+ */
+function requireQuorum({ totalWeight }, weight) {
+  requireCondition(3n * weight > 2n * totalWeight, `weight ${weight} of ${totalWeight} is no quorum`);
+}
+
+/**
+ * @param {Reader} reader
+ * @returns {Commit}
+ */
+function readCommit(reader) {
+  const startOffset = reader.offset;
+  const fields = {
+    height: reader.readUnsigned(8), blockId: reader.readHash(), previousHash: reader.readHash(),
+    outcomeRoot: reader.readHash(), outcomeCount: reader.readUnsigned(4),
+    snapshotHeight: reader.readUnsigned(8), snapshotRoot: reader.readHash(),
+  };
+  return { ...fields, hash: computeHash(DOMAINS.commit, reader.getBytesFrom(startOffset)) };
+}
+
+/**
+ * @param {Network} network
+ * @param {Reader} reader
+ * @returns {Body}
+ */
+function readBody(network, reader) {
+  const startOffset = reader.offset;
+  const fields = {
+    era: reader.readUnsigned(8), eraId: reader.readHash(), round: reader.readUnsigned(4),
+    phase: reader.readUnsigned(1), hasBlock: reader.readBool(),
+    panoramaHash: reader.readHash(), vote: reader.readHash(), finalized: reader.readHash(), commitHash: reader.readHash(),
+  };
+  requireCondition(fields.phase <= PHASES.witness, `phase is ${fields.phase}, expected 0 to 2`);
+  requireCondition(!fields.hasBlock || fields.phase === PHASES.proposal, "a unit that is no proposal has a block");
+  return { ...fields, hash: computeHash(DOMAINS.body, network.chainId, reader.getBytesFrom(startOffset)) };
+}
+
+/**
+ * @param {Network} network
+ * @param {Reader} reader
+ * @param {Body} body by default, the one that precedes the fields
+ * @returns {Header}
+ */
+function readHeader(network, reader, body = readBody(network, reader)) {
+  const creator = reader.readUnsigned(2);
+  const sequence = reader.readVarint();
+  const previous = reader.readHash();
+  const signature = reader.readBytes(64);
+  const validator = network.validators[Number(creator)];
+  requireCondition(validator, `creator ${creator} is no validator`);
+  requireCondition(sequence <= MAX_SEQUENCE, `sequence is ${sequence}, expected at most ${MAX_SEQUENCE}`);
+  const unitId = computeHash(DOMAINS.unitId, body.hash, encodeUnsigned(2, creator), encodeUnsigned(4, sequence), previous);
+  return { body, creator: Number(creator), validator, signature, unitId };
+}
+
+/** @param {Header} header */
+function verifySignature({ creator, validator, unitId, signature }) {
+  const key = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: validator.key.toString("base64url") } });
+  const isValid = verify(null, Buffer.of(DOMAINS.unitSignature, ...unitId), key, signature);
+  requireCondition(isValid, `the signature of validator ${creator} is invalid`);
+}
+
+/**
+ * Also checks that the creators ascend and that the signatures are valid.
+ * @param {Network} network
+ * @param {Reader} reader
+ * @returns {Header[]}
+ */
+function readSignedHeaders(network, reader) {
+  const bodies = /** @type {Body[]} */ ([]);
+  const headers = /** @type {Header[]} */ ([]);
+  const headerCount = reader.readVarint();
+  while (headers.length < headerCount) {
+    const bodyIndex = Number(reader.readVarint());
+    if (bodyIndex === bodies.length) bodies.push(readBody(network, reader));
+    const body = bodies[bodyIndex];
+    requireCondition(body, `body_index is ${bodyIndex}, expected at most ${bodies.length}`);
+    const header = readHeader(network, reader, body);
+    requireCondition(header.creator > (headers.at(-1)?.creator ?? -1), "the creators do not ascend");
+    verifySignature(header);
+    headers.push(header);
+  }
+  return headers;
+}
+
+/**
+ * @param {Network} network
+ * @param {Reader} reader
+ * @returns {SignedCommit}
+ */
+function verifyCertificate(network, reader) {
+  const commit = readCommit(reader);
+  const headers = readSignedHeaders(network, reader);
+  for (const { creator, body } of headers) {
+    requireCondition(headers[0]?.body.eraId.equals(body.eraId), "the headers belong to different eras");
+    const namesCommit = body.finalized.equals(commit.blockId) && body.commitHash.equals(commit.hash);
+    requireCondition(namesCommit, `validator ${creator} signed another commit`);
+  }
+  const weight = sumWeight(headers.map((header) => header.validator));
+  requireQuorum(network, weight);
+  return { commit, thresholdPercent: (100n * (3n * weight - network.totalWeight)) / (3n * network.totalWeight) };
+}
+
+/**
+ * Reads the previous era's last block and its commit hash.
+ * @param {Network} network
+ * @param {Reader} reader
+ * @returns {{blockId: Buffer, commitHash: Buffer, banned: Validator[], bannedWeight: bigint}}
+ */
+function readBans(network, reader) {
+  const startOffset = reader.offset;
+  // era, era_id, height, parent, round, proposer, payload_hash, payload_size
+  reader.readBytes(8 + 32 + 8 + 32 + 4 + 2 + 32 + 4);
+  const evidenceCount = reader.readVarint();
+  requireCondition(evidenceCount <= MAX_EVIDENCE_COUNT, `evidence_count is ${evidenceCount}, expected at most 4`);
+  for (let index = 0n; index < 2n * evidenceCount; index++) readHeader(network, reader);
+  const flags = reader.readVarint();
+  requireCondition(flags % 2n === 1n, "the block with the bans ends no era");
+  const rulesVersion = (flags >> 2n) + ((flags >> 1n) & 1n);
+  requireCondition(rulesVersion <= 1n, `the rules version is ${rulesVersion}, expected 0 or 1`);
+  const banned = [];
+  for (const validator of network.validators) {
+    if (reader.readBool()) banned.push(validator);
+    reader.readBytes(2); // strikes, suspension
+  }
+  const blockId = computeHash(DOMAINS.block, reader.getBytesFrom(startOffset));
+  return { blockId, commitHash: reader.readHash(), banned, bannedWeight: rulesVersion === 0n ? 0n : sumWeight(banned) };
+}
+
+/**
+ * @param {Network} network
+ * @param {Buffer} attestation
+ * @returns {Claim[]}
+ */
+function parseClaims(network, attestation) {
+  const reader = new Reader("attestation", attestation);
+  const claims = [];
+  while (!reader.isAtEnd()) {
+    const claim = {
+      blockId: reader.readHash(), commitHash: reader.readHash(), levelCount: reader.readUnsigned(1),
+      quorum: reader.readUnsigned(8), members: reader.readBytes(Math.ceil(network.validators.length / 8)),
+    };
+    requireCondition(claim.levelCount >= 1n && claim.levelCount <= MAX_LEVEL_COUNT, `k is ${claim.levelCount}, expected 1 to 7`);
+    claims.push(claim);
+  }
+  return claims;
+}
+
+/**
+ * @param {Claim} claim
+ * @param {Header[]} headers
+ * @returns {bigint}
+ */
+function sumMemberWeight({ members }, headers) {
+  const memberHeaders = headers.filter(({ creator }) => (members.readUInt8(creator >> 3) >> (creator % 8)) & 1);
+  return sumWeight(memberHeaders.map((header) => header.validator));
+}
+
+/**
+ * @param {Network} network
+ * @param {Reader} reader
+ * @returns {SignedCommit}
+ */
+function verifySummitProof(network, reader) {
+  const commit = readCommit(reader);
+  const bans = reader.readBool() ? readBans(network, reader) : undefined;
+  const attestationLength = reader.readVarint();
+  requireCondition(attestationLength <= MAX_ATTESTATION_BYTES, `the attestation has ${attestationLength} bytes`);
+  const attestation = reader.readBytes(Number(attestationLength));
+  const proposal = readHeader(network, reader);
+  verifySignature(proposal);
+  const confirmations = readSignedHeaders(network, reader);
+
+  const claim = parseClaims(network, attestation).find(({ blockId }) => blockId.equals(commit.blockId));
+  requireCondition(claim && claim.commitHash.equals(commit.hash), "the attestation does not claim the commit");
+  const { era, eraId, phase } = proposal.body;
+  if (bans) {
+    const nextEraId = computeHash(DOMAINS.eraId, network.chainId, encodeUnsigned(8, era), bans.blockId, bans.commitHash);
+    requireCondition(nextEraId.equals(eraId), "the bans belong to another era");
+  }
+  requireCondition(phase === PHASES.proposal, `the proposal has phase ${phase}`);
+  const panoramaHash = computeHash(DOMAINS.confirmation, proposal.unitId, attestation);
+  for (const { creator, body } of confirmations) {
+    const confirms = body.phase === PHASES.confirmation && body.eraId.equals(eraId) && body.panoramaHash.equals(panoramaHash);
+    requireCondition(confirms && creator !== proposal.creator, `validator ${creator} does not confirm the proposal`);
+  }
+  for (const { creator, validator } of [proposal, ...confirmations]) {
+    requireCondition(!bans?.banned.includes(validator), `validator ${creator} is banned`);
+  }
+
+  const { totalWeight } = network;
+  const bannedWeight = bans?.bannedWeight ?? 0n;
+  const confirmingWeight = sumMemberWeight(claim, confirmations);
+  const quorum = findMinimum(claim.quorum, confirmingWeight + sumMemberWeight(claim, [proposal]));
+  requireQuorum(network, quorum);
+  const overlap = 2n * quorum + bannedWeight - totalWeight;
+  const thresholdPercent = findMinimum(
+    (100n * (bannedWeight + overlap - (overlap >> claim.levelCount))) / totalWeight,
+    (100n * (3n * (bannedWeight + quorum) - totalWeight)) / (3n * totalWeight),
+    (100n * (bannedWeight + confirmingWeight)) / totalWeight,
+  );
+  requireCondition(thresholdPercent >= 1n, "the threshold is below 1%");
+  return { commit, thresholdPercent };
+}
+
+/**
+ * @param {ProofFile} proof
+ * @param {Commit} commit
+ */
+function verifyPath(proof, commit) {
+  let index = parseInteger("index", proof.index);
+  requireCondition(parseInteger("height", proof.height) === commit.height, `the first commit has height ${commit.height}`);
+  requireCondition(index < commit.outcomeCount, `index is ${index}, expected less than ${commit.outcomeCount}`);
+  const outcomeNumber = OUTCOMES.findIndex((outcome) => outcome === proof.outcome) + 1;
+  requireCondition(outcomeNumber > 0, `outcome is none of ${OUTCOMES.join(", ")}`);
+  requireCondition(Array.isArray(proof.path), "path is not a list");
+  const path = new Reader("path", Buffer.concat(proof.path.map((hash) => parseHash("path", hash))));
+  let node = computeHash(DOMAINS.leaf, parseHash("id", proof.id), Buffer.of(outcomeNumber));
+  for (let lastIndex = commit.outcomeCount - 1n; lastIndex > 0n; lastIndex /= 2n) {
+    if (index % 2n === 1n) node = computeHash(DOMAINS.innerNode, path.readHash(), node);
+    else if (index < lastIndex) node = computeHash(DOMAINS.innerNode, node, path.readHash());
+    index /= 2n;
+  }
+  path.requireEnd();
+  const root = computeHash(DOMAINS.root, encodeUnsigned(4, commit.outcomeCount), node);
+  requireCondition(root.equals(commit.outcomeRoot), "the path does not lead to the commit's outcome_root");
+}
+
+/**
+ * Throws a VerificationError unless the id, outcome, height, index and transfer of proof are final.
+ * @param {Network} network
+ * @param {ProofFile} proof untrusted
+ * @returns {number} the threshold in percent
+ */
+export function verifyProof(network, proof) {
+  requireCondition(proof?.version === 1 || proof?.version === 2, "version is neither 1 nor 2");
+  requireCondition(parseHash("chain_id", proof.chain_id).equals(network.chainId), "chain_id is not that of the genesis");
+  const { transfer } = proof;
+  if (transfer) {
+    const id = computeHash(DOMAINS.transferId, network.chainId,
+      ...["sender", "recipient"].map((name) => parseHash(name, transfer[name])),
+      ...["amount", "nonce"].map((name) => encodeUnsigned(8, parseInteger(name, transfer[name]))));
+    requireCondition(id.equals(parseHash("id", proof.id)), "transfer does not hash to id");
+  }
+  requireCondition(!proof.certificate || !proof.summit_proof, "the file has both certificate and summit_proof");
+  const kind = proof.version === 1 ? "certificate" : "summit_proof";
+  const reader = new Reader(kind, parseHex(kind, proof[kind]));
+  const signed = kind === "certificate" ? verifyCertificate(network, reader) : verifySummitProof(network, reader);
+  reader.requireEnd();
+
+  requireCondition(Array.isArray(proof.commits), "commits is not a list");
+  let firstCommit = signed.commit;
+  for (const text of [...proof.commits].reverse()) {
+    const commitReader = new Reader("commit", parseHex("commit", text));
+    const commit = readCommit(commitReader);
+    commitReader.requireEnd();
+    const isLinked = commit.height + 1n === firstCommit.height && commit.hash.equals(firstCommit.previousHash);
+    requireCondition(isLinked, `the commit at height ${firstCommit.height} does not follow the one before it`);
+    firstCommit = commit;
+  }
+  verifyPath(proof, firstCommit);
+  return Number(signed.thresholdPercent);
+}

@@ -1,0 +1,74 @@
+import assert from "node:assert/strict";
+import { Buffer } from "node:buffer";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { URL } from "node:url";
+
+import { VerificationError } from "./encoding.js";
+import { OUTCOMES, parseGenesis, verifyProof } from "./proof.js";
+
+/** @param {string} name */
+function readVector(name) {
+  return JSON.parse(readFileSync(new URL(`../../internal/payments/proof/testdata/${name}.json`, import.meta.url), "utf8"));
+}
+
+/**
+ * Yields copies of a JSON value with one change each: a bit of each byte, a length, a number or the outcome.
+ * @param {unknown} value
+ * @returns {Generator<unknown>}
+ */
+function* generateMutations(value) {
+  if (typeof value === "number") {
+    yield* [value - 1, value + 1, value + 0.5, String(value), null];
+  } else if (typeof value === "string" && OUTCOMES.includes(value)) {
+    yield* OUTCOMES.filter((outcome) => outcome !== value);
+  } else if (typeof value === "string") {
+    yield* [value.slice(0, -2), `${value}00`, null];
+    for (let index = 0; index < value.length / 2; index++) {
+      const bytes = Buffer.from(value, "hex");
+      bytes.writeUInt8(bytes.readUInt8(index) ^ (1 << (index % 8)), index);
+      yield bytes.toString("hex");
+    }
+  } else if (Array.isArray(value)) {
+    yield [...value, "00".repeat(32)];
+    for (const [index, element] of value.entries()) {
+      const [before, after] = [value.slice(0, index), value.slice(index + 1)];
+      yield [...before, ...after];
+      for (const mutation of generateMutations(element)) yield [...before, mutation, ...after];
+    }
+  } else {
+    const fields = /** @type {Record<string, unknown>} */ (value);
+    for (const [name, field] of Object.entries(fields)) {
+      for (const mutation of generateMutations(field)) yield { ...fields, [name]: mutation };
+    }
+  }
+}
+
+const network = parseGenesis(readVector("genesis"));
+
+test("the genesis has the documented chain id", () => {
+  assert.equal(network.chainId.toString("hex"), "ef55166e926ec55d3c7b7a6d42b9d77496b1a893f332e9a12606573d6db96689");
+  const extended = readVector("genesis");
+  extended.parameters.fee = 1;
+  assert.throws(() => parseGenesis(extended), /unknown parameter fee/);
+});
+
+for (const [name, expectedThreshold] of Object.entries({ certificate: 48, summit: 32, "summit-bans": 47 })) {
+  test(`${name} is valid`, () => {
+    assert.equal(verifyProof(network, readVector(name)), expectedThreshold);
+    assert.equal(verifyProof(network, { ...readVector(name), transfer: undefined }), expectedThreshold);
+  });
+
+  test(`${name} needs a quorum`, () => {
+    assert.throws(() => verifyProof({ ...network, totalWeight: 2n * network.totalWeight }, readVector(name)), /no quorum/);
+  });
+
+  test(`every mutation of ${name} is invalid`, (context) => {
+    const mutations = [...generateMutations(readVector(name))];
+    assert.ok(mutations.length > 1000);
+    for (const mutation of mutations) {
+      assert.throws(() => verifyProof(network, /** @type {object} */ (mutation)), VerificationError, JSON.stringify(mutation));
+    }
+    context.diagnostic(`${mutations.length} mutations`);
+  });
+}
