@@ -1,4 +1,5 @@
 // Refreshes the overview in place, which keeps the scroll positions, the focus and the selection.
+export {};
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 4000;
@@ -74,5 +75,3 @@ for (;;) {
   await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
   if (!isPaused) await refreshPage();
 }
-
-export {};
