@@ -63,6 +63,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The node refuses {{ $value | humanize }} transfers a second as overloaded."
+      - alert: BulrushAPIBusy
+        expr: avg_over_time(bulrush_api_waiting_calls[5m]) > 4
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} {{ $labels.class }} calls wait for the API's CPU budget on average."
+      - alert: BulrushAPILimitReached
+        expr: rate(bulrush_api_limit_hits_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The API evicts or refuses clients at its limit of {{ $labels.limit }}."
+      - alert: BulrushLogLinesDropped
+        expr: increase(bulrush_dropped_log_lines_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The reader of the node's standard error is blocked or has exited."
       - alert: BulrushFsyncSlow
         expr: rate(bulrush_stage_seconds_sum{stage="fsync"}[5m]) / rate(bulrush_stage_seconds_count{stage="fsync"}[5m]) > 0.05
         for: 5m

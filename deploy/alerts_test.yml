@@ -36,3 +36,18 @@ tests:
           - {labels: '{alertname="BulrushCatchUpSlow",instance="behind"}', value: 1}
           - {labels: '{alertname="BulrushValidatorNotVoting",instance="validator"}', value: 1}
           - {labels: '{alertname="BulrushFaultyWeightHigh",instance="attacked"}', value: 1}
+  - name: the API alerts ignore a short burst
+    interval: 1m
+    input_series:
+      - {series: 'bulrush_api_waiting_calls{instance="loaded",class="bulk"}', values: 16x20}
+      - {series: 'bulrush_api_limit_hits_total{instance="loaded",limit="open_calls"}', values: 0+60x20}
+      - {series: 'bulrush_dropped_log_lines_total{instance="loaded"}', values: 0+1x20}
+      - {series: 'bulrush_api_waiting_calls{instance="burst",class="bulk"}', values: 0x12 900 0x7}
+      - {series: 'bulrush_api_limit_hits_total{instance="burst",limit="open_calls"}', values: 0x12 900x8}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="BulrushAPIBusy",instance="loaded"}', value: 1}
+          - {labels: '{alertname="BulrushAPILimitReached",instance="loaded"}', value: 1}
+          - {labels: '{alertname="BulrushLogLinesDropped",instance="loaded"}', value: 1}
