@@ -14,6 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
 const (
@@ -36,8 +37,8 @@ func (n *node) getCPUPercent() int {
 	return cmp.Or(n.home.Config.API.CPUPercent, observerCPUPercent)
 }
 
-// computeMaxConnections lowers api.max_connections to the file descriptors that storage and peers leave.
-func computeMaxConnections(opened *home.Home, logger *slog.Logger) (int, error) {
+// reserveDescriptors returns api.max_connections, lowered to the file descriptors that storage and peers leave.
+func reserveDescriptors(opened *home.Home, logger *slog.Logger) (int, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return 0, fmt.Errorf("read the limit on open files: %w", err)
@@ -53,7 +54,9 @@ func computeMaxConnections(opened *home.Home, logger *slog.Logger) (int, error) 
 		logger.Warn("the limit on open files lowers api.max_connections",
 			"open_files", limit.Cur, "max_connections", limit.Cur-reservedCount)
 	}
-	return int(min(configuredCount, limit.Cur-reservedCount)), nil
+	connectionCount := min(configuredCount, limit.Cur-reservedCount)
+	quota.GrowDescriptorTable(int(reservedCount + connectionCount))
+	return int(connectionCount), nil
 }
 
 // loadFaucet returns nil if the node has no faucet.

@@ -77,7 +77,7 @@ func (n *node) newAPIServer() (*http.Server, error) {
 	if n.genesisJSON, err = json.MarshalIndent(n.home.Genesis, "", "  "); err != nil {
 		return nil, err
 	}
-	maxConnections, connectionsErr := computeMaxConnections(n.home, n.logger)
+	maxConnections, connectionsErr := reserveDescriptors(n.home, n.logger)
 	faucet, faucetErr := loadFaucet(n.home)
 	tlsConfig, tlsErr := loadTLSConfig(n.home)
 	if err := errors.Join(connectionsErr, faucetErr, tlsErr); err != nil {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 )
 
@@ -54,6 +55,15 @@ func LimitConnections(server *http.Server, pool *Pool, acceptsPerSecond int) {
 		if lease, found := leases.LoadAndDelete(accepted); found {
 			lease.(*Lease).Release()
 		}
+	}
+}
+
+// GrowDescriptorTable prepares the process for descriptorCount open files. Each time that Linux
+// doubles the table, every thread that opens a file or a socket waits for an RCU grace period.
+func GrowDescriptorTable(descriptorCount int) {
+	// A failure only leaves the growth for later.
+	if highest, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, descriptorCount-1); err == nil {
+		_ = unix.Close(highest)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
@@ -52,13 +53,15 @@ func newExpensiveClients(run *record.Run, node, addressCount int) (clients []*ex
 // RunAPILoad runs the expensive clients of apiLoad during its interval. It records
 // an error for each node that accepted no attempt of one of the kinds.
 func RunAPILoad(ctx context.Context, run *record.Run, apiLoad scenario.APILoad, recorder *record.Recorder) {
+	shape := apiLoad.Fault.Load
+	// The measured clients share this process.
+	quota.GrowDescriptorTable(2 * len(apiLoad.Nodes) * (shape.JSONReaders + shape.IdleConnections + shape.UnreadStreams))
 	if !run.SleepUntil(ctx, apiLoad.Start) {
 		return
 	}
 	ctx, cancel := context.WithDeadline(ctx, run.Start.Add(apiLoad.End))
 	defer cancel()
 	var workers sync.WaitGroup
-	shape := apiLoad.Fault.Load
 	for _, kind := range []struct {
 		name        string
 		clientCount int
