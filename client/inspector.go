@@ -19,6 +19,8 @@ const (
 	// A connection is closed if it is silent for pingAfterIdle and then for pingTimeout after a ping.
 	pingAfterIdle = 5 * time.Second
 	pingTimeout   = 5 * time.Second
+	// maxFrameBytes lets a node send results and their proof in one write.
+	maxFrameBytes = 64 << 10
 	idleTimeout   = 90 * time.Second
 )
 
@@ -42,7 +44,7 @@ func NewInspector(config Config) (*Inspector, error) {
 		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: dialTimeout, IdleConnTimeout: idleTimeout,
 		// Without this limit, each concurrent first call would dial its own connection.
 		MaxConnsPerHost: 4,
-		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingAfterIdle, PingTimeout: pingTimeout},
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingAfterIdle, PingTimeout: pingTimeout, MaxReadFrameSize: maxFrameBytes},
 	}
 	// A node must not be able to direct the client to another host.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }

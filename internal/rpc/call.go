@@ -45,6 +45,9 @@ type call struct {
 	callLease, requestLease, responseLease *quota.Lease
 	body                                   requestBody
 	reading, writing                       ioTimer
+	// If joinsWrites is set, unsent collects the writes until Flush, so that they share one TCP segment.
+	joinsWrites bool
+	unsent      []byte
 
 	// mutex keeps other goroutines from using the response writer after finishCall.
 	mutex      sync.Mutex
@@ -152,6 +155,14 @@ func (c *call) WriteHeader(statusCode int) {
 
 // Write implements http.ResponseWriter.
 func (c *call) Write(data []byte) (int, error) {
+	if c.joinsWrites {
+		c.unsent = append(c.unsent, data...)
+		return len(data), nil
+	}
+	return c.writeData(data)
+}
+
+func (c *call) writeData(data []byte) (int, error) {
 	c.beginWrite()
 	defer c.endWrite()
 	// evictCall aborts only a write that has begun.
@@ -173,6 +184,13 @@ func (c *call) Write(data []byte) (int, error) {
 
 // Flush implements http.Flusher.
 func (c *call) Flush() {
+	if data := c.unsent; data != nil {
+		c.unsent = nil
+		if _, err := c.writeData(data); err != nil {
+			c.cancel(err)
+			return
+		}
+	}
 	c.beginWrite()
 	defer c.endWrite()
 	_ = http.NewResponseController(c.ResponseWriter).Flush() // The next Write reports the error.

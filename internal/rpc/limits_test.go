@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -139,6 +140,45 @@ func TestUnreadSubmissionResultsAreBounded(t *testing.T) {
 	})
 }
 
+// countingListener counts the writes of at least 1,000 bytes to its connections.
+type countingListener struct {
+	net.Listener
+	writeCount *atomic.Int64
+}
+
+type countingConnection struct {
+	net.Conn
+	writeCount *atomic.Int64
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	return countingConnection{accepted, l.writeCount}, err
+}
+
+func (c countingConnection) Write(data []byte) (int, error) {
+	if len(data) >= 1000 {
+		c.writeCount.Add(1)
+	}
+	return c.Conn.Write(data)
+}
+
+func TestResultMessageIsOneWrite(t *testing.T) {
+	ledger, writeCount := rpctest.NewChain(t, "test"), new(atomic.Int64)
+	handler, err := rpc.NewHandler(rpc.Config{Backend: largeBackend{ledger}, Network: ledger.Network})
+	testutil.RequireNoError(t, err)
+	server := &rpctest.Server{Server: httptest.NewUnstartedServer(handler), Handler: handler}
+	server.Config, server.Listener = handler.NewServer(handler, nil), countingListener{server.Listener, writeCount}
+	server.Start()
+	defer server.Stop()
+	stream := newGRPCClient(t, server).SubmitStream(t.Context())
+	// The results have 25 KB, like a summit proof of 300 validators.
+	testutil.RequireNoError(t, stream.Send(&bulrushv1.SubmitStreamRequest{Transfers: make([]byte, 12*transfer.Size)}))
+	if _, err := stream.Receive(); err != nil || writeCount.Load() != 1 {
+		t.Errorf("message took %d writes with error %v, expected 1", writeCount.Load(), err)
+	}
+}
+
 func TestBadBodiesGetShortErrors(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	server := ledger.StartServer(t, rpc.Config{Limits: rpc.Limits{IOTimeout: time.Second}})
@@ -183,7 +223,7 @@ func TestHealthAndReflection(t *testing.T) {
 }
 
 func newHTTP2Client(t *testing.T) *http.Client {
-	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReadFrameSize: 64 << 10}}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	t.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport}

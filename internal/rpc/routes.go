@@ -52,7 +52,7 @@ func newRoutes(methods *service, config *Config) http.Handler {
 		connect.WithCodec(jsonCodec{name: "json"}), connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
 		// Hashes and signatures do not compress, and compression would cost the node's CPU.
 		connect.WithCompression("gzip", nil, nil))
-	reflector := grpcreflect.NewStaticReflector(bulrushv1connect.BulrushServiceName)
+	reflector := grpcreflect.NewStaticReflector(bulrushv1connect.BulrushServiceName, grpchealth.HealthV1ServiceName)
 	routes := http.NewServeMux()
 	routes.Handle(bulrushv1connect.NewBulrushServiceHandler(methods, options))
 	routes.Handle(grpcreflect.NewHandlerV1(reflector, options))

@@ -217,6 +217,7 @@ func (s *service) writeResults(ctx context.Context, q *resultQueue, stream *subm
 
 func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error {
 	current := getCall(ctx)
+	current.joinsWrites = true
 	current.writerTask = current.handler.scheduler.NewTask(ctx, current.client, current.class)
 	queue := &resultQueue{
 		call: current, lease: current.handler.responseBytes.NewLease(current.client, current.class, current.evictCall),
