@@ -165,8 +165,12 @@ func ReadHeader(reader *codec.Reader, network *Network) *Header {
 func AppendHeaders(buffer []byte, headers []*Header) []byte {
 	buffer = codec.AppendCount(buffer, len(headers))
 	bodyIndexes := map[Hash]int{}
-	for _, header := range headers {
-		index, found := bodyIndexes[header.Body.Hash]
+	index := 0
+	for position, header := range headers {
+		found := position > 0 && header.Body == headers[position-1].Body
+		if !found {
+			index, found = bodyIndexes[header.Body.Hash]
+		}
 		if !found {
 			index = len(bodyIndexes)
 			bodyIndexes[header.Body.Hash] = index

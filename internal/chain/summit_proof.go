@@ -97,16 +97,19 @@ func (p *SummitProof) TrimSigners(validators *ValidatorSet, threshold Percent) *
 	return &trimmed
 }
 
-// SortByCreator sorts headers in ascending order of creator.
+// SortByCreator sorts headers in ascending order of creator, in linear time.
 func SortByCreator(headers []*Header) {
-	// Comparing integers reads each header only once.
-	original, keys := slices.Clone(headers), make([]uint64, len(headers))
-	for index, header := range headers {
-		keys[index] = uint64(header.Creator)<<32 | uint64(index)
+	var offsets [MaxValidators + 1]uint16
+	for _, header := range headers {
+		offsets[header.Creator+1]++
 	}
-	slices.Sort(keys)
-	for index, key := range keys {
-		headers[index] = original[uint32(key)]
+	for creator := range MaxValidators {
+		offsets[creator+1] += offsets[creator]
+	}
+	// With a constant capacity, the copy stays on the stack.
+	for _, header := range append(make([]*Header, 0, MaxValidators/2), headers...) {
+		headers[offsets[header.Creator]] = header
+		offsets[header.Creator]++
 	}
 }
 
