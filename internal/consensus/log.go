@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -25,6 +26,15 @@ const (
 type logState struct {
 	loggedUnitCount, loggedEvidenceCount int
 	loggedLatches                        [chain.MaxThreshold + 1]*dag.Block
+	// spareRecord is empty memory for the next record of units.
+	spareRecord []byte
+}
+
+// ReleaseRecord lets the core reuse the memory of one of Output.Records.
+func (c *Core) ReleaseRecord(record []byte) {
+	if cap(record) > cap(c.spareRecord) {
+		c.spareRecord = record[:0]
+	}
 }
 
 func (c *Core) markLogged() {
@@ -54,8 +64,14 @@ func (c *Core) appendUnitRecords() {
 		// Replay accepts each item before it resolves the next one.
 		isResolvable := func(*dag.Unit) bool { return true }
 		batch := c.buildColumnBatch(units[:unitCount], equivocators[:evidenceCount], c.forks.GetGrant, isResolvable)
-		record := make([]byte, 0, unitCount*chain.MinHeaderFieldsSize+len(batch)*chain.HeaderBodySize)
+		record := slices.Grow(c.spareRecord, unitCount*chain.MinHeaderFieldsSize+len(batch)*chain.HeaderBodySize)
+		c.spareRecord = nil
 		c.appendRecord(batch.Append(append(record, recordBatch)))
+		for _, item := range batch {
+			if item.Column != nil {
+				c.graph.ReleaseColumn(item.Column)
+			}
+		}
 		units, equivocators = units[unitCount:], equivocators[evidenceCount:]
 	}
 	c.markLogged()

@@ -250,6 +250,7 @@ func (r *Replica) advanceCore() bool {
 	}
 	for _, record := range output.Records {
 		r.log.Append(record)
+		r.core.ReleaseRecord(record)
 	}
 	r.core.RaiseFinalHeights(&r.finalHeights)
 	if output.MustSync || len(output.Evidence) != 0 || (!output.IsBlocking && r.finalHeights != r.syncedHeights) {

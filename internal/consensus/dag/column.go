@@ -78,9 +78,11 @@ func (c *Column) FillCandidate(candidate *Candidate, member *ColumnMember) {
 // BuildColumn returns the column of units, which have the body of template, distinct creators and
 // no window certificate to send.
 func (d *DAG) BuildColumn(template *Candidate, units []*Unit) *Column {
-	column := &Column{
-		Template: template, Creators: make([]byte, (d.Validators.Len()+7)/8),
-		Signatures: make([]byte, 0, len(units)*signatureSize),
+	column := &Column{Template: template, Creators: make([]byte, (d.Validators.Len()+7)/8)}
+	if 2*len(units) < d.Validators.Len() {
+		column.Signatures = make([]byte, 0, len(units)*signatureSize)
+	} else {
+		column.Signatures, d.spareSignatures = slices.Grow(d.spareSignatures, len(units)*signatureSize), nil
 	}
 	unitsByCreator := make([]*Unit, d.Validators.Len())
 	for _, unit := range units {
@@ -99,6 +101,14 @@ func (d *DAG) BuildColumn(template *Candidate, units []*Unit) *Column {
 	return column
 }
 
+// ReleaseColumn lets BuildColumn reuse the memory of one of its results.
+func (d *DAG) ReleaseColumn(column *Column) {
+	if cap(column.Signatures) > cap(d.spareSignatures) {
+		d.spareSignatures = column.Signatures[:0]
+	}
+	column.Signatures = nil
+}
+
 // ResolveColumn sets column.Members to the units that the DAG does not hold. It returns false if
 // the DAG lacks the proposal. The ids depend only on the column and on the signed panorama of the
 // proposal, so a signature that fails for one of them is the fault of the sender.
@@ -108,7 +118,8 @@ func (d *DAG) ResolveColumn(column *Column) bool {
 	if proposal == nil {
 		return false
 	}
-	members, ids := d.listMembers(column, proposal.Panorama), make([]chain.Hash, column.CountUnits())
+	d.idBuffer = slices.Grow(d.idBuffer, column.CountUnits())
+	members, ids := d.listMembers(column, proposal.Panorama), d.idBuffer[:column.CountUnits()]
 	bodyHash := &column.Template.Header.Body.Hash
 	shabatch.HashMessages(ids, chain.UnitIDPreimageSize, func(index int, preimage []byte) {
 		member := &members[index]

@@ -83,6 +83,9 @@ type DAG struct {
 	citedGroups citedGroups
 	// supportBuffer is reused by each evaluation of a majority block.
 	supportBuffer []blockSupport
+	// idBuffer is reused by ResolveColumn, and spareSignatures by BuildColumn. Both have length 0.
+	idBuffer        []chain.Hash
+	spareSignatures []byte
 }
 
 // New returns the empty DAG of the era that begins at start.
