@@ -60,7 +60,7 @@ func (p *Payload) Release() {
 }
 
 // minRecycledEntries is the capacity from which entries are worth recycling.
-const minRecycledEntries = 256
+const minRecycledEntries = 32
 
 var entryBuffers sync.Pool
 
@@ -73,7 +73,7 @@ func allocateEntries(count int) []Entry {
 		return (*buffer)[:count]
 	}
 	// The spare capacity lets the buffer serve the next blocks, whose sizes vary.
-	return make([]Entry, count, count+count/8)
+	return make([]Entry, count, count+count/8+4*minRecycledEntries)
 }
 
 // signatureBatch is the reusable memory of ValidatePayload.
