@@ -6,11 +6,16 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
+const filterBitsPerSlot = 4
+
 // changeSet holds the accounts that one block changed or created.
 type changeSet struct {
 	hasher indexHasher
 	// slots is a table with linear probing. A slot holds a position in indexes plus 1, or 0.
-	slots   []uint32
+	slots []uint32
+	// filter has filterBitsPerSlot bits per slot, and the bit of each index is set. Most searches
+	// fail and end here, in an eighth of the memory.
+	filter  []byte
 	indexes []AccountIndex
 	records []record
 
@@ -20,13 +25,20 @@ type changeSet struct {
 
 // resetChanges empties the set and makes room for the accounts of entryCount transfers.
 func (c *changeSet) resetChanges(entryCount int) {
-	// The table is at most a quarter full, because descendants mostly search it without success.
-	slotCount := 8*entryCount + 1
+	// The table is at most half full.
+	slotCount := 4*entryCount + 1
+	filterSize := slotCount*filterBitsPerSlot/8 + 1
 	*c = changeSet{
 		hasher: newIndexHasher(), slots: slices.Grow(c.slots[:0], slotCount)[:slotCount],
-		indexes: c.indexes[:0], records: c.records[:0],
+		filter: slices.Grow(c.filter[:0], filterSize)[:filterSize], indexes: c.indexes[:0], records: c.records[:0],
 	}
 	clear(c.slots)
+	clear(c.filter)
+}
+
+func (c *changeSet) getFilterBit(index AccountIndex) (bits *byte, mask byte) {
+	position := uint(c.hasher.getFirstPosition(index, 8*len(c.filter)))
+	return &c.filter[position/8], 1 << (position % 8)
 }
 
 // probeSlots returns the slot of index, or the empty slot for inserting it.
@@ -42,6 +54,9 @@ func (c *changeSet) probeSlots(index AccountIndex) *uint32 {
 }
 
 func (c *changeSet) getRecord(index AccountIndex) (record, bool) {
+	if bits, mask := c.getFilterBit(index); *bits&mask == 0 {
+		return record{}, false
+	}
 	if slot := *c.probeSlots(index); slot != 0 {
 		return c.records[slot-1], true
 	}
@@ -53,6 +68,8 @@ func (c *changeSet) setRecord(index AccountIndex, value record) {
 	if *slot == 0 {
 		c.indexes, c.records = append(c.indexes, index), append(c.records, value)
 		*slot = uint32(len(c.indexes))
+		bits, mask := c.getFilterBit(index)
+		*bits |= mask
 	}
 	c.records[*slot-1] = value
 }
