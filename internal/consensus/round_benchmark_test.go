@@ -226,7 +226,9 @@ func handleRound(t testing.TB, core *Core, verifier chain.Verifier, leader chain
 	core.Handle(now, verified[0])
 	endStep()
 	output := advanceUntilUnblocked(core, now)
-	advanceUntilUnblocked(core, now)
+	for _, record := range append(output.Records, advanceUntilUnblocked(core, now).Records...) {
+		core.ReleaseRecord(record)
+	}
 	endStep()
 	if decodeErr != nil || screenErr != nil || len(output.Penalties) != 0 || !output.MustSync {
 		t.Fatalf("round %d was not confirmed: errors %v and %v, penalties %v", core.round, decodeErr, screenErr, output.Penalties)
