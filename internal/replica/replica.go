@@ -101,6 +101,7 @@ type Replica struct {
 	payloadState
 	jobState
 	reportState
+	certificateState
 	observerState
 	recoveryState
 	subscriptionState
@@ -160,7 +161,7 @@ func (r *Replica) Close() error {
 	if r.log == nil {
 		return nil
 	}
-	return r.log.Close()
+	return errors.Join(r.saveCertificate(), r.log.Close())
 }
 
 // HandleConnected tells the replica that a connection to peer was established.
@@ -205,6 +206,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.sendResponses()
 		r.advanceSubscription()
 		r.trackProgress()
+		r.saveDueCertificate()
 	}
 	if r.err == nil {
 		r.deadline = min(r.deadline, r.aggregator.SendDue(now, r.sendEncoded))
@@ -297,7 +299,7 @@ func (r *Replica) sendOutput(output *consensus.Output) {
 		r.addEvidence(evidence)
 	}
 	for _, certificate := range output.Certificates {
-		r.recordFailure(r.config.Store.SetCertificate(certificate))
+		r.cacheCertificate(certificate)
 	}
 	r.newCertificates = append(r.newCertificates, output.Certificates...)
 	r.newSummitProofs = append(r.newSummitProofs, output.SummitProofs...)
