@@ -25,7 +25,7 @@ func NewReader(encoded []byte) *Reader { return &Reader{remaining: encoded} }
 // Failf records a failure unless one is already recorded.
 func (r *Reader) Failf(format string, arguments ...any) {
 	if r.err == nil {
-		r.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
+		r.err = fmt.Errorf("%w: %w", ErrMalformed, fmt.Errorf(format, arguments...))
 		r.remaining = nil
 	}
 }

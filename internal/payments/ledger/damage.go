@@ -23,9 +23,16 @@ func (l *Ledger) detectDamage(read func() error) error {
 	return err
 }
 
+var errOtherChain = errors.New("manifest is for another chain")
+
 // recordDamage returns the first damage that was found, with its repair.
 func (l *Ledger) recordDamage(err error) error {
-	err = fmt.Errorf("%w; remove the directory %s to rebuild the ledger from genesis and peers", err, l.config.Directory)
+	repair := fmt.Sprintf("remove the directory %s to rebuild the ledger from genesis and peers", l.config.Directory)
+	if errors.Is(err, errOtherChain) {
+		repair = "if genesis.json was replaced or edited, restore it, and give a new chain a new home; " +
+			"otherwise " + repair
+	}
+	err = fmt.Errorf("%w; %s", err, repair)
 	l.damage.CompareAndSwap(nil, &err)
 	return *l.damage.Load()
 }

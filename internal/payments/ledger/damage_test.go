@@ -123,6 +123,7 @@ func TestOpenDetectsDamagedFiles(t *testing.T) {
 	otherChain.FS = source.config.FS
 	otherChain.Network.ChainID[0]++
 	requireCorrupt(otherChain, "expected chain")
+	requireCorrupt(otherChain, "if genesis.json was replaced or edited, restore it")
 	blocks.checkState(t, openTestLedger(t, source.config, source.limits))
 }
 

@@ -67,9 +67,11 @@ func (s *store) readManifestHeader(reader *codec.Reader, height chain.Height) *m
 	m.geometry = s.limits.getGeometry(AccountIndex(reader.ReadUint32()))
 	m.checkpointAccountCount = AccountIndex(reader.ReadUint32())
 	m.checkpointSnapshotHeight = chain.Height(reader.ReadUint64())
-	if m.chainID != s.chainID || m.commit.Height != height {
-		reader.Failf("manifest is for chain %s at height %d, expected chain %s at height %d",
-			m.chainID, m.commit.Height, s.chainID, height)
+	if m.chainID != s.chainID {
+		reader.Failf("%w: %s, expected chain %s", errOtherChain, m.chainID, s.chainID)
+	}
+	if m.commit.Height != height {
+		reader.Failf("manifest is for height %d, expected %d", m.commit.Height, height)
 	}
 	if m.accountCount == 0 || m.accountCount > s.limits.maxAccounts || m.checkpointAccountCount > m.accountCount {
 		reader.Failf("manifest has %d accounts, and %d at the last checkpoint", m.accountCount, m.checkpointAccountCount)
