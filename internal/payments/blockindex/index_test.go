@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 const (
@@ -245,6 +247,19 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 		}
 		fileSystem.Restart()
 		checkLookups(t, openIndex(t, store.getConfig(fileSystem, 1<<30)), store)
+	}
+}
+
+func TestRemovedDirectoryIsCreatedAgain(t *testing.T) {
+	store := newFakeStore(100, 1, 0)
+	config := store.getConfig(storage.OSFS{}, pageSize)
+	config.Directory = t.TempDir()
+	index := openIndex(t, config)
+	testutil.RequireNoError(t, os.Remove(config.Directory))
+	store.last.Store(20)
+	checkLookups(t, index, store)
+	if stats := index.GetStats(); stats.ErrorCount != 0 || stats.SegmentCount == 0 {
+		t.Errorf("stats are %+v, expected segments and no error", stats)
 	}
 }
 

@@ -233,6 +233,10 @@ func iterateMerged(segments []*segment) iter.Seq2[uint64, error] {
 func writeSegment(fileSystem storage.FS, directory string, checksumSeed uint32, header segmentHeader, entries iter.Seq2[uint64, error], afterWrite func() error) (*segment, error) {
 	path := filepath.Join(directory, fmt.Sprintf("%020d-%020d%s", header.first, header.end-1, segmentSuffix))
 	temporaryPath := path + ".tmp"
+	// An operator may have removed the directory of a running node.
+	if err := fileSystem.CreateDirectory(directory); err != nil {
+		return nil, err
+	}
 	file, err := fileSystem.Create(temporaryPath)
 	if err != nil {
 		return nil, err
