@@ -45,7 +45,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		switch decision.Verdict {
 		case mempool.VerdictRefused:
 			addResult(index, decision.ID, api.StatusRefused, decision.Reason)
-		case mempool.VerdictRefusedAfterExpiry:
+		case mempool.VerdictUnknown:
 			addResult(index, decision.ID, api.StatusUnknown, decision.Reason)
 		case mempool.VerdictConsumed:
 			consumedIndexes = append(consumedIndexes, index)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -86,6 +87,20 @@ func TestTakenTransferIsNeverRefused(t *testing.T) {
 	node.appendOwnBlock()
 	node.reportFinal(33)
 	pending.expectResult(api.StatusFinal, "")
+}
+
+func TestNodeWithADamagedLedgerDoesNotRefuseAPaidTransfer(t *testing.T) {
+	node := newTestNode(t, false)
+	paid := pooltest.NewTransfer(1, 0, 1, 0)
+	node.appendTransfers(paid)
+	node.reportFinal(33)
+	// The ledger is in an earlier temporary directory of this test.
+	paths, _ := filepath.Glob(filepath.Join(t.TempDir(), "../*/base-*"))
+	node.checkError(os.Truncate(paths[0], 0))
+	if _, err := node.config.Ledger.GetAccount(pooltest.NewTransfer(2, 0, 1, 0).Sender); err == nil {
+		t.Fatal("the ledger has not detected the truncation")
+	}
+	node.submitTransfers(33, paid).expectResult(api.StatusUnknown, api.ReasonHalted)
 }
 
 func TestExpiredTransferIsUnknown(t *testing.T) {

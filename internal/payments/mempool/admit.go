@@ -25,9 +25,9 @@ const (
 	VerdictConsumed
 	// VerdictRefused means that the pool does not hold the transfer.
 	VerdictRefused
-	// VerdictRefusedAfterExpiry is VerdictRefused for a transfer that the pool held
-	// before, and that may therefore still become final.
-	VerdictRefusedAfterExpiry
+	// VerdictUnknown is VerdictRefused for a transfer that may be or become final:
+	// the pool held it before, or the ledger is damaged.
+	VerdictUnknown
 )
 
 // Decision is the answer for one transfer.
@@ -185,7 +185,7 @@ func (a *admission) decideAll() (undecidedCount int) {
 		case offered.Verdict == VerdictQueued && a.OnQueued != nil:
 			a.OnQueued(offered.index, offered.ID)
 		case offered.Verdict == VerdictRefused && pool.hasExpired(offered.ID):
-			offered.Verdict = VerdictRefusedAfterExpiry
+			offered.Verdict = VerdictUnknown
 		}
 	}
 	if pool.unlockAndPublishCount() && pool.config.OnPending != nil {
@@ -205,6 +205,8 @@ func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
 		return VerdictRefused, api.ReasonInvalidTransfer
 	case offered.Nonce < account.Nonce:
 		return VerdictConsumed, ""
+	case a.closedReason == api.ReasonHalted:
+		return VerdictUnknown, a.closedReason
 	case offered.Reason != "":
 		return VerdictRefused, offered.Reason
 	case sigverify.IsSmallOrder(offered.Sender):

@@ -158,8 +158,8 @@ func TestOnlyTransfersBehindAGapExpire(t *testing.T) {
 		t.Fatalf("removals are %v, expected only the expiry of the early transfer", c.removals[0])
 	}
 	resubmitted := c.pools[0].Admit(Submission{Transfers: []transfer.Transfer{early}, RefusalReason: api.ReasonNoQuorum})
-	if resubmitted[0].Verdict != VerdictRefusedAfterExpiry {
-		t.Errorf("the resubmission has verdict %d, expected %d", resubmitted[0].Verdict, VerdictRefusedAfterExpiry)
+	if resubmitted[0].Verdict != VerdictUnknown {
+		t.Errorf("the resubmission has verdict %d, expected %d", resubmitted[0].Verdict, VerdictUnknown)
 	}
 	c.runRounds(pipelineDepth + 1)
 	c.checkEmpty()
