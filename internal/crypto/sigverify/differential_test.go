@@ -29,6 +29,14 @@ func runOnAllPaths(t *testing.T, test func(t *testing.T, verifier chain.Verifier
 	t.Run("ifma with a key table", func(t *testing.T) { test(t, requireTableVerifier(t)) })
 }
 
+// listVerifiers returns the implementations that this processor supports.
+func listVerifiers(t testing.TB) []chain.Verifier {
+	if ifma.GetBatchFunction() == nil {
+		return []chain.Verifier{NewPortable()}
+	}
+	return []chain.Verifier{requireVectorVerifier(t), requireTableVerifier(t), NewPortable()}
+}
+
 func requireVectorVerifier(t testing.TB) chain.Verifier {
 	if ifma.GetBatchFunction() == nil {
 		t.Skip("the processor has no AVX-512 IFMA")
@@ -181,7 +189,7 @@ func expectVerdict(t testing.TB, verifier chain.Verifier, expected bool, checks 
 
 // Each signature is judged alone, mutated, in a valid batch, and with one mutation per batch.
 func TestRandomSignaturesAgree(t *testing.T) {
-	verifiers := []chain.Verifier{requireVectorVerifier(t), requireTableVerifier(t), NewPortable()}
+	verifiers := listVerifiers(t)
 	workerCount := max(4, min(runtime.GOMAXPROCS(0)/2, *caseCount/1000))
 	for worker := range workerCount {
 		t.Run(fmt.Sprint("seed", worker), func(t *testing.T) {
@@ -269,8 +277,7 @@ func TestCancellingErrorsAreRejected(t *testing.T) {
 }
 
 func FuzzVerifiersAgree(f *testing.F) {
-	verifiers, g := []chain.Verifier{requireVectorVerifier(f), requireTableVerifier(f), NewPortable()},
-		newCaseGenerator(0)
+	verifiers, g := listVerifiers(f), newCaseGenerator(0)
 	companions := g.drawValidChecks(20)
 	for index, check := range companions {
 		f.Add(slices.Concat(check.Key[:], check.Signature[:], check.Message), uint8(index))

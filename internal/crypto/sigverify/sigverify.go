@@ -43,7 +43,7 @@ func New(validatorKeys ...chain.PublicKey) chain.Verifier {
 	return &verifier{minPartSize: 256, verifyBatch: func(checks []chain.SignatureCheck) bool {
 		// One signature cannot fill the lanes, and the library is faster for a key without a table.
 		if len(checks) == 1 && !slices.Contains(validatorKeys, *checks[0].Key) {
-			return verifyPortable(checks)
+			return verifySignature(checks[0])
 		}
 		return verifyVector(checks)
 	}}

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -93,14 +94,17 @@ func BenchmarkVerifyAll(b *testing.B) {
 	for _, name := range strings.Fields("1 2 4 16 64 300 1000 1500 8000 400-zipf 1500-zipf 8000-zipf") {
 		size, chooseKey := 0, chooseDistinctKey
 		_, _ = fmt.Sscanf(name, "%d", &size)
+		checkCount := size
 		if strings.HasSuffix(name, "zipf") {
+			// The batches differ, so that a rare key has left the key cache when it returns.
+			checkCount = 120_000
 			chooseKey = func(int) uint64 { return zipf.Uint64() }
 		}
-		checks := signMessages(size, chooseKey)
+		getChecks := sync.OnceValue(func() []chain.SignatureCheck { return signMessages(checkCount, chooseKey) })
 		verifiers := []chain.Verifier{NewPortable(), New()}
-		if size <= chain.MaxValidators {
+		if checkCount <= chain.MaxValidators {
 			var fixedKeys []chain.PublicKey
-			for _, check := range checks {
+			for _, check := range getChecks() {
 				fixedKeys = append(fixedKeys, *check.Key)
 			}
 			verifiers = append(verifiers, New(fixedKeys...))
@@ -108,9 +112,10 @@ func BenchmarkVerifyAll(b *testing.B) {
 		for index, verifier := range verifiers {
 			b.Run(name+"/"+[]string{portableName, GetImplementationName(), "key-table"}[index], func(b *testing.B) {
 				b.ReportAllocs()
-				verifier.VerifyAll(checks) // The first call builds the table.
-				for b.Loop() {
-					if !verifier.VerifyAll(checks) {
+				checks := getChecks()
+				verifier.VerifyAll(checks) // The first call builds the table and fills the cache.
+				for offset := 0; b.Loop(); offset = (offset + size) % checkCount {
+					if !verifier.VerifyAll(checks[offset:][:size]) {
 						b.Fatal("a valid batch is rejected")
 					}
 				}
