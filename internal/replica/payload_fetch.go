@@ -12,7 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// requestPayload keeps the request for the payload of block open until the next Advance.
+// requestPayload keeps the request for the payload of block open until the next call of runTasks.
 func (r *Replica) requestPayload(block *dag.Block, entry *payloadEntry) {
 	r.missingPayloads = append(r.missingPayloads, block.ID)
 	r.peers.Payloads.AddRequest(block.ID, entry.requestAt)
@@ -23,9 +23,8 @@ func (r *Replica) requestPayloads() {
 	payloads := r.peers.Payloads
 	payloads.RemoveRequests(func(id chain.Hash) bool {
 		entry := r.payloads[id]
-		return entry == nil || entry.encoded != nil || !slices.Contains(r.missingPayloads, id)
+		return !r.isRunning || entry == nil || entry.encoded != nil || !slices.Contains(r.missingPayloads, id)
 	})
-	r.missingPayloads = r.missingPayloads[:0]
 	due, deadline := payloads.TakeDueRequests(r.now, func(id chain.Hash, peer transport.PeerID) requester.Rank {
 		return r.core.RankVoter(r.core.GetDAG().FindBlock(id), chain.ValidatorIndex(peer))
 	})

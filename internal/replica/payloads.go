@@ -47,7 +47,7 @@ type payloadOffer struct {
 type payloadState struct {
 	payloads map[chain.Hash]*payloadEntry
 	offers   []payloadOffer
-	// missingPayloads lists the blocks whose payload the core has needed during this Advance.
+	// missingPayloads lists the blocks whose payload the last tasks of the core have needed.
 	missingPayloads []chain.Hash
 	// built is the payload of this node's proposal in builtRound, until it is logged.
 	built      application.Payload

@@ -29,6 +29,7 @@ func (h host) IsConnected(validator chain.ValidatorIndex) bool { return h.isConn
 func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 	var unchecked []*payloadEntry
 	hasProgress := false
+	r.missingPayloads = r.missingPayloads[:0]
 	for _, block := range tasks.Payloads {
 		if entry := r.acquirePayload(block); entry.needsCheck() {
 			unchecked = append(unchecked, entry)
