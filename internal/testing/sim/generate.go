@@ -100,6 +100,10 @@ func GenerateNetwork(seed uint64, validatorCount int) *Scenario {
 		scenario.Nodes[source.IntN(len(scenario.Nodes))].IsArchive = true
 	}
 	scenario.MaxJobDelay = pickOne(source, 0, 200*time.Microsecond, 3*time.Millisecond)
+	if source.IntN(8) == 0 {
+		// The first era change then activates the next rules version.
+		scenario.Parameters.Rules = chain.RulesVersion0
+	}
 	return scenario
 }
 
