@@ -103,6 +103,36 @@ We had judged these from reading. Two of them broke a promise once an attacker w
 | Silent validators get most probes and can raise the network delay. | Only the fix was run: 40 of 300 such validators set the delay for under 5% of the time. | After a slow response, two of three probes go to validators drawn by weight, and the delay needs four samples. |
 | Forks from separate responses each keep their own links. | By calculation 16 MB per equivocator, if a page arrives one unit at a time. | One branch per tip. |
 
+## Third review
+
+A model that wrote none of the code read `chain`, `consensus` and `replica` with their subpackages after the redesign, against the rules: shared bodies and columns, the bitmap detector,
+ban credit, summit proofs and their check in the client, speculation, signature checks after the vote, rules versions, leader scoring, jobs, abstention, catch-up and aggregation.
+It also read the log, the block store, most of the mesh and the pool, and the ledger's execution, flush, restore and migration.
+It found no departure from a rule of validity, finality or admission. Every defect lay between two parts that were written separately. Each but the last has a test that failed before the fix.
+
+### Defects fixed
+
+| defect | evidence | fix |
+| --- | --- | --- |
+| A peer's checkpoint that had waited for a job started another job in the middle of a step. Catch-up and the start-up then ran beside it. | With the same checkpoint from catch-up, the node panicked. | Only an output of the core starts a job on the worker. |
+| `rebuild-signing-state` could append to the log while the worker synced it. | It wrote during a job. That this can drop the rebuilt units and keep the permission to sign was argued, not reproduced. | It waits for the job. |
+| A finished broadcast kept its header, which since the receivers' groups can take 19 KB at 300 validators, outside every byte limit. | 4,958 bytes per root at 70 validators. By calculation 100 MB for 40 of 300, and 2 GB for 133 of 1,000. | It keeps the header's hash. |
+| An unused payload kept its whole message, which a leader can pad. | One byte retained 4 MiB, and 16 offers are kept. | The payload is copied. |
+| Shards bypassed the limit on deferred events, so decoded broadcasts accumulated for as long as a job hung. | Messages were still accepted after 4 MiB. | Shards count toward it. |
+| A void block is on time and of the usual size, so its proposer got no complaint. The next leader takes its entries as ordered, and could get one for a small payload. | The block three rounds later had no complaint of it. | A block that drops every entry is a poor turn, and its child's payload is not judged. |
+| A step that ended in a sync closed all payload requests. | The next step sent the request again. | Only the core's next list of tasks closes one. |
+| An origin names the collector, which charges the aggregates to the aggregator. | By calculation, 40 origins exceeded the read limit on every honest connection of one victim. | A token bucket per collector. |
+
+The simulator missed the panic although it runs jobs on a worker: two messages must arrive within one job, at a validator that has paused its broadcasts.
+
+### No defect found
+
+- **Rules versions and slow jobs.** No campaign had started under version 0, or had jobs of over 3 ms. 9,200 fault and 9,200 attack scenarios, half from version 0 and three-quarters with jobs of up to 15 ms, broke no promise. In two, an attacker had no effect.
+  One generated network in eight now starts under version 0.
+- **Void blocks** in replay, catch-up, backfill and roll-forward. These were read; the simulator runs them with its own application, not with the ledger.
+
+Not read: `rpc`, the verifier, the account files' formats and merges, and the client apart from its proofs.
+
 ## Left open
 
 These come from reading and were not measured.
@@ -113,3 +143,7 @@ These come from reading and were not measured.
 - No test cuts the power of a real disk at chosen points. The crash tests assume that a torn write leaves the other bytes of its sector intact.
 - Window certificates cost up to 1.7 MB per validator, or 68 MB for 40 colluders, in an era in which every second round times out.
 - Incomplete broadcasts of distant rounds can hold 48 MiB, until the limit is exceeded or the era ends.
+- Hostile validators can fill the 16 MiB for incomplete live messages within their byte rates: 40 of them with 410 KB each for 3 s. A message of over half that size then waits,
+  and a connection with a larger one in transit can be closed for it. Only the direct copy of a nearly full block is that large; shards and units are not.
+- A leader names the relays of its broadcast, also for distant rounds. Hostile leaders can so give any honest relay the worst score, which raises their own share of relays by half.
+- A leader can fill its block with valid transfers of its own, and then gets no complaint for leaving out all others.
