@@ -33,6 +33,7 @@ const KNOWN_PARAMETERS = [...Object.keys(PARAMETER_BYTE_COUNTS), "rules_version"
 const PHASES = { proposal: 0n, confirmation: 1n, witness: 2n };
 const MAX_SEQUENCE = 2n ** 24n;
 const MAX_ATTESTATION_BYTES = 1536n;
+const MAX_COMPLAINT_COUNT = 32n;
 const MAX_EVIDENCE_COUNT = 4n;
 const MAX_LEVEL_COUNT = 7n;
 
@@ -203,6 +204,11 @@ function readBans(network, reader) {
   for (const validator of network.validators) {
     if (reader.readBool()) banned.push(validator);
     reader.readBytes(2); // strikes, suspension
+  }
+  if (flags >> 2n === 1n) {
+    const complaintCount = reader.readVarint();
+    requireCondition(complaintCount <= MAX_COMPLAINT_COUNT, `complaint_count is ${complaintCount}, expected at most 32`);
+    reader.readBytes(Number(complaintCount));
   }
   const blockId = computeHash(DOMAINS.block, reader.getBytesFrom(startOffset));
   return { blockId, commitHash: reader.readHash(), banned, bannedWeight: rulesVersion === 0n ? 0n : sumWeight(banned) };
