@@ -139,6 +139,9 @@ func (p *Pool) refreshQueues(unexecuted []application.Payload) {
 			p.setExpectedNonce(queue, queue.scannedNonce)
 		} else if p.round-queue.progressRound >= ParkRounds && queue.entries[0].Nonce > queue.expectedNonce {
 			p.setParked(queue, true)
+			if queue.isParkedBehindRefusal() {
+				p.expiryRound = p.round
+			}
 		}
 	}
 }
