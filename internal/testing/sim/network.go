@@ -78,6 +78,8 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 		e.delayedCount++
 		receiver.delayedCount++
 	}
+	delay += e.spec.SlowLink.scheduleMessage(run, &e.slowUplinkFreeAt, len(message)+framingBytes)
+	delay += receiver.spec.SlowLink.scheduleMessage(run, &receiver.slowDownlinkFreeAt, len(message)+framingBytes)
 	outgoing.lastArrivals[lane] = max(outgoing.lastArrivals[lane], e.uplinkFreeAt[lane]+delay)
 	run.scheduleEvent(outgoing.lastArrivals[lane], event{node: receiver, message: message, sentAt: run.now, sender: e.id, id: outgoing.connectionID})
 	if lane == transport.LaneBulk {

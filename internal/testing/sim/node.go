@@ -52,6 +52,8 @@ type node struct {
 	sendDelay    time.Duration
 	extraDelay   time.Duration
 	delayedCount int
+	// The directions of spec.SlowLink are busy until these times.
+	slowUplinkFreeAt, slowDownlinkFreeAt time.Duration
 
 	// extraJobDelay is added to the duration of each job.
 	extraJobDelay time.Duration

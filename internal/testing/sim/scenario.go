@@ -61,6 +61,8 @@ type NodeSpec struct {
 	Latency   time.Duration
 	Bandwidth int64
 	Site      int
+	// SlowLink may be nil.
+	SlowLink *SlowLink
 	// DiskCap is the limit of its block store.
 	DiskCap int64
 	// IsArchive makes the node keep every block, and fetch those that it lacks.
