@@ -35,7 +35,9 @@ func (c *Core) receiveBatch(peer chain.ValidatorIndex, batch wire.Batch, origin 
 	defer c.retryUnblocked()
 	for _, item := range batch {
 		switch {
-		case item.Evidence != nil && origin == sourceDirect:
+		case item.Evidence != nil && (origin == sourceDirect || (origin == sourceBundle && grants == nil)):
+			// A bundle can overtake one with the equivocator's last unit. The first unit that needs
+			// the evidence, and nothing else, has it recorded.
 			c.addSuspect(item.Evidence)
 		case item.Evidence != nil && origin == sourceBundle:
 			c.receiveEarlyEvidence(item.Evidence)

@@ -134,6 +134,8 @@ func (d *DAG) GetCitations(panorama *Panorama) *Citations {
 func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
 	panorama := &Panorama{entries: citations.Entries}
 	explicit := citations.IDs
+	// A missing unit is reported first, because it may cite a unit that the evidence would keep out.
+	var missingEvidence error
 	d.hasher.Reset()
 	d.resetGroups()
 	for index, entry := range citations.Entries {
@@ -147,6 +149,10 @@ func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
 			d.hasher.AddEmpty(entry)
 			continue
 		case entry == Faulty:
+			if missingEvidence == nil {
+				missingEvidence = &MissingError{Validator: validator, Entry: Faulty}
+			}
+			continue
 		case len(explicit) != 0 && explicit[0].Validator == validator:
 			unit, explicit = d.FindUnit(validator, uint32(entry-1), explicit[0].ID), explicit[1:]
 		case int(entry) <= len(d.chains[index]):
@@ -160,6 +166,9 @@ func (d *DAG) Resolve(citations *Citations) (*Panorama, error) {
 		}
 		d.hasher.AddUnit(&unit.ID)
 		d.addToGroup(unit.checkedBody, d.Validators.Weights[index])
+	}
+	if missingEvidence != nil {
+		return nil, missingEvidence
 	}
 	panorama.Hash = d.hasher.ComputeHash()
 	if stored := d.panoramas[panorama.Hash]; stored != nil {
