@@ -60,6 +60,12 @@ func (c *Core) DropMessage(peer chain.ValidatorIndex, message wire.Message) (has
 	return true
 }
 
+// ReduceBundle removes all but the last unit from bundle, and charges leader for the decoding of the rest.
+func (c *Core) ReduceBundle(leader chain.ValidatorIndex, bundle *wire.Proposal) {
+	c.config.Peers.Work.ChargeDropped(c.now, leader, len(bundle.Batch)/duplicatesPerToken)
+	bundle.Batch, bundle.Payload = bundle.Batch[len(bundle.Batch)-1:], nil
+}
+
 // isBundleAwaited reports whether bundle is the first for its slot from a leader that the node may follow now or next.
 func (c *Core) isBundleAwaited(leader chain.ValidatorIndex, bundle *wire.Proposal) bool {
 	round := bundle.GetLeaderRound()

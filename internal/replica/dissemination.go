@@ -128,7 +128,7 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	case result.Data != nil:
 		era, message := r.decodeMessage(transport.PeerID(key.Leader), result.Data)
 		if proposal, isProposal := message.(*wire.Proposal); isProposal && era == key.Era {
-			r.handleProposal(key.Leader, proposal)
+			r.handleProposal(key.Leader, proposal, result.Data)
 		}
 	}
 }
@@ -159,8 +159,12 @@ func (r *Replica) buildBroadcastKey(leader chain.ValidatorIndex, proposal *wire.
 	return broadcast.Key{Era: r.era, Round: proposal.GetLeaderRound(), Leader: leader, IsWitness: isWitness}
 }
 
-func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Proposal) {
+func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Proposal, encoded []byte) {
 	r.lastProposalKey = r.buildBroadcastKey(leader, proposal)
+	if r.isEarlyRound(proposal.GetLeaderRound()) {
+		r.holdProposal(leader, proposal, encoded)
+		return
+	}
 	if block := proposal.GetUnit().Block; block != nil {
 		r.offerPayload(payloadOffer{leader, r.lastProposalKey.Round, block.ID, proposal.Payload})
 	}

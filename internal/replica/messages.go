@@ -100,7 +100,7 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 	case *wire.Forward:
 		r.handleForward(transport.PeerID(peer), message)
 	case *wire.Proposal:
-		r.handleProposal(peer, message)
+		r.handleProposal(peer, message, encoded)
 	case *wire.UnitResponse:
 		for _, attached := range message.Payloads {
 			r.offerPayload(payloadOffer{leader: peer, blockID: attached.BlockID, encoded: attached.Payload})
@@ -148,6 +148,7 @@ func (r *Replica) chargeWork(peer chain.ValidatorIndex, signatureCount int) bool
 // handleInbox verifies the queued consensus messages as one batch and hands them to the core.
 // Messages that exceed a work budget form the next batch, if units were accepted and have refunded tokens.
 func (r *Replica) handleInbox() {
+	r.deliverEarlyProposals()
 	for screened := r.core.ScreenDeferred(); len(screened)+len(r.inbox) != 0; screened = r.core.ScreenDeferred() {
 		unitCount := r.counters.UnitsAccepted
 		r.handleBatch(screened)

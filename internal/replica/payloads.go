@@ -45,8 +45,9 @@ type payloadOffer struct {
 }
 
 type payloadState struct {
-	payloads map[chain.Hash]*payloadEntry
-	offers   []payloadOffer
+	payloads       map[chain.Hash]*payloadEntry
+	offers         []payloadOffer
+	earlyProposals earlyProposals
 	// missingPayloads lists the blocks whose payload the last tasks of the core have needed.
 	missingPayloads []chain.Hash
 	// built is the payload of this node's proposal in builtRound, until it is logged.
@@ -130,6 +131,9 @@ func (r *Replica) takeOffer(entry *payloadEntry) bool {
 		}
 		return true
 	})
+	if entry.encoded == nil {
+		entry.encoded = r.earlyProposals.findPayload(entry.header)
+	}
 	return entry.encoded != nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -241,6 +242,9 @@ func (r *Replica) advanceCore() bool {
 	begin := r.beginStage()
 	output := r.core.Advance(r.now)
 	r.endStage(StageConsensus, begin)
+	if slices.ContainsFunc(r.earlyProposals, r.isProposalDue) {
+		output.Deadline = r.now
+	}
 
 	for _, proposal := range output.Proposals {
 		if block := proposal.GetUnit().Block; block != nil {

@@ -67,6 +67,8 @@ type Counters struct {
 	consensus.Counters
 	// AggregatedMessages counts the units that arrived through an aggregator.
 	AggregatedMessages uint64
+	// ProposalsHeld counts the proposals that arrived over a round early.
+	ProposalsHeld uint64
 	// EventsDeferred counts the messages and connections that waited for a job.
 	EventsDeferred                                                      uint64
 	Eras, CatchUps, PayloadsFetched, ShardsRelayed, Penalties, LogSyncs uint64
