@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// maxPageUnits limits the units of one batch. With a proof for each unit and
-	// evidence against each validator, the batch stays within wire.MaxBatchItems.
+	// maxPageUnits limits the units of one batch, except in a response to a peer that joins the era.
 	maxPageUnits = 1536
 	// maxPageBytes limits the approximate size of the units of one batch, with their proofs.
 	maxPageBytes = 512 << 10
@@ -50,7 +49,8 @@ func (c *Core) countPageUnits(units []*dag.Unit, byteLimit int, getGrant func(*d
 				sets[grant.Endorsed], size = true, size+quorumBytes+34*len(grant.Endorsed.Set.Tips)
 			}
 		}
-		if count == maxPageUnits || (size > byteLimit && count > 0) {
+		// Each grant may need a proof, and each equivocator a record.
+		if count+len(grants)+len(equivocators) >= wire.MaxBatchItems || (size > byteLimit && count > 0) {
 			return count
 		}
 	}
@@ -159,7 +159,7 @@ func (c *Core) buildBundle(proposal *dag.Unit) wire.Batch {
 	units = c.graph.CollectDownset(units, func(unit *dag.Unit) bool { return isBelow(unit, base) })
 	// Peers fetch the oldest units if not all fit.
 	slices.Reverse(units)
-	units = units[:c.countPageUnits(units, maxPageBytes, c.forks.FindProof)]
+	units = units[:min(maxPageUnits, c.countPageUnits(units, maxPageBytes, c.forks.FindProof))]
 	slices.Reverse(units)
 	// A receiver checks all signatures before it accepts a proposal of the same bundle.
 	isResolvable := func(confirmed *dag.Unit) bool { return !slices.Contains(units, confirmed) }

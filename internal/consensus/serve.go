@@ -113,12 +113,15 @@ func (c *Core) buildUnitResponse(
 		return response, nil
 	}
 	getGrant := c.selectGrants(request)
-	units, isComplete := c.listMissingUnits(request)
+	units, isComplete := c.listMissingUnits(request, maxPageUnits)
 	// A validator that joins the era gets one page per round trip, which must outrun the rounds.
 	// The excess over maxBytes is a debt in its token bucket, so its rate does not change.
 	if maxBytes >= minJoinTokenBytes && !response.IsOwnUnits && len(units) != 0 &&
-		units[0].Body.Round+minJoinRounds < c.highestRound {
+		(!isComplete || units[0].Body.Round+minJoinRounds < c.highestRound) {
 		maxBytes = maxPageBytes
+		if !isComplete {
+			units, isComplete = c.listMissingUnits(request, wire.MaxBatchItems)
+		}
 	}
 	count := c.countPageUnits(units, maxBytes, getGrant)
 	request.page = units[:count]
@@ -192,9 +195,9 @@ func (c *Core) listProbes(request *unitRequest) []*dag.Unit {
 	return probes
 }
 
-// listMissingUnits returns, in acceptance order, about one page of units with
+// listMissingUnits returns, in acceptance order, about maxCount units with
 // their missing dependencies, and whether no later unit is missing.
-func (c *Core) listMissingUnits(request *unitRequest) (units []*dag.Unit, isComplete bool) {
+func (c *Core) listMissingUnits(request *unitRequest, maxCount int) (units []*dag.Unit, isComplete bool) {
 	isEquivocator := func(validator chain.ValidatorIndex) bool {
 		return c.graph.IsFaulty(validator) || request.Have[validator] == dag.Faulty
 	}
@@ -209,7 +212,7 @@ func (c *Core) listMissingUnits(request *unitRequest) (units []*dag.Unit, isComp
 		}
 	}
 	next := first
-	for ; next < len(all) && len(units) < maxPageUnits; next++ {
+	for ; next < len(all) && len(units) < maxCount; next++ {
 		unit := all[next]
 		isInRange := request.SlotLimit == 0 || unit.Body.GetSlot() < request.SlotLimit
 		if isInRange && !isEquivocator(unit.Creator) && !isHeld(unit) {

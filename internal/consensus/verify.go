@@ -259,7 +259,12 @@ func (c *Core) Handle(now time.Duration, verified Verified) {
 		err = c.receiveBatch(peer, message.Batch, sourceDirect)
 	case *wire.Proposal:
 		c.noteProposedRound(message)
+		highestRound := c.highestRound
 		err = c.receiveBatch(peer, message.Batch, sourceBundle)
+		if highestRound < c.proposedRound && c.highestRound == c.proposedRound {
+			// Over a long round trip no response may ever be complete, although the node lacks nothing.
+			c.isBehind, c.isSynchronized = false, true
+		}
 		if slices.ContainsFunc(c.pending.GetUnits(peer), c.isOfAwaitedBundle) {
 			c.fetchAt = now
 		}

@@ -100,7 +100,7 @@ func TestProposalsOfOtherRoundsDoNotEvictTheAwaitedPayload(t *testing.T) {
 	deliverProposal := func(round chain.Round) *chain.Block {
 		block := (&chain.Block{Round: round, Proposer: f.leaders.GetLeaders(round)[0], PayloadHash: chain.HashPayload(payload), PayloadSize: 1}).Seal()
 		unit := &dag.Candidate{Header: chain.Header{Body: &chain.HeaderBody{Round: round}}, Block: block}
-		f.handleProposal(block.Proposer, &wire.Proposal{Batch: wire.Batch{{Unit: unit}}, Payload: payload})
+		f.handleProposal(block.Proposer, &wire.Proposal{Batch: wire.Batch{{Unit: unit}}, Payload: payload}, payload)
 		return block
 	}
 	awaited := deliverProposal(1)

@@ -20,13 +20,15 @@ const (
 	pauseRenewalInterval = 20 * time.Second
 	// liveTrialDuration is the time for which the live broadcasts must suffice before catch-up ends.
 	liveTrialDuration = 3 * time.Second
+	// maxResumeDistance is the number of certified blocks whose units the core may lack when the broadcasts resume.
+	maxResumeDistance = 48
 	// From the second failed trial in a row, the next waits for a time that doubles within these limits.
 	minTrialBackoff, maxTrialBackoff = 15 * time.Second, 2 * time.Minute
 )
 
 // A validator that is behind moves from the stream of certified blocks back to the live broadcasts:
 //
-//  1. While catch-up executes blocks, and then while the core fetches the era's units, its peers pause the broadcasts.
+//  1. While catch-up executes blocks, and then while the core fetches old units, its peers pause the broadcasts.
 //  2. It resumes them, and measures its lag until they have sufficed for liveTrialDuration.
 //  3. If it falls behind instead, its link may not carry them. It pauses them again, and after
 //     repeated failures follows the stream as an observer does, unless the chain stops.
@@ -108,7 +110,7 @@ func (r *Replica) advanceSubscription() {
 		r.recordFailedTrial()
 	case !r.isPaused && needsStream && isInEarlierEra && !client.IsRecent():
 		r.setPaused(true)
-	case r.isPaused && !r.isCoreBehind && !client.IsLagging() && !client.IsJoinPostponed():
+	case r.isPaused && (!r.isCoreBehind || r.isNearLiveRound()) && !client.IsLagging() && !client.IsJoinPostponed():
 		r.setPaused(false)
 	case r.isPaused && r.hasReached(r.announcedAt+pauseRenewalInterval):
 		r.setPaused(true)
@@ -129,6 +131,16 @@ func (r *Replica) advanceSubscription() {
 	if client.IsActive() && client.IsJoinPostponed() {
 		r.followStream()
 	}
+}
+
+// isNearLiveRound reports whether the core lacks so few rounds that the node can hold the proposals
+// that arrive while it fetches them. The pages then need not outrun the rounds.
+func (r *Replica) isNearLiveRound() bool {
+	if !r.isRunning {
+		return false
+	}
+	reachedHeight := r.core.GetDAG().Genesis.Height + chain.Height(r.core.GetRound())
+	return r.catchUp.GetProvenCommit().Height <= reachedHeight+maxResumeDistance
 }
 
 func (r *Replica) recordFailedTrial() {

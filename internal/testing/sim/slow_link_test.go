@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+)
+
+// newSlowLinkScenario returns a network with the shipped eras and rounds of 75 ms, in which validator 0 rarely leads.
+func newSlowLinkScenario(validatorCount int, duration time.Duration) *Scenario {
+	scenario := NewScenario(1, validatorCount)
+	scenario.Parameters, scenario.Timing = chain.GetDefaultParameters(), consensus.GetDefaultTiming()
+	scenario.Timing.MinRound, scenario.SubmitInterval = 75*time.Millisecond, 20*time.Millisecond
+	scenario.MinDuration, scenario.StopsAtHeal = duration, true
+	for index := 1; index < validatorCount; index++ {
+		scenario.Nodes[index].Weight = 1000
+	}
+	return scenario
+}
+
+// delayProposals delivers each proposal to validator 0 after the delay that getDelay returns for it, and no fetched unit.
+func (r *run) delayProposals(t *testing.T, getDelay func(*wire.Proposal) time.Duration) {
+	r.dropsMessage = func(sender, receiver *node, encoded []byte) bool {
+		if receiver.id != 0 || r.now < time.Second {
+			return false
+		}
+		if encoded[0] == wire.KindProposal {
+			_, message, err := wire.Decode(r.network, encoded)
+			if err != nil {
+				t.Fatal(err)
+			}
+			r.scheduleAction(r.now+getDelay(message.(*wire.Proposal)), func() { r.sendMessage(sender, receiver, encoded) })
+		}
+		return encoded[0] == wire.KindProposal || encoded[0] == wire.KindUnitResponse
+	}
+}
+
+func requireCurrent(t *testing.T, result *Result) {
+	t.Helper()
+	status, expectedHeight := result.Nodes[0].Status, result.Nodes[1].Status.FinalizedHeight
+	if status.FinalizedHeight+8 < expectedHeight || status.Counters.ForksRefused+status.Counters.PayloadsFetched != 0 {
+		t.Errorf("validator 0 is at height %d of %d after %d refused units and %d fetched payloads, expected none",
+			status.FinalizedHeight, expectedHeight, status.Counters.ForksRefused, status.Counters.PayloadsFetched)
+	}
+}
+
+func TestBundleWithEvidenceOvertakesTheLastUnitOfTheEquivocator(t *testing.T) {
+	t.Parallel()
+	scenario := newSlowLinkScenario(8, 5*time.Second)
+	scenario.AddAttacker(7, Attack{Behaviors: []string{"fork_bomb"}, ForksPerRound: 8, Start: 2 * time.Second})
+	scenario.Nodes[7].Weight = 1
+	overtakingCount := 0
+	scenario.script = func(r *run) {
+		r.delayProposals(t, func(proposal *wire.Proposal) time.Duration {
+			if !slices.ContainsFunc(proposal.Batch, func(item wire.Item) bool { return item.Evidence != nil }) {
+				return 120 * time.Millisecond
+			}
+			overtakingCount++
+			return 0
+		})
+	}
+	requireCurrent(t, runChecked(t, scenario))
+	if overtakingCount == 0 {
+		t.Error("no bundle had evidence")
+	}
+}
+
+func TestProposalThatIsFortyRoundsLateCostsNoLaterOne(t *testing.T) {
+	t.Parallel()
+	scenario := newSlowLinkScenario(8, 7*time.Second)
+	scenario.script = func(r *run) {
+		r.delayProposals(t, func(proposal *wire.Proposal) time.Duration {
+			if proposal.GetLeaderRound() == 30 {
+				return 3 * time.Second
+			}
+			return 0
+		})
+	}
+	result := runChecked(t, scenario)
+	requireCurrent(t, result)
+	if heldCount := result.Nodes[0].Status.Counters.ProposalsHeld; heldCount < 30 {
+		t.Errorf("validator 0 held %d proposals, expected at least 30", heldCount)
+	}
+}
