@@ -184,8 +184,11 @@ func (c *call) writeData(data []byte) (int, error) {
 
 // Flush implements http.Flusher.
 func (c *call) Flush() {
-	if data := c.unsent; data != nil {
+	if data := c.unsent; len(data) != 0 {
 		c.unsent = nil
+		if cap(data) <= smallMessageBytes {
+			c.unsent = data[:0]
+		}
 		if _, err := c.writeData(data); err != nil {
 			c.cancel(err)
 			return

@@ -74,6 +74,8 @@ func (c *call) receiveEnvelope() error {
 	if messageSize > MaxRequestBytes {
 		return c.refuseOversized()
 	}
+	// Each read costs a hand-off to the connection's goroutine, so a small message gets only one.
+	c.body.unread = slices.Grow(c.body.unread, min(int(messageSize), smallMessageBytes))
 	if err := c.fillBuffer(envelopePrefixBytes + int(messageSize)); err != nil {
 		return err
 	}
