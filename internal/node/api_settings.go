@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"syscall"
 
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
@@ -30,11 +31,14 @@ const (
 	fixedDescriptorCount = 256 + 256
 )
 
-func (n *node) getCPUPercent() int {
-	if n.isValidator {
-		return cmp.Or(n.home.Config.API.CPUPercent, validatorCPUPercent)
+func (n *node) newAPIScheduler() *quota.Scheduler {
+	cpuPercent, processorCount := n.home.Config.API.CPUPercent, runtime.GOMAXPROCS(0)
+	if !n.isValidator {
+		return quota.NewScheduler(cmp.Or(cpuPercent, observerCPUPercent), processorCount)
 	}
-	return cmp.Or(n.home.Config.API.CPUPercent, observerCPUPercent)
+	scheduler := quota.NewScheduler(cmp.Or(cpuPercent, validatorCPUPercent), processorCount)
+	scheduler.IsConsensusBusy = n.payments.HasRecentTransfers
+	return scheduler
 }
 
 // reserveDescriptors returns api.max_connections, lowered to the file descriptors that storage and peers leave.

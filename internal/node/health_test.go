@@ -112,10 +112,10 @@ func TestIdleConnectionsDoNotLockOutHealthChecks(t *testing.T) {
 		response, err := httpClient.Get("http://" + address + "/healthz")
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, response.Body.Close())
-		_, _ = connections[0].Write([]byte("GET /healthz HTTP/1.0\r\n\r\n")) // The read reports the eviction.
-		_, readErr := connections[0].Read(make([]byte, 1))
+		_, _ = connections[maxMetricsConnections].Write([]byte("GET /healthz HTTP/1.0\r\n\r\n"))
+		_, readErr := connections[maxMetricsConnections].Read(make([]byte, 1))
 		if response.StatusCode != http.StatusOK || readErr == nil {
-			t.Errorf("%s: status is %s, and the oldest connection has error %v", address, response.Status, readErr)
+			t.Errorf("%s: status is %s, and a surplus connection has error %v", address, response.Status, readErr)
 		}
 	}
 }

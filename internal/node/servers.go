@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"runtime"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
@@ -88,7 +87,7 @@ func (n *node) newAPIServer() (*http.Server, error) {
 		Backend: n.hooks.WrapBackend.wrapComponent(backend{n.payments, n}), Network: n.home.Network, Logger: n.logger,
 		Limits:     rpc.Limits{MaxConnections: maxConnections, RequestsPerSecond: settings.RequestsPerSecond},
 		FindLeader: n.events.leader.Load, ReadRecords: n.getRecordReader(), Faucet: faucet,
-		Scheduler: quota.NewScheduler(n.getCPUPercent(), runtime.GOMAXPROCS(0)), Pages: pages, IsReady: n.isReady,
+		Scheduler: n.newAPIScheduler(), Pages: pages, IsReady: n.isReady,
 	}
 	if index, found := n.home.Network.Validators.FindIndex(n.home.Key.GetPublicKey()); found {
 		handlerConfig.ValidatorIndex = &index

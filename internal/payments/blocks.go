@@ -3,6 +3,7 @@ package payments
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -18,6 +19,8 @@ const (
 	cacheCapacity = 32768
 	// blockOverhead is the size of an empty block in a blockCache, in transfers.
 	blockOverhead = 64
+	// busyBlockCount is the number of empty blocks after which the chain counts as idle.
+	busyBlockCount = 4
 )
 
 // orderedBlock holds the ids and outcomes of one executed block. Once shared it is immutable.
@@ -105,6 +108,15 @@ func (c *blockCache) putBlock(block *orderedBlock) {
 		c.size -= len(c.byHeight[c.order[0]].ids) + blockOverhead
 		delete(c.byHeight, c.order[0])
 	}
+}
+
+// HasRecentTransfers reports whether one of the last few executed blocks has a transfer.
+func (s *Service) HasRecentTransfers() bool {
+	cache := &s.recentBlocks
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	heights := cache.order[max(0, len(cache.order)-busyBlockCount):]
+	return slices.ContainsFunc(heights, func(height chain.Height) bool { return len(cache.byHeight[height].ids) > 0 })
 }
 
 // checkRetained returns an *api.PrunedError if the block at height is executed and not stored.

@@ -18,7 +18,7 @@ import (
 const (
 	// A page of ReadBlocks ends with the block that reaches one of these counts.
 	maxPageBlocks  = 256
-	maxPageEntries = 2048
+	maxPageEntries = 512
 	// maxPageOutcomes applies to headers, for which the store reads whole blocks.
 	maxPageOutcomes = 64 * maxPageEntries
 )

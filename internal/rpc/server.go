@@ -18,7 +18,6 @@ const (
 	maxHeaderBytes       = 16 << 10
 	maxStreamsPerConn    = 256
 	receiveBufferBytes   = 256 << 10
-	headerTimeout        = 10 * time.Second
 	idleTimeout          = 2 * time.Minute
 	pingAfterIdle        = time.Minute
 	stalledSocketTimeout = 15 * time.Second
@@ -37,7 +36,7 @@ func (h *Handler) NewServer(routes http.Handler, tlsConfig *tls.Config) *http.Se
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
 		Handler: routes, TLSConfig: tlsConfig, Protocols: protocols,
-		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: idleTimeout, IdleTimeout: idleTimeout,
 		// A client can cause these messages at will, so they are not warnings.
 		ErrorLog: slog.NewLogLogger(h.logger.Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{

@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
 )
@@ -14,7 +13,8 @@ const shareDivisor = 8
 //
 //  1. from the client that is furthest above its share;
 //  2. from the lowest class, except that the classes within their reserved share go last;
-//  3. the lease that has made no progress for the longest time.
+//  3. the lease that has made no progress for the longest time. Among the idle connections of a client
+//     above its share it is the newest, or a client that reconnects would replace all of them in turn.
 //
 // It refuses a request that would itself be the first to go, or that would replace a lease of the
 // same client whose class is not lower. A Pool is safe for concurrent use.
@@ -137,6 +137,15 @@ func (p *Pool) computeRank(lease *Lease) int64 {
 	return int64(classRank) - excess*int64(2*ClassCount)
 }
 
+// isEvictedBefore applies the third rule to two leases of one rank.
+func isEvictedBefore(first, second *Lease, rank int64) bool {
+	isAboveShare := rank < 0
+	if first.class == ClassIdle && isAboveShare {
+		first, second = second, first
+	}
+	return first.lastProgress.Load() < second.lastProgress.Load()
+}
+
 // findVictim returns the lease to evict in favor of requester, or nil.
 func (p *Pool) findVictim(requester *Lease) *Lease {
 	var victim *Lease
@@ -146,8 +155,7 @@ func (p *Pool) findVictim(requester *Lease) *Lease {
 			continue
 		}
 		rank := p.computeRank(lease)
-		if victim == nil ||
-			cmp.Or(cmp.Compare(rank, victimRank), cmp.Compare(lease.lastProgress.Load(), victim.lastProgress.Load())) < 0 {
+		if victim == nil || rank < victimRank || (rank == victimRank && isEvictedBefore(lease, victim, rank)) {
 			victim, victimRank = lease, rank
 		}
 	}

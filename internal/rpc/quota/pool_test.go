@@ -22,6 +22,8 @@ func TestFullPoolSelectsItsVictim(t *testing.T) {
 		victimIndex   int
 	}{
 		"client above its share":  {[]group{{ClassIdle, 8, false}, {ClassPayment, 8, true}}, ClassBulk, false, 8},
+		"idle above a share":      {[]group{{ClassIdle, 16, true}}, ClassPayment, true, 15},
+		"idle within a share":     {[]group{{ClassIdle, 16, false}}, ClassPayment, false, 0},
 		"lowest class":            {[]group{{ClassPayment, 8, false}, {ClassBulk, 8, false}}, ClassQuery, false, 8},
 		"reserved share":          {[]group{{ClassBulk, 1, false}, {ClassPayment, 15, false}}, ClassQuery, false, 1},
 		"own lower class":         {[]group{{ClassBulk, 16, true}}, ClassPayment, true, 0},

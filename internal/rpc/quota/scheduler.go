@@ -18,6 +18,8 @@ const (
 	maxClientCredit = 10 * time.Millisecond
 	// maxCreditDebt is the debt of a class up to which a client with credit still runs.
 	maxCreditDebt = 100 * time.Millisecond
+	// busyBulkFactor multiplies the cost of bulk reads while payments wait for the node's consensus work.
+	busyBulkFactor = 4
 )
 
 // classLimits divides the budget. The token bucket of ClassPayment is the whole budget and pays for
@@ -43,6 +45,9 @@ var classLimits = [ClassCount]struct {
 // Within a class, the waiting client with the least usage goes first (start-time fair queuing).
 // A Scheduler is safe for concurrent use.
 type Scheduler struct {
+	// IsConsensusBusy may be set before the first task. It must not block.
+	IsConsensusBusy func() bool
+
 	startTime time.Time
 	seed      maphash.Seed
 
@@ -151,12 +156,15 @@ func (s *Scheduler) acquireSlot(task *Task) bool {
 
 // chargeTask spends cost and frees slotCount slots.
 func (s *Scheduler) chargeTask(task *Task, now, cost time.Duration, slotCount int) {
-	queue := s.queues[task.class]
+	queue, classCost := s.queues[task.class], cost
+	if task.class == ClassBulk && s.IsConsensusBusy != nil && s.IsConsensusBusy() {
+		classCost *= busyBulkFactor
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue.usages[task.clientIndex] = queue.getUsage(task) + cost
 	queue.chargedTime += cost
-	queue.bucket.TakeTokens(now, cost.Microseconds())
+	queue.bucket.TakeTokens(now, classCost.Microseconds())
 	if task.class != ClassPayment {
 		s.queues[ClassPayment].bucket.TakeTokens(now, cost.Microseconds())
 	}

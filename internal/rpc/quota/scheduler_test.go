@@ -17,6 +17,7 @@ func makeClient(index int) Client {
 type simulatedLoad struct {
 	class                       Class
 	goroutineCount, clientCount int
+	isConsensusBusy             bool
 	stepTime, pauseTime         time.Duration
 
 	// These are the results.
@@ -29,6 +30,7 @@ func runLoads(t *testing.T, loads ...*simulatedLoad) {
 	const duration = 20 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := NewScheduler(50, 1)
+		scheduler.IsConsensusBusy = func() bool { return loads[0].isConsensusBusy }
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
 		var goroutines sync.WaitGroup
@@ -93,6 +95,13 @@ func TestReadsNeverDelayPayments(t *testing.T) {
 	if payments.maxWait != 0 {
 		t.Errorf("a payment waited for %s", payments.maxWait)
 	}
+}
+
+func TestBulkReadsYieldToBusyConsensus(t *testing.T) {
+	reads := &simulatedLoad{class: ClassBulk, goroutineCount: 8, clientCount: 1, stepTime: time.Millisecond}
+	reads.isConsensusBusy = true
+	runLoads(t, reads)
+	expectShare(t, "bulk reads", reads, 0.035, 0.04)
 }
 
 func TestAllClassesShareOneBudget(t *testing.T) {
