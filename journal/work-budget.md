@@ -42,9 +42,14 @@ What remains is the cost of receiving 3.4 MB/s.
 
 With real processes, `scenarios/signature-flood.yaml` for 30 s on a shared 32-core machine, at 7229e24: all 15,000 transfers final, 29.2 blocks a second, p99 385 ms, while each node received 39 Mbit/s.
 
+## Floods of messages
+
+We first left the cost of receiving alone, because an attacker can send stale shards or forwards instead. Then the testbed showed that one message costs as much as 300 signature checks.
+So a peer that has used up its tokens is no longer read, for up to 4 s at a time (863f0c5). In the scenario above, p99 is then 330 ms beside 230 ms without the attack, on the same commit.
+The simulator fails a run in which this happens to an honest peer, and none did.
+
 ## Not solved
 
-Packets and bytes cost CPU time before anything can judge them. Forty of 300 validators may send each node about 10 MiB/s and 4,000 messages a second. We considered two remedies and built neither:
-
-- Pausing the reads of a peer without tokens would stop this attacker, but it could send stale shards or forwards instead, at the same cost.
-- A read limit that follows the median peer would cover all kinds. But an honest relay near a node may send it many times the median.
+- Messages that cost no tokens are limited only by the mesh: 40 of 300 validators may send each node about 10 MiB/s and 4,000 messages a second. A limit that follows the median peer would cover them,
+  but an honest relay near a node may send it many times the median.
+- Requests within the budget are served. `request-flood` at 100 validators has a p99 of 495 ms in 12 s.

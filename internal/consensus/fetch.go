@@ -22,7 +22,7 @@ const (
 )
 
 // A node fetches units while a pending unit that matters is blocked, while it is behind, and
-// while its round has timed out. A request states what the node holds, and the response is the
+// while its round has timed out twice. A request states what the node holds, and the response is the
 // oldest page of what it lacks, so one request at a time serves any number of blocked units.
 // Only forks can differ from peer to peer. For those, the node also requests from many creators
 // at once their own units and what these depend on.
@@ -97,12 +97,14 @@ func (c *Core) advanceFetch() {
 // requestUnits sends the request for any peer's units if it is due, and returns the time of the next call.
 func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 	units := c.config.Peers.units
-	if !c.hasTimedOut() {
+	// After one timeout the proposal is usually still in transit, or the next leader's will show what is missing.
+	mustPoll := c.hasBackupFailed() || (c.hasTimedOut() && c.isCollecting())
+	if !mustPoll {
 		c.pollAt, c.pollInterval = 0, 0
 	}
-	if len(blocked) == 0 && !c.isBehind && (!c.hasTimedOut() || c.now < c.pollAt) {
+	if len(blocked) == 0 && !c.isBehind && (!mustPoll || c.now < c.pollAt) {
 		units.RemoveRequest(singleKey{})
-		if c.hasTimedOut() {
+		if mustPoll {
 			return c.pollAt
 		}
 		return NoDeadline
@@ -320,7 +322,7 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 		return err
 	}
 	peers.units.RecordResponse(c.now, singleKey{}, transport.PeerID(peer), outcome)
-	c.pollInterval = min(max(2*c.pollInterval, peers.units.GetTimeout()), maxRequestBackoff)
+	c.pollInterval = min(2*max(c.pollInterval, peers.units.GetTimeout()), maxRequestBackoff)
 	c.pollAt = c.now + c.pollInterval
 	c.needsProofs = !response.IsComplete && (hasProof || outcome == requester.OutcomeEmpty)
 	if !response.IsComplete && outcome == requester.OutcomePartial {

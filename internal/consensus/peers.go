@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	minRequestTimeout = 60 * time.Millisecond
+	minRequestTimeout = 100 * time.Millisecond
 	// minEndorsementTimeout is longer, because that request goes to every peer and only a loss needs a repeat.
 	minEndorsementTimeout = 250 * time.Millisecond
 	maxRequestTimeout     = 4 * time.Second

@@ -60,7 +60,7 @@ func getDefaultTiming(validatorCount int) timing {
 		dialTimeout: 2 * time.Second, pendingTimeout: 8 * time.Second, handshakeTimeout: 20 * time.Second, handshakeSlotTime: 500 * time.Millisecond,
 		handshakeRate: eventRate{time.Second / 25, 200 * time.Millisecond}, urgentHandshakeRate: eventRate{time.Second / 100, 200 * time.Millisecond},
 		retryRate: eventRate{time.Second / 5, time.Second}, retryCreditTime: 2 * time.Second,
-		minBackoff: 100 * time.Millisecond, maxBackoff: 5 * time.Second, maxUrgentBackoff: time.Second,
+		minBackoff: 500 * time.Millisecond, maxBackoff: 10 * time.Second, maxUrgentBackoff: time.Second,
 		secondDialerDelay: 500 * time.Millisecond, blockedBackoff: time.Minute, stableDuration: 3 * time.Second,
 		pathCheckInterval: 250 * time.Millisecond, stallTimeout: 500 * time.Millisecond, pathTimeout: 3 * time.Second,
 		recoveryTime: 1500 * time.Millisecond, urgencyExtension: 3 * time.Second,
