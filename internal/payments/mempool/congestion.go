@@ -69,6 +69,9 @@ func (c *congestion) recordBlock(payloadSize, removedCount int) {
 	c.window.recordBlock()
 }
 
+// isIdle reports whether all recent blocks are empty.
+func (c *congestion) isIdle() bool { return c.payloadSizes == [historyBlocks]int{} }
+
 func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	sizes := c.payloadSizes
 	for _, payload := range unexecuted {

@@ -137,13 +137,20 @@ func (p *Pool) refreshQueues(unexecuted []application.Payload) {
 	for _, queue := range p.queues {
 		if queue.scannedNonce != queue.expectedNonce {
 			p.setExpectedNonce(queue, queue.scannedNonce)
-		} else if p.round-queue.progressRound >= ParkRounds && queue.entries[0].Nonce > queue.expectedNonce {
+		} else if p.isParkingDue(queue) {
 			p.setParked(queue, true)
-			if queue.isParkedBehindRefusal() {
-				p.expiryRound = p.round
-			}
 		}
 	}
+}
+
+// isParkingDue reports whether queue has waited for its missing nonce long enough.
+func (p *Pool) isParkingDue(queue *senderQueue) bool {
+	roundLimit := uint64(ParkRounds)
+	if queue.refusedNonce == queue.expectedNonce && p.congestion.isIdle() {
+		// Idle rounds are long, and the client that was refused has had time to retry.
+		roundLimit = historyBlocks
+	}
+	return p.round-queue.progressRound >= roundLimit && queue.entries[0].Nonce > queue.expectedNonce
 }
 
 // senderFilter is a set of the first two bytes of addresses. It saves the map

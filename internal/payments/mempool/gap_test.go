@@ -50,11 +50,7 @@ func TestTransfersBehindTheRefusalOfAnotherRequestExpireEarly(t *testing.T) {
 	c.submitQueued(0, transfers[9900:]...)
 	decisions := c.submitTransfers(0, 1, transfers[:9900]...)
 	checkRefused(t, decisions[len(decisions)-1], api.ReasonOverloaded)
-	// An idle network has long rounds, so the expiry must not wait for the next periodic scan.
-	for round := 0; round < 2*ParkRounds && c.pools[0].HasPending(); round++ {
-		c.runRounds(1)
-	}
-	c.runRounds(1)
+	c.runRounds(ParkRounds / 2)
 	c.checkEmpty()
 	if expiredCount := c.pools[0].GetStats().ExpiredTotal; expiredCount != 100 {
 		t.Errorf("%d transfers expired, expected 100", expiredCount)
