@@ -10,6 +10,9 @@ const (
 	ClassFetch
 	// ClassCatchUp is for certified blocks and snapshots.
 	ClassCatchUp
+	// ClassBacklog is for old blocks. Executing them costs far more than sending them, and its lower rate
+	// spreads that work when many validators return together (journal/slow-links.md).
+	ClassBacklog
 	// ClassCount is the number of classes.
 	ClassCount
 )
@@ -23,7 +26,7 @@ type limits struct {
 	// bytesPerSecond limits all peers together.
 	bytesPerSecond int64
 	// networkBytesPerSecond, unless it is 0, is divided among the validators, because requests spread over all of
-	// them. It lowers bytesPerSecond, at most to minPeerBytesPerSecond.
+	// them. It lowers bytesPerSecond, at most to maxResponseBytes.
 	networkBytesPerSecond int64
 	// A peer's rate is its share of bytesPerSecond, and at least minPeerBytesPerSecond.
 	minPeerBytesPerSecond int64
@@ -63,11 +66,17 @@ var classLimits = [ClassCount]limits{
 		requestCost: 8 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 512 << 10,
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
 	},
+	ClassBacklog: {
+		name: "backlog", bytesPerSecond: 64 << 20, networkBytesPerSecond: 176 << 20,
+		minPeerBytesPerSecond: 2 << 20, minPeerBurstBytes: 2 << 20,
+		requestCost: 8 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 256 << 10,
+		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
+	},
 }
 
 func (l *limits) computeRate(validatorCount int) int64 {
 	if l.networkBytesPerSecond == 0 {
 		return l.bytesPerSecond
 	}
-	return min(l.bytesPerSecond, max(l.networkBytesPerSecond/int64(validatorCount), l.minPeerBytesPerSecond))
+	return min(l.bytesPerSecond, max(l.networkBytesPerSecond/int64(validatorCount), int64(l.maxResponseBytes)))
 }

@@ -18,6 +18,8 @@ const (
 	indexReadCost = 256
 	// minChunkCost is the least that a chunk is charged, because a short difference takes a scan of the whole chunk.
 	minChunkCost = 64 << 10
+	// recentBlockCount is the number of blocks at the end of the chain that are no backlog.
+	recentBlockCount = 128
 )
 
 // ServerConfig configures a Server.
@@ -73,12 +75,20 @@ func (s *Server) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 			credited.credit = min(credited.credit+int(min(received.argument, math.MaxInt32)), maxWindowBytes)
 		}
 	default:
-		retryAfter := s.config.Scheduler.EnqueueResponse(now, peer, scheduler.ClassCatchUp,
+		retryAfter := s.config.Scheduler.EnqueueResponse(now, peer, s.selectClass(received),
 			func(maxBytes int) ([]byte, int) { return s.encodeResponse(s.buildResponse(received, maxBytes)) })
 		if retryAfter != 0 {
 			s.sendMessage(peer, (&response{request: received, retryAfter: retryAfter}).encodeMessage())
 		}
 	}
+}
+
+func (s *Server) selectClass(received request) scheduler.Class {
+	lastOldHeight := max(getCertifiedHeight(s.store), recentBlockCount) - recentBlockCount
+	if received.query == queryBlocks && received.height <= lastOldHeight {
+		return scheduler.ClassBacklog
+	}
+	return scheduler.ClassCatchUp
 }
 
 func (s *Server) sendMessage(peer transport.PeerID, message []byte) {
@@ -112,7 +122,10 @@ func (s *Server) Advance(now time.Duration) time.Duration {
 		// One push may not reach the latest certificate.
 		deadline = min(deadline, now+retryAfter)
 	}
-	return min(deadline, s.config.Scheduler.SendResponses(now, scheduler.ClassCatchUp, s.sendMessage))
+	for _, class := range [...]scheduler.Class{scheduler.ClassCatchUp, scheduler.ClassBacklog} {
+		deadline = min(deadline, s.config.Scheduler.SendResponses(now, class, s.sendMessage))
+	}
+	return deadline
 }
 
 func (s *Server) buildPush(target *subscriber, maxBytes int) (message []byte, extraCost int) {

@@ -64,6 +64,23 @@ func TestFloodingPeersAreLimitedAndDoNotStarveAnother(t *testing.T) {
 	}
 }
 
+func TestOldBlocksHaveALowerRateAndDelayNoRecentOnes(t *testing.T) {
+	const blockCount, duration, expectedRate = recentBlockCount + 32, 10 * time.Second, 176 << 20 / 128
+	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 128, blockCount, 10_000)}, blockCount)
+	server, recorder := newRecordedServer(source)
+	for now := time.Duration(0); now <= duration; now += 10 * time.Millisecond {
+		server.HandleMessage(now, 1, request{query: queryBlocks, height: 1, argument: 12}.encodeMessage())
+		server.Advance(now)
+	}
+	server.HandleMessage(duration, 2, request{query: queryBlocks, height: blockCount, argument: 1}.encodeMessage())
+	server.Advance(duration)
+	rate := recorder.sentBytes[1] / int(duration.Seconds())
+	if rate > expectedRate*11/10 || rate < expectedRate*9/10 || recorder.sentBytes[2] == 0 {
+		t.Errorf("old blocks took %d bytes a second, expected %d; the recent block took %d bytes",
+			rate, expectedRate, recorder.sentBytes[2])
+	}
+}
+
 func TestRebuildingASegmentIndexIsCharged(t *testing.T) {
 	const segmentBlockCount = 4096
 	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 64, segmentBlockCount+1, 1), Archive: true}, segmentBlockCount+1)
