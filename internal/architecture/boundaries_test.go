@@ -152,7 +152,8 @@ func TestAttackersAndFaultInjectionAreNotLinkedIntoTheNodeOrTheClient(t *testing
 
 func TestClientDoesNotDependOnTheNode(t *testing.T) {
 	for _, listed := range listLinkedPackages(t, "client") {
-		if isWithin(listed.ImportPath, "internal/consensus", "internal/storage/wal", "internal/storage/blockstore", "internal/payments/ledger", "internal/peer/mesh", "internal/node") {
+		if listed.ImportPath != "internal/storage/fileio" && isWithin(listed.ImportPath,
+			"internal/consensus", "internal/storage", "internal/payments/ledger", "internal/peer/mesh", "internal/node") {
 			t.Errorf("client depends on %s", listed.ImportPath)
 		}
 	}

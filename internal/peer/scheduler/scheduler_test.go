@@ -112,3 +112,15 @@ func TestRefusalNamesTheTimeOfTheNextResponse(t *testing.T) {
 		t.Errorf("the retry after %s waits until %s", retryAfter, deadline)
 	}
 }
+
+func TestQueueOfOnePeerIsBounded(t *testing.T) {
+	f := newFixture()
+	for class := range ClassCount {
+		for range 2 * maxQueuedPerPeer {
+			f.EnqueueResponse(0, 0, class, buildFullResponse)
+		}
+		if stats := f.GetStats(class); stats.QueuedCount != maxQueuedPerPeer || stats.RefusedCount != maxQueuedPerPeer {
+			t.Errorf("class %s has %+v, expected %d queued and as many refused responses", class, stats, maxQueuedPerPeer)
+		}
+	}
+}

@@ -56,7 +56,7 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 		e.recordViolation(CheckPeerProtocol, "sent %d bytes to peer %d", len(message), peer)
 		return
 	}
-	e.inspectOutgoing(message[0])
+	e.inspectOutgoing(message)
 	outgoing := &e.links[peer]
 	if outgoing.connectionID == 0 || (run.dropsMessage != nil && run.dropsMessage(e.node, run.nodes[peer], message)) {
 		return

@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
@@ -85,13 +86,17 @@ func (s observedSigner) Sign(message []byte) chain.Signature {
 
 // inspectOutgoing checks P7. The first message that can carry units publishes all
 // that were signed before it. A unit that a crash has lost before that may be signed differently again.
-func (n *node) inspectOutgoing(kind wire.Kind) {
+func (n *node) inspectOutgoing(message []byte) {
+	kind := message[0]
 	if kind != wire.KindUnits && kind != wire.KindProposal && kind != wire.KindShard && kind != wire.KindUnitResponse {
 		return
 	}
-	// A shard that leaves during a job is a relayed one.
+	// A node relays the shards of other leaders while a job syncs its own unit.
 	if kind == wire.KindShard && n.worker.work != nil {
-		return
+		shard, err := broadcast.DecodeShard(n.run.network, message)
+		if err == nil && shard.Key.Leader != chain.ValidatorIndex(n.id) {
+			return
+		}
 	}
 	for _, unit := range n.unpublishedUnits {
 		if earlier, found := n.publishedUnits[unit.unitPosition]; found && earlier != unit.id {
