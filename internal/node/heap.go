@@ -19,6 +19,8 @@ const (
 	minGCPercent = 50
 	// runtimeHeapMinimum is the smallest live heap that the runtime applies the percentage to.
 	runtimeHeapMinimum = 4 << 20
+	// memoryHeadroom is the runtime's allowance above the heap goal, for stacks, metadata and free pages.
+	memoryHeadroom = 40 << 20
 )
 
 const (
@@ -55,13 +57,16 @@ func isCoreShared(runTime, waitTime time.Duration) bool {
 }
 
 func setConstantHeapGoal() {
-	goal := uint64(min(defaultHeapGoal, debug.SetMemoryLimit(-1)/3*2))
+	maxMemory := uint64(debug.SetMemoryLimit(-1))
+	policy := heapPolicy{goal: min(defaultHeapGoal, maxMemory/3*2), maxMemory: maxMemory}
 	runtime.GC()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
+	liveBytes := samples[0].Value.Uint64()
+	policy.setMemoryLimit(liveBytes)
 	// The heap has already used twice the live bytes.
-	prefaultHeap(goal - min(goal, 2*samples[0].Value.Uint64()))
-	maintainHeapGoal(goal)
+	prefaultHeap(policy.goal - min(policy.goal, 2*liveBytes))
+	policy.maintainGoal()
 }
 
 // prefaultHeap makes size bytes of free heap resident, so that the first load does not wait for page
@@ -78,13 +83,24 @@ func prefaultHeap(size uint64) {
 	runtime.GC()
 }
 
-// maintainHeapGoal sets the collector's percentage for goal, now and after every collection.
-func maintainHeapGoal(goal uint64) {
+// heapPolicy holds the constant heap goal and the configured memory limit.
+type heapPolicy struct{ goal, maxMemory uint64 }
+
+// setMemoryLimit bounds the memory until the next call. The percentage cannot: after a collection
+// it applies to a live heap that may have multiplied, and maintainGoal runs only after the sweep.
+func (p heapPolicy) setMemoryLimit(liveBytes uint64) {
+	goal := max(p.goal, liveBytes*(100+minGCPercent)/100)
+	debug.SetMemoryLimit(int64(min(goal+memoryHeadroom, p.maxMemory)))
+}
+
+// maintainGoal sets the collector's percentage and memory limit, now and after every collection.
+func (p heapPolicy) maintainGoal() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
 	metrics.Read(samples)
-	debug.SetGCPercent(computeGCPercent(goal, samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()))
+	p.setMemoryLimit(samples[0].Value.Uint64())
+	debug.SetGCPercent(computeGCPercent(p.goal, samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()))
 	// An object with a pointer is never batched with others, so the next collection frees it.
-	runtime.AddCleanup(new(*byte), maintainHeapGoal, goal)
+	runtime.AddCleanup(new(*byte), heapPolicy.maintainGoal, p)
 }
 
 // computeGCPercent solves goal = liveBytes + (liveBytes + rootBytes) * percent / 100.
