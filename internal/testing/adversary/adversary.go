@@ -41,6 +41,9 @@ type Config struct {
 	// StuffPayload returns a valid payload of the greatest size that repeats the
 	// entries of payload. ForgePayload returns an invalid payload. Either may return nil.
 	StuffPayload, ForgePayload func(payload application.Payload) application.Payload
+	// InflatePayload returns a valid payload of the greatest size that has an outcome, but at most
+	// one entry of the unexecuted payload. It may return nil.
+	InflatePayload func(payload application.Payload) application.Payload
 	// Stats receives the counts.
 	Stats *Stats
 }
@@ -125,6 +128,10 @@ var constructors = map[string]func(*Attacker) attack{
 	"deadline_leader":       newDeadlineLeader,
 	"stealthy_leader":       newStealthyLeader,
 	"splitting_leader":      newSplittingLeader,
+	"framing_leader":        newFramingLeader,
+	"stuffing_leader":       newStuffingLeader,
+	"bloated_units":         newBloatedUnits,
+	"packet_flood":          newPacketFlood,
 }
 
 // behaviorNames is set by init, because the constructors refer to it.

@@ -33,6 +33,8 @@ type timedLeader struct {
 	*Attacker
 	isSlow, excludesNextLeader, isSplitting bool
 	deadlinePercent                         time.Duration
+	// replaceSchedule, if set, is called instead of scheduleProposal.
+	replaceSchedule func(round chain.Round, proposal []byte)
 
 	round     chain.Round
 	enteredAt time.Duration
@@ -106,6 +108,10 @@ func (l *timedLeader) decodeProposal(message []byte) []byte {
 }
 
 func (l *timedLeader) scheduleProposal(round chain.Round, proposal []byte) {
+	if l.replaceSchedule != nil {
+		l.replaceSchedule(round, proposal)
+		return
+	}
 	timing := consensus.GetDefaultTiming()
 	estimate := l.getCore().GetStatus().RoundEstimate
 	delay := min(max(2*estimate, timing.MinTimeout), timing.MaxTimeout) * timeoutPercent / 100

@@ -65,6 +65,10 @@ func (s *Scenario) AddAttacker(index int, attack Attack) {
 			StuffPayload: func(application.Payload) application.Payload {
 				return testkit.NewPayload(strings.Repeat("x", attack.PayloadBytes))
 			},
+			InflatePayload: func(application.Payload) application.Payload {
+				name := fmt.Sprintf("inflated-%d-%d", index, subject.run.now)
+				return testkit.NewPayload(testkit.PadEntry(name, attack.PayloadBytes))
+			},
 			ForgePayload: func(application.Payload) application.Payload { return testkit.NewPayload(testkit.ForgedPrefix) },
 		})
 		if err != nil {

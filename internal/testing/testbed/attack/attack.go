@@ -116,7 +116,7 @@ func (a *attacker) buildHooks(network *chain.Network, key *keys.PrivateKey) (nod
 		Network: network, Index: index, Signer: key, Verifier: sigverify.New(), Seed: a.config.Seed, Behaviors: listProtocolBehaviors(a.config.Behaviors),
 		IsStarted: func(time.Duration) bool { return a.isStarted() }, Accomplices: accomplices, Stats: &a.stats,
 		ForksPerRound: a.settings.forksPerRound, RoundInterval: time.Duration(a.settings.roundMillis) * time.Millisecond, BombSize: a.settings.bombSize,
-		StuffPayload: payloads.stuffPayload, ForgePayload: payloads.forgePayload,
+		StuffPayload: payloads.stuffPayload, ForgePayload: payloads.forgePayload, InflatePayload: payloads.inflatePayload,
 	})
 	if err != nil {
 		return node.Hooks{}, err

@@ -33,6 +33,10 @@ func TestStuffedPayloadIsValidAndForgedPayloadIsNot(t *testing.T) {
 	if _, err := executor.ValidatePayload(forger.forgePayload(honest).GetBytes()); err == nil {
 		t.Error("the forged payload is valid")
 	}
+	inflated := forger.inflatePayload(honest).GetBytes()
+	if _, err := executor.ValidatePayload(inflated); err != nil || len(inflated) < len(stuffed)-100 {
+		t.Errorf("the inflated payload has %d bytes and error %v, expected a valid full one", len(inflated), err)
+	}
 	if empty := pooltest.BuildPayload(t, executor); forger.stuffPayload(empty) != nil || forger.forgePayload(empty) != nil {
 		t.Error("an empty payload was stuffed or forged, expected nil")
 	}

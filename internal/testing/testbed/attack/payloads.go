@@ -29,6 +29,22 @@ func (f *payloadForger) stuffPayload(payload application.Payload) application.Pa
 	return f.decodePayload(append(header, bytes.Repeat(entries, repeatCount)...))
 }
 
+// inflatePayload repeats the first entry of payload up to the maximum size. That entry is the only
+// prefix that decodes with a count of 1.
+func (f *payloadForger) inflatePayload(payload application.Payload) application.Payload {
+	if payload == nil || len(payload.GetBytes()) <= payloadHeaderSize {
+		return nil
+	}
+	encoded := bytes.Clone(payload.GetBytes())
+	binary.BigEndian.PutUint16(encoded[1:], 1)
+	for size := payloadHeaderSize + 1; size <= len(encoded); size++ {
+		if first := f.decodePayload(encoded[:size]); first != nil {
+			return f.stuffPayload(first)
+		}
+	}
+	return nil
+}
+
 // forgePayload corrupts the signature of the last entry of payload.
 func (f *payloadForger) forgePayload(payload application.Payload) application.Payload {
 	if payload == nil || len(payload.GetBytes()) <= payloadHeaderSize {

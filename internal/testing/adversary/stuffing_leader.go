@@ -1,0 +1,13 @@
+package adversary
+
+import "github.com/bulrush-network/bulrush/internal/replica/application"
+
+// newStuffingLeader proposes only payloads of the greatest size. They omit the clients' entries, but
+// have an outcome, so they are neither underfilled nor dropped.
+func newStuffingLeader(attacker *Attacker) attack {
+	attacker.choosePayload = func(honest application.Payload) application.Payload {
+		attacker.config.Stats.countAction("stuffing_leader")
+		return attacker.config.InflatePayload(honest)
+	}
+	return passive{}
+}
