@@ -52,3 +52,14 @@ collect on request, and so does a leader within eight rounds of the equivocator'
 
 The volunteers were first drawn in private. In `deep-forks` at 300 validators, seed 2, a validator that had fallen behind then searched for one at four requests a second, once for each old fork,
 and its clients waited 34 s. They now follow from the leader schedule.
+
+## On real machines
+
+`deep-forks` with two such leaders, 300 validators, commit a474439, one run that lost a machine: the longest gap was 2.6 s, above the goal of 2 s. Latency rose for about three seconds after each of the two,
+and the median stayed under 0.5 s through the other attacks. By our count the collector handles about 2,000 messages. Longest gaps in the simulator, `private-proposals` at 100 validators for 4 s, seeds 1 to 4:
+
+| variant | gap in ms |
+| --- | --- |
+| Each validator fetches the evidence from the collector | 647, 654, 767, 842 |
+| The collector sends that one record with its request (shipped; not run on real machines) | 554, 539, 753, 763 |
+| Also only three parallel requests before it has evidence, and a wait for offers of up to 500 ms instead of 150 (not committed) | 653, 914, 729, 561 |

@@ -185,11 +185,15 @@ func (c *Core) requestOwnUnits(blocked []*admission.Pending) time.Duration {
 	needsHeads := make([]bool, c.validators.Len())
 	// Units with one panorama need the same forks.
 	isRequested := map[chain.Hash]bool{}
+	records := map[chain.ValidatorIndex]*chain.Evidence{}
 	for _, pending := range blocked {
 		header := &pending.Candidate.Header
 		isDirect := header.Creator == pending.Peer && !pending.IsBundled
 		if isDirect && c.isBlockedOnFork(pending) && !isRequested[header.Body.PanoramaHash] {
 			isRequested[header.Body.PanoramaHash] = true
+			if !c.isAmbiguous(pending) {
+				records[pending.Peer] = c.findEvidence(pending.Missing.Validator)
+			}
 			unitCounts[pending.Peer], needsHeads[pending.Peer] = header.Sequence+1, c.isAmbiguous(pending)
 		}
 	}
@@ -213,6 +217,10 @@ func (c *Core) requestOwnUnits(blocked []*admission.Pending) time.Duration {
 		message, peer := c.buildUnitRequest(), request.Key
 		message.OwnUnitCount, message.AcceptsOffer = unitCounts[peer], c.acceptsOffer(peer)
 		message.NeedsHeads = needsHeads[peer] || request.Attempt >= headAttemptCount
+		// The peer needs this record for its tip. In the request's packet, it saves an exchange with each peer.
+		if evidence := records[peer]; evidence != nil {
+			c.sendMessage(peer, c.encodeMessage(&wire.Units{Batch: wire.Batch{{Evidence: evidence}}}))
+		}
 		c.sendUnitRequest(peer, message)
 	}
 	return deadline
