@@ -209,6 +209,17 @@ func listLatencyScenarios() []latencyScenario {
 			maxP99: 6 * time.Second},
 		{name: "all nodes down for 3 s", injectFault: setBehavior(300, behaviorKilled), faultDuration: 3 * time.Second,
 			maxP99: 6 * time.Second},
+		// Pools shrink for a few long rounds, as they do after leader timeouts.
+		{name: "brief refusals", rate: 15000, maxP99: 9 * time.Second, configureModel: func(model *networkModel) {
+			model.roundTime = 380 * time.Millisecond
+			for delay, capacity := range map[time.Duration]int{0: 32, 2 * time.Second: model.poolCapacity} {
+				time.AfterFunc(modelFaultTime+delay, func() {
+					model.mutex.Lock()
+					defer model.mutex.Unlock()
+					model.poolCapacity = capacity
+				})
+			}
+		}},
 		{name: "overload", rate: 4000, configureModel: limitCapacity, maxCopiesPerTransfer: 1.5},
 	}
 }

@@ -16,6 +16,9 @@ const (
 	// The network is overloaded while overloadedFraction of about the last overloadSampleCount responses say so.
 	overloadedFraction  = 0.25
 	overloadSampleCount = 1024
+	// Below recoveredFraction, a final result opens its route's window to at least recoveredWindow.
+	recoveredFraction = 0.005
+	recoveredWindow   = 256
 )
 
 // retryState is a route's pending retry. The zero value means that there is none.
@@ -54,6 +57,10 @@ func (s *submitter) recordSuccess(finished *submission, now time.Time) {
 		current.retry = retryState{}
 	}
 	if len(current.waiting) > 0 {
+		// After the refusals have ended, slow growth would throttle a busy sender for a dozen latencies.
+		if s.overloadLevel < recoveredFraction {
+			current.window, current.windowGrowth = max(current.window, recoveredWindow), fastWindowGrowth
+		}
 		current.window = min(current.window+current.windowGrowth, maxWindow)
 	}
 	if finished.refusalCount > 0 {

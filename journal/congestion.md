@@ -42,3 +42,14 @@ each core. Broadcast, validation and collection run one after another, so overla
 
 A full round costs 2.5 s at 300 validators on this testbed, and is still what a stall falls back to. A bomber that starts during one can give every
 validator another first chain, and then up to n tips are really needed.
+
+## Busy senders in a burst
+
+In `burst` (a474439), blocks were two-thirds full, yet a tenth of the transfers waited over 10 s and p99 was 25 s. The cause is inferred from the code and the time series; a reproduction on one
+machine was invalid, because the machine was overloaded. Two slow ramps follow a refusal of a busy sender:
+
+- Its next entry node has no share of recent blocks, and so admitted about 800 transfers where the sender needs 2,000 in flight. A pool now also admits the free space of recent blocks. This gain is not measured.
+- The client's window for the sender fell to 16 and then grew by half per latency, even after all refusals had ended. It now reopens to 256 and triples once under 0.5% of responses are refusals.
+  In `go test ./client -run TestLatency/brief -model-duration 25s -v`, three runs each, p90 went from 4.4-4.8 s to 3.0-3.3 s, and p99 from 6.7-7.3 s to 5.7-5.9 s.
+
+A floor of 512 whenever under a quarter of responses were refusals failed: in a real overload it raised the copies per transfer from 1.28 to 2.24. Reopening to 1,024 reached 1.5 in some runs.

@@ -52,3 +52,5 @@ From its last unit to its sync, a leader took 18 ms at 3,000/s and 74 ms at 15,0
 | Assemble and discard a block from the batches so far, and keep which signatures were valid | Chosen (5e80af3). The final selection, and so its fairness, is unchanged. |
 
 The same commit postpones the leader's check of the previous block until after its broadcast, since a proposal attests nothing.
+
+Its own gain has no real run yet.

@@ -89,6 +89,10 @@ func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	if c.window.timeoutCount > maxSilentLeaders {
 		free = 0
 	}
+	// A busy sender that moves to this node has no share of recent blocks yet, so their free space is admitted too.
+	if c.minCapacity == minCapacity {
+		c.minCapacity = max(minCapacity, int(float64(blockCapacity)*free))
+	}
 	var removedCount, payloadSize int
 	for index := range historyBlocks {
 		removedCount, payloadSize = removedCount+c.removedCounts[index], payloadSize+c.payloadSizes[index]
