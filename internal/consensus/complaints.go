@@ -44,7 +44,7 @@ func (c *Core) judgeTurns(proposal *dag.Unit, rank int, isLate bool) {
 		return
 	}
 	poorLeaders := c.leaders[:rank]
-	lacksEntries := isUnderfilled(proposal) && !c.dropsAllEntries(proposal.Vote.Parent)
+	lacksEntries := c.isUnderfilled(proposal) && !c.dropsAllEntries(proposal.Vote.Parent)
 	if (isLate && rank == 0) || lacksEntries || c.omitsUnits(proposal) {
 		poorLeaders = c.leaders[:rank+1]
 	}
@@ -74,15 +74,12 @@ func (c *Core) dropsAllEntries(block *dag.Block) bool {
 	return isKnown && block.Header != nil && block.Header.PayloadSize != 0 && commit.OutcomeCount == 0
 }
 
-func isUnderfilled(proposal *dag.Unit) bool {
+func (c *Core) isUnderfilled(proposal *dag.Unit) bool {
 	block := proposal.Vote
-	if !proposal.Body.HasBlock || block.Height <= comparedBlockCount {
+	if !proposal.Body.HasBlock {
 		return false
 	}
-	var sizes []uint32
-	for _, earlier := range block.Parent.ListAbove(block.Parent.Height - comparedBlockCount) {
-		sizes = append(sizes, earlier.Header.PayloadSize)
-	}
+	sizes := c.listPayloadSizes(block.Parent)
 	usualSize := computeMedian(sizes)
 	return len(sizes) == comparedBlockCount && usualSize >= minComparedPayloadBytes &&
 		block.Header.PayloadSize < usualSize/underfillFactor

@@ -37,6 +37,8 @@ type Tasks struct {
 type BuildRequest struct {
 	Round  chain.Round
 	Parent *dag.Block
+	// MaxBytes limits the size of the payload.
+	MaxBytes int
 }
 
 // payloadStatus is the caller's last response to a request for a block's payload.

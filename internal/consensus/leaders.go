@@ -140,7 +140,8 @@ func (c *Core) listNewCollectors() []chain.ValidatorIndex {
 // A proposal that could have a block but has none would only waste the round.
 func (c *Core) listEligibleProposals(round chain.Round, collectors []chain.ValidatorIndex) (eligible []*dag.Unit) {
 	for _, proposal := range c.proposals[round] {
-		if c.graph.IsFaulty(proposal.Creator) || (!proposal.Body.HasBlock && !proposal.Vote.IsLastOfEra()) {
+		if c.graph.IsFaulty(proposal.Creator) || (!proposal.Body.HasBlock && !proposal.Vote.IsLastOfEra()) ||
+			c.exceedsPayloadLimit(proposal) {
 			continue
 		}
 		if slices.Contains(collectors, proposal.Creator) || c.validators.ExceedsOneThird(c.sumCitingWeight(proposal)) {

@@ -20,7 +20,7 @@ func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit
 	}
 	var payload []byte
 	if !parent.IsLastOfEra() {
-		payload, ok = c.takeBuiltPayload(BuildRequest{Round: round, Parent: parent})
+		payload, ok = c.takeBuiltPayload(BuildRequest{Round: round, Parent: parent, MaxBytes: c.computePayloadLimit(parent)})
 		if !ok {
 			return nil
 		}

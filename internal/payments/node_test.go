@@ -89,7 +89,7 @@ func (n *testNode) appendTransfers(transfers ...transfer.Transfer) chain.Commit 
 
 // appendOwnBlock executes a block with the pool's transfers.
 func (n *testNode) appendOwnBlock() *ledger.Payload {
-	payload, _ := n.GetApplication().BuildPayload(nil)
+	payload, _ := n.GetApplication().BuildPayload(nil, chain.MaxPayloadLimit)
 	n.appendPayload(payload)
 	return payload.(*ledger.Payload)
 }

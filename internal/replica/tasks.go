@@ -173,7 +173,8 @@ func (r *Replica) preparePayload() {
 
 func (r *Replica) buildPayload(request *consensus.BuildRequest) []byte {
 	defer r.endStage(StageBuildPayload, r.beginStage())
-	payload, invalidForwarders := r.config.Application.BuildPayload(r.listEffectivePayloads(request.Parent))
+	payload, invalidForwarders := r.config.Application.BuildPayload(
+		r.listEffectivePayloads(request.Parent), request.MaxBytes)
 	for _, peer := range invalidForwarders {
 		r.penalizePeer(peer, fmt.Errorf("%w: forwarded entry with a bad signature", chain.ErrInvalid))
 	}

@@ -95,7 +95,7 @@ func BenchmarkUnusableForwards(b *testing.B) {
 				for peer, batch := range batches {
 					c.forwardBatch(0, peer, batch)
 				}
-				c.pools[0].BuildPayload(nil)
+				c.pools[0].BuildPayload(nil, chain.MaxPayloadLimit)
 			}
 		})
 	}

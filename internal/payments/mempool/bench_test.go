@@ -56,7 +56,7 @@ func BenchmarkLeader(b *testing.B) {
 		for peer, encoded := range batches {
 			c.forwardBatch(0, peer, encoded)
 		}
-		if payload, _ := c.pools[0].BuildPayload(c.unexecuted); len(payload.(*ledger.Payload).GetEntries()) != benchmarkBlockSize {
+		if payload, _ := c.pools[0].BuildPayload(c.unexecuted, int(c.network.Parameters.MaxPayloadBytes)); len(payload.(*ledger.Payload).GetEntries()) != benchmarkBlockSize {
 			b.Fatal("the payload is incomplete")
 		}
 	}

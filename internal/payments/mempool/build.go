@@ -76,20 +76,23 @@ type blockAssembly struct {
 }
 
 // BuildPayload implements application.Pool. It empties the inbox.
-func (p *Pool) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
+func (p *Pool) BuildPayload(
+	unexecuted []application.Payload, maxBytes int,
+) (application.Payload, []transport.PeerID) {
 	local, _ := p.collectEntries(unexecuted, false)
 	// Only the loop writes payloadLimit, so the loop reads it without the lock.
-	blockCapacity := p.congestion.payloadLimit / typicalEntryBytes
+	payloadLimit := min(p.congestion.payloadLimit, maxBytes)
 	offeredCount := len(local) + int(p.inbox.count.Load())
 	sources := p.takeSources(local)
-	reader := newSourceReader(sources, blockCapacity)
-	assembly := p.assemblePayload(&reader, unexecuted, offeredCount)
+	reader := newSourceReader(sources, payloadLimit/typicalEntryBytes)
+	assembly := p.assemblePayload(&reader, unexecuted, offeredCount, payloadLimit)
 	return assembly.builder.Build(), p.inbox.finishTurn(sources)
 }
 
 // assemblePayload runs the passes of a blockAssembly. offeredCount sizes its buffers.
-func (p *Pool) assemblePayload(reader *sourceReader, unexecuted []application.Payload, offeredCount int) *blockAssembly {
-	payloadLimit := p.congestion.payloadLimit
+func (p *Pool) assemblePayload(
+	reader *sourceReader, unexecuted []application.Payload, offeredCount, payloadLimit int,
+) *blockAssembly {
 	blockCapacity := payloadLimit / typicalEntryBytes
 	verifier := candidateVerifier{verifier: p.config.Verifier, batchSize: initialBatchSize}
 	assembly := blockAssembly{

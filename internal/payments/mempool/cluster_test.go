@@ -89,7 +89,7 @@ func (c *cluster) forwardBatch(leader, peer int, encoded []byte) {
 // buildPayload returns the payload of leader after it passed a voter's validation.
 func (c *cluster) buildPayload(leader int) (*ledger.Payload, []transport.PeerID) {
 	c.tb.Helper()
-	payload, invalid := c.pools[leader].BuildPayload(c.unexecuted)
+	payload, invalid := c.pools[leader].BuildPayload(c.unexecuted, chain.MaxPayloadLimit)
 	checkCount, batchCount := c.verifier.CheckCount.Load(), c.verifier.BatchCount.Load()
 	if _, err := c.ledger.ValidatePayload(payload.GetBytes()); err != nil {
 		c.tb.Fatal(err)

@@ -24,7 +24,7 @@ func (p *Pool) PreparePayload(unexecuted []application.Payload) {
 	}
 	// An equal share of the block is not known yet, so each source earns its read limit.
 	reader := newSourceReader(sources, minReadLimit*len(sources))
-	assembly := p.assemblePayload(&reader, unexecuted, p.inbox.unpreparedCount)
+	assembly := p.assemblePayload(&reader, unexecuted, p.inbox.unpreparedCount, p.congestion.payloadLimit)
 	assembly.builder.Build().Release()
 	p.inbox.unpreparedCount = 0
 	p.inbox.preparedCount += assembly.readCount

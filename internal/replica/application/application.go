@@ -130,7 +130,7 @@ type Pool interface {
 	// PreparePayload does a part of the next BuildPayload's work while the leader waits for units.
 	// It returns quickly if few entries are new.
 	PreparePayload(unexecuted []Payload)
-	// BuildPayload returns a valid payload from the accepted and forwarded
+	// BuildPayload returns a valid payload of at most maxBytes from the accepted and forwarded
 	// entries, and the peers whose batches had invalid signatures.
-	BuildPayload(unexecuted []Payload) (payload Payload, invalidForwarders []transport.PeerID)
+	BuildPayload(unexecuted []Payload, maxBytes int) (payload Payload, invalidForwarders []transport.PeerID)
 }

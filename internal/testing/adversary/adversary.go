@@ -41,9 +41,9 @@ type Config struct {
 	// StuffPayload returns a valid payload of the greatest size that repeats the
 	// entries of payload. ForgePayload returns an invalid payload. Either may return nil.
 	StuffPayload, ForgePayload func(payload application.Payload) application.Payload
-	// InflatePayload returns a valid payload of the greatest size that has an outcome, but at most
+	// InflatePayload returns a valid payload of nearly maxBytes that has an outcome, but at most
 	// one entry of the unexecuted payload. It may return nil.
-	InflatePayload func(payload application.Payload) application.Payload
+	InflatePayload func(payload application.Payload, maxBytes int) application.Payload
 	// Stats receives the counts.
 	Stats *Stats
 }
@@ -161,7 +161,9 @@ type Attacker struct {
 	delayed       []delayedMessage
 	// choosePayload, if set, replaces the payloads that the node proposes.
 	choosePayload func(honest application.Payload) application.Payload
-	dropsEntries  bool
+	// payloadLimit is the size of the largest payload that validators confirm in the current turn.
+	payloadLimit int
+	dropsEntries bool
 	// lastPayload is the latest executed payload with content, or nil.
 	lastPayload application.Payload
 }

@@ -73,9 +73,12 @@ func (w wrappedApplication) CollectForward(unexecuted []application.Payload) []b
 }
 
 // BuildPayload returns an empty payload where the attack chooses nil.
-func (w wrappedApplication) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
-	payload, _ := w.Application.BuildPayload(unexecuted)
+func (w wrappedApplication) BuildPayload(
+	unexecuted []application.Payload, maxBytes int,
+) (application.Payload, []transport.PeerID) {
+	payload, _ := w.Application.BuildPayload(unexecuted, maxBytes)
 	if attacker := w.attacker; attacker.isActive.Load() && attacker.choosePayload != nil {
+		attacker.payloadLimit = maxBytes
 		payload = attacker.choosePayload(payload)
 	}
 	if payload == nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -65,9 +66,9 @@ func (s *Scenario) AddAttacker(index int, attack Attack) {
 			StuffPayload: func(application.Payload) application.Payload {
 				return testkit.NewPayload(strings.Repeat("x", attack.PayloadBytes))
 			},
-			InflatePayload: func(application.Payload) application.Payload {
+			InflatePayload: func(_ application.Payload, maxBytes int) application.Payload {
 				name := fmt.Sprintf("inflated-%d-%d", index, subject.run.now)
-				return testkit.NewPayload(testkit.PadEntry(name, attack.PayloadBytes))
+				return testkit.NewPayload(testkit.PadEntry(name, maxBytes-binary.MaxVarintLen32))
 			},
 			ForgePayload: func(application.Payload) application.Payload { return testkit.NewPayload(testkit.ForgedPrefix) },
 		})

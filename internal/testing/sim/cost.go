@@ -189,8 +189,10 @@ func (a chargedApplication) chargeSpeculation(block *chain.Block) {
 	}
 }
 
-func (a chargedApplication) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
-	payload, invalidForwarders := a.Application.BuildPayload(unexecuted)
+func (a chargedApplication) BuildPayload(
+	unexecuted []application.Payload, maxBytes int,
+) (application.Payload, []transport.PeerID) {
+	payload, invalidForwarders := a.Application.BuildPayload(unexecuted, maxBytes)
 	a.node.chargeCPU(scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, len(payload.GetBytes())))
 	return payload, invalidForwarders
 }

@@ -21,8 +21,10 @@ func (voidProposer) WrapApplication(inner application.Application) application.A
 
 type voidApplication struct{ application.Application }
 
-func (a voidApplication) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
-	honest, _ := a.Application.BuildPayload(unexecuted)
+func (a voidApplication) BuildPayload(
+	unexecuted []application.Payload, maxBytes int,
+) (application.Payload, []transport.PeerID) {
+	honest, _ := a.Application.BuildPayload(unexecuted, maxBytes)
 	return testkit.NewPayload(append(honest.(*testkit.Payload).Entries, testkit.ForgedPrefix)...), nil
 }
 

@@ -20,7 +20,7 @@ func (a *Application) Submit(entry string) {
 // CollectForward implements application.Pool.
 func (a *Application) CollectForward(unexecuted []application.Payload) []byte {
 	a.removeExecuted()
-	return a.selectEntries(a.accepted, unexecuted).encoded
+	return a.selectEntries(a.accepted, unexecuted, int(a.network.Parameters.MaxPayloadBytes)).encoded
 }
 
 // HandleForward implements application.Pool.
@@ -52,7 +52,9 @@ func (a *Application) HasPending() bool {
 func (a *Application) PreparePayload([]application.Payload) {}
 
 // BuildPayload implements application.Pool.
-func (a *Application) BuildPayload(unexecuted []application.Payload) (application.Payload, []transport.PeerID) {
+func (a *Application) BuildPayload(
+	unexecuted []application.Payload, maxBytes int,
+) (application.Payload, []transport.PeerID) {
 	a.removeExecuted()
 	candidates := slices.Clone(a.accepted)
 	var invalidForwarders []transport.PeerID
@@ -64,7 +66,7 @@ func (a *Application) BuildPayload(unexecuted []application.Payload) (applicatio
 		}
 	}
 	clear(a.forwarded)
-	return a.selectEntries(candidates, unexecuted), invalidForwarders
+	return a.selectEntries(candidates, unexecuted, maxBytes), invalidForwarders
 }
 
 func (a *Application) removeExecuted() {
@@ -76,8 +78,8 @@ func (a *Application) removeExecuted() {
 	}
 }
 
-// selectEntries returns the distinct candidates that are not in unexecuted, up to the payload limit.
-func (a *Application) selectEntries(candidates []string, unexecuted []application.Payload) *Payload {
+// selectEntries returns the distinct candidates that are not in unexecuted, up to maxBytes.
+func (a *Application) selectEntries(candidates []string, unexecuted []application.Payload, maxBytes int) *Payload {
 	if len(candidates) == 0 {
 		return NewPayload()
 	}
@@ -88,7 +90,7 @@ func (a *Application) selectEntries(candidates []string, unexecuted []applicatio
 		}
 	}
 	var selected []string
-	remainingBytes := int(a.network.Parameters.MaxPayloadBytes)
+	remainingBytes := maxBytes
 	for _, entry := range candidates {
 		if size := len(entry) + binary.MaxVarintLen32; !isIncluded[entry] && size <= remainingBytes {
 			isIncluded[entry], selected, remainingBytes = true, append(selected, entry), remainingBytes-size

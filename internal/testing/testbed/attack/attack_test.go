@@ -33,7 +33,7 @@ func TestStuffedPayloadIsValidAndForgedPayloadIsNot(t *testing.T) {
 	if _, err := executor.ValidatePayload(forger.forgePayload(honest).GetBytes()); err == nil {
 		t.Error("the forged payload is valid")
 	}
-	inflated := forger.inflatePayload(honest).GetBytes()
+	inflated := forger.inflatePayload(honest, forger.maxSize).GetBytes()
 	if _, err := executor.ValidatePayload(inflated); err != nil || len(inflated) < len(stuffed)-100 {
 		t.Errorf("the inflated payload has %d bytes and error %v, expected a valid full one", len(inflated), err)
 	}

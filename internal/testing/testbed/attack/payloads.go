@@ -29,9 +29,9 @@ func (f *payloadForger) stuffPayload(payload application.Payload) application.Pa
 	return f.decodePayload(append(header, bytes.Repeat(entries, repeatCount)...))
 }
 
-// inflatePayload repeats the first entry of payload up to the maximum size. That entry is the only
+// inflatePayload repeats the first entry of payload up to maxBytes. That entry is the only
 // prefix that decodes with a count of 1.
-func (f *payloadForger) inflatePayload(payload application.Payload) application.Payload {
+func (f *payloadForger) inflatePayload(payload application.Payload, maxBytes int) application.Payload {
 	if payload == nil || len(payload.GetBytes()) <= payloadHeaderSize {
 		return nil
 	}
@@ -39,7 +39,7 @@ func (f *payloadForger) inflatePayload(payload application.Payload) application.
 	binary.BigEndian.PutUint16(encoded[1:], 1)
 	for size := payloadHeaderSize + 1; size <= len(encoded); size++ {
 		if first := f.decodePayload(encoded[:size]); first != nil {
-			return f.stuffPayload(first)
+			return (&payloadForger{executor: f.executor, maxSize: maxBytes}).stuffPayload(first)
 		}
 	}
 	return nil
