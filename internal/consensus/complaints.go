@@ -45,7 +45,7 @@ func (c *Core) judgeTurns(proposal *dag.Unit, rank int, isLate bool) {
 	}
 	poorLeaders := c.leaders[:rank]
 	lacksEntries := c.isUnderfilled(proposal) && !c.dropsAllEntries(proposal.Vote.Parent)
-	if (isLate && rank == 0) || lacksEntries || c.omitsUnits(proposal) {
+	if (isLate && rank == 0) || lacksEntries || c.omitsUnits(proposal.Panorama) {
 		poorLeaders = c.leaders[:rank+1]
 	}
 	for _, leader := range poorLeaders {
@@ -85,23 +85,41 @@ func (c *Core) isUnderfilled(proposal *dag.Unit) bool {
 		block.Header.PayloadSize < usualSize/underfillFactor
 }
 
-// omitsUnits reports whether the units that are on time in proposal need more summit levels than those of a usual
-// bundle.
-func (c *Core) omitsUnits(proposal *dag.Unit) bool {
-	var weights []chain.Weight
-	for _, earlier := range c.listRecentBundles(c.round - 1) {
-		weights = append(weights, getCollectedWeight(earlier))
+// blamePredecessor records the turn before the own one as poor, because units are missing. Its leader
+// may have withheld its proposal from too few validators for a verdict. The complaint counts only if
+// the own turn is poor.
+func (c *Core) blamePredecessor() {
+	// After a witness step, the base is the own witness.
+	for _, base := range []*dag.Unit{c.base, c.previousBase} {
+		if base != nil && base.Body.GetSlot() == chain.NewSlot(c.round-1, chain.PhaseProposal) {
+			c.recordPoorTurn(c.round-1, base.Creator)
+		}
 	}
-	weight := getCollectedWeight(proposal)
-	return weight != 0 && c.quorums.CountLevels(weight) > c.quorums.CountLevels(computeMedian(weights))
 }
 
-// getCollectedWeight returns the weight of the previous round that proposal cites, or 0 if it cites its own round.
-func getCollectedWeight(proposal *dag.Unit) chain.Weight {
-	if proposal.Panorama.MaxRound == proposal.Body.Round {
-		return 0
+// omitsUnits reports whether the units that are on time in panorama, which is that of a proposal of
+// the current round, need more summit levels than those of a usual bundle.
+func (c *Core) omitsUnits(panorama *dag.Panorama) bool {
+	var weights []chain.Weight
+	for _, earlier := range c.listRecentBundles(c.round - 1) {
+		weights = append(weights, c.sumCollectedWeight(earlier.Body.Round, earlier.Panorama))
 	}
-	return proposal.Panorama.MaxRoundWeight
+	weight := c.sumCollectedWeight(c.round, panorama)
+	return c.quorums.CountLevels(weight) > c.quorums.CountLevels(computeMedian(weights))
+}
+
+// sumCollectedWeight returns the weight that is on time in the panorama of a proposal of round.
+func (c *Core) sumCollectedWeight(round chain.Round, panorama *dag.Panorama) (weight chain.Weight) {
+	if panorama.MaxRound < round {
+		return panorama.MaxRoundWeight
+	}
+	for index, validatorWeight := range c.validators.Weights {
+		cited := c.graph.GetCited(panorama, chain.ValidatorIndex(index))
+		if cited != nil && cited.Body.Round+1 >= round {
+			weight += validatorWeight
+		}
+	}
+	return weight
 }
 
 // computeMedian sorts values. It returns zero if there are none.

@@ -174,6 +174,7 @@ func (c *Core) performAction(action pacemaker.Action) bool {
 		c.beginAttempt()
 		return true
 	case pacemaker.ActionShareUnits:
+		c.blamePredecessor()
 		c.broadcastWitness()
 		return true
 	case pacemaker.ActionBeginWitnessStep:

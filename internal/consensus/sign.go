@@ -24,6 +24,9 @@ func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit
 		if !ok {
 			return nil
 		}
+		if c.omitsUnits(panorama) {
+			c.blamePredecessor()
+		}
 		start := c.config.Start
 		block := &chain.Block{
 			Era: start.Era, EraID: start.ID, Height: parent.Height + 1, Parent: parent.ID, Round: round, Proposer: c.config.Self,

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+)
+
+func TestLeaderThatStarvesItsSuccessorIsDemoted(t *testing.T) {
+	t.Parallel()
+	const duration = 20 * time.Second
+	scenario := newSlowRoundScenario("slow-leaders", duration)
+	scenario.ReplaceBehaviors([]string{"framing_leader"})
+	result := measureChecked(t, scenario, duration)
+	if result.FaultCounts["framing_leader"] == 0 || result.MaxDemotedHostile != 2 || result.MaxDemotedHonest > 1 {
+		t.Errorf("attacks %v got %d honest and %d hostile leaders demoted, expected at most 1 and 2",
+			result.FaultCounts, result.MaxDemotedHonest, result.MaxDemotedHostile)
+	}
+}
+
+const oversizedPayloadBytes = 600 << 10
+
+// oversizedProposer follows the protocol, but ignores the limit on its payloads.
+type oversizedProposer struct{ honestBehavior }
+
+func (oversizedProposer) WrapApplication(inner application.Application) application.Application {
+	return oversizedApplication{inner}
+}
+
+type oversizedApplication struct{ application.Application }
+
+func (oversizedApplication) BuildPayload([]application.Payload, int) (application.Payload, []transport.PeerID) {
+	return testkit.NewPayload(testkit.PadEntry("oversized", oversizedPayloadBytes)), nil
+}
+
+// measureLargestPayloads returns the largest payload sizes that validator 0 has seen proposed, and has voted for.
+func measureLargestPayloads(t *testing.T, scenario *Scenario, backlogBytes int) (proposedSize, votedSize uint32) {
+	t.Helper()
+	const entryBytes = 16 << 10
+	scenario.script = func(r *run) {
+		for index := range backlogBytes / entryBytes {
+			r.runAt(time.Second, func() { r.nodes[0].application.Submit(testkit.PadEntry(fmt.Sprint(index), entryBytes)) })
+		}
+		r.dropsMessage = func(sender, _ *node, _ []byte) bool {
+			if sender != r.nodes[0] || sender.replica.GetCore() == nil {
+				return false
+			}
+			for _, unit := range sender.getDAG().GetUnits() {
+				if block := unit.Vote.Header; block != nil {
+					proposedSize = max(proposedSize, block.PayloadSize)
+					if unit.Creator == chain.ValidatorIndex(sender.id) {
+						votedSize = max(votedSize, block.PayloadSize)
+					}
+				}
+			}
+			return false
+		}
+	}
+	runChecked(t, scenario)
+	return proposedSize, votedSize
+}
+
+func TestSuddenLargePayloadGetsNoVote(t *testing.T) {
+	t.Parallel()
+	scenario := newLongEraScenario(4)
+	scenario.Nodes[3].NewBehavior = func(Environment) Behavior { return oversizedProposer{} }
+	proposedSize, votedSize := measureLargestPayloads(t, scenario, 0)
+	if proposedSize < oversizedPayloadBytes || votedSize >= oversizedPayloadBytes {
+		t.Errorf("payloads of %d bytes were proposed and of %d voted for, expected only the former to reach %d",
+			proposedSize, votedSize, oversizedPayloadBytes)
+	}
+}
+
+func TestPayloadLimitGrowsWithABacklog(t *testing.T) {
+	t.Parallel()
+	if _, votedSize := measureLargestPayloads(t, newLongEraScenario(4), 4<<20); votedSize < oversizedPayloadBytes {
+		t.Errorf("the largest payload with a vote has %d bytes, expected at least %d", votedSize, oversizedPayloadBytes)
+	}
+}
