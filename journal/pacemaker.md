@@ -46,7 +46,7 @@ On the testbed, with 300 validators at 3,000 transfers a second, single runs. Th
 - A timeout of 2 estimates instead of 2.5 gave a p99 of 970 / 1,905 instead of 1,015 / 2,025 over several sites, with a quarter to a half more timeouts.
   On the testbed 0.6 to 0.9% of honest rounds already time out at 2.5.
 - The streak rule changes no latency in `burst`, where the percentile catches up within nine rounds.
-- The margin gains nothing measurable here. It stays because all validators of one bundle must also be in the next, which cost a round in [an earlier trace](round-alternatives.md#witness-step).
+- The margin gains nothing measurable here, and 5 / 25 ms of the p50 at 100 validators. It stays because all validators of one bundle must also be in the next, which cost a round in [an earlier trace](round-alternatives.md#witness-step).
 
 ## Rounds to resume
 
@@ -56,6 +56,9 @@ An era change with two summit levels took eight rounds, which left two for every
 | --- | ---: | ---: | ---: | ---: | ---: |
 | from three levels, by the expected weight | 20,000 | 70 | 13 | 6 | 1 |
 | from two levels, by the collected weight (chosen) | 20,000 | 26 | 2 | 0 | 0 |
+
+With the final rules and fresh seeds, 25,000 complete runs at 4 to 40 validators took at most 8 rounds and 5.7 s.
+Up to the resumption, 250 runs at 100 took at most 6 rounds and 6.3 s, and 32 runs at 300 at most 6 rounds and 7.9 s.
 
 The step saves rounds, not time: it takes about as long as a round.
 
@@ -84,6 +87,17 @@ that attacker measures its delay from its own proposal, so its delays overlap. *
 Three proposals without a block and round 0 lie between two eras' blocks. In `steady` that is a gap of 165 instead of 64 and a p99 of 185 instead of 165, measured against eras of 2,048 rounds.
 That cost remains. Signing round 0 before the checkpoint would save one round, but the argument for safety across eras needs the checkpoint first.
 Longer eras would hide it, at the price of a larger DAG, later bans and a longer abstention after a lost disk.
+
+## Slow rounds on the testbed
+
+Traces of every validator, commit `0f540a8`, 150 s of `fork-bomb` and 40 s of `steady`:
+
+| cause | evidence | change |
+| --- | --- | --- |
+| A stuffed block | Half of the validators had decoded some bad leaders' proposals after 76 to 149 ms, and confirmed after 308 to 573. Two of these began the two worst peaks, with three more slow rounds each. The traces lack payload sizes, so the cause is inferred. | None in the pacemaker: it needs a limit on the growth of payloads. |
+| A backup that has its quorum from the failed proposal | It proposed when only 116 to 148 validators had sent it their units and entries. | It collects for half a round instead of a quarter. The gain was not measured. |
+| A stalled log sync | In four of the nine slow rounds of `steady`, the leader spent 86 to 244 ms in the sync of an earlier confirmation. The median is 2 ms. | None. |
+| Era changes | Two of six were followed within twelve rounds by several rounds of over 300 ms, one of them with such a sync. | None. |
 
 ## Wrong guesses
 

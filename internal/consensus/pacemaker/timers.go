@@ -33,7 +33,7 @@ const (
 	// marginWaitPercent is the wait after a quorum for units that only make such a loss less likely.
 	marginWaitPercent = 15
 	// backupWaitPercent is the shortest collection of a backup leader, in which the forwarded entries arrive.
-	backupWaitPercent = 25
+	backupWaitPercent = 50
 )
 
 // timer makes action due from expiresAt on.
