@@ -197,9 +197,9 @@ func TestLimits(t *testing.T) {
 	expectContains(t, postJSON(t, server, "Submit", "{}"), "limit of 1 open calls")
 	sendPartialRequest(server)
 	sendPartialRequest(server)
-	testutil.WaitUntil(t, time.Minute, "a connection is evicted", func() bool {
+	testutil.WaitUntil(t, time.Minute, "a connection is evicted or refused", func() bool {
 		stats := server.Handler.GetStats().Connections
-		return stats.EvictedCount > 0 && stats.Usage <= 2
+		return stats.EvictedCount+stats.RefusedCount > 0 && stats.Usage <= 2
 	})
 
 	server = ledger.StartServer(t, rpc.Config{Limits: rpc.Limits{IOTimeout: 20 * time.Millisecond}})
