@@ -24,7 +24,7 @@ On the testbed, with 300 validators at 3,000 transfers a second, single runs. Th
 
 | p99, s | `c0ae835` | with the pacemaker |
 | --- | ---: | ---: |
-| `slow-leaders`, first and second half | 4.8, 4.0 | 1.14, 0.63 (`4960d3e`) |
+| `slow-leaders`, first and second half | 4.8, 4.0 | 1.14, 0.63 (`692a9c5` with an early version of the new broadcast) |
 | `outage`, when 50 more stop | 5.3 | 0.67 (`31041bc`) |
 | `outage`, with 210 | 2.6 | 0.73 |
 | `outage`, when all return | 9.2 | 2.03 |
@@ -90,11 +90,11 @@ Longer eras would hide it, at the price of a larger DAG, later bans and a longer
 
 ## Slow rounds on the testbed
 
-Traces of every validator, commit `0f540a8`, 150 s of `fork-bomb` and 40 s of `steady`:
+Traces of every validator, commit `33f8b12` with tracing and unfinished changes to the dissemination, 150 s of `fork-bomb` and 40 s of `steady`:
 
 | cause | evidence | change |
 | --- | --- | --- |
-| A stuffed block | Half of the validators had decoded some bad leaders' proposals after 76 to 149 ms, and confirmed after 308 to 573. Two of these began the two worst peaks, with three more slow rounds each. The traces lack payload sizes, so the cause is inferred. | None in the pacemaker: it needs a limit on the growth of payloads. |
+| A stuffed block | Half of the validators had decoded some bad leaders' proposals after 76 to 149 ms, and confirmed after 308 to 573. Two of these began the two worst peaks, with three more slow rounds each. The traces lack payload sizes, so the cause is inferred. | Validators now limit the growth of payloads (`consensus/payload_limit.go`). |
 | A backup that has its quorum from the failed proposal | It proposed when only 116 to 148 validators had sent it their units and entries. | It collects for half a round instead of a quarter. The gain was not measured. |
 | A stalled log sync | In four of the nine slow rounds of `steady`, the leader spent 86 to 244 ms in the sync of an earlier confirmation. The median is 2 ms. | None. |
 | Era changes | Two of six were followed within twelve rounds by several rounds of over 300 ms, one of them with such a sync. | None. |
