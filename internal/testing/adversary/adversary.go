@@ -132,6 +132,8 @@ var constructors = map[string]func(*Attacker) attack{
 	"stuffing_leader":       newStuffingLeader,
 	"bloated_units":         newBloatedUnits,
 	"packet_flood":          newPacketFlood,
+	"staggered_leader":      newStaggeredLeader,
+	"framed_relays":         newFramedRelays,
 }
 
 // behaviorNames is set by init, because the constructors refer to it.

@@ -14,6 +14,8 @@ const (
 	// framingDeadlinePercent is the part of the timeout after which a framing leader sends its
 	// shards. With the relays' delay, that is still too early for a complaint.
 	framingDeadlinePercent = 45
+	// staggerPercent is the part of the timeout by which a staggered leader delays the remaining validators.
+	staggerPercent = 50
 	// These select the shape of its broadcast.
 	framingUplinkBytesPerSecond = 125_000_000
 	framingFailureRate          = 0.02
@@ -22,10 +24,19 @@ const (
 // framingLeader serves the next leader and just under a quorum, and its accomplices withhold their
 // confirmations. Too few validators miss the proposal for a verdict against it, but the next leader
 // needs them, and so is late for all others.
-type framingLeader struct{ *timedLeader }
+type framingLeader struct {
+	*timedLeader
+	// isStaggered serves the remaining validators just before the next leader would share its units.
+	// That leader then lacks no unit, and so does not complain of this one.
+	isStaggered bool
+}
 
-func newFramingLeader(attacker *Attacker) attack {
-	leader := framingLeader{&timedLeader{Attacker: attacker}}
+func newFramingLeader(attacker *Attacker) attack { return buildFramingLeader(attacker, false) }
+
+func newStaggeredLeader(attacker *Attacker) attack { return buildFramingLeader(attacker, true) }
+
+func buildFramingLeader(attacker *Attacker, isStaggered bool) attack {
+	leader := framingLeader{&timedLeader{Attacker: attacker}, isStaggered}
 	leader.replaceSchedule = leader.scheduleShards
 	return leader
 }
@@ -56,12 +67,18 @@ func (l framingLeader) drawServedTargets(round chain.Round) (served []chain.Vali
 
 func (l framingLeader) scheduleShards(round chain.Round, proposal []byte) {
 	self, validatorCount := l.config.Index, l.config.Network.Validators.Len()
-	sendAt := max(l.now, l.enteredAt+l.getCore().GetStatus().Timeout*framingDeadlinePercent/100)
+	timeout := l.getCore().GetStatus().Timeout
+	sendAt := max(l.now, l.enteredAt+timeout*framingDeadlinePercent/100)
 	receivers := l.drawServedTargets(round)
 	candidateCount := min(len(receivers), broadcast.MaxRelays-broadcast.MaxShards)
 	for index := range validatorCount {
 		if validator := chain.ValidatorIndex(index); validator != self && l.config.Accomplices[validator] != nil {
 			receivers = append(receivers, validator)
+		}
+	}
+	for _, peer := range l.listTargets() {
+		if l.isStaggered && !slices.Contains(receivers, chain.ValidatorIndex(peer)) {
+			l.delayed = append(l.delayed, delayedMessage{sendAt + timeout*staggerPercent/100, peer, proposal})
 		}
 	}
 	shape, isCoded := broadcast.ChooseShape(

@@ -20,7 +20,7 @@ var (
 		"backoff_reset", "evidence_flood", "signature_flood", "shard_flood", "private_proposals",
 		"slow_leader", "excluding_leader", "slow_excluding_leader", "bare_quorum_leader", "late_confirmations",
 		"erratic_confirmations", "deadline_leader", "stealthy_leader", "splitting_leader",
-		"framing_leader", "stuffing_leader", "bloated_units", "packet_flood",
+		"framing_leader", "stuffing_leader", "bloated_units", "packet_flood", "staggered_leader", "framed_relays",
 	}
 	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards",
 		"wrong_preimages", "invalid_confirmations"}
