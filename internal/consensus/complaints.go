@@ -85,7 +85,7 @@ func (c *Core) isUnderfilled(proposal *dag.Unit) bool {
 		block.Header.PayloadSize < usualSize/underfillFactor
 }
 
-// blamePredecessor records the turn before the own one as poor, because units are missing. Its leader
+// blamePredecessor records the turn before the own one as poor, because units are missing or late. Its leader
 // may have withheld its proposal from too few validators for a verdict. The complaint counts only if
 // the own turn is poor.
 func (c *Core) blamePredecessor() {

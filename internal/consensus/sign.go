@@ -24,7 +24,7 @@ func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit
 		if !ok {
 			return nil
 		}
-		if c.omitsUnits(panorama) {
+		if c.omitsUnits(panorama) || c.pacemaker.IsQuorumStaggered() {
 			c.blamePredecessor()
 		}
 		start := c.config.Start

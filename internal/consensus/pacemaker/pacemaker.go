@@ -39,6 +39,8 @@ const (
 	maxSkippedAttempts = 2
 	// sharingLeaderCount is the number of leaders that share their units if they get no quorum.
 	sharingLeaderCount = 2
+	// staggerPercent is the delay, in percent of the timeout, that makes a round of the estimated duration late.
+	staggerPercent = latePercent - 100*100/timeoutPercent
 )
 
 // Step is the validator's state within a round.
@@ -140,6 +142,8 @@ type roundState struct {
 	// are a quorum. quorumAttempt is the attempt at quorumAt.
 	quorumAt, witnessQuorumAt time.Duration
 	quorumAttempt             int
+	// oneThirdAt is the time at which Progress.Units first exceeded a third of the weight.
+	oneThirdAt time.Duration
 	// attemptStarts has the start of each attempt that adds some of chain.MaxLeaderCount collectors.
 	attemptStarts [5]time.Duration
 	// timeoutAt ends the attempt.
@@ -186,7 +190,7 @@ func (p *Pacemaker) EnterRound(now time.Duration, start RoundStart) {
 	p.assertInvariant(start.Round > p.start.Round || p.start.Round == 0, "the next round is not later")
 	p.countBackoffRound(now)
 	p.roundState = roundState{
-		start: start, enteredAt: now, timeoutAt: now + p.GetTimeout(),
+		start: start, enteredAt: now, timeoutAt: now + p.GetTimeout(), oneThirdAt: NoDeadline,
 		collectingAt: NoDeadline, witnessStepAt: NoDeadline, quorumAt: NoDeadline, witnessQuorumAt: NoDeadline,
 	}
 	p.attemptStarts[0] = now
@@ -283,9 +287,18 @@ func (p *Pacemaker) recordQuorums(now time.Duration, progress *Progress) {
 	case p.quorumAt == NoDeadline:
 		p.quorumAt, p.quorumAttempt = now, p.attempt
 	}
+	if 3*progress.Units.Arrived > p.config.TotalWeight {
+		p.oneThirdAt = min(p.oneThirdAt, now)
+	}
 	if p.isQuorum(progress.Witnesses.Arrived) {
 		p.witnessQuorumAt = min(p.witnessQuorumAt, now)
 	}
+}
+
+// IsQuorumStaggered reports whether the quorum was completed long after its first half, as it is if
+// the previous leader has served some validators late.
+func (p *Pacemaker) IsQuorumStaggered() bool {
+	return p.backoff == backoffNone && p.quorumAt-p.oneThirdAt > p.GetTimeout()*staggerPercent/100
 }
 
 func (p *Pacemaker) isQuorum(weight chain.Weight) bool { return 3*weight > 2*p.config.TotalWeight }
