@@ -170,7 +170,12 @@ func (c *Core) buildPage(request *unitRequest, units []*dag.Unit, includesAllEvi
 	for _, validator := range c.forks.ListEquivocators() {
 		equivocator := c.forks.GetEquivocator(validator)
 		isInPage := len(units) != 0 && equivocator.Position <= units[len(units)-1].Position
-		if request.Have[validator] != dag.Faulty && (includesAllEvidence || isInPage) {
+		if request.Have[validator] == dag.Faulty || (!includesAllEvidence && !isInPage) {
+			continue
+		}
+		// The equivocator's last units may be above the slot limit, and the evidence would keep them out.
+		isMarked := func(unit *dag.Unit) bool { return unit.Panorama.GetEntries()[validator] == dag.Faulty }
+		if request.SlotLimit == 0 || slices.ContainsFunc(units, isMarked) {
 			equivocators = append(equivocators, equivocator)
 		}
 	}
