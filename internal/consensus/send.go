@@ -13,6 +13,8 @@ const (
 	maxGossipedEvidence = 3
 	// maxForwardCount limits the leaders that get the same entries at once.
 	maxForwardCount = 2
+	// maxLateRounds exceeds the round trip, in rounds, of any validator whose units are to reach a leader in time.
+	maxLateRounds = 32
 )
 
 // getMaxOwnUnits returns the limit on the units in one unsolicited message.
@@ -66,7 +68,7 @@ func (c *Core) findLaterLeader() (leader chain.ValidatorIndex, found bool) {
 	if len(units) == 0 || units[0].Body.Round+1 >= c.round || isBelow(units[0], c.base) {
 		return 0, false
 	}
-	return c.FindFirstLeader(c.round + min(c.round-1-units[0].Body.Round, pendingRounds-1))
+	return c.FindFirstLeader(c.round + (c.round-1-units[0].Body.Round)%maxLateRounds)
 }
 
 // sendToFirstLeader sends the entries and own units to the round's first leader, and to a later leader if they are
