@@ -74,6 +74,41 @@ func TestUndisturbedValidatorMustVote(t *testing.T) {
 	}
 }
 
+func TestValidatorOnANarrowLinkMustServeWithoutInterruption(t *testing.T) {
+	for _, test := range []struct {
+		mbitPerSecond              float64
+		isReturning, isInterrupted bool
+		expectedRules              []string
+	}{
+		{3, false, false, nil}, {3, false, true, []string{"service_interrupted"}}, {16, false, false, []string{"never_voting"}},
+		{3, true, false, nil}, {3, true, true, []string{"service_interrupted"}}, {16, true, false, []string{"not_voting"}},
+	} {
+		f := newFixture(t)
+		if !test.isReturning {
+			f.Plan.Partitions = nil
+		}
+		link := scenario.SlowLink{Nodes: []int{1}}
+		link.End, link.Fault = scenario.Never, &scenario.Fault{Link: scenario.LinkShape{MbitPerSecond: test.mbitPerSecond}}
+		f.Plan.SlowLinks = append(f.Plan.SlowLinks, link)
+		f.modifyStatuses(1, 0, scenario.Never, func(status *record.Status) {
+			if test.isInterrupted && status.At == 90*time.Second {
+				status.State = record.StateCatchingUp
+			} else if status.State == record.StateVoting || !test.isReturning {
+				status.State = record.StateObserving
+			}
+		})
+		var rules []string
+		for _, violation := range f.checkRecord().Violations {
+			if violation.Promise == "P9" {
+				rules = append(rules, violation.Rule)
+			}
+		}
+		if !slices.Equal(rules, test.expectedRules) {
+			t.Errorf("%+v: violated rules are %v", test, rules)
+		}
+	}
+}
+
 func TestRecordSplitOverSeveralFilesGivesTheSameReport(t *testing.T) {
 	f := newFixture(t)
 	expected := f.checkRecord()

@@ -225,6 +225,7 @@ func (c *checker) countRounds(from, to record.Status) int {
 
 // checkReturn measures how long node took to catch up and to vote after returnTime.
 // It requires both unless another fault interrupts the node.
+// On a narrow link it requires continuous service instead of votes.
 func (c *checker) checkReturn(node *nodeRecord, interval scenario.Interval, returnTime time.Duration) {
 	if !c.IsThresholdReachable(node.Group.Threshold) {
 		return
@@ -236,6 +237,11 @@ func (c *checker) checkReturn(node *nodeRecord, interval scenario.Interval, retu
 			continue
 		}
 		catchUpTime = min(catchUpTime, report.ToMillis(status.At-returnTime))
+		if c.hasNarrowLink(node, interval.End) {
+			c.checkServing(node, status.At, min(nextFault, c.Plan.Duration))
+			votingTime = 0
+			break
+		}
 		if status.State == record.StateVoting || node.IsArchive() {
 			votingTime = report.ToMillis(status.At - returnTime)
 			break

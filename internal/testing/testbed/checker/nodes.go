@@ -8,7 +8,11 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
 )
 
-const mebibyte = 1 << 20
+const (
+	mebibyte = 1 << 20
+	// minVotingMbitPerSecond is the link that docs/operations.md requires of a validator.
+	minVotingMbitPerSecond = 16
+)
 
 // checkStatuses checks that an honest node never halts and never retracts a height while it keeps its disk.
 func (c *checker) checkStatuses(node *nodeRecord) {
@@ -30,7 +34,7 @@ func (c *checker) checkStatuses(node *nodeRecord) {
 }
 
 // checkVoting returns the measured time in which an honest validator ran without voting. One that no
-// outage or partition affects must vote in the second half of the run, however slow its link is.
+// outage or partition affects must vote in the second half of the run, unless its link is too narrow for that.
 func (c *checker) checkVoting(node *nodeRecord) (notVotingTime time.Duration) {
 	outages := c.Plan.ListOutages(node.Index)
 	hasVoted := false
@@ -50,10 +54,37 @@ func (c *checker) checkVoting(node *nodeRecord) (notVotingTime time.Duration) {
 		}
 		notVotingTime += max(0, end-max(0, status.At))
 	}
-	if !hasVoted && len(node.statuses) > 0 && len(outages)+len(c.Plan.Partitions) == 0 {
+	switch {
+	case len(node.statuses) == 0 || len(outages)+len(c.Plan.Partitions) != 0:
+	case c.hasNarrowLink(node, c.Plan.Duration/2):
+		c.checkServing(node, c.Plan.Duration/2, c.Plan.Duration)
+	case !hasVoted:
 		c.addViolation("P9", "never_voting", "%s did not vote from %v on", node.Name, c.Plan.Duration/2)
 	}
 	return notVotingTime
+}
+
+// hasNarrowLink reports whether the link of node is below minVotingMbitPerSecond from the time from to the end.
+func (c *checker) hasNarrowLink(node *nodeRecord, from time.Duration) bool {
+	for _, link := range c.Plan.SlowLinks {
+		rate := link.Fault.Link.MbitPerSecond
+		if rate > 0 && rate < minVotingMbitPerSecond && link.Start <= from && link.End >= c.Plan.Duration &&
+			slices.Contains(link.Nodes, node.Index) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkServing requires that node serves clients at all times between from and to.
+func (c *checker) checkServing(node *nodeRecord, from, to time.Duration) {
+	for _, status := range node.statuses {
+		if status.At >= from && status.At < to && !record.IsServingState(status.State) {
+			c.addViolation("P9", "service_interrupted", "%s is %s at %v, expected it to serve clients from %v on",
+				node.Name, status.State, status.At, from)
+			return
+		}
+	}
 }
 
 func hasLostData(outages []scenario.Outage, from, to time.Duration) bool {
