@@ -45,7 +45,7 @@ type Config struct {
 	Timing    Timing
 	Host      Host
 	Logger    *slog.Logger
-	// Evidence holds the records of earlier eras.
+	// Evidence holds the records of earlier eras and of certified blocks.
 	Evidence []*chain.Evidence
 	// WasInactive marks the validators that were absent when the last era ended. It may be nil.
 	WasInactive []bool
@@ -159,7 +159,13 @@ func New(config Config) *Core {
 	core.suspects = make([]*suspect, count)
 	core.initializePeers()
 	for _, evidence := range config.Evidence {
-		core.forks.Record(evidence)
+		// The units that an equivocator has signed in this era must be accepted first.
+		validator := evidence.GetValidator()
+		if evidence.GetEra() == config.Start.Era && !graph.IsFaulty(validator) && validator != config.Self {
+			core.addSuspect(evidence)
+		} else {
+			core.forks.Record(evidence)
+		}
 	}
 	core.markLogged()
 	return core

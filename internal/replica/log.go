@@ -25,6 +25,8 @@ const (
 	recordPayload = 3
 	// recordHeights raises the final heights. It has a threshold and a height for each step of the table.
 	recordHeights = 4
+	// recordEvidence holds evidence that no core has recorded.
+	recordEvidence = 5
 
 	logVersion = 1
 )
@@ -148,6 +150,8 @@ func (r *Replica) replayRecord(record []byte) error {
 			threshold := chain.Percent(reader.ReadUint8())
 			r.finalHeights.Raise(chain.Height(reader.ReadUvarint(1<<64-1)), threshold)
 		}
+	case kind == recordEvidence:
+		r.evidence = append(r.evidence, chain.ReadEvidence(reader, r.config.Network))
 	case kind == recordPayload:
 		height, blockID, encoded := chain.Height(reader.ReadUint64()), chain.ReadHash(reader), reader.ReadBytes(reader.Len())
 		r.replayPayload(height, blockID, encoded)
@@ -173,7 +177,11 @@ func (r *Replica) openLog() error {
 	}
 	r.log, r.syncedHeights = log, r.finalHeights
 	r.logBytes.Store(log.GetSize())
-	r.evidence = r.core.ListEvidence()
+	for _, evidence := range r.core.ListEvidence() {
+		if r.findEvidence(evidence.GetValidator()) == nil {
+			r.evidence = append(r.evidence, evidence)
+		}
+	}
 	if !r.isValidator {
 		r.core = nil
 	}

@@ -32,6 +32,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case r.deferEvent(deferredEvent{peer, encoded}):
 	case encoded[0] == kindSubscription:
 		r.handleSubscription(peer, encoded)
+	case encoded[0] == kindBanRequest || encoded[0] == kindBanResponse:
+		r.handleBanMessage(peer, encoded)
 	case encoded[0] == kindDistances:
 		r.handleDistances(peer, encoded[1:])
 	case encoded[0] >= transport.FirstOptionalKind:

@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 const (
@@ -22,9 +20,7 @@ const (
 type observerState struct {
 	certificate *chain.Certificate
 	certifiedAt time.Duration
-	// scannedHeight is the highest block whose evidence was taken.
-	scannedHeight chain.Height
-	forwardAt     time.Duration
+	forwardAt   time.Duration
 }
 
 func (r *Replica) advanceObserver() {
@@ -49,22 +45,15 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 		r.recordFailure(fmt.Errorf("sync the block store: %w", err))
 		return
 	}
-	hasNewEvidence := false
-	r.scannedHeight = max(r.scannedHeight, r.syncedHeights[0], max(store.GetEarliestHeight(), 1)-1)
-	for ; r.scannedHeight < certificate.Commit.Height; r.scannedHeight++ {
-		record, err := store.ReadRecord(r.scannedHeight + 1)
-		if errors.Is(err, blockstore.ErrPruned) {
-			continue
-		} else if err != nil {
-			r.recordFailure(fmt.Errorf("read block %d: %w", r.scannedHeight+1, err))
-			return
-		}
-		for _, evidence := range record.Block.Evidence {
-			hasNewEvidence = r.addEvidence(evidence) || hasNewEvidence
-		}
+	if r.log == nil {
+		r.rewriteLog()
+	}
+	r.collectEvidence(certificate.Commit.Height)
+	if r.err != nil {
+		return
 	}
 	r.raiseCertified(certificate)
-	if era := r.getStoreEra(); hasNewEvidence || era != r.era || r.log == nil {
+	if era := r.getStoreEra(); era != r.era {
 		r.era = era
 		r.rewriteLog()
 	} else {

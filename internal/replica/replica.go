@@ -104,6 +104,7 @@ type Replica struct {
 	reportState
 	certificateState
 	observerState
+	followerEvidenceState
 	recoveryState
 	subscriptionState
 	topologyState
@@ -137,9 +138,10 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.catchUp = catchup.NewClient(catchup.ClientConfig{
 		Network: config.Network, Self: selfID, Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
 		Transport: config.Transport, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
-		FindHeldBlock: r.findHeldBlock,
+		FindHeldBlock: r.findHeldBlock, EstimateLiveBytes: r.estimateLiveBytes,
 	})
 	r.pausedUntil, r.checkpointRequests = make([]time.Duration, count), r.newCheckpointRequester()
+	r.banRequests = r.newBanRequester()
 	r.futureMessages, r.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
 	if err := r.openLog(); err != nil {
 		return nil, err
@@ -211,6 +213,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	}
 	if r.err == nil {
 		r.deadline = min(r.deadline, r.aggregator.SendDue(now, r.sendEncoded))
+		r.sendBanRequests()
 		r.reportChanges()
 	}
 	return r.deadline, r.err

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
@@ -18,15 +16,6 @@ type reportState struct {
 	reportedEvidenceCount int
 	newCertificates       []*chain.Certificate
 	newSummitProofs       []*chain.SummitProof
-}
-
-func (r *Replica) addEvidence(evidence *chain.Evidence) bool {
-	isNew := !slices.ContainsFunc(r.evidence, func(held *chain.Evidence) bool { return held.GetValidator() == evidence.GetValidator() })
-	if isNew {
-		r.evidence = append(r.evidence, evidence)
-		r.config.Logger.Warn("recorded an equivocation", "validator", evidence.GetValidator(), "era", evidence.GetEra())
-	}
-	return isNew
 }
 
 // getFaultyPercent returns the weight of the known equivocators.

@@ -82,7 +82,9 @@ func (r *Replica) sendResponse(peer transport.PeerID, message []byte) {
 	if len(message) > maxLiveResponseBytes {
 		lane = transport.LaneBulk
 	}
-	r.traffic[peer].ServedBytes += uint64(len(message))
+	if int(peer) < len(r.traffic) {
+		r.traffic[peer].ServedBytes += uint64(len(message))
+	}
 	r.config.Transport.Send(peer, lane, message)
 }
 

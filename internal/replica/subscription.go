@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	liveTrialDuration = 3 * time.Second
 	// maxResumeDistance is the number of certified blocks whose units the core may lack when the broadcasts resume.
 	maxResumeDistance = 48
+	// Below minEarlyResumeRoundTrip it may lack none, because a narrow link cannot carry pages and broadcasts.
+	minEarlyResumeRoundTrip = 150 * time.Millisecond
 	// From the second failed trial in a row, the next waits for a time that doubles within these limits.
 	minTrialBackoff, maxTrialBackoff = 15 * time.Second, 2 * time.Minute
 )
@@ -110,7 +113,7 @@ func (r *Replica) advanceSubscription() {
 		r.recordFailedTrial()
 	case !r.isPaused && needsStream && isInEarlierEra && !client.IsRecent():
 		r.setPaused(true)
-	case r.isPaused && (!r.isCoreBehind || r.isNearLiveRound()) && !client.IsLagging() && !client.IsJoinPostponed():
+	case r.isPaused && (!r.isCoreBehind || r.mustResumeEarly()) && !client.IsLagging() && !client.IsJoinPostponed():
 		r.setPaused(false)
 	case r.isPaused && r.hasReached(r.announcedAt+pauseRenewalInterval):
 		r.setPaused(true)
@@ -122,21 +125,20 @@ func (r *Replica) advanceSubscription() {
 	if client.IsAssisting() && r.isRunning && !r.wasAssisted {
 		r.deadline = r.now
 	}
-	// No trial can fail before the start-up is complete, so a validator that follows the stream has a log.
 	r.wasAssisted = client.IsAssisting() && r.isRunning
 	r.peers.SetPageTime(0)
 	if r.isPaused {
 		r.peers.SetPageTime(client.GetTransferTime())
 	}
-	if client.IsActive() && client.IsJoinPostponed() {
+	if client.IsActive() && client.IsJoinPostponed() && r.isStarted() {
 		r.followStream()
 	}
 }
 
-// isNearLiveRound reports whether the core lacks so few rounds that the node can hold the proposals
-// that arrive while it fetches them. The pages then need not outrun the rounds.
-func (r *Replica) isNearLiveRound() bool {
-	if !r.isRunning {
+// mustResumeEarly reports whether one page per round trip may not outrun the rounds, and the core
+// lacks so few that the node can hold the proposals that arrive while it fetches them.
+func (r *Replica) mustResumeEarly() bool {
+	if !r.isRunning || r.catchUp.GetRoundTrip() < minEarlyResumeRoundTrip {
 		return false
 	}
 	reachedHeight := r.core.GetDAG().Genesis.Height + chain.Height(r.core.GetRound())
@@ -169,12 +171,24 @@ func (r *Replica) setPaused(isPaused bool) {
 	}
 }
 
+// estimateLiveBytes returns the bytes that a validator receives for a block of blockBytes.
+func (r *Replica) estimateLiveBytes(blockBytes int) int {
+	count := r.validators.Len()
+	size := blockBytes + count*len(chain.Signature{})
+	shape, isCoded := broadcast.ChooseShape(size, count-1, count-1, r.config.UplinkBytesPerSecond, usualFailureRate)
+	if !isCoded {
+		return size
+	}
+	return size * shape.TotalShards / shape.DataShards
+}
+
 // followStream reports the blocks that catch-up has executed, and forwards pending entries.
 func (r *Replica) followStream() {
 	store := r.config.Store
 	certificate := store.GetLatestCertificate()
 	if certificate != nil && certificate != r.certificate {
 		r.recordFailure(store.Sync())
+		r.collectEvidence(certificate.Commit.Height)
 		if r.err != nil {
 			return
 		}
@@ -194,7 +208,7 @@ func (r *Replica) refineState(state State, reason string) (State, string) {
 	switch {
 	case state != StateCatchingUp || !r.isValidator:
 		return state, reason
-	case !r.catchUp.IsRecent() || r.isBelowStartupHeight():
+	case !r.catchUp.IsRecent() || !r.isStarted() || r.isBelowStartupHeight():
 	case r.catchUp.IsJoinPostponed():
 		return StateObserving, "the validator cannot keep up with live rounds, so it follows certified blocks"
 	case r.state == StateVoting || r.state == StateObserving:

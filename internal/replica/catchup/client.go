@@ -55,6 +55,8 @@ type ClientConfig struct {
 	Logger *slog.Logger
 	// FindHeldBlock, if set, returns the ancestor at height of a certified block with its payload, or nil.
 	FindHeldBlock func(certified *chain.Block, height chain.Height) (*chain.Block, []byte)
+	// EstimateLiveBytes, if set, returns the size of the live broadcast of a block of blockBytes.
+	EstimateLiveBytes func(blockBytes int) int
 }
 
 // Progress describes a running catch-up.
@@ -84,13 +86,14 @@ type Client struct {
 	// restoreCount is the number of completed restores since the node was last current. Each doubles the distance
 	// for the next, or a node whose restores outlast snapshotDistance intervals would repeat them for ever.
 	restoreCount int
-	// joinAt is set by PostponeJoin, and provenAt is the time at which the queue last grew.
-	joinAt, provenAt time.Duration
+	// provenAt is the time at which the queue last grew.
+	provenAt time.Duration
 
 	requestState
 	blockState
 	subscriptionState
 	lagState
+	joinState
 	snapshotState
 	backfillState
 }
@@ -114,14 +117,6 @@ func (c *Client) Start(now time.Duration, target *chain.Checkpoint) {
 	c.raiseTarget(target)
 	c.dropExecutedBlocks()
 	c.pollAt = now
-}
-
-// PostponeJoin keeps a validator's client executing blocks until the given time, for as long as the chain grows without it.
-func (c *Client) PostponeJoin(until time.Duration) { c.joinAt = until }
-
-// IsJoinPostponed reports whether PostponeJoin applies.
-func (c *Client) IsJoinPostponed() bool {
-	return c.now < c.joinAt && c.IsChainGrowing()
 }
 
 // IsChainGrowing reports whether the client has just received a new certificate.
@@ -153,7 +148,7 @@ func (c *Client) FinishAssistance(since time.Duration) {
 }
 
 func (c *Client) becomeIdle() {
-	c.mode = modeIdle
+	c.mode, c.joinState = modeIdle, joinState{}
 	c.clearQueue()
 }
 
@@ -231,6 +226,10 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 		return nil
 	}
 	key := received.request
+	if key.query == queryPadding {
+		c.handlePadding(peer, received)
+		return nil
+	}
 	if received.retryAfter != 0 {
 		c.recordRefusal(key, peer, received.retryAfter)
 		return nil
@@ -264,6 +263,8 @@ func (c *Client) isExpected(peer transport.PeerID, encoded []byte) bool {
 	switch key := readResponseKey(encoded); key.query {
 	case queryRange:
 		return c.config.Follow
+	case queryPadding:
+		return c.isPaddingAwaited(key, peer)
 	case querySubscribe:
 		return peer == c.source && c.credit > 0
 	default:
@@ -360,10 +361,8 @@ func (c *Client) advanceExecution() error {
 	c.measureLag()
 	if c.config.Follow {
 		c.updateIsCurrent()
-	} else if hasTarget && !c.IsJoinPostponed() &&
-		(c.isCaughtUp() || c.blockFailureCount >= maxOptionalFailures || !c.hasConnectedPeer()) {
-		// No block after the target is required, since it may need this validator's vote.
-		c.mode, c.blockFailureCount, c.restoreCount = modePrefetching, 0, 0
+	} else if hasTarget {
+		c.advanceJoin()
 	}
 	return nil
 }

@@ -50,6 +50,9 @@ type lagState struct {
 // getResponseTime returns the time that a small request typically takes.
 func (c *Client) getResponseTime() time.Duration { return c.polls.GetTimeout() / 3 }
 
+// GetRoundTrip returns the shortest response time of a recent poll, or 0.
+func (c *Client) GetRoundTrip() time.Duration { return c.roundTrip }
+
 // isCaughtUp reports whether the store has just reached the latest certificate of a peer.
 func (c *Client) isCaughtUp() bool {
 	return c.IsRecent() && c.lag <= maxCaughtUpLag+c.getResponseTime()

@@ -40,6 +40,8 @@ const (
 	querySubscribe
 	// queryCredit allows argument more bytes of pushes. It has no response.
 	queryCredit
+	// queryPadding asks for argument zero bytes, by which the client measures its link.
+	queryPadding
 	queryCount
 )
 
@@ -48,6 +50,7 @@ const (
 	maxCommitCount    = 16384
 	targetCommitCount = 1024
 	maxRecordCount    = 1024
+	maxPaddingBytes   = 512 << 10
 	// recordOverhead is about the size of a record without content.
 	recordOverhead = 320
 )
@@ -109,7 +112,7 @@ type response struct {
 	certificate    *chain.Certificate
 	commits        []chain.Commit
 	records        []*blockstore.Record
-	// content is a manifest or a chunk.
+	// content is a manifest, a chunk or padding.
 	content []byte
 }
 

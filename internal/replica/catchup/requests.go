@@ -35,6 +35,7 @@ type openRequest struct {
 }
 
 type requestState struct {
+	random *rand.Rand
 	// Each size of response has a requester with its own timeout: polls and
 	// manifests; ranges of blocks; chunks and blocks with outcomes.
 	polls, ranges, chunks *requester.Requester[request]
@@ -50,9 +51,10 @@ type requestState struct {
 }
 
 func (c *Client) initializeRequests() {
+	c.random = rand.New(rand.NewPCG(c.config.Seed, 0))
 	config := requester.Config{
 		Weights: c.config.Network.Validators.Weights, IsUsable: c.isConnected,
-		Random:      rand.New(rand.NewPCG(c.config.Seed, 0)),
+		Random:      c.random,
 		MaxInFlight: 64, MaxInFlightPerPeer: 3, MinTimeout: time.Second, MaxTimeout: 8 * time.Second,
 		MaxBackoff: maxBackoff,
 	}

@@ -44,6 +44,8 @@ func (r responder) buildResponse(received request, maxBytes int) *response {
 	case queryBackfill:
 		r.readRecords(built, received.argument, maxBytes)
 		r.readBackfillCertificate(built)
+	case queryPadding:
+		built.content = make([]byte, min(received.argument, uint64(maxBytes)))
 	case queryManifest:
 		built.content, _ = r.snapshots.ReadSnapshotManifest(received.height)
 		isMissing = len(built.content) == 0

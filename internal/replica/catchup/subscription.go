@@ -108,6 +108,7 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 		return nil
 	}
 	c.pollAt = c.now + pollInterval
+	c.recordPoll(polled)
 	if !c.isConnected(c.source) {
 		c.startSubscription(peer)
 	} else if polledHeight > provenHeight && c.fasterPeer == noPeer {

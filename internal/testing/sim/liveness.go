@@ -224,8 +224,8 @@ func (r *run) findObstacle() string {
 			return fmt.Sprintf("archive %d lacks the blocks below height %d", subject.id, subject.store.GetEarliestHeight())
 		case len(subject.pendingEntries) > 0:
 			return fmt.Sprintf("entries %v of node %d are not final", subject.pendingEntries, subject.id)
-		case subject.isValidator() && slices.ContainsFunc(equivocators, func(other chain.ValidatorIndex) bool { return !slices.Contains(subject.evidence, other) }):
-			return fmt.Sprintf("validator %d has evidence against %v only", subject.id, subject.evidence)
+		case slices.ContainsFunc(equivocators, func(other chain.ValidatorIndex) bool { return !slices.Contains(subject.evidence, other) }):
+			return fmt.Sprintf("node %d has evidence against %v only", subject.id, subject.evidence)
 		}
 	}
 	return ""

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
 
 // newSlowLinkScenario returns a network with the shipped eras and rounds of 75 ms, in which validator 0 rarely leads.
@@ -84,5 +87,48 @@ func TestProposalThatIsFortyRoundsLateCostsNoLaterOne(t *testing.T) {
 	requireCurrent(t, result)
 	if heldCount := result.Nodes[0].Status.Counters.ProposalsHeld; heldCount < 30 {
 		t.Errorf("validator 0 held %d proposals, expected at least 30", heldCount)
+	}
+}
+
+// The link carries the blocks of 1 Mbit/s, but lacks the capacity for a join. One attacker
+// is banned while validator 0 is stopped, and the other is exposed while it follows the stream.
+func TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence(t *testing.T) {
+	t.Parallel()
+	const returnTime, upgradeTime, end = 11 * time.Second, 75 * time.Second, 120 * time.Second
+	scenario := newSlowLinkScenario(10, end)
+	link := &SlowLink{Delay: 10 * time.Millisecond, MbitPerSecond: 1.65}
+	scenario.Nodes[0].SlowLink, scenario.SubmitInterval, scenario.Parameters.EraRounds = link, 0, 128
+	scenario.Faults = []Fault{{Kind: FaultWipeDisk, Nodes: []int{0}, Start: time.Second, Duration: returnTime}}
+	for index, start := range map[int]time.Duration{8: 5 * time.Second, 9: upgradeTime - 10*time.Second} {
+		scenario.AddAttacker(index, Attack{Behaviors: []string{"fork_bomb"}, ForksPerRound: 4, Start: start})
+		scenario.Nodes[index].Weight = 1
+	}
+	servingTime := end
+	scenario.script = func(r *run) {
+		subject := r.nodes[0]
+		r.repeatUntil(func() bool {
+			if r.now%(100*time.Millisecond) == 0 {
+				r.nodes[1].application.Submit(testkit.PadEntry(fmt.Sprint(r.now), 12_500))
+			}
+			state := subject.getStatus().State
+			if state == replica.StateObserving && r.now > returnTime {
+				servingTime = min(servingTime, r.now)
+			} else if state != replica.StateVoting && r.now > servingTime {
+				t.Errorf("at %s: state is %s, after serving from %s on", r.now, state, servingTime)
+				return true
+			}
+			return r.now >= end
+		})
+		r.runAt(upgradeTime, func() {
+			if status := subject.getStatus(); !status.IsCatchUpActive || len(subject.evidence) != 2 {
+				t.Errorf("validator 0 has evidence against %v and status %+v, expected 2 records in a follower",
+					subject.evidence, status)
+			}
+			link.MbitPerSecond = 8
+		})
+	}
+	state := runChecked(t, scenario).Nodes[0].Status.State
+	if state != replica.StateVoting || servingTime > upgradeTime-15*time.Second {
+		t.Errorf("validator 0 served from %s on and is %s on the faster link, expected voting", servingTime, state)
 	}
 }

@@ -1,0 +1,180 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+const (
+	// A link suffices if it carries capacityFactor times the live broadcasts.
+	capacityFactor = 2
+	// minRateSpan is the shortest period over which the block rate is measured, and maxRateSpan the longest.
+	minRateSpan, maxRateSpan = time.Second, 30 * time.Second
+	// A probe requests padding from probePeerCount peers at once, and needs probeResponseCount responses in time.
+	probePeerCount, probeResponseCount = 16, 12
+	// Those take minProbeTime on a link that just suffices. Each further probe is twice as large, up to maxProbeTime.
+	minProbeTime, maxProbeTime = 125 * time.Millisecond, time.Second
+	// probeTolerance is allowed beside that time and 1.5 round trips.
+	probeTolerance = 250 * time.Millisecond
+	// The pause after a failed probe doubles within these limits.
+	minProbeBackoff, maxProbeBackoff = time.Second, 30 * time.Second
+	// toleratedProbeFailures may be due to a busy machine.
+	toleratedProbeFailures = 2
+	// eraStartBlockCount is the number of blocks whose units a follower fetches without a lag that clients see.
+	eraStartBlockCount = 24
+	// maxEraWait limits the wait for the start of an era.
+	maxEraWait = time.Minute
+)
+
+// joinState decides when a validator that has caught up leaves the stream. The broadcasts would fill a link
+// that is too narrow for them, and interrupt the service to clients (journal/slow-links.md).
+//
+//  1. If the download was fast enough for the broadcasts, it joins at once.
+//  2. Otherwise it probes the link. Probes grow until one is late, so none queues for long.
+//  3. After three failures it follows the stream, and probes again later.
+//  4. A follower that passes joins at the start of an era, where it has few units to fetch.
+//
+// None of this applies once the chain stops growing, because it may then need this validator.
+type joinState struct {
+	// isFollowing is set from repeated failures of probes or trials until the validator joins.
+	isFollowing bool
+	// joinAt is the earliest time of the next probe.
+	joinAt           time.Duration
+	failedProbeCount int
+	// firstPoll and lastPoll give the block rate. firstPoll is nil before the first poll.
+	firstPoll *marker
+	lastPoll  marker
+	// probe is nil unless one is in transit.
+	probe *linkProbe
+	// probePeers responded to the last probe in time.
+	probePeers []transport.PeerID
+	// passedAt is the time at which the link passed its last probe, or 0.
+	passedAt time.Duration
+}
+
+type linkProbe struct {
+	request
+	sentAt, nominalTime time.Duration
+	awaitedPeers        []transport.PeerID
+}
+
+// PostponeJoin keeps a validator's client executing blocks until the given time, and then until its link has passed
+// a probe, for as long as the chain grows without it.
+func (c *Client) PostponeJoin(until time.Duration) { c.joinAt, c.isFollowing = until, true }
+
+// IsJoinPostponed reports whether the validator follows the stream after PostponeJoin or a failed probe.
+func (c *Client) IsJoinPostponed() bool {
+	if c.IsActive() {
+		return c.isFollowing && !c.hasChainStopped()
+	}
+	return c.now < c.joinAt && c.IsChainGrowing()
+}
+
+// hasChainStopped also waits for a poll, if probes or blocks may have delayed the certificates on a narrow link.
+func (c *Client) hasChainStopped() bool {
+	isPollDelayed := c.lastPoll.learnedAt < c.provenAt && c.now < c.provenAt+maxCurrentLag
+	return !c.IsChainGrowing() && (!isPollDelayed || !c.requiresProbe())
+}
+
+func (c *Client) requiresProbe() bool {
+	return c.isFollowing || c.probe != nil || c.failedProbeCount != 0
+}
+
+func (c *Client) recordPoll(polled marker) {
+	if c.firstPoll == nil {
+		c.firstPoll = &polled
+	}
+	c.lastPoll = polled
+	if first := c.firstPoll; polled.learnedAt > first.learnedAt+maxRateSpan {
+		c.firstPoll = &marker{(first.height + polled.height) / 2, (first.learnedAt + polled.learnedAt) / 2}
+	}
+}
+
+// estimateRequiredRate returns the bytes per second that the link must carry, or 0 if that is not known yet.
+func (c *Client) estimateRequiredRate() float64 {
+	if c.config.EstimateLiveBytes == nil || c.firstPoll == nil || c.lastPoll.learnedAt < c.firstPoll.learnedAt+minRateSpan {
+		return 0
+	}
+	blockCount := max(c.lastPoll.height, c.firstPoll.height) - c.firstPoll.height
+	blockRate := float64(blockCount) / (c.lastPoll.learnedAt - c.firstPoll.learnedAt).Seconds()
+	return capacityFactor * blockRate * float64(c.config.EstimateLiveBytes(c.averageRecordSize))
+}
+
+// advanceJoin requires that the store holds the target.
+func (c *Client) advanceJoin() {
+	// No block after the target is required, since it may need this validator's vote.
+	mayJoin := c.isCaughtUp() || c.blockFailureCount >= maxOptionalFailures || !c.hasConnectedPeer()
+	wasDownloadSlow := c.estimateRequiredRate()*c.GetTransferTime().Seconds() > minWindowBytes
+	if (c.requiresProbe() || wasDownloadSlow) && !c.hasChainStopped() {
+		c.advanceProbe()
+		awaitsEra := c.isFollowing && c.now < c.passedAt+maxEraWait &&
+			c.getHeight() > c.getTargetHeight()+eraStartBlockCount
+		mayJoin = c.passedAt != 0 && !awaitsEra
+	}
+	if mayJoin {
+		c.mode, c.blockFailureCount, c.restoreCount, c.joinState = modePrefetching, 0, 0, joinState{}
+	}
+}
+
+func (c *Client) advanceProbe() {
+	probe := c.probe
+	if probe == nil {
+		if c.passedAt == 0 && c.now >= c.joinAt && c.isCaughtUp() && c.estimateRequiredRate() != 0 {
+			c.startProbe(minProbeTime)
+		}
+		return
+	}
+	c.probe = nil
+	deadline := probe.sentAt + probe.nominalTime + c.roundTrip*3/2 + probeTolerance
+	switch isComplete := len(c.probePeers) >= probeResponseCount; {
+	case isComplete && (probe.nominalTime >= maxProbeTime || c.now <= probe.sentAt+probe.nominalTime):
+		c.passedAt = c.now
+	case isComplete:
+		c.startProbe(2 * probe.nominalTime)
+	case c.now < deadline:
+		c.probe = probe
+		c.scheduleAdvance(deadline)
+	default:
+		backoff := min(minProbeBackoff<<min(c.failedProbeCount, 8), maxProbeBackoff)
+		c.failedProbeCount++
+		c.joinAt, c.isFollowing = c.now+backoff, c.isFollowing || c.failedProbeCount > toleratedProbeFailures
+		c.config.Logger.Warn("the link has too little spare capacity for live rounds",
+			"required_kbit_per_second", int(c.estimateRequiredRate()/125), "retry_after", backoff)
+	}
+}
+
+func (c *Client) startProbe(nominalTime time.Duration) {
+	var connected []transport.PeerID
+	for _, index := range c.random.Perm(len(c.peers)) {
+		if peer := transport.PeerID(index); c.isConnected(peer) {
+			connected = append(connected, peer)
+		}
+	}
+	if len(connected) == 0 {
+		return
+	}
+	// Keeping the peers that have responded replaces those that withhold.
+	peers := append(c.probePeers, slices.Repeat(connected, probePeerCount/len(connected)+1)...)[:probePeerCount]
+	paddingBytes := c.estimateRequiredRate() * nominalTime.Seconds() / probeResponseCount
+	// The height tells the responses to successive probes apart.
+	key := request{query: queryPadding, height: c.getHeight(), argument: min(uint64(paddingBytes), maxPaddingBytes)}
+	c.probe, c.probePeers = &linkProbe{key, c.now, nominalTime, peers}, nil
+	for _, peer := range peers {
+		c.sendRequest(peer, key)
+	}
+	c.scheduleAdvance(c.now + nominalTime)
+}
+
+func (c *Client) isPaddingAwaited(key request, peer transport.PeerID) bool {
+	return c.probe != nil && c.probe.request == key && slices.Contains(c.probe.awaitedPeers, peer)
+}
+
+func (c *Client) handlePadding(peer transport.PeerID, received *response) {
+	index := slices.Index(c.probe.awaitedPeers, peer)
+	c.probe.awaitedPeers = slices.Delete(c.probe.awaitedPeers, index, index+1)
+	if uint64(len(received.content)) == received.argument {
+		c.probePeers = append(c.probePeers, peer)
+	}
+}

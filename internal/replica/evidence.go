@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/peer/requester"
+	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+)
+
+const (
+	// kindBanRequest is followed by the index of a banned validator. kindBanResponse
+	// repeats that index, and adds the evidence if the sender holds it.
+	kindBanRequest  = transport.FirstOptionalKind + 1
+	kindBanResponse = transport.FirstOptionalKind + 2
+)
+
+// A node that follows certified blocks gets no evidence from a core. It takes the evidence in
+// the blocks that it executes, and requests that for the bans in the blocks that it has skipped.
+type followerEvidenceState struct {
+	// scannedHeight is the highest block whose evidence was taken.
+	scannedHeight chain.Height
+	// scannedEra is the last era whose bans were compared with the evidence.
+	scannedEra  chain.Era
+	banRequests *requester.Requester[chain.ValidatorIndex]
+}
+
+func (r *Replica) newBanRequester() *requester.Requester[chain.ValidatorIndex] {
+	return requester.New[chain.ValidatorIndex](requester.Config{
+		Weights: r.validators.Weights, IsUsable: r.config.Transport.IsConnected, Random: r.random,
+		MaxInFlight: 16, MaxInFlightPerPeer: 2, MinTimeout: time.Second, MaxTimeout: 4 * time.Second,
+	})
+}
+
+// findEvidence returns the record against validator, or nil.
+func (r *Replica) findEvidence(validator chain.ValidatorIndex) *chain.Evidence {
+	index := slices.IndexFunc(r.evidence, func(held *chain.Evidence) bool { return held.GetValidator() == validator })
+	if index < 0 {
+		return nil
+	}
+	return r.evidence[index]
+}
+
+// addEvidence reports whether evidence is the first against its validator, and holds it only then.
+func (r *Replica) addEvidence(evidence *chain.Evidence) bool {
+	isNew := r.findEvidence(evidence.GetValidator()) == nil
+	if isNew {
+		r.evidence = append(r.evidence, evidence)
+		r.config.Logger.Warn("recorded an equivocation", "validator", evidence.GetValidator(), "era", evidence.GetEra())
+	}
+	return isNew
+}
+
+// logEvidence durably adds verified evidence.
+func (r *Replica) logEvidence(evidence *chain.Evidence) {
+	if r.err == nil && r.addEvidence(evidence) {
+		r.log.Append(evidence.Append([]byte{recordEvidence}))
+		r.syncLog()
+	}
+}
+
+// collectEvidence takes the evidence of the blocks up to height. The log must exist.
+func (r *Replica) collectEvidence(height chain.Height) {
+	store := r.config.Store
+	if checkpoint := store.GetLatestCheckpoint(); r.scannedEra < getEraAfter(checkpoint) {
+		r.scannedEra, r.scannedHeight = getEraAfter(checkpoint), max(r.scannedHeight, checkpoint.Block.Height)
+		for index, standing := range checkpoint.Block.NextStandings {
+			if validator := chain.ValidatorIndex(index); standing.Banned && r.findEvidence(validator) == nil {
+				r.banRequests.AddRequest(validator, r.now)
+			}
+		}
+	}
+	for ; r.scannedHeight < height; r.scannedHeight++ {
+		record, err := store.ReadRecord(r.scannedHeight + 1)
+		if errors.Is(err, blockstore.ErrPruned) {
+			continue
+		} else if err != nil {
+			r.recordFailure(fmt.Errorf("read block %d: %w", r.scannedHeight+1, err))
+			return
+		}
+		for _, evidence := range record.Block.Evidence {
+			r.logEvidence(evidence)
+		}
+	}
+}
+
+func encodeBanMessage(kind byte, validator chain.ValidatorIndex) []byte {
+	return binary.BigEndian.AppendUint16([]byte{kind}, uint16(validator))
+}
+
+func decodeBanMessage(network *chain.Network, encoded []byte) (chain.ValidatorIndex, *chain.Evidence, error) {
+	reader := codec.NewReader(encoded)
+	kind, validator := reader.ReadUint8(), chain.ValidatorIndex(reader.ReadUint16())
+	var evidence *chain.Evidence
+	if kind == kindBanResponse && reader.Len() != 0 {
+		evidence = chain.ReadEvidence(reader, network)
+		if reader.Err() == nil && evidence.GetValidator() != validator {
+			reader.Failf("evidence is against validator %d, expected %d", evidence.GetValidator(), validator)
+		}
+	}
+	return validator, evidence, reader.Finish()
+}
+
+func (r *Replica) sendBanRequests() {
+	if r.banRequests.CountRequests() == 0 {
+		return
+	}
+	r.banRequests.RemoveRequests(func(validator chain.ValidatorIndex) bool { return r.findEvidence(validator) != nil })
+	due, deadline := r.banRequests.TakeDueRequests(r.now, nil)
+	r.deadline = min(r.deadline, deadline)
+	for _, request := range due {
+		r.config.Transport.Send(request.Peer, transport.LaneLive, encodeBanMessage(kindBanRequest, request.Key))
+	}
+}
+
+func (r *Replica) handleBanMessage(peer transport.PeerID, encoded []byte) {
+	validator, evidence, err := decodeBanMessage(r.config.Network, encoded)
+	switch {
+	case err != nil:
+	case encoded[0] == kindBanRequest:
+		// A refused request is repeated to another peer after its timeout.
+		r.scheduler.EnqueueResponse(r.now, peer, scheduler.ClassControl, func(int) ([]byte, int) {
+			response := encodeBanMessage(kindBanResponse, validator)
+			if held := r.findEvidence(validator); held != nil {
+				response = held.Append(response)
+			}
+			return response, 0
+		})
+	case !r.banRequests.IsAwaited(validator, peer):
+	case evidence == nil:
+		r.banRequests.RecordResponse(r.now, validator, peer, requester.OutcomeEmpty)
+	default:
+		err = evidence.Verify(r.config.Network, r.config.Verifier)
+		if err == nil {
+			r.banRequests.RecordResponse(r.now, validator, peer, requester.OutcomeComplete)
+			r.logEvidence(evidence)
+		}
+	}
+	if err != nil {
+		r.penalizePeer(peer, fmt.Errorf("ban message: %w", err))
+	}
+}
