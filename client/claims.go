@@ -64,10 +64,10 @@ func (s *submitter) resolveClaimGroup(ctx context.Context, group *claimGroup) {
 	proved, err := s.client.proveCommit(ctx, group.key.height, group.key.threshold, group.claimant, group.leader)
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
-	s.settleClaimGroup(group, proved, err)
+	s.completeClaimGroup(group, proved, err)
 }
 
-func (s *submitter) settleClaimGroup(group *claimGroup, proved *provedCommit, err error) {
+func (s *submitter) completeClaimGroup(group *claimGroup, proved *provedCommit, err error) {
 	if err == nil {
 		s.prefetchNextProof(group.key, group.claimant, group.leader)
 	}

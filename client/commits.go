@@ -20,7 +20,7 @@ import (
 const (
 	// commitGenerationSize is the number of commits in each of the cache's two generations.
 	commitGenerationSize = api.MaxCommitChainLength + 1
-	// certificateSourceCount is the number of nodes that are asked for a certificate at once.
+	// certificateSourceCount is the number of nodes that are queried for a certificate at once.
 	certificateSourceCount = 2
 	certificateHedgeDelay  = 300 * time.Millisecond
 )

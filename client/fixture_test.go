@@ -32,11 +32,11 @@ func (b *faultyBackend) Submit(ctx context.Context, request *api.SubmitRequest, 
 	}
 }
 
-// answerAll returns a submit function that gives answer for every transfer and orders none.
-func answerAll(answer api.Result) submitFunction {
+// respondToAll returns a submit function that gives response for every transfer and orders none.
+func respondToAll(response api.Result) submitFunction {
 	return func(_ context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 		for index := range request.Transfers {
-			result := answer
+			result := response
 			result.RequestIndex = index
 			deliver([]api.Result{result})
 		}
@@ -44,7 +44,7 @@ func answerAll(answer api.Result) submitFunction {
 }
 
 func refuseAll(reason Reason) submitFunction {
-	return answerAll(api.Result{Status: api.StatusRefused, Reason: api.Reason(reason)})
+	return respondToAll(api.Result{Status: api.StatusRefused, Reason: api.Reason(reason)})
 }
 
 // startClient serves each backend, of which nil ones are honest, and returns a client of all.

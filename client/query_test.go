@@ -20,7 +20,7 @@ func TestSlowQueryCallsOneNodePerHedge(t *testing.T) {
 		nodes, err := newNodeSet(urls, nil)
 		testutil.RequireNoError(t, err)
 		inspector := &Inspector{nodes: nodes, lifetime: t.Context()}
-		// The answer exists after the fifth hedge, at 15.5 s, and before the sixth.
+		// The response exists after the fifth hedge, at 15.5 s, and before the sixth.
 		readyAt := time.Now().Add(20 * time.Second)
 		var callCount atomic.Int64
 		_, err = runRead(t.Context(), inspector, func(ctx context.Context, _ *node) (struct{}, error) {

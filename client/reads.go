@@ -15,7 +15,7 @@ import (
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
-// errPending makes a look-up ask further nodes, since one node's "pending" has no proof.
+// errPending makes a look-up query further nodes, since one node's "pending" has no proof.
 var errPending = fmt.Errorf("the transfer is pending, so its result is %w", ErrNotFound)
 
 // LookupTransfer returns a final result, or an unknown one with ReasonPending,
@@ -131,7 +131,7 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 	})
 }
 
-// RequestFunds asks the first node that has a faucet to fund recipient. For a final
+// RequestFunds calls the first node that has a faucet to fund recipient. For a final
 // result, the recipient and the returned amount are those of the proved transfer.
 func (c *Client) RequestFunds(ctx context.Context, recipient Address) (amount uint64, result Result, err error) {
 	type grant struct {

@@ -26,7 +26,7 @@ func TestAppliedTransferIsNeverRefusedAsStale(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ledger := buildChain(t, 2)
 			refusal := api.Result{Status: api.StatusRefused, Reason: api.ReasonStaleNonce, Conflict: buildConflict(ledger)}
-			hostile := &faultyBackend{Chain: ledger, submit: answerAll(refusal)}
+			hostile := &faultyBackend{Chain: ledger, submit: respondToAll(refusal)}
 			client, _ := startClient(t, ledger, Config{}, hostile, hostile, hostile)
 			result := client.Submit(t.Context(), signTransfer(ledger, 0, 1, 1), SubmitOptions{MaxRefusals: 3})
 			if result.Status == StatusRefused || hostile.receivedCount.Load() == 0 {
@@ -78,7 +78,7 @@ func TestRefusalAfterAnAcceptanceIsUnknown(t *testing.T) {
 		submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 			switch requestCount.Add(1) {
 			case 1:
-				answerAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonHalted})(ctx, request, deliver)
+				respondToAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonHalted})(ctx, request, deliver)
 				return
 			case 3:
 				defer cancel()
@@ -93,7 +93,7 @@ func TestRefusalAfterAnAcceptanceIsUnknown(t *testing.T) {
 func TestPrunedNonceIsUnknownUnlessAnArchiveDecides(t *testing.T) {
 	t.Parallel()
 	ledger := buildChain(t, 1)
-	pruned := &faultyBackend{Chain: ledger, submit: answerAll(api.Result{Status: api.StatusUnknown,
+	pruned := &faultyBackend{Chain: ledger, submit: respondToAll(api.Result{Status: api.StatusUnknown,
 		Reason: api.ReasonNoncePruned})}
 	config, options := Config{RetryDelay: time.Millisecond}, SubmitOptions{Timeout: time.Hour}
 	client, _ := startClient(t, ledger, config, pruned, pruned, pruned)

@@ -53,18 +53,18 @@ func TestFailoverFromFaultyEntryNode(t *testing.T) {
 		isAvoided   bool
 	}{
 		"drops transfers": {func(ledger *rpctest.Chain) submitFunction { return ledger.WatchTransfers }, true},
-		"never answers": {func(*rpctest.Chain) submitFunction {
+		"never responds": {func(*rpctest.Chain) submitFunction {
 			return func(context.Context, *api.SubmitRequest, func([]api.Result)) {}
 		}, true},
-		"false final":             {func(*rpctest.Chain) submitFunction { return answerAll(falseClaim) }, true},
-		"final at future height":  {func(*rpctest.Chain) submitFunction { return answerAll(futureClaim) }, true},
-		"malformed answer":        {func(*rpctest.Chain) submitFunction { return answerAll(api.Result{Status: "done"}) }, true},
+		"false final":             {func(*rpctest.Chain) submitFunction { return respondToAll(falseClaim) }, true},
+		"final at future height":  {func(*rpctest.Chain) submitFunction { return respondToAll(futureClaim) }, true},
+		"malformed response":      {func(*rpctest.Chain) submitFunction { return respondToAll(api.Result{Status: "done"}) }, true},
 		"false invalid_signature": {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonInvalidSignature) }, true},
 		"false stale_nonce":       {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonStaleNonce) }, true},
 		"overloaded":              {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonOverloaded) }, false},
 		"no quorum":               {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonNoQuorum) }, false},
 		"unknown at once": {func(*rpctest.Chain) submitFunction {
-			return answerAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonTimeout})
+			return respondToAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonTimeout})
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -114,7 +114,7 @@ func TestFalseFinalIsNeverBelieved(t *testing.T) {
 			result := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 1})
 			expectResult(t, result, StatusUnknown, ReasonInvalidProof)
 			if !errors.Is(result.Err, ErrInvalid) || client.GetStats().InvalidAnswerCount == 0 {
-				t.Fatalf("error is %v and stats are %+v, expected an invalid answer", result.Err, client.GetStats())
+				t.Fatalf("error is %v and stats are %+v, expected an invalid response", result.Err, client.GetStats())
 			}
 			trusting, _ := startClient(t, ledger, Config{SkipProofs: true}, buildBackend(ledger))
 			expectResult(t, trusting.Submit(t.Context(), signTransfer(ledger, 1, 0, 1), SubmitOptions{}), StatusFinal, "")
@@ -211,7 +211,7 @@ func TestEveryTransferBecomesFinalAmongRandomFaults(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	behaviors := []submitFunction{
 		ledger.Submit, ledger.Submit, ledger.Submit, ledger.WatchTransfers, refuseAll(ReasonOverloaded), refuseAll(ReasonNonceTooHigh),
-		answerAll(api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 1}),
+		respondToAll(api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 1}),
 	}
 	var mutex sync.Mutex
 	random := rand.New(rand.NewPCG(1, 1))
@@ -270,7 +270,7 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 		defer client.submitter.mutex.Unlock()
 		return client.submitter.validatorNodes[*leaderIndex] == findNode(client, 0)
 	})
-	// Without the hint, a query asks at most 7 of the 21 nodes within the timeout.
+	// Without the hint, a query reaches at most 7 of the 21 nodes within the timeout.
 	for senderIndex := 1; senderIndex <= 10; senderIndex++ {
 		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1),
 			SubmitOptions{Timeout: 9 * time.Second}), StatusFinal, "")
@@ -312,7 +312,7 @@ func TestStaleNonceIsDecidedDespiteASilentNode(t *testing.T) {
 	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{}), StatusRefused,
 		ReasonStaleNonce)
 	if silent.receivedCount.Load() == 0 {
-		t.Fatal("the silent node was not asked")
+		t.Fatal("the silent node got no request")
 	}
 }
 

@@ -73,7 +73,7 @@ func (s *submitter) prefetchNextProof(proved claimKey, claimant, leader *node) {
 		defer s.unlockAndDeliverResults()
 		// A claim that has arrived meanwhile has a query of its own, which handles errors.
 		if group := s.claimGroups[key]; group != nil && err == nil {
-			s.settleClaimGroup(group, commit, nil)
+			s.completeClaimGroup(group, commit, nil)
 		}
 	}()
 }

@@ -189,7 +189,7 @@ func TestWalletLeavesNoNonceGap(t *testing.T) {
 		expectResult(t, result, status, reason)
 	}
 	send(refuseAll(ReasonOverloaded), 1, StatusRefused, ReasonOverloaded)
-	send(answerAll(api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 1}), 10, StatusUnknown,
+	send(respondToAll(api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 1}), 10, StatusUnknown,
 		ReasonInvalidProof)
 	send(ledger.Submit, 100, StatusFinal, "")
 	ledger.Order(ledger.SignTransfer(0, 2, 1), ledger.SignTransfer(0, 3, 1))

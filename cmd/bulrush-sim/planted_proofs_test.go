@@ -76,7 +76,7 @@ var scriptedBugs = []struct {
 }{
 	{plantedBug{
 		name: "finalize by a summit proof", path: attestationSource,
-		original: "c.raiseSigned(block)", replacement: "c.raiseSigned(block); c.detector.Latch(block, 33)",
+		original: "c.raiseSigned(block)", replacement: "c.raiseSigned(block); c.detector.RaiseThreshold(block, 33)",
 	}, "internal/testing/adversary", "TestFalseAttestationOfAQuorumFinalizesNothing"},
 	{plantedBug{
 		name: "report a commit that nobody else signed", path: "internal/consensus/finalize.go",

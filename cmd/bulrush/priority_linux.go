@@ -88,7 +88,7 @@ func getNice(threadID int) (int, error) {
 	return 20 - priority, err
 }
 
-// canRestoreNice tries it on one thread, since the answer depends on CAP_SYS_NICE, RLIMIT_NICE, the user namespace and any sandbox.
+// canRestoreNice tries it on one thread, since the result depends on CAP_SYS_NICE, RLIMIT_NICE, the user namespace and any sandbox.
 func canRestoreNice(original int) bool {
 	result := make(chan bool)
 	go func() {

@@ -1,7 +1,7 @@
 // Signs a transfer and submits it over the JSON API, with no dependencies.
 // Usage: node transfer.js NODE_URL CHAIN_ID KEY_FILE RECIPIENT AMOUNT
 //
-// This program trusts the node's answer. For a node that you do not operate,
+// This program trusts the node's response. For a node that you do not operate,
 // check the printed id with `bulrush lookup ID --node URL --chain-id CHAIN_ID`.
 import { Buffer } from "node:buffer";
 import console from "node:console";

@@ -74,7 +74,7 @@ func newNodeCommand(use, short string, defaultTimeout time.Duration, argumentNam
 	flags := command.Flags()
 	flags.StringSliceVar(&current.nodes, "node", nil, "API URL of a node; repeat it or separate URLs with commas for failover (required)")
 	flags.StringVar(&current.caPath, "tls-ca", "", "PEM file with the certificate authorities for https URLs (default: the system's)")
-	flags.DurationVar(&current.timeout, "timeout", defaultTimeout, "the longest time to wait for an answer")
+	flags.DurationVar(&current.timeout, "timeout", defaultTimeout, "the longest time to wait for a response")
 	return command, current
 }
 

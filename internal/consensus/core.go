@@ -162,7 +162,7 @@ func New(config Config) *Core {
 		// The units that an equivocator has signed in this era must be accepted first.
 		validator := evidence.GetValidator()
 		if evidence.GetEra() == config.Start.Era && !graph.IsFaulty(validator) && validator != config.Self {
-			core.addSuspect(evidence)
+			core.addUnrecordedEvidence(evidence)
 		} else {
 			core.forks.Record(evidence)
 		}

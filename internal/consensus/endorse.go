@@ -82,7 +82,7 @@ func (c *Core) setRequested(active *collection, isRequested bool) {
 	}
 	for offset := range c.validators.Len() {
 		peer := chain.ValidatorIndex((int(c.config.Self) + offset) % c.validators.Len())
-		if active.Needs(peer) && !c.isExposed(peer) {
+		if active.NeedsSigner(peer) && !c.isKnownEquivocator(peer) {
 			endorsements.AddRequestTo(endorsementKey{active, peer}, transport.PeerID(peer), c.now)
 		}
 	}
@@ -181,7 +181,7 @@ func (c *Core) receiveWindowRequest(peer chain.ValidatorIndex, request *wire.Win
 // endorseWindow ends the window request of peer if its unit is accepted or it can never be endorsed.
 func (c *Core) endorseWindow(peer chain.ValidatorIndex) {
 	state := &c.peers[peer]
-	if !c.canSign() || c.isExposed(peer) {
+	if !c.canSign() || c.isKnownEquivocator(peer) {
 		state.deferredWindow = nil
 	} else if request := state.deferredWindow; c.graph.FindUnit(peer, request.Sequence, request.UnitID) != nil {
 		state.deferredWindow = nil

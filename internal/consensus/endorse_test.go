@@ -48,7 +48,7 @@ func TestWindowRequestIsEndorsedOnceAfterATimeout(t *testing.T) {
 	if core.config.Counters.EndorsementsSigned != 0 {
 		t.Fatal("endorsed a window in a timely round")
 	}
-	core.addSuspect(generator.forgeEvidence(equivocator))
+	core.addUnrecordedEvidence(generator.forgeEvidence(equivocator))
 	expireRound(core)
 	core.advanceCollections()
 	if count := core.config.Counters.EndorsementsSigned; count != 1 || core.peers[honest].deferredWindow != nil {
@@ -86,6 +86,6 @@ func TestTipsAreEndorsedWhenTheirEvidenceArrives(t *testing.T) {
 	if len(takeSends(core, wire.KindEndorsement)) != 0 {
 		t.Fatal("endorsed a tip without evidence")
 	}
-	core.addSuspect(generator.forgeEvidence(equivocator))
+	core.addUnrecordedEvidence(generator.forgeEvidence(equivocator))
 	checkEndorsedOnce(t, core, generator.peerIndexes[1])
 }

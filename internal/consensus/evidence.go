@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxSuspectRounds limits the wait for a bundle that carries the evidence against a suspect.
-	maxSuspectRounds = 3
+	// maxUnrecordedRounds limits the wait for a bundle that carries the evidence against a new equivocator.
+	maxUnrecordedRounds = 3
 	// maxSuspectsPerMessage limits the evidence that one confirmation offers to a leader.
 	maxSuspectsPerMessage = 2
 )
@@ -21,10 +21,10 @@ const (
 // Recording evidence closes the equivocator's first chain. If each node did so
 // at its own time, the bundle in flight would cite a unit that some of them can
 // no longer accept without an endorsed tip. So a node cuts
-// off the suspect at once and passes the pair to the next leader, and all nodes
+// off the equivocator at once and passes the pair to the next leader, and all nodes
 // record it at the same point of that leader's bundle. To the protocol this is
 // evidence that arrived a few rounds later. For the same reason, a node that
-// is fetching the era's units records it where the answers have it.
+// is fetching the era's units records it where the responses have it.
 type suspect struct {
 	evidence *chain.Evidence
 	round    chain.Round
@@ -39,29 +39,29 @@ type evidenceState struct {
 	unblocked []*admission.Pending
 }
 
-// isExposed reports whether validator is banned or known to have equivocated.
-func (c *Core) isExposed(validator chain.ValidatorIndex) bool {
+// isKnownEquivocator reports whether validator is banned or known to have equivocated.
+func (c *Core) isKnownEquivocator(validator chain.ValidatorIndex) bool {
 	return c.graph.IsFaulty(validator) || c.suspects[validator] != nil
 }
 
 // detectEquivocation compares header with the accepted and pending headers at its position.
 func (c *Core) detectEquivocation(header *chain.Header, origin source) {
-	if origin == sourceLog || c.isExposed(header.Creator) {
+	if origin == sourceLog || c.isKnownEquivocator(header.Creator) {
 		return
 	}
 	if units := c.graph.GetChain(header.Creator); int(header.Sequence) < len(units) {
-		c.addSuspect(chain.NewEvidence(units[header.Sequence].Header, *header))
+		c.addUnrecordedEvidence(chain.NewEvidence(units[header.Sequence].Header, *header))
 		return
 	}
 	for _, pending := range c.pending.GetCopies(header) {
 		if pending.Candidate.Header.ID != header.ID {
-			c.addSuspect(chain.NewEvidence(pending.Candidate.Header, *header))
+			c.addUnrecordedEvidence(chain.NewEvidence(pending.Candidate.Header, *header))
 			return
 		}
 	}
 }
 
-func (c *Core) addSuspect(evidence *chain.Evidence) {
+func (c *Core) addUnrecordedEvidence(evidence *chain.Evidence) {
 	validator := evidence.GetValidator()
 	if c.suspects[validator] != nil || c.forks.GetEquivocator(validator) != nil {
 		return
@@ -72,8 +72,8 @@ func (c *Core) addSuspect(evidence *chain.Evidence) {
 	c.pending.RemoveMatching(func(pending *admission.Pending) bool { return pending.Peer == validator && !pending.IsBundled })
 }
 
-// recordSuspect records the evidence against validator and reports whether it was a suspect.
-func (c *Core) recordSuspect(validator chain.ValidatorIndex) bool {
+// recordEvidenceAgainst records the evidence against validator and reports whether any was unrecorded.
+func (c *Core) recordEvidenceAgainst(validator chain.ValidatorIndex) bool {
 	suspect := c.suspects[validator]
 	if suspect == nil {
 		return false
@@ -90,22 +90,22 @@ func (c *Core) recordSuspect(validator chain.ValidatorIndex) bool {
 }
 
 func (c *Core) recordEvidence(evidence *chain.Evidence) {
-	c.addSuspect(evidence)
-	c.recordSuspect(evidence.GetValidator())
+	c.addUnrecordedEvidence(evidence)
+	c.recordEvidenceAgainst(evidence.GetValidator())
 }
 
 // receiveEarlyEvidence takes evidence that need not follow the equivocator's units, which a pulling node still lacks.
 func (c *Core) receiveEarlyEvidence(evidence *chain.Evidence) {
-	if c.addSuspect(evidence); !c.isPulling() {
-		c.recordSuspect(evidence.GetValidator())
+	if c.addUnrecordedEvidence(evidence); !c.isPulling() {
+		c.recordEvidenceAgainst(evidence.GetValidator())
 	}
 }
 
-// recordSuspects records the evidence that has waited for at least roundCount rounds, unless the node is pulling.
-func (c *Core) recordSuspects(roundCount chain.Round) {
+// recordOverdueEvidence records the evidence that has waited for at least roundCount rounds, unless the node is pulling.
+func (c *Core) recordOverdueEvidence(roundCount chain.Round) {
 	for _, validator := range slices.Clone(c.suspectList) {
 		if c.suspects[validator].round+roundCount <= c.round && !c.isPulling() {
-			c.recordSuspect(validator)
+			c.recordEvidenceAgainst(validator)
 		}
 	}
 	c.retryUnblocked()

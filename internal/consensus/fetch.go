@@ -131,7 +131,7 @@ func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 
 func (c *Core) rankPeer(peer chain.ValidatorIndex, isHolder bool) requester.Rank {
 	switch {
-	case peer == c.config.Self || c.isExposed(peer) || !c.config.Peers.Work.AllowsAwaited(c.now, peer):
+	case peer == c.config.Self || c.isKnownEquivocator(peer) || !c.config.Peers.Work.AllowsAwaited(c.now, peer):
 		return requester.RankExcluded
 	case isHolder:
 		return requester.RankHolder

@@ -77,7 +77,7 @@ func (c *Core) receiveEvidenceResponse(peer chain.ValidatorIndex, response *wire
 	for _, evidence := range response.Records {
 		if c.findEvidence(evidence.GetValidator()) == nil {
 			outcome = requester.OutcomePartial
-			c.addSuspect(evidence)
+			c.addUnrecordedEvidence(evidence)
 		}
 	}
 	c.config.Peers.evidence.RecordResponse(c.now, singleKey{}, transport.PeerID(peer), outcome)

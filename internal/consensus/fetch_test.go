@@ -142,7 +142,7 @@ func TestEvidenceResponseOmitsHeldRecords(t *testing.T) {
 	generator, core := newLargeCore(t, 0)
 	request := &wire.EvidenceRequest{IsHeld: make([]bool, benchmarkValidatorCount)}
 	for index, equivocator := range generator.peerIndexes[1:11] {
-		core.addSuspect(generator.forgeEvidence(equivocator))
+		core.addUnrecordedEvidence(generator.forgeEvidence(equivocator))
 		request.IsHeld[equivocator] = index < 7
 	}
 	handleMessage(core, generator.peerIndexes[0], request)

@@ -28,7 +28,7 @@ type tally struct {
 }
 
 type finalityState struct {
-	// mustDetect asks for detection in the next Advance. hasNewUnits is set if it could find anything.
+	// mustDetect requests detection in the next Advance. hasNewUnits is set if it could find anything.
 	mustDetect, hasNewUnits bool
 	detectedAt              time.Duration
 	// hasUnsyncedUnit is set from the signing of a unit to the end of that Advance.
@@ -114,7 +114,7 @@ func (c *Core) detectFinality() {
 		c.detector.DetectAll()
 		for _, counted := range c.tallies {
 			if threshold := c.validators.GetQuorumThreshold(counted.weight); threshold > counted.reportedThreshold {
-				c.detector.Latch(counted.block, threshold)
+				c.detector.RaiseThreshold(counted.block, threshold)
 			}
 		}
 		c.appendLatchRecord()

@@ -39,7 +39,7 @@ func (c *Core) ListInactive() []bool {
 	return isInactive
 }
 
-// ListEvidence returns the recorded evidence and that against suspects.
+// ListEvidence returns the recorded and the unrecorded evidence.
 func (c *Core) ListEvidence() []*chain.Evidence {
 	var records []*chain.Evidence
 	for _, validator := range c.forks.ListEquivocators() {
@@ -65,7 +65,7 @@ func (c *Core) GetStatus() Status {
 func (c *Core) GetValidatorView(validator chain.ValidatorIndex) ValidatorView {
 	standing, forkCount := c.config.Start.Standings[validator], len(c.graph.GetForks(validator))
 	view := ValidatorView{
-		IsActive: c.isActive(validator, c.round), IsBanned: standing.Banned, IsEquivocator: c.isExposed(validator),
+		IsActive: c.isActive(validator, c.round), IsBanned: standing.Banned, IsEquivocator: c.isKnownEquivocator(validator),
 		IsSuspended: standing.Suspension > 0 || c.scoreboard.IsDemoted(validator, c.round),
 		StoredUnits: len(c.graph.GetChain(validator)) + forkCount, StoredForks: c.graph.CountForks(validator), PendingBytes: c.pending.GetBytes(validator),
 	}

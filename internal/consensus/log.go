@@ -110,7 +110,7 @@ func (c *Core) Replay(record []byte) error {
 		for reader.Len() != 0 {
 			threshold, id := chain.Percent(reader.ReadUint8()), chain.ReadHash(reader)
 			if block := c.graph.FindBlock(id); block != nil && threshold <= chain.MaxThreshold {
-				c.detector.Latch(block, threshold)
+				c.detector.RaiseThreshold(block, threshold)
 			} else {
 				reader.Failf("latch of unknown block %s at threshold %d", id, threshold)
 			}

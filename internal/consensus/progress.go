@@ -27,7 +27,7 @@ func (c *Core) measureProgress() pacemaker.Progress {
 	progress.IsQuorumAligned = c.pacemaker.IsCertificateOverdue(&progress) && c.isQuorumAligned()
 	leader, found := c.FindLeader()
 	if found && leader != c.config.Self {
-		progress.IsLeaderUnreachable = c.isExposed(leader) || !c.config.Host.IsConnected(leader)
+		progress.IsLeaderUnreachable = c.isKnownEquivocator(leader) || !c.config.Host.IsConnected(leader)
 	}
 	if c.round == 0 || (!c.isCollecting() && !c.hasTimedOut()) {
 		return progress
@@ -67,7 +67,7 @@ func (c *Core) tallyUnits(phase chain.Phase) (tally pacemaker.Tally) {
 	var headWeight chain.Weight
 	for index, weight := range c.validators.Weights {
 		validator, expected := chain.ValidatorIndex(index), c.expectations[index]
-		if c.isExposed(validator) {
+		if c.isKnownEquivocator(validator) {
 			continue
 		}
 		hasArrived := c.hasUnitFrom(validator, slot)

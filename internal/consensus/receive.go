@@ -38,7 +38,7 @@ func (c *Core) receiveBatch(peer chain.ValidatorIndex, batch wire.Batch, origin 
 		case item.Evidence != nil && (origin == sourceDirect || (origin == sourceBundle && grants == nil)):
 			// A bundle can overtake one with the equivocator's last unit. The first unit that needs
 			// the evidence, and nothing else, has it recorded.
-			c.addSuspect(item.Evidence)
+			c.addUnrecordedEvidence(item.Evidence)
 		case item.Evidence != nil && origin == sourceBundle:
 			c.receiveEarlyEvidence(item.Evidence)
 		case item.Evidence != nil:
@@ -78,7 +78,7 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 		c.noteUnknownOwnUnit(header)
 	}
 	c.detectEquivocation(header, origin)
-	if origin == sourceDirect && c.isExposed(header.Creator) {
+	if origin == sourceDirect && c.isKnownEquivocator(header.Creator) {
 		return false, nil
 	}
 	// Unsolicited units stay out of the DAG of a validator that does not need
@@ -114,7 +114,7 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 func (c *Core) admitCandidate(candidate *dag.Candidate, grant *admission.Grant) (*dag.Unit, error) {
 	header := &candidate.Header
 	if int(header.Sequence) < len(c.graph.GetChain(header.Creator)) || c.isBeyondFork(header) {
-		c.recordSuspect(header.Creator)
+		c.recordEvidenceAgainst(header.Creator)
 	}
 	isFaulty := c.graph.IsFaulty(header.Creator)
 	if isFaulty && grant == nil {
@@ -141,7 +141,7 @@ func (c *Core) admitCandidate(candidate *dag.Candidate, grant *admission.Grant) 
 // recordMissingEvidence reports whether err names missing evidence, and a suspect's evidence was recorded for it.
 func (c *Core) recordMissingEvidence(err error) bool {
 	missing, isMissing := errors.AsType[*dag.MissingError](err)
-	return isMissing && missing.Entry == dag.Faulty && !c.isPulling() && c.recordSuspect(missing.Validator)
+	return isMissing && missing.Entry == dag.Faulty && !c.isPulling() && c.recordEvidenceAgainst(missing.Validator)
 }
 
 // isBeyondFork reports whether header follows another unit than the last of its creator's first chain.

@@ -128,9 +128,9 @@ func (c *Core) enterRound(round chain.Round) {
 // advanceRound takes one step and reports whether another may follow.
 func (c *Core) advanceRound() bool {
 	if c.isStalled() {
-		c.recordSuspects(0)
+		c.recordOverdueEvidence(0)
 	} else {
-		c.recordSuspects(maxSuspectRounds)
+		c.recordOverdueEvidence(maxUnrecordedRounds)
 	}
 	switch {
 	case c.highestRound >= c.round+2:

@@ -14,7 +14,7 @@ func (c *Core) tryPropose() bool {
 	if !c.canOccupy(c.round, chain.PhaseProposal) {
 		return false
 	}
-	c.recordSuspects(0)
+	c.recordOverdueEvidence(0)
 	proposal := c.signProposal(c.round, c.buildLatestPanorama(c.round, chain.PhaseProposal))
 	if proposal == nil {
 		return false
@@ -37,7 +37,7 @@ func (c *Core) finishEra() {
 			)
 		}
 	}
-	c.recordSuspects(0)
+	c.recordOverdueEvidence(0)
 }
 
 // tryConfirm follows the first eligible proposal whose payloads are ready, and reports whether the
@@ -116,7 +116,7 @@ func (c *Core) signRoundWitness(round chain.Round, panorama *dag.Panorama) *dag.
 // broadcastWitness broadcasts the collected units as a bundle that ends in an own witness of the
 // previous round. It returns nil if the rules allow none.
 func (c *Core) broadcastWitness() *dag.Unit {
-	c.recordSuspects(0)
+	c.recordOverdueEvidence(0)
 	witness := c.signRoundWitness(c.round-1, c.buildLatestPanorama(c.round-1, chain.PhaseWitness))
 	if witness != nil {
 		c.output.Proposals = append(c.output.Proposals, &wire.Proposal{Batch: c.buildBundle(witness)})

@@ -46,7 +46,7 @@ func (c *Core) mustCollect(peer chain.ValidatorIndex, request *unitRequest, fork
 
 // mayOffer reports whether the round may be waiting for the own units that request names, which depend on fork.
 func (c *Core) mayOffer(request *unitRequest, fork *dag.Unit) bool {
-	followsEquivocator := c.base != nil && (c.isExposed(c.base.Creator) || c.base.Creator == fork.Creator)
+	followsEquivocator := c.base != nil && (c.isKnownEquivocator(c.base.Creator) || c.base.Creator == fork.Creator)
 	return request.AcceptsOffer && (followsEquivocator || c.hasTimedOut())
 }
 
@@ -55,7 +55,7 @@ func (c *Core) closeChains(holder chain.ValidatorIndex, units []*dag.Unit) {
 	for _, unit := range units {
 		c.noteEvidenceClaim(holder, unit.Creator)
 	}
-	c.recordSuspects(0)
+	c.recordOverdueEvidence(0)
 }
 
 func (c *Core) isCollectingOwnTips(page wire.TipPage) bool {
@@ -158,7 +158,7 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 		return
 	}
 	for _, tip := range merged.Tips {
-		if !c.isExposed(tip.Equivocator) {
+		if !c.isKnownEquivocator(tip.Equivocator) {
 			c.noteEvidenceClaim(peer, tip.Equivocator)
 			state.deferredTips = request
 		}

@@ -92,7 +92,7 @@ func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened
 	case *wire.WindowRequest:
 		screened.cost = endorsementCost
 	case *wire.Endorsement:
-		if active := c.findCollection(message.Digest); active == nil || !active.Needs(peer) {
+		if active := c.findCollection(message.Digest); active == nil || !active.NeedsSigner(peer) {
 			return Screened{}, nil
 		}
 		signatures := chain.QuorumSignatures{{Signer: peer, Signature: message.Signature}}
@@ -176,7 +176,7 @@ func (c *Core) screenUnit(screened *Screened, unit *dag.Candidate) bool {
 	if c.graph.FindUnit(header.Creator, header.Sequence, header.ID) != nil {
 		return false
 	}
-	if _, isUnsolicited := screened.message.(*wire.Units); isUnsolicited && c.isExposed(header.Creator) {
+	if _, isUnsolicited := screened.message.(*wire.Units); isUnsolicited && c.isKnownEquivocator(header.Creator) {
 		return false
 	}
 	if !slices.ContainsFunc(c.pending.GetCopies(header), func(pending *admission.Pending) bool {
@@ -214,7 +214,7 @@ func (c *Core) screenRecords(screened *Screened, records []*chain.Evidence) []*c
 	return records
 }
 
-// screenEvidence reports whether evidence is still of use. Against a suspect
+// screenEvidence reports whether evidence is still of use. Beside unrecorded evidence
 // it is replaced by the pair that was already verified.
 func (c *Core) screenEvidence(screened *Screened, evidence *chain.Evidence) bool {
 	validator := evidence.GetValidator()

@@ -123,11 +123,11 @@ type snapshot struct {
 	listPeers func() []mesh.PeerStats
 	// superseded is closed when a newer snapshot exists.
 	superseded chan struct{}
-	// requestTime is when a query first asked for a newer snapshot, or nil.
+	// requestTime is when a query first requested a newer snapshot, or nil.
 	requestTime atomic.Pointer[time.Time]
 }
 
-// getLoopSilence returns how long the loop has left a request for a newer snapshot unanswered.
+// getLoopSilence returns how long the loop has not responded to a request for a newer snapshot.
 func (s *snapshot) getLoopSilence() time.Duration {
 	if requestTime := s.requestTime.Load(); requestTime != nil {
 		return time.Since(*requestTime)

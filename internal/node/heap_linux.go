@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// adviseHugePages asks for transparent huge pages in memory. The kernel may refuse.
+// adviseHugePages requests transparent huge pages in memory. The kernel may refuse.
 func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 
 // readSchedulerTimes returns how long the process's threads have run, and waited for a core.

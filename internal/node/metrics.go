@@ -199,7 +199,7 @@ func (n *node) collectPeers(w *metricWriter) {
 		if peer.IsValidator {
 			labels[1] = n.getValidatorName(chain.ValidatorIndex(peer.ID))
 		}
-		writeFlag(w, "peer_responsive", "1 if the peer is connected and answers probes.", peer.IsResponsive, labels...)
+		writeFlag(w, "peer_responsive", "1 if the peer is connected and responds to probes.", peer.IsResponsive, labels...)
 		writeMetric(w, "peer_sent_bytes_total", "Frame bytes sent to the peer.", peer.SentBytes, labels...)
 		writeMetric(w, "peer_received_bytes_total", "Frame bytes received from the peer.", peer.ReceivedBytes, labels...)
 		writeMetric(w, "peer_received_messages_total", "Messages received from the peer.", peer.ReceivedCount, labels...)

@@ -230,7 +230,7 @@ func (n *node) describeProblem(peer *mesh.PeerStats) string {
 	case peer.IsBlocked:
 		return "blocked by this node as an equivocator"
 	case peer.IsConnected && !peer.IsResponsive:
-		return "connected, but it does not answer probes"
+		return "connected, but it does not respond to probes"
 	case peer.IsConnected:
 		return ""
 	case !n.isValidator:

@@ -143,10 +143,10 @@ func (p *pendingResults) expectResult(status api.Status, reason api.Reason) api.
 	return result
 }
 
-// expectWithheld waits until the dispatcher holds a settlement, and fails if it delivered a result.
+// expectWithheld waits until the dispatcher holds a pending result, and fails if it delivered a result.
 func (n *testNode) expectWithheld(pending *pendingResults) {
 	n.tb.Helper()
-	testutil.WaitUntil(n.tb, testTimeout, "a settlement is queued", n.waiters.hasSettlements.Load)
+	testutil.WaitUntil(n.tb, testTimeout, "a pending result is queued", n.waiters.hasPendingResults.Load)
 	select {
 	case result := <-pending.results:
 		n.tb.Fatalf("the result %+v was delivered before its threshold", result)

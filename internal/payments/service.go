@@ -108,7 +108,7 @@ type report struct {
 	hasHeights bool
 }
 
-// getUnavailableReason returns why the node must not answer reads, or "".
+// getUnavailableReason returns why the node must not serve reads, or "".
 func (r *report) getUnavailableReason() api.Reason {
 	if !r.hasHeights || r.refusalReason == api.ReasonCatchingUp || r.refusalReason == api.ReasonHalted {
 		return cmp.Or(r.refusalReason, api.ReasonCatchingUp)
@@ -116,7 +116,7 @@ func (r *report) getUnavailableReason() api.Reason {
 	return ""
 }
 
-// checkReadable returns an *api.UnavailableError if the node must not answer reads.
+// checkReadable returns an *api.UnavailableError if the node must not serve reads.
 func (r *report) checkReadable() error {
 	if reason := r.getUnavailableReason(); reason != "" {
 		return &api.UnavailableError{Reason: reason}
@@ -192,7 +192,7 @@ func (s *Service) forEachIndex(visit func(index *blockindex.Index)) {
 	}
 }
 
-// Close answers every waiting client with unknown and closes the indexes. It
+// Close responds to every waiting client with unknown and closes the indexes. It
 // must precede the closing of the store and the ledger.
 func (s *Service) Close() (err error) {
 	s.OnState(replica.StateHalted)

@@ -13,9 +13,9 @@ import (
 // retryDelay is the hint for a retry at this node: about the round of a full block.
 const retryDelay = 500 * time.Millisecond
 
-// Submit implements api.DataBackend. It answers refused only for a transfer that
+// Submit implements api.DataBackend. It reports refused only for a transfer that
 // this process never took, or whose nonce a transfer that it can show has consumed.
-// In every doubt it answers unknown.
+// In every other case it reports unknown.
 func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 	start, current := time.Now(), s.report.Load()
 	unavailableReason := current.getUnavailableReason()
@@ -56,7 +56,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 	if len(consumedIndexes) > 0 {
 		results = nil
 		waitContext, cancel := context.WithTimeout(ctx, min(request.Timeout, briefTimeout))
-		var settlements []settlement
+		var pendingResults []pendingResult
 		search := consumerSearch{service: s, request: request, deadline: time.Now().Add(briefTimeout)}
 		for _, index := range consumedIndexes {
 			decision := &decisions[index]
@@ -69,13 +69,13 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 				result.RequestIndex, result.ID = index, decision.ID
 				results = append(results, result)
 			case found.Conflict == nil:
-				settlements = append(settlements, settleFinal(s.waiters.addWaiter(owner, index, decision.ID, false), found))
+				pendingResults = append(pendingResults, newFinalResult(s.waiters.addWaiter(owner, index, decision.ID, false), found))
 			default:
-				settlements = append(settlements, settleStale(s.waiters.addWaiter(owner, index, decision.ID, false), found.Conflict))
+				pendingResults = append(pendingResults, newStaleResult(s.waiters.addWaiter(owner, index, decision.ID, false), found.Conflict))
 			}
 		}
 		cancel()
-		s.waiters.queueSettlements(s.waiters.deliverSettlements(settlements))
+		s.waiters.queuePendingResults(s.waiters.deliverPendingResults(pendingResults))
 		s.waiters.deliverResults(owner, results)
 	}
 	s.waiters.armSubmission(ctx, owner, request.Timeout-time.Since(start))

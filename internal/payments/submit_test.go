@@ -169,7 +169,7 @@ func TestWaitersAreBounded(t *testing.T) {
 		node.reportFinal(33)
 		pending.expectResult(api.StatusFinal, "")
 	}
-	testutil.WaitUntil(t, testTimeout, "at most maxSettlements waiters are left", func() bool { return node.GetStats().WaiterCount <= maxSettlements })
+	testutil.WaitUntil(t, testTimeout, "at most maxPendingResults waiters are left", func() bool { return node.GetStats().WaiterCount <= maxPendingResults })
 }
 
 // TestConcurrentClients races resubmissions, double spends and timeouts against
@@ -189,13 +189,13 @@ func TestConcurrentClients(t *testing.T) {
 				}
 				timeout := time.Duration(1+random.IntN(20_000)) * time.Microsecond
 				pending := node.submitRequest(t.Context(), api.SubmitRequest{Transfers: transfers, Threshold: 33, Timeout: timeout, ConnectionID: uint64(1 + client)})
-				var isAnswered [requestSize]bool
+				var hasResult [requestSize]bool
 				for range transfers {
 					result := <-pending.results
-					if isAnswered[result.RequestIndex] || result.ID != pooltest.GetID(transfers[result.RequestIndex]) || result.Height > node.GetFinalHeight(33) {
+					if hasResult[result.RequestIndex] || result.ID != pooltest.GetID(transfers[result.RequestIndex]) || result.Height > node.GetFinalHeight(33) {
 						t.Errorf("the result %+v is repeated, for another transfer or not final", result)
 					}
-					isAnswered[result.RequestIndex], results[client] = true, append(results[client], result)
+					hasResult[result.RequestIndex], results[client] = true, append(results[client], result)
 				}
 			}
 		})
@@ -228,7 +228,7 @@ func TestConcurrentClients(t *testing.T) {
 }
 
 // BenchmarkSubmitToFinal times one node that takes, proposes, executes, stores,
-// indexes and answers every transfer with its Merkle path. Signature checks are nearly free.
+// indexes and reports every transfer with its Merkle path. Signature checks are nearly free.
 func BenchmarkSubmitToFinal(b *testing.B) {
 	const blockSize = 2000
 	node := newTestNode(b, false)

@@ -17,9 +17,9 @@ const (
 	// maxRepeatedWaiters is the number of waiters from which a transfer that has one
 	// gets no further one. The pool bounds the first waiters.
 	maxRepeatedWaiters = 32768
-	// maxSettlements limits the results that wait for their threshold. Beyond it the
-	// oldest are answered unknown, so an unreachable threshold cannot fill the memory.
-	maxSettlements = 32768
+	// maxPendingResults limits the results that wait for their threshold. Beyond it the
+	// oldest are reported as unknown, so an unreachable threshold cannot fill the memory.
+	maxPendingResults = 32768
 )
 
 // submission is one call to Submit.
@@ -46,8 +46,8 @@ type waiter struct {
 	isDone         atomic.Bool
 }
 
-// settlement is a result that is known, but is withheld until height is final at threshold.
-type settlement struct {
+// pendingResult is a result that is known, but is withheld until height is final at threshold.
+type pendingResult struct {
 	waiter    *waiter
 	result    api.Result
 	height    chain.Height
@@ -63,8 +63,8 @@ type removalEvent struct {
 // waiterSet delivers the results of submissions:
 //
 //  1. A waiter is linked under its transfer's id while the pool holds the transfer.
-//  2. The loop queues each removal from the pool. The dispatcher goroutine turns it into settlements.
-//  3. The dispatcher delivers the settlements that are final, one call per submission.
+//  2. The loop queues each removal from the pool. The dispatcher goroutine turns it into pending results.
+//  3. The dispatcher delivers the pending results that are final, one call per submission.
 //  4. A timeout or a cancellation ends the submission's remaining waiters at any step.
 type waiterSet struct {
 	getHeights func() *chain.FinalHeights
@@ -76,13 +76,13 @@ type waiterSet struct {
 	isStopped   bool
 
 	// queueMutex is the only lock here that the loop takes.
-	queueMutex        sync.Mutex
-	queuedEvents      []removalEvent
-	queuedSettlements []settlement
-	// hasSettlements is set before the dispatcher reads the heights, so no finality is missed.
-	hasSettlements atomic.Bool
-	wake, stopped  chan struct{}
-	dispatcher     sync.WaitGroup
+	queueMutex           sync.Mutex
+	queuedEvents         []removalEvent
+	queuedPendingResults []pendingResult
+	// hasPendingResults is set before the dispatcher reads the heights, so no finality is missed.
+	hasPendingResults atomic.Bool
+	wake, stopped     chan struct{}
+	dispatcher        sync.WaitGroup
 }
 
 func newWaiterSet(getHeights func() *chain.FinalHeights) *waiterSet {
@@ -192,7 +192,7 @@ func (w *waiterSet) armSubmission(ctx context.Context, armed *submission, timeou
 	}
 }
 
-// endSubmission answers the remaining waiters of an armed submission with unknown.
+// endSubmission completes the remaining waiters of an armed submission with unknown.
 func (w *waiterSet) endSubmission(ended *submission, reason api.Reason) {
 	var results []api.Result
 	for _, open := range ended.waiters {
@@ -232,17 +232,17 @@ func (w *waiterSet) queueRemovals(block *orderedBlock, removals []mempool.Remova
 	}
 }
 
-func (w *waiterSet) queueSettlements(settlements []settlement) {
-	if len(settlements) > 0 {
+func (w *waiterSet) queuePendingResults(pendingResults []pendingResult) {
+	if len(pendingResults) > 0 {
 		w.queueMutex.Lock()
-		w.queuedSettlements = append(w.queuedSettlements, settlements...)
+		w.queuedPendingResults = append(w.queuedPendingResults, pendingResults...)
 		w.queueMutex.Unlock()
 		w.wakeDispatcher()
 	}
 }
 
 func (w *waiterSet) notifyFinality() {
-	if w.hasSettlements.Load() {
+	if w.hasPendingResults.Load() {
 		w.wakeDispatcher()
 	}
 }
@@ -255,7 +255,7 @@ func (w *waiterSet) wakeDispatcher() {
 }
 
 func (w *waiterSet) runDispatcher() {
-	var settlements []settlement
+	var pendingResults []pendingResult
 	for {
 		select {
 		case <-w.wake:
@@ -264,19 +264,19 @@ func (w *waiterSet) runDispatcher() {
 		}
 		w.queueMutex.Lock()
 		events := w.queuedEvents
-		settlements = append(settlements, w.queuedSettlements...)
-		w.queuedEvents, w.queuedSettlements = nil, nil
+		pendingResults = append(pendingResults, w.queuedPendingResults...)
+		w.queuedEvents, w.queuedPendingResults = nil, nil
 		w.queueMutex.Unlock()
 		for _, event := range events {
 			for _, removal := range event.removals {
 				for removed := w.popWaiter(removal.ID); removed != nil; removed = w.popWaiter(removal.ID) {
-					settlements = append(settlements, settleRemoval(removed, event.block, removal))
+					pendingResults = append(pendingResults, newRemovalResult(removed, event.block, removal))
 				}
 			}
 		}
-		w.hasSettlements.Store(true)
-		settlements = w.deliverSettlements(settlements)
-		w.hasSettlements.Store(len(settlements) > 0)
+		w.hasPendingResults.Store(true)
+		pendingResults = w.deliverPendingResults(pendingResults)
+		w.hasPendingResults.Store(len(pendingResults) > 0)
 	}
 }
 
@@ -291,60 +291,60 @@ func (w *waiterSet) popWaiter(id chain.Hash) *waiter {
 	return popped
 }
 
-func settleRemoval(removed *waiter, block *orderedBlock, removal mempool.Removal) settlement {
+func newRemovalResult(removed *waiter, block *orderedBlock, removal mempool.Removal) pendingResult {
 	switch removal.Cause {
 	case mempool.CauseExecuted:
-		return settleFinal(removed, block.buildResult(removal.Index, removed.submission.withInclusion))
+		return newFinalResult(removed, block.buildResult(removal.Index, removed.submission.withInclusion))
 	case mempool.CauseSuperseded:
 		final := block.buildResult(removal.Index, removed.submission.withInclusion)
-		return settleStale(removed, &api.Conflict{Transfer: *removal.Conflict, Result: final})
+		return newStaleResult(removed, &api.Conflict{Transfer: *removal.Conflict, Result: final})
 	case mempool.CauseExpired:
-		return settlement{waiter: removed, result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonNonceTooHigh}}
+		return pendingResult{waiter: removed, result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonNonceTooHigh}}
 	default:
-		return settlement{waiter: removed, result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonNoncePruned}}
+		return pendingResult{waiter: removed, result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonNoncePruned}}
 	}
 }
 
-func settleFinal(settled *waiter, result api.Result) settlement {
-	return settlement{waiter: settled, result: result, height: result.Height, threshold: settled.submission.threshold}
+func newFinalResult(pending *waiter, result api.Result) pendingResult {
+	return pendingResult{waiter: pending, result: result, height: result.Height, threshold: pending.submission.threshold}
 }
 
-// settleStale refuses a transfer once the conflicting one is final at the submission's threshold.
-func settleStale(settled *waiter, conflict *api.Conflict) settlement {
-	return settlement{
-		waiter: settled, result: api.Result{Status: api.StatusRefused, Reason: api.ReasonStaleNonce, Conflict: conflict},
-		height: conflict.Result.Height, threshold: settled.submission.threshold,
+// newStaleResult refuses a transfer once the conflicting one is final at the submission's threshold.
+func newStaleResult(pending *waiter, conflict *api.Conflict) pendingResult {
+	return pendingResult{
+		waiter: pending, result: api.Result{Status: api.StatusRefused, Reason: api.ReasonStaleNonce, Conflict: conflict},
+		height: conflict.Result.Height, threshold: pending.submission.threshold,
 	}
 }
 
-// deliverSettlements delivers the settlements that are final and returns the others.
-func (w *waiterSet) deliverSettlements(settlements []settlement) []settlement {
-	heights, excessCount := w.getHeights(), len(settlements)-maxSettlements
+// deliverPendingResults delivers the pending results that are final and returns the others.
+func (w *waiterSet) deliverPendingResults(pendingResults []pendingResult) []pendingResult {
+	heights, excessCount := w.getHeights(), len(pendingResults)-maxPendingResults
 	resultsBySubmission := map[*submission][]api.Result{}
 	keptCount := 0
-	for index := range settlements {
-		settled := &settlements[index]
-		result := &settled.result
+	for index := range pendingResults {
+		pending := &pendingResults[index]
+		result := &pending.result
 		switch {
-		case heights[settled.threshold] >= settled.height:
+		case heights[pending.threshold] >= pending.height:
 			if result.Status == api.StatusFinal {
-				result.Threshold = heights.GetThreshold(settled.height)
+				result.Threshold = heights.GetThreshold(pending.height)
 			}
 		case index < excessCount:
 			result = &api.Result{Status: api.StatusUnknown, Reason: api.ReasonOverloaded, RetryAfter: retryDelay}
-		case !settled.waiter.isDone.Load():
-			settlements[keptCount] = *settled
+		case !pending.waiter.isDone.Load():
+			pendingResults[keptCount] = *pending
 			keptCount++
 			continue
 		}
-		if owner := settled.waiter.submission; w.claimWaiter(settled.waiter) {
-			result.RequestIndex, result.ID = settled.waiter.requestIndex, settled.waiter.id
+		if owner := pending.waiter.submission; w.claimWaiter(pending.waiter) {
+			result.RequestIndex, result.ID = pending.waiter.requestIndex, pending.waiter.id
 			resultsBySubmission[owner] = append(resultsBySubmission[owner], *result)
 		}
 	}
 	for owner, results := range resultsBySubmission {
 		w.deliverResults(owner, results)
 	}
-	clear(settlements[keptCount:])
-	return settlements[:keptCount]
+	clear(pendingResults[keptCount:])
+	return pendingResults[:keptCount]
 }

@@ -20,7 +20,7 @@ const (
 	// These bound the timeout of a checkpoint request.
 	minCheckpointTimeout, maxCheckpointTimeout = 100 * time.Millisecond, time.Second
 	// checkpointRepeatInterval is the shortest time between two copies of one checkpoint on one connection. A peer
-	// repeats its request until the answer arrives, so further copies would keep a full send queue from draining.
+	// repeats its request until the response arrives, so further copies would keep a full send queue from draining.
 	checkpointRepeatInterval = 2 * time.Second
 )
 
@@ -38,7 +38,7 @@ type futureMessages struct {
 type eraState struct {
 	futureMessages    []futureMessages
 	servedCheckpoints []servedCheckpoint
-	// target is the latest verified checkpoint that catch-up was asked to reach, or nil.
+	// target is the latest verified checkpoint that catch-up must reach, or nil.
 	target *chain.Checkpoint
 	// peersAhead have claimed a later era than the proven one since they last got a checkpoint request.
 	peersAhead         []chain.ValidatorIndex
@@ -63,7 +63,7 @@ func getEraAfter(checkpoint *chain.Checkpoint) chain.Era {
 func (r *Replica) getStoreEra() chain.Era { return getEraAfter(r.config.Store.GetLatestCheckpoint()) }
 
 // getDurableCheckpoint returns the store's checkpoint, or the log's if the store
-// has lost it. A start-up answer with a lower era could let its receiver sign twice.
+// has lost it. A start-up response with a lower era could let its receiver sign twice.
 func (r *Replica) getDurableCheckpoint() *chain.Checkpoint {
 	if r.getStoreEra() < getEraAfter(r.checkpoint) {
 		return r.checkpoint

@@ -16,7 +16,7 @@ import (
 //     and does not advance the core, so no unit leaves before its sync.
 //  3. Only an output of the core starts a job on the worker, as the last action of its Advance.
 
-// From either of these limits on, the replica asks its caller to deliver no more messages.
+// From either of these limits on, the replica tells its caller to deliver no more messages.
 const (
 	maxDeferredEvents = 1024
 	maxDeferredBytes  = 4 << 20

@@ -23,7 +23,7 @@ const (
 // payloadEntry is the state of the payload of one unexecuted block.
 type payloadEntry struct {
 	height chain.Height
-	// header is nil until the core asks for the block.
+	// header is nil until the core requests the block.
 	header *chain.Block
 	// encoded is set once the bytes are held, and payload once they are valid and logged.
 	encoded []byte

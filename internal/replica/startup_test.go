@@ -69,23 +69,23 @@ func deliverMessage(t testing.TB, receiver *Replica, peer transport.PeerID, era 
 	testutil.RequireNoError(t, err)
 }
 
-// A peer that lost its signing state derives its first era from these answers, so they must not understate the era.
-func TestValidatorWithAWipedStoreAnswersWithTheEraOfItsLog(t *testing.T) {
+// A peer that lost its signing state derives its first era from these responses, so they must not understate the era.
+func TestValidatorWithAWipedStoreRespondsWithTheEraOfItsLog(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, 50, 1)
 	config, host := newConfig(t, blocks, 0)
 	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(50)})
-	answering := openReplica(t, config)
-	deliverMessage(t, answering, 1, 0, &wire.StartupQuery{Nonce: 7})
-	deliverMessage(t, answering, 1, 0, &wire.CheckpointRequest{})
+	responder := openReplica(t, config)
+	deliverMessage(t, responder, 1, 0, &wire.StartupQuery{Nonce: 7})
+	deliverMessage(t, responder, 1, 0, &wire.CheckpointRequest{})
 	if era, _, err := wire.Decode(blocks.Network, host.sent[wire.KindStartupAnswer]); era != 5 || err != nil {
-		t.Errorf("answer has era %d with error %v, expected 5", era, err)
+		t.Errorf("response has era %d with error %v, expected 5", era, err)
 	}
 	if _, proof, err := wire.Decode(blocks.Network, host.sent[wire.KindCheckpoint]); err != nil || proof.(*wire.Checkpoint).Checkpoint.Block.Era != 4 {
-		t.Errorf("no checkpoint proves the answer's era: error %v", err)
+		t.Errorf("no checkpoint proves the response's era: error %v", err)
 	}
 }
 
-func TestStartupCountsOnlyFreshProvenAndAuthenticAnswers(t *testing.T) {
+func TestStartupCountsOnlyFreshProvenAndAuthenticResponses(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, 20, 1)
 	config, host := newConfig(t, blocks, 20)
 	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(20)})

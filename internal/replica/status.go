@@ -95,9 +95,9 @@ type Status struct {
 
 // PeerTraffic counts, in bytes since the process started, the live traffic with one validator.
 type PeerTraffic struct {
-	// Received is all that it sent, and Fetched the part that answered requests.
+	// Received is all that it sent, and Fetched the part in responses to requests.
 	ReceivedBytes, FetchedBytes uint64
-	// ServedBytes answered its requests.
+	// ServedBytes counts the responses to its requests.
 	ServedBytes uint64
 	// RelayedBytes are the copies of its shards that this node forwarded.
 	RelayedBytes uint64

@@ -54,7 +54,7 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 	if err := checkArguments(rangeErr, waitErr); err != nil {
 		return nil, err
 	}
-	// Even without a wait, this call reports a node that must not answer yet.
+	// Even without a wait, this call reports a node that must not respond yet.
 	waitContext, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	if err := convert.EncodeError(s.backend.WaitUntilFinal(waitContext, blocks.from, blocks.threshold)); err != nil && connect.CodeOf(err) != connect.CodeDeadlineExceeded {

@@ -86,7 +86,7 @@ func (c *call) receiveEnvelope() error {
 }
 
 // beginRequestStep charges the receipt only once the step is granted, so that the calls
-// in the queue cannot put their class into debt.
+// in the queue cannot put their class into deficit.
 func (c *call) beginRequestStep(fixedCost time.Duration) error {
 	if err := c.task.BeginStep(); err != nil {
 		return c.describeReadError(err)

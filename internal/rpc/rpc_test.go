@@ -162,7 +162,7 @@ func TestGRPCStreams(t *testing.T) {
 	}
 }
 
-// silentBackend never answers a submission.
+// silentBackend never responds to a submission.
 type silentBackend struct{ *rpctest.Chain }
 
 func (silentBackend) Submit(context.Context, *api.SubmitRequest, func([]api.Result)) {}

@@ -25,10 +25,10 @@ import (
 const (
 	// MaxUndecidedPerStream limits the transfers of one stream that have no result yet. Further ones get unknown: overloaded.
 	MaxUndecidedPerStream = 8 * api.MaxSubmitCount
-	// maxUnansweredPerStream also counts the results that are not written yet. At this
+	// maxInFlightPerStream also counts the results that are not written yet. At this
 	// limit, which only a client that does not read reaches, the server stops reading the stream.
-	maxUnansweredPerStream = MaxUndecidedPerStream + 2*api.MaxSubmitCount
-	overloadRetryDelay     = time.Second
+	maxInFlightPerStream = MaxUndecidedPerStream + 2*api.MaxSubmitCount
+	overloadRetryDelay   = time.Second
 	// queuedResultBytes is about the memory of one queued result without its Merkle path.
 	queuedResultBytes = 192
 )
@@ -95,8 +95,8 @@ type resultQueue struct {
 	call *call
 	// lease holds unwrittenBytes, if they exceed smallMessageBytes.
 	lease *quota.Lease
-	// unanswered holds one unit per transfer from its receipt until its result is written.
-	unanswered     *semaphore.Weighted
+	// inFlight holds one unit per transfer from its receipt until its result is written.
+	inFlight       *semaphore.Weighted
 	undecidedCount atomic.Int64
 	wake           chan struct{}
 	proofs         streamProofs
@@ -161,7 +161,7 @@ func (q *resultQueue) releaseWritten(batch []taggedResult) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.addUnwrittenBytes(-computeQueuedBytes(batch))
-	q.unanswered.Release(int64(len(batch)))
+	q.inFlight.Release(int64(len(batch)))
 	clear(batch)
 }
 
@@ -221,7 +221,7 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 	current.writerTask = current.handler.scheduler.NewTask(ctx, current.client, current.class)
 	queue := &resultQueue{
 		call: current, lease: current.handler.responseBytes.NewLease(current.client, current.class, current.evictCall),
-		unanswered: semaphore.NewWeighted(maxUnansweredPerStream), wake: make(chan struct{}, 1),
+		inFlight: semaphore.NewWeighted(maxInFlightPerStream), wake: make(chan struct{}, 1),
 	}
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -235,7 +235,7 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 		message, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
 			// The client has sent everything; the stream ends with its last result.
-			return queue.acquireWindow(ctx, maxUnansweredPerStream)
+			return queue.acquireWindow(ctx, maxInFlightPerStream)
 		}
 		if err != nil {
 			return err
@@ -260,10 +260,10 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 
 // acquireWindow waits until the stream has room for transferCount further transfers.
 func (q *resultQueue) acquireWindow(ctx context.Context, transferCount int64) error {
-	if q.unanswered.TryAcquire(transferCount) {
+	if q.inFlight.TryAcquire(transferCount) {
 		return nil
 	}
-	acquireErr, stepErr := quota.RunBetweenSteps(ctx, func() error { return q.unanswered.Acquire(ctx, transferCount) })
+	acquireErr, stepErr := quota.RunBetweenSteps(ctx, func() error { return q.inFlight.Acquire(ctx, transferCount) })
 	return convert.EncodeError(cmp.Or(acquireErr, stepErr))
 }
 

@@ -27,15 +27,15 @@ func (c *Collector) findSigner(signer chain.ValidatorIndex) (int, bool) {
 	})
 }
 
-// Needs reports whether the collector is incomplete and lacks the endorsement of signer.
-func (c *Collector) Needs(signer chain.ValidatorIndex) bool {
+// NeedsSigner reports whether the collector is incomplete and lacks the endorsement of signer.
+func (c *Collector) NeedsSigner(signer chain.ValidatorIndex) bool {
 	_, found := c.findSigner(signer)
 	return !found && !c.validators.IsQuorum(c.weight)
 }
 
 // Add stores a verified endorsement if it is needed.
 func (c *Collector) Add(signer chain.ValidatorIndex, signature chain.Signature) {
-	if c.Needs(signer) {
+	if c.NeedsSigner(signer) {
 		index, _ := c.findSigner(signer)
 		c.signatures = slices.Insert(c.signatures, index, chain.ValidatorSignature{Signer: signer, Signature: signature})
 		c.weight += c.validators.Weights[signer]

@@ -28,7 +28,7 @@ const (
 type peerBuckets struct {
 	// small pays for a message if it can, and large otherwise.
 	small, large tokenbucket.Bucket
-	// awaited pays for the responses and bundles that the node waits for, and may go into debt.
+	// awaited pays for the responses and bundles that the node waits for, and may go negative.
 	awaited tokenbucket.Bucket
 }
 

@@ -80,9 +80,9 @@ func (d *Detector) getFrozenThreshold() chain.Percent {
 	return d.conflict.GetThreshold()
 }
 
-// Latch records that block is final at threshold. If it conflicts with a latched
+// RaiseThreshold records that block is final at threshold. If it conflicts with a latched
 // block, the latches up to the lower of the two thresholds stop moving.
-func (d *Detector) Latch(block *dag.Block, threshold chain.Percent) {
+func (d *Detector) RaiseThreshold(block *dag.Block, threshold chain.Percent) {
 	threshold = min(threshold, chain.MaxThreshold)
 	frozen := d.getFrozenThreshold()
 	if threshold <= frozen {
@@ -116,7 +116,7 @@ func (d *Detector) Detect(threshold chain.Percent) *Summit {
 	if found == nil {
 		return nil
 	}
-	if d.Latch(found.block, threshold); threshold <= d.getFrozenThreshold() {
+	if d.RaiseThreshold(found.block, threshold); threshold <= d.getFrozenThreshold() {
 		return nil
 	}
 	d.returned[threshold] = found.block
@@ -129,7 +129,7 @@ func (d *Detector) DetectAll() {
 	for threshold := d.getFrozenThreshold() + 1; threshold <= chain.MaxThreshold; threshold++ {
 		if found := d.findHighestFinal(d.latches[threshold], top, threshold); found != nil {
 			threshold = d.findMaxThreshold(found, threshold)
-			d.Latch(found.block, threshold)
+			d.RaiseThreshold(found.block, threshold)
 			top = found.block.Parent
 			continue
 		}

@@ -66,7 +66,7 @@ func TestLatchDoesNotSuppressSummit(t *testing.T) {
 		builder.addPipelinedRound(round, 4, 0)
 	}
 	detector, latest := NewDetector(builder.graph), builder.graph.GetLatest(0).Vote
-	detector.Latch(latest, chain.MaxThreshold)
+	detector.RaiseThreshold(latest, chain.MaxThreshold)
 	if summit := detector.Detect(chain.NetworkThreshold); summit == nil || summit.Block != latest.Parent {
 		t.Fatalf("summit is %+v, expected one for height %d", summit, latest.Parent.Height)
 	}
@@ -95,7 +95,7 @@ func TestConflictFreezesLowerThresholds(t *testing.T) {
 		{first, 15, Conflict{first, second, 17, 40}, [3]*dag.Block{first, second, genesis}},
 		{first, 50, Conflict{second, first, 40, 50}, [3]*dag.Block{first, second, first}},
 	} {
-		detector.Latch(step.block, step.threshold)
+		detector.RaiseThreshold(step.block, step.threshold)
 		var conflict Conflict
 		if detector.GetConflict() != nil {
 			conflict = *detector.GetConflict()

@@ -53,7 +53,7 @@ func (m *Proposal) readBody(reader *codec.Reader, network *chain.Network, era ch
 	m.Payload = reader.ReadPrefixed(int(network.Parameters.MaxPayloadBytes))
 }
 
-// WindowRequest asks the receiver to sign a window certificate for the sender's own unit.
+// WindowRequest requests a signature on a window certificate for the sender's own unit.
 type WindowRequest struct {
 	Sequence uint32
 	UnitID   chain.Hash

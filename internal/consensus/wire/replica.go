@@ -7,7 +7,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
 
-// PayloadRequest asks for the payload of one block.
+// PayloadRequest requests the payload of one block.
 type PayloadRequest struct {
 	Height  chain.Height
 	BlockID chain.Hash
@@ -24,7 +24,7 @@ func (m *PayloadRequest) readBody(reader *codec.Reader, _ *chain.Network, _ chai
 	m.Height, m.BlockID = chain.Height(reader.ReadUint64()), chain.ReadHash(reader)
 }
 
-// PayloadResponse answers a PayloadRequest. An empty Payload means that the sender does not serve it now.
+// PayloadResponse is the response to a PayloadRequest. An empty Payload means that the sender does not serve it now.
 type PayloadResponse struct {
 	BlockID chain.Hash
 	Payload []byte
@@ -53,7 +53,7 @@ func (m *Forward) readBody(reader *codec.Reader, _ *chain.Network, _ chain.Era) 
 	m.Entries = reader.ReadBytes(reader.Len())
 }
 
-// CheckpointRequest asks a peer in a later era for its latest checkpoint.
+// CheckpointRequest requests the latest checkpoint of a peer in a later era.
 type CheckpointRequest struct{}
 
 // GetKind returns KindCheckpointRequest.
@@ -75,7 +75,7 @@ func (m *Checkpoint) readBody(reader *codec.Reader, network *chain.Network, _ ch
 	m.Checkpoint = chain.ReadCheckpoint(reader, network)
 }
 
-// StartupQuery asks a peer for the sender's own highest header that it holds.
+// StartupQuery requests the sender's own highest header that a peer holds.
 type StartupQuery struct {
 	Nonce uint64
 	// IsAbstaining states that the sender signs nothing, because it lacks its signing state.
@@ -93,7 +93,7 @@ func (m *StartupQuery) readBody(reader *codec.Reader, _ *chain.Network, _ chain.
 	m.Nonce, m.IsAbstaining = reader.ReadUint64(), reader.ReadBool()
 }
 
-// StartupAnswer answers a StartupQuery. Header is nil if the sender holds none.
+// StartupAnswer is the response to a StartupQuery. Header is nil if the sender holds none.
 type StartupAnswer struct {
 	Nonce uint64
 	// FinalHeight is the sender's unproven claim of its highest block that is final at chain.NetworkThreshold.

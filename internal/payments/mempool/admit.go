@@ -30,7 +30,7 @@ const (
 	VerdictUnknown
 )
 
-// Decision is the answer for one transfer.
+// Decision is the response for one transfer.
 type Decision struct {
 	ID      chain.Hash
 	Verdict Verdict

@@ -63,7 +63,7 @@ func BenchmarkLeader(b *testing.B) {
 	reportPerTransfer(b)
 }
 
-// BenchmarkRefusal times the overloaded answer of a full pool.
+// BenchmarkRefusal times the overloaded response of a full pool.
 func BenchmarkRefusal(b *testing.B) {
 	c := newCluster(b, pooltest.NewNetwork(b, 4), 100_000)
 	c.submitTransfers(0, 1, pooltest.NewFirstTransfers(benchmarkBlockSize, 50_000)...)

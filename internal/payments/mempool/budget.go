@@ -14,7 +14,7 @@ const (
 	// burstWindow is the period whose grant can be spent at once, and the time
 	// constant with which a connection's usage decays.
 	burstWindow = 500 * time.Millisecond
-	// maxItemCost caps the charge per item, so that a paused process does not run into debt.
+	// maxItemCost caps the charge per item, so that a paused process builds up no deficit.
 	maxItemCost = 2 * time.Millisecond
 	// usageBuckets bounds the memory for connections. Connections in one bucket share a quota.
 	usageBuckets = 1024

@@ -50,7 +50,7 @@ func BenchmarkRelay(b *testing.B) {
 			memoryBefore := measureLiveMemory()
 			sender := f.startMesh(config, disableTimers)
 			for _, receiver := range receivers {
-				waitUntilSettled(b, sender, receiver)
+				waitUntilConnected(b, sender, receiver)
 			}
 			relayMessage := func(message []byte) {
 				for target := range transport.PeerID(peerCount) {

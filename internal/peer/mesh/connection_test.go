@@ -45,7 +45,7 @@ func TestOneWayFirewallInEitherDirection(t *testing.T) {
 		blockedConfig.Dial = refuseDials
 		blocked, other := f.startMesh(blockedConfig), transport.PeerID(1-blockedIndex)
 		testutil.WaitUntil(t, testTimeout, "a dial has failed", func() bool { return errors.Is(findPeerStats(blocked, other).DialError, errFirewall) })
-		waitUntilSettled(t, blocked, f.startMesh(f.buildConfig(int(other))))
+		waitUntilConnected(t, blocked, f.startMesh(f.buildConfig(int(other))))
 		if stats := findPeerStats(blocked, other); stats.IsOutbound || !errors.Is(stats.DialError, errFirewall) {
 			t.Errorf("stats are %+v, expected an inbound connection and the dial error", stats)
 		}
@@ -61,13 +61,13 @@ func TestRestartedPeerReplacesItsStaleConnection(t *testing.T) {
 		survivorConfig.Dial, oldConfig.Dial = refuseDials, link.dialPeer
 		disableProbes := func(durations *timing) { durations.probeInterval = time.Hour }
 		survivor := f.startMesh(survivorConfig, disableProbes)
-		waitUntilSettled(t, survivor, f.startMesh(oldConfig, disableProbes))
+		waitUntilConnected(t, survivor, f.startMesh(oldConfig, disableProbes))
 		link.isDropping.Store(true)
 
 		newConfig := f.buildConfig(restartedIndex)
 		newConfig.Listener = openListener(t)
 		newConfig.Addresses[restartedIndex].HostPort = newConfig.Listener.Addr().String()
-		waitUntilSettled(t, survivor, f.startMesh(newConfig))
+		waitUntilConnected(t, survivor, f.startMesh(newConfig))
 		stats := findPeerStats(survivor, transport.PeerID(restartedIndex))
 		if !errors.Is(stats.DisconnectError, errReplaced) || stats.Address != newConfig.Listener.Addr().String() {
 			t.Errorf("stats are %+v, expected a replaced connection and the new address", stats)
@@ -87,7 +87,7 @@ func TestPinnedAddressIgnoresAdvertisements(t *testing.T) {
 	configs[2].Addresses[2].HostPort = moved
 	testutil.RequireNoError(t, f.listeners[2].Close())
 	meshes := []*Mesh{f.startMesh(configs[0]), f.startMesh(configs[1]), f.startMesh(configs[2])}
-	waitUntilSettled(t, meshes...)
+	waitUntilConnected(t, meshes...)
 	if address := <-learned; address != moved || findPeerStats(meshes[0], 2).Address != f.addresses[2].HostPort {
 		t.Errorf("learned %s and pinned %s, expected %s and %s", address, findPeerStats(meshes[0], 2).Address, moved, f.addresses[2].HostPort)
 	}
@@ -101,12 +101,12 @@ func TestProbesDetectASilentPathAndRedialAfterItHeals(t *testing.T) {
 		durations.unresponsiveAfter, durations.probeTimeout = 100*time.Millisecond, time.Second
 	})
 	dialer.SetUrgent(true)
-	testutil.WaitUntil(t, testTimeout, "several probes are answered", func() bool { return dialer.GetStats().ProbeCount >= 3 })
+	testutil.WaitUntil(t, testTimeout, "several probes get a response", func() bool { return dialer.GetStats().ProbeCount >= 3 })
 	link.isDropping.Store(true)
 	testutil.WaitUntil(t, testTimeout, "the peer is unresponsive", func() bool { stats := findPeerStats(dialer, 1); return stats.IsConnected && !stats.IsResponsive })
 	testutil.WaitUntil(t, testTimeout, "the probe times out", func() bool { return errors.Is(findPeerStats(dialer, 1).DisconnectError, errProbeTimeout) })
 	link.isDropping.Store(false)
-	waitUntilSettled(t, dialer, acceptor)
+	waitUntilConnected(t, dialer, acceptor)
 }
 
 func TestPenaltyEndsAndBlockDoesNot(t *testing.T) {
@@ -119,7 +119,7 @@ func TestPenaltyEndsAndBlockDoesNot(t *testing.T) {
 		t.Fatal("a penalized peer kept its connection or its queued message")
 	}
 	testutil.WaitUntil(t, testTimeout, "the peer learns of its penalty", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalPenalized) })
-	waitUntilSettled(t, meshes...)
+	waitUntilConnected(t, meshes...)
 
 	meshes[0].Block(1)
 	handshakeCount := meshes[0].GetStats().HandshakeCount
@@ -230,8 +230,8 @@ func TestBadPreamblesAreRefusedBeforeTLS(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		_, err = conn.Write(encoded)
 		testutil.RequireNoError(t, err)
-		if answer, _ := io.ReadAll(conn); !bytes.Equal(answer, encodeRefusal(expected, supportedVersions)) {
-			t.Errorf("answer is %x, expected %q", answer, expected)
+		if response, _ := io.ReadAll(conn); !bytes.Equal(response, encodeRefusal(expected, supportedVersions)) {
+			t.Errorf("response is %x, expected %q", response, expected)
 		}
 		_ = conn.Close()
 	}
@@ -257,7 +257,7 @@ func TestConnectionFloodFromTheSameAddressDoesNotLockOutAValidator(t *testing.T)
 		}
 	}
 	testutil.WaitUntil(t, testTimeout, "the flood is accepted", func() bool { return target.GetStats().AcceptedCount == floodCount })
-	waitUntilSettled(t, target, f.startMesh(f.buildConfig(1)))
+	waitUntilConnected(t, target, f.startMesh(f.buildConfig(1)))
 	if stats := target.GetStats(); stats.PendingCount > extraPendingCount+2 || stats.HandshakeCount > 2*observerHandshakeBurst {
 		t.Errorf("%d connections are pending after %d handshakes, expected both to be bounded", stats.PendingCount, stats.HandshakeCount)
 	}

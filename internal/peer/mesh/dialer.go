@@ -46,7 +46,7 @@ type timing struct {
 	probeInterval, urgentProbeInterval time.Duration
 	// probeRate limits the probes of all connections together.
 	probeRate eventRate
-	// Without an answer, a connection is reported after unresponsiveAfter and closed after probeTimeout.
+	// Without a response, a connection is reported after unresponsiveAfter and closed after probeTimeout.
 	unresponsiveAfter, probeTimeout time.Duration
 	// rotationInterval is how often an observer in the urgent state replaces one validator.
 	rotationInterval time.Duration
@@ -82,7 +82,7 @@ func (m *Mesh) runMaintenance() {
 			return
 		}
 		now := m.getTime()
-		// If this process was suspended, the answers to its probes are still unread.
+		// If this process was suspended, the responses to its probes are still unread.
 		wasSuspended := now-lastRun > 2*m.timing.maxSleep
 		lastRun = now
 		timer.Reset(max(m.maintainPeers(now, wasSuspended)-now, m.timing.minSleep))

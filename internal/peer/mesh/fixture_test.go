@@ -76,16 +76,16 @@ func (f *fixture) startValidators(adjustments ...func(*timing)) (meshes []*Mesh)
 	for index := range f.keys {
 		meshes = append(meshes, f.startMesh(f.buildConfig(index), adjustments...))
 	}
-	waitUntilSettled(f.t, meshes...)
+	waitUntilConnected(f.t, meshes...)
 	return meshes
 }
 
-func waitUntilSettled(t testing.TB, meshes ...*Mesh) {
+func waitUntilConnected(t testing.TB, meshes ...*Mesh) {
 	t.Helper()
 	testutil.WaitUntil(t, testTimeout, "both ends of every pair use one connection", func() bool {
 		for _, first := range meshes {
 			for _, second := range meshes {
-				if first != second && !isSettled(first, second) {
+				if first != second && !hasSingleConnection(first, second) {
 					return false
 				}
 			}
@@ -94,7 +94,7 @@ func waitUntilSettled(t testing.TB, meshes ...*Mesh) {
 	})
 }
 
-func isSettled(local, remote *Mesh) bool {
+func hasSingleConnection(local, remote *Mesh) bool {
 	local.mutex.Lock()
 	defer local.mutex.Unlock()
 	target := local.peers[remote.selfIndex]
@@ -176,7 +176,7 @@ func startFaultyPair(t testing.TB, link *faultyLink, adjustments ...func(*timing
 	dialerConfig, acceptorConfig := f.buildConfig(0), f.buildConfig(1)
 	dialerConfig.Dial, acceptorConfig.Dial = link.dialPeer, refuseDials
 	dialer, acceptor = f.startMesh(dialerConfig, adjustments...), f.startMesh(acceptorConfig, adjustments...)
-	waitUntilSettled(t, dialer, acceptor)
+	waitUntilConnected(t, dialer, acceptor)
 	testutil.WaitUntil(t, testTimeout, "the dial of the node's own address is refused", func() bool { return dialer.GetStats().RejectedCount == 1 })
 	return dialer, acceptor
 }

@@ -33,7 +33,7 @@ const (
 )
 
 var (
-	errProbeTimeout = errors.New("peer did not answer a probe")
+	errProbeTimeout = errors.New("peer did not respond to a probe")
 	errPathTimeout  = errors.New("peer's host did not acknowledge retransmitted data")
 )
 
@@ -57,7 +57,7 @@ type pathStatus struct {
 type livenessState struct {
 	// pathState holds a pathState. It may be read without the mutex.
 	pathState atomic.Uint32
-	// probeSent is the time of the unanswered probe, or 0.
+	// probeSent is the time of the probe in flight, or 0.
 	probeSent time.Duration
 	// pauseReported is when the peer was last told that a paused reader is alive.
 	pauseReported time.Duration
@@ -241,7 +241,7 @@ func (m *Mesh) probeConnections(now time.Duration, wasSuspended bool) time.Durat
 	}
 }
 
-// updateProbeState ends a probe that is answered or has timed out, and returns the time from which the peer is silent.
+// updateProbeState ends a probe that has a response or has timed out, and returns the time from which the peer is silent.
 func (m *Mesh) updateProbeState(link *connection, now time.Duration, wasSuspended bool) time.Duration {
 	lastReceived := time.Duration(link.lastReceived.Load())
 	if link.isPaused.Load() {

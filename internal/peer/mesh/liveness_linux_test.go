@@ -48,7 +48,7 @@ func TestDroppedPacketsEndTheConnectionFromEitherEnd(t *testing.T) {
 			if cause := context.Cause(link.ctx); !errors.Is(cause, errPathTimeout) {
 				t.Fatalf("cause is %v, expected a path timeout; the receiver's is %v", cause, context.Cause(reverse.ctx))
 			}
-			waitUntilSettled(t, meshes...)
+			waitUntilConnected(t, meshes...)
 		}
 	}
 }
@@ -110,7 +110,7 @@ func TestCutPathIsReportedAndRecoversWithoutAHandshake(t *testing.T) {
 		}
 		meshes = append(meshes, f.startMesh(config, shortenPathTimeout))
 	}
-	waitUntilSettled(t, meshes...)
+	waitUntilConnected(t, meshes...)
 	link, reverse := meshes[0].peers[1].connection.Load(), meshes[1].peers[0].connection.Load()
 	testutil.RequireNoError(t, link.socket.rawConn.Control(func(descriptor uintptr) {
 		_, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)

@@ -163,7 +163,7 @@ func TestSendQueuesAreBoundedAndShedTheLargestBacklog(t *testing.T) {
 		}
 		meshes = append(meshes, f.startMesh(config))
 	}
-	waitUntilSettled(t, meshes...)
+	waitUntilConnected(t, meshes...)
 	link.writeGate.Lock()
 	defer link.writeGate.Unlock()
 	sender, shared := meshes[0], make([]byte, 1<<20)

@@ -23,7 +23,7 @@ func startWithVersions(t *testing.T, ranges ...versionRange) (meshes []*Mesh) {
 func TestPeersUseTheirHighestCommonVersion(t *testing.T) {
 	t.Parallel()
 	meshes := startWithVersions(t, versionRange{4, 6}, versionRange{5, 8})
-	waitUntilSettled(t, meshes...)
+	waitUntilConnected(t, meshes...)
 	first, second := findPeerStats(meshes[0], 1).ProtocolVersion, findPeerStats(meshes[1], 0).ProtocolVersion
 	if first != 6 || second != 6 {
 		t.Errorf("the ends use versions %d and %d, expected 6", first, second)

@@ -2,7 +2,7 @@
 // node sends on its own initiative, such as units and shards, bypass it.
 //
 // A response waits as a function, so it holds no memory and is never stale. It is built when:
-//  1. the token buckets of its class and of its peer in that class are not in debt, or the
+//  1. the token buckets of its class and of its peer in that class have no deficit, or the
 //     spare bucket of the class can pay for the peer;
 //  2. the connection to its peer has few unsent bytes;
 //  3. the recent responses of its class and of all higher ones have few unsent bytes.

@@ -1,5 +1,5 @@
 // Package tokenbucket is a token bucket for deterministic components. It takes
-// the time as a parameter, uses only integers and can go into debt, for work
+// the time as a parameter, uses only integers and can go negative, for work
 // whose cost is known only afterwards.
 package tokenbucket
 
@@ -36,7 +36,7 @@ func (b *Bucket) ComputeRefillDuration(tokenCount int64) time.Duration {
 	return time.Duration(tokenCount * int64(time.Second) / b.tokensPerSecond)
 }
 
-// CountTokens returns the tokens at now. The count is negative in debt.
+// CountTokens returns the tokens at now. The count is negative in a deficit.
 func (b *Bucket) CountTokens(now time.Duration) int64 {
 	missing := int64(max(0, b.fullAt-now)) * b.tokensPerSecond
 	return b.capacity - (missing+int64(time.Second)-1)/int64(time.Second)
@@ -48,7 +48,7 @@ func (b *Bucket) GetRefillTime(tokenCount int64) time.Duration {
 	return b.fullAt - b.ComputeRefillDuration(b.capacity-tokenCount)
 }
 
-// TakeTokens removes tokenCount tokens, even if that leaves a debt.
+// TakeTokens removes tokenCount tokens, even if that leaves a deficit.
 func (b *Bucket) TakeTokens(now time.Duration, tokenCount int64) {
 	b.fullAt = max(b.fullAt, now) + b.ComputeRefillDuration(tokenCount)
 }
@@ -67,7 +67,7 @@ func (b *Bucket) ReturnTokens(now time.Duration, tokenCount int64) {
 	b.fullAt = max(now, b.fullAt-b.ComputeRefillDuration(tokenCount))
 }
 
-// GetUsage returns the missing fraction of the capacity. It exceeds 1 in debt.
+// GetUsage returns the missing fraction of the capacity. It exceeds 1 in a deficit.
 func (b *Bucket) GetUsage(now time.Duration) float64 {
 	return 1 - float64(b.CountTokens(now))/float64(b.capacity)
 }

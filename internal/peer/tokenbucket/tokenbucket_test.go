@@ -32,7 +32,7 @@ func TestTakenTokensMatchRateAndCapacity(t *testing.T) {
 	}
 }
 
-func TestDebtAndRefund(t *testing.T) {
+func TestDeficitAndRefund(t *testing.T) {
 	bucket := New(100, 50)
 	bucket.TakeTokens(0, 250)
 	if count := bucket.CountTokens(time.Second); count != -100 {

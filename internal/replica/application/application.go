@@ -54,7 +54,7 @@ type Executor interface {
 	Speculate(block *chain.Block, payload Payload) (commit chain.Commit, ok bool, err error)
 	// VerifyOutcomes checks that outcomes are the bytes that Execute returned for
 	// the block of commit, whose height is at most that of GetLastCommit. An error
-	// means that the source of the bytes lied.
+	// means that the bytes are invalid.
 	VerifyOutcomes(commit *chain.Commit, payload, outcomes []byte) error
 	// GetLastCommit returns the commit of the last executed block. After a
 	// restart it may be older than the last call to Execute.

@@ -41,18 +41,18 @@ func TestMethodDependsOnTheDistanceAndOnWhatPeersRetain(t *testing.T) {
 }
 
 // corruptions each make one kind of response invalid, and report whether they applied.
-var corruptions = map[string]func(answer *response) bool{
-	"certificate signature": func(answer *response) bool {
-		if answer.certificate != nil && len(answer.commits)+len(answer.records) != 0 {
-			answer.certificate.Headers[0].Signature[20]++
+var corruptions = map[string]func(sent *response) bool{
+	"certificate signature": func(sent *response) bool {
+		if sent.certificate != nil && len(sent.commits)+len(sent.records) != 0 {
+			sent.certificate.Headers[0].Signature[20]++
 		}
-		return answer.certificate != nil && len(answer.commits)+len(answer.records) != 0
+		return sent.certificate != nil && len(sent.commits)+len(sent.records) != 0
 	},
 	"commit in the chain": corruptElement(func(a *response) []chain.Commit { return a.commits }, func(commit *chain.Commit) { commit.OutcomeCount++ }),
-	"chain without its first commit": func(answer *response) bool {
-		hasCommits := len(answer.commits) > 1
+	"chain without its first commit": func(sent *response) bool {
+		hasCommits := len(sent.commits) > 1
 		if hasCommits {
-			answer.commits = answer.commits[1:]
+			sent.commits = sent.commits[1:]
 		}
 		return hasCommits
 	},
@@ -61,28 +61,28 @@ var corruptions = map[string]func(answer *response) bool{
 	"block":             corruptRecord(func(record *blockstore.Record) { record.Block.Round++ }),
 	"commit of a block": corruptRecord(func(record *blockstore.Record) { record.Commit.OutcomeCount++ }),
 	"outcomes":          corruptRecord(func(record *blockstore.Record) { record.Outcomes = make([]byte, 100_000) }),
-	"padding beside blocks": func(answer *response) bool {
-		isPadded := answer.query == queryBlocks && len(answer.records) != 0
+	"padding beside blocks": func(sent *response) bool {
+		isPadded := sent.query == queryBlocks && len(sent.records) != 0
 		if isPadded {
-			answer.commits = make([]chain.Commit, 1000)
+			sent.commits = make([]chain.Commit, 1000)
 		}
 		return isPadded
 	},
-	"checkpoint of a future era": func(answer *response) bool {
-		answer.checkpoint = &chain.Checkpoint{Block: &chain.Block{Era: 1 << 40, Height: 1 << 50}, Certificate: new(chain.Certificate)}
+	"checkpoint of a future era": func(sent *response) bool {
+		sent.checkpoint = &chain.Checkpoint{Block: &chain.Block{Era: 1 << 40, Height: 1 << 50}, Certificate: new(chain.Certificate)}
 		return true
 	},
-	"certificate of a future snapshot": func(answer *response) bool {
-		if answer.query != queryBackfill {
-			*answer = response{request: answer.request, certificate: &chain.Certificate{Commit: chain.Commit{SnapshotHeight: 1 << 50}}}
+	"certificate of a future snapshot": func(sent *response) bool {
+		if sent.query != queryBackfill {
+			*sent = response{request: sent.request, certificate: &chain.Certificate{Commit: chain.Commit{SnapshotHeight: 1 << 50}}}
 		}
-		return answer.query != queryBackfill
+		return sent.query != queryBackfill
 	},
 }
 
 func corruptElement[Element any](getElements func(*response) []Element, modify func(*Element)) func(*response) bool {
-	return func(answer *response) bool {
-		elements := getElements(answer)
+	return func(sent *response) bool {
+		elements := getElements(sent)
 		if len(elements) != 0 {
 			modify(&elements[len(elements)/2])
 		}
@@ -115,8 +115,8 @@ func TestPeersThatLieArePenalizedAndCatchUpFinishes(t *testing.T) {
 	for name, corrupt := range corruptions {
 		t.Run(name, func(t *testing.T) {
 			corruptedCount, penalizedCount := 0, 0
-			runEveryMethod(t, source, 5*time.Second, func(_ request, answer *response) time.Duration {
-				if corrupt(answer) {
+			runEveryMethod(t, source, 5*time.Second, func(_ request, sent *response) time.Duration {
+				if corrupt(sent) {
 					corruptedCount++
 				}
 				return 0
@@ -130,32 +130,32 @@ func TestPeersThatLieArePenalizedAndCatchUpFinishes(t *testing.T) {
 
 func TestPeersThatWithholdDataDoNotPreventCatchUp(t *testing.T) {
 	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 7, 125, 10)}, 125)
-	answerEmpty := func(earliest, last chain.Height) behavior {
-		return func(_ request, answer *response) time.Duration {
-			*answer = response{request: answer.request, earliest: earliest, last: last}
+	respondEmpty := func(earliest, last chain.Height) behavior {
+		return func(_ request, sent *response) time.Duration {
+			*sent = response{request: sent.request, earliest: earliest, last: last}
 			return 0
 		}
 	}
 	for name, withhold := range map[string]behavior{
-		"stall":                    func(request, *response) time.Duration { return noDeadline },
-		"answer after the timeout": func(request, *response) time.Duration { return 1500 * time.Millisecond },
-		"answer another request":   func(_ request, answer *response) time.Duration { answer.height += 1 << 40; return 0 },
-		"claim to hold nothing":    answerEmpty(1, 0),
-		"claim to have pruned all": answerEmpty(math.MaxUint64, math.MaxUint64),
-		"claim an unserved height": answerEmpty(1, 1<<50),
+		"stall":                      func(request, *response) time.Duration { return noDeadline },
+		"respond after the timeout":  func(request, *response) time.Duration { return 1500 * time.Millisecond },
+		"respond to another request": func(_ request, sent *response) time.Duration { sent.height += 1 << 40; return 0 },
+		"claim to hold nothing":      respondEmpty(1, 0),
+		"claim to have pruned all":   respondEmpty(math.MaxUint64, math.MaxUint64),
+		"claim an unserved height":   respondEmpty(1, 1<<50),
 	} {
 		t.Run(name, func(t *testing.T) {
 			withheldCount := 0
-			runEveryMethod(t, source, 10*time.Second, func(asked request, answer *response) time.Duration {
+			runEveryMethod(t, source, 10*time.Second, func(requested request, sent *response) time.Duration {
 				withheldCount++
-				return withhold(asked, answer)
+				return withhold(requested, sent)
 			}, func(f *fixture) {
 				if progress := f.client.GetProgress(); progress.TargetHeight > 125 {
 					t.Fatalf("target height is %d, which no certificate proves", progress.TargetHeight)
 				}
 			})
 			if withheldCount == 0 {
-				t.Fatal("no hostile peer was asked")
+				t.Fatal("no hostile peer got a request")
 			}
 		})
 	}
@@ -169,16 +169,16 @@ func newBulkFixture(t *testing.T, source *blockstoretest.Node, seed uint64) *fix
 func TestBulkTransfer(t *testing.T) {
 	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 31, 400, 100_000)}, 400)
 	// A third of the peers send one valid block per response, just before the client's timeout.
-	t.Run("peers that answer with one block", func(t *testing.T) {
+	t.Run("peers that respond with one block", func(t *testing.T) {
 		for seed := range uint64(3) {
 			f, truncatedCount := newBulkFixture(t, source, seed), 0
-			f.setHostileThird(func(_ request, answer *response) time.Duration {
-				answer.records, truncatedCount = answer.records[:min(1, len(answer.records))], truncatedCount+1
-				return f.client.selectRequester(answer.request).GetTimeout() - roundTrip - time.Millisecond
+			f.setHostileThird(func(_ request, sent *response) time.Duration {
+				sent.records, truncatedCount = sent.records[:min(1, len(sent.records))], truncatedCount+1
+				return f.client.selectRequester(sent.request).GetTimeout() - roundTrip - time.Millisecond
 			})
 			f.requireCaughtUp(15 * time.Second)
 			if t.Logf("%d truncated responses, finished after %v", truncatedCount, f.now); truncatedCount == 0 {
-				t.Fatal("no hostile peer was asked")
+				t.Fatal("no hostile peer got a request")
 			}
 		}
 	})
@@ -192,8 +192,8 @@ func TestBulkTransfer(t *testing.T) {
 	t.Run("bounded buffer behind a missing block", func(t *testing.T) {
 		f := newBulkFixture(t, source, 1)
 		for peer := range f.behaviors {
-			f.behaviors[peer] = func(asked request, _ *response) time.Duration {
-				if asked.query == queryBlocks && asked.height == 1 {
+			f.behaviors[peer] = func(requested request, _ *response) time.Duration {
+				if requested.query == queryBlocks && requested.height == 1 {
 					return noDeadline
 				}
 				return 0
@@ -296,7 +296,7 @@ func TestFollowerIsCurrentOnlyNearMostPeers(t *testing.T) {
 	for seed := range uint64(10) {
 		f := newFixture(t, openNode(t, blockstoretest.Node{Chain: blocks}, 5), source, seed)
 		f.sources[1], f.sources[2] = stale, stale
-		f.behaviors[3] = func(_ request, answer *response) time.Duration { answer.last = 1 << 50; return 0 }
+		f.behaviors[3] = func(_ request, sent *response) time.Duration { sent.last = 1 << 50; return 0 }
 		f.startClient(seed, true, nil)
 		testutil.RequireNoError(t, f.runUntil(5*time.Second, func() bool { return f.client.GetProgress().IsCurrent }))
 		if f.node.GetHeight() < source.GetHeight() {
@@ -343,7 +343,7 @@ func TestFollowerOfAStalledChainIsCurrentAfterAThirdOfTheWeightAgrees(t *testing
 	}
 }
 
-// The other peers hold only the first blocks and answer at once, which keeps the median latency low.
+// The other peers hold only the first blocks and respond at once, which keeps the median latency low.
 func TestOneSlowPeerWithTheDataIsEnough(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 31, 125, 10)
 	stale := openNode(t, blockstoretest.Node{Chain: blocks}, 80)

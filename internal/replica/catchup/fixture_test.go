@@ -24,7 +24,7 @@ const roundTrip = 100 * time.Millisecond
 const tickInterval = 10 * time.Millisecond
 
 // behavior may modify a correct response. It returns the delay of the response, or noDeadline to drop it.
-type behavior func(asked request, answer *response) time.Duration
+type behavior func(requested request, sent *response) time.Duration
 
 type delivery struct {
 	at      time.Duration
@@ -80,9 +80,9 @@ func (f *fixture) startClient(seed uint64, follows bool, target *chain.Checkpoin
 }
 
 func (f *fixture) Send(peer transport.PeerID, _ transport.Lane, encoded []byte) {
-	asked, err := decodeRequest(encoded)
+	requested, err := decodeRequest(encoded)
 	testutil.RequireNoError(f.t, err)
-	f.requestCounts[asked.query]++
+	f.requestCounts[requested.query]++
 	source := f.sources[peer]
 	if source == nil {
 		return
@@ -110,15 +110,15 @@ func (serverLink) IsConnected(transport.PeerID) bool { return true }
 
 func (l serverLink) Send(_ transport.PeerID, _ transport.Lane, encoded []byte) {
 	f, peer, arrival := l.fixture, l.peer, l.now+roundTrip
-	answer, err := decodeResponse(f.node.Chain.Network, encoded)
+	sent, err := decodeResponse(f.node.Chain.Network, encoded)
 	testutil.RequireNoError(f.t, err)
 	if f.behaviors[peer] != nil {
-		arrival += f.behaviors[peer](answer.request, answer)
+		arrival += f.behaviors[peer](sent.request, sent)
 	}
 	if arrival >= noDeadline {
 		return
 	}
-	encoded = answer.encodeMessage()
+	encoded = sent.encodeMessage()
 	if f.bytesPerSecond != 0 {
 		arrival = max(arrival, f.linkFreeAt) + time.Duration(len(encoded))*time.Second/time.Duration(f.bytesPerSecond)
 		f.linkFreeAt = arrival

@@ -85,36 +85,36 @@ func TestRebuildingASegmentIndexIsCharged(t *testing.T) {
 	const segmentBlockCount = 4096
 	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 64, segmentBlockCount+1, 1), Archive: true}, segmentBlockCount+1)
 	testutil.RequireNoError(t, source.Store.Sync())
-	for _, asked := range []query{queryCommits, queryBlocks, queryBackfill} {
+	for _, requested := range []query{queryCommits, queryBlocks, queryBackfill} {
 		// A restart empties the cache of indexes.
 		testutil.RequireNoError(t, source.Open())
 		var charges [2]int
 		for attempt := range charges {
 			server, _ := newRecordedServer(source)
-			_, charges[attempt] = server.encodeResponse(server.buildResponse(request{query: asked, height: 1, argument: 1}, 1))
+			_, charges[attempt] = server.encodeResponse(server.buildResponse(request{query: requested, height: 1, argument: 1}, 1))
 		}
 		expected := segmentBlockCount * indexReadCost
 		if charges[0]-charges[1] != expected {
-			t.Errorf("query %d: charge is %v without the index and %v with it, expected a difference of %v", asked, charges[0], charges[1], expected)
+			t.Errorf("query %d: charge is %v without the index and %v with it, expected a difference of %v", requested, charges[0], charges[1], expected)
 		}
 	}
 }
 
 func TestMessagesMatchGoldenVectors(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 1, 10, 1)
-	answer := &response{
+	sent := &response{
 		request: request{query: queryBlocks, height: 4, argument: 5}, retryAfter: time.Second, earliest: 2, last: 3, checkpoint: blocks.BuildCheckpoint(10), certificate: blocks.BuildCertificate(9),
 		commits: []chain.Commit{blocks.Records[9].Commit}, records: blocks.Records[9:10], content: []byte("content"),
 	}
 	chaintest.CheckGolden(t, "request", request{query: queryChunk, height: 2, argument: 3}.encodeMessage())
-	chaintest.CheckGolden(t, "response", answer.encodeMessage())
+	chaintest.CheckGolden(t, "response", sent.encodeMessage())
 }
 
 func FuzzServeRequest(f *testing.F) {
 	source := openNode(f, blockstoretest.Node{Chain: blockstoretest.NewChain(f, 4, 65, 1), DiskCap: 1}, 65)
-	for asked := range queryCount + 1 {
+	for requested := range queryCount + 1 {
 		for _, height := range []chain.Height{0, 1, 64, 66, math.MaxUint64} {
-			f.Add(request{query: asked, height: height, argument: math.MaxUint64}.encodeMessage())
+			f.Add(request{query: requested, height: height, argument: math.MaxUint64}.encodeMessage())
 		}
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -127,8 +127,8 @@ func FuzzServeRequest(f *testing.F) {
 		if count := len(recorder.responses) + recorder.penaltyCount; count > 1 || (count == 0 && !isResponseOptional) {
 			t.Fatalf("%d responses and %d penalties, expected one in total", len(recorder.responses), recorder.penaltyCount)
 		}
-		for _, answer := range recorder.responses {
-			_, err := decodeResponse(source.Chain.Network, answer)
+		for _, sent := range recorder.responses {
+			_, err := decodeResponse(source.Chain.Network, sent)
 			testutil.RequireNoError(t, err)
 		}
 	})
@@ -138,8 +138,8 @@ func FuzzServeRequest(f *testing.F) {
 func FuzzHandleResponse(f *testing.F) {
 	source := openNode(f, blockstoretest.Node{Chain: blockstoretest.NewChain(f, 4, 22, 1)}, 22)
 	server, _ := newRecordedServer(source)
-	for asked := range queryCount {
-		f.Add(server.buildResponse(request{query: asked, height: 16, argument: 2}, rangeBytes).encodeMessage())
+	for requested := range queryCount {
+		f.Add(server.buildResponse(request{query: requested, height: 16, argument: 2}, rangeBytes).encodeMessage())
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		forged, err := decodeResponse(source.Chain.Network, encoded)
@@ -152,9 +152,9 @@ func FuzzHandleResponse(f *testing.F) {
 		}
 		run, isReplaced := newFixture(t, openNode(t, blockstoretest.Node{Chain: source.Chain}, 15), source, 1), false
 		for peer := range run.behaviors {
-			run.behaviors[peer] = func(asked request, answer *response) time.Duration {
-				if !isReplaced && asked.query == forged.query {
-					*answer, answer.request, isReplaced = *forged, asked, true
+			run.behaviors[peer] = func(requested request, sent *response) time.Duration {
+				if !isReplaced && requested.query == forged.query {
+					*sent, sent.request, isReplaced = *forged, requested, true
 				}
 				return 0
 			}

@@ -117,10 +117,10 @@ func TestSnapshotThatOutlastsItsRetentionIsRestored(t *testing.T) {
 	f := newFixture(t, node, source, 1)
 	f.bytesPerSecond, f.sourceExecutor = bytesPerSecond, wholeChunkSource{sourceLedger}
 	f.client.config.Executor, f.client.executor = nodeLedger, executor.New(nodeLedger, node.Store)
-	f.setHostileThird(func(asked request, answer *response) time.Duration {
-		if asked.query == queryBackfill && len(answer.records) > 1 {
-			answer.records[1].Outcomes[1] ^= 1
-			answer.records = answer.records[:2]
+	f.setHostileThird(func(requested request, sent *response) time.Duration {
+		if requested.query == queryBackfill && len(sent.records) > 1 {
+			sent.records[1].Outcomes[1] ^= 1
+			sent.records = sent.records[:2]
 		}
 		return 0
 	})

@@ -18,7 +18,7 @@ type Backend interface {
 }
 
 // DataBackend accepts transfers and reads finalized data. A node that must not
-// answer yet returns an *UnavailableError from the read methods.
+// respond yet returns an *UnavailableError from the read methods.
 type DataBackend interface {
 	// Submit checks and admits the request's transfers and returns without waiting
 	// for finality. It passes exactly one Result per transfer to deliver, as soon
@@ -65,7 +65,7 @@ type DataBackend interface {
 	FindSummitChain(height chain.Height, threshold chain.Percent) *CommitChain
 }
 
-// NodeBackend describes the node itself. It answers in every state.
+// NodeBackend describes the node itself. It responds in every state.
 type NodeBackend interface {
 	// GetStatus returns the node's state and progress.
 	GetStatus() NodeStatus

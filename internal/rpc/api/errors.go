@@ -10,7 +10,7 @@ import (
 var (
 	// ErrNotFound reports a transfer, block or certificate that the node does not have.
 	ErrNotFound = errors.New("not found")
-	// ErrUnsupported reports a query that the node is not configured to answer.
+	// ErrUnsupported reports a query that the node is not configured to serve.
 	ErrUnsupported = errors.New("not supported by this node")
 )
 
@@ -25,7 +25,7 @@ func (e *PrunedError) Error() string {
 	return fmt.Sprintf("pruned: after the missing blocks, the earliest height on this node is %d", e.EarliestHeight)
 }
 
-// UnavailableError reports that the node cannot answer in its current state.
+// UnavailableError reports that the node cannot respond in its current state.
 type UnavailableError struct {
 	// Reason is ReasonCatchingUp, ReasonHalted or another retryable reason.
 	Reason Reason

@@ -93,7 +93,7 @@ type SubmitRequest struct {
 	ConnectionID uint64
 }
 
-// Result is the answer for one transfer.
+// Result is the response for one transfer.
 type Result struct {
 	// RequestIndex is the transfer's index in SubmitRequest.Transfers.
 	RequestIndex int

@@ -12,12 +12,12 @@ import (
 const (
 	// clientBucketCount is the number of usage counters of a class. Clients share them by a keyed hash.
 	clientBucketCount = 4096
-	// maxStepCost caps the charge of one step, so that a paused process does not run into debt.
+	// maxStepCost caps the charge of one step, so that a paused process builds up no deficit.
 	maxStepCost = 200 * time.Millisecond
 	// maxClientCredit is how far the usage of a client can be below that of the backlogged clients.
 	maxClientCredit = 10 * time.Millisecond
-	// maxCreditDebt is the debt of a class up to which a client with credit still runs.
-	maxCreditDebt = 100 * time.Millisecond
+	// maxCreditDeficit is the deficit of a class up to which a client with credit still runs.
+	maxCreditDeficit = 100 * time.Millisecond
 	// busyBulkFactor multiplies the cost of bulk reads while payments wait for the node's consensus work.
 	busyBulkFactor = 4
 )
@@ -95,10 +95,10 @@ func (q *classQueue) getUsage(task *Task) time.Duration {
 }
 
 // getStartTime returns the time from which the bucket lets task run. A client with credit does not
-// wait for the debt of the others, or it would get one short step for each of their long ones.
+// wait for the deficit of the others, or it would get one short step for each of their long ones.
 func (q *classQueue) getStartTime(task *Task) time.Duration {
 	if q.getUsage(task) < q.virtualTime {
-		return q.bucket.GetRefillTime(-maxCreditDebt.Microseconds())
+		return q.bucket.GetRefillTime(-maxCreditDeficit.Microseconds())
 	}
 	return q.bucket.GetRefillTime(0)
 }

@@ -46,7 +46,7 @@ const (
 	minSegmentBytes    = 2 << 10
 	maxSegmentBytes    = 32 << 20
 	maxSegmentBlocks   = 4096
-	// writebackBytes is the unsynced size from which the device is asked to start writing.
+	// writebackBytes is the unsynced size from which writeback to the device starts.
 	writebackBytes = 256 << 10
 	// cachedSegmentBytes is the end of a segment that stays in the page cache, for proofs and lagging peers.
 	cachedSegmentBytes = 4 << 20

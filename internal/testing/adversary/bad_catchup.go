@@ -6,7 +6,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// newBadCatchUp drops a third of its catch-up answers and corrupts one byte of the others.
+// newBadCatchUp drops a third of its catch-up responses and corrupts one byte of the others.
 func newBadCatchUp(attacker *Attacker) attack {
 	attacker.corruptsBulk = true
 	return passive{}

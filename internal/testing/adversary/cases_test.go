@@ -44,11 +44,11 @@ func TestForkIsAdmittedOnlyBelowEndorsedTip(t *testing.T) {
 	s, firstRound, first, second := newForkScript(t, false)
 	dependent := s.signWitness(0, 1, first.Header.Body.Vote, append(firstRound, second)...)
 	s.deliverUnits(first, second, dependent)
-	s.answerRequest(listItems(second, dependent)...)
+	s.respondToRequest(listItems(second, dependent)...)
 	s.requireAccepted(false, second, dependent)
 
 	third := s.signWitness(equivocator, 1, first.Header.Body.Vote, firstRound...)
-	s.answerRequest(append(wire.Batch{s.signProof(second)}, listItems(third, second, dependent)...)...)
+	s.respondToRequest(append(wire.Batch{s.signProof(second)}, listItems(third, second, dependent)...)...)
 	s.requireAccepted(true, first, second, dependent)
 	s.requireAccepted(false, third)
 	s.requireOneRecord()
@@ -60,7 +60,7 @@ func TestUnitThatSwitchesForksWithoutMarkingFaultyIsInvalid(t *testing.T) {
 	citingFirst, other := s.signWitness(0, 1, vote, append(firstRound, first)...), s.signWitness(1, 1, vote, firstRound...)
 	switching := s.signWitness(0, 2, vote, citingFirst, other, second)
 	s.deliverUnits(first, citingFirst, other, second)
-	s.answerRequest(append(wire.Batch{s.signProof(second)}, listItems(second, switching)...)...)
+	s.respondToRequest(append(wire.Batch{s.signProof(second)}, listItems(second, switching)...)...)
 	s.requireAccepted(true, citingFirst, second)
 	s.requireAccepted(false, switching)
 	s.requirePenalty("rule V1")
@@ -107,7 +107,7 @@ func TestCompactCitationResolvesAfterSiblingArrives(t *testing.T) {
 	citing := s.signWitness(0, 1, first.Header.Body.Vote, append(firstRound, first)...)
 	citing.Citations.IDs = nil
 	s.deliverUnits(first, second)
-	s.answerRequest(append(wire.Batch{s.signProof(second)}, listItems(second, citing)...)...)
+	s.respondToRequest(append(wire.Batch{s.signProof(second)}, listItems(second, citing)...)...)
 	s.requireAccepted(true, second, citing)
 	graph := s.core.GetDAG()
 	if cited := graph.GetCited(graph.GetLatest(0).Panorama, equivocator); cited.ID != first.Header.ID {
@@ -202,7 +202,7 @@ func TestConflictBelowNetworkThreshold(t *testing.T) {
 		lower := s.signRound(senders, 1, losing.Block.ID, losing)
 		upper := s.signRound(senders, 2, losing.Block.ID, lower...)
 		s.deliverUnits(firstRound...)
-		s.answerRequest(listItems(slices.Concat([]*scriptedUnit{losing, winning}, lower, upper)...)...)
+		s.respondToRequest(listItems(slices.Concat([]*scriptedUnit{losing, winning}, lower, upper)...)...)
 		var heights chain.FinalHeights
 		// No unit has signed the commit hash, so the executed block is not reported.
 		s.core.RaiseFinalHeights(&heights)
@@ -212,10 +212,10 @@ func TestConflictBelowNetworkThreshold(t *testing.T) {
 
 		fork := s.signWitness(equivocator, 2, winning.Block.ID, lower[2], winning)
 		units := s.signRound([]chain.ValidatorIndex{0, 1, 2}, 3, winning.Block.ID, upper[0], upper[1], fork)
-		s.answerRequest(append(wire.Batch{s.signProof(fork)}, listItems(append([]*scriptedUnit{fork}, units...)...)...)...)
+		s.respondToRequest(append(wire.Batch{s.signProof(fork)}, listItems(append([]*scriptedUnit{fork}, units...)...)...)...)
 		for round := chain.Round(4); round <= 5; round++ {
 			units = s.signRound([]chain.ValidatorIndex{0, 1, 2}, round, winning.Block.ID, units...)
-			s.answerRequest(listItems(units...)...)
+			s.respondToRequest(listItems(units...)...)
 		}
 		s.requireAccepted(true, units...)
 		s.requireOneRecord()

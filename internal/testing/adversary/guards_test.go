@@ -55,7 +55,7 @@ func TestConflictAtTheNetworkThresholdHaltsWithoutRetraction(t *testing.T) {
 	first, second := s.signProposal(equivocator, 1, nil, firstRound...), s.signProposal(0, 1, nil, firstRound...)
 	lower := s.signRound(senders, 1, first.Block.ID, first, second)
 	upper := s.signRound(senders, 2, first.Block.ID, lower...)
-	s.answerRequest(listItems(slices.Concat(firstRound, []*scriptedUnit{first, second}, lower, upper)...)...)
+	s.respondToRequest(listItems(slices.Concat(firstRound, []*scriptedUnit{first, second}, lower, upper)...)...)
 	var after chain.FinalHeights
 	if len(s.executed) != 1 || s.core.GetHaltReason() != "" {
 		t.Fatalf("executed %v and the halt reason is %q before the conflict", s.executed, s.core.GetHaltReason())
@@ -69,7 +69,7 @@ func TestConflictAtTheNetworkThresholdHaltsWithoutRetraction(t *testing.T) {
 		unit.Header.Body.Finalized, unit.Header.Body.CommitHash = commit.BlockID, commit.ComputeHash()
 		s.signUnit(unit.Candidate)
 	}
-	s.answerRequest(slices.Concat(wire.Batch{s.signProof(fork)}, listItems(dissenting, fork), listItems(units...))...)
+	s.respondToRequest(slices.Concat(wire.Batch{s.signProof(fork)}, listItems(dissenting, fork), listItems(units...))...)
 	s.requireAccepted(true, units...)
 	s.core.RaiseFinalHeights(&after)
 	if reason := s.core.GetHaltReason(); !strings.Contains(reason, "both final") || after != (chain.FinalHeights{}) {

@@ -9,7 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
-// inventedTips asks for endorsements of ever new tips that name no unit, against every known equivocator.
+// inventedTips requests endorsements of ever new tips that name no unit, against every known equivocator.
 type inventedTips struct {
 	passive
 	*Attacker

@@ -8,7 +8,7 @@ import (
 )
 
 // lateConfirmations delivers each own unit exactly one round late. A leader that
-// expects the validator waits for it in vain. With isErratic, it is on time in every third round,
+// expects the validator waits for it until the timeout. With isErratic, it is on time in every third round,
 // which keeps it among the expected validators and among the leaders.
 type lateConfirmations struct {
 	passive

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// bombPageSize is the number of units in one answer of the layered bomb.
+	// bombPageSize is the number of units in one response of the layered bomb.
 	bombPageSize = 512
 	// bombPushDelay is the time for which the layered bomb waits for requests.
 	bombPushDelay = 20 * time.Second
@@ -24,9 +24,9 @@ const (
 // layeredBomb is the fork bomb of the Aleph paper. Accomplices form layers of
 // two. Each unit cites one fork of each validator in the layer below, so the
 // downset doubles with every layer. The attacker reveals only the top unit, as
-// its own witness, and answers requests with the valid forks below it. It adds a
+// its own witness, and responds to requests with the valid forks below it. It adds a
 // proposal on top, because nodes fetch what a proposal lacks.
-// Nodes stop asking after a page, so it finally sends the whole bomb unasked.
+// Nodes stop requesting after a page, so it finally pushes the whole bomb.
 // Of several accomplices with this behavior, the one with the highest index attacks.
 type layeredBomb struct {
 	*Attacker
@@ -37,7 +37,7 @@ type layeredBomb struct {
 	// units are in topological order. served is the number that each peer has received.
 	units  []*dag.Candidate
 	served map[transport.PeerID]int
-	// pushedCount units were sent unasked, starting at pushAt.
+	// pushedCount units were sent unsolicited, starting at pushAt.
 	pushedCount int
 	pushAt      time.Duration
 	// siblings holds up to two forks of each accomplice, which are the evidence against it.

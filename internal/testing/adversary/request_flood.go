@@ -9,7 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// requestFlood asks every node, again and again, for the most expensive answers.
+// requestFlood repeatedly sends every node the most expensive requests.
 type requestFlood struct {
 	passive
 	*Attacker
@@ -18,7 +18,7 @@ type requestFlood struct {
 
 func newRequestFlood(attacker *Attacker) attack { return &requestFlood{Attacker: attacker} }
 
-// interceptReceive keeps the flood's answers from slowing the attacker's own replica.
+// interceptReceive keeps the flood's responses from slowing the attacker's own replica.
 func (f *requestFlood) interceptReceive(_ transport.PeerID, message []byte) bool {
 	return message[0] == wire.KindUnitResponse && f.random.IntN(8) != 0
 }

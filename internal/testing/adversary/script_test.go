@@ -181,7 +181,7 @@ func (s *script) advanceCore() []consensus.Send {
 	return s.output.Sends[sentCount:]
 }
 
-// deliverMessage hands message to the core and returns its answers.
+// deliverMessage hands message to the core and returns its responses.
 func (s *script) deliverMessage(peer chain.ValidatorIndex, message wire.Message) []consensus.Send {
 	s.t.Helper()
 	_, decoded, err := wire.Decode(s.network, wire.Encode(s.start.Era, message))
@@ -215,15 +215,15 @@ func (s *script) deliverUnits(units ...*scriptedUnit) {
 			s.stallRound()
 		}
 		if s.core.GetStatus().Step == pacemaker.StepFollowing {
-			s.answerRequest(listItems(unit)...)
+			s.respondToRequest(listItems(unit)...)
 		} else {
 			s.deliverMessage(unit.Header.Creator, &wire.Units{Batch: listItems(unit)})
 		}
 	}
 }
 
-// answerRequest advances the time until the core requests units, and answers as validator 0.
-func (s *script) answerRequest(batch ...wire.Item) {
+// respondToRequest advances the time until the core requests units, and responds as validator 0.
+func (s *script) respondToRequest(batch ...wire.Item) {
 	s.t.Helper()
 	for limit := s.now + time.Minute; !containsKind(s.advanceCore(), wire.KindUnitRequest); s.now += 10 * time.Millisecond {
 		if s.now > limit {

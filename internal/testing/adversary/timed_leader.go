@@ -26,7 +26,7 @@ const (
 //
 //   - With isSlow, it sends one shard late in twice the round estimate, and its proposal as late again.
 //   - With excludesNextLeader, it sends its proposal to everyone but the next round's first leader.
-//     Its accomplices direct that leader's unit requests to themselves, and do not answer them.
+//     Its accomplices direct that leader's unit requests to themselves, and do not respond.
 //   - With deadlinePercent, it sends its proposal at that part of the timeout.
 //   - With isSplitting, it sends it to too many validators for a backup leader, and too few for a quorum.
 type timedLeader struct {

@@ -6,7 +6,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/aggregation"
 )
 
-// withholdingRelay forwards no shard and answers no request, and endorses nothing.
+// withholdingRelay forwards no shard and responds to no request, and endorses nothing.
 type withholdingRelay struct {
 	passive
 	*Attacker

@@ -79,8 +79,8 @@ func (s *Scenario) AddAttacker(index int, attack Attack) {
 	}
 }
 
-// isExposed reports whether an honest node holds evidence against validator.
-func (r *run) isExposed(validator *node) bool {
+// isKnownEquivocator reports whether an honest node holds evidence against validator.
+func (r *run) isKnownEquivocator(validator *node) bool {
 	return slices.ContainsFunc(r.nodes, func(other *node) bool {
 		return other.isHonest() && slices.Contains(other.knownEvidence, chain.ValidatorIndex(validator.id))
 	})
@@ -89,7 +89,7 @@ func (r *run) isExposed(validator *node) bool {
 // hasTakenEffect reports whether behavior has taken effect on at least one attacker.
 func (r *run) hasTakenEffect(behavior string) bool {
 	return slices.ContainsFunc(r.nodes, func(subject *node) bool {
-		return subject.attackStats.GetActionCount(behavior) > 0 && (!slices.Contains(equivocatingBehaviors, behavior) || r.isExposed(subject))
+		return subject.attackStats.GetActionCount(behavior) > 0 && (!slices.Contains(equivocatingBehaviors, behavior) || r.isKnownEquivocator(subject))
 	})
 }
 
@@ -104,7 +104,7 @@ func (r *run) findAttackObstacle() string {
 		if needsTurn && r.now > r.heal.time+maxTurnWait && r.isSkippedAsLeader(subject) {
 			continue
 		}
-		if !r.hasTakenEffect(behavior) || (behavior == "fork_bomb" && !r.isExposed(subject)) {
+		if !r.hasTakenEffect(behavior) || (behavior == "fork_bomb" && !r.isKnownEquivocator(subject)) {
 			return fmt.Sprintf("behavior %s of validator %d has not taken effect", behavior, subject.id)
 		}
 	}

@@ -24,7 +24,7 @@ const (
 )
 
 // bombCost has the units of all honest nodes per round, and the most bytes that one of them fetched from one peer.
-// The number of nodes that happen to ask the builder depends on the seed.
+// The number of nodes that happen to query the builder depends on the seed.
 type bombCost struct{ storedUnits, fetchedBytes uint64 }
 
 // runLayeredBomb runs one bomb of at least forkCount forks inside a single era, so that no ban helps.

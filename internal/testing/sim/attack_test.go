@@ -69,7 +69,7 @@ func TestHaltedAttackerStillEquivocates(t *testing.T) {
 				_, evidence, _ := wire.Decode(r.network, encodeOwnEvidence(r.network, attacker))
 				r.sendMessage(r.nodes[1], attacker, wire.Encode(era, evidence))
 				r.runWhen(func() bool { return attacker.state == replica.StateHalted && r.frontier.era > era }, func() {
-					if r.dropsMessage = nil; r.isExposed(attacker) {
+					if r.dropsMessage = nil; r.isKnownEquivocator(attacker) {
 						t.Errorf("%s: the attacker was exposed before it halted", behavior)
 					}
 				})

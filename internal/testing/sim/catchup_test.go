@@ -133,7 +133,7 @@ func TestMissingPayloadLimitsThePayloadsThatWaitBehindIt(t *testing.T) {
 	}
 }
 
-// The core stops waiting for the era's units after a timeout, which must not make the node answer from its old disk.
+// The core stops waiting for the era's units after a timeout, which must not make the node respond from its old disk.
 func TestReturningValidatorReportsNothingBelowItsPeersHeights(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []FaultKind{FaultKill, FaultRestoreDisk, FaultWipeDisk} {
@@ -151,11 +151,11 @@ func TestReturningValidatorReportsNothingBelowItsPeersHeights(t *testing.T) {
 						return false
 					}
 					status := subject.getStatus()
-					isAnswering := status.State != replica.StateCatchingUp
-					if isAnswering && status.FinalizedHeight < peerHeight {
+					isServing := status.State != replica.StateCatchingUp
+					if isServing && status.FinalizedHeight < peerHeight {
 						t.Errorf("%s: state is %s at height %d, expected catching_up below height %d", kind, status.State, status.FinalizedHeight, peerHeight)
 					}
-					return isAnswering
+					return isServing
 				})
 			})
 		}
@@ -182,7 +182,7 @@ func TestValidatorsReturnBehindOneThatIsAQuorumAlone(t *testing.T) {
 	}
 }
 
-func TestRepeatedCheckpointRequestsGetOneAnswerPerInterval(t *testing.T) {
+func TestRepeatedCheckpointRequestsGetOneResponsePerInterval(t *testing.T) {
 	t.Parallel()
 	scenario := NewScenario(1, 4)
 	scenario.Parameters.EraRounds, scenario.EraChanges = 64, 2
@@ -193,7 +193,7 @@ func TestRepeatedCheckpointRequestsGetOneAnswerPerInterval(t *testing.T) {
 			}
 		})
 	}
-	if answerCount := runChecked(t, scenario).Traffic[wire.KindCheckpoint].MessageCount; answerCount != 2 {
-		t.Errorf("30 requests in 3s got %d answers, expected 2", answerCount)
+	if responseCount := runChecked(t, scenario).Traffic[wire.KindCheckpoint].MessageCount; responseCount != 2 {
+		t.Errorf("30 requests in 3s got %d responses, expected 2", responseCount)
 	}
 }

@@ -35,7 +35,7 @@ func TestSilentLeaderCostsOneTimeoutAndOneMessageEach(t *testing.T) {
 func TestValidatorThatMissedAnExposureNeedsNoTips(t *testing.T) {
 	t.Parallel()
 	scenario := newLongEraScenario(largeValidatorCount).addAttackers(3, "fork_bomb")
-	// The units before the exposure fill several answers, and a peer offers the evidence before the first.
+	// The units before the exposure fill several responses, and a peer offers the evidence before the first.
 	scenario.Parameters.EraRounds, scenario.EraChanges = 100, 1
 	for index := range 3 {
 		scenario.Nodes[index].Attack.Start = 7 * time.Second

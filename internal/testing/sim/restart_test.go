@@ -135,7 +135,7 @@ func TestWipedValidatorThatWasFirstIntoAnEra(t *testing.T) {
 	t.Parallel()
 	scenario, wipedIndex := NewScenario(1, 4), -1
 	scenario.script = func(r *run) {
-		// Nothing that the first node in era 1 sends arrives, so its peers answer its start-up query from era 0.
+		// Nothing that the first node in era 1 sends arrives, so its peers respond to its start-up query from era 0.
 		r.dropsMessage = func(sender, _ *node, message []byte) bool {
 			isLastBundle := message[0] == wire.KindProposal && countFinalizers(r.decodeProposal(message), sender) >= 3
 			if wipedIndex < 0 && isLastBundle {

@@ -53,7 +53,7 @@ type run struct {
 	// commits is the one order.
 	commits map[chain.Height]chain.Commit
 
-	// dropsMessage, if set, is asked about each message that is sent on an open connection.
+	// dropsMessage, if set, is called for each message that is sent on an open connection.
 	dropsMessage func(sender, receiver *node, message []byte) bool
 
 	lastFinalityTime              time.Duration

@@ -246,7 +246,7 @@ func (n *node) checkStep() {
 	n.checkPosition()
 }
 
-// checkRestartedHeights checks that a restarted node reports at least what it had, once it answers clients again.
+// checkRestartedHeights checks that a restarted node reports at least what it had, once it serves clients again.
 func (n *node) checkRestartedHeights() {
 	if (n.state != replica.StateVoting && n.state != replica.StateObserving) || n.heights == n.reportedHeights {
 		return

@@ -89,7 +89,7 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-// addSubmission answers the next submission at the time at, and adds it to the last block if it is valid.
+// addSubmission completes the next submission at the time at, and adds it to the last block if it is valid.
 func (f *fixture) addSubmission(at time.Duration) {
 	index := len(f.Submissions)
 	submission := f.Workload.GetSubmission(index)

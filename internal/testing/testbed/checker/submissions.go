@@ -73,7 +73,7 @@ func (c *checker) checkOtherResult(index int, submission workload.Submission) {
 	}
 	switch {
 	case submission.Kind == workload.KindBadSignature:
-		// A hostile or unavailable entry node may give any answer but final.
+		// A hostile or unavailable entry node may give any response but final.
 	case sent.Result == record.ResultInvalid:
 		addViolation("valid_transfer_refused")
 	case sent.Result == record.ResultStaleNonce && !isNonceUsed:

@@ -17,7 +17,7 @@ const (
 	segmentSize           = 1460
 )
 
-// Rules answers which faults of a plan apply between two nodes. It is immutable.
+// Rules determines which faults of a plan apply between two nodes. It is immutable.
 type Rules struct {
 	plan       *scenario.Plan
 	partitions []partitionRule

@@ -75,7 +75,7 @@ func (g *generator) sendSubmission(submission scheduledSubmission) {
 	result.SendMillis = g.getElapsedMillis(submission.index, now)
 	g.pending.Add(1)
 	index, sender, takesNonce := submission.index, submission.Sender, submission.Kind.TakesNonce()
-	g.submit(client.Transfer(signed), options, func(answer client.Result) { g.recordAnswer(index, sender, takesNonce, &answer) })
+	g.submit(client.Transfer(signed), options, func(response client.Result) { g.recordResponse(index, sender, takesNonce, &response) })
 }
 
 func (g *generator) chooseNonce(submission workload.Submission) uint32 {
@@ -114,18 +114,18 @@ func (g *generator) getElapsedMillis(index int, now time.Duration) uint32 {
 	return uint32(max(0, now-g.Workload.GetTime(index)+time.Millisecond-1).Milliseconds())
 }
 
-func (g *generator) recordAnswer(index, sender int, takesNonce bool, answer *client.Result) {
+func (g *generator) recordResponse(index, sender int, takesNonce bool, response *client.Result) {
 	defer g.pending.Done()
 	result := &g.results[index]
-	result.EndMillis, result.Result = g.getElapsedMillis(index, g.GetOffset()), classifyAnswer(answer)
+	result.EndMillis, result.Result = g.getElapsedMillis(index, g.GetOffset()), classifyResponse(response)
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	if result.Result == record.ResultFinal {
-		result.Outcome, result.Threshold, result.Height, result.Position = transfer.Outcome(answer.Outcome), answer.Threshold, uint32(answer.Height), answer.Index
-		g.highestHeight = max(g.highestHeight, answer.Height)
+		result.Outcome, result.Threshold, result.Height, result.Position = transfer.Outcome(response.Outcome), response.Threshold, uint32(response.Height), response.Index
+		g.highestHeight = max(g.highestHeight, response.Height)
 		return
 	}
-	g.reasonCounts[string(answer.Status)+"_"+string(answer.Reason)]++
+	g.reasonCounts[string(response.Status)+"_"+string(response.Reason)]++
 	if result.Result == record.ResultAbandoned && takesNonce && g.Plan.Clients.OnRefusal == scenario.RefusalAbandon {
 		nonces := g.abandonedNonces[sender]
 		position, _ := slices.BinarySearchFunc(nonces, result.Nonce, func(element, target uint32) int { return int(target) - int(element) })
@@ -133,15 +133,15 @@ func (g *generator) recordAnswer(index, sender int, takesNonce bool, answer *cli
 	}
 }
 
-func classifyAnswer(answer *client.Result) record.Result {
+func classifyResponse(response *client.Result) record.Result {
 	switch {
-	case answer.Status == client.StatusFinal:
+	case response.Status == client.StatusFinal:
 		return record.ResultFinal
-	case answer.Status != client.StatusRefused:
+	case response.Status != client.StatusRefused:
 		return record.ResultUnfinished
-	case answer.Reason == client.ReasonStaleNonce:
+	case response.Reason == client.ReasonStaleNonce:
 		return record.ResultStaleNonce
-	case answer.Reason.IsRetryable():
+	case response.Reason.IsRetryable():
 		return record.ResultAbandoned
 	default:
 		return record.ResultInvalid

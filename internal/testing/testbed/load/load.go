@@ -1,5 +1,5 @@
 // Package load is the open-loop load generator. It sends a host's share of the
-// workload through the public client at the scheduled times, whatever the answers.
+// workload through the public client at the scheduled times, whatever the responses.
 package load
 
 import (

@@ -30,7 +30,7 @@ func newOverdueRun(t *testing.T, clientSettings string) *record.Run {
 	return run
 }
 
-func TestGeneratorSendsEveryKindWithoutWaitingForAnswers(t *testing.T) {
+func TestGeneratorSendsEveryKindWithoutWaitingForResponses(t *testing.T) {
 	run := newOverdueRun(t, "{misbehavior: {replays_percent: 5, double_spends_percent: 5, overdrafts_percent: 5, nonce_gaps_percent: 5, bad_signatures_percent: 5, new_accounts_percent: 5}}")
 	var lock sync.Mutex
 	var callbacks []func(client.Result)
@@ -43,7 +43,7 @@ func TestGeneratorSendsEveryKindWithoutWaitingForAnswers(t *testing.T) {
 	})
 	generator.sendAll(t.Context(), 0)
 	if len(callbacks) != run.Workload.Len() {
-		t.Fatalf("sent %d transfers before the first answer, expected %d", len(callbacks), run.Workload.Len())
+		t.Fatalf("sent %d transfers before the first response, expected %d", len(callbacks), run.Workload.Len())
 	}
 	for _, deliver := range callbacks {
 		deliver(client.Result{Status: client.StatusFinal, Height: 7})

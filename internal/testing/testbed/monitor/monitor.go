@@ -111,17 +111,17 @@ func (n *watchedNode) isRecovering(now, advancedAt time.Duration) bool {
 	})
 }
 
-// recordStatus returns the node's status, or nil if it does not answer.
+// recordStatus returns the node's status, or nil if it does not respond.
 func (m *Monitor) recordStatus(ctx context.Context, node *watchedNode) *record.Status {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	answer, err := node.client.GetStatus(ctx)
+	response, err := node.client.GetStatus(ctx)
 	if err != nil {
 		node.status.Store(nil)
 		return nil
 	}
 	status := &record.Status{
-		At: m.run.GetOffset().Round(time.Millisecond), Node: node.Index, State: answer.State, Era: answer.Era, Round: answer.Round, Height: answer.FinalizedHeight,
+		At: m.run.GetOffset().Round(time.Millisecond), Node: node.Index, State: response.State, Era: response.Era, Round: response.Round, Height: response.FinalizedHeight,
 	}
 	node.status.Store(status)
 	m.recorder.Update(func(host *record.Host) { host.Statuses = append(host.Statuses, *status) })

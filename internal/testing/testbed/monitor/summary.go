@@ -56,7 +56,7 @@ func (m *Monitor) fillSummary(ctx context.Context, node *watchedNode, summary *r
 	}
 }
 
-// readAccounts reads concurrently, because each answer waits until its height is final at the node's threshold.
+// readAccounts reads concurrently, because each response waits until its height is final at the node's threshold.
 func (m *Monitor) readAccounts(ctx context.Context, node *watchedNode, summary *record.NodeSummary) error {
 	rankCount := validatorRankCount
 	if node.IsArchive() {

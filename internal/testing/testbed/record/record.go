@@ -128,7 +128,7 @@ type Attack struct {
 	Counters map[string]uint64 `json:",omitempty"`
 }
 
-// Status is the answer to one status poll.
+// Status is the response to one status poll.
 type Status struct {
 	At     time.Duration
 	Node   int

@@ -17,7 +17,7 @@ type Result uint8
 const (
 	// ResultUnsent means that the load generator never attempted the submission.
 	ResultUnsent Result = iota
-	// ResultUnfinished means that no conclusive answer arrived.
+	// ResultUnfinished means that no conclusive response arrived.
 	ResultUnfinished
 	// ResultFinal means that a node reported the transfer final.
 	ResultFinal

@@ -17,7 +17,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
 )
 
-// probeTimeout is how long a connection attempt across an external partition must stay unanswered.
+// probeTimeout is how long a connection attempt across an external partition must get no response.
 const probeTimeout = time.Second
 
 // action is one step of a fault.
