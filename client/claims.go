@@ -53,7 +53,8 @@ func (s *submitter) leaveClaimGroup(leaving *attempt) {
 		return
 	}
 	leaving.group = nil
-	if group.openCount--; group.openCount == 0 {
+	group.openCount--
+	if group.openCount == 0 {
 		group.cancelQuery()
 		delete(s.claimGroups, group.key)
 	}

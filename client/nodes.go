@@ -152,7 +152,8 @@ func (s *nodeSet) selectNode(start uint64, excluded ...*node) *node {
 		if candidate.isOnlyLate.Load() {
 			until = until.Add(-maxAvoidance)
 		}
-		if examinedCount++; best == nil || until.Before(bestUntil) {
+		examinedCount++
+		if best == nil || until.Before(bestUntil) {
 			best, bestUntil = candidate, until
 		}
 	}

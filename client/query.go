@@ -59,7 +59,8 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 	// startCall calls target if it is usable, and otherwise any node that was not called yet.
 	startCall := func(target *node) {
 		if target == nil || target.isAvoided(time.Now()) || slices.Contains(called, target) {
-			if target = inspector.nodes.selectQuickNode(called); target == nil {
+			target = inspector.nodes.selectQuickNode(called)
+			if target == nil {
 				return
 			}
 		}

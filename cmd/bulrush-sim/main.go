@@ -89,13 +89,15 @@ func newRunCommand() *cobra.Command {
 		}
 		totals := newSummary()
 		sim.RunSeeds(firstSeed, seedCount, workerCount, generate, func(result *sim.Result) bool {
-			if totals.addResult(result); result.Violation != nil {
+			totals.addResult(result)
+			if result.Violation != nil {
 				firstLine, _, _ := strings.Cut(result.Violation.Error(), "\n")
 				fmt.Fprintf(command.OutOrStdout(), "seed %d (%d nodes): %s\n", result.Scenario.Seed, len(result.Scenario.Nodes), firstLine)
 			}
 			return totals.failureCount < maxFailures
 		})
-		if totals.writeTo(command.OutOrStdout()); totals.failureCount > 0 {
+		totals.writeTo(command.OutOrStdout())
+		if totals.failureCount > 0 {
 			return fmt.Errorf("%d of %d seeds failed", totals.failureCount, totals.runCount)
 		}
 		return nil

@@ -56,7 +56,8 @@ func newSummary() *summary {
 }
 
 func (s *summary) addResult(result *sim.Result) {
-	if s.runCount++; result.Violation != nil {
+	s.runCount++
+	if result.Violation != nil {
 		s.failureCount++
 		s.failures[result.Violation.Check]++
 		return

@@ -29,7 +29,8 @@ func raiseTimerSlack() {
 		return
 	}
 	// A real-time thread or a sandbox ignores the setting.
-	if _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0); getTimerSlack() < timerSlack {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
+	if getTimerSlack() < timerSlack {
 		return
 	}
 	if executable, err := os.Executable(); err == nil {

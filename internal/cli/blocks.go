@@ -88,7 +88,8 @@ func (i *invocation) printFinalBlocks(ctx context.Context, connected *client.Cli
 		return err
 	}
 	if blocks.To == 0 {
-		if blocks.To = status.FinalizedHeight; blocks.To < max(blocks.From, 1) {
+		blocks.To = status.FinalizedHeight
+		if blocks.To < max(blocks.From, 1) {
 			return nil
 		}
 	}

@@ -96,7 +96,8 @@ func (c *Core) recordEvidence(evidence *chain.Evidence) {
 
 // receiveEarlyEvidence takes evidence that need not follow the equivocator's units, which a pulling node still lacks.
 func (c *Core) receiveEarlyEvidence(evidence *chain.Evidence) {
-	if c.addUnrecordedEvidence(evidence); !c.isPulling() {
+	c.addUnrecordedEvidence(evidence)
+	if !c.isPulling() {
 		c.recordEvidenceAgainst(evidence.GetValidator())
 	}
 }

@@ -102,7 +102,8 @@ func (c *Core) advanceFinality() {
 // detectFinality waits for the next Advance if an own unit is not durable yet. A crash could
 // lose that unit and with it the summit, but keep the executed block in the store.
 func (c *Core) detectFinality() {
-	if c.mustDetect = c.hasUnsyncedUnit; c.hasUnsyncedUnit {
+	c.mustDetect = c.hasUnsyncedUnit
+	if c.hasUnsyncedUnit {
 		c.output.Deadline = c.now
 		return
 	}

@@ -83,7 +83,8 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 	}
 	// Unsolicited units stay out of the DAG of a validator that does not need
 	// them, so an attacker cannot choose the first chain that each node follows.
-	if pending.IsDeferred = origin == sourceDirect && !c.isCollecting(); !pending.IsDeferred {
+	pending.IsDeferred = origin == sourceDirect && !c.isCollecting()
+	if !pending.IsDeferred {
 		var unit *dag.Unit
 		unit, err = c.admitCandidate(pending.Candidate, grant)
 		switch {

@@ -102,7 +102,8 @@ func (b *addressBook) recordAddress(index chain.ValidatorIndex, address string) 
 	b.logger.Info("validator advertised a new address", "validator", validator.Name, "address", address)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.advertised[validator.Key] = address; address == validator.Address {
+	b.advertised[validator.Key] = address
+	if address == validator.Address {
 		delete(b.advertised, validator.Key)
 	}
 	sendSignal(b.changeSignal)

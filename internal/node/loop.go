@@ -44,7 +44,8 @@ func (n *node) runLoop(ctx context.Context) error {
 			if n.roleListener != nil {
 				n.roleListener.NoteLeading(isLeading)
 			}
-			if wasLeading = isLeading; isLeading {
+			wasLeading = isLeading
+			if isLeading {
 				n.mesh.ExpectMessages()
 			}
 		}
@@ -105,7 +106,8 @@ func (n *node) deliverBatch() (hasBacklog bool, err error) {
 				return false, err
 			}
 			now = n.getTime()
-			if count++; count >= maxBatchCount || now >= endTime {
+			count++
+			if count >= maxBatchCount || now >= endTime {
 				hasBacklog = true
 				break
 			}

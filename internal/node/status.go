@@ -237,7 +237,8 @@ func (n *node) describeProblem(peer *mesh.PeerStats) string {
 		addError("outbound", peer.DialError)
 	default:
 		addError("outbound", peer.DialError)
-		if addError("inbound", peer.InboundError); peer.InboundError == nil {
+		addError("inbound", peer.InboundError)
+		if peer.InboundError == nil {
 			problems = append(problems, "inbound: no attempt has arrived")
 		}
 		addError("last connection", peer.DisconnectError)

@@ -64,7 +64,8 @@ func (b *orderedBlock) buildResult(index uint32, withInclusion bool) api.Result 
 	result := api.Result{ID: b.ids[index], Status: api.StatusFinal, Outcome: b.outcomes[index], Height: b.header.Commit.Height, Index: index}
 	if withInclusion {
 		b.treeOnce.Do(func() {
-			if b.commit = new(b.header.Commit); b.tree == nil {
+			b.commit = new(b.header.Commit)
+			if b.tree == nil {
 				b.tree = new(transfer.Tree)
 				b.tree.Rebuild(b.ids, b.outcomes)
 			}

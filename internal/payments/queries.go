@@ -144,7 +144,8 @@ func (s *Service) ReadBlock(_ context.Context, height chain.Height, threshold ch
 		block = buildHeader(record.Block, record.Commit)
 		block.Entries = make([]api.Entry, len(transfers))
 		for index := range transfers {
-			if block.Entries[index] = (api.Entry{ID: transfers[index].ID, Outcome: transfers[index].Outcome}); withTransfers {
+			block.Entries[index] = (api.Entry{ID: transfers[index].ID, Outcome: transfers[index].Outcome})
+			if withTransfers {
 				block.Entries[index].Transfer = &transfers[index].Transfer
 			}
 		}
@@ -165,8 +166,10 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 		if summitChain != nil {
 			return true
 		}
-		if certificate = current.certificates[threshold]; height != 0 {
-			if findErr = s.checkRetained(height); findErr == nil {
+		certificate = current.certificates[threshold]
+		if height != 0 {
+			findErr = s.checkRetained(height)
+			if findErr == nil {
 				certificate, findErr = s.store.FindCertificate(height, threshold)
 			}
 		}

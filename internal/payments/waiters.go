@@ -123,7 +123,8 @@ func (w *waiterSet) addWaiter(owner *submission, requestIndex int, id chain.Hash
 	defer w.mutex.Unlock()
 	added := &waiter{submission: owner, id: id, requestIndex: requestIndex, isLinked: isLinked}
 	if isLinked {
-		if added.next = w.byID[id]; added.next != nil {
+		added.next = w.byID[id]
+		if added.next != nil {
 			if w.stats.WaiterCount >= maxRepeatedWaiters {
 				return nil
 			}
@@ -166,7 +167,8 @@ func (w *waiterSet) claimWaiter(claimed *waiter) bool {
 	w.unlinkWaiter(claimed)
 	w.stats.WaiterCount--
 	owner := claimed.submission
-	if owner.openCount--; owner.openCount == 0 && owner.stopTimers != nil {
+	owner.openCount--
+	if owner.openCount == 0 && owner.stopTimers != nil {
 		owner.stopTimers()
 		delete(w.submissions, owner)
 	}

@@ -49,7 +49,8 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	var peers, relays []chain.ValidatorIndex
 	for index := range r.validators.Len() {
 		if peer := chain.ValidatorIndex(index); peer != r.self && r.isSubscribed(peer) {
-			if peers = append(peers, peer); r.core.IsRelayCandidate(peer) && (peer != nextLeader || !hasNextLeader) {
+			peers = append(peers, peer)
+			if r.core.IsRelayCandidate(peer) && (peer != nextLeader || !hasNextLeader) {
 				relays = append(relays, peer)
 			}
 		}

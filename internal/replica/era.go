@@ -179,7 +179,8 @@ func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	r.noteHalt()
 	r.raiseCertified(checkpoint.Certificate)
 	r.checkpoint = checkpoint
-	if r.rewriteLog(); r.err != nil {
+	r.rewriteLog()
+	if r.err != nil {
 		return
 	}
 	r.counters.Eras++

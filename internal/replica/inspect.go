@@ -76,7 +76,8 @@ func (r *Replica) GetStatus() Status {
 	status.LogBytes = r.GetLogBytes()
 	if r.core != nil {
 		// During catch-up the core may belong to an earlier era, whose rounds say nothing of this one.
-		if status.Status = r.core.GetStatus(); r.era < status.Era {
+		status.Status = r.core.GetStatus()
+		if r.era < status.Era {
 			status.Round, status.HighestSeenRound = 0, 0
 		}
 	} else if certificate := r.config.Store.GetLatestCertificate(); certificate != nil && certificate.Headers[0].Body.Era == status.Era {

@@ -151,7 +151,8 @@ func (r *Replica) offerPayload(added payloadOffer) {
 	oldest, ownCount := 0, 0
 	for index, offer := range slices.Backward(r.offers) {
 		if offer.leader == added.leader {
-			if ownCount++; ownCount == maxOffersPerLeader {
+			ownCount++
+			if ownCount == maxOffersPerLeader {
 				oldest = index
 			}
 		}

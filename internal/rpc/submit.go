@@ -75,7 +75,8 @@ func (s *service) submitAndWait(ctx context.Context, request *api.SubmitRequest)
 		defer mutex.Unlock()
 		for _, result := range delivered {
 			results[result.RequestIndex] = result
-			if remainingCount--; remainingCount == 0 {
+			remainingCount--
+			if remainingCount == 0 {
 				close(done)
 			}
 		}

@@ -99,7 +99,8 @@ func readAccountRows(buffered *bufio.Reader, layout accountListLayout, yield fun
 		if err != nil {
 			return err
 		}
-		if row = trimRow(row); len(row) == 0 {
+		row = trimRow(row)
+		if len(row) == 0 {
 			continue
 		}
 		account, err := layout.parseRow(row)

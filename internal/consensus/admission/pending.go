@@ -110,7 +110,8 @@ func (p *peerUnits) chargeUnit(candidate *dag.Candidate, delta int) {
 		shared.bytes = candidate.GetSharedSize()
 		p.bytes += shared.bytes
 	}
-	if shared.unitCount += delta; shared.unitCount == 0 {
+	shared.unitCount += delta
+	if shared.unitCount == 0 {
 		p.bytes -= shared.bytes
 		delete(p.shares, candidate.Citations)
 		return

@@ -116,7 +116,8 @@ func (d *Detector) Detect(threshold chain.Percent) *Summit {
 	if found == nil {
 		return nil
 	}
-	if d.RaiseThreshold(found.block, threshold); threshold <= d.getFrozenThreshold() {
+	d.RaiseThreshold(found.block, threshold)
+	if threshold <= d.getFrozenThreshold() {
 		return nil
 	}
 	d.returned[threshold] = found.block

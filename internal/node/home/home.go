@@ -161,7 +161,8 @@ func (h *Home) installKey(key *keys.PrivateKey) error {
 	path := h.GetPath(KeyFile)
 	existing, err := keys.Load(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if h.Key = key; key == nil {
+		h.Key = key
+		if key == nil {
 			h.Key = keys.Generate()
 		}
 		return h.Key.Save(path)

@@ -210,7 +210,8 @@ func iterateMerged(segments []*segment) iter.Seq2[uint64, error] {
 			return true
 		}
 		for index, input := range segments {
-			if cursors[index] = (segmentCursor{segment: input, page: new(page)}); !advanceCursor(index) {
+			cursors[index] = (segmentCursor{segment: input, page: new(page)})
+			if !advanceCursor(index) {
 				return
 			}
 		}
@@ -283,7 +284,8 @@ func (s *segment) writePages(entries iter.Seq2[uint64, error], afterWrite func()
 		if err != nil {
 			return err
 		}
-		if buffer = binary.BigEndian.AppendUint64(buffer, entry); len(buffer)%pageSize == entriesPerPage*entrySize {
+		buffer = binary.BigEndian.AppendUint64(buffer, entry)
+		if len(buffer)%pageSize == entriesPerPage*entrySize {
 			if err := finishPage(); err != nil {
 				return err
 			}

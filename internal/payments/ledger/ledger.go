@@ -174,7 +174,8 @@ func (l *Ledger) Close() error {
 	l.cancelFlushes()
 	var flushError error
 	for _, flush := range l.flushes {
-		if <-flush.done; !errors.Is(flush.err, context.Canceled) {
+		<-flush.done
+		if !errors.Is(flush.err, context.Canceled) {
 			flushError = flush.err
 		}
 	}

@@ -71,7 +71,8 @@ func (m *recordMap) probeSlots(slots []recordSlot, index AccountIndex) *recordSl
 		if slot := &slots[position]; slot.key == index+1 || slot.key == 0 {
 			return slot
 		}
-		if position++; position == len(slots) {
+		position++
+		if position == len(slots) {
 			position = 0
 		}
 	}

@@ -33,7 +33,8 @@ func (w *payloadWindow) getSize(recentBytes int) int {
 // recordTimeout records a timeout at a window of sizeBytes. The first one has no effect:
 // it is usually a silent leader, whose backlog needs the whole window.
 func (w *payloadWindow) recordTimeout(sizeBytes int) {
-	if w.timeoutCount++; w.timeoutCount == 1 {
+	w.timeoutCount++
+	if w.timeoutCount == 1 {
 		return
 	}
 	if w.timeoutCount == 2 {

@@ -23,7 +23,8 @@ type Server struct {
 // StartServer serves config.Backend, or the chain itself if that is nil. To inject
 // a fault, pass a backend that embeds the chain and overrides a method.
 func (c *Chain) StartServer(tb testing.TB, config rpc.Config) *Server {
-	if config.Network = c.Network; config.Backend == nil {
+	config.Network = c.Network
+	if config.Backend == nil {
 		config.Backend = c
 	}
 	handler, err := rpc.NewHandler(config)
@@ -174,7 +175,8 @@ func (c *Chain) ReadBlock(_ context.Context, height chain.Height, threshold chai
 	block := c.listBlocks()[height-1].Block
 	block.Entries = slices.Clone(block.Entries)
 	for index, entry := range block.Entries {
-		if block.Entries[index].Transfer = nil; withTransfers {
+		block.Entries[index].Transfer = nil
+		if withTransfers {
 			block.Entries[index].Transfer = new(*entry.Transfer)
 		}
 	}

@@ -260,7 +260,8 @@ func (s *Store) replaceActiveFile(file storage.File) error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	previous := s.activeFile
-	if s.activeFile = file; previous == nil {
+	s.activeFile = file
+	if previous == nil {
 		return nil
 	}
 	return previous.Close()

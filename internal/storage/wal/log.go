@@ -213,7 +213,8 @@ func (l *Log) Close() error {
 }
 
 func (l *Log) finishWrite(operationName string, err error) error {
-	if l.batch = l.batch[:batchHeaderSize]; cap(l.batch) > maxRetainedBuffer {
+	l.batch = l.batch[:batchHeaderSize]
+	if cap(l.batch) > maxRetainedBuffer {
 		l.batch = make([]byte, batchHeaderSize)
 	}
 	if err != nil {

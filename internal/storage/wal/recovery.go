@@ -140,7 +140,8 @@ func (s *logScanner) replayBody(body *io.SectionReader, replay func(record []byt
 			return err
 		}
 		size := int64(binary.BigEndian.Uint32(prefix[:]))
-		if remaining -= 4 + size; remaining < 0 || size > MaxRecordSize {
+		remaining -= 4 + size
+		if remaining < 0 || size > MaxRecordSize {
 			return fmt.Errorf("%w: record of %d bytes does not fit the batch at offset %d", ErrLogDamaged, size, s.endOffset)
 		}
 		record := make([]byte, size)

@@ -49,7 +49,8 @@ func (a *Attacker) forgeUnit(creator chain.ValidatorIndex, citations view, body 
 			hasher.AddEmpty(citations.entries[index])
 			continue
 		}
-		if hasher.AddUnit(id); validator == creator {
+		hasher.AddUnit(id)
+		if validator == creator {
 			unit.Header.Previous = *id
 		}
 		if validator == a.config.Index || a.config.Accomplices[validator] != nil {

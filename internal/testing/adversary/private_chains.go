@@ -35,7 +35,8 @@ func (p *privateChains) advanceAttack() {
 		return
 	}
 	// A replica that saw one of the copies has halted, so the chains of later eras have one unit.
-	if p.isDone = len(units) == 0 && p.getCore().GetRound() > 0; p.isDone {
+	p.isDone = len(units) == 0 && p.getCore().GetRound() > 0
+	if p.isDone {
 		for _, peer := range p.listTargets() {
 			p.sendFork(peer, p.forkUnit(p.getLatestCandidate()))
 		}

@@ -28,7 +28,8 @@ func (t wrappedTransport) Send(peer transport.PeerID, lane transport.Lane, messa
 	switch {
 	case !attacker.isActive.Load():
 	case lane == transport.LaneBulk:
-		if message = attacker.corruptBulk(message); message == nil {
+		message = attacker.corruptBulk(message)
+		if message == nil {
 			return
 		}
 	case attacker.runHooks(func(each attack) bool { return each.interceptSend(peer, message) }):

@@ -176,7 +176,8 @@ func (m *FS) countOperation() error {
 	if m.isCrashed {
 		return ErrCrashed
 	}
-	if m.operationCount++; m.operationCount != m.faultOperation {
+	m.operationCount++
+	if m.operationCount != m.faultOperation {
 		return nil
 	}
 	m.isCrashed = errors.Is(m.faultError, ErrCrashed)

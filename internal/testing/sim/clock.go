@@ -65,7 +65,8 @@ func (c *clock) moveUp(index int, entry heapEntry) {
 // popEvent advances the time to the next event and returns it. The queue must not be empty.
 func (c *clock) popEvent() event {
 	first, last := c.heap[0], c.heap[len(c.heap)-1]
-	if c.heap = c.heap[:len(c.heap)-1]; len(c.heap) > 0 {
+	c.heap = c.heap[:len(c.heap)-1]
+	if len(c.heap) > 0 {
 		index := 0
 		for child := 1; child < len(c.heap); child = 2*index + 1 {
 			if child+1 < len(c.heap) && c.heap[child+1].isBefore(c.heap[child]) {

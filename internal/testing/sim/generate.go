@@ -141,7 +141,8 @@ func (s *Scenario) AddRandomFaults() {
 	var total, lostWeight chain.Weight
 	isLost := make([]bool, len(s.Nodes))
 	for index, spec := range s.Nodes {
-		if total += spec.Weight; spec.NewBehavior != nil {
+		total += spec.Weight
+		if spec.NewBehavior != nil {
 			isLost[index], lostWeight = true, lostWeight+spec.Weight
 		}
 	}

@@ -196,7 +196,8 @@ func (r *run) scheduleDial(first, second *node) {
 // cutLink holds the messages from sender to receiver until restoreLink.
 func (r *run) cutLink(sender, receiver *node) {
 	outgoing := &sender.links[receiver.id]
-	if outgoing.cutCount++; outgoing.cutCount > 1 {
+	outgoing.cutCount++
+	if outgoing.cutCount > 1 {
 		return
 	}
 	outgoing.cutTime = r.now
@@ -209,7 +210,8 @@ func (r *run) cutLink(sender, receiver *node) {
 
 func (r *run) restoreLink(sender, receiver *node) {
 	outgoing := &sender.links[receiver.id]
-	if outgoing.cutCount--; outgoing.cutCount > 0 {
+	outgoing.cutCount--
+	if outgoing.cutCount > 0 {
 		return
 	}
 	held := outgoing.held

@@ -164,7 +164,8 @@ func (r *run) updateDigest(value uint64) {
 
 // recordViolation ends the run. Only the first violation is kept, because later ones follow from it.
 func (r *run) recordViolation(check Check, format string, arguments ...any) {
-	if r.isFinished = true; r.result.Violation == nil {
+	r.isFinished = true
+	if r.result.Violation == nil {
 		r.result.Violation = &Violation{Check: check, Time: r.now, Detail: fmt.Sprintf(format, arguments...)}
 	}
 }

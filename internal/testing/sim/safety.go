@@ -146,7 +146,8 @@ func (l listener) OnFinality(heights *chain.FinalHeights) {
 
 // readCommit returns the stored commit at height, unless it is pruned.
 func (n *node) readCommit(height chain.Height) (commit chain.Commit, found bool) {
-	if commit = n.store.GetLastCommit(); commit.Height == height {
+	commit = n.store.GetLastCommit()
+	if commit.Height == height {
 		return commit, true
 	}
 	commit, err := n.store.ReadCommit(height)
@@ -191,7 +192,8 @@ func (l listener) OnEvidence(evidence *chain.Evidence) {
 	if slices.Contains(l.evidence, validator) {
 		l.recordViolation(CheckEvidence, "reported a second record against validator %d", validator)
 	}
-	if l.evidence = append(l.evidence, validator); !slices.Contains(l.knownEvidence, validator) {
+	l.evidence = append(l.evidence, validator)
+	if !slices.Contains(l.knownEvidence, validator) {
 		l.knownEvidence = append(l.knownEvidence, validator)
 	}
 }
@@ -229,7 +231,8 @@ func (n *node) checkStep() {
 	if n.hasFailedOperation() {
 		n.recordViolation(CheckDurability, "kept running after a failed disk operation")
 	}
-	if n.timerStreak++; n.timerStreak > maxTimerStreak {
+	n.timerStreak++
+	if n.timerStreak > maxTimerStreak {
 		n.recordViolation(CheckIsolation, "ran %d steps without receiving a message", n.timerStreak)
 	}
 	if n.state == replica.StateHalted && min(n.spec.Threshold, chain.NetworkThreshold) >= n.run.safeThreshold {

@@ -72,7 +72,8 @@ func (a *Application) BuildPayload(
 func (a *Application) removeExecuted() {
 	a.accepted = slices.DeleteFunc(a.accepted, a.IsExecuted)
 	for peer, entries := range a.forwarded {
-		if a.forwarded[peer] = slices.DeleteFunc(entries, a.IsExecuted); len(a.forwarded[peer]) == 0 {
+		a.forwarded[peer] = slices.DeleteFunc(entries, a.IsExecuted)
+		if len(a.forwarded[peer]) == 0 {
 			delete(a.forwarded, peer)
 		}
 	}

@@ -85,7 +85,8 @@ func (c *checker) addViolation(promise, rule, format string, arguments ...any) {
 		c.report.Violations = append(c.report.Violations, report.Violation{Promise: promise, Rule: rule})
 	}
 	violation := &c.report.Violations[index]
-	if violation.Count++; violation.Count <= maxExampleCount {
+	violation.Count++
+	if violation.Count <= maxExampleCount {
 		violation.Examples = append(violation.Examples, fmt.Sprintf(format, arguments...))
 	}
 }

@@ -92,7 +92,8 @@ func (g *generator) sendAll(ctx context.Context, clientIndex int) {
 			continue
 		}
 		queue := submission.Sender % len(queues)
-		if batches[queue] = append(batches[queue], scheduledSubmission{submission, index}); len(batches[queue]) == maxBatchSize {
+		batches[queue] = append(batches[queue], scheduledSubmission{submission, index})
+		if len(batches[queue]) == maxBatchSize {
 			flushBatches()
 		}
 	}

@@ -68,7 +68,8 @@ func (r *orderReader) compactBlock(block *client.Block, verifier chain.Verifier)
 		compact.Entries[position] = record.Entry{Outcome: transfer.Outcome(entry.Outcome), Foreign: signed}
 		if index, isInRange := r.Workload.GuessIndex(signed.Amount, signed.Recipient); isInRange && signed.Nonce <= math.MaxUint32 {
 			expected := r.Book.BuildTransfer(r.Workload.GetSubmission(index), signed.Nonce)
-			if expected.Signature = signed.Signature; expected == *signed {
+			expected.Signature = signed.Signature
+			if expected == *signed {
 				compact.Entries[position] = record.Entry{Index: uint32(index), Nonce: uint32(signed.Nonce), Outcome: transfer.Outcome(entry.Outcome)}
 			}
 		}

@@ -71,7 +71,8 @@ func summarizeStatuses(statuses []record.Status) string {
 	var highest record.Status
 	countByState := map[string]int{}
 	for _, status := range latestByNode {
-		if countByState[status.State]++; status.Height >= highest.Height {
+		countByState[status.State]++
+		if status.Height >= highest.Height {
 			highest = status
 		}
 	}

@@ -98,7 +98,8 @@ func (s *Scenario) scaleGroups(validatorCount int) {
 			}
 			group.Count++
 			remainder.Count--
-			if faultyWeight, totalWeight = s.sumWeights(s.isFaulty); isLimited && 3*faultyWeight >= totalWeight {
+			faultyWeight, totalWeight = s.sumWeights(s.isFaulty)
+			if isLimited && 3*faultyWeight >= totalWeight {
 				group.Count--
 				remainder.Count++
 			}

@@ -104,7 +104,8 @@ func getProductBounds(a, b vector) (lowBound, highBound uint64) {
 	requireBound(a, maxFactor)
 	requireBound(b, maxFactor)
 	high, low := bits.Mul64(a.bound, b.bound)
-	if highBound = high<<12 | low>>52; highBound != 0 {
+	highBound = high<<12 | low>>52
+	if highBound != 0 {
 		return maxFactor, highBound
 	}
 	return low, 0
