@@ -1,4 +1,5 @@
-// Package architecture tests the dependency rules between the packages of the module.
+// Package architecture tests the dependency rules between the packages of the module, and the
+// links between its documents.
 package architecture
 
 import (
@@ -8,6 +9,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"os"
 	"os/exec"
 	"path"
 	"path/filepath"
@@ -38,6 +40,10 @@ func listLinkedPackages(t *testing.T, root string) (packages []goPackage) {
 			t.Fatal(err)
 		}
 		if relativePath, isInModule := strings.CutPrefix(listed.ImportPath, "./"); isInModule {
+			// The test cache tracks what this process reads, but not what go list does.
+			if _, err := os.ReadDir(listed.Dir); err != nil {
+				t.Fatal(err)
+			}
 			listed.ImportPath = relativePath
 			packages = append(packages, listed)
 		}
@@ -51,6 +57,11 @@ func listLinkedPackages(t *testing.T, root string) (packages []goPackage) {
 // isWithin reports whether importPath is one of roots or below one.
 func isWithin(importPath string, roots ...string) bool {
 	return slices.ContainsFunc(roots, func(root string) bool { return strings.HasPrefix(importPath+"/", root+"/") })
+}
+
+// isTestSupport reports whether importPath holds fakes, attackers or fixtures.
+func isTestSupport(importPath string) bool {
+	return isWithin(importPath, "internal/testing") || strings.HasSuffix(importPath, "test")
 }
 
 // findViolations describes each syntax node of listed that isForbidden rejects. Its second
@@ -141,7 +152,7 @@ func TestReplicaHasNoGoroutinesClockSocketsOrDisk(t *testing.T) {
 func TestAttackersAndFaultInjectionAreNotLinkedIntoTheNodeOrTheClient(t *testing.T) {
 	isFaultInjection := func(_ ast.Node, reference string) bool { return strings.HasPrefix(reference, "testing.") }
 	for _, listed := range append(listLinkedPackages(t, "cmd/bulrush"), listLinkedPackages(t, "client")...) {
-		if isWithin(listed.ImportPath, "internal/testing") || strings.HasSuffix(listed.ImportPath, "test") {
+		if isTestSupport(listed.ImportPath) {
 			t.Errorf("%s is linked", listed.ImportPath)
 		}
 		for _, violation := range findViolations(t, listed, isFaultInjection) {

@@ -1,0 +1,65 @@
+package architecture
+
+import (
+	"path"
+	"strings"
+	"testing"
+)
+
+// allowedImports maps each directory to the directories that its packages may import, besides
+// itself. Paths omit "internal/". The longest matching key applies. docs/architecture.md has the order.
+var allowedImports = map[string][]string{
+	"types":         {},
+	"proto":         {},
+	"architecture":  {},
+	"chain":         {"types"},
+	"chain/genesis": {"chain", "crypto", "payments/transfer", "storage/fileio"},
+	"crypto":        {"chain", "storage/fileio"},
+	"storage":       {"chain"},
+	"peer":          {"chain", "crypto"},
+	"consensus":     {"chain", "crypto", "peer/requester", "peer/tokenbucket", "peer/transport"},
+	"replica": {
+		"chain", "consensus", "storage", "peer/requester", "peer/scheduler", "peer/tokenbucket", "peer/transport",
+	},
+	"payments":       {"chain", "crypto", "storage", "peer/transport", "replica", "rpc/api", "rpc/quota"},
+	"rpc":            {"chain", "crypto", "proto", "peer/tokenbucket", "payments/proof", "payments/transfer"},
+	"rpc/statuspage": {"chain", "consensus", "rpc/api", "rpc/quota"},
+	"node":           {"chain", "crypto", "proto", "storage", "peer", "consensus", "replica", "payments", "rpc"},
+	"client": {
+		"types", "proto", "chain", "crypto", "payments/proof", "payments/transfer", "rpc/api", "rpc/convert",
+	},
+	"cli": {
+		"client", "chain", "crypto", "storage/fileio", "payments/proof", "rpc/api", "node/config", "node/home",
+	},
+}
+
+// findLayer returns the longest key of allowedImports that contains directory, or "".
+func findLayer(directory string) string {
+	for ; directory != "."; directory = path.Dir(directory) {
+		if _, isListed := allowedImports[directory]; isListed {
+			return directory
+		}
+	}
+	return ""
+}
+
+func TestPackagesImportOnlyTheirAllowedLayers(t *testing.T) {
+	for _, listed := range listLinkedPackages(t, "...") {
+		if isWithin(listed.ImportPath, "cmd") || isTestSupport(listed.ImportPath) ||
+			strings.Contains(listed.ImportPath, "/node_modules/") {
+			continue
+		}
+		layer := findLayer(strings.TrimPrefix(listed.ImportPath, "internal/"))
+		if layer == "" {
+			t.Errorf("%s has no entry in allowedImports", listed.ImportPath)
+			continue
+		}
+		for _, importPath := range listed.Imports {
+			imported, isInModule := strings.CutPrefix(importPath, "./")
+			imported = strings.TrimPrefix(imported, "internal/")
+			if isInModule && !isWithin(imported, layer) && !isWithin(imported, allowedImports[layer]...) {
+				t.Errorf("%s imports %s, expected only %v", listed.ImportPath, imported, allowedImports[layer])
+			}
+		}
+	}
+}
