@@ -148,7 +148,7 @@ Random `attacks` at 300 failed in another way. About 100 validators equivocate a
 The changes were measured together. Of seven failing seeds, 12, 13 and 57 then passed, and 35, 46, 47 and 55 did not; 55 was still without a block after 15 s and 46 after 20 s.
 Any change draws new schedules, and fresh seeds still fail at 9 in 106, so we cannot show that the rate fell. With uplinks of at least 13 MB/s, as a diagnosis,
 five of the seven resumed in 0.6 to 7.9 s, and two simulations did not finish in the time that we had. We traced the open cause in 46 and 55 only. Three of the nine fresh failures have fewer equivocators and also request flooders.
-[simulator.md](../docs/simulator.md#large-networks) has the campaign.
+`docs/simulator.md` of commit c0ae835 has the campaign.
 
 A first version added the redundant shards to broadcasts of any size. Bundles full of forks made shards the largest part of the honest traffic, so it now stops at 128 KiB.
 
