@@ -282,13 +282,11 @@ func (n *node) pauseProcess(duration time.Duration) {
 }
 
 func (n *node) resumeProcess() {
-	n.pauseCount--
-	if n.pauseCount > 0 || !n.isRunning() {
+	if n.pauseCount--; n.pauseCount > 0 || !n.isRunning() {
 		return
 	}
 	// Expired timers and buffered messages race, as in a real process.
-	n.scheduleAdvance(n.run.now)
-	if n.run.random.IntN(2) == 0 {
+	if n.scheduleAdvance(n.run.now); n.run.random.IntN(2) == 0 {
 		n.handleTimer(n.timerID)
 	}
 	inbox := n.inbox
