@@ -77,3 +77,4 @@ One run of `catch-up-storm` at 4960d3e, on the testbed's machines, missed all th
 
 With 64 simulated validators and a round trip of 1 s, the returning validator stayed in `catching_up` without the last change and voted with it. A network that signs
 more than that page per round trip would still keep it out; several pages in flight would remove the limit.
+At 300 validators that change did nothing, because a page reached its limit of units first. [slow-links.md](slow-links.md) continues from here.
