@@ -42,10 +42,11 @@ Each cell is other clients' p50 / p99 in ms, from one run.
 | steps and pools (a5870fc) | the same | 101 / 134 | 108 / 225 | 87 |
 | steps and pools | a one-core machine each, 120 s | 112 / 151 | 129 / 270 | 102 |
 | and the descriptor table below | the same | 120 / 164 | 139 / 246 | 108 |
+| and d76dad7 (at 90a5f9c) | the same | 121 / 161 | 124 / 174 | 95 |
 
 The first version gave readers 15% in pages of 2,048 entries, and missed the target of +25%. On the real machines its p99 peaked every other second, with the reconnections.
 d76dad7 changed three things at once, so their gains are not separated: readers get 3.75% while blocks carry transfers, pages have 512 entries, and the eviction rule above.
-It has not been measured on the real machines.
+Together they bring the rise of the p99 from 50 to 79% down to 8%.
 The price is the readers' throughput on a busy validator: 2,848 pages in 20 s before the budget, 697 with 15%, and 346 pages of a quarter of the size now.
 
 With an address for each expensive client, from a process of their own, on one machine:
