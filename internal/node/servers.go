@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
+	"github.com/bulrush-network/bulrush/internal/peer/rawsocket"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	"github.com/bulrush-network/bulrush/internal/rpc/statuspage"
@@ -45,6 +46,7 @@ func (n *node) openHTTPListeners() (apiListener, metricsListener net.Listener, e
 }
 
 func (n *node) addHTTPService(name string, server *http.Server, listener net.Listener) {
+	listener = rawsocket.Listener{Listener: listener}
 	// The server's own messages, such as failed TLS handshakes, are caused by clients.
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)
 	n.services = append(n.services, func(context.Context) error {

@@ -145,7 +145,7 @@ func (c *connection) closeWithError(err error) error {
 
 // abortConnection closes the connection with a reset, so that the kernel does not keep retransmitting its data.
 func (c *connection) abortConnection(cause error) {
-	if tcpConn, isTCP := c.socket.Conn.(*net.TCPConn); isTCP {
+	if tcpConn, isTCP := c.socket.Conn.(interface{ SetLinger(seconds int) error }); isTCP {
 		_ = tcpConn.SetLinger(0) // It fails only if the socket is closed.
 	}
 	c.cancel(cause)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/peer/rawsocket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -78,7 +79,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	created := &socket{Conn: conn, isHandshaking: true, readAllowance: handshakeReadAllowance}
+	created := &socket{Conn: rawsocket.WrapConnection(conn), isHandshaking: true, readAllowance: handshakeReadAllowance}
 	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP {
 		created.rawConn, _ = tcpConn.SyscallConn() // It fails only for a nil connection.
 		created.writeCallback = created.writeUnwritten
@@ -190,7 +191,7 @@ func (s *socket) flushNonblocking() (isComplete bool, err error) {
 }
 
 func (s *socket) writeUnwritten(descriptor uintptr) bool {
-	count, err := writeDescriptor(descriptor, s.unwritten)
+	count, err := rawsocket.WriteDescriptor(descriptor, s.unwritten)
 	if err == nil {
 		s.unwritten = s.unwritten[count:]
 	} else if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {

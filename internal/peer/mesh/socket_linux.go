@@ -4,7 +4,6 @@ import (
 	"errors"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -83,15 +82,4 @@ func convertTCPInfo(info *unix.TCPInfo) pathStatus {
 		roundTrip:             time.Duration(info.Rtt) * time.Microsecond,
 		retransmissionTimeout: time.Duration(info.Rto) * time.Microsecond,
 	}
-}
-
-// writeDescriptor writes to a non-blocking socket without telling the Go
-// scheduler, which would hand the processor to another thread during a write
-// that takes over 20 microseconds (journal/peer-send-path.md).
-func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
-	count, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
 }

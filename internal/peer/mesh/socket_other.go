@@ -14,10 +14,6 @@ func setSocketOptions(_, _ string, _ syscall.RawConn) error { return nil }
 
 func setUnsentLimit(syscall.RawConn, bool) {}
 
-func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
-	return syscall.Write(int(descriptor), data)
-}
-
 func delayAcknowledgment(syscall.RawConn) {}
 
 func setEstablishedOptions(syscall.RawConn) {}

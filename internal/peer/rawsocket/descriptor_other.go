@@ -1,0 +1,14 @@
+//go:build !linux
+
+package rawsocket
+
+import "syscall"
+
+// WriteDescriptor makes one write to a non-blocking socket. data must not be empty.
+func WriteDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return syscall.Write(int(descriptor), data)
+}
+
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return syscall.Read(int(descriptor), buffer)
+}
