@@ -266,6 +266,7 @@ func (n *node) openReplica() error {
 	n.process = n.hooks.WrapProcess.wrapComponent(n.replica)
 	n.catchUpServer = catchup.NewServer(catchup.ServerConfig{
 		Store: n.store, Executor: wrappedApplication, Transport: peerTransport, Scheduler: n.replica.GetScheduler(),
+		GetReadBarrier: n.replica.GetReadBarrier,
 	})
 	if n.rebuild != nil {
 		n.process = n.newRebuildProcess()

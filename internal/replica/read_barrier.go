@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
@@ -16,6 +17,8 @@ import (
 //
 // After a loss of data, the validator may have reported a block that no peer has finalized yet. But
 // a quorum had voted for that block, so the barrier then uses the heights of the peers' votes.
+//
+// An observer's barrier is the height in its log. Without a log it relies on the barriers of its peers.
 type readBarrier struct {
 	// hasLostData is set if the log may lack heights that were reported.
 	hasLostData bool
@@ -23,11 +26,31 @@ type readBarrier struct {
 	loggedHeight chain.Height
 	// startupHeight is the barrier. It is the maximum value until a quorum has responded.
 	startupHeight chain.Height
+	// publishedBarrier is the result of GetReadBarrier.
+	publishedBarrier atomic.Uint64
+}
+
+// GetReadBarrier returns a height that the chain may have reached before this validator started,
+// or 0 once that no longer matters. It is safe for concurrent use.
+func (r *Replica) GetReadBarrier() chain.Height { return chain.Height(r.publishedBarrier.Load()) }
+
+func (r *Replica) publishReadBarrier() {
+	height := r.startupHeight
+	if r.isStartupObsolete() {
+		height = 0
+	}
+	r.publishedBarrier.Store(uint64(height))
+}
+
+// lacksLoggedBlocks reports whether the log records a final block above the executed ones.
+func (r *Replica) lacksLoggedBlocks() bool {
+	return r.config.Store.GetLastCommit().Height < r.syncedHeights[1]
 }
 
 func (r *Replica) beginReadBarrier() {
 	r.hasLostData, r.loggedHeight = r.isAbstaining(), r.syncedHeights[chain.NetworkThreshold]
 	r.updateReadBarrier()
+	r.publishReadBarrier()
 }
 
 func (r *Replica) updateReadBarrier() {

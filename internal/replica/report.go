@@ -58,6 +58,7 @@ func (r *Replica) reportChanges() {
 	r.reportedEvidenceCount = len(r.evidence)
 
 	r.noteHalt()
+	r.publishReadBarrier()
 	state, reason := r.refineState(r.evaluateState())
 	isFirst := !r.hasCaughtUp && state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight()
 	r.hasCaughtUp = r.hasCaughtUp || isFirst

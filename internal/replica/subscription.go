@@ -206,6 +206,8 @@ func (r *Replica) refineState(state State, reason string) (State, string) {
 		state, reason = StateCatchingUp, "the other validators finalize blocks whose units have not arrived"
 	}
 	switch {
+	case !r.isValidator && r.lacksLoggedBlocks():
+		return StateCatchingUp, "fetching blocks that this node had reported and has lost"
 	case state != StateCatchingUp || !r.isValidator:
 		return state, reason
 	case !r.catchUp.IsRecent() || !r.isStarted() || r.isBelowStartupHeight():

@@ -99,9 +99,15 @@ func (c *Client) clearCurrency() {
 // recordClaim keeps a claim for as long as the follower may take to reach it.
 func (c *Client) recordClaim(peer transport.PeerID, received *response) {
 	state := &c.peers[peer]
+	state.earliest = received.earliest
+	// Only this response includes the peer's read barrier.
+	if received.query != queryRange {
+		return
+	}
 	state.hasAdvanced = state.hasAdvanced || (state.hasResponded && received.last > state.last)
-	state.hasResponded, state.earliest, state.last = true, received.earliest, received.last
-	if state.claim == nil || c.now > state.claim.learnedAt+maxCaughtUpLag+c.getResponseTime() {
+	state.hasResponded, state.last = true, received.last
+	if state.claim == nil || received.last < state.claim.height ||
+		c.now > state.claim.learnedAt+maxCaughtUpLag+c.getResponseTime() {
 		state.claim = &marker{height: received.last, learnedAt: c.now}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -28,6 +29,9 @@ type ServerConfig struct {
 	Executor  application.Executor
 	Transport transport.Transport
 	Scheduler *scheduler.Scheduler
+	// GetReadBarrier, if set, returns the least height that a response to queryRange claims. The latest
+	// certificate of a restarted validator can be below what a follower has already reported.
+	GetReadBarrier func() chain.Height
 }
 
 // subscriber is a peer that gets each new certificate with its blocks.
@@ -81,6 +85,14 @@ func (s *Server) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 			s.sendMessage(peer, (&response{request: received, retryAfter: retryAfter}).encodeMessage())
 		}
 	}
+}
+
+func (s *Server) buildResponse(received request, maxBytes int) *response {
+	built := s.responder.buildResponse(received, maxBytes)
+	if received.query == queryRange && s.config.GetReadBarrier != nil {
+		built.last = max(built.last, s.config.GetReadBarrier())
+	}
+	return built
 }
 
 func (s *Server) selectClass(received request) scheduler.Class {

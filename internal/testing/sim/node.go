@@ -158,6 +158,7 @@ func (n *node) openComponents() (err error) {
 	}
 	server := catchup.NewServer(catchup.ServerConfig{
 		Store: n.store, Executor: wrappedApplication, Transport: wrappedTransport, Scheduler: n.replica.GetScheduler(),
+		GetReadBarrier: n.replica.GetReadBarrier,
 	})
 	n.process = behavior.WrapProcess(honestProcess{n.replica, server})
 	return nil
