@@ -102,7 +102,6 @@ type Replica struct {
 	payloadState
 	jobState
 	reportState
-	certificateState
 	observerState
 	followerEvidenceState
 	recoveryState
@@ -164,7 +163,7 @@ func (r *Replica) Close() error {
 	if r.log == nil {
 		return nil
 	}
-	return errors.Join(r.saveCertificate(), r.log.Close())
+	return r.log.Close()
 }
 
 // HandleConnected tells the replica that a connection to peer was established.
@@ -209,7 +208,6 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.sendResponses()
 		r.advanceSubscription()
 		r.trackProgress()
-		r.saveDueCertificate()
 	}
 	if r.err == nil {
 		r.deadline = min(r.deadline, r.aggregator.SendDue(now, r.sendEncoded))
@@ -306,7 +304,7 @@ func (r *Replica) sendOutput(output *consensus.Output) {
 		r.addEvidence(evidence)
 	}
 	for _, certificate := range output.Certificates {
-		r.cacheCertificate(certificate)
+		r.recordFailure(r.config.Store.SetCertificate(certificate))
 	}
 	r.newCertificates = append(r.newCertificates, output.Certificates...)
 	r.newSummitProofs = append(r.newSummitProofs, output.SummitProofs...)

@@ -191,13 +191,6 @@ func (s *Store) appendRecord(record *Record) error {
 	return nil
 }
 
-// CacheCertificate is SetCertificate without the write to the file of the latest certificate.
-func (s *Store) CacheCertificate(certificate *chain.Certificate) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.addRecentCertificate(certificate)
-}
-
 // isActiveSegmentCurrent reports whether the active segment ends at the last commit.
 func (s *Store) isActiveSegmentCurrent() bool {
 	return s.active != nil && s.active.last == s.lastCommit.Height
