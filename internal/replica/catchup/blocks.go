@@ -252,6 +252,7 @@ func (c *Client) executeBlocks() error {
 			return fmt.Errorf("execute block %d: %w", block.Height, err)
 		}
 		size += recordOverhead + len(encoded)
+		c.recordBlockSize(recordOverhead + len(encoded))
 	}
 	c.scheduleAdvance(c.now)
 	return nil

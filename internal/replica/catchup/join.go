@@ -12,6 +12,8 @@ const (
 	capacityFactor = 2
 	// minRateSpan is the shortest period over which the block rate is measured, and maxRateSpan the longest.
 	minRateSpan, maxRateSpan = time.Second, 30 * time.Second
+	// maxBlockSampleCount keeps one large block from enlarging a probe.
+	maxBlockSampleCount = 128
 	// A probe requests padding from probePeerCount peers at once, and needs probeResponseCount responses in time.
 	probePeerCount, probeResponseCount = 16, 12
 	// Those take minProbeTime on a link that just suffices. Each further probe is twice as large, up to maxProbeTime.
@@ -46,6 +48,8 @@ type joinState struct {
 	// firstPoll and lastPoll give the block rate. firstPoll is nil before the first poll.
 	firstPoll *marker
 	lastPoll  marker
+	// meanBlockBytes is the mean size of about the last blockSampleCount executed blocks.
+	meanBlockBytes, blockSampleCount int
 	// probe is nil unless one is in transit.
 	probe *linkProbe
 	// probePeers responded to the last probe in time.
@@ -72,10 +76,9 @@ func (c *Client) IsJoinPostponed() bool {
 	return c.now < c.joinAt && c.IsChainGrowing()
 }
 
-// hasChainStopped also waits for a poll, if probes or blocks may have delayed the certificates on a narrow link.
+// hasChainStopped waits longer on a narrow link, where a probe and one poll of a lagging peer can take seconds.
 func (c *Client) hasChainStopped() bool {
-	isPollDelayed := c.lastPoll.learnedAt < c.provenAt && c.now < c.provenAt+maxCurrentLag
-	return !c.IsChainGrowing() && (!isPollDelayed || !c.requiresProbe())
+	return !c.IsChainGrowing() && (!c.requiresProbe() || c.now >= c.provenAt+maxCurrentLag)
 }
 
 func (c *Client) requiresProbe() bool {
@@ -92,6 +95,11 @@ func (c *Client) recordPoll(polled marker) {
 	}
 }
 
+func (c *Client) recordBlockSize(blockBytes int) {
+	c.blockSampleCount = min(c.blockSampleCount+1, maxBlockSampleCount)
+	c.meanBlockBytes += (blockBytes - c.meanBlockBytes) / c.blockSampleCount
+}
+
 // estimateRequiredRate returns the bytes per second that the link must carry, or 0 if that is not known yet.
 func (c *Client) estimateRequiredRate() float64 {
 	if c.config.EstimateLiveBytes == nil || c.firstPoll == nil || c.lastPoll.learnedAt < c.firstPoll.learnedAt+minRateSpan {
@@ -99,7 +107,7 @@ func (c *Client) estimateRequiredRate() float64 {
 	}
 	blockCount := max(c.lastPoll.height, c.firstPoll.height) - c.firstPoll.height
 	blockRate := float64(blockCount) / (c.lastPoll.learnedAt - c.firstPoll.learnedAt).Seconds()
-	return capacityFactor * blockRate * float64(c.config.EstimateLiveBytes(c.averageRecordSize))
+	return capacityFactor * blockRate * float64(c.config.EstimateLiveBytes(c.meanBlockBytes))
 }
 
 // advanceJoin requires that the store holds the target.

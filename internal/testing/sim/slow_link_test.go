@@ -119,6 +119,10 @@ func TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence(t *t
 			}
 			return r.now >= end
 		})
+		// A short gap in the certificates must not count as a stop of the chain.
+		r.runAt(upgradeTime-14*time.Second, func() {
+			r.addFault(Fault{Kind: FaultPause, Nodes: []int{2, 3, 4}, Duration: 2 * time.Second})
+		})
 		r.runAt(upgradeTime, func() {
 			if status := subject.getStatus(); !status.IsCatchUpActive || len(subject.evidence) != 2 {
 				t.Errorf("validator 0 has evidence against %v and status %+v, expected 2 records in a follower",
