@@ -3,7 +3,7 @@
 ## Problem
 
 Five validators share a throttled core. A round took 75 ms at 3,000 transfers/s, and each validator spent about 5 ms on it,
-so a tenth of CPU time is about a tenth of latency. The aim was 15 to 25%. **The changes below reach 10 to 14% by local
+so a tenth of CPU time is about a tenth of latency. The aim was 15 to 25%. **The changes below reach 10 to 13% by local
 estimates; none was measured by itself on the testbed.**
 
 The profiles of 8 testbed validators were flat: signatures 28%, system calls 14%, the HTTP servers about 13%, allocation and
@@ -49,13 +49,14 @@ operation or timer, which is at most 250 ms away.
 | Counting sort of a proof's signers; no map look-up for a repeated body | 379 to 387 µs down to 340 to 361, and 29 KB less, per round | `BenchmarkRound`, 300 validators, the advance step, three runs |
 | Reused buffers for a column's ids, signatures and log record | down to 328 to 360 µs, and 29 KB less | the same |
 | Entries recycled from 32 per block instead of 256 | at most 6% of the allocated bytes | their share in the testbed's heap profile; not measured again |
-| The latest certificate written once a second instead of every round | about 1.3% | 12/13 of its share in the testbed's profile; not measured again |
+| The latest certificate written once a second instead of every round (**reverted**) | about 1.3% | 12/13 of its share in the testbed's profile; not measured again |
 | A bit filter before the changes of speculated blocks | none at 1,300 transfers a block (1.0% with and without); 18 instead of 32 bytes per transfer | local profiles. On the testbed, with 5,700 a block, these searches took 4%. |
 
 Together they measured 1.02 ± 0.03 at 26 validators, where columns and certificates are a twelfth of their real size.
 
-Delaying every write of the certificate by 2 s left its file empty in short simulations, which a test of damaged files
-noticed. The first certificate after a pause is now written at once.
+The certificate change (dca5dfb, reverted in 1af44d1) was wrong. We assumed that a restarted validator builds the newer
+certificates again from its log, but it does so only once it has a quorum. After a kill, it could not prove up to a second of the
+results that it had reported. The simulator missed that, and `TestTransferCommandReportsWhatWasPaid` found it in some runs.
 
 ## What did not help
 
