@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,19 +12,43 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
 
-func TestLeaderThatDelaysItsSuccessorIsDemoted(t *testing.T) {
+// The successor gets the hostile proposal on time, so only its own collection shows the attack.
+func TestDelayedSuccessorComplainsOfItsPredecessor(t *testing.T) {
 	t.Parallel()
-	const duration = 20 * time.Second
-	for _, behavior := range []FaultKind{"framing_leader", "staggered_leader"} {
-		scenario := newSlowRoundScenario("slow-leaders", duration)
-		scenario.ReplaceBehaviors([]string{string(behavior)})
-		result := measureChecked(t, scenario, duration)
-		if result.FaultCounts[behavior] == 0 || result.MaxDemotedHostile != 2 || result.MaxDemotedHonest > 1 {
-			t.Errorf("attacks %v got %d honest and %d hostile leaders demoted, expected at most 1 and 2",
-				result.FaultCounts, result.MaxDemotedHonest, result.MaxDemotedHostile)
+	const duration = 4 * time.Second
+	for _, behavior := range []string{"framing_leader", "staggered_leader"} {
+		scenario := NewLatencyScenario("slow-leaders", 1, 15, duration)
+		scenario.ReplaceBehaviors([]string{behavior})
+		var delayedCount, complaintCount int
+		scenario.script = func(r *run) {
+			var attackRound chain.Round
+			r.runAt(measurementStart, func() { attackRound = r.nodes[0].replica.GetCore().GetRound() })
+			r.runAt(measurementStart+duration, func() {
+				observer := r.nodes[slices.IndexFunc(r.nodes, (*node).isHonest)]
+				for block := observer.replica.GetCore().GetHead(); block.Parent.Header != nil; block = block.Parent {
+					header, parent := block.Header, block.Parent.Header
+					if !r.nodes[header.Proposer].isHonest() || parent.Round+1 != header.Round {
+						continue
+					}
+					isDelayed := !r.nodes[parent.Proposer].isHonest() && parent.Round > attackRound
+					if isDelayed {
+						delayedCount++
+					}
+					if isDelayed && slices.ContainsFunc(header.Complaints, isOfPreviousRound) {
+						complaintCount++
+					}
+				}
+			})
+		}
+		measureChecked(t, scenario, duration)
+		if delayedCount == 0 || complaintCount != delayedCount {
+			t.Errorf("%s: %d of %d successors complained, expected all and at least 1",
+				behavior, complaintCount, delayedCount)
 		}
 	}
 }
+
+func isOfPreviousRound(complaint chain.Complaint) bool { return complaint.GetAge() == 1 }
 
 const oversizedPayloadBytes = 600 << 10
 
