@@ -135,15 +135,27 @@ Not read: `rpc`, the verifier, the account files' formats and merges, and the cl
 
 ## Left open
 
-These come from reading and were not measured.
+These came from reading, and from the limits that the manual states. Each was then tried once, in the simulator or a package's fixture, with a throwaway script unless a test or behavior is named.
 
-- A restore [rolls forward](catch-up.md#a-snapshot-that-outlasts-its-retention) with one request at a time, so peers that answer slowly with one block each reduce the rate of transfers that it can follow.
-  The simulator's application does not roll forward; only the tests of `ledger` and `catchup` cover it.
-- The in-memory file system never evicts a page. After a failed sync, Linux may also return the device's old content without a power loss.
-- No test cuts the power of a real disk at chosen points. The crash tests assume that a torn write leaves the other bytes of its sector intact.
-- Window certificates cost up to 1.7 MB per validator, or 68 MB for 40 colluders, in an era in which every second round times out.
-- Incomplete broadcasts of distant rounds can hold 48 MiB, until the limit is exceeded or the era ends.
-- Hostile validators can fill the 16 MiB for incomplete live messages within their byte rates: 40 of them with 410 KB each for 3 s. A message of over half that size then waits,
-  and a connection with a larger one in transit can be closed for it. Only the direct copy of a nearly full block is that large; shards and units are not.
-- A leader names the relays of its broadcast, also for distant rounds. Hostile leaders can so give any honest relay the worst score, which raises their own share of relays by half.
-- A leader can fill its block with valid transfers of its own, and then gets no complaint for leaving out all others.
+| item | attempt | result |
+| --- | --- | --- |
+| A restore [rolls forward](catch-up.md#a-snapshot-that-outlasts-its-retention) with one request at a time. | A third of the peers return one block each, after 0.9, 5 or 15 s. | It takes 157, 167 or 224 s instead of 156, with at most four slow responses. P9 holds at that rate of transfers. |
+| The in-memory file system never evicts a page. | After a failed sync, half of the unwritten sectors return the device's content at once. | The storage and ledger tests and 3,000 runs of `faults` pass. A later eviction was not tried. |
+| Window certificates cost up to 1.7 MB per validator and era, or 68 MB for 40 colluders. | 7 of 22 run `splitting_leader,request_flood` for 752 rounds. | A validator signs at most 349 endorsements, or 17 per attacker and era. P5 holds. |
+| Incomplete broadcasts of distant rounds can hold 48 MiB. | `TestShardsOfDistantRoundsCannotEvictALargeBroadcast` | An honest broadcast of 1.4 MB still decodes. |
+| 40 peers can fill the 16 MiB for incomplete live messages. | `TestFortyStalledPeersCannotKeepOutAUsualProposal` | 200 KiB pass at once. The direct copy of a full block waits; its shards are smaller. |
+| A leader names the relays of its broadcast, also for distant rounds, and so can give honest relays the worst score. | `framed_relays` | [Some latency](worst-attack.md), and a few honest leaders demoted. |
+| A leader can fill its block with its own transfers and omit all others, without a complaint. | `stuffing_leader`, with up to 7 of 22 | Every entry became final, so P11 holds. It was the [worst attack on latency](worst-attack.md#full-blocks), and its size is now limited. |
+| Packets cost CPU time before the node can judge them. | `packet_flood` | Finality continues, with a [p99 of 2.1 s](worst-attack.md#not-fixed-small-packets) at 300 validators. |
+| Valid units can be costly. | `bloated_units` | A p99 of 260 ms instead of 185 at 75 validators. |
+| A leader can give each validator a proposal of its own. | 7 of 22 run `private_proposals`. | The longest gap is 1.4 s. |
+| The leader schedule is public. | For a minute, 40 validators lose all that they send while they collect or expect to lead next. | 416 blocks become final meanwhile, and the next one round after the attack. |
+| A validator that is a quorum alone waits for no peer. | Its payloads to 11 peers need twice its uplink for 30 s. | A peer is at height 135 of 284, and all catch up after the load. At about half of its uplink they keep up. **P9 waits for the overload to end.** |
+| `rebuild-signing-state` trusts the peers that respond. | Only a silent peer holds the validator's last unit. | **It signs twice in 11 of 12 runs, against P7.** No rule can recover a unit that nobody reveals, so the command stays an operator's explicit exception. |
+
+Not tried:
+
+- A power cut on a real disk at chosen points. The crash tests assume that a torn write leaves the other bytes of its sector intact.
+- A backup that is restored with its signing state while no responding peer holds the lost units. It breaks P7 as the rebuild does.
+- All bounds on memory at once. The 68, 48 and 16 above would take a validator of 130 MiB to about 256 MiB.
+- The limits of the API, of observers and of archives, beyond their existing tests.
