@@ -143,6 +143,8 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 	client.Close()
 	cancel()
 	time.Sleep(time.Minute) // Every goroutine of the bubble must end.
+	model.mutex.Lock()
+	defer model.mutex.Unlock()
 	report.messagesPerSecond = float64(model.messageCount) / (modelWarmup + *modelDuration).Seconds()
 	slices.Sort(report.latencies)
 	report.copiesPerTransfer, report.usedNodeCount = float64(copyCount)/float64(len(report.latencies)),
