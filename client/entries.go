@@ -16,6 +16,8 @@ const (
 	// sends few large batches to at most maxPreferredCount nodes, or to more if those refuse.
 	maxPreferredCount           = 16
 	maxOverloadedPreferredCount = 64
+	// Under overload, each ranking replaces up to maxReplacedCount preferred nodes that refuse.
+	maxReplacedCount = 2
 	// One new route in probePeriod tries a random node that is not known to be
 	// slow, and one in slowProbePeriod any node. A node gets one probe per probeInterval.
 	probePeriod     = 32
@@ -48,6 +50,8 @@ type entryRecord struct {
 	// progressAt is the time of the node's last final result, and probedAt that of its last probe.
 	progressAt, probedAt time.Time
 	attemptCount         int
+	// refusedAt is the time of the node's last refusal for lack of capacity.
+	refusedAt time.Time
 }
 
 // recordSample moves the averages a quarter of the way to the mean of
@@ -134,6 +138,7 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 	maxCount, aliveAt := maxPreferredCount, time.Time{}
 	if isOverloaded {
 		maxCount = maxOverloadedPreferredCount
+		ranked = e.dropRefusingNodes(ranked, now.Add(-rankingInterval))
 	} else if now.Sub(e.lostNodeAt) < 4*median {
 		// Other nodes may have failed at the same time, so a replacement must first pass a probe.
 		aliveAt = now.Add(-median)
@@ -142,6 +147,20 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 	preferred := e.selectPreferred(ranked, maxCount, aliveAt)
 	e.preferred = preferred
 	e.nodes.preferred.Store(&preferred)
+}
+
+// dropRefusingNodes removes from candidates a few preferred nodes with a refusal at or after
+// refusedAt, if others can replace them. A fixed set of full pools would keep the client in
+// overload while the other nodes have room.
+func (e *entrySelector) dropRefusingNodes(candidates []*node, refusedAt time.Time) []*node {
+	remainingCount := min(maxReplacedCount, len(candidates)-maxOverloadedPreferredCount)
+	for _, member := range e.preferred {
+		if remainingCount > 0 && !member.refusedAt.Before(refusedAt) {
+			candidates = slices.DeleteFunc(candidates, func(candidate *node) bool { return candidate == member })
+			remainingCount--
+		}
+	}
+	return candidates
 }
 
 // selectPreferred returns up to maxCount of candidates: those that are preferred already, and then random ones,

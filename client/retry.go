@@ -45,6 +45,7 @@ func (s *submitter) isOverloaded() bool { return s.overloadLevel > overloadedFra
 // recordOverload counts a refusal for lack of capacity, against the network and against the node.
 func (s *submitter) recordOverload(target *node) {
 	s.overloadLevel += (1 - s.overloadLevel) / overloadSampleCount
+	target.refusedAt = time.Now()
 	target.recordSample(s.knownHeight, entryTimes{s.hedging.delay, s.hedging.delay / 3}, s.hedging.median)
 }
 

@@ -72,3 +72,20 @@ Each request was also two writes, its prefix and its body: 83 for 40 submissions
 - A hedge's result counted as a later transfer that overtook the rest, so the end of a stall caused 11% more copies. The oldest copy now gives the start time.
 - A tolerance of an eighth of the median admitted distant sites: p99 974 ms against 862 ms with a sixteenth. Halving the weight of a sample changed nothing.
 - 100,000 concurrent `Wallet.Send` calls arrive out of order, and the wait for the client's own missing nonce caused up to 57,000 hedges. It now causes at most 10.
+
+## An overload that sustained itself
+
+`TestLatency/overload` exceeded its limit of 1.5 copies per transfer in a few runs of a hundred. Our first guess, the window that reopens after refusals,
+was wrong. A trace showed the cause: under overload all nodes have the same score, and preferred nodes stay preferred. So the client kept the same 64
+full pools, whose refusals kept it in overload, while 236 nodes had room. The usual runs escaped only because the level crossed its limit often, which
+reshuffled the set.
+
+`go test ./client -run TestLatency/overload -v -count N`:
+
+| variant | runs | median copies | highest | runs above 1.5 |
+| --- | ---: | ---: | ---: | ---: |
+| before | 160 | 1.28 | 2.02 | 2 |
+| without the reopening window | 160 | 1.28 | 2.06 | 7 |
+| each ranking replaces two preferred nodes that refuse (kept) | 224 | 1.28 | 1.30 | 0 |
+
+The median run sends as many messages as before, about 2,520 a second. These figures are from the model, not from real machines.
