@@ -6,9 +6,21 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-// A killed validator restarts with a certificate that is up to a second older than its last one.
+// rollBackCertificate resets the file of subject's latest certificate, at restoreTime, to its content at backupTime.
+func rollBackCertificate(t *testing.T, r *run, subject *node, backupTime, restoreTime time.Duration) {
+	const path = blockDirectory + "/certificate"
+	r.runAt(backupTime, func() {
+		content, err := storage.ReadFile(subject.disk, path)
+		testutil.RequireNoError(t, err)
+		r.runAt(restoreTime, func() { testutil.RequireNoError(t, storage.WriteFile(subject.disk, path, content)) })
+	})
+}
+
+// The latest certificate is not synced, so a validator can restart with an older one.
 func TestObserverThatLostDataNeverReportsALowerHeightWhileItsPeersRestart(t *testing.T) {
 	t.Parallel()
 	const observerIndex, faultTime, downtime = 4, 1900 * time.Millisecond, time.Second
@@ -24,6 +36,9 @@ func TestObserverThatLostDataNeverReportsALowerHeightWhileItsPeersRestart(t *tes
 		}
 		scenario.script = func(r *run) {
 			subject := r.nodes[observerIndex]
+			for _, validator := range r.nodes[:observerIndex] {
+				rollBackCertificate(t, r, validator, faultTime-downtime/2, faultTime+downtime/2)
+			}
 			r.dropsMessage = func(_, _ *node, message []byte) bool {
 				return r.now > faultTime && r.now < resumeTime && message[0] == wire.KindStartupAnswer
 			}
