@@ -11,12 +11,11 @@
 package bulrushv1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -556,7 +555,7 @@ func (x *TaggedResult) GetConflict() *PositionedEntry {
 type SubmitStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*TaggedResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	// The answering node's index in the genesis file; absent on an observer.
+	// The responding node's index in the genesis file; absent on an observer.
 	ValidatorIndex *uint32 `protobuf:"varint,2,opt,name=validator_index,json=validatorIndex,proto3,oneof" json:"validator_index,omitempty"`
 	// The validator that collects the next summit proof and certificate, and so has them first.
 	// Both indexes are unproved hints.
