@@ -110,12 +110,7 @@ func (c *Core) signWitness(round chain.Round) *dag.Unit {
 	if !c.canOccupy(round, chain.PhaseWitness) || !c.requirePayloads(panorama.Majority) {
 		return nil
 	}
-	c.detectFinality()
-	draft, ok := c.draftUnit(round, chain.PhaseWitness, panorama, nil)
-	if !ok {
-		return nil
-	}
-	return c.signUnit(draft)
+	return c.signRoundWitness(round, panorama)
 }
 
 func (c *Core) setBase(unit *dag.Unit) { c.base, c.previousBase = unit, c.base }

@@ -72,11 +72,6 @@ type Citations struct {
 	Proposal *ProposalReference
 }
 
-// MarksFaulty reports whether the citations have an explicit Faulty entry for validator.
-func (c *Citations) MarksFaulty(validator chain.ValidatorIndex) bool {
-	return c.Proposal == nil && c.Entries[validator] == Faulty
-}
-
 // PanoramaHasher computes a panorama hash from the entries in validator order. Call Reset first.
 type PanoramaHasher struct{ buffer []byte }
 
