@@ -79,6 +79,8 @@ func TestRebuiltSigningStateResumesTheSameChain(t *testing.T) {
 	w.requireFailure("Weight 1 has not responded: operator-3", rebuild+"first-2")
 	w.runCommand(rebuild + "first-2 --accept-risk")
 	w.startNode(getHome("first", 2))
+	// Until then node 0 is in the state no_quorum, which the transfer command reports at once.
+	w.waitForStatus(w.getURL(0), "voting", 0)
 	w.requireTransfer(w.getURL(0), "payer.key", payee, 70)
 	w.runCommand("status --node %s --wait-for-voting --timeout %s", w.getURL(3), testTimeout)
 	w.waitForResponse(3, "/readyz/voting", http.StatusOK, "voting")
