@@ -177,6 +177,7 @@ func New(config Config) *Core {
 func (c *Core) Begin(now time.Duration, executed chain.Commit, isSynchronized bool) {
 	c.now, c.lastCommit, c.isSynchronized = now, executed, isSynchronized
 	c.mustDetect = true
+	c.resolveExecutedBlock()
 	c.resumeRounds()
 	c.beginFetch()
 }
