@@ -17,6 +17,9 @@ func (c *Core) GetDAG() *dag.DAG { return c.graph }
 // GetRound returns the current round.
 func (c *Core) GetRound() chain.Round { return c.round }
 
+// GetHighestRound returns the highest round of an accepted unit. A core that is not synchronized stays below it.
+func (c *Core) GetHighestRound() chain.Round { return c.highestRound }
+
 // GetHaltReason returns why the validator stopped signing for good, or "".
 func (c *Core) GetHaltReason() string { return c.haltReason }
 

@@ -79,7 +79,9 @@ func (r *Replica) holdProposal(leader chain.ValidatorIndex, proposal *wire.Propo
 	r.inbox = append(r.inbox, inboundMessage{leader, proposal})
 }
 
-func (r *Replica) isEarlyRound(round chain.Round) bool { return round > r.core.GetRound()+1 }
+func (r *Replica) isEarlyRound(round chain.Round) bool {
+	return round > max(r.core.GetRound(), r.core.GetHighestRound())+1
+}
 
 func (r *Replica) isProposalDue(early earlyProposal) bool {
 	return !early.isDelivered && !r.isEarlyRound(early.round)

@@ -86,6 +86,8 @@ type Client struct {
 	// restoreCount is the number of completed restores since the node was last current. Each doubles the distance
 	// for the next, or a node whose restores outlast snapshotDistance intervals would repeat them for ever.
 	restoreCount int
+	// hasPassedProbe outlives a join, until the broadcasts show that the link does not suffice.
+	hasPassedProbe bool
 	// provenAt is the time at which the queue last grew.
 	provenAt time.Duration
 

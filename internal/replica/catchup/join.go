@@ -26,6 +26,8 @@ const (
 	toleratedProbeFailures = 2
 	// eraStartBlockCount is the number of blocks whose units a follower fetches without a lag that clients see.
 	eraStartBlockCount = 24
+	// Above distantRoundTrip, pages of units are too slow for a join in the middle of an era.
+	distantRoundTrip = 3 * longRoundTrip
 	// maxEraWait limits the wait for the start of an era.
 	maxEraWait = time.Minute
 )
@@ -36,11 +38,11 @@ const (
 //  1. If the download was fast enough for the broadcasts, it joins at once.
 //  2. Otherwise it probes the link. Probes grow until one is late, so none queues for long.
 //  3. After three failures it follows the stream, and probes again later.
-//  4. A follower that passes joins at the start of an era, where it has few units to fetch.
+//  4. A follower or a distant validator that passes joins at the start of an era, where it has few units to fetch.
 //
 // None of this applies once the chain stops growing, because it may then need this validator.
 type joinState struct {
-	// isFollowing is set from repeated failures of probes or trials until the validator joins.
+	// isFollowing is set while the validator serves clients from the stream.
 	isFollowing bool
 	// joinAt is the earliest time of the next probe.
 	joinAt           time.Duration
@@ -66,7 +68,9 @@ type linkProbe struct {
 
 // PostponeJoin keeps a validator's client executing blocks until the given time, and then until its link has passed
 // a probe, for as long as the chain grows without it.
-func (c *Client) PostponeJoin(until time.Duration) { c.joinAt, c.isFollowing = until, true }
+func (c *Client) PostponeJoin(until time.Duration) {
+	c.joinAt, c.isFollowing, c.hasPassedProbe = until, true, false
+}
 
 // IsJoinPostponed reports whether the validator follows the stream after PostponeJoin or a failed probe.
 func (c *Client) IsJoinPostponed() bool {
@@ -115,10 +119,11 @@ func (c *Client) advanceJoin() {
 	// No block after the target is required, since it may need this validator's vote.
 	mayJoin := c.isCaughtUp() || c.blockFailureCount >= maxOptionalFailures || !c.hasConnectedPeer()
 	wasDownloadSlow := c.estimateRequiredRate()*c.GetTransferTime().Seconds() > minWindowBytes
-	if (c.requiresProbe() || wasDownloadSlow) && !c.hasChainStopped() {
+	isEraStart := c.getHeight() <= c.getTargetHeight()+eraStartBlockCount
+	c.isFollowing = c.isFollowing || (c.isCaughtUp() && c.roundTrip > distantRoundTrip && !isEraStart && c.IsChainGrowing())
+	if (c.requiresProbe() || (wasDownloadSlow && !c.hasPassedProbe)) && !c.hasChainStopped() {
 		c.advanceProbe()
-		awaitsEra := c.isFollowing && c.now < c.passedAt+maxEraWait &&
-			c.getHeight() > c.getTargetHeight()+eraStartBlockCount
+		awaitsEra := c.isFollowing && c.now < c.passedAt+maxEraWait && !isEraStart
 		mayJoin = c.passedAt != 0 && !awaitsEra
 	}
 	if mayJoin {
@@ -138,7 +143,8 @@ func (c *Client) advanceProbe() {
 	deadline := probe.sentAt + probe.nominalTime + c.roundTrip*3/2 + probeTolerance
 	switch isComplete := len(c.probePeers) >= probeResponseCount; {
 	case isComplete && (probe.nominalTime >= maxProbeTime || c.now <= probe.sentAt+probe.nominalTime):
-		c.passedAt = c.now
+		c.passedAt, c.hasPassedProbe = c.now, true
+		c.isFollowing = c.isFollowing || c.roundTrip > longRoundTrip
 	case isComplete:
 		c.startProbe(2 * probe.nominalTime)
 	case c.now < deadline:

@@ -94,9 +94,9 @@ func TestProposalThatIsFortyRoundsLateCostsNoLaterOne(t *testing.T) {
 // is banned while validator 0 is stopped, and the other is exposed while it follows the stream.
 func TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence(t *testing.T) {
 	t.Parallel()
-	const returnTime, upgradeTime, end = 11 * time.Second, 75 * time.Second, 120 * time.Second
+	const returnTime, upgradeTime, end = 11 * time.Second, 100 * time.Second, 145 * time.Second
 	scenario := newSlowLinkScenario(10, end)
-	link := &SlowLink{Delay: 10 * time.Millisecond, MbitPerSecond: 1.65}
+	link := &SlowLink{Delay: 10 * time.Millisecond, MbitPerSecond: 1.5}
 	scenario.Nodes[0].SlowLink, scenario.SubmitInterval, scenario.Parameters.EraRounds = link, 0, 128
 	scenario.Faults = []Fault{{Kind: FaultWipeDisk, Nodes: []int{0}, Start: time.Second, Duration: returnTime}}
 	for index, start := range map[int]time.Duration{8: 5 * time.Second, 9: upgradeTime - 10*time.Second} {
@@ -134,5 +134,35 @@ func TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence(t *t
 	state := runChecked(t, scenario).Nodes[0].Status.State
 	if state != replica.StateVoting || servingTime > upgradeTime-15*time.Second {
 		t.Errorf("validator 0 served from %s on and is %s on the faster link, expected voting", servingTime, state)
+	}
+}
+
+// As over a long round trip in a large network, no response is complete. Only the first one arrives.
+func TestRestartedValidatorContinuesFromAPageWithHeldProposals(t *testing.T) {
+	t.Parallel()
+	scenario := newSlowLinkScenario(8, 6500*time.Millisecond)
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{0}, Start: time.Second, Duration: time.Second}}
+	responseCount := 0
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, receiver *node, encoded []byte) bool {
+			if receiver.id != 0 || r.now < 2*time.Second || encoded[0] != wire.KindUnitResponse {
+				return false
+			}
+			if r.now > 3*time.Second && responseCount == 0 {
+				responseCount++
+				era, message, err := wire.Decode(r.network, encoded)
+				if err != nil {
+					t.Fatal(err)
+				}
+				message.(*wire.UnitResponse).IsComplete = false
+				r.runAt(5*time.Second, func() { r.sendMessage(sender, receiver, wire.Encode(era, message)) })
+			}
+			return true
+		}
+	}
+	result := runChecked(t, scenario)
+	height, expectedHeight := result.Nodes[0].Status.FinalizedHeight, result.Nodes[1].Status.FinalizedHeight
+	if height+2 < expectedHeight || responseCount != 1 {
+		t.Errorf("validator 0 is at height %d of %d after %d responses", height, expectedHeight, responseCount)
 	}
 }
