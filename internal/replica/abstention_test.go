@@ -125,3 +125,18 @@ func TestRebuildNeedsAResponseAndEveryReportedUnit(t *testing.T) {
 		t.Errorf("first era is %d after an incomplete rebuild, expected %d", firstEra, fixtureEra+2)
 	}
 }
+
+// A peer discards the notice if a last unit of the previous process reaches it afterwards.
+func TestStalledValidatorRepeatsItsAbstentionNotice(t *testing.T) {
+	config, host := newConfig(t, blockstoretest.NewChain(t, 4, 20, 1), 20)
+	starting := openReplica(t, config)
+	for peer := range transport.PeerID(3) {
+		deliverMessage(t, starting, peer+1, 2, &wire.StartupAnswer{Nonce: starting.nonce, VoteHeight: 21})
+	}
+	clear(host.sent)
+	_, err := starting.Advance(2 * startupQueryInterval)
+	testutil.RequireNoError(t, err)
+	if !starting.isAbstaining() || host.sent[wire.KindStartupQuery] == nil {
+		t.Errorf("isAbstaining is %t in state %s, expected a repeated query", starting.isAbstaining(), starting.state)
+	}
+}

@@ -205,13 +205,16 @@ func (r *Replica) repeatQueries() {
 	if !r.hasReached(r.queryAt) {
 		return
 	}
-	mustRepeat := !r.isStarted()
+	mustRepeat := !r.isStarted() || r.isAbstaining()
+	// A late unit of the previous process ends the notice at a peer, which then misreports a stall.
+	repeatsNotice := r.isAbstaining() && r.state != StateObserving && !r.catchUp.IsActive()
 	for index, response := range r.responses {
 		peer := chain.ValidatorIndex(index)
 		mustRepeat = mustRepeat || r.isResponseMissing(peer)
-		if r.isResponseMissing(peer) && r.isConnected(peer) {
+		if (r.isResponseMissing(peer) || (repeatsNotice && peer != r.self)) && r.isConnected(peer) {
 			r.queryPeer(peer)
-		} else if response != nil && !r.isStarted() {
+		}
+		if response != nil && !r.isStarted() {
 			r.notePeerEra(peer, response.era)
 		}
 	}
