@@ -67,8 +67,8 @@ type Network struct {
 // It does not increase with t. Index 0 equals index 1.
 type FinalHeights [MaxThreshold + 1]Height
 
-// Raise records that height is final at threshold, and so at every lower threshold.
-func (f *FinalHeights) Raise(height Height, threshold Percent) {
+// RaiseHeight records that height is final at threshold, and so at every lower threshold.
+func (f *FinalHeights) RaiseHeight(height Height, threshold Percent) {
 	for percent := range min(threshold, MaxThreshold) + 1 {
 		f[percent] = max(f[percent], height)
 	}

@@ -112,9 +112,9 @@ func TestInvalidValidatorSetsAndParametersNameTheCause(t *testing.T) {
 
 func TestFinalHeightsOnlyGrowAndCoverAncestors(t *testing.T) {
 	var heights chain.FinalHeights
-	heights.Raise(5, 100)
-	heights.Raise(9, 33)
-	heights.Raise(7, 20)
+	heights.RaiseHeight(5, 100)
+	heights.RaiseHeight(9, 33)
+	heights.RaiseHeight(7, 20)
 	for height, expected := range map[chain.Height]chain.Percent{1: 66, 5: 66, 6: 33, 7: 33, 9: 33, 10: 0} {
 		if threshold := heights.GetThreshold(height); threshold != expected {
 			t.Errorf("height %d has threshold %d, expected %d", height, threshold, expected)

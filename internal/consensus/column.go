@@ -36,7 +36,7 @@ type columnState struct {
 	hasNewProposal bool
 }
 
-// resolvedColumn is the message in which a deferred column goes through Verify and Handle.
+// resolvedColumn is the message in which a deferred column goes through Verify and HandleMessage.
 type resolvedColumn struct{ wire.Proposal }
 
 // screenColumn reports whether column has units to handle now, and adds their signature checks.
@@ -69,7 +69,7 @@ func (c *Core) deferColumn(peer chain.ValidatorIndex, column *dag.Column) {
 }
 
 // ScreenDeferred returns the columns of earlier bundles whose proposals have been accepted since.
-// The caller treats them as results of Screen, and calls it again after Handle until it returns none.
+// The caller treats them as results of ScreenMessage, and calls it again after HandleMessage until it returns none.
 func (c *Core) ScreenDeferred() (resolved []Screened) {
 	if !c.hasNewProposal {
 		return nil

@@ -43,12 +43,12 @@ func (f *columnFixture) getLastColumn(round int) *dag.Column {
 
 func (f *columnFixture) deliverBundles(rounds ...int) (penalties []Penalty) {
 	for _, round := range rounds {
-		first, err := f.core.Screen(f.bundles[round].GetUnit().Header.Creator, f.bundles[round])
+		first, err := f.core.ScreenMessage(f.bundles[round].GetUnit().Header.Creator, f.bundles[round])
 		testutil.RequireNoError(f, err)
 		for screened := []Screened{first}; len(screened) != 0; screened = f.core.ScreenDeferred() {
 			verified, rejected := Verify(sigverify.New(), screened)
 			for _, message := range verified {
-				f.core.Handle(f.core.now, message)
+				f.core.HandleMessage(f.core.now, message)
 			}
 			penalties = append(penalties, rejected...)
 		}

@@ -2,8 +2,8 @@
 // era. It has no goroutines, clock, sockets or disk, and treats payloads as opaque.
 //
 // The caller repeats five steps:
-//  1. Screen each message, which drops duplicates, and check the rest with Verify.
-//  2. Pass each Verified message to Handle.
+//  1. Pass each message to ScreenMessage, which drops duplicates, and check the rest with Verify.
+//  2. Pass each Verified message to HandleMessage.
 //  3. Call Advance, which signs whatever is due and returns an Output.
 //  4. Append Output.Records to the log, sync it if Output.MustSync is set, and
 //     only then send and report.
@@ -68,7 +68,7 @@ type Request struct {
 	Kind wire.Kind
 }
 
-// Forward asks the caller to send its pending entries to Leaders, except those in the blocks up to
+// Forward tells the caller to send its pending entries to Leaders, except those in the blocks up to
 // Head, which may be nil. If it sends any, it calls HandleForwarded.
 type Forward struct {
 	Round   chain.Round
@@ -97,8 +97,8 @@ type Output struct {
 	// Proposals are to be broadcast to every validator.
 	Proposals []*wire.Proposal
 	Penalties []Penalty
-	// Exposed lists validators that were just seen to equivocate.
-	Exposed []chain.ValidatorIndex
+	// NewEquivocators lists validators that were just seen to equivocate.
+	NewEquivocators []chain.ValidatorIndex
 	// UnknownOwnHeader is a received header with the validator's key that the DAG lacked, or nil.
 	// The core has stopped signing.
 	UnknownOwnHeader *chain.Header
@@ -156,7 +156,7 @@ func New(config Config) *Core {
 	core.attestationTallies = map[chain.Hash]*attestationTally{}
 	core.commits = map[*dag.Block]chain.Commit{}
 	core.certifiedHeight = graph.Genesis.Height
-	core.suspects = make([]*suspect, count)
+	core.unrecorded = make([]*unrecordedEvidence, count)
 	core.initializePeers()
 	for _, evidence := range config.Evidence {
 		// The units that an equivocator has signed in this era must be accepted first.

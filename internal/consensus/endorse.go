@@ -131,7 +131,7 @@ func (c *Core) advanceCollections() {
 	if active := c.windowCollection; active != nil {
 		c.setRequested(active, c.isWindowAwaited && c.mayNeedWindows() && active.GetQuorum() == nil)
 	}
-	c.endorseDeferred(len(c.output.Exposed) != 0)
+	c.endorseDeferred(len(c.output.NewEquivocators) != 0)
 	due, deadline := c.config.Peers.endorsements.TakeDueRequests(c.now, nil)
 	c.output.Deadline = min(c.output.Deadline, deadline)
 	for _, request := range due {

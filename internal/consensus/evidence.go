@@ -12,11 +12,11 @@ import (
 const (
 	// maxUnrecordedRounds limits the wait for a bundle that carries the evidence against a new equivocator.
 	maxUnrecordedRounds = 3
-	// maxSuspectsPerMessage limits the evidence that one confirmation offers to a leader.
-	maxSuspectsPerMessage = 2
+	// maxUnrecordedPerMessage limits the evidence that one confirmation offers to a leader.
+	maxUnrecordedPerMessage = 2
 )
 
-// suspect is a verified pair of conflicting headers that is not recorded yet.
+// unrecordedEvidence is a verified pair of conflicting headers that is not recorded yet.
 //
 // Recording evidence closes the equivocator's first chain. If each node did so
 // at its own time, the bundle in flight would cite a unit that some of them can
@@ -25,14 +25,14 @@ const (
 // record it at the same point of that leader's bundle. To the protocol this is
 // evidence that arrived a few rounds later. For the same reason, a node that
 // is fetching the era's units records it where the responses have it.
-type suspect struct {
+type unrecordedEvidence struct {
 	evidence *chain.Evidence
 	round    chain.Round
 }
 
 type evidenceState struct {
-	suspects    []*suspect
-	suspectList []chain.ValidatorIndex
+	unrecorded             []*unrecordedEvidence
+	unrecordedEquivocators []chain.ValidatorIndex
 	// accusedList lists the validators against which evidence is requested.
 	accusedList []chain.ValidatorIndex
 	// unblocked holds the pending units whose dependency has just arrived.
@@ -41,7 +41,7 @@ type evidenceState struct {
 
 // isKnownEquivocator reports whether validator is banned or known to have equivocated.
 func (c *Core) isKnownEquivocator(validator chain.ValidatorIndex) bool {
-	return c.graph.IsFaulty(validator) || c.suspects[validator] != nil
+	return c.graph.IsFaulty(validator) || c.unrecorded[validator] != nil
 }
 
 // detectEquivocation compares header with the accepted and pending headers at its position.
@@ -63,28 +63,30 @@ func (c *Core) detectEquivocation(header *chain.Header, origin source) {
 
 func (c *Core) addUnrecordedEvidence(evidence *chain.Evidence) {
 	validator := evidence.GetValidator()
-	if c.suspects[validator] != nil || c.forks.GetEquivocator(validator) != nil {
+	if c.unrecorded[validator] != nil || c.forks.GetEquivocator(validator) != nil {
 		return
 	}
-	c.suspects[validator] = &suspect{evidence, c.round}
-	c.suspectList = append(c.suspectList, validator)
-	c.output.Exposed = append(c.output.Exposed, validator)
+	c.unrecorded[validator] = &unrecordedEvidence{evidence, c.round}
+	c.unrecordedEquivocators = append(c.unrecordedEquivocators, validator)
+	c.output.NewEquivocators = append(c.output.NewEquivocators, validator)
 	c.pending.RemoveMatching(func(pending *admission.Pending) bool { return pending.Peer == validator && !pending.IsBundled })
 }
 
 // recordEvidenceAgainst records the evidence against validator and reports whether any was unrecorded.
 func (c *Core) recordEvidenceAgainst(validator chain.ValidatorIndex) bool {
-	suspect := c.suspects[validator]
-	if suspect == nil {
+	unrecorded := c.unrecorded[validator]
+	if unrecorded == nil {
 		return false
 	}
-	c.suspects[validator] = nil
-	c.suspectList = slices.DeleteFunc(c.suspectList, func(other chain.ValidatorIndex) bool { return other == validator })
-	c.forks.Record(suspect.evidence)
-	c.output.Evidence = append(c.output.Evidence, suspect.evidence)
+	c.unrecorded[validator] = nil
+	c.unrecordedEquivocators = slices.DeleteFunc(c.unrecordedEquivocators,
+		func(other chain.ValidatorIndex) bool { return other == validator })
+	c.forks.Record(unrecorded.evidence)
+	c.output.Evidence = append(c.output.Evidence, unrecorded.evidence)
 	c.unblocked = c.pending.TakeWaiters(c.unblocked, validator, dag.Faulty)
 	if validator == c.config.Self {
-		c.haltCore(fmt.Sprintf("this validator's key signed two units with one sequence in era %d", suspect.evidence.GetEra()))
+		c.haltCore(fmt.Sprintf("this validator's key signed two units with one sequence in era %d",
+			unrecorded.evidence.GetEra()))
 	}
 	return true
 }
@@ -104,8 +106,8 @@ func (c *Core) receiveEarlyEvidence(evidence *chain.Evidence) {
 
 // recordOverdueEvidence records the evidence that has waited for at least roundCount rounds, unless the node is pulling.
 func (c *Core) recordOverdueEvidence(roundCount chain.Round) {
-	for _, validator := range slices.Clone(c.suspectList) {
-		if c.suspects[validator].round+roundCount <= c.round && !c.isPulling() {
+	for _, validator := range slices.Clone(c.unrecordedEquivocators) {
+		if c.unrecorded[validator].round+roundCount <= c.round && !c.isPulling() {
 			c.recordEvidenceAgainst(validator)
 		}
 	}

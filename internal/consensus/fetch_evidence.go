@@ -16,8 +16,8 @@ func (c *Core) findEvidence(validator chain.ValidatorIndex) *chain.Evidence {
 	if equivocator := c.forks.GetEquivocator(validator); equivocator != nil {
 		return equivocator.Evidence
 	}
-	if suspect := c.suspects[validator]; suspect != nil {
-		return suspect.evidence
+	if unrecorded := c.unrecorded[validator]; unrecorded != nil {
+		return unrecorded.evidence
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func expireRound(core *Core) {
 // handleMessage passes message from peer to core as if it had been screened and verified.
 func handleMessage(core *Core, peer chain.ValidatorIndex, message wire.Message) {
 	verified := Verified{inbound{peer: peer, message: message, itemCosts: make([]int32, len(getBatch(message)))}}
-	core.Handle(core.now, verified)
+	core.HandleMessage(core.now, verified)
 }
 
 // buildResponses returns the responses to the queued requests.

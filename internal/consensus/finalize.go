@@ -225,7 +225,7 @@ func (c *Core) RaiseFinalHeights(heights *chain.FinalHeights) {
 		if block := c.detector.GetFinalBlock(threshold); block != last {
 			last = block
 			if reportable := block.FindCommonAncestor(limit); reportable != c.graph.Genesis {
-				heights.Raise(reportable.Height, threshold)
+				heights.RaiseHeight(reportable.Height, threshold)
 			}
 		}
 	}

@@ -48,8 +48,8 @@ func (c *Core) ListEvidence() []*chain.Evidence {
 	for _, validator := range c.forks.ListEquivocators() {
 		records = append(records, c.forks.GetEquivocator(validator).Evidence)
 	}
-	for _, validator := range c.suspectList {
-		records = append(records, c.suspects[validator].evidence)
+	for _, validator := range c.unrecordedEquivocators {
+		records = append(records, c.unrecorded[validator].evidence)
 	}
 	return records
 }

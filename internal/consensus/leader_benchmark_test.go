@@ -99,7 +99,7 @@ func collectBatch(t testing.TB, core *Core, verifier chain.Verifier, messages []
 	var batch []Screened
 	for _, sent := range messages {
 		_, message, decodeErr := wire.Decode(core.config.Network, sent.Message)
-		screened, screenErr := core.Screen(sent.Peer, message)
+		screened, screenErr := core.ScreenMessage(sent.Peer, message)
 		if decodeErr != nil || screenErr != nil {
 			t.Fatal(decodeErr, screenErr)
 		}
@@ -107,7 +107,7 @@ func collectBatch(t testing.TB, core *Core, verifier chain.Verifier, messages []
 	}
 	verified, _ := Verify(verifier, batch)
 	for _, message := range verified {
-		core.Handle(core.now, message)
+		core.HandleMessage(core.now, message)
 	}
 	for _, proposal := range advanceUntilUnblocked(core, core.now).Proposals {
 		core.encodeMessage(proposal)

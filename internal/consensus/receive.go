@@ -139,7 +139,7 @@ func (c *Core) admitCandidate(candidate *dag.Candidate, grant *admission.Grant) 
 	return unit, nil
 }
 
-// recordMissingEvidence reports whether err names missing evidence, and a suspect's evidence was recorded for it.
+// recordMissingEvidence records the evidence that err names as missing, and reports whether the core held it.
 func (c *Core) recordMissingEvidence(err error) bool {
 	missing, isMissing := errors.AsType[*dag.MissingError](err)
 	return isMissing && missing.Entry == dag.Faulty && !c.isPulling() && c.recordEvidenceAgainst(missing.Validator)

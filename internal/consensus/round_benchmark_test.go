@@ -219,11 +219,11 @@ func handleRound(t testing.TB, core *Core, verifier chain.Verifier, leader chain
 	endStep := func() { durations[step], begin, step = time.Since(begin), time.Now(), step+1 }
 	_, message, decodeErr := wire.Decode(core.config.Network, encoded)
 	endStep()
-	screened, screenErr := core.Screen(leader, message)
+	screened, screenErr := core.ScreenMessage(leader, message)
 	endStep()
 	verified, _ := Verify(verifier, []Screened{screened})
 	endStep()
-	core.Handle(now, verified[0])
+	core.HandleMessage(now, verified[0])
 	endStep()
 	output := advanceUntilUnblocked(core, now)
 	for _, record := range append(output.Records, advanceUntilUnblocked(core, now).Records...) {

@@ -33,7 +33,7 @@ func (c *Core) listUnsharedUnits() []*dag.Unit {
 	return units[first:]
 }
 
-// encodeUnits returns a message with own units, the evidence that they may depend on, and some against suspects.
+// encodeUnits returns a message with own units, the evidence that they may depend on, and some unrecorded evidence.
 func (c *Core) encodeUnits(units []*dag.Unit) []byte {
 	equivocators := c.listUnsharedEquivocators(c.base)
 	// The random samples of all senders cover the records, and a collector fetches any that it still lacks.
@@ -42,9 +42,9 @@ func (c *Core) encodeUnits(units []*dag.Unit) []byte {
 		equivocators = slices.Delete(equivocators, index, index+1)
 	}
 	batch := c.buildBatch(units, equivocators, c.forks.GetGrant)
-	for offset := range min(len(c.suspectList), maxSuspectsPerMessage) {
-		validator := c.suspectList[(int(c.config.Self)+offset)%len(c.suspectList)]
-		batch = append(batch, wire.Item{Evidence: c.suspects[validator].evidence})
+	for offset := range min(len(c.unrecordedEquivocators), maxUnrecordedPerMessage) {
+		validator := c.unrecordedEquivocators[(int(c.config.Self)+offset)%len(c.unrecordedEquivocators)]
+		batch = append(batch, wire.Item{Evidence: c.unrecorded[validator].evidence})
 	}
 	return c.encodeMessage(&wire.Units{Batch: batch})
 }

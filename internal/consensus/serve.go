@@ -115,7 +115,7 @@ func (c *Core) buildUnitResponse(
 	getGrant := c.selectGrants(request)
 	units, isComplete := c.listMissingUnits(request, maxPageUnits)
 	// A validator that joins the era gets one page per round trip, which must outrun the rounds.
-	// The excess over maxBytes is a debt in its token bucket, so its rate does not change.
+	// The excess over maxBytes is a deficit in its token bucket, so its rate does not change.
 	if maxBytes >= minJoinTokenBytes && !response.IsOwnUnits && len(units) != 0 &&
 		(!isComplete || units[0].Body.Round+minJoinRounds < c.highestRound) {
 		maxBytes = maxPageBytes

@@ -103,7 +103,8 @@ func (c *Core) deriveOwnPanorama(round chain.Round, proposal *dag.Unit) *dag.Pan
 func (c *Core) signWitness(round chain.Round) *dag.Unit {
 	panorama := c.buildLatestPanorama(round, chain.PhaseWitness)
 	if !c.graph.AllowsRound(panorama, round) {
-		if round = panorama.MaxRound; c.graph.AllowsRound(panorama, round+1) {
+		round = panorama.MaxRound
+		if c.graph.AllowsRound(panorama, round+1) {
 			round++
 		}
 	}
@@ -183,7 +184,8 @@ func (c *Core) draftUnit(round chain.Round, phase chain.Phase, panorama *dag.Pan
 		return nil, false
 	}
 	if !c.graph.IsBackedByCitations(panorama, c.config.Self) {
-		if draft.Window = c.getWindowCertificate(previous); draft.Window == nil {
+		draft.Window = c.getWindowCertificate(previous)
+		if draft.Window == nil {
 			return nil, false
 		}
 	}

@@ -118,7 +118,7 @@ func (c *Core) advanceTipCollections() {
 	for _, active := range c.tipCollections {
 		c.setRequested(active, true)
 	}
-	if len(c.output.Exposed)+len(c.output.Evidence) != 0 {
+	if len(c.output.NewEquivocators)+len(c.output.Evidence) != 0 {
 		c.resumeUnitRequests()
 	}
 }

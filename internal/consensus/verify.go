@@ -36,10 +36,10 @@ type Screened struct {
 // Verified is a message whose signatures were checked. Only Verify creates one.
 type Verified struct{ inbound }
 
-// Screen removes from message what the core already holds or would not use, and charges the work on the
+// ScreenMessage removes from message what the core already holds or would not use, and charges the work on the
 // rest to peer. Any error but ErrOverBudget means that the peer broke the protocol. The message of the
 // result is nil, and Verify drops it, if nothing is left to handle.
-func (c *Core) Screen(peer chain.ValidatorIndex, message wire.Message) (Screened, error) {
+func (c *Core) ScreenMessage(peer chain.ValidatorIndex, message wire.Message) (Screened, error) {
 	screened := Screened{inbound: inbound{peer: peer, message: message}}
 	peers, exemptCost, isAwaited := c.config.Peers, 0, false
 	switch message := message.(type) {
@@ -221,8 +221,8 @@ func (c *Core) screenEvidence(screened *Screened, evidence *chain.Evidence) bool
 	if c.forks.GetEquivocator(validator) != nil {
 		return false
 	}
-	if suspect := c.suspects[validator]; suspect != nil {
-		*evidence = *suspect.evidence
+	if unrecorded := c.unrecorded[validator]; unrecorded != nil {
+		*evidence = *unrecorded.evidence
 	} else {
 		screened.checks = evidence.AppendSignatureChecks(screened.checks, c.validators)
 	}
@@ -249,8 +249,8 @@ func Verify(verifier chain.Verifier, messages []Screened) (verified []Verified, 
 	return verified, penalties
 }
 
-// Handle processes one message. Its effects appear in the next Output.
-func (c *Core) Handle(now time.Duration, verified Verified) {
+// HandleMessage processes one message. Its effects appear in the next Output.
+func (c *Core) HandleMessage(now time.Duration, verified Verified) {
 	c.now = now
 	peer := verified.peer
 	var err error

@@ -47,7 +47,7 @@ func (c *Core) ScreenEnvelope(now time.Duration, peer chain.ValidatorIndex, kind
 	return true
 }
 
-// DropMessage charges peer for the decoding of a message for which Screen has returned ErrOverBudget. It reduces a
+// DropMessage charges peer for the decoding of a message for which ScreenMessage has returned ErrOverBudget. It reduces a
 // bundle to its last unit, whose dependencies the node can then fetch, and reports whether that is left to screen.
 func (c *Core) DropMessage(peer chain.ValidatorIndex, message wire.Message) (hasRemainder bool) {
 	c.config.Counters.MessagesOverBudget++

@@ -91,4 +91,4 @@ func (offlineTransport) PauseReading(transport.PeerID, time.Duration)  {}
 func (offlineTransport) GetUnsentBytes(transport.PeerID) int           { return 0 }
 func (offlineTransport) IsConnected(transport.PeerID) bool             { return false }
 func (offlineTransport) Penalize(transport.PeerID, error)              {}
-func (offlineTransport) Block(transport.PeerID)                        {}
+func (offlineTransport) BanPeer(transport.PeerID)                      {}

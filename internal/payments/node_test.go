@@ -97,7 +97,7 @@ func (n *testNode) appendOwnBlock() *ledger.Payload {
 // reportFinal reports every executed block as final at threshold.
 func (n *testNode) reportFinal(threshold chain.Percent) {
 	var heights chain.FinalHeights
-	heights.Raise(n.store.GetLastCommit().Height, threshold)
+	heights.RaiseHeight(n.store.GetLastCommit().Height, threshold)
 	n.OnFinality(&heights)
 }
 

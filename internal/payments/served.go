@@ -23,7 +23,7 @@ func (s *Service) getServedHeights() *chain.FinalHeights {
 		}
 	}
 	if latest := s.store.GetLatestCertificate(); latest != nil {
-		heights.Raise(latest.Commit.Height, latest.GetThreshold(s.config.Network.Validators))
+		heights.RaiseHeight(latest.Commit.Height, latest.GetThreshold(s.config.Network.Validators))
 	}
 	return heights
 }

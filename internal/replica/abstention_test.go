@@ -32,7 +32,7 @@ func newStartupFixture(t *testing.T, hasLog bool) startupFixture {
 
 func (f startupFixture) deliverResponses(header *chain.Header, peers ...transport.PeerID) {
 	for _, peer := range peers {
-		encoded := wire.Encode(fixtureEra, &wire.StartupAnswer{Nonce: f.nonce, Header: header})
+		encoded := wire.Encode(fixtureEra, &wire.StartupResponse{Nonce: f.nonce, Header: header})
 		testutil.RequireNoError(f.t, f.HandleMessage(f.now, peer, encoded))
 		f.advanceTime(0)
 	}
@@ -131,7 +131,7 @@ func TestStalledValidatorRepeatsItsAbstentionNotice(t *testing.T) {
 	config, host := newConfig(t, blockstoretest.NewChain(t, 4, 20, 1), 20)
 	starting := openReplica(t, config)
 	for peer := range transport.PeerID(3) {
-		deliverMessage(t, starting, peer+1, 2, &wire.StartupAnswer{Nonce: starting.nonce, VoteHeight: 21})
+		deliverMessage(t, starting, peer+1, 2, &wire.StartupResponse{Nonce: starting.nonce, VoteHeight: 21})
 	}
 	clear(host.sent)
 	_, err := starting.Advance(2 * startupQueryInterval)

@@ -31,7 +31,7 @@ func newRelayFixture(t *testing.T) *relayFixture {
 	createLog(t, config, signingState{})
 	relay := openReplica(t, config)
 	for peer := transport.PeerID(1); !relay.isRunning; peer++ {
-		deliverMessage(t, relay, peer, 0, &wire.StartupAnswer{Nonce: relay.nonce})
+		deliverMessage(t, relay, peer, 0, &wire.StartupResponse{Nonce: relay.nonce})
 	}
 	leaders := schedule.New(config.Network, config.Network.GetEraStart(nil))
 	return &relayFixture{t, relay, leaders.GetLeaders(1)[0], leaders}

@@ -34,7 +34,7 @@ func TestNoComponentRunsDuringTheJobOfADeferredCheckpoint(t *testing.T) {
 	createLog(t, config, signingState{})
 	f := startupFixture{openReplica(t, config), t}
 	for peer := transport.PeerID(1); !f.isRunning; peer++ {
-		deliverMessage(t, f.Replica, peer, 0, &wire.StartupAnswer{Nonce: f.nonce})
+		deliverMessage(t, f.Replica, peer, 0, &wire.StartupResponse{Nonce: f.nonce})
 	}
 	// The validator follows the stream, which brings the same checkpoint in the response to a poll.
 	f.setPaused(true)

@@ -100,7 +100,8 @@ func (r *Replica) readEraRecord(reader *codec.Reader) error {
 	if chainID != network.ChainID || publicKey != r.config.PublicKey {
 		return fmt.Errorf("signing state belongs to key %s on chain %s, expected key %s on chain %s", publicKey, chainID, r.config.PublicKey, network.ChainID)
 	}
-	if r.firstEra = chain.Era(reader.ReadUint64()); reader.ReadBool() {
+	r.firstEra = chain.Era(reader.ReadUint64())
+	if reader.ReadBool() {
 		r.checkpoint = chain.ReadCheckpoint(reader, network)
 	}
 	for _, header := range chain.ReadHeaders(reader, network) {
@@ -148,7 +149,7 @@ func (r *Replica) replayRecord(record []byte) error {
 	case kind == recordHeights:
 		for reader.Len() != 0 && reader.Err() == nil {
 			threshold := chain.Percent(reader.ReadUint8())
-			r.finalHeights.Raise(chain.Height(reader.ReadUvarint(1<<64-1)), threshold)
+			r.finalHeights.RaiseHeight(chain.Height(reader.ReadUvarint(1<<64-1)), threshold)
 		}
 	case kind == recordEvidence:
 		r.evidence = append(r.evidence, chain.ReadEvidence(reader, r.config.Network))

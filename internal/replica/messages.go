@@ -86,9 +86,9 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 	switch message := message.(type) {
 	case nil:
 	case *wire.StartupQuery:
-		r.answerStartupQuery(peer, message)
-	case *wire.StartupAnswer:
-		r.handleStartupAnswer(peer, era, message)
+		r.handleStartupQuery(peer, message)
+	case *wire.StartupResponse:
+		r.handleStartupResponse(peer, era, message)
 	case *wire.CheckpointRequest:
 		r.serveCheckpoint(peer, era)
 	case *wire.Checkpoint:
@@ -168,7 +168,7 @@ func (r *Replica) handleInbox() {
 func (r *Replica) handleBatch(screened []consensus.Screened) {
 	begin := r.beginStage()
 	r.inbox = slices.DeleteFunc(r.inbox, func(inbound inboundMessage) bool {
-		message, err := r.core.Screen(inbound.peer, inbound.message)
+		message, err := r.core.ScreenMessage(inbound.peer, inbound.message)
 		switch {
 		case errors.Is(err, consensus.ErrOverBudget):
 			return false
@@ -186,7 +186,7 @@ func (r *Replica) handleBatch(screened []consensus.Screened) {
 	}
 	begin = r.beginStage()
 	for _, message := range verified {
-		r.core.Handle(r.now, message)
+		r.core.HandleMessage(r.now, message)
 	}
 	r.endStage(StageConsensus, begin)
 }

@@ -35,7 +35,7 @@ func TestSyncDoesNotRepeatAPayloadRequest(t *testing.T) {
 	}
 	delete(host.sent, wire.KindPayloadRequest)
 	syncCount := f.counters.LogSyncs
-	f.finalHeights.Raise(1, 1)
+	f.finalHeights.RaiseHeight(1, 1)
 	f.advanceTime(0)
 	f.advanceTime(0)
 	if isRepeated := host.sent[wire.KindPayloadRequest] != nil; isRepeated || f.counters.LogSyncs == syncCount {

@@ -110,7 +110,7 @@ type Replica struct {
 	aggregationState
 }
 
-// Open recovers a replica from its log. It signs nothing before a quorum has answered its start-up query.
+// Open recovers a replica from its log. It signs nothing before a quorum has responded to its start-up query.
 func Open(config Config, now time.Duration) (*Replica, error) {
 	if config.Threshold < 1 || config.Threshold > chain.MaxThreshold {
 		return nil, fmt.Errorf("threshold is %d, expected 1 to %d", config.Threshold, chain.MaxThreshold)
@@ -297,7 +297,7 @@ func (r *Replica) sendOutput(output *consensus.Output) {
 	for _, penalty := range output.Penalties {
 		r.penalizePeer(transport.PeerID(penalty.Peer), penalty.Cause)
 	}
-	for _, validator := range output.Exposed {
+	for _, validator := range output.NewEquivocators {
 		r.blockValidator(validator)
 	}
 	for _, evidence := range output.Evidence {
@@ -336,7 +336,7 @@ func (r *Replica) penalizePeer(peer transport.PeerID, cause error) {
 
 func (r *Replica) blockValidator(validator chain.ValidatorIndex) {
 	if !r.isValidator || validator != r.self {
-		r.config.Transport.Block(transport.PeerID(validator))
+		r.config.Transport.BanPeer(transport.PeerID(validator))
 	}
 }
 

@@ -35,7 +35,7 @@ func (r *Replica) getDurableHeight(threshold chain.Percent) chain.Height {
 // raiseCertified records that a durable block is final by a certificate, unless known equivocation reaches its threshold.
 func (r *Replica) raiseCertified(certificate *chain.Certificate) {
 	if threshold := certificate.GetThreshold(r.validators); threshold > r.getFaultyPercent() {
-		r.finalHeights.Raise(certificate.Commit.Height, threshold)
+		r.finalHeights.RaiseHeight(certificate.Commit.Height, threshold)
 	}
 }
 
@@ -79,7 +79,8 @@ func (r *Replica) reportChanges() {
 		listener.OnCertificate(certificate)
 	}
 	r.newCertificates = nil
-	if r.reason = reason; state != r.state {
+	r.reason = reason
+	if state != r.state {
 		r.state = state
 		r.config.Logger.Info("changed state", "state", state, "reason", reason)
 		listener.OnState(state)

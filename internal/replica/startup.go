@@ -58,7 +58,7 @@ type startupState struct {
 }
 
 type startupResponse struct {
-	*wire.StartupAnswer
+	*wire.StartupResponse
 	era chain.Era
 }
 
@@ -114,22 +114,22 @@ func (r *Replica) findHighestReceivedHeader(validator chain.ValidatorIndex) *cha
 	return cmp.Or(r.core.FindHighestHeader(validator), r.highestHeaders[validator])
 }
 
-// answerStartupQuery responds at once, also during this node's own start-up. After a loss of its
+// handleStartupQuery responds at once, also during this node's own start-up. After a loss of its
 // signing state, the node first regains the era that it had, which its response must not understate.
-func (r *Replica) answerStartupQuery(peer chain.ValidatorIndex, query *wire.StartupQuery) {
+func (r *Replica) handleStartupQuery(peer chain.ValidatorIndex, query *wire.StartupQuery) {
 	r.recordNotice(peer, query.IsAbstaining)
 	if r.lacksSigningState() || getEraAfter(r.getDurableCheckpoint())+abstentionEras < r.firstEra {
 		return
 	}
 	r.serveRequest(peer, func() wire.Message {
-		return &wire.StartupAnswer{
+		return &wire.StartupResponse{
 			Nonce: query.Nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold],
 			VoteHeight: r.core.FindHighestVote(), Header: r.findHighestReceivedHeader(peer),
 		}
 	})
 }
 
-func (r *Replica) handleStartupAnswer(peer chain.ValidatorIndex, era chain.Era, response *wire.StartupAnswer) {
+func (r *Replica) handleStartupResponse(peer chain.ValidatorIndex, era chain.Era, response *wire.StartupResponse) {
 	if response.Nonce != r.nonce || r.responses[peer] != nil {
 		return
 	}

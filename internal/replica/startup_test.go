@@ -34,7 +34,7 @@ func (*testHost) PauseReading(transport.PeerID, time.Duration) {}
 func (*testHost) GetUnsentBytes(transport.PeerID) int          { return 0 }
 
 func (*testHost) IsConnected(transport.PeerID) bool { return true }
-func (*testHost) Block(transport.PeerID)            {}
+func (*testHost) BanPeer(transport.PeerID)          {}
 func (*testHost) OnFinality(*chain.FinalHeights)    {}
 func (*testHost) OnCertificate(*chain.Certificate)  {}
 func (*testHost) OnSummitProof(*chain.SummitProof)  {}
@@ -77,7 +77,7 @@ func TestValidatorWithAWipedStoreRespondsWithTheEraOfItsLog(t *testing.T) {
 	responder := openReplica(t, config)
 	deliverMessage(t, responder, 1, 0, &wire.StartupQuery{Nonce: 7})
 	deliverMessage(t, responder, 1, 0, &wire.CheckpointRequest{})
-	if era, _, err := wire.Decode(blocks.Network, host.sent[wire.KindStartupAnswer]); era != 5 || err != nil {
+	if era, _, err := wire.Decode(blocks.Network, host.sent[wire.KindStartupResponse]); era != 5 || err != nil {
 		t.Errorf("response has era %d with error %v, expected 5", era, err)
 	}
 	if _, proof, err := wire.Decode(blocks.Network, host.sent[wire.KindCheckpoint]); err != nil || proof.(*wire.Checkpoint).Checkpoint.Block.Era != 4 {
@@ -92,15 +92,15 @@ func TestStartupCountsOnlyFreshProvenAndAuthenticResponses(t *testing.T) {
 	starting := openReplica(t, config)
 	forged := testkit.NewCertificate(blocks.Network, 9, chain.Commit{}, 1).Headers[0]
 	forged.Signature[20]++
-	deliverMessage(t, starting, 1, 2, &wire.StartupAnswer{Nonce: starting.nonce})
-	deliverMessage(t, starting, 1, 2, &wire.StartupAnswer{Nonce: starting.nonce})
-	deliverMessage(t, starting, 2, 2, &wire.StartupAnswer{Nonce: starting.nonce + 1})
-	deliverMessage(t, starting, 2, 2, &wire.StartupAnswer{Nonce: starting.nonce, Header: forged})
-	deliverMessage(t, starting, 3, 9, &wire.StartupAnswer{Nonce: starting.nonce})
+	deliverMessage(t, starting, 1, 2, &wire.StartupResponse{Nonce: starting.nonce})
+	deliverMessage(t, starting, 1, 2, &wire.StartupResponse{Nonce: starting.nonce})
+	deliverMessage(t, starting, 2, 2, &wire.StartupResponse{Nonce: starting.nonce + 1})
+	deliverMessage(t, starting, 2, 2, &wire.StartupResponse{Nonce: starting.nonce, Header: forged})
+	deliverMessage(t, starting, 3, 9, &wire.StartupResponse{Nonce: starting.nonce})
 	if starting.isStarted() || host.sent[wire.KindUnits] != nil || host.penaltyCount != 1 {
 		t.Fatalf("started is %t with %d penalties, expected no start and one penalty", starting.isStarted(), host.penaltyCount)
 	}
-	deliverMessage(t, starting, 2, 2, &wire.StartupAnswer{Nonce: starting.nonce})
+	deliverMessage(t, starting, 2, 2, &wire.StartupResponse{Nonce: starting.nonce})
 	if !starting.isStarted() || starting.firstEra != 0 {
 		t.Fatalf("started is %t with first era %d, expected a normal start", starting.isStarted(), starting.firstEra)
 	}
@@ -130,9 +130,9 @@ func TestLostOrRolledBackSigningStateDurablySitsOutTwoEras(t *testing.T) {
 			config, host := newConfig(t, blocks, 20)
 			testCase.prepare(config)
 			starting := openReplica(t, config)
-			deliverMessage(t, starting, 1, 2, &wire.StartupAnswer{Nonce: starting.nonce, Header: testCase.header})
-			deliverMessage(t, starting, 2, 2, &wire.StartupAnswer{Nonce: starting.nonce})
-			deliverMessage(t, starting, 3, 2, &wire.StartupAnswer{Nonce: starting.nonce})
+			deliverMessage(t, starting, 1, 2, &wire.StartupResponse{Nonce: starting.nonce, Header: testCase.header})
+			deliverMessage(t, starting, 2, 2, &wire.StartupResponse{Nonce: starting.nonce})
+			deliverMessage(t, starting, 3, 2, &wire.StartupResponse{Nonce: starting.nonce})
 			for now := time.Second; now < time.Minute; now += time.Second {
 				_, err := starting.Advance(now)
 				testutil.RequireNoError(t, err)
@@ -165,7 +165,7 @@ func FuzzReplayLog(f *testing.F) {
 	createLog(f, config, signingState{})
 	signing := openReplica(f, config)
 	for peer := range transport.PeerID(3) {
-		deliverMessage(f, signing, peer+1, 0, &wire.StartupAnswer{Nonce: signing.nonce})
+		deliverMessage(f, signing, peer+1, 0, &wire.StartupResponse{Nonce: signing.nonce})
 	}
 	_, err := signing.Advance(time.Minute)
 	testutil.RequireNoError(f, err)
@@ -198,7 +198,7 @@ func TestStartupHeightIsTheHighestClaimOfTheLowestQuorum(t *testing.T) {
 	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(20)})
 	starting := openReplica(t, config)
 	for index, height := range []chain.Height{1 << 60, 0, 25, 1 << 60, 0, 0} {
-		deliverMessage(t, starting, transport.PeerID(index+1), 2, &wire.StartupAnswer{Nonce: starting.nonce, FinalHeight: height})
+		deliverMessage(t, starting, transport.PeerID(index+1), 2, &wire.StartupResponse{Nonce: starting.nonce, FinalHeight: height})
 	}
 	if starting.startupHeight != 25 {
 		t.Errorf("startupHeight is %d, expected 25", starting.startupHeight)

@@ -50,7 +50,7 @@ func TestThresholdsGrowWithRounds(t *testing.T) {
 		}
 		var heights chain.FinalHeights
 		for threshold := chain.Percent(1); threshold <= chain.MaxThreshold; threshold++ {
-			heights.Raise(detector.GetFinalBlock(threshold).Height, threshold)
+			heights.RaiseHeight(detector.GetFinalBlock(threshold).Height, threshold)
 		}
 		for age, expected := range testCase.expected {
 			if actual := heights.GetThreshold(11 - chain.Height(age)); actual != expected {

@@ -29,7 +29,7 @@ const (
 	KindCheckpointRequest
 	KindCheckpoint
 	KindStartupQuery
-	KindStartupAnswer
+	KindStartupResponse
 	KindEvidenceRequest
 	KindEvidenceResponse
 	KindRefusal
@@ -111,8 +111,8 @@ func newMessage(kind Kind) Message {
 		return new(Checkpoint)
 	case KindStartupQuery:
 		return new(StartupQuery)
-	case KindStartupAnswer:
-		return new(StartupAnswer)
+	case KindStartupResponse:
+		return new(StartupResponse)
 	}
 	return nil
 }

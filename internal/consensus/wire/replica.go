@@ -93,8 +93,8 @@ func (m *StartupQuery) readBody(reader *codec.Reader, _ *chain.Network, _ chain.
 	m.Nonce, m.IsAbstaining = reader.ReadUint64(), reader.ReadBool()
 }
 
-// StartupAnswer is the response to a StartupQuery. Header is nil if the sender holds none.
-type StartupAnswer struct {
+// StartupResponse is the response to a StartupQuery. Header is nil if the sender holds none.
+type StartupResponse struct {
 	Nonce uint64
 	// FinalHeight is the sender's unproven claim of its highest block that is final at chain.NetworkThreshold.
 	FinalHeight chain.Height
@@ -103,10 +103,10 @@ type StartupAnswer struct {
 	Header     *chain.Header
 }
 
-// GetKind returns KindStartupAnswer.
-func (*StartupAnswer) GetKind() Kind { return KindStartupAnswer }
+// GetKind returns KindStartupResponse.
+func (*StartupResponse) GetKind() Kind { return KindStartupResponse }
 
-func (m *StartupAnswer) appendBody(buffer []byte) []byte {
+func (m *StartupResponse) appendBody(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, m.Nonce), uint64(m.FinalHeight))
 	buffer = codec.AppendBool(binary.BigEndian.AppendUint64(buffer, uint64(m.VoteHeight)), m.Header != nil)
 	if m.Header != nil {
@@ -115,7 +115,7 @@ func (m *StartupAnswer) appendBody(buffer []byte) []byte {
 	return buffer
 }
 
-func (m *StartupAnswer) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
+func (m *StartupResponse) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
 	m.Nonce = reader.ReadUint64()
 	m.FinalHeight, m.VoteHeight = chain.Height(reader.ReadUint64()), chain.Height(reader.ReadUint64())
 	if reader.ReadBool() {

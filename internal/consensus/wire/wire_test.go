@@ -79,7 +79,7 @@ var samples = map[string]wire.Message{
 	"checkpoint-request": &wire.CheckpointRequest{},
 	"checkpoint":         &wire.Checkpoint{Checkpoint: chaintest.NewCheckpoint()},
 	"startup-query":      &wire.StartupQuery{Nonce: 9, IsAbstaining: true},
-	"startup-response":   &wire.StartupAnswer{Nonce: 9, FinalHeight: 11, VoteHeight: 13, Header: chaintest.NewHeader(1, 1)},
+	"startup-response":   &wire.StartupResponse{Nonce: 9, FinalHeight: 11, VoteHeight: 13, Header: chaintest.NewHeader(1, 1)},
 }
 
 func TestMessagesMatchGoldenVectorsAndRoundTrip(t *testing.T) {

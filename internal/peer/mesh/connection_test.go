@@ -121,7 +121,7 @@ func TestPenaltyEndsAndBlockDoesNot(t *testing.T) {
 	testutil.WaitUntil(t, testTimeout, "the peer learns of its penalty", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalPenalized) })
 	waitUntilConnected(t, meshes...)
 
-	meshes[0].Block(1)
+	meshes[0].BanPeer(1)
 	handshakeCount := meshes[0].GetStats().HandshakeCount
 	testutil.WaitUntil(t, testTimeout, "the peer learns that it is blocked", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalBlocked) })
 	if count := meshes[0].GetStats().HandshakeCount; count != handshakeCount || meshes[0].IsConnected(1) {

@@ -263,8 +263,8 @@ func (m *Mesh) Penalize(id transport.PeerID, cause error) {
 	m.disconnectPeer(target, fmt.Errorf("peer sent invalid data: %w", cause))
 }
 
-// Block disconnects a validator and refuses it until the process ends. It penalizes an observer.
-func (m *Mesh) Block(id transport.PeerID) {
+// BanPeer disconnects a validator and refuses it until the process ends. It penalizes an observer.
+func (m *Mesh) BanPeer(id transport.PeerID) {
 	target := m.findPeer(id)
 	if target == nil || !target.isValidator {
 		m.Penalize(id, errBlocked)

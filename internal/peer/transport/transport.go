@@ -47,8 +47,8 @@ type Transport interface {
 	PauseReading(peer PeerID, duration time.Duration)
 	// Penalize disconnects, with backoff, a peer that sent provably invalid data.
 	Penalize(peer PeerID, cause error)
-	// Block disconnects an equivocator and refuses it from now on.
-	Block(peer PeerID)
+	// BanPeer disconnects an equivocator and refuses it from now on.
+	BanPeer(peer PeerID)
 }
 
 // Process receives one node's messages and timer events. The node's loop and the

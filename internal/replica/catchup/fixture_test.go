@@ -131,7 +131,7 @@ func (f *fixture) PauseReading(transport.PeerID, time.Duration) {}
 func (f *fixture) GetUnsentBytes(transport.PeerID) int          { return 0 }
 func (f *fixture) IsConnected(peer transport.PeerID) bool       { return f.sources[peer] != nil }
 func (f *fixture) Penalize(peer transport.PeerID, _ error)      { f.penalized[peer] = true }
-func (f *fixture) Block(peer transport.PeerID)                  { f.t.Errorf("peer %d was blocked", peer) }
+func (f *fixture) BanPeer(peer transport.PeerID)                { f.t.Errorf("peer %d was blocked", peer) }
 
 // runUntil calls the client only at its deadlines and after messages. It returns the
 // client's fatal error, and fails if isDone is still false after timeout of virtual time.

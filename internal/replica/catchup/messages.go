@@ -19,28 +19,28 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
-// query says what a request asks for. Added to the first request or response kind, it is the message's kind.
+// query says which data a request selects. Added to the first request or response kind, it is the message's kind.
 type query byte
 
 // The values are part of the peer protocol.
 const (
-	// queryRange asks only for the stored range, which every response carries.
+	// queryRange requests only the stored range, which every response carries.
 	queryRange query = iota
-	// queryCommits asks for the commits from height up to a certificate, and for a checkpoint of era argument or later.
+	// queryCommits requests the commits from height up to a certificate, and a checkpoint of era argument or later.
 	queryCommits
-	// queryBlocks asks for up to argument records from height upward.
+	// queryBlocks requests up to argument records from height upward.
 	queryBlocks
-	// queryBackfill asks for up to argument records from height downward, and for a certificate of one of them.
+	// queryBackfill requests up to argument records from height downward, and a certificate of one of them.
 	queryBackfill
-	// queryManifest asks for the manifest of the snapshot at height.
+	// queryManifest requests the manifest of the snapshot at height.
 	queryManifest
-	// queryChunk asks for chunk argument of the snapshot at height.
+	// queryChunk requests chunk argument of the snapshot at height.
 	queryChunk
-	// querySubscribe asks for pushes: responses as to queryCommits, with the blocks. Height 0 ends the subscription.
+	// querySubscribe requests pushes: responses as to queryCommits, with the blocks. Height 0 ends the subscription.
 	querySubscribe
 	// queryCredit allows argument more bytes of pushes. It has no response.
 	queryCredit
-	// queryPadding asks for argument zero bytes, by which the client measures its link.
+	// queryPadding requests argument zero bytes, by which the client measures its link.
 	queryPadding
 	queryCount
 )
@@ -99,7 +99,7 @@ func readResponseKey(encoded []byte) request {
 	return readRequest(codec.NewReader(encoded), transport.FirstCatchUpResponseKind)
 }
 
-// response leaves empty whatever the server does not hold or the query does not ask for.
+// response leaves empty whatever the server does not hold or the query does not select.
 type response struct {
 	request
 	// retryAfter is nonzero in a refusal, which has no other content. It is sent in milliseconds.

@@ -14,7 +14,7 @@ const (
 	// unavailableBackoff is the pause for a peer that lacked the data. It does
 	// not double, or the peer's snapshot would be replaced before each next request.
 	unavailableBackoff = 100 * time.Millisecond
-	// maxBackoff is the pause for a peer that sent invalid data, and limits the one that a peer asks for.
+	// maxBackoff is the pause for a peer that sent invalid data, and limits the one that a peer requests.
 	maxBackoff = 3 * time.Second
 	// After scarceRefusalCount responses in a row without data, the client prefers the last peer that had some.
 	scarceRefusalCount = 3

@@ -237,7 +237,8 @@ func (p wrappedProcess) Advance(now time.Duration) (time.Duration, error) {
 // runHooks calls hook for each attack until it returns true, and reports whether it did.
 func (a *Attacker) runHooks(hook func(attack) bool) bool {
 	for index, each := range a.attacks {
-		if a.behavior = a.config.Behaviors[index]; hook(each) {
+		a.behavior = a.config.Behaviors[index]
+		if hook(each) {
 			return true
 		}
 	}

@@ -38,10 +38,10 @@ func TestScreenRejectsProtocolViolations(t *testing.T) {
 			&wire.Units{Batch: slices.Repeat(ownUnit, maxUnitCount+1)},
 		},
 	} {
-		if _, err := s.core.Screen(leader, pair[0]); err != nil {
+		if _, err := s.core.ScreenMessage(leader, pair[0]); err != nil {
 			t.Errorf("%s: the message without the violation has error %v", name, err)
 		}
-		if _, err := s.core.Screen(leader, pair[1]); !errors.Is(err, chain.ErrInvalid) {
+		if _, err := s.core.ScreenMessage(leader, pair[1]); !errors.Is(err, chain.ErrInvalid) {
 			t.Errorf("%s: error is %v, expected %v", name, err, chain.ErrInvalid)
 		}
 	}

@@ -188,14 +188,14 @@ func (s *script) deliverMessage(peer chain.ValidatorIndex, message wire.Message)
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	screened, err := s.core.Screen(peer, decoded)
+	screened, err := s.core.ScreenMessage(peer, decoded)
 	if err != nil {
 		s.t.Fatal(err)
 	}
 	verified, penalties := consensus.Verify(testkit.Verifier{}, []consensus.Screened{screened})
 	s.output.Penalties = append(s.output.Penalties, penalties...)
 	for _, each := range verified {
-		s.core.Handle(s.now, each)
+		s.core.HandleMessage(s.now, each)
 	}
 	return s.advanceCore()
 }

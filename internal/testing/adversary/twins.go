@@ -42,10 +42,10 @@ func (t *twins) interceptReceive(peer transport.PeerID, encoded []byte) bool {
 	if err != nil || era != t.graph.Start.Era || (!isProposal && !t.isTwinPeer(peer)) {
 		return false
 	}
-	if screened, err := t.twin.Screen(chain.ValidatorIndex(peer), message); err == nil {
+	if screened, err := t.twin.ScreenMessage(chain.ValidatorIndex(peer), message); err == nil {
 		verified, _ := consensus.Verify(t.config.Verifier, []consensus.Screened{screened})
 		for _, each := range verified {
-			t.twin.Handle(t.now, each)
+			t.twin.HandleMessage(t.now, each)
 		}
 	}
 	return !isProposal

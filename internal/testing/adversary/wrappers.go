@@ -45,8 +45,8 @@ func (wrappedTransport) Penalize(transport.PeerID, error) {}
 // PauseReading does nothing.
 func (wrappedTransport) PauseReading(transport.PeerID, time.Duration) {}
 
-// Block does nothing.
-func (wrappedTransport) Block(transport.PeerID) {}
+// BanPeer does nothing.
+func (wrappedTransport) BanPeer(transport.PeerID) {}
 
 // WrapApplication returns the application that the honest replica uses.
 func (a *Attacker) WrapApplication(inner application.Application) application.Application {

@@ -144,7 +144,7 @@ func TestReturningValidatorReportsNothingBelowItsPeersHeights(t *testing.T) {
 			r.runAt(1900*time.Millisecond, func() {
 				peerHeight := r.nodes[0].heights[chain.NetworkThreshold]
 				r.dropsMessage = func(_, receiver *node, message []byte) bool {
-					return receiver == subject && r.now < 8*time.Second && message[0] != wire.KindStartupAnswer
+					return receiver == subject && r.now < 8*time.Second && message[0] != wire.KindStartupResponse
 				}
 				r.repeatUntil(func() bool {
 					if !subject.isRunning() {

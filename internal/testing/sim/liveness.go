@@ -14,8 +14,8 @@ const (
 	// MaxResumeRounds and MaxResumeTime bound the wait for a new final block after the heal (P8).
 	MaxResumeRounds = 10
 	MaxResumeTime   = 10 * time.Second
-	// maxSettleTime bounds the wait for the era changes, and for every node and entry, after the heal.
-	maxSettleTime = 3 * time.Minute
+	// convergenceTimeout bounds the wait for the era changes, and for every node and entry, after the heal.
+	convergenceTimeout = 3 * time.Minute
 	// noQuorumTime is the time after which an isolated validator must say so and stop writing.
 	noQuorumTime = 15 * time.Second
 	// pollInterval is the period of the checks that no event triggers.
@@ -62,8 +62,8 @@ type healState struct {
 	roundCount  int
 	finalHeight chain.Height
 	hasResumed  bool
-	// settledHeight is nonzero once the load has stopped. Every node must reach it.
-	settledHeight chain.Height
+	// targetHeight is nonzero once the load has stopped. Every node must reach it.
+	targetHeight chain.Height
 }
 
 func (r *run) noteTopologyChange() { r.isTopologyChanged = true }
@@ -71,7 +71,8 @@ func (r *run) noteTopologyChange() { r.isTopologyChanged = true }
 func (r *run) updateIsolation() {
 	r.isTopologyChanged = false
 	for _, subject := range r.nodes {
-		if subject.isolation = nil; subject.isRunning() && subject.isHonest() && !r.canHearQuorum(subject) {
+		subject.isolation = nil
+		if subject.isRunning() && subject.isHonest() && !r.canHearQuorum(subject) {
 			subject.isolation = &isolation{frontier: r.frontier, since: r.now}
 		}
 	}
@@ -180,8 +181,9 @@ func (r *run) runPeriodicChecks() {
 		r.checkResumption()
 	default:
 		obstacle := r.findObstacle()
-		if r.isFinished = obstacle == ""; !r.isFinished && r.now > r.heal.time+maxSettleTime {
-			r.recordViolation(CheckProgress, "%s after the heal, %s\n%s", maxSettleTime, obstacle, r.describeNodes())
+		r.isFinished = obstacle == ""
+		if !r.isFinished && r.now > r.heal.time+convergenceTimeout {
+			r.recordViolation(CheckProgress, "%s after the heal, %s\n%s", convergenceTimeout, obstacle, r.describeNodes())
 		}
 	}
 }
@@ -202,8 +204,8 @@ func (r *run) findObstacle() string {
 	if obstacle := r.findAttackObstacle(); obstacle != "" {
 		return obstacle
 	}
-	if r.heal.settledHeight == 0 {
-		r.heal.settledHeight = r.finalHeight
+	if r.heal.targetHeight == 0 {
+		r.heal.targetHeight = r.finalHeight
 	}
 	var equivocators []chain.ValidatorIndex
 	var survivors []*node
@@ -216,8 +218,8 @@ func (r *run) findObstacle() string {
 	for _, subject := range survivors {
 		subject.pendingEntries = slices.DeleteFunc(subject.pendingEntries, subject.application.IsExecuted)
 		switch {
-		case subject.heights[chain.NetworkThreshold] < r.heal.settledHeight:
-			return fmt.Sprintf("node %d has not reached height %d", subject.id, r.heal.settledHeight)
+		case subject.heights[chain.NetworkThreshold] < r.heal.targetHeight:
+			return fmt.Sprintf("node %d has not reached height %d", subject.id, r.heal.targetHeight)
 		case subject.isValidator() && (subject.state != replica.StateVoting || subject.lastPublished.era < lastEra):
 			return fmt.Sprintf("validator %d does not vote", subject.id)
 		case subject.spec.IsArchive && subject.store.GetEarliestHeight() > 1 && slices.ContainsFunc(survivors, (*node).servesAllBlocks):
@@ -237,7 +239,7 @@ func (n *node) servesAllBlocks() bool {
 
 // submitEntry gives one entry to a random honest node and schedules the next (P11).
 func (r *run) submitEntry() {
-	if r.heal != nil && r.heal.settledHeight != 0 {
+	if r.heal != nil && r.heal.targetHeight != 0 {
 		return
 	}
 	r.scheduleAction(r.now+r.drawDuration(2*r.scenario.SubmitInterval), r.submitEntry)

@@ -123,8 +123,8 @@ func (e endpoint) Penalize(peer transport.PeerID, cause error) {
 	e.run.closeConnection(e.node, e.run.nodes[peer], 0)
 }
 
-// Block implements transport.Transport.
-func (e endpoint) Block(peer transport.PeerID) {
+// BanPeer implements transport.Transport.
+func (e endpoint) BanPeer(peer transport.PeerID) {
 	if e.run.nodes[peer].isHonest() {
 		e.recordViolation(CheckHonestPeer, "blocked honest node %d", peer)
 	}

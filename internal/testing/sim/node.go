@@ -283,11 +283,13 @@ func (n *node) pauseProcess(duration time.Duration) {
 }
 
 func (n *node) resumeProcess() {
-	if n.pauseCount--; n.pauseCount > 0 || !n.isRunning() {
+	n.pauseCount--
+	if n.pauseCount > 0 || !n.isRunning() {
 		return
 	}
 	// Expired timers and buffered messages race, as in a real process.
-	if n.scheduleAdvance(n.run.now); n.run.random.IntN(2) == 0 {
+	n.scheduleAdvance(n.run.now)
+	if n.run.random.IntN(2) == 0 {
 		n.handleTimer(n.timerID)
 	}
 	inbox := n.inbox

@@ -40,7 +40,7 @@ func TestObserverThatLostDataNeverReportsALowerHeightWhileItsPeersRestart(t *tes
 				rollBackCertificate(t, r, validator, faultTime-downtime/2, faultTime+downtime/2)
 			}
 			r.dropsMessage = func(_, _ *node, message []byte) bool {
-				return r.now > faultTime && r.now < resumeTime && message[0] == wire.KindStartupAnswer
+				return r.now > faultTime && r.now < resumeTime && message[0] == wire.KindStartupResponse
 			}
 			var reportedHeight chain.Height
 			r.runAt(faultTime-time.Millisecond, func() { reportedHeight = subject.heights[chain.NetworkThreshold] })

@@ -28,8 +28,8 @@ func (s staleResponder) WrapTransport(inner transport.Transport) transport.Trans
 func (s staleResponder) Send(peer transport.PeerID, lane transport.Lane, message []byte) {
 	if era, decoded, err := wire.Decode(s.network, message); err == nil && *s.isActive {
 		switch response := decoded.(type) {
-		case *wire.StartupAnswer:
-			message = wire.Encode(0, &wire.StartupAnswer{Nonce: response.Nonce})
+		case *wire.StartupResponse:
+			message = wire.Encode(0, &wire.StartupResponse{Nonce: response.Nonce})
 		case *wire.UnitResponse:
 			response.Batch, response.IsComplete = nil, true
 			message = wire.Encode(era, response)
@@ -50,7 +50,7 @@ func TestWipedValidatorWithAHostileAndALaggingPeerNeverSignsTwice(t *testing.T) 
 		scenario.script = func(r *run) {
 			subject, isHealed, responseCount := r.nodes[wiped], false, 0
 			r.dropsMessage = func(sender, receiver *node, message []byte) bool {
-				if isWiped && receiver == subject && sender.id != current && message[0] == wire.KindStartupAnswer {
+				if isWiped && receiver == subject && sender.id != current && message[0] == wire.KindStartupResponse {
 					responseCount++
 				}
 				if isWiped && (sender == subject || receiver == subject) {
@@ -87,7 +87,7 @@ func TestRestoredValidatorWithALaggingPeerNeverReportsALowerHeight(t *testing.T)
 			case r.now < 2*time.Second || r.now > 15*time.Second:
 				return false
 			case r.now >= 4*time.Second && (sender == subject || receiver == subject):
-				return sender.id == unreachable || (sender.id == current && message[0] != wire.KindStartupAnswer)
+				return sender.id == unreachable || (sender.id == current && message[0] != wire.KindStartupResponse)
 			}
 			return sender.id == lagging || receiver.id == lagging
 		}
