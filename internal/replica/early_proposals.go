@@ -71,7 +71,8 @@ func (r *Replica) holdProposal(leader chain.ValidatorIndex, proposal *wire.Propo
 	encoded = slices.Clone(encoded)
 	early := earlyProposal{leader: leader, round: proposal.GetLeaderRound(), encoded: encoded}
 	if block := proposal.GetUnit().Block; block != nil && block.MatchesPayload(proposal.Payload) {
-		early.height, early.blockID, early.payload = block.Height, block.ID, encoded[len(encoded)-len(proposal.Payload):]
+		early.height, early.blockID = block.Height, block.ID
+		early.payload = encoded[len(encoded)-len(proposal.Payload):]
 	}
 	r.earlyProposals.addProposal(early)
 	r.counters.ProposalsHeld++

@@ -106,7 +106,8 @@ func (c *Client) recordBlockSize(blockBytes int) {
 
 // estimateRequiredRate returns the bytes per second that the link must carry, or 0 if that is not known yet.
 func (c *Client) estimateRequiredRate() float64 {
-	if c.config.EstimateLiveBytes == nil || c.firstPoll == nil || c.lastPoll.learnedAt < c.firstPoll.learnedAt+minRateSpan {
+	if c.config.EstimateLiveBytes == nil || c.firstPoll == nil ||
+		c.lastPoll.learnedAt < c.firstPoll.learnedAt+minRateSpan {
 		return 0
 	}
 	blockCount := max(c.lastPoll.height, c.firstPoll.height) - c.firstPoll.height
@@ -120,7 +121,9 @@ func (c *Client) advanceJoin() {
 	mayJoin := c.isCaughtUp() || c.blockFailureCount >= maxOptionalFailures || !c.hasConnectedPeer()
 	wasDownloadSlow := c.estimateRequiredRate()*c.GetTransferTime().Seconds() > minWindowBytes
 	isEraStart := c.getHeight() <= c.getTargetHeight()+eraStartBlockCount
-	c.isFollowing = c.isFollowing || (c.isCaughtUp() && c.roundTrip > distantRoundTrip && !isEraStart && c.IsChainGrowing())
+	if c.isCaughtUp() && c.roundTrip > distantRoundTrip && !isEraStart && c.IsChainGrowing() {
+		c.isFollowing = true
+	}
 	if (c.requiresProbe() || (wasDownloadSlow && !c.hasPassedProbe)) && !c.hasChainStopped() {
 		c.advanceProbe()
 		awaitsEra := c.isFollowing && c.now < c.passedAt+maxEraWait && !isEraStart

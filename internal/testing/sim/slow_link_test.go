@@ -25,7 +25,7 @@ func newSlowLinkScenario(validatorCount int, duration time.Duration) *Scenario {
 	return scenario
 }
 
-// delayProposals delivers each proposal to validator 0 after the delay that getDelay returns for it, and no fetched unit.
+// delayProposals delivers each proposal to validator 0 after its delay from getDelay, and no fetched unit.
 func (r *run) delayProposals(t *testing.T, getDelay func(*wire.Proposal) time.Duration) {
 	r.dropsMessage = func(sender, receiver *node, encoded []byte) bool {
 		if receiver.id != 0 || r.now < time.Second {
@@ -36,7 +36,8 @@ func (r *run) delayProposals(t *testing.T, getDelay func(*wire.Proposal) time.Du
 			if err != nil {
 				t.Fatal(err)
 			}
-			r.scheduleAction(r.now+getDelay(message.(*wire.Proposal)), func() { r.sendMessage(sender, receiver, encoded) })
+			delay := getDelay(message.(*wire.Proposal))
+			r.scheduleAction(r.now+delay, func() { r.sendMessage(sender, receiver, encoded) })
 		}
 		return encoded[0] == wire.KindProposal || encoded[0] == wire.KindUnitResponse
 	}
