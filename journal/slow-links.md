@@ -35,6 +35,7 @@ resumes the broadcasts early and holds them, so that the gap has a fixed size.
 | With the link probe below, 300 validators | None of 4 had a unit cited in 48 s. |
 | A passed probe stays valid (40 validators with pages scaled to 14 rounds) | 5 of 8 voted after 20 s, one after 32 s, one after 55 s, one never. |
 | A core that is not synchronized gets its held proposals; distant validators wait for an era's start (together) | 12 of 12 served after 11 to 17 s, and voted after 20 to 24 s. |
+| The same at 300 validators | 4 of 4 served after 10.5 s without interruption, and voted after 22.5 s. |
 
 ## Links that carry only the blocks
 
