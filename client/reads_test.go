@@ -122,7 +122,7 @@ func TestStreamResumesAfterStallAndStop(t *testing.T) {
 			return
 		}
 		if expectedHeight == 301 {
-			servers[1].Stop()
+			servers[1].StopAndReservePort(t)
 		}
 		if expectedHeight >= 300 {
 			ledger.Order(ledger.SignTransfer(0, uint64(expectedHeight), 1), ledger.SignTransfer(1, uint64(expectedHeight), 1))

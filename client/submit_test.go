@@ -132,12 +132,12 @@ func TestFailoverFromStoppedNode(t *testing.T) {
 	results := make(chan Result, 1)
 	client.SubmitAsync(signTransfer(ledger, 0, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
 	testutil.WaitUntil(t, time.Minute, "the first node has the transfer", func() bool { return holding.receivedCount.Load() == 1 })
-	servers[0].Stop()
+	servers[0].StopAndReservePort(t)
 	expectResult(t, <-results, StatusFinal, "")
 	if stats := client.GetStats(); stats.ResentCount == 0 || stats.HedgedCount != 0 {
 		t.Fatalf("stats are %+v, expected a resend and no hedge", stats)
 	}
-	servers[1].Stop()
+	servers[1].StopAndReservePort(t)
 	testutil.WaitUntil(t, time.Minute, "the client has no stream", func() bool {
 		client.submitter.mutex.Lock()
 		defer client.submitter.mutex.Unlock()
@@ -233,7 +233,7 @@ func TestEveryTransferBecomesFinalAmongRandomFaults(t *testing.T) {
 			}
 		})
 	}
-	servers[0].Stop()
+	servers[0].StopAndReservePort(t)
 	senders.Wait()
 	if stats := client.GetStats(); stats.ResentCount == 0 || erratic.receivedCount.Load() == 0 {
 		t.Fatalf("stats are %+v, expected faults to cause resends", stats)

@@ -184,7 +184,7 @@ func TestTransferWaitsForACatchingUpNodeButNotAStoppedOne(t *testing.T) {
 	if count := recovering.readCount.Load(); count != 2 {
 		t.Errorf("the nonce was read %d times, expected 2", count)
 	}
-	server.Stop()
+	server.StopAndReservePort(t)
 	f.expectJSON(false, formatLine(`{"status":"refused","reason":"unreachable"}`), f.buildTransferArguments(server.URL)...)
 	f.expectJSON(true, formatLine(`{"status":"final","height":2}`), f.buildTransferArguments(server.URL+","+f.url)...)
 }
