@@ -38,6 +38,23 @@ The start-up query and the mesh's dials keep their own timers. The first is a fi
 One of the runs at 4 validators failed because its attacker was banned before it could use its first behavior. The two slow runs, seeds 730003 and 730009, are floods of shards and bundles from dozens of validators
 at nodes that share a core. They led to [the pause in reading](work-budget.md#floods-of-messages).
 
+## A timeout that outlived its fault
+
+One of 100,000 `attacks` seeds at cef634d, 2002336, resumed 11.1 s after the heal. Stalled links had raised a validator's request timeout to 1.6 s, and cut the weight of its only honest peer to 1/32.
+After the heal it needed the proof of a fork, and drew silent attackers six times in a row. They gave no sample, so each cost the whole 1.6 s. At 4 s, three would have been enough.
+
+A timeout that expires without any response now halves, down to the longest backoff. The samples stay, so the next one restores the timeout of a link that is still slow.
+
+| halving | seed 2002336 | 6,000 seeds from 7200000: 3 s or more, longest | failures of the 1.5 Mbit/s link test with seeds 1 to 12 |
+| --- | ---: | --- | ---: |
+| None | 11.1 s | 20, 4.8 s | 10 |
+| In every requester | 5.3 s | not run | 11 |
+| In those of the consensus core. Chosen. | 5.3 s | 20, 4.8 s | the same 10 |
+
+Halving in catch-up made `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` fail. That is weak evidence, because most other seeds fail without any halving:
+the follower returns to `catching_up` after it has served, or serves late. This is open. So is a peer that keeps a stale timeout high by responding, without data, just before it expires.
+The change was not measured at 300 validators.
+
 ## Wrong guesses
 
 - **A blocked bundle is always worth a fetch.** Any ranked leader could then keep every node at 29 requests a second, because a response that races a broadcast looks like progress.

@@ -57,6 +57,7 @@ func NewPeers(validators *chain.ValidatorSet, isConnected func(chain.ValidatorIn
 			IsUsable:    func(peer transport.PeerID) bool { return isConnected(chain.ValidatorIndex(peer)) },
 			MaxInFlight: maxInFlight, MaxInFlightPerPeer: maxInFlightPerPeer,
 			MinTimeout: minTimeout, MaxTimeout: maxRequestTimeout, MaxBackoff: maxRequestBackoff,
+			HalvesStaleTimeout: true,
 		}
 	}
 	return &Peers{

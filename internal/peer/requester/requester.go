@@ -40,6 +40,11 @@ type Config struct {
 	MinTimeout, MaxTimeout time.Duration
 	// MaxBackoff bounds every wait that grows by failures, not by measured response times. 0 means MaxTimeout.
 	MaxBackoff time.Duration
+	// HalvesStaleTimeout halves the timeout, down to MaxBackoff, whenever it expires without any response.
+	// It may have been measured during a fault that has ended, and silent peers give no sample to correct it.
+	// The next sample restores the measured value. Set it for requests that a round waits for, and not for
+	// bulk transfers, whose repeats would fill a slow link (journal/flow-control.md).
+	HalvesStaleTimeout bool
 }
 
 // Rank is what the caller knows of a peer's ability to respond to one request.
@@ -255,6 +260,10 @@ func (r *Requester[K]) expireAttempts(now time.Duration) {
 			r.peers.recordTimeout(now, last.peer, timeout)
 			r.timeout.recordTimeout(now, last.sentAt)
 		}
+	}
+	// Further attempts may be older than a halved timeout.
+	if r.timeout.value < timeout {
+		r.expireAttempts(now)
 	}
 }
 

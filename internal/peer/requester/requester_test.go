@@ -13,6 +13,7 @@ import (
 const (
 	minTimeout = 100 * time.Millisecond
 	maxTimeout = 4 * time.Second
+	maxBackoff = 500 * time.Millisecond
 )
 
 func newTestRequester(weights []chain.Weight, seed uint64) *Requester[int] {
@@ -97,6 +98,69 @@ func TestTimeoutDoublesWithoutResponsesAndLateResponseCounts(t *testing.T) {
 	requester.RecordResponse(now, 0, first.Peer, OutcomeComplete)
 	if _, deadline := requester.TakeDueRequests(now, nil); deadline != NoDeadline || requester.inFlightCount != 0 {
 		t.Errorf("deadline is %s with %d attempts in flight after completion", deadline, requester.inFlightCount)
+	}
+}
+
+// newDelayedRequester returns a requester whose timeout is maxTimeout after a slow response
+// of peer 0, and the time of that response.
+func newDelayedRequester(t *testing.T) (*Requester[int], time.Duration) {
+	t.Helper()
+	const responseTime = 1500 * time.Millisecond
+	config := newTestRequester([]chain.Weight{5, 1, 1}, 1).config
+	config.MaxBackoff, config.HalvesStaleTimeout = maxBackoff, true
+	requester := New[int](config)
+	requester.AddRequestTo(0, 0, 0)
+	waitForRequest(t, requester, 0, nil)
+	requester.RecordResponse(responseTime, 0, 0, OutcomeComplete)
+	if timeout := requester.GetTimeout(); timeout != maxTimeout {
+		t.Fatalf("timeout is %s after a response time of %s, expected %s", timeout, responseTime, maxTimeout)
+	}
+	return requester, responseTime
+}
+
+func TestSilentPeersDoNotPreserveTheTimeoutOfAPastDelay(t *testing.T) {
+	excludeHonestPeer := func(_ int, peer transport.PeerID) Rank {
+		if peer == 0 {
+			return RankExcluded
+		}
+		return RankOther
+	}
+	for raisedMinTimeout, expectedIntervals := range map[time.Duration][]time.Duration{
+		0:               {maxTimeout, 2 * time.Second, time.Second, maxBackoff, maxBackoff, maxBackoff, maxBackoff},
+		3 * time.Second: {maxTimeout, 3 * time.Second, 3 * time.Second},
+	} {
+		requester, now := newDelayedRequester(t)
+		requester.SetMinTimeout(raisedMinTimeout)
+		requester.AddRequest(0, now)
+		waitForRequest(t, requester, now, excludeHonestPeer)
+		var intervals []time.Duration
+		for range expectedIntervals {
+			_, sentAt := waitForRequest(t, requester, now, excludeHonestPeer)
+			intervals, now = append(intervals, sentAt-now), sentAt
+		}
+		if !slices.Equal(intervals, expectedIntervals) {
+			t.Errorf("the intervals between attempts are %v, expected %v", intervals, expectedIntervals)
+		}
+
+		requester.AddRequestTo(1, 0, now)
+		waitForRequest(t, requester, now, excludeHonestPeer)
+		requester.RecordResponse(now+2*time.Second, 1, 0, OutcomeComplete)
+		if timeout := requester.GetTimeout(); timeout != maxTimeout {
+			t.Errorf("timeout is %s after another slow response, expected %s", timeout, maxTimeout)
+		}
+	}
+}
+
+func TestConcurrentAttemptsHalveTheTimeoutOnce(t *testing.T) {
+	requester, start := newDelayedRequester(t)
+	for key := range 3 {
+		sentAt := start + time.Duration(key)*time.Millisecond
+		requester.AddRequestTo(key, transport.PeerID(key), sentAt)
+		waitForRequest(t, requester, sentAt, nil)
+	}
+	now := start + maxTimeout
+	if requests, deadline := requester.TakeDueRequests(now, nil); len(requests) != 3 || deadline != now+maxTimeout/2 {
+		t.Errorf("%d attempts with a deadline in %s, expected 3 and %s", len(requests), deadline-now, maxTimeout/2)
 	}
 }
 

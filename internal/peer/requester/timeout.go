@@ -30,7 +30,7 @@ type timeoutEstimator struct {
 	// samples is ordered by age, oldest first.
 	samples []sample
 	// timeoutCount counts the timeouts of the attempts that were sent since countedFrom,
-	// which is the time of the last response or doubling.
+	// which is the time of the last response, doubling or halving.
 	timeoutCount int
 	countedFrom  time.Duration
 }
@@ -41,6 +41,12 @@ func newTimeoutEstimator(config Config) timeoutEstimator {
 
 func (e *timeoutEstimator) recordTimeout(now, sentAt time.Duration) {
 	if sentAt < e.countedFrom {
+		return
+	}
+	lowerBound := max(e.config.MaxBackoff, e.config.MinTimeout)
+	if e.config.HalvesStaleTimeout && e.value > lowerBound {
+		e.value = max(e.value/2, lowerBound)
+		e.timeoutCount, e.countedFrom = 0, now
 		return
 	}
 	e.timeoutCount++
