@@ -48,19 +48,22 @@ func TestHostileNodesCannotReportStaleNonceDuringAnOverload(t *testing.T) {
 		hostile))
 	expectNoError(t, err)
 	defer client.Close()
-	var transfers []Transfer
-	for senderIndex := range 500 {
-		transfers = append(transfers, signTransfer(ledger, senderIndex, 0, 1))
-	}
+	// The entry nodes are random, and about one batch in a hundred reaches no hostile one.
 	appliedCount := 0
-	for _, result := range client.SubmitMany(t.Context(), transfers,
-		SubmitOptions{MaxRefusals: 1, Timeout: 5 * time.Second}) {
-		if _, err := ledger.LookupTransfer(t.Context(), result.ID, DefaultThreshold, false); err != nil {
-			continue
+	for batchIndex := 0; batchIndex < 10 && appliedCount == 0; batchIndex++ {
+		var transfers []Transfer
+		for senderIndex := range 500 {
+			transfers = append(transfers, signTransfer(ledger, 500*batchIndex+senderIndex, 0, 1))
 		}
-		appliedCount++
-		if result.Status == StatusRefused {
-			t.Fatalf("the result of an applied transfer is %+v", result)
+		for _, result := range client.SubmitMany(t.Context(), transfers,
+			SubmitOptions{MaxRefusals: 1, Timeout: 5 * time.Second}) {
+			if _, err := ledger.LookupTransfer(t.Context(), result.ID, DefaultThreshold, false); err != nil {
+				continue
+			}
+			appliedCount++
+			if result.Status == StatusRefused {
+				t.Fatalf("the result of an applied transfer is %+v", result)
+			}
 		}
 	}
 	if appliedCount == 0 {
