@@ -53,6 +53,20 @@ The price is in the last column: a link with little margin no longer votes. At 4
 With 48 real processes and 2.5 Mbit/s, one follower joined after a failed probe, apparently because 1.5 s without a certificate counted as a stopped chain. A follower now waits 4 s.
 In the next run both followers served from 39 s on, with all evidence. They take it from the current era's blocks and request it for earlier bans.
 
+Those single runs were too favorable. `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` has 1 Mbit/s of blocks on a link of 1.5, and passes with its seed, 1.
+With seeds 1 to 12 it fails ten times, before and after 31ba86f. At that commit:
+
+| seeds | longest interruption after the follower first served |
+| --- | --- |
+| 1, 12 | none |
+| 9, 4 | 0.1 and 0.5 s |
+| 2, 5, 8 | 2.8, 3.4 and 5.1 s |
+| 3, 11, 6 | 8.8, 9.0 and 9.1 s |
+| 7 | 39.5 s |
+| 10 | It did not serve until the link was upgraded. |
+
+Seven runs have an interruption that begins 3 to 4 s after the second attacker starts, which is also 5 to 6 s after a pause of the chain ends. The cause is not diagnosed.
+
 ## What they cost the others
 
 Little. In `fork-bomb`, fetch responses were 0.7% of the bytes. At 300 simulated validators, 25 s had 300 rounds with five slow validators and 300 without, and 310 without the bad leaders;
