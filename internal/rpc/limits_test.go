@@ -124,6 +124,8 @@ func TestUnreadSubmissionResultsAreBounded(t *testing.T) {
 	const streamCount = 16
 	for range streamCount {
 		stream := newGRPCClient(t, server).SubmitStream(ctx)
+		// The HTTP/2 transport does not notice a cancellation while it waits for flow control or request data.
+		context.AfterFunc(ctx, func() { _, _ = stream.CloseRequest(), stream.CloseResponse() })
 		go func() {
 			message := &bulrushv1.SubmitStreamRequest{Transfers: make([]byte, api.MaxSubmitCount*transfer.Size)}
 			for stream.Send(message) == nil {
