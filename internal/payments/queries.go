@@ -173,6 +173,12 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 				certificate, findErr = s.store.FindCertificate(height, threshold)
 			}
 		}
+		if acceptsSummit && errors.Is(findErr, blockstore.ErrNotFound) {
+			// Summits reach higher thresholds than certificates, so no certificate may ever follow.
+			if summitChain = s.findLaterSummit(current, height, threshold); summitChain != nil {
+				return true
+			}
+		}
 		if current.getUnavailableReason() != "" {
 			// The latest certificate of such a node may be an old one.
 			return height != 0 && findErr == nil
@@ -185,6 +191,12 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 		return nil, err
 	}
 	if summitChain != nil {
+		if length := int(summitChain.Summit.Commit.Height - height); len(summitChain.Commits) < length {
+			summitChain.Commits = make([]chain.Commit, length)
+			if err := s.readCommits(height, summitChain.Commits); err != nil {
+				return nil, err
+			}
+		}
 		return summitChain, nil
 	}
 	if findErr != nil {

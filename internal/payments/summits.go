@@ -96,3 +96,16 @@ func (s *Service) FindSummitChain(height chain.Height, threshold chain.Percent) 
 	}
 	return nil
 }
+
+// findLaterSummit returns a commit chain without commits. Its proof is at most
+// api.MaxCommitChainLength blocks above height, which may have left the cache of recent blocks.
+func (s *Service) findLaterSummit(current *report, height chain.Height, threshold chain.Percent) *api.CommitChain {
+	for _, held := range current.summits {
+		if proved := held.proof.Commit.Height; proved > height && proved-height <= api.MaxCommitChainLength {
+			if found := s.FindSummitChain(proved, threshold); found != nil {
+				return found
+			}
+		}
+	}
+	return nil
+}

@@ -1,7 +1,10 @@
 package payments
 
 import (
+	"context"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
@@ -42,4 +45,27 @@ func TestSummitProofIsServedOnlyForTheNodesOwnFinalBlocks(t *testing.T) {
 
 	addProof(chain.Commit{Height: second.Height + maxSummitDepth})
 	expectNone("after later proofs", second.Height, 33)
+}
+
+func TestOldHeightWithoutCertificateIsProvedByALaterSummit(t *testing.T) {
+	node := newTestNode(t, false)
+	commits := []chain.Commit{node.appendTransfers()}
+	for node.recentBlocks.getBlock(commits[0].Height) != nil {
+		commits = append(commits, node.appendTransfers())
+		node.reportFinal(50)
+	}
+	proof := testkit.NewSummitProof(node.network, node.appendTransfers(), nil, 0, 1, 2, 3)
+	node.reportFinal(50)
+	_, signers := testkit.NewNetwork(node.network.Validators.Weights, node.network.Parameters)
+	node.OnSummitProof(testkit.SignSummitProof(node.network, proof, signers))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	found, err := node.WaitForCommitChain(ctx, commits[0].Height, 50, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if found.Summit.Commit != proof.Commit || !slices.Equal(found.Commits, commits) {
+		t.Errorf("got %d commits and the proof of height %d, expected %d and height %d", len(found.Commits), found.Summit.Commit.Height, len(commits), proof.Commit.Height)
+	}
 }

@@ -56,7 +56,8 @@ type DataBackend interface {
 	// Height 0 selects the latest such certificate, with no further commits. It
 	// returns a *PrunedError if height is deleted, and ErrNotFound if more than
 	// MaxCommitChainLength commits would be needed. If acceptsSummit is set and height
-	// is not 0, it prefers the result of FindSummitChain.
+	// is not 0, it prefers the result of FindSummitChain, and returns a later summit
+	// proof if no certificate has the threshold.
 	WaitForCommitChain(
 		ctx context.Context, height chain.Height, threshold chain.Percent, acceptsSummit bool,
 	) (*CommitChain, error)
