@@ -88,7 +88,7 @@ func (c *Client) dropExecutedBlocks() {
 func (c *Client) clearQueue() {
 	c.cancelSubscription()
 	c.cancelRequests(queryCommits, queryBlocks)
-	c.queue, c.queuedBytes, c.blockFailureCount = nil, 0, 0
+	c.queue, c.queuedBytes, c.blockFailureCount, c.formerCredit = nil, 0, 0, 0
 	c.markers, c.reached, c.isLagging, c.roundTrip = nil, nil, false, 0
 }
 

@@ -151,6 +151,8 @@ func (c *Client) FinishAssistance(since time.Duration) {
 
 func (c *Client) becomeIdle() {
 	c.mode, c.joinState = modeIdle, joinState{}
+	// The link may be faster at the next catch-up.
+	c.window.fullResponseTime = 0
 	c.clearQueue()
 }
 
@@ -268,7 +270,10 @@ func (c *Client) isExpected(peer transport.PeerID, encoded []byte) bool {
 	case queryPadding:
 		return c.isPaddingAwaited(key, peer)
 	case querySubscribe:
-		return peer == c.source && c.credit > 0
+		if peer == c.source {
+			return c.credit > 0
+		}
+		return peer == c.formerSource && c.formerCredit > 0
 	default:
 		return c.selectRequester(key).IsAwaited(key, peer)
 	}
@@ -277,6 +282,9 @@ func (c *Client) isExpected(peer transport.PeerID, encoded []byte) bool {
 func (c *Client) penalizePeer(peer transport.PeerID, cause error) {
 	if peer == c.source {
 		c.cancelSubscription()
+	}
+	if peer == c.formerSource {
+		c.formerCredit = 0
 	}
 	c.config.Transport.Penalize(peer, fmt.Errorf("catch-up response: %w", cause))
 }
@@ -306,6 +314,9 @@ func (c *Client) handleResponse(peer transport.PeerID, received *response) error
 	case queryCommits:
 		return c.handlePoll(peer, received)
 	case querySubscribe:
+		if peer != c.source {
+			return c.handleFormerPush(received)
+		}
 		return c.handlePush(received)
 	case queryBlocks:
 		return c.handleBlocks(received)

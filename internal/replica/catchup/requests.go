@@ -20,6 +20,8 @@ const (
 	scarceRefusalCount = 3
 	// minRequestBytes is the least that a request takes of the window.
 	minRequestBytes = 32 << 10
+	// rangeTimeoutFactor is the ratio of the minimum timeout of a range to the response time of a full window.
+	rangeTimeoutFactor = 3
 
 	noPeer = transport.PeerID(math.MaxUint32)
 )
@@ -187,6 +189,8 @@ func (c *Client) recordSuccess(key request, peer transport.PeerID, size int) {
 			sentAt -= c.selectRequester(key).GetTimeout()
 		}
 		c.window.recordResponse(c.now, sentAt, max(size, minRequestBytes), c.requestedBytes)
+		// After many small ranges, a large one would time out in transit, and its retry would double the queue.
+		c.ranges.SetMinTimeout(min(rangeTimeoutFactor*c.window.fullResponseTime, maxBackoff))
 	}
 	c.selectRequester(key).RecordResponse(c.now, key, peer, requester.OutcomeComplete)
 	c.removeRequest(key)

@@ -30,6 +30,9 @@ type subscriptionState struct {
 	// credit is the number of bytes granted to the source and not received.
 	credit       int
 	pushedHeight chain.Height
+	// formerSource ended the last subscription with formerCredit, so its pushes may still be in transit.
+	formerSource transport.PeerID
+	formerCredit int
 	// fasterPeer, unless it is noPeer, becomes the source at replaceAt if pushedHeight is below polledHeight.
 	fasterPeer       transport.PeerID
 	polledHeight     chain.Height
@@ -52,6 +55,7 @@ func (c *Client) startSubscription(peer transport.PeerID) {
 func (c *Client) cancelSubscription() {
 	if c.source != noPeer {
 		c.sendRequest(c.source, request{query: querySubscribe})
+		c.formerSource, c.formerCredit = c.source, c.credit
 	}
 	c.source, c.fasterPeer = noPeer, noPeer
 }
@@ -100,7 +104,7 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 	isLatest := polledHeight == provenHeight || received.last <= polledHeight
 	polled := marker{height: max(polledHeight, c.getTargetHeight()), learnedAt: c.openRequests[received.request].addedAt}
 	c.roundTrip = min(cmp.Or(c.roundTrip, noDeadline), c.now-polled.learnedAt)
-	c.measurePushQueue(c.now - polled.learnedAt)
+	c.measureLinkQueue(c.now - polled.learnedAt)
 	if isLatest || polled.height > polledHeight {
 		c.markers = append(c.markers, polled)
 	}
@@ -117,8 +121,9 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 	return nil
 }
 
-func (c *Client) measurePushQueue(pollTime time.Duration) {
-	if c.source == noPeer || pollTime < c.roundTrip*3/2+maxPushQueueDelay {
+func (c *Client) measureLinkQueue(pollTime time.Duration) {
+	c.window.isLinkCongested = pollTime >= c.roundTrip*3/2+maxPushQueueDelay
+	if c.source == noPeer || !c.window.isLinkCongested {
 		c.delayedPollCount = 0
 		return
 	}
@@ -140,5 +145,17 @@ func (c *Client) handlePush(received *response) error {
 		return err
 	}
 	c.pushedHeight = min(received.certificate.Commit.Height, c.GetProvenCommit().Height)
+	return c.queueRecords(received)
+}
+
+// handleFormerPush takes a push that was in transit when its subscription ended, which saves a request for its blocks.
+func (c *Client) handleFormerPush(received *response) error {
+	c.formerCredit -= received.size
+	if received.certificate == nil || received.height > c.GetProvenCommit().Height+1 {
+		return nil
+	}
+	if err := c.queueCommits(received); err != nil {
+		return err
+	}
 	return c.queueRecords(received)
 }

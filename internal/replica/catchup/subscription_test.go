@@ -91,6 +91,29 @@ func TestFaultySourceIsReplaced(t *testing.T) {
 	}
 }
 
+func TestPushInTransitIsCheckedAndUsedAfterItsSubscriptionEnds(t *testing.T) {
+	for _, isValid := range []bool{true, false} {
+		live := newLiveChain(t, 21, 100, 100*time.Millisecond, true)
+		live.runToHeight(20)
+		testutil.RequireNoError(t, live.runUntil(time.Second, func() bool { return live.node.GetHeight() == 20 }))
+		source := live.client.source
+		live.client.cancelSubscription()
+		testutil.RequireNoError(t, live.source.AppendUntil(21))
+		built := live.servers[source].buildResponse(request{query: querySubscribe, height: 21}, rangeBytes)
+		push, err := decodeResponse(live.node.Chain.Network, built.encodeMessage())
+		testutil.RequireNoError(t, err)
+		if !isValid {
+			push.records[0].Payload[1]++
+		}
+		testutil.RequireNoError(t, live.client.HandleMessage(live.now, source, push.encodeMessage()))
+		payload, _ := live.client.FindPayload(push.records[0].Block)
+		if (payload != nil) != isValid || live.penalized[source] == isValid {
+			t.Errorf("isValid is %t, with a queued payload of %d bytes and penalties %v",
+				isValid, len(payload), live.penalized)
+		}
+	}
+}
+
 func TestFollowerIsNotCurrentWhileItsLinkIsTooSlow(t *testing.T) {
 	live := newLiveChain(t, 700, 10_000, 100*time.Millisecond, true)
 	for _, step := range []struct {

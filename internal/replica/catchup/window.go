@@ -23,6 +23,10 @@ type creditWindow struct {
 	baseResponseTime time.Duration
 	// lastResponseTime is the median before the last change.
 	lastResponseTime time.Duration
+	// fullResponseTime is the last median of a window that was full, or 0.
+	fullResponseTime time.Duration
+	// isLinkCongested is set if the last poll waited in a queue, which a larger window would only lengthen.
+	isLinkCongested bool
 
 	// The fields below describe the requests that were sent since measuredFrom.
 	measuredFrom  time.Duration
@@ -51,9 +55,12 @@ func (w *creditWindow) recordResponse(now, sentAt time.Duration, size, requested
 	// The base may have been measured behind other traffic. A median that falls with the window shows a queue too.
 	isDraining := w.bytes > minWindowBytes && median+toleratedDelay < w.lastResponseTime*6/10
 	w.lastResponseTime = median
+	if w.wasFull {
+		w.fullResponseTime = median
+	}
 	if isDraining || median > w.baseResponseTime*3/2+toleratedDelay {
 		w.bytes /= 2
-	} else if w.wasFull {
+	} else if w.wasFull && !w.isLinkCongested {
 		w.bytes = min(2*w.bytes, maxWindowBytes)
 	}
 	w.measuredFrom, w.responseTimes, w.receivedBytes, w.wasFull = now, w.responseTimes[:0], 0, false
