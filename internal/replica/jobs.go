@@ -48,6 +48,8 @@ type jobState struct {
 	job            *job
 	deferredEvents []deferredEvent
 	deferredBytes  int
+	// hasPostponedTasks is set if the core's last output started a sync instead of its tasks.
+	hasPostponedTasks bool
 	// speculateAt is the earliest time for a speculation that no unit waits for.
 	speculateAt time.Duration
 }

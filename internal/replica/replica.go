@@ -239,7 +239,15 @@ func (r *Replica) advanceComponents() {
 // advanceCore runs the core once and starts on its effects. It returns true if the core must run
 // again in this step.
 func (r *Replica) advanceCore() bool {
-	r.handleInbox()
+	// A sync postpones the tasks of its output. They start before the next messages are handled,
+	// because each batch of messages can require another sync. The inbox is never skipped twice
+	// in a row, which bounds its size.
+	skipsInbox := r.hasPostponedTasks
+	if skipsInbox {
+		r.hasPostponedTasks, r.deadline = false, r.now
+	} else {
+		r.handleInbox()
+	}
 	begin := r.beginStage()
 	output := r.core.Advance(r.now)
 	r.endStage(StageConsensus, begin)
@@ -261,6 +269,7 @@ func (r *Replica) advanceCore() bool {
 	}
 	r.core.RaiseFinalHeights(&r.finalHeights)
 	if output.MustSync || len(output.Evidence) != 0 || (!output.IsBlocking && r.finalHeights != r.syncedHeights) {
+		r.hasPostponedTasks = !skipsInbox && (output.IsBlocking || len(output.Payloads)+len(output.FinalBlocks) != 0)
 		r.startSync(func() {
 			r.sendOutput(&output)
 			r.deadline = r.now
