@@ -19,11 +19,12 @@ Every change draws a new schedule, so differences of a few seconds may be noise.
 | 2300089 | 51 `request_flood`, 67 `twins` | 10.5 / 6 | 8.8 / 5 | 2.2 / 3 | 1.6 / 1 | 8.6 / 5 |
 
 Unlimited uplinks and free CPU apply to the honest nodes from the heal on, and the last two columns to the whole run.
-"Tasks first" is the first option [below](#what-could-fix-it).
+"Tasks first" is the prototype of [the fix](#the-fix-for-cause-1).
 
 ## Cause 1: syncs starve the tasks (2300115, 2300200)
 
-This is a defect of the replica. If an output of the core needs a sync, `advanceCore` starts the sync and discards the
+This was a defect of the replica and [is fixed](#the-fix-for-cause-1); this section describes cef634d.
+If an output of the core needs a sync, `advanceCore` starts the sync and discards the
 output's tasks, which the core repeats in its next output. But the next step first handles the new messages, and each
 endorsement of a tip or window request needs another sync. While every step has such a request, no payload check or
 execution starts. A core that waits for a task does not advance its pacemaker, so no timeout expires either.
@@ -49,13 +50,25 @@ Measured over the 10 s after the heal, the cores are 96 to 100% busy. Receiving 
 in 2300115 they take 76% and 19%. Seeds 2300074 and 2300089 have little starvation (at most 2 and 19 validators at once),
 and their rounds take 1.5 to 3 s. We infer from the table that CPU time, not the links, is their main limit.
 
-## What could fix it
+## Options
 
 | option | result |
 | --- | --- |
-| Tasks first: after a sync that discarded tasks, advance the core once without handling the inbox. | Measured above; about 10 lines, built only in a copy. On commit 3ee091d it passes `attacks` seeds 0 to 4,999 at the default sizes. |
+| Tasks first: after a sync that discarded tasks, advance the core once without handling the inbox. | Chosen. Its prototype is measured above. |
 | Repeat an endorsement without a sync if its record is already durable. | Not built. It would save syncs, but distinct requests could still starve the tasks. |
 | Pause a flooding peer sooner, with a lower token capacity or a higher cost for repeated requests. | Not built. It addresses cause 2, at the risk of pausing honest peers. |
 
-"Tasks first" makes `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` fail. On 3ee091d that test
-depends on its seed: of 20 successive seeds, 14 fail without the change and 12 with it.
+"Tasks first" made `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` fail. On 3ee091d that test
+depended on its seed: of 20 successive seeds, 14 failed without the change and 12 with it.
+
+## The fix for cause 1
+
+The replica implements "tasks first" with one addition: it never skips the inbox twice in a row. In the prototype, a step
+that skipped the inbox could sync and postpone its tasks again, and no rule bounded the inbox during such a sequence.
+The tasks come from a new output of the core, so none is stale or runs twice, and messages still leave after their sync.
+The cost is that a timeout can expire one step before a queued message is handled.
+
+`TestRepeatedTipRequestsDoNotStarvePayloadChecks` fails without the fix. Applied to 3ee091d, the fix passes `attacks` seeds
+0 to 4,999 at the default sizes, and seed 2200014 at 100 validators resumes after 6.8 s instead of exceeding 10 s.
+At 300 validators, 2300200 resumes after 6.7 s and 2300089 after 9.4 s; 2300115 was measured only with the prototype.
+Cause 2 remains, and 2300074 still exceeds 10 s.
