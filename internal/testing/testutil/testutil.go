@@ -46,3 +46,14 @@ func GetProcessTime(tb testing.TB) time.Duration {
 	RequireNoError(tb, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+// ExpectFailure runs reproduce, which returns an error if the known issue with the given description
+// occurs. The test is skipped with that error, or passes with a note if the issue did not occur in this run.
+func ExpectFailure(tb testing.TB, description string, reproduce func() error) {
+	tb.Helper()
+	err := reproduce()
+	if err != nil {
+		tb.Skipf("expected failure: %s: %v", description, err)
+	}
+	tb.Logf("known issue did not occur in this run: %s", description)
+}
