@@ -118,7 +118,8 @@ func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 		message := c.buildUnitRequest()
 		isRepeated := request.Attempt >= headAttemptCount
 		message.NeedsHeads = (isRepeated && len(blocked) != 0) || slices.ContainsFunc(blocked, c.isAmbiguous)
-		if !isRepeated && !c.isBehind && !message.NeedsHeads {
+		// The sender of a bundle chooses the slot, so its own responses must not renew the limit.
+		if request.TotalAttemptCount < headAttemptCount && !c.isBehind && !message.NeedsHeads {
 			message.SlotLimit = c.findBlockedSlot(blocked)
 		}
 		c.sendUnitRequest(chain.ValidatorIndex(request.Peer), message)
@@ -329,9 +330,13 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 		peers.ownUnits.RecordResponse(c.now, peer, transport.PeerID(peer), outcome)
 		return err
 	}
+	isAttracted := peers.units.IsAttracted(singleKey{}, transport.PeerID(peer))
 	peers.units.RecordResponse(c.now, singleKey{}, transport.PeerID(peer), outcome)
-	c.pollInterval = min(2*max(c.pollInterval, peers.units.GetTimeout()), maxRequestBackoff)
-	c.pollAt = c.now + c.pollInterval
+	// A peer that attracts requests could otherwise postpone the poll of the others for ever.
+	if !isAttracted {
+		c.pollInterval = min(2*max(c.pollInterval, peers.units.GetTimeout()), maxRequestBackoff)
+		c.pollAt = c.now + c.pollInterval
+	}
 	c.needsProofs = !response.IsComplete && (hasProof || outcome == requester.OutcomeEmpty)
 	if !response.IsComplete && outcome == requester.OutcomePartial {
 		c.isBehind, c.synchronizeBy = true, c.now+synchronizationTimeout

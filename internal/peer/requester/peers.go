@@ -62,9 +62,10 @@ func (d *weightedDraw) offerPeer(peer transport.PeerID, weight, uniform float64)
 // drawPeer returns an available peer, or noPeer. It draws by weight, because hostile
 // validators may be most of the peers, and each failure halves a peer's weight.
 // If prefersHolder is set it returns a holder, with a probability that halves from its third failure on.
+// isAttracted is then set, unless the holders have over two-thirds of the weight in the draw.
 func (t *peerTable) drawPeer(
 	now time.Duration, prefersHolder bool, getRank func(transport.PeerID) Rank,
-) transport.PeerID {
+) (drawn transport.PeerID, isAttracted bool) {
 	random := t.config.Random
 	anyPeer, holder := weightedDraw{selected: noPeer}, weightedDraw{selected: noPeer}
 	for index := range t.states {
@@ -82,9 +83,9 @@ func (t *peerTable) drawPeer(
 		}
 	}
 	if holder.selected != noPeer && random.IntN(1<<max(0, t.states[holder.selected].failureCount-2)) == 0 {
-		return holder.selected
+		return holder.selected, 3*holder.totalWeight <= 2*anyPeer.totalWeight
 	}
-	return anyPeer.selected
+	return anyPeer.selected, false
 }
 
 func (t *peerTable) recordFailure(peer transport.PeerID) {

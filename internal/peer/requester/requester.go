@@ -5,9 +5,10 @@
 // Invariants:
 //  1. A request has at most one attempt in flight. After its timeout the next
 //     attempt starts, and a late response to an earlier one is still accepted.
-//  2. Every second attempt ignores what peers claim to hold, so hostile peers
-//     get at most their share of those by weight and past failures.
-//  3. A peer contributes one sample to the timeout, so a minority cannot raise it.
+//  2. At least every second attempt ignores what peers claim to hold, and all do for as long as those
+//     make progress. Hostile peers get at most their share of those, by weight and past failures.
+//  3. A peer contributes one sample to the timeout, and so do all attempts together that
+//     the claims of a minority have attracted. So a minority cannot raise it.
 package requester
 
 import (
@@ -77,6 +78,8 @@ type Request[K comparable] struct {
 	Peer transport.PeerID
 	// Attempt is the number of earlier attempts since the last progress.
 	Attempt int
+	// TotalAttemptCount is the number of all earlier attempts.
+	TotalAttemptCount int
 }
 
 // attempt is a message without a response.
@@ -85,6 +88,10 @@ type attempt struct {
 	sentAt time.Duration
 	// isRepeated is set if the response may belong to an earlier message, and so gives no sample.
 	isRepeated bool
+	// isAttracted is set if peer was drawn from holders most of which may be hostile.
+	isAttracted bool
+	// ignoresClaims is set if the holders had no preference.
+	ignoresClaims bool
 }
 
 type requestState[K comparable] struct {
@@ -98,6 +105,9 @@ type requestState[K comparable] struct {
 	dueAt time.Duration
 	// attemptCount and emptyCount are reset by progress.
 	attemptCount, emptyCount int
+	totalAttemptCount        int
+	// ignoresClaims applies to the next attempt.
+	ignoresClaims bool
 }
 
 func (s *requestState[K]) findAttempt(peer transport.PeerID) int {
@@ -187,13 +197,13 @@ func (r *Requester[K]) TakeDueRequests(
 	for _, state := range r.requests {
 		hasCapacity := r.inFlightCount < r.config.MaxInFlight
 		if !state.isInFlight && state.dueAt <= now && hasCapacity {
-			peer := r.choosePeer(now, state, getRank)
+			peer, isAttracted := r.choosePeer(now, state, getRank)
 			if peer == noPeer {
 				lacksPeer = true
 				continue
 			}
-			requests = append(requests, Request[K]{state.key, peer, state.attemptCount})
-			r.startAttempt(now, state, peer)
+			requests = append(requests, Request[K]{state.key, peer, state.attemptCount, state.totalAttemptCount})
+			r.startAttempt(state, attempt{peer: peer, sentAt: now, isAttracted: isAttracted})
 		}
 		if state.isInFlight {
 			deadline = min(deadline, state.attempts[len(state.attempts)-1].sentAt+r.timeout.value)
@@ -209,14 +219,14 @@ func (r *Requester[K]) TakeDueRequests(
 
 func (r *Requester[K]) choosePeer(
 	now time.Duration, state *requestState[K], getRank func(K, transport.PeerID) Rank,
-) transport.PeerID {
+) (peer transport.PeerID, isAttracted bool) {
 	if state.fixedPeer != noPeer {
 		if r.peers.isAvailable(now, state.fixedPeer) {
-			return state.fixedPeer
+			return state.fixedPeer, false
 		}
-		return noPeer
+		return noPeer, false
 	}
-	return r.peers.drawPeer(now, state.attemptCount%2 == 0, func(peer transport.PeerID) Rank {
+	return r.peers.drawPeer(now, !state.ignoresClaims, func(peer transport.PeerID) Rank {
 		if getRank == nil {
 			return RankOther
 		}
@@ -224,16 +234,18 @@ func (r *Requester[K]) choosePeer(
 	})
 }
 
-func (r *Requester[K]) startAttempt(now time.Duration, state *requestState[K], peer transport.PeerID) {
-	index := state.findAttempt(peer)
+func (r *Requester[K]) startAttempt(state *requestState[K], started attempt) {
+	index := state.findAttempt(started.peer)
 	if index >= 0 {
 		state.attempts = slices.Delete(state.attempts, index, index+1)
 	}
-	state.attempts = append(state.attempts, attempt{peer: peer, sentAt: now, isRepeated: index >= 0})
-	state.isInFlight = true
+	started.isRepeated, started.ignoresClaims = index >= 0, state.ignoresClaims
+	state.attempts = append(state.attempts, started)
+	state.isInFlight, state.ignoresClaims = true, !state.ignoresClaims
+	state.totalAttemptCount++
 	state.attemptCount++
 	r.inFlightCount++
-	r.peers.states[peer].inFlightCount++
+	r.peers.states[started.peer].inFlightCount++
 }
 
 // endFlight releases the capacity that the last attempt of state occupies, if it is in flight.
@@ -273,6 +285,12 @@ func (r *Requester[K]) IsAwaited(key K, peer transport.PeerID) bool {
 	return state != nil && state.findAttempt(peer) >= 0
 }
 
+// IsAttracted reports whether peer is awaited for key, and got the request for a claim that few peers make.
+func (r *Requester[K]) IsAttracted(key K, peer transport.PeerID) bool {
+	state := r.requestsByKey[key]
+	return r.IsAwaited(key, peer) && state.attempts[state.findAttempt(peer)].isAttracted
+}
+
 // takeAttempt removes the attempt of state at peer, which must exist.
 func (r *Requester[K]) takeAttempt(state *requestState[K], peer transport.PeerID) attempt {
 	index := state.findAttempt(peer)
@@ -291,7 +309,8 @@ func (r *Requester[K]) RecordResponse(now time.Duration, key K, peer transport.P
 	}
 	state := r.requestsByKey[key]
 	wasInFlight := state.isInFlight
-	r.timeout.recordResponse(now, r.takeAttempt(state, peer))
+	taken := r.takeAttempt(state, peer)
+	r.timeout.recordResponse(now, taken)
 	switch outcome {
 	case OutcomeComplete:
 		r.peers.resetBackoff(peer)
@@ -300,6 +319,7 @@ func (r *Requester[K]) RecordResponse(now time.Duration, key K, peer transport.P
 		r.peers.resetBackoff(peer)
 		state.dueAt = now
 		state.attemptCount, state.emptyCount = 0, 0
+		state.ignoresClaims = state.ignoresClaims || taken.ignoresClaims
 	case OutcomeEmpty:
 		r.peers.recordFailure(peer)
 		// A late response must not postpone the next attempt.

@@ -21,6 +21,7 @@ const (
 type sample struct {
 	peer         transport.PeerID
 	responseTime time.Duration
+	isAttracted  bool
 }
 
 // timeoutEstimator follows the median, by weight, of the response times of recent peers.
@@ -61,11 +62,13 @@ func (e *timeoutEstimator) recordResponse(now time.Duration, sent attempt) {
 	if sent.isRepeated {
 		return
 	}
-	e.samples = slices.DeleteFunc(e.samples, func(old sample) bool { return old.peer == sent.peer })
+	e.samples = slices.DeleteFunc(e.samples, func(old sample) bool {
+		return old.peer == sent.peer || (old.isAttracted && sent.isAttracted)
+	})
 	if len(e.samples) == maxSampleCount {
 		e.samples = slices.Delete(e.samples, 0, 1)
 	}
-	e.samples = append(e.samples, sample{sent.peer, now - sent.sentAt})
+	e.samples = append(e.samples, sample{sent.peer, now - sent.sentAt, sent.isAttracted})
 	e.value = min(max(e.value/2, timeoutFactor*e.computeMedian(), e.config.MinTimeout), e.config.MaxTimeout)
 }
 

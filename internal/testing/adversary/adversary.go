@@ -118,6 +118,7 @@ var constructors = map[string]func(*Attacker) attack{
 	"endorsed_confirmations": newEndorsedConfirmations,
 	"forged_shards":          newForgedShards,
 	"bad_catchup":            newBadCatchUp,
+	"single_unit_responses":  newSingleUnitResponses,
 
 	"slow_leader":           newSlowLeader,
 	"excluding_leader":      newExcludingLeader,

@@ -24,6 +24,8 @@ var (
 	}
 	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards",
 		"wrong_preimages", "invalid_confirmations"}
+	// sharedBehaviors are added to all attackers of a scenario or to none.
+	sharedBehaviors = []string{"single_unit_responses"}
 )
 
 // maxLongEraValidators keeps large random networks affordable.
@@ -75,6 +77,7 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 			attack.Accomplices = attackers
 		}
 	}
+	scenario.addSharedBehavior(attackers)
 	switch source.IntN(5) {
 	case 0, 1:
 		scenario.AddRandomFaults()
@@ -90,6 +93,18 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 		}}
 	}
 	return scenario
+}
+
+// addSharedBehavior gives the attackers of one scenario in eight one of sharedBehaviors.
+func (s *Scenario) addSharedBehavior(attackers []int) {
+	if s.Seed%8 != 7 {
+		return
+	}
+	for _, index := range attackers {
+		attack := *s.Nodes[index].Attack
+		attack.Behaviors = append(attack.Behaviors, sharedBehaviors[s.Seed/8%uint64(len(sharedBehaviors))])
+		s.AddAttacker(index, attack)
+	}
 }
 
 // hasBothParities reports whether honest validators have odd and even indexes, as behavior twins needs.
