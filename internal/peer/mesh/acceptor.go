@@ -199,8 +199,8 @@ func (m *Mesh) admitObserver(link *connection) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	// No observer has the zero key, so this finds only a free slot.
-	if m.findObserverSlot(chain.PublicKey{}) == nil {
+	// No observer has the zero key, so this finds only a slot that it may take.
+	if m.findObserverSlot(chain.PublicKey{}, link.socket.getSource()) == nil {
 		return refusalObserverLimit
 	}
 	return nil

@@ -27,9 +27,11 @@ const (
 	reserveByteRate  = 4 << 20
 	reserveByteBurst = 32 << 20
 
-	// All observers share these rates, and one observer gets at most half.
-	observerByteRate    = 2 << 20
-	observerMessageRate = 2000
+	// All observers share these rates, and one observer gets at least an equal share per slot and at most half.
+	observerByteRate       = 2 << 20
+	observerMessageRate    = 2000
+	guaranteedByteBurst    = 64 << 10
+	guaranteedMessageBurst = 64
 
 	// maxExpectedBytes limits the allowance for responses that catch-up requests accumulate.
 	maxExpectedBytes = 8 * transport.MaxMessageSize
@@ -42,21 +44,51 @@ func newRateLimits(byteRate, messageRate int) rateLimits {
 }
 
 type sharedBudgets struct {
-	reserve   *rate.Limiter
-	observers rateLimits
+	reserve           *rate.Limiter
+	observers         rateLimits
+	observerSlotCount int
 }
 
-func newSharedBudgets() *sharedBudgets {
+func newSharedBudgets(observerSlotCount int) *sharedBudgets {
 	return &sharedBudgets{
 		reserve:   rate.NewLimiter(reserveByteRate, reserveByteBurst),
-		observers: newRateLimits(observerByteRate, observerMessageRate),
+		observers: newRateLimits(observerByteRate, observerMessageRate), observerSlotCount: observerSlotCount,
 	}
+}
+
+// rateShare is one observer's access to a limiter of all observers.
+type rateShare struct{ guaranteed, shared *rate.Limiter }
+
+func newRateShare(shared *rate.Limiter, slotCount, burst int) *rateShare {
+	return &rateShare{rate.NewLimiter(shared.Limit()/rate.Limit(slotCount), burst), shared}
+}
+
+// takeTokens takes count tokens of the shared limiter, and waits only for those beyond the guaranteed rate.
+// That limiter serves in the order of arrival, so it is fair only if all take equal parts.
+func (s *rateShare) takeTokens(link *connection, count int) error {
+	for partSize := s.guaranteed.Burst() / 4; count > 0; count -= partSize {
+		now, part := time.Now(), min(count, partSize)
+		if s.guaranteed.AllowN(now, part) {
+			s.shared.ReserveN(now, part)
+			continue
+		}
+		// Whichever limiter has the tokens first pays.
+		delay := s.shared.ReserveN(now, part).DelayFrom(now)
+		if s.guaranteed.TokensAt(now.Add(delay)) >= float64(part) {
+			delay = s.guaranteed.ReserveN(now, part).DelayFrom(now)
+		}
+		if err := link.pauseFor(delay); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // peerBudget limits the rates at which one peer's frames are read.
 type peerBudget struct {
-	// limits holds the peer's own limits, and for an observer also the shared ones.
-	limits []rateLimits
+	own rateLimits
+	// byteShare and messageShare are nil for a validator.
+	byteShare, messageShare *rateShare
 	// reserve is nil for an observer.
 	reserve *rate.Limiter
 	// expectedBytes is the allowance for responses to this node's catch-up
@@ -69,10 +101,14 @@ type peerBudget struct {
 
 func newPeerBudget(validatorCount int, isValidator bool, shared *sharedBudgets) *peerBudget {
 	if !isValidator {
-		return &peerBudget{limits: []rateLimits{newRateLimits(observerByteRate/2, observerMessageRate/2), shared.observers}}
+		return &peerBudget{
+			own:          newRateLimits(observerByteRate/2, observerMessageRate/2),
+			byteShare:    newRateShare(shared.observers.bytes, shared.observerSlotCount, guaranteedByteBurst),
+			messageShare: newRateShare(shared.observers.messages, shared.observerSlotCount, guaranteedMessageBurst),
+		}
 	}
 	own := newRateLimits(max(totalByteRate/validatorCount, minByteRate), max(totalMessageRate/validatorCount, minMessageRate))
-	return &peerBudget{limits: []rateLimits{own}, reserve: shared.reserve}
+	return &peerBudget{own: own, reserve: shared.reserve}
 }
 
 func (b *peerBudget) expectResponse() {
@@ -94,27 +130,29 @@ func (b *peerBudget) takeExpected(size int) bool {
 
 // chargeFrame waits until the rates allow one frame that announces size bytes.
 func (b *peerBudget) chargeFrame(link *connection, now time.Time, size int) error {
-	for _, limits := range b.limits {
-		if !limits.messages.AllowN(now, 1) {
-			if err := link.pauseReading(func() error { return limits.messages.Wait(link.ctx) }); err != nil {
-				return err
-			}
-			now = time.Now()
+	if !b.own.messages.AllowN(now, 1) {
+		if err := link.pauseReading(func() error { return b.own.messages.Wait(link.ctx) }); err != nil {
+			return err
 		}
-		if !limits.bytes.AllowN(now, size) && (b.reserve == nil || !b.reserve.AllowN(now, size)) {
-			if err := link.pauseReading(func() error { return limits.bytes.WaitN(link.ctx, size) }); err != nil {
-				return err
-			}
-			now = time.Now()
+		now = time.Now()
+	}
+	if !b.own.bytes.AllowN(now, size) && (b.reserve == nil || !b.reserve.AllowN(now, size)) {
+		if err := link.pauseReading(func() error { return b.own.bytes.WaitN(link.ctx, size) }); err != nil {
+			return err
 		}
 	}
-	return nil
+	if b.byteShare == nil {
+		return nil
+	}
+	if err := b.messageShare.takeTokens(link, 1); err != nil {
+		return err
+	}
+	return b.byteShare.takeTokens(link, size)
 }
 
 // getUsage returns the used fraction of the fuller of the peer's own two bursts.
 func (b *peerBudget) getUsage() float64 {
-	own := b.limits[0]
-	return min(1, 1-min(own.bytes.Tokens()/byteBurst, own.messages.Tokens()/messageBurst))
+	return min(1, 1-min(b.own.bytes.Tokens()/byteBurst, b.own.messages.Tokens()/messageBurst))
 }
 
 const (

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -161,15 +160,12 @@ func (m *Mesh) finishDial(target *peer, err error) {
 }
 
 func (m *Mesh) dialValidator(target *peer, address string, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(m.ctx, timeout)
-	start := m.getTime()
-	conn, err := m.config.Dial(ctx, target.id, address)
-	cancel()
-	if err != nil {
-		return err
+	connected := m.connectAddress(target.id, address, timeout)
+	if connected.err != nil {
+		return connected.err
 	}
-	target.recordRoundTrip(start, m.getTime())
-	link := m.newConnection(conn, true)
+	target.recordRoundTrip(connected.start, connected.end)
+	link := m.newConnection(connected.conn, true)
 	m.closeDeadConnection(target)
 	if err := m.handleOutbound(link, target); err != nil {
 		return link.closeWithError(err)

@@ -107,14 +107,11 @@ func (m *Mesh) authenticateObserver(link *connection) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	slot := m.findObserverSlot(key)
+	slot := m.findObserverSlot(key, link.socket.getSource())
 	if slot == nil {
 		return refusalObserverLimit
 	}
-	if slot.key != key {
-		m.discardReceived(slot)
-	}
-	slot.key, slot.address.HostPort = key, link.socket.RemoteAddr().String()
+	m.assignSlot(slot, key, link)
 	return m.installConnection(slot, link, received)
 }
 

@@ -61,6 +61,8 @@ type Config struct {
 	Listener net.Listener
 	// Dial defaults to the function Dial.
 	Dial DialFunc
+	// LookupHost defaults to that of net.DefaultResolver.
+	LookupHost LookupFunc
 	// Addresses holds one entry per validator. The node advertises its own entry.
 	Addresses []Address
 	// OnAddress, if set, is called when a validator has advertised a new address.
@@ -131,6 +133,9 @@ func newMesh(config Config, versions versionRange) (*Mesh, error) {
 	if config.Dial == nil {
 		config.Dial = Dial
 	}
+	if config.LookupHost == nil {
+		config.LookupHost = net.DefaultResolver.LookupHost
+	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -142,7 +147,7 @@ func newMesh(config Config, versions versionRange) (*Mesh, error) {
 		config: config, timing: getDefaultTiming(validators.Len()), startTime: time.Now(), selfIndex: observerIndex,
 		session: generateUint64(), generation: generateUint64(), versions: versions, tlsConfig: tlsConfig,
 		memoryPools:   [laneCount]*memoryPool{newMemoryPool(liveMemoryCapacity), newMemoryPool(bulkMemoryCapacity)},
-		sharedBudgets: newSharedBudgets(), admission: newAdmission(validators.Len()),
+		sharedBudgets: newSharedBudgets(config.MaxObservers), admission: newAdmission(validators.Len()),
 		maintenanceSignal: make(chan struct{}, 1),
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())

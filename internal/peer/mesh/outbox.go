@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -28,7 +29,7 @@ const (
 )
 
 var (
-	errSendBacklog = errors.New("peer had the largest send backlog when the send queues were full")
+	errSendBacklog = errors.New("peer had the largest or oldest send backlog when the send queues were full")
 	plaintextPool  = sync.Pool{New: func() any { return new([maxBatchSize]byte) }}
 )
 
@@ -51,8 +52,14 @@ func (s *sendState) isBulkDue() bool {
 	return s.overtakingBytes >= maxOvertakingBytes && s.lanes[transport.LaneBulk].bytes > 0 && s.lanes[transport.LaneLive].offset == 0
 }
 
+type queuedMessage struct {
+	data []byte
+	// sequence is outbox.messageCount before this message.
+	sequence uint64
+}
+
 type sendLane struct {
-	messages queue[[]byte]
+	messages queue[queuedMessage]
 	bytes    int
 	// offset is the number of bytes of the first message that are written.
 	offset int
@@ -99,8 +106,8 @@ func (l *laneMemory) addReferences(message []byte, delta int) {
 //  1. At most one goroutine writes to a connection: the one that took it from scheduled.
 //  2. A batch holds at most one chunk's worth of bulk data, and only if no live
 //     data is queued or maxOvertakingBytes of it have gone first.
-//  3. When a lane's memory is full, the peer with the largest backlog loses its
-//     messages, so a peer that does not read cannot block messages to the others.
+//  3. When a lane's memory is full, the peer with the largest product of backlog and age
+//     loses messages, so a peer that does not read cannot block messages to the others.
 type outbox struct {
 	peers      []*peer
 	goroutines *sync.WaitGroup
@@ -109,6 +116,8 @@ type outbox struct {
 	mutex     sync.Mutex
 	scheduled queue[*connection]
 	memory    [laneCount]laneMemory
+	// messageCount is the number of messages that were ever queued. It measures their age.
+	messageCount uint64
 }
 
 func newOutbox(peers []*peer, goroutines *sync.WaitGroup) *outbox {
@@ -127,10 +136,11 @@ func (o *outbox) enqueueMessage(link *connection, lane transport.Lane, message [
 	if link.isDiscarded || target.bytes+len(message) > maxPeerSendBytes {
 		return false
 	}
-	target.messages.pushBack(message)
+	target.messages.pushBack(queuedMessage{message, o.messageCount})
+	o.messageCount++
 	target.bytes += len(message) + queueEntrySize
 	o.memory[lane].addReferences(message, 1)
-	for o.memory[lane].bytes > maxTotalSendBytes && o.shedLargestBacklog(lane) {
+	for o.memory[lane].bytes > maxTotalSendBytes && o.shedBacklog(lane) {
 	}
 	o.scheduleConnection(link)
 	return true
@@ -167,24 +177,41 @@ func (o *outbox) takeWriteFlag(link *connection) bool {
 	return hasWritten
 }
 
-// shedLargestBacklog drops the newest message of the longest queue, or its
-// connection if that message is partly written. It reports whether it found one.
-func (o *outbox) shedLargestBacklog(lane transport.Lane) bool {
-	var largest *connection
+// selectBacklog returns the connection that loses a message of lane, or nil if nothing is queued. Size
+// alone decides only among queues that exceed one message, which a peer that reads at once has too.
+func (o *outbox) selectBacklog(lane transport.Lane) *connection {
+	var largest, stalest *connection
+	maxBytes, maxStaleness := transport.MaxMessageSize+queueEntrySize, 0.0
 	for _, candidate := range o.peers {
-		if link := candidate.connection.Load(); link != nil && (largest == nil || link.lanes[lane].bytes > largest.lanes[lane].bytes) {
-			largest = link
+		link := candidate.connection.Load()
+		if link == nil || link.lanes[lane].bytes == 0 {
+			continue
+		}
+		backlog := &link.lanes[lane]
+		if backlog.bytes > maxBytes {
+			largest, maxBytes = link, backlog.bytes
+		}
+		age := o.messageCount - backlog.messages.getFront().sequence
+		if staleness := float64(backlog.bytes) * float64(age); staleness > maxStaleness {
+			stalest, maxStaleness = link, staleness
 		}
 	}
-	if largest == nil || largest.lanes[lane].bytes == 0 {
+	return cmp.Or(largest, stalest)
+}
+
+// shedBacklog drops the newest message of the queue that selectBacklog returns, or its
+// connection if that message is partly written. It reports whether it found one.
+func (o *outbox) shedBacklog(lane transport.Lane) bool {
+	link := o.selectBacklog(lane)
+	if link == nil {
 		return false
 	}
-	largest.peer.droppedSendCount.Add(1)
-	if backlog := &largest.lanes[lane]; backlog.messages.length > 1 || backlog.offset == 0 {
-		o.releaseMessage(largest, lane, backlog.messages.popBack())
+	link.peer.droppedSendCount.Add(1)
+	if backlog := &link.lanes[lane]; backlog.messages.length > 1 || backlog.offset == 0 {
+		o.releaseMessage(link, lane, backlog.messages.popBack().data)
 	} else {
-		largest.abortConnection(errSendBacklog)
-		o.discardQueues(largest)
+		link.abortConnection(errSendBacklog)
+		o.discardQueues(link)
 	}
 	return true
 }
@@ -204,7 +231,7 @@ func (o *outbox) discardQueues(link *connection) {
 	link.isDiscarded = true
 	for lane := range transport.Lane(laneCount) {
 		for messages := &link.lanes[lane].messages; messages.length > 0; {
-			o.releaseMessage(link, lane, messages.popFront())
+			o.releaseMessage(link, lane, messages.popFront().data)
 		}
 	}
 }
@@ -318,9 +345,9 @@ func (o *outbox) appendLiveFrames(batch []byte, link *connection) []byte {
 	for live.messages.length > 0 && len(batch)+frameHeaderSize < maxBatchSize && !link.isBulkDue() {
 		if live.offset == 0 {
 			if link.lanes[transport.LaneBulk].bytes > 0 {
-				link.overtakingBytes += frameHeaderSize + len(live.messages.getFront())
+				link.overtakingBytes += frameHeaderSize + len(live.messages.getFront().data)
 			}
-			batch = appendFrameHeader(batch, frameLive, len(live.messages.getFront()))
+			batch = appendFrameHeader(batch, frameLive, len(live.messages.getFront().data))
 		}
 		batch = o.appendMessageBytes(batch, link, transport.LaneLive, maxBatchSize-len(batch))
 	}
@@ -331,7 +358,7 @@ func (o *outbox) appendBulkFrames(batch []byte, link *connection) []byte {
 	bulk := &link.lanes[transport.LaneBulk]
 	limit := min(len(batch)+frameHeaderSize+bulkChunkSize, maxBatchSize)
 	for bulk.messages.length > 0 {
-		size := len(bulk.messages.getFront())
+		size := len(bulk.messages.getFront().data)
 		if len(batch)+frameHeaderSize+min(size-bulk.offset, bulkChunkSize) > limit {
 			break
 		}
@@ -349,13 +376,13 @@ func (o *outbox) appendBulkFrames(batch []byte, link *connection) []byte {
 // appendMessageBytes appends up to limit bytes of the lane's first message, and dequeues it after its last byte.
 func (o *outbox) appendMessageBytes(batch []byte, link *connection, lane transport.Lane, limit int) []byte {
 	source := &link.lanes[lane]
-	message := source.messages.getFront()
+	message := source.messages.getFront().data
 	end := min(len(message), source.offset+limit)
 	batch = append(batch, message[source.offset:end]...)
 	source.offset = end
 	if end == len(message) {
 		source.offset = 0
-		o.releaseMessage(link, lane, source.messages.popFront())
+		o.releaseMessage(link, lane, source.messages.popFront().data)
 	}
 	return batch
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,9 @@ type peer struct {
 type peerState struct {
 	key     chain.PublicKey
 	address Address
+	// source is the IP address of the observer that has held the slot since assignedAt.
+	source     netip.Addr
+	assignedAt time.Duration
 
 	isBlocked      bool
 	penalty        time.Duration
@@ -229,22 +233,6 @@ func (p *peerState) findRefusal(now time.Duration) refusal {
 	return 0
 }
 
-// findObserverSlot returns the slot that key holds, else a free one, else nil. The caller holds m.mutex.
-func (m *Mesh) findObserverSlot(key chain.PublicKey) *peer {
-	var free *peer
-	now := m.getTime()
-	for _, slot := range m.peers[m.config.Network.Validators.Len():] {
-		if slot.key == key {
-			return slot
-		}
-		// The slot that has been free the longest is the least likely to have responses in progress.
-		if slot.connection.Load() == nil && slot.findRefusal(now) == 0 && (free == nil || slot.backoffStart < free.backoffStart) {
-			free = slot
-		}
-	}
-	return free
-}
-
 // learnAddress records the address in a validator's hello. The caller holds m.mutex.
 func (m *Mesh) learnAddress(target *peer, link *connection, address string) {
 	if !target.isValidator || target.address.IsPinned || address == target.address.HostPort || genesis.ValidateAddress(address) != nil {
@@ -265,5 +253,6 @@ func (m *Mesh) learnAddress(target *peer, link *connection, address string) {
 func IsLocalAddress(address string) bool {
 	host, _, _ := net.SplitHostPort(address)
 	ip, _ := netip.ParseAddr(host)
-	return host == "localhost" || ip.Unmap().IsLoopback() || ip.Unmap().IsLinkLocalUnicast()
+	name := "." + strings.TrimSuffix(strings.ToLower(host), ".")
+	return strings.HasSuffix(name, ".localhost") || ip.Unmap().IsLoopback() || ip.Unmap().IsLinkLocalUnicast()
 }

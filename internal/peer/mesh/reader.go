@@ -61,16 +61,10 @@ func (r *frameReader) readFrames() error {
 
 func (r *frameReader) waitForPauseEnd() error {
 	pausedUntil := time.Duration(r.link.peer.budget.pausedUntil.Load())
-	if pausedUntil == 0 || pausedUntil <= r.mesh.getTime() {
+	if pausedUntil == 0 {
 		return nil
 	}
-	return r.link.pauseReading(func() error {
-		select {
-		case <-time.After(pausedUntil - r.mesh.getTime()):
-		case <-r.link.ctx.Done():
-		}
-		return context.Cause(r.link.ctx)
-	})
+	return r.link.pauseFor(pausedUntil - r.mesh.getTime())
 }
 
 func (r *frameReader) readFrame() error {
@@ -193,4 +187,18 @@ func (c *connection) pauseReading(wait func() error) error {
 	c.isPaused.Store(false)
 	c.peer.budget.pausedNanos.Add(paused)
 	return err
+}
+
+// pauseFor pauses reading for duration, if that is positive.
+func (c *connection) pauseFor(duration time.Duration) error {
+	if duration <= 0 {
+		return nil
+	}
+	return c.pauseReading(func() error {
+		select {
+		case <-time.After(duration):
+		case <-c.ctx.Done():
+		}
+		return context.Cause(c.ctx)
+	})
 }

@@ -8,6 +8,9 @@ const (
 	ClassControl Class = iota
 	// ClassFetch is for the units, payloads and checkpoints that a running validator lacks.
 	ClassFetch
+	// ClassStoredPayload is for the payloads that must be read from the disk, on the catch-up
+	// server's goroutine. It is charged to the token buckets of ClassFetch.
+	ClassStoredPayload
 	// ClassCatchUp is for certified blocks and snapshots.
 	ClassCatchUp
 	// ClassBacklog is for old blocks. Executing them costs far more than sending them, and its lower rate
@@ -54,12 +57,8 @@ var classLimits = [ClassCount]limits{
 		requestCost: 2 << 10, minResponseBytes: 8 << 10, maxResponseBytes: 32 << 10,
 		maxUnsentBytes: 1 << 20, maxPeerUnsentBytes: 8 << 20,
 	},
-	ClassFetch: {
-		name: "fetch", bytesPerSecond: 4 << 20, spareBytesPerSecond: 256 << 10, spareBurstBytes: 2 << 20,
-		minPeerBytesPerSecond: 8 << 10, minPeerBurstBytes: 160 << 10,
-		requestCost: 4 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 256 << 10,
-		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
-	},
+	ClassFetch:         buildFetchLimits("fetch"),
+	ClassStoredPayload: buildFetchLimits("stored_payload"),
 	ClassCatchUp: {
 		name: "catch_up", bytesPerSecond: 64 << 20, networkBytesPerSecond: 512 << 20,
 		minPeerBytesPerSecond: 2 << 20, minPeerBurstBytes: 2 << 20,
@@ -72,6 +71,15 @@ var classLimits = [ClassCount]limits{
 		requestCost: 8 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 256 << 10,
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
 	},
+}
+
+func buildFetchLimits(name string) limits {
+	return limits{
+		name: name, bytesPerSecond: 4 << 20, spareBytesPerSecond: 256 << 10, spareBurstBytes: 2 << 20,
+		minPeerBytesPerSecond: 8 << 10, minPeerBurstBytes: 160 << 10,
+		requestCost: 4 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 256 << 10,
+		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
+	}
 }
 
 func (l *limits) computeRate(validatorCount int) int64 {

@@ -5,9 +5,10 @@
 //  1. the token buckets of its class and of its peer in that class have no deficit, or the
 //     spare bucket of the class can pay for the peer;
 //  2. the connection to its peer has few unsent bytes;
-//  3. the recent responses of its class and of all higher ones have few unsent bytes.
+//  3. the recent responses of its class and of all higher ones have few unsent bytes (window.go).
 //
-// Among the peers of one class, start-time fair queueing selects the least served.
+// In each class, start-time fair queueing selects the less served of the validators and the
+// observers, and then the least served peer of that group.
 package scheduler
 
 import (
@@ -29,11 +30,9 @@ const (
 	maxQueuedPerPeer = 24
 	// maxRefillWait is the longest wait for a peer's tokens that does not lead to a refusal.
 	maxRefillWait = 50 * time.Millisecond
-	// windowDuration is the time for which a response counts against the window of the uplink.
-	// A peer that does not read then holds up only its own responses.
-	windowDuration = 400 * time.Millisecond
-	// minWindowedBytes is the size from which a response counts against that window.
-	minWindowedBytes = 2 << 10
+	// One call of SendResponses ends at either of these limits, so that its goroutine can do other work.
+	maxResponsesPerCall = 32
+	maxCostPerCall      = 4 << 20
 	// The transport does not signal that bytes were sent, so the scheduler polls it.
 	// The interval is half of the wait so far, within these limits.
 	minPollInterval = 5 * time.Millisecond
@@ -57,8 +56,8 @@ type Stats struct {
 }
 
 type peerQueue struct {
-	peer     transport.PeerID
-	bucket   tokenbucket.Bucket
+	*reader
+	bucket   *tokenbucket.Bucket
 	builders []Builder
 	// startTag is the virtual time of the next response. It grows by cost divided by rate.
 	startTag time.Duration
@@ -67,7 +66,15 @@ type peerQueue struct {
 	blockedAt, pollAt time.Duration
 }
 
+type groupState struct {
+	// virtualTime is the start tag of the last response.
+	virtualTime time.Duration
+	servedCost  int64
+}
+
 type classState struct {
+	// payer is the class whose token buckets are charged, usually this one.
+	payer         *classState
 	limits        *limits
 	bucket, spare tokenbucket.Bucket
 	peerRates     []int64
@@ -75,16 +82,8 @@ type classState struct {
 	queues map[transport.PeerID]*peerQueue
 	// waiting lists the queues that are not empty.
 	waiting []*peerQueue
-	// virtualTime is the start tag of the last response.
-	virtualTime time.Duration
-	stats       Stats
-}
-
-type sentResponse struct {
-	peer   transport.PeerID
-	class  Class
-	size   int
-	sentAt time.Duration
+	groups  [groupCount]groupState
+	stats   Stats
 }
 
 // Scheduler holds the responses of one node. It is safe for concurrent use,
@@ -94,40 +93,63 @@ type Scheduler struct {
 
 	mutex   sync.Mutex
 	classes [ClassCount]classState
-	// recent lists the responses of the last windowDuration that may have unsent bytes.
-	recent []sentResponse
+	readers map[transport.PeerID]*reader
+	window  window
 }
 
 // New returns an idle scheduler. weights is indexed by peer; other peers have weight 0.
 func New(weights []chain.Weight, uplink Uplink) *Scheduler {
-	s := &Scheduler{uplink: uplink}
+	s := &Scheduler{uplink: uplink, readers: map[transport.PeerID]*reader{}, window: window{uplink: uplink}}
 	for class := range s.classes {
 		limits := &classLimits[class]
 		rate := limits.computeRate(len(weights))
 		s.classes[class] = classState{
-			limits: limits, bucket: tokenbucket.New(rate, rate/2),
+			payer: &s.classes[class], limits: limits, bucket: tokenbucket.New(rate, rate/2),
 			spare:     tokenbucket.New(limits.spareBytesPerSecond, limits.spareBurstBytes),
 			peerRates: tokenbucket.DivideRate(rate, weights),
 			queues:    map[transport.PeerID]*peerQueue{},
 		}
 	}
+	s.classes[ClassStoredPayload].payer = &s.classes[ClassFetch]
 	return s
 }
 
-func (c *classState) newQueue(peer transport.PeerID) *peerQueue {
-	rate := c.limits.minPeerBytesPerSecond
-	if int(peer) < len(c.peerRates) {
-		rate = max(rate, c.peerRates[peer])
+// getQueue returns the queue of peer in state, which it creates at the first call.
+func (s *Scheduler) getQueue(state *classState, peer transport.PeerID) *peerQueue {
+	if queue := state.queues[peer]; queue != nil {
+		return queue
 	}
-	return &peerQueue{peer: peer, bucket: tokenbucket.New(rate, max(rate, c.limits.minPeerBurstBytes))}
+	rate, kind := state.limits.minPeerBytesPerSecond, readerKind{group: groupObservers}
+	if int(peer) < len(state.peerRates) {
+		rate, kind.group = max(rate, state.peerRates[peer]), groupValidators
+	}
+	if s.readers[peer] == nil {
+		s.readers[peer] = &reader{readerKind: kind, peer: peer}
+	}
+	queue := &peerQueue{reader: s.readers[peer]}
+	if state.payer == state {
+		queue.bucket = new(tokenbucket.New(rate, max(rate, state.limits.minPeerBurstBytes)))
+	} else {
+		queue.bucket = s.getQueue(state.payer, peer).bucket
+	}
+	state.queues[peer] = queue
+	return queue
 }
 
 // selectBucket returns the bucket that pays for the next response of queue.
 func (c *classState) selectBucket(now time.Duration, queue *peerQueue) *tokenbucket.Bucket {
-	if queue.bucket.GetRefillTime(0) > now && c.spare.CountTokens(now) >= int64(c.limits.maxResponseBytes) {
-		return &c.spare
+	if queue.bucket.GetRefillTime(0) > now && c.payer.spare.CountTokens(now) >= int64(c.limits.maxResponseBytes) {
+		return &c.payer.spare
 	}
-	return &queue.bucket
+	return queue.bucket
+}
+
+// hasPrecedence reports whether queue is served before other.
+func (c *classState) hasPrecedence(queue, other *peerQueue) bool {
+	if queue.group != other.group {
+		return c.groups[queue.group].servedCost < c.groups[other.group].servedCost
+	}
+	return queue.startTag < other.startTag
 }
 
 // EnqueueResponse queues a response and returns 0, or refuses it and returns the time after
@@ -138,11 +160,7 @@ func (s *Scheduler) EnqueueResponse(
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := &s.classes[class]
-	queue := state.queues[peer]
-	if queue == nil {
-		queue = state.newQueue(peer)
-		state.queues[peer] = queue
-	}
+	queue := s.getQueue(state, peer)
 	refillWait := state.selectBucket(now, queue).GetRefillTime(0) - now
 	if refillWait > maxRefillWait || len(queue.builders) == maxQueuedPerPeer {
 		state.stats.RefusedCount++
@@ -150,7 +168,7 @@ func (s *Scheduler) EnqueueResponse(
 	}
 	if len(queue.builders) == 0 {
 		// A peer that was idle precedes the busy ones of the current turn.
-		queue.startTag = max(queue.startTag, state.virtualTime-1)
+		queue.startTag = max(queue.startTag, state.groups[queue.group].virtualTime-1)
 		state.waiting = append(state.waiting, queue)
 	}
 	queue.builders = append(queue.builders, build)
@@ -163,7 +181,7 @@ func (s *Scheduler) EnqueueResponse(
 func (s *Scheduler) SendResponses(
 	now time.Duration, class Class, send func(peer transport.PeerID, message []byte),
 ) time.Duration {
-	for {
+	for count, cost := 0, int64(0); count < maxResponsesPerCall && cost < maxCostPerCall; count++ {
 		s.mutex.Lock()
 		queue, deadline := s.selectQueue(now, class)
 		if queue == nil {
@@ -176,21 +194,27 @@ func (s *Scheduler) SendResponses(
 		if message != nil {
 			send(queue.peer, message)
 		}
-		s.chargeResponse(queue, sentResponse{queue.peer, class, len(message), now}, extraCost)
+		cost += s.chargeResponse(now, class, queue, len(message), extraCost)
 	}
+	return now
 }
 
 // selectQueue returns the queue whose response is next, or nil and the time of the next attempt.
 func (s *Scheduler) selectQueue(now time.Duration, class Class) (*peerQueue, time.Duration) {
 	state := &s.classes[class]
+	// The window is full for blockedKinds.
+	var blockedKinds []readerKind
 	for {
 		var next *peerQueue
 		deadline := NoDeadline
 		for _, queue := range state.waiting {
-			readyAt := max(state.bucket.GetRefillTime(0), state.selectBucket(now, queue).GetRefillTime(0), queue.pollAt)
+			readyAt := max(state.payer.bucket.GetRefillTime(0), state.selectBucket(now, queue).GetRefillTime(0), queue.pollAt)
+			if slices.Contains(blockedKinds, queue.readerKind) {
+				readyAt = max(readyAt, now+minPollInterval)
+			}
 			if readyAt > now {
 				deadline = min(deadline, readyAt)
-			} else if next == nil || queue.startTag < next.startTag {
+			} else if next == nil || state.hasPrecedence(queue, next) {
 				next = queue
 			}
 		}
@@ -199,8 +223,8 @@ func (s *Scheduler) selectQueue(now time.Duration, class Class) (*peerQueue, tim
 			return nil, deadline
 		case !s.uplink.IsConnected(next.peer):
 			state.removeBuilders(next, len(next.builders))
-		case s.isWindowFull(now, class):
-			return nil, now + minPollInterval
+		case s.window.isFull(now, class, next.reader):
+			blockedKinds = append(blockedKinds, next.readerKind)
 		case s.uplink.GetUnsentBytes(next.peer) > state.limits.maxPeerUnsentBytes:
 			next.schedulePoll(now)
 		default:
@@ -216,21 +240,6 @@ func (q *peerQueue) schedulePoll(now time.Duration) {
 	q.pollAt = now + min(max((now-q.blockedAt)/2, minPollInterval), maxPollInterval)
 }
 
-// isWindowFull reads the transport, which takes system calls, only if the recent responses could fill the window.
-func (s *Scheduler) isWindowFull(now time.Duration, class Class) bool {
-	exceedsWindow := func(getBytes func(sentResponse) int) bool {
-		totalBytes := 0
-		for _, sent := range s.recent {
-			if sent.class <= class && now < sent.sentAt+windowDuration {
-				totalBytes += getBytes(sent)
-			}
-		}
-		return totalBytes >= classLimits[class].maxUnsentBytes
-	}
-	return exceedsWindow(func(sent sentResponse) int { return sent.size }) &&
-		exceedsWindow(func(sent sentResponse) int { return min(sent.size, s.uplink.GetUnsentBytes(sent.peer)) })
-}
-
 func (c *classState) removeBuilders(queue *peerQueue, count int) {
 	c.stats.QueuedCount -= count
 	queue.builders = slices.Delete(queue.builders, 0, count)
@@ -243,28 +252,37 @@ func (c *classState) removeBuilders(queue *peerQueue, count int) {
 func (c *classState) takeBuilder(now time.Duration, queue *peerQueue) (build Builder, maxBytes int) {
 	build = queue.builders[0]
 	c.removeBuilders(queue, 1)
-	c.virtualTime = max(c.virtualTime, queue.startTag)
+	c.groups[queue.group].virtualTime = max(c.groups[queue.group].virtualTime, queue.startTag)
 	tokenCount := int(c.selectBucket(now, queue).CountTokens(now))
 	return build, min(max(tokenCount, c.limits.minResponseBytes), c.limits.maxResponseBytes)
 }
 
-func (s *Scheduler) chargeResponse(queue *peerQueue, sent sentResponse, extraCost int) {
+// chargeResponse returns the cost of a response of size bytes.
+func (s *Scheduler) chargeResponse(now time.Duration, class Class, queue *peerQueue, size, extraCost int) int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state := &s.classes[sent.class]
-	cost := int64(sent.size + extraCost + state.limits.requestCost)
-	state.bucket.TakeTokens(sent.sentAt, cost)
-	state.selectBucket(sent.sentAt, queue).TakeTokens(sent.sentAt, cost)
+	state := &s.classes[class]
+	cost := int64(size + extraCost + state.limits.requestCost)
+	state.payer.bucket.TakeTokens(now, cost)
+	state.selectBucket(now, queue).TakeTokens(now, cost)
 	queue.startTag += queue.bucket.ComputeRefillDuration(cost)
-	if sent.size == 0 {
-		return
+	// A group that did not use its turns keeps only the next one.
+	for index := range state.groups {
+		state.groups[index].servedCost = max(state.groups[index].servedCost, state.groups[queue.group].servedCost)
 	}
-	state.stats.SentCount++
-	state.stats.SentBytes += uint64(sent.size)
-	if sent.size >= minWindowedBytes {
-		isExpired := func(old sentResponse) bool { return old.sentAt+windowDuration <= sent.sentAt }
-		s.recent = append(slices.DeleteFunc(s.recent, isExpired), sent)
+	state.groups[queue.group].servedCost += cost
+	if size != 0 {
+		state.stats.SentCount++
+		state.stats.SentBytes += uint64(size)
+		s.window.recordResponse(now, queue.reader, class, size)
 	}
+	return cost
+}
+
+// AllowsRefusal reports whether a refusal of class may be sent to peer. Refusals
+// bypass the scheduler, so they would otherwise fill the send queue of a peer that does not read.
+func (s *Scheduler) AllowsRefusal(peer transport.PeerID, class Class) bool {
+	return s.uplink.GetUnsentBytes(peer) <= classLimits[class].maxPeerUnsentBytes
 }
 
 // GetUsage returns the used fraction of the token bucket of peer in class.

@@ -79,9 +79,10 @@ func (s *Server) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 			credited.credit = min(credited.credit+int(min(received.argument, math.MaxInt32)), maxWindowBytes)
 		}
 	default:
-		retryAfter := s.config.Scheduler.EnqueueResponse(now, peer, s.selectClass(received),
+		class := s.selectClass(received)
+		retryAfter := s.config.Scheduler.EnqueueResponse(now, peer, class,
 			func(maxBytes int) ([]byte, int) { return s.encodeResponse(s.buildResponse(received, maxBytes)) })
-		if retryAfter != 0 {
+		if retryAfter != 0 && s.config.Scheduler.AllowsRefusal(peer, class) {
 			s.sendMessage(peer, (&response{request: received, retryAfter: retryAfter}).encodeMessage())
 		}
 	}
@@ -118,7 +119,8 @@ func (s *Server) encodeResponse(built *response) (message []byte, extraCost int)
 }
 
 // Advance sends what the scheduler allows, and returns the time at which it
-// must be called again. It must also be called after each new certificate.
+// must be called again. It must also be called after each new certificate, and
+// after the replica has queued a response of scheduler.ClassStoredPayload.
 func (s *Server) Advance(now time.Duration) time.Duration {
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(old *subscriber) bool {
 		return !s.config.Transport.IsConnected(old.peer)
@@ -134,7 +136,7 @@ func (s *Server) Advance(now time.Duration) time.Duration {
 		// One push may not reach the latest certificate.
 		deadline = min(deadline, now+retryAfter)
 	}
-	for _, class := range [...]scheduler.Class{scheduler.ClassCatchUp, scheduler.ClassBacklog} {
+	for _, class := range [...]scheduler.Class{scheduler.ClassStoredPayload, scheduler.ClassCatchUp, scheduler.ClassBacklog} {
 		deadline = min(deadline, s.config.Scheduler.SendResponses(now, class, s.sendMessage))
 	}
 	return deadline

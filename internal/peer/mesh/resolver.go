@@ -1,0 +1,94 @@
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+const (
+	// lookupTimeout covers three name servers with the resolver's defaults, two attempts of 5 s each.
+	lookupTimeout = 30 * time.Second
+	// maxDialedAddresses limits the connects of one dial, since a validator chooses its own records.
+	maxDialedAddresses = 8
+	// nextAddressDelay is the wait for a connect before the next address is tried beside it.
+	nextAddressDelay = 250 * time.Millisecond
+)
+
+// LookupFunc returns the IP addresses of host, in the order of preference.
+type LookupFunc func(ctx context.Context, host string) ([]string, error)
+
+// connectResult is the result of one TCP connect, which lasted from start to end.
+type connectResult struct {
+	conn       net.Conn
+	start, end time.Duration
+	err        error
+}
+
+// resolveAddress returns the addresses to connect to. Beyond maxDialedAddresses, they are a random choice.
+func (m *Mesh) resolveAddress(address string) ([]string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if _, parseErr := netip.ParseAddr(host); err != nil || host == "" || parseErr == nil {
+		// Config.Dial reports a malformed address.
+		return []string{address}, nil
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, lookupTimeout)
+	defer cancel()
+	hosts, err := m.config.LookupHost(ctx, host)
+	addresses := make([]string, len(hosts))
+	for index := range hosts {
+		addresses[index] = net.JoinHostPort(hosts[index], port)
+	}
+	if len(addresses) > maxDialedAddresses {
+		rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
+	}
+	if err == nil && len(addresses) == 0 {
+		err = &net.DNSError{Err: "no address", Name: host, IsNotFound: true}
+	}
+	return addresses[:min(len(addresses), maxDialedAddresses)], err
+}
+
+// connectAddress returns the first connection to any IP address of address. timeout applies to each connect, and not
+// to the lookup: the resolver starts every lookup at the first name server, and turns to the next only after seconds.
+func (m *Mesh) connectAddress(id transport.PeerID, address string, timeout time.Duration) connectResult {
+	remaining, err := m.resolveAddress(address)
+	ctx, cancel := context.WithCancel(m.ctx)
+	defer cancel()
+	results, selected := make(chan connectResult), connectResult{err: err}
+	for pendingCount := 0; pendingCount+len(remaining) != 0; {
+		var nextSignal <-chan time.Time
+		if len(remaining) != 0 {
+			next := remaining[0]
+			go func() { results <- m.connectOnce(ctx, id, next, timeout) }()
+			remaining, pendingCount, nextSignal = remaining[1:], pendingCount+1, time.After(nextAddressDelay)
+		}
+		select {
+		case <-nextSignal:
+		case result := <-results:
+			pendingCount--
+			switch {
+			case selected.conn == nil && result.err == nil:
+				selected, remaining = result, nil
+				cancel()
+			case selected.conn == nil:
+				selected.err = cmp.Or(selected.err, result.err)
+			case result.err == nil:
+				_ = result.conn.Close()
+			}
+		}
+	}
+	return selected
+}
+
+func (m *Mesh) connectOnce(ctx context.Context, id transport.PeerID, address string, timeout time.Duration) connectResult {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := m.getTime()
+	conn, err := m.config.Dial(ctx, id, address)
+	return connectResult{conn, start, m.getTime(), err}
+}

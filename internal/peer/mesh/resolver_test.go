@@ -1,0 +1,53 @@
+package mesh
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestSlowLookupAndDeadFirstAddressDoNotPreventADial(t *testing.T) {
+	t.Parallel()
+	const deadHost = "127.0.0.2"
+	f := newFixture(t, 1)
+	f.startValidators()
+	host, port, err := net.SplitHostPort(f.addresses[0].HostPort)
+	testutil.RequireNoError(t, err)
+	config := f.buildObserverConfig()
+	config.Addresses = []Address{{HostPort: net.JoinHostPort("validator.test", port)}}
+	config.LookupHost = func(ctx context.Context, _ string) ([]string, error) {
+		select {
+		case <-time.After(getDefaultTiming(1).dialTimeout + 100*time.Millisecond):
+			return []string{deadHost, host}, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	var deadDialCount atomic.Int64
+	config.Dial = func(ctx context.Context, id transport.PeerID, address string) (net.Conn, error) {
+		if strings.HasPrefix(address, host) {
+			return Dial(ctx, id, address)
+		}
+		deadDialCount.Add(1)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	observer := f.startMesh(config)
+	testutil.WaitUntil(t, testTimeout, "the observer is connected after a dial of the dead address", func() bool {
+		return observer.IsConnected(0) && deadDialCount.Load() != 0
+	})
+}
+
+func TestEverySpellingOfLocalhostIsLocal(t *testing.T) {
+	for address, expected := range map[string]bool{"LOCALHOST:1": true, "localhost.:1": true, "a.localhost:1": true, "notlocalhost:1": false} {
+		if IsLocalAddress(address) != expected {
+			t.Errorf("IsLocalAddress(%q) is %t", address, !expected)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# Peers that read slowly kept returning validators from catching up
+
+**Found by** two independent testers, of Byzantine behavior and of the peer protocol (models), on real processes.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| Four observers that read padding at 1 MiB/s left a returning validator without any block. | All classes shared one window of unsent bytes with strict priority, and one response to a slow reader filled it. | A quarter of the window is a reserve that observers, slow readers and, after 0.4 s, higher classes cannot fill. Observers together get at most half of a class that validators use too. | `TestHostileReadersLeaveAValidatorItsShare` |
+| 52 peers that read nothing made a validator drop every large response to an honest peer. | A full send lane dropped from the largest queue. That trimmed each stalled queue to 473 KiB, so one new block was the largest. Refusals bypassed the scheduler and filled those queues. | Below 4 MiB, the lane drops from the queue with the largest product of size and age. A peer with a backlog gets no refusal. | `TestUnreadBacklogsDoNotEvictALargerNewMessage`, on both lanes |
+
+The same window serves `ClassFetch`, so unit and payload fetches are covered too.
+
+**Cost.** On a full uplink, each class and group can have one more response in transit than the window allowed before.
+An honest peer that needs over 100 ms to acknowledge a response counts as slow, and gets its fair share of the window but not the reserve.
+
+**Rejected.** Fair queueing by the time in the window: a hostile reader takes the window whenever the honest peer has no request queued.
