@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 	"os/exec"
-	"strings"
 	"sync"
 	"testing"
 
@@ -42,10 +41,8 @@ func TestTransferCommandReportsWhatWasPaid(t *testing.T) {
 		t.Errorf("the error of an overdraft is %v, expected exit status 3", err)
 	}
 
-	// A node that restarts without a quorum returns each result that a stored certificate covers. The
-	// second payment takes enough rounds to certify the first. Its own proof may be lost, but it is not refused.
+	// A node that restarts without a quorum still returns the result that it reported.
 	paid := w.requireTransfer(nodes[0].APIURL, keyFile, recipient, 77)
-	w.requireTransfer(nodes[0].APIURL, keyFile, recipient, 78)
 	for _, node := range append(nodes, manifest.Archive) {
 		killDevnetNode(t, node)
 	}
@@ -56,11 +53,7 @@ func TestTransferCommandReportsWhatWasPaid(t *testing.T) {
 		t.Errorf("the resend has result %+v and error %v, expected %+v", resent, err, paid)
 	}
 	w.requireFailure("refused: stale_nonce", format+" --nonce 0", nodes[0].APIURL, keyFile, recipient, 77)
-	w.requireFailure("refused: no_quorum", format+" --nonce 7", nodes[0].APIURL, keyFile, recipient, 77)
-	output, _ := w.tryCommand(format+" --nonce 6 --timeout 3s", nodes[0].APIURL, keyFile, recipient, 78)
-	if !strings.HasPrefix(output, "final") && !strings.HasPrefix(output, "unknown") {
-		t.Errorf("the resend of the last payment printed %q, expected final or unknown", output)
-	}
+	w.requireFailure("refused: no_quorum", format+" --nonce 6", nodes[0].APIURL, keyFile, recipient, 77)
 }
 
 func TestObserverWithoutTheBlockDoesNotRefuseAPaidTransfer(t *testing.T) {

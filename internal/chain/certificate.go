@@ -26,11 +26,15 @@ func (c *Certificate) GetThreshold(validators *ValidatorSet) Percent {
 
 // Clone returns a copy whose headers do not keep the units that contain them, and so a whole DAG, in memory.
 func (c *Certificate) Clone() *Certificate {
-	clone := &Certificate{Commit: c.Commit, Headers: make([]*Header, len(c.Headers))}
-	for index, header := range c.Headers {
-		clone.Headers[index] = new(*header)
+	return &Certificate{Commit: c.Commit, Headers: cloneHeaders(c.Headers)}
+}
+
+func cloneHeaders(headers []*Header) []*Header {
+	clones := make([]*Header, len(headers))
+	for index, header := range headers {
+		clones[index] = new(*header)
 	}
-	return clone
+	return clones
 }
 
 // Verify checks the certificate against the genesis alone and returns its threshold.

@@ -29,6 +29,13 @@ type EraEnd struct {
 	CommitHash Hash
 }
 
+// Clone returns a copy whose headers do not keep the units that contain them, and so a whole DAG, in memory.
+func (p *SummitProof) Clone() *SummitProof {
+	clone := *p
+	clone.Proposal, clone.Confirmations = new(*p.Proposal), cloneHeaders(p.Confirmations)
+	return &clone
+}
+
 // GetClaim returns the claim that applies, or nil.
 func (p *SummitProof) GetClaim() *Claim {
 	for index := range p.Attestation {

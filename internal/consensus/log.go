@@ -46,7 +46,8 @@ func (c *Core) appendRecord(record []byte) { c.output.Records = append(c.output.
 // mustLogUnits reports whether the unlogged units belong in the current output. They wait for the
 // next sync, so a leader logs the confirmations that it collects as one column.
 func (c *Core) mustLogUnits() bool {
-	return c.output.MustSync || len(c.output.Evidence) != 0 || len(c.graph.GetUnits())-c.loggedUnitCount >= maxPageUnits
+	return c.output.MustSync || len(c.output.Evidence)+len(c.output.SummitProofs) != 0 ||
+		len(c.graph.GetUnits())-c.loggedUnitCount >= maxPageUnits
 }
 
 // appendUnitRecords logs the units and evidence that were accepted since the last call.

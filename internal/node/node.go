@@ -261,6 +261,9 @@ func (n *node) openReplica() error {
 		return errors.Join(err, n.worker.Close())
 	}
 	n.closers = append(n.closers, n.replica.Close, n.worker.Close)
+	if err := n.replica.ReportRecoveredState(); err != nil {
+		return err
+	}
 	n.inspector.requestSignal, n.inspector.unitRequests = make(chan struct{}, 1), make(chan chan []consensus.UnitView)
 	n.publishSnapshot()
 	n.process = n.hooks.WrapProcess.wrapComponent(n.replica)

@@ -131,13 +131,13 @@ func getQuorumWeight(validators *chain.ValidatorSet) chain.Weight {
 func (n *node) GetStatus() api.NodeStatus {
 	current, validators := n.getSnapshot(), n.home.Network.Validators
 	peers := current.listPeers()
-	_, finalHeight, lastFinalTime := n.events.getProgress()
+	_, _, lastFinalTime := n.events.getProgress()
 	reach := n.computeReachability(current.validators, peers)
 	status := api.NodeStatus{
 		State: string(current.status.State), Version: GetVersion(), ChainID: n.home.Network.ChainID, PublicKey: n.home.Key.GetPublicKey(),
 		IsValidator: n.isValidator, ValidatorIndex: n.validatorIndex, IsArchive: n.home.Config.Storage.Archive,
 		Era: current.status.Era, Round: current.status.Round, Threshold: n.events.threshold,
-		FinalizedHeight: max(finalHeight, current.status.FinalizedHeight), EarliestHeight: n.store.GetEarliestHeight(), SinceLastFinal: time.Since(lastFinalTime),
+		FinalizedHeight: n.payments.GetFinalHeight(n.events.threshold), EarliestHeight: n.store.GetEarliestHeight(), SinceLastFinal: time.Since(lastFinalTime),
 		ReachableWeight: reach.reachableWeight, QuorumWeight: getQuorumWeight(validators), TotalWeight: validators.TotalWeight, MissingValidators: reach.missing,
 	}
 	pool := n.payments.GetStats().Pool

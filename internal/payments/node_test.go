@@ -54,7 +54,13 @@ func (n *testNode) openNode() {
 	})
 	n.checkError(err)
 	n.checkError(n.Start(store))
-	n.OnFinality(new(chain.FinalHeights))
+	if certificate := store.GetLatestCertificate(); certificate != nil {
+		var heights chain.FinalHeights
+		heights.RaiseHeight(certificate.Commit.Height, certificate.GetThreshold(n.network.Validators))
+		n.OnCertificate(certificate)
+		n.OnFinality(&heights)
+	}
+	n.OnContinuity(replica.ContinuityVerified)
 	n.OnState(replica.StateVoting)
 }
 

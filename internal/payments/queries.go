@@ -40,6 +40,18 @@ func waitForIndex(ctx context.Context, index *blockindex.Index, from, through ch
 	return waitWithTimeout(ctx, errIndexIncomplete, func(ctx context.Context) error { return index.WaitUntilCovered(ctx, from, through) })
 }
 
+// waitUntilIndexed waits until index covers the latest blocks up to executedHeight.
+// The ledger and the pool reach a height before the store does.
+func (s *Service) waitUntilIndexed(ctx context.Context, index *blockindex.Index, executedHeight chain.Height) error {
+	err := s.storeChanged.WaitUntil(ctx, func() bool { return s.store.GetLastCommit().Height >= executedHeight })
+	stored := s.store.ListRanges().Clip(1, executedHeight)
+	if err != nil || len(stored) == 0 {
+		return err
+	}
+	last := stored[len(stored)-1].Last
+	return index.WaitUntilCovered(ctx, last, last)
+}
+
 // findTransfer returns the result of id, without its threshold, or a zero result if no stored block
 // up to through has it. It returns an *api.PrunedError if the index names a block that is lost.
 func (s *Service) findTransfer(id chain.Hash, through chain.Height, withInclusion bool) (api.Result, error) {
@@ -70,15 +82,17 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 	if isQueued {
 		return pending, unavailable
 	}
-	searched := s.store.ListRanges().Clip(1, executedHeight)
 	// An index that is still incomplete after the wait may have the transfer already.
-	_ = waitForIndex(ctx, s.transferIndex, executedHeight, executedHeight)
+	waitErr := waitWithTimeout(ctx, errIndexIncomplete, func(ctx context.Context) error {
+		return s.waitUntilIndexed(ctx, s.transferIndex, executedHeight)
+	})
+	searched := s.store.ListRanges().Clip(1, executedHeight)
 	result, err := s.findTransfer(id, executedHeight, withInclusion)
 	if result.Status != api.StatusFinal {
 		notFound := fmt.Errorf("transfer %s: %w; the heights searched are %s", id, api.ErrNotFound, searched)
-		return api.Result{}, cmp.Or(unavailable, err, notFound)
+		return api.Result{}, cmp.Or(unavailable, err, waitErr, notFound)
 	}
-	result.Threshold = s.getServedHeights().GetThreshold(result.Height)
+	result.Threshold = s.report.Load().heights.GetThreshold(result.Height)
 	if result.Threshold < threshold {
 		return pending, unavailable
 	}
@@ -166,14 +180,8 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 		if summitChain != nil {
 			return true
 		}
-		certificate = current.certificates[threshold]
-		if height != 0 {
-			findErr = s.checkRetained(height)
-			if findErr == nil {
-				certificate, findErr = s.store.FindCertificate(height, threshold)
-			}
-		}
-		if acceptsSummit && errors.Is(findErr, blockstore.ErrNotFound) {
+		certificate, findErr = s.findCertificate(current, height, threshold)
+		if acceptsSummit && height != 0 && findErr != nil {
 			// Summits reach higher thresholds than certificates, so no certificate may ever follow.
 			if summitChain = s.findLaterSummit(current, height, threshold); summitChain != nil {
 				return true
@@ -183,10 +191,7 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 			// The latest certificate of such a node may be an old one.
 			return height != 0 && findErr == nil
 		}
-		if findErr != nil {
-			return !errors.Is(findErr, blockstore.ErrNotFound)
-		}
-		return certificate != nil && certificate.Commit.Height <= current.heights[1]
+		return !errors.Is(findErr, blockstore.ErrNotFound)
 	}); err != nil {
 		return nil, err
 	}
@@ -216,6 +221,24 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 		return nil, err
 	}
 	return commitChain, nil
+}
+
+// findCertificate returns the nearest certificate of a reported block at or above height, or the latest for height 0.
+func (s *Service) findCertificate(current *report, height chain.Height, threshold chain.Percent) (*chain.Certificate, error) {
+	if height != 0 {
+		if err := s.checkRetained(height); err != nil {
+			return nil, err
+		}
+		stored, err := s.store.FindCertificate(height, threshold)
+		if (err == nil && stored.Commit.Height <= current.heights[1]) || (err != nil && !errors.Is(err, blockstore.ErrNotFound)) {
+			return stored, err
+		}
+	}
+	latest := current.certificates[threshold]
+	if latest == nil || latest.Commit.Height < height || latest.Commit.Height > current.heights[1] {
+		return nil, fmt.Errorf("%w: certificate of %d%% at or above height %d", blockstore.ErrNotFound, threshold, height)
+	}
+	return latest, nil
 }
 
 // readCommits fills commits from height upward.

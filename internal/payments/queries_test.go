@@ -71,7 +71,7 @@ func TestReadsShowNothingBeforeItIsFinal(t *testing.T) {
 func TestNodeThatIsCatchingUpServesNoUncertifiedBlock(t *testing.T) {
 	node, sent := newTestNode(t, true), pooltest.NewTransfer(1, 2, 5, 0)
 	node.appendTransfers(sent)
-	node.reportFinal(33)
+	node.reportFinal(32)
 	for state, reason := range map[replica.State]api.Reason{replica.StateCatchingUp: api.ReasonCatchingUp, replica.StateHalted: api.ReasonHalted} {
 		node.OnState(state)
 		var failures [5]error

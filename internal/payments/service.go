@@ -4,7 +4,8 @@
 // Invariants:
 //
 //  1. A client sees a block, an outcome or an account only after OnFinality covers its height.
-//  2. A node that is catching up or halted serves only certified blocks: no balance and no negative result.
+//     Those heights never fall, and every read uses them in every state.
+//  2. A node that is catching up or halted serves no balance and no negative result.
 //  3. The loop only queues events. Look-ups, Merkle paths and deliveries run on other goroutines.
 package payments
 
@@ -88,6 +89,8 @@ type Service struct {
 	transferIndex, nonceIndex, accountIndex *blockindex.Index
 	// unindexedSize is the cache size of the blocks since the last notifyIndexes.
 	unindexedSize atomic.Int64
+	// storeChanged is broadcast when the store's last commit has risen.
+	storeChanged notify.Broadcaster
 
 	report atomic.Pointer[report]
 	// reportChanged is broadcast after each change of report.
@@ -104,13 +107,12 @@ type report struct {
 	summits []*heldSummit
 	// refusalReason is empty while the node takes transfers.
 	refusalReason api.Reason
-	// hasHeights is set by the first OnFinality. Until then the disk may be an old one.
-	hasHeights bool
+	continuity    replica.Continuity
 }
 
 // getUnavailableReason returns why the node must not serve reads, or "".
 func (r *report) getUnavailableReason() api.Reason {
-	if !r.hasHeights || r.refusalReason == api.ReasonCatchingUp || r.refusalReason == api.ReasonHalted {
+	if r.continuity != replica.ContinuityVerified || r.refusalReason == api.ReasonCatchingUp || r.refusalReason == api.ReasonHalted {
 		return cmp.Or(r.refusalReason, api.ReasonCatchingUp)
 	}
 	return ""
@@ -129,7 +131,7 @@ var (
 	_ blockstore.Observer = (*Service)(nil)
 )
 
-// New returns a service that is catching up until its first OnFinality and OnState.
+// New returns a service that is catching up until OnContinuity and OnState say otherwise.
 func New(config Config) *Service {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -164,9 +166,6 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 		if s.accountIndex, err = s.openIndex("accounts", s.visitAddresses); err != nil {
 			return errors.Join(err, s.Close())
 		}
-	}
-	if certificate := store.GetLatestCertificate(); certificate != nil {
-		s.OnCertificate(certificate)
 	}
 	s.waiters.startDispatcher()
 	return nil
@@ -248,6 +247,7 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 // OnAppend implements blockstore.Observer. It postpones indexing, because the time
 // just after an execution is when the next round needs the processor.
 func (s *Service) OnAppend(record *blockstore.Record) {
+	s.storeChanged.Broadcast()
 	size := int64(len(record.Outcomes) + blockOverhead)
 	switch total := s.unindexedSize.Add(size); {
 	case total >= maxUnindexedSize:
@@ -264,6 +264,7 @@ func (s *Service) notifyIndexes() {
 
 // OnRestore implements blockstore.Observer.
 func (s *Service) OnRestore(commit chain.Commit) {
+	s.storeChanged.Broadcast()
 	s.waiters.queueRemovals(nil, s.pool.RemoveRestored(commit.Height))
 	s.notifyIndexes()
 }
@@ -280,12 +281,16 @@ func (s *Service) updateReport(update func(next *report)) {
 // OnFinality implements a part of replica.Listener. The store must hold every block that heights covers.
 func (s *Service) OnFinality(heights *chain.FinalHeights) {
 	s.updateReport(func(next *report) {
-		next.hasHeights = true
 		for threshold, height := range heights {
 			next.heights[threshold] = max(next.heights[threshold], height)
 		}
 	})
 	s.waiters.notifyFinality()
+}
+
+// OnContinuity implements a part of replica.Listener.
+func (s *Service) OnContinuity(continuity replica.Continuity) {
+	s.updateReport(func(next *report) { next.continuity = continuity })
 }
 
 // OnCertificate implements a part of replica.Listener.
@@ -294,12 +299,12 @@ func (s *Service) OnCertificate(certificate *chain.Certificate) {
 		if latest := next.certificates[0]; latest != nil && latest.Headers[0].Body.Era < certificate.Headers[0].Body.Era {
 			next.cloneCertificates()
 		}
-		next.dropOldSummits(certificate.Commit.Height)
 		for threshold := range min(certificate.GetThreshold(s.config.Network.Validators), chain.MaxThreshold) + 1 {
 			if latest := next.certificates[threshold]; latest == nil || latest.Commit.Height <= certificate.Commit.Height {
 				next.certificates[threshold] = certificate
 			}
 		}
+		next.dropOldSummits(certificate.Commit.Height)
 	})
 }
 

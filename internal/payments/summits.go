@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxSummitDepth is the number of recent heights whose summit proofs are kept. Certificates
-	// cover the older ones.
+	// maxSummitDepth is the number of recent heights whose summit proofs are kept. An older
+	// one is kept until another proof of its threshold covers it.
 	maxSummitDepth = 16
 	// maxTrimmedProofs is the number of thresholds at which one proof stays encoded.
 	maxTrimmedProofs = 3
@@ -21,6 +21,8 @@ const (
 type heldSummit struct {
 	proof     *chain.SummitProof
 	threshold chain.Percent
+	// isCloned is set if proof does not retain the DAG of its era.
+	isCloned bool
 
 	mutex sync.Mutex
 	// trimmed has the proof with the fewest signers, and its encoding, by requested threshold.
@@ -50,7 +52,7 @@ func (h *heldSummit) getTrimmed(validators *chain.ValidatorSet, threshold chain.
 func (s *Service) OnSummitProof(proof *chain.SummitProof) {
 	added := &heldSummit{proof: proof, threshold: proof.GetThreshold(s.config.Network.Validators)}
 	s.updateReport(func(next *report) {
-		next.dropOldSummits(proof.Commit.Height)
+		next.summits = slices.Clone(next.summits)
 		index, found := slices.BinarySearchFunc(next.summits, added, func(a, b *heldSummit) int {
 			return cmp.Compare(a.proof.Commit.Height, b.proof.Commit.Height)
 		})
@@ -60,15 +62,27 @@ func (s *Service) OnSummitProof(proof *chain.SummitProof) {
 		case next.summits[index].threshold < added.threshold:
 			next.summits[index] = added
 		}
+		next.dropOldSummits(proof.Commit.Height)
 	})
 }
 
-// dropOldSummits replaces r.summits by a copy without the proofs far below height. Each proof
-// retains the DAG of its era.
+// dropOldSummits replaces r.summits by a copy without the proofs far below height that other proofs cover.
 func (r *report) dropOldSummits(height chain.Height) {
-	r.summits = slices.DeleteFunc(slices.Clone(r.summits), func(held *heldSummit) bool {
-		return held.proof.Commit.Height+maxSummitDepth <= height
-	})
+	kept := make([]*heldSummit, 0, len(r.summits))
+	var laterThreshold chain.Percent
+	for _, held := range slices.Backward(r.summits) {
+		certificate := r.certificates[min(held.threshold, chain.MaxThreshold)]
+		switch provedHeight := held.proof.Commit.Height; {
+		case provedHeight+maxSummitDepth > height:
+		case held.threshold <= laterThreshold || (certificate != nil && certificate.Commit.Height >= provedHeight):
+			continue
+		case !held.isCloned:
+			held = &heldSummit{proof: held.proof.Clone(), threshold: held.threshold, isCloned: true}
+		}
+		kept, laterThreshold = append(kept, held), max(laterThreshold, held.threshold)
+	}
+	slices.Reverse(kept)
+	r.summits = kept
 }
 
 // FindSummitChain implements api.DataBackend.
@@ -97,14 +111,21 @@ func (s *Service) FindSummitChain(height chain.Height, threshold chain.Percent) 
 	return nil
 }
 
-// findLaterSummit returns a commit chain without commits. Its proof is at most
-// api.MaxCommitChainLength blocks above height, which may have left the cache of recent blocks.
+// findLaterSummit returns a commit chain without commits. Its proof is at most api.MaxCommitChainLength
+// blocks above height. Unlike FindSummitChain, it does not depend on the cache of recent blocks.
 func (s *Service) findLaterSummit(current *report, height chain.Height, threshold chain.Percent) *api.CommitChain {
+	lastHeight := min(current.heights[1], height+api.MaxCommitChainLength)
+	if gap, found := s.store.ListGaps().FindNext(height); found {
+		lastHeight = min(lastHeight, gap.First-1)
+	}
 	for _, held := range current.summits {
-		if proved := held.proof.Commit.Height; proved > height && proved-height <= api.MaxCommitChainLength {
-			if found := s.FindSummitChain(proved, threshold); found != nil {
-				return found
-			}
+		proved := &held.proof.Commit
+		if proved.Height < height || proved.Height > lastHeight || held.threshold < threshold {
+			continue
+		}
+		var stored [1]chain.Commit
+		if s.readCommits(proved.Height, stored[:]) == nil && stored[0] == *proved {
+			return new(held.getTrimmed(s.config.Network.Validators, threshold))
 		}
 	}
 	return nil

@@ -56,6 +56,7 @@ func (r *Replica) abstainFrom(era chain.Era, cause string) {
 	wasAbstaining := r.isAbstaining()
 	r.firstEra, r.hasSigned, r.hasLostData = firstEra, false, true
 	r.updateReadBarrier()
+	r.noteLostHeights()
 	if r.log != nil {
 		r.core.SetSigner(nil)
 		r.logFirstEra(firstEra)

@@ -151,6 +151,10 @@ func (r *Replica) replayRecord(record []byte) error {
 			threshold := chain.Percent(reader.ReadUint8())
 			r.finalHeights.RaiseHeight(chain.Height(reader.ReadUvarint(1<<64-1)), threshold)
 		}
+	case kind == recordCertificate || kind == recordSummitProof:
+		r.replayProof(record, reader)
+	case kind == recordLostHeights:
+		r.hasLostHeights = reader.ReadBool()
 	case kind == recordEvidence:
 		r.evidence = append(r.evidence, chain.ReadEvidence(reader, r.config.Network))
 	case kind == recordPayload:
@@ -168,6 +172,7 @@ func (r *Replica) openLog() error {
 	log, err := wal.OpenLog(r.config.FS, r.config.Directory, r.replayRecord)
 	if errors.Is(err, wal.ErrLogMissing) || errors.Is(err, wal.ErrLogDamaged) {
 		r.signingState, r.core = signingState{highestHeaders: make([]*chain.Header, r.validators.Len())}, nil
+		r.proofState = proofState{}
 		if r.isValidator {
 			r.config.Logger.Warn("signing state is lost; the validator signs nothing until the era after next", "cause", err)
 		}
@@ -191,18 +196,18 @@ func (r *Replica) openLog() error {
 
 // rewriteLog durably replaces the log by an era record of the current state.
 func (r *Replica) rewriteLog() {
-	record := r.encodeEraRecord(r.config.Network, r.config.PublicKey)
+	records := append([][]byte{r.encodeEraRecord(r.config.Network, r.config.PublicKey)}, r.listFinalityRecords()...)
 	var err error
 	if r.log != nil {
-		err = r.log.Rotate(record)
-	} else if err = wal.CreateLog(r.config.FS, r.config.Directory, record); err == nil {
+		err = r.log.Rotate(records...)
+	} else if err = wal.CreateLog(r.config.FS, r.config.Directory, records...); err == nil {
 		r.log, err = wal.OpenLog(r.config.FS, r.config.Directory, func([]byte) error { return nil })
 	}
 	if err != nil {
 		r.recordFailure(fmt.Errorf("write the era record: %w", err))
 		return
 	}
-	r.syncedHeights = r.finalHeights
+	r.markFinalitySynced()
 	r.logBytes.Store(r.log.GetSize())
 }
 
@@ -235,7 +240,7 @@ func (r *Replica) completeSync(err error) {
 		r.recordFailure(fmt.Errorf("sync the write-ahead log: %w", err))
 		return
 	}
-	r.syncedHeights = r.finalHeights
+	r.markFinalitySynced()
 	r.logBytes.Store(r.log.GetSize())
 }
 

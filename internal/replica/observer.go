@@ -57,11 +57,10 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 		r.era = era
 		r.rewriteLog()
 	} else {
-		// The store keeps only some certificates, so the log must hold the heights that a restart reports again.
+		// The store keeps only some certificates, so the log holds the heights and the proof that a restart serves again.
 		r.syncLog()
 	}
-	r.certificate, r.certifiedAt, r.syncedHeights = certificate, r.now, r.finalHeights
-	r.newCertificates = append(r.newCertificates, certificate)
+	r.certificate, r.certifiedAt = certificate, r.now
 }
 
 func (r *Replica) forwardToValidator() {

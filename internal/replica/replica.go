@@ -102,6 +102,8 @@ type Replica struct {
 	payloadState
 	jobState
 	reportState
+	proofState
+	continuityState
 	observerState
 	followerEvidenceState
 	recoveryState
@@ -192,7 +194,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	r.now, r.deadline = now, consensus.NoDeadline
 	switch {
-	case r.err != nil:
+	case r.ReportRecoveredState() != nil:
 	case r.job == nil:
 		r.advanceComponents()
 	case r.config.Worker.TryFinish():
@@ -229,6 +231,7 @@ func (r *Replica) advanceComponents() {
 		r.advanceStartup()
 		r.resumeCore()
 		r.reportCertifiedBlock()
+		r.reportCertifiedHeights()
 		for r.err == nil && r.isRunning && r.job == nil && r.advanceCore() {
 		}
 	} else if r.err == nil {
@@ -267,7 +270,7 @@ func (r *Replica) advanceCore() bool {
 		r.log.Append(record)
 		r.core.ReleaseRecord(record)
 	}
-	r.core.RaiseFinalHeights(&r.finalHeights)
+	r.logCoreProofs(&output)
 	if output.MustSync || len(output.Evidence) != 0 || (!output.IsBlocking && r.finalHeights != r.syncedHeights) {
 		r.hasPostponedTasks = !skipsInbox && (output.IsBlocking || len(output.Payloads)+len(output.FinalBlocks) != 0)
 		r.startSync(func() {
@@ -281,6 +284,9 @@ func (r *Replica) advanceCore() bool {
 		return true
 	}
 	r.deadline = min(r.deadline, output.Deadline)
+	if r.err == nil && r.hasUnsyncedProofs {
+		r.startSync(func() {})
+	}
 	return false
 }
 
@@ -312,11 +318,7 @@ func (r *Replica) sendOutput(output *consensus.Output) {
 	for _, evidence := range output.Evidence {
 		r.addEvidence(evidence)
 	}
-	for _, certificate := range output.Certificates {
-		r.recordFailure(r.config.Store.SetCertificate(certificate))
-	}
-	r.newCertificates = append(r.newCertificates, output.Certificates...)
-	r.newSummitProofs = append(r.newSummitProofs, output.SummitProofs...)
+	r.releaseProofs()
 	r.assembler.Prune(r.era, max(r.core.GetRound(), prunedShardRounds)-prunedShardRounds)
 	if output.Checkpoint != nil {
 		r.finishEra(output.Checkpoint, true)

@@ -7,12 +7,10 @@ import (
 
 // reportState tracks what the listener has been told.
 type reportState struct {
-	state           State
-	reason          string
-	haltReason      string
-	reportedHeights chain.FinalHeights
-	// hasCaughtUp is set once the node has been current since it started. It reports no block before.
-	hasCaughtUp           bool
+	state                 State
+	reason                string
+	haltReason            string
+	reportedHeights       chain.FinalHeights
 	reportedEvidenceCount int
 	newCertificates       []*chain.Certificate
 	newSummitProofs       []*chain.SummitProof
@@ -32,11 +30,19 @@ func (r *Replica) getDurableHeight(threshold chain.Percent) chain.Height {
 	return min(r.syncedHeights[threshold], r.config.Store.GetLastCommit().Height)
 }
 
-// raiseCertified records that a durable block is final by a certificate, unless known equivocation reaches its threshold.
+// isSafeCertificate reports whether the threshold of certificate exceeds the known equivocation.
+func (r *Replica) isSafeCertificate(certificate *chain.Certificate) bool {
+	return certificate.GetThreshold(r.validators) > r.getFaultyPercent()
+}
+
+// raiseCertified logs the certificate of a durable block, and raises the final heights if it is safe.
+// The caller syncs the log before the next report.
 func (r *Replica) raiseCertified(certificate *chain.Certificate) {
-	if threshold := certificate.GetThreshold(r.validators); threshold > r.getFaultyPercent() {
-		r.finalHeights.RaiseHeight(certificate.Commit.Height, threshold)
+	if r.isSafeCertificate(certificate) {
+		r.finalHeights.RaiseHeight(certificate.Commit.Height, certificate.GetThreshold(r.validators))
 	}
+	r.logCertificate(certificate)
+	r.newCertificates = append(r.newCertificates, certificate)
 }
 
 func (r *Replica) noteHalt() {
@@ -60,29 +66,40 @@ func (r *Replica) reportChanges() {
 	r.noteHalt()
 	r.publishReadBarrier()
 	state, reason := r.refineState(r.evaluateState())
-	isFirst := !r.hasCaughtUp && state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight()
-	r.hasCaughtUp = r.hasCaughtUp || isFirst
-	heights, executedHeight := r.syncedHeights, r.config.Store.GetLastCommit().Height
-	for index := range heights {
-		heights[index] = max(min(heights[index], executedHeight), r.reportedHeights[index])
+	continuity := r.evaluateContinuity(state)
+	if r.err != nil {
+		return
 	}
-	// A result that the new heights release finds its proof.
-	for _, proof := range r.newSummitProofs {
-		listener.OnSummitProof(proof)
+	r.reportFinality()
+	if continuity != r.continuity {
+		r.continuity = continuity
+		listener.OnContinuity(continuity)
 	}
-	r.newSummitProofs = nil
-	if isFirst || (r.hasCaughtUp && heights != r.reportedHeights) {
-		r.reportedHeights = heights
-		listener.OnFinality(&r.reportedHeights)
-	}
-	for _, certificate := range r.newCertificates {
-		listener.OnCertificate(certificate)
-	}
-	r.newCertificates = nil
 	r.reason = reason
 	if state != r.state {
 		r.state = state
 		r.config.Logger.Info("changed state", "state", state, "reason", reason)
 		listener.OnState(state)
+	}
+}
+
+// reportFinality gives the listener the durable heights of the executed blocks, and their proofs.
+func (r *Replica) reportFinality() {
+	listener := r.config.Listener
+	// A result that the new heights release finds its proof.
+	for _, proof := range r.newSummitProofs {
+		listener.OnSummitProof(proof)
+	}
+	for _, certificate := range r.newCertificates {
+		listener.OnCertificate(certificate)
+	}
+	r.newSummitProofs, r.newCertificates = nil, nil
+	heights, executedHeight := r.syncedHeights, r.config.Store.GetLastCommit().Height
+	for index := range heights {
+		heights[index] = max(min(heights[index], executedHeight), r.reportedHeights[index])
+	}
+	if heights != r.reportedHeights {
+		r.reportedHeights = heights
+		listener.OnFinality(&r.reportedHeights)
 	}
 }

@@ -39,6 +39,7 @@ func (*testHost) OnFinality(*chain.FinalHeights)    {}
 func (*testHost) OnCertificate(*chain.Certificate)  {}
 func (*testHost) OnSummitProof(*chain.SummitProof)  {}
 func (*testHost) OnEvidence(*chain.Evidence)        {}
+func (*testHost) OnContinuity(Continuity)           {}
 func (*testHost) OnState(State)                     {}
 
 // newConfig returns the configuration of validator 0, with a store up to height and no signing state.

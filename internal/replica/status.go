@@ -22,9 +22,12 @@ const (
 
 // Listener receives events on the replica's goroutine, after they are durable.
 type Listener interface {
-	// OnFinality gives the blocks that may be reported. The listener must copy heights.
+	// OnFinality gives the blocks that may be reported, in every state. The heights never fall, even
+	// across a restart, unless the node loses data. The listener must copy heights.
 	OnFinality(heights *chain.FinalHeights)
-	// OnCertificate gives each certificate that is newer or heavier than the last.
+	// OnContinuity gives each change from ContinuityPending on.
+	OnContinuity(continuity Continuity)
+	// OnCertificate gives each certificate that is newer or heavier than the last. OnFinality may not cover its block yet.
 	OnCertificate(certificate *chain.Certificate)
 	// OnSummitProof gives each new or heavier summit proof. OnFinality may not cover its block yet.
 	OnSummitProof(proof *chain.SummitProof)

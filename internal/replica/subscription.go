@@ -194,7 +194,7 @@ func (r *Replica) followStream() {
 		}
 		r.raiseCertified(certificate)
 		r.syncLog()
-		r.certificate, r.newCertificates = certificate, append(r.newCertificates, certificate)
+		r.certificate = certificate
 	}
 	r.forwardPending()
 }

@@ -90,9 +90,9 @@ func newLog(fileSystem storage.FS, directory string) *Log {
 
 func (l *Log) getPath(name string) string { return filepath.Join(l.directory, name) }
 
-// CreateLog replaces any log in directory by one that holds firstRecord.
+// CreateLog replaces any log in directory by one that holds records.
 // After a crash, the directory has the old log, the new one or none.
-func CreateLog(fileSystem storage.FS, directory string, firstRecord []byte) error {
+func CreateLog(fileSystem storage.FS, directory string, records ...[]byte) error {
 	if err := fileSystem.CreateDirectory(directory); err != nil {
 		return fmt.Errorf("create write-ahead log directory: %w", err)
 	}
@@ -107,7 +107,7 @@ func CreateLog(fileSystem storage.FS, directory string, firstRecord []byte) erro
 	if err := log.createBatchFile(); err != nil {
 		return err
 	}
-	return errors.Join(log.Rotate(firstRecord), log.Close())
+	return errors.Join(log.Rotate(records...), log.Close())
 }
 
 // OpenLog calls replay with each record, oldest first, discards a torn tail and

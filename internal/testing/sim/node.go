@@ -119,6 +119,10 @@ func (n *node) startProcess() {
 		n.handleError(fmt.Errorf("start: %w", err))
 		return
 	}
+	if err := n.replica.ReportRecoveredState(); err != nil {
+		n.handleError(fmt.Errorf("report the recovered state: %w", err))
+		return
+	}
 	n.checkRecovery()
 	for _, peer := range n.run.nodes {
 		n.run.scheduleDial(n, peer)
@@ -188,6 +192,10 @@ func (n *node) stopProcess(isPowerLoss bool) {
 		return
 	}
 	n.collectCounters()
+	if n.replica != nil && n.replica.GetLogBytes() == 0 {
+		// The log was lost before this process, which has not created another.
+		n.reportedHeights = chain.FinalHeights{}
+	}
 	n.incarnation, n.inbox = nil, nil
 	for index, peer := range n.run.nodes {
 		n.links[index].isBlocked, n.links[index].refusedUntil = false, 0

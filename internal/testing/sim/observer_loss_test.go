@@ -20,7 +20,7 @@ func rollBackCertificate(t *testing.T, r *run, subject *node, backupTime, restor
 	})
 }
 
-// The latest certificate is not synced, so a validator can restart with an older one.
+// The store's latest certificate is not synced, so a validator can restart with an older one.
 func TestObserverThatLostDataNeverReportsALowerHeightWhileItsPeersRestart(t *testing.T) {
 	t.Parallel()
 	const observerIndex, faultTime, downtime = 4, 1900 * time.Millisecond, time.Second
@@ -44,13 +44,16 @@ func TestObserverThatLostDataNeverReportsALowerHeightWhileItsPeersRestart(t *tes
 			}
 			var reportedHeight chain.Height
 			r.runAt(faultTime-time.Millisecond, func() { reportedHeight = subject.heights[chain.NetworkThreshold] })
-			r.runAt(resumeTime, func() {
-				if height := subject.store.GetLastCommit().Height; height >= reportedHeight {
-					t.Errorf("%s: the peers proved height %d, expected less than %d", kind, height, reportedHeight)
-				}
-				if height := subject.heights[chain.NetworkThreshold]; height != 0 {
-					t.Errorf("%s: the observer reports height %d after %d", kind, height, reportedHeight)
-				}
+			r.runAt(faultTime+downtime, func() {
+				r.repeatUntil(func() bool {
+					if !subject.isRunning() || !subject.continuity.AllowsFinalHeight() {
+						return false
+					}
+					if height := subject.heights[chain.NetworkThreshold]; height < reportedHeight {
+						t.Errorf("%s: at %s the observer reports height %d after %d", kind, r.now, height, reportedHeight)
+					}
+					return true
+				})
 			})
 		}
 		requireFault(t, runChecked(t, scenario), kind)

@@ -49,6 +49,7 @@ type processRecord struct {
 	provenHeight chain.Height
 	evidence     []chain.ValidatorIndex
 	state        replica.State
+	continuity   replica.Continuity
 	// pendingEntries were submitted to this process and are not known to be final.
 	pendingEntries []string
 	// timerStreak counts the steps since the last message.
@@ -198,6 +199,9 @@ func (l listener) OnEvidence(evidence *chain.Evidence) {
 	}
 }
 
+// OnContinuity implements replica.Listener.
+func (l listener) OnContinuity(continuity replica.Continuity) { l.continuity = continuity }
+
 // OnState records the state for checkStep.
 func (l listener) OnState(state replica.State) {
 	l.logger.Info("simulator: state", "state", state)
@@ -249,12 +253,14 @@ func (n *node) checkStep() {
 	n.checkPosition()
 }
 
-// checkRestartedHeights checks that a restarted node reports at least what it had, once it serves clients again.
+// checkRestartedHeights checks that a node reports, in every state, all that it has reported, and holds a proof for it.
 func (n *node) checkRestartedHeights() {
-	if (n.state != replica.StateVoting && n.state != replica.StateObserving) || n.heights == n.reportedHeights {
-		return
+	if n.heights != n.reportedHeights {
+		n.recordViolation(CheckRetraction, "reports heights %v after a restart, and %v before it", n.heights, n.reportedHeights)
 	}
-	n.recordViolation(CheckRetraction, "reports heights %v after a restart, and %v before it", n.heights, n.reportedHeights)
+	if height := n.heights[chain.NetworkThreshold]; height > n.provenHeight {
+		n.recordViolation(CheckCertificate, "reports height %d, but its proofs end at height %d", height, n.provenHeight)
+	}
 }
 
 // collectCounters checks P5 and adds the counters of a process that ends to the result.

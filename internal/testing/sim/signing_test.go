@@ -98,7 +98,7 @@ func TestRestoredValidatorWithALaggingPeerNeverReportsALowerHeight(t *testing.T)
 			}
 			r.repeatUntil(func() bool {
 				height := subject.heights[chain.NetworkThreshold]
-				isLower := height != 0 && height < reportedHeight
+				isLower := subject.continuity.AllowsFinalHeight() && height < reportedHeight
 				if isLower {
 					t.Errorf("height is %d after the restore, and was %d before it", height, reportedHeight)
 				}

@@ -153,6 +153,9 @@ var tamperings = []struct {
 	{"height decreases", "P3 height_retracted", func(f *fixture) {
 		f.modifyStatuses(1, 20*time.Second, 21*time.Second, func(status *record.Status) { status.Height -= 5 })
 	}},
+	{"height decreases in catch-up after a restart", "P3 height_retracted", func(f *fixture) {
+		f.modifyStatuses(restartingNode, 10*time.Second, catchUpEnd-blockInterval, func(status *record.Status) { status.Height = 1 })
+	}},
 	{"result below its threshold", "P4 threshold_not_reached", func(f *fixture) { getValid(f).Threshold = 32 }},
 	{"block below the reader's threshold", "P4 threshold_not_reached", func(f *fixture) { f.Readers[len(f.Readers)-1].Thresholds[7] = 49 }},
 	{"reader receives nothing", "P4 reader_stalled", func(f *fixture) { f.Readers = f.Readers[:len(f.Readers)-1] }},

@@ -131,7 +131,7 @@ func (f *fixture) addSamples(at time.Duration) {
 			if elapsed = at - 10*time.Second; elapsed <= 0 {
 				continue
 			} else if at < catchUpEnd {
-				status.State, status.Height = record.StateCatchingUp, 1
+				status.State, status.Height = record.StateCatchingUp, chain.Height((5*time.Second+f.Plan.WarmUp)/blockInterval)
 			}
 		}
 		if at > partitionStart && at <= partitionEnd {

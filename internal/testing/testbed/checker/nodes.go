@@ -24,12 +24,10 @@ func (c *checker) checkStatuses(node *nodeRecord) {
 			c.addViolation(promiseCrash, "node_halted", "%s is halted at %v, height %d", node.Name, status.At, status.Height)
 			return
 		}
-		if status.Height >= highest.Height || hasLostData(outages, highest.At, status.At) {
-			highest = status
-		} else if status.State != record.StateCatchingUp {
+		if status.Height < highest.Height && !hasLostData(outages, highest.At, status.At) {
 			c.addViolation("P3", "height_retracted", "%s reported height %d at %v and height %d at %v", node.Name, highest.Height, highest.At, status.Height, status.At)
-			highest = status
 		}
+		highest = status
 	}
 }
 

@@ -1,0 +1,91 @@
+package payments
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+)
+
+// reportSummit reports a summit proof of 50% for commit.
+func (n *testNode) reportSummit(commit chain.Commit) {
+	_, signers := testkit.NewNetwork(n.network.Validators.Weights, n.network.Parameters)
+	n.OnSummitProof(testkit.SignSummitProof(n.network, testkit.NewSummitProof(n.network, commit, nil, 0, 1, 2, 3), signers))
+}
+
+func TestReportedBlocksAreServedInEveryState(t *testing.T) {
+	node, ctx := newTestNode(t, true), t.Context()
+	node.appendPayments(1)
+	node.certifyLastBlock()
+	sent := pooltest.NewTransfer(1, 2, 5, 1)
+	node.reportSummit(node.appendTransfers(sent))
+	node.reportFinal(66)
+	// A restart empties the cache.
+	node.recentBlocks.mutex.Lock()
+	clear(node.recentBlocks.byHeight)
+	node.recentBlocks.mutex.Unlock()
+	for _, state := range []replica.State{replica.StateCatchingUp, replica.StateNoQuorum, replica.StateHalted} {
+		node.OnState(state)
+		result, lookupErr := node.LookupTransfer(ctx, pooltest.GetID(sent), 66, true)
+		block, blockErr := node.ReadBlock(ctx, 2, 66, true)
+		commitChain, chainErr := node.WaitForCommitChain(newCanceledContext(), 2, 33, true)
+		page, historyErr := node.ListAccountTransfers(ctx, api.HistoryRequest{Address: sent.Sender, Limit: 9})
+		node.checkError(errors.Join(lookupErr, blockErr, chainErr, historyErr))
+		if node.GetFinalHeight(66) != 2 || result.Threshold != 66 || block.Threshold != 66 || commitChain.Summit == nil || len(page.Entries) != 2 {
+			t.Errorf("%s: result is %+v, block %+v, chain %+v and history %+v", state, result, block, commitChain, page)
+		}
+	}
+}
+
+func TestCertificateOfCatchUpIsNotServedBeforeItIsReported(t *testing.T) {
+	node := newTestNode(t, false)
+	node.OnState(replica.StateCatchingUp)
+	node.appendPayments(2)
+	node.certifyLastBlock()
+	_, err := node.WaitForCommitChain(t.Context(), 1, 33, false)
+	checkUnavailable(t, err, api.ReasonCatchingUp)
+	if height := node.GetFinalHeight(33); height != 0 {
+		t.Errorf("final height is %d, expected 0, which the node would report in state voting", height)
+	}
+}
+
+func TestSummitProofIsKeptUntilAProofOfItsThresholdCoversIt(t *testing.T) {
+	node := newTestNode(t, false)
+	node.reportSummit(node.appendTransfers())
+	node.appendPayments(2 * maxSummitDepth)
+	node.reportFinal(33)
+	node.OnCertificate(testkit.NewCertificate(node.network, 0, node.store.GetLastCommit(), 3))
+	_, err := node.WaitForCommitChain(newCanceledContext(), 1, 50, true)
+	node.checkError(err)
+	node.OnCertificate(testkit.NewCertificate(node.network, 0, node.store.GetLastCommit(), 4))
+	if count := len(node.report.Load().summits); count != 0 {
+		t.Errorf("the service holds %d summit proofs, expected none", count)
+	}
+}
+
+func TestBlockThatIsExecutedButNotStoredGivesNoNegativeResult(t *testing.T) {
+	node := newTestNode(t, false)
+	node.appendPayments(1)
+	node.reportFinal(33)
+	sent := pooltest.NewTransfer(1, 2, 5, 1)
+	payload := pooltest.BuildPayload(t, node.config.Ledger, sent)
+	block := pooltest.NewBlock(node.store.GetLastCommit(), payload.GetBytes())
+	commit, outcomes, err := node.GetApplication().Execute(block, payload)
+	node.checkError(err)
+
+	_, err = node.LookupTransfer(newCanceledContext(), pooltest.GetID(sent), 33, false)
+	checkErrorIs(t, err, context.Canceled)
+
+	node.checkError(node.store.Append(&blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes}))
+	if result, err := node.LookupTransfer(t.Context(), pooltest.GetID(sent), 33, false); err != nil || result.Reason != api.ReasonPending {
+		t.Errorf("the look-up is %+v with error %v, expected pending", result, err)
+	}
+	node.reportFinal(33)
+	node.submitTransfers(33, sent).expectResult(api.StatusFinal, "")
+}

@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+)
+
+const (
+	// recordLostHeights holds the value of hasLostHeights.
+	recordLostHeights = 14
+	// rollbackDetectionTimeout is the time after a start in which peers can show that the disk is an old one.
+	rollbackDetectionTimeout = 2 * time.Second
+	// certifiedReportInterval is the shortest time between two reports of a validator whose core does not run.
+	certifiedReportInterval = time.Second
+)
+
+// Continuity says whether a node's final heights include all that its earlier processes have reported.
+type Continuity uint8
+
+const (
+	// ContinuityPending lasts for at most rollbackDetectionTimeout after a start.
+	ContinuityPending Continuity = iota
+	// ContinuityAssumed means that nothing shows a loss of data, but the node has not caught up since its start.
+	ContinuityAssumed
+	// ContinuityLost means that the node has lost data and has not caught up since.
+	ContinuityLost
+	// ContinuityLostOffline is ContinuityLost in an archive that reaches no validator. Its network may have ended.
+	ContinuityLostOffline
+	// ContinuityVerified means that the node has caught up since its start.
+	ContinuityVerified
+)
+
+// AllowsFinalHeight reports whether the node may tell a client where its finalized order ends.
+func (c Continuity) AllowsFinalHeight() bool {
+	return c == ContinuityAssumed || c == ContinuityVerified
+}
+
+type continuityState struct {
+	// continuity is the value that the listener has.
+	continuity Continuity
+	// hasLostHeights is set, durably, from a loss or rollback of the log until the node has caught up.
+	hasLostHeights bool
+	// hasCaughtUp is set once the node has been current since its start and its last loss of data.
+	hasCaughtUp bool
+	// hasRecoveredHeights is set by the first ReportRecoveredState, when the log had recoveredHeight.
+	hasRecoveredHeights bool
+	recoveredHeight     chain.Height
+	// connectedAt is the last time at which an archive that has lost data reached a validator.
+	connectedAt time.Duration
+	// certifiedReportAt is the earliest time of the next report of reportCertifiedHeights.
+	certifiedReportAt time.Duration
+}
+
+// ReportRecoveredState gives the listener all that the node had reported before its start. A caller that
+// serves clients calls it before it does; otherwise the first Advance does. An error is fatal.
+func (r *Replica) ReportRecoveredState() error {
+	if r.hasRecoveredHeights {
+		return r.err
+	}
+	r.hasRecoveredHeights, r.recoveredHeight = true, r.syncedHeights[1]
+	r.hasLostHeights = r.hasLostHeights || r.log == nil
+	store, stored := r.config.Store, []*chain.Certificate(nil)
+	if len(r.loggedProofs) == 0 {
+		stored = store.ListHeaviestCertificates()
+	}
+	r.recoverProofs()
+	// The store has synced the blocks that it found at its start.
+	for _, certificate := range append(stored, store.GetLatestCertificate()) {
+		if certificate == nil {
+			continue
+		}
+		if _, err := certificate.Verify(r.config.Network, r.config.Verifier); err == nil {
+			r.raiseCertified(certificate)
+		}
+	}
+	if r.log == nil {
+		r.recordFailure(store.StoreLatestCertificate())
+		r.markFinalitySynced()
+	} else if r.hasUnsyncedFinality() {
+		r.syncLog()
+	}
+	if r.err == nil {
+		r.reportFinality()
+	}
+	return r.err
+}
+
+// listFinalityRecords returns the records that follow the era record in a new log.
+func (r *Replica) listFinalityRecords() (records [][]byte) {
+	if r.hasLostHeights {
+		records = append(records, codec.AppendBool([]byte{recordLostHeights}, true))
+	}
+	for _, proof := range r.loggedProofs {
+		records = append(records, proof.record)
+	}
+	return records
+}
+
+// noteLostHeights records that the log may lack heights that the node has reported. The caller syncs the log.
+func (r *Replica) noteLostHeights() {
+	r.hasLostHeights, r.hasCaughtUp = true, false
+	if r.log != nil {
+		r.log.Append(codec.AppendBool([]byte{recordLostHeights}, true))
+	}
+}
+
+// evaluateContinuity returns the Continuity of a node that is in state.
+func (r *Replica) evaluateContinuity(state State) Continuity {
+	r.hasCaughtUp = r.hasCaughtUp || (state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight())
+	if r.hasCaughtUp && r.hasLostHeights && r.job == nil {
+		r.hasLostHeights = false
+		if r.log != nil {
+			r.log.Append(codec.AppendBool([]byte{recordLostHeights}, false))
+			r.syncLog()
+		}
+	}
+	hasLostData := r.hasLostHeights || r.config.Store.GetLastCommit().Height < r.recoveredHeight
+	switch {
+	case r.hasCaughtUp:
+		return ContinuityVerified
+	case hasLostData && r.config.Store.IsArchive() && r.isOffline():
+		return ContinuityLostOffline
+	case hasLostData:
+		return ContinuityLost
+	case (r.isValidator && r.isStarted()) || r.hasReached(r.startedAt+rollbackDetectionTimeout):
+		return ContinuityAssumed
+	}
+	return ContinuityPending
+}
+
+// isOffline reports whether no validator has been connected for rollbackDetectionTimeout.
+func (r *Replica) isOffline() bool {
+	for index := range r.validators.Len() {
+		if peer := chain.ValidatorIndex(index); (!r.isValidator || peer != r.self) && r.isConnected(peer) {
+			r.connectedAt = r.now
+			break
+		}
+	}
+	return r.hasReached(max(r.connectedAt, r.startedAt) + rollbackDetectionTimeout)
+}
+
+// reportCertifiedHeights makes the progress of catch-up reportable in a validator whose core does not run.
+func (r *Replica) reportCertifiedHeights() {
+	if r.err != nil || r.isRunning || r.log == nil {
+		return
+	}
+	certificate := r.config.Store.GetLatestCertificate()
+	if certificate != nil && certificate.Commit.Height > r.finalHeights[1] && r.isSafeCertificate(certificate) &&
+		r.hasReached(r.certifiedReportAt) {
+		r.certifiedReportAt = r.now + certifiedReportInterval
+		if err := r.config.Store.Sync(); err != nil {
+			r.recordFailure(fmt.Errorf("sync the block store: %w", err))
+			return
+		}
+		r.raiseCertified(certificate)
+	}
+	if r.hasUnsyncedFinality() {
+		r.syncLog()
+	}
+}
