@@ -116,7 +116,7 @@ func (n *node) deliverBatch() (hasBacklog bool, err error) {
 	return hasBacklog, nil
 }
 
-// runCatchUpServer serves blocks and snapshots on its own goroutine, so that disk reads never delay rounds.
+// runCatchUpServer serves blocks, payloads and snapshots on its own goroutine, so that disk reads never delay rounds.
 func (n *node) runCatchUpServer(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -126,6 +126,7 @@ func (n *node) runCatchUpServer(ctx context.Context) error {
 			return nil
 		case <-n.mesh.Requests.GetSignal():
 		case <-n.events.certificateSignal:
+		case <-n.replica.GetScheduler().GetStoredPayloadSignal():
 		case <-timer.C:
 		}
 		count := 0

@@ -13,6 +13,8 @@ const (
 	// maxEarlyProposalBytes limits the early proposals, each of which counts as at least minEarlyProposalBytes.
 	maxEarlyProposalBytes = 8 << 20
 	minEarlyProposalBytes = 32 << 10
+	// maxDeliveredBundleBytes ends the decoding of one step. A decoded bundle can take over ten times its size.
+	maxDeliveredBundleBytes = 256 << 10
 )
 
 // earlyProposal is a broadcast that arrived over a round before the core could use it. The core keeps blocked
@@ -88,10 +90,12 @@ func (r *Replica) isProposalDue(early earlyProposal) bool {
 	return !early.isDelivered && !r.isEarlyRound(early.round)
 }
 
-// deliverEarlyProposals moves the proposals whose round the core has reached to the inbox.
+// deliverEarlyProposals moves the first proposals whose round the core has reached to the inbox.
 func (r *Replica) deliverEarlyProposals() {
+	bundleBytes := 0
 	for index, early := range r.earlyProposals {
-		if r.isProposalDue(early) {
+		if r.isProposalDue(early) && bundleBytes < maxDeliveredBundleBytes {
+			bundleBytes += len(early.encoded) - len(early.payload)
 			r.earlyProposals[index].isDelivered = true
 			_, message := r.decodeMessage(transport.PeerID(early.leader), early.encoded)
 			r.inbox = append(r.inbox, inboundMessage{early.leader, message})

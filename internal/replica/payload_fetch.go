@@ -10,6 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/requester"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 // requestPayload keeps the request for the payload of block open until the next call of runTasks.
@@ -53,30 +54,49 @@ func (r *Replica) handlePayloadResponse(peer chain.ValidatorIndex, response *wir
 	payloads.RecordResponse(r.now, response.BlockID, transport.PeerID(peer), outcome)
 }
 
+// servePayload leaves every read of the store to the catch-up server's goroutine.
 func (r *Replica) servePayload(peer chain.ValidatorIndex, request *wire.PayloadRequest) {
-	retryAfter := r.enqueueResponse(peer, scheduler.ClassFetch, func(int) ([]byte, int) {
-		payload, wastedBytes := r.findPayload(request)
-		return wire.Encode(r.era, &wire.PayloadResponse{BlockID: request.BlockID, Payload: payload}), wastedBytes
-	})
-	if retryAfter != 0 && r.chargeWork(peer, 1) {
-		r.sendMessage(peer, r.era, &wire.Refusal{RequestKind: wire.KindPayloadRequest, RetryAfter: retryAfter})
+	class, build := scheduler.ClassStoredPayload, newStoredPayloadBuilder(r.config.Store, r.era, request)
+	if buildStored := build; r.findPayload(request.BlockID) != nil || !r.config.Store.HasBlock(request.Height) {
+		class, build = scheduler.ClassFetch, func(int) ([]byte, int) {
+			payload := r.findPayload(request.BlockID)
+			if payload == nil && r.config.Store.HasBlock(request.Height) {
+				// The payload has left the memory while the response waited.
+				r.scheduler.EnqueueResponse(r.now, transport.PeerID(peer), scheduler.ClassStoredPayload, buildStored)
+				return nil, 0
+			}
+			return wire.Encode(r.era, &wire.PayloadResponse{BlockID: request.BlockID, Payload: payload}), 0
+		}
+	}
+	if retryAfter := r.enqueueResponse(peer, class, build); retryAfter != 0 && r.chargeWork(peer, 1) {
+		r.sendRefusal(peer, class, &wire.Refusal{RequestKind: wire.KindPayloadRequest, RetryAfter: retryAfter})
 	}
 }
 
-// findPayload returns the requested payload, or nil and the size of another one that was read from the disk.
-func (r *Replica) findPayload(request *wire.PayloadRequest) (payload []byte, wastedBytes int) {
-	if entry := r.payloads[request.BlockID]; entry != nil && entry.encoded != nil {
-		return entry.encoded, 0
+// newStoredPayloadBuilder returns a builder that any goroutine may run.
+func newStoredPayloadBuilder(store *blockstore.Store, era chain.Era, request *wire.PayloadRequest) scheduler.Builder {
+	return func(int) ([]byte, int) {
+		reader, response := store.NewReader(), &wire.PayloadResponse{BlockID: request.BlockID}
+		record, err := reader.ReadRecord(request.Height)
+		extraCost := scheduler.DiskReadCost * reader.IndexReadCount
+		if err == nil && record.Block.ID == request.BlockID {
+			response.Payload = record.Payload
+		} else if err == nil {
+			extraCost += len(record.Payload)
+		}
+		return wire.Encode(era, response), extraCost
 	}
-	if payload := r.unstoredPayloads[request.BlockID]; payload != nil {
-		return payload, 0
+}
+
+// findPayload returns the payload of a block if it is in memory, or nil.
+func (r *Replica) findPayload(blockID chain.Hash) []byte {
+	if entry := r.payloads[blockID]; entry != nil && entry.encoded != nil {
+		return entry.encoded
 	}
-	record, err := r.config.Store.ReadRecord(request.Height)
-	switch {
-	case err != nil:
-		return nil, 0
-	case record.Block.ID != request.BlockID:
-		return nil, len(record.Payload)
+	for _, recent := range r.recentPayloads {
+		if recent.blockID == blockID {
+			return recent.encoded
+		}
 	}
-	return record.Payload, 0
+	return r.unstoredPayloads[blockID]
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +20,9 @@ const (
 	maxOffers = 16
 	// maxOffersPerLeader keeps one leader from evicting the payloads of others.
 	maxOffersPerLeader = 3
+	// These limit the payloads of executed blocks that are served from memory.
+	maxRecentPayloads     = 8
+	maxRecentPayloadBytes = 2 << 20
 )
 
 // payloadEntry is the state of the payload of one unexecuted block.
@@ -44,10 +49,18 @@ type payloadOffer struct {
 	encoded []byte
 }
 
+type recentPayload struct {
+	height  chain.Height
+	blockID chain.Hash
+	encoded []byte
+}
+
 type payloadState struct {
 	payloads       map[chain.Hash]*payloadEntry
 	offers         []payloadOffer
 	earlyProposals earlyProposals
+	// recentPayloads descends by height.
+	recentPayloads []recentPayload
 	// missingPayloads lists the blocks whose payload the last tasks of the core have needed.
 	missingPayloads []chain.Hash
 	// built is the payload of this node's proposal in builtRound, until it is logged.
@@ -59,16 +72,28 @@ func (r *Replica) isConnected(validator chain.ValidatorIndex) bool {
 	return r.config.Transport.IsConnected(transport.PeerID(validator))
 }
 
-// releasePayloads drops the payloads up to height.
+// releasePayloads drops the payloads up to height, apart from the bytes of the latest.
 func (r *Replica) releasePayloads(height chain.Height) {
 	for id, entry := range r.payloads {
-		if entry.height <= height {
-			if payload, isReleasable := entry.payload.(releasablePayload); isReleasable {
-				payload.Release()
-			}
-			delete(r.payloads, id)
+		if entry.height > height {
+			continue
 		}
+		if payload, isReleasable := entry.payload.(releasablePayload); isReleasable {
+			payload.Release()
+		}
+		if len(entry.encoded) != 0 {
+			r.recentPayloads = append(r.recentPayloads, recentPayload{entry.height, id, entry.encoded})
+		}
+		delete(r.payloads, id)
 	}
+	slices.SortFunc(r.recentPayloads, func(a, b recentPayload) int {
+		return cmp.Or(cmp.Compare(b.height, a.height), bytes.Compare(a.blockID[:], b.blockID[:]))
+	})
+	count, byteCount := 0, 0
+	r.recentPayloads = slices.DeleteFunc(r.recentPayloads, func(recent recentPayload) bool {
+		count, byteCount = count+1, byteCount+len(recent.encoded)
+		return count > maxRecentPayloads || byteCount > maxRecentPayloadBytes
+	})
 }
 
 // needsCheck reports whether the bytes are held but not validated yet.

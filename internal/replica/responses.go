@@ -49,8 +49,7 @@ func (r *Replica) serveCoreRequest(request consensus.Request) {
 			return nil, 0
 		}
 		message, cost, mustAdvance := r.core.BuildResponse(r.now, request, maxBytes, func(block *chain.Block) []byte {
-			payload, _ := r.findPayload(&wire.PayloadRequest{Height: block.Height, BlockID: block.ID})
-			return payload
+			return r.findPayload(block.ID)
 		})
 		if mustAdvance {
 			r.deadline = r.now
@@ -62,7 +61,13 @@ func (r *Replica) serveCoreRequest(request consensus.Request) {
 	})
 	if retryAfter != 0 {
 		r.counters.UnitRequestsRefused++
-		r.sendMessage(request.Peer, r.era, &wire.Refusal{RequestKind: request.Kind, RetryAfter: retryAfter})
+		r.sendRefusal(request.Peer, class, &wire.Refusal{RequestKind: request.Kind, RetryAfter: retryAfter})
+	}
+}
+
+func (r *Replica) sendRefusal(peer chain.ValidatorIndex, class scheduler.Class, refusal *wire.Refusal) {
+	if r.scheduler.AllowsRefusal(transport.PeerID(peer), class) {
+		r.sendMessage(peer, r.era, refusal)
 	}
 }
 

@@ -25,6 +25,9 @@ import (
 // NoDeadline is the deadline of a class without queued responses.
 const NoDeadline time.Duration = math.MaxInt64
 
+// DiskReadCost is the extraCost of a Builder for one small read of a file.
+const DiskReadCost = 256
+
 const (
 	// maxQueuedPerPeer limits the responses of one class that wait for one peer.
 	maxQueuedPerPeer = 24
@@ -57,8 +60,9 @@ type Stats struct {
 
 type peerQueue struct {
 	*reader
-	bucket   *tokenbucket.Bucket
-	builders []Builder
+	bucket    *tokenbucket.Bucket
+	builders  []Builder
+	sentBytes uint64
 	// startTag is the virtual time of the next response. It grows by cost divided by rate.
 	startTag time.Duration
 	// isBlocked is set, since blockedAt, while the connection has too many unsent bytes.
@@ -89,7 +93,8 @@ type classState struct {
 // Scheduler holds the responses of one node. It is safe for concurrent use,
 // and holds no lock while a builder runs.
 type Scheduler struct {
-	uplink Uplink
+	uplink              Uplink
+	storedPayloadSignal chan struct{}
 
 	mutex   sync.Mutex
 	classes [ClassCount]classState
@@ -99,7 +104,10 @@ type Scheduler struct {
 
 // New returns an idle scheduler. weights is indexed by peer; other peers have weight 0.
 func New(weights []chain.Weight, uplink Uplink) *Scheduler {
-	s := &Scheduler{uplink: uplink, readers: map[transport.PeerID]*reader{}, window: window{uplink: uplink}}
+	s := &Scheduler{
+		uplink: uplink, storedPayloadSignal: make(chan struct{}, 1),
+		readers: map[transport.PeerID]*reader{}, window: window{uplink: uplink},
+	}
 	for class := range s.classes {
 		limits := &classLimits[class]
 		rate := limits.computeRate(len(weights))
@@ -173,8 +181,15 @@ func (s *Scheduler) EnqueueResponse(
 	}
 	queue.builders = append(queue.builders, build)
 	state.stats.QueuedCount++
+	// Every sender holds the mutex, so this does not block.
+	if class == ClassStoredPayload && len(s.storedPayloadSignal) == 0 {
+		s.storedPayloadSignal <- struct{}{}
+	}
 	return 0
 }
+
+// GetStoredPayloadSignal returns a channel that is ready after a response of ClassStoredPayload was queued.
+func (s *Scheduler) GetStoredPayloadSignal() <-chan struct{} { return s.storedPayloadSignal }
 
 // SendResponses builds the responses of class that can be sent now, on the calling
 // goroutine, and passes each to send. It returns the time of the next call.
@@ -272,6 +287,7 @@ func (s *Scheduler) chargeResponse(now time.Duration, class Class, queue *peerQu
 	}
 	state.groups[queue.group].servedCost += cost
 	if size != 0 {
+		queue.sentBytes += uint64(size)
 		state.stats.SentCount++
 		state.stats.SentBytes += uint64(size)
 		s.window.recordResponse(now, queue.reader, class, size)
@@ -291,6 +307,16 @@ func (s *Scheduler) GetUsage(now time.Duration, peer transport.PeerID, class Cla
 	defer s.mutex.Unlock()
 	if queue := s.classes[class].queues[peer]; queue != nil {
 		return queue.bucket.GetUsage(now)
+	}
+	return 0
+}
+
+// GetSentBytes returns the size of all responses of class to peer.
+func (s *Scheduler) GetSentBytes(peer transport.PeerID, class Class) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if queue := s.classes[class].queues[peer]; queue != nil {
+		return queue.sentBytes
 	}
 	return 0
 }

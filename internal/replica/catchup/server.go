@@ -16,7 +16,7 @@ const (
 	// noDeadline means that only a message can create work.
 	noDeadline = time.Duration(math.MaxInt64 / 2)
 	// indexReadCost is charged for each read that rebuilds a segment's index or gets one commit.
-	indexReadCost = 256
+	indexReadCost = scheduler.DiskReadCost
 	// minChunkCost is the least that a chunk is charged, because a short difference takes a scan of the whole chunk.
 	minChunkCost = 64 << 10
 	// recentBlockCount is the number of blocks at the end of the chain that are no backlog.

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -118,6 +119,7 @@ var constructors = map[string]func(*Attacker) attack{
 	"endorsed_confirmations": newEndorsedConfirmations,
 	"forged_shards":          newForgedShards,
 	"bad_catchup":            newBadCatchUp,
+	"old_payload_requests":   newOldPayloadRequests,
 	"single_unit_responses":  newSingleUnitResponses,
 
 	"slow_leader":           newSlowLeader,
@@ -155,6 +157,9 @@ type Attacker struct {
 	// isActive and corruptsBulk are also read by the catch-up server's goroutine.
 	isActive     atomic.Bool
 	corruptsBulk bool
+	// bulkPayloads holds the payload responses that wait for the hooks, which run only on the replica's goroutine.
+	bulkPayloads     []delayedMessage
+	bulkPayloadMutex sync.Mutex
 
 	transport transport.Transport
 	process   transport.Process
@@ -221,6 +226,7 @@ func (p wrappedProcess) Advance(now time.Duration) (time.Duration, error) {
 	if err != nil || !p.isActive.Load() {
 		return deadline, err
 	}
+	p.sendBulkPayloads()
 	p.runHooks(func(each attack) bool {
 		each.advanceAttack()
 		return false

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
@@ -21,6 +22,12 @@ type wrappedTransport struct {
 
 func (t wrappedTransport) Send(peer transport.PeerID, lane transport.Lane, message []byte) {
 	attacker := t.attacker
+	if lane == transport.LaneBulk && message[0] == wire.KindPayloadResponse && attacker.isActive.Load() {
+		attacker.bulkPayloadMutex.Lock()
+		defer attacker.bulkPayloadMutex.Unlock()
+		attacker.bulkPayloads = append(attacker.bulkPayloads, delayedMessage{peer: peer, message: message})
+		return
+	}
 	// Attacks intercept only the live lane, and a large response of the replica takes the bulk lane.
 	if message[0] < transport.FirstCatchUpRequestKind {
 		lane = transport.LaneLive
@@ -37,6 +44,15 @@ func (t wrappedTransport) Send(peer transport.PeerID, lane transport.Lane, messa
 		return
 	}
 	t.Transport.Send(peer, lane, message)
+}
+
+func (a *Attacker) sendBulkPayloads() {
+	a.bulkPayloadMutex.Lock()
+	defer a.bulkPayloadMutex.Unlock()
+	for _, queued := range a.bulkPayloads {
+		wrappedTransport{a.transport, a}.Send(queued.peer, transport.LaneLive, queued.message)
+	}
+	a.bulkPayloads = nil
 }
 
 // Penalize does nothing: an attacker keeps all its connections.
