@@ -124,13 +124,16 @@ func newRebuildCommand() *cobra.Command {
 		Short: "Rebuild a stopped validator's lost signing state from its peers, to resume a stalled chain",
 		Long: "A validator without signing state signs nothing for two eras. If the others are no quorum, those eras never end.\n" +
 			"This command fetches the validator's own units from its peers, so that it continues after them at its next start.\n" +
-			"If a unit is held only by peers that do not report it, the validator signs twice and is banned.\n" +
-			"Without --accept-risk, it only prints which validators have not responded.",
+			"It refuses unless every validator responds, and those that kept their signing state weigh over a third.\n" +
+			"If a hostile validator withholds a unit of this key, the validator signs twice and is banned.\n" +
+			"Without --accept-risk, it only checks the responses.",
 	}
 	directory := addHomeFlag(command)
 	var options node.RebuildOptions
 	flags := command.Flags()
-	flags.BoolVar(&options.AcceptsRisk, "accept-risk", false, "rebuild from the responses that arrive, at the risk of a ban")
+	flags.BoolVar(&options.AcceptsRisk, "accept-risk", false, "rebuild, at the risk of a ban if a response is false")
+	flags.StringSliceVar(&options.ExcludedNames, "exclude", nil,
+		"names of validators that need not respond, because their processes and data no longer exist")
 	flags.DurationVar(&options.ResponseTimeout, "response-timeout", 15*time.Second, "the longest wait for the responses")
 	flags.DurationVar(&options.FetchTimeout, "fetch-timeout", 5*time.Minute, "the longest wait for blocks and units")
 	command.RunE = func(command *cobra.Command, _ []string) error {

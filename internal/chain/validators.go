@@ -77,3 +77,11 @@ func (s *ValidatorSet) GetQuorumThreshold(weight Weight) Percent {
 	}
 	return Percent(100 * (3*weight - s.TotalWeight) / (3 * s.TotalWeight))
 }
+
+// SumWeights returns the total weight of indexes, which must be distinct.
+func (s *ValidatorSet) SumWeights(indexes []ValidatorIndex) (weight Weight) {
+	for _, index := range indexes {
+		weight += s.Weights[index]
+	}
+	return weight
+}

@@ -130,6 +130,8 @@ type Core struct {
 	output Output
 	// haltReason is set once the validator has stopped signing for good.
 	haltReason string
+	// requiredUnitCounts is nil, or has the lowest entry of each validator in an own panorama.
+	requiredUnitCounts []uint32
 
 	roundState
 	finalityState

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/admission"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 )
 
 // SetSigner replaces Config.Signer. With nil, the core signs nothing more.
@@ -23,15 +25,15 @@ func (c *Core) noteUnknownOwnUnit(header *chain.Header) {
 	c.config.Signer, c.output.UnknownOwnHeader = nil, new(*header)
 }
 
-// FindHighestHeader returns the highest header of validator that is accepted, or that validator
-// has sent and is still pending. It returns nil if the era has none.
+// FindHighestHeader returns the highest header of validator that is accepted or pending,
+// whichever peer has sent it. It returns nil if the era has none.
 func (c *Core) FindHighestHeader(validator chain.ValidatorIndex) (highest *chain.Header) {
 	if latest := c.graph.GetLatest(validator); latest != nil {
 		highest = &latest.Header
 	}
-	for _, pending := range c.pending.GetUnits(validator) {
+	for _, pending := range c.pending.Filter(matchCreator(validator)) {
 		header := &pending.Candidate.Header
-		if header.Creator == validator && (highest == nil || header.Sequence > highest.Sequence) {
+		if highest == nil || header.Sequence > highest.Sequence {
 			highest = header
 		}
 	}
@@ -45,4 +47,46 @@ func (c *Core) FindHighestVote() chain.Height {
 		height = max(height, unit.Vote.Height)
 	}
 	return height
+}
+
+func matchCreator(creator chain.ValidatorIndex) func(*admission.Pending) bool {
+	return func(pending *admission.Pending) bool { return pending.Candidate.Header.Creator == creator }
+}
+
+// DiscardPendingUnits removes every unit of creator that the core holds outside the DAG.
+func (c *Core) DiscardPendingUnits(creator chain.ValidatorIndex) {
+	c.pending.RemoveMatching(matchCreator(creator))
+	c.deferredColumns = nil
+}
+
+// CountUnitsByCreator returns the length of each validator's chain, and 0 for an equivocator.
+func (c *Core) CountUnitsByCreator() []uint32 {
+	counts := make([]uint32, c.validators.Len())
+	for index := range counts {
+		if creator := chain.ValidatorIndex(index); !c.graph.IsFaulty(creator) {
+			counts[index] = uint32(len(c.graph.GetChain(creator)))
+		}
+	}
+	return counts
+}
+
+// RequestUnitsFrom adds a request for the units that peer holds to the next Output.
+func (c *Core) RequestUnitsFrom(peer chain.ValidatorIndex) {
+	c.sendUnitRequest(peer, c.buildUnitRequest())
+}
+
+// RequireCitationOfDAG makes each later own unit cite every unit that the DAG holds now, apart from
+// those of equivocators. A lost own unit may have cited them, and may be part of a summit.
+func (c *Core) RequireCitationOfDAG() { c.requiredUnitCounts = c.CountUnitsByCreator() }
+
+func (c *Core) citesRequiredUnits(panorama *dag.Panorama) bool {
+	if c.requiredUnitCounts == nil {
+		return true
+	}
+	for index, entry := range panorama.GetEntries() {
+		if entry < dag.Entry(c.requiredUnitCounts[index]) {
+			return false
+		}
+	}
+	return true
 }

@@ -166,7 +166,7 @@ func (c *Core) resolveOwnEntries(entries []dag.Entry) *dag.Panorama {
 // draftUnit returns the unsigned next unit, if the rules allow one. It votes for
 // preferred if that is allowed, else for the previous vote, else for the majority block.
 func (c *Core) draftUnit(round chain.Round, phase chain.Phase, panorama *dag.Panorama, preferred *dag.Block) (*dag.Candidate, bool) {
-	if c.output.IsBlocking || !c.canSign() || !c.graph.AllowsRound(panorama, round) {
+	if c.output.IsBlocking || !c.canSign() || !c.graph.AllowsRound(panorama, round) || !c.citesRequiredUnits(panorama) {
 		return nil, false
 	}
 	draft := &dag.Candidate{Header: chain.Header{Creator: c.config.Self}, Citations: &dag.Citations{Entries: panorama.GetEntries()}}

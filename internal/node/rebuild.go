@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 )
@@ -25,6 +28,8 @@ type RebuildOptions struct {
 	// ResponseTimeout limits the wait for the peers' responses, and FetchTimeout that for blocks and units.
 	ResponseTimeout, FetchTimeout time.Duration
 	AcceptsRisk                   bool
+	// ExcludedNames lists the validators whose responses the rebuild does not need.
+	ExcludedNames []string
 }
 
 // RebuildSigningState runs a validator without a signer until it has rebuilt its signing state from its peers.
@@ -50,6 +55,8 @@ type rebuildProcess struct {
 	transport.Process
 	node    *node
 	options *RebuildOptions
+	// rebuilder is nil before the first Advance.
+	rebuilder *replica.Rebuilder
 	// deadline ends the wait for responses or, once isFetching is set, for blocks and units.
 	deadline   time.Duration
 	isFetching bool
@@ -60,40 +67,69 @@ func (n *node) newRebuildProcess() transport.Process {
 }
 
 func (p *rebuildProcess) Advance(now time.Duration) (time.Duration, error) {
-	if !p.node.isValidator {
-		return 0, rebuildError{errors.New("the node is an observer, which signs nothing")}
+	if p.rebuilder == nil {
+		if err := p.createRebuilder(); err != nil {
+			return 0, rebuildError{err}
+		}
 	}
 	deadline, err := p.Process.Advance(now)
 	if err != nil {
 		return 0, err
 	}
+	deadline = min(deadline, p.deadline, p.rebuilder.SendRequests())
 	if p.isFetching {
-		return min(deadline, p.deadline), p.finishFetching(now)
+		return deadline, p.finishFetching(now)
 	}
-	report := p.node.replica.GetStartupReport()
-	if len(report.Missing) != 0 && now < p.deadline {
-		return min(deadline, p.deadline), nil
+	if p.rebuilder.CheckResponses() != nil && now < p.deadline {
+		return deadline, nil
 	}
-	if err := p.beginFetching(now, &report); err != nil {
+	if err := p.beginFetching(now); err != nil {
 		return 0, rebuildError{err}
 	}
 	return now, nil
 }
 
-func (p *rebuildProcess) beginFetching(now time.Duration, report *replica.StartupReport) error {
-	if !report.IsAbstaining {
+func (p *rebuildProcess) createRebuilder() error {
+	if !p.node.isValidator {
+		return errors.New("the node is an observer, which signs nothing")
+	}
+	names := make([]string, p.node.home.Network.Validators.Len())
+	for index := range names {
+		names[index] = p.node.getValidatorName(chain.ValidatorIndex(index))
+	}
+	config := replica.RebuilderConfig{FormatNames: func(indexes []chain.ValidatorIndex) string {
+		return strings.ReplaceAll(p.node.formatNames(indexes, len(indexes)), ", ", ",")
+	}}
+	for _, name := range p.options.ExcludedNames {
+		index := slices.Index(names, name)
+		if index < 0 {
+			return fmt.Errorf("--exclude names %q, which is no validator of the genesis", name)
+		}
+		config.Excluded = append(config.Excluded, chain.ValidatorIndex(index))
+	}
+	p.rebuilder = replica.NewRebuilder(p.node.replica, config)
+	return nil
+}
+
+func (p *rebuildProcess) beginFetching(now time.Duration) error {
+	if !p.node.replica.GetStartupReport().IsAbstaining {
 		return errors.New("the signing state is intact, so there is nothing to rebuild")
 	}
-	p.printReport(report)
+	p.printReport()
+	if err := p.rebuilder.CheckResponses(); err != nil {
+		return fmt.Errorf("refusing to rebuild the signing state: %w", err)
+	}
+	fmt.Fprintln(p.options.Output, "Risk: if a hostile or excluded validator withholds a unit of this key, this validator will sign\n"+
+		"that sequence again and be banned for good.")
 	if !p.options.AcceptsRisk {
 		return ErrRiskNotAccepted
 	}
 	p.isFetching, p.deadline = true, now+p.options.FetchTimeout
-	return p.node.replica.BeginRebuild()
+	return p.rebuilder.BeginFetch()
 }
 
 func (p *rebuildProcess) finishFetching(now time.Duration) error {
-	err := p.node.replica.FinishRebuild()
+	err := p.rebuilder.WriteSigningState()
 	switch {
 	case err == nil:
 		return errRebuilt
@@ -103,20 +139,16 @@ func (p *rebuildProcess) finishFetching(now time.Duration) error {
 	return nil
 }
 
-func (p *rebuildProcess) printReport(report *replica.StartupReport) {
-	validators, output := p.node.home.Network.Validators, p.options.Output
-	fmt.Fprintf(output, "Weight %d of %d has responded.\n", report.RespondedWeight, validators.TotalWeight)
-	if len(report.Missing) != 0 {
-		fmt.Fprintf(output, "Weight %d has not responded: %s.\n",
-			report.MissingWeight, p.node.formatNames(report.Missing, len(report.Missing)))
+func (p *rebuildProcess) printReport() {
+	validators, output, report := p.node.home.Network.Validators, p.options.Output, p.rebuilder.GetReport()
+	fmt.Fprintf(output, "Weight %d of %d has responded with its signing state.\n",
+		validators.SumWeights(report.Intact), validators.TotalWeight)
+	printMissing := func(indexes []chain.ValidatorIndex, cause string) {
+		if len(indexes) != 0 {
+			fmt.Fprintf(output, "Weight %d has not responded: %s (%s).\n",
+				validators.SumWeights(indexes), p.node.formatNames(indexes, len(indexes)), cause)
+		}
 	}
-	fmt.Fprintln(output, "Risk: if a validator that has not responded, or a hostile one, holds a unit of this key that no\n"+
-		"response reports, this validator will sign that sequence again and be banned for good.")
-	switch {
-	case validators.IsQuorum(report.RespondedWeight):
-		fmt.Fprintln(output, "A quorum has responded. If it finalizes blocks, start the node instead: it votes within two eras.")
-	case !validators.ExceedsOneThird(report.RespondedWeight):
-		fmt.Fprintln(output, "Risk: at most a third of the weight has responded, and it may lack final blocks. If the rest\n"+
-			"also rebuilds from it, other blocks can become final at their heights. Compare the heights first.")
-	}
+	printMissing(report.Abstaining, "running without its signing state; it has listed the units that it holds")
+	printMissing(report.Silent, "unreachable, or an earlier release")
 }

@@ -36,6 +36,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleBanMessage(peer, encoded)
 	case encoded[0] == kindDistances:
 		r.handleDistances(peer, encoded[1:])
+	case (encoded[0] == kindInventoryRequest || encoded[0] == kindInventoryResponse) && r.isValidatorLink(peer):
+		r.handleInventoryMessage(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] >= transport.FirstOptionalKind:
 	case encoded[0] >= transport.FirstCatchUpResponseKind:
 		r.recordFailure(r.catchUp.HandleMessage(now, peer, encoded))
@@ -49,6 +51,11 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		}
 	}
 	return r.err
+}
+
+// isValidatorLink reports whether both this node and peer are validators.
+func (r *Replica) isValidatorLink(peer transport.PeerID) bool {
+	return r.isValidator && int(peer) < r.validators.Len()
 }
 
 // decodeMessage returns nil, and penalizes peer, if encoded is malformed.

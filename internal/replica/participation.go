@@ -55,6 +55,7 @@ func (r *Replica) isBehind() bool {
 }
 
 func (r *Replica) trackProgress() {
+	r.trackArrivals()
 	height, isBehind := r.getDurableHeight(chain.NetworkThreshold), r.isBehind()
 	if height != r.lastFinalHeight || isBehind || r.wasBehind {
 		r.lastFinalHeight, r.finalizedAt, r.roundEnteredAt = height, r.now, r.now

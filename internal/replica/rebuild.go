@@ -8,12 +8,10 @@ import (
 )
 
 // A rebuild replaces a lost signing state by the units that peers hold, and ends the abstention.
-// It is the one exception to the rule that a validator never signs twice: a unit that no responding
-// peer reports is signed again, differently. Only an operator's command calls these methods:
+// Only an operator's command runs one, through a Rebuilder, which checks the conditions for its steps:
 //
-//  1. GetStartupReport, until the operator's timeout. The operator accepts the risk.
-//  2. BeginRebuild. The validator abstains, and fetches the era's units.
-//  3. FinishRebuild, after each Advance until it succeeds. The process then ends.
+//  1. BeginRebuild. The validator abstains, and fetches the era's units.
+//  2. FinishRebuild, after each Advance until it succeeds. The process then ends.
 
 // StartupReport describes the responses to the start-up query.
 type StartupReport struct {
@@ -78,4 +76,13 @@ func (r *Replica) FinishRebuild() error {
 	}
 	r.logFirstEra(r.era)
 	return r.err
+}
+
+// replayFirstEra restores a record of kind recordFirstEra. A lower value than before marks a rebuild.
+func (r *Replica) replayFirstEra(firstEra chain.Era) {
+	if firstEra < r.firstEra {
+		r.core.RequireCitationOfDAG()
+	}
+	r.firstEra = firstEra
+	r.core.SetSigner(r.getSigner())
 }

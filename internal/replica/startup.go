@@ -55,6 +55,7 @@ type startupState struct {
 
 	readBarrier
 	participationState
+	inventoryState
 }
 
 type startupResponse struct {
@@ -66,6 +67,7 @@ func (r *Replica) beginStartup() {
 	r.startedAt, r.nonce, r.queryAt = r.now, r.random.Uint64(), r.now
 	r.responses = make([]*startupResponse, r.validators.Len())
 	r.notices = make([]abstentionNotice, r.validators.Len())
+	r.inventories = make([]*inventory, r.validators.Len())
 	if r.isValidator {
 		r.beginReadBarrier()
 	} else {
