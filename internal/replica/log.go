@@ -144,8 +144,7 @@ func (r *Replica) replayRecord(record []byte) error {
 	case kind >= consensus.FirstRecordKind:
 		return r.core.Replay(record)
 	case kind == recordFirstEra:
-		r.firstEra = chain.Era(reader.ReadUint64())
-		r.core.SetSigner(r.getSigner())
+		r.replayFirstEra(chain.Era(reader.ReadUint64()))
 	case kind == recordHeights:
 		for reader.Len() != 0 && reader.Err() == nil {
 			threshold := chain.Percent(reader.ReadUint8())

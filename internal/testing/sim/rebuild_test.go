@@ -234,3 +234,32 @@ func TestConcurrentRebuildsKeepEveryFinalBlock(t *testing.T) {
 		runChecked(t, scenario)
 	}
 }
+
+func TestFirstUnitAfterARebuildCitesTheWholeDAG(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		scenario := newRebuildScenario(seed, 4)
+		scenario.script = func(r *run) {
+			subject := r.nodes[0]
+			checkFirstUnit := func(err error) {
+				testutil.RequireNoError(t, err)
+				graph, expectedCounts := subject.replica.GetCore().GetDAG(), subject.replica.GetCore().CountUnitsByCreator()
+				r.runWhen(func() bool { return len(graph.GetChain(0)) > int(expectedCounts[0]) }, func() {
+					for index, entry := range graph.GetChain(0)[expectedCounts[0]].Panorama.GetEntries() {
+						if uint32(entry) < expectedCounts[index] {
+							t.Errorf("seed %d: the unit cites %d units of validator %d, expected %d", seed, entry, index, expectedCounts[index])
+						}
+					}
+				})
+			}
+			r.runAt(time.Second+time.Duration(seed)*70*time.Millisecond, func() {
+				for _, lost := range r.nodes[:2] {
+					lost.destroyDisk()
+					lost.resumeNode()
+				}
+				subject.runRebuild(nil, checkFirstUnit)
+			})
+		}
+		runChecked(t, scenario)
+	}
+}
