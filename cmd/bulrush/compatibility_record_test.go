@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -34,13 +35,16 @@ func TestRecordHomes(t *testing.T) {
 	}
 	testutil.RequireNoError(t, os.MkdirAll(*recordingDirectory, 0o755))
 	// The era's last block is proposed in round recordedEraRounds, and certified some rounds later.
-	killRounds := map[string]uint64{"era-middle": recordedEraRounds / 2, "era-end": recordedEraRounds + 1}
+	killRounds := map[string]uint64{"era-middle": recordedEraRounds / 2, "era-end": recordedEraRounds + 1, "pruned": recordedEraRounds / 2}
 	for name, killRound := range killRounds {
 		t.Run(name, func(t *testing.T) {
 			r := &recorder{workspace: newWorkspace(t), processes: map[int]*exec.Cmd{}}
 			r.executable = *recordedExecutable
 			r.launchNodes()
 			r.banValidator()
+			if name == "pruned" {
+				r.writeIndexesAndPrune()
+			}
 			stopLoad := r.startTransfers()
 			r.restoreSnapshot()
 			r.killAtRound(killRound)
@@ -94,8 +98,8 @@ func (r *recorder) signalNodes(signal syscall.Signal, indexes ...int) {
 	}
 }
 
-// banValidator pauses a validator while a copy of it signs. The original then times out alone and
-// signs other units with the same sequence numbers.
+// banValidator lets a validator sign units that its paused peers never read. An earlier copy of it then signs
+// other units with the same sequence numbers, and the original returns with its log.
 func (r *recorder) banValidator() {
 	const copyIndex = observerIndex + 1
 	r.waitForStatus(r.getURL(bannedIndex), "voting", 1)
@@ -105,15 +109,22 @@ func (r *recorder) banValidator() {
 	testutil.RequireNoError(r.t, os.CopyFS(r.getPath(duplicate+"/data"), os.DirFS(r.getPath(original+"/data"))))
 	r.writeFile(duplicate+"/config.toml", strings.Replace(r.readFile(duplicate+"/config.toml"),
 		`advertised_address = ""`, fmt.Sprintf("advertised_address = %q", r.getAddress(copyIndex, 0)), 1))
+	time.Sleep(time.Second)
+	r.signalNodes(syscall.SIGSTOP, resumedIndexes...)
+	r.signalNodes(syscall.SIGCONT, bannedIndex)
+	time.Sleep(2 * time.Second)
+	for _, process := range r.processes {
+		r.killProcess(process)
+	}
+	for _, index := range resumedIndexes {
+		r.processes[index] = r.startNode(getHome(recordedChain, index))
+	}
 	process := r.startNode(duplicate)
 	r.waitForStatus(r.getURL(copyIndex), "voting", 1)
 	time.Sleep(time.Second)
 	r.killProcess(process)
 	testutil.RequireNoError(r.t, os.RemoveAll(r.getPath(duplicate)))
-	r.signalNodes(syscall.SIGSTOP, resumedIndexes...)
-	r.signalNodes(syscall.SIGCONT, bannedIndex)
-	time.Sleep(4 * time.Second)
-	r.signalNodes(syscall.SIGCONT, resumedIndexes...)
+	r.processes[bannedIndex] = r.startNode(original)
 	waitUntil(r.t, func() error {
 		r.Evidence = r.runCommand("evidence --node %s --json", r.getURL(observerIndex))
 		if r.Evidence == "" {
@@ -148,6 +159,54 @@ func (r *recorder) startTransfers() (stopLoad func()) {
 	return func() {
 		isStopped.Store(true)
 		senders.Wait()
+	}
+}
+
+// restartNodes calls prepareHome for each node while all are stopped, and starts them with rounds of roundDuration.
+func (r *recorder) restartNodes(roundDuration time.Duration, prepareHome func(index int)) {
+	for _, index := range resumedIndexes {
+		r.stopProcess(r.processes[index])
+	}
+	for _, index := range resumedIndexes {
+		prepareHome(index)
+		r.editConfig(getHome(recordedChain, index), func(settings *config.Config) {
+			duration := config.Duration{Duration: roundDuration}
+			settings.Storage.DiskCap = config.MinDiskCap
+			settings.Consensus.MinRound, settings.Consensus.IdleRound = duration, duration
+		})
+		r.processes[index] = r.startNode(getHome(recordedChain, index))
+	}
+}
+
+// writeIndexesAndPrune extends the chain until each node has index files, and makes two validators prune.
+func (r *recorder) writeIndexesAndPrune() {
+	const prunedCount = 2
+	stopLoad := r.startTransfers()
+	time.Sleep(3 * time.Second)
+	stopLoad()
+	r.restartNodes(5*time.Millisecond, func(int) {})
+	for _, index := range resumedIndexes {
+		waitUntil(r.t, func() error {
+			if paths, _ := filepath.Glob(r.getPath(getHome(recordedChain, index) + "/data/index/transfers/*.index")); len(paths) == 0 {
+				return fmt.Errorf("node %d has no index file", index)
+			}
+			return nil
+		})
+	}
+	r.waitForStatus(r.getURL(0), "voting", r.waitForStatus(r.getURL(0), "voting", 0).Era+2)
+	r.restartNodes(70*time.Millisecond, func(index int) {
+		// Padding makes the oldest segment exceed the disk cap, so that the recording stays small.
+		if paths, _ := filepath.Glob(r.getPath(getHome(recordedChain, index) + "/data/blocks/*.blocks")); index < prunedCount {
+			testutil.RequireNoError(r.t, os.Truncate(paths[0], int64(config.MinDiskCap)))
+		}
+	})
+	for index := range prunedCount {
+		waitUntil(r.t, func() error {
+			if r.waitForStatus(r.getURL(index), "voting", 0).EarliestHeight <= 1 {
+				return fmt.Errorf("validator %d has pruned no block", index)
+			}
+			return nil
+		})
 	}
 }
 
