@@ -65,7 +65,10 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 	entryCount, outcomeCount := 0, 0
 	for height := blocks.from; height <= min(blocks.to, finalHeight); height++ {
 		block, err := s.readBlock(ctx, blocks, height)
-		if err != nil {
+		if err != nil && len(response.Blocks) != 0 {
+			// An error describes the first height of a request, so the next page gets this one.
+			break
+		} else if err != nil {
 			return nil, convert.EncodeError(err)
 		}
 		response.Blocks = append(response.Blocks, convert.EncodeBlock(block))
