@@ -16,11 +16,32 @@ const (
 	version1AddressFileName = "addresses"
 	version1StateFilePrefix = "state-"
 	version1TrailerSize     = hashSize + 4
+	// version1GuardName is a directory that the release with store version 1 fails to read as a state. Without it,
+	// that release starts from the genesis and deletes every block file that does not continue it. A file would
+	// make it advise the removal of the ledger. Later releases list only files, and so ignore the directory.
+	version1GuardName = version1StateFilePrefix + "18446744073709551615"
+	// version1GuardFileName gives the directory a size above 0 on every file system.
+	version1GuardFileName = "unreadable-for-the-first-release"
 )
+
+// createVersion1Guard creates version1GuardName. It needs no free space if that exists.
+func (s *store) createVersion1Guard() error {
+	guard := directory{fileSystem: s.fileSystem, path: s.getPath(version1GuardName)}
+	if names, _ := guard.listFiles(); len(names) != 0 {
+		return nil
+	}
+	if err := s.fileSystem.CreateDirectory(guard.path); err != nil {
+		return err
+	}
+	return storage.WriteFile(s.fileSystem, guard.getPath(version1GuardFileName), nil)
+}
 
 // migrateVersion1 converts the states of store version 1, oldest first. It removes a state file
 // only after that state's head is durable, so the next Open continues an interrupted migration.
 func (s *store) migrateVersion1() error {
+	if err := s.createVersion1Guard(); err != nil {
+		return err
+	}
 	names, err := s.listFiles()
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -81,5 +82,24 @@ func TestMigrationChecksWhatItCopies(t *testing.T) {
 		}
 		_, err := openLedger(config, getTestLimits())
 		testutil.CheckErrorContains(t, err, name, "do not match their hash", "remove the directory")
+	}
+}
+
+// The first release reads the end of every entry that is named like a state, before it opens the block store.
+func TestFirstReleaseCannotTakeTheDirectoryForEmpty(t *testing.T) {
+	config := newTestConfig()
+	config.FS, config.Directory = storage.OSFS{}, t.TempDir()
+	// The second pass has the directory of a release that left no guard.
+	for range 2 {
+		testutil.RequireNoError(t, openTestLedger(t, config, getTestLimits()).Close())
+		paths, _ := filepath.Glob(filepath.Join(config.Directory, version1StateFilePrefix+"*"))
+		if len(paths) != 1 {
+			t.Fatalf("the entries that are named like a state are %v, expected one", paths)
+		}
+		_, isState := parseHeightName(version1StateFilePrefix, filepath.Base(paths[0]))
+		if _, err := os.ReadFile(paths[0]); !isState || !errors.Is(err, syscall.EISDIR) {
+			t.Fatalf("reading %s returned %v, expected EISDIR for the name of a state", paths[0], err)
+		}
+		testutil.RequireNoError(t, os.RemoveAll(paths[0]))
 	}
 }
