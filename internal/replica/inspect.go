@@ -86,9 +86,9 @@ func (r *Replica) GetStatus() Status {
 	return status
 }
 
-// GetLoggedFinalHeight returns the highest block that the log records as final at the node's threshold.
+// GetLoggedFinalHeight returns the highest block that the log records as final at any threshold, since clients choose theirs.
 // After a loss of blocks, it can exceed the executed height.
-func (r *Replica) GetLoggedFinalHeight() chain.Height { return r.syncedHeights[r.config.Threshold] }
+func (r *Replica) GetLoggedFinalHeight() chain.Height { return r.syncedHeights[1] }
 
 // GetValidatorViews returns what the node knows of each validator.
 func (r *Replica) GetValidatorViews(now time.Duration) []ValidatorView {
