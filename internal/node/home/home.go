@@ -52,6 +52,8 @@ type Home struct {
 	Genesis   *genesis.Document
 	Network   *chain.Network
 	lock      *flock.Flock
+	// lockedDirectories is set by lockData.
+	lockedDirectories []*os.File
 }
 
 // LockDirectory takes the exclusive lock of a directory, without waiting. The
@@ -78,6 +80,9 @@ func Open(directory string) (*Home, error) {
 	if opened.lock, err = LockDirectory(directory); err != nil {
 		return nil, err
 	}
+	if err := opened.lockData(); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
 	var configError, keyError, genesisError error
 	opened.Config, configError = config.Load(opened.GetPath(ConfigFile))
 	opened.Key, keyError = keys.Load(opened.GetPath(KeyFile))
@@ -88,8 +93,8 @@ func Open(directory string) (*Home, error) {
 	return opened, nil
 }
 
-// Close releases the lock.
-func (h *Home) Close() error { return h.lock.Close() }
+// Close releases the locks.
+func (h *Home) Close() error { return errors.Join(h.unlockData(), h.lock.Close()) }
 
 // GetPath resolves a path that is absolute or relative to the home.
 func (h *Home) GetPath(path string) string {

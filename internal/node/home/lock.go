@@ -1,0 +1,46 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// lockData locks the data directories themselves. The file lockFile alone does not protect them: it can be
+// removed, and a copy of the home reaches the same directories if one of them is a symbolic link.
+func (h *Home) lockData() error {
+	if err := os.MkdirAll(h.GetPath(DataDirectory), 0o700); err != nil {
+		return err
+	}
+	for _, name := range []string{DataDirectory, SigningDirectory, BlocksDirectory, LedgerDirectory, IndexDirectory} {
+		directory, err := os.Open(h.GetPath(name))
+		if errors.Is(err, fs.ErrNotExist) {
+			// It will be created inside DataDirectory.
+			continue
+		} else if err != nil {
+			return err
+		}
+		h.lockedDirectories = append(h.lockedDirectories, directory)
+		switch err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+		case errors.Is(err, unix.EWOULDBLOCK):
+			return fmt.Errorf("%s is %w", directory.Name(), ErrInUse)
+		// A network file system may lock only files that are open for writing.
+		case err != nil && !errors.Is(err, unix.EBADF) && !errors.Is(err, errors.ErrUnsupported):
+			return fmt.Errorf("lock %s: %w", directory.Name(), err)
+		}
+	}
+	return nil
+}
+
+func (h *Home) unlockData() (err error) {
+	for _, directory := range h.lockedDirectories {
+		// A child process between its fork and its exec shares the descriptor, so Close alone may not end the lock.
+		_ = unix.Flock(int(directory.Fd()), unix.LOCK_UN)
+		err = errors.Join(err, directory.Close())
+	}
+	h.lockedDirectories = nil
+	return err
+}
