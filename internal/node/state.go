@@ -47,6 +47,7 @@ func openState(opened *home.Home, verifier chain.Verifier) (*chainState, error) 
 func (s *chainState) openStore(state application.Executor, storeConfig blockstore.Config) (*blockstore.Store, error) {
 	storeConfig.FS, storeConfig.Directory, storeConfig.Network = storage.OSFS{}, s.home.GetPath(home.BlocksDirectory), s.home.Network
 	storeConfig.DiskCap, storeConfig.Archive = int64(s.home.Config.Storage.DiskCap), s.home.Config.Storage.Archive
+	storeConfig.Verifier = s.verifier
 	store, err := executor.OpenStore(state, storeConfig)
 	if errors.Is(err, ledger.ErrCorrupt) {
 		// The operator removes the directory that the error names, and the blocks are intact.

@@ -48,12 +48,12 @@ func (s *Store) Prepend(records []*Record, certificates ...*chain.Certificate) e
 	if added.first < gap.First || added.last != gap.Last {
 		return fmt.Errorf("prepend blocks %d to %d: %w", added.first, added.last, ErrNoGap)
 	}
-	content := encodeFileHeader(s.config.Network)
+	content, marker := s.encodeSegmentHeader()
 	for _, record := range records {
-		content, _ = appendFrame(content, 0, record.Commit.Height, 0, record.Append)
+		content, _ = appendFrame(append(content, marker...), 0, record.Commit.Height, 0, record.Append)
 	}
 	for _, certificate := range certificates {
-		content, _ = appendFrame(content, 0, certificate.Commit.Height, s.getThreshold(certificate), certificate.Append)
+		content, _ = appendFrame(append(content, marker...), 0, certificate.Commit.Height, s.getThreshold(certificate), certificate.Append)
 	}
 	added.size = int64(len(content))
 	if err := storage.WriteFile(s.config.FS, s.getPath(added.getName()), content); err != nil {
@@ -66,10 +66,13 @@ func (s *Store) Prepend(records []*Record, certificates ...*chain.Certificate) e
 	return nil
 }
 
-// logGaps warns of the blocks that an archive lacks.
+// logGaps warns of the blocks that an archive lacks, and of those that another node lacks between two segments.
 func (s *Store) logGaps() {
 	gaps := s.ListGaps()
 	if s.config.Archive && len(gaps) != 0 {
 		s.logWarning("the archive lacks blocks and requests them from its peers", "heights", gaps.String())
+	} else if stored := s.ListRanges(); len(stored) > 1 {
+		s.logWarning("blocks are missing between two block files, because of a snapshot restore or a lost file",
+			"heights", gaps.Clip(stored[0].First, stored[len(stored)-1].Last).String())
 	}
 }

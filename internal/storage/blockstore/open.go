@@ -18,7 +18,10 @@ func Open(config Config) (*Store, error) {
 	if config.DiskCap > 0 && !config.Archive {
 		s.segmentBytes = min(max(config.DiskCap/segmentsPerDiskCap, minSegmentBytes), maxSegmentBytes)
 	}
-	for _, runStep := range []func() error{s.finishInterruptedWrites, s.loadSegments, s.loadCertifiedHeight} {
+	if err := config.FS.CreateDirectory(config.Directory); err != nil {
+		return nil, err
+	}
+	for _, runStep := range []func() error{s.pruneBeforeWriting, s.finishInterruptedWrites, s.loadSegments, s.loadCertifiedHeight} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
@@ -49,9 +52,6 @@ func (s *Store) sealDetachedSegment() error {
 
 // finishInterruptedWrites deletes temporary files and completes repairs.
 func (s *Store) finishInterruptedWrites() error {
-	if err := s.config.FS.CreateDirectory(s.config.Directory); err != nil {
-		return err
-	}
 	names, err := s.config.FS.List(s.config.Directory)
 	for _, name := range names {
 		if err == nil && strings.HasSuffix(name, ".tmp") {
@@ -92,29 +92,45 @@ func (s *Store) loadSegments() error {
 	return s.config.FS.SyncDirectory(s.config.Directory)
 }
 
-// loadSegment appends found to the list, or its intact blocks if it is damaged.
-func (s *Store) loadSegment(found *segment) error {
+// openSegmentFile checks the header of the file of found, and sets its size and marker.
+func (s *Store) openSegmentFile(found *segment) (storage.File, error) {
 	file, err := s.config.FS.Open(s.getPath(found.getName()))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	header, err := readExactly(file, 0, fileHeaderSize)
+	var header []byte
+	if found.size, err = file.GetSize(); err == nil {
+		header, err = readExactly(file, 0, fileHeaderSize)
+	}
 	if err == nil {
 		err = checkFileHeader(header, s.config.Network)
 	}
-	if err == nil {
-		found.size, err = file.GetSize()
-	}
 	if err == nil && !found.isSealed {
-		err = s.scanActiveSegment(file, found)
+		found.marker, err = readMarker(file, found.size)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// loadSegment appends found to the list, or its intact blocks if it is damaged.
+func (s *Store) loadSegment(found *segment) error {
+	file, err := s.openSegmentFile(found)
+	if err == nil && !found.isSealed {
+		if err = s.scanActiveSegment(file, found); err != nil {
+			err = errors.Join(err, file.Close())
+		}
 	}
 	if errors.Is(err, ErrDamaged) {
 		s.recordDamage(found.getName(), err)
 		salvaged, err := s.salvageSegment(found.getName(), maxHeight)
 		s.segments = append(s.segments, salvaged...)
-		return errors.Join(err, file.Close())
+		return err
+	} else if err != nil {
+		return err
 	}
-	if err == nil && !found.isSealed {
+	if !found.isSealed {
 		err = s.sealActiveSegment()
 	}
 	s.segments = append(s.segments, found)
@@ -131,23 +147,39 @@ func (s *Store) loadSegment(found *segment) error {
 	if err := file.Truncate(found.size); err != nil {
 		return err
 	}
+	// Frames are appended only to a file with a marker.
+	if found.marker == nil {
+		return s.sealActiveSegment()
+	}
 	return s.Sync()
 }
 
-// scanActiveSegment indexes found up to its torn tail. The error wraps ErrDamaged if an intact block follows that.
+// scanActiveSegment indexes found up to its torn tail. The error wraps ErrDamaged if an authentic block follows that.
 func (s *Store) scanActiveSegment(file storage.File, found *segment) error {
-	index, intactSize, err := scanFrames(file, found.size, found.first, true)
+	index, intactSize, err := scanFrames(file, found.size, found.first, found.marker, true)
 	if err != nil {
 		return err
 	}
-	tail, err := readExactly(file, intactSize, int(found.size-intactSize))
-	for offset := range tail {
-		if next, isIntact := s.checkFrame(tail[offset:]); isIntact && next.threshold == 0 {
+	// Without markers, a torn size field and a crafted checksum could have led the scan into a payload.
+	if intactSize < found.size || found.marker == nil {
+		content, err := readExactly(file, 0, int(found.size))
+		if err != nil {
+			return err
+		}
+		frames, err := s.findAuthenticFrames(found.getName(), content)
+		if err != nil {
+			return err
+		}
+		authentic := new(segmentIndex)
+		for _, next := range frames {
+			authentic.addFrame(next.frame)
+		}
+		if !slices.Equal(authentic.blocks, index.blocks) {
 			return fmt.Errorf("%w: invalid frame at offset %d", ErrDamaged, intactSize)
 		}
 	}
 	found.index, found.size, found.last = index, intactSize, found.first+chain.Height(len(index.blocks))-1
-	return err
+	return nil
 }
 
 // rewriteUnsyncedFrames writes again what follows the executor's durable block. The previous
@@ -155,8 +187,7 @@ func (s *Store) scanActiveSegment(file storage.File, found *segment) error {
 func (s *Store) rewriteUnsyncedFrames(file storage.File, active *segment) error {
 	offset := int64(fileHeaderSize)
 	if synced := min(s.lastCommit.Height, active.last); synced >= active.first {
-		location := active.index.blocks[synced-active.first]
-		offset = location.offset + frameHeaderSize + int64(location.size)
+		offset = active.index.blocks[synced-active.first].getEndOffset()
 	}
 	_, err := io.CopyBuffer(io.NewOffsetWriter(file, offset), io.NewSectionReader(file, offset, active.size-offset), make([]byte, min(active.size, writebackBytes)))
 	return err

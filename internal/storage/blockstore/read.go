@@ -61,6 +61,7 @@ type segmentView struct {
 	first, last chain.Height
 	size        int64
 	path        string
+	indexDigest chain.Hash
 }
 
 // Reader reads a store and counts the work that the size of its results does not show. It belongs to one goroutine.
@@ -110,7 +111,15 @@ func (r *Reader) trySegment(height chain.Height, read func(*segmentView) error) 
 func (r *Reader) rebuildIndex(view *segmentView, target *segment) error {
 	blockCount := int(view.last - view.first + 1)
 	r.IndexReadCount += blockCount
-	index, intactSize, err := scanFrames(view, view.size, view.first, false)
+	marker, err := readMarker(view, view.size)
+	if err != nil {
+		return err
+	}
+	index, intactSize, err := scanFrames(view, view.size, view.first, marker, false)
+	// Without markers, only the checksums show that no damaged size has led the scan into a payload.
+	if err == nil && marker == nil && index.computeDigest() != view.indexDigest {
+		index, intactSize, err = scanFrames(view, view.size, view.first, nil, true)
+	}
 	if err != nil {
 		return err
 	}
@@ -118,8 +127,12 @@ func (r *Reader) rebuildIndex(view *segmentView, target *segment) error {
 		return fmt.Errorf("%w: invalid frame at offset %d", ErrDamaged, intactSize)
 	}
 	view.segmentIndex = *index
+	if marker == nil {
+		view.indexDigest = index.computeDigest()
+	}
 	r.store.mutex.Lock()
 	defer r.store.mutex.Unlock()
+	target.indexDigest = view.indexDigest
 	r.store.cacheIndex(target, index)
 	return nil
 }
@@ -135,6 +148,7 @@ func (s *Store) openSegment(height chain.Height) (view *segmentView, target *seg
 		return nil, nil, fmt.Errorf("%w: height is %d, and the stored heights are %s", ErrPruned, height, s.ranges)
 	}
 	view = &segmentView{first: target.first, last: target.last, size: target.size, path: s.getPath(target.getName())}
+	view.indexDigest = target.indexDigest
 	if target.index != nil {
 		view.segmentIndex = *target.index
 	}

@@ -201,7 +201,7 @@ func TestFilesMatchGoldenVectors(t *testing.T) {
 	node, _, segment := readActiveSegment(t)
 	checkpoint, err := storage.ReadFile(node.FS, filepath.Join(blockstoretest.Directory, "checkpoint"))
 	testutil.RequireNoError(t, err)
-	chaintest.CheckGolden(t, "segment", segment)
+	chaintest.CheckGolden(t, "segment-version2", segment)
 	chaintest.CheckGolden(t, "checkpoint", checkpoint)
 }
 

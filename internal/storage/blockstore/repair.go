@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -44,7 +43,8 @@ func (s *Store) recordDamage(name string, cause error) {
 // rewriteSegment replaces target by its intact blocks up to height last.
 func (s *Store) rewriteSegment(target *segment, last chain.Height) error {
 	if target == s.active {
-		if err := errors.Join(s.Sync(), s.replaceActiveFile(nil)); err != nil {
+		_, err := s.restoreActiveFile()
+		if err := errors.Join(err, s.Sync(), s.replaceActiveFile(nil)); err != nil {
 			return err
 		}
 		s.active = nil
@@ -55,6 +55,25 @@ func (s *Store) rewriteSegment(target *segment, last chain.Height) error {
 	}
 	s.setSegments(append(s.listOtherSegments(target), salvaged...))
 	return nil
+}
+
+// restoreActiveFile writes the active segment's file again from its open handle, if the file has been removed.
+func (s *Store) restoreActiveFile() (wasMissing bool, err error) {
+	path := s.getPath(s.active.getName())
+	file, err := s.config.FS.Open(path)
+	if err == nil {
+		return false, file.Close()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	content, err := readExactly(s.activeFile, 0, int(s.active.size))
+	if err == nil {
+		err = s.config.FS.CreateDirectory(s.config.Directory)
+	}
+	if err != nil {
+		return true, err
+	}
+	return true, storage.WriteFile(s.config.FS, path, content)
 }
 
 // salvageSegment runs steps 1 to 3 on the file name, which may be missing.
@@ -77,28 +96,26 @@ func (s *Store) splitDamagedFile(name string, last chain.Height) ([]*segment, er
 	if err != nil {
 		return nil, err
 	}
+	frames, err := s.findAuthenticFrames(name, content)
+	if err != nil {
+		return nil, err
+	}
+	header, marker := s.encodeSegmentHeader()
 	var salvaged []*segment
 	var contents [][]byte
-	for offset := fileHeaderSize; offset < len(content); {
-		found, isIntact := s.checkFrame(content[offset:])
-		if !isIntact {
-			offset++
-			continue
-		}
-		encoded := content[offset:][:frameHeaderSize+found.size]
-		offset += len(encoded)
+	for _, found := range frames {
 		if found.height > last {
 			continue
 		}
 		if found.threshold == 0 {
 			if len(salvaged) == 0 || salvaged[len(salvaged)-1].last+1 != found.height {
 				salvaged = append(salvaged, &segment{first: found.height, isSealed: true})
-				contents = append(contents, encodeFileHeader(s.config.Network))
+				contents = append(contents, slices.Clone(header))
 			}
 			salvaged[len(salvaged)-1].last = found.height
 		}
-		if len(contents) != 0 {
-			contents[len(contents)-1] = append(contents[len(contents)-1], encoded...)
+		if count := len(contents); count != 0 {
+			contents[count-1] = append(append(contents[count-1], marker...), content[found.offset:found.getEndOffset()]...)
 		}
 	}
 	for index, written := range salvaged {
@@ -111,26 +128,6 @@ func (s *Store) splitDamagedFile(name string, last chain.Height) ([]*segment, er
 		return nil, err
 	}
 	return salvaged, s.config.FS.SyncDirectory(s.config.Directory)
-}
-
-// checkFrame reports whether content starts with an intact frame. A search may
-// begin inside a payload, so a block must match its hashes as well as its checksum.
-func (s *Store) checkFrame(content []byte) (found frame, isIntact bool) {
-	if len(content) < frameHeaderSize+chain.CommitSize {
-		return frame{}, false
-	}
-	found, body := decodeFrameHeader(content, 0), content[frameHeaderSize:]
-	// Each body starts with its height, which spares the checksum at nearly all offsets.
-	if found.size < chain.CommitSize || int64(found.size) > int64(len(body)) ||
-		found.height == 0 || found.height != chain.Height(binary.BigEndian.Uint64(body)) ||
-		!hasValidChecksum(content[:frameHeaderSize+found.size]) {
-		return frame{}, false
-	}
-	if found.threshold != 0 {
-		return found, true
-	}
-	record, err := s.decodeRecord(body[:found.size], found.height)
-	return found, err == nil && record.Block.MatchesPayload(record.Payload)
 }
 
 // reconcileStoredBlock reports whether the block of commit, which was just executed, is

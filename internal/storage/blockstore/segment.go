@@ -6,14 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
 const (
-	fileMagic     = "BRBLK"
+	fileMagic = "BRBLK"
+	// formatVersion is that of the files with one frame, and of the segments of earlier releases.
 	formatVersion = 1
+	// A segment of markedVersion has a marker after its header and another before each frame. A marker is
+	// an empty frame with markerThreshold, whose height is a secret salt. So no payload can imitate it.
+	markedVersion   = 2
+	markerThreshold = 0xff
 	// A file header holds the magic, the version and the chain id.
 	fileHeaderSize = 5 + 1 + 32
 	// A frame header holds a checksum of all that follows it, the body size, a height and a threshold.
@@ -32,6 +38,8 @@ type frame struct {
 	threshold chain.Percent
 }
 
+func (f frame) getEndOffset() int64 { return f.offset + frameHeaderSize + int64(f.size) }
+
 // segmentIndex lists the frames of one segment. Its slices only grow.
 type segmentIndex struct{ blocks, certificates []frame }
 
@@ -43,11 +51,23 @@ func (i *segmentIndex) addFrame(added frame) {
 	}
 }
 
+func (i *segmentIndex) computeDigest() chain.Hash {
+	var encoded []byte
+	for _, location := range slices.Concat(i.blocks, i.certificates) {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(location.offset))
+	}
+	return chain.HashPayload(encoded)
+}
+
 // segment is one file of consecutive blocks. It is empty if last < first.
 type segment struct {
 	first, last chain.Height
 	size        int64
 	isSealed    bool
+	// marker is set in the active segment, unless an earlier release wrote it.
+	marker []byte
+	// indexDigest identifies the index that a scan with checksums has found in a file without a marker, or is zero.
+	indexDigest chain.Hash
 	// index is nil in a sealed segment that has not been read recently.
 	index *segmentIndex
 }
@@ -77,6 +97,38 @@ func encodeFileHeader(network *chain.Network) []byte {
 	return append(append([]byte(fileMagic), formatVersion), network.ChainID[:]...)
 }
 
+// encodeSegmentHeader returns the start of a new segment file, and its marker.
+func (s *Store) encodeSegmentHeader() (header, marker []byte) {
+	marker, _ = appendFrame(nil, 0, chain.Height(s.config.FS.GenerateSalt()), markerThreshold, func(buffer []byte) []byte { return buffer })
+	header = append(encodeFileHeader(s.config.Network), marker...)
+	header[len(fileMagic)] = markedVersion
+	return header, marker
+}
+
+// findMarker returns the first intact one of the two markers at the start of a file's content, or nil.
+func findMarker(content []byte) []byte {
+	for _, end := range []int{fileHeaderSize + frameHeaderSize, fileHeaderSize + 2*frameHeaderSize} {
+		if end <= len(content) && content[len(fileMagic)] == markedVersion &&
+			content[end-1] == markerThreshold && hasValidChecksum(content[end-frameHeaderSize:end]) {
+			return content[end-frameHeaderSize : end]
+		}
+	}
+	return nil
+}
+
+// readMarker returns the marker of a segment file, or nil for formatVersion.
+func readMarker(file io.ReaderAt, size int64) ([]byte, error) {
+	header, err := readExactly(file, 0, int(min(max(size, fileHeaderSize), fileHeaderSize+frameHeaderSize)))
+	if err != nil {
+		return nil, err
+	}
+	marker := findMarker(header)
+	if marker == nil && header[len(fileMagic)] != formatVersion {
+		return nil, fmt.Errorf("%w: invalid marker in the file header", ErrDamaged)
+	}
+	return marker, nil
+}
+
 // checkFileHeader wraps ErrDamaged unless the file is recognizably of another version or chain.
 func checkFileHeader(header []byte, network *chain.Network) error {
 	if len(header) < fileHeaderSize || !bytes.HasPrefix(header, []byte(fileMagic)) {
@@ -89,9 +141,9 @@ func checkFileHeader(header []byte, network *chain.Network) error {
 		}
 	}
 	switch {
-	case version != formatVersion:
-		return fmt.Errorf("format version is %d, expected %d; unless a later release wrote the file, "+
-			"it is damaged: move it out of its directory", version, formatVersion)
+	case version != formatVersion && version != markedVersion:
+		return fmt.Errorf("format version is %d, expected %d or %d; unless a later release wrote the file, "+
+			"it is damaged: move it out of its directory", version, formatVersion, markedVersion)
 	case equalByteCount < len(chainID)/2:
 		return fmt.Errorf("file belongs to chain %x, expected %s; move it out of its directory", chainID, network.ChainID)
 	case equalByteCount < len(chainID):
@@ -149,16 +201,17 @@ func readFrame(file io.ReaderAt, location frame) ([]byte, error) {
 
 // scanFrames indexes a file up to its first invalid frame and returns that
 // frame's offset. It reads the bodies only if checksBodies is set.
-func scanFrames(file io.ReaderAt, size int64, first chain.Height, checksBodies bool) (*segmentIndex, int64, error) {
-	index, offset := new(segmentIndex), int64(fileHeaderSize)
-	for offset+frameHeaderSize <= size {
-		header, err := readExactly(file, offset, frameHeaderSize)
+func scanFrames(file io.ReaderAt, size int64, first chain.Height, marker []byte, checksBodies bool) (*segmentIndex, int64, error) {
+	markerSize := int64(len(marker))
+	index, offset := new(segmentIndex), fileHeaderSize+markerSize
+	for offset+markerSize+frameHeaderSize <= size {
+		prefix, err := readExactly(file, offset, len(marker)+frameHeaderSize)
 		if err != nil {
 			return nil, 0, err
 		}
-		next := decodeFrameHeader(header, offset)
-		endOffset := offset + frameHeaderSize + int64(next.size)
-		if next.size > maxFrameSize || endOffset > size || (next.threshold == 0 && next.height != first+chain.Height(len(index.blocks))) {
+		next := decodeFrameHeader(prefix[markerSize:], offset+markerSize)
+		if !bytes.HasPrefix(prefix, marker) || next.size > maxFrameSize || next.getEndOffset() > size ||
+			(next.threshold == 0 && next.height != first+chain.Height(len(index.blocks))) {
 			break
 		}
 		if checksBodies {
@@ -169,7 +222,7 @@ func scanFrames(file io.ReaderAt, size int64, first chain.Height, checksBodies b
 			}
 		}
 		index.addFrame(next)
-		offset = endOffset
+		offset = next.getEndOffset()
 	}
 	return index, offset, nil
 }

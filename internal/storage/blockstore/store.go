@@ -68,6 +68,7 @@ type State interface {
 	GetLastCommit() chain.Commit
 	GetRetainedHeight() chain.Height
 	GetDiskUsage() int64
+	VerifyOutcomes(commit *chain.Commit, payload, outcomes []byte) error
 }
 
 // Config configures a Store.
@@ -80,6 +81,8 @@ type Config struct {
 	DiskCap int64
 	// Archive keeps every block, whatever DiskCap is.
 	Archive bool
+	// Verifier checks the certificates in a damaged segment without a marker. If it is nil, those after the damage are lost.
+	Verifier chain.Verifier
 	// Logger, Observer and ReservedBytes may be nil.
 	Logger        *slog.Logger
 	Observer      Observer
@@ -102,6 +105,8 @@ type Store struct {
 
 	// writeMutex serializes the changes of files, and guards the fields below. No read may run under it.
 	writeMutex sync.Mutex
+	// coveredSegments are the sealed files whose heights one of segments covers. They are not read, but pruned.
+	coveredSegments []*segment
 	// active is the segment of activeFile, or nil.
 	active                  *segment
 	buffer                  []byte
@@ -199,7 +204,7 @@ func (s *Store) isActiveSegmentCurrent() bool {
 func (s *Store) writeFrame(height chain.Height, threshold chain.Percent, appendBody func([]byte) []byte) error {
 	active := s.active
 	var written frame
-	s.buffer, written = appendFrame(s.buffer[:0], active.size, height, threshold, appendBody)
+	s.buffer, written = appendFrame(append(s.buffer[:0], active.marker...), active.size, height, threshold, appendBody)
 	if _, err := s.activeFile.WriteAt(s.buffer, active.size); err != nil {
 		return fmt.Errorf("write to %s: %w", active.getName(), err)
 	}
@@ -266,8 +271,9 @@ func (s *Store) startSegment() error {
 		return err
 	}
 	last := s.lastCommit.Height
-	started := &segment{first: last + 1, last: last, size: fileHeaderSize, index: new(segmentIndex)}
-	file, err := storage.ReplaceFile(s.config.FS, s.getPath(started.getName()), encodeFileHeader(s.config.Network))
+	header, marker := s.encodeSegmentHeader()
+	started := &segment{first: last + 1, last: last, size: int64(len(header)), marker: marker, index: new(segmentIndex)}
+	file, err := storage.ReplaceFile(s.config.FS, s.getPath(started.getName()), header)
 	if err != nil {
 		return fmt.Errorf("create segment %s: %w", started.getName(), err)
 	}
@@ -281,6 +287,11 @@ func (s *Store) sealActiveSegment() error {
 	target := s.active
 	if err := s.Sync(); err != nil || target == nil {
 		return err
+	}
+	if wasMissing, err := s.restoreActiveFile(); err != nil {
+		return err
+	} else if wasMissing {
+		s.recordDamage(target.getName(), fs.ErrNotExist)
 	}
 	s.active = nil
 	if err := s.replaceActiveFile(nil); err != nil {
@@ -298,6 +309,7 @@ func (s *Store) sealActiveSegment() error {
 }
 
 func (s *Store) removeSegment(target *segment) error {
+	s.coveredSegments = slices.DeleteFunc(s.coveredSegments, func(other *segment) bool { return other == target })
 	s.setSegments(s.listOtherSegments(target))
 	// An open handle moves the cost of freeing the file's blocks off this goroutine.
 	file, err := s.config.FS.Open(s.getPath(target.getName()))
@@ -314,15 +326,22 @@ func (s *Store) listOtherSegments(excluded *segment) []*segment {
 	return slices.DeleteFunc(slices.Clone(s.segments), func(other *segment) bool { return other == excluded })
 }
 
-// setSegments sorts and publishes segments. It leaves out a sealed segment whose heights another one covers.
+// setSegments sorts and publishes segments. It moves a sealed segment whose heights another one covers to
+// coveredSegments, and back once none does. Of two sealed segments with one name, the later one describes the file.
 func (s *Store) setSegments(segments []*segment) {
-	slices.SortFunc(segments, func(a, b *segment) int {
+	segments = slices.Concat(s.coveredSegments, segments)
+	slices.SortStableFunc(segments, func(a, b *segment) int {
 		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last))
 	})
-	kept := segments[:0]
-	for _, next := range segments {
-		if len(kept) == 0 || next.last > kept[len(kept)-1].last || !next.isSealed {
+	kept := make([]*segment, 0, len(segments))
+	s.coveredSegments = nil
+	for index, next := range segments {
+		switch {
+		case index+1 < len(segments) && next.first == segments[index+1].first && next.getName() == segments[index+1].getName():
+		case len(kept) == 0 || next.last > kept[len(kept)-1].last || !next.isSealed:
 			kept = append(kept, next)
+		default:
+			s.coveredSegments = append(s.coveredSegments, next)
 		}
 	}
 	ranges := listRanges(kept)
@@ -342,33 +361,6 @@ func listRanges(segments []*segment) (ranges chain.HeightRanges) {
 		}
 	}
 	return ranges
-}
-
-// pruneSegments deletes the oldest segments until the next one fits under the
-// disk cap. It keeps the blocks that the executor needs, and those after the
-// snapshot that the checkpoint names, because a peer may know no later one.
-func (s *Store) pruneSegments() error {
-	if s.config.Archive || s.config.DiskCap <= 0 || s.checkpoint == nil {
-		return nil
-	}
-	usage := s.config.State.GetDiskUsage() + 2*s.segmentBytes
-	if s.config.ReservedBytes != nil {
-		usage += s.config.ReservedBytes()
-	}
-	for _, stored := range s.segments {
-		usage += stored.size
-	}
-	limit := min(s.config.State.GetRetainedHeight(), s.checkpoint.Certificate.Commit.SnapshotHeight)
-	for _, oldest := range s.segments {
-		if usage <= s.config.DiskCap || !oldest.isSealed || oldest.last > limit {
-			break
-		}
-		if err := s.removeSegment(oldest); err != nil {
-			return fmt.Errorf("prune segment %s: %w", oldest.getName(), err)
-		}
-		usage -= oldest.size
-	}
-	return nil
 }
 
 // ContinueFrom makes commit, which is that of a restored snapshot, the last one.

@@ -119,6 +119,10 @@ func OpenApplication(network *chain.Network, fileSystem storage.FS, directory st
 	if err := fileSystem.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
+	// As in the ledger: a stopped process may have left a rename that is visible but not durable.
+	if err := fileSystem.SyncDirectory(directory); err != nil {
+		return nil, err
+	}
 	state, err := storage.ReadFile(fileSystem, app.statePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return app, nil

@@ -96,7 +96,9 @@ func (n *Node) Open() (err error) {
 	if n.App, err = testkit.OpenApplication(n.Chain.Network, n.FS, "state"); err != nil {
 		return err
 	}
-	n.Store, err = executor.OpenStore(n.GetExecutor(), blockstore.Config{FS: n.FS, Directory: Directory, Network: n.Chain.Network, DiskCap: n.DiskCap, Archive: n.Archive})
+	n.Store, err = executor.OpenStore(n.GetExecutor(), blockstore.Config{
+		FS: n.FS, Directory: Directory, Network: n.Chain.Network, Verifier: testkit.Verifier{}, DiskCap: n.DiskCap, Archive: n.Archive,
+	})
 	if err == nil {
 		n.App.BeforeFlush = n.Store.Sync
 	}
