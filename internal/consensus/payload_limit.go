@@ -28,7 +28,9 @@ func (c *Core) computePayloadLimit(parent *dag.Block) int {
 	return min(limit, int(c.config.Network.Parameters.MaxPayloadBytes))
 }
 
+// exceedsPayloadLimit also applies to a proposal without a block that votes for another leader's new last block.
 func (c *Core) exceedsPayloadLimit(proposal *dag.Unit) bool {
 	block := proposal.Vote
-	return proposal.Body.HasBlock && int(block.Header.PayloadSize) > c.computePayloadLimit(block.Parent)
+	isNew := proposal.Body.HasBlock || !proposal.Panorama.Majority.Supports(block)
+	return isNew && int(block.Header.PayloadSize) > c.computePayloadLimit(block.Parent)
 }

@@ -1,9 +1,6 @@
 package mesh
 
 import (
-	"context"
-	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -111,16 +108,16 @@ func newPeerBudget(validatorCount int, isValidator bool, shared *sharedBudgets) 
 	return &peerBudget{own: own, reserve: shared.reserve}
 }
 
-func (b *peerBudget) expectResponse() {
+func (b *peerBudget) expectResponse(size int) {
 	if b.expectedBytes.Load() < maxExpectedBytes {
-		b.expectedBytes.Add(transport.MaxMessageSize)
+		b.expectedBytes.Add(int64(size))
 	}
 }
 
 // takeExpected charges a bulk message to the allowance for responses, if that covers it.
 func (b *peerBudget) takeExpected(size int) bool {
 	// A small message costs more than its bytes.
-	cost := int64(max(size, 64<<10))
+	cost := int64(max(size, 16<<10))
 	if b.expectedBytes.Load() < cost {
 		return false
 	}
@@ -153,116 +150,4 @@ func (b *peerBudget) chargeFrame(link *connection, now time.Time, size int) erro
 // getUsage returns the used fraction of the fuller of the peer's own two bursts.
 func (b *peerBudget) getUsage() float64 {
 	return min(1, 1-min(b.own.bytes.Tokens()/byteBurst, b.own.messages.Tokens()/messageBurst))
-}
-
-const (
-	// maxUnpooledSize is the size up to which a message is bounded by its peer's inbox queue alone.
-	maxUnpooledSize    = 16 << 10
-	liveMemoryCapacity = 16 << 20
-	bulkMemoryCapacity = 32 << 20
-	// staleMessageAge is the age from which an incomplete message can be evicted by one of any size.
-	staleMessageAge = 3 * time.Second
-)
-
-var errEvicted = errors.New("peer's incomplete message was the largest or stalled when receive memory was full")
-
-// memoryPool bounds the memory of one lane's large messages, from their header
-// to their delivery. When it is full, a connection whose incomplete message is
-// stale, or over twice as large as the new one, is closed. So peers that
-// announce large messages and stall cannot keep out ordinary ones.
-type memoryPool struct {
-	capacity int
-
-	mutex      sync.Mutex
-	usedBytes  int
-	incomplete map[*connection]reservation
-	// releaseSignal, if not nil, is closed at the next release.
-	releaseSignal chan struct{}
-}
-
-type reservation struct {
-	size  int
-	start time.Time
-}
-
-func newMemoryPool(capacity int) *memoryPool {
-	return &memoryPool{capacity: capacity, incomplete: map[*connection]reservation{}}
-}
-
-// reserveBytes waits until size bytes are reserved for the next message of link.
-func (p *memoryPool) reserveBytes(link *connection, size int) error {
-	for {
-		releaseSignal := p.tryReserve(link, size)
-		if releaseSignal == nil {
-			return nil
-		}
-		err := link.pauseReading(func() error {
-			select {
-			case <-releaseSignal:
-			case <-time.After(staleMessageAge / 2):
-			case <-link.ctx.Done():
-			}
-			return context.Cause(link.ctx)
-		})
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// tryReserve returns nil on success, and otherwise a channel that is closed at the next release.
-func (p *memoryPool) tryReserve(link *connection, size int) <-chan struct{} {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := time.Now()
-	for p.usedBytes+size > p.capacity {
-		var victim *connection
-		for candidate, held := range p.incomplete {
-			if (held.size > 2*size || now.Sub(held.start) > staleMessageAge) && held.size > p.incomplete[victim].size {
-				victim = candidate
-			}
-		}
-		if victim == nil {
-			if p.releaseSignal == nil {
-				p.releaseSignal = make(chan struct{})
-			}
-			return p.releaseSignal
-		}
-		victim.cancel(errEvicted)
-		p.usedBytes -= p.incomplete[victim].size
-		delete(p.incomplete, victim)
-	}
-	p.usedBytes += size
-	p.incomplete[link] = reservation{size: size, start: now}
-	return nil
-}
-
-// takeReservation ends the incomplete message of link and returns its size,
-// which the caller must release. It returns 0 after an eviction.
-func (p *memoryPool) takeReservation(link *connection) int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	size := p.incomplete[link].size
-	delete(p.incomplete, link)
-	return size
-}
-
-// releaseBytes does nothing on a nil pool.
-func (p *memoryPool) releaseBytes(size int) {
-	if p == nil {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.usedBytes -= size
-	if p.releaseSignal != nil {
-		close(p.releaseSignal)
-		p.releaseSignal = nil
-	}
-}
-
-func (p *memoryPool) getUsedBytes() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.usedBytes
 }

@@ -164,7 +164,7 @@ func (m *Mesh) dialValidator(target *peer, address string, timeout time.Duration
 	if connected.err != nil {
 		return connected.err
 	}
-	target.recordRoundTrip(connected.start, connected.end)
+	target.connectSample.Store(&roundTripSample{connected.start, connected.end})
 	link := m.newConnection(connected.conn, true)
 	m.closeDeadConnection(target)
 	if err := m.handleOutbound(link, target); err != nil {

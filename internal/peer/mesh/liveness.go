@@ -161,29 +161,40 @@ func (m *Mesh) closeDeadConnection(target *peer) {
 	}
 }
 
-// recordRoundTrip records the duration of a probe or of a TCP connect. The kernel's
-// estimate is of no use: on a mostly idle connection it describes minutes past.
-func (p *peer) recordRoundTrip(start, end time.Duration) {
-	p.roundTrip.Store(int64(end - start))
-	p.roundTripEnd.Store(int64(end))
+// roundTripSample is a probe or a TCP connect. The kernel's estimate is of no
+// use: on a mostly idle connection it describes minutes past.
+type roundTripSample struct{ start, end time.Duration }
+
+func (s *roundTripSample) isRecent(now time.Duration) bool {
+	return s != nil && now-s.end < delaySampleLifetime
 }
 
-// listRoundTrips returns the recent round-trip times in ascending order, at most one per validator.
-func (m *Mesh) listRoundTrips(now time.Duration) []time.Duration {
-	var delays []time.Duration
-	for _, target := range m.peers {
-		if end := time.Duration(target.roundTripEnd.Load()); target.isValidator && end != 0 && now-end < delaySampleLifetime {
-			delays = append(delays, time.Duration(target.roundTrip.Load()))
+// recordRoundTrip records the duration of a probe.
+func (p *peer) recordRoundTrip(start, end time.Duration) {
+	p.probeSample.Store(&roundTripSample{start, end})
+}
+
+// listRoundTrips returns the recent round-trip times, and those of probes alone, in ascending order, at most one per validator.
+func (m *Mesh) listRoundTrips(now time.Duration) (delays, probeDelays []time.Duration) {
+	for _, target := range m.peers[:m.config.Network.Validators.Len()] {
+		if sample := target.probeSample.Load(); sample.isRecent(now) {
+			probeDelays = append(probeDelays, sample.end-sample.start)
+		} else if sample := target.connectSample.Load(); sample.isRecent(now) {
+			delays = append(delays, sample.end-sample.start)
 		}
 	}
+	delays = append(delays, probeDelays...)
 	slices.Sort(delays)
-	return delays
+	slices.Sort(probeDelays)
+	return delays, probeDelays
 }
 
-// computeNetworkDelay returns the lower quartile of the recent round-trip times.
-// Overload raises it; a partition or some slow validators do not.
+func getLowerQuartile(sorted []time.Duration) time.Duration { return sorted[(len(sorted)-1)/4] }
+
+// computeNetworkDelay returns the lower quartile of the recent round-trip times. Overload raises it; a partition or some
+// slow validators do not. Hostile validators can attract all dials, so it is at most that of the probes alone.
 func (m *Mesh) computeNetworkDelay(now time.Duration) time.Duration {
-	delays := m.listRoundTrips(now)
+	delays, probeDelays := m.listRoundTrips(now)
 	connectionCount := 0
 	for _, target := range m.peers {
 		if target.isValidator && target.connection.Load() != nil {
@@ -193,7 +204,11 @@ func (m *Mesh) computeNetworkDelay(now time.Duration) time.Duration {
 	if len(delays) == 0 || len(delays) < min(connectionCount, minDelaySampleCount) {
 		return 0
 	}
-	return min(delays[(len(delays)-1)/4], maxNetworkDelay)
+	delay := min(getLowerQuartile(delays), maxNetworkDelay)
+	if len(probeDelays) != 0 {
+		delay = min(delay, getLowerQuartile(probeDelays))
+	}
+	return delay
 }
 
 // probeConnections probes the connections that have been silent the longest,
@@ -203,6 +218,8 @@ func (m *Mesh) probeConnections(now time.Duration, wasSuspended bool) time.Durat
 	if m.isUrgent.Load() {
 		interval = m.timing.urgentProbeInterval
 	}
+	delays, probeDelays := m.listRoundTrips(now)
+	hasSlowConnects := len(delays) > len(probeDelays) && getLowerQuartile(delays) > congestionDelay
 	for {
 		var oldest *connection
 		var oldestDueTime time.Duration
@@ -226,13 +243,18 @@ func (m *Mesh) probeConnections(now time.Duration, wasSuspended bool) time.Durat
 		if oldest == nil {
 			return nextTime
 		}
+		// Slow connects are checked against connections that carry traffic too.
+		isEarly := hasSlowConnects && oldestDueTime > now
+		if isEarly {
+			oldestDueTime = now
+		}
 		if dueTime := max(oldestDueTime, m.probePacer.getDueTime(m.timing.probeRate)); dueTime > now {
 			return min(nextTime, dueTime)
 		}
 		m.probePacer.recordEvent(now, m.timing.probeRate)
 		probeCount := m.counters.probeCount.Add(1)
 		// Hostile validators can attract all probes by their silence, so a slow response is checked against other validators.
-		if delays := m.listRoundTrips(now); probeCount%3 != 0 && len(delays) != 0 && delays[len(delays)-1] > congestionDelay {
+		if isEarly || (probeCount%3 != 0 && len(delays) != 0 && delays[len(delays)-1] > congestionDelay) {
 			oldest = cmp.Or(m.drawUnprobedConnection(), oldest)
 		}
 		oldest.probeSent, wasSuspended = now, false

@@ -70,7 +70,10 @@ type Config struct {
 	OnAddress func(validator chain.ValidatorIndex, address string)
 	// MaxObservers limits the observers that are connected to a validator.
 	MaxObservers int
-	Logger       *slog.Logger
+	// ComputeResponseAllowance returns the bytes beyond its rates that a peer may send for a catch-up request.
+	// The default is transport.MaxMessageSize.
+	ComputeResponseAllowance func(request []byte) int
+	Logger                   *slog.Logger
 }
 
 // Address is where a validator is dialed.
@@ -135,6 +138,9 @@ func newMesh(config Config, versions versionRange) (*Mesh, error) {
 	}
 	if config.LookupHost == nil {
 		config.LookupHost = net.DefaultResolver.LookupHost
+	}
+	if config.ComputeResponseAllowance == nil {
+		config.ComputeResponseAllowance = func([]byte) int { return transport.MaxMessageSize }
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -204,7 +210,7 @@ func (m *Mesh) Send(id transport.PeerID, lane transport.Lane, message []byte) {
 		return
 	}
 	if isCatchUpRequest(message) {
-		target.budget.expectResponse()
+		target.budget.expectResponse(m.config.ComputeResponseAllowance(message))
 	}
 }
 

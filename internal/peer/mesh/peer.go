@@ -43,8 +43,8 @@ type peer struct {
 	connection atomic.Pointer[connection]
 
 	sentBytes, receivedBytes, receivedCount, droppedSendCount atomic.Uint64
-	// roundTrip is the latest round-trip time, measured at roundTripEnd.
-	roundTrip, roundTripEnd atomic.Int64
+	// probeSample is the latest round trip of a probe, and connectSample that of a TCP connect.
+	probeSample, connectSample atomic.Pointer[roundTripSample]
 
 	peerState
 }
@@ -114,9 +114,10 @@ type connection struct {
 	cancel context.CancelCauseFunc
 
 	// These fields are set once, by installConnection.
-	peer       *peer
-	generation uint64
-	installed  time.Duration
+	peer           *peer
+	isFromObserver bool
+	generation     uint64
+	installed      time.Duration
 
 	// lastReceived is the Mesh.getTime of the last frame.
 	lastReceived atomic.Int64
@@ -189,6 +190,7 @@ func (m *Mesh) installConnection(target *peer, link *connection, received hello)
 		m.detachConnection(current)
 	}
 	link.peer, link.generation, link.installed = target, received.generation, now
+	link.isFromObserver = !target.isValidator
 	link.lastReceived.Store(int64(now))
 	link.socket.finishHandshake()
 	target.connection.Store(link)

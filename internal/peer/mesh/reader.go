@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -23,9 +24,18 @@ type frameReader struct {
 	link   *connection
 	source io.Reader
 	header [frameHeaderSize]byte
-	// bulk is the incomplete bulk message; its capacity is its announced size.
-	bulk []byte
+	// bulk is the incomplete bulk message. Its missingBytes is 0 if there is none.
+	bulk incomingMessage
 }
+
+// incomingMessage has either data or, if it exceeds maxUnpooledSize, a reservation.
+type incomingMessage struct {
+	data         []byte
+	reservation  *reservation
+	missingBytes int
+}
+
+var readBufferPool = sync.Pool{New: func() any { return new([maxUnpooledSize]byte) }}
 
 func (m *Mesh) runReader(link *connection) {
 	reader := frameReader{mesh: m, link: link, source: link.tls}
@@ -81,13 +91,12 @@ func (r *frameReader) readFrame() error {
 	switch {
 	case kind == frameLive && isMessageSize:
 		return r.readLiveMessage(now, size)
-	case kind == frameBulkStart && isMessageSize && r.bulk == nil:
+	case kind == frameBulkStart && isMessageSize && r.bulk.missingBytes == 0:
 		if r.bulk, err = r.allocateMessage(now, transport.LaneBulk, size); err != nil {
 			return err
 		}
-		r.bulk = r.bulk[:0]
 		return r.readBulkChunk()
-	case kind == frameBulkChunk && size == 0 && r.bulk != nil:
+	case kind == frameBulkChunk && size == 0 && r.bulk.missingBytes != 0:
 		return r.readBulkChunk()
 	case (kind == framePing || kind == framePong) && size == 0:
 		if kind == framePing {
@@ -118,27 +127,45 @@ func (r *frameReader) readLiveMessage(now time.Time, size int) error {
 	if err != nil {
 		return err
 	}
-	// Reading in chunks shows the prober that a slow link is alive.
-	for offset := 0; offset < size; offset += bulkChunkSize {
-		if offset > 0 {
-			r.link.lastReceived.Store(int64(r.mesh.getTime()))
-		}
-		if err := r.readBytes(message[offset:min(size, offset+bulkChunkSize)]); err != nil {
+	for {
+		if err := r.readChunk(&message); err != nil {
 			return err
 		}
+		if message.missingBytes == 0 {
+			r.deliverMessage(transport.LaneLive, r.mesh.Live, message)
+			return nil
+		}
+		// Reading in chunks shows the prober that a slow link is alive.
+		r.link.lastReceived.Store(int64(r.mesh.getTime()))
 	}
-	return r.deliverMessage(transport.LaneLive, r.mesh.Live, message)
 }
 
 func (r *frameReader) readBulkChunk() error {
-	offset := len(r.bulk)
-	r.bulk = r.bulk[:min(cap(r.bulk), offset+bulkChunkSize)]
-	if err := r.readBytes(r.bulk[offset:]); err != nil || len(r.bulk) < cap(r.bulk) {
+	if err := r.readChunk(&r.bulk); err != nil || r.bulk.missingBytes != 0 {
 		return err
 	}
-	message := r.bulk
-	r.bulk = nil
-	return r.deliverMessage(transport.LaneBulk, r.mesh.Bulk, message)
+	r.deliverMessage(transport.LaneBulk, r.mesh.Bulk, r.bulk)
+	r.bulk = incomingMessage{}
+	return nil
+}
+
+// readChunk reads up to bulkChunkSize missing bytes of message.
+func (r *frameReader) readChunk(message *incomingMessage) error {
+	size := min(message.missingBytes, bulkChunkSize)
+	message.missingBytes -= size
+	if message.reservation == nil {
+		return r.readBytes(message.data)
+	}
+	buffer := readBufferPool.Get().(*[maxUnpooledSize]byte)
+	defer readBufferPool.Put(buffer)
+	for ; size > 0; size -= len(buffer) {
+		part := buffer[:min(size, len(buffer))]
+		if err := r.readBytes(part); err != nil {
+			return err
+		}
+		message.reservation.appendBytes(part)
+	}
+	return nil
 }
 
 func (r *frameReader) readBytes(destination []byte) error {
@@ -147,34 +174,35 @@ func (r *frameReader) readBytes(destination []byte) error {
 	return err
 }
 
-func (r *frameReader) allocateMessage(now time.Time, lane transport.Lane, size int) ([]byte, error) {
+func (r *frameReader) allocateMessage(now time.Time, lane transport.Lane, size int) (incomingMessage, error) {
 	if budget := r.link.peer.budget; lane == transport.LaneLive || !budget.takeExpected(size) {
 		if err := budget.chargeFrame(r.link, now, size); err != nil {
-			return nil, err
+			return incomingMessage{}, err
 		}
 	}
-	if size > maxUnpooledSize {
-		if err := r.mesh.memoryPools[lane].reserveBytes(r.link, size); err != nil {
-			return nil, err
-		}
+	if size <= maxUnpooledSize {
+		return incomingMessage{data: make([]byte, size), missingBytes: size}, nil
 	}
-	return make([]byte, size), nil
+	pool := r.mesh.memoryPools[lane]
+	err := pool.reserveBytes(r.link, size)
+	return incomingMessage{reservation: pool.getReservation(r.link), missingBytes: size}, err
 }
 
-func (r *frameReader) deliverMessage(lane transport.Lane, inbox *Inbox, message []byte) error {
-	entry := inboxEntry{data: message}
-	if len(message) > maxUnpooledSize {
+// deliverMessage drops a message that was evicted.
+func (r *frameReader) deliverMessage(lane transport.Lane, inbox *Inbox, message incomingMessage) {
+	entry := inboxEntry{data: message.data}
+	if message.reservation != nil {
 		entry.pool = r.mesh.memoryPools[lane]
 		if entry.pool.takeReservation(r.link) == 0 {
-			return errEvicted
+			return
 		}
+		entry.data = *message.reservation.buffer.Load()
 	}
-	if isCatchUpRequest(message) {
+	if isCatchUpRequest(entry.data) {
 		inbox = r.mesh.Requests
 	}
 	r.link.peer.receivedCount.Add(1)
 	inbox.pushMessage(r.link, entry)
-	return nil
 }
 
 // pauseReading runs wait and accounts for the time as a pause that this node caused.

@@ -225,6 +225,9 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 		return nil
 	}
 	received, err := decodeResponse(c.config.Network, encoded)
+	if err == nil {
+		err = received.checkFields()
+	}
 	if err != nil {
 		c.penalizePeer(peer, err)
 		return nil
@@ -239,12 +242,13 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 		return nil
 	}
 	c.recordClaim(peer, received)
+	if key.query == queryRange {
+		return nil
+	}
 	c.dropExecutedBlocks()
 	switch err := c.handleResponse(peer, received); {
 	case err == nil:
-		if key.query != queryRange {
-			c.recordSuccess(key, peer, len(encoded))
-		}
+		c.recordSuccess(key, peer, len(encoded))
 		return nil
 	case errors.Is(err, errUnavailable):
 		c.recordRefusal(key, peer, unavailableBackoff)
@@ -253,6 +257,10 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 		c.penalizePeer(peer, err)
 	default:
 		return err
+	}
+	// A push responds to no request, and its sender chooses how many it sends.
+	if key.query == querySubscribe {
+		return nil
 	}
 	c.refusalCount++
 	if peer == c.holder && c.progressAt != now {

@@ -136,10 +136,13 @@ func (c *Client) measureLinkQueue(pollTime time.Duration) {
 
 func (c *Client) handlePush(received *response) error {
 	c.credit -= received.size
-	if received.certificate == nil || received.height > c.GetProvenCommit().Height+1 {
+	if received.certificate == nil || received.height > c.GetProvenCommit().Height+1 || received.height <= c.pushedHeight {
 		// The source lacks the blocks, or the push belongs to an earlier subscription.
 		c.cancelSubscription()
 		return nil
+	}
+	if err := c.verifyHeldPart(received); err != nil {
+		return err
 	}
 	if err := c.queueCommits(received); err != nil {
 		return err

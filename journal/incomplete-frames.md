@@ -1,0 +1,16 @@
+# Incomplete frames blocked the connections of honest validators
+
+**Found by** an independent tester of the peer protocol (a model), on real processes.
+
+**Symptom.** Forty validators each sent 420 KiB every 2.7 s and held back the last byte. Honest validators stopped reading from each other for up to 5 s at a time.
+
+**Cause.** The live lane's 16 MiB of receive memory evicted only a message that was over 3 s old or over twice as large as the new one. Each new message started with a clean record.
+
+**Fix.** The pool sums, per peer and with a half-life of 30 s, the time beyond 200 ms that its messages were incomplete. When it is full, a new message evicts one whose peer has over twice
+the new peer's sum plus 200 ms. A validator's message also evicts any observer's. That eviction only discards the message and keeps the connection, because an honest peer on a slow link can be overdue too.
+
+**Test.** `TestWithheldLastBytesDoNotBlockAnHonestValidator`: a full proposal waited 5 to 11 s each time. It now waits at most 0.5 s when the attack begins, and then not at all.
+
+**Cost.** Messages above 16 KiB are copied once more, so that a reader that waits for bytes holds no reference to an evicted buffer.
+
+**Rejected.** Reserving only the bytes that have arrived: the attackers send all but one. A fixed share per peer: 300 full proposals are 200 MB.
