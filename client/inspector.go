@@ -100,11 +100,13 @@ func (i *Inspector) ListPeers(ctx context.Context) ([]Peer, error) {
 
 // GetAccount returns the balance and next nonce that one node reports.
 func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, error) {
-	return runRead(ctx, i, func(ctx context.Context, target *node) (Account, error) { return target.getAccount(ctx, address) })
+	return runRead(ctx, i, func(ctx context.Context, target *node) (Account, error) {
+		return target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String()})
+	})
 }
 
-func (n *node) getAccount(ctx context.Context, address Address) (Account, error) {
-	response, err := n.getService().GetAccount(ctx, connect.NewRequest(&bulrushv1.GetAccountRequest{Address: address.String()}))
+func (n *node) getAccount(ctx context.Context, request *bulrushv1.GetAccountRequest) (Account, error) {
+	response, err := n.getService().GetAccount(ctx, connect.NewRequest(request))
 	if err != nil {
 		return Account{}, err
 	}

@@ -7,11 +7,18 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
+
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
 const (
-	// nonceTimeout limits GetNonce.
-	nonceTimeout    = 5 * time.Second
+	// nonceTimeout limits GetNonce, and nonceRetryPeriod the time in which it takes further samples.
+	nonceTimeout     = DefaultTimeout
+	nonceRetryPeriod = 5 * time.Second
+	// nonceHedgeDelay is the wait for the first response, which takes two rounds, before the whole sample is called.
+	nonceHedgeDelay = 2 * time.Second
 	nonceRetryDelay = 100 * time.Millisecond
 	// With 40 hostile nodes among 300, the first initialSampleSize nodes of a sample are
 	// all hostile, or half of its nonceSampleSize nodes are, once in about 10 million samples.
@@ -23,17 +30,19 @@ var errNoncesDiffer = errors.New("the nodes report different nonces")
 
 // GetNonce returns the nonce of an account's next transfer, which has no proof. It queries
 // a random sample of the nodes: 8 that all agree, or else 31, of which it takes the median.
-// It fails unless at least half of the sample responds.
+// A node responds only after it has finalized two further blocks, so that the nonce follows
+// the transfers that were final before the call. It fails unless at least half of the sample responds.
 func (i *Inspector) GetNonce(ctx context.Context, address Address) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, nonceTimeout)
 	defer cancel()
 	defer context.AfterFunc(i.lifetime, cancel)()
-	for delay := nonceRetryDelay; ; delay *= 2 {
+	for start, delay := time.Now(), nonceRetryDelay; ; delay *= 2 {
 		nonce, err := i.sampleNonce(ctx, address)
 		if err == nil {
 			return nonce, nil
 		}
-		if !errors.Is(err, errNoncesDiffer) || waitForDuration(ctx, delay) != nil {
+		isTransient := errors.Is(err, errNoncesDiffer) || connect.CodeOf(err) == connect.CodeResourceExhausted
+		if !isTransient || time.Since(start) > nonceRetryPeriod || waitForDuration(ctx, delay) != nil {
 			return 0, fmt.Errorf("read the nonce of %s: %w", address, err)
 		}
 	}
@@ -51,19 +60,23 @@ func (i *Inspector) sampleNonce(ctx context.Context, address Address) (uint64, e
 		for ; calledCount < min(totalCount, len(sample)); calledCount++ {
 			target := i.nodes.nodes[sample[calledCount]]
 			go func() {
-				account, err := target.getAccount(ctx, address)
+				account, err := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String(), WaitForNewBlocks: true})
 				responses <- queryResponse[Account]{target, account, err}
 			}()
 		}
 	}
 	startCalls(initialSampleSize)
-	hedgeTimer := time.NewTimer(queryHedgeDelay)
+	hedgeTimer := time.NewTimer(nonceHedgeDelay)
 	defer hedgeTimer.Stop()
 	var nonces []uint64
 	var queryErr error
+	requiredCount := (len(sample) + 1) / 2
 	for responseCount := 0; responseCount < len(sample); {
 		select {
 		case <-hedgeTimer.C:
+			if median, found := findMedian(nonces, requiredCount); found {
+				return median, nil
+			}
 			startCalls(len(sample))
 		case response := <-responses: // Every call ends with ctx.
 			responseCount++
@@ -77,6 +90,7 @@ func (i *Inspector) sampleNonce(ctx context.Context, address Address) (uint64, e
 			}
 			nonces = append(nonces, response.value.Nonce)
 			slices.Sort(nonces)
+			hedgeTimer.Reset(queryHedgeDelay)
 			if nonces[0] != nonces[len(nonces)-1] {
 				startCalls(len(sample))
 			} else if len(nonces) == calledCount {
@@ -87,24 +101,23 @@ func (i *Inspector) sampleNonce(ctx context.Context, address Address) (uint64, e
 			}
 		}
 	}
-	requiredCount := (len(sample) + 1) / 2
 	if len(nonces) < requiredCount {
 		return 0, fmt.Errorf("%d of %d nodes responded, expected at least %d: %w",
 			len(nonces), len(sample), requiredCount, queryErr)
 	}
 	median, found := findMedian(nonces, requiredCount)
 	if !found {
-		return 0, fmt.Errorf("%w, from %d to %d: %w", errNoncesDiffer, nonces[0], nonces[len(nonces)-1], queryErr)
+		return 0, errors.Join(fmt.Errorf("%w, from %d to %d", errNoncesDiffer, nonces[0], nonces[len(nonces)-1]), queryErr)
 	}
 	return median, nil
 }
 
 // findMedian returns the lowest element of sorted that requiredCount elements
-// do not exceed, if requiredCount elements are also at least as high.
+// do not exceed, if it is also the highest that requiredCount elements reach. A tie has no median.
 func findMedian(sorted []uint64, requiredCount int) (median uint64, found bool) {
 	if len(sorted) < requiredCount {
 		return 0, false
 	}
 	median = sorted[requiredCount-1]
-	return median, sorted[len(sorted)-requiredCount] >= median
+	return median, sorted[len(sorted)-requiredCount] == median
 }

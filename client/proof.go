@@ -89,7 +89,7 @@ func VerifyProofFile(contents []byte, network *Network, threshold Percent) (*Pro
 	}
 	decoded, err := proof.DecodeFile(contents, trusted)
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, markMalformed(err)
 	}
 	verified, err := verifyProof(decoded, trusted, threshold)
 	if err != nil {

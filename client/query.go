@@ -158,7 +158,7 @@ func rankError(err error) int {
 // waitForDuration returns after duration, or with the cause of ctx's end.
 func waitForDuration(ctx context.Context, duration time.Duration) error {
 	select {
-	case <-time.After(duration):
+	case <-time.After(getTimerDelay(time.Now().Add(duration))):
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
@@ -35,6 +33,11 @@ func (s *submitter) handleResponse(responded *attempt, response *api.Result, lea
 	failed := failure{status: Status(response.Status), reason: Reason(response.Reason), retryAfter: response.RetryAfter}
 	switch failed.reason {
 	case ReasonStaleNonce:
+		if s.findDefect(current) == ReasonInvalidSignature {
+			// The transfer may be paid on another chain, so the caller must not sign it again.
+			s.finishSubmission(current, buildResult(StatusRefused, ReasonInvalidSignature, target))
+			return
+		}
 		if conflict := response.Conflict; conflict != nil {
 			// The id binds the proof to this sender and nonce, whatever the node states.
 			conflict.Transfer.Sender, conflict.Transfer.Nonce = current.transfer.Sender, current.transfer.Nonce
@@ -56,8 +59,9 @@ func (s *submitter) handleResponse(responded *attempt, response *api.Result, lea
 			return
 		}
 		s.client.nodes.recordInvalidResponse(target)
-		failed.err = fmt.Errorf("the transfer is valid for chain id %s, but was refused with %s; the node may run another chain",
-			s.client.network.ChainID, failed.reason)
+		failed.err = fmt.Errorf("%w response: the transfer is valid for chain id %s, but was refused with %s; the node may run another chain",
+			ErrInvalid, s.client.network.ChainID, failed.reason)
+		failed.reason = ReasonInvalidProof
 	case ReasonNoQuorum, ReasonCatchingUp, ReasonHalted:
 		target.pauseRequests(maxRetryAfter)
 	case ReasonOverloaded:
@@ -68,10 +72,9 @@ func (s *submitter) handleResponse(responded *attempt, response *api.Result, lea
 
 // findDefect returns the reason for which honest nodes always refuse the transfer, or "".
 func (s *submitter) findDefect(checked *submission) Reason {
-	signed := (*transfer.Transfer)(&checked.transfer)
+	signed := &checked.transfer
 	switch {
-	case ValidateAddress(signed.Sender) != nil,
-		!s.client.verifier.VerifyAll([]chain.SignatureCheck{signed.GetSignatureCheck(checked.id)}):
+	case ValidateAddress(signed.Sender) != nil, !s.client.hasValidSignature(signed, checked.id):
 		return ReasonInvalidSignature
 	case ValidateAddress(signed.Recipient) != nil:
 		return ReasonInvalidRecipient

@@ -57,7 +57,8 @@ const (
 	ReasonPending Reason = "pending"
 	// ReasonUnreachable reports that the connection to the node failed.
 	ReasonUnreachable Reason = "unreachable"
-	// ReasonInvalidProof reports a response of final or stale_nonce whose proof does not verify.
+	// ReasonInvalidProof reports a response of final or stale_nonce whose proof does not verify,
+	// or a refusal whose reason the client has disproved.
 	ReasonInvalidProof Reason = "invalid_proof"
 	// ReasonCanceled reports that the context ended or the client was closed.
 	ReasonCanceled Reason = "canceled"
@@ -83,6 +84,7 @@ type Result struct {
 	// Transfer is the submitted transfer, for a resend. It is zero in the result of a look-up.
 	Transfer Transfer
 	// ConflictID is the id of the transfer that consumed the nonce, if Reason is ReasonStaleNonce.
+	// It equals ID if that transfer is another payment with the same recipient and amount.
 	ConflictID Hash
 
 	// Outcome is the effect of a final transfer.
@@ -100,6 +102,9 @@ type Result struct {
 	NodeIndex int
 	// SendCount is the number of copies sent.
 	SendCount int
+
+	// signaturePrefix is that of the transfer in the block, as the node states it, or 0.
+	signaturePrefix uint64
 }
 
 // buildResult returns a result without an id. source may be nil.
@@ -117,6 +122,7 @@ func exportResult(response *api.Result, source *node) Result {
 	if result.Status == StatusFinal {
 		result.Reason, result.Outcome = "", Outcome(response.Outcome)
 		result.Height, result.Index, result.Threshold = response.Height, response.Index, response.Threshold
+		result.signaturePrefix = response.SignaturePrefix
 	}
 	return result
 }

@@ -234,11 +234,17 @@ func (s *submitter) scheduleRoute(current *route) {
 	switch {
 	case next.IsZero():
 	case current.timer == nil:
-		current.timerAt, current.timer = next, time.AfterFunc(time.Until(next), func() { s.handleRouteTimer(current) })
+		current.timerAt, current.timer = next, time.AfterFunc(getTimerDelay(next), func() { s.handleRouteTimer(current) })
 	case current.timerAt.IsZero() || next.Before(current.timerAt):
 		current.timerAt = next
-		current.timer.Reset(time.Until(next))
+		current.timer.Reset(getTimerDelay(next))
 	}
+}
+
+// getTimerDelay returns the time until deadline, but at least 1 ns. In a synctest bubble, Go 1.26 runs a timer
+// that is already due on the caller's thread, with a race detector context that all threads share without a lock.
+func getTimerDelay(deadline time.Time) time.Duration {
+	return max(time.Until(deadline), time.Nanosecond)
 }
 
 func (s *submitter) handleRouteTimer(current *route) {

@@ -145,7 +145,7 @@ func (s *submitter) startSubmission(started *submission) {
 	}
 	s.stats.InFlightCount++
 	s.hedgeBudget.addTokens(time.Now(), hedgeRatio)
-	started.timeoutTimer = time.AfterFunc(time.Until(started.deadline), func() { s.abandonSubmissions(ReasonTimeout, started) })
+	started.timeoutTimer = time.AfterFunc(getTimerDelay(started.deadline), func() { s.abandonSubmissions(ReasonTimeout, started) })
 	s.joinRoute(started)
 }
 
@@ -222,6 +222,8 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 			return other.isWritten
 		}) {
 			s.finishSubmission(open, buildResult(StatusUnknown, reason, nil))
+		} else if reason == ReasonCanceled {
+			s.finishSubmission(open, buildResult(StatusRefused, reason, nil))
 		} else {
 			s.finishSubmission(open, buildResult(StatusRefused, cmp.Or(open.lastReason, reason), open.lastNode))
 		}

@@ -38,6 +38,14 @@ func (t *Transfer) Sign(chainID Hash, key *Key) Hash {
 	return (*transfer.Transfer)(t).Sign(chainID, key.private)
 }
 
+// SignRandomized is Sign for a new payment. Its signature is unique, so that Client.VerifyOrigin
+// can distinguish the payment from another one with the same id.
+func (t *Transfer) SignRandomized(chainID Hash, key *Key) Hash {
+	id := t.ComputeID(chainID)
+	t.Signature = key.private.SignRandomized(chain.BuildSigningMessage(chain.DomainTransferSignature, id))
+	return id
+}
+
 // SignWith is Sign for any Ed25519 signer, such as a hardware module. It passes the signer
 // the unhashed message with crypto.Hash(0), and verifies the signature against Sender.
 func (t *Transfer) SignWith(chainID Hash, signer crypto.Signer) (Hash, error) {

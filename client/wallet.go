@@ -1,70 +1,76 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto"
+	"crypto/ed25519"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
 )
+
+// resendInterval is the time between two checks for lower nonces that an open submission waits for.
+const resendInterval = 500 * time.Millisecond
 
 // Wallet signs the transfers of one key and assigns their nonces, so that many
 // can be in flight. It is safe for concurrent use. Nothing else should sign with the key.
 //
-// It signs each payment once. The nonce of a refused transfer goes to the next
-// payment. A transfer with an unknown result keeps its nonce and is resent along
-// with the next payment, which cannot become final before it. The wallet reads the
-// account's nonce again when a result suggests that the one it read was wrong.
+// It signs each payment once, and never gives two payments one id. The nonce of a refused transfer goes to the
+// next payment. If that has the same recipient and amount, it takes a later nonce, and the wallet fills the gap
+// with a transfer of 0 to itself. A transfer with an unknown result keeps its nonce and is resent for as long
+// as a later payment waits for it. The wallet reads the account's nonce again when a result suggests that
+// the one it read was wrong.
+//
+// A new wallet does not know the transfers of an earlier process. Pass those that are not final to Submit first.
 type Wallet struct {
 	client *Client
 	signer crypto.Signer
+	// key is nil unless the signer's private key is in memory.
+	key *Key
 	// getAddress calls the signer once.
 	getAddress func() (Address, error)
-
-	// readLock is a mutex whose acquisition a context can cancel. It is held while the nonce is read.
-	readLock chan struct{}
-
-	// mutex guards the remaining fields and is never held during a call.
-	mutex sync.Mutex
-	// isSynchronized is cleared when the nonce must be read from the network.
-	isSynchronized bool
-	// reportedNonce is the last nonce that was read. provedNonce follows the highest nonce that is proved to be consumed.
-	reportedNonce, provedNonce uint64
-	// A payment takes the first nonce that is not reserved, of freeNonces, which ascend, and then from nextNonce on.
-	freeNonces []uint64
-	nextNonce  uint64
-	// reserved holds the nonces of the signed transfers that are neither final nor refused.
-	reserved map[uint64]*reservation
-	// unresolved are the transfers whose last result was unknown and that are not being resent.
-	unresolved []Transfer
-}
-
-// reservation is the claim of one transfer on a nonce.
-type reservation struct {
-	recipient Address
-	amount    uint64
-	// mayBeAccepted is set once a result of the transfer was unknown. No later refusal frees the nonce.
-	mayBeAccepted bool
+	// nonceReads lets concurrent payments share one query and its error.
+	nonceReads singleflight.Group
+	nonces     *nonceAllocator
 }
 
 // NewWallet returns the wallet of signer, which is a *Key, an ed25519.PrivateKey or any
 // other Ed25519 signer that is safe for concurrent use. It reads the account's nonce on first use.
+// With the first two types, it also applies VerifyOrigin to each result.
 func (c *Client) NewWallet(signer crypto.Signer) *Wallet {
-	return &Wallet{
-		client: c, signer: signer, readLock: make(chan struct{}, 1), reserved: map[uint64]*reservation{},
+	wallet := &Wallet{
+		client: c, signer: signer, nonces: newNonceAllocator(),
 		getAddress: sync.OnceValues(func() (Address, error) { return GetSignerAddress(signer) }),
 	}
+	switch private := signer.(type) {
+	case *Key:
+		wallet.key = private
+	case ed25519.PrivateKey:
+		if len(private) == ed25519.PrivateKeySize {
+			wallet.key = DeriveKey([ed25519.SeedSize]byte(private))
+		}
+	}
+	return wallet
 }
 
-// Send pays amount to recipient and waits for the result. An error means that nothing was sent.
+// Send pays amount to recipient and waits for the result, within options.Timeout. An error means that nothing was sent.
 // To retry a payment that is not final, pass Result.Transfer to Submit: another Send is another payment.
 func (w *Wallet) Send(ctx context.Context, recipient Address, amount uint64, options SubmitOptions) (Result, error) {
-	signed, err := w.Sign(ctx, recipient, amount)
+	deadline := time.Now().Add(cmp.Or(max(options.Timeout, 0), DefaultTimeout))
+	signContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	signed, err := w.Sign(signContext, recipient, amount)
 	if err != nil {
 		return Result{}, err
 	}
-	return w.Submit(ctx, signed, options), nil
+	if options.Timeout >= 0 {
+		options.Timeout = getTimerDelay(deadline)
+	}
+	return w.submitValidTransfer(ctx, signed, options), nil
 }
 
 // Sign returns a transfer with the next nonce. A caller that must survive a crash
@@ -85,9 +91,11 @@ func (w *Wallet) Sign(ctx context.Context, recipient Address, amount uint64) (Tr
 		return Transfer{}, err
 	}
 	signed := Transfer{Sender: sender, Recipient: recipient, Amount: amount}
-	w.assignNonce(&signed)
-	if _, err := signed.SignWith(w.client.network.ChainID, w.signer); err != nil {
-		w.recordResult(&Result{Status: StatusRefused, Reason: ReasonInvalidSignature, Transfer: signed})
+	w.nonces.assignNonce(&signed)
+	if w.key != nil {
+		signed.SignRandomized(w.client.network.ChainID, w.key)
+	} else if _, err := signed.SignWith(w.client.network.ChainID, w.signer); err != nil {
+		w.nonces.cancelReservation(&signed)
 		return Transfer{}, err
 	}
 	return signed, nil
@@ -98,109 +106,76 @@ func (w *Wallet) Submit(ctx context.Context, signed Transfer, options SubmitOpti
 	if sender, err := w.getAddress(); err != nil || signed.Sender != sender {
 		return w.client.Submit(ctx, signed, options)
 	}
-	for _, earlier := range w.beginSubmission(&signed) {
-		w.client.SubmitAsync(earlier, SubmitOptions{}, func(result Result) { w.recordResult(&result) })
+	// An invalid transfer can never consume its nonce, so it must not reserve it.
+	if !w.client.hasValidSignature(&signed, signed.ComputeID(w.client.network.ChainID)) {
+		return w.client.buildRefusal(signed, ReasonInvalidSignature, nil)
 	}
-	result := w.client.Submit(ctx, signed, options)
-	w.recordResult(&result)
+	return w.submitValidTransfer(ctx, signed, options)
+}
+
+func (w *Wallet) submitValidTransfer(ctx context.Context, signed Transfer, options SubmitOptions) Result {
+	isRetry := w.nonces.beginSubmission(&signed)
+	result := w.waitForResult(ctx, signed, options)
+	if w.key != nil {
+		result = w.client.VerifyOrigin(ctx, result, w.key, isRetry)
+	}
+	w.nonces.recordResult(&result)
 	return result
 }
 
-// beginSubmission reserves the nonce of signed, which may have been refused or come from an
-// earlier process. It removes and returns the unresolved transfers that must precede it.
-func (w *Wallet) beginSubmission(signed *Transfer) (preceding []Transfer) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.tryReserve(signed)
-	w.unresolved = slices.DeleteFunc(w.unresolved, func(earlier Transfer) bool {
-		if earlier.Nonce < signed.Nonce {
-			preceding = append(preceding, earlier)
-		}
-		return earlier.Nonce < signed.Nonce || earlier == *signed
-	})
-	return preceding
-}
-
-// tryReserve reserves the nonce of signed unless it is reserved. It requires the mutex.
-func (w *Wallet) tryReserve(signed *Transfer) bool {
-	if w.reserved[signed.Nonce] != nil {
-		return false
-	}
-	w.reserved[signed.Nonce] = &reservation{recipient: signed.Recipient, amount: signed.Amount}
-	return true
-}
-
-func (w *Wallet) assignNonce(unsigned *Transfer) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.nextNonce = max(w.nextNonce, w.provedNonce)
+// waitForResult submits signed, and keeps the lower nonces in flight until it has a result.
+func (w *Wallet) waitForResult(ctx context.Context, signed Transfer, options SubmitOptions) Result {
+	w.submitPreceding(&signed)
+	results := make(chan Result, 1)
+	go func() { results <- w.client.Submit(ctx, signed, options) }()
+	ticker := time.NewTicker(resendInterval)
+	defer ticker.Stop()
 	for {
-		if len(w.freeNonces) > 0 {
-			unsigned.Nonce, w.freeNonces = w.freeNonces[0], w.freeNonces[1:]
+		select {
+		case result := <-results:
+			return result
+		case <-ticker.C:
+			w.submitPreceding(&signed)
+		}
+	}
+}
+
+// submitPreceding submits the unresolved transfers and the gap fillers that signed waits for.
+func (w *Wallet) submitPreceding(signed *Transfer) {
+	preceding, fillers := w.nonces.takePreceding(signed)
+	for _, filler := range fillers {
+		if _, err := filler.SignWith(w.client.network.ChainID, w.signer); err != nil {
+			w.nonces.cancelReservation(&filler) // The next call tries again.
 		} else {
-			unsigned.Nonce = w.nextNonce
-			w.nextNonce++
+			preceding = append(preceding, filler)
 		}
-		if unsigned.Nonce >= w.provedNonce && w.tryReserve(unsigned) {
-			return
-		}
+	}
+	slices.SortFunc(preceding, func(a, b Transfer) int { return cmp.Compare(a.Nonce, b.Nonce) })
+	for _, earlier := range preceding {
+		w.client.SubmitAsync(earlier, SubmitOptions{}, func(result Result) { w.nonces.recordResult(&result) })
 	}
 }
 
-// recordResult updates the nonces. It changes the refusal of a transfer whose earlier result was unknown to unknown.
-func (w *Wallet) recordResult(result *Result) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	signed := &result.Transfer
-	isStale := result.Status == StatusRefused && result.Reason == ReasonStaleNonce
-	isTooLow := isStale || result.Reason == ReasonNoncePruned
-	mayBeTooHigh := result.Status != StatusFinal && w.provedNonce < w.reportedNonce
-	if isTooLow || mayBeTooHigh {
-		w.isSynchronized = false
-	}
-	holder := w.reserved[signed.Nonce]
-	switch {
-	case result.Status == StatusFinal || isStale:
-		w.provedNonce = max(w.provedNonce, signed.Nonce+1)
-		delete(w.reserved, signed.Nonce)
-	case holder == nil || holder.recipient != signed.Recipient || holder.amount != signed.Amount:
-		// The nonce is consumed, or belongs to another payment.
-	case result.Status == StatusRefused && !holder.mayBeAccepted:
-		delete(w.reserved, signed.Nonce)
-		if signed.Nonce >= w.reportedNonce && signed.Nonce < w.nextNonce {
-			index, _ := slices.BinarySearch(w.freeNonces, signed.Nonce)
-			w.freeNonces = slices.Insert(w.freeNonces, index, signed.Nonce)
-		}
-	default:
-		result.Status, holder.mayBeAccepted = StatusUnknown, true
-		w.unresolved = append(w.unresolved, *signed)
-	}
-}
-
-// synchronizeNonce reads the account's nonce if that is due, and continues from it,
-// upward or downward. Transfers that were signed above it keep their nonces.
+// synchronizeNonce reads the account's nonce if that is due.
 func (w *Wallet) synchronizeNonce(ctx context.Context, sender Address) error {
-	select {
-	case w.readLock <- struct{}{}:
-		defer func() { <-w.readLock }()
-	case <-ctx.Done():
+	if ctx.Err() != nil || !w.nonces.needsRead() {
 		return context.Cause(ctx)
 	}
-	w.mutex.Lock()
-	isSynchronized := w.isSynchronized
-	w.mutex.Unlock()
-	if isSynchronized {
-		return nil
+	reads := w.nonceReads.DoChan("", func() (any, error) {
+		if !w.nonces.needsRead() {
+			return nil, nil
+		}
+		// The query outlives ctx, because other payments may wait for it.
+		reportedNonce, err := w.client.GetNonce(w.client.lifetime, sender)
+		if err == nil {
+			w.nonces.setReportedNonce(reportedNonce)
+		}
+		return nil, err
+	})
+	select {
+	case read := <-reads:
+		return read.Err
+	case <-ctx.Done():
+		return fmt.Errorf("read the nonce of %s: %w", sender, context.Cause(ctx))
 	}
-	reportedNonce, err := w.client.GetNonce(ctx, sender)
-	if err != nil {
-		return err
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.isSynchronized, w.reportedNonce = true, reportedNonce
-	w.nextNonce, w.freeNonces = max(reportedNonce, w.provedNonce), nil
-	maps.DeleteFunc(w.reserved, func(nonce uint64, _ *reservation) bool { return nonce < w.nextNonce })
-	w.unresolved = slices.DeleteFunc(w.unresolved, func(earlier Transfer) bool { return earlier.Nonce < w.nextNonce })
-	return nil
 }

@@ -31,7 +31,7 @@ call_method GetStatus '{}' | expect_json ".state == \"voting\" and .chain_id == 
 openssl genpkey -algorithm ed25519 -out "$work_directory/key.pem"
 sender=$(openssl pkey -in "$work_directory/key.pem" -pubout -outform DER | tail -c 32 | xxd -p -c 32)
 call_method RequestFunds "{\"address\":\"$sender\"}" | expect_json '.result.outcome == "applied"'
-nonce=$(call_method GetAccount "{\"address\":\"$sender\"}" | jq -r .nonce)
+nonce=$(call_method GetAccount "{\"address\":\"$sender\",\"wait_for_new_blocks\":true}" | jq -r .nonce)
 
 # 3. The id is SHA-256(0x0d, chain id, sender, recipient, amount, nonce). The signature covers (0x0e, id).
 readonly amount=2500

@@ -1,5 +1,8 @@
 // Signs a transfer and submits it over the JSON API, with no dependencies.
-// Usage: node transfer.js NODE_URL CHAIN_ID KEY_FILE RECIPIENT AMOUNT
+// Usage: node transfer.js NODE_URL CHAIN_ID KEY_FILE RECIPIENT AMOUNT [NONCE]
+//
+// Without NONCE, each run is a new payment. Unless the status is final, repeat the run with the
+// printed nonce before you start another payment: that never pays twice.
 //
 // This program trusts the node's response. For a node that you do not operate,
 // check the printed id with `bulrush lookup ID --node URL --chain-id CHAIN_ID`.
@@ -24,6 +27,7 @@ const TRANSFER_SIGNATURE_DOMAIN = 0x0e;
 const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
 const MAX_AMOUNT = 2n ** 53n - 1n;
 const MAX_ATTEMPT_COUNT = 5;
+const RETRY_DELAY_MS = 500;
 const SUBMIT_TIMEOUT_MS = 10_000;
 
 /**
@@ -51,7 +55,7 @@ async function callMethod(nodeUrl, method, request) {
  * @param {string} recipient
  * @param {bigint} amount
  * @param {bigint} nonce
- * @returns {Transfer}
+ * @returns {{id: string, transfer: Transfer}}
  */
 function signTransfer(chainId, key, recipient, amount, nonce) {
   const integers = Buffer.alloc(16);
@@ -66,24 +70,75 @@ function signTransfer(chainId, key, recipient, amount, nonce) {
     .digest();
   const privateKey = createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, parseHash("seed", key.seed)]), format: "der", type: "pkcs8" });
   const signature = sign(null, Buffer.concat([Buffer.of(TRANSFER_SIGNATURE_DOMAIN), id]), privateKey);
-  return { sender: key.public_key, recipient, amount: String(amount), nonce: String(nonce), signature: signature.toString("hex") };
+  const transfer = { sender: key.public_key, recipient, amount: String(amount), nonce: String(nonce), signature: signature.toString("hex") };
+  return { id: id.toString("hex"), transfer };
+}
+
+/**
+ * A failed call yields the status unknown, because the node may have received the transfer.
+ * @param {string} nodeUrl
+ * @param {string} id
+ * @param {Transfer} transfer
+ * @returns {Promise<Result>}
+ */
+async function sendTransfer(nodeUrl, id, transfer) {
+  try {
+    const response = await callMethod(nodeUrl, "Submit", { transfers: [transfer], timeout_ms: SUBMIT_TIMEOUT_MS });
+    const [result] = /** @type {{results: Result[]}} */ (response).results;
+    if (!result) {
+      throw new Error("Submit returned no result");
+    }
+    return result;
+  } catch (error) {
+    console.error(error instanceof Error ? error.message : error);
+    return { id, status: "unknown", reason: "unreachable", retryable: true, retry_after_ms: RETRY_DELAY_MS, outcome: "" };
+  }
 }
 
 /**
  * Resends the same signed transfer while a retry can help. It is applied at most once.
  * @param {string} nodeUrl
+ * @param {string} id
  * @param {Transfer} transfer
  * @returns {Promise<Result>}
  */
-async function submitTransfer(nodeUrl, transfer) {
+async function submitTransfer(nodeUrl, id, transfer) {
+  let mayBeAccepted = false;
   for (let attemptCount = 1; ; attemptCount++) {
-    const response = await callMethod(nodeUrl, "Submit", { transfers: [transfer], timeout_ms: SUBMIT_TIMEOUT_MS });
-    const [result] = /** @type {{results: [Result]}} */ (response).results;
-    if (!result.retryable || attemptCount === MAX_ATTEMPT_COUNT) {
+    const result = await sendTransfer(nodeUrl, id, transfer);
+    if (!result.retryable) {
       return result;
+    }
+    mayBeAccepted ||= result.status === "unknown";
+    if (attemptCount === MAX_ATTEMPT_COUNT) {
+      // A refusal does not withdraw an earlier copy.
+      return mayBeAccepted ? { ...result, status: "unknown" } : result;
     }
     await sleep(result.retry_after_ms);
   }
+}
+
+/**
+ * @param {string} name
+ * @param {string} text
+ * @returns {bigint}
+ */
+function parseInteger(name, text) {
+  if (!/^\d+$/.test(text) || BigInt(text) > MAX_AMOUNT) {
+    throw new Error(`${name} is ${text}, expected an integer from 0 to ${MAX_AMOUNT}`);
+  }
+  return BigInt(text);
+}
+
+/**
+ * Without wait_for_new_blocks, a node that is a round behind returns the nonce of the previous payment.
+ * @param {string} nodeUrl
+ * @param {string} address
+ * @returns {Promise<string>}
+ */
+async function readNonce(nodeUrl, address) {
+  const account = await callMethod(nodeUrl, "GetAccount", { address, wait_for_new_blocks: true });
+  return /** @type {{nonce: string}} */ (account).nonce;
 }
 
 /**
@@ -91,17 +146,18 @@ async function submitTransfer(nodeUrl, transfer) {
  * @returns {Promise<boolean>} whether the transfer is final and applied
  */
 async function runTransfer(parameters) {
-  const [nodeUrl, chainId, keyPath, recipient, amount] = parameters;
-  if (!nodeUrl || !chainId || !keyPath || !recipient || !amount || parameters.length !== 5) {
-    throw new Error("usage: node transfer.js NODE_URL CHAIN_ID KEY_FILE RECIPIENT AMOUNT");
+  const [nodeUrl, chainId, keyPath, recipient, amountText, nonceText] = parameters;
+  if (!nodeUrl || !chainId || !keyPath || !recipient || !amountText || parameters.length > 6) {
+    throw new Error("usage: node transfer.js NODE_URL CHAIN_ID KEY_FILE RECIPIENT AMOUNT [NONCE]");
   }
-  if (!/^\d+$/.test(amount) || BigInt(amount) > MAX_AMOUNT) {
-    throw new Error(`AMOUNT is ${amount}, expected an integer from 0 to ${MAX_AMOUNT}`);
-  }
+  const amount = parseInteger("AMOUNT", amountText);
   const key = /** @type {KeyFile} */ (JSON.parse(readFileSync(keyPath, "utf8")));
-  const account = /** @type {{nonce: string}} */ (await callMethod(nodeUrl, "GetAccount", { address: key.public_key }));
-  const result = await submitTransfer(nodeUrl, signTransfer(chainId, key, recipient, BigInt(amount), BigInt(account.nonce)));
-  console.log(JSON.stringify(result));
+  const nonce = parseInteger("NONCE", nonceText ?? (await readNonce(nodeUrl, key.public_key)));
+  const { id, transfer } = signTransfer(chainId, key, recipient, amount, nonce);
+  // This precedes the first send, so that a run that is killed can be repeated too.
+  console.error(`sending transfer ${id}; to retry it, pass NONCE ${nonce}`);
+  const result = await submitTransfer(nodeUrl, id, transfer);
+  console.log(JSON.stringify({ ...result, nonce: transfer.nonce }));
   return result.status === "final" && result.outcome === "applied";
 }
 

@@ -142,7 +142,7 @@ func TestProofIsVerifiedOffline(t *testing.T) {
 func TestPinnedGenesisOverridesTheNode(t *testing.T) {
 	f := newFixture(t)
 	otherURL := rpctest.NewChain(t, "other").StartServer(t, rpc.Config{}).URL
-	f.expectJSON(false, formatLine(`{"status":"refused","reason":"invalid_signature"}`), f.buildTransferArguments(otherURL)...)
+	f.expectJSON(false, formatLine(`{"status":"refused","reason":"invalid_proof"}`), f.buildTransferArguments(otherURL)...)
 	if _, err := f.runCommand("evidence", "--node", otherURL, "--chain-id", f.ledger.Network.ChainID.String()); err == nil || !strings.Contains(err.Error(), "chain id") {
 		t.Errorf("error for another chain id is %v", err)
 	}

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -24,7 +26,9 @@ const (
 	maxNonceFileBytes = 4 << 20
 	// maxUnresolvedCount limits the transfers with an unknown result that a nonce file holds per account.
 	maxUnresolvedCount = 1024
-	lockRetryDelay     = 10 * time.Millisecond
+	// maxReleasedCount limits nonceRecord.Released, so that the file stays below maxNonceFileBytes.
+	maxReleasedCount = 8192
+	lockRetryDelay   = 10 * time.Millisecond
 )
 
 // nonceFile records the nonces that transfer commands have used, so that no
@@ -34,7 +38,6 @@ type nonceFile struct {
 	Accounts []*nonceRecord `json:"accounts"`
 
 	path string
-	lock *flock.Flock
 }
 
 // nonceRecord is the state of one account on one chain.
@@ -45,6 +48,11 @@ type nonceRecord struct {
 	ProvedNonce uint64 `json:"proved_nonce"`
 	// Unresolved are the signed transfers that are neither final nor refused.
 	Unresolved []storedTransfer `json:"unresolved"`
+	// Released are the transfers that were refused or signed with --nonce. They reserve no nonce and
+	// are not resent, but a command with --nonce may retry one, so no new payment may have its id.
+	Released []storedTransfer `json:"released,omitempty"`
+	// SkippedNonces are the free nonces that a payment did not take, because it would have had the id of a released one.
+	SkippedNonces []uint64 `json:"skipped_nonces,omitempty"`
 }
 
 // storedTransfer is a client.Transfer with the field names of the API.
@@ -59,7 +67,10 @@ type storedTransfer struct {
 // getDefaultNonceFilePath returns the same path for every symbolic link to a key file.
 func getDefaultNonceFilePath(keyPath string) (string, error) {
 	resolved, err := filepath.EvalSymlinks(keyPath)
-	return resolved + nonceFileSuffix, err
+	if err != nil {
+		return "", err
+	}
+	return resolved + nonceFileSuffix, nil
 }
 
 // acquireLock waits for lock. An error of the file system ends with remedy.
@@ -69,7 +80,7 @@ func acquireLock(ctx context.Context, lock *flock.Flock, remedy string) error {
 	case err == nil:
 		return nil
 	case ctx.Err() != nil:
-		return fmt.Errorf("nothing was sent: another command holds %s: %w", lock.Path(), context.Cause(ctx))
+		return fmt.Errorf("another command holds %s: %w", lock.Path(), context.Cause(ctx))
 	}
 	return fmt.Errorf("lock %s: %w; %s", lock.Path(), err, remedy)
 }
@@ -81,45 +92,90 @@ func lockKeyFile(ctx context.Context, keyPath string) (release func(), err error
 	return func() { _ = lock.Unlock() }, acquireLock(ctx, lock, "pass --nonce")
 }
 
-// openNonceFile waits for the file's lock and reads the file, which need not exist.
-func openNonceFile(ctx context.Context, path string) (*nonceFile, error) {
-	// The lock has a file of its own, because each write replaces the nonce file.
-	file := &nonceFile{Version: nonceFileVersion, path: path, lock: flock.New(path + ".lock")}
-	if err := acquireLock(ctx, file.lock, "pass a writable --nonce-file, or --nonce"); err != nil {
-		return nil, err
+// errWriteUncertain marks a failed write after which the file may have its new contents.
+var errWriteUncertain = errors.New("the nonce file may hold this payment")
+
+// updateNonceFile applies update to the file at path, which need not exist, under the file's lock.
+func updateNonceFile(ctx context.Context, path string, update func(*nonceFile)) error {
+	// This read keeps a lock file from appearing beside a file of another kind.
+	if _, err := readNonceFile(path); err != nil {
+		return err
 	}
-	if err := file.readRecords(); err != nil {
-		file.releaseLock()
-		return nil, fmt.Errorf("nonce file %s: %w; remove it once the account has no pending transfer", path, err)
+	// The lock has a file of its own, because each write replaces the nonce file.
+	lock := flock.New(path + ".lock")
+	if err := acquireLock(ctx, lock, "pass a writable --nonce-file, or --nonce"); err != nil {
+		return err
+	}
+	defer func() { _ = lock.Unlock() }() // The end of the process releases the lock too.
+	file, err := readNonceFile(path)
+	if err != nil {
+		return err
+	}
+	update(file)
+	return file.writeRecords()
+}
+
+func readNonceFile(path string) (*nonceFile, error) {
+	file := &nonceFile{path: path}
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		file.Version = nonceFileVersion
+		return file, nil
+	} else if err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("nonce file %s is not a regular file", path)
+	}
+	contents, err := fileio.ReadText(path, maxNonceFileBytes)
+	if err != nil {
+		return nil, fmt.Errorf("read the nonce file: %w", err)
+	}
+	if err := file.decodeRecords(contents); err != nil {
+		return nil, fmt.Errorf("%s is not a valid nonce file: %w; if it is a file of another kind, pass another --nonce-file, "+
+			"and if it is a damaged nonce file, remove it once the account has no pending transfer", path, err)
 	}
 	return file, nil
 }
 
-func (f *nonceFile) readRecords() error {
-	contents, err := fileio.ReadText(f.path, maxNonceFileBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(contents, f); err != nil {
+func (f *nonceFile) decodeRecords(contents []byte) error {
+	if err := fileio.DecodeJSON(contents, f); err != nil {
 		return err
 	}
 	if f.Version != nonceFileVersion {
 		return fmt.Errorf("version is %d, expected %d", f.Version, nonceFileVersion)
 	}
-	if slices.Contains(f.Accounts, nil) {
-		return errors.New("accounts has a null element")
+	if f.Accounts == nil || slices.Contains(f.Accounts, nil) {
+		return errors.New("accounts is missing or has a null element")
 	}
 	return nil
 }
 
-func (f *nonceFile) writeRecords() error {
-	return fileio.WriteAtomically(f.path, func(writer io.Writer) error { return json.NewEncoder(writer).Encode(f) })
-}
+// writeAtomically is a variable so that tests can inject disk faults.
+var writeAtomically = fileio.WriteAtomically
 
-// releaseLock ignores a failure, because the end of the process releases the lock too.
-func (f *nonceFile) releaseLock() { _ = f.lock.Unlock() }
+// writeRecords leaves the file unchanged if it fails, unless the error wraps errWriteUncertain.
+func (f *nonceFile) writeRecords() error {
+	contents, err := json.Marshal(f)
+	if err != nil {
+		return err
+	}
+	if contents = append(contents, '\n'); len(contents) > maxNonceFileBytes {
+		return fmt.Errorf("nonce file %s would exceed %d bytes; use one file per key", f.path, maxNonceFileBytes)
+	}
+	// A directory that can never be synced must fail before the rename.
+	if err := fileio.SyncDirectory(filepath.Dir(f.path)); err != nil {
+		return err
+	}
+	err = writeAtomically(f.path, func(writer io.Writer) error {
+		_, err := writer.Write(contents)
+		return err
+	})
+	if err == nil {
+		return nil
+	}
+	stored, readErr := fileio.ReadText(f.path, maxNonceFileBytes)
+	if errors.Is(readErr, fs.ErrNotExist) || (readErr == nil && !bytes.Equal(stored, contents)) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errWriteUncertain, err)
+}
 
 func (f *nonceFile) findOrAddRecord(chainID client.Hash, address client.Address) *nonceRecord {
 	for _, record := range f.Accounts {
@@ -132,30 +188,61 @@ func (f *nonceFile) findOrAddRecord(chainID client.Hash, address client.Address)
 	return record
 }
 
-// chooseNonce returns the lowest unused nonce from reportedNonce on, and the
-// unresolved transfers that must become final before it. It deletes the consumed ones.
-func (r *nonceRecord) chooseNonce(reportedNonce uint64) (nonce uint64, preceding []client.Transfer) {
-	r.Unresolved = slices.DeleteFunc(r.Unresolved, func(stored storedTransfer) bool {
-		return stored.Nonce < r.ProvedNonce
+// findTransfer returns the index of the transfer of one sender with the id of signed, or -1.
+func findTransfer(transfers []storedTransfer, signed client.Transfer) int {
+	return slices.IndexFunc(transfers, func(stored storedTransfer) bool {
+		return stored.Nonce == signed.Nonce && stored.Recipient == signed.Recipient && stored.Amount == signed.Amount
 	})
-	for nonce = max(reportedNonce, r.ProvedNonce); ; nonce++ {
-		index := slices.IndexFunc(r.Unresolved, func(stored storedTransfer) bool { return stored.Nonce == nonce })
-		if index < 0 {
-			return nonce, preceding
+}
+
+func (r *nonceRecord) isReserved(nonce uint64) bool {
+	return slices.ContainsFunc(r.Unresolved, func(stored storedTransfer) bool { return stored.Nonce == nonce })
+}
+
+// chooseNonce gives unsigned the lowest free nonce from firstNonce on at which its id is new.
+func (r *nonceRecord) chooseNonce(unsigned *client.Transfer, firstNonce uint64) {
+	for unsigned.Nonce = firstNonce; ; unsigned.Nonce++ {
+		switch {
+		case r.isReserved(unsigned.Nonce):
+		case findTransfer(r.Released, *unsigned) < 0:
+			return
+		case !slices.Contains(r.SkippedNonces, unsigned.Nonce):
+			r.SkippedNonces = append(r.SkippedNonces, unsigned.Nonce)
 		}
-		preceding = append(preceding, client.Transfer(r.Unresolved[index]))
 	}
 }
 
-// recordResult deletes a transfer whose result is known. The nonce of a refused one goes to the next command.
-func (r *nonceRecord) recordResult(result client.Result) {
-	if result.Status == client.StatusUnknown {
-		return
+// recordRetry returns the recorded transfer with the id of signed, which it adds if there is none.
+func (r *nonceRecord) recordRetry(signed client.Transfer) (recorded client.Transfer, isUnresolved bool) {
+	if index := findTransfer(r.Unresolved, signed); index >= 0 {
+		return client.Transfer(r.Unresolved[index]), true
 	}
-	if result.Status == client.StatusFinal || result.Reason == client.ReasonStaleNonce {
-		r.ProvedNonce = max(r.ProvedNonce, result.Transfer.Nonce+1)
+	if index := findTransfer(r.Released, signed); index >= 0 {
+		return client.Transfer(r.Released[index]), false
 	}
-	r.Unresolved = slices.DeleteFunc(r.Unresolved, func(stored storedTransfer) bool {
-		return stored.Nonce == result.Transfer.Nonce
-	})
+	if signed.Nonce >= r.ProvedNonce {
+		r.addReleased(signed)
+	}
+	return signed, false
+}
+
+// addReleased deletes the oldest transfers beyond maxReleasedCount.
+func (r *nonceRecord) addReleased(signed client.Transfer) {
+	r.Released = append(r.Released[max(0, len(r.Released)+1-maxReleasedCount):], storedTransfer(signed))
+}
+
+// releaseNonce gives the nonce of a refused transfer to the next command.
+func (r *nonceRecord) releaseNonce(refused client.Transfer) {
+	if index := findTransfer(r.Unresolved, refused); index >= 0 {
+		r.Unresolved = slices.Delete(r.Unresolved, index, index+1)
+		r.addReleased(refused)
+	}
+}
+
+// recordConsumedNonce deletes the transfers up to nonce.
+func (r *nonceRecord) recordConsumedNonce(nonce uint64) {
+	r.ProvedNonce = max(r.ProvedNonce, nonce+1)
+	isConsumed := func(stored storedTransfer) bool { return stored.Nonce < r.ProvedNonce }
+	r.Unresolved, r.Released = slices.DeleteFunc(r.Unresolved, isConsumed), slices.DeleteFunc(r.Released, isConsumed)
+	r.SkippedNonces = slices.DeleteFunc(r.SkippedNonces, func(skipped uint64) bool { return skipped < r.ProvedNonce })
 }

@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/bulrush-network/bulrush/client"
@@ -18,6 +22,8 @@ type payment struct {
 	chainID  client.Hash
 	key      *client.Key
 	transfer client.Transfer
+	// nonceFilePath is the value of --nonce-file.
+	nonceFilePath string
 }
 
 func getRemainingTime(ctx context.Context) time.Duration {
@@ -40,13 +46,13 @@ func (p *payment) readNonce(ctx context.Context) (uint64, error) {
 	}
 }
 
-func (p *payment) submitTransfer(ctx context.Context) client.Result {
+func (p *payment) submitTransfer(ctx context.Context, isRetry bool) client.Result {
 	for {
 		options := client.SubmitOptions{Threshold: p.getThreshold(), Timeout: getRemainingTime(ctx),
 			MaxRefusals: len(p.nodes)}
 		result := p.client.Submit(p.command.Context(), p.transfer, options)
 		if result.Status != client.StatusRefused || !isWorthRetrying(ctx, result.Reason) {
-			return result
+			return p.client.VerifyOrigin(ctx, result, p.key, isRetry)
 		}
 		time.Sleep(retryDelay)
 	}
@@ -67,62 +73,138 @@ func (p *payment) reportResult(result client.Result) error {
 	return p.printResult(result, output)
 }
 
-func (p *payment) payWithGivenNonce(ctx context.Context) error {
-	p.transfer.Sign(p.chainID, p.key)
-	return p.reportResult(p.submitTransfer(ctx))
-}
-
-// payWithNextNonce holds the lock of the nonce file until the result is known.
-// The transfer is in the file before it is sent, so a killed command keeps its nonce.
-func (p *payment) payWithNextNonce(ctx context.Context, path string) (err error) {
-	if path == "" {
-		path, err = getDefaultNonceFilePath(p.trust.keyPath)
-		if err != nil {
+// updateRecord applies update to the sender's record in the nonce file.
+func (p *payment) updateRecord(ctx context.Context, update func(*nonceRecord)) (err error) {
+	if p.nonceFilePath == "" {
+		if p.nonceFilePath, err = getDefaultNonceFilePath(p.trust.keyPath); err != nil {
 			return err
 		}
 	}
+	return updateNonceFile(ctx, p.nonceFilePath, func(file *nonceFile) { update(file.findOrAddRecord(p.chainID, p.transfer.Sender)) })
+}
+
+func isNonceConsumed(result client.Result) bool {
+	return result.Status == client.StatusFinal || result.Reason == client.ReasonStaleNonce
+}
+
+// recordResult has a timeout of its own, because the submission may have used up that of the command.
+func (p *payment) recordResult(result client.Result) error {
+	ctx, cancel := p.createTimeoutContext()
+	defer cancel()
+	return p.updateRecord(ctx, func(record *nonceRecord) {
+		if isNonceConsumed(result) {
+			record.recordConsumedNonce(result.Transfer.Nonce)
+		} else {
+			record.releaseNonce(result.Transfer)
+		}
+	})
+}
+
+// payWithGivenNonce records the transfer, so that no later payment takes its id. It needs no
+// record if the default nonce file cannot exist, because no command without --nonce can use that file.
+func (p *payment) payWithGivenNonce(ctx context.Context) error {
+	p.transfer.Sign(p.chainID, p.key)
+	isDefaultPath, isUnresolved := p.nonceFilePath == "", false
+	var preceding []client.Transfer
+	err := p.updateRecord(ctx, func(record *nonceRecord) {
+		p.transfer, isUnresolved = record.recordRetry(p.transfer)
+		preceding = p.listPreceding(record, record.ProvedNonce)
+	})
+	isUnwritable := errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EROFS)
+	if err != nil && !isUnresolved && (!isDefaultPath || !isUnwritable) {
+		return fmt.Errorf("this command sent nothing: %w", err)
+	}
+	p.submitPreceding(ctx, preceding)
+	result := p.submitTransfer(ctx, true)
+	if isNonceConsumed(result) && err == nil {
+		_ = p.recordResult(result) // The transfer stays in the file, which is safe.
+	} else if !isNonceConsumed(result) && isUnresolved {
+		result.Status = client.StatusUnknown // The next command resends it.
+	}
+	return p.reportResult(result)
+}
+
+// payWithNextNonce holds the lock of the key file until the result is known.
+// The transfer is in the nonce file before it is sent, so a killed command keeps its nonce.
+func (p *payment) payWithNextNonce(ctx context.Context) error {
 	releaseKeyFile, err := lockKeyFile(ctx, p.trust.keyPath)
 	if err != nil {
-		return err
+		return fmt.Errorf("this payment was not sent: %w", err)
 	}
 	defer releaseKeyFile()
-	file, err := openNonceFile(ctx, path)
-	if err != nil {
-		return err
-	}
-	defer file.releaseLock()
 	reportedNonce, err := p.readNonce(ctx)
 	if err != nil {
-		result := client.Result{Status: client.StatusRefused, Reason: client.GetFailureReason(err), Err: err}
+		result := client.Result{Status: client.StatusRefused, Reason: client.GetFailureReason(err),
+			Err: fmt.Errorf("this payment was not signed, so repeat the command without --nonce: %w", err)}
 		return p.printResult(result, buildResultOutput(result))
 	}
-	record := file.findOrAddRecord(p.chainID, p.transfer.Sender)
-	nonce, preceding := record.chooseNonce(reportedNonce)
+	var preceding []client.Transfer
+	var provedNonce uint64
+	err = p.updateRecord(ctx, func(record *nonceRecord) {
+		provedNonce, preceding = record.ProvedNonce, p.signNextTransfer(record, reportedNonce)
+	})
+	isSigned := len(preceding) < maxUnresolvedCount
+	if errors.Is(err, errWriteUncertain) && isSigned {
+		return p.reportResult(client.Result{ID: p.transfer.ComputeID(p.chainID), Status: client.StatusUnknown, Reason: client.ReasonCanceled, Err: err})
+	} else if err != nil {
+		return fmt.Errorf("this payment was not sent: %w", err)
+	}
+	p.submitPreceding(ctx, preceding)
+	if !isSigned {
+		p.client.Submit(ctx, preceding[len(preceding)-1], client.SubmitOptions{})
+		return fmt.Errorf("this payment was not sent: %s had %d transfers without a result, which were resent", p.nonceFilePath,
+			len(preceding))
+	}
+
+	result := p.submitTransfer(ctx, false)
+	if result.Status != client.StatusFinal && reportedNonce < provedNonce {
+		result.Err = errors.Join(result.Err, fmt.Errorf(
+			"the nodes report the next nonce %d, but %s records %d; remove that file if the network restarted from its genesis",
+			reportedNonce, p.nonceFilePath, provedNonce))
+	}
+	if result.Status != client.StatusUnknown {
+		// If the write fails, the transfer stays in the file and the next command resends it.
+		if err := p.recordResult(result); err != nil && !isNonceConsumed(result) {
+			result.Status, result.Err = client.StatusUnknown, errors.Join(result.Err, err)
+		}
+	}
+	return p.reportResult(result)
+}
+
+// signNextTransfer returns the transfers that must precede the payment, in ascending order of nonce.
+// Unless there are maxUnresolvedCount of them, it signs the payment and adds it to record.
+func (p *payment) signNextTransfer(record *nonceRecord, reportedNonce uint64) []client.Transfer {
+	firstNonce := max(reportedNonce, record.ProvedNonce)
+	record.chooseNonce(&p.transfer, firstNonce)
+	preceding := p.listPreceding(record, firstNonce)
+	if len(preceding) < maxUnresolvedCount {
+		p.transfer.SignRandomized(p.chainID, p.key)
+		record.Unresolved = append(record.Unresolved, storedTransfer(p.transfer))
+	}
+	return preceding
+}
+
+// listPreceding returns the transfers from firstNonce on that the payment waits for, in ascending order of nonce:
+// the unresolved ones, and a transfer of 0 to the sender for each nonce that chooseNonce skipped.
+func (p *payment) listPreceding(record *nonceRecord, firstNonce uint64) (preceding []client.Transfer) {
+	for _, stored := range record.Unresolved {
+		preceding = append(preceding, client.Transfer(stored))
+	}
+	for _, nonce := range record.SkippedNonces {
+		if !record.isReserved(nonce) {
+			filler := client.Transfer{Sender: p.transfer.Sender, Recipient: p.transfer.Sender, Nonce: nonce}
+			filler.Sign(p.chainID, p.key)
+			preceding = append(preceding, filler)
+		}
+	}
+	slices.SortFunc(preceding, func(a, b client.Transfer) int { return cmp.Compare(a.Nonce, b.Nonce) })
+	return slices.DeleteFunc(preceding, func(earlier client.Transfer) bool {
+		return earlier.Nonce < firstNonce || earlier.Nonce >= p.transfer.Nonce
+	})
+}
+
+func (p *payment) submitPreceding(ctx context.Context, preceding []client.Transfer) {
 	for _, earlier := range preceding {
 		p.client.SubmitAsync(earlier, client.SubmitOptions{Timeout: getRemainingTime(ctx)}, func(client.Result) {})
 	}
-	if len(preceding) >= maxUnresolvedCount {
-		p.client.Submit(ctx, preceding[len(preceding)-1], client.SubmitOptions{})
-		return fmt.Errorf("this payment was not sent: %s had %d transfers without a result, which were resent", path,
-			len(preceding))
-	}
-	p.transfer.Nonce = nonce
-	p.transfer.Sign(p.chainID, p.key)
-	record.Unresolved = append(record.Unresolved, storedTransfer(p.transfer))
-	if err := file.writeRecords(); err != nil {
-		return fmt.Errorf("this payment was not sent: %w", err)
-	}
-
-	result := p.submitTransfer(ctx)
-	if result.Status != client.StatusFinal && reportedNonce < record.ProvedNonce {
-		result.Err = errors.Join(result.Err, fmt.Errorf(
-			"the nodes report the next nonce %d, but %s records %d; remove that file if the network restarted from its genesis",
-			reportedNonce, path, record.ProvedNonce))
-	}
-	record.recordResult(result)
-	// If the write fails, the transfer stays in the file and the next command resends it.
-	if err := file.writeRecords(); err != nil && result.Status == client.StatusRefused {
-		result.Status, result.Err = client.StatusUnknown, errors.Join(result.Err, err)
-	}
-	return p.reportResult(result)
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +22,22 @@ func (i *invocation) printProof(verified *client.Proof, threshold client.Percent
 	return errors.Join(err, checkApplied(verified.Outcome))
 }
 
+// validateProofDestination returns an error if path exists and is neither an empty file nor a proof file.
+func validateProofDestination(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("--out: %w", err)
+	}
+	if info.Mode().IsRegular() {
+		if contents, err := fileio.ReadText(path, proof.MaxFileSize); err == nil && (len(contents) == 0 || proof.IsFile(contents)) {
+			return nil
+		}
+	}
+	return fmt.Errorf("--out: %s exists and is not a proof file, so it is not replaced", path)
+}
+
 func newProofCommand() *cobra.Command {
 	command, current := newNodeCommand("proof ID --node URL [--out FILE]", "Fetch a proof of a final transfer that `bulrush verify` checks offline", client.DefaultTimeout, "ID")
 	command.Long = command.Short + exitStatusHelp
@@ -30,6 +48,9 @@ func newProofCommand() *cobra.Command {
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		var id client.Hash
 		if err := parseHex(&id, arguments[0], "ID"); err != nil {
+			return err
+		}
+		if err := validateProofDestination(*outputPath); err != nil {
 			return err
 		}
 		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {

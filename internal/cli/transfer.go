@@ -63,7 +63,7 @@ func newTransferCommand() *cobra.Command {
 	flags.Var(decimalFlag{&signed.Amount}, "amount", "the amount (required)")
 	flags.Var(decimalFlag{&signed.Nonce}, "nonce", "the nonce; repeating a command with the same nonce never pays twice (default: the account's next)")
 	nonceFilePath := flags.String("nonce-file", "",
-		"the record of the nonces that commands without --nonce have used (default: the key file's path with "+nonceFileSuffix+")")
+		"the record of the nonces that transfer commands have used (default: the key file's path with "+nonceFileSuffix+")")
 	command.RunE = func(*cobra.Command, []string) error {
 		if current.trust.keyPath == "" || !flags.Changed("amount") {
 			return errors.New("--key and --amount are required")
@@ -80,11 +80,11 @@ func newTransferCommand() *cobra.Command {
 		}
 		signed.Sender = key.GetPublicKey()
 		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
-			started := &payment{invocation: current, client: connected, chainID: network.ChainID, key: key, transfer: signed}
+			started := &payment{invocation: current, client: connected, chainID: network.ChainID, key: key, transfer: signed, nonceFilePath: *nonceFilePath}
 			if flags.Changed("nonce") {
 				return started.payWithGivenNonce(ctx)
 			}
-			return started.payWithNextNonce(ctx, *nonceFilePath)
+			return started.payWithNextNonce(ctx)
 		})
 	}
 	return command

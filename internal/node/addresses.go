@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -83,7 +82,7 @@ func (b *addressBook) readAdvertised() error {
 		return err
 	}
 	var file addressFile
-	if err := json.Unmarshal(encoded, &file); err != nil {
+	if err := fileio.DecodeJSON(encoded, &file); err != nil {
 		return err
 	}
 	if file.FormatVersion != addressFileVersion {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// cacheCapacity limits a blockCache, in transfers. One costs 65 bytes, and 64 more with the Merkle tree.
+	// cacheCapacity limits a blockCache, in transfers. One costs 73 bytes, and 64 more with the Merkle tree.
 	cacheCapacity = 32768
 	// blockOverhead is the size of an empty block in a blockCache, in transfers.
 	blockOverhead = 64
@@ -30,7 +30,8 @@ type orderedBlock struct {
 	ids      []chain.Hash
 	outcomes []transfer.Outcome
 	// nonceKeys has the result of computeNonceKey for each transfer.
-	nonceKeys []blockindex.Key
+	nonceKeys         []blockindex.Key
+	signaturePrefixes []uint64
 
 	treeOnce sync.Once
 	// tree comes from the ledger if this node had pending transfers, and is otherwise built on demand.
@@ -47,7 +48,7 @@ func newOrderedBlock(block *chain.Block, commit chain.Commit) *orderedBlock {
 	return &orderedBlock{
 		header: buildHeader(block, commit),
 		ids:    make([]chain.Hash, 0, commit.OutcomeCount), outcomes: make([]transfer.Outcome, 0, commit.OutcomeCount),
-		nonceKeys: make([]blockindex.Key, 0, commit.OutcomeCount),
+		nonceKeys: make([]blockindex.Key, 0, commit.OutcomeCount), signaturePrefixes: make([]uint64, 0, commit.OutcomeCount),
 	}
 }
 
@@ -56,12 +57,14 @@ func (b *orderedBlock) addEntry(id chain.Hash, signed *transfer.Transfer, outcom
 	if outcome != ledger.Dropped {
 		b.ids, b.outcomes = append(b.ids, id), append(b.outcomes, transfer.Outcome(outcome))
 		b.nonceKeys = append(b.nonceKeys, computeNonceKey(signed))
+		b.signaturePrefixes = append(b.signaturePrefixes, signed.GetSignaturePrefix())
 	}
 }
 
 // buildResult returns the final result of the entry at index, without its threshold.
 func (b *orderedBlock) buildResult(index uint32, withInclusion bool) api.Result {
 	result := api.Result{ID: b.ids[index], Status: api.StatusFinal, Outcome: b.outcomes[index], Height: b.header.Commit.Height, Index: index}
+	result.SignaturePrefix = b.signaturePrefixes[index]
 	if withInclusion {
 		b.treeOnce.Do(func() {
 			b.commit = new(b.header.Commit)

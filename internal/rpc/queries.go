@@ -70,6 +70,11 @@ func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulru
 	if err := checkArguments(convert.ParseField(&address, request.Msg.GetAddress(), "address")); err != nil {
 		return nil, err
 	}
+	if request.Msg.GetWaitForNewBlocks() {
+		if err := s.backend.WaitForNewBlocks(ctx); err != nil {
+			return nil, convert.EncodeError(err)
+		}
+	}
 	account, err := s.backend.GetAccount(ctx, address)
 	if err != nil {
 		return nil, convert.EncodeError(err)

@@ -22,7 +22,7 @@ func checkFormatVersion(version int) error {
 	return nil
 }
 
-// decodeVersionedJSON rejects unknown fields and trailing data. It checks
+// decodeVersionedJSON applies fileio.DecodeJSON. It checks
 // format_version first, so a newer file is reported as such.
 func decodeVersionedJSON(encoded []byte, destination any) error {
 	if len(encoded) > maxJSONSize {
@@ -41,9 +41,7 @@ func decodeVersionedJSON(encoded []byte, destination any) error {
 	if err := checkFormatVersion(header.FormatVersion); err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	decoder.DisallowUnknownFields()
-	return describeJSONError(encoded, decoder.Decode(destination))
+	return describeJSONError(encoded, fileio.DecodeJSON(encoded, destination))
 }
 
 func describeJSONError(encoded []byte, err error) error {

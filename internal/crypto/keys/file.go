@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"encoding/json"
@@ -65,7 +66,9 @@ func decodeKeyFile(content []byte) (*PrivateKey, error) {
 		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxFileBytes)
 	}
 	var fields keyFile
-	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte(byteOrderMark)), &fields); err != nil {
+	content = bytes.TrimPrefix(content, []byte(byteOrderMark))
+	// A field name may have any letter case, but must not occur twice.
+	if err := cmp.Or(json.Unmarshal(content, &fields), fileio.ValidateJSON(bytes.ToLower(content))); err != nil {
 		return nil, fmt.Errorf("expected JSON with version, public_key and seed: %w", err)
 	}
 	if fields.Version != fileVersion {
@@ -85,7 +88,7 @@ func decodeKeyFile(content []byte) (*PrivateKey, error) {
 // Save durably creates a key file with mode 0600. If path exists, it returns an
 // error that wraps fs.ErrExist.
 func (k *PrivateKey) Save(path string) error {
-	content, err := json.MarshalIndent(keyFile{fileVersion, k.GetPublicKey(), hex.EncodeToString(k.key.Seed())}, "", "  ")
+	content, err := json.MarshalIndent(keyFile{fileVersion, k.GetPublicKey(), hex.EncodeToString(k.getBytes().Seed())}, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode key file: %w", err)
 	}

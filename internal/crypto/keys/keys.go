@@ -13,7 +13,8 @@ import (
 // PrivateKey is an Ed25519 private key. It implements chain.Signer and is safe
 // for concurrent use.
 type PrivateKey struct {
-	key ed25519.PrivateKey
+	// getBytes is a function because package fmt prints the contents of any other unexported field.
+	getBytes func() ed25519.PrivateKey
 }
 
 // Generate returns a new random key.
@@ -25,21 +26,29 @@ func Generate() *PrivateKey {
 
 // FromSeed derives a key from an RFC 8032 seed.
 func FromSeed(seed [ed25519.SeedSize]byte) *PrivateKey {
-	return &PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
+	key := ed25519.NewKeyFromSeed(seed[:])
+	return &PrivateKey{getBytes: func() ed25519.PrivateKey { return key }}
 }
 
 // Sign returns the deterministic signature of message.
 func (k *PrivateKey) Sign(message []byte) chain.Signature {
-	return chain.Signature(voi.Sign(voi.PrivateKey(k.key), message))
+	return chain.Signature(voi.Sign(voi.PrivateKey(k.getBytes()), message))
+}
+
+// SignRandomized returns a valid signature of message that differs from every other one.
+func (k *PrivateKey) SignRandomized(message []byte) chain.Signature {
+	// The call fails only for invalid options or a failed read, and crypto/rand never returns an error.
+	signature, _ := voi.PrivateKey(k.getBytes()).Sign(rand.Reader, message, &voi.Options{AddedRandomness: true})
+	return chain.Signature(signature)
 }
 
 // GetPublicKey returns the public key.
 func (k *PrivateKey) GetPublicKey() chain.PublicKey {
-	return chain.PublicKey(k.key[ed25519.SeedSize:])
+	return chain.PublicKey(k.getBytes()[ed25519.SeedSize:])
 }
 
 // ToEd25519 returns the key in the standard library's form. The caller must not modify it.
-func (k *PrivateKey) ToEd25519() ed25519.PrivateKey { return k.key }
+func (k *PrivateKey) ToEd25519() ed25519.PrivateKey { return k.getBytes() }
 
 // String names the public key only, so that formatting a key never prints the seed.
 func (k *PrivateKey) String() string { return "private key of " + k.GetPublicKey().String() }

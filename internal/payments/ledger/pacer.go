@@ -65,7 +65,7 @@ func (p *pacer) waitForBudget(cost int) error {
 	for p.context.Err() == nil && !p.hasBudget() {
 		waitForSignal(p, p.progressChanged)
 		if p.hasBudget() {
-			waitForSignal(p, time.After(rand.N(p.maxJitter+1)))
+			waitForSignal(p, time.After(1+rand.N(p.maxJitter+1)))
 		}
 	}
 	return p.context.Err()

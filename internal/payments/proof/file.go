@@ -3,13 +3,12 @@ package proof
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
 const (
@@ -67,20 +66,28 @@ func (p *Proof) EncodeFile(chainID chain.Hash) ([]byte, error) {
 	return append(contents, '\n'), err
 }
 
+func parseFile(contents []byte) (file proofFile, err error) {
+	if len(contents) > MaxFileSize {
+		return file, fmt.Errorf("proof file exceeds the limit of %d bytes", MaxFileSize)
+	}
+	if err := fileio.DecodeJSON(bytes.TrimPrefix(contents, []byte("\ufeff")), &file); err != nil {
+		return file, fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
+	}
+	return file, nil
+}
+
+// IsFile reports whether contents have the layout of a proof file of any chain.
+func IsFile(contents []byte) bool {
+	file, err := parseFile(contents)
+	return err == nil && len(file.Certificate)+len(file.SummitProof) > 0
+}
+
 // DecodeFile parses a proof file of network. The caller must Verify the proof.
 func DecodeFile(contents []byte, network *chain.Network) (*Proof, error) {
-	if len(contents) > MaxFileSize {
-		return nil, fmt.Errorf("proof file exceeds the limit of %d bytes", MaxFileSize)
-	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(contents, []byte("\ufeff"))))
-	decoder.DisallowUnknownFields()
-	var file proofFile
-	if err := decoder.Decode(&file); err != nil {
-		return nil, fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
-	}
-	switch _, err := decoder.Token(); {
-	case !errors.Is(err, io.EOF):
-		return nil, errors.New("proof file has data after the JSON object")
+	file, err := parseFile(contents)
+	switch {
+	case err != nil:
+		return nil, err
 	case file.Version != file.getExpectedVersion():
 		return nil, fmt.Errorf("proof file has version %d, expected %d", file.Version, file.getExpectedVersion())
 	case file.ChainID != network.ChainID:

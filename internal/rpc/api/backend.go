@@ -36,6 +36,9 @@ type DataBackend interface {
 	// GetAccount returns the account at the latest reportable height. An address
 	// that has no account yields a zero balance and nonce, not an error.
 	GetAccount(ctx context.Context, address chain.PublicKey) (Account, error)
+	// WaitForNewBlocks returns once the node has shown that it follows the chain, by finalizing
+	// further blocks. A node that cannot finalize returns an *UnavailableError.
+	WaitForNewBlocks(ctx context.Context) error
 	// ListAccountTransfers returns one page of the finalized transfers that an
 	// account sent or received, oldest first. A node without that index returns an
 	// error that wraps ErrUnsupported.

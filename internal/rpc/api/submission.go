@@ -114,6 +114,8 @@ type Result struct {
 	Index uint32
 	// Threshold is the threshold that the block had reached, at least the requested one.
 	Threshold chain.Percent
+	// SignaturePrefix is the result of GetSignaturePrefix for the transfer in the block.
+	SignaturePrefix uint64
 	// Inclusion is set on request.
 	Inclusion Inclusion
 }

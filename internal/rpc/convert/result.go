@@ -68,7 +68,7 @@ func EncodeTaggedResult(tag uint64, result *api.Result) *bulrushv1.TaggedResult 
 	return &bulrushv1.TaggedResult{
 		Tag: tag, Status: string(result.Status), Reason: string(result.Reason), RetryAfterMs: ToMilliseconds(result.RetryAfter),
 		Outcome: uint32(result.Outcome), Height: uint64(result.Height), Index: result.Index, ThresholdPercent: uint32(result.Threshold), Path: path,
-		Conflict: encodeConflict(result.Conflict),
+		Conflict: encodeConflict(result.Conflict), SignaturePrefix: result.SignaturePrefix,
 	}
 }
 
@@ -76,6 +76,7 @@ func EncodeTaggedResult(tag uint64, result *api.Result) *bulrushv1.TaggedResult 
 func DecodeTaggedResult(message *bulrushv1.TaggedResult) (api.Result, error) {
 	result, conflictErr := decodeCommonFields(message)
 	result.Outcome = transfer.Outcome(min(message.GetOutcome(), math.MaxUint8))
+	result.SignaturePrefix = message.GetSignaturePrefix()
 	packed := message.GetPath()
 	if len(packed)%hashSize != 0 || len(packed) > transfer.MaxPathLength*hashSize {
 		return result, fmt.Errorf("path has %d bytes, expected at most %d hashes of %d bytes", len(packed), transfer.MaxPathLength, hashSize)

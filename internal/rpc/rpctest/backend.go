@@ -121,6 +121,7 @@ func (c *Chain) LookupTransfer(_ context.Context, id chain.Hash, threshold chain
 	}
 	block := c.blocks[position.Height-1]
 	result := api.Result{ID: id, Status: api.StatusFinal, Outcome: block.Entries[position.Index].Outcome, Height: position.Height, Index: position.Index, Threshold: Threshold}
+	result.SignaturePrefix = block.Entries[position.Index].Transfer.GetSignaturePrefix()
 	if withInclusion {
 		result.Inclusion = api.Inclusion{Commit: &block.Commit, Path: block.tree.GetPath(int(position.Index))}
 	}
@@ -135,6 +136,9 @@ func (c *Chain) GetAccount(_ context.Context, address chain.PublicKey) (api.Acco
 	account.Height = chain.Height(len(c.blocks))
 	return account, nil
 }
+
+// WaitForNewBlocks implements api.Backend. The chain is always current.
+func (c *Chain) WaitForNewBlocks(context.Context) error { return nil }
 
 // ListAccountTransfers implements api.Backend.
 func (c *Chain) ListAccountTransfers(_ context.Context, request api.HistoryRequest) (page api.HistoryPage, _ error) {

@@ -446,10 +446,12 @@ type TaggedResult struct {
 	Index            uint32 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
 	ThresholdPercent uint32 `protobuf:"varint,8,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
 	// Concatenated hashes of 32 bytes each.
-	Path          []byte           `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
-	Conflict      *PositionedEntry `protobuf:"bytes,10,opt,name=conflict,proto3" json:"conflict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Path     []byte           `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
+	Conflict *PositionedEntry `protobuf:"bytes,10,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// The first 8 bytes, big-endian, of the signature in the block. Two signatures can be valid for one id.
+	SignaturePrefix uint64 `protobuf:"fixed64,11,opt,name=signature_prefix,json=signaturePrefix,proto3" json:"signature_prefix,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TaggedResult) Reset() {
@@ -550,6 +552,13 @@ func (x *TaggedResult) GetConflict() *PositionedEntry {
 		return x.Conflict
 	}
 	return nil
+}
+
+func (x *TaggedResult) GetSignaturePrefix() uint64 {
+	if x != nil {
+		return x.SignaturePrefix
+	}
+	return 0
 }
 
 type SubmitStreamResponse struct {
@@ -1043,10 +1052,13 @@ func (x *GetProofResponse) GetCommitChain() *CommitChain {
 }
 
 type GetAccountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Delays the read until the node's final height has risen twice. Set it to choose the nonce of a new payment:
+	// a node that is a round behind or cut off would return the nonce of the previous one.
+	WaitForNewBlocks bool `protobuf:"varint,2,opt,name=wait_for_new_blocks,json=waitForNewBlocks,proto3" json:"wait_for_new_blocks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetAccountRequest) Reset() {
@@ -1084,6 +1096,13 @@ func (x *GetAccountRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *GetAccountRequest) GetWaitForNewBlocks() bool {
+	if x != nil {
+		return x.WaitForNewBlocks
+	}
+	return false
 }
 
 type GetAccountResponse struct {
@@ -2984,7 +3003,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\twith_path\x18\x05 \x01(\bR\bwithPath\x12,\n" +
-	"\x12with_summit_proofs\x18\x06 \x01(\bR\x10withSummitProofs\"\xb8\x02\n" +
+	"\x12with_summit_proofs\x18\x06 \x01(\bR\x10withSummitProofs\"\xe3\x02\n" +
 	"\fTaggedResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x16\n" +
@@ -2996,7 +3015,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x11threshold_percent\x18\b \x01(\rR\x10thresholdPercent\x12\x12\n" +
 	"\x04path\x18\t \x01(\fR\x04path\x127\n" +
 	"\bconflict\x18\n" +
-	" \x01(\v2\x1b.bulrush.v1.PositionedEntryR\bconflict\"\x83\x02\n" +
+	" \x01(\v2\x1b.bulrush.v1.PositionedEntryR\bconflict\x12)\n" +
+	"\x10signature_prefix\x18\v \x01(\x06R\x0fsignaturePrefix\"\x83\x02\n" +
 	"\x14SubmitStreamResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.bulrush.v1.TaggedResultR\aresults\x12,\n" +
 	"\x0fvalidator_index\x18\x02 \x01(\rH\x00R\x0evalidatorIndex\x88\x01\x01\x12&\n" +
@@ -3031,9 +3051,10 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x13accept_summit_proof\x18\x04 \x01(\bR\x11acceptSummitProof\"\x81\x01\n" +
 	"\x10GetProofResponse\x121\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1b.bulrush.v1.PositionedEntryR\x05entry\x12:\n" +
-	"\fcommit_chain\x18\x02 \x01(\v2\x17.bulrush.v1.CommitChainR\vcommitChain\"-\n" +
+	"\fcommit_chain\x18\x02 \x01(\v2\x17.bulrush.v1.CommitChainR\vcommitChain\"\\\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"t\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
+	"\x13wait_for_new_blocks\x18\x02 \x01(\bR\x10waitForNewBlocks\"t\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x04R\abalance\x12\x14\n" +

@@ -1,0 +1,197 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// nonceAllocator holds the nonces of one Wallet. It is safe for concurrent use.
+type nonceAllocator struct {
+	mutex sync.Mutex
+	// isSynchronized is cleared when the nonce must be read from the network.
+	isSynchronized bool
+	// reportedNonce is the last nonce that was read. provedNonce follows the highest nonce that is proved to be consumed.
+	reportedNonce, provedNonce uint64
+	// A payment takes the first nonce that it can reserve, of freeNonces, which ascend, and then from nextNonce on.
+	freeNonces []uint64
+	nextNonce  uint64
+	// reserved holds the nonces of the signed transfers that are neither final nor refused.
+	reserved map[uint64]*reservation
+	// released holds, by nonce, the payments that lost their reservation. Their callers may still retry them.
+	released map[uint64][]paymentFields
+	// skipped holds the free nonces that a payment did not take, because it would have had the id of a released one.
+	skipped map[uint64]bool
+	// unresolved are the transfers whose last result was unknown and that are not being resent.
+	unresolved []Transfer
+}
+
+// paymentFields determine the id of a transfer with a given sender and nonce.
+type paymentFields struct {
+	recipient Address
+	amount    uint64
+}
+
+func getPaymentFields(signed *Transfer) paymentFields {
+	return paymentFields{signed.Recipient, signed.Amount}
+}
+
+// reservation is the claim of one transfer on a nonce.
+type reservation struct {
+	paymentFields
+	// isNew is set from assignNonce until the first submission.
+	isNew bool
+	// mayBeAccepted is set once a result of the transfer was unknown. No later refusal frees the nonce.
+	mayBeAccepted bool
+}
+
+func newNonceAllocator() *nonceAllocator {
+	return &nonceAllocator{reserved: map[uint64]*reservation{}, released: map[uint64][]paymentFields{}, skipped: map[uint64]bool{}}
+}
+
+func (a *nonceAllocator) needsRead() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return !a.isSynchronized
+}
+
+// setReportedNonce continues from reportedNonce, upward or downward. Transfers that were signed above it keep their nonces.
+func (a *nonceAllocator) setReportedNonce(reportedNonce uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isSynchronized, a.reportedNonce = true, reportedNonce
+	a.nextNonce, a.freeNonces = max(reportedNonce, a.provedNonce), nil
+	for nonce, holder := range a.reserved {
+		if nonce < a.nextNonce {
+			a.recordRelease(nonce, holder)
+			delete(a.reserved, nonce)
+		}
+	}
+	maps.DeleteFunc(a.released, func(nonce uint64, _ []paymentFields) bool { return nonce < a.provedNonce })
+	maps.DeleteFunc(a.skipped, func(nonce uint64, _ bool) bool { return nonce < a.nextNonce })
+	a.unresolved = slices.DeleteFunc(a.unresolved, func(earlier Transfer) bool { return earlier.Nonce < a.nextNonce })
+}
+
+// recordRelease requires the mutex.
+func (a *nonceAllocator) recordRelease(nonce uint64, holder *reservation) {
+	if !slices.Contains(a.released[nonce], holder.paymentFields) {
+		a.released[nonce] = append(a.released[nonce], holder.paymentFields)
+	}
+}
+
+// assignNonce reserves the lowest free nonce at which unsigned has an id that no earlier payment had.
+func (a *nonceAllocator) assignNonce(unsigned *Transfer) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	fields := getPaymentFields(unsigned)
+	a.nextNonce = max(a.nextNonce, a.provedNonce)
+	for {
+		if len(a.freeNonces) > 0 {
+			unsigned.Nonce, a.freeNonces = a.freeNonces[0], a.freeNonces[1:]
+		} else {
+			unsigned.Nonce = a.nextNonce
+			a.nextNonce++
+		}
+		switch nonce := unsigned.Nonce; {
+		case nonce < a.provedNonce || a.reserved[nonce] != nil:
+		case slices.Contains(a.released[nonce], fields):
+			a.skipped[nonce] = true
+		default:
+			a.reserved[nonce] = &reservation{paymentFields: fields, isNew: true}
+			return
+		}
+	}
+}
+
+// beginSubmission reserves the nonce of signed, which may have been refused or come
+// from an earlier process. It reports whether signed may have been submitted before.
+func (a *nonceAllocator) beginSubmission(signed *Transfer) (isRetry bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.unresolved = slices.DeleteFunc(a.unresolved, func(earlier Transfer) bool { return earlier == *signed })
+	if holder := a.findHolder(signed); holder != nil {
+		isRetry, holder.isNew = !holder.isNew, false
+		return isRetry
+	}
+	claim := &reservation{paymentFields: getPaymentFields(signed)}
+	if a.reserved[signed.Nonce] == nil {
+		a.reserved[signed.Nonce] = claim
+	} else {
+		a.recordRelease(signed.Nonce, claim)
+	}
+	return true
+}
+
+// findHolder returns the reservation of signed, or nil. It requires the mutex.
+func (a *nonceAllocator) findHolder(signed *Transfer) *reservation {
+	if holder := a.reserved[signed.Nonce]; holder != nil && holder.paymentFields == getPaymentFields(signed) {
+		return holder
+	}
+	return nil
+}
+
+// takePreceding removes and returns the unresolved transfers that signed waits for.
+// It also reserves each skipped nonce below that of signed for an unsigned filler.
+func (a *nonceAllocator) takePreceding(signed *Transfer) (preceding, fillers []Transfer) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.unresolved = slices.DeleteFunc(a.unresolved, func(earlier Transfer) bool {
+		if earlier.Nonce < signed.Nonce {
+			preceding = append(preceding, earlier)
+		}
+		return earlier.Nonce < signed.Nonce
+	})
+	for nonce := range a.skipped {
+		if nonce < a.provedNonce {
+			delete(a.skipped, nonce)
+		} else if nonce < signed.Nonce && a.reserved[nonce] == nil {
+			filler := Transfer{Sender: signed.Sender, Recipient: signed.Sender, Nonce: nonce}
+			a.reserved[nonce], fillers = &reservation{paymentFields: getPaymentFields(&filler)}, append(fillers, filler)
+		}
+	}
+	return preceding, fillers
+}
+
+// cancelReservation frees the nonce of a transfer that the signer failed to sign.
+func (a *nonceAllocator) cancelReservation(unsigned *Transfer) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.findHolder(unsigned) != nil {
+		a.freeNonce(unsigned.Nonce)
+	}
+}
+
+// freeNonce requires the mutex.
+func (a *nonceAllocator) freeNonce(nonce uint64) {
+	delete(a.reserved, nonce)
+	if index, found := slices.BinarySearch(a.freeNonces, nonce); !found && nonce >= a.reportedNonce && nonce < a.nextNonce {
+		a.freeNonces = slices.Insert(a.freeNonces, index, nonce)
+	}
+}
+
+// recordResult updates the nonces. It changes the refusal of a transfer whose earlier result was unknown to unknown.
+func (a *nonceAllocator) recordResult(result *Result) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	signed := &result.Transfer
+	isStale := result.Status == StatusRefused && result.Reason == ReasonStaleNonce
+	isTooLow := isStale || result.Reason == ReasonNoncePruned
+	mayBeTooHigh := result.Status != StatusFinal && a.provedNonce < a.reportedNonce
+	if isTooLow || mayBeTooHigh {
+		a.isSynchronized = false
+	}
+	switch holder := a.findHolder(signed); {
+	case result.Status == StatusFinal || isStale:
+		a.provedNonce = max(a.provedNonce, signed.Nonce+1)
+		delete(a.reserved, signed.Nonce)
+		delete(a.released, signed.Nonce)
+	case holder == nil:
+		// The nonce is consumed, or belongs to another payment.
+	case result.Status == StatusRefused && !holder.mayBeAccepted:
+		a.recordRelease(signed.Nonce, holder)
+		a.freeNonce(signed.Nonce)
+	default:
+		result.Status, holder.mayBeAccepted = StatusUnknown, true
+		a.unresolved = append(a.unresolved, *signed)
+	}
+}

@@ -1,0 +1,72 @@
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import process from "node:process";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { fileURLToPath, URL } from "node:url";
+
+const HASH = "01".repeat(32);
+const FINAL = { status: "final", outcome: "applied", retryable: false };
+
+/**
+ * Runs transfer.js against a mock node that reports the nonce 7.
+ * @param {(attemptCount: number) => object | undefined} getResult the result of a Submit call; undefined closes its connection
+ * @param {string[]} extraArguments
+ */
+async function runAgainstMock(getResult, ...extraArguments) {
+  /** @type {string[]} */
+  const submissions = [];
+  const server = createServer(async (request, response) => {
+    const body = await text(request);
+    if (request.url?.endsWith("/GetAccount")) {
+      response.end(JSON.stringify({ nonce: JSON.parse(body).wait_for_new_blocks ? "7" : "6" }));
+      return;
+    }
+    const result = getResult(submissions.push(body));
+    if (result) {
+      response.end(JSON.stringify({ results: [result] }));
+    } else {
+      response.destroy();
+    }
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const directory = mkdtempSync(join(tmpdir(), "transfer-"));
+  try {
+    const keyPath = join(directory, "payer.key");
+    writeFileSync(keyPath, JSON.stringify({ public_key: HASH, seed: HASH }));
+    const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+    const script = fileURLToPath(new URL("transfer.js", import.meta.url));
+    const child = spawn(process.execPath, [script, `http://127.0.0.1:${port}`, HASH, keyPath, HASH, "5000", ...extraArguments]);
+    const [output, [exitStatus]] = await Promise.all([text(child.stdout), once(child, "exit")]);
+    return { result: JSON.parse(output), exitStatus, submissions };
+  } finally {
+    server.close();
+    rmSync(directory, { recursive: true });
+  }
+}
+
+test("a closed connection is followed by the same transfer", async () => {
+  const { result, exitStatus, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 1 ? FINAL : undefined));
+  assert.deepEqual([exitStatus, result.nonce, submissions], [0, "7", [submissions[0], submissions[0]]]);
+});
+
+test("without any response the status is unknown, with the id and the nonce", async () => {
+  const { result, exitStatus } = await runAgainstMock(() => undefined);
+  assert.deepEqual([exitStatus, result.status, result.nonce, result.id.length], [1, "unknown", "7", 64]);
+});
+
+test("a refusal after a closed connection is unknown", async () => {
+  const refusal = { status: "refused", reason: "no_quorum", retryable: true, retry_after_ms: 0 };
+  const { result } = await runAgainstMock((attemptCount) => (attemptCount > 1 ? refusal : undefined));
+  assert.equal(result.status, "unknown");
+});
+
+test("NONCE replaces the nonce of the node", async () => {
+  const { result } = await runAgainstMock(() => FINAL, "3");
+  assert.equal(result.nonce, "3");
+});

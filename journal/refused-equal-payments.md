@@ -1,0 +1,14 @@
+# Two refused payments became one
+
+**Found by** an independent tester of the clients (a model). Two equal payments were refused in a stall and retried as documented. Both were `applied`, and one was made.
+
+**Cause.** The wallet and the nonce file gave the nonce of a refused transfer to the next payment, while the first caller still held that transfer.
+
+**Fix.** Both remember the recipient and amount of each transfer that lost its nonce. An equal payment skips that nonce. Since the first payment
+may never be retried, the later one fills the gap with a transfer of 0 to the sender. A retry of the first is then `applied` or `stale_nonce`, as with different amounts.
+
+**Rejected.** Resending the refused transfer pays twice for a caller that gave it up. Refusing to sign blocks a job that always pays one amount.
+
+**Tests.** `TestRefusedEqualPaymentsNeverShareAnID`, `TestRefusedEqualCommandsNeverShareAnID`.
+
+**Cost.** One transfer of 0 in the history per skipped nonce. The nonce file has two new optional fields.
