@@ -15,6 +15,11 @@ const (
 	maxSummits = 8
 	// tallyDepth is the number of heights below the latest certificate whose certificates can still grow.
 	tallyDepth = 2
+	// A certificate needs units that name the same block, but a late validator names other blocks than the
+	// punctual ones, and much later. So every validator names each block whose height is a multiple of
+	// alignedHeightInterval, and their certificates can grow for alignedTallyDepth heights.
+	alignedHeightInterval = 16
+	alignedTallyDepth     = 256
 )
 
 // tally holds the first unit of each validator that names one finalized block and commit hash.
@@ -54,6 +59,14 @@ type finalityState struct {
 	contentHeight chain.Height
 }
 
+// isTallyClosed reports whether block is too far below the latest certificate to gain signers.
+func (c *Core) isTallyClosed(block *dag.Block) bool {
+	if block.Height%alignedHeightInterval == 0 {
+		return block.Height+alignedTallyDepth < c.certifiedHeight
+	}
+	return block.Height+tallyDepth < c.certifiedHeight
+}
+
 // countFinalized adds unit to the tally of the block that it names as finalized.
 func (c *Core) countFinalized(unit *dag.Unit) {
 	c.hasNewUnits = true
@@ -62,7 +75,7 @@ func (c *Core) countFinalized(unit *dag.Unit) {
 		c.contentHeight = max(c.contentHeight, header.Height)
 	}
 	block, previous := unit.Finalized, unit.PreviousUnit
-	if unit.IsFork || block == c.graph.Genesis || block.Height+tallyDepth < c.certifiedHeight || (previous != nil && previous.Finalized == block) {
+	if unit.IsFork || block == c.graph.Genesis || c.isTallyClosed(block) || (previous != nil && previous.Finalized == block) {
 		return
 	}
 	index := len(c.tallies) - 1
@@ -80,7 +93,7 @@ func (c *Core) countFinalized(unit *dag.Unit) {
 		}
 		c.certifiedHeight, c.certifiedRound = block.Height, max(c.round, unit.Body.Round)
 		c.pacemaker.RecordCertificate(c.certifiedRound)
-		c.tallies = slices.DeleteFunc(c.tallies, func(old *tally) bool { return old.block.Height+tallyDepth < block.Height })
+		c.tallies = slices.DeleteFunc(c.tallies, func(old *tally) bool { return c.isTallyClosed(old.block) })
 		c.mustDetect = c.mustDetect || c.isStalled()
 		c.mustCertify = c.mustCertify || !block.IsLastOfEra()
 	}
@@ -207,10 +220,21 @@ func (c *Core) chooseFinalized(panorama *dag.Panorama, previous, vote *dag.Block
 	for _, summit := range slices.Backward(c.summits) {
 		block := summit.Block.FindCommonAncestor(c.lastFinal)
 		if c.hasCommit(block) && block.Supports(previous) && vote.Supports(block) && summit.IsCoveredBy(panorama) {
-			return block
+			return c.limitToAlignedHeight(previous, block)
 		}
 	}
 	return previous
+}
+
+// limitToAlignedHeight returns the highest aligned ancestor of block above previous, or else block.
+// It never delays the end of the era.
+func (c *Core) limitToAlignedHeight(previous, block *dag.Block) *dag.Block {
+	if height := block.Height - block.Height%alignedHeightInterval; height > previous.Height && !block.IsLastOfEra() {
+		if aligned := block.GetAncestor(height); c.hasCommit(aligned) {
+			return aligned
+		}
+	}
+	return block
 }
 
 // RaiseFinalHeights adds to heights the blocks that may be reported once Tasks.FinalBlocks are executed.

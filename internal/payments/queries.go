@@ -23,7 +23,10 @@ const (
 	maxCandidateHeights = 64
 )
 
-var errIndexIncomplete = &api.UnavailableError{Reason: api.ReasonCatchingUp}
+var (
+	errIndexIncomplete     = &api.UnavailableError{Reason: api.ReasonCatchingUp}
+	errThresholdNotReached = &api.UnavailableError{Reason: api.ReasonTimeout}
+)
 
 // waitWithTimeout runs wait for at most briefTimeout, and returns expired if that is too short.
 func waitWithTimeout(ctx context.Context, expired error, wait func(context.Context) error) error {
@@ -90,7 +93,7 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 	result, err := s.findTransfer(id, executedHeight, withInclusion)
 	if result.Status != api.StatusFinal {
 		notFound := fmt.Errorf("transfer %s: %w; the heights searched are %s", id, api.ErrNotFound, searched)
-		return api.Result{}, cmp.Or(unavailable, err, waitErr, notFound)
+		return api.Result{}, cmp.Or(unavailable, waitErr, err, notFound)
 	}
 	result.Threshold = s.report.Load().heights.GetThreshold(result.Height)
 	if result.Threshold < threshold {
@@ -109,12 +112,24 @@ func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.
 	if err != nil {
 		return api.Account{}, &api.UnavailableError{Reason: api.ReasonHalted}
 	}
-	if err := waitWithTimeout(ctx, &api.UnavailableError{Reason: api.ReasonNoQuorum}, func(ctx context.Context) error {
-		return s.WaitUntilFinal(ctx, state.Height, s.config.Threshold)
-	}); err != nil {
+	if err := s.waitForOwnThreshold(ctx, state.Height); err != nil {
 		return api.Account{}, err
 	}
 	return api.Account{Exists: state.Exists, Balance: state.Balance, Nonce: state.Nonce, Height: state.Height}, nil
+}
+
+// waitForOwnThreshold waits for at most briefTimeout until height is final at the node's threshold.
+func (s *Service) waitForOwnThreshold(ctx context.Context, height chain.Height) error {
+	err := waitWithTimeout(ctx, errThresholdNotReached, func(ctx context.Context) error {
+		return s.WaitUntilFinal(ctx, height, s.config.Threshold)
+	})
+	switch {
+	case !errors.Is(err, errThresholdNotReached):
+		return err
+	case s.report.Load().refusalReason == api.ReasonNoQuorum:
+		return &api.UnavailableError{Reason: api.ReasonNoQuorum}
+	}
+	return fmt.Errorf("%w: height %d has not reached the node's threshold of %d%%", err, height, s.config.Threshold)
 }
 
 // ReadBlockHeader implements api.DataBackend.
@@ -181,7 +196,7 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 			return true
 		}
 		certificate, findErr = s.findCertificate(current, height, threshold)
-		if acceptsSummit && height != 0 && findErr != nil {
+		if acceptsSummit && height != 0 && (findErr != nil || certificate.Commit.Height-height > api.MaxCommitChainLength) {
 			// Summits reach higher thresholds than certificates, so no certificate may ever follow.
 			if summitChain = s.findLaterSummit(current, height, threshold); summitChain != nil {
 				return true
@@ -195,26 +210,18 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 	}); err != nil {
 		return nil, err
 	}
-	if summitChain != nil {
-		if length := int(summitChain.Summit.Commit.Height - height); len(summitChain.Commits) < length {
-			summitChain.Commits = make([]chain.Commit, length)
-			if err := s.readCommits(height, summitChain.Commits); err != nil {
-				return nil, err
-			}
-		}
-		return summitChain, nil
-	}
-	if findErr != nil {
+	if summitChain == nil && findErr != nil {
 		return nil, s.translateStoreError(findErr, height)
 	}
-	commitChain := &api.CommitChain{Certificate: certificate}
-	if height == 0 {
+	commitChain := cmp.Or(summitChain, &api.CommitChain{Certificate: certificate})
+	length := commitChain.GetSignedCommit().Height - height
+	switch {
+	case height == 0 || len(commitChain.Commits) == int(length):
 		return commitChain, nil
-	}
-	length := certificate.Commit.Height - height
-	if length > api.MaxCommitChainLength {
-		return nil, fmt.Errorf("the nearest certificate with threshold %d%% is %d blocks above height %d, expected at most %d: %w",
-			threshold, length, height, api.MaxCommitChainLength, api.ErrNotFound)
+	case length > api.MaxCommitChainLength:
+		return nil, fmt.Errorf("the nearest proof with threshold %d%% is over %d blocks above height %d; "+
+			"prove a later height and link it to this one with the commits of ReadBlocks: %w",
+			threshold, api.MaxCommitChainLength, height, api.ErrNotFound)
 	}
 	commitChain.Commits = make([]chain.Commit, length)
 	if err := s.readCommits(height, commitChain.Commits); err != nil {

@@ -3,6 +3,7 @@ package payments
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -88,4 +89,15 @@ func TestBlockThatIsExecutedButNotStoredGivesNoNegativeResult(t *testing.T) {
 	}
 	node.reportFinal(33)
 	node.submitTransfers(33, sent).expectResult(api.StatusFinal, "")
+}
+
+func TestBalanceBelowTheThresholdOfAVotingNodeNamesThatThreshold(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, false)
+	sent := node.appendPayments(1)[0]
+	node.reportFinal(32)
+	_, err := node.GetAccount(t.Context(), sent.Sender)
+	if checkUnavailable(t, err, api.ReasonTimeout); err == nil || !strings.Contains(err.Error(), "threshold of 33%") {
+		t.Errorf("the error is %v, expected it to name the threshold", err)
+	}
 }

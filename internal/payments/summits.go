@@ -111,10 +111,10 @@ func (s *Service) FindSummitChain(height chain.Height, threshold chain.Percent) 
 	return nil
 }
 
-// findLaterSummit returns a commit chain without commits. Its proof is at most api.MaxCommitChainLength
-// blocks above height. Unlike FindSummitChain, it does not depend on the cache of recent blocks.
+// findLaterSummit returns a commit chain without commits, whose proof is at or above height.
+// Unlike FindSummitChain, it does not depend on the cache of recent blocks.
 func (s *Service) findLaterSummit(current *report, height chain.Height, threshold chain.Percent) *api.CommitChain {
-	lastHeight := min(current.heights[1], height+api.MaxCommitChainLength)
+	lastHeight := current.heights[1]
 	if gap, found := s.store.ListGaps().FindNext(height); found {
 		lastHeight = min(lastHeight, gap.First-1)
 	}

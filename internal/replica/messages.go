@@ -34,6 +34,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleSubscription(peer, encoded)
 	case encoded[0] == kindBanRequest || encoded[0] == kindBanResponse:
 		r.handleBanMessage(peer, encoded)
+	case encoded[0] == kindCertificateRequest || encoded[0] == kindCertificateResponse:
+		r.handleCertificateMessage(peer, encoded)
 	case encoded[0] == kindDistances:
 		r.handleDistances(peer, encoded[1:])
 	case (encoded[0] == kindInventoryRequest || encoded[0] == kindInventoryResponse) && r.isValidatorLink(peer):

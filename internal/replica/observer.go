@@ -28,6 +28,7 @@ func (r *Replica) advanceObserver() {
 	if certificate := store.GetLatestCertificate(); certificate != r.certificate && certificate != nil && certificate.Commit.Height <= store.GetLastCommit().Height {
 		r.followCertificate(certificate)
 	}
+	r.fetchHeavierCertificates(observerCertificateInterval, 1)
 	r.forwardPending()
 }
 

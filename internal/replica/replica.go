@@ -104,6 +104,7 @@ type Replica struct {
 	reportState
 	proofState
 	continuityState
+	heavierCertificateState
 	observerState
 	followerEvidenceState
 	recoveryState

@@ -196,6 +196,7 @@ func (r *Replica) followStream() {
 		r.syncLog()
 		r.certificate = certificate
 	}
+	r.fetchHeavierCertificates(followerCertificateInterval, minFollowerCertificateLag)
 	r.forwardPending()
 }
 

@@ -18,6 +18,8 @@ const (
 	maxRecentCertificates = 32
 	// certificateInterval is the least distance between stored certificates, checkpoints aside.
 	certificateInterval = 32
+	// rareCertificateInterval is the distance from the last stored certificate of a threshold at which the next is stored at once.
+	rareCertificateInterval = 1024
 	// settlingDepth is the number of later certificates after which one is unlikely to gain signers.
 	settlingDepth = 3
 	// maxCertificateDistance limits the blocks above a height whose segments are searched for a certificate.
@@ -34,6 +36,9 @@ func (s *Store) SetCertificate(certificate *chain.Certificate) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.addRecentCertificate(certificate)
+	if err := s.storeRareCertificate(certificate); err != nil {
+		return err
+	}
 	if s.GetLatestCertificate() != certificate {
 		return nil
 	}
@@ -57,6 +62,15 @@ func (s *Store) addRecentCertificate(certificate *chain.Certificate) {
 	} else if s.getThreshold(certificate) > s.getThreshold(s.recentCertificates[position]) {
 		s.recentCertificates[position] = certificate
 	}
+}
+
+// storeRareCertificate keeps the proofs of high thresholds short. Their certificates can be complete
+// only long after storeDueCertificate has stored a lighter one.
+func (s *Store) storeRareCertificate(certificate *chain.Certificate) error {
+	if certificate.Commit.Height < s.storedHeights[s.getThreshold(certificate)]+rareCertificateInterval {
+		return nil
+	}
+	return s.storeCertificate(certificate)
 }
 
 // storeDueCertificate writes the heaviest settled certificate that is far enough above the last stored one.
@@ -98,6 +112,7 @@ func (s *Store) storeCertificate(certificate *chain.Certificate) error {
 		}
 	}
 	s.storedCertificateHeight = max(s.storedCertificateHeight, certificate.Commit.Height)
+	s.storedHeights.RaiseHeight(certificate.Commit.Height, s.getThreshold(certificate))
 	return s.writeFrame(certificate.Commit.Height, s.getThreshold(certificate), certificate.Append)
 }
 

@@ -112,6 +112,8 @@ type Store struct {
 	buffer                  []byte
 	writebackOffset         int64
 	storedCertificateHeight chain.Height
+	// storedHeights has the highest certificate of each threshold that this process has written to a segment.
+	storedHeights chain.FinalHeights
 	// loadedCertificateHeight is the highest height in the files of the checkpoint and the latest certificate at Open.
 	loadedCertificateHeight chain.Height
 	// certificateFile is nil before FinishRecovery.

@@ -47,9 +47,11 @@ type processRecord struct {
 	checkedHeight chain.Height
 	// provenHeight is the highest block with a certificate or summit proof at the network threshold.
 	provenHeight chain.Height
-	evidence     []chain.ValidatorIndex
-	state        replica.State
-	continuity   replica.Continuity
+	// certifiedHeights has the highest certificate of each threshold.
+	certifiedHeights chain.FinalHeights
+	evidence         []chain.ValidatorIndex
+	state            replica.State
+	continuity       replica.Continuity
 	// pendingEntries were submitted to this process and are not known to be final.
 	pendingEntries []string
 	// timerStreak counts the steps since the last message.
@@ -175,6 +177,7 @@ func (l listener) OnCertificate(certificate *chain.Certificate) {
 	}
 	threshold, err := certificate.Verify(l.run.network, testkit.Verifier{})
 	l.recordProof(certificate.Commit.Height, threshold)
+	l.certifiedHeights.RaiseHeight(certificate.Commit.Height, threshold)
 	if err != nil {
 		l.recordViolation(CheckCertificate, "%v", err)
 	} else if threshold >= l.run.safeThreshold {

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+const (
+	// kindCertificateRequest is followed by the sender's certified height at each threshold.
+	// kindCertificateResponse is followed by a certificate. A validator that has no heavier one does not respond.
+	kindCertificateRequest  = transport.FirstOptionalKind + 24
+	kindCertificateResponse = transport.FirstOptionalKind + 25
+	// These are the times between two requests of an observer, and of a validator whose link is too narrow to vote.
+	observerCertificateInterval, followerCertificateInterval = 500 * time.Millisecond, 5 * time.Second
+	// minFollowerCertificateLag is the lag of the highest threshold, in blocks, from which that validator sends requests.
+	minFollowerCertificateLag = 256
+)
+
+// Catch-up delivers the first certificate of each block, which often has a bare quorum. Validators
+// add the late signers afterwards, so a node without a DAG requests those heavier certificates.
+type heavierCertificateState struct {
+	certificateRequestAt time.Duration
+	// certificatePeer got the last request. Each connected validator has its turn.
+	certificatePeer chain.ValidatorIndex
+	// awaitedCertificatePeers holds the peers that may send one response.
+	awaitedCertificatePeers map[transport.PeerID]bool
+	// heavierCertificate is verified and waits for its block to become final. It may be nil.
+	heavierCertificate *chain.Certificate
+}
+
+// computeCertifiedHeights returns the heights that the logged certificates prove.
+func (r *Replica) computeCertifiedHeights() (heights chain.FinalHeights) {
+	for _, proof := range r.loggedProofs {
+		if proof.record[0] == recordCertificate {
+			heights.RaiseHeight(proof.height, proof.threshold)
+		}
+	}
+	return heights
+}
+
+// fetchHeavierCertificates sends a request after each interval, while the highest threshold lags by minLag blocks.
+func (r *Replica) fetchHeavierCertificates(interval time.Duration, minLag chain.Height) {
+	r.adoptHeavierCertificate()
+	heights := r.computeCertifiedHeights()
+	if r.heavierCertificate != nil || heights[chain.MaxThreshold]+minLag > heights[1] || !r.hasReached(r.certificateRequestAt) {
+		return
+	}
+	r.certificateRequestAt = r.now + interval
+	r.deadline = min(r.deadline, r.certificateRequestAt)
+	request := []byte{kindCertificateRequest}
+	for _, height := range heights {
+		request = binary.AppendUvarint(request, uint64(height))
+	}
+	for range r.validators.Len() {
+		r.certificatePeer = (r.certificatePeer + 1) % chain.ValidatorIndex(r.validators.Len())
+		if r.isConnected(r.certificatePeer) && (!r.isValidator || r.certificatePeer != r.self) {
+			if r.awaitedCertificatePeers == nil {
+				r.awaitedCertificatePeers = map[transport.PeerID]bool{}
+			}
+			r.awaitedCertificatePeers[transport.PeerID(r.certificatePeer)] = true
+			r.sendEncoded(r.certificatePeer, request)
+			return
+		}
+	}
+}
+
+func (r *Replica) adoptHeavierCertificate() {
+	certificate := r.heavierCertificate
+	if r.err != nil || certificate == nil || certificate.Commit.Height > r.getDurableHeight(1) {
+		return
+	}
+	r.heavierCertificate = nil
+	if commit, err := r.config.Store.ReadCommit(certificate.Commit.Height); err == nil && commit == certificate.Commit {
+		r.raiseCertified(certificate)
+		r.syncLog()
+		r.recordFailure(r.config.Store.SetCertificate(certificate))
+	}
+}
+
+// decodeCertificateMessage returns the heights of a request, or the certificate of a response.
+func decodeCertificateMessage(network *chain.Network, encoded []byte) (heights chain.FinalHeights, certificate *chain.Certificate, err error) {
+	reader := codec.NewReader(encoded)
+	if reader.ReadUint8() == kindCertificateResponse {
+		certificate = chain.ReadCertificate(reader, network)
+	} else {
+		for threshold := range heights {
+			heights[threshold] = chain.Height(reader.ReadUvarint(math.MaxUint64))
+		}
+	}
+	return heights, certificate, reader.Finish()
+}
+
+func (r *Replica) handleCertificateMessage(peer transport.PeerID, encoded []byte) {
+	if encoded[0] == kindCertificateResponse {
+		if !r.awaitedCertificatePeers[peer] {
+			return
+		}
+		delete(r.awaitedCertificatePeers, peer)
+	}
+	heights, certificate, err := decodeCertificateMessage(r.config.Network, encoded)
+	switch {
+	case err != nil:
+	case certificate == nil:
+		if r.isValidator {
+			// After a refusal, the next request goes to another peer.
+			r.scheduler.EnqueueResponse(r.now, peer, scheduler.ClassControl, func(int) ([]byte, int) {
+				return r.buildCertificateResponse(&heights), len(encoded)
+			})
+		}
+	case r.heavierCertificate == nil:
+		if _, err = certificate.Verify(r.config.Network, r.config.Verifier); err == nil {
+			r.heavierCertificate = certificate
+		}
+	}
+	if err != nil {
+		r.penalizePeer(peer, fmt.Errorf("certificate message: %w", err))
+	}
+}
+
+// buildCertificateResponse selects the certificate that raises a lagging threshold of heights the most. It may return nil.
+func (r *Replica) buildCertificateResponse(heights *chain.FinalHeights) []byte {
+	var selected []byte
+	var highestGain chain.Height
+	for _, proof := range r.loggedProofs {
+		held := heights[min(proof.threshold, chain.MaxThreshold)]
+		if proof.record[0] == recordCertificate && held < heights[1] && proof.height > held && proof.height-held > highestGain {
+			selected, highestGain = proof.record, proof.height-held
+		}
+	}
+	if selected == nil {
+		return nil
+	}
+	return append([]byte{kindCertificateResponse}, selected[1:]...)
+}

@@ -1,0 +1,21 @@
+package blockstore_test
+
+import (
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestLateCertificateOfAHigherThresholdIsStored(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 1100, 0)
+	node := &blockstoretest.Node{Chain: blocks, FS: memfs.New(1)}
+	testutil.RequireNoError(t, node.Open())
+	testutil.RequireNoError(t, node.AppendUntil(1100))
+	testutil.RequireNoError(t, node.Store.SetCertificate(testkit.NewCertificate(blocks.Network, 103, blocks.Records[1040].Commit, 4)))
+	if found, err := node.Store.FindCertificate(1, 66); err != nil || found.Commit.Height != 1040 {
+		t.Errorf("the certificate is %+v with error %v, expected that of height 1040", found, err)
+	}
+}

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+)
+
+// The near site is a quorum, so the units of the other sites arrive many rounds late. Pauses make those
+// validators finalize several blocks at once.
+func TestDistantValidatorsAddTheirWeightToCertificates(t *testing.T) {
+	t.Parallel()
+	const duration, maxLag = 20 * time.Second, 128
+	for _, delay := range []time.Duration{60 * time.Millisecond, 150 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			scenario := NewScenario(1, 10)
+			scenario.Parameters, scenario.Timing = chain.GetDefaultParameters(), consensus.GetDefaultTiming()
+			scenario.MinDuration, scenario.EraChanges, scenario.SubmitInterval = duration, 0, 5*time.Millisecond
+			scenario.Jitter, scenario.MaxJobDelay = 10*time.Millisecond, 2*time.Millisecond
+			scenario.SiteDelays = [][]time.Duration{{0, delay, delay / 2}, {delay, 0, delay}, {delay / 2, delay, 0}}
+			observer := scenario.Nodes[0]
+			observer.Weight = 0
+			scenario.Nodes = append(scenario.Nodes, observer)
+			scenario.Nodes[7].Site, scenario.Nodes[8].Site, scenario.Nodes[9].Site = 1, 1, 2
+			for index := range 70 {
+				scenario.Faults = append(scenario.Faults, Fault{
+					Kind: FaultPause, Nodes: []int{7 + index%3}, Start: time.Duration(index) * 270 * time.Millisecond, Duration: 250 * time.Millisecond,
+				})
+			}
+			scenario.script = func(r *run) {
+				r.repeatUntil(func() bool {
+					for _, subject := range []*node{r.nodes[0], r.nodes[10]} {
+						height, certified := subject.heights[chain.NetworkThreshold], subject.certifiedHeights[chain.MaxThreshold]
+						if min(certified, subject.heights[chain.MaxThreshold])+maxLag < height {
+							t.Errorf("at %s: node %d has height %d, but a certificate of 66%% only for height %d", r.now, subject.id, height, certified)
+							return true
+						}
+					}
+					return r.now >= duration
+				})
+			}
+			result := runChecked(t, scenario)
+			requireFault(t, result, FaultPause)
+			if height := result.Nodes[0].Status.FinalizedHeight; height < 2*maxLag {
+				t.Errorf("the chain has height %d, expected at least %d", height, 2*maxLag)
+			}
+		})
+	}
+}
