@@ -158,8 +158,16 @@ func (r *Replica) finishEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	})
 }
 
-// startEra deletes the old DAG from memory and disk, keeps what outlives it, and begins the era after checkpoint.
+// startEra begins the era after checkpoint.
 func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
+	if r.rotateEra(checkpoint, isSynchronized); r.err == nil {
+		r.cancelCheckpointRequest()
+		r.beginCore(isSynchronized)
+	}
+}
+
+// rotateEra deletes the old DAG from memory and disk, keeps what outlives it, and creates the core of the era after checkpoint.
+func (r *Replica) rotateEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	var previous *consensus.Core
 	if isSynchronized {
 		previous = r.core
@@ -186,9 +194,7 @@ func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	r.counters.Eras++
 	r.config.Logger.Info("started era", "era", getEraAfter(checkpoint), "height", checkpoint.Block.Height,
 		"rules_version", r.config.Network.GetEraStart(checkpoint).Rules)
-	r.cancelCheckpointRequest()
 	r.createCore(previous)
-	r.beginCore(isSynchronized)
 }
 
 // admitEra reports whether the core takes a message of era now. It keeps a few

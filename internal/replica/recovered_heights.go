@@ -147,6 +147,10 @@ func (r *Replica) reportCertifiedHeights() {
 	if r.err != nil || r.isRunning || r.log == nil {
 		return
 	}
+	// Otherwise the log of a validator that never rejoins would grow with each certificate.
+	if r.isStarted() && r.getStoreEra() > r.era {
+		r.rotateEra(r.config.Store.GetLatestCheckpoint(), false)
+	}
 	certificate := r.config.Store.GetLatestCertificate()
 	if certificate != nil && certificate.Commit.Height > r.finalHeights[1] && r.isSafeCertificate(certificate) &&
 		r.hasReached(r.certifiedReportAt) {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
 // The near site is a quorum, so the units of the other sites arrive many rounds late. Pauses make those
@@ -48,5 +50,33 @@ func TestDistantValidatorsAddTheirWeightToCertificates(t *testing.T) {
 				t.Errorf("the chain has height %d, expected at least %d", height, 2*maxLag)
 			}
 		})
+	}
+}
+
+func TestValidatorThatOnlyFollowsRotatesItsLog(t *testing.T) {
+	t.Parallel()
+	const end = 60 * time.Second
+	scenario := NewScenario(1, 4)
+	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 64, end, true
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: time.Second, Duration: 10 * time.Second}}
+	followedEras := map[chain.Era]bool{}
+	scenario.script = func(r *run) {
+		subject := r.nodes[3]
+		r.dropsMessage = func(_, receiver *node, message []byte) bool {
+			return receiver == subject && r.now > time.Second && wire.IsBoundToEra(message[0])
+		}
+		r.repeatUntil(func() bool {
+			if status := subject.getStatus(); status.State == replica.StateObserving {
+				followedEras[status.Era] = true
+				if logEra := subject.replica.GetCore().GetDAG().Start.Era; logEra+1 < status.Era {
+					t.Errorf("the log is that of era %d in era %d", logEra, status.Era)
+					return true
+				}
+			}
+			return r.now >= end
+		})
+	}
+	if runChecked(t, scenario); len(followedEras) < 3 {
+		t.Errorf("the validator followed %d eras, expected at least 3", len(followedEras))
 	}
 }
