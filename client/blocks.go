@@ -108,7 +108,7 @@ func (c *Client) waitForPage(
 
 func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) ([]*api.Block, error) {
 	response, err := target.getService().ReadBlocks(ctx, connect.NewRequest(&bulrushv1.ReadBlocksRequest{
-		WaitMs: convert.ToMilliseconds(blockWaitTime),
+		WaitMs: convert.ToMilliseconds(blockWaitTime), OmitFinalHeight: true,
 		Range: &bulrushv1.BlockRange{
 			FromHeight: uint64(blocks.From), ToHeight: uint64(blocks.To), ThresholdPercent: uint32(blocks.Threshold),
 			WithTransfers: blocks.WithTransfers, HeadersOnly: blocks.HeadersOnly,

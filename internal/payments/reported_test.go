@@ -101,3 +101,25 @@ func TestBalanceBelowTheThresholdOfAVotingNodeNamesThatThreshold(t *testing.T) {
 		t.Errorf("the error is %v, expected it to name the threshold", err)
 	}
 }
+
+func TestFinalHeightIsWithheldWhileTheDiskMayBeOld(t *testing.T) {
+	node := newTestNode(t, true)
+	expectStatus := func(expected api.HeightStatus) {
+		t.Helper()
+		if status, err := node.WaitForHeightStatus(t.Context()); status != expected || err != nil {
+			t.Errorf("the status is %d with error %v, expected %d", status, err, expected)
+		}
+	}
+	expectStatus(api.HeightCurrent)
+	node.OnState(replica.StateCatchingUp)
+	node.OnContinuity(replica.ContinuityPending)
+	_, err := node.WaitForHeightStatus(newCanceledContext())
+	checkErrorIs(t, err, context.Canceled)
+	node.OnContinuity(replica.ContinuityAssumed)
+	expectStatus(api.HeightStale)
+	node.OnContinuity(replica.ContinuityLost)
+	_, err = node.WaitForHeightStatus(t.Context())
+	checkUnavailable(t, err, api.ReasonCatchingUp)
+	node.OnContinuity(replica.ContinuityLostOffline)
+	expectStatus(api.HeightUnknown)
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
@@ -26,6 +27,24 @@ func (s *Service) waitForReport(ctx context.Context, isReached func(current *rep
 // GetFinalHeight implements api.DataBackend.
 func (s *Service) GetFinalHeight(threshold chain.Percent) chain.Height {
 	return s.report.Load().heights[threshold]
+}
+
+// WaitForHeightStatus implements api.DataBackend.
+func (s *Service) WaitForHeightStatus(ctx context.Context) (api.HeightStatus, error) {
+	var current *report
+	err := s.reportChanged.WaitUntil(ctx, func() bool {
+		current = s.report.Load()
+		return current.continuity != replica.ContinuityPending
+	})
+	switch {
+	case err != nil || current.continuity == replica.ContinuityLostOffline:
+		return api.HeightUnknown, err
+	case !current.continuity.AllowsFinalHeight():
+		return api.HeightUnknown, current.checkReadable()
+	case current.continuity != replica.ContinuityVerified || current.refusalReason != "":
+		return api.HeightStale, nil
+	}
+	return api.HeightCurrent, nil
 }
 
 // WaitUntilFinal implements api.DataBackend. It returns an *api.UnavailableError

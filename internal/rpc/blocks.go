@@ -60,8 +60,18 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 	if err := convert.EncodeError(s.backend.WaitUntilFinal(waitContext, blocks.from, blocks.threshold)); err != nil && connect.CodeOf(err) != connect.CodeDeadlineExceeded {
 		return nil, err
 	}
+	response, status := new(bulrushv1.ReadBlocksResponse), api.HeightUnknown
+	if !request.Msg.GetOmitFinalHeight() {
+		var err error
+		if status, err = s.backend.WaitForHeightStatus(ctx); err != nil {
+			return nil, convert.EncodeError(err)
+		}
+		response.IsStale = status != api.HeightCurrent
+	}
 	finalHeight := s.backend.GetFinalHeight(blocks.threshold)
-	response := &bulrushv1.ReadBlocksResponse{FinalHeight: uint64(finalHeight)}
+	if status != api.HeightUnknown {
+		response.FinalHeight = uint64(finalHeight)
+	}
 	entryCount, outcomeCount := 0, 0
 	for height := blocks.from; height <= min(blocks.to, finalHeight); height++ {
 		block, err := s.readBlock(ctx, blocks, height)

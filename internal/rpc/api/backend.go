@@ -17,6 +17,18 @@ type Backend interface {
 	NodeBackend
 }
 
+// HeightStatus says what a node's final heights tell about the end of the finalized order.
+type HeightStatus uint8
+
+const (
+	// HeightCurrent is the status of a node that follows the chain.
+	HeightCurrent HeightStatus = iota
+	// HeightStale means that the order may continue far above the heights.
+	HeightStale
+	// HeightUnknown means that the heights may be below those that the node itself has reported.
+	HeightUnknown
+)
+
 // DataBackend accepts transfers and reads finalized data. A node that must not
 // respond yet returns an *UnavailableError from the read methods.
 type DataBackend interface {
@@ -46,6 +58,9 @@ type DataBackend interface {
 
 	// GetFinalHeight returns the highest block that is final at threshold.
 	GetFinalHeight(threshold chain.Percent) chain.Height
+	// WaitForHeightStatus qualifies the later results of GetFinalHeight. It waits for a few seconds at
+	// most, after a start. A node that has lost data returns an *UnavailableError until it has caught up.
+	WaitForHeightStatus(ctx context.Context) (HeightStatus, error)
 	// WaitUntilFinal returns once height is final at threshold, or with ctx's error.
 	WaitUntilFinal(ctx context.Context, height chain.Height, threshold chain.Percent) error
 	// ReadBlock returns the block at height, which is at least 1. It returns

@@ -166,6 +166,11 @@ func (c *Chain) GetFinalHeight(threshold chain.Percent) chain.Height {
 	return chain.Height(len(c.listBlocks()))
 }
 
+// WaitForHeightStatus implements api.Backend.
+func (c *Chain) WaitForHeightStatus(context.Context) (api.HeightStatus, error) {
+	return api.HeightCurrent, nil
+}
+
 // WaitUntilFinal implements api.Backend.
 func (c *Chain) WaitUntilFinal(ctx context.Context, height chain.Height, threshold chain.Percent) error {
 	return c.waitUntil(ctx, func() bool { return c.GetFinalHeight(threshold) >= height })

@@ -1531,9 +1531,11 @@ type ReadBlocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *BlockRange            `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The time to wait for the first block to become final; 0 does not wait.
-	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Requests only the blocks. A node that has lost data serves them before it has caught up only if this is set.
+	OmitFinalHeight bool `protobuf:"varint,3,opt,name=omit_final_height,json=omitFinalHeight,proto3" json:"omit_final_height,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadBlocksRequest) Reset() {
@@ -1580,12 +1582,22 @@ func (x *ReadBlocksRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *ReadBlocksRequest) GetOmitFinalHeight() bool {
+	if x != nil {
+		return x.OmitFinalHeight
+	}
+	return false
+}
+
 type ReadBlocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A prefix of the range, possibly empty.
 	Blocks []*Block `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// The highest block that is final at the threshold.
-	FinalHeight   uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	// The highest block that is final at the threshold. It is 0 if the request omits it, and
+	// in an archive that has lost data and reaches no validator.
+	FinalHeight uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	// Set if the node is catching up, halted or without a quorum: the order may continue far above final_height.
+	IsStale       bool `protobuf:"varint,3,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1632,6 +1644,13 @@ func (x *ReadBlocksResponse) GetFinalHeight() uint64 {
 		return x.FinalHeight
 	}
 	return 0
+}
+
+func (x *ReadBlocksResponse) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
 }
 
 type StreamBlocksRequest struct {
@@ -3087,13 +3106,15 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\tto_height\x18\x02 \x01(\x04R\btoHeight\x12+\n" +
 	"\x11threshold_percent\x18\x03 \x01(\rR\x10thresholdPercent\x12%\n" +
 	"\x0ewith_transfers\x18\x04 \x01(\bR\rwithTransfers\x12!\n" +
-	"\fheaders_only\x18\x05 \x01(\bR\vheadersOnly\"Z\n" +
+	"\fheaders_only\x18\x05 \x01(\bR\vheadersOnly\"\x86\x01\n" +
 	"\x11ReadBlocksRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.bulrush.v1.BlockRangeR\x05range\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"b\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12*\n" +
+	"\x11omit_final_height\x18\x03 \x01(\bR\x0fomitFinalHeight\"}\n" +
 	"\x12ReadBlocksResponse\x12)\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x11.bulrush.v1.BlockR\x06blocks\x12!\n" +
-	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\"C\n" +
+	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\x12\x19\n" +
+	"\bis_stale\x18\x03 \x01(\bR\aisStale\"C\n" +
 	"\x13StreamBlocksRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.bulrush.v1.BlockRangeR\x05range\"?\n" +
 	"\x14StreamBlocksResponse\x12'\n" +
