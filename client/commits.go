@@ -39,6 +39,7 @@ type commitCache struct {
 	certificateCount, summitProofCount atomic.Uint64
 	// verifyMutex makes a second copy of a certificate wait for the verification of the first.
 	verifyMutex sync.Mutex
+	anchors     anchorSet
 
 	mutex             sync.Mutex
 	current, previous map[Height]*provedCommit
@@ -82,7 +83,9 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 		response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{
 			Height: uint64(height), ThresholdPercent: uint32(threshold), AcceptSummitProof: true,
 		}))
-		if err != nil {
+		if isProofTooDistant(err) {
+			return c.proveDistantCommit(ctx, target, height, threshold)
+		} else if err != nil {
 			return nil, err
 		}
 		return c.verifyCommitChain(response.Msg.GetCommitChain(), height, threshold)
@@ -104,6 +107,15 @@ func (c *Client) verifyCommitChain(message *bulrushv1.CommitChain, height Height
 	if proved := c.commits.findCommit(height, threshold); proved != nil {
 		return proved, nil
 	}
+	commitChain, err := c.decodeCommitChain(message, height)
+	if err != nil {
+		return nil, err
+	}
+	return c.cacheCommitChain(commitChain, threshold)
+}
+
+// decodeCommitChain returns an unverified chain that starts at height.
+func (c *Client) decodeCommitChain(message *bulrushv1.CommitChain, height Height) (*api.CommitChain, error) {
 	commitChain, err := convert.DecodeCommitChain(message, c.network)
 	if err != nil {
 		return nil, markMalformed(err)
@@ -112,7 +124,7 @@ func (c *Client) verifyCommitChain(message *bulrushv1.CommitChain, height Height
 	if first.Height != height {
 		return nil, fmt.Errorf("%w: the commit chain starts at height %d, expected %d", ErrInvalid, first.Height, height)
 	}
-	return c.cacheCommitChain(commitChain, threshold)
+	return commitChain, nil
 }
 
 // cacheCommitChain verifies commitChain, caches its commits and returns the first.

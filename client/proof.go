@@ -61,6 +61,11 @@ func (c *Client) fetchProof(
 	request.AcceptSummitProof = acceptsSummit
 	verified, err := runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (*Proof, error) {
 		response, err := target.getService().GetProof(ctx, connect.NewRequest(request))
+		isDistant := isProofTooDistant(err) && threshold > chain.NetworkThreshold
+		if isDistant {
+			// This request fails too if it is the transfer that the node lacks.
+			response, err = target.getService().GetProof(ctx, connect.NewRequest(&bulrushv1.GetProofRequest{Id: id.String()}))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -68,6 +73,11 @@ func (c *Client) fetchProof(
 		commitChain, chainErr := convert.DecodeCommitChain(response.Msg.GetCommitChain(), c.network)
 		if err := errors.Join(entryErr, chainErr); err != nil {
 			return nil, markMalformed(err)
+		}
+		if isDistant {
+			if commitChain, err = c.fetchDistantChain(ctx, target, received.Height, threshold, acceptsSummit); err != nil {
+				return nil, err
+			}
 		}
 		received.ID, received.Chain = id, *commitChain
 		return verifyProof(&received, c.network, threshold)

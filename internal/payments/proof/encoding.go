@@ -36,8 +36,8 @@ func DecodeCommit(encoded []byte) (chain.Commit, error) {
 func DecodeCommitChain[Bytes ~[]byte](
 	commits []Bytes, certificate, summit Bytes, network *chain.Network,
 ) (*api.CommitChain, error) {
-	if len(commits) > api.MaxCommitChainLength {
-		return nil, fmt.Errorf("commit chain has %d commits, expected at most %d", len(commits), api.MaxCommitChainLength)
+	if len(commits) > MaxFileCommits {
+		return nil, fmt.Errorf("commit chain has %d commits, expected at most %d", len(commits), MaxFileCommits)
 	}
 	commitChain := &api.CommitChain{Commits: make([]chain.Commit, len(commits))}
 	name, reader := "certificate", codec.NewReader(certificate)

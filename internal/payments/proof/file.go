@@ -15,8 +15,10 @@ const (
 	// A proof file has one of these versions, by what it holds.
 	certificateFileVersion = 1
 	summitFileVersion      = 2
+	// MaxFileCommits limits the commit chain of a proof file, which can join several responses.
+	MaxFileCommits = 400_000
 	// MaxFileSize limits a proof file. The longest commit chain and the largest certificate fit.
-	MaxFileSize = 4 << 20
+	MaxFileSize = 128 << 20
 )
 
 type proofFile struct {

@@ -54,13 +54,8 @@ func GetFirstCommit(commitChain *api.CommitChain) *chain.Commit {
 // VerifyCommitChain checks the links and the signatures of commitChain and
 // returns its threshold, which is at least minimumThreshold.
 func VerifyCommitChain(network *chain.Network, verifier chain.Verifier, commitChain *api.CommitChain, minimumThreshold chain.Percent) (chain.Percent, error) {
-	successor := commitChain.GetSignedCommit()
-	for index := len(commitChain.Commits) - 1; index >= 0; index-- {
-		commit := &commitChain.Commits[index]
-		if commit.Height+1 != successor.Height || commit.ComputeHash() != successor.Previous {
-			return 0, fmt.Errorf("%w: the commit at height %d is not the predecessor of the commit at height %d", chain.ErrInvalid, commit.Height, successor.Height)
-		}
-		successor = commit
+	if err := VerifyLinks(commitChain.Commits, commitChain.GetSignedCommit()); err != nil {
+		return 0, err
 	}
 	verifySignatures := commitChain.Certificate.Verify
 	if commitChain.Summit != nil {
@@ -74,6 +69,18 @@ func VerifyCommitChain(network *chain.Network, verifier chain.Verifier, commitCh
 		return 0, fmt.Errorf("%w: the proof reaches threshold %d%%, expected at least %d%%", chain.ErrInvalid, threshold, minimumThreshold)
 	}
 	return threshold, nil
+}
+
+// VerifyLinks checks that commits are, in ascending order, the direct ancestors of successor.
+func VerifyLinks(commits []chain.Commit, successor *chain.Commit) error {
+	for index := len(commits) - 1; index >= 0; index-- {
+		commit := &commits[index]
+		if commit.Height+1 != successor.Height || commit.ComputeHash() != successor.Previous {
+			return fmt.Errorf("%w: the commit at height %d is not the predecessor of the commit at height %d", chain.ErrInvalid, commit.Height, successor.Height)
+		}
+		successor = commit
+	}
+	return nil
 }
 
 // VerifyInclusion checks that commit holds the outcome of transfer id at position.

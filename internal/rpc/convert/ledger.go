@@ -159,6 +159,9 @@ func EncodeCommitChain(commitChain *api.CommitChain) *bulrushv1.CommitChain {
 
 // DecodeCommitChain does not verify the chain.
 func DecodeCommitChain(message *bulrushv1.CommitChain, network *chain.Network) (*api.CommitChain, error) {
+	if count := len(message.GetCommits()); count > api.MaxCommitChainLength {
+		return nil, fmt.Errorf("commit chain has %d commits, expected at most %d", count, api.MaxCommitChainLength)
+	}
 	return proof.DecodeCommitChain(message.GetCommits(), message.GetCertificate(), message.GetSummitProof(), network)
 }
 
