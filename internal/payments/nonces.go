@@ -77,6 +77,12 @@ func (c *consumerSearch) findConsumer(
 	}
 }
 
+// hasInvalidSignature must precede the refusal stale_nonce, which permits signing the payment
+// again: a transfer that was signed for an exported chain may have been applied there.
+func (s *Service) hasInvalidSignature(offered *transfer.Transfer, id chain.Hash) bool {
+	return !s.config.Verifier.VerifyAll([]chain.SignatureCheck{offered.GetSignatureCheck(id)})
+}
+
 // findByNonce returns a zero result if no stored block up to through has the sender and nonce of offered.
 func (c *consumerSearch) findByNonce(offered *transfer.Transfer, id chain.Hash, through chain.Height) (api.Result, error) {
 	key := computeNonceKey(offered)

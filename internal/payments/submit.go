@@ -64,6 +64,8 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 			switch {
 			case reason != "":
 				addResult(index, decision.ID, api.StatusUnknown, cmp.Or(unavailableReason, reason))
+			case found.Conflict != nil && s.hasInvalidSignature(&request.Transfers[index], decision.ID):
+				addResult(index, decision.ID, api.StatusRefused, api.ReasonInvalidSignature)
 			case unavailableReason != "":
 				result := s.buildStoredResult(found, request.Threshold, unavailableReason)
 				result.RequestIndex, result.ID = index, decision.ID
