@@ -26,6 +26,8 @@ const (
 // addressPattern keeps an account above the header from being skipped as a title.
 var addressPattern = regexp.MustCompile(`[0-9A-Fa-f]{64}`)
 
+var digitGroupPattern = regexp.MustCompile(`^[0-9]{3}$`)
+
 var errLongRow = fmt.Errorf("a row is longer than %d bytes, or a quote is not closed", maxPrefixSize)
 
 // accountListLayout says where the accounts of a CSV file are.
@@ -33,7 +35,8 @@ type accountListLayout struct {
 	separator                  rune
 	headerLine                 int
 	addressIndex, balanceIndex int
-	columnCount                int
+	// fieldCount is columnCount plus the empty fields at the end of the header.
+	columnCount, fieldCount int
 	// isExport permits small-order addresses, whose funds are part of the exported supply.
 	isExport bool
 }
@@ -49,7 +52,7 @@ type AccountList struct {
 // OpenAccountList opens a CSV file whose header row has the columns address
 // and balance, in any order and letter case. The separator is the comma,
 // semicolon, tab or bar that the header uses. Other columns, rows above the
-// header, empty rows and lines that start with # are ignored.
+// header, empty rows and lines that start with # are ignored, unless they may be accounts.
 func OpenAccountList(source io.Reader) (*AccountList, error) {
 	buffered := bufio.NewReaderSize(fileio.NewTextReader(source), maxPrefixSize)
 	prefix, err := buffered.Peek(maxPrefixSize)
@@ -82,7 +85,7 @@ func readAccountRows(buffered *bufio.Reader, layout accountListLayout, yield fun
 	for range layout.headerLine {
 		_, _ = buffered.ReadSlice('\n') // These lines are buffered, and the last may lack its line feed.
 	}
-	limited := &io.LimitedReader{R: buffered}
+	limited := &io.LimitedReader{R: &commentChecker{source: buffered, layout: layout}}
 	reader := newCSVReader(limited, layout.separator)
 	for {
 		limited.N = maxPrefixSize
@@ -99,8 +102,7 @@ func readAccountRows(buffered *bufio.Reader, layout accountListLayout, yield fun
 		if err != nil {
 			return err
 		}
-		row = trimRow(row)
-		if len(row) == 0 {
+		if len(trimRow(row)) == 0 {
 			continue
 		}
 		account, err := layout.parseRow(row)
@@ -136,9 +138,10 @@ func findLayout(prefix string) (accountListLayout, error) {
 	for lineIndex, line := range strings.Split(prefix, "\n") {
 		for _, separator := range ",;\t|" {
 			row, _ := newCSVReader(strings.NewReader(strings.ToLower(line)), separator).Read() // A line that is not CSV is not the header.
+			fieldCount := len(row)
 			row = trimRow(row)
 			layout := accountListLayout{
-				separator: separator, headerLine: lineIndex + 1, columnCount: len(row),
+				separator: separator, headerLine: lineIndex + 1, columnCount: len(row), fieldCount: fieldCount,
 				addressIndex: slices.Index(row, addressColumn), balanceIndex: slices.Index(row, balanceColumn),
 			}
 			if layout.addressIndex < 0 || layout.balanceIndex < 0 {
@@ -149,8 +152,7 @@ func findLayout(prefix string) (accountListLayout, error) {
 			}
 			return layout, nil
 		}
-		isComment := strings.HasPrefix(strings.TrimPrefix(line, `"`), "#")
-		if addressPattern.MatchString(line) && strings.ContainsAny(line, ",;\t|") && !isComment {
+		if addressPattern.MatchString(line) && strings.ContainsAny(line, ",;\t|") && !strings.Contains(line, exportMarker) {
 			return accountListLayout{}, fmt.Errorf("line %d has an address but no header row precedes it; start the file with the line %s,%s and end lines with LF or CRLF", lineIndex+1, addressColumn, balanceColumn)
 		}
 	}
@@ -158,11 +160,15 @@ func findLayout(prefix string) (accountListLayout, error) {
 }
 
 func (l accountListLayout) parseRow(row []string) (account Account, err error) {
+	fieldCount := len(row)
+	row = trimRow(row)
 	if len(row) <= max(l.addressIndex, l.balanceIndex) {
 		return account, fmt.Errorf("row lacks a value for %s or %s", addressColumn, balanceColumn)
 	}
-	if len(row) > l.columnCount {
-		return account, fmt.Errorf("row has %d fields, but the header has %d; write balances without thousands separators", len(row), l.columnCount)
+	// The surplus field of 5,000 can be an empty last column.
+	isBalanceSplit := l.separator == ',' && l.balanceIndex+1 < len(row) && digitGroupPattern.MatchString(row[l.balanceIndex+1])
+	if len(row) > l.columnCount || (isBalanceSplit && fieldCount > l.fieldCount) {
+		return account, fmt.Errorf("row has %d fields, but the header has %d; write balances without thousands separators", fieldCount, l.columnCount)
 	}
 	address, balance := row[l.addressIndex], row[l.balanceIndex]
 	if err := account.Address.UnmarshalText([]byte(strings.TrimPrefix(strings.ToLower(address), "0x"))); err != nil {

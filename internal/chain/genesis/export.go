@@ -17,9 +17,11 @@ const (
 	exportLineFormat = "# bulrush export version=%d chain=%s chain_id=%x height=%d commit_hash=%x " +
 		"accounts=%d supply=%d accounts_sha256=%x"
 	exportChecksumSize = 4
+	// exportMarker identifies the origin line in any row, and after an edit of its beginning.
+	exportMarker = "accounts_sha256="
 )
 
-var exportLinePattern = regexp.MustCompile(`# bulrush export version=[^,;|"\t\r\n]*`)
+var exportLinePattern = regexp.MustCompile(`(# bulrush export version=|` + exportMarker + `)[^,;|"\t\r\n]*`)
 
 // Export states where an exported account list comes from and what it contains.
 type Export struct {

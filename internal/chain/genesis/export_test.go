@@ -52,6 +52,22 @@ func TestTruncatedOrEditedExportIsRejected(t *testing.T) {
 	}
 }
 
+// Sorting in a spreadsheet can move the origin line to any row.
+func TestExportWithAMovedOrReformattedOriginLineIsRejected(t *testing.T) {
+	_, text := writeTestExport(t)
+	originLine, _, _ := strings.Cut(text, "\n")
+	var rows strings.Builder
+	testutil.RequireNoError(t, writeAccountList(&rows, StreamAccounts(testAccounts)))
+	for variant, expectedError := range map[string]string{
+		rows.String() + strings.Repeat(",\n", maxPrefixSize) + originLine:  "below the header row",
+		rows.String() + `"` + originLine + "\",\n":                         "below the header row",
+		strings.Replace(originLine, "# b", "#B", 1) + "\n" + rows.String(): "was edited",
+	} {
+		_, err := readListText(variant)
+		testutil.CheckErrorContains(t, err, expectedError)
+	}
+}
+
 func TestPlainListRejectsSmallOrderAddress(t *testing.T) {
 	_, text := writeTestExport(t)
 	_, rows, _ := strings.Cut(text, "\n")

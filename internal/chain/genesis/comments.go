@@ -1,0 +1,64 @@
+package genesis
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+var (
+	// formulaErrorPattern matches a first cell such as #N/A, #REF! or #NAME?.
+	formulaErrorPattern = regexp.MustCompile(`^#(N/A|NV|[A-Z/0]+[!?])[,;\t|]`)
+	balancePattern      = regexp.MustCompile(`^[\s"]*[0-9]+[\s"]*$`)
+)
+
+// commentChecker passes on the lines below the header row. It fails at a line
+// that the CSV reader would skip as a comment although it has data.
+type commentChecker struct {
+	source *bufio.Reader
+	layout accountListLayout
+	// line is the unread part of the current line, and err the error that follows it.
+	line      []byte
+	err       error
+	lineCount int
+}
+
+func (c *commentChecker) Read(buffer []byte) (int, error) {
+	if len(c.line) == 0 && c.err == nil {
+		c.line, c.err = c.source.ReadSlice('\n')
+		c.lineCount++
+		if errors.Is(c.err, bufio.ErrBufferFull) {
+			c.err = errLongRow
+		}
+		if err := c.checkLine(); err != nil {
+			c.line, c.err = nil, err
+		}
+	}
+	if len(c.line) == 0 {
+		return 0, c.err
+	}
+	count := copy(buffer, c.line)
+	c.line = c.line[count:]
+	return count, nil
+}
+
+func (c *commentChecker) checkLine() error {
+	lineNumber := c.layout.headerLine + c.lineCount
+	if bytes.Contains(c.line, []byte(exportMarker)) {
+		return fmt.Errorf("line %d: the origin line of an export is below the header row, as after sorting; "+
+			"copy the export again, or delete that line if you changed the rows on purpose", lineNumber)
+	}
+	if !bytes.HasPrefix(c.line, []byte("#")) {
+		return nil
+	}
+	fields := strings.Split(string(c.line), string(c.layout.separator))
+	hasBalance := c.layout.balanceIndex < len(fields) && balancePattern.MatchString(fields[c.layout.balanceIndex])
+	if hasBalance || addressPattern.Match(c.line) || formulaErrorPattern.Match(c.line) {
+		return fmt.Errorf("line %d starts with # like a comment, but may be an account; "+
+			"delete the line, or remove the # or quote the first field to use it", lineNumber)
+	}
+	return nil
+}

@@ -1,0 +1,28 @@
+package genesis
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestEveryAccountRowIsUsedOrNamedInAnError(t *testing.T) {
+	expandAddresses := strings.NewReplacer("$1", testAccounts[0].Address.String(), "$2", testAccounts[2].Address.String()).Replace
+	for text, expected := range map[string]string{
+		"name,address,balance\na,$1,1000\n#N/A,$2,5": "line 3 starts with #",
+		"address;balance\r\n$1;1000\r\n#REF!;5\r\n":  "line 3 starts with #",
+		"address,balance\n$1,1000\n#N/A,#N/A\n":      "line 3 starts with #",
+		"name,address,balance\n#2 fund,12ab,5\n":     "line 2 starts with #",
+		"#N/A,$2,5\nname,address,balance\na,$1,1000": "line 1 has an address but no header",
+		"address,balance,note\n$1,5,000,\n":          "line 2: row has 4 fields",
+	} {
+		_, err := readListText(expandAddresses(text))
+		testutil.CheckErrorContains(t, err, expected)
+	}
+	accounts, err := readListText(expandAddresses("name,address,balance\n# the \"first\" group, 2026\na,$1,1000\n\"#2 fund\",$2,5\n"))
+	if err != nil || !slices.Equal(accounts, []Account{testAccounts[0], testAccounts[2]}) {
+		t.Errorf("accounts are %v with error %v", accounts, err)
+	}
+}
