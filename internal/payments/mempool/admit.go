@@ -77,6 +77,9 @@ func (p *Pool) admitSubmission(submission *Submission, runCharged func(connectio
 			}
 			chunk.decideAll()
 		}
+		if len(chunk.gapRefusals) > 0 {
+			runCharged(submission.ConnectionID, len(chunk.gapRefusals), chunk.recordSignedRefusals)
+		}
 	}
 	return decisions
 }
@@ -145,6 +148,8 @@ type admission struct {
 	plannedCounts [classCount]int
 	// spareQueue stands for a sender without a queue, so that a refusal allocates nothing.
 	spareQueue *senderQueue
+	// gapRefusals holds the refused offers whose nonces queued transfers wait for.
+	gapRefusals []*offer
 }
 
 func (a *admission) readAccounts() {
@@ -226,6 +231,10 @@ func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
 	if a.isVerified || !plan.isCurrent {
 		*plan = senderPlan{true, queue.countByClass, max(queue.getFirstMissingNonce(), account.Nonce), queue.coverage}
 	}
+	// The pool takes at most one offer per nonce, and the plan has counted it. The second run decides which.
+	if previous := offered.previous; previous != nil && previous.Verdict == verdictUndecided && previous.Nonce == offered.Nonce {
+		return verdictUndecided, ""
+	}
 	class := classEarly
 	if offered.Nonce <= plan.firstMissingNonce {
 		class = classReady
@@ -233,13 +242,15 @@ func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
 		class = classParked
 	}
 	if reason := cmp.Or(offered.findInheritedRefusal(queue), a.findExceededLimit(offered, class)); reason != "" {
-		queue.recordRefusal(offered.Nonce)
+		if offered.Nonce == plan.firstMissingNonce && position < len(queue.entries) {
+			a.gapRefusals = append(a.gapRefusals, offered)
+		}
 		return VerdictRefused, reason
 	}
 	if a.isVerified {
 		a.pool.insertEntry(queue, position, &entry{
 			Transfer: *offered.Transfer, id: offered.ID, connectionID: a.ConnectionID, class: class,
-			coveredAmount: queue.addTransfer(offered.Amount, account.Spendable),
+			isCovered: queue.addTransfer(offered.Amount, account.Spendable),
 		})
 		return VerdictQueued, ""
 	}
@@ -250,6 +261,21 @@ func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
 		plan.firstMissingNonce++
 	}
 	return verdictUndecided, ""
+}
+
+// recordSignedRefusals records the gapRefusals with a valid signature. A recorded
+// refusal expires the sender's later transfers, so nobody else may cause one.
+func (a *admission) recordSignedRefusals() {
+	for _, refused := range a.gapRefusals {
+		if !a.pool.config.Verifier.VerifyAll([]chain.SignatureCheck{refused.GetSignatureCheck(refused.ID)}) {
+			continue
+		}
+		a.pool.mutex.Lock()
+		if queue := a.pool.senders[refused.Sender]; queue != nil {
+			queue.recordRefusal(refused.Nonce)
+		}
+		a.pool.mutex.Unlock()
+	}
 }
 
 // findQueue returns the sender's queue, or an empty one that the pool does not hold yet.

@@ -41,7 +41,7 @@ type senderProgress struct {
 }
 
 type senderState struct {
-	// firstNonce is the sender's next nonce after the ledger and the unexecuted blocks.
+	// firstNonce and spendable are the sender's next nonce and least balance after the ledger and the unexecuted blocks.
 	firstNonce, spendable uint64
 	// selected is added, followed by the selection that awaits its signature check.
 	added, selected senderProgress
@@ -156,11 +156,12 @@ func (a *blockAssembly) resolveSenders(candidates []candidate) {
 		a.senders[offered.Sender] = offered.sender
 		filter.addSender(&offered.Sender)
 	}
-	advanceNonces(a.unexecuted, &filter, func(address *chain.PublicKey) *uint64 {
-		if sender := a.senders[*address]; sender != nil && sender.passIndex == a.passIndex {
-			return &sender.firstNonce
+	visitUnexecuted(a.unexecuted, &filter, func(ordered *transfer.Transfer) {
+		sender := a.senders[ordered.Sender]
+		if sender != nil && sender.passIndex == a.passIndex && sender.firstNonce == ordered.Nonce {
+			sender.firstNonce++
+			sender.spendable -= min(ordered.Amount, sender.spendable)
 		}
-		return nil
 	})
 	for index := range created {
 		created[index].added.nextNonce = created[index].firstNonce

@@ -6,33 +6,34 @@ const MaxUncoveredCount = 16
 
 // coverage compares a set of one sender's transfers with its spendable balance.
 type coverage struct {
-	coveredAmount  uint64
+	// totalAmount includes the uncovered transfers: one with a low nonce, or after
+	// an incoming payment, is applied and takes the funds of the others.
+	totalAmount    uint64
 	uncoveredCount int
 }
 
 // isCovered reports whether a further transfer of amount would move funds that the others leave.
 func (c *coverage) isCovered(amount, spendable uint64) bool {
-	return amount > 0 && c.coveredAmount+amount <= spendable
+	return amount > 0 && c.totalAmount+amount <= spendable
 }
 
 func (c *coverage) canAdd(amount, spendable uint64) bool {
 	return c.isCovered(amount, spendable) || c.uncoveredCount < MaxUncoveredCount
 }
 
-// addTransfer returns the part of amount that is covered: all or nothing.
-func (c *coverage) addTransfer(amount, spendable uint64) (coveredAmount uint64) {
-	if !c.isCovered(amount, spendable) {
+func (c *coverage) addTransfer(amount, spendable uint64) (isCovered bool) {
+	isCovered = c.isCovered(amount, spendable)
+	if !isCovered {
 		c.uncoveredCount++
-		return 0
 	}
-	c.coveredAmount += amount
-	return amount
+	c.totalAmount += amount
+	return isCovered
 }
 
-// removeTransfer takes the result of addTransfer.
-func (c *coverage) removeTransfer(coveredAmount uint64) {
-	c.coveredAmount -= coveredAmount
-	if coveredAmount == 0 {
+// removeTransfer takes the result of addTransfer as wasCovered.
+func (c *coverage) removeTransfer(amount uint64, wasCovered bool) {
+	c.totalAmount -= amount
+	if !wasCovered {
 		c.uncoveredCount--
 	}
 }

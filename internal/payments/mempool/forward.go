@@ -128,11 +128,10 @@ func (p *Pool) refreshQueues(unexecuted []application.Payload) {
 		queue.scannedNonce = queue.ledgerNonce
 		filter.addSender(&queue.sender)
 	}
-	advanceNonces(unexecuted, &filter, func(sender *chain.PublicKey) *uint64 {
-		if queue := p.senders[*sender]; queue != nil {
-			return &queue.scannedNonce
+	visitUnexecuted(unexecuted, &filter, func(ordered *transfer.Transfer) {
+		if queue := p.senders[ordered.Sender]; queue != nil && queue.scannedNonce == ordered.Nonce {
+			queue.scannedNonce++
 		}
-		return nil
 	})
 	for _, queue := range p.queues {
 		if queue.scannedNonce != queue.expectedNonce {
@@ -165,17 +164,13 @@ func (f *senderFilter) mayContain(sender *chain.PublicKey) bool {
 	return f[sender[0]][sender[1]/8]&(1<<(sender[1]%8)) != 0
 }
 
-// advanceNonces applies the ledger's nonce rule to the next nonces of the senders in filter
-// for which findNonce returns one. Stale and out-of-order entries have no effect.
-func advanceNonces(unexecuted []application.Payload, filter *senderFilter, findNonce func(*chain.PublicKey) *uint64) {
+// visitUnexecuted calls visit, in the order of execution, for each entry whose sender may be in filter.
+func visitUnexecuted(unexecuted []application.Payload, filter *senderFilter, visit func(*transfer.Transfer)) {
 	for _, payload := range unexecuted {
 		entries := payload.(*ledger.Payload).GetEntries()
 		for index := range entries {
-			if !filter.mayContain(&entries[index].Sender) {
-				continue
-			}
-			if nonce := findNonce(&entries[index].Sender); nonce != nil && *nonce == entries[index].Nonce {
-				*nonce++
+			if filter.mayContain(&entries[index].Sender) {
+				visit(&entries[index].Transfer)
 			}
 		}
 	}

@@ -87,7 +87,9 @@ type Pool struct {
 	// hold an expired transfer, so a resubmission must not be refused.
 	expiredIDs [2]map[chain.Hash]struct{}
 	quotas     [classCount]quota
-	congestion congestion
+	// inactiveCount is the number of transfers in parked queues.
+	inactiveCount int
+	congestion    congestion
 	// executedHeight is the height that the queues reflect.
 	executedHeight chain.Height
 	// round counts the rounds in which a block was executed and this node offered all
@@ -145,7 +147,7 @@ func (p *Pool) GetStats() Stats {
 
 // unlockAndPublishCount publishes activeCount and releases the mutex. It reports whether activeCount left zero.
 func (p *Pool) unlockAndPublishCount() (becameActive bool) {
-	count := int64(p.quotas[classReady].count + p.quotas[classEarly].count)
+	count := int64(len(p.ids) - p.inactiveCount)
 	previous := p.activeCount.Swap(count)
 	p.mutex.Unlock()
 	return previous == 0 && count > 0
@@ -259,7 +261,7 @@ func (p *Pool) consumeNonce(queue *senderQueue, nextNonce uint64) *entry {
 
 func (p *Pool) releaseEntry(queue *senderQueue, released *entry) {
 	p.chargeEntry(queue, released, -1)
-	queue.removeTransfer(released.coveredAmount)
+	queue.removeTransfer(released.Amount, released.isCovered)
 	delete(p.ids, released.id)
 }
 
@@ -320,6 +322,6 @@ type entry struct {
 	// sequence and round are the pool's counters at admission.
 	sequence, round uint64
 	class           class
-	// coveredAmount is the result of the queue's addTransfer.
-	coveredAmount uint64
+	// isCovered is the result of the queue's addTransfer.
+	isCovered bool
 }

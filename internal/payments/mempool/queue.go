@@ -18,7 +18,8 @@ const (
 	// classEarly is for a transfer that was admitted behind a missing nonce. It is
 	// forwarded, because the missing nonce may reach the leader from another node.
 	classEarly
-	// classParked is for the transfers of a parked sender, which are not forwarded.
+	// classParked is for the transfers of a parked sender, which are not forwarded. They keep
+	// this class when the sender resumes, since the other classes may have no space for them.
 	classParked
 	classCount
 )
@@ -48,7 +49,7 @@ type senderQueue struct {
 	countByClass  [classCount]int
 	isParked      bool
 	coverage
-	// refusedNonce is the lowest missing nonce that a limit of the pool refused, or noNonce.
+	// refusedNonce is the lowest missing nonce that a limit of the pool refused to the sender itself, or noNonce.
 	refusedNonce uint64
 }
 
@@ -58,8 +59,7 @@ func (q *senderQueue) recordRefusal(nonce uint64) {
 	}
 }
 
-// isParkedBehindRefusal reports whether the pool itself caused the gap. A refusal precedes the
-// signature check, so it must have no effect on a sender that makes progress.
+// isParkedBehindRefusal reports whether the pool itself caused the gap.
 func (q *senderQueue) isParkedBehindRefusal() bool {
 	return q.isParked && q.refusedNonce == q.expectedNonce
 }
@@ -87,6 +87,9 @@ func (q *senderQueue) getFirstMissingNonce() uint64 {
 // chargeEntry adds delta to every count that includes charged.
 func (p *Pool) chargeEntry(queue *senderQueue, charged *entry, delta int) {
 	queue.countByClass[charged.class] += delta
+	if queue.isParked {
+		p.inactiveCount += delta
+	}
 	quota := &p.quotas[charged.class]
 	quota.count += delta
 	if count := quota.countByConnection[charged.connectionID] + delta; count == 0 {
@@ -111,17 +114,17 @@ func (p *Pool) setParked(queue *senderQueue, isParked bool) {
 	if queue.isParked == isParked {
 		return
 	}
+	for _, moved := range queue.entries {
+		p.chargeEntry(queue, moved, -1)
+	}
 	queue.isParked = isParked
 	if queue.isParkedBehindRefusal() {
 		p.expiryRound = p.round
 	}
-	class := classEarly
-	if isParked {
-		class = classParked
-	}
 	for _, moved := range queue.entries {
-		p.chargeEntry(queue, moved, -1)
-		moved.class = class
+		if isParked {
+			moved.class = classParked
+		}
 		p.chargeEntry(queue, moved, +1)
 	}
 }

@@ -1,0 +1,77 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+func TestCopiesInOneSubmissionAreCountedOnce(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
+	var transfers []transfer.Transfer
+	for nonce := range uint64(25) {
+		transfers = append(transfers, pooltest.NewTransfer(1, 2, pooltest.InitialBalance/25, nonce))
+	}
+	c.submitQueued(0, slices.Repeat(transfers, 2)...)
+}
+
+func TestResumedSendersStayWithinTheCapacity(t *testing.T) {
+	const senderCount = 12
+	network := pooltest.NewNetwork(t, 4)
+	network.Parameters.MaxPayloadBytes = 100 * typicalEntryBytes
+	c := newCluster(t, network, senderCount)
+	for sender := range senderCount {
+		c.submitQueued(0, pooltest.NewTransfer(sender, 0, 1, 100))
+	}
+	c.runRounds(2 * ParkRounds)
+	if count := c.pools[0].GetStats().ParkedCount; count != senderCount {
+		t.Fatalf("%d transfers are parked, expected %d", count, senderCount)
+	}
+	for sender := range senderCount {
+		c.submitTransfers(0, 1, pooltest.NewSequence(sender, 101, minCapacity)...)
+		c.submitQueued(0, pooltest.NewTransfer(sender, 0, 1, 0))
+	}
+	if stats := c.pools[0].GetStats(); stats.EarlyCount+stats.ParkedCount > 2*minCapacity {
+		t.Errorf("the pool exceeds the capacity of %d per class: %+v", minCapacity, stats)
+	}
+}
+
+func TestRefusedForgeryExpiresNoTransfer(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
+	for nonce := range uint64(MaxUncoveredCount) {
+		c.submitQueued(0, pooltest.NewTransfer(1, 0, 0, 1+nonce))
+	}
+	checkRefused(t, c.submitTransfers(0, 2, pooltest.Forge(pooltest.NewTransfer(1, 0, 0, 0)))[0], api.ReasonUncoveredLimit)
+	c.runRounds(3 * ParkRounds)
+	c.submitQueued(0, pooltest.NewTransfer(1, 0, 1, 0))
+	c.runRounds(2 * pipelineDepth)
+	if len(c.ordered) != 1+MaxUncoveredCount {
+		t.Errorf("%d transfers were ordered, expected %d", len(c.ordered), 1+MaxUncoveredCount)
+	}
+}
+
+func TestUncoveredTransferCountsAsSpent(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
+	c.submitQueued(0, pooltest.NewTransfer(1, 0, 1, 10_000))
+	c.submitQueued(0, pooltest.NewTransfer(1, 0, pooltest.InitialBalance, 0))
+	if count := countQueued(c.submitTransfers(0, 1, pooltest.NewSequence(1, 1, 1000)...)); count > MaxUncoveredCount {
+		t.Errorf("%d transfers without funds were queued, expected at most %d", count, MaxUncoveredCount)
+	}
+}
+
+func TestLeaderLimitsTransfersThatOtherNodesUncovered(t *testing.T) {
+	for name, roundCount := range map[string]int{"same block": 0, "unexecuted block": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
+			c.submitQueued(0, pooltest.NewTransfer(1, 1, 1, 0), pooltest.NewTransfer(1, 0, pooltest.InitialBalance, 1))
+			c.runRounds(roundCount)
+			c.submitQueued(1, pooltest.NewSequence(1, 2, 200)...)
+			if count := len(c.proposeHonestly().GetEntries()); count == 0 || count > 2+MaxUncoveredCount {
+				t.Errorf("the block has %d transfers, expected 1 to %d", count, 2+MaxUncoveredCount)
+			}
+		})
+	}
+}
