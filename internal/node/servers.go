@@ -22,9 +22,8 @@ const (
 	shutdownTimeout = 3 * time.Second
 	metricsTimeout  = 10 * time.Second
 	// metricsCPUPercent is the budget of the metrics listener, whose requests can use 40% of it.
-	metricsCPUPercent       = 25
-	metricsAcceptsPerSecond = 200
-	maxMetricsHeaderBytes   = 16 << 10
+	metricsCPUPercent     = 25
+	maxMetricsHeaderBytes = 16 << 10
 )
 
 // openHTTPListeners returns a nil metrics listener if metrics are disabled.
@@ -46,7 +45,7 @@ func (n *node) openHTTPListeners() (apiListener, metricsListener net.Listener, e
 }
 
 func (n *node) addHTTPService(name string, server *http.Server, listener net.Listener) {
-	listener = rawsocket.Listener{Listener: listener}
+	listener = retryingListener{rawsocket.Listener{Listener: listener}, n.logger}
 	// The server's own messages, such as failed TLS handshakes, are caused by clients.
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)
 	n.services = append(n.services, func(context.Context) error {
@@ -112,7 +111,7 @@ func (n *node) newMetricsServer() *http.Server {
 		Handler: limitMonitoring(routes), MaxHeaderBytes: maxMetricsHeaderBytes,
 		ReadTimeout: metricsTimeout, WriteTimeout: metricsTimeout, IdleTimeout: 10 * metricsTimeout,
 	}
-	quota.LimitConnections(server, quota.NewPool(maxMetricsConnections), metricsAcceptsPerSecond)
+	quota.LimitConnections(server, quota.NewPool(maxMetricsConnections))
 	return server
 }
 

@@ -168,6 +168,16 @@ func (w *waiterSet) claimWaiter(claimed *waiter) bool {
 	w.stats.WaiterCount--
 	owner := claimed.submission
 	owner.openCount--
+	// No limit counts completed waiters, so they may be at most half of those that owner retains.
+	if len(owner.waiters) > 2*owner.openCount {
+		openWaiters := make([]*waiter, 0, owner.openCount)
+		for _, retained := range owner.waiters {
+			if !retained.isDone.Load() {
+				openWaiters = append(openWaiters, retained)
+			}
+		}
+		owner.waiters = openWaiters
+	}
 	if owner.openCount == 0 && owner.stopTimers != nil {
 		owner.stopTimers()
 		delete(w.submissions, owner)
@@ -196,8 +206,11 @@ func (w *waiterSet) armSubmission(ctx context.Context, armed *submission, timeou
 
 // endSubmission completes the remaining waiters of an armed submission with unknown.
 func (w *waiterSet) endSubmission(ended *submission, reason api.Reason) {
+	w.mutex.Lock()
+	waiters := ended.waiters
+	w.mutex.Unlock()
 	var results []api.Result
-	for _, open := range ended.waiters {
+	for _, open := range waiters {
 		if w.claimWaiter(open) {
 			results = append(results, api.Result{RequestIndex: open.requestIndex, ID: open.id, Status: api.StatusUnknown, Reason: reason})
 		}

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,8 @@ import (
 const (
 	// smallMessageBytes is the size up to which a message needs no lease: the limit on calls bounds those.
 	smallMessageBytes = 16 << 10
+	// writeChunkBytes is the part of a response that a client must accept within each Limits.IOTimeout.
+	writeChunkBytes = 64 << 10
 
 	// CallCost and the costs below estimate the work of the HTTP server and the kernel, which no step covers.
 	CallCost  = 60 * time.Microsecond
@@ -43,11 +46,15 @@ type call struct {
 	// writerTask differs from task in a submission stream, which writes on a second goroutine.
 	task, writerTask                       *quota.Task
 	callLease, requestLease, responseLease *quota.Lease
-	body                                   requestBody
-	reading, writing                       ioTimer
+	// closingLease replaces callLease while net/http still holds a refused or evicted call.
+	closingLease     *quota.Lease
+	body             requestBody
+	reading, writing ioTimer
 	// If joinsWrites is set, unsent collects the writes until Flush, so that they share one TCP segment.
 	joinsWrites bool
 	unsent      []byte
+	// hasUnflushedData is set while the buffer of net/http may hold a part of the response.
+	hasUnflushedData bool
 
 	// mutex keeps other goroutines from using the response writer after finishCall.
 	mutex      sync.Mutex
@@ -88,6 +95,7 @@ func (h *Handler) newCall(writer http.ResponseWriter, request *http.Request, cla
 	c.callLease = h.calls.NewLease(c.client, class, evictCall)
 	c.requestLease = h.requestBytes.NewLease(c.client, class, evictCall)
 	c.responseLease = h.responseBytes.NewLease(c.client, class, evictCall)
+	c.closingLease = h.closingCalls.NewLease(c.client, class, c.connection.Close)
 	c.connection.AddCalls(class, 1)
 	return c
 }
@@ -97,10 +105,20 @@ func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 // evictCall ends the call in favor of another one. The client gets an error, unless a write is blocked.
 func (c *call) evictCall() {
 	c.cancel(newExhaustedError("the node ended this call at its limit of open calls or buffered bytes"))
+	c.acquireClosingLease()
 	if c.writing.isRunning.Load() {
 		c.abortCall()
 	} else if c.reading.isRunning.Load() {
 		c.interruptReads()
+	}
+}
+
+// acquireClosingLease closes the connection if too many ended calls wait for their clients to read.
+func (c *call) acquireClosingLease() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isFinished && !c.closingLease.TryResize(1) {
+		c.connection.Close()
 	}
 }
 
@@ -135,6 +153,7 @@ func (c *call) finishCall() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isFinished = true
+	c.closingLease.Release()
 	if c.isAborted {
 		return
 	}
@@ -179,7 +198,20 @@ func (c *call) writeData(data []byte) (int, error) {
 		defer c.responseLease.Release()
 	}
 	c.writerTask.ChargeTime(chunkCost + time.Duration(len(data))*byteCost)
-	return c.ResponseWriter.Write(data)
+	c.hasUnflushedData = true
+	writtenBytes := 0
+	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		if writtenBytes > 0 {
+			c.responseLease.NoteProgress()
+			c.writing.startTimer(c.handler.limits.IOTimeout, c, (*call).abortCall)
+		}
+		count, err := c.ResponseWriter.Write(chunk)
+		writtenBytes += count
+		if err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
 }
 
 // Flush implements http.Flusher.
@@ -196,6 +228,7 @@ func (c *call) Flush() {
 	}
 	c.beginWrite()
 	defer c.endWrite()
+	c.hasUnflushedData = false
 	_ = http.NewResponseController(c.ResponseWriter).Flush() // The next Write reports the error.
 }
 

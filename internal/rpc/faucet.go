@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
@@ -35,7 +34,7 @@ type FaucetConfig struct {
 	Key *keys.PrivateKey
 	// Amount is the size of one grant, at least the network's minimum balance.
 	Amount uint64
-	// GrantsPerHour is the sustained rate of all grants together, and the size of a burst.
+	// GrantsPerHour limits all grants together in any hour.
 	GrantsPerHour int
 }
 
@@ -43,9 +42,8 @@ type FaucetConfig struct {
 type faucet struct {
 	config FaucetConfig
 	// lock is a mutex whose acquisition a context can cancel. It guards the fields below.
-	lock    chan struct{}
-	limiter *rate.Limiter
-	// grants holds the grants of the last faucetWindow, at most twice config.GrantsPerHour.
+	lock chan struct{}
+	// grants holds the grants of the last faucetWindow, at most config.GrantsPerHour.
 	grants map[chain.PublicKey]grant
 }
 
@@ -63,8 +61,7 @@ func newFaucet(config FaucetConfig, network *chain.Network) (*faucet, error) {
 	case config.GrantsPerHour < 1 || config.GrantsPerHour > maxFaucetGrantsPerHour:
 		return nil, fmt.Errorf("the faucet allows %d grants per hour, expected 1 to %d", config.GrantsPerHour, maxFaucetGrantsPerHour)
 	}
-	limiter := rate.NewLimiter(rate.Every(time.Hour/time.Duration(config.GrantsPerHour)), config.GrantsPerHour)
-	return &faucet{config: config, lock: make(chan struct{}, 1), limiter: limiter, grants: map[chain.PublicKey]grant{}}, nil
+	return &faucet{config: config, lock: make(chan struct{}, 1), grants: map[chain.PublicKey]grant{}}, nil
 }
 
 func (f *faucet) checkLimits(now time.Time, recipient chain.PublicKey, client netip.Prefix) error {
@@ -81,7 +78,7 @@ func (f *faucet) checkLimits(now time.Time, recipient chain.PublicKey, client ne
 	if clientGrantCount >= maxGrantsPerClient {
 		return newExhaustedError("this client has reached its limit of %d grants per hour", maxGrantsPerClient)
 	}
-	if f.limiter.TokensAt(now) < 1 {
+	if len(f.grants) >= f.config.GrantsPerHour {
 		return newExhaustedError("the faucet has reached its limit of %d grants per hour", f.config.GrantsPerHour)
 	}
 	return nil
@@ -137,10 +134,11 @@ func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*b
 	if err != nil {
 		return nil, err
 	}
-	if results[0].Status != api.StatusRefused {
-		f.limiter.AllowN(now, 1)
-		f.grants[recipient] = grant{time: now, client: current.client}
-		s.counters.faucetGrants.Add(1)
+	if results[0].Status == api.StatusRefused {
+		// Any other node would accept the signed transfer, so it leaves this one only as a counted grant.
+		return nil, &api.UnavailableError{Reason: results[0].Reason}
 	}
+	f.grants[recipient] = grant{time: now, client: current.client}
+	s.counters.faucetGrants.Add(1)
 	return &bulrushv1.RequestFundsResponse{Transfer: convert.EncodeTransfer(&signed), Result: convert.EncodeResult(&results[0])}, nil
 }

@@ -73,6 +73,7 @@ type Handler struct {
 
 	scheduler                                       *quota.Scheduler
 	connections, calls, requestBytes, responseBytes *quota.Pool
+	closingCalls                                    *quota.Pool
 	rateSeed                                        maphash.Seed
 	rateBuckets                                     [quota.ClassCount][rateBucketCount]*rate.Limiter
 	refusalLimiter                                  *rate.Limiter
@@ -95,6 +96,7 @@ func NewHandler(config Config) (*Handler, error) {
 	}
 	limits := &handler.limits
 	handler.connections, handler.calls = quota.NewPool(int64(limits.MaxConnections)), quota.NewPool(int64(limits.MaxCalls))
+	handler.closingCalls = quota.NewPool(int64(limits.MaxCalls))
 	for class := quota.ClassBulk; class < quota.ClassCount; class++ {
 		for index := range rateBucketCount {
 			handler.rateBuckets[class][index] = rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond)
@@ -127,11 +129,15 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 	if err := h.admitCall(current, target, request.ContentLength); err != nil {
 		h.refuseCall(current, request, err)
-		return
+	} else {
+		request = request.WithContext(current.ctx)
+		request.Body = &current.body
+		h.routes.ServeHTTP(current, request)
 	}
-	request = request.WithContext(current.ctx)
-	request.Body = &current.body
-	h.routes.ServeHTTP(current, request)
+	// After the return, net/http would wait for the stream's flow control outside every limit.
+	if request.ProtoMajor == 2 && current.hasUnflushedData {
+		current.Flush()
+	}
 }
 
 // admitCall begins the first step of the call, unless it returns an error.
@@ -160,6 +166,7 @@ func (h *Handler) refuseCall(current *call, request *http.Request, cause error) 
 	if h.refusalLimiter.Wait(ctx) != nil {
 		current.connection.Close()
 	}
+	current.acquireClosingLease()
 	if request.ProtoMajor == 1 && !current.body.isComplete {
 		// Otherwise net/http would wait for the rest of the body before it sends the response.
 		current.Header().Set("Connection", "close")

@@ -21,9 +21,8 @@ const (
 	idleTimeout          = 2 * time.Minute
 	pingAfterIdle        = time.Minute
 	stalledSocketTimeout = 15 * time.Second
-	// These rates of new connections, per processor, take about a tenth of it.
-	acceptsPerSecond    = 1000
-	tlsAcceptsPerSecond = 100
+	// handshakesPerSecond is the rate of TLS handshakes per processor. It takes about a tenth of it.
+	handshakesPerSecond = 100
 )
 
 // NewServer returns a server for routes, which must lead to h. It
@@ -45,11 +44,10 @@ func (h *Handler) NewServer(routes http.Handler, tlsConfig *tls.Config) *http.Se
 			SendPingTimeout: pingAfterIdle, WriteByteTimeout: stalledSocketTimeout,
 		},
 	}
-	acceptRate := acceptsPerSecond
 	if tlsConfig != nil {
-		acceptRate = tlsAcceptsPerSecond
+		quota.LimitHandshakes(tlsConfig, handshakesPerSecond*runtime.GOMAXPROCS(0))
 	}
-	quota.LimitConnections(server, h.connections, acceptRate*runtime.GOMAXPROCS(0))
+	quota.LimitConnections(server, h.connections)
 	server.RegisterOnShutdown(h.Close)
 	return server
 }

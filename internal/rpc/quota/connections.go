@@ -13,12 +13,17 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// acceptsPerSecond empties the kernel's default backlog in a second. That queue is first in,
+// first out, so a lower rate lets one client delay all others.
+const acceptsPerSecond = 4096
+
 // Connection is an accepted connection. Its class is the highest of its open calls.
 // The methods of a nil Connection do nothing.
 type Connection struct {
 	id     uint64
 	socket net.Conn
 	lease  *Lease
+	cancel context.CancelFunc
 
 	mutex      sync.Mutex
 	callCounts [ClassCount]int
@@ -28,13 +33,14 @@ type connectionKey struct{}
 
 // LimitConnections makes each connection of server hold one unit of pool, and paces its accept loop.
 // A connection is idle unless the server's handler calls AddCalls.
-func LimitConnections(server *http.Server, pool *Pool, acceptsPerSecond int) {
-	acceptLimiter := rate.NewLimiter(rate.Limit(acceptsPerSecond), acceptsPerSecond/10+1)
+func LimitConnections(server *http.Server, pool *Pool) {
+	acceptLimiter := rate.NewLimiter(acceptsPerSecond, acceptsPerSecond/10)
 	var leases sync.Map
 	var lastID atomic.Uint64
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
 		time.Sleep(acceptLimiter.Reserve().Delay())
 		connection := &Connection{id: lastID.Add(1), socket: accepted}
+		ctx, connection.cancel = context.WithCancel(ctx)
 		// Closing a TLS connection writes an alert, which can block.
 		if encrypted, isTLS := accepted.(*tls.Conn); isTLS {
 			connection.socket = encrypted.NetConn()
@@ -106,6 +112,7 @@ func (c *Connection) NoteProgress() {
 // Close closes the socket without blocking.
 func (c *Connection) Close() {
 	if c != nil {
+		c.cancel()
 		_ = c.socket.Close() // The server may have closed it already.
 	}
 }

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+type failingListener struct {
+	net.Listener
+	hasFailed atomic.Bool
+}
+
+func (l *failingListener) Accept() (net.Conn, error) {
+	if !l.hasFailed.Swap(true) {
+		return nil, syscall.ENOBUFS
+	}
+	return l.Listener.Accept()
+}
+
+func TestHTTPServiceSurvivesAnAcceptError(t *testing.T) {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	listener, n := &failingListener{Listener: socket}, &node{logger: slog.New(slog.DiscardHandler)}
+	n.addHTTPService("API", &http.Server{Handler: http.NotFoundHandler()}, listener)
+	ctx, cancel := context.WithCancel(t.Context())
+	var services errgroup.Group
+	for _, service := range n.services {
+		services.Go(func() error { return service(ctx) })
+	}
+	response, err := http.Get("http://" + socket.Addr().String())
+	cancel()
+	testutil.RequireNoError(t, services.Wait())
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	if !listener.hasFailed.Load() || response.StatusCode != http.StatusNotFound {
+		t.Errorf("accept failed: %t; status is %d, expected 404", listener.hasFailed.Load(), response.StatusCode)
+	}
+}

@@ -1,0 +1,75 @@
+package rpc_test
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// pipeListener is a first-in, first-out backlog of in-memory connections.
+type pipeListener chan net.Conn
+
+type addressedConnection struct {
+	net.Conn
+	address net.Addr
+}
+
+func (c addressedConnection) RemoteAddr() net.Addr { return c.address }
+
+func (l pipeListener) Addr() net.Addr { return new(net.TCPAddr) }
+
+func (l pipeListener) Close() error {
+	close(l)
+	return nil
+}
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	connection, isOpen := <-l
+	if !isOpen {
+		return nil, net.ErrClosed
+	}
+	return connection, nil
+}
+
+func (l pipeListener) dialFrom(host byte) *tls.Conn {
+	clientEnd, serverEnd := net.Pipe()
+	l <- addressedConnection{serverEnd, &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
+	return tls.Client(clientEnd, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}})
+}
+
+func TestConnectionBurstDoesNotDelayAnotherAddress(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	ledger := rpctest.NewChain(t, "test")
+	synctest.Test(t, func(t *testing.T) {
+		handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
+		testutil.RequireNoError(t, err)
+		server := handler.NewServer(handler, &tls.Config{Certificates: certificateSource.TLS.Certificates, SessionTicketsDisabled: true})
+		defer server.Close()
+		listener := make(pipeListener, 4096)
+		go func() { _ = server.ServeTLS(listener, "", "") }()
+		for index := range 4000 {
+			connection := listener.dialFrom(2)
+			defer connection.NetConn().Close()
+			if index < 3600 {
+				testutil.RequireNoError(t, connection.Close())
+			} else {
+				go func() { _ = connection.Handshake() }()
+			}
+		}
+		start, connection := time.Now(), listener.dialFrom(1)
+		defer connection.NetConn().Close()
+		testutil.RequireNoError(t, connection.Handshake())
+		if delay := time.Since(start); delay > time.Second {
+			t.Errorf("the handshake took %s, expected at most 1s", delay)
+		}
+		time.Sleep(time.Minute) // The paced handshakes end before the bubble does.
+	})
+}

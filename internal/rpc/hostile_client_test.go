@@ -1,0 +1,90 @@
+package rpc_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+type overloadedBackend struct{ *rpctest.Chain }
+
+func (overloadedBackend) Submit(_ context.Context, _ *api.SubmitRequest, deliver func([]api.Result)) {
+	deliver([]api.Result{{Status: api.StatusRefused, Reason: api.ReasonOverloaded}})
+}
+
+func TestRefusedGrantIsNotDisclosed(t *testing.T) {
+	ledger := rpctest.NewChain(t, "test")
+	server := ledger.StartServer(t, rpc.Config{
+		Backend: overloadedBackend{ledger}, Faucet: &rpc.FaucetConfig{Key: keys.Generate(), Amount: 1000, GrantsPerHour: 1},
+	})
+	for range 2 {
+		response := postJSON(t, server, "RequestFunds", fmt.Sprintf(`{"address":"%s"}`, keys.Generate().GetPublicKey()))
+		expectContains(t, response, "unavailable", "overloaded")
+		if strings.Contains(response, "signature") {
+			t.Fatalf("the response has the signed grant: %s", response)
+		}
+	}
+}
+
+func TestUnreadSmallResponsesCountAsOpenCalls(t *testing.T) {
+	const maxCalls = 16
+	server := rpctest.NewChain(t, "test").StartServer(t, rpc.Config{Limits: rpc.Limits{MaxCalls: maxCalls, IOTimeout: time.Hour}})
+	httpClient := newHTTP2Client(t)
+	httpClient.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 1
+	sendRequest := func() (statusCode int, err error) {
+		response, err := httpClient.Post(server.URL+rpc.PathPrefix+"GetStatus", "application/json", strings.NewReader("{}"))
+		if err != nil {
+			return 0, err
+		}
+		t.Cleanup(func() { _ = response.Body.Close() })
+		return response.StatusCode, nil
+	}
+	for _, expectedCode := range []int{http.StatusOK, http.StatusTooManyRequests} {
+		for range maxCalls {
+			if statusCode, err := sendRequest(); statusCode != expectedCode {
+				t.Fatalf("status is %d with error %v, expected %d", statusCode, err, expectedCode)
+			}
+		}
+	}
+	if statusCode, err := sendRequest(); err == nil {
+		t.Errorf("status is %d, expected a closed connection at the limit of unread refusals", statusCode)
+	}
+	waitForStats(t, server, "the calls are released", func(s rpc.Stats) bool { return s.OpenCalls.Usage == 0 })
+}
+
+// slowRecorder accepts 1 Mbit/s.
+type slowRecorder struct{ *httptest.ResponseRecorder }
+
+func (r slowRecorder) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(len(data)) * 8 * time.Microsecond)
+	return r.ResponseRecorder.Write(data)
+}
+
+func TestSteadyReaderOutlastsTheWriteTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		ledger.Order(ledger.SignTransfer(0, 0, 1))
+		handler, err := rpc.NewHandler(rpc.Config{Backend: largeBackend{ledger}, Network: ledger.Network})
+		testutil.RequireNoError(t, err)
+		defer handler.Close()
+		request := httptest.NewRequest(http.MethodPost, rpc.PathPrefix+"ReadBlocks", strings.NewReader("{}"))
+		request.Header.Set("Content-Type", "application/json")
+		start := time.Now()
+		handler.ServeHTTP(slowRecorder{httptest.NewRecorder()}, request)
+		duration, droppedCount := time.Since(start), handler.GetStats().SlowClientsDropped
+		if duration < 2*rpc.GetDefaultLimits().IOTimeout || droppedCount != 0 {
+			t.Errorf("the response took %s and %d clients were dropped, expected over two timeouts and none", duration, droppedCount)
+		}
+	})
+}

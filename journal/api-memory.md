@@ -1,0 +1,11 @@
+# Memory that no API limit counted
+
+Independent testers of the API and of field conditions (models) found both cases.
+
+**Unread small HTTP/2 responses** took a validator to 790 MiB. `net/http` buffers a small response and writes it after the handler has returned, when the call's lease was already released.
+The handler now flushes before it returns. Refused and evicted calls, which have no such lease, hold one of a second pool of the same size, beyond which their connection is closed.
+Resetting only the stream would not free it, because the reset can wait behind a full socket. Test: `TestUnreadSmallResponsesCountAsOpenCalls`.
+
+**One open transfer** kept all 4,096 waiters of its message, 430 MiB in the tester's run. A submission now drops its completed waiters once they are the majority. Test: `TestOpenWaiterRetainsNoCompletedOnes`.
+
+**Cost.** A unary HTTP/2 response ends with a separate frame.
