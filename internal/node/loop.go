@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
+	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/rpc/statuspage"
 )
 
@@ -40,6 +41,10 @@ func (n *node) runLoop(ctx context.Context) error {
 			return fmt.Errorf("advance the replica: %w", err)
 		}
 		n.mesh.Flush()
+		if n.replica.GetScheduler().GetStats(scheduler.ClassStoredPayload).QueuedCount != 0 {
+			// This wakes the catch-up server, which reads those payloads.
+			sendSignal(n.events.certificateSignal)
+		}
 		if isLeading := n.replica.IsLeading(); isLeading != wasLeading {
 			if n.roleListener != nil {
 				n.roleListener.NoteLeading(isLeading)
@@ -126,7 +131,6 @@ func (n *node) runCatchUpServer(ctx context.Context) error {
 			return nil
 		case <-n.mesh.Requests.GetSignal():
 		case <-n.events.certificateSignal:
-		case <-n.replica.GetScheduler().GetStoredPayloadSignal():
 		case <-timer.C:
 		}
 		count := 0

@@ -190,7 +190,7 @@ func (n *node) openMesh() (err error) {
 	}
 	meshConfig := mesh.Config{
 		Network: n.home.Network, Key: n.home.Key, Addresses: n.addressBook.initialAddresses, OnAddress: n.addressBook.recordAddress,
-		MaxObservers: n.home.Config.Peers.MaxObservers, Logger: n.logger,
+		MaxObservers: n.home.Config.Peers.MaxObservers, ComputeResponseAllowance: catchup.ComputeResponseAllowance, Logger: n.logger,
 	}
 	if n.isValidator {
 		address := cmp.Or(n.home.Config.Peers.ListenAddress, mesh.DeriveListenAddress(meshConfig.Addresses[n.validatorIndex].HostPort))
@@ -252,6 +252,8 @@ func (n *node) openReplica() error {
 	if n.rebuild != nil {
 		replicaConfig.Signer = nil
 	}
+	observerWork := newObserverWorkQueue()
+	replicaConfig.QueueObserverWork, n.services = observerWork.queueWork, append(n.services, observerWork.runJobs)
 	n.worker = startWorker()
 	// On one CPU, other goroutines run at each handoff and delay the own unit (journal/core-effects.md).
 	if runtime.GOMAXPROCS(0) > 1 {

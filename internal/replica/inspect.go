@@ -98,7 +98,7 @@ func (r *Replica) GetValidatorViews(now time.Duration) []ValidatorView {
 		if r.core != nil {
 			view.ValidatorView = r.core.GetValidatorView(chain.ValidatorIndex(index))
 		}
-		view.PeerTraffic, view.BudgetUsage = r.traffic[index], r.getBudgetUsage(now, chain.ValidatorIndex(index))
+		view.PeerTraffic, view.BudgetUsage = r.getTraffic(chain.ValidatorIndex(index)), r.getBudgetUsage(now, chain.ValidatorIndex(index))
 		view.PeakStoredForks = max(r.peakForks[index], view.StoredForks)
 	}
 	if r.core == nil {

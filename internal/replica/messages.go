@@ -36,6 +36,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleBanMessage(peer, encoded)
 	case encoded[0] == kindCertificateRequest || encoded[0] == kindCertificateResponse:
 		r.handleCertificateMessage(peer, encoded)
+	case encoded[0] == kindForwardReceipt:
+		r.handleForwardReceipt(peer, encoded)
 	case encoded[0] == kindDistances:
 		r.handleDistances(peer, encoded[1:])
 	case (encoded[0] == kindInventoryRequest || encoded[0] == kindInventoryResponse) && r.isValidatorLink(peer):
@@ -49,7 +51,7 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleValidatorMessage(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == wire.KindForward:
 		if _, message := r.decodeMessage(peer, encoded); message != nil {
-			r.handleForward(peer, message.(*wire.Forward))
+			r.handleObserverForward(peer, message.(*wire.Forward))
 		}
 	}
 	return r.err

@@ -5,12 +5,9 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
 const (
-	// observerForwardInterval is the time between an observer's forwards of its pending entries.
-	observerForwardInterval = 100 * time.Millisecond
 	// observerSilenceLimit is the time without a new certificate after which an observer reports StateNoQuorum.
 	observerSilenceLimit = 5 * time.Second
 )
@@ -20,7 +17,6 @@ const (
 type observerState struct {
 	certificate *chain.Certificate
 	certifiedAt time.Duration
-	forwardAt   time.Duration
 }
 
 func (r *Replica) advanceObserver() {
@@ -30,14 +26,6 @@ func (r *Replica) advanceObserver() {
 	}
 	r.fetchHeavierCertificates(observerCertificateInterval, 1)
 	r.forwardPending()
-}
-
-func (r *Replica) forwardPending() {
-	if r.config.Application.HasPending() && r.hasReached(r.forwardAt) {
-		r.forwardAt = r.now + observerForwardInterval
-		r.hasReached(r.forwardAt)
-		r.forwardToValidator()
-	}
 }
 
 func (r *Replica) followCertificate(certificate *chain.Certificate) {
@@ -62,18 +50,6 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 		r.syncLog()
 	}
 	r.certificate, r.certifiedAt = certificate, r.now
-}
-
-func (r *Replica) forwardToValidator() {
-	count := r.validators.Len()
-	for offset, first := 0, r.random.IntN(count); offset < count; offset++ {
-		if peer := chain.ValidatorIndex((first + offset) % count); r.isConnected(peer) {
-			if entries := r.config.Application.CollectForward(nil); entries != nil {
-				r.sendMessage(peer, r.era, &wire.Forward{Entries: entries})
-			}
-			return
-		}
-	}
 }
 
 func (r *Replica) evaluateObserverState() (State, string) {

@@ -23,6 +23,8 @@ func TestStoredPayloadIsReadOffTheLoopAndChargedForItsIndex(t *testing.T) {
 	testutil.RequireNoError(t, node.Open())
 	config, host := newConfig(t, node.Chain, 0)
 	responder, record := openReplica(t, config), node.Chain.Records[1]
+	// The first step reads the store for the state to report.
+	testutil.RequireNoError(t, responder.ReportRecoveredState())
 	responder.config.Store = node.Store
 
 	deliverMessage(t, responder, 1, 0, &wire.PayloadRequest{Height: 1, BlockID: record.Block.ID})

@@ -57,6 +57,8 @@ type Config struct {
 	// Profiler and Worker may be nil.
 	Worker   Worker
 	Profiler Profiler
+	// QueueObserverWork runs work, which holds size bytes, on another goroutine or drops it. If it is nil, work runs at once.
+	QueueObserverWork func(size int, work func())
 	// HasDuplicate reports whether another process with the node's key is running. It may be nil.
 	HasDuplicate func() bool
 }
@@ -106,6 +108,7 @@ type Replica struct {
 	continuityState
 	heavierCertificateState
 	observerState
+	forwardState
 	followerEvidenceState
 	recoveryState
 	subscriptionState

@@ -93,6 +93,13 @@ func (r *Replica) sendResponse(peer transport.PeerID, message []byte) {
 	r.config.Transport.Send(peer, lane, message)
 }
 
+// getTraffic includes the payloads that the catch-up server's goroutine has sent.
+func (r *Replica) getTraffic(peer chain.ValidatorIndex) PeerTraffic {
+	traffic := r.traffic[peer]
+	traffic.ServedBytes += r.scheduler.GetSentBytes(transport.PeerID(peer), scheduler.ClassStoredPayload)
+	return traffic
+}
+
 // getBudgetUsage returns the used fraction of the fullest budget of peer.
 func (r *Replica) getBudgetUsage(now time.Duration, peer chain.ValidatorIndex) float64 {
 	responseUsage := r.scheduler.GetUsage(now, transport.PeerID(peer), scheduler.ClassFetch)

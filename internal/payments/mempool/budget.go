@@ -60,11 +60,6 @@ func (b *Budget) Run(connectionID uint64, itemCount int, work func()) bool {
 	}
 	b.slots <- struct{}{}
 	defer func() { <-b.slots }()
-	return b.runWithoutSlot(connectionID, itemCount, work)
-}
-
-// runWithoutSlot is Run for the loop, which must not wait for a client's goroutine.
-func (b *Budget) runWithoutSlot(connectionID uint64, itemCount int, work func()) bool {
 	if !b.chargeConnection(connectionID, 0) {
 		return false
 	}

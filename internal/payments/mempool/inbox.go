@@ -1,15 +1,12 @@
 package mempool
 
 import (
-	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
-	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 const (
@@ -125,17 +122,5 @@ func (p *Pool) HandleForward(peer transport.PeerID, encoded []byte) error {
 		p.inbox.storeBatch(&p.inbox.forwarders[peer], batch, p.executedHeight)
 		return nil
 	}
-	transfers, err := batch.decodeTransfers()
-	if err != nil {
-		return err
-	}
-	// Connection ids of clients count up from zero, and those of observers down from the maximum.
-	submission := Submission{Transfers: transfers, ConnectionID: math.MaxUint64 - uint64(peer)}
-	for _, decision := range p.admitSubmission(&submission, p.config.Budget.runWithoutSlot) {
-		if decision.Reason == api.ReasonInvalidSignature {
-			p.inbox.invalidBatchesTotal.Add(1)
-			return fmt.Errorf("%w forwarded batch: transfer %s has a bad signature", chain.ErrInvalid, decision.ID)
-		}
-	}
-	return nil
+	return p.admitObserverBatch(peer, batch)
 }

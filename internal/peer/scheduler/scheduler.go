@@ -93,8 +93,7 @@ type classState struct {
 // Scheduler holds the responses of one node. It is safe for concurrent use,
 // and holds no lock while a builder runs.
 type Scheduler struct {
-	uplink              Uplink
-	storedPayloadSignal chan struct{}
+	uplink Uplink
 
 	mutex   sync.Mutex
 	classes [ClassCount]classState
@@ -105,8 +104,7 @@ type Scheduler struct {
 // New returns an idle scheduler. weights is indexed by peer; other peers have weight 0.
 func New(weights []chain.Weight, uplink Uplink) *Scheduler {
 	s := &Scheduler{
-		uplink: uplink, storedPayloadSignal: make(chan struct{}, 1),
-		readers: map[transport.PeerID]*reader{}, window: window{uplink: uplink},
+		uplink: uplink, readers: map[transport.PeerID]*reader{}, window: window{uplink: uplink},
 	}
 	for class := range s.classes {
 		limits := &classLimits[class]
@@ -181,15 +179,8 @@ func (s *Scheduler) EnqueueResponse(
 	}
 	queue.builders = append(queue.builders, build)
 	state.stats.QueuedCount++
-	// Every sender holds the mutex, so this does not block.
-	if class == ClassStoredPayload && len(s.storedPayloadSignal) == 0 {
-		s.storedPayloadSignal <- struct{}{}
-	}
 	return 0
 }
-
-// GetStoredPayloadSignal returns a channel that is ready after a response of ClassStoredPayload was queued.
-func (s *Scheduler) GetStoredPayloadSignal() <-chan struct{} { return s.storedPayloadSignal }
 
 // SendResponses builds the responses of class that can be sent now, on the calling
 // goroutine, and passes each to send. It returns the time of the next call.

@@ -109,6 +109,14 @@ type RollingRestorer interface {
 	ApplyBlock(commit *chain.Commit, payload, outcomes []byte) error
 }
 
+// PoolFullError reports that a pool lacked the space or the CPU time for some entries of an observer's batch.
+type PoolFullError struct {
+	// IsRefused has one value per entry of the batch.
+	IsRefused []bool
+}
+
+func (*PoolFullError) Error() string { return "the pool has no capacity for some forwarded entries" }
+
 // Pool holds pending entries. The parameter unexecuted lists the payloads of the
 // blocks between the last executed block and the block being extended, oldest first.
 type Pool interface {
@@ -116,10 +124,13 @@ type Pool interface {
 	// that unexecuted does not contain, encoded for the next leader, or nil. It is
 	// called about once per round, so entries that a leader omitted are sent again.
 	CollectForward(unexecuted []Payload) []byte
-	// HandleForward takes the output of a peer's CollectForward. A validator's
+	// CollectSelected is CollectForward for an observer. It calls isSelected once for each entry that may be
+	// forwarded, and returns about maxBytes at most of the selected ones, with their ids.
+	CollectSelected(maxBytes int, isSelected func(id chain.Hash) bool) (encoded []byte, ids []chain.Hash)
+	// HandleForward takes the output of either method of a peer. A validator's
 	// batch replaces its previous one and is used by the next BuildPayload; an
-	// observer's batch is treated as client submissions. An error means that the
-	// peer sent invalid data.
+	// observer's batch is treated as client submissions, on any goroutine if replica.Config.QueueObserverWork
+	// is set. Any error but a *PoolFullError means that the peer sent invalid data.
 	HandleForward(peer transport.PeerID, encoded []byte) error
 	// NoteLeaderTimeout reports that a leader's proposal did not arrive in time, so
 	// that the pool can reduce the size of its batches and payloads.

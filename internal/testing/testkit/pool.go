@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -21,6 +22,18 @@ func (a *Application) Submit(entry string) {
 func (a *Application) CollectForward(unexecuted []application.Payload) []byte {
 	a.removeExecuted()
 	return a.selectEntries(a.accepted, unexecuted, int(a.network.Parameters.MaxPayloadBytes)).encoded
+}
+
+// CollectSelected implements application.Pool. An entry that exceeds maxBytes is returned alone.
+func (a *Application) CollectSelected(maxBytes int, isSelected func(chain.Hash) bool) (encoded []byte, ids []chain.Hash) {
+	a.removeExecuted()
+	var selected []string
+	for _, entry := range a.accepted {
+		if id := chain.HashPayload([]byte(entry)); isSelected(id) && (len(entry) <= maxBytes || ids == nil) {
+			selected, ids, maxBytes = append(selected, entry), append(ids, id), maxBytes-len(entry)
+		}
+	}
+	return NewPayload(selected...).encoded, ids
 }
 
 // HandleForward implements application.Pool.

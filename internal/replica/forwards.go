@@ -1,0 +1,257 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+const (
+	// kindForwardReceipt is followed by the size of an observer's batch (4) and, if the
+	// validator lacked space for any entries, a bitmap of those.
+	kindForwardReceipt = transport.FirstOptionalKind + 3
+
+	// observerForwardInterval is the time between an observer's searches for entries to forward.
+	observerForwardInterval = 20 * time.Millisecond
+	// maxUnacknowledgedBytes limits the batches without a receipt on one connection, behind which requests for blocks wait.
+	maxUnacknowledgedBytes = 64 << 10
+	// receiptTimeout keeps the batches to a validator that sends no receipt below an observer's share of its read limit.
+	receiptTimeout = time.Second
+	// refusalDelay is the pause of the batches to a validator that lacked space.
+	refusalDelay = 50 * time.Millisecond
+	// The time until an unexecuted entry goes to another validator starts at twice meanWait, and doubles, within these limits.
+	minRepeatDelay, maxRepeatDelay = 500 * time.Millisecond, 4 * time.Second
+
+	// followerForwardInterval is the least time between the forwards of a validator outside the live rounds.
+	followerForwardInterval = 100 * time.Millisecond
+)
+
+// A node outside the live rounds passes its clients' entries to validators. An observer:
+//
+//  1. sends each entry once, to its preferred validator, or to another if that connection has no space;
+//  2. sends an entry again if a receipt says that the validator lacked space;
+//  3. sends an entry again, and changes the preferred validator, if it stays unexecuted.
+type forwardState struct {
+	forwardAt time.Duration
+	// preferredPeer has been the first recipient since preferredAt.
+	preferredPeer  chain.ValidatorIndex
+	preferredAt    time.Duration
+	sentEntries    map[chain.Hash]*sentEntry
+	unacknowledged []sentBatch
+	// meanWait is a moving average of the time from the first forward of an entry until it leaves the pool.
+	meanWait time.Duration
+}
+
+type sentEntry struct {
+	firstSentAt, repeatAt, repeatDelay time.Duration
+	// seenAt is the time of the last search that found the entry in the pool.
+	seenAt time.Duration
+	isDue  bool
+}
+
+type sentBatch struct {
+	peer chain.ValidatorIndex
+	// size is the part of maxUnacknowledgedBytes that the batch occupies until expiresAt.
+	size      int
+	expiresAt time.Duration
+	ids       []chain.Hash
+}
+
+func (r *Replica) forwardPending() {
+	switch {
+	case !r.config.Application.HasPending():
+		r.forgetEntries(func(*sentEntry) bool { return true })
+		return
+	case r.now < r.forwardAt:
+	case r.isValidator:
+		r.forwardAt = r.now + followerForwardInterval
+		r.forwardToValidator()
+	default:
+		r.forwardAt = r.now + observerForwardInterval
+		r.forwardDueEntries()
+	}
+	r.hasReached(r.forwardAt)
+}
+
+// listRecipients returns the connected validators in a random order.
+func (r *Replica) listRecipients() (peers []chain.ValidatorIndex) {
+	for index := range r.validators.Len() {
+		if peer := chain.ValidatorIndex(index); r.isConnected(peer) {
+			peers = append(peers, peer)
+		}
+	}
+	r.random.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
+	return peers
+}
+
+// forwardToValidator sends all pending entries, because a validator's batch replaces its previous one.
+// It waits for the last batch to leave, for receiptTimeout at most.
+func (r *Replica) forwardToValidator() {
+	hasSpace := func(peer chain.ValidatorIndex) bool {
+		return r.config.Transport.GetUnsentBytes(transport.PeerID(peer)) < maxUnacknowledgedBytes
+	}
+	if r.now < r.preferredAt+receiptTimeout && !hasSpace(r.preferredPeer) {
+		return
+	}
+	peers := r.listRecipients()
+	if index := slices.IndexFunc(peers, hasSpace); index >= 0 {
+		if entries := r.config.Application.CollectForward(nil); entries != nil {
+			r.sendMessage(peers[index], r.era, &wire.Forward{Entries: entries})
+			r.preferredPeer, r.preferredAt = peers[index], r.now
+		}
+	}
+}
+
+func (r *Replica) forwardDueEntries() {
+	r.unacknowledged = slices.DeleteFunc(r.unacknowledged, func(batch sentBatch) bool { return r.now >= batch.expiresAt })
+	peers := r.listRecipients()
+	if len(peers) == 0 {
+		return
+	}
+	index := slices.Index(peers, r.preferredPeer)
+	mustChange := r.markOverdueEntries() && r.now >= r.preferredAt+minRepeatDelay
+	if index < 0 || r.preferredAt == 0 {
+		index, r.preferredAt = 0, r.now
+	} else if mustChange {
+		index, r.preferredAt = (index+1)%len(peers), r.now
+	}
+	peers[0], peers[index] = peers[index], peers[0]
+	r.preferredPeer = peers[0]
+	for _, peer := range peers {
+		if isComplete := r.sendDueEntries(peer); isComplete {
+			return
+		}
+	}
+}
+
+// markOverdueEntries forgets the entries that have left the pool, and reports whether any other has reached its repeatAt.
+func (r *Replica) markOverdueEntries() (hasOverdue bool) {
+	if len(r.sentEntries) == 0 {
+		r.sentEntries = map[chain.Hash]*sentEntry{}
+		return false
+	}
+	r.config.Application.CollectSelected(0, func(id chain.Hash) bool {
+		if sent := r.sentEntries[id]; sent != nil {
+			sent.seenAt = r.now
+			if r.now >= sent.repeatAt {
+				sent.isDue, hasOverdue = true, true
+			}
+		}
+		return false
+	})
+	r.forgetEntries(func(sent *sentEntry) bool { return sent.seenAt != r.now })
+	return hasOverdue
+}
+
+// forgetEntries removes the entries that have left the pool, and updates meanWait.
+func (r *Replica) forgetEntries(hasLeft func(*sentEntry) bool) {
+	var count, totalWait time.Duration
+	for id, sent := range r.sentEntries {
+		if hasLeft(sent) {
+			count, totalWait = count+1, totalWait+min(r.now-sent.firstSentAt, maxRepeatDelay)
+			delete(r.sentEntries, id)
+		}
+	}
+	if count != 0 {
+		r.meanWait += (totalWait/count - r.meanWait) / 8
+	}
+}
+
+// sendDueEntries sends one batch to peer, if its connection has space. It returns false if entries may be left.
+func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
+	maxBytes := maxUnacknowledgedBytes
+	for _, batch := range r.unacknowledged {
+		if batch.peer == peer {
+			maxBytes -= batch.size
+		}
+	}
+	if maxBytes < maxUnacknowledgedBytes/4 {
+		return false
+	}
+	entries, ids := r.config.Application.CollectSelected(maxBytes, func(id chain.Hash) bool {
+		sent := r.sentEntries[id]
+		return sent == nil || sent.isDue
+	})
+	if len(ids) == 0 {
+		return true
+	}
+	for _, id := range ids {
+		sent := r.sentEntries[id]
+		if sent == nil {
+			sent = &sentEntry{firstSentAt: r.now, repeatDelay: r.meanWait}
+			r.sentEntries[id] = sent
+		}
+		// A refusal does not postpone the change of the validator.
+		if sent.isDue = false; r.now >= sent.repeatAt {
+			sent.repeatDelay = min(max(2*sent.repeatDelay, minRepeatDelay), maxRepeatDelay)
+			sent.repeatAt = r.now + sent.repeatDelay
+		}
+	}
+	r.sendMessage(peer, r.era, &wire.Forward{Entries: entries})
+	r.unacknowledged = append(r.unacknowledged, sentBatch{peer, len(entries), r.now + receiptTimeout, ids})
+	return len(entries) < maxBytes/2
+}
+
+// handleObserverForward drops the batch of an observer, which then gets no receipt, unless the core runs.
+func (r *Replica) handleObserverForward(peer transport.PeerID, message *wire.Forward) {
+	pool, peers := r.config.Application, r.config.Transport
+	admitBatch := func() {
+		err := pool.HandleForward(peer, message.Entries)
+		if refusal, isFull := errors.AsType[*application.PoolFullError](err); isFull {
+			peers.Send(peer, transport.LaneBulk, encodeForwardReceipt(len(message.Entries), refusal.IsRefused...))
+		} else if err == nil {
+			peers.Send(peer, transport.LaneBulk, encodeForwardReceipt(len(message.Entries)))
+		} else {
+			peers.Penalize(peer, err)
+		}
+	}
+	switch {
+	case !r.isRunning:
+	case r.config.QueueObserverWork == nil:
+		admitBatch()
+	default:
+		r.config.QueueObserverWork(len(message.Entries), admitBatch)
+	}
+}
+
+func encodeForwardReceipt(size int, isRefused ...bool) []byte {
+	bitmap := make([]byte, (len(isRefused)+7)/8)
+	for index := range isRefused {
+		if isRefused[index] {
+			bitmap[index/8] |= 1 << (index % 8)
+		}
+	}
+	return append(binary.BigEndian.AppendUint32([]byte{kindForwardReceipt}, uint32(size)), bitmap...)
+}
+
+func (r *Replica) handleForwardReceipt(peer transport.PeerID, encoded []byte) {
+	reader := codec.NewReader(encoded[1:])
+	size := int(reader.ReadUint32())
+	bitmap, err := reader.ReadBytes(reader.Len()), reader.Finish()
+	index := slices.IndexFunc(r.unacknowledged, func(batch sentBatch) bool {
+		return transport.PeerID(batch.peer) == peer && batch.size == size && batch.ids != nil
+	})
+	switch {
+	case err != nil:
+		r.penalizePeer(peer, fmt.Errorf("receipt of a forward: %w", err))
+	case index < 0:
+	case len(bitmap) != 0:
+		batch := &r.unacknowledged[index]
+		for position, id := range batch.ids[:min(len(batch.ids), 8*len(bitmap))] {
+			if sent := r.sentEntries[id]; sent != nil && bitmap[position/8]&(1<<(position%8)) != 0 {
+				sent.isDue = true
+			}
+		}
+		*batch = sentBatch{peer: batch.peer, size: maxUnacknowledgedBytes, expiresAt: r.now + refusalDelay}
+	default:
+		r.unacknowledged = slices.Delete(r.unacknowledged, index, index+1)
+	}
+}
