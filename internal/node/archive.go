@@ -24,6 +24,11 @@ const (
 	archiveSourceTimeout  = time.Minute
 )
 
+// archiveSourceClient follows no redirect, by which an untrusted source could make the node call any address.
+var archiveSourceClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error {
+	return errors.New("the source responded with a redirect; storage.archive_sources must name the final URL")
+}}
+
 // getRecordReader returns nil unless the node is an archive.
 func (n *node) getRecordReader() rpc.RecordReader {
 	if !n.store.IsArchive() {
@@ -53,7 +58,7 @@ func (n *node) runArchiveSources(ctx context.Context) error {
 func (n *node) fillGapsFrom(ctx context.Context, sourceURL string) {
 	parsed, _ := url.Parse(sourceURL) // The configuration is validated.
 	logger := n.logger.With("source", parsed.Redacted())
-	source := bulrushv1connect.NewBulrushServiceClient(http.DefaultClient, sourceURL,
+	source := bulrushv1connect.NewBulrushServiceClient(archiveSourceClient, sourceURL,
 		connect.WithReadMaxBytes(transport.MaxMessageSize), connect.WithAcceptCompression("gzip", nil, nil))
 	config := catchup.BackfillConfig{
 		Network: n.home.Network, Verifier: sigverify.New(), Store: n.store, VerifyOutcomes: n.ledger.VerifyOutcomes,
