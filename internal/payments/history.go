@@ -14,18 +14,46 @@ import (
 // maxScannedTransfers ends a page of history early, which bounds its cost and keeps its blocks in the cache.
 const maxScannedTransfers = cacheCapacity / 2
 
-// ListAccountTransfers implements api.DataBackend. A page ends before a gap, and at the last certified
-// block of a node that is not current. Its Next is then set, and the request for that page fails.
+// ListAccountTransfers implements api.DataBackend. A page ends before a gap, at the last reported block of a node
+// that is not current, and before transfers that stay below the node's threshold. Its Next is then set, and the
+// request for that page fails.
 func (s *Service) ListAccountTransfers(ctx context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
 	if s.accountIndex == nil {
 		return api.HistoryPage{}, fmt.Errorf("account history needs storage.archive = true: %w", api.ErrUnsupported)
 	}
 	current := s.report.Load()
-	unavailable := current.checkReadable()
-	from, finalHeight := max(request.From.Height, 1), current.heights[s.config.Threshold]
-	if unavailable != nil {
-		finalHeight = s.GetFinalHeight(s.config.Threshold)
+	page, err := s.readFinalHistory(ctx, request, current, s.config.Threshold)
+	if err != nil || page.Next != nil || s.config.Threshold <= chain.NetworkThreshold {
+		return page, err
 	}
+	// Clients may have been told that later transfers are final.
+	next := api.Position{Height: current.heights[s.config.Threshold] + 1}
+	isPastEnd := max(request.From.Height, 1) >= next.Height
+	if isPastEnd {
+		next = request.From
+	}
+	later, err := s.readFinalHistory(ctx, api.HistoryRequest{Address: request.Address, From: next, Limit: 1}, current, chain.NetworkThreshold)
+	if err == nil && len(later.Entries) == 0 && later.Next == nil {
+		return page, nil
+	}
+	err = waitWithTimeout(ctx, &api.UnavailableError{Reason: api.ReasonNoQuorum}, func(ctx context.Context) error {
+		return s.WaitUntilFinal(ctx, current.heights[chain.NetworkThreshold], s.config.Threshold)
+	})
+	switch {
+	case isPastEnd && err != nil:
+		return api.HistoryPage{}, fmt.Errorf("later blocks have not reached this node's threshold of %d%%: %w", s.config.Threshold, err)
+	case isPastEnd:
+		return s.readFinalHistory(ctx, request, s.report.Load(), s.config.Threshold)
+	case err != nil:
+		page.Next = &next
+	}
+	return page, nil
+}
+
+// readFinalHistory returns a page of the blocks that current has as final at threshold.
+func (s *Service) readFinalHistory(ctx context.Context, request api.HistoryRequest, current *report, threshold chain.Percent) (api.HistoryPage, error) {
+	unavailable := current.checkReadable()
+	from, finalHeight := max(request.From.Height, 1), current.heights[threshold]
 	if from > finalHeight {
 		return api.HistoryPage{}, unavailable
 	}
@@ -36,6 +64,10 @@ func (s *Service) ListAccountTransfers(ctx context.Context, request api.HistoryR
 		through = min(through, gap.First-1)
 	}
 	page, err := s.readHistoryPage(ctx, request, from, through)
+	if gap, found := s.store.ListGaps().FindNext(from); err != nil && found && gap.First <= through {
+		// The read or the index has found damage, so the page ends earlier.
+		return s.readFinalHistory(ctx, request, current, threshold)
+	}
 	if err == nil && page.Next == nil && (through < finalHeight || unavailable != nil) {
 		page.Next = &api.Position{Height: through + 1}
 	}
@@ -50,7 +82,7 @@ func (s *Service) readHistoryPage(ctx context.Context, request api.HistoryReques
 	}
 	// The block at From may have no entry left, and one more shows whether a next page exists.
 	heightLimit := request.Limit + 2
-	heights, isComplete := s.accountIndex.FindHeights((*blockindex.Key)(&request.Address), from, through, heightLimit)
+	heights, isComplete := s.accountIndex.FindHeightsIn((*blockindex.Key)(&request.Address), chain.HeightRanges{{First: from, Last: through}}, heightLimit)
 	if !isComplete {
 		return page, errIndexIncomplete
 	}

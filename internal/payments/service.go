@@ -12,6 +12,7 @@ package payments
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -166,6 +167,9 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 		if s.accountIndex, err = s.openIndex("accounts", s.visitAddresses); err != nil {
 			return errors.Join(err, s.Close())
 		}
+	} else if err := storage.RemoveFiles(s.config.FS, filepath.Join(s.config.Directory, "accounts")); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		// The index of a former archive would stay outside the disk cap.
+		return errors.Join(err, s.Close())
 	}
 	s.waiters.startDispatcher()
 	return nil

@@ -79,7 +79,7 @@ type Index struct {
 	// tableLimit differs between nodes, so that they do not write segments at the same height.
 	tableLimit int
 
-	// mutex is held for reading during file reads, so that no file is closed under them.
+	// mutex is held for reading during file reads, so that no file is deleted under them.
 	mutex    sync.RWMutex
 	segments []*segment
 	table    *table
@@ -106,7 +106,7 @@ func Open(config Config) (*Index, error) {
 		index.cipher, err = aes.NewCipher(index.key[:])
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open index %s: %w", config.Directory, err), index.closeSegments())
+		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
 	}
 	limit := min(maxTableEntries, max(config.MaxSegmentBytes/entrySize, entriesPerPage))
 	index.tableLimit = int(limit - int64(config.FS.GenerateSalt()%uint64(limit/2)))
@@ -154,7 +154,7 @@ func (x *Index) loadSegments(last chain.Height) error {
 	for _, loaded := range opened {
 		count := len(x.segments)
 		if loaded.end > last || (count > 0 && (loaded.first < x.segments[count-1].end || loaded.key != x.key)) {
-			failures = append(failures, loaded.file.Close(), fileSystem.Remove(loaded.path))
+			failures = append(failures, fileSystem.Remove(loaded.path))
 			continue
 		}
 		x.key = loaded.key
@@ -234,25 +234,31 @@ func (x *Index) WaitUntilCovered(ctx context.Context, from, through chain.Height
 // may contain key. Some may be in gaps of the store. If isComplete is false, a part of
 // that range is not indexed yet or is being rebuilt, and heights may be missing.
 func (x *Index) FindHeights(key *Key, from, through chain.Height, limit int) (heights []chain.Height, isComplete bool) {
-	hash := (&hasher{cipher: x.cipher}).computeHash(key)
-	stored := x.config.ListRanges().Clip(from, through)
+	return x.FindHeightsIn(key, x.config.ListRanges().Clip(from, through), limit)
+}
+
+// FindHeightsIn is FindHeights for blocks that the caller has seen in the store. If one of
+// them has been lost before it was indexed, isComplete is false.
+func (x *Index) FindHeightsIn(key *Key, stored chain.HeightRanges, limit int) (heights []chain.Height, isComplete bool) {
 	if len(stored) == 0 {
 		return nil, true
 	}
-	from = stored[0].First
+	hash, from, through := (&hasher{cipher: x.cipher}).computeHash(key), stored[0].First, stored[len(stored)-1].Last
+	isComplete = true
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for _, searched := range x.segments {
 		if searched.end > from && searched.first <= through && len(heights) < limit && !searched.isDamaged.Load() {
 			var err error
 			if heights, err = searched.appendHeights(heights, hash, from, limit); err != nil {
+				isComplete = false
 				x.reportError(err)
 				x.storeChanged.Broadcast()
 			}
 		}
 	}
 	heights = slices.DeleteFunc(x.table.appendHeights(heights, hash, from), func(height chain.Height) bool { return height > through })
-	return heights[:min(len(heights), limit)], x.isCovered(stored)
+	return heights[:min(len(heights), limit)], isComplete && x.isCovered(stored)
 }
 
 // GetStats returns the current sizes and counters. It does not block.
@@ -265,16 +271,8 @@ func (x *Index) GetStats() Stats {
 func (x *Index) Close() error {
 	x.cancel()
 	x.workers.Wait()
-	return x.closeSegments()
-}
-
-func (x *Index) closeSegments() error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	var failures []error
-	for _, closed := range x.segments {
-		failures = append(failures, closed.file.Close())
-	}
 	x.segments = nil
-	return errors.Join(failures...)
+	return nil
 }

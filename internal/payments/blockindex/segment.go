@@ -10,6 +10,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -79,11 +80,12 @@ func (h *segmentHeader) getDataPageCount() int64 {
 
 func (h *segmentHeader) getFileSize() int64 { return (1 + h.getDataPageCount()) * pageSize }
 
-// segment is an immutable file with the entries of consecutive blocks.
+// segment is an immutable file with the entries of consecutive blocks. It is open only while
+// a cursor reads it, because the number of segments has no bound.
 type segment struct {
 	segmentHeader
 	path         string
-	file         storage.File
+	fileSystem   storage.FS
 	checksumSeed uint32
 	// isDamaged is set by the first failed read. The segment is then rebuilt.
 	isDamaged atomic.Bool
@@ -94,20 +96,21 @@ func openSegment(fileSystem storage.FS, path string, checksumSeed uint32) (*segm
 	if err != nil {
 		return nil, err
 	}
-	opened := &segment{path: path, file: file, checksumSeed: checksumSeed}
+	defer file.Close()
+	opened := &segment{path: path, fileSystem: fileSystem, checksumSeed: checksumSeed}
 	var headerPage page
-	if _, err = opened.readPage(0, &headerPage); err == nil {
+	if _, err = opened.readPage(file, 0, &headerPage); err == nil {
 		opened.segmentHeader, err = decodeSegmentHeader(headerPage[:])
 	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, err
 	}
 	return opened, nil
 }
 
 // readPage reads and checks a page. It returns the number of entries in a data page.
-func (s *segment) readPage(pageNumber int64, destination *page) (int, error) {
-	size, err := s.file.ReadAt(destination[:], pageNumber*pageSize)
+func (s *segment) readPage(file storage.File, pageNumber int64, destination *page) (int, error) {
+	size, err := file.ReadAt(destination[:], pageNumber*pageSize)
 	if size == pageSize {
 		if destination.computeChecksum(s.checksumSeed, pageNumber) == binary.BigEndian.Uint32(destination[checksumOffset:]) {
 			return int(min(entriesPerPage, s.entryCount-(pageNumber-1)*entriesPerPage)), nil
@@ -121,10 +124,21 @@ func (s *segment) readPage(pageNumber int64, destination *page) (int, error) {
 // segmentCursor reads the entries of a segment in order.
 type segmentCursor struct {
 	segment    *segment
+	file       storage.File
 	page       *page
 	pageNumber int64
 	// page holds entryCount entries, of which entryIndex is the next.
 	entryIndex, entryCount int
+}
+
+// openCursor returns a cursor whose file the caller must close.
+func (s *segment) openCursor(buffer *page) (segmentCursor, error) {
+	file, err := s.fileSystem.Open(s.path)
+	// A lack of descriptors is no damage.
+	if err != nil && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+		s.isDamaged.Store(true)
+	}
+	return segmentCursor{segment: s, file: file, page: buffer}, err
 }
 
 // seekToKey positions the cursor at the first entry that is at least target. Hashes
@@ -140,7 +154,7 @@ func (c *segmentCursor) seekToKey(target uint64) (err error) {
 			fraction = float64(target-lowEntry) / (float64(highEntry-lowEntry) + 1)
 		}
 		c.pageNumber = min(lowPage+int64(fraction*float64(endPage-lowPage)), endPage-1)
-		if c.entryCount, err = c.segment.readPage(c.pageNumber, c.page); err != nil {
+		if c.entryCount, err = c.segment.readPage(c.file, c.pageNumber, c.page); err != nil {
 			return err
 		}
 		switch first, last := c.page.getEntry(0), c.page.getEntry(c.entryCount-1); {
@@ -164,7 +178,7 @@ func (c *segmentCursor) readEntry() (entry uint64, found bool, err error) {
 			return 0, false, nil
 		}
 		c.pageNumber, c.entryIndex = c.pageNumber+1, 0
-		if c.entryCount, err = c.segment.readPage(c.pageNumber, c.page); err != nil {
+		if c.entryCount, err = c.segment.readPage(c.file, c.pageNumber, c.page); err != nil {
 			return 0, false, err
 		}
 	}
@@ -175,8 +189,12 @@ func (c *segmentCursor) readEntry() (entry uint64, found bool, err error) {
 // appendHeights appends, in ascending order, the heights of hash at or above
 // from, until heights has limit elements. from must be below s.end.
 func (s *segment) appendHeights(heights []chain.Height, hash uint64, from chain.Height, limit int) ([]chain.Height, error) {
-	cursor := segmentCursor{segment: s, page: pagePool.Get().(*page)}
+	cursor, err := s.openCursor(pagePool.Get().(*page))
 	defer pagePool.Put(cursor.page)
+	if err != nil {
+		return heights, err
+	}
+	defer cursor.file.Close()
 	if err := cursor.seekToKey(hash | uint64(max(from, s.first)-s.first)); err != nil {
 		return heights, err
 	}
@@ -210,7 +228,12 @@ func iterateMerged(segments []*segment) iter.Seq2[uint64, error] {
 			return true
 		}
 		for index, input := range segments {
-			cursors[index] = (segmentCursor{segment: input, page: new(page)})
+			var err error
+			if cursors[index], err = input.openCursor(new(page)); err != nil {
+				yield(0, err)
+				return
+			}
+			defer cursors[index].file.Close()
 			if !advanceCursor(index) {
 				return
 			}
@@ -242,8 +265,8 @@ func writeSegment(fileSystem storage.FS, directory string, checksumSeed uint32, 
 	if err != nil {
 		return nil, err
 	}
-	written := &segment{segmentHeader: header, path: path, file: file, checksumSeed: checksumSeed}
-	if err = written.writePages(entries, afterWrite); err == nil {
+	written := &segment{segmentHeader: header, path: path, fileSystem: fileSystem, checksumSeed: checksumSeed}
+	if err = written.writePages(file, entries, afterWrite); err == nil {
 		err = file.Sync()
 	}
 	if err == nil {
@@ -252,13 +275,13 @@ func writeSegment(fileSystem storage.FS, directory string, checksumSeed uint32, 
 	if err != nil {
 		return nil, errors.Join(err, file.Close(), fileSystem.Remove(temporaryPath))
 	}
-	if err := fileSystem.SyncDirectory(directory); err != nil {
-		return nil, errors.Join(err, file.Close(), fileSystem.Remove(path))
+	if err := errors.Join(file.Close(), fileSystem.SyncDirectory(directory)); err != nil {
+		return nil, errors.Join(err, fileSystem.Remove(path))
 	}
 	return written, nil
 }
 
-func (s *segment) writePages(entries iter.Seq2[uint64, error], afterWrite func() error) error {
+func (s *segment) writePages(file storage.File, entries iter.Seq2[uint64, error], afterWrite func() error) error {
 	buffer := s.appendHeader(make([]byte, 0, min(writeBufferSize, s.getFileSize())))
 	var offset int64
 	// finishPage pads and seals the last page of buffer, and writes a full or final buffer.
@@ -270,10 +293,10 @@ func (s *segment) writePages(entries iter.Seq2[uint64, error], afterWrite func()
 		if len(buffer) < cap(buffer) && offset+int64(len(buffer)) < s.getFileSize() {
 			return nil
 		}
-		if _, err := s.file.WriteAt(buffer, offset); err != nil {
+		if _, err := file.WriteAt(buffer, offset); err != nil {
 			return err
 		}
-		s.file.StartWriteback(offset, int64(len(buffer)))
+		file.StartWriteback(offset, int64(len(buffer)))
 		offset, buffer = offset+int64(len(buffer)), buffer[:0]
 		return afterWrite()
 	}

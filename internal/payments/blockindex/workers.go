@@ -147,9 +147,7 @@ func (x *Index) planMaintenance() func(*throttle) error {
 			return func(*throttle) error { return x.replaceSegments([]*segment{checked}, nil) }
 		}
 	}
-	if gap, found := x.findGap(stored); found {
-		return func(limiter *throttle) error { return x.fillGap(limiter, gap) }
-	}
+	// Merges precede the gaps, or a long rebuild would leave every look-up to search thousands of files.
 	for start := 0; start+mergeWidth <= len(x.segments); start++ {
 		if header, found := x.planMerge(x.segments[start : start+mergeWidth]); found {
 			inputs := slices.Clone(x.segments[start : start+mergeWidth])
@@ -161,6 +159,9 @@ func (x *Index) planMaintenance() func(*throttle) error {
 				return x.replaceSegments(inputs, merged)
 			}
 		}
+	}
+	if gap, found := x.findGap(stored); found {
+		return func(limiter *throttle) error { return x.fillGap(limiter, gap) }
 	}
 	return nil
 }
@@ -219,7 +220,7 @@ func (x *Index) replaceSegments(removed []*segment, added *segment) error {
 	x.coverageChanged.Broadcast()
 	var failures []error
 	for _, deleted := range removed {
-		failures = append(failures, x.config.FS.Remove(deleted.path), deleted.file.Close())
+		failures = append(failures, x.config.FS.Remove(deleted.path))
 		x.diskBytes.Add(-deleted.getFileSize())
 	}
 	return errors.Join(failures...)

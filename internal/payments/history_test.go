@@ -1,0 +1,88 @@
+package payments
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// waitObserver calls onWait when a request begins to wait.
+type waitObserver struct {
+	context.Context
+	onWait func()
+}
+
+func (w waitObserver) Done() <-chan struct{} {
+	w.onWait()
+	return w.Context.Done()
+}
+
+func TestHistoryEndsAtDamageThatTheIndexFindsDuringTheRequest(t *testing.T) {
+	const damagedHeight = 2
+	node := newTestNode(t, true)
+	node.appendMixedBlocks()
+	record, err := node.store.ReadRecord(damagedHeight)
+	node.checkError(errors.Join(err, node.accountIndex.Close()))
+	release := make(chan struct{})
+	node.accountIndex, err = node.openIndex("rebuilt", func(height chain.Height, visit func(*blockindex.Key)) error {
+		<-release
+		return node.visitAddresses(height, visit)
+	})
+	node.checkError(err)
+	ctx := waitObserver{t.Context(), sync.OnceFunc(func() {
+		defer close(release)
+		const path = "/blocks/0000000000000001.active"
+		content, readErr := storage.ReadFile(node.fileSystem, path)
+		content[bytes.Index(content, record.Append(nil))+chain.CommitSize] ^= 1
+		node.checkError(errors.Join(readErr, storage.WriteFile(node.fileSystem, path, content)))
+	})}
+	page, err := node.ListAccountTransfers(ctx, api.HistoryRequest{Address: pooltest.GetAddress(1), Limit: api.MaxHistoryLimit})
+	if !errors.Is(err, errIndexIncomplete) && (err != nil || page.Next == nil || page.Next.Height != damagedHeight) {
+		t.Errorf("the page continues at %+v with error %v, expected height %d", page.Next, err, damagedHeight)
+	}
+}
+
+func TestHistoryDoesNotEndBeforeTransfersThatStayBelowTheNodeThreshold(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, true)
+	node.config.Threshold = 50
+	node.appendTransfers(pooltest.NewTransfer(1, 2, 5, 0))
+	node.reportFinal(66)
+	node.appendTransfers(pooltest.NewTransfer(1, 2, 5, 1))
+	node.reportFinal(41)
+	request := api.HistoryRequest{Address: pooltest.GetAddress(1), Limit: api.MaxHistoryLimit}
+	page, err := node.ListAccountTransfers(t.Context(), request)
+	if node.checkError(err); len(page.Entries) != 1 || page.Next == nil {
+		t.Fatalf("the first page has %d entries and continues at %+v, expected 1 and a next page", len(page.Entries), page.Next)
+	}
+	request.From = *page.Next
+	if _, err := node.ListAccountTransfers(t.Context(), request); !errors.As(err, new(*api.UnavailableError)) {
+		t.Fatalf("the next page has error %v, expected an UnavailableError", err)
+	}
+	if page, err := node.ListAccountTransfers(t.Context(), api.HistoryRequest{Address: pooltest.GetAddress(9), Limit: 1}); err != nil || page.Next != nil {
+		t.Errorf("the history of an unused account continues at %+v with error %v", page.Next, err)
+	}
+	node.reportFinal(66)
+	if page, err := node.ListAccountTransfers(t.Context(), request); err != nil || len(page.Entries) != 1 || page.Next != nil {
+		t.Errorf("the last page is %+v with error %v, expected 1 entry", page, err)
+	}
+}
+
+func TestFormerArchiveDeletesItsAccountIndex(t *testing.T) {
+	const directory = indexDirectory + "/accounts"
+	node := newTestNode(t, true)
+	node.checkError(storage.WriteFile(node.fileSystem, directory+"/first.index", []byte{1}))
+	node.isArchive = false
+	node.restartNode()
+	if names, err := node.fileSystem.List(directory); err != nil || len(names) != 0 {
+		t.Errorf("the account index has the files %v, with error %v", names, err)
+	}
+}
