@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
 // getPruneLimit returns the highest height that pruning may delete. It keeps the blocks that the executor
@@ -23,12 +24,15 @@ func (s *Store) getPruneLimit() chain.Height {
 }
 
 // pruneSegments deletes the oldest segments until the next one fits under the disk cap.
-func (s *Store) pruneSegments() error { return s.pruneThrough(s.getPruneLimit()) }
+func (s *Store) pruneSegments() error {
+	_, err := s.pruneThrough(s.getPruneLimit())
+	return err
+}
 
 // pruneThrough is pruneSegments for the segments that end at or below limit.
-func (s *Store) pruneThrough(limit chain.Height) error {
+func (s *Store) pruneThrough(limit chain.Height) (isUnderCap bool, err error) {
 	if s.config.Archive || s.config.DiskCap <= 0 {
-		return nil
+		return true, nil
 	}
 	usage := s.config.State.GetDiskUsage() + 2*s.segmentBytes
 	if s.config.ReservedBytes != nil {
@@ -46,11 +50,26 @@ func (s *Store) pruneThrough(limit chain.Height) error {
 			continue
 		}
 		if err := s.removeSegment(oldest); err != nil {
-			return fmt.Errorf("prune segment %s: %w", oldest.getName(), err)
+			return false, fmt.Errorf("prune segment %s: %w", oldest.getName(), err)
 		}
 		usage -= oldest.size
 	}
-	return nil
+	return usage <= s.config.DiskCap, nil
+}
+
+// isDiskFull reports whether the disk lacks the space for one segment.
+func (s *Store) isDiskFull() (bool, error) {
+	// Open deletes the file if this fails to.
+	path := s.getPath("free-space.tmp")
+	file, err := s.config.FS.Create(path)
+	if err == nil {
+		_, err = file.WriteAt(make([]byte, s.segmentBytes), 0)
+		err = errors.Join(err, file.Close(), s.config.FS.Remove(path))
+	}
+	if storage.IsDiskFull(err) {
+		return true, nil
+	}
+	return false, err
 }
 
 // pruneBeforeWriting prunes at Open, before any step needs free space: the disk may be full, and the cap lowered since.
@@ -85,7 +104,16 @@ func (s *Store) pruneBeforeWriting() error {
 		limit = max(limit, min(s.config.State.GetRetainedHeight(), checkpoint.Certificate.Commit.SnapshotHeight))
 	}
 	s.setSegments(listed)
-	err = s.pruneThrough(limit)
-	s.segments, s.coveredSegments, s.ranges = nil, nil, nil
+	defer func() { s.segments, s.coveredSegments, s.ranges = nil, nil, nil }()
+	if isUnderCap, err := s.pruneThrough(limit); isUnderCap || err != nil {
+		return err
+	}
+	if isFull, err := s.isDiskFull(); !isFull {
+		return err
+	}
+	// A segment from the time of a higher cap can reach far above limit. A node that cannot start serves
+	// no peer either, so it keeps only the blocks that its durable state lacks.
+	s.logWarning("the disk is full, so the node also prunes blocks that its peers may need")
+	_, err = s.pruneThrough(s.lastCommit.Height)
 	return err
 }

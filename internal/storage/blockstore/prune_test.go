@@ -62,3 +62,21 @@ func TestActiveFileThatIsRemovedFromARunningStoreIsWrittenAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenOnAFullDiskPrunesASegmentAboveTheOldestSnapshot(t *testing.T) {
+	node := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 4, 240, 1000), DiskCap: 128 * smallDiskCap}, 1)
+	for names := []string{firstActiveName}; names[0] == firstActiveName; names, _ = node.FS.List(blockstoretest.Directory) {
+		testutil.RequireNoError(t, node.AppendUntil(node.GetHeight()+blockstoretest.SnapshotInterval))
+	}
+	node.DiskCap = smallDiskCap
+	for _, isFull := range []bool{false, true} {
+		if node.FS.Restart(); isFull {
+			node.FS.SetCapacity(node.FS.GetUsage())
+		}
+		testutil.RequireNoError(t, node.Open())
+		if earliest := node.Store.GetEarliestHeight(); (earliest > 1) != isFull {
+			t.Fatalf("earliest height is %d, with a full disk: %t", earliest, isFull)
+		}
+	}
+	testutil.RequireNoError(t, node.AppendUntil(node.GetHeight()+1))
+}
