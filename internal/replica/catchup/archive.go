@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"fmt"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
@@ -38,6 +40,13 @@ type RecordSource func(last chain.Height, count uint64) (RecordPage, error)
 func FillGap(config BackfillConfig, gap chain.HeightRange, source RecordSource) (storedCount int, err error) {
 	for gap.First <= gap.Last {
 		batch := backfillBatch{BackfillConfig: config}
+		if needsAnchor(config.Store, gap) {
+			if batch.anchor, err = findAnchor(config, gap, source); err != nil {
+				return storedCount, err
+			}
+			// The blocks above the anchor become a short gap of their own.
+			gap.Last = batch.anchor.Commit.Height
+		}
 		fetchErr := batch.fetchPages(gap, source)
 		if err := batch.storeBlocks(); err != nil {
 			return storedCount, err
@@ -49,6 +58,30 @@ func FillGap(config BackfillConfig, gap chain.HeightRange, source RecordSource) 
 		gap.Last -= chain.Height(len(batch.records))
 	}
 	return storedCount, nil
+}
+
+// findAnchor returns the verified certificate of one of the top maxUnanchoredGap blocks of gap, which has more.
+func findAnchor(config BackfillConfig, gap chain.HeightRange, source RecordSource) (*chain.Certificate, error) {
+	searched := chain.HeightRange{First: gap.Last - maxUnanchoredGap + 1, Last: gap.Last}
+	for searched.First <= searched.Last {
+		key := buildBackfillRequest(searched)
+		page, err := source(key.height, key.argument)
+		if err != nil {
+			return nil, err
+		} else if len(page.Records) == 0 {
+			break
+		}
+		received, err := decodeRecordPage(config.Network, key, page)
+		if err != nil {
+			return nil, err
+		}
+		if anchor := received.certificate; anchor != nil && (chain.HeightRanges{searched}).Contains(anchor.Commit.Height) {
+			_, err := anchor.Verify(config.Network, config.Verifier)
+			return anchor, err
+		}
+		searched.Last -= min(searched.Last, chain.Height(len(page.Records)))
+	}
+	return nil, fmt.Errorf("the source sends no certificate for the blocks %d to %d", searched.First, gap.Last)
 }
 
 func (b *backfillBatch) fetchPages(gap chain.HeightRange, source RecordSource) error {

@@ -10,41 +10,124 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
-// backfillRetryInterval is the pause after a peer could not serve the top of an archive's gap.
-const backfillRetryInterval = time.Second
+const (
+	// backfillRetryInterval is the pause after a peer could not serve a gap. Unless the node is an
+	// archive, it doubles after every backfillFailuresPerDoubling failures, up to maxRetryShift times.
+	backfillRetryInterval       = time.Second
+	backfillFailuresPerDoubling = 4
+
+	// Peers and sources may omit certificates, and a proof reaches only 8,192 blocks. So a gap of over maxUnanchoredGap
+	// blocks is filled from its top only within maxUncertifiedCount blocks of a certificate, and otherwise from an anchor.
+	maxUnanchoredGap    = 4096
+	maxUncertifiedCount = 1536
+	// maxAnchorDistance limits the blocks between a requested height and its anchor.
+	maxAnchorDistance = 2048
+)
 
 type backfillState struct {
+	bridgeState
 	backfillAt time.Duration
 	// gapIndex counts from the highest gap. It moves on after each failure, so one gap cannot block the others.
 	gapIndex int
+	// anchor is nil, or the verified certificate that a peer has sent as the nearest one above anchorBase.
+	anchor     *chain.Certificate
+	anchorBase chain.Height
+	// unprovenGaps are those of checkedGaps that follow a stored block without a certificate.
+	checkedGaps, unprovenGaps chain.HeightRanges
 }
 
 func buildBackfillRequest(gap chain.HeightRange) request {
 	return request{query: queryBackfill, height: gap.Last, argument: uint64(gap.Last - gap.First + 1)}
 }
 
-// requestBackfill requests the top of one gap of an archive.
+// listBackfillGaps returns every gap of an archive. Another node fetches only what the proofs of its blocks need.
+func (c *Client) listBackfillGaps() chain.HeightRanges {
+	store := c.config.Store
+	gaps := store.ListGaps()
+	if store.IsArchive() {
+		return gaps
+	}
+	if len(gaps) != 0 && gaps[0].First == 1 {
+		gaps = gaps[1:]
+	}
+	if !slices.Equal(gaps, c.checkedGaps) {
+		c.checkedGaps, c.gapIndex, c.backfillAt = gaps, 0, 0
+		c.unprovenGaps = slices.DeleteFunc(slices.Clone(gaps), func(gap chain.HeightRange) bool {
+			certificate, err := store.FindCertificate(gap.First-1, 1)
+			return err == nil && certificate.Commit.Height < gap.First
+		})
+	}
+	return c.unprovenGaps
+}
+
+// requestBackfill requests an anchor in one gap, or the blocks below that anchor or below the top of the gap.
 func (c *Client) requestBackfill() {
-	if !c.config.Store.IsArchive() || c.isPending(queryBackfill) {
+	gaps := c.listBackfillGaps()
+	if len(gaps) == 0 || c.isPending(queryBackfill) {
 		return
 	}
-	gaps := c.config.Store.ListGaps()
-	switch {
-	case len(gaps) == 0:
-	case c.now < c.backfillAt:
+	if c.now < c.backfillAt {
 		c.scheduleAdvance(c.backfillAt)
+		return
+	}
+	switch gap := gaps[len(gaps)-1-c.gapIndex%len(gaps)]; {
+	case c.anchor != nil && gap.First <= c.anchorBase && c.anchorBase <= gap.Last:
+		gap.Last = min(gap.Last, c.anchor.Commit.Height)
+		c.addRequest(buildBackfillRequest(gap), 0)
+	case !c.config.Store.IsArchive() && gap.First != gap.Last:
+		c.addRequest(request{query: queryBackfill, height: gap.First}, 0)
+	case needsAnchor(c.config.Store, gap):
+		c.addRequest(request{query: queryBackfill, height: gap.Last - maxAnchorDistance}, 0)
 	default:
-		c.addRequest(buildBackfillRequest(gaps[len(gaps)-1-c.gapIndex%len(gaps)]), 0)
+		c.addRequest(buildBackfillRequest(gap), 0)
 	}
 }
 
-func (c *Client) handleBackfill(received *response) error {
-	if len(received.records) == 0 {
-		c.removeRequest(received.request)
-		c.backfillAt, c.gapIndex = c.now+backfillRetryInterval, c.gapIndex+1
-		return errUnavailable
+// needsAnchor reports whether more blocks from the top of gap could end up without a proof.
+func needsAnchor(store *blockstore.Store, gap chain.HeightRange) bool {
+	if gap.Last-gap.First < maxUnanchoredGap {
+		return false
 	}
-	batch := backfillBatch{BackfillConfig: BackfillConfig{
+	if certificate, err := store.FindCertificate(gap.Last+1, 1); err == nil {
+		return certificate.Commit.Height-gap.Last > maxUncertifiedCount
+	}
+	above, found := store.ListRanges().FindNext(gap.Last)
+	return found && above.Last-gap.Last > maxUncertifiedCount
+}
+
+// postponeBackfill ends the request of received, and passes the turn to the next gap.
+func (c *Client) postponeBackfill(received *response) error {
+	c.removeRequest(received.request)
+	delay := backfillRetryInterval
+	if !c.config.Store.IsArchive() {
+		delay <<= min(c.gapIndex/backfillFailuresPerDoubling, maxRetryShift)
+	}
+	c.backfillAt, c.gapIndex = c.now+delay, c.gapIndex+1
+	return errUnavailable
+}
+
+func (c *Client) handleAnchor(received *response) error {
+	anchor := received.certificate
+	if anchor == nil || anchor.Commit.Height < received.height || anchor.Commit.Height-received.height > maxAnchorDistance {
+		return c.postponeBackfill(received)
+	}
+	if _, err := anchor.Verify(c.config.Network, c.config.Verifier); err != nil {
+		return err
+	}
+	c.anchor, c.anchorBase = anchor, received.height
+	return nil
+}
+
+func (c *Client) handleBackfill(received *response) error {
+	switch {
+	case received.height > c.getHeight():
+		return c.handleBridge(received)
+	case received.argument == 0:
+		return c.handleAnchor(received)
+	case len(received.records) == 0:
+		return c.postponeBackfill(received)
+	}
+	batch := backfillBatch{anchor: c.anchor, BackfillConfig: BackfillConfig{
 		Network: c.config.Network, Verifier: c.config.Verifier,
 		Store: c.config.Store, VerifyOutcomes: c.config.Executor.VerifyOutcomes,
 	}}
@@ -68,9 +151,11 @@ type BackfillConfig struct {
 	VerifyOutcomes func(commit *chain.Commit, payload, outcomes []byte) error
 }
 
-// backfillBatch collects the top blocks of a gap. The commit of each block's successor proves it.
+// backfillBatch collects the blocks below the top of a gap, or below an anchor. The commit of each block's successor proves it.
 type backfillBatch struct {
 	BackfillConfig
+	// anchor is nil or a verified certificate.
+	anchor *chain.Certificate
 	// records and certificates descend.
 	records      []*blockstore.Record
 	certificates []*chain.Certificate
@@ -78,8 +163,8 @@ type backfillBatch struct {
 
 // addResponse checks and adds the records of received, which continue the batch downward.
 func (b *backfillBatch) addResponse(received *response) error {
-	if uint64(len(received.records)) > received.argument {
-		return fmt.Errorf("%w: response has more than the %d requested blocks", chain.ErrInvalid, received.argument)
+	if limit := min(received.argument, maxRecordCount); uint64(len(received.records)) > limit {
+		return fmt.Errorf("%w: response has more than the %d requested blocks", chain.ErrInvalid, limit)
 	}
 	expectedHash, err := b.findCommitHash(received.height)
 	if err != nil {
@@ -113,6 +198,9 @@ func (b *backfillBatch) findCommitHash(height chain.Height) (chain.Hash, error) 
 	if len(b.records) != 0 {
 		return b.records[len(b.records)-1].Commit.Previous, nil
 	}
+	if b.anchor != nil && b.anchor.Commit.Height == height {
+		return b.anchor.Commit.ComputeHash(), nil
+	}
 	if last := b.Store.GetLastCommit(); height == last.Height {
 		return last.ComputeHash(), nil
 	}
@@ -126,5 +214,8 @@ func (b *backfillBatch) storeBlocks() error {
 	}
 	slices.Reverse(b.records)
 	slices.Reverse(b.certificates)
+	if b.anchor != nil && b.anchor.Commit == b.records[len(b.records)-1].Commit {
+		b.certificates = append(b.certificates, b.anchor)
+	}
 	return b.Store.Prepend(b.records, b.certificates...)
 }

@@ -138,6 +138,7 @@ func (c *Client) markRequested(key request, isRequested bool) {
 
 // requestBlocks requests the lowest missing ranges, as far as the window and the buffer allow.
 func (c *Client) requestBlocks() {
+	c.requestBridge()
 	bufferedBytes := 0
 	for index := 0; index < len(c.queue) && bufferedBytes < maxBufferedBytes && (index == 0 || c.hasCredit()); index++ {
 		queued := &c.queue[index]

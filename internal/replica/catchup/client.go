@@ -29,7 +29,7 @@ var errUnavailable = errors.New("peer does not hold the data")
 type mode uint8
 
 const (
-	// modeIdle only fills the gaps of an archive.
+	// modeIdle only fills gaps.
 	modeIdle mode = iota
 	// modeExecuting fetches and executes blocks. An observer never leaves it.
 	modeExecuting
@@ -356,7 +356,8 @@ func (c *Client) Advance(now time.Duration) (time.Duration, error) {
 		c.requestBlocks()
 		c.advanceSubscription()
 	}
-	if c.mode != modeExecuting || c.isCurrent {
+	// Only the gaps of an archive are long enough to delay the blocks.
+	if c.mode != modeExecuting || c.isCurrent || (c.snapshot == nil && !c.config.Store.IsArchive()) {
 		c.requestBackfill()
 	}
 	c.sendDueRequests()

@@ -31,6 +31,7 @@ const (
 	// queryBlocks requests up to argument records from height upward.
 	queryBlocks
 	// queryBackfill requests up to argument records from height downward, and a certificate of one of them.
+	// If argument is 0, it requests the nearest certificate at or above height.
 	queryBackfill
 	// queryManifest requests the manifest of the snapshot at height.
 	queryManifest

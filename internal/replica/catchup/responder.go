@@ -105,6 +105,9 @@ func (r responder) readRecords(built *response, count uint64, maxBytes int) {
 }
 
 func (r responder) readBackfillCertificate(built *response) {
+	if built.argument == 0 && r.store.HasBlock(built.height) {
+		built.certificate, _ = r.reader.FindCertificate(built.height, 1)
+	}
 	if len(built.records) == 0 {
 		return
 	}

@@ -137,7 +137,9 @@ func (r *Reader) FindCertificate(height chain.Height, threshold chain.Percent) (
 	s := r.store
 	var nearest *chain.Certificate
 	s.mutex.RLock()
-	isRecent := len(s.recentCertificates) != 0 && s.recentCertificates[0].Commit.Height <= height
+	// After a start, the list has old certificates and lacks the stored ones between them.
+	isRecent := len(s.recentCertificates) != 0 && s.recentCertificates[0].Commit.Height <= height &&
+		s.lastCommit.Height < height+2*certificateInterval
 	for _, candidate := range s.recentCertificates {
 		if candidate.Commit.Height >= height && s.getThreshold(candidate) >= threshold {
 			nearest = candidate
@@ -146,9 +148,12 @@ func (r *Reader) FindCertificate(height chain.Height, threshold chain.Percent) (
 	}
 	last := min(s.lastCommit.Height, height+maxCertificateDistance)
 	s.mutex.RUnlock()
+	if nearest != nil {
+		last = min(last, nearest.Commit.Height)
+	}
 	if !isRecent {
 		stored, err := r.findStoredCertificate(max(height, 1), threshold, last)
-		if err != nil || stored != nil {
+		if err != nil || (stored != nil && (nearest == nil || stored.Commit.Height < nearest.Commit.Height)) {
 			return stored, err
 		}
 	}

@@ -15,6 +15,14 @@ func (s *Store) HasBlock(height chain.Height) bool {
 	return s.findSegment(height) != nil
 }
 
+// FindStoredHeight returns the lowest stored block at or above height. It may be above the last commit.
+func (s *Store) FindStoredHeight(height chain.Height) (stored chain.Height, found bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	next, found := s.ranges.FindNext(height)
+	return max(next.First, height), found
+}
+
 // ListRanges returns the heights of the stored blocks that are executed.
 func (s *Store) ListRanges() chain.HeightRanges {
 	s.mutex.RLock()
@@ -38,14 +46,15 @@ func (s *Store) GetGap() (first, last chain.Height) {
 	return gaps[len(gaps)-1].First, gaps[len(gaps)-1].Last
 }
 
-// Prepend durably stores verified, ascending records that end at the top of a gap, and
-// certificates for some of them. The error wraps ErrNoGap if no gap ends there.
+// Prepend durably stores verified, ascending records of one gap, and certificates for some of them.
+// The error wraps ErrNoGap unless the last record is the top of the gap or has a certificate.
 func (s *Store) Prepend(records []*Record, certificates ...*chain.Certificate) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	added := &segment{first: records[0].Commit.Height, last: records[len(records)-1].Commit.Height, isSealed: true}
 	gap, _ := s.ListGaps().FindNext(added.last)
-	if added.first < gap.First || added.last != gap.Last {
+	isCertified := slices.ContainsFunc(certificates, func(certificate *chain.Certificate) bool { return certificate.Commit.Height == added.last })
+	if added.first < gap.First || added.last > gap.Last || (added.last < gap.Last && !isCertified) {
 		return fmt.Errorf("prepend blocks %d to %d: %w", added.first, added.last, ErrNoGap)
 	}
 	content, marker := s.encodeSegmentHeader()
