@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 		newCheckConfigCommand(), newStartCommand(), newExportCommand(), newDiscardCommand(), newRebuildCommand())
 	addGroup(root, "client", "Client commands:", cli.NewClientCommands()...)
 	root.AddCommand(newVersionCommand())
+	requireDecimalIntegers(root)
 	return root
 }
 

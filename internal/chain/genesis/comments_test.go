@@ -16,7 +16,11 @@ func TestEveryAccountRowIsUsedOrNamedInAnError(t *testing.T) {
 		"address,balance\n$1,1000\n#N/A,#N/A\n":      "line 3 starts with #",
 		"name,address,balance\n#2 fund,12ab,5\n":     "line 2 starts with #",
 		"#N/A,$2,5\nname,address,balance\na,$1,1000": "line 1 has an address but no header",
-		"address,balance,note\n$1,5,000,\n":          "line 2: row has 4 fields",
+		"address,balance,note\n$1,5,000,\n":          "line 2: 5,000 may be one balance",
+		"address,balance,note\n$1,6,000\n":           "line 2: 6,000 may be one balance",
+		"address,balance,note\n$1,5,\"\n$2,5,\"\n":   "line 2: a field has several lines",
+		"address,balance,note\r$1,5,a\r\n$2,5,b\n":   "line 1 has both the header and an address",
+		"address,balance,note$1,5,a\n$2,5,b\n":       "line 1 has both the header and an address",
 	} {
 		_, err := readListText(expandAddresses(text))
 		testutil.CheckErrorContains(t, err, expected)

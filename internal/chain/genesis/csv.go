@@ -35,8 +35,7 @@ type accountListLayout struct {
 	separator                  rune
 	headerLine                 int
 	addressIndex, balanceIndex int
-	// fieldCount is columnCount plus the empty fields at the end of the header.
-	columnCount, fieldCount int
+	columnCount                int
 	// isExport permits small-order addresses, whose funds are part of the exported supply.
 	isExport bool
 }
@@ -102,18 +101,27 @@ func readAccountRows(buffered *bufio.Reader, layout accountListLayout, yield fun
 		if err != nil {
 			return err
 		}
-		if len(trimRow(row)) == 0 {
+		lineNumber, _ := reader.FieldPos(0)
+		lineNumber += layout.headerLine
+		if slices.ContainsFunc(row, mayHideAccount) {
+			return fmt.Errorf("line %d: a field has several lines and an address; check its quotes and line endings", lineNumber)
+		}
+		row = trimRow(row)
+		if len(row) == 0 {
 			continue
 		}
 		account, err := layout.parseRow(row)
 		if err != nil {
-			lineNumber, _ := reader.FieldPos(0)
-			return fmt.Errorf("line %d: %w", layout.headerLine+lineNumber, err)
+			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
 		if !yield(account, nil) {
 			return nil
 		}
 	}
+}
+
+func mayHideAccount(field string) bool {
+	return strings.ContainsAny(field, "\r\n") && addressPattern.MatchString(field)
 }
 
 func newCSVReader(source io.Reader, separator rune) *csv.Reader {
@@ -138,10 +146,9 @@ func findLayout(prefix string) (accountListLayout, error) {
 	for lineIndex, line := range strings.Split(prefix, "\n") {
 		for _, separator := range ",;\t|" {
 			row, _ := newCSVReader(strings.NewReader(strings.ToLower(line)), separator).Read() // A line that is not CSV is not the header.
-			fieldCount := len(row)
 			row = trimRow(row)
 			layout := accountListLayout{
-				separator: separator, headerLine: lineIndex + 1, columnCount: len(row), fieldCount: fieldCount,
+				separator: separator, headerLine: lineIndex + 1, columnCount: len(row),
 				addressIndex: slices.Index(row, addressColumn), balanceIndex: slices.Index(row, balanceColumn),
 			}
 			if layout.addressIndex < 0 || layout.balanceIndex < 0 {
@@ -149,6 +156,9 @@ func findLayout(prefix string) (accountListLayout, error) {
 			}
 			if slices.Contains(row[layout.addressIndex+1:], addressColumn) || slices.Contains(row[layout.balanceIndex+1:], balanceColumn) {
 				return layout, fmt.Errorf("line %d: the header has more than one %s or %s column", layout.headerLine, addressColumn, balanceColumn)
+			}
+			if addressPattern.MatchString(line) {
+				return layout, fmt.Errorf("line %d has both the header and an address; end each line with LF or CRLF", layout.headerLine)
 			}
 			return layout, nil
 		}
@@ -160,17 +170,17 @@ func findLayout(prefix string) (accountListLayout, error) {
 }
 
 func (l accountListLayout) parseRow(row []string) (account Account, err error) {
-	fieldCount := len(row)
-	row = trimRow(row)
 	if len(row) <= max(l.addressIndex, l.balanceIndex) {
 		return account, fmt.Errorf("row lacks a value for %s or %s", addressColumn, balanceColumn)
 	}
-	// The surplus field of 5,000 can be an empty last column.
-	isBalanceSplit := l.separator == ',' && l.balanceIndex+1 < len(row) && digitGroupPattern.MatchString(row[l.balanceIndex+1])
-	if len(row) > l.columnCount || (isBalanceSplit && fieldCount > l.fieldCount) {
-		return account, fmt.Errorf("row has %d fields, but the header has %d; write balances without thousands separators", fieldCount, l.columnCount)
+	if len(row) > l.columnCount {
+		return account, fmt.Errorf("row has %d fields, but the header has %d; write balances without thousands separators", len(row), l.columnCount)
 	}
 	address, balance := row[l.addressIndex], row[l.balanceIndex]
+	if next := l.balanceIndex + 1; l.separator == ',' && next < len(row) && len(balance) <= 3 && digitGroupPattern.MatchString(row[next]) {
+		return account, fmt.Errorf("%s,%s may be one balance; write balances without thousands separators, or remove the column after %s",
+			balance, row[next], balanceColumn)
+	}
 	if err := account.Address.UnmarshalText([]byte(strings.TrimPrefix(strings.ToLower(address), "0x"))); err != nil {
 		return account, fmt.Errorf("address %.80q: %w", address, err)
 	}
