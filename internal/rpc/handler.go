@@ -125,7 +125,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	target := classifyPath(request.URL.Path)
 	current := h.newCall(writer, request, target.class)
 	defer current.finishCall()
-	defer context.AfterFunc(h.lifetime, func() { current.cancel(nil) })()
+	defer context.AfterFunc(h.lifetime, func() { current.cancel(newShutdownError()) })()
 
 	if err := h.admitCall(current, target, request.ContentLength); err != nil {
 		h.refuseCall(current, request, err)
@@ -144,7 +144,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (h *Handler) admitCall(current *call, target route, contentLength int64) error {
 	switch {
 	case h.lifetime.Err() != nil:
-		return connect.NewError(connect.CodeUnavailable, errors.New("the node is shutting down"))
+		return newShutdownError()
 	case !h.getRateLimiter(current).Allow():
 		return newExhaustedError("this address exceeds the limit of %d %s requests per second",
 			h.limits.RequestsPerSecond, target.class)
@@ -176,6 +176,10 @@ func (h *Handler) refuseCall(current *call, request *http.Request, cause error) 
 
 func (h *Handler) getRateLimiter(current *call) *rate.Limiter {
 	return h.rateBuckets[current.class][maphash.Comparable(h.rateSeed, current.client)%rateBucketCount]
+}
+
+func newShutdownError() error {
+	return connect.NewError(connect.CodeUnavailable, errors.New("the node is shutting down; resending a transfer is safe"))
 }
 
 func newExhaustedError(format string, arguments ...any) error {

@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"net/http"
@@ -87,4 +88,15 @@ func TestSteadyReaderOutlastsTheWriteTimeout(t *testing.T) {
 			t.Errorf("the response took %s and %d clients were dropped, expected over two timeouts and none", duration, droppedCount)
 		}
 	})
+}
+
+func TestShutdownEndsOpenCallsAsUnavailable(t *testing.T) {
+	server := rpctest.NewChain(t, "test").StartServer(t, rpc.Config{})
+	const body = `{"range":{"from_height":99},"wait_ms":300000}`
+	connection := sendRawRequest(t, server, "ReadBlocks", body, len(body))
+	waitForStats(t, server, "the call is open", func(s rpc.Stats) bool { return s.OpenCalls.Usage == 1 })
+	server.Handler.Close()
+	statusLine, err := bufio.NewReader(connection).ReadString('\n')
+	testutil.RequireNoError(t, err)
+	expectContains(t, statusLine, "503")
 }

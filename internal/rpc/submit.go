@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"slices"
 	"sync"
@@ -44,9 +45,10 @@ func buildSubmitRequest(ctx context.Context, options submitOptions, transfers []
 		decodeErr = fmt.Errorf("the request has %d transfers, expected 1 to %d", len(transfers), api.MaxSubmitCount)
 	}
 	threshold, timeout, optionsErr := parseWaitOptions(options)
+	current := getCall(ctx)
 	return &api.SubmitRequest{
 		Transfers: transfers, Threshold: threshold, Timeout: timeout, WithInclusion: options.GetWithPath(),
-		ConnectionID: getCall(ctx).connection.GetID(),
+		ConnectionID: api.BuildConnectionID(maphash.Comparable(current.handler.rateSeed, current.client), current.connection.GetID()),
 	}, checkArguments(decodeErr, optionsErr)
 }
 

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 const (
@@ -18,6 +20,9 @@ const (
 	maxItemCost = 2 * time.Millisecond
 	// usageBuckets bounds the memory for connections. Connections in one bucket share a quota.
 	usageBuckets = 1024
+	// clientShareFactor is shareFactor for all connections of one address. It is larger,
+	// so that one connection behind a proxy reaches its own limit first.
+	clientShareFactor = 2 * shareFactor
 )
 
 // Budget limits the time that clients' work takes from consensus. It is a token
@@ -30,10 +35,10 @@ type Budget struct {
 	// slots limits the goroutines that compete with the loop for a processor.
 	slots chan struct{}
 
-	mutex    sync.Mutex
-	tokens   float64
-	refilled time.Time
-	usages   [usageBuckets]usage
+	mutex                sync.Mutex
+	tokens               float64
+	refilled             time.Time
+	usages, clientUsages [usageBuckets]usage
 }
 
 type usage struct {
@@ -76,8 +81,14 @@ func (b *Budget) chargeConnection(connectionID uint64, cost time.Duration) bool 
 	now := b.getTime()
 	b.tokens = min(b.tokens+b.rate*now.Sub(b.refilled).Seconds(), b.rate*burstWindow.Seconds()) - cost.Seconds()
 	b.refilled = now
-	used := &b.usages[connectionID%usageBuckets]
-	used.seconds = used.seconds*math.Exp(-float64(now.Sub(used.updated))/float64(burstWindow)) + cost.Seconds()
-	used.updated = now
-	return used.seconds < shareFactor*b.tokens
+	connectionSeconds := b.usages[connectionID%usageBuckets].addCost(now, cost)
+	clientSeconds := b.clientUsages[api.GetClientHash(connectionID)%usageBuckets].addCost(now, cost)
+	return connectionSeconds < shareFactor*b.tokens && clientSeconds < clientShareFactor*b.tokens
+}
+
+// addCost returns the decayed usage in seconds, with cost.
+func (u *usage) addCost(now time.Time, cost time.Duration) float64 {
+	u.seconds = u.seconds*math.Exp(-float64(now.Sub(u.updated))/float64(burstWindow)) + cost.Seconds()
+	u.updated = now
+	return u.seconds
 }

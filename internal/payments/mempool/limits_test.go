@@ -1,8 +1,10 @@
 package mempool
 
 import (
+	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -73,5 +75,23 @@ func TestLeaderLimitsTransfersThatOtherNodesUncovered(t *testing.T) {
 				t.Errorf("the block has %d transfers, expected 1 to %d", count, 2+MaxUncoveredCount)
 			}
 		})
+	}
+}
+
+func TestReconnectingFloodLeavesBudgetForAnotherAddress(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	now := time.Unix(0, 0)
+	budget := NewBudget(func() time.Time { return now })
+	refusedCount := 0
+	for step := range uint64(10_000) {
+		if !budget.Run(api.BuildConnectionID(1, 2*step), 10, func() { now = now.Add(10 * time.Millisecond) }) {
+			now, refusedCount = now.Add(time.Millisecond), refusedCount+1
+		}
+		if !budget.Run(api.BuildConnectionID(2, 1), 1, func() {}) {
+			t.Fatalf("the other address was refused at step %d", step)
+		}
+	}
+	if refusedCount == 0 {
+		t.Error("the flood never reached its limit")
 	}
 }

@@ -81,6 +81,14 @@ func (r Reason) IsRetryable() bool {
 	return r != ReasonInvalidSignature && r != ReasonInvalidTransfer && r != ReasonInvalidRecipient && r != ReasonStaleNonce
 }
 
+// BuildConnectionID combines the hash of a client's address, in the upper half, with a connection's serial number.
+func BuildConnectionID(clientHash, serialNumber uint64) uint64 {
+	return clientHash<<32 | uint64(uint32(serialNumber))
+}
+
+// GetClientHash returns the part of connectionID that the connections of one address have in common.
+func GetClientHash(connectionID uint64) uint64 { return connectionID >> 32 }
+
 // SubmitRequest is a batch of transfers with common options.
 type SubmitRequest struct {
 	// Transfers belongs to the backend after the call.
