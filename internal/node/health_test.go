@@ -112,10 +112,16 @@ func TestIdleConnectionsDoNotLockOutHealthChecks(t *testing.T) {
 		response, err := httpClient.Get("http://" + address + "/healthz")
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, response.Body.Close())
-		_, _ = connections[maxMetricsConnections].Write([]byte("GET /healthz HTTP/1.0\r\n\r\n"))
-		_, readErr := connections[maxMetricsConnections].Read(make([]byte, 1))
-		if response.StatusCode != http.StatusOK || readErr == nil {
-			t.Errorf("%s: status is %s, and a surplus connection has error %v", address, response.Status, readErr)
+		// Which connections are evicted depends on when the server notices the end of earlier ones.
+		servedCount := 0
+		for _, connection := range connections {
+			_, _ = connection.Write([]byte("GET /healthz HTTP/1.0\r\n\r\n"))
+			if _, err := connection.Read(make([]byte, 1)); err == nil {
+				servedCount++
+			}
+		}
+		if response.StatusCode != http.StatusOK || servedCount > maxMetricsConnections {
+			t.Errorf("%s: status is %s, and %d connections were served, expected at most %d", address, response.Status, servedCount, maxMetricsConnections)
 		}
 	}
 }

@@ -114,11 +114,19 @@ func TestPenaltyEndsAndBlockDoesNot(t *testing.T) {
 	meshes := newFixture(t, 2).startValidators()
 	meshes[1].Send(0, transport.LaneLive, []byte{1})
 	testutil.WaitUntil(t, testTimeout, "the message is queued", func() bool { return meshes[0].Live.GetStats().QueuedBytes == 1 })
+	// The penalty is the longest one, and the test shortens it once the peer has seen it.
+	penalized := meshes[0].peers[1]
+	meshes[0].mutex.Lock()
+	penalized.penalty = maxPenalty
+	meshes[0].mutex.Unlock()
 	meshes[0].Penalize(1, errors.New("bad unit"))
 	if _, found := meshes[0].Live.Receive(); found || meshes[0].IsConnected(1) {
 		t.Fatal("a penalized peer kept its connection or its queued message")
 	}
 	testutil.WaitUntil(t, testTimeout, "the peer learns of its penalty", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalPenalized) })
+	meshes[0].mutex.Lock()
+	penalized.penalizedUntil -= maxPenalty - minPenalty
+	meshes[0].mutex.Unlock()
 	waitUntilConnected(t, meshes...)
 
 	meshes[0].BanPeer(1)

@@ -44,10 +44,13 @@ const pauseButton = getElement(document, "#pause");
 const staleNotice = getElement(document, "#stale");
 let isPaused = new URLSearchParams(location.search).has("paused");
 let hasFailed = false;
+// After a pause the page is old until a refresh succeeds.
+let isResuming = false;
 
 function showFreshness() {
-  const cause = isPaused ? "Paused" : "The node does not respond";
-  staleNotice.hidden = !isPaused && !hasFailed;
+  let cause = hasFailed ? "The node does not respond" : "Refreshing";
+  if (isPaused) cause = "Paused";
+  staleNotice.hidden = !isPaused && !hasFailed && !isResuming;
   staleNotice.textContent = `${cause}. This page shows ${getElement(document, "#time").textContent}.`;
   pauseButton.textContent = isPaused ? "Resume" : "Pause";
 }
@@ -59,6 +62,7 @@ async function refreshPage() {
     if (isPaused) return;
     for (const selector of ["main", "#time"]) updateNode(getElement(document, selector), getElement(page, selector));
     hasFailed = false;
+    isResuming = false;
   } catch {
     hasFailed = true;
   }
@@ -67,6 +71,7 @@ async function refreshPage() {
 
 pauseButton.hidden = false;
 pauseButton.addEventListener("click", () => {
+  isResuming = isPaused;
   isPaused = !isPaused;
   showFreshness();
 });

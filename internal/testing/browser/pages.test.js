@@ -1,21 +1,23 @@
-// Opens the status page in Chromium while the testbed runs scenario.yaml, and then the run's report.
+// Lets the testbed run scenario.yaml, and opens its report and the status pages of its restarted nodes in Chromium.
 // BULRUSH_SCREENSHOTS names a directory that keeps the screenshots, and BULRUSH_BASE_PORT the first of 25 free ports.
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { after, test } from "node:test";
+import { basename, join } from "node:path";
+import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
 
 import { chromium } from "playwright-core";
 
+import { Gate, Network } from "./network.js";
+
 /** @typedef {import("playwright-core").Page} Page */
 
 const VIEWPORTS = { laptop: { width: 1280, height: 800 }, phone: { width: 390, height: 844 } };
-const NODE_INDEXES = { honest: 0, wiped: 3, stopped: 4, archive: 7 };
+const NODE_INDEXES = { honest: 0, wiped: 3, stopped: 4, bomber: 6, archive: 7 };
 const MIN_TEXT_HEIGHT_PX = 10;
 const TIMEOUT_MS = 120_000;
 
@@ -27,13 +29,24 @@ const browser = await chromium.launch({
   executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(), args: ["--disable-quic"],
 });
 const testbed = spawn(join(workDirectory, "bulrush-testbed"), [
-  "run", "scenario.yaml", "--out", join(workDirectory, "run"), "--accounts", "50000", "--base-port", String(basePort),
+  "run", "scenario.yaml", "--out", join(workDirectory, "run"), "--accounts", "50000", "--base-port", String(basePort), "--keep-data",
 ], { stdio: ["ignore", "inherit", "inherit"] });
 const testbedExit = once(testbed, "exit");
+const network = new Network(join(workDirectory, "bulrush"), [], basePort);
+
+before(async () => {
+  await testbedExit;
+  const directory = join(workDirectory, "run", "testbed-data-000", "homes");
+  const names = readdirSync(directory).sort();
+  network.homes = ["v", "archive"].flatMap((prefix) => names.filter((name) => name.startsWith(prefix))).map((name) => join(directory, name));
+  for (const nodeIndex of network.homes.keys()) {
+    if (nodeIndex !== NODE_INDEXES.bomber) network.startNode(nodeIndex);
+  }
+});
 
 after(async () => {
   testbed.kill();
-  await Promise.all([testbedExit, browser.close()]);
+  await Promise.all([testbedExit, browser.close(), network.killNodes()]);
   rmSync(workDirectory, { recursive: true });
 });
 
@@ -90,10 +103,30 @@ test("a fork bomb shows as evidence, and an archive calls nobody late", async ()
   }
 });
 
-test("a restore shows its progress and claims no finality time", async () => {
+test("a restore shows its progress and claims no finality time", async (context) => {
+  await network.killNodes([NODE_INDEXES.wiped]);
+  rmSync(join(String(network.homes[NODE_INDEXES.wiped]), "data"), { recursive: true });
+  // No peer knows the port on which the node listens, so it receives only what the gate passes.
+  const gate = new Gate();
+  context.after(() => gate.closeProxies());
+  const peerSettings = [`peers.listen_address = "127.0.0.1:${network.getPeerPort(NODE_INDEXES.wiped) + 2}"`];
+  for (const [nodeIndex, home] of network.homes.slice(0, NODE_INDEXES.bomber).entries()) {
+    if (nodeIndex === NODE_INDEXES.wiped) continue;
+    peerSettings.push(`peers.addresses.${basename(home)} = "127.0.0.1:${await gate.addProxy(network.getPeerPort(nodeIndex))}"`);
+  }
+  network.startNode(NODE_INDEXES.wiped, peerSettings);
   const page = await openOverview(NODE_INDEXES.wiped);
-  await waitForText(page, "main", /catching_up[^]*time unknown[^]*(chunk|height) \d+ of \d+/);
+  const expectedText = /catching_up[^]*time unknown[^]*(chunk|height) \d+ of \d+/;
+  const signal = AbortSignal.timeout(TIMEOUT_MS);
+  while (!expectedText.test(await (await fetch(page.url())).text())) {
+    gate.passStep();
+    await sleep(50, undefined, { signal });
+  }
+  await waitForText(page, "main", expectedText);
   await checkLayout(page, "restore");
+  await network.killNodes([NODE_INDEXES.wiped]);
+  network.startNode(NODE_INDEXES.wiped);
+  await waitForText(page, "#state", "voting");
   await page.close();
 });
 
@@ -125,18 +158,27 @@ test("a refresh keeps the scroll positions and the focus, and a paused page says
 
 test("a stall names the absent validators, and the page of a stopped node does not look live", async () => {
   const stoppedPage = await openOverview(NODE_INDEXES.stopped);
+  const pausedPage = await openOverview(NODE_INDEXES.stopped);
+  await pausedPage.click("#pause");
+  const stoppedIndexes = [NODE_INDEXES.stopped, NODE_INDEXES.stopped + 1];
+  await network.killNodes(stoppedIndexes);
   await waitForText(stoppedPage, "#stale", "The node does not respond");
+  const looksLive = await pausedPage.evaluate(() => {
+    document.getElementById("pause")?.click();
+    return document.getElementById("stale")?.hidden;
+  });
+  assert.equal(looksLive, false, "the resumed page of a stopped node has no notice");
   const page = await openOverview(NODE_INDEXES.honest);
   await waitForText(page, "main", /no_quorum[^]*unreachable: v004-stopped, v005-stopped/);
   await checkLayout(page, "stall");
   const tableWidth = await page.locator("#validators").evaluate((table) => table.scrollWidth);
   assert.ok(tableWidth <= VIEWPORTS.phone.width, "the connection problems are outside a phone's screen");
+  for (const nodeIndex of stoppedIndexes) network.startNode(nodeIndex);
   await waitForText(page, "#state", "voting");
   await stoppedPage.locator("#stale").waitFor({ state: "hidden" });
 });
 
 test("the report marks each fault", async () => {
-  await testbedExit;
   const page = await browser.newPage();
   await page.goto(pathToFileURL(join(workDirectory, "run", "report.html")).href);
   await checkLayout(page, "report");

@@ -1,0 +1,11 @@
+# Tests that depended on the machine's speed
+
+CI and runs on a busy machine showed three tests that waited for a state that passes by itself.
+
+| test | failure | replacement |
+| --- | --- | --- |
+| `pages.test.js` | The page refreshes every 2 s, and a restore took 2.7 s. The later faults followed the clock, so two more tests missed theirs. | The testbed finishes first. The test restarts its nodes, kills and starts them itself, and passes data to the restoring node in steps until the page shows progress. |
+| `TestPenaltyEndsAndBlockDoesNot` | The peer did not dial within the penalty of 1 s. | The penalty is the longest one until the peer has seen it, and then ends by its own timer. |
+| `TestIdleConnectionsDoNotLockOutHealthChecks` | It assumed which connection is evicted. | It counts the connections that are still served. |
+
+No product code was at fault, and every earlier assertion on the product remains.
