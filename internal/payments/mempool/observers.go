@@ -61,8 +61,9 @@ func (p *Pool) admitObserverBatch(peer transport.PeerID, batch packedBatch) erro
 	}
 	isRefused := make([]bool, 0, len(transfers))
 	for part := range slices.Chunk(transfers, maxObserverSubmission) {
-		// Connection ids of clients count up from zero, and those of observers down from the maximum.
-		for _, decision := range p.Admit(Submission{Transfers: part, ConnectionID: math.MaxUint64 - uint64(peer)}) {
+		// Serial numbers of clients count up from zero, and those of observers down from the maximum.
+		connectionID := api.BuildConnectionID(uint64(peer), math.MaxUint32-uint64(peer))
+		for _, decision := range p.Admit(Submission{Transfers: part, ConnectionID: connectionID}) {
 			if decision.Reason == api.ReasonInvalidSignature {
 				p.inbox.invalidBatchesTotal.Add(1)
 				return fmt.Errorf("%w forwarded batch: transfer %s has a bad signature", chain.ErrInvalid, decision.ID)
