@@ -9,4 +9,7 @@
 
 **Cost.** Honest observers that share a network can lose a slot of a full validator, and then use another validator.
 
+**Open.** One party with addresses in as many /16 networks as there are slots still holds them all (`TestKnownIssueManySourceNetworksHoldAllObserverSlots`).
+A validator cannot tell it from that many honest observers without a list of keys. Evicting by age would only let that party displace the observers that are already connected.
+
 **Rejected.** Evicting idle observers: a hostile one can send anything, and an honest one rarely polls a light validator.

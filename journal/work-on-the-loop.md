@@ -16,11 +16,14 @@ Every other kind of message was then read for work on the loop:
 | Payloads attached to a unit response | They were read from the disk too. Now only from memory. |
 | Queued responses | One step built all of them. Now at most 32 of a class, or 4 MiB of cost. |
 | Early proposals | One step decoded up to 8 MiB again. Now it stops after 256 KiB of bundles. |
+| A heavier certificate for an observer | Any valid one made the loop read its block and sync. Now only one that raises a certified height. |
+| A poll of the catch-up server | It is off the loop, but read a whole block without a charge. That now costs an eighth of its size. |
 | An observer's forward | [Moved off the loop](observer-forwards.md). |
 | Units, evidence, endorsements, checkpoints, start-up responses, shards | Their signatures were already charged to the work budget before the check. |
 | Catch-up responses, pushes and ban responses | A signature is checked only if it proves something new, and a wrong one disconnects. Execution stops after 256 KiB. |
 | `Store.Prepend`, `collectEvidence` | They stay on the loop. The first writes one verified response that the node has requested, and the second reads blocks that it has just executed. No peer can repeat either. |
 
-**Tests.** `TestStoredPayloadIsReadOffTheLoopAndChargedForItsIndex`, `TestOneStepDecodesFewEarlyProposals`, `TestRecentPayloadsAreBounded`. The behavior `old_payload_requests` is in the `attacks` suite.
+**Tests.** `TestStoredPayloadIsReadOffTheLoopAndChargedForItsIndex`, `TestOneStepDecodesFewEarlyProposals`, `TestRecentPayloadsAreBounded`,
+`TestCertificateThatProvesNothingNewCausesNoDiskAccess`, `TestPollIsChargedForTheBlockThatItReads`. The behavior `old_payload_requests` is in the `attacks` suite.
 
 **Cost.** Up to 2 MiB of memory.

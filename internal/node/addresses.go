@@ -51,7 +51,9 @@ func loadAddressBook(opened *home.Home, logger *slog.Logger) (*addressBook, erro
 		logger.Warn("ignoring the file of advertised addresses", "path", opened.GetPath(home.AddressesFile), "error", err)
 	}
 	for _, validator := range opened.Genesis.Validators {
-		book.initialAddresses = append(book.initialAddresses, mesh.Address{HostPort: cmp.Or(book.advertised[validator.Key], validator.Address)})
+		book.initialAddresses = append(book.initialAddresses, mesh.Address{
+			HostPort: cmp.Or(book.advertised[validator.Key], validator.Address), RegisteredHostPort: validator.Address,
+		})
 	}
 	settings := &opened.Config.Peers
 	if err := checkPeerNames(opened.Genesis, settings); err != nil {

@@ -77,6 +77,10 @@ func (r *Replica) adoptHeavierCertificate() {
 		return
 	}
 	r.heavierCertificate = nil
+	// The peer chooses the height, and an old one can take many reads.
+	if certificate.Commit.Height <= r.computeCertifiedHeights()[certificate.GetThreshold(r.validators)] {
+		return
+	}
 	if commit, err := r.config.Store.ReadCommit(certificate.Commit.Height); err == nil && commit == certificate.Commit {
 		r.raiseCertified(certificate)
 		r.syncLog()

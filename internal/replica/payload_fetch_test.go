@@ -64,3 +64,17 @@ func TestOneStepDecodesFewEarlyProposals(t *testing.T) {
 		t.Errorf("%d proposals were decoded, expected 1 and the next one due", len(f.inbox))
 	}
 }
+
+func TestCertificateThatProvesNothingNewCausesNoDiskAccess(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 5, 1)
+	node := &blockstoretest.Node{Chain: blocks, FS: memfs.New(1)}
+	observer, _ := startObserver(t, node)
+	testutil.RequireNoError(t, node.AppendUntil(5))
+	_, err := observer.Advance(observerCertificateInterval)
+	testutil.RequireNoError(t, err)
+	syncCount := observer.counters.LogSyncs
+	observer.heavierCertificate = blocks.BuildCertificate(1)
+	if observer.adoptHeavierCertificate(); observer.heavierCertificate != nil || observer.counters.LogSyncs != syncCount {
+		t.Errorf("%d syncs, expected the certificate to be dropped without any", observer.counters.LogSyncs-syncCount)
+	}
+}

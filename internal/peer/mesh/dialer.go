@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -8,6 +9,9 @@ import (
 
 // observerConnectionCount is the number of validators that an observer connects to.
 const observerConnectionCount = 4
+
+// Of registeredDialPeriod failing dials of a validator, the last goes to its registered address.
+const registeredDialPeriod = 4
 
 var errRotated = errors.New("observer is trying another validator")
 
@@ -95,10 +99,19 @@ func (m *Mesh) maintainPeers(now time.Duration, wasSuspended bool) time.Duration
 	checkTime := min(m.checkPaths(now), m.probeConnections(now, wasSuspended))
 	dials, handshakeTime := m.scheduleHandshakes(now)
 	for _, target := range dials {
-		address, timeout := target.address.HostPort, m.timing.dialTimeout+2*m.networkDelay
+		address, timeout := target.selectDialAddress(), m.timing.dialTimeout+2*m.networkDelay
 		m.goroutines.Go(func() { m.finishDial(target, m.dialValidator(target, address, timeout)) })
 	}
 	return min(checkTime, handshakeTime)
+}
+
+// selectDialAddress returns to the registered address now and then. A validator that has
+// advertised a wrong one cannot correct it at a node that it does not dial, such as an observer.
+func (p *peerState) selectDialAddress() string {
+	if p.failureCount%registeredDialPeriod == 0 {
+		return cmp.Or(p.address.RegisteredHostPort, p.address.HostPort)
+	}
+	return p.address.HostPort
 }
 
 // countObserverDials returns how many more validators an observer should dial.

@@ -79,6 +79,8 @@ type Config struct {
 // Address is where a validator is dialed.
 type Address struct {
 	HostPort string
+	// RegisteredHostPort, unless it is empty, gets some of the dials while those of HostPort fail.
+	RegisteredHostPort string
 	// IsPinned makes the node ignore the addresses that the validator advertises.
 	IsPinned bool
 }

@@ -105,3 +105,16 @@ func TestSlotsAreDividedAmongSourceNetworks(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueManySourceNetworksHoldAllObserverSlots(t *testing.T) {
+	testutil.ExpectFailure(t, "one party with an address in as many networks as there are observer slots holds them all", func() error {
+		var slots []*peer
+		for index := range byte(16) {
+			slots = append(slots, &peer{peerState: peerState{source: netip.AddrFrom4([4]byte{10, index, 0, 1})}})
+		}
+		if findExcessSlot(slots, netip.AddrFrom4([4]byte{10, 100, 0, 1})) == nil {
+			return refusalObserverLimit
+		}
+		return nil
+	})
+}

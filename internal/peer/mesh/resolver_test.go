@@ -51,3 +51,24 @@ func TestEverySpellingOfLocalhostIsLocal(t *testing.T) {
 		}
 	}
 }
+
+func TestObserverFallsBackFromAWrongAdvertisedAddress(t *testing.T) {
+	t.Parallel()
+	const wrongAddress = "127.0.0.1:1"
+	f := newFixture(t, 1)
+	f.startValidators()
+	config := f.buildObserverConfig()
+	config.Addresses = []Address{{HostPort: wrongAddress, RegisteredHostPort: f.addresses[0].HostPort}}
+	var wrongDialCount atomic.Int64
+	config.Dial = func(ctx context.Context, id transport.PeerID, address string) (net.Conn, error) {
+		if address == wrongAddress {
+			wrongDialCount.Add(1)
+			return nil, errFirewall
+		}
+		return Dial(ctx, id, address)
+	}
+	observer := f.startMesh(config)
+	testutil.WaitUntil(t, testTimeout, "the observer is connected after a dial of the wrong address", func() bool {
+		return observer.IsConnected(0) && wrongDialCount.Load() != 0
+	})
+}

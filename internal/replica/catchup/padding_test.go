@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -68,5 +69,14 @@ func TestCreditAllowsOnlyAMultipleOfItself(t *testing.T) {
 		if allowance := ComputeResponseAllowance(sent.encodeMessage()); allowance != expected {
 			t.Errorf("allowance for %+v is %d, expected %d", sent, allowance, expected)
 		}
+	}
+}
+
+func TestPollIsChargedForTheBlockThatItReads(t *testing.T) {
+	const blockBytes = 600_000
+	server, _ := newRecordedServer(openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 4, 1, blockBytes)}, 1))
+	_, extraCost := server.encodeResponse(server.buildResponse(request{query: queryCommits, height: 1}, 1))
+	if extraCost < blockBytes/8 {
+		t.Errorf("extraCost is %d, expected at least %d", extraCost, blockBytes/8)
 	}
 }

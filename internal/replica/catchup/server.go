@@ -17,6 +17,8 @@ const (
 	noDeadline = time.Duration(math.MaxInt64 / 2)
 	// indexReadCost is charged for each read that rebuilds a segment's index or gets one commit.
 	indexReadCost = scheduler.DiskReadCost
+	// readBytesPerCost is the number of bytes that are read and not sent for the cost of one that is sent.
+	readBytesPerCost = 8
 	// minChunkCost is the least that a chunk is charged, because a short difference takes a scan of the whole chunk.
 	minChunkCost = 64 << 10
 	// recentBlockCount is the number of blocks at the end of the chain that are no backlog.
@@ -110,8 +112,8 @@ func (s *Server) sendMessage(peer transport.PeerID, message []byte) {
 
 // encodeResponse also returns the cost of the reads since its last call that the size does not show.
 func (s *Server) encodeResponse(built *response) (message []byte, extraCost int) {
-	extraCost = indexReadCost * (s.reader.IndexReadCount + len(built.commits))
-	s.reader.IndexReadCount = 0
+	extraCost = indexReadCost*(s.reader.IndexReadCount+len(built.commits)) + s.reader.CommitReadBytes/readBytesPerCost
+	s.reader.IndexReadCount, s.reader.CommitReadBytes = 0, 0
 	if built.query == queryChunk && len(built.content) != 0 {
 		extraCost += max(0, minChunkCost-len(built.content))
 	}

@@ -69,6 +69,8 @@ type Reader struct {
 	store *Store
 	// IndexReadCount is the number of blocks in the segments whose indexes were rebuilt, at one read each.
 	IndexReadCount int
+	// CommitReadBytes is the size of the blocks that ReadCommits has read whole.
+	CommitReadBytes int
 }
 
 // NewReader returns a Reader with a count of 0.
@@ -215,6 +217,7 @@ func (r *Reader) ReadCommits(first, last chain.Height) (commits []chain.Commit, 
 	for first <= last {
 		var part []chain.Commit
 		if err := r.readSegment(first, func(view *segmentView) (err error) {
+			r.CommitReadBytes += int(view.blocks[min(last, view.last)-view.first].size)
 			part, err = r.store.readCommits(view, first, min(last, view.last))
 			return err
 		}); err != nil {

@@ -120,6 +120,7 @@ var constructors = map[string]func(*Attacker) attack{
 	"forged_shards":          newForgedShards,
 	"bad_catchup":            newBadCatchUp,
 	"old_payload_requests":   newOldPayloadRequests,
+	"padded_catchup":         newPaddedCatchUp,
 	"single_unit_responses":  newSingleUnitResponses,
 
 	"slow_leader":           newSlowLeader,
@@ -154,9 +155,9 @@ type Attacker struct {
 	attacks []attack
 	// behavior names the attack whose hook is running.
 	behavior string
-	// isActive and corruptsBulk are also read by the catch-up server's goroutine.
-	isActive     atomic.Bool
-	corruptsBulk bool
+	// isActive, corruptsBulk and padsBulk are also read by the catch-up server's goroutine.
+	isActive               atomic.Bool
+	corruptsBulk, padsBulk bool
 	// bulkPayloads holds the payload responses that wait for the hooks, which run only on the replica's goroutine.
 	bulkPayloads     []delayedMessage
 	bulkPayloadMutex sync.Mutex

@@ -35,7 +35,7 @@ func (t wrappedTransport) Send(peer transport.PeerID, lane transport.Lane, messa
 	switch {
 	case !attacker.isActive.Load():
 	case lane == transport.LaneBulk:
-		message = attacker.corruptBulk(message)
+		message = attacker.corruptBulk(attacker.padBulk(message))
 		if message == nil {
 			return
 		}

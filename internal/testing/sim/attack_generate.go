@@ -25,7 +25,7 @@ var (
 	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards",
 		"wrong_preimages", "invalid_confirmations"}
 	// sharedBehaviors are added to all attackers of a scenario or to none.
-	sharedBehaviors = []string{"single_unit_responses", "old_payload_requests"}
+	sharedBehaviors = []string{"single_unit_responses", "old_payload_requests", "padded_catchup"}
 )
 
 // maxLongEraValidators keeps large random networks affordable.
