@@ -53,7 +53,7 @@ func (c *consumerSearch) findConsumer(
 ) (result api.Result, reason api.Reason) {
 	s, height := c.service, decision.Account.Height
 	for _, index := range [...]*blockindex.Index{s.transferIndex, s.nonceIndex} {
-		if index.WaitUntilCovered(ctx, height, height) != nil {
+		if s.waitUntilIndexed(ctx, index, height) != nil {
 			return result, api.ReasonTimeout
 		}
 	}

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
@@ -80,6 +82,8 @@ func TestBlockThatIsExecutedButNotStoredGivesNoNegativeResult(t *testing.T) {
 	commit, outcomes, err := node.GetApplication().Execute(block, payload)
 	node.checkError(err)
 
+	node.submitRequest(t.Context(), api.SubmitRequest{Transfers: []transfer.Transfer{sent}, Threshold: 33, Timeout: time.Millisecond}).
+		expectResult(api.StatusUnknown, api.ReasonTimeout)
 	_, err = node.LookupTransfer(newCanceledContext(), pooltest.GetID(sent), 33, false)
 	checkErrorIs(t, err, context.Canceled)
 

@@ -65,5 +65,3 @@ func (s *Service) getReachedThreshold(height chain.Height, threshold chain.Perce
 	}
 	return heights.GetThreshold(height), nil
 }
-
-func (s *Service) getServedHeights() *chain.FinalHeights { return &s.report.Load().heights }

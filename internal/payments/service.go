@@ -83,6 +83,9 @@ type Service struct {
 	pool        *mempool.Pool
 	application application.Application
 	waiters     *waiterSet
+	acceptedIDs *acceptedIDs
+	// acceptedWarning limits the log to the first failed write of acceptedIDs.
+	acceptedWarning sync.Once
 	// recentBlocks is filled by the loop and loadedBlocks by queries, so a scan does not evict new blocks.
 	recentBlocks, loadedBlocks blockCache
 
@@ -171,6 +174,9 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 		// The index of a former archive would stay outside the disk cap.
 		return errors.Join(err, s.Close())
 	}
+	if s.acceptedIDs, err = openAcceptedIDs(s.config.FS, s.config.Directory); err != nil {
+		return errors.Join(err, s.Close())
+	}
 	s.waiters.startDispatcher()
 	return nil
 }
@@ -200,6 +206,9 @@ func (s *Service) forEachIndex(visit func(index *blockindex.Index)) {
 func (s *Service) Close() (err error) {
 	s.OnState(replica.StateHalted)
 	s.waiters.stopDispatcher()
+	if s.acceptedIDs != nil {
+		err = s.acceptedIDs.Close()
+	}
 	s.forEachIndex(func(index *blockindex.Index) { err = errors.Join(err, index.Close()) })
 	return err
 }
@@ -207,7 +216,7 @@ func (s *Service) Close() (err error) {
 // GetDiskUsage returns the size of the indexes, for blockstore.Config.ReservedBytes. It does not block.
 func (s *Service) GetDiskUsage() (size int64) {
 	s.forEachIndex(func(index *blockindex.Index) { size += index.GetStats().DiskBytes })
-	return size
+	return size + maxAcceptedBytes
 }
 
 // GetStats returns the current Stats. It is safe for concurrent use after Start.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
@@ -14,7 +15,7 @@ import (
 const retryDelay = 500 * time.Millisecond
 
 // Submit implements api.DataBackend. It reports refused only for a transfer that
-// this process never took, or whose nonce a transfer that it can show has consumed.
+// this node has no record of taking, or whose nonce a transfer that it can show has consumed.
 // In every other case it reports unknown.
 func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 	start, current := time.Now(), s.report.Load()
@@ -29,9 +30,11 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		results = append(results, result)
 	}
 
+	var acceptedPrefixes []byte
 	decisions := s.pool.Admit(mempool.Submission{
 		Transfers: request.Transfers, ConnectionID: request.ConnectionID, RefusalReason: cmp.Or(unavailableReason, current.refusalReason),
 		OnQueued: func(index int, id chain.Hash) {
+			acceptedPrefixes = append(acceptedPrefixes, id[:acceptedPrefixSize]...)
 			if unavailableReason != "" {
 				addResult(index, id, api.StatusUnknown, unavailableReason)
 			} else if s.waiters.addWaiter(owner, index, id, true) == nil {
@@ -39,12 +42,15 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 			}
 		},
 	})
+	if err := s.acceptedIDs.appendPrefixes(acceptedPrefixes); err != nil {
+		s.acceptedWarning.Do(func() { s.config.Logger.Warn("cannot record the ids of accepted transfers", "error", err) })
+	}
 	var consumedIndexes []int
 	for index := range decisions {
 		decision := &decisions[index]
 		switch decision.Verdict {
 		case mempool.VerdictRefused:
-			addResult(index, decision.ID, api.StatusRefused, decision.Reason)
+			addResult(index, decision.ID, s.selectRefusalStatus(current, decision), decision.Reason)
 		case mempool.VerdictUnknown:
 			addResult(index, decision.ID, api.StatusUnknown, decision.Reason)
 		case mempool.VerdictConsumed:
@@ -83,6 +89,17 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 	s.waiters.armSubmission(ctx, owner, request.Timeout-time.Since(start))
 }
 
+// selectRefusalStatus returns unknown for a transfer that the pool has refused, if an earlier process may have taken
+// or reported it. A node that has kept its data and lacks a quorum refuses all others, even before it has caught up.
+func (s *Service) selectRefusalStatus(current *report, decision *mempool.Decision) api.Status {
+	hasCompleteLedger := current.continuity == replica.ContinuityVerified ||
+		(current.continuity == replica.ContinuityAssumed && current.refusalReason != api.ReasonCatchingUp)
+	if decision.Reason.IsRetryable() && (!hasCompleteLedger || s.acceptedIDs.hasEarlierID(decision.ID)) {
+		return api.StatusUnknown
+	}
+	return api.StatusRefused
+}
+
 // buildStoredResult completes the result of findConsumer on a node that does not follow the
 // chain and so cannot wait. Below threshold, the status is unknown with unavailableReason.
 func (s *Service) buildStoredResult(found api.Result, threshold chain.Percent, unavailableReason api.Reason) api.Result {
@@ -90,7 +107,7 @@ func (s *Service) buildStoredResult(found api.Result, threshold chain.Percent, u
 	if found.Conflict != nil {
 		final, found.Status, found.Reason = &found.Conflict.Result, api.StatusRefused, api.ReasonStaleNonce
 	}
-	final.Threshold = max(s.getServedHeights().GetThreshold(final.Height), s.report.Load().heights.GetThreshold(final.Height))
+	final.Threshold = s.report.Load().heights.GetThreshold(final.Height)
 	if final.Threshold < threshold {
 		return api.Result{Status: api.StatusUnknown, Reason: unavailableReason, RetryAfter: retryDelay}
 	}

@@ -1,0 +1,86 @@
+package payments
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+const (
+	acceptedFileName = "accepted"
+	// acceptedPrefixSize is the number of bytes of an id that the file holds.
+	acceptedPrefixSize = 8
+	// maxAcceptedBytes is the size at which writing continues at the start of the file.
+	maxAcceptedBytes = 32768 * acceptedPrefixSize
+)
+
+// acceptedIDs records the latest transfers that the pool has taken. A restart empties the pool, but a
+// transfer that it has forwarded can still become final, so the next process must not refuse it.
+//
+// The file is a ring buffer of id prefixes. It has no checksum, because a damaged entry only matches no id.
+type acceptedIDs struct {
+	// earlierPrefixes is the sorted content of the file at the start.
+	earlierPrefixes []uint64
+
+	mutex  sync.Mutex
+	file   storage.File
+	offset int
+}
+
+func openAcceptedIDs(fileSystem storage.FS, directory string) (*acceptedIDs, error) {
+	path := filepath.Join(directory, acceptedFileName)
+	file, err := fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = fileSystem.Create(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, maxAcceptedBytes))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	accepted := &acceptedIDs{file: file}
+	for ; len(content) >= acceptedPrefixSize; content = content[acceptedPrefixSize:] {
+		accepted.earlierPrefixes = append(accepted.earlierPrefixes, binary.BigEndian.Uint64(content))
+	}
+	slices.Sort(accepted.earlierPrefixes)
+	return accepted, nil
+}
+
+// hasEarlierID reports whether an earlier process has recorded id.
+func (a *acceptedIDs) hasEarlierID(id chain.Hash) bool {
+	_, found := slices.BinarySearch(a.earlierPrefixes, binary.BigEndian.Uint64(id[:]))
+	return found
+}
+
+// appendPrefixes writes concatenated id prefixes without a sync.
+func (a *acceptedIDs) appendPrefixes(prefixes []byte) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for len(prefixes) != 0 && a.file != nil {
+		size := min(len(prefixes), maxAcceptedBytes-a.offset)
+		if _, err := a.file.WriteAt(prefixes[:size], int64(a.offset)); err != nil {
+			return err
+		}
+		prefixes, a.offset = prefixes[size:], (a.offset+size)%maxAcceptedBytes
+	}
+	return nil
+}
+
+// Close releases the file. Later calls of any method have no effect on it.
+func (a *acceptedIDs) Close() (err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.file != nil {
+		err, a.file = a.file.Close(), nil
+	}
+	return err
+}

@@ -1,0 +1,74 @@
+package payments
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestTransferThatAnEarlierProcessTookIsNotRefused(t *testing.T) {
+	node, taken := newTestNode(t, false), pooltest.NewTransfer(1, 0, 1, 0)
+	node.submitTransfers(33, taken)
+	for range 2 {
+		node.restartNode()
+		node.OnState(replica.StateNoQuorum)
+		node.submitTransfers(33, taken).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+		node.submitTransfers(33, pooltest.NewTransfer(2, 0, 1, 0)).expectResult(api.StatusRefused, api.ReasonNoQuorum)
+	}
+}
+
+func TestNodeThatMayLackReportedBlocksRefusesNoValidTransfer(t *testing.T) {
+	node, sent := newTestNode(t, false), pooltest.NewTransfer(1, 0, 1, 0)
+	node.OnState(replica.StateCatchingUp)
+	for continuity := range replica.ContinuityVerified {
+		node.OnContinuity(continuity)
+		node.submitTransfers(33, sent).expectResult(api.StatusUnknown, api.ReasonCatchingUp)
+	}
+	node.OnState(replica.StateNoQuorum)
+	node.OnContinuity(replica.ContinuityLost)
+	node.submitTransfers(33, sent).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+	node.OnContinuity(replica.ContinuityAssumed)
+	node.submitTransfers(33, sent).expectResult(api.StatusRefused, api.ReasonNoQuorum)
+}
+
+func TestAcceptedIDsKeepTheLatestEntries(t *testing.T) {
+	const capacity = maxAcceptedBytes / acceptedPrefixSize
+	node := newTestNode(t, false)
+	var prefixes []byte
+	for index := range uint64(capacity + 5) {
+		prefixes = binary.BigEndian.AppendUint64(prefixes, index)
+	}
+	node.checkError(node.acceptedIDs.appendPrefixes(prefixes))
+	node.restartNode()
+	for index, isExpected := range map[uint64]bool{4: false, 5: true, capacity + 4: true, capacity + 5: false} {
+		var id chain.Hash
+		if binary.BigEndian.PutUint64(id[:], index); node.acceptedIDs.hasEarlierID(id) != isExpected {
+			t.Errorf("hasEarlierID of entry %d is %t, expected %t", index, !isExpected, isExpected)
+		}
+	}
+}
+
+func TestKnownIssuePowerLossErasesTheAcceptedTransfers(t *testing.T) {
+	node, taken := newTestNode(t, false), pooltest.NewTransfer(1, 0, 1, 0)
+	node.submitTransfers(33, taken)
+	node.closeNode()
+	// The unsynced content is lost.
+	file, err := node.fileSystem.Create(indexDirectory + "/" + acceptedFileName)
+	node.checkError(err)
+	node.checkError(file.Close())
+	node.openNode()
+	node.OnContinuity(replica.ContinuityAssumed)
+	node.OnState(replica.StateNoQuorum)
+	testutil.ExpectFailure(t, "after a power loss, a node without a quorum refuses a transfer that it had taken", func() error {
+		if result := node.submitTransfers(33, taken).receiveResult(); result.Status == api.StatusRefused {
+			return fmt.Errorf("the result is refused with reason %s, expected unknown", result.Reason)
+		}
+		return nil
+	})
+}
