@@ -9,6 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The near site is a quorum, so the units of the other sites arrive many rounds late. Pauses make those
@@ -79,4 +80,24 @@ func TestValidatorThatOnlyFollowsRotatesItsLog(t *testing.T) {
 	if runChecked(t, scenario); len(followedEras) < 3 {
 		t.Errorf("the validator followed %d eras, expected at least 3", len(followedEras))
 	}
+}
+
+func TestKnownIssueCertificatesDoNotCountBannedWeight(t *testing.T) {
+	t.Parallel()
+	const end = 10 * time.Second
+	scenario := NewScenario(1, 4)
+	scenario.MinDuration = end
+	scenario.AddAttacker(3, Attack{Behaviors: []string{"fork_bomb"}, ForksPerRound: 2})
+	var reportedHeight, certifiedHeight chain.Height
+	scenario.script = func(r *run) {
+		r.runAt(end/2, func() { reportedHeight = r.nodes[0].heights[chain.MaxThreshold] })
+		r.runAt(end, func() { certifiedHeight = r.nodes[0].certifiedHeights[chain.MaxThreshold] })
+	}
+	runChecked(t, scenario)
+	testutil.ExpectFailure(t, "a threshold that depends on banned weight has no certificate", func() error {
+		if certifiedHeight < reportedHeight {
+			return fmt.Errorf("height %d is final at 66%%, but such certificates end at height %d", reportedHeight, certifiedHeight)
+		}
+		return nil
+	})
 }

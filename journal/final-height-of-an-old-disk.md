@@ -1,0 +1,18 @@
+# A node with an old disk said that the order ended early
+
+**Found by** a black-box fault test that a model wrote. A node that was restored from a backup gave `final_height` 265 after 413.
+
+**Cause.** `ReadBlocks` served stored blocks before the node had caught up, and every response stated a final height.
+
+**Fix.** The replica tracks whether its heights can be below those that it has reported (`Continuity`). A lost or rolled-back log sets a durable flag, which
+catching up clears; missing blocks count too. Such a node fails `ReadBlocks` unless the request has `omit_final_height`, as those of the Go client do.
+An archive that reaches no validator omits the height by itself, so that it stays readable after its network has ended. For up to 2 s after a start,
+`ReadBlocks` waits for the peers' responses, which can prove a rollback.
+
+**What no node can do.** Take an exact image of a disk at height 265. In one execution the node stops there. In the other it reports 413 and is reset to the image.
+Started without peers, it has the same inputs in both. The first requires it to report 265, and so it does in the second too. The response has `is_stale` in both.
+
+**Tests.** `TestFinalHeightIsWithheldWhileTheDiskMayBeOld`, `TestReadBlocksGivesNoFinalHeightAfterALossOfData`,
+`TestValidatorWithdrawsItsFinalHeightOnceARollbackIsProven`, `TestArchiveWithoutALogReportsItsStoredCertificates`.
+
+**Cost.** A new observer cannot be told from a wiped one, so during its first catch-up a plain JSON reader needs `omit_final_height` too.

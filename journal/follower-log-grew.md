@@ -1,0 +1,9 @@
+# The log of a validator that only followed the chain grew without bound
+
+**Found by** an independent tester of storage (a model). On a link too narrow to vote, the write-ahead log was not replaced in over 70 eras.
+
+**Cause.** Only the start of an era's core replaced the log.
+
+**Fix.** A validator whose core does not run replaces its log at each checkpoint that catch-up stores, once its start-up query is complete.
+
+**Test.** `TestValidatorThatOnlyFollowsRotatesItsLog`.
