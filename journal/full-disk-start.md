@@ -7,7 +7,7 @@
 **Cause.** The store pruned only after a successful write.
 
 **Fix.** It prunes before its first write. That alone did not suffice on a disk of 40 MiB, whose only sealed segment reached above the oldest snapshot.
-If the store is still over its cap and a trial write fails, it therefore prunes up to the ledger's durable height. The blocks above that are never deleted,
-so a disk that holds nothing else still needs more space.
+If the store is still over its cap and a trial write fails, it therefore prunes up to the ledger's durable height. That failed too when the segment reached above that height, so it then frees the start
+of the segment with `fallocate` and repairs the rest as a damaged file. That last step needs Linux and a segment of version 2. The blocks above the ledger are never deleted.
 
-**Tests.** `TestOpenPrunesToALowerCapWithoutAnAppend`, `TestOpenOnAFullDiskPrunesASegmentAboveTheOldestSnapshot`.
+**Tests.** `TestOpenPrunesToALowerCapWithoutAnAppend`, `TestOpenOnAFullDiskPrunesASegmentAboveTheOldestSnapshot`, `TestOpenOnAFullDiskPrunesTheStartOfTheOnlySegment`.

@@ -33,3 +33,11 @@ func (f osFile) EvictCache(length int64) {
 		}()
 	}
 }
+
+// PunchHole implements HolePuncher.
+func (f osFile) PunchHole(offset, length int64) error {
+	if err := unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length); err != nil {
+		return &fs.PathError{Op: "fallocate", Path: f.Name(), Err: err}
+	}
+	return nil
+}

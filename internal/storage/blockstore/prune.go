@@ -114,6 +114,37 @@ func (s *Store) pruneBeforeWriting() error {
 	// A segment from the time of a higher cap can reach far above limit. A node that cannot start serves
 	// no peer either, so it keeps only the blocks that its durable state lacks.
 	s.logWarning("the disk is full, so the node also prunes blocks that its peers may need")
-	_, err = s.pruneThrough(s.lastCommit.Height)
+	if isUnderCap, err := s.pruneThrough(s.lastCommit.Height); isUnderCap || err != nil || len(s.segments) == 0 {
+		return err
+	}
+	return s.pruneSegmentStart(s.segments[0].getName(), s.lastCommit.Height)
+}
+
+// pruneSegmentStart deletes the blocks up to limit from the segment file name, on a full disk. It frees their
+// bytes in place, and then repairs the file as a damaged one. Without a marker, that could cost later blocks.
+func (s *Store) pruneSegmentStart(name string, limit chain.Height) error {
+	content, err := storage.ReadFile(s.config.FS, s.getPath(name))
+	if err != nil || findMarker(content) == nil {
+		return err
+	}
+	frames, err := s.findAuthenticFrames(name, content)
+	keptIndex := slices.IndexFunc(frames, func(kept decodedFrame) bool { return kept.height > limit })
+	if err != nil || keptIndex <= 0 {
+		return err
+	}
+	file, err := s.config.FS.Open(s.getPath(name))
+	if err != nil {
+		return err
+	}
+	err = errors.ErrUnsupported
+	if puncher, canPunch := file.(storage.HolePuncher); canPunch {
+		err = puncher.PunchHole(frames[0].offset, frames[keptIndex-1].getEndOffset()-frames[0].offset)
+	}
+	if err = errors.Join(err, file.Close()); errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_, err = s.salvageSegment(name, maxHeight)
 	return err
 }
