@@ -9,14 +9,17 @@ import (
 	"os"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
 
 // ExportAccounts writes the balances after the last executed block of a stopped
@@ -58,10 +61,13 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 
 // recoverFinalBlocks executes the stored blocks, and then the final blocks that
 // only the write-ahead log holds after a crash. The replica is never advanced, so it signs nothing.
-// It fails if the log records a final block that the node can no longer execute.
+// It fails if the log or the store shows a final block that the node can no longer execute.
 func recoverFinalBlocks(state *chainState) error {
-	store, err := state.openStore(state.ledger, blockstore.Config{})
+	store, err := state.openStore(state.ledger, blockstore.Config{Logger: newLogger(os.Stderr, state.home.Config.Log)})
 	if err != nil {
+		return err
+	}
+	if err := checkLog(state.home.GetPath(home.SigningDirectory), store.GetLastCommit().Height); err != nil {
 		return err
 	}
 	recovered, err := replica.Open(state.buildReplicaConfig(store, executorOnly{Executor: state.ledger}, offlineTransport{}, slog.New(slog.DiscardHandler)), 0)
@@ -74,7 +80,30 @@ func recoverFinalBlocks(state *chainState) error {
 			"export from another node, or run `bulrush discard-signing-state` first to omit those final blocks",
 			finalHeight, executedHeight)
 	}
+	if knownHeight := store.GetKnownHeight(); executedHeight < knownHeight {
+		err = fmt.Errorf("%s shows that height %d is final, but its accounts and blocks now end at height %d; export from another node, "+
+			"or start this one so that it fetches the missing blocks. To omit final blocks instead, move the later block files, "+
+			"`certificate` and `checkpoint` out of that directory, and run `bulrush discard-signing-state`",
+			state.home.GetPath(home.BlocksDirectory), knownHeight, executedHeight)
+	}
 	return errors.Join(err, recovered.Close())
+}
+
+// checkLog fails if the write-ahead log in directory is lost without an operator's decision, because
+// it may be the only record of the last final blocks. `discard-signing-state` leaves the directory.
+func checkLog(directory string, storedHeight chain.Height) error {
+	if _, err := os.Stat(directory); err != nil && storedHeight == 0 {
+		return fmt.Errorf("the home has neither blocks nor a write-ahead log; mount its data, or export from another node: %w", err)
+	}
+	log, err := wal.OpenLog(storage.OSFS{}, directory, func([]byte) error { return nil })
+	if errors.Is(err, wal.ErrLogDamaged) {
+		return fmt.Errorf("%w; it may record later final blocks, so export from another node, "+
+			"or run `bulrush discard-signing-state` first to omit them", err)
+	} else if err != nil {
+		// replica.Open handles every other cause.
+		return nil
+	}
+	return log.Close()
 }
 
 // executorOnly is an application without a pool.

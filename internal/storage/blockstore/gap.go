@@ -23,6 +23,16 @@ func (s *Store) FindStoredHeight(height chain.Height) (stored chain.Height, foun
 	return max(next.First, height), found
 }
 
+// GetKnownHeight returns the highest block that is stored, or that a certificate in the store's files named at Open.
+func (s *Store) GetKnownHeight() chain.Height {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if len(s.ranges) == 0 {
+		return s.loadedCertificateHeight
+	}
+	return max(s.loadedCertificateHeight, s.ranges[len(s.ranges)-1].Last)
+}
+
 // ListRanges returns the heights of the stored blocks that are executed.
 func (s *Store) ListRanges() chain.HeightRanges {
 	s.mutex.RLock()

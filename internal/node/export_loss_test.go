@@ -1,0 +1,44 @@
+package node
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestExportWithoutALogRefusesKnownLosses(t *testing.T) {
+	t.Parallel()
+	only := createNodes(t, 1)[0]
+	stopNode := only.startNode(t)
+	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	for range 2 {
+		requireFinalTransfer(t, only.newClient(t, "http", nil), only.key)
+	}
+	stopNode()
+	getPath := func(name string) string { return filepath.Join(only.directory, name) }
+	flipBit := func(name string, offset int) {
+		content, err := os.ReadFile(getPath(name))
+		testutil.RequireNoError(t, err)
+		content[offset] ^= 1
+		testutil.RequireNoError(t, os.WriteFile(getPath(name), content, 0o600))
+	}
+	requireRefusal := func(expectedText string) {
+		t.Helper()
+		_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+		testutil.CheckErrorContains(t, err, expectedText)
+	}
+	flipBit(home.BlocksDirectory+"/0000000000000001.active", 150)
+	flipBit(home.SigningDirectory+"/log", 60)
+	requireRefusal("write-ahead log is damaged")
+	testutil.RequireNoError(t, errors.Join(
+		storage.RemoveFiles(storage.OSFS{}, getPath(home.SigningDirectory)), os.RemoveAll(getPath(home.LedgerDirectory))))
+	requireRefusal("is final, but its accounts and blocks now end at height 0")
+	testutil.RequireNoError(t, os.RemoveAll(getPath(home.DataDirectory)))
+	requireRefusal("neither blocks nor a write-ahead log")
+}
