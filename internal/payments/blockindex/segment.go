@@ -21,7 +21,9 @@ import (
 // its page number and its other bytes. Page 0 holds the header. The other pages
 // hold the entries in ascending order, big-endian; the last one is padded with zeros.
 const (
-	formatVersion   = 1
+	formatVersion = 1
+	// In boundVersion the checksum of a data page also covers the header, so no page is valid in another file.
+	boundVersion    = 2
 	pageSize        = 4096
 	checksumOffset  = pageSize - 4
 	entrySize       = 8
@@ -50,10 +52,16 @@ type segmentHeader struct {
 	level      uint8
 	key        hashKey
 	entryCount int64
+	// isBound selects boundVersion.
+	isBound bool
 }
 
 func (h *segmentHeader) appendHeader(buffer []byte) []byte {
-	buffer = append(append(buffer, formatVersion, h.level), h.key[:]...)
+	version := byte(formatVersion)
+	if h.isBound {
+		version = boundVersion
+	}
+	buffer = append(append(buffer, version, h.level), h.key[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.first))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.end))
 	return binary.BigEndian.AppendUint64(buffer, uint64(h.entryCount))
@@ -61,8 +69,9 @@ func (h *segmentHeader) appendHeader(buffer []byte) []byte {
 
 func decodeSegmentHeader(encoded []byte) (header segmentHeader, err error) {
 	reader := codec.NewReader(encoded)
-	if version := reader.ReadUint8(); version != formatVersion {
-		reader.Failf("index format version is %d, expected %d", version, formatVersion)
+	version := reader.ReadUint8()
+	if header.isBound = version == boundVersion; version != formatVersion && !header.isBound {
+		reader.Failf("index format version is %d, expected %d or %d", version, formatVersion, boundVersion)
 	}
 	header.level = reader.ReadUint8()
 	reader.ReadInto(header.key[:])
@@ -108,11 +117,19 @@ func openSegment(fileSystem storage.FS, path string, checksumSeed uint32) (*segm
 	return opened, nil
 }
 
+// computeSeed returns the seed of the checksum of a page.
+func (s *segment) computeSeed(pageNumber int64) uint32 {
+	if pageNumber == 0 || !s.isBound {
+		return s.checksumSeed
+	}
+	return storage.UpdateChecksum(s.checksumSeed, s.appendHeader(make([]byte, 0, 64)))
+}
+
 // readPage reads and checks a page. It returns the number of entries in a data page.
 func (s *segment) readPage(file storage.File, pageNumber int64, destination *page) (int, error) {
 	size, err := file.ReadAt(destination[:], pageNumber*pageSize)
 	if size == pageSize {
-		if destination.computeChecksum(s.checksumSeed, pageNumber) == binary.BigEndian.Uint32(destination[checksumOffset:]) {
+		if destination.computeChecksum(s.computeSeed(pageNumber), pageNumber) == binary.BigEndian.Uint32(destination[checksumOffset:]) {
 			return int(min(entriesPerPage, s.entryCount-(pageNumber-1)*entriesPerPage)), nil
 		}
 		err = errors.New("checksum mismatch")
@@ -289,7 +306,8 @@ func (s *segment) writePages(file storage.File, entries iter.Seq2[uint64, error]
 		pageStart := len(buffer) / pageSize * pageSize
 		clear(buffer[len(buffer) : pageStart+pageSize])
 		buffer = buffer[:pageStart+pageSize]
-		(*page)(buffer[pageStart:]).sealPage(s.checksumSeed, (offset+int64(pageStart))/pageSize)
+		pageNumber := (offset + int64(pageStart)) / pageSize
+		(*page)(buffer[pageStart:]).sealPage(s.computeSeed(pageNumber), pageNumber)
 		if len(buffer) < cap(buffer) && offset+int64(len(buffer)) < s.getFileSize() {
 			return nil
 		}

@@ -127,7 +127,7 @@ func (x *Index) writeTable(limiter *throttle, source *table) (*segment, error) {
 }
 
 func (x *Index) createSegment(limiter *throttle, header segmentHeader, entries iter.Seq2[uint64, error]) (*segment, error) {
-	header.key = x.key
+	header.key, header.isBound = x.key, true
 	x.diskBytes.Add(header.getFileSize())
 	written, err := writeSegment(x.config.FS, x.config.Directory, x.checksumSeed, header, entries, limiter.yieldProcessor)
 	if err != nil {
