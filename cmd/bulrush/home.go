@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -15,13 +14,14 @@ import (
 	"github.com/bulrush-network/bulrush/internal/node"
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
 func newKeygenCommand() *cobra.Command {
 	command := &cobra.Command{Use: "keygen --out FILE", Short: "Create a validator or account key and print its public key, which is the address", Args: cobra.NoArgs}
 	path := addRequiredFlag(command, "out", "the key file to create; an existing file is never replaced")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := os.MkdirAll(filepath.Dir(*path), 0o700); err != nil {
+		if err := fileio.CreateDirectory(filepath.Dir(*path), 0o700); err != nil {
 			return err
 		}
 		key := keys.Generate()

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
 // GetAccountsPath returns the path of the accounts file that belongs to the genesis.json at genesisPath.
@@ -26,7 +27,7 @@ func Build(path, chainName string, parameters chain.Parameters, validators []Val
 	if _, err := document.validateDefinition(); err != nil {
 		return nil, err
 	}
-	err := os.MkdirAll(filepath.Dir(path), 0o755)
+	err := fileio.CreateDirectory(filepath.Dir(path), 0o755)
 	if err != nil {
 		return nil, err
 	}

@@ -132,7 +132,7 @@ func Create(directory string, options CreateOptions) (chain.PublicKey, error) {
 	if err != nil {
 		return chain.PublicKey{}, err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fileio.CreateDirectory(directory, 0o700); err != nil {
 		return chain.PublicKey{}, err
 	}
 	created := &Home{Directory: directory, Genesis: document, Network: network}

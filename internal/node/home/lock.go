@@ -6,13 +6,14 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 	"golang.org/x/sys/unix"
 )
 
 // lockData locks the data directories themselves. The file lockFile alone does not protect them: it can be
 // removed, and a copy of the home reaches the same directories if one of them is a symbolic link.
 func (h *Home) lockData() error {
-	if err := os.MkdirAll(h.GetPath(DataDirectory), 0o700); err != nil {
+	if err := fileio.CreateDirectory(h.GetPath(DataDirectory), 0o700); err != nil {
 		return err
 	}
 	for _, name := range []string{DataDirectory, SigningDirectory, BlocksDirectory, LedgerDirectory, IndexDirectory} {

@@ -68,6 +68,21 @@ func WriteAtomically(path string, writeContent func(io.Writer) error) error {
 	return SyncDirectory(filepath.Dir(path))
 }
 
+// CreateDirectory is os.MkdirAll, but makes each new directory durable by a sync of its parent.
+func CreateDirectory(path string, mode os.FileMode) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
+		return os.MkdirAll(path, mode)
+	}
+	if err := CreateDirectory(parent, mode); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return SyncDirectory(parent)
+}
+
 // SyncDirectory makes the entries of the directory at path durable.
 func SyncDirectory(path string) error {
 	directory, err := os.Open(path)
