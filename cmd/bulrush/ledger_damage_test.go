@@ -3,13 +3,17 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -36,15 +40,31 @@ func flipBalanceBit(t *testing.T, directory string, balance uint64) {
 	}
 }
 
-func TestChangedBitInTheLedgerStopsTheNodeAndItsRepairWorks(t *testing.T) {
+func TestNodeRebuildsALedgerWithAChangedBitAndStopsAtTheNext(t *testing.T) {
 	w := newWorkspace(t)
 	processes, payer, payee := w.launchFundedNetwork()
 	damagedHome, damaged := getHome("first", 3), processes[3]
 	w.waitForStatus(w.getURL(3), "voting", 2)
-	flipBalanceBit(t, w.getPath(filepath.Join(damagedHome, home.LedgerDirectory)), initialBalance)
-	if account, err := w.tryJSONCommand("account %s --node %s", payer, w.getURL(3)); err == nil {
-		t.Fatalf("the damaged node reports the balance %d", account.Balance)
+	damageLedger := func() {
+		flipBalanceBit(t, w.getPath(filepath.Join(damagedHome, home.LedgerDirectory)), initialBalance)
+		// One call without a retry, since the command could wait for the repair.
+		response, err := http.Post(w.getURL(3)+rpc.PathPrefix+"GetAccount", "application/json", strings.NewReader(`{"address":"`+payer+`"}`))
+		if err != nil {
+			return
+		}
+		defer response.Body.Close()
+		if body, _ := io.ReadAll(response.Body); response.StatusCode == http.StatusOK {
+			t.Fatalf("the damaged node reports the account %s", body)
+		}
 	}
+	damageLedger()
+	w.waitForBalance(w.getURL(3), payer, initialBalance)
+	w.waitForStatus(w.getURL(3), "voting", 0)
+	if !strings.Contains(w.readFile(damagedHome+".log"), "the ledger is damaged") {
+		t.Fatal("the node has not logged its repair")
+	}
+
+	damageLedger()
 	w.requireTransfer(w.getURL(0), "payer.key", payee, 5000)
 
 	defer time.AfterFunc(testTimeout, func() { _ = damaged.Process.Kill() }).Stop()

@@ -67,7 +67,7 @@ func (h Hook[Component]) wrapComponent(component Component) Component {
 	return h(component)
 }
 
-// Hooks let the testbed inject faults. Each is called once, in the order of the fields.
+// Hooks let the testbed inject faults. Each is called once per opening of the stores, in the order of the fields.
 type Hooks struct {
 	// WrapTransport is given the *mesh.Mesh. The replica and the catch-up server use its result concurrently.
 	WrapTransport   Hook[transport.Transport]
@@ -113,9 +113,8 @@ type node struct {
 	closers  []func() error
 }
 
-// Run runs the node until ctx ends, and then returns nil after a clean
-// shutdown. Any other result is the cause of a failed start or a fatal error.
-func Run(ctx context.Context, options Options) (err error) {
+// runUntilError is Run without the repair of a damaged ledger.
+func runUntilError(ctx context.Context, options Options) (err error) {
 	opened, err := home.Open(options.Home)
 	if err != nil {
 		return err
@@ -154,9 +153,6 @@ func (n *node) openComponents() error {
 	n.validatorIndex, n.isValidator = network.Validators.FindIndex(key.GetPublicKey())
 	n.logger.Info("starting", "version", GetVersion(), "chain", n.home.Genesis.ChainName, "chain_id", network.ChainID,
 		"public_key", key.GetPublicKey(), "is_validator", n.isValidator, "verifier", sigverify.GetImplementationName())
-	if err := os.MkdirAll(n.home.GetPath(home.DataDirectory), 0o700); err != nil {
-		return err
-	}
 	if err := n.openMesh(); err != nil {
 		return err
 	}
@@ -172,7 +168,7 @@ func (n *node) openComponents() error {
 		return fmt.Errorf("api.listen_address: %w", err)
 	}
 	n.closeListenerAtExit(apiListener)
-	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.addressBook.runSaver)
+	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.addressBook.runSaver)
 	if metricsListener != nil {
 		n.addHTTPService("metrics", n.newMetricsServer(), metricsListener)
 	}

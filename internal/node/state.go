@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"sync/atomic"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -36,6 +37,9 @@ func openState(opened *home.Home, verifier chain.Verifier) (*chainState, error) 
 		Directory: opened.GetPath(home.LedgerDirectory), Network: opened.Network, Verifier: verifier,
 		GenesisAccounts: genesis.ReadAccounts(opened.GetPath(genesis.AccountsFileName), opened.Genesis.Accounts),
 		GenesisCount:    opened.Genesis.Accounts.Count, BeforeFlush: state.syncStore,
+		OnDamagedSnapshot: func(cause error) {
+			newLogger(os.Stderr, opened.Config.Log).Warn("an earlier state of the ledger is damaged and is removed", "cause", cause)
+		},
 	})
 	if err != nil {
 		return nil, err

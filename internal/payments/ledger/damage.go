@@ -27,7 +27,8 @@ var errOtherChain = errors.New("manifest is for another chain")
 
 // recordDamage returns the first damage that was found, with its repair.
 func (l *Ledger) recordDamage(err error) error {
-	repair := fmt.Sprintf("remove the directory %s to rebuild the ledger from genesis and peers", l.config.Directory)
+	repair := fmt.Sprintf("remove the directory %s to rebuild the ledger from genesis and peers, "+
+		"and keep a copy until that has succeeded", l.config.Directory)
 	if errors.Is(err, errOtherChain) {
 		repair = "if genesis.json was replaced or edited, restore it, and give a new chain a new home; " +
 			"otherwise " + repair

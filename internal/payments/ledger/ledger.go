@@ -44,6 +44,9 @@ type Config struct {
 	// BeforeFlush, if set, must make every stored block durable. It runs on a
 	// background goroutine for which Execute may be waiting.
 	BeforeFlush func() error
+	// OnDamagedSnapshot, if set, makes Open remove a damaged state below the newest one instead of
+	// failing, and learns the cause. Such a state only serves peers.
+	OnDamagedSnapshot func(cause error)
 	// IsSynchronous makes Execute wait for each flush that it starts, so that a simulation is
 	// deterministic. A node must not set it.
 	IsSynchronous bool
@@ -146,7 +149,7 @@ func openLedger(config Config, limits limits) (*Ledger, error) {
 }
 
 func (l *Ledger) recoverStore() error {
-	if err := l.store.loadStates(); err != nil {
+	if err := l.store.loadStates(l.config.OnDamagedSnapshot); err != nil {
 		return err
 	}
 	if err := l.store.migrateVersion1(); err != nil {

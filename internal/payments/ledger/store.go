@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -40,6 +42,8 @@ type store struct {
 
 	addressFile    storage.File
 	addressMapping storage.Mapping
+	// addressCapacity is the size of addressMapping.
+	addressCapacity int
 
 	// mappingLock guards mappedFiles. A reader that takes a state from the catalog holds the read
 	// lock from before the look-up until its last access, so the files stay mapped.
@@ -61,7 +65,7 @@ func newStore(config *Config, limits limits) *store {
 }
 
 // loadStates maps every state and removes the files of unfinished ones. It reads no account.
-func (s *store) loadStates() error {
+func (s *store) loadStates(onDamagedSnapshot func(cause error)) error {
 	if err := s.fileSystem.CreateDirectory(s.path); err != nil {
 		return err
 	}
@@ -70,9 +74,7 @@ func (s *store) loadStates() error {
 		return err
 	}
 	s.addressFile = addressFile
-	// One mapping serves the table as it grows, so its pages are faulted in only once.
-	s.addressMapping, err = addressFile.Map(s.getAddressFormat().GetStoredSize(int(s.limits.maxAccounts) * addressSize))
-	if err != nil {
+	if err := s.mapAddresses(); err != nil {
 		return err
 	}
 	// A killed process may have left a rename or a removal that is visible but not durable.
@@ -84,17 +86,43 @@ func (s *store) loadStates() error {
 		return err
 	}
 	// Names are sorted, and heights have a fixed width.
+	var newestErr, earlierErr error
 	for _, name := range names {
 		if height, isHead := parseHeightName(headFilePrefix, name); isHead {
-			if err := s.loadState(name, height); err != nil {
-				return err
+			earlierErr, newestErr = errors.Join(earlierErr, newestErr), s.loadState(name, height)
+			if newestErr != nil && (onDamagedSnapshot == nil || !NeedsRebuild(newestErr)) {
+				break
 			}
 		}
+	}
+	if newestErr != nil {
+		return newestErr
+	} else if earlierErr != nil {
+		onDamagedSnapshot(earlierErr)
 	}
 	if slices.ContainsFunc(names, isRestoreFile) {
 		s.restoreBytes.Store(s.getRewriteSize(s.getNewestLayout().accountCount))
 	}
 	return s.removeUnusedFiles()
+}
+
+// mapAddresses maps the table once for all of its growth, so its pages are faulted in only once.
+// Under a limit on the address space, it maps twice the present size.
+func (s *store) mapAddresses() (err error) {
+	const minCapacity = 256 << 20
+	s.addressCapacity = s.getAddressFormat().GetStoredSize(int(s.limits.maxAccounts) * addressSize)
+	if s.addressMapping, err = s.addressFile.Map(s.addressCapacity); !errors.Is(err, syscall.ENOMEM) {
+		return err
+	}
+	size, err := s.addressFile.GetSize()
+	if err != nil {
+		return err
+	}
+	s.addressCapacity = min(s.addressCapacity, max(2*int(size), minCapacity))
+	if s.addressMapping, err = s.addressFile.Map(s.addressCapacity); err != nil {
+		return fmt.Errorf("the ledger needs %d more bytes of address space; raise its limit (ulimit -v): %w", s.addressCapacity, err)
+	}
+	return nil
 }
 
 func (s *store) loadState(headName string, height chain.Height) error {
@@ -147,6 +175,10 @@ func (s *store) attachAddresses(y *layout) error {
 	if err := checkFileSize(s.addressFile, addressFileName, format.GetStoredSize(y.getAddressBytes())); err != nil {
 		return err
 	}
+	if format.GetStoredSize(y.getAddressBytes()) > s.addressCapacity {
+		return fmt.Errorf("the addresses exceed the %d bytes that are mapped under the limit on address space (ulimit -v); "+
+			"start the node again, or raise that limit", s.addressCapacity)
+	}
 	y.addresses = statefile.NewArray(format, addressFileName, s.addressMapping, y.getAddressBytes())
 	return nil
 }
@@ -184,6 +216,9 @@ func (s *store) removeObsoleteStates() error {
 		if err := s.removeMatching(isRestoreFile); err != nil {
 			return err
 		}
+	}
+	if err := s.removeReplacedFiles(); err != nil {
+		return err
 	}
 	obsolete := s.catalog.removeObsolete()
 	if len(obsolete) == 0 {
