@@ -99,7 +99,7 @@ func checkLog(directory string, storedHeight chain.Height) error {
 	if errors.Is(err, wal.ErrLogDamaged) {
 		return fmt.Errorf("%w; it may record later final blocks, so export from another node, "+
 			"or run `bulrush discard-signing-state` first to omit them", err)
-	} else if err != nil {
+	} else if log == nil {
 		// replica.Open handles every other cause.
 		return nil
 	}

@@ -43,6 +43,7 @@ func OpenStore(state application.Executor, config blockstore.Config) (*blockstor
 }
 
 // replayBlocks executes the stored blocks that follow the last commit, up to the first missing one.
+// It checks the signatures of those above the latest certificate.
 func (e Executor) replayBlocks() error {
 	for {
 		record, err := e.store.ReadRecord(e.store.GetLastCommit().Height + 1)
@@ -53,7 +54,9 @@ func (e Executor) replayBlocks() error {
 		}
 		payload, err := e.state.DecodePayload(record.Payload)
 		if err == nil {
-			payload.AdoptCommit(&record.Commit)
+			if record.Commit.Height <= e.store.GetLoadedCertificateHeight() {
+				payload.AdoptCommit(&record.Commit)
+			}
 			_, err = e.ExecuteBlock(record.Block, payload, nil)
 		}
 		if err != nil {

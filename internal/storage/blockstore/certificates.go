@@ -186,9 +186,12 @@ func (s *Store) readCertificate(file storage.File, location frame) (*chain.Certi
 	if err != nil {
 		return nil, fmt.Errorf("read the certificate for height %d: %w", location.height, err)
 	}
-	reader := codec.NewReader(body)
-	certificate := chain.ReadCertificate(reader, s.config.Network)
-	return certificate, reader.Finish()
+	certificate, err := s.decodeCertificate(body, location)
+	if err != nil {
+		// The repair of an earlier release may have copied this frame from a payload.
+		return nil, fmt.Errorf("%w: certificate for height %d: %w", ErrDamaged, location.height, err)
+	}
+	return certificate, nil
 }
 
 // GetLatestCheckpoint returns the durable checkpoint, or nil in era 0.
@@ -250,6 +253,9 @@ func (s *Store) readSingleFrame(name string) (frame, []byte, error) {
 	}
 	return found, encoded[frameHeaderSize:][:found.size], nil
 }
+
+// GetLoadedCertificateHeight returns the height of the checkpoint or the latest certificate that Open found.
+func (s *Store) GetLoadedCertificateHeight() chain.Height { return s.loadedCertificateHeight }
 
 func (s *Store) loadCertifiedHeight() error {
 	checkpointFrame, _, checkpointErr := s.readSingleFrame(checkpointFileName)
@@ -322,9 +328,13 @@ func (s *Store) loadCertificates() (err error) {
 		certificates = append(certificates, s.findLastStoredCertificate())
 	}
 	for _, certificate := range certificates {
-		if certificate != nil {
-			s.addRecentCertificate(certificate)
+		if certificate == nil {
+			continue
 		}
+		if err := s.checkReplayedCommit(certificate.Commit); err != nil {
+			return err
+		}
+		s.addRecentCertificate(certificate)
 	}
 	file, err := s.config.FS.Open(s.getPath(certificateFileName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -334,4 +344,16 @@ func (s *Store) loadCertificates() (err error) {
 		s.certificateFile = file
 	}
 	return err
+}
+
+// checkReplayedCommit fails if the executor has started from, or executed again, a block that contradicts certified.
+func (s *Store) checkReplayedCommit(certified chain.Commit) error {
+	if certified.Height < s.replayHeight {
+		return nil
+	}
+	if stored, err := s.ReadCommit(certified.Height); err == nil && stored != certified {
+		return fmt.Errorf("block %d is stored with commit hash %s, but a quorum certified %s; move the directories data/blocks "+
+			"and data/ledger away, and start the node again", certified.Height, stored.ComputeHash(), certified.ComputeHash())
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 // stored blocks that follow it, and then calls FinishRecovery.
 func Open(config Config) (*Store, error) {
 	s := &Store{config: config, segmentBytes: maxSegmentBytes, lastCommit: config.State.GetLastCommit()}
+	s.replayHeight = s.lastCommit.Height
 	if config.DiskCap > 0 && !config.Archive {
 		s.segmentBytes = min(max(config.DiskCap/segmentsPerDiskCap, minSegmentBytes), maxSegmentBytes)
 	}

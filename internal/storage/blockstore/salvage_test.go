@@ -208,3 +208,30 @@ func FuzzDamagedSegment(f *testing.F) {
 		}
 	})
 }
+
+// The repair of an earlier release copied embedded frames into sealed segments.
+func TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	content := encodeSegment(t, blocks, 1)
+	t.Run("certificate", func(t *testing.T) {
+		forged := encodeFrame(1<<40, 66, append(binary.BigEndian.AppendUint64(nil, 1<<40), make([]byte, chain.CommitSize)...))
+		node := openSegmentFile(t, blocks, firstSealedName, slices.Concat(content[:fileHeaderSize], forged, content[fileHeaderSize:]))
+		if count := countAuthenticBlocks(t, node); count != blockstoretest.EraLength {
+			t.Errorf("%d blocks are left, expected all", count)
+		}
+	})
+
+	payload := testkit.NewPayload(testkit.ForgedPrefix)
+	block := testkit.NewBlock(blocks.Network, blocks.Records[0].Commit, 0, payload.GetBytes(), false)
+	block.Rules = chain.RulesVersion1
+	payload.AdoptCommit(new(chain.Commit))
+	commit, outcomes, err := testkit.NewApplication(blocks.Network).Execute(block.Seal(), payload)
+	testutil.RequireNoError(t, err)
+	forged := encodeBlockFrame(&blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes})
+	node := openSegmentFile(t, blocks, "0000000000000001-0000000000000001.blocks", slices.Concat(content[:fileHeaderSize], forged))
+	if node.App.IsExecuted(testkit.ForgedPrefix) {
+		t.Error("the entry without a signature was executed")
+	}
+	testutil.RequireNoError(t, node.Store.SetCertificate(blocks.BuildCertificate(1)))
+	testutil.CheckErrorContains(t, node.Open(), "but a quorum certified")
+}

@@ -116,6 +116,8 @@ type Store struct {
 	storedHeights chain.FinalHeights
 	// loadedCertificateHeight is the highest height in the files of the checkpoint and the latest certificate at Open.
 	loadedCertificateHeight chain.Height
+	// replayHeight is the last commit's height at Open.
+	replayHeight chain.Height
 	// certificateFile is nil before FinishRecovery.
 	certificateFile storage.File
 
