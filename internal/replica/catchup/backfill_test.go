@@ -116,3 +116,17 @@ func TestOmittedCertificatesLeaveNoBlockWithoutAProof(t *testing.T) {
 		t.Errorf("the gaps are %s and %s, expected none", node.Store.ListGaps(), other.Store.ListGaps())
 	}
 }
+
+func TestKnownIssueBlocksBeforeAGapThatEveryPeerHasPrunedHaveNoProof(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 200, 1)
+	node := openNode(t, blockstoretest.Node{Chain: blocks}, 12)
+	testutil.RequireNoError(t, node.AppendUncertified())
+	f := newFixture(t, node, openNode(t, blockstoretest.Node{Chain: blocks, DiskCap: 1}, 200), 1)
+	testutil.RequireNoError(t, f.runUntil(20*time.Second, func() bool { return f.now > 10*time.Second }))
+	testutil.ExpectFailure(t, "no peer holds a certificate for the last blocks before the gap", func() error {
+		if !hasEveryProof(node) {
+			return errors.New("block 13 is stored without a proof")
+		}
+		return nil
+	})
+}
