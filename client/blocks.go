@@ -11,6 +11,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
@@ -21,7 +23,8 @@ const (
 	// blockWaitTime is how long a node holds a request for a block that is not final yet.
 	blockWaitTime   = 5 * time.Second
 	blockHedgeDelay = time.Second
-	// pageTimeout ends a query whose nodes neither respond nor fail.
+	// pageTimeout ends a query in which no node responds, fails or sends progressBytes.
+	// It also limits the wait for nodes that fail while the others have pruned a block.
 	pageTimeout    = time.Minute
 	pageRetryDelay = 250 * time.Millisecond
 )
@@ -46,9 +49,10 @@ type BlockRange struct {
 // StreamBlocks yields each block of the range once, in order, waiting for blocks
 // that are not final yet. It continues on another node if one fails, stalls or
 // sends invalid data, and retries unreachable nodes until ctx ends. An error,
-// such as a *PrunedError, is the last element.
+// such as a *PrunedError once no node has the next block, is the last element. If some nodes
+// have pruned it and the others fail for a minute, the stream ends with an error of another type.
 //
-// The proof covers Commit, Threshold and Entries, but not Era, Round, Proposer or the transfers' signatures.
+// The proof covers every field of a block. A transfer's signature is verified against its sender.
 func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[*Block, error] {
 	return func(yield func(*Block, error) bool) {
 		remaining := blocks
@@ -59,7 +63,11 @@ func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[
 		}
 		var source atomic.Pointer[node]
 		var last *api.Block
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		probe := &lagProbe{client: c, startedAt: time.Now()}
 		for err == nil && (remaining.To == 0 || remaining.From <= remaining.To) {
+			probe.reviewSource(ctx, remaining, &source)
 			var page []*api.Block
 			if page, err = c.waitForPage(ctx, remaining, &source); err != nil {
 				break
@@ -85,13 +93,11 @@ func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[
 func (c *Client) waitForPage(
 	ctx context.Context, blocks BlockRange, source *atomic.Pointer[node],
 ) ([]*api.Block, error) {
-	for {
-		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
-		page, err := runQuery(pageContext, c.Inspector, queryPolicy{preferred: source, hedgeDelay: blockHedgeDelay},
-			func(ctx context.Context, target *node) ([]*api.Block, error) {
-				return c.readPage(ctx, target, blocks)
-			})
-		cancel()
+	for start := time.Now(); ; {
+		page, err := c.queryPage(ctx, blocks, source)
+		if errors.Is(err, errPartlyPruned) && time.Since(start) > pageTimeout {
+			return nil, err
+		}
 		_, isPruned := errors.AsType[*PrunedError](err)
 		// A single node that sends invalid data has no replacement.
 		if err == nil || isPruned || errors.Is(err, errClosed) || (errors.Is(err, ErrInvalid) && len(c.nodes.nodes) == 1) {
@@ -104,6 +110,35 @@ func (c *Client) waitForPage(
 			return nil, err
 		}
 	}
+}
+
+// queryPage runs one query for a page. A download extends its timeout, and the
+// other nodes are then called repeatedly, so that a slow sender cannot hold the stream.
+func (c *Client) queryPage(ctx context.Context, blocks BlockRange, source *atomic.Pointer[node]) ([]*api.Block, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(pageTimeout, func() { cancel(fmt.Errorf("no progress for %s", pageTimeout)) })
+	defer timer.Stop()
+	var downloadCount atomic.Int64
+	policy := queryPolicy{preferred: source, hedgeDelay: blockHedgeDelay, needsConfirmation: true}
+	return runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) ([]*api.Block, error) {
+		for {
+			var isDownloading atomic.Bool
+			page, err := c.readPage(withProgressCallback(ctx, func() {
+				timer.Reset(pageTimeout)
+				if !isDownloading.Swap(true) {
+					downloadCount.Add(1)
+				}
+			}), target, blocks)
+			if isDownloading.Swap(true) {
+				downloadCount.Add(-1)
+				return page, err
+			}
+			if err == nil || errors.Is(err, ErrInvalid) || downloadCount.Load() <= 0 || waitForDuration(ctx, blockHedgeDelay) != nil {
+				return page, err
+			}
+		}
+	})
 }
 
 func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) ([]*api.Block, error) {
@@ -153,12 +188,45 @@ func (c *Client) verifyPage(ctx context.Context, source *node, blocks BlockRange
 		if block.Commit.ComputeHash() != expectedHash {
 			return fmt.Errorf("%w: the block at height %d differs from the certified one", ErrInvalid, block.Commit.Height)
 		}
+		if err := c.verifyHeader(block); err != nil {
+			return err
+		}
 		if !blocks.HeadersOnly {
-			if err := proof.VerifyEntries(c.network.ChainID, block); err != nil {
+			if err := errors.Join(proof.VerifyEntries(c.network.ChainID, block), c.verifySignatures(block.Entries)); err != nil {
 				return err
 			}
 		}
 		block.Threshold, expectedHash = proved.threshold, block.Commit.Previous
+	}
+	return nil
+}
+
+// verifyHeader checks the era, round and proposer of a block whose commit is proved.
+func (c *Client) verifyHeader(block *api.Block) error {
+	if len(block.Header) == 0 {
+		return fmt.Errorf("%w: the block at height %d has no header; the node may need an upgrade", ErrInvalid, block.Commit.Height)
+	}
+	reader := codec.NewReader(block.Header)
+	header := chain.ReadBlock(reader, c.network)
+	if err := reader.Finish(); err != nil {
+		return markMalformed(err)
+	}
+	if header.ID != block.Commit.BlockID || header.Era != block.Era || header.Round != block.Round || header.Proposer != block.Proposer {
+		return fmt.Errorf("%w: the header of the block at height %d differs from the certified one", ErrInvalid, block.Commit.Height)
+	}
+	return nil
+}
+
+// verifySignatures checks the signature of each entry that has a transfer. An id does not cover the signature.
+func (c *Client) verifySignatures(entries []api.Entry) error {
+	var checks []chain.SignatureCheck
+	for _, entry := range entries {
+		if entry.Transfer != nil {
+			checks = append(checks, entry.Transfer.GetSignatureCheck(entry.ID))
+		}
+	}
+	if len(checks) > 0 && !c.verifier.VerifyAll(checks) {
+		return fmt.Errorf("%w: one of %d transfers has an invalid signature", ErrInvalid, len(checks))
 	}
 	return nil
 }

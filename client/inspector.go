@@ -24,14 +24,15 @@ const (
 	idleTimeout   = 90 * time.Second
 )
 
-// Inspector makes the queries that have no proof and so need no genesis. Each
-// returns the statement of one node. A Client includes an Inspector.
+// Inspector makes the queries that have no proof and so need no genesis. A Client includes an Inspector.
 type Inspector struct {
 	nodes       *nodeSet
 	transport   *http.Transport
 	readNode    atomic.Pointer[node]
 	lifetime    context.Context
 	endLifetime context.CancelFunc
+	// stragglerTimeout applies to collectResponses.
+	stragglerTimeout time.Duration
 }
 
 // NewInspector uses only config.Nodes and config.TLSConfig.
@@ -53,7 +54,7 @@ func NewInspector(config Config) (*Inspector, error) {
 	if err != nil {
 		return nil, err
 	}
-	inspector := &Inspector{nodes: nodes, transport: transport}
+	inspector := &Inspector{nodes: nodes, transport: transport, stragglerTimeout: defaultStragglerTimeout}
 	inspector.lifetime, inspector.endLifetime = context.WithCancel(context.Background())
 	return inspector, nil
 }
@@ -68,7 +69,7 @@ func (i *Inspector) Close() {
 
 // runRead is runQuery with the default policy.
 func runRead[T any](ctx context.Context, inspector *Inspector, call func(context.Context, *node) (T, error)) (T, error) {
-	return runQuery(ctx, inspector, queryPolicy{preferred: &inspector.readNode}, call)
+	return runQuery(ctx, inspector, queryPolicy{preferred: &inspector.readNode, needsConfirmation: true}, call)
 }
 
 // GetStatus returns the state of one node.
@@ -96,21 +97,6 @@ func (i *Inspector) ListPeers(ctx context.Context) ([]Peer, error) {
 		})
 		return peers, markMalformed(err)
 	})
-}
-
-// GetAccount returns the balance and next nonce that one node reports.
-func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, error) {
-	return runRead(ctx, i, func(ctx context.Context, target *node) (Account, error) {
-		return target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String()})
-	})
-}
-
-func (n *node) getAccount(ctx context.Context, request *bulrushv1.GetAccountRequest) (Account, error) {
-	response, err := n.getService().GetAccount(ctx, connect.NewRequest(request))
-	if err != nil {
-		return Account{}, err
-	}
-	return Account(convert.DecodeAccount(response.Msg)), nil
 }
 
 // FetchNetwork downloads the genesis and checks that it hashes to chainID. A

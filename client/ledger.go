@@ -42,11 +42,11 @@ func (c *Commit) ComputeHash() Hash { return (*chain.Commit)(c).ComputeHash() }
 type Block struct {
 	// Commit has the block's height and hash.
 	Commit Commit
-	// Era is the era in which the block was proposed. It has no proof.
+	// Era is the era in which the block was proposed.
 	Era Era
-	// Round is the round in which the block was proposed. It has no proof.
+	// Round is the round in which the block was proposed.
 	Round Round
-	// Proposer is the validator that proposed the block. It has no proof.
+	// Proposer is the validator that proposed the block.
 	Proposer ValidatorIndex
 	// Threshold is the threshold that the block has reached.
 	Threshold Percent
@@ -97,6 +97,8 @@ type HistoryPage struct {
 	Entries []HistoryEntry
 	// Next is the value of HistoryRequest.From for the next page, or nil after the last page.
 	Next *Position
+	// FinalHeight is the height up to which the last page is complete. The network may have passed it.
+	FinalHeight Height
 }
 
 func exportEntry(entry api.Entry) Entry {

@@ -39,6 +39,7 @@ type node struct {
 	index      int
 	getService func() bulrushv1connect.BulrushServiceClient
 	entryRecord
+	retention atomic.Pointer[retentionRecord]
 
 	mutex        sync.Mutex
 	faultCount   int
@@ -126,7 +127,8 @@ func newNodeSet(urls []string, httpClient connect.HTTPClient) (*nodeSet, error) 
 			continue
 		}
 		set.nodes = append(set.nodes, &node{url: name, index: index, getService: sync.OnceValue(func() bulrushv1connect.BulrushServiceClient {
-			return bulrushv1connect.NewBulrushServiceClient(httpClient, baseURL, connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+			return bulrushv1connect.NewBulrushServiceClient(httpClient, baseURL, connect.WithCodec(responseCodec{}),
+				connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		})})
 	}
 	rand.Shuffle(len(set.nodes), func(first, second int) { set.nodes[first], set.nodes[second] = set.nodes[second], set.nodes[first] })

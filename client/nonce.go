@@ -26,22 +26,30 @@ const (
 	initialSampleSize = 8
 )
 
-var errNoncesDiffer = errors.New("the nodes report different nonces")
+var (
+	errNoncesDiffer = errors.New("the nodes report different nonces")
+	errNodeBehind   = errors.New("the node is behind")
+)
 
 // GetNonce returns the nonce of an account's next transfer, which has no proof. It queries
 // a random sample of the nodes: 8 that all agree, or else 31, of which it takes the median.
 // A node responds only after it has finalized two further blocks, so that the nonce follows
 // the transfers that were final before the call. It fails unless at least half of the sample responds.
 func (i *Inspector) GetNonce(ctx context.Context, address Address) (uint64, error) {
+	return i.readNonce(ctx, address, 0)
+}
+
+// readNonce is GetNonce without the responses for a height below minHeight.
+func (i *Inspector) readNonce(ctx context.Context, address Address, minHeight Height) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, nonceTimeout)
 	defer cancel()
 	defer context.AfterFunc(i.lifetime, cancel)()
 	for start, delay := time.Now(), nonceRetryDelay; ; delay *= 2 {
-		nonce, err := i.sampleNonce(ctx, address)
+		nonce, err := i.sampleNonce(ctx, address, minHeight)
 		if err == nil {
 			return nonce, nil
 		}
-		isTransient := errors.Is(err, errNoncesDiffer) || connect.CodeOf(err) == connect.CodeResourceExhausted
+		isTransient := errors.Is(err, errNoncesDiffer) || errors.Is(err, errNodeBehind) || connect.CodeOf(err) == connect.CodeResourceExhausted
 		if !isTransient || time.Since(start) > nonceRetryPeriod || waitForDuration(ctx, delay) != nil {
 			return 0, fmt.Errorf("read the nonce of %s: %w", address, err)
 		}
@@ -50,7 +58,7 @@ func (i *Inspector) GetNonce(ctx context.Context, address Address) (uint64, erro
 
 // sampleNonce ignores how the nodes are ranked and replaces none that fails,
 // because hostile nodes can be the quickest, or the only ones that are not overloaded.
-func (i *Inspector) sampleNonce(ctx context.Context, address Address) (uint64, error) {
+func (i *Inspector) sampleNonce(ctx context.Context, address Address, minHeight Height) (uint64, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sample := rand.Perm(len(i.nodes.nodes))[:min(nonceSampleSize, len(i.nodes.nodes))]
@@ -61,6 +69,9 @@ func (i *Inspector) sampleNonce(ctx context.Context, address Address) (uint64, e
 			target := i.nodes.nodes[sample[calledCount]]
 			go func() {
 				account, err := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String(), WaitForNewBlocks: true})
+				if err == nil && account.Height < minHeight {
+					err = fmt.Errorf("%w: its height is %d, expected at least %d", errNodeBehind, account.Height, minHeight)
+				}
 				responses <- queryResponse[Account]{target, account, err}
 			}()
 		}

@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
@@ -59,7 +61,7 @@ func (c *Client) fetchProof(
 	}
 	request := &bulrushv1.GetProofRequest{Id: id.String(), ThresholdPercent: uint32(threshold)}
 	request.AcceptSummitProof = acceptsSummit
-	verified, err := runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (*Proof, error) {
+	verified, err := runSearch(ctx, c.Inspector, func(ctx context.Context, target *node) (*Proof, error) {
 		response, err := target.getService().GetProof(ctx, connect.NewRequest(request))
 		isDistant := isProofTooDistant(err) && threshold > chain.NetworkThreshold
 		if isDistant {
@@ -80,6 +82,12 @@ func (c *Client) fetchProof(
 			}
 		}
 		received.ID, received.Chain = id, *commitChain
+		if received.Transfer == nil || (commitChain.Summit != nil && !acceptsSummit) {
+			return nil, fmt.Errorf("%w: the proof lacks its transfer, or is a summit proof that was not requested", ErrInvalid)
+		}
+		if err := c.verifySignatures([]api.Entry{received.Entry}); err != nil {
+			return nil, err
+		}
 		return verifyProof(&received, c.network, threshold)
 	})
 	if err != nil {

@@ -32,6 +32,8 @@ type queryPolicy struct {
 	initialCount int
 	// hedgeDelay is the time before the second call, and doubles for each later one; 0 selects queryHedgeDelay.
 	hedgeDelay time.Duration
+	// needsConfirmation withholds ErrNotFound and *PrunedError unless enough nodes have responded. See queryFailures.
+	needsConfirmation bool
 }
 
 type openCall struct {
@@ -89,8 +91,8 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	var zero T
-	var queryErr error
-	for notFoundCount := 0; len(openCalls) > 0 && notFoundCount < confirmationCount; {
+	failures := queryFailures{needsConfirmation: policy.needsConfirmation, nodeCount: len(inspector.nodes.nodes)}
+	for len(openCalls) > 0 && failures.notFoundCount < confirmationCount {
 		select {
 		case response := <-responses:
 			if response.err == nil {
@@ -103,14 +105,8 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 				continue
 			}
 			openCalls = slices.Delete(openCalls, index, index+1)
-			err := inspector.nodes.recordQueryError(response.source, response.err)
-			if errors.Is(err, ErrNotFound) {
-				notFoundCount++
-			}
-			if queryErr == nil || rankError(err) >= rankError(queryErr) {
-				queryErr = err
-			}
-			if notFoundCount < confirmationCount {
+			failures.addError(inspector.nodes.recordQueryError(response.source, response.err))
+			if failures.notFoundCount < confirmationCount {
 				startCall(nil)
 			}
 		case <-hedgeTimer.C:
@@ -119,10 +115,10 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 			hedgeTimer.Reset(hedgeDelay)
 		case <-ctx.Done():
 			return zero, errors.Join(fmt.Errorf("no response from node %s: %w", called[len(called)-1].url,
-				context.Cause(ctx)), queryErr)
+				context.Cause(ctx)), failures.getError())
 		}
 	}
-	return zero, queryErr
+	return zero, failures.getError()
 }
 
 // recordQueryError updates the node's record and returns err with the node's URL.
@@ -136,23 +132,6 @@ func (s *nodeSet) recordQueryError(source *node, err error) error {
 		source.recordFault(unreachableAvoidance)
 	}
 	return fmt.Errorf("node %s: %w", source.url, decodeError(err))
-}
-
-// rankError orders errors by how much they tell the caller about the requested data.
-func rankError(err error) int {
-	_, isPruned := errors.AsType[*PrunedError](err)
-	switch {
-	case errors.Is(err, ErrUnsupported):
-		return 0
-	case errors.Is(err, errNoNewBlock), errors.Is(err, errPending):
-		return 4
-	case isPruned, errors.Is(err, ErrNotFound):
-		return 3
-	case errors.Is(err, ErrInvalid):
-		return 2
-	default:
-		return 1
-	}
 }
 
 // waitForDuration returns after duration, or with the cause of ctx's end.

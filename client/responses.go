@@ -62,6 +62,9 @@ func (s *submitter) handleResponse(responded *attempt, response *api.Result, lea
 		failed.err = fmt.Errorf("%w response: the transfer is valid for chain id %s, but was refused with %s; the node may run another chain",
 			ErrInvalid, s.client.network.ChainID, failed.reason)
 		failed.reason = ReasonInvalidProof
+	case ReasonInvalidProof, ReasonCanceled, ReasonUnreachable:
+		s.client.nodes.recordInvalidResponse(target)
+		failed.reason, failed.err = ReasonInvalidProof, fmt.Errorf("%w response: only a client reports the reason %s", ErrInvalid, failed.reason)
 	case ReasonNoQuorum, ReasonCatchingUp, ReasonHalted:
 		target.pauseRequests(maxRetryAfter)
 	case ReasonOverloaded:
@@ -99,15 +102,17 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	if failed.reason == ReasonNoncePruned {
 		current.prunedCount++
 	}
-	if current.prunedCount > 0 || failed.reason == ReasonNonceConflict ||
-		current.transfer.Nonce < current.route.nextNonce {
+	if shared := current.route; current.transfer.Nonce < shared.nextNonce {
+		s.isolateSubmission(current)
+	} else if (current.prunedCount > 0 || failed.reason == ReasonNonceConflict) && shared.isolatedCount < maxIsolatedCount {
+		shared.isolatedCount++
 		s.isolateSubmission(current)
 	}
 	isLimitReached := current.maxRefusals > 0 && current.refusalCount >= current.maxRefusals && len(current.attempts) == 0
 	switch {
 	case current.prunedCount > 0 && isLimitReached, current.prunedCount >= min(maxPrunedCount, len(s.client.nodes.nodes)):
 		s.finishSubmission(current, buildResult(StatusUnknown, ReasonNoncePruned, nil))
-	case isLimitReached && (!current.mayBeAccepted || failed.reason == ReasonInvalidProof):
+	case isLimitReached && (!current.mayBeAccepted || (failed.status == StatusUnknown && failed.reason == ReasonInvalidProof)):
 		s.finishSubmission(current, buildResult(failed.status, failed.reason, target))
 	case failed.lacksCapacity() && len(current.attempts) > 0:
 		// Another node holds the transfer. If that one stays silent, a hedge follows.

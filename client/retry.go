@@ -53,7 +53,7 @@ func (s *submitter) recordOverload(target *node) {
 func (s *submitter) recordSuccess(finished *submission, now time.Time) {
 	s.overloadLevel -= s.overloadLevel / overloadSampleCount
 	current := finished.route
-	current.failureCount = 0
+	current.failureCount, current.isolatedCount, current.failedNodes = 0, 0, nil
 	if current.retry.lacksCapacity {
 		current.retry = retryState{}
 	}
@@ -75,6 +75,9 @@ func (s *submitter) recordSuccess(finished *submission, now time.Time) {
 func (s *submitter) scheduleRetry(retried *submission, cause failure) {
 	now, current := time.Now(), retried.route
 	current.markWaiting(retried)
+	if !cause.lacksCapacity() {
+		current.addFailedNode(retried.entry)
+	}
 	if current.retry.isPending() {
 		current.retry.nonce = min(current.retry.nonce, retried.transfer.Nonce)
 		return

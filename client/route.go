@@ -18,6 +18,9 @@ const (
 	// or by slowWindowGrowth once a node has refused the route for lack of capacity.
 	fastWindowGrowth = 2
 	slowWindowGrowth = 0.5
+	// maxIsolatedCount limits the submissions that unproved refusals take off a route between two final results.
+	// Isolated submissions are resent in random order and without a window.
+	maxIsolatedCount = 4
 	// queueInterval is the time between two examinations of the routes that wait for a hedge or a retry.
 	queueInterval = 10 * time.Millisecond
 )
@@ -39,6 +42,9 @@ type route struct {
 	fanOutNodes []*node
 	// recentNodes are the earlier entry nodes, the latest last.
 	recentNodes []*node
+	// failedNodes are the entry nodes that the route has left since its last final result, from the first whose
+	// failure was not a lack of capacity.
+	failedNodes []*node
 	// submissions ascend by nonce. The first is open and on this route; later ones may have left it.
 	submissions []*submission
 	// waiting holds the submissions that await a first send or a resend, and some that have left the route.
@@ -48,6 +54,10 @@ type route struct {
 	window, windowGrowth float64
 	// nextNonce follows the highest nonce that has become final on this route.
 	nextNonce uint64
+	// highestSentNonce is the highest nonce that the route has sent.
+	highestSentNonce uint64
+	// isolatedCount counts toward maxIsolatedCount.
+	isolatedCount int
 	// progressAt is the time of the last final result, or zero.
 	progressAt time.Time
 	// gapFilledAt is the last time that a missing nonce arrived. Higher nonces could not be ordered before it.
@@ -101,6 +111,12 @@ func (r *route) addSubmission(added *submission) {
 		heap.Push(&r.waiting, added)
 	} else {
 		r.inFlightCount++
+	}
+}
+
+func (r *route) addFailedNode(failed *node) {
+	if !slices.Contains(r.failedNodes, failed) {
+		r.failedNodes = append(r.failedNodes, failed)
 	}
 }
 
@@ -193,10 +209,27 @@ func (s *submitter) changeEntry(current *route, aliveAt time.Time) {
 	if current.submissions[0].prunedCount > 0 {
 		maxCount = min(maxRecentNodes, nodeCount-1) // Only one node may be an archive.
 	}
+	if len(current.failedNodes) > 0 {
+		current.addFailedNode(current.entry) // A silent or full node must not get every further try.
+	}
 	current.recentNodes = append(current.recentNodes, current.entry)
 	current.recentNodes = slices.Delete(current.recentNodes, 0, max(0, len(current.recentNodes)-maxCount))
 	s.rankNodes(now)
 	current.entry, current.enteredAt = s.entries.selectEntry(now, aliveAt, current.recentNodes), now
+	// Every node gets a try before a failed one gets its second, because an avoided node may have recovered.
+	if len(current.failedNodes) == nodeCount {
+		current.failedNodes = nil
+	} else if slices.Contains(current.failedNodes, current.entry) {
+		current.entry = s.entries.selectEntry(now, aliveAt, current.failedNodes)
+	}
+}
+
+// fitsWindow reports whether the window lets next be sent. The transfers in flight cannot become final before lower
+// nonces, so it exempts the lowest one, and a window's worth of those that were submitted out of order.
+func (r *route) fitsWindow(next *submission) bool {
+	first, nonce := r.submissions[0], next.transfer.Nonce
+	fillsGap := next.sendCount == 0 && nonce < r.highestSentNonce && float64(nonce-first.transfer.Nonce) < r.window
+	return float64(r.inFlightCount+1) <= r.window || next == first || fillsGap
 }
 
 // sendWaiting sends the lowest waiting nonces, as far as the window and a pending retry allow.
@@ -204,15 +237,13 @@ func (s *submitter) sendWaiting(current *route) {
 	for len(current.waiting) > 0 {
 		next := current.waiting[0]
 		if next.route == current {
-			// The lowest nonce ignores the window, because the others cannot become final before it.
-			isWindowFull := float64(current.inFlightCount+1) > current.window && next != current.submissions[0]
-			if isWindowFull || current.retry.blocksNonce(next.transfer.Nonce) {
+			if !current.fitsWindow(next) || current.retry.blocksNonce(next.transfer.Nonce) {
 				return
 			}
 			if next.sendCount > 0 {
 				s.stats.ResentCount++
 			}
-			next.isWaiting = false
+			next.isWaiting, current.highestSentNonce = false, max(current.highestSentNonce, next.transfer.Nonce)
 			current.inFlightCount++
 			s.sendToEntry(next)
 		}

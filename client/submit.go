@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
@@ -43,7 +44,14 @@ func (c *Client) SubmitMany(ctx context.Context, transfers []Transfer, options S
 	results, started := make([]Result, len(transfers)), make([]*submission, len(transfers))
 	var open sync.WaitGroup
 	open.Add(len(transfers))
-	for index, signed := range transfers {
+	// A sender's lowest nonces must fill its window.
+	indexes := make([]int, len(transfers))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(transfers[a].Nonce, transfers[b].Nonce) })
+	for _, index := range indexes {
+		signed := transfers[index]
 		if ctx.Err() != nil {
 			results[index] = c.buildRefusal(signed, ReasonCanceled, nil)
 			open.Done()

@@ -15,17 +15,29 @@ const envelopePrefixSize = 5
 
 // messageTransport sends each message of a submission stream in one write. The connect library writes
 // a message's prefix and body separately, and HTTP/2 would send each as a packet of its own.
+// It also limits the size of errors and reports the progress of downloads.
 type messageTransport struct {
 	http.RoundTripper
 }
 
 // RoundTrip implements http.RoundTripper.
 func (t messageTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if strings.HasSuffix(request.URL.Path, bulrushv1connect.BulrushServiceSubmitStreamProcedure) {
+	isStream := strings.HasSuffix(request.URL.Path, bulrushv1connect.BulrushServiceSubmitStreamProcedure)
+	if isStream {
 		request = request.Clone(request.Context())
 		request.Body = &messageReader{ReadCloser: request.Body}
 	}
-	return t.RoundTripper.RoundTrip(request)
+	response, err := t.RoundTripper.RoundTrip(request)
+	switch onProgress, hasCallback := request.Context().Value(progressKey{}).(func()); {
+	case err != nil:
+	case response.StatusCode != http.StatusOK:
+		response.Body = http.MaxBytesReader(nil, response.Body, maxErrorBytes)
+	case isStream:
+		response.Body = &envelopeReader{ReadCloser: response.Body}
+	case hasCallback:
+		response.Body = &progressReader{ReadCloser: response.Body, onProgress: onProgress}
+	}
+	return response, err
 }
 
 // messageReader returns no byte of a message until it has the whole message.

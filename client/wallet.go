@@ -166,7 +166,7 @@ func (w *Wallet) synchronizeNonce(ctx context.Context, sender Address) error {
 			return nil, nil
 		}
 		// The query outlives ctx, because other payments may wait for it.
-		reportedNonce, err := w.client.GetNonce(w.client.lifetime, sender)
+		reportedNonce, err := w.readNonce(w.client.lifetime, sender)
 		if err == nil {
 			w.nonces.setReportedNonce(reportedNonce)
 		}
@@ -178,4 +178,15 @@ func (w *Wallet) synchronizeNonce(ctx context.Context, sender Address) error {
 	case <-ctx.Done():
 		return fmt.Errorf("read the nonce of %s: %w", sender, context.Cause(ctx))
 	}
+}
+
+// readNonce compensates for the lack of VerifyOrigin with an external signer: one current node then outweighs many that lag.
+func (w *Wallet) readNonce(ctx context.Context, sender Address) (nonce uint64, err error) {
+	var minHeight Height
+	if w.key == nil && len(w.client.nodes.nodes) > 1 {
+		if minHeight, err = w.client.GetFinalHeight(ctx, DefaultThreshold); err != nil {
+			return 0, err
+		}
+	}
+	return w.client.readNonce(ctx, sender, minHeight)
 }

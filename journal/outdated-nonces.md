@@ -21,4 +21,5 @@ of peers needs a new peer message, and observers have only four peers.
 
 **Cost.** A wallet's first payment, and each `transfer` without `--nonce`, takes two more rounds: about 0.5 s on an idle network. In a stall they fail before signing.
 
-**Remains.** A signer outside the process signs deterministically, so it has only the first defense.
+**Remains.** A signer outside the process signs deterministically, so its payments cannot be told apart afterwards. Its wallet ignores nodes below
+the highest proved height, but is still misled if every responding node lags by over two blocks (`TestKnownIssueExternalSignerRepeatsAPaymentBehindLaggingNodes`).

@@ -7,6 +7,9 @@
 **Fix.** Both remember the recipient and amount of each transfer that lost its nonce. An equal payment skips that nonce. Since the first payment
 may never be retried, the later one fills the gap with a transfer of 0 to the sender. A retry of the first is then `applied` or `stale_nonce`, as with different amounts.
 
+A tester of the API (a model) reached the same result without a refusal: a higher and then a lower nonce report made a wallet forget two unknown payments.
+Those are remembered too (`TestFallingNonceReportRepeatsNoID`).
+
 **Rejected.** Resending the refused transfer pays twice for a caller that gave it up. Refusing to sign blocks a job that always pays one amount.
 
 **Tests.** `TestRefusedEqualPaymentsNeverShareAnID`, `TestRefusedEqualCommandsNeverShareAnID`.

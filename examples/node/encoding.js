@@ -17,6 +17,22 @@ export function requireCondition(condition, message) {
 }
 
 /**
+ * JSON.parse keeps the last of two fields with one name, but other parsers keep the first. This function refuses them.
+ * @param {string} text
+ * @returns {unknown}
+ */
+export function parseJson(text) {
+  let fieldCount = -1; // The root value is no field.
+  const value = JSON.parse(text, function (_, field) {
+    if (!Array.isArray(this)) fieldCount++;
+    return field;
+  });
+  const colonCount = text.replaceAll(/\\./g, "").replaceAll(/"[^"]*"/g, "").split(":").length - 1;
+  requireCondition(colonCount === fieldCount, "a field name occurs twice in one object");
+  return value;
+}
+
+/**
  * @param {number} domain the first byte of the input
  * @param {...Buffer} parts
  * @returns {Buffer}

@@ -1,7 +1,7 @@
 // Verifies proof files by "Proof format" in docs/api.md, with no dependencies.
 import { Buffer } from "node:buffer";
-import { createPublicKey, verify } from "node:crypto";
 
+import { isValidSignature } from "./ed25519.js";
 import {
   computeHash, encodeString, encodeUnsigned, encodeVarint, parseHash, parseHex, parseInteger, Reader, requireCondition,
 } from "./encoding.js";
@@ -30,6 +30,8 @@ const DOMAINS = {
 };
 const PARAMETER_BYTE_COUNTS = { era_rounds: 4, window: 4, max_payload_bytes: 4, minimum_balance: 8, snapshot_interval: 8 };
 const KNOWN_PARAMETERS = [...Object.keys(PARAMETER_BYTE_COUNTS), "rules_version", "lock_minimum_balance"];
+const PROOF_FIELDS = ["version", "chain_id", "id", "transfer", "outcome", "height", "index", "path", "commits", "certificate", "summit_proof"];
+const TRANSFER_FIELDS = ["sender", "recipient", "amount", "nonce"];
 const PHASES = { proposal: 0n, confirmation: 1n, witness: 2n };
 const MAX_SEQUENCE = 2n ** 24n;
 const MAX_ATTESTATION_BYTES = 1536n;
@@ -137,8 +139,7 @@ function readHeader(network, reader, body = readBody(network, reader)) {
 
 /** @param {Header} header */
 function verifySignature({ creator, validator, unitId, signature }) {
-  const key = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: validator.key.toString("base64url") } });
-  const isValid = verify(null, Buffer.of(DOMAINS.unitSignature, ...unitId), key, signature);
+  const isValid = isValidSignature(validator.key, Buffer.of(DOMAINS.unitSignature, ...unitId), signature);
   requireCondition(isValid, `the signature of validator ${creator} is invalid`);
 }
 
@@ -314,6 +315,14 @@ function verifyPath(proof, commit) {
 }
 
 /**
+ * @param {object} value
+ * @param {string[]} knownNames
+ */
+function requireKnownFields(value, knownNames) {
+  for (const name of Object.keys(value)) requireCondition(knownNames.includes(name), `the proof has the unknown field ${JSON.stringify(name)}`);
+}
+
+/**
  * Throws a VerificationError unless the id, outcome, height, index and transfer of proof are final.
  * @param {Network} network
  * @param {ProofFile} proof untrusted
@@ -323,7 +332,9 @@ export function verifyProof(network, proof) {
   requireCondition(proof?.version === 1 || proof?.version === 2, "version is neither 1 nor 2");
   requireCondition(parseHash("chain_id", proof.chain_id).equals(network.chainId), "chain_id is not that of the genesis");
   const { transfer } = proof;
+  requireKnownFields(proof, PROOF_FIELDS);
   if (transfer) {
+    requireKnownFields(transfer, TRANSFER_FIELDS);
     const id = computeHash(DOMAINS.transferId, network.chainId,
       ...["sender", "recipient"].map((name) => parseHash(name, transfer[name])),
       ...["amount", "nonce"].map((name) => encodeUnsigned(8, parseInteger(name, transfer[name]))));

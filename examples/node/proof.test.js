@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { URL } from "node:url";
 
-import { VerificationError } from "./encoding.js";
+import { parseJson, VerificationError } from "./encoding.js";
 import { OUTCOMES, parseGenesis, verifyProof } from "./proof.js";
 
 /** @param {string} name */
@@ -72,3 +72,11 @@ for (const [name, expectedThreshold] of Object.entries({ certificate: 48, summit
     context.diagnostic(`${mutations.length} mutations`);
   });
 }
+
+test("ambiguous fields are refused", () => {
+  const proof = readVector("certificate");
+  assert.deepEqual(parseJson(JSON.stringify([proof, { 'a":\\': ":" }])), [proof, { 'a":\\': ":" }]);
+  assert.throws(() => parseJson('{"transfer": {"amount": 9, "\\u0061mount": 1}}'), /occurs twice/);
+  assert.throws(() => verifyProof(network, { ...proof, ID: "" }), /unknown field "ID"/);
+  assert.throws(() => verifyProof(network, { ...proof, transfer: { ...proof.transfer, Amount: 9 } }), /unknown field "Amount"/);
+});

@@ -1,15 +1,15 @@
 // Signs a transfer and submits it over the JSON API, with no dependencies.
 // Usage: node transfer.js NODE_URL CHAIN_ID KEY_FILE RECIPIENT AMOUNT [NONCE]
 //
-// Without NONCE, each run is a new payment. Unless the status is final, repeat the run with the
-// printed nonce before you start another payment: that never pays twice.
+// Without NONCE, each run is a new payment. The file KEY_FILE.pending blocks further ones until it is
+// decided, because they would get its nonce. Until then, repeat the run with the printed nonce: that never pays twice.
 //
 // This program trusts the node's response. For a node that you do not operate,
 // check the printed id with `bulrush lookup ID --node URL --chain-id CHAIN_ID`.
 import { Buffer } from "node:buffer";
 import console from "node:console";
 import { createHash, createPrivateKey, sign } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import process from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -142,6 +142,28 @@ async function readNonce(nodeUrl, address) {
 }
 
 /**
+ * Creates the file at pendingPath, which must not exist, and records the result of signPayment in it.
+ * @param {string} pendingPath
+ * @param {() => Promise<{id: string, transfer: Transfer}>} signPayment
+ */
+async function reservePayment(pendingPath, signPayment) {
+  try {
+    writeFileSync(pendingPath, "", { flag: "wx" });
+  } catch (error) {
+    throw new Error(`nothing was sent: ${error}. If that file names an undecided payment, repeat it with its NONCE first. `
+      + "If it is empty and no other run is active, remove it.", { cause: error });
+  }
+  try {
+    const { id, transfer } = await signPayment();
+    writeFileSync(pendingPath, JSON.stringify({ id, ...transfer, signature: undefined }), { flush: true });
+    return { id, transfer };
+  } catch (error) {
+    rmSync(pendingPath);
+    throw error;
+  }
+}
+
+/**
  * @param {string[]} parameters
  * @returns {Promise<boolean>} whether the transfer is final and applied
  */
@@ -152,12 +174,19 @@ async function runTransfer(parameters) {
   }
   const amount = parseInteger("AMOUNT", amountText);
   const key = /** @type {KeyFile} */ (JSON.parse(readFileSync(keyPath, "utf8")));
-  const nonce = parseInteger("NONCE", nonceText ?? (await readNonce(nodeUrl, key.public_key)));
-  const { id, transfer } = signTransfer(chainId, key, recipient, amount, nonce);
+  const pendingPath = `${keyPath}.pending`;
+  /** @param {string} nonce */
+  const signWithNonce = (nonce) => signTransfer(chainId, key, recipient, amount, parseInteger("NONCE", nonce));
+  const { id, transfer } = nonceText === undefined
+    ? await reservePayment(pendingPath, async () => signWithNonce(await readNonce(nodeUrl, key.public_key)))
+    : signWithNonce(nonceText);
   // This precedes the first send, so that a run that is killed can be repeated too.
-  console.error(`sending transfer ${id}; to retry it, pass NONCE ${nonce}`);
+  console.error(`sending transfer ${id}; to retry it, pass NONCE ${transfer.nonce}`);
   const result = await submitTransfer(nodeUrl, id, transfer);
   console.log(JSON.stringify({ ...result, nonce: transfer.nonce }));
+  if (!result.retryable && existsSync(pendingPath) && readFileSync(pendingPath, "utf8").includes(id)) {
+    rmSync(pendingPath);
+  }
   return result.status === "final" && result.outcome === "applied";
 }
 

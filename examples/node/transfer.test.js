@@ -16,9 +16,9 @@ const FINAL = { status: "final", outcome: "applied", retryable: false };
 /**
  * Runs transfer.js against a mock node that reports the nonce 7.
  * @param {(attemptCount: number) => object | undefined} getResult the result of a Submit call; undefined closes its connection
- * @param {string[]} extraArguments
+ * @param {string[][]} extraArgumentsByRun consecutive runs share the key file; the last one is returned
  */
-async function runAgainstMock(getResult, ...extraArguments) {
+async function runAgainstMock(getResult, extraArgumentsByRun = [[]]) {
   /** @type {string[]} */
   const submissions = [];
   const server = createServer(async (request, response) => {
@@ -41,9 +41,14 @@ async function runAgainstMock(getResult, ...extraArguments) {
     writeFileSync(keyPath, JSON.stringify({ public_key: HASH, seed: HASH }));
     const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
     const script = fileURLToPath(new URL("transfer.js", import.meta.url));
-    const child = spawn(process.execPath, [script, `http://127.0.0.1:${port}`, HASH, keyPath, HASH, "5000", ...extraArguments]);
-    const [output, [exitStatus]] = await Promise.all([text(child.stdout), once(child, "exit")]);
-    return { result: JSON.parse(output), exitStatus, submissions };
+    let output = "";
+    const exitStatuses = [];
+    for (const extraArguments of extraArgumentsByRun) {
+      const child = spawn(process.execPath, [script, `http://127.0.0.1:${port}`, HASH, keyPath, HASH, "5000", ...extraArguments]);
+      [output] = await Promise.all([text(child.stdout), once(child, "exit")]);
+      exitStatuses.push(child.exitCode);
+    }
+    return { result: JSON.parse(output), exitStatus: exitStatuses.at(-1), exitStatuses, submissions };
   } finally {
     server.close();
     rmSync(directory, { recursive: true });
@@ -67,6 +72,12 @@ test("a refusal after a closed connection is unknown", async () => {
 });
 
 test("NONCE replaces the nonce of the node", async () => {
-  const { result } = await runAgainstMock(() => FINAL, "3");
+  const { result } = await runAgainstMock(() => FINAL, [["3"]]);
   assert.equal(result.nonce, "3");
+});
+
+test("no new payment starts while one is undecided", async () => {
+  const refusal = { status: "refused", reason: "no_quorum", retryable: true, retry_after_ms: 0 };
+  const { exitStatuses, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? FINAL : refusal), [[], [], ["7"], []]);
+  assert.deepEqual([exitStatuses, submissions.length], [[1, 1, 0, 0], 7]);
 });

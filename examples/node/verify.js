@@ -6,7 +6,7 @@ import console from "node:console";
 import { readFileSync } from "node:fs";
 import process from "node:process";
 
-import { requireCondition } from "./encoding.js";
+import { parseJson, requireCondition } from "./encoding.js";
 import { parseGenesis, verifyProof } from "./proof.js";
 
 /**
@@ -15,7 +15,7 @@ import { parseGenesis, verifyProof } from "./proof.js";
  */
 function readJsonFile(path) {
   try {
-    return JSON.parse(readFileSync(path, "utf8").trimStart());
+    return parseJson(readFileSync(path, "utf8").trimStart());
   } catch (error) {
     throw new Error(`${path}: ${error}`, { cause: error });
   }

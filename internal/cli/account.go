@@ -16,7 +16,7 @@ type accountOutput struct {
 }
 
 func newAccountCommand() *cobra.Command {
-	command, current := newNodeCommand("account ADDRESS --node URL", "Print the balance and next nonce that a node reports", defaultQueryTimeout, "ADDRESS")
+	command, current := newNodeCommand("account ADDRESS --node URL", "Print the balance and next nonce that the nodes report", defaultQueryTimeout, "ADDRESS")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		var address client.Address
 		if err := parseHex(&address, arguments[0], "ADDRESS"); err != nil {

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"strings"
 	"time"
 
@@ -73,7 +75,7 @@ func newBlocksCommand() *cobra.Command {
 				return fmt.Errorf("--from %d is above --to %d", blocks.From, blocks.To)
 			}
 			if *isFollowing {
-				return current.printBlocks(command.Context(), connected, blocks, func(client.Height) {})
+				return current.printBlocks(connected.StreamBlocks(command.Context(), blocks))
 			}
 			return current.printFinalBlocks(ctx, connected, blocks)
 		})
@@ -81,33 +83,61 @@ func newBlocksCommand() *cobra.Command {
 	return command
 }
 
-// printFinalBlocks applies --timeout to each block that is already final, and once to all later ones.
+// printFinalBlocks succeeds only if it has printed the whole range, whose default end is the network's latest final block.
 func (i *invocation) printFinalBlocks(ctx context.Context, connected *client.Client, blocks client.BlockRange) error {
-	status, err := connected.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
+	var endErr error
 	if blocks.To == 0 {
-		blocks.To = status.FinalizedHeight
-		if blocks.To < max(blocks.From, 1) {
-			return nil
+		if blocks.To, endErr = i.findLastHeight(ctx, connected); blocks.To < max(blocks.From, 1) {
+			return endErr
 		}
 	}
 	streamContext, cancel := context.WithCancelCause(i.command.Context())
 	defer cancel(nil)
+	go func() {
+		if !i.waitUntilFinal(streamContext, connected, blocks.To) {
+			cancel(fmt.Errorf("block %d was not final at any responding node within the --timeout of %s; pass --follow to wait", blocks.To, i.timeout))
+		}
+	}()
+	// The timer runs only while the command waits for a block, and not while its output is blocked.
 	timer := time.AfterFunc(i.timeout, func() {
-		cancel(fmt.Errorf("block %d was not final within the --timeout of %s; pass --follow to wait", blocks.To, i.timeout))
+		cancel(fmt.Errorf("the next block up to %d was not final or not received within the --timeout of %s; pass --follow to wait", blocks.To, i.timeout))
 	})
 	defer timer.Stop()
-	return i.printBlocks(streamContext, connected, blocks, func(height client.Height) {
-		if height <= status.FinalizedHeight {
+	return errors.Join(i.printBlocks(func(yield func(*client.Block, error) bool) {
+		for block, err := range connected.StreamBlocks(streamContext, blocks) {
+			if timer.Stop(); !yield(block, err) {
+				return
+			}
 			timer.Reset(i.timeout)
 		}
-	})
+	}), endErr)
 }
 
-func (i *invocation) printBlocks(ctx context.Context, connected *client.Client, blocks client.BlockRange, onPrinted func(client.Height)) error {
-	for block, err := range connected.StreamBlocks(ctx, blocks) {
+// findLastHeight returns the default of --to. If no node follows the chain, it returns
+// an error together with one node's final height, up to which the output is still of use.
+func (i *invocation) findLastHeight(ctx context.Context, connected *client.Client) (client.Height, error) {
+	height, err := connected.GetFinalHeight(ctx, i.getThreshold())
+	if err == nil {
+		return height, nil
+	}
+	status, _ := connected.GetStatus(ctx) // After a failure, the height is 0.
+	return status.FinalizedHeight, fmt.Errorf("blocks after height %d may be final; pass --to for a fixed range: %w", status.FinalizedHeight, err)
+}
+
+// waitUntilFinal returns false if --timeout expires while height is not known to be final.
+func (i *invocation) waitUntilFinal(ctx context.Context, connected *client.Client, height client.Height) bool {
+	ctx, cancel := context.WithTimeout(ctx, i.timeout)
+	defer cancel()
+	for _, err := range connected.StreamBlocks(ctx, client.BlockRange{From: height, To: height, Threshold: i.getThreshold(), HeadersOnly: true}) {
+		if err != nil && ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (i *invocation) printBlocks(blocks iter.Seq2[*client.Block, error]) error {
+	for block, err := range blocks {
 		if err != nil {
 			return err
 		}
@@ -118,7 +148,6 @@ func (i *invocation) printBlocks(ctx context.Context, connected *client.Client, 
 		if err := i.printOutput(output, "%s", output); err != nil {
 			return err
 		}
-		onPrinted(block.Commit.Height)
 	}
 	return nil
 }

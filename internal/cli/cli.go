@@ -36,7 +36,7 @@ type invocation struct {
 	caPath    string
 	timeout   time.Duration
 	isJSON    bool
-	threshold int
+	threshold uint64
 	trust     trustFlags
 }
 
@@ -48,7 +48,7 @@ func newOfflineCommand(use, short string, argumentNames ...string) (*cobra.Comma
 		}
 		return nil
 	}}
-	current := &invocation{command: command, threshold: int(client.DefaultThreshold)}
+	current := &invocation{command: command, threshold: uint64(client.DefaultThreshold)}
 	command.Flags().BoolVar(&current.isJSON, "json", false, "print JSON, one object per line")
 	return command, current
 }
@@ -79,13 +79,13 @@ func newNodeCommand(use, short string, defaultTimeout time.Duration, argumentNam
 }
 
 func (i *invocation) addThresholdFlag() {
-	i.command.Flags().IntVar(&i.threshold, "threshold", i.threshold, fmt.Sprintf("finality threshold in percent of the total weight, 1 to %d", client.MaxThreshold))
+	i.command.Flags().Var(decimalFlag{&i.threshold}, "threshold", fmt.Sprintf("finality threshold in percent of the total weight, 1 to %d", client.MaxThreshold))
 }
 
 func (i *invocation) getThreshold() client.Percent { return client.Percent(i.threshold) }
 
 func (i *invocation) validateThreshold() error {
-	if i.threshold < 1 || i.threshold > int(client.MaxThreshold) {
+	if i.threshold < 1 || i.threshold > uint64(client.MaxThreshold) {
 		return fmt.Errorf("--threshold is %d, expected 1 to %d", i.threshold, client.MaxThreshold)
 	}
 	return nil

@@ -3,8 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"math"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -26,36 +27,66 @@ func newHistoryCommand() *cobra.Command {
 	request := client.HistoryRequest{Limit: api.MaxHistoryLimit}
 	var to uint64
 	command.Flags().Var(decimalFlag{(*uint64)(&request.From.Height)}, "from", "the first height (default 1)")
-	command.Flags().Var(decimalFlag{&to}, "to", "the last height (default: the latest final block)")
+	command.Flags().Var(decimalFlag{&to}, "to", "the last height, which an archive must reach within --timeout (default: the latest final block)")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if err := parseHex(&request.Address, arguments[0], "ADDRESS"); err != nil {
 			return err
 		}
-		return current.runWithClient(func(_ context.Context, connected *client.Client, _ *client.Network) error {
-			return current.printHistory(connected, request, client.Height(cmp.Or(to, math.MaxUint64)))
+		if to != 0 && uint64(request.From.Height) > to {
+			return fmt.Errorf("--from %d is above --to %d", request.From.Height, to)
+		}
+		return current.runWithClient(func(ctx context.Context, connected *client.Client, _ *client.Network) error {
+			lastHeight, endErr := client.Height(to), error(nil)
+			if to == 0 {
+				lastHeight, endErr = current.findLastHeight(ctx, connected)
+			}
+			return errors.Join(current.printHistory(connected, request, lastHeight), endErr)
 		})
 	}
 	return command
 }
 
-// printHistory requests each page while it prints the one before.
+// printHistory succeeds only if the pages cover every height up to to. It requests each page while it prints the one before.
 func (i *invocation) printHistory(connected *client.Client, request client.HistoryRequest, to client.Height) error {
 	var printing errgroup.Group
-	for next := &request.From; next != nil && next.Height <= to; {
-		request.From = *next
-		ctx, cancel := i.createTimeoutContext()
-		page, err := connected.ListAccountTransfers(ctx, request)
-		cancel()
+	for request.From.Height <= to {
+		entries, err := i.readNextEntries(connected, &request, to)
 		if err != nil {
-			err = fmt.Errorf("history from height %d: %w", max(next.Height, 1), err)
+			err = fmt.Errorf("history from height %d to %d: %w", max(request.From.Height, 1), to, err)
 		}
 		if err := cmp.Or(printing.Wait(), err); err != nil {
 			return err
 		}
-		printing.Go(func() error { return i.printHistoryEntries(page.Entries, to) })
-		next = page.Next
+		printing.Go(func() error { return i.printHistoryEntries(entries, to) })
 	}
 	return printing.Wait()
+}
+
+// readNextEntries advances request.From until a page has entries or it has passed to, within one --timeout.
+func (i *invocation) readNextEntries(connected *client.Client, request *client.HistoryRequest, to client.Height) ([]client.HistoryEntry, error) {
+	const pollInterval = 100 * time.Millisecond
+	ctx, cancel := i.createTimeoutContext()
+	defer cancel()
+	for {
+		page, err := connected.ListAccountTransfers(ctx, *request)
+		if err != nil {
+			return nil, err
+		}
+		if page.Next != nil {
+			request.From = *page.Next
+		} else if page.FinalHeight >= request.From.Height {
+			request.From = client.Position{Height: page.FinalHeight + 1}
+		}
+		if len(page.Entries) > 0 || request.From.Height > to {
+			return page.Entries, nil
+		}
+		if page.Next == nil {
+			time.Sleep(pollInterval)
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("the archive has reached only height %d: %w", page.FinalHeight, context.Cause(ctx))
+		}
+	}
 }
 
 func (i *invocation) printHistoryEntries(entries []client.HistoryEntry, to client.Height) error {

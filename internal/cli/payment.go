@@ -69,6 +69,8 @@ func (p *payment) reportResult(result client.Result) error {
 	case result.Status == client.StatusUnknown:
 		result.Err = errors.Join(result.Err, fmt.Errorf(
 			"it may still become final; to retry without paying twice, repeat the command with --nonce %d", p.transfer.Nonce))
+	case result.Status == client.StatusRefused && result.Reason.IsRetryable():
+		result.Err = errors.Join(result.Err, fmt.Errorf("to retry without paying twice, repeat the command with --nonce %d", p.transfer.Nonce))
 	}
 	return p.printResult(result, output)
 }

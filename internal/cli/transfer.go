@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -36,19 +39,24 @@ func buildResultOutput(result client.Result) resultOutput {
 	return output
 }
 
-// printResult prints output, which describes result, and returns an error unless funds moved.
+// printResult prints output, which describes result, and returns an error unless funds moved. A failed
+// write goes to standard error and leaves the exit status unchanged, or a script would pay again.
 func (i *invocation) printResult(result client.Result, output resultOutput) error {
-	if output.Status == client.StatusFinal {
-		err := i.printOutput(output, "final at %d%%: %s at height %d, index %d\nid %s\n",
-			output.ThresholdPercent, output.Outcome, output.Height, output.Index, output.ID)
-		return errors.Join(err, checkApplied(result.Outcome))
-	}
 	text := fmt.Sprintf("%s: %s\n", output.Status, output.Reason)
+	if output.Status == client.StatusFinal {
+		text = fmt.Sprintf("final at %d%%: %s at height %d, index %d\n", output.ThresholdPercent, output.Outcome, output.Height, output.Index)
+	}
 	if output.ID != "" {
 		text += "id " + output.ID + "\n"
 	}
-	return errors.Join(i.printOutput(output, "%s", text),
-		fmt.Errorf("the transfer is not final: status %s, reason %s", output.Status, output.Reason), result.Err)
+	if err := i.printOutput(output, "%s", text); err != nil {
+		encoded, _ := json.Marshal(output) // Every field has an encoding.
+		i.command.PrintErrf("warning: %v; the result is %s\n", err, encoded)
+	}
+	if output.Status == client.StatusFinal {
+		return checkApplied(result.Outcome)
+	}
+	return errors.Join(fmt.Errorf("the transfer is not final: status %s, reason %s", output.Status, output.Reason), result.Err)
 }
 
 func newTransferCommand() *cobra.Command {
@@ -78,6 +86,7 @@ func newTransferCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		signal.Ignore(syscall.SIGPIPE) // A closed pipe must not hide the result of a payment.
 		signed.Sender = key.GetPublicKey()
 		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
 			started := &payment{invocation: current, client: connected, chainID: network.ChainID, key: key, transfer: signed, nonceFilePath: *nonceFilePath}

@@ -44,3 +44,11 @@ func TestResultHasTheSignaturePrefixOfTheBlock(t *testing.T) {
 		t.Errorf("the signature prefix is %d, expected 9", prefix)
 	}
 }
+
+func TestNodeWithoutAQuorumGivesNoNegativeLookup(t *testing.T) {
+	node := newTestNode(t, true)
+	node.OnState(replica.StateNoQuorum)
+	if _, err := node.LookupTransfer(t.Context(), chain.Hash{1}, chain.NetworkThreshold, false); err == nil || errors.Is(err, api.ErrNotFound) {
+		t.Errorf("the error is %v, expected no_quorum", err)
+	}
+}

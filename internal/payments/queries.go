@@ -93,6 +93,10 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 	result, err := s.findTransfer(id, executedHeight, withInclusion)
 	if result.Status != api.StatusFinal {
 		notFound := fmt.Errorf("transfer %s: %w; the heights searched are %s", id, api.ErrNotFound, searched)
+		if s.report.Load().refusalReason == api.ReasonNoQuorum {
+			// Other nodes may have finalized later blocks.
+			notFound = &api.UnavailableError{Reason: api.ReasonNoQuorum}
+		}
 		return api.Result{}, cmp.Or(unavailable, waitErr, err, notFound)
 	}
 	result.Threshold = s.report.Load().heights.GetThreshold(result.Height)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -40,11 +41,13 @@ func (s *service) ListAccountTransfers(
 func (s *service) readHistoryPage(
 	ctx context.Context, query api.HistoryRequest, withPath bool,
 ) (*bulrushv1.ListAccountTransfersResponse, error) {
+	// Final heights never fall, so the page covers at least this one.
+	finalHeight := s.backend.GetFinalHeight(s.backend.GetStatus().Threshold)
 	page, err := s.backend.ListAccountTransfers(ctx, query)
 	if err != nil {
 		return nil, err
 	}
-	response := &bulrushv1.ListAccountTransfersResponse{Next: convert.EncodePosition(page.Next)}
+	response := &bulrushv1.ListAccountTransfersResponse{Next: convert.EncodePosition(page.Next), FinalHeight: uint64(finalHeight)}
 	var tree transfer.Tree
 	for index, entry := range page.Entries {
 		if withPath && (index == 0 || entry.Height != page.Entries[index-1].Height) {

@@ -38,6 +38,8 @@ type Block struct {
 	Era      chain.Era
 	Round    chain.Round
 	Proposer chain.ValidatorIndex
+	// Header is the canonical encoding of the chain.Block.
+	Header []byte
 	// Threshold is the threshold that the block has reached.
 	Threshold chain.Percent
 	// Entries are the Commit.OutcomeCount leaves of Commit.OutcomeRoot, in order.

@@ -132,7 +132,7 @@ func EncodeBlock(block *api.Block) *bulrushv1.Block {
 	return &bulrushv1.Block{
 		Height: uint64(block.Commit.Height), Hash: block.Commit.BlockID.String(), Era: uint64(block.Era), Round: uint32(block.Round),
 		Proposer: uint32(block.Proposer), ThresholdPercent: uint32(block.Threshold), Commit: encodeCommit(&block.Commit),
-		Entries: EncodeList(block.Entries, encodeEntry),
+		Entries: EncodeList(block.Entries, encodeEntry), Header: block.Header,
 	}
 }
 
@@ -142,7 +142,7 @@ func DecodeBlock(message *bulrushv1.Block) (*api.Block, error) {
 	entries, entriesErr := DecodeList(message.GetEntries(), "entries", decodeEntry)
 	return &api.Block{
 		Commit: commit, Era: chain.Era(message.GetEra()), Round: chain.Round(message.GetRound()), Proposer: chain.ValidatorIndex(message.GetProposer()),
-		Threshold: decodePercent(message.GetThresholdPercent()), Entries: entries,
+		Threshold: decodePercent(message.GetThresholdPercent()), Entries: entries, Header: message.GetHeader(),
 	}, errors.Join(commitErr, entriesErr)
 }
 

@@ -132,9 +132,10 @@ func (c *Chain) appendBlock(entries []api.Entry) {
 		leaves[index], c.positions[entry.ID] = transfer.HashLeaf(entry.ID, entry.Outcome), api.Position{Height: height, Index: uint32(index)}
 	}
 	tree := transfer.BuildTree(leaves)
-	commit := chain.Commit{Height: height, BlockID: chain.HashParts(0, previous.Append(nil)), Previous: previous.ComputeHash(), OutcomeRoot: tree.GetRoot(), OutcomeCount: uint32(len(entries))}
+	header := (&chain.Block{Height: height, Parent: previous.BlockID, PayloadHash: tree.GetRoot()}).Seal()
+	commit := chain.Commit{Height: height, BlockID: header.ID, Previous: previous.ComputeHash(), OutcomeRoot: tree.GetRoot(), OutcomeCount: uint32(len(entries))}
 	c.blocks = append(c.blocks, &storedBlock{
-		Block: api.Block{Commit: commit, Threshold: Threshold, Entries: entries}, tree: tree,
+		Block: api.Block{Commit: commit, Header: header.Append(nil), Threshold: Threshold, Entries: entries}, tree: tree,
 		getCertificate: sync.OnceValue(func() *chain.Certificate { return c.Certify(commit, ValidatorCount-1) }),
 	})
 	close(c.changed)

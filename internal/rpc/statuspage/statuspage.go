@@ -7,6 +7,7 @@ import (
 	"context"
 	"embed"
 	"errors"
+	"fmt"
 	"html/template"
 	"net/http"
 	"strings"
@@ -135,7 +136,7 @@ func (h *handler) lookUpTransfer(ctx context.Context, query string) (_ *api.Resu
 	defer cancel()
 	result, err := h.Backend.LookupTransfer(ctx, id, lowestThreshold, false)
 	if errors.Is(err, api.ErrNotFound) {
-		return nil, http.StatusNotFound, errors.New("not found in this node's pool or retained blocks; an archive node finds every finalized transfer")
+		return nil, http.StatusNotFound, fmt.Errorf("%w. It may be in a later block, or in an earlier one that an archive node holds", err)
 	} else if err != nil {
 		return nil, http.StatusServiceUnavailable, err
 	}

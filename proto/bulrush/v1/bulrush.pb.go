@@ -1299,7 +1299,9 @@ type ListAccountTransfersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*PositionedEntry     `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The value of from for the next page; absent after the last page.
-	Next          *Position `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next *Position `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The last page is complete up to this height, which the network may have passed.
+	FinalHeight   uint64 `protobuf:"varint,3,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1348,6 +1350,13 @@ func (x *ListAccountTransfersResponse) GetNext() *Position {
 	return nil
 }
 
+func (x *ListAccountTransfersResponse) GetFinalHeight() uint64 {
+	if x != nil {
+		return x.FinalHeight
+	}
+	return 0
+}
+
 type Block struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Height           uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -1358,8 +1367,10 @@ type Block struct {
 	ThresholdPercent uint32                 `protobuf:"varint,6,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
 	Commit           []byte                 `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
 	Entries          []*Entry               `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The canonical block header, whose hash proves era, round and proposer.
+	Header        []byte `protobuf:"bytes,9,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
@@ -1444,6 +1455,13 @@ func (x *Block) GetCommit() []byte {
 func (x *Block) GetEntries() []*Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *Block) GetHeader() []byte {
+	if x != nil {
+		return x.Header
 	}
 	return nil
 }
@@ -3086,10 +3104,11 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12(\n" +
 	"\x04from\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
-	"\twith_path\x18\x04 \x01(\bR\bwithPath\"\x7f\n" +
+	"\twith_path\x18\x04 \x01(\bR\bwithPath\"\xa2\x01\n" +
 	"\x1cListAccountTransfersResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.bulrush.v1.PositionedEntryR\aentries\x12(\n" +
-	"\x04next\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04next\"\xe9\x01\n" +
+	"\x04next\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04next\x12!\n" +
+	"\ffinal_height\x18\x03 \x01(\x04R\vfinalHeight\"\x81\x02\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x10\n" +
@@ -3098,7 +3117,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\bproposer\x18\x05 \x01(\rR\bproposer\x12+\n" +
 	"\x11threshold_percent\x18\x06 \x01(\rR\x10thresholdPercent\x12\x16\n" +
 	"\x06commit\x18\a \x01(\fR\x06commit\x12+\n" +
-	"\aentries\x18\b \x03(\v2\x11.bulrush.v1.EntryR\aentries\"\xc1\x01\n" +
+	"\aentries\x18\b \x03(\v2\x11.bulrush.v1.EntryR\aentries\x12\x16\n" +
+	"\x06header\x18\t \x01(\fR\x06header\"\xc1\x01\n" +
 	"\n" +
 	"BlockRange\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +

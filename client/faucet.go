@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+// faucetProbeTimeout limits the status query that precedes a request for funds.
+const faucetProbeTimeout = 5 * time.Second
+
+// faucetGrant is a faucet's response.
+type faucetGrant struct {
+	amount uint64
+	result Result
+}
+
+// RequestFunds calls one faucet after another to fund recipient, until one does not refuse. For a final result,
+// the recipient and the returned amount are those of a proved transfer that became final during the call.
+func (c *Client) RequestFunds(ctx context.Context, recipient Address) (amount uint64, result Result, err error) {
+	startHeight, err := c.GetFinalHeight(ctx, DefaultThreshold)
+	if err != nil {
+		return 0, Result{}, err
+	}
+	var refusal atomic.Pointer[faucetGrant]
+	// A hedge could make two faucets pay, so it waits for longer than a grant takes.
+	policy := queryPolicy{preferred: new(atomic.Pointer[node]), hedgeDelay: DefaultTimeout + 5*time.Second}
+	received, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (faucetGrant, error) {
+		grant, err := c.requestGrant(ctx, target, recipient)
+		switch {
+		case err != nil:
+		case grant.result.Status == StatusRefused:
+			refusal.Store(&grant)
+			err = fmt.Errorf("the grant was refused with %s", grant.result.Reason)
+		case grant.result.Status == StatusFinal && grant.result.Height <= startHeight:
+			err = fmt.Errorf("the faucet returned transfer %s of height %d, which was final before the request", grant.result.ID, grant.result.Height)
+		}
+		return grant, err
+	})
+	if refused := refusal.Load(); err != nil && refused != nil && ctx.Err() == nil {
+		return refused.amount, refused.result, nil
+	}
+	return received.amount, received.result, err
+}
+
+func (c *Client) requestGrant(ctx context.Context, target *node, recipient Address) (faucetGrant, error) {
+	// A hung node must be skipped before the request, which cannot be withdrawn.
+	probeContext, cancel := context.WithTimeout(ctx, faucetProbeTimeout)
+	defer cancel()
+	if len(c.nodes.nodes) > 1 {
+		if _, err := target.getService().GetStatus(probeContext, connect.NewRequest(&bulrushv1.GetStatusRequest{})); err != nil {
+			return faucetGrant{}, err
+		}
+	}
+	response, err := target.getService().RequestFunds(ctx, connect.NewRequest(&bulrushv1.RequestFundsRequest{Address: recipient.String()}))
+	if err != nil {
+		return faucetGrant{}, err
+	}
+	claim, err := convert.DecodeResult(response.Msg.GetResult())
+	if err != nil {
+		return faucetGrant{}, markMalformed(err)
+	}
+	if claim.Status == api.StatusRefused && !claim.Reason.IsRetryable() {
+		claim.Status = api.StatusUnknown // Only a submission verifies such a refusal.
+	}
+	if claim.Status != api.StatusFinal {
+		return faucetGrant{response.Msg.GetTransfer().GetAmount(), exportResult(&claim, target)}, nil
+	}
+	signed, err := convert.DecodeTransfer(response.Msg.GetTransfer())
+	if err != nil {
+		return faucetGrant{}, markMalformed(err)
+	}
+	signed.Recipient = recipient
+	claim.ID = signed.ComputeID(c.network.ChainID)
+	err = c.proveResult(ctx, &claim, DefaultThreshold, target)
+	return faucetGrant{signed.Amount, exportResult(&claim, target)}, err
+}

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+// retentionInterval is the time between two status queries for a node's retention.
+const retentionInterval = time.Minute
+
+// retentionRecord is a node's last statement of which blocks it holds.
+type retentionRecord struct {
+	holdsAllBlocks bool
+	receivedAt     time.Time
+}
+
+// runSearch is runRead for a query by transfer id. A node that has pruned the transfer's block
+// returns ErrNotFound too, so that error is confirmed at the nodes that hold every block.
+func runSearch[T any](ctx context.Context, inspector *Inspector, call func(context.Context, *node) (T, error)) (T, error) {
+	value, err := runRead(ctx, inspector, call)
+	if !errors.Is(err, ErrNotFound) || errors.Is(err, errPending) || len(inspector.nodes.nodes) <= confirmationCount {
+		return value, err
+	}
+	completeNodes, unknownCount := inspector.findCompleteNodes(ctx)
+	switch {
+	case len(completeNodes) > 0:
+		return runRead(ctx, &Inspector{nodes: &nodeSet{nodes: completeNodes}, lifetime: inspector.lifetime}, call)
+	case unknownCount > 0:
+		return value, fmt.Errorf("%w, since the %d others may include an archive: %s", errUnconfirmed, unknownCount, err.Error())
+	default:
+		return value, err
+	}
+}
+
+// findCompleteNodes returns the nodes that state that they hold every block, and the number that have never responded.
+func (i *Inspector) findCompleteNodes(ctx context.Context) (completeNodes []*node, unknownCount int) {
+	ctx, cancel := context.WithTimeout(ctx, i.stragglerTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, target := range i.nodes.nodes {
+		if record := target.retention.Load(); record != nil && time.Since(record.receivedAt) < retentionInterval {
+			continue
+		}
+		calls.Go(func() {
+			if response, err := target.getService().GetStatus(ctx, connect.NewRequest(&bulrushv1.GetStatusRequest{})); err == nil {
+				target.retention.Store(&retentionRecord{response.Msg.GetIsArchive() || response.Msg.GetEarliestHeight() <= 1, time.Now()})
+			}
+		})
+	}
+	calls.Wait()
+	for _, target := range i.nodes.nodes {
+		if record := target.retention.Load(); record == nil {
+			unknownCount++
+		} else if record.holdsAllBlocks {
+			completeNodes = append(completeNodes, target)
+		}
+	}
+	return completeNodes, unknownCount
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"context"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// cutOffBackend finalizes no further block.
+type cutOffBackend struct{ *rpctest.Chain }
+
+func (cutOffBackend) WaitForNewBlocks(context.Context) error {
+	return &api.UnavailableError{Reason: api.ReasonNoQuorum}
+}
+
+func TestSuccessMeansTheWholeRange(t *testing.T) {
+	f, behind := newFixture(t), rpctest.NewChain(t, "test")
+	behind.Order(f.ledger.SignTransfer(0, 0, 10))
+	for nonce := range uint64(2) {
+		f.ledger.Order(f.ledger.SignTransfer(0, nonce, 10))
+	}
+	url := behind.StartServer(t, rpc.Config{Backend: cutOffBackend{behind}}).URL
+	for _, command := range [][]string{{"blocks"}, {"history", f.payee}} {
+		f.expectJSON(false, formatLine(`{"height":1}`), append(command, "--node", url)...)
+		f.expectJSON(true, formatLine(`{"height":1}`), append(command, "--node", url, "--to", "1")...)
+		f.expectJSON(true, []string{`{"height":1}`, `{"height":2}`}, append(command, "--node", url+","+f.url, "--timeout", "1m")...)
+		if output, err := f.runCommand(append(command, "--node", url, "--to", "2", "--timeout", "500ms")...); err == nil {
+			t.Errorf("%v printed %q without an error, expected one for the missing height 2", command, output)
+		}
+	}
+}
+
+// pausingWriter blocks its first write for pause.
+type pausingWriter struct{ pause time.Duration }
+
+func (w *pausingWriter) Write(contents []byte) (int, error) {
+	time.Sleep(w.pause)
+	w.pause = 0
+	return len(contents), nil
+}
+
+func TestBlockedOutputDoesNotCountTowardTheTimeout(t *testing.T) {
+	f := newFixture(t)
+	for nonce := range uint64(300) { // Two pages.
+		f.ledger.Order(f.ledger.SignTransfer(0, nonce, 1))
+	}
+	command := newBlocksCommand()
+	command.SetOut(&pausingWriter{pause: defaultQueryTimeout + 100*time.Millisecond})
+	command.SetArgs([]string{"--node", f.url, "--to", "300"})
+	testutil.RequireNoError(t, command.ExecuteContext(t.Context()))
+}
+
+type fullWriter struct{}
+
+func (fullWriter) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestFailedOutputDoesNotHideAPayment(t *testing.T) {
+	f, command := newFixture(t), newTransferCommand()
+	var errorOutput strings.Builder
+	command.SetOut(fullWriter{})
+	command.SetErr(&errorOutput)
+	command.SetArgs(f.buildTransferArguments(f.url)[1:])
+	if err := command.ExecuteContext(t.Context()); err != nil || !strings.Contains(errorOutput.String(), f.computeID(0)) {
+		t.Errorf("the error is %v and standard error has %q, expected success and the id", err, errorOutput.String())
+	}
+}
+
+func TestThresholdIsDecimal(t *testing.T) {
+	f := newFixture(t)
+	if _, err := f.runCommand(f.buildTransferArguments(f.url, "--threshold", "067", "--timeout", "1s")...); err == nil || !strings.Contains(err.Error(), "is 67") {
+		t.Errorf("the error is %v, expected one for the threshold 67", err)
+	}
+}
