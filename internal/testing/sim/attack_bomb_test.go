@@ -23,14 +23,13 @@ const (
 	bombVariable = "BULRUSH_BOMB_TESTS"
 )
 
-// bombCost has the units of all honest nodes per round, and the most bytes that one of them fetched from one peer.
-// The number of nodes that happen to query the builder depends on the seed.
+// bombCost sums, over the honest nodes, their units per round and the most bytes that each fetched from one peer.
 type bombCost struct{ storedUnits, fetchedBytes uint64 }
 
 // runLayeredBomb runs one bomb of at least forkCount forks inside a single era, so that no ban helps.
-func runLayeredBomb(t *testing.T, forkCount int, script func(*run)) (cost bombCost) {
+func runLayeredBomb(t *testing.T, seed uint64, forkCount int, script func(*run)) (cost bombCost) {
 	t.Helper()
-	scenario := NewScenario(1, bombValidatorCount)
+	scenario := NewScenario(seed, bombValidatorCount)
 	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 1000, 3*time.Second, true
 	for index := range bombColluderCount {
 		scenario.AddAttacker(index, Attack{Behaviors: []string{"layered_bomb"}, Start: attackStart, Accomplices: listIndexes(0, bombColluderCount), BombSize: forkCount})
@@ -48,9 +47,11 @@ func runLayeredBomb(t *testing.T, forkCount int, script func(*run)) (cost bombCo
 	result := runChecked(t, scenario)
 	for _, summary := range result.Nodes[bombColluderCount:] {
 		cost.storedUnits += uint64(summary.Status.StoredUnits / result.RoundCount)
+		var maxBytes uint64
 		for _, view := range summary.Views {
-			cost.fetchedBytes = max(cost.fetchedBytes, view.FetchedBytes)
+			maxBytes = max(maxBytes, view.FetchedBytes)
 		}
+		cost.fetchedBytes += maxBytes
 	}
 	signedCount, sentCount := builder.attackStats.ForksSigned.Load(), builder.attackStats.ForksSent.Load()
 	t.Logf("%d forks signed, %d served; honest nodes: %+v, at most %d forks of one validator, height %d", signedCount, sentCount, cost, result.MaxStoredForks, result.Height)
@@ -69,7 +70,14 @@ func requireBombTests(t *testing.T) {
 
 func TestLayeredBombCostDoesNotDependOnItsSize(t *testing.T) {
 	t.Parallel()
-	small, large := runLayeredBomb(t, 10_000, func(*run) {}), runLayeredBomb(t, 100_000, func(*run) {})
+	// How often a node draws the builder for a request is random, so the costs are sums over several seeds.
+	var small, large bombCost
+	for seed := uint64(1); seed <= 4; seed++ {
+		for forkCount, total := range map[int]*bombCost{10_000: &small, 100_000: &large} {
+			cost := runLayeredBomb(t, seed, forkCount, func(*run) {})
+			total.storedUnits, total.fetchedBytes = total.storedUnits+cost.storedUnits, total.fetchedBytes+cost.fetchedBytes
+		}
+	}
 	isClose := func(first, second uint64) bool { return 10*max(first, second) <= 11*min(first, second) }
 	if !isClose(small.storedUnits, large.storedUnits) || !isClose(small.fetchedBytes, large.fetchedBytes) {
 		t.Errorf("cost is %+v at 10,000 forks and %+v at 100,000, expected at most 10%% difference", small, large)
@@ -79,7 +87,7 @@ func TestLayeredBombCostDoesNotDependOnItsSize(t *testing.T) {
 func TestLayeredBombStaysUnderMemoryCap(t *testing.T) {
 	requireBombTests(t)
 	var peakBytes uint64
-	runLayeredBomb(t, 100_000, func(r *run) {
+	runLayeredBomb(t, 1, 100_000, func(r *run) {
 		r.repeatUntil(func() bool {
 			if r.now%(250*time.Millisecond) != 0 {
 				return false
