@@ -118,6 +118,25 @@ func newDiscardCommand() *cobra.Command {
 	return command
 }
 
+func newConfirmMoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "confirm-moved-home --home DIR", Args: cobra.NoArgs,
+		Short: "Let a validator sign at once from a home that was moved after a crash",
+		Long: "A home that was copied without a clean stop looks like an old backup, so the validator does not sign from it at first.\n" +
+			"This command states that the original process had ended before the copy, and has not run since.\n" +
+			"If that is false, the validator can sign twice and be banned. Never run it on a restored backup.",
+	}
+	directory := addHomeFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := home.ConfirmMove(*directory); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Confirmed the signing state. Run: bulrush start --home %s\n", *directory)
+		return nil
+	}
+	return command
+}
+
 func newRebuildCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "rebuild-signing-state --home DIR [--accept-risk]", Args: cobra.NoArgs,

@@ -38,7 +38,8 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
 	addGroup(root, "operator", "Operator commands:", newDevnetCommand(), newKeygenCommand(), newGenesisCommand(), newInitCommand(),
-		newCheckConfigCommand(), newStartCommand(), newExportCommand(), newDiscardCommand(), newRebuildCommand())
+		newCheckConfigCommand(), newStartCommand(), newExportCommand(), newDiscardCommand(), newRebuildCommand(),
+		newConfirmMoveCommand())
 	addGroup(root, "client", "Client commands:", cli.NewClientCommands()...)
 	root.AddCommand(newVersionCommand())
 	requireDecimalIntegers(root)

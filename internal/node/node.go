@@ -245,6 +245,7 @@ func (n *node) openReplica() error {
 	replicaConfig.MeasureRoundTrip = n.mesh.MeasureRoundTrip
 	replicaConfig.GetConnectionKey = n.mesh.GetConnectionKey
 	replicaConfig.HasDuplicate = func() bool { return n.mesh.GetDuplicateKeyAddress() != "" }
+	replicaConfig.LacksRegistration = n.mesh.LacksRegistration
 	if n.rebuild != nil {
 		replicaConfig.Signer = nil
 	}

@@ -21,13 +21,16 @@ func (s trackingSigner) Sign(message []byte) chain.Signature {
 
 // getSigner returns nil if the validator must not sign in the current era.
 func (r *Replica) getSigner() chain.Signer {
-	if !r.isValidator || r.config.Signer == nil || r.era < r.firstEra || r.haltReason != "" {
+	if !r.isValidator || r.config.Signer == nil || r.era < r.firstEra || r.haltReason != "" ||
+		r.isUnverifiedCopy || r.needsRegistration() {
 		return nil
 	}
 	return trackingSigner{r}
 }
 
-func (r *Replica) isAbstaining() bool { return r.isValidator && (r.log == nil || r.era < r.firstEra) }
+func (r *Replica) isAbstaining() bool {
+	return r.isValidator && (r.log == nil || r.era < r.firstEra || r.isUnverifiedCopy)
+}
 
 func (r *Replica) hasDuplicate() bool { return r.config.HasDuplicate != nil && r.config.HasDuplicate() }
 
@@ -59,6 +62,7 @@ func (r *Replica) abstainFrom(era chain.Era, cause string) {
 	r.noteLostHeights()
 	if r.log != nil {
 		r.core.SetSigner(nil)
+		r.endRegistration()
 		r.logFirstEra(firstEra)
 	}
 	for index := range r.validators.Len() {
@@ -89,10 +93,15 @@ func (r *Replica) handleRollback(header *chain.Header) {
 func (r *Replica) handleUnknownOwnUnit(header *chain.Header) {
 	cause := fmt.Sprintf("another process signed sequence %d of era %d with this validator's key",
 		header.Sequence, header.Body.Era)
+	r.handleOtherProcess(header.Body.Era, cause)
+}
+
+// handleOtherProcess takes the knowledge that another process may have signed with the key up to era.
+func (r *Replica) handleOtherProcess(era chain.Era, cause string) {
 	if r.hasSigned {
 		r.core.Halt(cause)
 	}
-	r.abstainFrom(header.Body.Era, cause)
+	r.abstainFrom(era, cause)
 }
 
 // detectUnknownSignature covers an era that the validator has skipped by catch-up, without its units.

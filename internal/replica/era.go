@@ -104,7 +104,7 @@ func (r *Replica) createCore(previous *consensus.Core) {
 
 // resumeCore starts the core once the start-up query and catch-up are complete.
 func (r *Replica) resumeCore() {
-	if r.err != nil || r.isRunning || !r.isStarted() || r.catchUp.IsActive() {
+	if r.err != nil || r.isRunning || !r.isStarted() || r.catchUp.IsActive() || r.isRegistrationAwaited() {
 		return
 	}
 	if r.getStoreEra() < r.era {

@@ -17,6 +17,8 @@ func (r *Replica) evaluateState() (State, string) {
 	}
 	state, reason := r.evaluateValidatorState()
 	switch {
+	case state == StateVoting && !r.isAbstaining() && r.needsRegistration():
+		return StateObserving, r.describeRegistration()
 	case state == StateHalted || !r.isAbstaining():
 		return state, reason
 	case state == StateVoting:
@@ -28,6 +30,9 @@ func (r *Replica) evaluateState() (State, string) {
 func (r *Replica) describeAbstention() string {
 	if r.lacksSigningState() {
 		return "the signing state is lost or rolled back, so the validator's own weight does not count"
+	}
+	if r.isUnverifiedCopy && r.era >= r.firstEra {
+		return r.describeCopiedLog()
 	}
 	return fmt.Sprintf("the signing state may lack units of this key, so the validator signs nothing before era %d", r.firstEra)
 }

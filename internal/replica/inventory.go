@@ -16,7 +16,8 @@ import (
 // chain in the peer's DAG.
 //
 //	request:  kindInventoryRequest (1) nonce (8)
-//	response: kindInventoryResponse (1) nonce (8) era (8) hasSigningState (1) isStalled (1) unit count (uvarint) per validator
+//	response: kindInventoryResponse (1) nonce (8) era (8) hasSigningState (1) isStalled (1) start id (24)
+//	          unit count (uvarint) per validator
 const (
 	kindInventoryRequest  = transport.FirstOptionalKind + 32
 	kindInventoryResponse = transport.FirstOptionalKind + 33
@@ -34,6 +35,8 @@ type inventory struct {
 	// isStalled is set if the peer has received nothing new for noQuorumDelay. It has then discarded
 	// each unit of the requester that is not in its DAG.
 	isStalled bool
+	// registeredID is the requester's highest start id that the peer has registered.
+	registeredID startID
 	// unitCounts is indexed by validator. It is 0 for an equivocator.
 	unitCounts []uint32
 }
@@ -50,7 +53,7 @@ type inventoryState struct {
 func (i *inventory) encodeMessage() []byte {
 	encoded := binary.BigEndian.AppendUint64([]byte{kindInventoryResponse}, i.nonce)
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(i.era))
-	encoded = codec.AppendBool(codec.AppendBool(encoded, i.hasSigningState), i.isStalled)
+	encoded = i.registeredID.appendEncoding(codec.AppendBool(codec.AppendBool(encoded, i.hasSigningState), i.isStalled))
 	for _, count := range i.unitCounts {
 		encoded = binary.AppendUvarint(encoded, uint64(count))
 	}
@@ -60,7 +63,8 @@ func (i *inventory) encodeMessage() []byte {
 func readInventory(reader *codec.Reader, validatorCount int) *inventory {
 	decoded := &inventory{
 		nonce: reader.ReadUint64(), era: chain.Era(reader.ReadUint64()),
-		hasSigningState: reader.ReadBool(), isStalled: reader.ReadBool(), unitCounts: make([]uint32, validatorCount),
+		hasSigningState: reader.ReadBool(), isStalled: reader.ReadBool(), registeredID: readStartID(reader),
+		unitCounts: make([]uint32, validatorCount),
 	}
 	for index := range decoded.unitCounts {
 		decoded.unitCounts[index] = uint32(reader.ReadUvarint(math.MaxUint32))
@@ -91,7 +95,7 @@ func (r *Replica) handleInventoryMessage(peer chain.ValidatorIndex, encoded []by
 func (r *Replica) buildInventory(requester chain.ValidatorIndex, nonce uint64) *inventory {
 	built := &inventory{
 		nonce: nonce, era: r.getProvenEra(), hasSigningState: !r.isAbstaining(), isStalled: r.isDAGStalled(),
-		unitCounts: make([]uint32, r.validators.Len()),
+		registeredID: r.peerStarts[requester], unitCounts: make([]uint32, r.validators.Len()),
 	}
 	if r.core == nil {
 		return built

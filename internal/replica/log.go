@@ -49,6 +49,9 @@ type signingState struct {
 	finalHeights chain.FinalHeights
 	// syncedHeights is the part of finalHeights that survives a crash.
 	syncedHeights chain.FinalHeights
+	// ownStart and peerStarts have records of their own. peerStarts has the highest registered id of each peer.
+	ownStart   ownStart
+	peerStarts map[chain.ValidatorIndex]startID
 }
 
 // Initialize creates the signing state of a key that has never signed on this chain.
@@ -145,6 +148,10 @@ func (r *Replica) replayRecord(record []byte) error {
 		return r.core.Replay(record)
 	case kind == recordFirstEra:
 		r.replayFirstEra(chain.Era(reader.ReadUint64()))
+	case kind == recordOwnStart:
+		r.ownStart = readOwnStart(reader)
+	case kind == recordPeerStarts:
+		r.replayPeerStarts(reader)
 	case kind == recordHeights:
 		for reader.Len() != 0 && reader.Err() == nil {
 			threshold := chain.Percent(reader.ReadUint8())
@@ -189,13 +196,16 @@ func (r *Replica) openLog() error {
 	}
 	if !r.isValidator {
 		r.core = nil
+		return nil
 	}
-	return nil
+	return r.detectCopiedLog()
 }
 
 // rewriteLog durably replaces the log by an era record of the current state.
 func (r *Replica) rewriteLog() {
 	records := append([][]byte{r.encodeEraRecord(r.config.Network, r.config.PublicKey)}, r.listFinalityRecords()...)
+	r.updateLogIdentity()
+	records = append(records, r.encodeStartRecords()...)
 	var err error
 	if r.log != nil {
 		err = r.log.Rotate(records...)

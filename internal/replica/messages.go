@@ -42,6 +42,10 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleDistances(peer, encoded[1:])
 	case (encoded[0] == kindInventoryRequest || encoded[0] == kindInventoryResponse) && r.isValidatorLink(peer):
 		r.handleInventoryMessage(chain.ValidatorIndex(peer), encoded)
+	case encoded[0] == kindRegistrationRequest && r.isValidatorLink(peer):
+		r.handleRegistrationRequest(chain.ValidatorIndex(peer), codec.NewReader(encoded[1:]))
+	case encoded[0] == kindRegistrationResponse && r.isValidatorLink(peer):
+		r.handleRegistrationResponse(chain.ValidatorIndex(peer), codec.NewReader(encoded[1:]))
 	case encoded[0] >= transport.FirstOptionalKind:
 	case encoded[0] >= transport.FirstCatchUpResponseKind:
 		r.recordFailure(r.catchUp.HandleMessage(now, peer, encoded))

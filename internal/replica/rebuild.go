@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
@@ -74,8 +75,22 @@ func (r *Replica) FinishRebuild() error {
 	for _, record := range r.core.TakeRecords() {
 		r.log.Append(record)
 	}
+	r.abstainFrom(r.era, "the signing state is being rebuilt")
+	r.adoptRegisteredID()
 	r.logFirstEra(r.era)
 	return r.err
+}
+
+// adoptRegisteredID lets the next start follow the highest one that a peer has registered.
+func (r *Replica) adoptRegisteredID() {
+	for _, stated := range r.inventories {
+		// The limits keep a false id from blocking later starts.
+		if stated != nil && stated.registeredID.era < r.era+abstentionEras && stated.registeredID.count <= math.MaxInt64 &&
+			stated.registeredID.comparePosition(r.ownStart.id) > 0 {
+			r.ownStart.id = stated.registeredID
+		}
+	}
+	r.logStartStatus(startEnded)
 }
 
 // replayFirstEra restores a record of kind recordFirstEra. A lower value than before marks a rebuild.

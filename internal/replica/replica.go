@@ -61,6 +61,9 @@ type Config struct {
 	QueueObserverWork func(size int, work func())
 	// HasDuplicate reports whether another process with the node's key is running. It may be nil.
 	HasDuplicate func() bool
+	// LacksRegistration reports whether a connected peer is of a release that registers no starts. Such a peer counts
+	// as accepting each one. If it is nil, the validator signs without a registration.
+	LacksRegistration func(transport.PeerID) bool
 }
 
 // Replica is one node's deterministic state.
@@ -164,12 +167,17 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	return r, nil
 }
 
-// Close releases the log. It does not sync: whatever was sent or reported is durable.
+// Close releases the log. A validator first records that it signs nothing more, so that its home can be moved.
 func (r *Replica) Close() error {
 	if r.log == nil {
 		return nil
 	}
-	return r.log.Close()
+	var err error
+	if r.err == nil && r.isValidator && r.config.LacksRegistration != nil {
+		r.endRegistration()
+		err = r.log.Sync()
+	}
+	return errors.Join(err, r.log.Close())
 }
 
 // HandleConnected tells the replica that a connection to peer was established.
@@ -188,6 +196,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	r.sealer.ResetPeer(chain.ValidatorIndex(peer))
 	r.resetSubscription(chain.ValidatorIndex(peer))
 	r.queryPeer(chain.ValidatorIndex(peer))
+	r.requestRegistration(chain.ValidatorIndex(peer))
 	if r.isRunning {
 		r.core.HandleConnected(chain.ValidatorIndex(peer))
 	}

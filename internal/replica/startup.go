@@ -52,10 +52,14 @@ type startupState struct {
 	startupEra chain.Era
 	// hasSigned is set from this process's first signature until it abstains.
 	hasSigned bool
+	// registration is nil until the validator is free to sign, and during an abstention.
+	registration *registration
 
 	readBarrier
 	participationState
 	inventoryState
+	registryState
+	copiedLogState
 }
 
 type startupResponse struct {
@@ -67,7 +71,7 @@ func (r *Replica) beginStartup() {
 	r.startedAt, r.nonce, r.queryAt = r.now, r.random.Uint64(), r.now
 	r.responses = make([]*startupResponse, r.validators.Len())
 	r.notices = make([]abstentionNotice, r.validators.Len())
-	r.inventories = make([]*inventory, r.validators.Len())
+	r.inventories, r.requestedIDs = make([]*inventory, r.validators.Len()), map[chain.ValidatorIndex]startID{}
 	if r.isValidator {
 		r.beginReadBarrier()
 	} else {
@@ -84,7 +88,7 @@ func (r *Replica) lacksSigningState() bool {
 
 // isStartupObsolete reports whether every era in which an earlier process can have signed has ended.
 func (r *Replica) isStartupObsolete() bool {
-	return r.isStarted() && r.era >= r.startupEra+abstentionEras
+	return r.isStarted() && !r.isUnverifiedCopy && r.era >= r.startupEra+abstentionEras
 }
 
 // isResponseMissing reports whether the validator still needs the response of peer.
@@ -185,6 +189,9 @@ func (r *Replica) advanceStartup() {
 	if !r.isStartupObsolete() {
 		r.repeatQueries()
 	}
+	r.verifyCopiedLog()
+	r.advanceRegistration()
+	r.respondToRegistrations()
 }
 
 // getRemainingPeersDeadline returns the end of awaitingRemainingPeers.

@@ -26,6 +26,8 @@ type FS interface {
 	List(directory string) ([]string, error)
 	// SyncDirectory makes the entries of directory durable.
 	SyncDirectory(directory string) error
+	// GetIdentity returns the identity of the file at path.
+	GetIdentity(path string) (FileIdentity, error)
 	// GenerateSalt returns a value that no peer can predict.
 	GenerateSalt() uint64
 }

@@ -28,6 +28,7 @@ const (
 	fileHeaderSize = 5 + 1 + 8 + 4
 	// A batch header holds the salt, its own offset, the length and checksum of the body, and a checksum.
 	batchHeaderSize = 8 + 8 + 4 + 4 + 4
+	syncMarkerSize  = 8 + 4
 	// maxRetainedBuffer limits the batch buffer that is kept between calls to Sync.
 	maxRetainedBuffer = 1 << 20
 	// cachedLogBytes covers the page that the next batch continues. Only a start reads the log.
@@ -55,14 +56,14 @@ var (
 //
 //  1. writes the batch at the end offset, in one call,
 //  2. calls fdatasync,
-//  3. writes the header of an empty batch, the sync marker, at the new end offset.
-//     The marker is not synced, and the next batch overwrites it.
+//  3. writes the new end offset, the sync marker, at offset 0, which no batch uses. The next Sync
+//     makes it durable. It reveals damage that covers the whole end of the file.
 //
 // Invariants:
 //
 //   - I1. A batch header at offset x is written only after all bytes below x are
 //     durable. So an invalid batch is damage if a valid header follows it
-//     anywhere, and otherwise a torn tail.
+//     anywhere or the sync marker is above it, and otherwise a torn tail.
 //   - I2. A batch header contains its offset and the secret salt of the file, so
 //     neither record content nor a batch from before a rotation can imitate one.
 //   - I3. The first batch is durable before the file gets its name, so it is never torn.
@@ -79,6 +80,8 @@ type Log struct {
 	firstBatch []byte
 	salt       uint64
 	endOffset  int64
+	// wasMarkerBlank is the result of WasMarkerBlank.
+	wasMarkerBlank bool
 	// batch is space for a batch header, followed by the unsynced records.
 	batch []byte
 	err   error
@@ -201,6 +204,15 @@ func (l *Log) GetSize() int64 {
 	return fileHeaderSize + int64(len(l.firstBatch)) + trailerSize + l.recordedSize
 }
 
+// GetBatchFileIdentity returns the identity of the batch file, which only CreateLog replaces.
+func (l *Log) GetBatchFileIdentity() (storage.FileIdentity, error) {
+	return l.fileSystem.GetIdentity(l.getPath(batchFileName))
+}
+
+// WasMarkerBlank reports whether OpenLog found zeros in place of the sync marker. If an earlier
+// Log has completed a Sync, the file was then overwritten.
+func (l *Log) WasMarkerBlank() bool { return l.wasMarkerBlank }
+
 // Close releases the file and discards unsynced records.
 func (l *Log) Close() error {
 	if l.err == nil {
@@ -223,10 +235,13 @@ func (l *Log) finishWrite(operationName string, err error) error {
 	return l.err
 }
 
+// encodeSyncMarker returns endOffset with a checksum that also covers the salt.
+func (l *Log) encodeSyncMarker(endOffset int64) []byte {
+	return appendChecksum(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.salt), uint64(endOffset)))[8:]
+}
+
 func (l *Log) writeSyncMarker() error {
-	marker := l.batch[:batchHeaderSize]
-	l.sealBatch(marker, l.endOffset)
-	_, err := l.file.WriteAt(marker, l.endOffset)
+	_, err := l.file.WriteAt(l.encodeSyncMarker(l.endOffset), 0)
 	return err
 }
 

@@ -261,6 +261,9 @@ func TestTornRecordThatContainsBatchHeadersIsNotDamage(t *testing.T) {
 	testutil.RequireNoError(t, syncRecords(log, string(forgedHeader), string(ownContent), "last"))
 	_, err := log.file.WriteAt(make([]byte, 1+batchHeaderSize), log.endOffset-1)
 	testutil.RequireNoError(t, err)
+	// A torn write leaves the previous sync marker.
+	_, err = log.file.WriteAt(ownContent[:syncMarkerSize], 0)
+	testutil.RequireNoError(t, err)
 	requireRecords(t, fileSystem, "torn batch", slices.Concat(testBatches...))
 }
 

@@ -59,7 +59,7 @@ func (l *Log) recoverRecords(headFile storage.File, replay func(record []byte) e
 	}
 	if version == singleFileVersion {
 		err = scanner.migrateBatches()
-	} else {
+	} else if err = scanner.checkSyncMarker(); err == nil {
 		err = scanner.syncLastBatch(lastBatchOffset)
 	}
 	if err != nil {
@@ -176,6 +176,20 @@ func (s *logScanner) checkTail() error {
 			}
 		}
 		offset += int64(candidateCount)
+	}
+	return nil
+}
+
+// checkSyncMarker fails if the sync marker is above the end offset (invariant I1).
+func (s *logScanner) checkSyncMarker() error {
+	marker := s.buffer[:syncMarkerSize]
+	if _, err := s.source.ReadAt(marker, 0); err != nil {
+		return err
+	}
+	s.wasMarkerBlank = [syncMarkerSize]byte(marker) == [syncMarkerSize]byte{}
+	offset := int64(binary.BigEndian.Uint64(marker))
+	if bytes.Equal(marker, s.encodeSyncMarker(offset)) && offset > s.endOffset {
+		return fmt.Errorf("%w: the batches end at offset %d, but were synced up to offset %d", ErrLogDamaged, s.endOffset, offset)
 	}
 	return nil
 }

@@ -38,6 +38,8 @@ type FS struct {
 	faultError     error
 	isCrashed      bool
 	capacity       int64
+	// copyCount is the number of calls of CopyFiles that led to this file system.
+	copyCount uint64
 }
 
 // directoryChange atomically unlinks removedPath and links inode at addedPath. Either path may be empty.
@@ -150,6 +152,7 @@ func (m *FS) Clone() *FS {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clone := New(0)
+	clone.copyCount = m.copyCount
 	*clone.source, clone.directories, clone.capacity = *m.source, maps.Clone(m.directories), m.capacity
 	copies := map[*memInode]*memInode{}
 	getCopy := func(inode *memInode) *memInode {

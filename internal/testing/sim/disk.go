@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 )
@@ -114,10 +113,9 @@ func (f *activeFault) wipeDisk(target *node) {
 	target.forgetDurableState()
 }
 
-// copyDisk takes a backup and returns the function that restores it. The protocol
-// detects the rollback only if a quorum has seen a later unit, which rule V5
-// implies after a window of units in one era. Otherwise the operator must
-// discard the signing state, and the fault does so.
+// copyDisk takes a backup and returns the function that restores it with its signing state. It restores
+// copies of the files. With an odd seed, it restores a snapshot of the device instead if a quorum has seen
+// a later unit, which rule V5 implies after a window of units in one era.
 func (f *activeFault) copyDisk(target *node) func() {
 	backup, firstPosition := target.disk.Clone(), target.lastPublished
 	return func() {
@@ -137,10 +135,9 @@ func (f *activeFault) copyDisk(target *node) func() {
 		for position := range target.publishedUnits {
 			isDetectable = isDetectable || (position.era > firstPosition.era && position.sequence > window)
 		}
-		if isDetectable || !target.isValidator() {
-			f.run.result.DetectedRollbackCount++
-		} else if err := replica.DiscardSigningState(target.disk, logDirectory); err != nil {
-			f.run.recordViolation(CheckFatalError, "discard the signing state of node %d: %v", target.id, err)
+		f.run.result.DetectedRollbackCount++
+		if !isDetectable || f.run.scenario.Seed%2 == 0 {
+			target.disk = target.disk.CopyFiles()
 		}
 	}
 }

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/wal"
+)
+
+const (
+	identityFileName    = "identity"
+	identityFileContent = "The log records this file's inode number and change time, to detect that it was copied.\n"
+)
+
+// logIdentity tells the files of a log from copies. A copy that replaces the batch file changes its
+// inode. One that overwrites the directory's files in place changes the time of the identity file.
+type logIdentity struct {
+	batchFileInode uint64
+	identityFile   storage.FileIdentity
+}
+
+// copiedLogState handles a log that was copied from a process that had not stopped cleanly. That
+// process may have signed more, so the validator abstains until one of these happens:
+//
+//   - The chain passes two eras without it.
+//   - The chain stalls, and every other validator states that it holds no further unit of this key.
+//   - The operator confirms that the original signed nothing after the copy.
+type copiedLogState struct {
+	isUnverifiedCopy bool
+	// copyFirstEra is the end of those two eras. It is 0 until a quorum of other validators has responded.
+	copyFirstEra chain.Era
+}
+
+func (i logIdentity) appendEncoding(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, i.batchFileInode), i.identityFile.Inode)
+	return binary.BigEndian.AppendUint64(buffer, uint64(i.identityFile.ChangeTime))
+}
+
+func readLogIdentity(reader *codec.Reader) logIdentity {
+	return logIdentity{reader.ReadUint64(), storage.FileIdentity{Inode: reader.ReadUint64(), ChangeTime: int64(reader.ReadUint64())}}
+}
+
+func (r *Replica) getIdentityPath() string {
+	return filepath.Join(r.config.Directory, identityFileName)
+}
+
+func (r *Replica) getLogIdentity() (logIdentity, error) {
+	batchFile, err := r.log.GetBatchFileIdentity()
+	if err != nil {
+		return logIdentity{}, err
+	}
+	identityFile, err := r.config.FS.GetIdentity(r.getIdentityPath())
+	return logIdentity{batchFile.Inode, identityFile}, err
+}
+
+// createIdentityFile writes the file in place, because a rename would change its time after its sync.
+func (r *Replica) createIdentityFile() error {
+	file, err := r.config.FS.Create(r.getIdentityPath())
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt([]byte(identityFileContent), 0); err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		err = r.config.FS.SyncDirectory(r.config.Directory)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// updateLogIdentity binds the start of this process, if it has begun one, to the current files.
+func (r *Replica) updateLogIdentity() {
+	if r.registration == nil {
+		return
+	}
+	identity, err := r.getLogIdentity()
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = r.createIdentityFile(); err == nil {
+			identity, err = r.getLogIdentity()
+		}
+	}
+	if err != nil {
+		r.recordFailure(fmt.Errorf("record the identity of the write-ahead log: %w", err))
+		return
+	}
+	r.ownStart.files = identity
+}
+
+// detectCopiedLog follows the replay of the log.
+func (r *Replica) detectCopiedLog() error {
+	if r.ownStart.status == startEnded {
+		return nil
+	}
+	identity, err := r.getLogIdentity()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read the identity of the write-ahead log: %w", err)
+	}
+	isOverwritten := r.ownStart.status == startRegistered && r.log.WasMarkerBlank()
+	if r.isUnverifiedCopy = identity != r.ownStart.files || isOverwritten; r.isUnverifiedCopy {
+		r.core.SetSigner(nil)
+		r.noteLostHeights()
+		r.config.Logger.Warn(r.describeCopiedLog())
+	}
+	return nil
+}
+
+func (r *Replica) describeCopiedLog() string {
+	return "the signing state is a copy from a process that did not stop cleanly and may be rolled back, so the validator " +
+		"signs nothing for two eras, or in a stall until every validator has responded; " +
+		"if the home was only moved, stop the node and run `bulrush confirm-moved-home`"
+}
+
+func (r *Replica) verifyCopiedLog() {
+	if !r.isUnverifiedCopy || !r.isStarted() || r.config.Signer == nil {
+		return
+	}
+	if r.copyFirstEra == 0 && r.validators.IsQuorum(r.GetStartupReport().RespondedWeight) {
+		r.copyFirstEra = r.getProvenEra() + abstentionEras
+	}
+	switch {
+	case r.copyFirstEra != 0 && r.era >= r.copyFirstEra:
+		r.firstEra = max(r.firstEra, r.copyFirstEra)
+		r.acceptCopiedLog()
+		r.logFirstEra(r.firstEra)
+	case !r.isRunning || !r.isDAGStalled():
+		clear(r.inventories)
+	case slices.ContainsFunc(r.listUnbannedPeers(), r.mayHoldOwnUnit):
+		r.requestInventories()
+	default:
+		r.acceptCopiedLog()
+		r.hasLostData = r.isAbstaining()
+		r.updateReadBarrier()
+	}
+}
+
+// mayHoldOwnUnit reports whether peer has not excluded that it holds a unit of this key that the DAG lacks.
+func (r *Replica) mayHoldOwnUnit(peer chain.ValidatorIndex) bool {
+	stated := r.inventories[peer]
+	return stated == nil || !stated.isStalled || r.lacksUnitsOf(stated, r.self)
+}
+
+func (r *Replica) acceptCopiedLog() {
+	r.isUnverifiedCopy = false
+	r.logStartStatus(startEnded)
+}
+
+// ConfirmMove durably records the operator's statement that the key has signed nothing since the
+// log in directory was copied.
+func ConfirmMove(fileSystem storage.FS, directory string) error {
+	var lastStart ownStart
+	log, err := wal.OpenLog(fileSystem, directory, func(record []byte) error {
+		reader := codec.NewReader(record)
+		if reader.ReadUint8() != recordOwnStart {
+			return nil
+		}
+		lastStart = readOwnStart(reader)
+		return reader.Finish()
+	})
+	if err != nil {
+		return err
+	}
+	lastStart.status = startEnded
+	log.Append(lastStart.encodeRecord())
+	return errors.Join(log.Sync(), log.Close())
+}

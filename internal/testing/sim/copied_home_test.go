@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// stopCleanly ends the process as SIGTERM does.
+func (n *node) stopCleanly(t *testing.T) {
+	testutil.RequireNoError(t, n.replica.Close())
+	n.suspendNode()
+}
+
+func (n *node) restoreDisk(backup *memfs.FS) {
+	n.suspendNode()
+	n.disk = backup
+	n.forgetDurableState()
+	n.resumeNode()
+}
+
+// runRestoreWithHiddenUnits restores the result of takeBackup while the only holder of later units is unreachable.
+func runRestoreWithHiddenUnits(t *testing.T, takeBackup func(*node) *memfs.FS) *Result {
+	scenario := newRebuildScenario(1, 4)
+	scenario.script = func(r *run) {
+		holder, signer := r.nodes[2], r.nodes[3]
+		var backup *memfs.FS
+		r.hideUnits(t, signer, holder, func() { backup = takeBackup(signer) }, func() {
+			signer.restoreDisk(backup)
+			r.runAt(r.now+time.Minute, func() { r.dropsMessage = nil })
+		})
+	}
+	return Run(scenario, Options{})
+}
+
+func TestRestoredFilesNeverSignTwiceWhileTheHolderIsSilent(t *testing.T) {
+	t.Parallel()
+	result := runRestoreWithHiddenUnits(t, func(signer *node) *memfs.FS { return signer.disk.CopyFiles() })
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}
+
+// The backup is from a stopped node. The later start signs only units that no peer receives before the restore.
+func TestBackupFromBeforeTheLastStartNeverSignsTwice(t *testing.T) {
+	t.Parallel()
+	for name, copyDisk := range map[string]func(*memfs.FS) *memfs.FS{"files": (*memfs.FS).CopyFiles, "snapshot": (*memfs.FS).Clone} {
+		scenario := newRebuildScenario(1, 4)
+		scenario.script = func(r *run) {
+			signer := r.nodes[3]
+			r.runAt(time.Second, func() {
+				signer.stopCleanly(t)
+				backup, lastPosition := copyDisk(signer.disk), signer.lastPublished
+				signer.resumeNode()
+				r.dropsMessage = func(sender, _ *node, _ []byte) bool {
+					return sender == signer && (signer.lastPublished != lastPosition || len(signer.unpublishedUnits) != 0)
+				}
+				r.runWhen(func() bool { return signer.lastPublished != lastPosition }, func() {
+					r.runAt(r.now+time.Second, func() {
+						r.dropsMessage = nil
+						signer.restoreDisk(backup)
+					})
+				})
+			})
+		}
+		if firstEra := runChecked(t, scenario).Nodes[3].Status.FirstEra; firstEra == 0 {
+			t.Errorf("%s: the restored validator has not abstained", name)
+		}
+	}
+}
+
+// Two homes are initialized with one key. The first signs units that no peer receives.
+func TestOnlyOneOfTwoNewHomesWithOneKeySigns(t *testing.T) {
+	t.Parallel()
+	scenario := newRebuildScenario(1, 4)
+	scenario.script = func(r *run) {
+		signer, secondDisk := r.nodes[3], memfs.New(1)
+		testutil.RequireNoError(t, replica.Initialize(secondDisk, logDirectory, r.network, signer.signer.PublicKey))
+		r.dropsMessage = func(sender, _ *node, _ []byte) bool {
+			return sender == signer && len(signer.publishedUnits)+len(signer.unpublishedUnits) != 0
+		}
+		r.runAt(2*time.Second, func() {
+			if len(signer.publishedUnits) == 0 || r.nodes[0].replica.GetCore().FindHighestHeader(3) != nil {
+				t.Errorf("the first home has signed %d units, expected some that no peer holds", len(signer.publishedUnits))
+			}
+			r.dropsMessage = nil
+			// The registration survives a power loss of the peers.
+			r.addFault(Fault{Kind: FaultPowerLoss, Nodes: listIndexes(0, 3), Duration: 100 * time.Millisecond})
+			signer.restoreDisk(secondDisk)
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultPowerLoss)
+}
+
+// All homes move at once, several times. Without a clean stop and with a validator absent, the operators confirm the move.
+func TestChainResumesAfterAllHomesMove(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		scenario, isClean, hasAbsentValidator := NewScenario(seed, 7), seed%2 == 0, seed%4 < 2
+		if hasAbsentValidator {
+			scenario.markByzantine(6)
+		}
+		scenario.script = func(r *run) {
+			moved := r.nodes
+			if hasAbsentValidator {
+				moved = r.nodes[:6]
+				r.runAt(500*time.Millisecond, r.nodes[6].suspendNode)
+			}
+			moveHomes := func() {
+				for _, subject := range moved {
+					if isClean {
+						subject.stopCleanly(t)
+					} else {
+						subject.suspendNode()
+					}
+					subject.disk = subject.disk.CopyFiles()
+					if !isClean && hasAbsentValidator {
+						testutil.RequireNoError(t, replica.ConfirmMove(subject.disk, logDirectory))
+					}
+					subject.resumeNode()
+				}
+			}
+			// The second move interrupts the start at a point that depends on the seed.
+			for _, delay := range []time.Duration{0, time.Duration(seed) * 1500 * time.Microsecond, 8 * time.Second} {
+				r.runAt(2*time.Second+delay, moveHomes)
+			}
+		}
+		runChecked(t, scenario)
+	}
+}
+
+func TestCopyNamesItsRemedyInAStall(t *testing.T) {
+	t.Parallel()
+	scenario := newRebuildScenario(1, 4)
+	scenario.markByzantine(3)
+	scenario.script = func(r *run) {
+		subject := r.nodes[0]
+		r.runAt(time.Second, func() {
+			r.nodes[3].suspendNode()
+			subject.restoreDisk(subject.disk.CopyFiles())
+		})
+		r.runAt(20*time.Second, func() {
+			if reason := subject.getStatus().Reason; !strings.Contains(reason, "confirm-moved-home") {
+				t.Errorf("reason is %q, expected it to name the command", reason)
+			}
+			subject.stopCleanly(t)
+			testutil.RequireNoError(t, replica.ConfirmMove(subject.disk, logDirectory))
+			subject.resumeNode()
+		})
+	}
+	runChecked(t, scenario)
+}
+
+// matchViolation returns the violation of result if it is of check. Any other one fails the test.
+func matchViolation(t *testing.T, result *Result, check Check) error {
+	if result.Violation == nil {
+		return nil
+	}
+	if result.Violation.Check != check {
+		t.Fatalf("%v, expected a violation of %s", result.Violation, check)
+	}
+	firstLine, _, _ := strings.Cut(fmt.Sprint(result.Violation), "\n")
+	return errors.New(firstLine)
+}
+
+func TestKnownIssueSnapshotOfARunningValidatorSignsTwice(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, "a restored disk snapshot signs a sequence again that only a silent peer holds", func() error {
+		return matchViolation(t, runRestoreWithHiddenUnits(t, func(signer *node) *memfs.FS { return signer.disk.Clone() }), CheckDoubleSigning)
+	})
+}
+
+func TestKnownIssueWithheldUnitGetsARebuiltValidatorBanned(t *testing.T) {
+	t.Parallel()
+	scenario := newRebuildScenario(1, 4)
+	scenario.markByzantine(2)
+	scenario.script = func(r *run) {
+		holder, signer := r.nodes[2], r.nodes[3]
+		r.hideUnits(t, signer, holder, func() {}, func() {
+			signer.destroyDisk()
+			signer.resumeNode()
+			signer.runRebuild([]chain.ValidatorIndex{2}, func(error) {
+				r.runAt(r.now+3*time.Second, func() { r.dropsMessage = nil })
+			})
+		})
+	}
+	testutil.ExpectFailure(t, "a validator withholds a unit during a rebuild and reveals it afterwards", func() error {
+		return matchViolation(t, Run(scenario, Options{}), CheckDoubleSigning)
+	})
+}
+
+func TestKnownIssueLostSigningStateOfAThirdStallsTheChain(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 6)
+	scenario.Faults = []Fault{{Kind: FaultWipeDisk, Nodes: []int{4, 5}, Start: time.Second, Duration: time.Second}}
+	testutil.ExpectFailure(t, "the chain waits for an operator's rebuild", func() error {
+		return matchViolation(t, Run(scenario, Options{}), CheckResumption)
+	})
+}
+
+func TestKnownIssueBannedThirdStopsTheChain(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 6)
+	scenario.MinDuration = 10 * time.Second
+	for index := range 2 {
+		scenario.AddAttacker(index, Attack{Behaviors: []string{"fork_bomb"}, ForksPerRound: 4, Start: time.Second})
+	}
+	testutil.ExpectFailure(t, "the chain needs a new genesis", func() error {
+		return matchViolation(t, Run(scenario, Options{}), CheckResumption)
+	})
+}
