@@ -174,7 +174,13 @@ func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) 
 	if c.skipProofs {
 		return page, nil
 	}
-	return page, c.verifyPage(ctx, target, blocks, page)
+	// The last blocks before a gap may have no proof, which must not hide the earlier ones.
+	for ; ; page = page[:len(page)/2] {
+		err := c.verifyPage(ctx, target, blocks, page)
+		if _, isPruned := errors.AsType[*PrunedError](err); !isPruned || len(page) == 1 {
+			return page, err
+		}
+	}
 }
 
 // verifyPage proves the last block with a certificate and each other block with its successor's commit.

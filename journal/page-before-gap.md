@@ -6,6 +6,7 @@
 
 **Cause.** The handler returned the error of a later height and discarded the blocks that it had read.
 
-**Fix.** The page ends before that height, and the next request gets the error.
+**Fix.** The page ends before that height, and the next request gets the error. The client made the same mistake when the page's last block
+had no proof, and now shortens the page.
 
-**Test.** `TestPageOfBlocksEndsBeforeAGap`.
+**Tests.** `TestPageOfBlocksEndsBeforeAGap`, `TestStreamYieldsTheProvenBlocksBeforeAGap`.
