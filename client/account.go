@@ -58,5 +58,6 @@ func (n *node) getAccount(ctx context.Context, request *bulrushv1.GetAccountRequ
 	if err != nil {
 		return Account{}, err
 	}
-	return Account(convert.DecodeAccount(response.Msg)), nil
+	decoded := convert.DecodeAccount(response.Msg)
+	return Account{Exists: decoded.Exists, Balance: decoded.Balance, Nonce: decoded.Nonce, Height: decoded.Height}, nil
 }

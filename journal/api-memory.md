@@ -6,6 +6,9 @@ Independent testers of the API and of field conditions (models) found both cases
 The handler now flushes before it returns. Refused and evicted calls, which have no such lease, hold one of a second pool of the same size, beyond which their connection is closed.
 Resetting only the stream would not free it, because the reset can wait behind a full socket. Test: `TestUnreadSmallResponsesCountAsOpenCalls`.
 
+That removed the goroutines, but the tester's case still reached 388 MiB. A heap profile showed thousands of closed connections: `net/http` stops an HTTP/2 connection's idle timer before it closes the streams, and the last stream restarts it.
+Any client could use this by closing connections with an open call. `quota.LimitConnections` now owns the idle timer. Tests: `TestConnectionThatClosesWithAnOpenCallIsFreed`, `TestIdleConnectionIsClosed`.
+
 **One open transfer** kept all 4,096 waiters of its message, 430 MiB in the tester's run. A submission now drops its completed waiters once they are the majority. Test: `TestOpenWaiterRetainsNoCompletedOnes`.
 
 **Cost.** A unary HTTP/2 response ends with a separate frame.

@@ -119,7 +119,7 @@ func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.
 	if err := s.waitForOwnThreshold(ctx, state.Height); err != nil {
 		return api.Account{}, err
 	}
-	return api.Account{Exists: state.Exists, Balance: state.Balance, Nonce: state.Nonce, Height: state.Height}, nil
+	return api.Account{Exists: state.Exists, Balance: state.Balance, LockedBalance: state.Balance - state.Spendable, Nonce: state.Nonce, Height: state.Height}, nil
 }
 
 // waitForOwnThreshold waits for at most briefTimeout until height is final at the node's threshold.

@@ -53,8 +53,7 @@ type call struct {
 	// If joinsWrites is set, unsent collects the writes until Flush, so that they share one TCP segment.
 	joinsWrites bool
 	unsent      []byte
-	// hasUnflushedData is set while the buffer of net/http may hold a part of the response.
-	hasUnflushedData bool
+	isHTTP2     bool
 
 	// mutex keeps other goroutines from using the response writer after finishCall.
 	mutex      sync.Mutex
@@ -85,7 +84,7 @@ func (t *ioTimer) stopTimer() (hasFired bool) {
 func (h *Handler) newCall(writer http.ResponseWriter, request *http.Request, class quota.Class) *call {
 	c := &call{
 		ResponseWriter: writer, handler: h, client: quota.ParseClient(request.RemoteAddr), class: class,
-		connection: quota.GetConnection(request.Context()), body: requestBody{source: request.Body},
+		connection: quota.GetConnection(request.Context()), body: requestBody{source: request.Body}, isHTTP2: request.ProtoMajor == 2,
 	}
 	c.ctx, c.cancel = context.WithCancelCause(request.Context())
 	c.task = h.scheduler.NewTask(c.ctx, c.client, class)
@@ -145,6 +144,10 @@ func (c *call) interruptReads() {
 // finishCall releases the call and bounds the time that net/http spends on the
 // buffered response and on the unread part of the request.
 func (c *call) finishCall() {
+	// After the handler's return, net/http would wait for the stream's flow control outside every limit.
+	if c.isHTTP2 {
+		c.Flush()
+	}
 	c.task.EndStep()
 	c.cancel(nil)
 	c.releaseRequest()
@@ -154,7 +157,8 @@ func (c *call) finishCall() {
 	defer c.mutex.Unlock()
 	c.isFinished = true
 	c.closingLease.Release()
-	if c.isAborted {
+	// A deadline on a closed HTTP/2 stream would retain its connection until it fires.
+	if c.isAborted || c.isHTTP2 {
 		return
 	}
 	controller, deadline := http.NewResponseController(c.ResponseWriter), time.Now().Add(c.handler.limits.IOTimeout)
@@ -198,7 +202,6 @@ func (c *call) writeData(data []byte) (int, error) {
 		defer c.responseLease.Release()
 	}
 	c.writerTask.ChargeTime(chunkCost + time.Duration(len(data))*byteCost)
-	c.hasUnflushedData = true
 	writtenBytes := 0
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
 		if writtenBytes > 0 {
@@ -228,7 +231,6 @@ func (c *call) Flush() {
 	}
 	c.beginWrite()
 	defer c.endWrite()
-	c.hasUnflushedData = false
 	_ = http.NewResponseController(c.ResponseWriter).Flush() // The next Write reports the error.
 }
 

@@ -122,8 +122,8 @@ func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*b
 	if err != nil {
 		return nil, err
 	}
-	if account.Balance < f.config.Amount {
-		return nil, newExhaustedError("the faucet's balance %d is below the grant amount %d", account.Balance, f.config.Amount)
+	if spendable := account.Balance - account.LockedBalance; spendable < f.config.Amount {
+		return nil, newExhaustedError("the faucet's spendable balance %d is below the grant amount %d", spendable, f.config.Amount)
 	}
 	signed := transfer.Transfer{Sender: f.config.Key.GetPublicKey(), Recipient: recipient, Amount: f.config.Amount, Nonce: account.Nonce}
 	signed.Sign(s.network.ChainID, f.config.Key)

@@ -129,15 +129,11 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 	if err := h.admitCall(current, target, request.ContentLength); err != nil {
 		h.refuseCall(current, request, err)
-	} else {
-		request = request.WithContext(current.ctx)
-		request.Body = &current.body
-		h.routes.ServeHTTP(current, request)
+		return
 	}
-	// After the return, net/http would wait for the stream's flow control outside every limit.
-	if request.ProtoMajor == 2 && current.hasUnflushedData {
-		current.Flush()
-	}
+	request = request.WithContext(current.ctx)
+	request.Body = &current.body
+	h.routes.ServeHTTP(current, request)
 }
 
 // admitCall begins the first step of the call, unless it returns an error.

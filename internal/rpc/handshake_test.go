@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http/httptest"
 	"testing"
@@ -71,5 +72,24 @@ func TestConnectionBurstDoesNotDelayAnotherAddress(t *testing.T) {
 			t.Errorf("the handshake took %s, expected at most 1s", delay)
 		}
 		time.Sleep(time.Minute) // The paced handshakes end before the bubble does.
+	})
+}
+
+func TestIdleConnectionIsClosed(t *testing.T) {
+	ledger := rpctest.NewChain(t, "test")
+	synctest.Test(t, func(t *testing.T) {
+		handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
+		testutil.RequireNoError(t, err)
+		server, listener := handler.NewServer(handler, nil), make(pipeListener)
+		defer server.Close()
+		go func() { _ = server.Serve(listener) }()
+		connection := listener.dialFrom(1).NetConn()
+		time.Sleep(time.Minute)
+		start := time.Now()
+		_, err = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+		testutil.RequireNoError(t, err)
+		if response, _ := io.ReadAll(connection); len(response) == 0 || time.Since(start) != 2*time.Minute {
+			t.Errorf("the connection closed %s after the response %q, expected 2m", time.Since(start), response)
+		}
 	})
 }

@@ -4,13 +4,17 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -62,6 +66,61 @@ func TestUnreadSmallResponsesCountAsOpenCalls(t *testing.T) {
 		t.Errorf("status is %d, expected a closed connection at the limit of unread refusals", statusCode)
 	}
 	waitForStats(t, server, "the calls are released", func(s rpc.Stats) bool { return s.OpenCalls.Usage == 0 })
+}
+
+// trackingListener reports each accepted connection that has been garbage collected.
+type trackingListener struct {
+	net.Listener
+	collectedCount *atomic.Int64
+}
+
+func (l trackingListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	tracked := &struct{ net.Conn }{accepted}
+	runtime.AddCleanup(tracked, func(count *atomic.Int64) { count.Add(1) }, l.collectedCount)
+	return tracked, err
+}
+
+func TestConnectionThatClosesWithAnOpenCallIsFreed(t *testing.T) {
+	ledger, collectedCount := rpctest.NewChain(t, "test"), new(atomic.Int64)
+	handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
+	testutil.RequireNoError(t, err)
+	server := &rpctest.Server{Server: httptest.NewUnstartedServer(handler), Handler: handler}
+	server.Config, server.Listener = handler.NewServer(handler, nil), trackingListener{server.Listener, collectedCount}
+	server.Start()
+	defer server.Stop()
+	connection, err := net.Dial("tcp", server.Listener.Addr().String())
+	testutil.RequireNoError(t, err)
+	httpClient := newHTTP2Client(t)
+	httpClient.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return connection, nil }
+	go func() {
+		body := strings.NewReader(`{"range":{"from_height":99},"wait_ms":300000}`)
+		if response, err := httpClient.Post(server.URL+rpc.PathPrefix+"ReadBlocks", "application/json", body); err == nil {
+			_ = response.Body.Close()
+		}
+	}()
+	waitForStats(t, server, "the call is open", func(s rpc.Stats) bool { return s.OpenCalls.Usage == 1 })
+	testutil.RequireNoError(t, connection.Close())
+	testutil.WaitUntil(t, 30*time.Second, "the connection is collected", func() bool {
+		runtime.GC()
+		return collectedCount.Load() == 1
+	})
+}
+
+// lockedBackend has a faucet account that a transfer created.
+type lockedBackend struct{ *rpctest.Chain }
+
+func (lockedBackend) GetAccount(context.Context, chain.PublicKey) (api.Account, error) {
+	return api.Account{Exists: true, Balance: 1500, LockedBalance: 1000}, nil
+}
+
+func TestFaucetDoesNotGrantItsLockedBalance(t *testing.T) {
+	ledger := rpctest.NewChain(t, "test")
+	server := ledger.StartServer(t, rpc.Config{
+		Backend: lockedBackend{ledger}, Faucet: &rpc.FaucetConfig{Key: keys.Generate(), Amount: 1000, GrantsPerHour: 1},
+	})
+	response := postJSON(t, server, "RequestFunds", fmt.Sprintf(`{"address":"%s"}`, keys.Generate().GetPublicKey()))
+	expectContains(t, response, "resource_exhausted", "spendable balance 500")
 }
 
 // slowRecorder accepts 1 Mbit/s.

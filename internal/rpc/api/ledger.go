@@ -19,6 +19,8 @@ const (
 type Account struct {
 	Exists  bool
 	Balance uint64
+	// LockedBalance is the part of Balance that cannot be sent. It is not sent to clients.
+	LockedBalance uint64
 	// Nonce is the nonce of the account's next transfer.
 	Nonce  uint64
 	Height chain.Height

@@ -20,10 +20,11 @@ const acceptsPerSecond = 4096
 // Connection is an accepted connection. Its class is the highest of its open calls.
 // The methods of a nil Connection do nothing.
 type Connection struct {
-	id     uint64
-	socket net.Conn
-	lease  *Lease
-	cancel context.CancelFunc
+	id        uint64
+	socket    net.Conn
+	lease     *Lease
+	cancel    context.CancelFunc
+	idleTimer *time.Timer
 
 	mutex      sync.Mutex
 	callCounts [ClassCount]int
@@ -35,7 +36,11 @@ type connectionKey struct{}
 // A connection is idle unless the server's handler calls AddCalls.
 func LimitConnections(server *http.Server, pool *Pool) {
 	acceptLimiter := rate.NewLimiter(acceptsPerSecond, acceptsPerSecond/10)
-	var leases sync.Map
+	// net/http restarts the idle timer of an HTTP/2 connection that closes with an open stream, and the
+	// timer retains its buffers. So idleTimer enforces server.IdleTimeout, which must be positive.
+	idleTimeout := server.IdleTimeout
+	server.IdleTimeout = -1
+	var connections sync.Map
 	var lastID atomic.Uint64
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
 		time.Sleep(acceptLimiter.Reserve().Delay())
@@ -51,15 +56,24 @@ func LimitConnections(server *http.Server, pool *Pool) {
 			connection.Close()
 		}
 		connection.lease.SetClass(ClassIdle)
-		leases.Store(accepted, connection.lease)
+		connection.idleTimer = time.AfterFunc(idleTimeout, connection.Close)
+		connections.Store(accepted, connection)
 		return context.WithValue(ctx, connectionKey{}, connection)
 	}
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
-		if state != http.StateClosed && state != http.StateHijacked {
+		value, found := connections.Load(accepted)
+		if !found {
 			return
 		}
-		if lease, found := leases.LoadAndDelete(accepted); found {
-			lease.(*Lease).Release()
+		switch connection := value.(*Connection); state {
+		case http.StateNew, http.StateIdle:
+			connection.idleTimer.Reset(idleTimeout)
+		case http.StateActive:
+			connection.idleTimer.Stop()
+		case http.StateClosed, http.StateHijacked:
+			connections.Delete(accepted)
+			connection.idleTimer.Stop()
+			connection.lease.Release()
 		}
 	}
 }
