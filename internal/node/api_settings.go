@@ -3,16 +3,12 @@ package node
 import (
 	"cmp"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"runtime"
 	"syscall"
 
-	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
-	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
@@ -87,19 +83,4 @@ func loadTLSConfig(opened *home.Home) (*tls.Config, error) {
 		return nil, fmt.Errorf("api.tls_certificate_file and api.tls_key_file: %w", err)
 	}
 	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
-}
-
-// CheckReferences checks the files that settings name and, if directory has a genesis, the
-// validators. It takes no lock, so the node may be running.
-func CheckReferences(directory string, settings config.Config) error {
-	unlocked := &home.Home{Directory: directory, Config: settings}
-	_, faucetErr := loadFaucet(unlocked)
-	_, tlsErr := loadTLSConfig(unlocked)
-	document, _, err := genesis.LoadDocument(unlocked.GetPath(genesis.FileName))
-	if err == nil {
-		err = checkPeerNames(document, &settings.Peers)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return errors.Join(faucetErr, tlsErr, err)
 }

@@ -29,6 +29,9 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 	if _, err := os.Stat(outputPath); !errors.Is(err, fs.ErrNotExist) {
 		return summary, errors.Join(err, fmt.Errorf("%s already exists", outputPath))
 	}
+	if err := home.CheckOwner(homeDirectory, os.Geteuid()); err != nil {
+		return summary, err
+	}
 	opened, err := home.Open(homeDirectory)
 	if err != nil {
 		return summary, err

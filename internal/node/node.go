@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -115,6 +116,12 @@ type node struct {
 
 // runUntilError is Run without the repair of a damaged ledger.
 func runUntilError(ctx context.Context, options Options) (err error) {
+	// Any user may make the first start.
+	if _, err := os.Stat(filepath.Join(options.Home, home.BlocksDirectory)); err == nil || options.rebuild != nil {
+		if err := home.CheckOwner(options.Home, os.Geteuid()); err != nil {
+			return err
+		}
+	}
 	opened, err := home.Open(options.Home)
 	if err != nil {
 		return err
@@ -189,7 +196,7 @@ func (n *node) openMesh() (err error) {
 		MaxObservers: n.home.Config.Peers.MaxObservers, ComputeResponseAllowance: catchup.ComputeResponseAllowance, Logger: n.logger,
 	}
 	if n.isValidator {
-		address := cmp.Or(n.home.Config.Peers.ListenAddress, mesh.DeriveListenAddress(meshConfig.Addresses[n.validatorIndex].HostPort))
+		address := getPeerListenAddress(n.home, n.validatorIndex)
 		listener, err := mesh.Listen(address)
 		if err != nil {
 			return fmt.Errorf("peers.listen_address: %w", err)

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 )
@@ -36,9 +34,6 @@ type RebuildOptions struct {
 
 // RebuildSigningState runs a validator without a signer until it has rebuilt its signing state from its peers.
 func RebuildSigningState(ctx context.Context, options RebuildOptions) error {
-	if err := home.CheckOwner(options.Home, os.Geteuid()); err != nil {
-		return err
-	}
 	switch err := Run(ctx, Options{Home: options.Home, LogOutput: io.Discard, rebuild: &options}); {
 	case errors.Is(err, errRebuilt):
 		return nil

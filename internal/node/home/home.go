@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -112,8 +113,10 @@ func (h *Home) DiscardSigningState() error {
 // CreateOptions describes a new home.
 type CreateOptions struct {
 	// GenesisPath names a genesis.json with its accounts file beside it. The
-	// accounts file is hard-linked if possible, and is not validated.
+	// accounts file is copied, and is not validated.
 	GenesisPath string
+	// SharesAccounts makes a hard link instead of that copy, for the many homes of a test network.
+	SharesAccounts bool
 	// Key, if nil, is the key that the home already holds, or else a new one.
 	Key *keys.PrivateKey
 	// Config, if nil, is the configuration that the home already holds, or else the default.
@@ -140,7 +143,9 @@ func Create(directory string, options CreateOptions) (chain.PublicKey, error) {
 		return chain.PublicKey{}, err
 	}
 	defer created.Close()
-	if entries, _ := os.ReadDir(created.GetPath(DataDirectory)); len(entries) != 0 {
+	// A new file system that is mounted there has lost+found.
+	entries, _ := os.ReadDir(created.GetPath(DataDirectory))
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
 		return chain.PublicKey{}, fmt.Errorf("%s is already initialized: %s is not empty", directory, created.GetPath(DataDirectory))
 	}
 	if err := created.installKey(options.Key); err != nil {
@@ -149,7 +154,7 @@ func Create(directory string, options CreateOptions) (chain.PublicKey, error) {
 	if err := created.installConfig(options.Config, options.EditConfig); err != nil {
 		return chain.PublicKey{}, err
 	}
-	if err := linkOrCopyFile(genesis.GetAccountsPath(options.GenesisPath), created.GetPath(genesis.AccountsFileName)); err != nil {
+	if err := created.installAccounts(genesis.GetAccountsPath(options.GenesisPath), options.SharesAccounts); err != nil {
 		return chain.PublicKey{}, err
 	}
 	if err := document.Save(created.GetPath(genesis.FileName)); err != nil {
@@ -196,8 +201,9 @@ func (h *Home) installConfig(configuration *config.Config, editConfig func(*conf
 	return configuration.Save(path)
 }
 
-func linkOrCopyFile(sourcePath, destinationPath string) error {
-	if os.Link(sourcePath, destinationPath) == nil {
+func (h *Home) installAccounts(sourcePath string, isShared bool) error {
+	destinationPath := h.GetPath(genesis.AccountsFileName)
+	if isShared && os.Link(sourcePath, destinationPath) == nil {
 		return nil
 	}
 	source, err := os.Open(sourcePath)

@@ -11,17 +11,18 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
-// CheckOwner fails if another user than userID owns the home's data, or the home if it has no data.
-// The files that a command creates are private, so the owner's node could not open them.
+// CheckOwner fails if userID is root and another user runs the node: the owner of its blocks or, before
+// the first start, of its directory. That user could not open the private files that root creates.
 func CheckOwner(directory string, userID int) error {
-	for _, path := range []string{filepath.Join(directory, DataDirectory), directory} {
+	for _, name := range []string{BlocksDirectory, DataDirectory, "."} {
+		path := filepath.Join(directory, name)
 		var status unix.Stat_t
 		if unix.Stat(path, &status) != nil {
 			continue
 		}
-		if int(status.Uid) != userID {
-			return fmt.Errorf("%s belongs to user %d, who could not open the files that user %d creates; "+
-				"run the command as that user, for example with sudo -u '#%[2]d'", path, status.Uid, userID)
+		if userID == 0 && status.Uid != 0 {
+			return fmt.Errorf("%s belongs to user %d, who could not open the files that root creates; "+
+				"run the command as that user, for example with sudo -u '#%[2]d', or change the owner", path, status.Uid)
 		}
 		break
 	}

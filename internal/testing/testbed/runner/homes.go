@@ -79,7 +79,7 @@ func (h *host) prepareHomes(document *genesis.Document, accounts workload.Accoun
 		if err != nil {
 			return err
 		}
-		options := home.CreateOptions{GenesisPath: genesisPath, Key: workload.DeriveNodeKey(h.plan.Seed, node.Index), Config: &settings}
+		options := home.CreateOptions{GenesisPath: genesisPath, Key: workload.DeriveNodeKey(h.plan.Seed, node.Index), Config: &settings, SharesAccounts: true}
 		if _, err := home.Create(node.home, options); err != nil {
 			return err
 		}
