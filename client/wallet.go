@@ -125,7 +125,9 @@ func (w *Wallet) submitValidTransfer(ctx context.Context, signed Transfer, optio
 
 // waitForResult submits signed, and keeps the lower nonces in flight until it has a result.
 func (w *Wallet) waitForResult(ctx context.Context, signed Transfer, options SubmitOptions) Result {
-	w.submitPreceding(&signed)
+	// A filler that outlived this call could needlessly take the nonce of a payment that is about to be retried.
+	fillers := w.submitPreceding(&signed)
+	defer func() { w.client.submitter.abandonSubmissions(ReasonCanceled, fillers...) }()
 	results := make(chan Result, 1)
 	go func() { results <- w.client.Submit(ctx, signed, options) }()
 	ticker := time.NewTicker(resendInterval)
@@ -135,13 +137,13 @@ func (w *Wallet) waitForResult(ctx context.Context, signed Transfer, options Sub
 		case result := <-results:
 			return result
 		case <-ticker.C:
-			w.submitPreceding(&signed)
+			fillers = append(fillers, w.submitPreceding(&signed)...)
 		}
 	}
 }
 
-// submitPreceding submits the unresolved transfers and the gap fillers that signed waits for.
-func (w *Wallet) submitPreceding(signed *Transfer) {
+// submitPreceding submits the unresolved transfers and the gap fillers that signed waits for, and returns the latter.
+func (w *Wallet) submitPreceding(signed *Transfer) (startedFillers []*submission) {
 	preceding, fillers := w.nonces.takePreceding(signed)
 	for _, filler := range fillers {
 		if _, err := filler.SignWith(w.client.network.ChainID, w.signer); err != nil {
@@ -152,8 +154,12 @@ func (w *Wallet) submitPreceding(signed *Transfer) {
 	}
 	slices.SortFunc(preceding, func(a, b Transfer) int { return cmp.Compare(a.Nonce, b.Nonce) })
 	for _, earlier := range preceding {
-		w.client.SubmitAsync(earlier, SubmitOptions{}, func(result Result) { w.nonces.recordResult(&result) })
+		started := w.client.startSubmission(earlier, SubmitOptions{}, func(result Result) { w.nonces.recordResult(&result) })
+		if earlier.Recipient == earlier.Sender && earlier.Amount == 0 {
+			startedFillers = append(startedFillers, started)
+		}
 	}
+	return startedFillers
 }
 
 // synchronizeNonce reads the account's nonce if that is due.

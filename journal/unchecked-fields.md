@@ -13,4 +13,4 @@ A grant must be above the final height from before the request. Balances and his
 **Cost.** About 140 bytes per block, one signature check per transfer read, and up to three calls per balance or page. The client reads blocks only from upgraded nodes.
 
 **Remains.** A node that is the only one to respond can falsify a balance or omit history (`TestKnownIssueOnlyNodeCanFalsifyABalance`). A commit has no root of the
-current balances or of an account's history, so only a replay of the blocks could expose it. A root per block would change the certified commit and every stored proof.
+current balances or of an account's history, so only a replay of the blocks could expose it. A root per block would change the certified commit and the proof format; it was not attempted.

@@ -138,6 +138,9 @@ func (p *payment) payWithNextNonce(ctx context.Context) error {
 	if err != nil {
 		result := client.Result{Status: client.StatusRefused, Reason: client.GetFailureReason(err),
 			Err: fmt.Errorf("this payment was not signed, so repeat the command without --nonce: %w", err)}
+		if ctx.Err() != nil && result.Reason == client.ReasonUnreachable {
+			result.Reason = client.ReasonTimeout
+		}
 		return p.printResult(result, buildResultOutput(result))
 	}
 	var preceding []client.Transfer

@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -17,12 +18,13 @@ func (s *Service) WaitForNewBlocks(ctx context.Context) error {
 	waitContext, cancel := context.WithTimeout(ctx, api.DefaultTimeout)
 	defer cancel()
 	height, remainingCount := s.GetFinalHeight(lowestThreshold), newBlockCount
-	var reason api.Reason
+	reason := s.report.Load().refusalReason
 	err := s.reportChanged.WaitUntil(waitContext, func() bool {
 		if latestHeight := s.GetFinalHeight(lowestThreshold); latestHeight > height {
 			height, remainingCount = latestHeight, remainingCount-1
 		}
-		reason = s.report.Load().refusalReason
+		// Like an accepted transfer, a call that has begun outlasts a brief loss of the quorum.
+		reason = cmp.Or(reason, s.report.Load().getUnavailableReason())
 		return reason != "" || remainingCount == 0
 	})
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {

@@ -24,6 +24,9 @@ func TestFreshReadNeedsNewFinalBlocks(t *testing.T) {
 			if synctest.Wait(); len(errs) != 0 {
 				t.Fatalf("the wait ended after %d blocks, expected %d", blockCount, newBlockCount)
 			}
+			node.OnState(replica.StateNoQuorum)
+			synctest.Wait()
+			node.OnState(replica.StateVoting)
 			node.appendTransfers()
 			node.reportFinal(chain.NetworkThreshold)
 		}
