@@ -108,7 +108,8 @@ func (n *node) describeMissing(reach *reachability) (causes []string) {
 	case !validators.IsQuorum(eligibleWeight):
 		causes = append(causes, "the validators that are not banned are no quorum, so the network needs a new genesis")
 	case !validators.IsQuorum(eligibleWeight - sumWeight(causeAbstaining)):
-		causes = append(causes, "no era can end until a validator without signing state runs `bulrush rebuild-signing-state`")
+		causes = append(causes, "no era can end until a validator without signing state runs `bulrush rebuild-signing-state`, "+
+			"or `bulrush confirm-moved-home` if its home was only moved")
 	}
 	return causes
 }
