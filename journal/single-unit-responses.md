@@ -17,5 +17,6 @@ so the attempt that ignores claims never came. Its response times were the only 
 The behavior `single_unit_responses` is in the `attacks` suite.
 
 **Cost.** A fetch of several pages that only a holder can prove takes one more exchange per page.
+In 80 `deep-forks` runs with 100 validators from seed 5300000, tip collections rose from 261 to 443. The longest finality gap went from 766 to 733 ms.
 
 **Rejected.** Counting a short page as a failure: honest pages end at a fork too, and a faulty peer can call its page complete.
