@@ -20,7 +20,9 @@ const retryDelay = 500 * time.Millisecond
 func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 	start, current := time.Now(), s.report.Load()
 	unavailableReason := current.getUnavailableReason()
-	owner := &submission{deliver: deliver, threshold: request.Threshold, withInclusion: request.WithInclusion}
+	owner := &submission{
+		deliver: deliver, threshold: request.Threshold, withInclusion: request.WithInclusion, clientHash: api.GetClientHash(request.ConnectionID),
+	}
 	var results []api.Result
 	addResult := func(index int, id chain.Hash, status api.Status, reason api.Reason) {
 		result := api.Result{RequestIndex: index, ID: id, Status: status, Reason: reason}

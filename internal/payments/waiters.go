@@ -18,7 +18,7 @@ const (
 	// gets no further one. The pool bounds the first waiters.
 	maxRepeatedWaiters = 32768
 	// maxPendingResults limits the results that wait for their threshold. Beyond it the
-	// oldest are reported as unknown, so an unreachable threshold cannot fill the memory.
+	// oldest of the largest clients are reported as unknown, so an unreachable threshold cannot fill the memory.
 	maxPendingResults = 32768
 )
 
@@ -27,6 +27,7 @@ type submission struct {
 	deliver       func([]api.Result)
 	threshold     chain.Percent
 	withInclusion bool
+	clientHash    uint64
 
 	// The waiterSet's mutex guards the remaining fields.
 	waiters   []*waiter
@@ -332,9 +333,31 @@ func newStaleResult(pending *waiter, conflict *api.Conflict) pendingResult {
 	}
 }
 
+// countExcessResults returns, by client, the withheld results beyond a max-min fair share of maxPendingResults.
+func countExcessResults(pendingResults []pendingResult, heights *chain.FinalHeights) map[uint64]int {
+	if len(pendingResults) <= maxPendingResults {
+		return nil
+	}
+	counts := map[uint64]int{}
+	for index := range pendingResults {
+		if pending := &pendingResults[index]; heights[pending.threshold] < pending.height {
+			counts[pending.waiter.submission.clientHash]++
+		}
+	}
+	clients := slices.SortedFunc(maps.Keys(counts), func(a, b uint64) int { return counts[a] - counts[b] })
+	freeCount := maxPendingResults
+	for index, client := range clients {
+		keptCount := min(counts[client], freeCount/(len(clients)-index))
+		freeCount -= keptCount
+		counts[client] -= keptCount
+	}
+	return counts
+}
+
 // deliverPendingResults delivers the pending results that are final and returns the others.
 func (w *waiterSet) deliverPendingResults(pendingResults []pendingResult) []pendingResult {
-	heights, excessCount := w.getHeights(), len(pendingResults)-maxPendingResults
+	heights := w.getHeights()
+	excessCounts := countExcessResults(pendingResults, heights)
 	resultsBySubmission := map[*submission][]api.Result{}
 	keptCount := 0
 	for index := range pendingResults {
@@ -345,7 +368,8 @@ func (w *waiterSet) deliverPendingResults(pendingResults []pendingResult) []pend
 			if result.Status == api.StatusFinal {
 				result.Threshold = heights.GetThreshold(pending.height)
 			}
-		case index < excessCount:
+		case excessCounts[pending.waiter.submission.clientHash] > 0:
+			excessCounts[pending.waiter.submission.clientHash]--
 			result = &api.Result{Status: api.StatusUnknown, Reason: api.ReasonOverloaded, RetryAfter: retryDelay}
 		case !pending.waiter.isDone.Load():
 			pendingResults[keptCount] = *pending

@@ -34,3 +34,18 @@ func TestOpenWaiterRetainsNoCompletedOnes(t *testing.T) {
 		t.Errorf("%d waiters were retained and the results are %+v, expected only the open one", retainedCount, delivered)
 	}
 }
+
+func TestPendingResultsAreEvictedFromTheLargestClient(t *testing.T) {
+	set := newWaiterSet(func() *chain.FinalHeights { return new(chain.FinalHeights) })
+	var pendingResults []pendingResult
+	var evictedCounts [2]int
+	for client, resultCount := range []int{10, maxPendingResults} {
+		owner := &submission{clientHash: uint64(client), threshold: 50, deliver: func(results []api.Result) { evictedCounts[client] += len(results) }}
+		for range resultCount {
+			pendingResults = append(pendingResults, newFinalResult(set.addWaiter(owner, 0, chain.Hash{}, false), api.Result{Height: 1}))
+		}
+	}
+	if keptCount := len(set.deliverPendingResults(pendingResults)); keptCount != maxPendingResults || evictedCounts != [2]int{0, 10} {
+		t.Errorf("%d results were kept, and the clients lost %v, expected [0 10]", keptCount, evictedCounts)
+	}
+}

@@ -101,6 +101,7 @@ type senderPlan struct {
 	countByClass      [classCount]int
 	firstMissingNonce uint64
 	coverage
+	overdraftCount int
 }
 
 // orderOffers returns the offers in the order of the submission, except that the nonces of each sender ascend.
@@ -229,17 +230,17 @@ func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
 		return VerdictRefused, api.ReasonNonceConflict
 	}
 	if a.isVerified || !plan.isCurrent {
-		*plan = senderPlan{true, queue.countByClass, max(queue.getFirstMissingNonce(), account.Nonce), queue.coverage}
+		*plan = senderPlan{true, queue.countByClass, max(queue.getFirstMissingNonce(), account.Nonce), queue.coverage, queue.overdraftCount}
 	}
 	// The pool takes at most one offer per nonce, and the plan has counted it. The second run decides which.
 	if previous := offered.previous; previous != nil && previous.Verdict == verdictUndecided && previous.Nonce == offered.Nonce {
 		return verdictUndecided, ""
 	}
-	class := classEarly
-	if offered.Nonce <= plan.firstMissingNonce {
-		class = classReady
-	} else if queue.isParked {
+	class, isReady := classEarly, offered.Nonce <= plan.firstMissingNonce
+	if plan.overdraftCount > 0 || (queue.isParked && !isReady) {
 		class = classParked
+	} else if isReady {
+		class = classReady
 	}
 	if reason := cmp.Or(offered.findInheritedRefusal(queue), a.findExceededLimit(offered, class)); reason != "" {
 		if offered.Nonce == plan.firstMissingNonce && position < len(queue.entries) {
@@ -247,16 +248,24 @@ func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
 		}
 		return VerdictRefused, reason
 	}
+	countedAmount := offered.getCountedAmount()
+	if countedAmount != offered.Amount {
+		plan.overdraftCount++
+	}
 	if a.isVerified {
+		if isReady {
+			a.pool.resumeQueue(queue)
+		}
+		queue.overdraftCount = plan.overdraftCount
 		a.pool.insertEntry(queue, position, &entry{
 			Transfer: *offered.Transfer, id: offered.ID, connectionID: a.ConnectionID, class: class,
-			isCovered: queue.addTransfer(offered.Amount, account.Spendable),
+			countedAmount: countedAmount, isCovered: queue.addTransfer(countedAmount, account.Spendable),
 		})
 		return VerdictQueued, ""
 	}
 	a.plannedCounts[class]++
 	plan.countByClass[class]++
-	plan.addTransfer(offered.Amount, account.Spendable)
+	plan.addTransfer(countedAmount, account.Spendable)
 	if offered.Nonce == plan.firstMissingNonce {
 		plan.firstMissingNonce++
 	}
@@ -276,6 +285,14 @@ func (a *admission) recordSignedRefusals() {
 		}
 		a.pool.mutex.Unlock()
 	}
+}
+
+// getCountedAmount returns 0 for an overdraft, which exceeds the whole spendable balance.
+func (o *offer) getCountedAmount() uint64 {
+	if o.Amount > o.Account.Spendable {
+		return 0
+	}
+	return o.Amount
 }
 
 // findQueue returns the sender's queue, or an empty one that the pool does not hold yet.
@@ -316,7 +333,7 @@ func (a *admission) findExceededLimit(offered *offer, class class) api.Reason {
 	switch {
 	case offered.Nonce-offered.Account.Nonce >= NonceWindow:
 		return api.ReasonNonceTooHigh
-	case !offered.plan.canAdd(offered.Amount, offered.Account.Spendable):
+	case !offered.plan.canAdd(offered.getCountedAmount(), offered.Account.Spendable):
 		return api.ReasonUncoveredLimit
 	// Without space for a ready transfer, the pool would refuse the nonce that an early one waits for.
 	case !a.hasSpace(offered.plan, class) || !a.hasSpace(offered.plan, classReady):
@@ -336,9 +353,6 @@ func (a *admission) hasSpace(plan *senderPlan, class class) bool {
 func (p *Pool) insertEntry(queue *senderQueue, position int, inserted *entry) {
 	if len(queue.entries) == 0 {
 		p.senders[queue.sender], p.queues = queue, append(p.queues, queue)
-	}
-	if inserted.class == classReady {
-		p.resumeQueue(queue)
 	}
 	inserted.sequence, inserted.round = p.nextSequence, p.round
 	p.nextSequence++

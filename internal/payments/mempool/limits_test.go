@@ -95,3 +95,18 @@ func TestReconnectingFloodLeavesBudgetForAnotherAddress(t *testing.T) {
 		t.Error("the flood never reached its limit")
 	}
 }
+
+func TestOverdraftRefusesNoFundedTransfer(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
+	transfers := pooltest.NewSequence(1, 0, 1000)
+	transfers[0] = pooltest.NewTransfer(1, 0, pooltest.InitialBalance+1, 0)
+	c.submitQueued(0, transfers...)
+	if stats := c.pools[0].GetStats(); stats.ReadyCount != 1 {
+		t.Errorf("the transfers behind the overdraft use the ready capacity: %+v", stats)
+	}
+	c.runRounds(3 * pipelineDepth)
+	c.checkEmpty()
+	if len(c.ordered) != len(transfers) {
+		t.Errorf("%d transfers were ordered, expected %d", len(c.ordered), len(transfers))
+	}
+}

@@ -261,7 +261,10 @@ func (p *Pool) consumeNonce(queue *senderQueue, nextNonce uint64) *entry {
 
 func (p *Pool) releaseEntry(queue *senderQueue, released *entry) {
 	p.chargeEntry(queue, released, -1)
-	queue.removeTransfer(released.Amount, released.isCovered)
+	queue.removeTransfer(released.countedAmount, released.isCovered)
+	if released.countedAmount != released.Amount {
+		queue.overdraftCount--
+	}
 	delete(p.ids, released.id)
 }
 
@@ -322,6 +325,7 @@ type entry struct {
 	// sequence and round are the pool's counters at admission.
 	sequence, round uint64
 	class           class
-	// isCovered is the result of the queue's addTransfer.
-	isCovered bool
+	// countedAmount and isCovered are the argument and the result of the queue's addTransfer.
+	countedAmount uint64
+	isCovered     bool
 }

@@ -20,6 +20,7 @@ const (
 	classEarly
 	// classParked is for the transfers of a parked sender, which are not forwarded. They keep
 	// this class when the sender resumes, since the other classes may have no space for them.
+	// It also takes the transfers that follow an overdraft, which may leave them without funds.
 	classParked
 	classCount
 )
@@ -49,6 +50,7 @@ type senderQueue struct {
 	countByClass  [classCount]int
 	isParked      bool
 	coverage
+	overdraftCount int
 	// refusedNonce is the lowest missing nonce that a limit of the pool refused to the sender itself, or noNonce.
 	refusedNonce uint64
 }
