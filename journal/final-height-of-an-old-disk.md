@@ -9,10 +9,14 @@ catching up clears; missing blocks count too. Such a node fails `ReadBlocks` unl
 An archive that reaches no validator omits the height by itself, so that it stays readable after its network has ended. For up to 2 s after a start,
 `ReadBlocks` waits for the peers' responses, which can prove a rollback.
 
+Random runs with restores then showed two more cases. A node that had caught up at 33% gave lower heights at 50% and 66%; those thresholds now stay `unavailable`
+until they reach the height at which it caught up. And no peer can prove the rollback of an observer, so its log records the identity of a file.
+
 **What no node can do.** Take an exact image of a disk at height 265. In one execution the node stops there. In the other it reports 413 and is reset to the image.
 Started without peers, it has the same inputs in both. The first requires it to report 265, and so it does in the second too. The response has `is_stale` in both.
 
 **Tests.** `TestFinalHeightIsWithheldWhileTheDiskMayBeOld`, `TestReadBlocksGivesNoFinalHeightAfterALossOfData`,
-`TestValidatorWithdrawsItsFinalHeightOnceARollbackIsProven`, `TestArchiveWithoutALogReportsItsStoredCertificates`.
+`TestValidatorWithdrawsItsFinalHeightOnceARollbackIsProven`, `TestArchiveWithoutALogReportsItsStoredCertificates`,
+`TestHigherThresholdIsWithheldUntilItIsRegainedAfterALossOfData`, `TestObserverWithACopiedLogWithholdsItsFinalHeight`.
 
 **Cost.** A new observer cannot be told from a wiped one, so during its first catch-up a plain JSON reader needs `omit_final_height` too.

@@ -24,8 +24,9 @@ const (
 )
 
 var (
-	errIndexIncomplete     = &api.UnavailableError{Reason: api.ReasonCatchingUp}
-	errThresholdNotReached = &api.UnavailableError{Reason: api.ReasonTimeout}
+	errIndexIncomplete      = &api.UnavailableError{Reason: api.ReasonCatchingUp}
+	errThresholdNotRegained = &api.UnavailableError{Reason: api.ReasonCatchingUp}
+	errThresholdNotReached  = &api.UnavailableError{Reason: api.ReasonTimeout}
 )
 
 // waitWithTimeout runs wait for at most briefTimeout, and returns expired if that is too short.
@@ -99,8 +100,12 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 		}
 		return api.Result{}, cmp.Or(unavailable, waitErr, err, notFound)
 	}
-	result.Threshold = s.report.Load().heights.GetThreshold(result.Height)
+	current := s.report.Load()
+	result.Threshold = current.heights.GetThreshold(result.Height)
 	if result.Threshold < threshold {
+		if result.Height <= current.lostHeight {
+			return pending, cmp.Or[error](unavailable, errThresholdNotRegained)
+		}
 		return pending, unavailable
 	}
 	return result, nil
@@ -215,7 +220,7 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 		return nil, err
 	}
 	if summitChain == nil && findErr != nil {
-		return nil, s.translateStoreError(findErr, height)
+		return nil, s.translateProofError(s.translateStoreError(findErr, height), height)
 	}
 	commitChain := cmp.Or(summitChain, &api.CommitChain{Certificate: certificate})
 	length := commitChain.GetSignedCommit().Height - height
@@ -229,9 +234,19 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 	}
 	commitChain.Commits = make([]chain.Commit, length)
 	if err := s.readCommits(height, commitChain.Commits); err != nil {
-		return nil, err
+		return nil, s.translateProofError(err, height)
 	}
 	return commitChain, nil
+}
+
+// translateProofError keeps a gap between a stored height and its proof from reporting that height as pruned.
+func (s *Service) translateProofError(err error, height chain.Height) error {
+	pruned, isPruned := errors.AsType[*api.PrunedError](err)
+	if !isPruned || s.checkRetained(height) != nil {
+		return err
+	}
+	return fmt.Errorf("%w: block %d is stored, but its proof needs the missing blocks below height %d",
+		&api.UnavailableError{Reason: api.ReasonCatchingUp}, height, pruned.EarliestHeight)
 }
 
 // findCertificate returns the nearest certificate of a reported block at or above height, or the latest for height 0.

@@ -110,20 +110,51 @@ func TestFinalHeightIsWithheldWhileTheDiskMayBeOld(t *testing.T) {
 	node := newTestNode(t, true)
 	expectStatus := func(expected api.HeightStatus) {
 		t.Helper()
-		if status, err := node.WaitForHeightStatus(t.Context()); status != expected || err != nil {
+		if status, err := node.WaitForHeightStatus(t.Context(), 33); status != expected || err != nil {
 			t.Errorf("the status is %d with error %v, expected %d", status, err, expected)
 		}
 	}
 	expectStatus(api.HeightCurrent)
 	node.OnState(replica.StateCatchingUp)
 	node.OnContinuity(replica.ContinuityPending)
-	_, err := node.WaitForHeightStatus(newCanceledContext())
+	_, err := node.WaitForHeightStatus(newCanceledContext(), 33)
 	checkErrorIs(t, err, context.Canceled)
 	node.OnContinuity(replica.ContinuityAssumed)
 	expectStatus(api.HeightStale)
 	node.OnContinuity(replica.ContinuityLost)
-	_, err = node.WaitForHeightStatus(t.Context())
+	_, err = node.WaitForHeightStatus(t.Context(), 33)
 	checkUnavailable(t, err, api.ReasonCatchingUp)
 	node.OnContinuity(replica.ContinuityLostOffline)
 	expectStatus(api.HeightUnknown)
+}
+
+func TestHigherThresholdIsWithheldUntilItIsRegainedAfterALossOfData(t *testing.T) {
+	node := newTestNode(t, false)
+	node.OnContinuity(replica.ContinuityLost)
+	sent := node.appendPayments(1)[0]
+	node.reportFinal(41)
+	node.OnContinuity(replica.ContinuityVerified)
+	_, err := node.WaitForHeightStatus(t.Context(), 50)
+	checkUnavailable(t, err, api.ReasonCatchingUp)
+	_, err = node.LookupTransfer(t.Context(), pooltest.GetID(sent), 50, false)
+	checkUnavailable(t, err, api.ReasonCatchingUp)
+	node.reportFinal(50)
+	_, err = node.WaitForHeightStatus(t.Context(), 50)
+	node.checkError(err)
+}
+
+func TestStoredBlockWhoseProofIsBeyondAGapIsNotCalledPruned(t *testing.T) {
+	node := newTestNode(t, true)
+	node.appendPayments(5)
+	node.certifyLastBlock()
+	node.reportFinal(33)
+	node.damageBlock(3)
+	if _, err := node.ReadBlock(t.Context(), 3, 33, true); err == nil {
+		t.Fatal("the damaged block is readable")
+	}
+	node.recentBlocks.mutex.Lock()
+	clear(node.recentBlocks.byHeight)
+	node.recentBlocks.mutex.Unlock()
+	_, err := node.WaitForCommitChain(newCanceledContext(), 1, 33, false)
+	checkUnavailable(t, err, api.ReasonCatchingUp)
 }

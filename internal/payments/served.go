@@ -30,7 +30,7 @@ func (s *Service) GetFinalHeight(threshold chain.Percent) chain.Height {
 }
 
 // WaitForHeightStatus implements api.DataBackend.
-func (s *Service) WaitForHeightStatus(ctx context.Context) (api.HeightStatus, error) {
+func (s *Service) WaitForHeightStatus(ctx context.Context, threshold chain.Percent) (api.HeightStatus, error) {
 	var current *report
 	err := s.reportChanged.WaitUntil(ctx, func() bool {
 		current = s.report.Load()
@@ -41,6 +41,8 @@ func (s *Service) WaitForHeightStatus(ctx context.Context) (api.HeightStatus, er
 		return api.HeightUnknown, err
 	case !current.continuity.AllowsFinalHeight():
 		return api.HeightUnknown, current.checkReadable()
+	case current.heights[threshold] < current.lostHeight:
+		return api.HeightUnknown, errThresholdNotRegained
 	case current.continuity != replica.ContinuityVerified || current.refusalReason != "":
 		return api.HeightStale, nil
 	}

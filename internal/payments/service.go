@@ -112,6 +112,9 @@ type report struct {
 	// refusalReason is empty while the node takes transfers.
 	refusalReason api.Reason
 	continuity    replica.Continuity
+	// lostHeight is the height at which the node caught up after a loss of data, or 0. It may have reported
+	// the blocks up to it at any threshold, but has regained only the network threshold for certain.
+	lostHeight chain.Height
 }
 
 // getUnavailableReason returns why the node must not serve reads, or "".
@@ -303,7 +306,12 @@ func (s *Service) OnFinality(heights *chain.FinalHeights) {
 
 // OnContinuity implements a part of replica.Listener.
 func (s *Service) OnContinuity(continuity replica.Continuity) {
-	s.updateReport(func(next *report) { next.continuity = continuity })
+	s.updateReport(func(next *report) {
+		if next.continuity == replica.ContinuityLost || next.continuity == replica.ContinuityLostOffline {
+			next.lostHeight = next.heights[chain.NetworkThreshold]
+		}
+		next.continuity = continuity
+	})
 }
 
 // OnCertificate implements a part of replica.Listener.

@@ -49,6 +49,8 @@ type signingState struct {
 	finalHeights chain.FinalHeights
 	// syncedHeights is the part of finalHeights that survives a crash.
 	syncedHeights chain.FinalHeights
+	// isObserverCopy is set if the log of an observer was written in other files.
+	isObserverCopy bool
 	// ownStart and peerStarts have records of their own. peerStarts has the highest registered id of each peer.
 	ownStart   ownStart
 	peerStarts map[chain.ValidatorIndex]startID
@@ -159,6 +161,8 @@ func (r *Replica) replayRecord(record []byte) error {
 		}
 	case kind == recordCertificate || kind == recordSummitProof:
 		r.replayProof(record, reader)
+	case kind == recordObserverIdentity:
+		return r.replayObserverIdentity(reader)
 	case kind == recordLostHeights:
 		r.hasLostHeights = reader.ReadBool()
 	case kind == recordEvidence:
@@ -195,7 +199,7 @@ func (r *Replica) openLog() error {
 		}
 	}
 	if !r.isValidator {
-		r.core = nil
+		r.core, r.hasLostHeights = nil, r.hasLostHeights || r.isObserverCopy
 		return nil
 	}
 	return r.detectCopiedLog()
@@ -204,9 +208,13 @@ func (r *Replica) openLog() error {
 // rewriteLog durably replaces the log by an era record of the current state.
 func (r *Replica) rewriteLog() {
 	records := append([][]byte{r.encodeEraRecord(r.config.Network, r.config.PublicKey)}, r.listFinalityRecords()...)
+	records, err := r.appendObserverIdentity(records)
+	if err != nil {
+		r.recordFailure(fmt.Errorf("record the identity of the write-ahead log: %w", err))
+		return
+	}
 	r.updateLogIdentity()
 	records = append(records, r.encodeStartRecords()...)
-	var err error
 	if r.log != nil {
 		err = r.log.Rotate(records...)
 	} else if err = wal.CreateLog(r.config.FS, r.config.Directory, records...); err == nil {

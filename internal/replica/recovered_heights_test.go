@@ -112,3 +112,17 @@ func TestValidatorWithoutPeersGivesItsFinalHeightUnlessItLacksLoggedBlocks(t *te
 		requireContinuity(t, openReplica(t, config), rollbackDetectionTimeout, expected)
 	}
 }
+
+func TestObserverWithACopiedLogWithholdsItsFinalHeight(t *testing.T) {
+	node := &blockstoretest.Node{Chain: blockstoretest.NewChain(t, 4, 15, 1), FS: memfs.New(1)}
+	testutil.RequireNoError(t, Initialize(node.FS, signingDirectory, node.Chain.Network, testkit.NewSigner(4).PublicKey))
+	observer, _ := startObserver(t, node)
+	testutil.RequireNoError(t, node.AppendUntil(15))
+	requireContinuity(t, observer, time.Minute, ContinuityAssumed)
+	node.FS.Crash()
+	observer, _ = startObserver(t, node)
+	requireContinuity(t, observer, time.Minute, ContinuityAssumed)
+	node.FS = node.FS.CopyFiles()
+	observer, _ = startObserver(t, node)
+	requireContinuity(t, observer, time.Minute, ContinuityLost)
+}

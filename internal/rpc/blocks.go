@@ -63,8 +63,8 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 	response, status := new(bulrushv1.ReadBlocksResponse), api.HeightUnknown
 	if !request.Msg.GetOmitFinalHeight() {
 		var err error
-		if status, err = s.backend.WaitForHeightStatus(ctx); err != nil {
-			return nil, convert.EncodeError(err)
+		if status, err = s.backend.WaitForHeightStatus(ctx, blocks.threshold); err != nil {
+			return nil, convert.EncodeError(fmt.Errorf("%w: final_height is not known; set omit_final_height to read the stored blocks", err))
 		}
 		response.IsStale = status != api.HeightCurrent
 	}

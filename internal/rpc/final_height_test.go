@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
@@ -20,7 +21,7 @@ type heightStatusBackend struct {
 	err    error
 }
 
-func (b heightStatusBackend) WaitForHeightStatus(context.Context) (api.HeightStatus, error) {
+func (b heightStatusBackend) WaitForHeightStatus(context.Context, chain.Percent) (api.HeightStatus, error) {
 	return b.status, b.err
 }
 

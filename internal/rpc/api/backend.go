@@ -60,7 +60,7 @@ type DataBackend interface {
 	GetFinalHeight(threshold chain.Percent) chain.Height
 	// WaitForHeightStatus qualifies the later results of GetFinalHeight. It waits for a few seconds at
 	// most, after a start. A node that has lost data returns an *UnavailableError until it has caught up.
-	WaitForHeightStatus(ctx context.Context) (HeightStatus, error)
+	WaitForHeightStatus(ctx context.Context, threshold chain.Percent) (HeightStatus, error)
 	// WaitUntilFinal returns once height is final at threshold, or with ctx's error.
 	WaitUntilFinal(ctx context.Context, height chain.Height, threshold chain.Percent) error
 	// ReadBlock returns the block at height, which is at least 1. It returns

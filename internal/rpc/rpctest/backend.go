@@ -167,7 +167,7 @@ func (c *Chain) GetFinalHeight(threshold chain.Percent) chain.Height {
 }
 
 // WaitForHeightStatus implements api.Backend.
-func (c *Chain) WaitForHeightStatus(context.Context) (api.HeightStatus, error) {
+func (c *Chain) WaitForHeightStatus(context.Context, chain.Percent) (api.HeightStatus, error) {
 	return api.HeightCurrent, nil
 }
 
