@@ -16,6 +16,7 @@
 | A zeroed batch file | A log with a registered start must have a marker. |
 
 The simulator no longer discards a restored signing state. Where it did, it restores copies of the files.
+With snapshots in their place, 7 of 674 restores in 6,000 seeds at 5 validators sign twice. That is the [remaining case](#what-remains).
 
 **Tests.** `TestRestoredFilesNeverSignTwiceWhileTheHolderIsSilent`, `TestBackupFromBeforeTheLastStartNeverSignsTwice`, `TestZeroedEndOfTheBatchFileIsDamage`, `TestZeroedBatchFileIsNotTrusted`.
 Against new stalls: `TestChainResumesAfterAllHomesMove`, `TestMovedHomeSignsAfterACleanStopOrAConfirmation`.
