@@ -6,6 +6,17 @@ import (
 	"sync"
 )
 
+const (
+	// fillerAmount is not 0, because pools and blocks take only 16 such transfers of a sender.
+	fillerAmount    = 1
+	maxSkippedCount = 256
+)
+
+// buildFiller returns an unsigned transfer that consumes nonce and changes no balance.
+func buildFiller(sender Address, nonce uint64) Transfer {
+	return Transfer{Sender: sender, Recipient: sender, Amount: fillerAmount, Nonce: nonce}
+}
+
 // nonceAllocator holds the nonces of one Wallet. It is safe for concurrent use.
 type nonceAllocator struct {
 	mutex sync.Mutex
@@ -145,11 +156,22 @@ func (a *nonceAllocator) takePreceding(signed *Transfer) (preceding, fillers []T
 		if nonce < a.provedNonce {
 			delete(a.skipped, nonce)
 		} else if nonce < signed.Nonce && a.reserved[nonce] == nil {
-			filler := Transfer{Sender: signed.Sender, Recipient: signed.Sender, Nonce: nonce}
+			filler := buildFiller(signed.Sender, nonce)
 			a.reserved[nonce], fillers = &reservation{paymentFields: getPaymentFields(&filler)}, append(fillers, filler)
 		}
 	}
 	return preceding, fillers
+}
+
+// findSkippedNonceAtLimit returns the highest skipped nonce if there are maxSkippedCount or more.
+func (a *nonceAllocator) findSkippedNonceAtLimit() (nonce uint64, found bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	maps.DeleteFunc(a.skipped, func(nonce uint64, _ bool) bool { return nonce < a.provedNonce })
+	for skippedNonce := range a.skipped {
+		nonce = max(nonce, skippedNonce)
+	}
+	return nonce, len(a.skipped) >= maxSkippedCount
 }
 
 // cancelReservation frees the nonce of a transfer that the signer failed to sign.
@@ -174,7 +196,7 @@ func (a *nonceAllocator) recordResult(result *Result) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	signed := &result.Transfer
-	isStale := result.Status == StatusRefused && result.Reason == ReasonStaleNonce
+	isStale := result.ConflictID != Hash{}
 	isTooLow := isStale || result.Reason == ReasonNoncePruned
 	mayBeTooHigh := result.Status != StatusFinal && a.provedNonce < a.reportedNonce
 	if isTooLow || mayBeTooHigh {

@@ -101,7 +101,12 @@ func (i *Inspector) sampleNonce(ctx context.Context, address Address, minHeight 
 			}
 			nonces = append(nonces, response.value.Nonce)
 			slices.Sort(nonces)
-			hedgeTimer.Reset(queryHedgeDelay)
+			if len(nonces) < requiredCount {
+				hedgeTimer.Reset(queryHedgeDelay)
+			} else {
+				// A lying node can respond at once, while an honest one takes two rounds.
+				hedgeTimer.Reset(i.stragglerTimeout)
+			}
 			if nonces[0] != nonces[len(nonces)-1] {
 				startCalls(len(sample))
 			} else if len(nonces) == calledCount {

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 )
@@ -105,7 +107,7 @@ func TestDeterministicSignatureCountsAsARetry(t *testing.T) {
 		result := client.Submit(t.Context(), retried, SubmitOptions{})
 		expectResult(t, client.VerifyOrigin(t.Context(), result, key, true), StatusFinal, "")
 		if isDeterministicFirst {
-			expectResult(t, client.VerifyOrigin(t.Context(), result, key, false), StatusRefused, ReasonStaleNonce)
+			expectResult(t, client.VerifyOrigin(t.Context(), result, key, false), StatusUnknown, ReasonNonceConflict)
 		}
 	}
 }
@@ -284,4 +286,72 @@ func TestTimerDelayIsPositive(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestConcurrentRetryOfAPaymentIsNeverStale(t *testing.T) {
+	t.Parallel()
+	ledger, key := rpctest.NewChain(t, "test"), GenerateKey()
+	client, _ := startClient(t, ledger, Config{}, nil)
+	wallet := client.NewWallet(key)
+	signed, err := wallet.Sign(t.Context(), key.GetPublicKey(), 5)
+	expectNoError(t, err)
+	retried := signed
+	retried.Sign(ledger.Network.ChainID, key)
+	expectResult(t, client.Submit(t.Context(), retried, SubmitOptions{}), StatusFinal, "")
+	for range 2 {
+		expectResult(t, wallet.Submit(t.Context(), signed, SubmitOptions{}), StatusUnknown, ReasonNonceConflict)
+	}
+}
+
+func TestResultWithoutASignaturePrefixIsChecked(t *testing.T) {
+	t.Parallel()
+	ledger, key := rpctest.NewChain(t, "test"), GenerateKey()
+	client, _ := startClient(t, ledger, Config{}, nil)
+	for _, expected := range []Result{{Status: StatusFinal}, {Status: StatusRefused, Reason: ReasonStaleNonce}} {
+		signed := Transfer{Sender: key.GetPublicKey(), Recipient: key.GetPublicKey(), Amount: 5}
+		signed.SignRandomized(ledger.Network.ChainID, key)
+		result := client.Submit(t.Context(), signed, SubmitOptions{})
+		result.signaturePrefix = 0
+		expectResult(t, client.VerifyOrigin(t.Context(), result, key, false), expected.Status, expected.Reason)
+	}
+}
+
+// slowRoundBackend takes longer than queryHedgeDelay to finalize new blocks.
+type slowRoundBackend struct{ *rpctest.Chain }
+
+func (slowRoundBackend) WaitForNewBlocks(ctx context.Context) error {
+	return waitForDuration(ctx, 2*queryHedgeDelay)
+}
+
+func TestQuickLyingNodeOfTwoCannotSetANonce(t *testing.T) {
+	t.Parallel()
+	ledger := buildChain(t, 1)
+	client, _ := startClient(t, ledger, Config{}, slowRoundBackend{ledger}, newFalseNonceBackend(ledger, ^uint64(0)))
+	client.stragglerTimeout = time.Hour
+	if nonce, err := client.sampleNonce(t.Context(), signTransfer(ledger, 0, 0, 1).Sender, 0); !errors.Is(err, errNoncesDiffer) {
+		t.Errorf("nonce is %d with error %v, expected errNoncesDiffer", nonce, err)
+	}
+}
+
+func TestSkippedNoncesAreBoundedAndFilledWithCoveredTransfers(t *testing.T) {
+	t.Parallel()
+	ledger, recipient := rpctest.NewChain(t, "test"), GenerateKey().GetPublicKey()
+	client, response := startSwitchableClient(t, ledger)
+	wallet := client.NewWallet(GenerateKey())
+	for range maxSkippedCount + 1 {
+		signed, err := wallet.Sign(t.Context(), recipient, 5)
+		expectNoError(t, err)
+		wallet.nonces.recordResult(&Result{Status: StatusRefused, Reason: ReasonNoQuorum, Transfer: signed})
+	}
+	response.Store(&api.Result{Status: api.StatusRefused, Reason: api.ReasonNoQuorum})
+	if result, err := wallet.Send(t.Context(), recipient, 5, SubmitOptions{MaxRefusals: 1}); err == nil {
+		t.Fatalf("result is %+v, expected an error before signing", result)
+	}
+	response.Store(nil)
+	result, err := wallet.Send(t.Context(), recipient, 5, SubmitOptions{Timeout: time.Hour})
+	expectNoError(t, err)
+	expectReceivedAmount(t, ledger, recipient, 5)
+	if filler := ledger.FindConflict(transfer.Transfer{Sender: result.Transfer.Sender}).Transfer; filler.Amount == 0 {
+		t.Errorf("the filler is %+v, expected a positive amount", filler)
+	}
 }

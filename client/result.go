@@ -84,7 +84,7 @@ type Result struct {
 	// Transfer is the submitted transfer, for a resend. It is zero in the result of a look-up.
 	Transfer Transfer
 	// ConflictID is the id of the transfer that consumed the nonce, if Reason is ReasonStaleNonce.
-	// It equals ID if that transfer is another payment with the same recipient and amount.
+	// It equals ID if VerifyOrigin found another signature for that id.
 	ConflictID Hash
 
 	// Outcome is the effect of a final transfer.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -21,7 +22,7 @@ const resendInterval = 500 * time.Millisecond
 //
 // It signs each payment once, and never gives two payments one id. The nonce of a refused transfer goes to the
 // next payment. If that has the same recipient and amount, it takes a later nonce, and the wallet fills the gap
-// with a transfer of 0 to itself. A transfer with an unknown result keeps its nonce and is resent for as long
+// with a transfer of 1 to itself. A transfer with an unknown result keeps its nonce and is resent for as long
 // as a later payment waits for it. The wallet reads the account's nonce again when a result suggests that
 // the one it read was wrong.
 //
@@ -36,6 +37,10 @@ type Wallet struct {
 	// nonceReads lets concurrent payments share one query and its error.
 	nonceReads singleflight.Group
 	nonces     *nonceAllocator
+	// hasOwnTransfer is set once a final transfer has passed VerifyOrigin, which shows that the nonce was not outdated.
+	hasOwnTransfer atomic.Bool
+	// ambiguousIDs holds the ids that VerifyOrigin could not attribute. A retry must not make them final.
+	ambiguousIDs sync.Map
 }
 
 // NewWallet returns the wallet of signer, which is a *Key, an ed25519.PrivateKey or any
@@ -63,7 +68,7 @@ func (w *Wallet) Send(ctx context.Context, recipient Address, amount uint64, opt
 	deadline := time.Now().Add(cmp.Or(max(options.Timeout, 0), DefaultTimeout))
 	signContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	signed, err := w.Sign(signContext, recipient, amount)
+	signed, err := w.signPayment(signContext, recipient, amount, options)
 	if err != nil {
 		return Result{}, err
 	}
@@ -77,6 +82,11 @@ func (w *Wallet) Send(ctx context.Context, recipient Address, amount uint64, opt
 // stores it, and then passes it to Submit; until then, later nonces cannot become final.
 // It refuses a recipient that fails ValidateAddress.
 func (w *Wallet) Sign(ctx context.Context, recipient Address, amount uint64) (Transfer, error) {
+	return w.signPayment(ctx, recipient, amount, SubmitOptions{})
+}
+
+// signPayment applies options to the gap fillers that it may have to wait for.
+func (w *Wallet) signPayment(ctx context.Context, recipient Address, amount uint64, options SubmitOptions) (Transfer, error) {
 	if amount > MaxAmount {
 		return Transfer{}, fmt.Errorf("amount is %d, expected at most %d", amount, uint64(MaxAmount))
 	}
@@ -90,6 +100,9 @@ func (w *Wallet) Sign(ctx context.Context, recipient Address, amount uint64) (Tr
 	if err := w.synchronizeNonce(ctx, sender); err != nil {
 		return Transfer{}, err
 	}
+	if err := w.limitSkippedNonces(ctx, sender, options); err != nil {
+		return Transfer{}, err
+	}
 	signed := Transfer{Sender: sender, Recipient: recipient, Amount: amount}
 	w.nonces.assignNonce(&signed)
 	if w.key != nil {
@@ -99,6 +112,23 @@ func (w *Wallet) Sign(ctx context.Context, recipient Address, amount uint64) (Tr
 		return Transfer{}, err
 	}
 	return signed, nil
+}
+
+// limitSkippedNonces consumes the skipped nonces once there are maxSkippedCount, so that an outage cannot add more.
+func (w *Wallet) limitSkippedNonces(ctx context.Context, sender Address, options SubmitOptions) error {
+	nonce, isAtLimit := w.nonces.findSkippedNonceAtLimit()
+	if !isAtLimit {
+		return nil
+	}
+	filler := buildFiller(sender, nonce)
+	if _, err := filler.SignWith(w.client.network.ChainID, w.signer); err != nil {
+		return err
+	}
+	if result := w.submitValidTransfer(ctx, filler, options); result.Status != StatusFinal && result.Reason != ReasonStaleNonce {
+		return fmt.Errorf("the nonces of %d or more refused equal payments could not be filled: status %s, reason %s",
+			maxSkippedCount, result.Status, result.Reason)
+	}
+	return nil
 }
 
 // Submit submits a transfer from Sign, or resends one, and waits for its result.
@@ -116,8 +146,15 @@ func (w *Wallet) Submit(ctx context.Context, signed Transfer, options SubmitOpti
 func (w *Wallet) submitValidTransfer(ctx context.Context, signed Transfer, options SubmitOptions) Result {
 	isRetry := w.nonces.beginSubmission(&signed)
 	result := w.waitForResult(ctx, signed, options)
-	if w.key != nil {
-		result = w.client.VerifyOrigin(ctx, result, w.key, isRetry)
+	// A node of an earlier version sends no prefix, which would cost a query for every payment.
+	if w.key != nil && (result.signaturePrefix != 0 || !w.hasOwnTransfer.Load()) {
+		_, isAmbiguous := w.ambiguousIDs.Load(result.ID)
+		result = w.client.VerifyOrigin(ctx, result, w.key, isRetry && !isAmbiguous)
+		if result.Status == StatusFinal && !isRetry {
+			w.hasOwnTransfer.Store(true)
+		} else if result.Status == StatusUnknown && result.ConflictID == result.ID {
+			w.ambiguousIDs.Store(result.ID, true)
+		}
 	}
 	w.nonces.recordResult(&result)
 	return result
@@ -155,7 +192,7 @@ func (w *Wallet) submitPreceding(signed *Transfer) (startedFillers []*submission
 	slices.SortFunc(preceding, func(a, b Transfer) int { return cmp.Compare(a.Nonce, b.Nonce) })
 	for _, earlier := range preceding {
 		started := w.client.startSubmission(earlier, SubmitOptions{}, func(result Result) { w.nonces.recordResult(&result) })
-		if earlier.Recipient == earlier.Sender && earlier.Amount == 0 {
+		if earlier.Recipient == earlier.Sender && earlier.Amount == fillerAmount {
 			startedFillers = append(startedFillers, started)
 		}
 	}

@@ -9,10 +9,15 @@ The job signed the previous transfer again and got its result. `transfer --nonce
 **Fix.**
 - `GetAccount` has `wait_for_new_blocks`. A node that is a round behind catches up first, and one that is cut off fails. A tie has no median.
 - That cannot expose a node that advances with a constant lag. So a new payment has a randomized Ed25519 signature, and each streamed result names
-  the first 8 bytes of the signature in the block. If they differ, the client reads the block and reports `stale_nonce`.
+  the first 8 bytes of the signature in the block. If they differ or are missing, the client reads the whole signature, and for another one reports `stale_nonce`.
 - `transfer --nonce` is recorded. The nonce file's lock is now held per update, so that such a command can fill a gap that another one waits for.
 
 No rule of validity or finality changed: validators always accepted any valid signature.
+
+**Faults of the first fix**, found by a tester of the API (a model):
+- A deterministic signature in the block gave `stale_nonce`, although it can be a concurrent retry with `--nonce`. That paid twice. It is now `unknown` (`TestConcurrentRetryOfAPaymentIsNeverStale`).
+- A result without a prefix was not checked (`TestResultWithoutASignaturePrefixIsChecked`).
+- Of two nodes, a liar that responded at once set the nonce, because the client waited only 0.5 s for the other. It waits 2 s (`TestQuickLyingNodeOfTwoCannotSetANonce`).
 
 **Rejected.** A probe transfer with a random recipient proves freshness for every signer, but adds a transfer to each job. A round trip to a quorum
 of peers needs a new peer message, and observers have only four peers.

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
@@ -56,8 +57,8 @@ func TestCommandNeverReportsAnEarlierPayment(t *testing.T) {
 	f.expectJSON(true, formatLine(`{"nonce":1}`), f.buildTransferArguments(url)...)
 	// Another machine has no record of either payment.
 	arguments := f.buildTransferArguments(url, "--nonce-file", f.keyPath+".other")
-	for nonce := range 2 {
-		f.expectJSON(false, formatLine(`{"reason":"stale_nonce","nonce":%d}`, nonce), arguments...)
+	for nonce, reason := range []client.Reason{client.ReasonNonceConflict, client.ReasonStaleNonce} {
+		f.expectJSON(false, formatLine(`{"reason":%q,"nonce":%d}`, reason, nonce), arguments...)
 	}
 	f.expectJSON(true, formatLine(`{"nonce":2}`), arguments...)
 	f.expectPaidTotal(30)

@@ -62,6 +62,7 @@ func (p *payment) reportResult(result client.Result) error {
 	output := buildResultOutput(result)
 	output.Nonce = &p.transfer.Nonce
 	switch {
+	case isNonceConsumed(result):
 	case result.Reason == client.ReasonNoncePruned:
 		result.Err = errors.Join(result.Err, fmt.Errorf(
 			"it may be paid, in a block that the nodes have pruned; repeat the command with --nonce %d at an archive node",
@@ -86,7 +87,7 @@ func (p *payment) updateRecord(ctx context.Context, update func(*nonceRecord)) (
 }
 
 func isNonceConsumed(result client.Result) bool {
-	return result.Status == client.StatusFinal || result.Reason == client.ReasonStaleNonce
+	return result.Status == client.StatusFinal || result.ConflictID != client.Hash{}
 }
 
 // recordResult has a timeout of its own, because the submission may have used up that of the command.
@@ -167,7 +168,7 @@ func (p *payment) payWithNextNonce(ctx context.Context) error {
 			"the nodes report the next nonce %d, but %s records %d; remove that file if the network restarted from its genesis",
 			reportedNonce, p.nonceFilePath, provedNonce))
 	}
-	if result.Status != client.StatusUnknown {
+	if result.Status != client.StatusUnknown || isNonceConsumed(result) {
 		// If the write fails, the transfer stays in the file and the next command resends it.
 		if err := p.recordResult(result); err != nil && !isNonceConsumed(result) {
 			result.Status, result.Err = client.StatusUnknown, errors.Join(result.Err, err)
@@ -190,14 +191,14 @@ func (p *payment) signNextTransfer(record *nonceRecord, reportedNonce uint64) []
 }
 
 // listPreceding returns the transfers from firstNonce on that the payment waits for, in ascending order of nonce:
-// the unresolved ones, and a transfer of 0 to the sender for each nonce that chooseNonce skipped.
+// the unresolved ones, and a transfer of 1 to the sender for each nonce that chooseNonce skipped.
 func (p *payment) listPreceding(record *nonceRecord, firstNonce uint64) (preceding []client.Transfer) {
 	for _, stored := range record.Unresolved {
 		preceding = append(preceding, client.Transfer(stored))
 	}
 	for _, nonce := range record.SkippedNonces {
 		if !record.isReserved(nonce) {
-			filler := client.Transfer{Sender: p.transfer.Sender, Recipient: p.transfer.Sender, Nonce: nonce}
+			filler := client.Transfer{Sender: p.transfer.Sender, Recipient: p.transfer.Sender, Amount: 1, Nonce: nonce}
 			filler.Sign(p.chainID, p.key)
 			preceding = append(preceding, filler)
 		}
