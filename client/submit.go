@@ -41,7 +41,7 @@ func (c *Client) Submit(ctx context.Context, signed Transfer, options SubmitOpti
 
 // SubmitMany submits transfers concurrently and returns their results in the same order.
 func (c *Client) SubmitMany(ctx context.Context, transfers []Transfer, options SubmitOptions) []Result {
-	results, started := make([]Result, len(transfers)), make([]*submission, len(transfers))
+	results, started := make([]Result, len(transfers)), make([]*submission, 0, len(transfers))
 	var open sync.WaitGroup
 	open.Add(len(transfers))
 	// A sender's lowest nonces must fill its window.
@@ -57,10 +57,17 @@ func (c *Client) SubmitMany(ctx context.Context, transfers []Transfer, options S
 			open.Done()
 			continue
 		}
-		started[index] = c.startSubmission(signed, options, func(result Result) {
+		prepared := c.prepareSubmission(signed, options, func(result Result) {
 			results[index] = result
 			open.Done()
 		})
+		if prepared != nil {
+			started = append(started, prepared)
+		}
+	}
+	// A route that drained between two of its transfers would move the rest to another node.
+	for batch := range slices.Chunk(started, initialWindow) {
+		c.submitter.startSubmissions(batch...)
 	}
 	defer context.AfterFunc(ctx, func() { c.submitter.abandonSubmissions(ReasonCanceled, started...) })()
 	open.Wait()
@@ -69,6 +76,15 @@ func (c *Client) SubmitMany(ctx context.Context, transfers []Transfer, options S
 
 // startSubmission returns nil if the arguments are invalid.
 func (c *Client) startSubmission(signed Transfer, options SubmitOptions, deliver func(Result)) *submission {
+	prepared := c.prepareSubmission(signed, options, deliver)
+	if prepared != nil {
+		c.submitter.startSubmissions(prepared)
+	}
+	return prepared
+}
+
+// prepareSubmission delivers a refusal and returns nil if the arguments are invalid.
+func (c *Client) prepareSubmission(signed Transfer, options SubmitOptions, deliver func(Result)) *submission {
 	id := signed.ComputeID(c.network.ChainID)
 	threshold, err := resolveThreshold(options.Threshold)
 	if !signed.IsInRange() {
@@ -81,10 +97,8 @@ func (c *Client) startSubmission(signed Transfer, options SubmitOptions, deliver
 		deliver(c.buildRefusal(signed, ReasonInvalidTransfer, err))
 		return nil
 	}
-	started := &submission{
+	return &submission{
 		transfer: signed, id: id, threshold: threshold, maxRefusals: options.MaxRefusals, deliver: deliver,
 		deadline: time.Now().Add(cmp.Or(options.Timeout, DefaultTimeout)),
 	}
-	c.submitter.startSubmission(started)
-	return started
 }

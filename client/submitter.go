@@ -131,9 +131,15 @@ func (s *submitter) getStats() Stats {
 	return stats
 }
 
-func (s *submitter) startSubmission(started *submission) {
+func (s *submitter) startSubmissions(submissions ...*submission) {
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
+	for _, started := range submissions {
+		s.startSubmission(started)
+	}
+}
+
+func (s *submitter) startSubmission(started *submission) {
 	if s.isClosed || s.stats.InFlightCount >= s.maxInFlight {
 		reason := ReasonOverloaded
 		if s.isClosed {

@@ -13,3 +13,6 @@
 | `--nonce 1` waited for a lost nonce 0. | It did not read the nonce file. | It resends the lower nonces. | `TestRefusedEqualCommandsNeverShareAnID` |
 
 **Cost.** One signature check per `Wallet.Submit`.
+
+`TestOneSenderUsesOneNodeAndSharesCertificates` failed now and then on two busy cores, also before these changes. The first transfers of a `SubmitMany`
+became final before the next had started, so the sender got a new route. `SubmitMany` now starts 4,096 at a time under one lock.
