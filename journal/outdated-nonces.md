@@ -16,6 +16,7 @@ No rule of validity or finality changed: validators always accepted any valid si
 
 **Faults of the first fix**, found by a tester of the API (a model):
 - A deterministic signature in the block gave `stale_nonce`, although it can be a concurrent retry with `--nonce`. That paid twice. It is now `unknown` (`TestConcurrentRetryOfAPaymentIsNeverStale`).
+- The nonce file dropped the signature of such a stale payment, so a later `--nonce` said `applied`. It is kept.
 - A result without a prefix was not checked (`TestResultWithoutASignaturePrefixIsChecked`).
 - Of two nodes, a liar that responded at once set the nonce, because the client waited only 0.5 s for the other. It waits 2 s (`TestQuickLyingNodeOfTwoCannotSetANonce`).
 

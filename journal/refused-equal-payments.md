@@ -17,4 +17,4 @@ delayed the next payment by 58 s. With the amount 1 and a limit it takes 0.3 s (
 
 **Tests.** `TestRefusedEqualPaymentsNeverShareAnID`, `TestRefusedEqualCommandsNeverShareAnID`.
 
-**Cost.** One transfer of 1 in the history per skipped nonce. The nonce file has two new optional fields.
+**Cost.** One transfer of 1 in the history per skipped nonce. The nonce file has new optional fields.

@@ -51,6 +51,8 @@ type nonceRecord struct {
 	// Released are the transfers that were refused or signed with --nonce. They reserve no nonce and
 	// are not resent, but a command with --nonce may retry one, so no new payment may have its id.
 	Released []storedTransfer `json:"released,omitempty"`
+	// Duplicates are the latest payments whose id another payment took. A retry needs their signatures to get that result again.
+	Duplicates []storedTransfer `json:"duplicates,omitempty"`
 	// SkippedNonces are the free nonces that a payment did not take, because it would have had the id of a released one.
 	SkippedNonces []uint64 `json:"skipped_nonces,omitempty"`
 }
@@ -217,8 +219,9 @@ func (r *nonceRecord) recordRetry(signed client.Transfer) (recorded client.Trans
 	if index := findTransfer(r.Unresolved, signed); index >= 0 {
 		return client.Transfer(r.Unresolved[index]), true
 	}
-	if index := findTransfer(r.Released, signed); index >= 0 {
-		return client.Transfer(r.Released[index]), false
+	inactive := slices.Concat(r.Released, r.Duplicates)
+	if index := findTransfer(inactive, signed); index >= 0 {
+		return client.Transfer(inactive[index]), false
 	}
 	if signed.Nonce >= r.ProvedNonce {
 		r.addReleased(signed)
@@ -229,6 +232,13 @@ func (r *nonceRecord) recordRetry(signed client.Transfer) (recorded client.Trans
 // addReleased deletes the oldest transfers beyond maxReleasedCount.
 func (r *nonceRecord) addReleased(signed client.Transfer) {
 	r.Released = append(r.Released[max(0, len(r.Released)+1-maxReleasedCount):], storedTransfer(signed))
+}
+
+// addDuplicate deletes the oldest transfers beyond maxUnresolvedCount.
+func (r *nonceRecord) addDuplicate(signed client.Transfer) {
+	if findTransfer(r.Duplicates, signed) < 0 {
+		r.Duplicates = append(r.Duplicates[max(0, len(r.Duplicates)+1-maxUnresolvedCount):], storedTransfer(signed))
+	}
 }
 
 // releaseNonce gives the nonce of a refused transfer to the next command.

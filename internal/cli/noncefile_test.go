@@ -61,6 +61,7 @@ func TestCommandNeverReportsAnEarlierPayment(t *testing.T) {
 		f.expectJSON(false, formatLine(`{"reason":%q,"nonce":%d}`, reason, nonce), arguments...)
 	}
 	f.expectJSON(true, formatLine(`{"nonce":2}`), arguments...)
+	f.expectJSON(false, formatLine(`{"reason":"stale_nonce"}`), append(arguments, "--nonce", "1")...)
 	f.expectPaidTotal(30)
 }
 

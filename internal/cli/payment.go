@@ -95,6 +95,9 @@ func (p *payment) recordResult(result client.Result) error {
 	ctx, cancel := p.createTimeoutContext()
 	defer cancel()
 	return p.updateRecord(ctx, func(record *nonceRecord) {
+		if result.Reason == client.ReasonStaleNonce && result.ConflictID == result.ID {
+			record.addDuplicate(result.Transfer)
+		}
 		if isNonceConsumed(result) {
 			record.recordConsumedNonce(result.Transfer.Nonce)
 		} else {
