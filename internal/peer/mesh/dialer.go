@@ -51,8 +51,8 @@ type timing struct {
 	probeRate eventRate
 	// Without a response, a connection is reported after unresponsiveAfter and closed after probeTimeout.
 	unresponsiveAfter, probeTimeout time.Duration
-	// rotationInterval is how often an observer in the urgent state replaces one validator.
-	rotationInterval time.Duration
+	// An observer replaces one validator after each rotationInterval in the urgent state, or else slowRotationInterval.
+	rotationInterval, slowRotationInterval time.Duration
 	// The maintenance goroutine sleeps at least minSleep and at most maxSleep.
 	minSleep, maxSleep time.Duration
 }
@@ -69,7 +69,7 @@ func getDefaultTiming(validatorCount int) timing {
 		recoveryTime: 1500 * time.Millisecond, urgencyExtension: 3 * time.Second,
 		probeInterval: max(count*300*time.Millisecond, 2*time.Second), urgentProbeInterval: max(count*10*time.Millisecond, 500*time.Millisecond),
 		probeRate: eventRate{time.Second / 2, 4 * time.Second}, unresponsiveAfter: 2 * time.Second, probeTimeout: 30 * time.Second,
-		rotationInterval: 10 * time.Second, minSleep: 20 * time.Millisecond, maxSleep: time.Second,
+		rotationInterval: 10 * time.Second, slowRotationInterval: time.Minute, minSleep: 20 * time.Millisecond, maxSleep: time.Second,
 	}
 }
 
@@ -112,31 +112,6 @@ func (p *peerState) selectDialAddress() string {
 		return cmp.Or(p.address.RegisteredHostPort, p.address.HostPort)
 	}
 	return p.address.HostPort
-}
-
-// countObserverDials returns how many more validators an observer should dial.
-// One that stays in the urgent state drops its oldest connection now and then,
-// since its few validators may all be hostile or cut off.
-func (m *Mesh) countObserverDials(now time.Duration) int {
-	var oldest *connection
-	missingCount := observerConnectionCount
-	for _, target := range m.peers {
-		link := target.connection.Load()
-		if link != nil || target.isDialing {
-			missingCount--
-		}
-		if link != nil && (oldest == nil || link.installed < oldest.installed) {
-			oldest = link
-		}
-	}
-	if !m.isUrgent.Load() || missingCount > 0 || len(m.peers) <= observerConnectionCount {
-		m.nextRotation = now + m.timing.rotationInterval
-	} else if now >= m.nextRotation && oldest != nil {
-		m.nextRotation = now + m.timing.rotationInterval
-		oldest.peer.refusedUntil = m.nextRotation
-		oldest.cancel(errRotated)
-	}
-	return missingCount
 }
 
 func (m *Mesh) getDialTime(target *peer) time.Duration {

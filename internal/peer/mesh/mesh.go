@@ -121,6 +121,7 @@ type Mesh struct {
 	mutex         sync.Mutex
 	generation    uint64
 	nextRotation  time.Duration
+	lastRotation  time.Duration
 	nextPathCheck time.Duration
 	// networkDelay is the last result of computeNetworkDelay.
 	networkDelay time.Duration

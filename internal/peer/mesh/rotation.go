@@ -1,0 +1,58 @@
+package mesh
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// ReplacePeer makes an observer with a full set of connections close the one to peer and dial another validator.
+func (m *Mesh) ReplacePeer(peer transport.PeerID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	link := m.peers[peer].connection.Load()
+	if connectedCount, _, _ := m.inspectObserverConnections(); m.isObserver() && link != nil && m.canRotate(connectedCount) {
+		m.rotateConnection(m.getTime(), link)
+	}
+}
+
+// countObserverDials returns how many more validators an observer should dial. It drops its oldest connection
+// now and then, since its few validators may all be cut off, or hostile ones that delay the chain unnoticed.
+// Outside the urgent state a dial does not count, so an observer that reaches few validators keeps them.
+func (m *Mesh) countObserverDials(now time.Duration) int {
+	connectedCount, dialCount, oldest := m.inspectObserverConnections()
+	if !m.isUrgent.Load() || !m.canRotate(connectedCount+dialCount) {
+		m.nextRotation = now + m.timing.rotationInterval
+	}
+	isSlowRotationDue := m.canRotate(connectedCount) && now >= m.lastRotation+m.timing.slowRotationInterval
+	if oldest != nil && (now >= m.nextRotation || isSlowRotationDue) {
+		m.rotateConnection(now, oldest)
+	}
+	return observerConnectionCount - connectedCount - dialCount
+}
+
+func (m *Mesh) canRotate(connectionCount int) bool {
+	return connectionCount >= observerConnectionCount && len(m.peers) > observerConnectionCount
+}
+
+// inspectObserverConnections counts a connection that is closing as a dial.
+func (m *Mesh) inspectObserverConnections() (connectedCount, dialCount int, oldest *connection) {
+	for _, target := range m.peers {
+		switch link := target.connection.Load(); {
+		case link != nil && link.ctx.Err() == nil:
+			connectedCount++
+			if oldest == nil || link.installed < oldest.installed {
+				oldest = link
+			}
+		case link != nil || target.isDialing:
+			dialCount++
+		}
+	}
+	return connectedCount, dialCount, oldest
+}
+
+func (m *Mesh) rotateConnection(now time.Duration, link *connection) {
+	m.lastRotation, m.nextRotation = now, now+m.timing.rotationInterval
+	link.peer.refusedUntil = m.nextRotation
+	link.cancel(errRotated)
+}
