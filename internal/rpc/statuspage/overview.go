@@ -119,8 +119,14 @@ func (h *handler) listValidators(status *api.NodeStatus, views []consensus.Valid
 		rows[status.ValidatorIndex].IsSelf = true
 	}
 	for _, peer := range h.Backend.ListPeers() {
-		if peer.IsValidator {
-			rows[peer.ValidatorIndex].Connection = cmp.Or(peer.Problem, peer.Direction)
+		if !peer.IsValidator {
+			continue
+		}
+		row := &rows[peer.ValidatorIndex]
+		row.Connection = cmp.Or(peer.Problem, peer.Direction)
+		// A signature in a recent certificate does not show that its validator still runs.
+		if !status.IsValidator && peer.Problem != "" && row.State == stateLive {
+			row.State = stateUnknown
 		}
 	}
 	return rows

@@ -269,3 +269,20 @@ func countColors(t *testing.T, path string) int {
 	}
 	return len(colors)
 }
+
+// nodeWithLostPeer cannot reach validator 4, which has signed a recent certificate.
+type nodeWithLostPeer struct{ *fakeNode }
+
+func (nodeWithLostPeer) ListPeers() []api.Peer {
+	return []api.Peer{{IsValidator: true, ValidatorIndex: 4, Problem: "outbound: connection refused"}}
+}
+
+func TestObserverShowsNoUnreachableValidatorAsLive(t *testing.T) {
+	node := &fakeNode{validatorCount: 7, editStatus: func(status *api.NodeStatus) { status.State, status.IsValidator = "observing", false }}
+	requireSubstrings(t, sendRequest(newRoutes(node), http.MethodGet, "/").Body.String(), "<td>not known</td>")
+	views, _ := node.inspectDAG()
+	pages := &handler{Config: Config{Backend: nodeWithLostPeer{node}, Genesis: &genesis.Document{Validators: make([]genesis.Validator, len(views))}}}
+	if rows := pages.listValidators(new(node.GetStatus()), views); rows[4].State != stateUnknown || rows[5].State != stateLive {
+		t.Errorf("validators 4 and 5 are %s and %s, expected unknown and live", rows[4].State, rows[5].State)
+	}
+}
