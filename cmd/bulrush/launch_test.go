@@ -39,10 +39,14 @@ func (w *workspace) launchNetwork(chainName, accountList string, indexes ...int)
 		w.writeFile(name, w.runCommand("genesis register --key %d.key --chain %s --name operator-%d --address %s", index, chainName, index, w.getAddress(index, 0)))
 		registrations = append(registrations, name)
 	}
-	w.runCommand("genesis build --chain %s --accounts %s --out %s --era-rounds 8 --snapshot-interval 8 %s", chainName, accountList, chainName, strings.Join(registrations, " "))
+	w.runCommand("genesis build --chain %s --accounts %s --out %s --era-rounds %d --snapshot-interval %d %s",
+		chainName, accountList, chainName, w.eraRounds, w.snapshotInterval, strings.Join(registrations, " "))
 	processes := map[int]*exec.Cmd{}
 	for _, index := range indexes {
 		w.initializeHome(chainName, index, fmt.Sprintf("--key %d.key", index))
+		if w.configureNode != nil {
+			w.configureNode(index)
+		}
 		processes[index] = w.startNode(getHome(chainName, index))
 	}
 	for _, index := range indexes {

@@ -33,10 +33,15 @@ func TestMain(m *testing.M) {
 // waitUntil polls check until it returns nil.
 func waitUntil(t *testing.T, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(testTimeout)
+	waitWithTimeout(t, testTimeout, check)
+}
+
+func waitWithTimeout(t *testing.T, timeout time.Duration, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
-			t.Fatalf("after %s: %v", testTimeout, err)
+			t.Fatalf("after %s: %v", timeout, err)
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -49,6 +54,10 @@ type workspace struct {
 	basePort  int
 	// executable runs the commands. It is the test executable unless a test replaces it.
 	executable string
+	// eraRounds and snapshotInterval are the genesis parameters of launchNetwork.
+	eraRounds, snapshotInterval uint64
+	// configureNode, if set, is called by launchNetwork before it starts each node.
+	configureNode func(index int)
 }
 
 // newWorkspace prints the end of every log if the test fails.
@@ -57,7 +66,7 @@ func newWorkspace(t *testing.T) *workspace {
 	testutil.RequireNoError(t, err)
 	executable, err := os.Executable()
 	testutil.RequireNoError(t, err)
-	w := &workspace{t: t, directory: t.TempDir(), basePort: basePort, executable: executable}
+	w := &workspace{t: t, directory: t.TempDir(), basePort: basePort, executable: executable, eraRounds: 8, snapshotInterval: 8}
 	t.Cleanup(func() {
 		processLogs, _ := filepath.Glob(w.getPath("*.log"))
 		devnetLogs, _ := filepath.Glob(w.getPath("*/*/node.log"))

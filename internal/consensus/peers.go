@@ -83,8 +83,11 @@ func (p *Peers) ResetPeer(validator chain.ValidatorIndex) {
 }
 
 // SetPageTime gives the time that a full page of units takes, or 0. A request
-// that is repeated sooner adds a copy of the page to a link that is already full.
-func (p *Peers) SetPageTime(pageTime time.Duration) { p.units.SetMinTimeout(2 * pageTime) }
+// that is repeated sooner adds a copy of its response to a link that is already full.
+func (p *Peers) SetPageTime(pageTime time.Duration) {
+	p.units.SetMinTimeout(2 * pageTime)
+	p.Payloads.SetMinTimeout(2 * pageTime)
+}
 
 // RecordRefusal ends the requests of one kind to validator, and keeps further ones from it for the stated time.
 func (p *Peers) RecordRefusal(now time.Duration, validator chain.ValidatorIndex, refusal *wire.Refusal) {

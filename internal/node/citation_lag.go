@@ -10,6 +10,9 @@ import (
 // sampledValidatorCount is the number of validators whose latest unit one measurement reads.
 const sampledValidatorCount = 8
 
+// If eras last less than maxShortEraDuration, a distant validator's units may all arrive after their era.
+const maxShortEraDuration = 2 * time.Second
+
 // citationTimer measures the time from a unit of this validator until it receives a unit that cites
 // that one. Units have no timestamps, so this round trip is the only bound on the age of what it receives.
 type citationTimer struct {
@@ -23,6 +26,8 @@ type citationTimer struct {
 	// lag is the last round trip, or the duration of the current one if that is longer.
 	lag          time.Duration
 	sampledIndex int
+	// checkCurrency is replica.Replica.CheckCurrency.
+	checkCurrency func() bool
 }
 
 func (t *citationTimer) resetTimer() { t.startTime, t.lag = time.Time{}, 0 }
@@ -32,6 +37,9 @@ func (t *citationTimer) measureLag(now time.Time, graph *dag.DAG) {
 	// A validator that is a quorum by itself cannot be behind, and may be the only one.
 	if own == nil || t.validators.IsQuorum(t.validators.Weights[t.self]) {
 		return
+	}
+	if t.hasSpannedShortEras(now, own) && t.checkCurrency() {
+		t.resetTimer()
 	}
 	if t.startTime.IsZero() {
 		t.startTimer(now, own)
@@ -54,4 +62,9 @@ func (t *citationTimer) measureLag(now time.Time, graph *dag.DAG) {
 
 func (t *citationTimer) startTimer(now time.Time, latestOwn *dag.Unit) {
 	t.era, t.sequence, t.startTime = latestOwn.Body.Era, latestOwn.Sequence+1, now
+}
+
+func (t *citationTimer) hasSpannedShortEras(now time.Time, latestOwn *dag.Unit) bool {
+	completeEraCount := time.Duration(latestOwn.Body.Era-t.era) - 1
+	return !t.startTime.IsZero() && now.Sub(t.startTime) < completeEraCount*maxShortEraDuration
 }

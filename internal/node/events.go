@@ -43,6 +43,8 @@ type eventLog struct {
 	hasFinalizedLive bool
 	evidence         []*chain.Evidence
 	citations        citationTimer
+	// overridingState is the state that the payments service has instead of state, or "".
+	overridingState replica.State
 }
 
 func (e *eventLog) OnFinality(heights *chain.FinalHeights) {
@@ -82,11 +84,11 @@ func (e *eventLog) OnState(state replica.State) {
 	if e.roleListener != nil && state != replica.StateCatchingUp {
 		e.roleListener.NoteCaughtUp()
 	}
-	e.Service.OnState(state)
 	e.mesh.SetUrgent(state == replica.StateNoQuorum || state == replica.StateCatchingUp)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.state = state
+	e.Service.OnState(state)
+	e.state, e.overridingState = state, ""
 	e.citations.resetTimer()
 }
 

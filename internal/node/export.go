@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -37,7 +38,7 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 		return summary, err
 	}
 	defer opened.Close()
-	state, err := openState(opened, sigverify.New())
+	state, err := openState(context.Background(), opened, sigverify.New())
 	if err != nil {
 		return summary, err
 	}

@@ -72,15 +72,14 @@ func (n *node) checkState(ctx context.Context, expectedStates ...replica.State) 
 // describeLag returns why the node is behind although the replica's last state says otherwise, or "".
 // The replica cannot notice that it does not run, or that all its messages are old.
 func (n *node) describeLag(current *snapshot, sinceLastFinal time.Duration) string {
-	state, citationLag := current.status.State, n.events.getCitationLag()
-	maxLag := max(maxCitationLag, maxCitationLagRounds*n.home.Config.Consensus.IdleRound.Duration)
+	state, citationLag := current.status.State, n.getExcessCitationLag()
 	switch {
 	case state != replica.StateVoting && state != replica.StateObserving:
 		return ""
 	case current.getLoopSilence() >= snapshotTimeout && sinceLastFinal >= stallReportDelay:
 		return fmt.Sprintf("the consensus loop does not respond and has finalized nothing for %s; check the disk",
 			sinceLastFinal.Round(time.Second))
-	case state == replica.StateVoting && citationLag > maxLag:
+	case state == replica.StateVoting && citationLag > maxCitationLag:
 		return fmt.Sprintf("this validator's units take at least %s to be cited in those that it receives; check its link",
 			citationLag.Round(time.Second))
 	}

@@ -39,6 +39,7 @@ func TestNodeWithAHungDiskIsNotReady(t *testing.T) {
 	releaseDisk := sync.OnceFunc(diskMutex.Unlock)
 	defer releaseDisk()
 	only.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "check the disk")
+	only.waitForRefusal(t, "check the disk")
 	releaseDisk()
 	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
 }
@@ -89,6 +90,7 @@ func TestValidatorWithOldMessagesIsNotReady(t *testing.T) {
 	requireFinalTransfer(t, nodes[0].newClient(t, "http", nil), nodes[0].key)
 	link.isSlow.Store(true)
 	nodes[0].waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "check its link")
+	nodes[0].waitForRefusal(t, "check its link")
 	nodes[1].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
 	link.isSlow.Store(false)
 	nodes[0].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")

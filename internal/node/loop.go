@@ -69,11 +69,14 @@ func (n *node) runLoop(ctx context.Context) error {
 
 // waitForWork serves snapshot requests while it waits. It returns false once ctx has ended.
 func (n *node) waitForWork(ctx context.Context, timer *time.Timer) bool {
-	for {
+	for requestSignal := n.inspector.requestSignal; ; {
 		select {
-		case <-n.inspector.requestSignal:
-			// A job that hangs counts as a loop that does not respond.
-			if !n.worker.hasRunLongerThan(snapshotTimeout) {
+		case <-requestSignal:
+			// A job that hangs counts as a loop that does not respond. The request waits for its end.
+			if n.worker.hasRunLongerThan(snapshotTimeout) {
+				sendSignal(requestSignal)
+				requestSignal = nil
+			} else {
 				n.publishSnapshot()
 			}
 			continue

@@ -143,7 +143,10 @@ func runUntilError(ctx context.Context, options Options) (err error) {
 	}()
 	configureHeap(int64(opened.Config.Runtime.MemoryLimit))
 	n.roleListener, n.rebuild = options.RoleListener, options.rebuild
-	if err := n.openComponents(); err != nil {
+	if err := n.openComponents(ctx); err != nil {
+		if errors.Is(err, ctx.Err()) {
+			return nil
+		}
 		return err
 	}
 	n.mesh.Start()
@@ -155,7 +158,7 @@ func runUntilError(ctx context.Context, options Options) (err error) {
 }
 
 // openComponents binds the listeners before it opens the stores, which may take long.
-func (n *node) openComponents() error {
+func (n *node) openComponents(ctx context.Context) error {
 	network, key := n.home.Network, n.home.Key
 	n.validatorIndex, n.isValidator = network.Validators.FindIndex(key.GetPublicKey())
 	n.logger.Info("starting", "version", GetVersion(), "chain", n.home.Genesis.ChainName, "chain_id", network.ChainID,
@@ -167,18 +170,19 @@ func (n *node) openComponents() error {
 	if err != nil {
 		return err
 	}
+	n.profiler = newStageProfiler(n.getTime)
+	if metricsListener != nil {
+		n.startMetricsServer(metricsListener)
+	}
 	// While the stores open, clients must get a refused connection instead of a wait in the listener's backlog.
-	if err := errors.Join(apiListener.Close(), n.openReplica()); err != nil {
+	if err := errors.Join(apiListener.Close(), n.openReplica(ctx)); err != nil {
 		return err
 	}
 	if apiListener, err = net.Listen("tcp", n.home.Config.API.ListenAddress); err != nil {
 		return fmt.Errorf("api.listen_address: %w", err)
 	}
 	n.closeListenerAtExit(apiListener)
-	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.addressBook.runSaver)
-	if metricsListener != nil {
-		n.addHTTPService("metrics", n.newMetricsServer(), metricsListener)
-	}
+	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.runStateMonitor, n.addressBook.runSaver)
 	apiServer, err := n.newAPIServer()
 	if err != nil {
 		return err
@@ -217,11 +221,11 @@ func (n *node) closeListenerAtExit(listener net.Listener) {
 	n.closers = append(n.closers, func() error { _ = listener.Close(); return nil })
 }
 
-func (n *node) openReplica() error {
+func (n *node) openReplica(ctx context.Context) error {
 	network, settings, verifier := n.home.Network, &n.home.Config, sigverify.New(n.home.Network.Validators.Keys...)
 	threshold := chain.Percent(settings.Consensus.ThresholdPercent)
 	peerTransport := n.hooks.WrapTransport.wrapComponent(n.mesh)
-	state, err := openState(n.home, verifier)
+	state, err := openState(ctx, n.home, verifier)
 	if err != nil {
 		return err
 	}
@@ -233,7 +237,7 @@ func (n *node) openReplica() error {
 		OnPending: func() { sendSignal(n.pendingSignal) },
 	})
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
-	if n.store, err = state.openStore(wrappedApplication, blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, Logger: n.logger}); err != nil {
+	if n.store, err = state.openStore(cancelableReplay{wrappedApplication, ctx.Err}, blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, Logger: n.logger}); err != nil {
 		return err
 	}
 	if err := n.payments.Start(n.store); err != nil {
@@ -241,15 +245,15 @@ func (n *node) openReplica() error {
 	}
 	n.closers = append(n.closers, n.payments.Close)
 
-	n.profiler = newStageProfiler(n.getTime)
 	n.events = eventLog{Service: n.payments, mesh: n.mesh, threshold: threshold, state: replica.StateCatchingUp, lastFinalTime: n.startTime, certificateSignal: make(chan struct{}, 1)}
-	n.events.citations = citationTimer{validators: network.Validators, self: n.validatorIndex}
+	n.events.citations = citationTimer{validators: network.Validators, self: n.validatorIndex, checkCurrency: func() bool { return n.replica.CheckCurrency() }}
 	n.events.roleListener = n.roleListener
 	n.events.getCore = func() *consensus.Core { return n.replica.GetCore() }
 	n.mesh.SetUrgent(true)
 	replicaConfig := state.buildReplicaConfig(n.store, wrappedApplication, peerTransport, n.logger)
 	replicaConfig.Listener, replicaConfig.Profiler = &n.events, n.profiler
 	replicaConfig.MeasureRoundTrip = n.mesh.MeasureRoundTrip
+	replicaConfig.ReplacePeer = n.mesh.ReplacePeer
 	replicaConfig.GetConnectionKey = n.mesh.GetConnectionKey
 	replicaConfig.HasDuplicate = func() bool { return n.mesh.GetDuplicateKeyAddress() != "" }
 	replicaConfig.LacksRegistration = n.mesh.LacksRegistration
@@ -275,7 +279,7 @@ func (n *node) openReplica() error {
 	n.process = n.hooks.WrapProcess.wrapComponent(n.replica)
 	n.catchUpServer = catchup.NewServer(catchup.ServerConfig{
 		Store: n.store, Executor: wrappedApplication, Transport: peerTransport, Scheduler: n.replica.GetScheduler(),
-		GetReadBarrier: n.replica.GetReadBarrier,
+		GetReadBarrier: n.replica.GetReadBarrier, GetLag: n.getLag,
 	})
 	if n.rebuild != nil {
 		n.process = n.newRebuildProcess()

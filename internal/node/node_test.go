@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -43,22 +44,27 @@ type testNode struct {
 	hooks     Hooks
 }
 
-func createNodes(t *testing.T, count int) (nodes []*testNode) {
+func createNodes(t *testing.T, count int) []*testNode {
 	t.Helper()
-	basePort, err := devnet.FindFreePorts(3 * count)
+	return createNodesWithParameters(t, slices.Repeat([]chain.Weight{1}, count), chain.GetDefaultParameters())
+}
+
+func createNodesWithParameters(t *testing.T, weights []chain.Weight, parameters chain.Parameters) (nodes []*testNode) {
+	t.Helper()
+	basePort, err := devnet.FindFreePorts(3 * len(weights))
 	testutil.RequireNoError(t, err)
 	var validators []genesis.Validator
 	var accounts []genesis.Account
-	for index := range count {
+	for index, weight := range weights {
 		formatAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", basePort+3*index+offset) }
 		created := &testNode{directory: t.TempDir(), key: keys.Generate(), settings: config.GetDefault()}
 		created.settings.API.ListenAddress, created.settings.Metrics.ListenAddress = formatAddress(1), formatAddress(2)
-		validators = append(validators, genesis.Validator{Name: fmt.Sprint("v", index), Key: created.key.GetPublicKey(), Weight: 1, Address: formatAddress(0)})
+		validators = append(validators, genesis.Validator{Name: fmt.Sprint("v", index), Key: created.key.GetPublicKey(), Weight: weight, Address: formatAddress(0)})
 		accounts = append(accounts, genesis.Account{Address: created.key.GetPublicKey(), Balance: 1_000_000})
 		nodes = append(nodes, created)
 	}
 	genesisPath := filepath.Join(t.TempDir(), genesis.FileName)
-	_, err = genesis.Build(genesisPath, "test", chain.GetDefaultParameters(), validators, genesis.StreamAccounts(accounts))
+	_, err = genesis.Build(genesisPath, "test", parameters, validators, genesis.StreamAccounts(accounts))
 	testutil.RequireNoError(t, err)
 	for _, created := range nodes {
 		created.network, err = client.LoadGenesis(genesisPath)

@@ -45,10 +45,14 @@ func (n *node) openHTTPListeners() (apiListener, metricsListener net.Listener, e
 }
 
 func (n *node) addHTTPService(name string, server *http.Server, listener net.Listener) {
+	n.services = append(n.services, n.buildHTTPServices(name, server, listener)...)
+}
+
+func (n *node) buildHTTPServices(name string, server *http.Server, listener net.Listener) []func(context.Context) error {
 	listener = retryingListener{rawsocket.Listener{Listener: listener}, n.logger}
 	// The server's own messages, such as failed TLS handshakes, are caused by clients.
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)
-	n.services = append(n.services, func(context.Context) error {
+	return []func(context.Context) error{func(context.Context) error {
 		n.logger.Info("serving "+name, "address", listener.Addr(), "tls", server.TLSConfig != nil)
 		var err error
 		if server.TLSConfig != nil {
@@ -68,7 +72,7 @@ func (n *node) addHTTPService(name string, server *http.Server, listener net.Lis
 			_ = server.Close() // Only the connections that did not finish in time are left.
 		}
 		return nil
-	})
+	}}
 }
 
 func (n *node) newAPIServer() (*http.Server, error) {
@@ -100,7 +104,7 @@ func (n *node) newAPIServer() (*http.Server, error) {
 	return n.rpcHandler.NewServer(n.rpcHandler, tlsConfig), nil
 }
 
-func (n *node) newMetricsServer() *http.Server {
+func (n *node) newMetricsServer(wrapRoutes func(http.Handler) http.Handler) *http.Server {
 	routes := n.newHealthRoutes()
 	routes.Handle("GET /metrics", n.newSummaryHandler())
 	routes.Handle("GET /metrics/peers", newMetricsHandler(collectorFunc(n.collectPeers)))
@@ -108,7 +112,7 @@ func (n *node) newMetricsServer() *http.Server {
 		routes.Handle("/debug/pprof/"+path, requireLocalClient(handler))
 	}
 	server := &http.Server{
-		Handler: limitMonitoring(routes), MaxHeaderBytes: maxMetricsHeaderBytes,
+		Handler: limitMonitoring(wrapRoutes(routes)), MaxHeaderBytes: maxMetricsHeaderBytes,
 		ReadTimeout: metricsTimeout, WriteTimeout: metricsTimeout, IdleTimeout: 10 * metricsTimeout,
 	}
 	quota.LimitConnections(server, quota.NewPool(maxMetricsConnections))

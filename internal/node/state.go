@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -30,12 +31,12 @@ type chainState struct {
 }
 
 // openState opens the ledger. The caller then calls openStore, which brings it up to date.
-func openState(opened *home.Home, verifier chain.Verifier) (*chainState, error) {
+func openState(ctx context.Context, opened *home.Home, verifier chain.Verifier) (*chainState, error) {
 	state := &chainState{home: opened, verifier: verifier}
 	var err error
 	state.ledger, err = ledger.Open(ledger.Config{
 		Directory: opened.GetPath(home.LedgerDirectory), Network: opened.Network, Verifier: verifier,
-		GenesisAccounts: genesis.ReadAccounts(opened.GetPath(genesis.AccountsFileName), opened.Genesis.Accounts),
+		GenesisAccounts: cancelAccountsWithContext(ctx, genesis.ReadAccounts(opened.GetPath(genesis.AccountsFileName), opened.Genesis.Accounts)),
 		GenesisCount:    opened.Genesis.Accounts.Count, BeforeFlush: state.syncStore,
 		OnDamagedSnapshot: func(cause error) {
 			newLogger(os.Stderr, opened.Config.Log).Warn("an earlier state of the ledger is damaged and is removed", "cause", cause)

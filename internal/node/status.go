@@ -160,6 +160,7 @@ func (n *node) GetStatus() api.NodeStatus {
 		status.Reason = fmt.Sprintf("banned: validators with weight %d of %d refuse this validator's key for good, "+
 			"because it signed two units with one sequence", weight, validators.TotalWeight)
 	}
+	n.events.overrideState(current.status.State, replica.State(status.State))
 	return status
 }
 

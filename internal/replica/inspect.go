@@ -58,7 +58,8 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 	case r.isBehind():
 		return StateCatchingUp, "fetching the units and payloads of the current era"
 	}
-	if since, isStalled := r.core.GetStallTime(); isStalled && r.hasReached(since+noQuorumDelay) {
+	since, isStalled := r.core.GetStallTime()
+	if r.hasJoinedStall || (isStalled && r.hasReached(since+noQuorumDelay)) {
 		return StateNoQuorum, fmt.Sprintf("no quorum of validators has reached round %d", r.core.GetRound())
 	}
 	if r.hasReached(r.finalizedAt+minFinalityTimeout) && r.hasReached(r.finalizedAt+r.getFinalityTimeout()) {
@@ -87,6 +88,14 @@ func (r *Replica) GetStatus() Status {
 		}
 	} else if certificate := r.config.Store.GetLatestCertificate(); certificate != nil && certificate.Headers[0].Body.Era == status.Era {
 		status.Round = certificate.Headers[0].Body.Round
+	}
+	status.FaultyWeight = max(status.FaultyWeight, r.sumFaultyWeight())
+	if !r.isValidator {
+		for index, view := range r.GetValidatorViews(r.now) {
+			if view.IsActive {
+				status.ActiveWeight += r.validators.Weights[index]
+			}
+		}
 	}
 	return status
 }

@@ -25,6 +25,7 @@ type inboundMessage struct {
 // messages. An error is fatal; a peer's fault is reported to the transport.
 func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encoded []byte) error {
 	r.now = now
+	r.recordMessageArrival(peer)
 	switch {
 	case r.err != nil:
 	case len(encoded) == 0:

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// observerSilenceLimit is the time without a new certificate after which an observer reports StateNoQuorum.
+	// observerSilenceLimit is the least time without a new certificate after which an observer reports StateNoQuorum.
 	observerSilenceLimit = 5 * time.Second
+	laggingPeersReason   = "the validators that this node follows are themselves behind"
 )
 
 // An observer holds no DAG. It follows certified blocks with the catch-up
@@ -17,6 +18,29 @@ const (
 type observerState struct {
 	certificate *chain.Certificate
 	certifiedAt time.Duration
+	// signatures is nil, or indexed by validator.
+	signatures []observedSignature
+}
+
+// observedSignature describes a validator's latest header in a certificate, which arrived at seenAt.
+type observedSignature struct {
+	height chain.Height
+	round  chain.Round
+	seenAt time.Duration
+}
+
+func (r *Replica) recordSigners(certificate *chain.Certificate) {
+	if r.isValidator {
+		return
+	}
+	if r.signatures == nil {
+		r.signatures = make([]observedSignature, r.validators.Len())
+	}
+	for _, header := range certificate.Headers {
+		if height := certificate.Commit.Height; height > r.signatures[header.Creator].height {
+			r.signatures[header.Creator] = observedSignature{height, header.Body.Round, r.now}
+		}
+	}
 }
 
 func (r *Replica) advanceObserver() {
@@ -53,22 +77,37 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 }
 
 func (r *Replica) evaluateObserverState() (State, string) {
-	if !r.catchUp.GetProgress().IsCurrent {
+	client, silentSince := r.catchUp, max(r.certifiedAt, r.startedAt)
+	switch isCurrent := client.GetProgress().IsCurrent; {
+	case !isCurrent && !client.IsCaughtUp():
 		return StateCatchingUp, "fetching certified blocks or a snapshot"
-	}
-	if r.hasReached(max(r.certifiedAt, r.startedAt) + observerSilenceLimit) {
-		return StateNoQuorum, fmt.Sprintf("no validator has offered a new certificate for %s", observerSilenceLimit)
+	case r.hasReached(silentSince+r.getSilenceLimit()) || (r.hasReached(silentSince+observerSilenceLimit) && !client.IsRecent()):
+		silence := (r.now - silentSince).Truncate(time.Second)
+		r.deadline = min(r.deadline, silentSince+silence+time.Second)
+		return StateNoQuorum, fmt.Sprintf("no validator has offered a new certificate for %s", silence)
+	case client.HasPeersWithoutQuorum():
+		return StateNoQuorum, "the validators that this node follows have no quorum"
+	case client.HasLaggingPeers():
+		return StateCatchingUp, laggingPeersReason
+	case !isCurrent:
+		return StateCatchingUp, "too few validators have confirmed the node's height"
 	}
 	return StateObserving, "the node's key is not in the validator set"
 }
 
-// describeFromCertificate fills views from the latest certificate, checkpoint and evidence.
+// describeFromCertificate fills views from the recent certificates, the latest checkpoint and the evidence.
 func (r *Replica) describeFromCertificate(views []ValidatorView) {
 	for index, standing := range r.config.Network.GetEraStart(r.config.Store.GetLatestCheckpoint()).Standings {
 		views[index].IsBanned, views[index].IsSuspended = standing.Banned, standing.Suspension > 0
 	}
 	for _, evidence := range r.evidence {
 		views[evidence.GetValidator()].IsEquivocator = true
+	}
+	// One certificate is pushed as soon as it has a quorum, so it omits live validators.
+	for index, signature := range r.signatures {
+		if view := &views[index]; signature.height != 0 {
+			view.HasUnit, view.IsActive, view.LastRound = true, signature.seenAt+r.getSilenceLimit() > r.certifiedAt, signature.round
+		}
 	}
 	if certificate := r.config.Store.GetLatestCertificate(); certificate != nil {
 		for _, header := range certificate.Headers {

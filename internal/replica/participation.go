@@ -15,6 +15,8 @@ const (
 	finalityTimeoutRounds = 24
 	maxTypicalRound       = 500 * time.Millisecond
 	minFinalityTimeout    = 5 * time.Second
+	// maxSilentRounds is the number of idle rounds that may pass without a new certificate.
+	maxSilentRounds = 4
 )
 
 // participationState tracks which validators sign and whether the chain advances, independently of
@@ -29,6 +31,11 @@ type participationState struct {
 	lastRound      chain.Round
 	roundEnteredAt time.Duration
 	wasBehind      bool
+	// quorumSeenAt is the latest of the start-up, a live round's entry and a new certificate from catch-up.
+	quorumSeenAt time.Duration
+	// hasJoinedStall is set from the end of a catch-up without a recent quorum until the next round. That
+	// catch-up restarts the timeouts and finalizes old blocks, which would hide the stall.
+	hasJoinedStall bool
 }
 
 // abstentionNotice is a peer's statement that it signs nothing. It expires with the peer's next unit.
@@ -60,10 +67,22 @@ func (r *Replica) trackProgress() {
 	if height != r.lastFinalHeight || isBehind || r.wasBehind {
 		r.lastFinalHeight, r.finalizedAt, r.roundEnteredAt = height, r.now, r.now
 	}
-	r.wasBehind = isBehind
-	if r.isRunning && r.core.GetRound() != r.lastRound {
+	isNewRound := r.isRunning && r.core.GetRound() != r.lastRound
+	if isNewRound {
 		r.lastRound, r.roundEnteredAt = r.core.GetRound(), r.now
 	}
+	switch {
+	case !r.isStarted() || r.catchUp.IsChainGrowing() || (isNewRound && !isBehind && !r.wasBehind):
+		r.quorumSeenAt, r.hasJoinedStall = r.now, false
+	case r.wasBehind && !isBehind:
+		r.hasJoinedStall = r.now >= r.quorumSeenAt+r.getSilenceLimit()
+	}
+	r.wasBehind = isBehind
+}
+
+// getSilenceLimit returns the time without a new certificate after which a node outside the live rounds stops serving.
+func (r *Replica) getSilenceLimit() time.Duration {
+	return max(observerSilenceLimit, maxSilentRounds*r.config.Timing.IdleRound)
 }
 
 func (r *Replica) getFinalityTimeout() time.Duration {
@@ -78,7 +97,7 @@ func (r *Replica) describeParticipation(now time.Duration, views []ValidatorView
 		highestRound = max(highestRound, views[index].LastRound)
 	}
 	maxAge := chain.Round(signingRounds)
-	if now >= r.roundEnteredAt+noQuorumDelay {
+	if now >= r.roundEnteredAt+max(noQuorumDelay, 2*r.config.Timing.IdleRound) {
 		// Each validator that signs has had the time to reach the highest round.
 		maxAge = 0
 	}

@@ -109,7 +109,8 @@ func (r *Replica) noteLostHeights() {
 
 // evaluateContinuity returns the Continuity of a node that is in state.
 func (r *Replica) evaluateContinuity(state State) Continuity {
-	r.hasCaughtUp = r.hasCaughtUp || (state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight())
+	r.hasCaughtUp = r.hasCaughtUp || (state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight() &&
+		(r.isValidator || r.catchUp.GetProgress().IsCurrent))
 	if r.hasCaughtUp && r.hasLostHeights && r.job == nil {
 		r.hasLostHeights = false
 		if r.log != nil {

@@ -43,6 +43,8 @@ type Config struct {
 	Transport   transport.Transport
 	// MeasureRoundTrip returns the round-trip time to a validator, if it is known. It may be nil.
 	MeasureRoundTrip func(transport.PeerID) (time.Duration, bool)
+	// ReplacePeer makes an observer connect to another validator instead of this one. It may be nil.
+	ReplacePeer func(transport.PeerID)
 	// GetConnectionKey may be nil, in which case units never take aggregators.
 	GetConnectionKey aggregation.KeySource
 	// UplinkBytesPerSecond selects the code of a broadcast: a slow uplink takes more and smaller shards.
@@ -146,7 +148,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.catchUp = catchup.NewClient(catchup.ClientConfig{
 		Network: config.Network, Self: selfID, Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
 		Transport: config.Transport, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
-		FindHeldBlock: r.findHeldBlock, EstimateLiveBytes: r.estimateLiveBytes,
+		FindHeldBlock: r.findHeldBlock, EstimateLiveBytes: r.estimateLiveBytes, ReplacePeer: config.ReplacePeer,
 	})
 	r.pausedUntil, r.checkpointRequests = make([]time.Duration, count), r.newCheckpointRequester()
 	r.banRequests = r.newBanRequester()

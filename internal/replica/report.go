@@ -18,11 +18,14 @@ type reportState struct {
 
 // getFaultyPercent returns the weight of the known equivocators.
 func (r *Replica) getFaultyPercent() chain.Percent {
-	var faultyWeight chain.Weight
+	return r.validators.ToPercent(r.sumFaultyWeight())
+}
+
+func (r *Replica) sumFaultyWeight() (faultyWeight chain.Weight) {
 	for _, evidence := range r.evidence {
 		faultyWeight += r.validators.Weights[evidence.GetValidator()]
 	}
-	return r.validators.ToPercent(faultyWeight)
+	return faultyWeight
 }
 
 // getDurableHeight returns the highest executed block that is durably final at threshold.
@@ -42,6 +45,7 @@ func (r *Replica) raiseCertified(certificate *chain.Certificate) {
 		r.finalHeights.RaiseHeight(certificate.Commit.Height, certificate.GetThreshold(r.validators))
 	}
 	r.logCertificate(certificate)
+	r.recordSigners(certificate)
 	r.newCertificates = append(r.newCertificates, certificate)
 }
 
@@ -66,6 +70,7 @@ func (r *Replica) reportChanges() {
 	r.noteHalt()
 	r.publishReadBarrier()
 	state, reason := r.refineState(r.evaluateState())
+	r.publishLag(state)
 	continuity := r.evaluateContinuity(state)
 	if r.err != nil {
 		return

@@ -27,6 +27,8 @@ const (
 	minEarlyResumeRoundTrip = 150 * time.Millisecond
 	// From the second failed trial in a row, the next waits for a time that doubles within these limits.
 	minTrialBackoff, maxTrialBackoff = 15 * time.Second, 2 * time.Minute
+	// minOutageDuration is the time without any message that shows an outage, since a full link still delivers some.
+	minOutageDuration = 3 * time.Second
 )
 
 // A validator that is behind moves from the stream of certified blocks back to the live broadcasts:
@@ -51,6 +53,12 @@ type subscriptionState struct {
 	failedTrialCount int
 	// wasAssisted is set if the core ran beside catch-up at the end of the last Advance.
 	wasAssisted bool
+	// hasCountedLag is set from a failed trial until catch-up no longer lags, so that one lag counts once.
+	hasCountedLag bool
+	// lastMessageAt is the time of the last message from a validator, and outageEndedAt that of the first after an outage.
+	lastMessageAt, outageEndedAt time.Duration
+
+	lagState
 }
 
 // isSubscribed reports whether validator gets live broadcasts.
@@ -107,6 +115,7 @@ func (r *Replica) advanceSubscription() {
 	if r.isCoreBehind || r.isPaused {
 		r.streamNeededAt = r.now
 	}
+	r.hasCountedLag = client.IsLagging() && (r.hasCountedLag || (r.outageEndedAt != 0 && r.now < r.outageEndedAt+liveTrialDuration))
 	switch {
 	// A paused validator has until the end of the era to fetch its units.
 	case r.wasAssisted && client.IsLagging() && client.IsChainGrowing() && (!r.isPaused || client.IsActive()):
@@ -118,7 +127,8 @@ func (r *Replica) advanceSubscription() {
 	case r.isPaused && r.hasReached(r.announcedAt+pauseRenewalInterval):
 		r.setPaused(true)
 	}
-	if (needsStream && r.isRunning) || client.IsAssisting() {
+	r.advanceCurrencyCheck()
+	if ((needsStream || r.needsCurrencyCheck) && r.isRunning) || client.IsAssisting() {
 		client.AssistCore(!r.isPaused)
 		client.FinishAssistance(r.streamNeededAt + liveTrialDuration)
 	}
@@ -127,7 +137,7 @@ func (r *Replica) advanceSubscription() {
 	}
 	r.wasAssisted = client.IsAssisting() && r.isRunning
 	r.peers.SetPageTime(0)
-	if r.isPaused {
+	if r.isPaused || (client.IsAssisting() && client.IsChainGrowing()) {
 		r.peers.SetPageTime(client.GetTransferTime())
 	}
 	if client.IsActive() && client.IsJoinPostponed() && r.isStarted() {
@@ -145,7 +155,25 @@ func (r *Replica) mustResumeEarly() bool {
 	return r.catchUp.GetProvenCommit().Height <= reachedHeight+maxResumeDistance
 }
 
+func (r *Replica) recordMessageArrival(peer transport.PeerID) {
+	if !r.isValidatorLink(peer) {
+		return
+	}
+	if r.now >= r.lastMessageAt+minOutageDuration {
+		r.outageEndedAt = r.now
+	}
+	r.lastMessageAt = r.now
+}
+
+// recordFailedTrial pauses the broadcasts. The lag after an outage says nothing about the link's capacity.
 func (r *Replica) recordFailedTrial() {
+	if r.hasCountedLag {
+		if !r.isPaused {
+			r.setPaused(true)
+		}
+		return
+	}
+	r.hasCountedLag = true
 	if r.now > r.announcedAt+maxTrialBackoff/2 {
 		r.failedTrialCount = 0
 	}
@@ -206,15 +234,21 @@ func (r *Replica) refineState(state State, reason string) (State, string) {
 	if state == StateNoQuorum && r.catchUp.IsAssisting() && r.catchUp.IsChainGrowing() {
 		state, reason = StateCatchingUp, "the other validators finalize blocks whose units have not arrived"
 	}
+	isServing := r.state == StateVoting || r.state == StateObserving
 	switch {
 	case !r.isValidator && r.lacksLoggedBlocks():
 		return StateCatchingUp, "fetching blocks that this node had reported and has lost"
 	case state != StateCatchingUp || !r.isValidator:
 		return state, reason
 	case !r.catchUp.IsRecent() || !r.isStarted() || r.isBelowStartupHeight():
-	case r.catchUp.IsJoinPostponed():
+	// A peer that responds to polls without a new certificate may be cut off as well.
+	case r.hasReached(r.quorumSeenAt + r.getSilenceLimit()):
+	case r.catchUp.HasLaggingPeers():
+		reason += "; " + laggingPeersReason
+	// Service starts at a lower lag than the one at which it ends.
+	case r.catchUp.IsJoinPostponed() && (isServing || r.catchUp.IsCaughtUp()):
 		return StateObserving, "the validator cannot keep up with live rounds, so it follows certified blocks"
-	case r.state == StateVoting || r.state == StateObserving:
+	case isServing:
 		return r.state, r.reason
 	}
 	return StateCatchingUp, cmp.Or(r.catchUp.DescribeObstacle(), reason)

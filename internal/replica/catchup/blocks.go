@@ -56,6 +56,12 @@ func (c *Client) findQueued(height chain.Height) *queuedBlock {
 	return &c.queue[height-c.queue[0].commit.Height]
 }
 
+// isBlockInTransit reports whether the block at height is requested and has not arrived.
+func (c *Client) isBlockInTransit(height chain.Height) bool {
+	queued := c.findQueued(height)
+	return queued != nil && queued.isRequested && queued.record == nil
+}
+
 // FindPayload reports whether block is certified and queued. If so, payload is nil until the client has received it.
 func (c *Client) FindPayload(block *chain.Block) (payload []byte, isQueued bool) {
 	queued := c.findQueued(block.Height)

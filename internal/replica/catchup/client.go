@@ -57,6 +57,8 @@ type ClientConfig struct {
 	FindHeldBlock func(certified *chain.Block, height chain.Height) (*chain.Block, []byte)
 	// EstimateLiveBytes, if set, returns the size of the live broadcast of a block of blockBytes.
 	EstimateLiveBytes func(blockBytes int) int
+	// ReplacePeer, if set, may close a follower's connection to peer in favor of one to another validator.
+	ReplacePeer func(peer transport.PeerID)
 }
 
 // Progress describes a running catch-up.
@@ -95,6 +97,7 @@ type Client struct {
 	blockState
 	subscriptionState
 	lagState
+	peerLagState
 	joinState
 	snapshotState
 	backfillState
@@ -107,6 +110,7 @@ func NewClient(config ClientConfig) *Client {
 		peers: make([]peerState, config.Network.Validators.Len()),
 	}
 	c.averageRecordSize, c.source, c.fasterPeer = initialRecordSize, noPeer, noPeer
+	c.peerLag = LagNoQuorum
 	c.initializeRequests()
 	return c
 }
@@ -151,8 +155,8 @@ func (c *Client) FinishAssistance(since time.Duration) {
 
 func (c *Client) becomeIdle() {
 	c.mode, c.joinState = modeIdle, joinState{}
-	// The link may be faster at the next catch-up.
-	c.window.fullResponseTime = 0
+	// The link may differ at the next catch-up.
+	c.window.fullResponseTime, c.window.peakRate = 0, 0
 	c.clearQueue()
 }
 
@@ -216,6 +220,9 @@ func (c *Client) HandleConnected(peer transport.PeerID) {
 		c.source = noPeer
 	}
 	c.claimRequestAt = 0
+	if int(peer) < len(c.peers) {
+		c.peers[peer].equalClaimCount = 0
+	}
 }
 
 // HandleMessage takes one response or push. Call Advance afterwards. An error is fatal.
@@ -283,7 +290,7 @@ func (c *Client) isExpected(peer transport.PeerID, encoded []byte) bool {
 		}
 		return peer == c.formerSource && c.formerCredit > 0
 	default:
-		return c.selectRequester(key).IsAwaited(key, peer)
+		return c.selectRequester(key).IsAwaited(key, peer) || c.findSentPoll(key, peer) >= 0
 	}
 }
 
@@ -353,7 +360,9 @@ func (c *Client) Advance(now time.Duration) (time.Duration, error) {
 	if c.mode != modeIdle && c.snapshot == nil {
 		c.dropExecutedBlocks()
 		c.measureLag()
-		c.requestBlocks()
+		if c.mode != modeMonitoring {
+			c.requestBlocks()
+		}
 		c.advanceSubscription()
 	}
 	// Only the gaps of an archive are long enough to delay the blocks.

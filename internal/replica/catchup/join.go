@@ -20,6 +20,8 @@ const (
 	minProbeTime, maxProbeTime = 125 * time.Millisecond, time.Second
 	// probeTolerance is allowed beside that time and 1.5 round trips.
 	probeTolerance = 250 * time.Millisecond
+	// maxFastTransferTime is the time that the smallest window takes at about 4 Mbit/s.
+	maxFastTransferTime = 500 * time.Millisecond
 	// The pause after a failed probe doubles within these limits.
 	minProbeBackoff, maxProbeBackoff = time.Second, 30 * time.Second
 	// toleratedProbeFailures may be due to a busy machine.
@@ -86,7 +88,19 @@ func (c *Client) hasChainStopped() bool {
 }
 
 func (c *Client) requiresProbe() bool {
-	return c.isFollowing || c.probe != nil || c.failedProbeCount != 0
+	hasProbed := c.probe != nil || c.failedProbeCount != 0 || c.passedAt != 0
+	return c.isFollowing || hasProbed || (c.wasDownloadSlow() && !c.hasPassedProbe)
+}
+
+// wasDownloadSlow reports whether the download leaves it open that the link carries the broadcasts.
+// Until their rate is known, it reports whether a window took much longer than a round trip.
+func (c *Client) wasDownloadSlow() bool {
+	requiredRate := c.estimateRequiredRate()
+	if requiredRate == 0 {
+		return c.config.EstimateLiveBytes != nil && c.getWindowTime() > c.roundTrip*3/2+maxFastTransferTime
+	}
+	// The median response arrives after at least half of a window.
+	return c.window.peakRate < requiredRate && requiredRate*c.getWindowTime().Seconds() > minWindowBytes/2
 }
 
 func (c *Client) recordPoll(polled marker) {
@@ -118,16 +132,17 @@ func (c *Client) estimateRequiredRate() float64 {
 // advanceJoin requires that the store holds the target.
 func (c *Client) advanceJoin() {
 	// No block after the target is required, since it may need this validator's vote.
-	mayJoin := c.isCaughtUp() || c.blockFailureCount >= maxOptionalFailures || !c.hasConnectedPeer()
-	wasDownloadSlow := c.estimateRequiredRate()*c.GetTransferTime().Seconds() > minWindowBytes
+	mayJoin := c.IsCaughtUp() || c.blockFailureCount >= maxOptionalFailures || !c.hasConnectedPeer()
 	isEraStart := c.getHeight() <= c.getTargetHeight()+eraStartBlockCount
-	if c.isCaughtUp() && c.roundTrip > distantRoundTrip && !isEraStart && c.IsChainGrowing() {
+	if c.IsCaughtUp() && c.roundTrip > distantRoundTrip && !isEraStart && c.IsChainGrowing() {
 		c.isFollowing = true
 	}
-	if (c.requiresProbe() || (wasDownloadSlow && !c.hasPassedProbe)) && !c.hasChainStopped() {
+	if c.requiresProbe() && !c.hasChainStopped() {
 		c.advanceProbe()
 		awaitsEra := c.isFollowing && c.now < c.passedAt+maxEraWait && !isEraStart
-		mayJoin = c.passedAt != 0 && !awaitsEra
+		// The blocks that the probe has delayed come first.
+		hasRecovered := c.IsCaughtUp() && c.reached.learnedAt >= c.passedAt
+		mayJoin = c.passedAt != 0 && hasRecovered && !awaitsEra
 	}
 	if mayJoin {
 		c.mode, c.blockFailureCount, c.restoreCount, c.joinState = modePrefetching, 0, 0, joinState{}
@@ -137,7 +152,7 @@ func (c *Client) advanceJoin() {
 func (c *Client) advanceProbe() {
 	probe := c.probe
 	if probe == nil {
-		if c.passedAt == 0 && c.now >= c.joinAt && c.isCaughtUp() && c.estimateRequiredRate() != 0 {
+		if c.passedAt == 0 && c.now >= c.joinAt && c.IsCaughtUp() && c.estimateRequiredRate() != 0 {
 			c.startProbe(minProbeTime)
 		}
 		return
@@ -148,9 +163,10 @@ func (c *Client) advanceProbe() {
 	case isComplete && (probe.nominalTime >= maxProbeTime || c.now <= probe.sentAt+probe.nominalTime):
 		c.passedAt, c.hasPassedProbe = c.now, true
 		c.isFollowing = c.isFollowing || c.roundTrip > longRoundTrip
-	case isComplete:
+	// Twice the padding takes twice the time. A follower sends no probe that would only fail after a longer queue.
+	case isComplete && (!c.isFollowing || c.now <= deadline-probeTolerance/2):
 		c.startProbe(2 * probe.nominalTime)
-	case c.now < deadline:
+	case !isComplete && c.now < deadline:
 		c.probe = probe
 		c.scheduleAdvance(deadline)
 	default:

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -15,6 +17,10 @@ const (
 	maxCurrentLag  = 4 * time.Second
 	// maxLiveLag is the lag above which a validator keeps prefetching beside the live broadcasts.
 	maxLiveLag = time.Second
+	// maxSentPollCount covers maxCurrentLag at the shortest timeout.
+	maxSentPollCount = 8
+	// After maxEqualClaimCount claims of one height, a peer has added its weight and makes room for another.
+	maxEqualClaimCount = 4
 )
 
 // marker is a height that a peer had certified at or after some time. The node's lag is
@@ -31,9 +37,25 @@ type peerState struct {
 	claim *marker
 	// hasAdvanced is set once a response claims a higher last than the response before it.
 	hasResponded, hasAdvanced bool
+	// equalClaimCount is the number of responses in a row that claimed last.
+	equalClaimCount int
+	// laggingUntil is the time until which polls prefer other peers.
+	laggingUntil time.Duration
+}
+
+// sentPoll is one attempt of a poll.
+type sentPoll struct {
+	request
+	peer   transport.PeerID
+	sentAt time.Duration
 }
 
 type lagState struct {
+	// sentPolls holds the latest attempts without a response, oldest first. On a full link several
+	// are in transit, and each response proves a later height than the one that closed the request.
+	sentPolls []sentPoll
+	// lastPollSentAt is the time of the latest attempt with a response.
+	lastPollSentAt time.Duration
 	// markers holds the results of recent polls that the store has not reached, oldest first.
 	markers []marker
 	// reached is the last marker that the store reached, after lag. It is nil at first.
@@ -47,15 +69,39 @@ type lagState struct {
 	claimRequestAt time.Duration
 }
 
+func (c *Client) recordSentPoll(key request, peer transport.PeerID) {
+	c.sentPolls = append(c.sentPolls[max(0, len(c.sentPolls)+1-maxSentPollCount):], sentPoll{key, peer, c.now})
+}
+
+// findSentPoll returns the index in sentPolls of the attempt that a response of peer belongs to, or -1.
+func (c *Client) findSentPoll(key request, peer transport.PeerID) int {
+	return slices.IndexFunc(c.sentPolls, func(sent sentPoll) bool { return sent.request == key && sent.peer == peer })
+}
+
+// takeSentPoll removes the attempt that findSentPoll finds, and returns its time.
+func (c *Client) takeSentPoll(key request, peer transport.PeerID) time.Duration {
+	index := c.findSentPoll(key, peer)
+	if index < 0 {
+		return c.openRequests[key].addedAt
+	}
+	sentAt := c.sentPolls[index].sentAt
+	c.sentPolls = slices.Delete(c.sentPolls, index, index+1)
+	return sentAt
+}
+
 // getResponseTime returns the time that a small request typically takes.
 func (c *Client) getResponseTime() time.Duration { return c.polls.GetTimeout() / 3 }
 
 // GetRoundTrip returns the shortest response time of a recent poll, or 0.
 func (c *Client) GetRoundTrip() time.Duration { return c.roundTrip }
 
-// isCaughtUp reports whether the store has just reached the latest certificate of a peer.
-func (c *Client) isCaughtUp() bool {
-	return c.IsRecent() && c.lag <= maxCaughtUpLag+c.getResponseTime()
+// IsCaughtUp reports whether the store has just reached the latest certificate of a peer.
+func (c *Client) IsCaughtUp() bool {
+	lag := c.lag
+	if len(c.markers) != 0 {
+		lag = max(lag, c.now-c.markers[0].learnedAt)
+	}
+	return c.IsRecent() && lag <= maxCaughtUpLag+c.getResponseTime()
 }
 
 // IsRecent reports whether the store holds every block that a peer had certified a few seconds ago.
@@ -105,6 +151,9 @@ func (c *Client) recordClaim(peer transport.PeerID, received *response) {
 		return
 	}
 	state.hasAdvanced = state.hasAdvanced || (state.hasResponded && received.last > state.last)
+	if state.equalClaimCount++; received.last != state.last {
+		state.equalClaimCount = 1
+	}
 	state.hasResponded, state.last = true, received.last
 	if state.claim == nil || received.last < state.claim.height ||
 		c.now > state.claim.learnedAt+maxCaughtUpLag+c.getResponseTime() {
@@ -128,6 +177,8 @@ func (c *Client) updateIsCurrent() {
 	validators := c.config.Network.Validators
 	// totalAgreeingWeight includes the peers that are no longer connected.
 	var connectedWeight, agreeingWeight, advancingWeight, totalAgreeingWeight chain.Weight
+	// undecidedWeight is that of the starting peers that do not know their read barrier yet.
+	var undecidedWeight chain.Weight
 	for index, weight := range validators.Weights {
 		peer, state := transport.PeerID(index), &c.peers[index]
 		agrees := state.claim != nil && state.claim.height <= certifiedHeight
@@ -144,13 +195,26 @@ func (c *Client) updateIsCurrent() {
 		if agrees && state.hasAdvanced {
 			advancingWeight += weight
 		}
+		if state.last == math.MaxUint64 {
+			undecidedWeight += weight
+		}
 		if mustRequest {
-			c.sendRequest(peer, request{query: queryRange})
+			c.requestClaim(peer, agrees)
 		}
 	}
-	c.isCurrent = c.isCaughtUp() && c.getTargetHeight() <= c.getHeight() && 3*agreeingWeight > 2*connectedWeight &&
+	if validators.ExceedsOneThird(totalAgreeingWeight) {
+		connectedWeight -= undecidedWeight
+	}
+	c.isCurrent = c.IsCaughtUp() && c.getTargetHeight() <= c.getHeight() && 3*agreeingWeight > 2*connectedWeight &&
 		(2*advancingWeight > connectedWeight || validators.ExceedsOneThird(totalAgreeingWeight))
 	if c.isCurrent {
 		c.restoreCount = 0
+	}
+}
+
+func (c *Client) requestClaim(peer transport.PeerID, agrees bool) {
+	c.sendRequest(peer, request{query: queryRange})
+	if state := &c.peers[peer]; agrees && state.equalClaimCount >= maxEqualClaimCount && c.IsCaughtUp() && c.config.ReplacePeer != nil {
+		c.config.ReplacePeer(peer)
 	}
 }

@@ -113,7 +113,7 @@ type response struct {
 	certificate    *chain.Certificate
 	commits        []chain.Commit
 	records        []*blockstore.Record
-	// content is a manifest, a chunk or padding.
+	// content is a manifest, a chunk, padding or the server's lag.
 	content []byte
 }
 

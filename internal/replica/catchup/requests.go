@@ -89,6 +89,11 @@ func (c *Client) listRequesters() [3]*requester.Requester[request] {
 // GetTransferTime returns the time that a window of at least 256 KiB last took to arrive, or 0.
 func (c *Client) GetTransferTime() time.Duration { return c.window.lastResponseTime }
 
+// getWindowTime is GetTransferTime, but small windows do not lower it.
+func (c *Client) getWindowTime() time.Duration {
+	return max(c.window.lastResponseTime, c.window.fullResponseTime)
+}
+
 func (c *Client) hasCredit() bool { return c.requestedBytes < c.window.bytes }
 
 // addRequest opens a request, unless it is open. It is retried until it has a useful response or is removed.
@@ -119,6 +124,9 @@ func (c *Client) removeRequest(key request) {
 
 // cancelRequests removes the requests of the given queries, so their responses are ignored.
 func (c *Client) cancelRequests(queries ...query) {
+	if slices.Contains(queries, queryCommits) {
+		c.sentPolls = nil
+	}
 	for key := range c.openRequests {
 		if slices.Contains(queries, key.query) {
 			c.removeRequest(key)
@@ -144,9 +152,12 @@ func (c *Client) isPending(pending query) bool {
 	return false
 }
 
-// rankPeer ignores the claims for a poll, or a stale peer that has pruned nothing would get them all.
+// rankPeer ignores the claimed ranges for a poll, or a stale peer that has pruned nothing would get them all.
 func (c *Client) rankPeer(key request, peer transport.PeerID) requester.Rank {
 	isHolder := (key.query != queryBlocks && key.query != queryBackfill) || c.peers[peer].earliest <= key.height
+	if key.query == queryCommits {
+		isHolder = c.now >= c.peers[peer].laggingUntil
+	}
 	if c.refusalCount >= scarceRefusalCount && c.hasHolder() {
 		isHolder = peer == c.holder
 	}
@@ -173,6 +184,9 @@ func (c *Client) sendDueRequests() {
 			hasTimedOut := open.peer != noPeer && c.progressAt <= open.sentAt
 			open.peer, open.sentAt = due.Peer, c.now
 			c.sendRequest(due.Peer, due.Key)
+			if due.Key.query == queryCommits {
+				c.recordSentPoll(due.Key, due.Peer)
+			}
 			if hasTimedOut {
 				c.recordFailure(due.Key)
 				c.scheduleAdvance(c.now)
@@ -188,7 +202,7 @@ func (c *Client) recordSuccess(key request, peer transport.PeerID, size int) {
 		if open.peer != peer {
 			sentAt -= c.selectRequester(key).GetTimeout()
 		}
-		c.window.recordResponse(c.now, sentAt, max(size, minRequestBytes), c.requestedBytes)
+		c.window.recordResponse(c.now, sentAt, size, c.requestedBytes)
 		// After many small ranges, a large one would time out in transit, and its retry would double the queue.
 		c.ranges.SetMinTimeout(min(rangeTimeoutFactor*c.window.fullResponseTime, maxBackoff))
 	}

@@ -34,6 +34,8 @@ type ServerConfig struct {
 	// GetReadBarrier, if set, returns the least height that a response to queryRange claims. The latest
 	// certificate of a restarted validator can be below what a follower has already reported.
 	GetReadBarrier func() chain.Height
+	// GetLag, if set, returns the lag behind the network that a response to queryCommits states.
+	GetLag func() time.Duration
 }
 
 // subscriber is a peer that gets each new certificate with its blocks.
@@ -94,6 +96,9 @@ func (s *Server) buildResponse(received request, maxBytes int) *response {
 	built := s.responder.buildResponse(received, maxBytes)
 	if received.query == queryRange && s.config.GetReadBarrier != nil {
 		built.last = max(built.last, s.config.GetReadBarrier())
+	}
+	if received.query == queryCommits && s.config.GetLag != nil {
+		built.content = encodeLag(s.config.GetLag())
 	}
 	return built
 }

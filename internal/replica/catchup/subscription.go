@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -42,10 +43,11 @@ type subscriptionState struct {
 	subscribeAt      time.Duration
 }
 
-// startSubscription only ends the last one while the client has a backlog, whose blocks it would get twice.
+// startSubscription only ends the last one while blocks or a probe are queued on the link.
 func (c *Client) startSubscription(peer transport.PeerID) {
 	c.cancelSubscription()
-	if c.mode == modeMonitoring || c.now < c.subscribeAt || (c.requestedBytes != 0 && !c.isCaughtUp()) {
+	hasBacklog := c.window.isLinkCongested || c.probe != nil || (c.requestedBytes != 0 && !c.IsCaughtUp())
+	if c.mode == modeMonitoring || c.now < c.subscribeAt || hasBacklog {
 		return
 	}
 	c.source, c.credit, c.pushedHeight = peer, 0, c.GetProvenCommit().Height
@@ -65,6 +67,8 @@ func (c *Client) advanceSubscription() {
 	case c.fasterPeer == noPeer:
 	case c.pushedHeight >= c.polledHeight:
 		c.fasterPeer = noPeer
+	// On a full link, a push in transit arrives before the response to a later request for its block.
+	case c.isBlockInTransit(c.pushedHeight + 1):
 	case c.now >= c.replaceAt:
 		c.startSubscription(c.fasterPeer)
 	default:
@@ -75,7 +79,12 @@ func (c *Client) advanceSubscription() {
 	}
 	// Pushes and requests share the window. A grant of less than a quarter of it is not worth a message.
 	grant := c.window.bytes - c.requestedBytes - c.credit
-	if c.source != noPeer && grant >= minWindowBytes/4 && c.queuedBytes < maxBufferedBytes {
+	switch {
+	case c.source == noPeer || grant < minWindowBytes/4 || c.queuedBytes >= maxBufferedBytes:
+	// The source may have fallen behind the poll in transit, whose blocks would then arrive twice.
+	case c.isLinkFull():
+		c.cancelSubscription()
+	default:
 		c.credit += grant
 		c.sendRequest(c.source, request{query: queryCredit, argument: uint64(grant)})
 	}
@@ -91,7 +100,7 @@ func (c *Client) advanceSubscription() {
 }
 
 func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
-	provenHeight := c.GetProvenCommit().Height
+	provenHeight, sentAt := c.GetProvenCommit().Height, c.takeSentPoll(received.request, peer)
 	if received.certificate == nil && (received.earliest > received.height || c.getTargetHeight() > provenHeight) {
 		return errUnavailable
 	}
@@ -102,7 +111,13 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 	}
 	polledHeight := c.GetProvenCommit().Height
 	isLatest := polledHeight == provenHeight || received.last <= polledHeight
-	polled := marker{height: max(polledHeight, c.getTargetHeight()), learnedAt: c.openRequests[received.request].addedAt}
+	polled := marker{height: max(polledHeight, c.getTargetHeight()), learnedAt: sentAt}
+	// A later attempt has overtaken this one, so its delay is the peer's and not the link's.
+	if sentAt < c.lastPollSentAt {
+		return nil
+	}
+	c.lastPollSentAt = sentAt
+	c.recordPeerLag(peer, sentAt, decodeLag(received.content))
 	c.roundTrip = min(cmp.Or(c.roundTrip, noDeadline), c.now-polled.learnedAt)
 	c.measureLinkQueue(c.now - polled.learnedAt)
 	if isLatest || polled.height > polledHeight {
@@ -121,8 +136,19 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 	return nil
 }
 
+// isDelayed reports whether responseTime includes a wait in a queue.
+func (c *Client) isDelayed(responseTime time.Duration) bool {
+	return responseTime >= c.roundTrip*3/2+maxPushQueueDelay
+}
+
+// isLinkFull reports whether the link is slow, and the last poll or the open one is delayed.
+func (c *Client) isLinkFull() bool {
+	isOverdue := func(sent sentPoll) bool { return sent.sentAt > c.lastPollSentAt && c.isDelayed(c.now-sent.sentAt) }
+	return c.isDelayed(c.getWindowTime()) && (c.window.isLinkCongested || slices.ContainsFunc(c.sentPolls, isOverdue))
+}
+
 func (c *Client) measureLinkQueue(pollTime time.Duration) {
-	c.window.isLinkCongested = pollTime >= c.roundTrip*3/2+maxPushQueueDelay
+	c.window.isLinkCongested = c.isDelayed(pollTime)
 	if c.source == noPeer || !c.window.isLinkCongested {
 		c.delayedPollCount = 0
 		return

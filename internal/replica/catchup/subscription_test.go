@@ -212,8 +212,24 @@ func TestWindowFollowsTheCapacityOfTheLink(t *testing.T) {
 			}
 		}
 		product := int(link.bytesPerSecond * link.roundTrip.Seconds())
-		if lowest < product/2 || highest > 3*product+1<<20 {
+		if lowest < product*3/4 || highest > 3*product+1<<20 {
 			t.Errorf("%+v: window is %d to %d bytes, for a bandwidth-delay product of %d", link, lowest, highest, product)
+		}
+	}
+}
+
+func TestWindowShrinksAfterABaseThatWasMeasuredBehindOtherTraffic(t *testing.T) {
+	const bytesPerSecond, otherTrafficDelay = 375e3, 4 * time.Second
+	window := creditWindow{bytes: minWindowBytes}
+	for index := range 1000 {
+		responseTime := time.Duration(float64(window.bytes) / bytesPerSecond * 1e9)
+		if index < 20 {
+			responseTime = max(responseTime, otherTrafficDelay)
+		}
+		sentAt := time.Duration(index) * time.Hour
+		window.recordResponse(sentAt+responseTime, sentAt, rangeBytes, window.bytes)
+		if index > 200 && window.bytes > 2*minWindowBytes {
+			t.Fatalf("window is %d bytes after %d responses, expected at most %d", window.bytes, index, 2*minWindowBytes)
 		}
 	}
 }

@@ -25,14 +25,19 @@ type creditWindow struct {
 	lastResponseTime time.Duration
 	// fullResponseTime is the last median of a window that was full, or 0.
 	fullResponseTime time.Duration
+	// peakRate is the highest rate of any window in bytes per second, and so a lower bound on the link's.
+	peakRate float64
 	// isLinkCongested is set if the last poll waited in a queue, which a larger window would only lengthen.
 	isLinkCongested bool
+	// isDraining is set if the last median fell with the window.
+	isDraining bool
 
 	// The fields below describe the requests that were sent since measuredFrom.
 	measuredFrom  time.Duration
 	responseTimes []time.Duration
-	receivedBytes int
-	wasFull       bool
+	// chargedBytes counts at least minRequestBytes for each response.
+	receivedBytes, chargedBytes int
+	wasFull                     bool
 }
 
 // recordResponse takes a response of size bytes. requestedBytes were in transit when it arrived.
@@ -41,11 +46,12 @@ func (w *creditWindow) recordResponse(now, sentAt time.Duration, size, requested
 		return
 	}
 	w.responseTimes = append(w.responseTimes, now-sentAt)
-	w.receivedBytes += size
+	w.receivedBytes, w.chargedBytes = w.receivedBytes+size, w.chargedBytes+max(size, minRequestBytes)
 	w.wasFull = w.wasFull || requestedBytes >= w.bytes
-	if len(w.responseTimes) < minWindowSampleCount || w.receivedBytes < w.bytes {
+	if len(w.responseTimes) < minWindowSampleCount || w.chargedBytes < w.bytes {
 		return
 	}
+	w.peakRate = max(w.peakRate, float64(w.receivedBytes)/max(now-w.measuredFrom, time.Millisecond).Seconds())
 	// A minority of slow peers cannot raise the median.
 	slices.Sort(w.responseTimes)
 	median := w.responseTimes[len(w.responseTimes)/2]
@@ -53,15 +59,24 @@ func (w *creditWindow) recordResponse(now, sentAt time.Duration, size, requested
 		w.baseResponseTime = median
 	}
 	// The base may have been measured behind other traffic. A median that falls with the window shows a queue too.
-	isDraining := w.bytes > minWindowBytes && median+toleratedDelay < w.lastResponseTime*6/10
+	// The window then shrinks by only a quarter, because the last such step takes it below the link's capacity.
+	drainedPercent := time.Duration(60)
+	if w.isDraining {
+		drainedPercent = 85
+	}
+	w.isDraining = w.bytes > minWindowBytes && median+toleratedDelay < w.lastResponseTime*drainedPercent/100
 	w.lastResponseTime = median
 	if w.wasFull {
 		w.fullResponseTime = median
 	}
-	if isDraining || median > w.baseResponseTime*3/2+toleratedDelay {
-		w.bytes /= 2
-	} else if w.wasFull && !w.isLinkCongested {
+	switch {
+	case median > w.baseResponseTime*3/2+toleratedDelay:
+		w.bytes = max(w.bytes/2, minWindowBytes)
+	case w.isDraining:
+		w.bytes = max(w.bytes*3/4, minWindowBytes)
+	case w.wasFull && !w.isLinkCongested:
 		w.bytes = min(2*w.bytes, maxWindowBytes)
 	}
-	w.measuredFrom, w.responseTimes, w.receivedBytes, w.wasFull = now, w.responseTimes[:0], 0, false
+	w.measuredFrom, w.responseTimes, w.wasFull = now, w.responseTimes[:0], false
+	w.receivedBytes, w.chargedBytes = 0, 0
 }

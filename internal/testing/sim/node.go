@@ -162,7 +162,7 @@ func (n *node) openComponents() (err error) {
 	}
 	server := catchup.NewServer(catchup.ServerConfig{
 		Store: n.store, Executor: wrappedApplication, Transport: wrappedTransport, Scheduler: n.replica.GetScheduler(),
-		GetReadBarrier: n.replica.GetReadBarrier,
+		GetReadBarrier: n.replica.GetReadBarrier, GetLag: n.replica.GetLag,
 	})
 	n.process = behavior.WrapProcess(honestProcess{n.replica, server})
 	return nil

@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +15,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
+
+var narrowLinkSeedCount = flag.Uint64("narrow-link-seeds", 0, "number of seeds of the narrow-link test")
 
 // newSlowLinkScenario returns a network with the shipped eras and rounds of 75 ms, in which validator 0 rarely leads.
 func newSlowLinkScenario(validatorCount int, duration time.Duration) *Scenario {
@@ -95,17 +100,27 @@ func TestProposalThatIsFortyRoundsLateCostsNoLaterOne(t *testing.T) {
 // is banned while validator 0 is stopped, and the other is exposed while it follows the stream.
 func TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence(t *testing.T) {
 	t.Parallel()
-	// About one seed in nine has a short interruption, first seed 5 (journal/slow-links.md).
-	for seed := uint64(1); seed <= 4; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkServiceOnNarrowLink(t, seed) })
+	upgradeTimes := map[float64]time.Duration{1.65: 75 * time.Second, 1.5: 100 * time.Second}
+	seedCount := uint64(4)
+	if os.Getenv("BULRUSH_LONG_TESTS") != "" {
+		seedCount = 12
+	}
+	for seed := uint64(1); seed <= cmp.Or(*narrowLinkSeedCount, seedCount); seed++ {
+		for mbitPerSecond, upgradeTime := range upgradeTimes {
+			t.Run(fmt.Sprintf("seed %d at %g Mbit", seed, mbitPerSecond), func(t *testing.T) {
+				t.Parallel()
+				checkServiceOnNarrowLink(t, seed, mbitPerSecond, upgradeTime)
+			})
+		}
 	}
 }
 
-func checkServiceOnNarrowLink(t *testing.T, seed uint64) {
-	const returnTime, upgradeTime, end = 11 * time.Second, 100 * time.Second, 145 * time.Second
+func checkServiceOnNarrowLink(t *testing.T, seed uint64, mbitPerSecond float64, upgradeTime time.Duration) {
+	const returnTime = 11 * time.Second
+	end := upgradeTime + 45*time.Second
 	scenario := newSlowLinkScenario(10, end)
 	scenario.Seed = seed
-	link := &SlowLink{Delay: 10 * time.Millisecond, MbitPerSecond: 1.5}
+	link := &SlowLink{Delay: 10 * time.Millisecond, MbitPerSecond: mbitPerSecond}
 	scenario.Nodes[0].SlowLink, scenario.SubmitInterval, scenario.Parameters.EraRounds = link, 0, 128
 	scenario.Faults = []Fault{{Kind: FaultWipeDisk, Nodes: []int{0}, Start: time.Second, Duration: returnTime}}
 	for index, start := range map[int]time.Duration{8: 5 * time.Second, 9: upgradeTime - 10*time.Second} {

@@ -1,0 +1,91 @@
+package catchup
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func (l *liveChain) setStatedLag(peer int, lag time.Duration) {
+	l.behaviors[peer] = func(key request, sent *response) time.Duration {
+		if key.query == queryCommits {
+			sent.content = encodeLag(lag)
+		}
+		return 0
+	}
+}
+
+func TestPeersCountAsLaggingOnlyIfAllOfThemLag(t *testing.T) {
+	live := newLiveChain(t, 400, 100, 100*time.Millisecond, true)
+	for peer := 2; peer < len(live.behaviors); peer++ {
+		live.setStatedLag(peer, LagCatchingUp)
+	}
+	for live.runToHeight(50); live.source.GetHeight() < 300; live.runToHeight(live.source.GetHeight() + 1) {
+		if live.client.HasLaggingPeers() {
+			t.Fatalf("HasLaggingPeers is true at %s, although peer 1 is current", live.now)
+		}
+	}
+	live.setStatedLag(1, 5*time.Second)
+	if live.runToHeight(350); !live.client.HasLaggingPeers() {
+		t.Fatal("HasLaggingPeers is false 5s after the last peer began to lag")
+	}
+	live.setStatedLag(1, 0)
+	if live.runToHeight(400); live.client.HasLaggingPeers() || len(live.penalized) != 0 {
+		t.Fatalf("HasLaggingPeers is true 5s after peer 1 became current, with penalties %v", live.penalized)
+	}
+}
+
+func FuzzDecodeLag(f *testing.F) {
+	f.Add(encodeLag(LagNoQuorum))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if lag := decodeLag(content); lag < 0 || decodeLag(encodeLag(lag)) != min(lag, LagNoQuorum) {
+			t.Fatalf("content %x decodes to %s", content, lag)
+		}
+	})
+}
+
+// newStoppedChain returns a follower that holds all blocks, and is connected to validators 1 to peerCount.
+func newStoppedChain(t *testing.T, validatorCount, peerCount int) *fixture {
+	blocks := blockstoretest.NewChain(t, validatorCount, 10, 100)
+	f := newFixture(t, openNode(t, blockstoretest.Node{Chain: blocks}, 10), openNode(t, blockstoretest.Node{Chain: blocks}, 10), 1)
+	clear(f.sources[1+peerCount:])
+	f.startClient(1, true, nil)
+	return f
+}
+
+func TestFollowerOfAStoppedChainReplacesPeersUntilAThirdAgrees(t *testing.T) {
+	f, nextPeer := newStoppedChain(t, 19, 4), transport.PeerID(5)
+	f.client.config.ReplacePeer = func(peer transport.PeerID) {
+		f.sources[peer], f.sources[nextPeer] = nil, f.sources[peer]
+		nextPeer++
+	}
+	testutil.RequireNoError(t, f.runUntil(3*time.Second, func() bool { return f.client.isCurrent }))
+}
+
+func TestFollowerBecomesCurrentBesideAPeerThatAwaitsItsStartupQuorum(t *testing.T) {
+	f := newStoppedChain(t, 4, 3)
+	f.behaviors[3] = func(key request, sent *response) time.Duration {
+		if key.query == queryRange {
+			sent.last = math.MaxUint64
+		}
+		return 0
+	}
+	testutil.RequireNoError(t, f.runUntil(3*time.Second, func() bool { return f.client.isCurrent }))
+}
+
+// The network certifies a block every 100 ms. All peers pass on one every 200 ms, and state no lag.
+func TestKnownIssueFollowerOfLyingPeersIsCurrent(t *testing.T) {
+	live := newLiveChain(t, 400, 100, 200*time.Millisecond, true)
+	live.runToHeight(200)
+	testutil.ExpectFailure(t, "a follower whose peers all delay the chain and deny it counts as current", func() error {
+		if live.client.isCurrent && !live.client.HasLaggingPeers() {
+			return fmt.Errorf("the follower is current at height %d of %d", live.node.GetHeight(), len(live.source.Chain.Records))
+		}
+		return nil
+	})
+}

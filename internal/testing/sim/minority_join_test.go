@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica"
+)
+
+// Validator 0 restarts before a 50/50 partition, and receives the era's units only late in it.
+func TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting(t *testing.T) {
+	t.Parallel()
+	const cutTime, healTime = 5 * time.Second, 35 * time.Second
+	// The validator logs the units, and an isolated node may write only until noQuorumTime.
+	const joinTime = cutTime + noQuorumTime - time.Second
+	scenario := NewScenario(1, 8)
+	scenario.Parameters.EraRounds, scenario.SubmitInterval = 128, time.Second
+	scenario.Faults = []Fault{
+		{Kind: FaultKill, Nodes: []int{0}, Start: time.Second, Duration: 2 * time.Second},
+		{Kind: FaultPartition, Nodes: []int{0, 1, 2, 3}, Start: cutTime, Duration: healTime - cutTime},
+	}
+	var stateAtJoin, stateAtHeal replica.State
+	scenario.script = func(r *run) {
+		subject := r.nodes[0]
+		r.dropsMessage = func(_, receiver *node, encoded []byte) bool {
+			return receiver == subject && r.now < joinTime && encoded[0] == wire.KindUnitResponse
+		}
+		r.runAt(joinTime, func() { stateAtJoin = subject.state })
+		r.runAt(healTime, func() { stateAtHeal = subject.state })
+		r.repeatUntil(func() bool {
+			if r.now > joinTime && subject.state == replica.StateVoting {
+				t.Errorf("validator 0 is voting at %s, without a quorum since %s", r.now, cutTime)
+				return true
+			}
+			return r.now >= healTime
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultPartition)
+	if stateAtJoin != replica.StateCatchingUp || stateAtHeal != replica.StateNoQuorum {
+		t.Errorf("validator 0 was %s and then %s, expected catching_up and no_quorum", stateAtJoin, stateAtHeal)
+	}
+}

@@ -1,0 +1,19 @@
+# An observer of lagging validators was ready
+
+This was a documented limit. An independent tester of client histories (a model) measured it: an observer that reached only a validator on a narrow link was ready with balances that were 20 s old.
+
+Blocks have no timestamps, so an observer measured its lag only against its peers.
+
+A validator now states its own lag in each response to a poll: the round trip of its citations, the lag of its catch-up, or that it is behind or has no quorum.
+A node that follows certified blocks adds the lowest recent statement to its own lag, and is not ready above 4 s. Polls avoid a lagging peer for 2 s, so one current peer suffices and a hostile one cannot take the node out of service.
+The statement is four bytes in a field that the previous release ignores and leaves empty, which means a lag of 0.
+
+Tests: `TestObserverOfAValidatorWithOldMessagesIsNotReady`, `TestPeersCountAsLaggingOnlyIfAllOfThemLag`.
+
+## Peers that lie
+
+If all peers delay the chain and one denies it, the observer receives exactly what a network with slower rounds would send. Telling the two apart takes a signed time or the observer's own
+nonce from over a third of the weight, which is 101 signatures per observer every few seconds. That was not built, and the case stays open: `TestKnownIssueFollowerOfLyingPeersIsCurrent`.
+
+It is now shorter. An observer replaces its oldest connection every minute even when it is ready (`TestObserverOutsideTheUrgentStateReplacesValidators`).
+With 40 hostile validators of 300, all four peers are hostile in about one minute of 3,600. The cost is one handshake a minute, and up to one poll interval of delay if the replaced peer was the source of the pushes.
