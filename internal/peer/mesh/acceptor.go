@@ -137,7 +137,7 @@ func (m *Mesh) handleInbound(link *connection, pendingElement *list.Element) err
 		if err := m.admitObserver(link); err != nil {
 			return err
 		}
-		return m.authenticateObserver(link)
+		return m.authenticateObserver(link, received.session)
 	}
 	dialer := m.peers[received.dialer]
 	grantSignal := make(chan struct{})
@@ -200,7 +200,7 @@ func (m *Mesh) admitObserver(link *connection) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// No observer has the zero key, so this finds only a slot that it may take.
-	if m.findObserverSlot(chain.PublicKey{}, link.socket.getSource()) == nil {
+	if m.findObserverSlot(chain.PublicKey{}, 0, link.socket.getSource()) == nil {
 		return refusalObserverLimit
 	}
 	return nil

@@ -93,7 +93,7 @@ func (m *Mesh) authenticateValidator(link *connection, target *peer) error {
 }
 
 // authenticateObserver runs the handshake and installs the connection in an observer slot.
-func (m *Mesh) authenticateObserver(link *connection) error {
+func (m *Mesh) authenticateObserver(link *connection, session uint64) error {
 	key, err := m.runTLSHandshake(link)
 	if err != nil {
 		return err
@@ -107,11 +107,11 @@ func (m *Mesh) authenticateObserver(link *connection) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	slot := m.findObserverSlot(key, link.socket.getSource())
+	slot := m.findObserverSlot(key, session, link.socket.getSource())
 	if slot == nil {
 		return refusalObserverLimit
 	}
-	m.assignSlot(slot, key, link)
+	m.assignSlot(slot, key, session, link)
 	return m.installConnection(slot, link, received)
 }
 

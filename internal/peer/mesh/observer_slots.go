@@ -14,13 +14,13 @@ var errSlotReassigned = errors.New("observer slot was reassigned to a source add
 // Observer slots are divided equally among the source networks of each of these prefix lengths, from the widest on.
 var sourcePrefixLengths = [...]struct{ ipv4, ipv6 int }{{16, 32}, {24, 48}, {32, 64}}
 
-// findObserverSlot returns the slot that key holds, else a free one, else one that source may take over, else nil.
+// findObserverSlot returns the slot of the process with key and session, else a free one, else one that source may take over, else nil.
 // The caller holds m.mutex.
-func (m *Mesh) findObserverSlot(key chain.PublicKey, source netip.Addr) *peer {
+func (m *Mesh) findObserverSlot(key chain.PublicKey, session uint64, source netip.Addr) *peer {
 	var free *peer
 	now, slots := m.getTime(), m.peers[m.config.Network.Validators.Len():]
 	for _, slot := range slots {
-		if slot.key == key {
+		if slot.key == key && (slot.session == session || slot.connection.Load() == nil) {
 			return slot
 		}
 		// The slot that has been free the longest is the least likely to have responses in progress.
@@ -67,11 +67,12 @@ func findExcessSlot(slots []*peer, source netip.Addr) *peer {
 
 // assignSlot gives slot to the observer with key, without the messages and the penalty of another one.
 // The caller holds m.mutex.
-func (m *Mesh) assignSlot(slot *peer, key chain.PublicKey, link *connection) {
+func (m *Mesh) assignSlot(slot *peer, key chain.PublicKey, session uint64, link *connection) {
+	slot.session = session
 	if slot.key != key {
 		m.disconnectPeer(slot, errSlotReassigned)
 		slot.assignedAt = m.getTime()
 		slot.penalizedUntil = min(slot.penalizedUntil, slot.assignedAt)
 	}
-	slot.key, slot.source, slot.address.HostPort = key, link.socket.getSource(), link.socket.RemoteAddr().String()
+	slot.key, slot.address.HostPort = key, link.socket.RemoteAddr().String()
 }

@@ -118,3 +118,18 @@ func TestKnownIssueManySourceNetworksHoldAllObserverSlots(t *testing.T) {
 		return nil
 	})
 }
+
+func TestObserversWithOneKeyGetASlotEach(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	validator, config := f.startValidators()[0], f.buildObserverConfig()
+	for slot := transport.PeerID(1); slot <= 2; slot++ {
+		observer := f.startMesh(config)
+		testutil.WaitUntil(t, testTimeout, "the observer has its own slot", func() bool {
+			return observer.IsConnected(0) && validator.IsConnected(slot)
+		})
+	}
+	if stats := findPeerStats(validator, 1); !stats.IsConnected || stats.ConnectCount != 1 {
+		t.Errorf("the first observer has lost its connection: %+v", stats)
+	}
+}

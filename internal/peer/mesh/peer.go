@@ -53,8 +53,10 @@ type peer struct {
 type peerState struct {
 	key     chain.PublicKey
 	address Address
-	// source is the IP address of the observer that has held the slot since assignedAt.
-	source     netip.Addr
+	// source is the IP address of the last connection.
+	source netip.Addr
+	// session identifies the observer's process. Its key has held the slot since assignedAt.
+	session    uint64
 	assignedAt time.Duration
 
 	isBlocked      bool
@@ -194,6 +196,7 @@ func (m *Mesh) installConnection(target *peer, link *connection, received hello)
 	link.lastReceived.Store(int64(now))
 	link.socket.finishHandshake()
 	target.connection.Store(link)
+	target.source = link.socket.getSource()
 	target.connectCount++
 	m.recordConnection(target, now)
 	target.inboundError = nil

@@ -3,9 +3,11 @@ package mesh
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -30,8 +32,18 @@ type connectResult struct {
 	err        error
 }
 
+// isRemotelyAdvertised reports whether only a validator on another host vouches for address.
+func (m *Mesh) isRemotelyAdvertised(id transport.PeerID, address string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	target := m.peers[id]
+	registered := target.address.RegisteredHostPort
+	return uint16(id) != m.selfIndex && !target.address.IsPinned && registered != "" && address != registered &&
+		!IsLocalAddress(registered) && !target.source.IsLoopback()
+}
+
 // resolveAddress returns the addresses to connect to. Beyond maxDialedAddresses, they are a random choice.
-func (m *Mesh) resolveAddress(address string) ([]string, error) {
+func (m *Mesh) resolveAddress(id transport.PeerID, address string) ([]string, error) {
 	host, port, err := net.SplitHostPort(address)
 	if _, parseErr := netip.ParseAddr(host); err != nil || host == "" || parseErr == nil {
 		// Config.Dial reports a malformed address.
@@ -40,6 +52,14 @@ func (m *Mesh) resolveAddress(address string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(m.ctx, lookupTimeout)
 	defer cancel()
 	hosts, err := m.config.LookupHost(ctx, host)
+	if len(hosts) != 0 && m.isRemotelyAdvertised(id, address) {
+		hosts = slices.DeleteFunc(hosts, func(resolved string) bool {
+			return IsLocalAddress(net.JoinHostPort(resolved, port)) || net.ParseIP(resolved).IsUnspecified()
+		})
+		if len(hosts) == 0 {
+			return nil, fmt.Errorf("advertised host %s resolves only to addresses of this node's own host or link", host)
+		}
+	}
 	addresses := make([]string, len(hosts))
 	for index := range hosts {
 		addresses[index] = net.JoinHostPort(hosts[index], port)
@@ -56,7 +76,7 @@ func (m *Mesh) resolveAddress(address string) ([]string, error) {
 // connectAddress returns the first connection to any IP address of address. timeout applies to each connect, and not
 // to the lookup: the resolver starts every lookup at the first name server, and turns to the next only after seconds.
 func (m *Mesh) connectAddress(id transport.PeerID, address string, timeout time.Duration) connectResult {
-	remaining, err := m.resolveAddress(address)
+	remaining, err := m.resolveAddress(id, address)
 	ctx, cancel := context.WithCancel(m.ctx)
 	defer cancel()
 	results, selected := make(chan connectResult), connectResult{err: err}

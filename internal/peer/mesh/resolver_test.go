@@ -72,3 +72,29 @@ func TestObserverFallsBackFromAWrongAdvertisedAddress(t *testing.T) {
 		return observer.IsConnected(0) && wrongDialCount.Load() != 0
 	})
 }
+
+func TestAdvertisedNameOfARemoteValidatorCannotLeadToThisHost(t *testing.T) {
+	t.Parallel()
+	const name, remote = "validator.test:1", "192.0.2.1:1"
+	f := newFixture(t, 1)
+	for address, isAllowed := range map[Address]bool{
+		{HostPort: name, RegisteredHostPort: remote}:        false,
+		{HostPort: name, RegisteredHostPort: name}:          true,
+		{HostPort: name, RegisteredHostPort: "127.0.0.1:2"}: true,
+		{HostPort: name, IsPinned: true}:                    true,
+	} {
+		var dialCount atomic.Int64
+		config := f.buildObserverConfig()
+		config.Addresses = []Address{address}
+		config.LookupHost = func(context.Context, string) ([]string, error) { return []string{"127.0.0.1", "::1", "0.0.0.0"}, nil }
+		config.Dial = func(context.Context, transport.PeerID, string) (net.Conn, error) {
+			dialCount.Add(1)
+			return nil, errFirewall
+		}
+		mesh, err := New(config)
+		testutil.RequireNoError(t, err)
+		if err := mesh.connectAddress(0, name, time.Second).err; err == nil || (dialCount.Load() != 0) != isAllowed {
+			t.Errorf("%+v: %d dials and error %v, expected isAllowed to be %t", address, dialCount.Load(), err, isAllowed)
+		}
+	}
+}
