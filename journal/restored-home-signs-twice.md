@@ -22,7 +22,7 @@ With snapshots in their place, 7 of 674 restores in 6,000 seeds at 5 validators 
 Against new stalls: `TestChainResumesAfterAllHomesMove`, `TestMovedHomeSignsAfterACleanStopOrAConfirmation`.
 
 **Cost.** A home that is moved after a crash is absent for two eras. If the chain needs it while another validator is silent, the chain stalls until the operator runs `confirm-moved-home`.
-That cannot be avoided: the node has the same files and responses as in the symptom above. A `chown` or `chmod` of `identity` after a crash counts as a copy.
+That cannot be avoided: the node has the same files and responses as in the symptom above.
 
 ## What remains
 

@@ -66,6 +66,7 @@ func (r *Replica) createIdentityFile() error {
 	if err != nil {
 		return err
 	}
+	storage.ReserveIdentityBlocks(file, int64(len(identityFileContent)))
 	if _, err = file.WriteAt([]byte(identityFileContent), 0); err == nil {
 		err = file.Sync()
 	}
@@ -114,7 +115,7 @@ func (r *Replica) detectCopiedLog() error {
 func (r *Replica) describeCopiedLog() string {
 	return "the signing state is a copy from a process that did not stop cleanly and may be rolled back, so the validator " +
 		"signs nothing for two eras, or in a stall until every validator has responded; " +
-		"if the home was only moved, stop the node and run `bulrush confirm-moved-home`"
+		"if the home was only moved or given another owner, stop the node and run `bulrush confirm-moved-home`"
 }
 
 func (r *Replica) verifyCopiedLog() {

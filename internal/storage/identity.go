@@ -6,11 +6,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// identityReserveBytes exceeds the space that any file system allocates to a small file by itself.
+const identityReserveBytes = 256 << 10
+
 // FileIdentity holds the attributes of a file that no program can give to a copy of it.
 // A snapshot of the whole file system keeps them.
 type FileIdentity struct {
 	Inode uint64
-	// ChangeTime is the time of the last change of content, owner or mode, in nanoseconds.
+	// ChangeTime is the time of the last change of content, owner or mode, in nanoseconds. While the
+	// file has the blocks of ReserveIdentityBlocks, it is that of the content only.
 	ChangeTime int64
 }
 
@@ -20,5 +24,17 @@ func (OSFS) GetIdentity(path string) (FileIdentity, error) {
 	if err := unix.Stat(path, &status); err != nil {
 		return FileIdentity{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
+	if status.Blocks*512 >= status.Size+identityReserveBytes {
+		return FileIdentity{Inode: status.Ino, ChangeTime: status.Mtim.Nano()}, nil
+	}
 	return FileIdentity{Inode: status.Ino, ChangeTime: status.Ctim.Nano()}, nil
+}
+
+// ReserveIdentityBlocks allocates blocks after the first size bytes of file, if its file system can.
+// A program that overwrites the file can restore its modification time, but its truncation frees
+// these blocks. A change of owner or mode keeps them, and so does not change the FileIdentity.
+func ReserveIdentityBlocks(file File, size int64) {
+	if opened, isOSFile := file.(osFile); isOSFile {
+		opened.reserveBlocks(size + identityReserveBytes)
+	}
 }

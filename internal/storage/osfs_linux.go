@@ -41,3 +41,7 @@ func (f osFile) PunchHole(offset, length int64) error {
 	}
 	return nil
 }
+
+func (f osFile) reserveBlocks(length int64) {
+	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, length)
+}

@@ -7,3 +7,6 @@ func (osFile) StartWriteback(_, _ int64) {}
 
 // EvictCache does nothing, because not every system has posix_fadvise.
 func (osFile) EvictCache(int64) {}
+
+// reserveBlocks does nothing, because only Linux has fallocate.
+func (osFile) reserveBlocks(int64) {}

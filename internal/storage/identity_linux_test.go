@@ -1,0 +1,45 @@
+package storage
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestIdentityChangesWithAnOverwriteButNotWithTheMode(t *testing.T) {
+	path, content := filepath.Join(t.TempDir(), "identity"), []byte("content")
+	file, err := OSFS{}.Create(path)
+	testutil.RequireNoError(t, err)
+	defer file.Close()
+	var original, current unix.Stat_t
+	if unix.Fallocate(int(file.(osFile).Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, 4096) != nil ||
+		unix.Stat(path, &original) != nil || original.Blocks < 8 {
+		t.Skip("the file system reserves no blocks")
+	}
+	ReserveIdentityBlocks(file, int64(len(content)))
+	_, err = file.WriteAt(content, 0)
+	testutil.RequireNoError(t, err)
+	getIdentity := func() FileIdentity {
+		identity, err := OSFS{}.GetIdentity(path)
+		testutil.RequireNoError(t, err)
+		return identity
+	}
+	expected := getIdentity()
+	testutil.RequireNoError(t, unix.Stat(path, &original))
+	testutil.WaitUntil(t, time.Minute, "the change time advances", func() bool {
+		return os.Chmod(path, 0o600) == nil && unix.Stat(path, &current) == nil && current.Ctim != original.Ctim
+	})
+	if identity := getIdentity(); identity != expected {
+		t.Errorf("identity is %+v after chmod, expected %+v", identity, expected)
+	}
+	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+	testutil.RequireNoError(t, unix.UtimesNano(path, []unix.Timespec{original.Atim, original.Mtim}))
+	if getIdentity() == expected {
+		t.Error("an overwrite that restores the modification time has kept the identity")
+	}
+}
