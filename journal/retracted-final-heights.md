@@ -14,5 +14,8 @@ A validator whose core does not run logs the progress of catch-up once a second.
 `TestTransferCommandReportsWhatWasPaid`, which had been loosened to accept this bug. The simulator and the testbed's checker both excused a lower height in
 `catching_up`; they no longer do.
 
+The stricter simulator then showed that the first version reported lost blocks again before the store had synced them
+(`TestRefetchedBlocksAreDurableBeforeTheyAreReportedAgain`).
+
 **Cost.** A block whose summit proof is below 33% is reported a round later, with its certificate. Clients that check proofs waited for that already.
 The rule only delays a report, so the safety argument is unchanged.

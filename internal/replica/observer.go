@@ -66,7 +66,8 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 		return
 	}
 	r.raiseCertified(certificate)
-	if era := r.getStoreEra(); era != r.era {
+	// The first certificate of a process records the identity of the log's files.
+	if era := r.getStoreEra(); era != r.era || r.certificate == nil {
 		r.era = era
 		r.rewriteLog()
 	} else {

@@ -117,7 +117,7 @@ func TestObserverWithACopiedLogWithholdsItsFinalHeight(t *testing.T) {
 	node := &blockstoretest.Node{Chain: blockstoretest.NewChain(t, 4, 15, 1), FS: memfs.New(1)}
 	testutil.RequireNoError(t, Initialize(node.FS, signingDirectory, node.Chain.Network, testkit.NewSigner(4).PublicKey))
 	observer, _ := startObserver(t, node)
-	testutil.RequireNoError(t, node.AppendUntil(15))
+	testutil.RequireNoError(t, node.AppendUntil(5))
 	requireContinuity(t, observer, time.Minute, ContinuityAssumed)
 	node.FS.Crash()
 	observer, _ = startObserver(t, node)
@@ -125,4 +125,23 @@ func TestObserverWithACopiedLogWithholdsItsFinalHeight(t *testing.T) {
 	node.FS = node.FS.CopyFiles()
 	observer, _ = startObserver(t, node)
 	requireContinuity(t, observer, time.Minute, ContinuityLost)
+}
+
+func TestRefetchedBlocksAreDurableBeforeTheyAreReportedAgain(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 9, 1)
+	for seed := range uint64(8) {
+		node := &blockstoretest.Node{Chain: blocks, FS: memfs.New(seed)}
+		var state signingState
+		state.finalHeights.RaiseHeight(9, chain.NetworkThreshold)
+		createLog(t, Config{FS: node.FS, Network: blocks.Network, PublicKey: testkit.NewSigner(4).PublicKey}, state)
+		observer, before := startObserver(t, node)
+		for range 5 {
+			testutil.RequireNoError(t, node.AppendUncertified())
+		}
+		requireContinuity(t, observer, 0, ContinuityLost)
+		node.FS.Crash()
+		if _, after := startObserver(t, node); before.finalHeights[1] != 5 || after.finalHeights[1] != 5 {
+			t.Fatalf("height is %d before the power loss and %d after it, expected 5", before.finalHeights[1], after.finalHeights[1])
+		}
+	}
 }

@@ -103,7 +103,11 @@ func (r *Replica) reportFinality() {
 	for index := range heights {
 		heights[index] = max(min(heights[index], executedHeight), r.reportedHeights[index])
 	}
-	if heights != r.reportedHeights {
+	// No sync of the log precedes the report of blocks that were lost and have been fetched again.
+	if r.reportedHeights[1] < min(heights[1], r.recoveredHeight) {
+		r.recordFailure(r.config.Store.Sync())
+	}
+	if r.err == nil && heights != r.reportedHeights {
 		r.reportedHeights = heights
 		listener.OnFinality(&r.reportedHeights)
 	}
