@@ -164,6 +164,10 @@ func newMesh(config Config, versions versionRange) (*Mesh, error) {
 	if index, found := validators.FindIndex(config.Key.GetPublicKey()); found {
 		m.selfIndex = uint16(index)
 		peerCount += config.MaxObservers
+	} else {
+		// These intervals grow with the number of connections.
+		observerTiming := getDefaultTiming(observerConnectionCount)
+		m.timing.probeInterval, m.timing.urgentProbeInterval = observerTiming.probeInterval, observerTiming.urgentProbeInterval
 	}
 	for id := range peerCount {
 		m.peers = append(m.peers, m.newPeer(transport.PeerID(id)))

@@ -20,6 +20,7 @@ func (m *Mesh) ReplacePeer(peer transport.PeerID) {
 // now and then, since its few validators may all be cut off, or hostile ones that delay the chain unnoticed.
 // Outside the urgent state a dial does not count, so an observer that reaches few validators keeps them.
 func (m *Mesh) countObserverDials(now time.Duration) int {
+	m.replaceUnresponsivePeers(now)
 	connectedCount, dialCount, oldest := m.inspectObserverConnections()
 	if !m.isUrgent.Load() || !m.canRotate(connectedCount+dialCount) {
 		m.nextRotation = now + m.timing.rotationInterval
@@ -29,6 +30,20 @@ func (m *Mesh) countObserverDials(now time.Duration) int {
 		m.rotateConnection(now, oldest)
 	}
 	return observerConnectionCount - connectedCount - dialCount
+}
+
+// replaceUnresponsivePeers closes the connections to validators whose host has acknowledged a probe and whose
+// process has not responded. A queue on the observer's own link would delay the acknowledgment too.
+func (m *Mesh) replaceUnresponsivePeers(now time.Duration) {
+	if connectedCount, dialCount, _ := m.inspectObserverConnections(); !m.canRotate(connectedCount + dialCount) {
+		return
+	}
+	for _, target := range m.peers {
+		link := target.connection.Load()
+		if link != nil && link.path.isDrained && link.probeSent != 0 && now >= link.probeSent+m.timing.unresponsiveAfter+4*m.networkDelay {
+			m.rotateConnection(now, link)
+		}
+	}
 }
 
 func (m *Mesh) canRotate(connectionCount int) bool {
