@@ -6,4 +6,7 @@
 
 **Fix.** That case is `unavailable`, so clients turn to another node, and the message names the gap.
 
+The first version had no `Pruned` detail. A tester of the fix (a model) found that a block stream, which relies on that detail, then withheld the
+provable blocks before the gap and never ended. The error now carries it.
+
 **Test.** `TestStoredBlockWhoseProofIsBeyondAGapIsNotCalledPruned`.

@@ -10,6 +10,9 @@ It also does if `data/index/accepted`, a ring buffer of the last 32,768 accepted
 
 **Tests.** `TestNodeThatMayLackReportedBlocksRefusesNoValidTransfer`, `TestTransferThatAnEarlierProcessTookIsNotRefused`.
 
+A tester of the fix (a model) erased the record with resends of pending transfers. Only new entries are written now, and a process continues after its
+predecessor's (`TestNeitherResendsNorLaterProcessesDisplaceAnAcceptedID`).
+
 **Cost.** One write of 8 bytes per transfer for each request, and 256 KiB of disk and memory.
 
 **Open.** That file is not synced, so after a power loss a node without a quorum can still refuse a transfer that it had forwarded, though never one that it reported final

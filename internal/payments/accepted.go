@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
@@ -24,7 +25,8 @@ const (
 // acceptedIDs records the latest transfers that the pool has taken. A restart empties the pool, but a
 // transfer that it has forwarded can still become final, so the next process must not refuse it.
 //
-// The file is a ring buffer of id prefixes. It has no checksum, because a damaged entry only matches no id.
+// The file is a ring buffer of id prefixes, in which a zero entry follows the newest.
+// It has no checksum, because a damaged entry only matches no id.
 type acceptedIDs struct {
 	// earlierPrefixes is the sorted content of the file at the start.
 	earlierPrefixes []uint64
@@ -51,6 +53,7 @@ func openAcceptedIDs(fileSystem storage.FS, directory string) (*acceptedIDs, err
 	for ; len(content) >= acceptedPrefixSize; content = content[acceptedPrefixSize:] {
 		accepted.earlierPrefixes = append(accepted.earlierPrefixes, binary.BigEndian.Uint64(content))
 	}
+	accepted.offset = max(0, slices.Index(accepted.earlierPrefixes, 0)) * acceptedPrefixSize
 	slices.Sort(accepted.earlierPrefixes)
 	return accepted, nil
 }
@@ -61,17 +64,32 @@ func (a *acceptedIDs) hasEarlierID(id chain.Hash) bool {
 	return found
 }
 
+// listInsertedPrefixes omits resends, which would displace the ids of other transfers.
+func listInsertedPrefixes(decisions []mempool.Decision) (prefixes []byte) {
+	for index := range decisions {
+		if decision := &decisions[index]; decision.IsInserted {
+			prefixes = append(prefixes, decision.ID[:acceptedPrefixSize]...)
+		}
+	}
+	return prefixes
+}
+
 // appendPrefixes writes concatenated id prefixes without a sync.
 func (a *acceptedIDs) appendPrefixes(prefixes []byte) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for len(prefixes) != 0 && a.file != nil {
+	if len(prefixes) == 0 || a.file == nil {
+		return nil
+	}
+	prefixes = binary.BigEndian.AppendUint64(prefixes, 0)
+	for len(prefixes) != 0 {
 		size := min(len(prefixes), maxAcceptedBytes-a.offset)
 		if _, err := a.file.WriteAt(prefixes[:size], int64(a.offset)); err != nil {
 			return err
 		}
 		prefixes, a.offset = prefixes[size:], (a.offset+size)%maxAcceptedBytes
 	}
+	a.offset = (a.offset + maxAcceptedBytes - acceptedPrefixSize) % maxAcceptedBytes
 	return nil
 }
 

@@ -3,10 +3,12 @@ package payments
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -21,6 +23,19 @@ func TestTransferThatAnEarlierProcessTookIsNotRefused(t *testing.T) {
 		node.submitTransfers(33, taken).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
 		node.submitTransfers(33, pooltest.NewTransfer(2, 0, 1, 0)).expectResult(api.StatusRefused, api.ReasonNoQuorum)
 	}
+}
+
+func TestNeitherResendsNorLaterProcessesDisplaceAnAcceptedID(t *testing.T) {
+	node, taken := newTestNode(t, false), pooltest.NewTransfer(1, 0, 1, 0)
+	node.submitTransfers(33, taken)
+	node.restartNode()
+	resent := slices.Repeat([]transfer.Transfer{pooltest.NewTransfer(2, 0, 1, 0)}, 4096)
+	for range maxAcceptedBytes/acceptedPrefixSize/len(resent) + 1 {
+		node.submitTransfers(33, resent...)
+	}
+	node.restartNode()
+	node.OnState(replica.StateNoQuorum)
+	node.submitTransfers(33, taken).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
 }
 
 func TestNodeThatMayLackReportedBlocksRefusesNoValidTransfer(t *testing.T) {
@@ -46,7 +61,7 @@ func TestAcceptedIDsKeepTheLatestEntries(t *testing.T) {
 	}
 	node.checkError(node.acceptedIDs.appendPrefixes(prefixes))
 	node.restartNode()
-	for index, isExpected := range map[uint64]bool{4: false, 5: true, capacity + 4: true, capacity + 5: false} {
+	for index, isExpected := range map[uint64]bool{5: false, 6: true, capacity + 4: true, capacity + 5: false} {
 		var id chain.Hash
 		if binary.BigEndian.PutUint64(id[:], index); node.acceptedIDs.hasEarlierID(id) != isExpected {
 			t.Errorf("hasEarlierID of entry %d is %t, expected %t", index, !isExpected, isExpected)

@@ -224,9 +224,11 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 	}
 	commitChain := cmp.Or(summitChain, &api.CommitChain{Certificate: certificate})
 	length := commitChain.GetSignedCommit().Height - height
-	switch {
+	switch gap, hasGap := s.store.ListGaps().FindNext(height); {
 	case height == 0 || len(commitChain.Commits) == int(length):
 		return commitChain, nil
+	case hasGap && gap.First < height+length:
+		return nil, s.translateProofError(&api.PrunedError{EarliestHeight: gap.Last + 1}, height)
 	case length > api.MaxCommitChainLength:
 		return nil, fmt.Errorf("the nearest proof with threshold %d%% is over %d blocks above height %d; "+
 			"prove a later height and link it to this one with the commits of ReadBlocks: %w",
@@ -245,8 +247,8 @@ func (s *Service) translateProofError(err error, height chain.Height) error {
 	if !isPruned || s.checkRetained(height) != nil {
 		return err
 	}
-	return fmt.Errorf("%w: block %d is stored, but its proof needs the missing blocks below height %d",
-		&api.UnavailableError{Reason: api.ReasonCatchingUp}, height, pruned.EarliestHeight)
+	return fmt.Errorf("%w: block %d is stored, but its proof needs later blocks: %w",
+		&api.UnavailableError{Reason: api.ReasonCatchingUp}, height, pruned)
 }
 
 // findCertificate returns the nearest certificate of a reported block at or above height, or the latest for height 0.

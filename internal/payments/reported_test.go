@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
@@ -156,5 +159,10 @@ func TestStoredBlockWhoseProofIsBeyondAGapIsNotCalledPruned(t *testing.T) {
 	clear(node.recentBlocks.byHeight)
 	node.recentBlocks.mutex.Unlock()
 	_, err := node.WaitForCommitChain(newCanceledContext(), 1, 33, false)
-	checkUnavailable(t, err, api.ReasonCatchingUp)
+	// A block stream needs the end of the gap to yield the earlier blocks and then end.
+	encoded := convert.EncodeError(err)
+	pruned, hasDetail := errors.AsType[*api.PrunedError](convert.DecodeError(encoded))
+	if connect.CodeOf(encoded) != connect.CodeUnavailable || !hasDetail || pruned.EarliestHeight != 4 {
+		t.Errorf("the error is %v with the detail %v, expected unavailable with the earliest height 4", encoded, pruned)
+	}
 }

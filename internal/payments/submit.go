@@ -32,11 +32,9 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		results = append(results, result)
 	}
 
-	var acceptedPrefixes []byte
 	decisions := s.pool.Admit(mempool.Submission{
 		Transfers: request.Transfers, ConnectionID: request.ConnectionID, RefusalReason: cmp.Or(unavailableReason, current.refusalReason),
 		OnQueued: func(index int, id chain.Hash) {
-			acceptedPrefixes = append(acceptedPrefixes, id[:acceptedPrefixSize]...)
 			if unavailableReason != "" {
 				addResult(index, id, api.StatusUnknown, unavailableReason)
 			} else if s.waiters.addWaiter(owner, index, id, true) == nil {
@@ -44,7 +42,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 			}
 		},
 	})
-	if err := s.acceptedIDs.appendPrefixes(acceptedPrefixes); err != nil {
+	if err := s.acceptedIDs.appendPrefixes(listInsertedPrefixes(decisions)); err != nil {
 		s.acceptedWarning.Do(func() { s.config.Logger.Warn("cannot record the ids of accepted transfers", "error", err) })
 	}
 	var consumedIndexes []int

@@ -34,6 +34,8 @@ const (
 type Decision struct {
 	ID      chain.Hash
 	Verdict Verdict
+	// IsInserted is set with VerdictQueued if the pool did not hold the transfer before.
+	IsInserted bool
 	// Reason is set in a refusal.
 	Reason api.Reason
 	// Account is the sender's state that the verdict is based on.
@@ -261,6 +263,7 @@ func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
 			Transfer: *offered.Transfer, id: offered.ID, connectionID: a.ConnectionID, class: class,
 			countedAmount: countedAmount, isCovered: queue.addTransfer(countedAmount, account.Spendable),
 		})
+		offered.IsInserted = true
 		return VerdictQueued, ""
 	}
 	a.plannedCounts[class]++

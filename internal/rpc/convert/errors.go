@@ -22,6 +22,10 @@ func EncodeError(err error) error {
 	}
 	if pruned, found := errors.AsType[*api.PrunedError](err); found {
 		coded := connect.NewError(connect.CodeOutOfRange, pruned)
+		// The requested block is stored, and its proof is beyond the gap.
+		if _, isUnavailable := errors.AsType[*api.UnavailableError](err); isUnavailable {
+			coded = connect.NewError(connect.CodeUnavailable, err)
+		}
 		if detail, err := connect.NewErrorDetail(&bulrushv1.Pruned{EarliestHeight: uint64(pruned.EarliestHeight)}); err == nil {
 			coded.AddDetail(detail)
 		}
@@ -67,6 +71,7 @@ func DecodeError(err error) error {
 		if reason, found := strings.CutPrefix(coded.Message(), new(api.UnavailableError).Error()); found && reasonPattern.MatchString(reason) {
 			return &api.UnavailableError{Reason: api.Reason(reason)}
 		}
+		fallthrough
 	case connect.CodeOutOfRange:
 		for _, detail := range coded.Details() {
 			value, _ := detail.Value() // A detail that does not parse is not a Pruned message.
