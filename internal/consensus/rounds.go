@@ -87,6 +87,9 @@ func (c *Core) noteRoundProgress(unit *dag.Unit) {
 	c.highestRound = max(c.highestRound, body.Round)
 	if body.Phase == chain.PhaseProposal && body.Round+retainedProposalRounds >= c.round {
 		c.proposals[body.Round] = append(c.proposals[body.Round], unit)
+		if body.Round >= c.certifiedRound && c.proposals[body.Round][0].Creator != unit.Creator {
+			c.pacemaker.RecordCompetingProposals()
+		}
 	}
 	// The unit that ends an own bundle may complete the checkpoint, which its receivers then hold.
 	if unit.Creator == c.config.Self && unit.Finalized.IsLastOfEra() {
@@ -96,6 +99,14 @@ func (c *Core) noteRoundProgress(unit *dag.Unit) {
 	if hasMissedRound && body.Round+1 >= c.round {
 		c.pacemaker.RecordReturn(unit.Creator, c.validators.Weights[unit.Creator])
 	}
+}
+
+// NeedsLinkProbes reports whether the caller must probe its links, and call HandleLinkRecovery.
+func (c *Core) NeedsLinkProbes() bool { return c.pacemaker.NeedsLinkProbes() }
+
+// HandleLinkRecovery records that peer responds promptly after it was slow or unreachable.
+func (c *Core) HandleLinkRecovery(peer chain.ValidatorIndex) {
+	c.pacemaker.RecordLinkRecovery(peer, c.validators.Weights[peer])
 }
 
 func (c *Core) enterRound(round chain.Round) {

@@ -39,6 +39,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleCertificateMessage(peer, encoded)
 	case encoded[0] == kindForwardReceipt:
 		r.handleForwardReceipt(peer, encoded)
+	case (encoded[0] == kindLinkProbe || encoded[0] == kindLinkProbeResponse) && r.isValidatorLink(peer):
+		r.handleLinkProbeMessage(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == kindDistances:
 		r.handleDistances(peer, encoded[1:])
 	case (encoded[0] == kindInventoryRequest || encoded[0] == kindInventoryResponse) && r.isValidatorLink(peer):

@@ -118,6 +118,7 @@ type Replica struct {
 	recoveryState
 	subscriptionState
 	topologyState
+	linkProbeState
 	aggregationState
 }
 
@@ -222,6 +223,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	if r.err == nil && r.job == nil && r.isValidator {
 		r.requestCheckpoint()
 		r.requestPayloads()
+		r.sendLinkProbes()
 		r.sendResponses()
 		r.advanceSubscription()
 		r.trackProgress()

@@ -9,9 +9,10 @@ import (
 // Hostile validators that a quorum needs can keep the rounds going without a certificate, so that
 // the era never ends. While a certificate is overdue, a round therefore takes Timing.IdleRound,
 // doubled after every backoffDoublingRounds, and the DAG grows logarithmically. Only a certificate
-// resets the doubling. Two conditions suspend the wait, so that a healed network resumes at once:
+// resets the doubling. Three conditions suspend the wait, so that a healed network resumes at once:
 //   - A quorum is aligned. It cannot stay so without producing a summit and a certificate.
 //   - A validator has returned. That exempts one round and its share, by weight, of sharedReturnRounds.
+//   - Links have recovered (link_recovery.go).
 const (
 	// maxUncertifiedRounds is the number of rounds after which a certificate is overdue even without
 	// a summit. A bare quorum needs up to nine.
@@ -40,16 +41,19 @@ type backoffState struct {
 	// exemptRoundCount is the number of further rounds that returns have exempted.
 	exemptRoundCount int
 	hasReturned      map[chain.ValidatorIndex]bool
+	recoveryState
 }
 
 // RecordCertificate records that a quorum has certified a higher block in round.
 func (p *Pacemaker) RecordCertificate(round chain.Round) {
 	p.backoffState, p.backoff = backoffState{certifiedRound: round}, backoffNone
+	p.floorState = floorState{}
 }
 
-// RecordReturn records a current unit of a validator that had missed a round. It counts once per
-// validator between two certificates, and only during the backoff.
+// RecordReturn records a current unit of a validator that had missed a round. It exempts rounds once
+// per validator between two certificates, and only during the backoff.
 func (p *Pacemaker) RecordReturn(validator chain.ValidatorIndex, weight chain.Weight) {
+	p.resetFloorForReturn()
 	if (p.backoff == backoffNone && p.delayedRoundCount == 0) || p.hasReturned[validator] {
 		return
 	}
@@ -85,6 +89,9 @@ func (p *Pacemaker) countBackoffRound(now time.Duration) {
 		p.exemptRoundCount--
 	case p.backoff == backoffActive && now >= p.enteredAt+p.getDelayedRoundDuration()/2:
 		p.delayedRoundCount++
+		p.recoveryState = recoveryState{}
+	case p.backoff == backoffActive:
+		p.followedRoundCount++
 	}
 }
 
@@ -108,5 +115,8 @@ func (p *Pacemaker) getBackoffEnd(progress *Progress) time.Duration {
 // GetConfirmationTime returns the time before which the validator confirms nothing, so that hostile
 // leaders cannot avoid the backoff. It is early enough for an honest leader's proposal.
 func (p *Pacemaker) GetConfirmationTime(progress *Progress) time.Duration {
+	if p.mayFollowEndedRound(progress) {
+		return p.enteredAt
+	}
 	return p.enteredAt + p.getBackoffDuration(progress)/2
 }

@@ -128,6 +128,7 @@ type Pacemaker struct {
 	config Config
 	roundState
 	backoffState
+	floorState
 }
 
 // roundState is reset in each round. A time is NoDeadline until its event has occurred.
@@ -188,6 +189,7 @@ func (p *Pacemaker) isCollector() bool {
 // EnterRound begins attempt 0 of a later round, or of round 0 in a new pacemaker.
 func (p *Pacemaker) EnterRound(now time.Duration, start RoundStart) {
 	p.assertInvariant(start.Round > p.start.Round || p.start.Round == 0, "the next round is not later")
+	p.raiseTimeoutFloor(now)
 	p.countBackoffRound(now)
 	p.roundState = roundState{
 		start: start, enteredAt: now, timeoutAt: now + p.GetTimeout(), oneThirdAt: NoDeadline,

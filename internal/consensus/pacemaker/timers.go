@@ -57,7 +57,8 @@ func (p *Pacemaker) listTimers(progress *Progress) [7]timer {
 
 // GetTimeout returns the wait for one leader.
 func (p *Pacemaker) GetTimeout() time.Duration {
-	return min(max(p.scaleEstimate(timeoutPercent), p.config.Timing.MinTimeout), p.config.Timing.MaxTimeout)
+	timing := &p.config.Timing
+	return min(max(p.scaleEstimate(timeoutPercent), timing.MinTimeout, p.timeoutFloor), timing.MaxTimeout)
 }
 
 func (p *Pacemaker) scaleEstimate(percent time.Duration) time.Duration {

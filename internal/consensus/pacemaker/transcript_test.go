@@ -34,6 +34,9 @@ func newTranscript() *transcript {
 //	rounds count=N [PROGRESS]   leads N rounds and prints their durations
 //	samples ms=(N, ...)     adds samples and prints the timeout after each
 //	return validator=N weight=N, certificate   call RecordReturn and RecordCertificate
+//	recover validator=N weight=N, compete      call RecordLinkRecovery and RecordCompetingProposals
+//	fail count=N            leaves N rounds at their second timeout and prints the timeout after each
+//	follow count=N [PROGRESS]   confirms N rounds as early as allowed and prints their durations
 //
 // PROGRESS changes the fields of Progress that it names.
 func TestTranscripts(t *testing.T) {
@@ -85,12 +88,35 @@ func (s *transcript) runCommand(t *testing.T, command *datadriven.TestData) stri
 	case "return":
 		validator, weight := readInteger(t, command, "validator", 0), readInteger(t, command, "weight", 1)
 		s.RecordReturn(chain.ValidatorIndex(validator), chain.Weight(weight))
+	case "recover":
+		validator, weight := readInteger(t, command, "validator", 0), readInteger(t, command, "weight", 1)
+		s.RecordLinkRecovery(chain.ValidatorIndex(validator), chain.Weight(weight))
+	case "compete":
+		s.RecordCompetingProposals()
+	case "fail":
+		for range readInteger(t, command, "count", 1) {
+			s.followDeadlines(s.now+2*s.GetTimeout(), new(strings.Builder))
+			s.enterNextRoundAsFollower()
+			fmt.Fprint(&output, s.GetTimeout(), " ")
+		}
+	case "follow":
+		for range readInteger(t, command, "count", 1) {
+			s.enterNextRoundAsFollower()
+			s.followDeadlines(s.GetConfirmationTime(&s.progress), new(strings.Builder))
+			fmt.Fprint(&output, s.now-s.GetEntryTime(), " ")
+		}
 	case "certificate":
 		s.RecordCertificate(s.GetRound())
 	default:
 		command.Fatalf(t, "unknown command %q", command.Cmd)
 	}
 	return strings.TrimSpace(output.String())
+}
+
+func (s *transcript) enterNextRoundAsFollower() {
+	s.EnterRound(s.now, RoundStart{
+		Round: s.GetRound() + 1, LeaderCount: chain.MaxLeaderCount, OwnRank: chain.MaxLeaderCount,
+	})
 }
 
 func (s *transcript) updateProgress(t *testing.T, command *datadriven.TestData) {

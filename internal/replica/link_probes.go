@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+const (
+	// kindLinkProbe is followed by the sender's local time (8), which kindLinkProbeResponse repeats.
+	kindLinkProbe         = transport.FirstOptionalKind + 56
+	kindLinkProbeResponse = transport.FirstOptionalKind + 57
+
+	// Every linkProbeInterval, the next linkProbeCount validators get a probe.
+	linkProbeInterval = 500 * time.Millisecond
+	linkProbeCount    = 32
+	// A link has recovered if its response time was at least minDegradedResponseTime, and has fallen by recoveryFactor.
+	minDegradedResponseTime = 500 * time.Millisecond
+	recoveryFactor          = 4
+)
+
+// linkProbeState detects, during a long backoff, the end of a network fault that the DAG does not show.
+type linkProbeState struct {
+	// probedLinks is indexed by validator. It is nil outside a long backoff.
+	probedLinks     []probedLink
+	nextProbedIndex int
+	linkProbeAt     time.Duration
+}
+
+type probedLink struct {
+	// isAwaited has been set since awaitedSince, the time of the first probe after the last response.
+	isAwaited    bool
+	awaitedSince time.Duration
+	// maxResponseTime covers the responses since the last recovery.
+	maxResponseTime time.Duration
+}
+
+func (l *probedLink) recordResponse(now, sentAt time.Duration) (hasRecovered bool) {
+	if l.isAwaited {
+		l.isAwaited, l.maxResponseTime = false, max(l.maxResponseTime, now-l.awaitedSince)
+	}
+	l.maxResponseTime = max(l.maxResponseTime, now-sentAt)
+	if l.maxResponseTime < minDegradedResponseTime || now-sentAt > l.maxResponseTime/recoveryFactor {
+		return false
+	}
+	l.maxResponseTime = 0
+	return true
+}
+
+func (r *Replica) sendLinkProbes() {
+	if !r.isRunning || !r.core.NeedsLinkProbes() {
+		r.probedLinks = nil
+		return
+	}
+	if !r.hasReached(r.linkProbeAt) {
+		return
+	}
+	if r.probedLinks == nil {
+		r.probedLinks, r.nextProbedIndex = make([]probedLink, r.validators.Len()), int(r.self)
+	}
+	probe := binary.BigEndian.AppendUint64([]byte{kindLinkProbe}, uint64(r.now))
+	for range min(linkProbeCount, len(r.probedLinks)) {
+		peer, link := chain.ValidatorIndex(r.nextProbedIndex), &r.probedLinks[r.nextProbedIndex]
+		r.nextProbedIndex = (r.nextProbedIndex + 1) % len(r.probedLinks)
+		if !link.isAwaited {
+			link.isAwaited, link.awaitedSince = true, r.now
+		}
+		if r.isConnected(peer) {
+			r.sendEncoded(peer, probe)
+		}
+	}
+	r.linkProbeAt = r.now + linkProbeInterval
+	r.hasReached(r.linkProbeAt)
+}
+
+func (r *Replica) handleLinkProbeMessage(peer chain.ValidatorIndex, encoded []byte) {
+	reader := codec.NewReader(encoded[1:])
+	sentAt := reader.ReadUint64()
+	switch err := reader.Finish(); {
+	case err != nil:
+		r.penalizePeer(transport.PeerID(peer), fmt.Errorf("link probe: %w", err))
+	case encoded[0] == kindLinkProbe:
+		if r.chargeWork(peer, 1) {
+			r.sendEncoded(peer, binary.BigEndian.AppendUint64([]byte{kindLinkProbeResponse}, sentAt))
+		}
+	case !r.isRunning || r.probedLinks == nil || sentAt > uint64(r.now):
+	case r.probedLinks[peer].recordResponse(r.now, time.Duration(sentAt)):
+		r.core.HandleLinkRecovery(peer)
+	}
+}
