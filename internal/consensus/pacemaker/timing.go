@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// maxSetting keeps every multiple of a setting that the timers compute from overflowing.
+const maxSetting = time.Hour
+
 // Timing holds the local settings that affect speed and liveness, never safety.
 type Timing struct {
 	// MinRound is the shortest round. It limits the CPU use of small networks.
@@ -27,6 +30,12 @@ func GetDefaultTiming() Timing {
 
 // Validate returns an error that names the first bad setting.
 func (t Timing) Validate() error {
+	names := []string{"min_round", "idle_round", "initial_delay", "min_timeout", "max_timeout"}
+	for index, duration := range []time.Duration{t.MinRound, t.IdleRound, t.InitialDelay, t.MinTimeout, t.MaxTimeout} {
+		if duration > maxSetting {
+			return fmt.Errorf("%s is %s, expected at most %s", names[index], duration, maxSetting)
+		}
+	}
 	if t.MinRound <= 0 || t.IdleRound < t.MinRound || t.InitialDelay <= 0 {
 		return fmt.Errorf("min_round %s, idle_round %s and initial_delay %s must be positive, "+
 			"with idle_round at least min_round",
