@@ -195,20 +195,24 @@ func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
 			sent.repeatAt = r.now + sent.repeatDelay
 		}
 	}
-	r.sendMessage(peer, r.era, &wire.Forward{Entries: entries})
+	if r.isValidator {
+		r.sendEncoded(peer, append([]byte{kindRelayedEntries}, entries...))
+	} else {
+		r.sendMessage(peer, r.era, &wire.Forward{Entries: entries})
+	}
 	r.unacknowledged = append(r.unacknowledged, sentBatch{peer, len(entries), r.now + receiptTimeout, ids})
 	return len(entries) < maxBytes/2
 }
 
-// handleObserverForward drops the batch of an observer, which then gets no receipt, unless the core runs.
-func (r *Replica) handleObserverForward(peer transport.PeerID, message *wire.Forward) {
+// admitForwardedEntries treats entries as client submissions. It drops them, without a receipt, unless the core runs.
+func (r *Replica) admitForwardedEntries(peer transport.PeerID, entries []byte) {
 	pool, peers := r.config.Application, r.config.Transport
 	admitBatch := func() {
-		err := pool.HandleForward(peer, message.Entries)
+		err := pool.AdmitForward(peer, entries)
 		if refusal, isFull := errors.AsType[*application.PoolFullError](err); isFull {
-			peers.Send(peer, transport.LaneBulk, encodeForwardReceipt(len(message.Entries), refusal.IsRefused...))
+			peers.Send(peer, transport.LaneBulk, encodeForwardReceipt(len(entries), refusal.IsRefused...))
 		} else if err == nil {
-			peers.Send(peer, transport.LaneBulk, encodeForwardReceipt(len(message.Entries)))
+			peers.Send(peer, transport.LaneBulk, encodeForwardReceipt(len(entries)))
 		} else {
 			peers.Penalize(peer, err)
 		}
@@ -218,7 +222,7 @@ func (r *Replica) handleObserverForward(peer transport.PeerID, message *wire.For
 	case r.config.QueueObserverWork == nil:
 		admitBatch()
 	default:
-		r.config.QueueObserverWork(len(message.Entries), admitBatch)
+		r.config.QueueObserverWork(len(entries), admitBatch)
 	}
 }
 

@@ -41,6 +41,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleForwardReceipt(peer, encoded)
 	case (encoded[0] == kindLinkProbe || encoded[0] == kindLinkProbeResponse) && r.isValidatorLink(peer):
 		r.handleLinkProbeMessage(chain.ValidatorIndex(peer), encoded)
+	case encoded[0] == kindRelayedEntries && r.isValidatorLink(peer):
+		r.handleRelayedEntries(peer, encoded[1:])
 	case encoded[0] == kindDistances:
 		r.handleDistances(peer, encoded[1:])
 	case (encoded[0] == kindInventoryRequest || encoded[0] == kindInventoryResponse) && r.isValidatorLink(peer):
@@ -58,7 +60,7 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleValidatorMessage(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == wire.KindForward:
 		if _, message := r.decodeMessage(peer, encoded); message != nil {
-			r.handleObserverForward(peer, message.(*wire.Forward))
+			r.admitForwardedEntries(peer, message.(*wire.Forward).Entries)
 		}
 	}
 	return r.err

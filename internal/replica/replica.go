@@ -119,6 +119,7 @@ type Replica struct {
 	subscriptionState
 	topologyState
 	linkProbeState
+	entryRelayState
 	aggregationState
 }
 
@@ -224,6 +225,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.requestCheckpoint()
 		r.requestPayloads()
 		r.sendLinkProbes()
+		r.relayPendingEntries()
 		r.sendResponses()
 		r.advanceSubscription()
 		r.trackProgress()

@@ -108,19 +108,28 @@ func (i *inbox) finishTurn(sources []*source) (invalidForwarders []transport.Pee
 // HandleForward implements application.Pool. It keeps a validator's batch without
 // decoding or copying it, so the caller must not modify encoded afterwards.
 func (p *Pool) HandleForward(peer transport.PeerID, encoded []byte) error {
-	isValidator := int(peer) < len(p.inbox.forwarders)
-	if isValidator && p.inbox.turn < p.inbox.forwarders[peer].resumeTurn {
+	if int(peer) >= len(p.inbox.forwarders) {
+		return p.AdmitForward(peer, encoded)
+	}
+	source := &p.inbox.forwarders[peer]
+	if p.inbox.turn < source.resumeTurn {
 		return nil
 	}
 	batch, omittedCount, err := unwrapBatch(encoded)
 	if err != nil {
 		return err
 	}
-	if isValidator {
-		p.inbox.forwarders[peer].omittedCount = omittedCount
-		// Only the loop writes executedHeight, so the loop reads it without the lock.
-		p.inbox.storeBatch(&p.inbox.forwarders[peer], batch, p.executedHeight)
-		return nil
+	source.omittedCount = omittedCount
+	// Only the loop writes executedHeight, so the loop reads it without the lock.
+	p.inbox.storeBatch(source, batch, p.executedHeight)
+	return nil
+}
+
+// AdmitForward implements application.Pool.
+func (p *Pool) AdmitForward(peer transport.PeerID, encoded []byte) error {
+	batch, _, err := unwrapBatch(encoded)
+	if err != nil {
+		return err
 	}
 	return p.admitObserverBatch(peer, batch)
 }

@@ -129,9 +129,11 @@ type Pool interface {
 	CollectSelected(maxBytes int, isSelected func(id chain.Hash) bool) (encoded []byte, ids []chain.Hash)
 	// HandleForward takes the output of either method of a peer. A validator's
 	// batch replaces its previous one and is used by the next BuildPayload; an
-	// observer's batch is treated as client submissions, on any goroutine if replica.Config.QueueObserverWork
-	// is set. Any error but a *PoolFullError means that the peer sent invalid data.
+	// observer's batch goes to AdmitForward. Any error but a *PoolFullError means that the peer sent invalid data.
 	HandleForward(peer transport.PeerID, encoded []byte) error
+	// AdmitForward treats the batch of any peer as client submissions, with the errors of HandleForward.
+	// It runs on any goroutine if replica.Config.QueueObserverWork is set.
+	AdmitForward(peer transport.PeerID, encoded []byte) error
 	// NoteLeaderTimeout reports that a leader's proposal did not arrive in time, so
 	// that the pool can reduce the size of its batches and payloads.
 	NoteLeaderTimeout()

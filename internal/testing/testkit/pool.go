@@ -38,13 +38,21 @@ func (a *Application) CollectSelected(maxBytes int, isSelected func(chain.Hash) 
 
 // HandleForward implements application.Pool.
 func (a *Application) HandleForward(peer transport.PeerID, encoded []byte) error {
+	if int(peer) >= a.network.Validators.Len() {
+		return a.AdmitForward(peer, encoded)
+	}
+	entries, err := readEntries(codec.NewReader(encoded))
+	if err == nil {
+		a.forwarded[peer] = entries
+	}
+	return err
+}
+
+// AdmitForward implements application.Pool.
+func (a *Application) AdmitForward(_ transport.PeerID, encoded []byte) error {
 	entries, err := readEntries(codec.NewReader(encoded))
 	if err != nil {
 		return err
-	}
-	if int(peer) < a.network.Validators.Len() {
-		a.forwarded[peer] = entries
-		return nil
 	}
 	for _, entry := range slices.DeleteFunc(entries, isForged) {
 		a.Submit(entry)
