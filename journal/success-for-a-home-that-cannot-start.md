@@ -12,3 +12,5 @@
 Giving each new file to the home's owner was rejected: root would change the owner of whatever a symbolic link in that home names.
 
 **Cost.** Each home stores its own `accounts.bin`. Homes of earlier releases keep their hard link until the operator replaces it by a copy.
+
+**A wrong first version** derived the peer listener without the validator's own entry in `peers.addresses`. `TestHomesOfEarlierReleasesResume` showed that.

@@ -46,8 +46,8 @@ func CheckReferences(directory string, settings config.Config) error {
 }
 
 func getPeerListenAddress(opened *home.Home, index chain.ValidatorIndex) string {
-	settings := &opened.Config.Peers
-	ownAddress := cmp.Or(settings.AdvertisedAddress, opened.Genesis.Validators[index].Address)
+	settings, validator := &opened.Config.Peers, &opened.Genesis.Validators[index]
+	ownAddress := cmp.Or(settings.AdvertisedAddress, settings.Addresses[validator.Name], validator.Address)
 	return cmp.Or(settings.ListenAddress, mesh.DeriveListenAddress(ownAddress))
 }
 
