@@ -227,7 +227,7 @@ func (c *Client) DescribeObstacle() string {
 		return ""
 	}
 	return fmt.Sprintf("no connected validator has block %d or a later snapshot; start one that does, "+
-		"or stop this node and copy the block files of an archive into data/blocks", c.getHeight()+1)
+		"or stop this node and copy the block files of an archive into a new directory data/blocks/import", c.getHeight()+1)
 }
 
 // findNextBlock returns the block after the last commit, or nil. It may be one that only this node holds.

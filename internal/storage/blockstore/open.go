@@ -22,7 +22,7 @@ func Open(config Config) (*Store, error) {
 	if err := config.FS.CreateDirectory(config.Directory); err != nil {
 		return nil, err
 	}
-	for _, runStep := range []func() error{s.pruneBeforeWriting, s.finishInterruptedWrites, s.loadSegments, s.loadCertifiedHeight} {
+	for _, runStep := range []func() error{s.pruneBeforeWriting, s.finishInterruptedWrites, s.importSegments, s.loadSegments, s.loadCertifiedHeight} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
@@ -95,7 +95,11 @@ func (s *Store) loadSegments() error {
 
 // openSegmentFile checks the header of the file of found, and sets its size and marker.
 func (s *Store) openSegmentFile(found *segment) (storage.File, error) {
-	file, err := s.config.FS.Open(s.getPath(found.getName()))
+	return s.openSegmentPath(s.getPath(found.getName()), found)
+}
+
+func (s *Store) openSegmentPath(path string, found *segment) (storage.File, error) {
+	file, err := s.config.FS.Open(path)
 	if err != nil {
 		return nil, err
 	}
