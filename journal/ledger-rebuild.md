@@ -12,4 +12,4 @@ A background task reads all sealed segments. Blocks that every node has lost can
 **Tests.** `TestNodeRebuildsALedgerWithAChangedBitAndStopsAtTheNext`, `TestFilesThatAreSetAsideStayUntilTheirHeightIsRebuilt`,
 `TestDamagedEarlierStateDoesNotCostTheNewest`, `TestCheckFindsDamageThatNoClientReads`.
 
-**Cost.** Up to 2 MiB/s of reads. The renamed files are outside the disk cap until the rebuild ends.
+**Cost.** Up to 2 MiB/s of reads. The disk cap [reserves space](rebuild-beyond-the-cap.md) for the renamed files.

@@ -38,6 +38,8 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 		return summary, err
 	}
 	defer opened.Close()
+	// An export deletes no block.
+	opened.Config.Storage.DiskCap = 0
 	state, err := openState(context.Background(), opened, sigverify.New())
 	if err != nil {
 		return summary, err
@@ -93,14 +95,17 @@ func recoverFinalBlocks(state *chainState) error {
 	return errors.Join(err, recovered.Close())
 }
 
-// checkLog fails if the write-ahead log in directory is lost without an operator's decision, because
-// it may be the only record of the last final blocks. `discard-signing-state` leaves the directory.
+// checkLog fails if the write-ahead log in directory is lost without an operator's decision, because it
+// may be the only record of the last final blocks. Only `discard-signing-state` leaves an empty directory.
 func checkLog(directory string, storedHeight chain.Height) error {
-	if _, err := os.Stat(directory); err != nil && storedHeight == 0 {
+	names, err := storage.OSFS{}.List(directory)
+	if err != nil && storedHeight == 0 {
 		return fmt.Errorf("the home has neither blocks nor a write-ahead log; mount its data, or export from another node: %w", err)
+	} else if err == nil && len(names) == 0 {
+		return nil
 	}
 	log, err := wal.OpenLog(storage.OSFS{}, directory, func([]byte) error { return nil })
-	if errors.Is(err, wal.ErrLogDamaged) {
+	if errors.Is(err, wal.ErrLogDamaged) || errors.Is(err, wal.ErrLogMissing) {
 		return fmt.Errorf("%w; it may record later final blocks, so export from another node, "+
 			"or run `bulrush discard-signing-state` first to omit them", err)
 	} else if log == nil {

@@ -42,3 +42,25 @@ func TestExportWithoutALogRefusesKnownLosses(t *testing.T) {
 	testutil.RequireNoError(t, os.RemoveAll(getPath(home.DataDirectory)))
 	requireRefusal("neither blocks nor a write-ahead log")
 }
+
+func TestExportRefusesAMissingLogUntilItIsDiscarded(t *testing.T) {
+	t.Parallel()
+	for _, lostPath := range []string{home.SigningDirectory, home.SigningDirectory + "/log"} {
+		only := createNodes(t, 1)[0]
+		stopNode := only.startNode(t)
+		only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+		requireFinalTransfer(t, only.newClient(t, "http", nil), only.key)
+		stopNode()
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(only.directory, lostPath)))
+		outputPath := filepath.Join(t.TempDir(), "accounts.csv")
+		for range 2 {
+			_, err := ExportAccounts(only.directory, outputPath)
+			testutil.CheckErrorContains(t, err, "write-ahead log is missing", "discard-signing-state")
+		}
+		opened, err := home.Open(only.directory)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, errors.Join(opened.DiscardSigningState(), opened.Close()))
+		_, err = ExportAccounts(only.directory, outputPath)
+		testutil.RequireNoError(t, err)
+	}
+}

@@ -240,6 +240,9 @@ func (n *node) openReplica(ctx context.Context) error {
 	if n.store, err = state.openStore(cancelableReplay{wrappedApplication, ctx.Err}, blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, Logger: n.logger}); err != nil {
 		return err
 	}
+	if err := n.home.UpdateArchiveMarker(); err != nil {
+		return err
+	}
 	if err := n.payments.Start(n.store); err != nil {
 		return fmt.Errorf("open the indexes: %w", err)
 	}
@@ -271,6 +274,7 @@ func (n *node) openReplica(ctx context.Context) error {
 		return errors.Join(err, n.worker.Close())
 	}
 	n.closers = append(n.closers, n.replica.Close, n.worker.Close)
+	n.payments.SetLostHeight(n.replica.GetLostHeight())
 	if err := n.replica.ReportRecoveredState(); err != nil {
 		return err
 	}
@@ -289,7 +293,8 @@ func (n *node) openReplica(ctx context.Context) error {
 
 // getReservedBytes returns the part of the disk cap that the indexes and the write-ahead log use.
 func (n *node) getReservedBytes() int64 {
-	reserved := n.payments.GetDiskUsage()
+	// The store counts the ledger once. A rebuild keeps the damaged one beside the new one.
+	reserved := n.payments.GetDiskUsage() + n.ledger.GetDiskUsage()
 	if n.replica != nil {
 		n.peakLogBytes = max(n.peakLogBytes, n.replica.GetLogBytes())
 	}

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -26,26 +28,74 @@ const (
 // Run runs the node until ctx ends, and then returns nil after a clean shutdown. Any other result is the cause
 // of a failed start or a fatal error. A node whose ledger is damaged starts again without it, and so rebuilds it.
 func Run(ctx context.Context, options Options) error {
-	for rebuildTime := (time.Time{}); ; rebuildTime = time.Now() {
+	var rebuildTime time.Time
+	for {
 		err := runUntilError(ctx, options)
-		if !ledger.NeedsRebuild(err) || ctx.Err() != nil || options.rebuild != nil || time.Since(rebuildTime) < minRebuildInterval {
+		if !ledger.NeedsRebuild(err) || ctx.Err() != nil || options.rebuild != nil {
 			return err
 		}
-		if repairErr := setLedgerAside(options, err); repairErr != nil {
+		if ledger.FindSupersededFile(err) == "" {
+			if time.Since(rebuildTime) < minRebuildInterval {
+				return err
+			}
+			rebuildTime = time.Now()
+		}
+		if repairErr := repairLedger(options, err); repairErr != nil {
 			return errors.Join(err, repairErr)
 		}
 	}
 }
 
-func setLedgerAside(options Options, cause error) error {
+// repairLedger removes the damaged file of an earlier state, or else sets the whole ledger aside.
+func repairLedger(options Options, cause error) (err error) {
 	opened, err := home.Open(options.Home)
 	if err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
 	logQueue := startLogQueue(cmp.Or(options.LogOutput, io.Writer(os.Stderr)))
 	defer logQueue.Close()
-	newLogger(logQueue, opened.Config.Log).Error("the ledger is damaged; the node rebuilds it by itself from its blocks and peers", "cause", cause)
-	return errors.Join(ledger.SetAsideFiles(storage.OSFS{}, opened.GetPath(home.LedgerDirectory)), opened.Close())
+	logger := newLogger(logQueue, opened.Config.Log)
+	if path := ledger.FindSupersededFile(cause); path != "" {
+		logger.Error("an earlier state of the ledger is damaged; the node starts again without it", "file", path)
+		return os.RemoveAll(path)
+	}
+	if err := checkRebuildSpace(opened); err != nil {
+		return err
+	}
+	logger.Error("the ledger is damaged; the node rebuilds it by itself from its blocks and peers", "cause", cause)
+	return ledger.SetAsideFiles(storage.OSFS{}, opened.GetPath(home.LedgerDirectory))
+}
+
+// checkRebuildSpace fails if a second ledger would exceed the disk cap. Pruning reserves that space if it can.
+// Only the operator may delete the damaged ledger instead, because no peer may hold its accounts.
+func checkRebuildSpace(opened *home.Home) error {
+	if opened.Config.Storage.Archive {
+		return nil
+	}
+	requiredBytes := sumFileSizes(opened.GetPath(home.LedgerDirectory))
+	for _, directory := range []string{home.LedgerDirectory, home.BlocksDirectory, home.IndexDirectory, home.SigningDirectory} {
+		requiredBytes += sumFileSizes(opened.GetPath(directory))
+	}
+	// With files that are set aside already, SetAsideFiles removes the present ones.
+	hasEarlierSet := ledger.HasSetAsideFiles(storage.OSFS{}, opened.GetPath(home.LedgerDirectory))
+	if diskCap := int64(opened.Config.Storage.DiskCap); requiredBytes > diskCap && !hasEarlierSet {
+		return fmt.Errorf("an automatic rebuild needs a storage.disk_cap of %d bytes, but it is %d", requiredBytes, diskCap)
+	}
+	return nil
+}
+
+// sumFileSizes returns the size of the readable files in and below directory.
+func sumFileSizes(directory string) (size int64) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if entry.IsDir() {
+			size += sumFileSizes(filepath.Join(directory, entry.Name()))
+		} else if info, err := entry.Info(); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
 }
 
 // runScrubber reads every sealed block file again and again, so that damage is found while peers still hold the blocks.

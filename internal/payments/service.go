@@ -304,11 +304,16 @@ func (s *Service) OnFinality(heights *chain.FinalHeights) {
 	s.waiters.notifyFinality()
 }
 
+// SetLostHeight gives the height at which an earlier process caught up after a loss of data.
+func (s *Service) SetLostHeight(height chain.Height) {
+	s.updateReport(func(next *report) { next.lostHeight = height })
+}
+
 // OnContinuity implements a part of replica.Listener.
 func (s *Service) OnContinuity(continuity replica.Continuity) {
 	s.updateReport(func(next *report) {
 		if next.continuity == replica.ContinuityLost || next.continuity == replica.ContinuityLostOffline {
-			next.lostHeight = next.heights[chain.NetworkThreshold]
+			next.lostHeight = max(next.lostHeight, next.heights[chain.NetworkThreshold])
 		}
 		next.continuity = continuity
 	})

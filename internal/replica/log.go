@@ -164,7 +164,7 @@ func (r *Replica) replayRecord(record []byte) error {
 	case kind == recordObserverIdentity:
 		return r.replayObserverIdentity(reader)
 	case kind == recordLostHeights:
-		r.hasLostHeights = reader.ReadBool()
+		r.replayLostHeights(reader)
 	case kind == recordEvidence:
 		r.evidence = append(r.evidence, chain.ReadEvidence(reader, r.config.Network))
 	case kind == recordPayload:

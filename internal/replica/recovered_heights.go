@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// recordLostHeights holds the value of hasLostHeights.
+	// recordLostHeights holds the value of hasLostHeights, and then lostHeight unless it is 0.
 	recordLostHeights = 14
 	// rollbackDetectionTimeout is the time after a start in which peers can show that the disk is an old one.
 	rollbackDetectionTimeout = 2 * time.Second
@@ -43,6 +44,8 @@ type continuityState struct {
 	continuity Continuity
 	// hasLostHeights is set, durably, from a loss or rollback of the log until the node has caught up.
 	hasLostHeights bool
+	// lostHeight is the final height at which hasLostHeights was last cleared, or 0.
+	lostHeight chain.Height
 	// hasCaughtUp is set once the node has been current since its start and its last loss of data.
 	hasCaughtUp bool
 	// hasRecoveredHeights is set by the first ReportRecoveredState, when the log had recoveredHeight.
@@ -90,8 +93,8 @@ func (r *Replica) ReportRecoveredState() error {
 
 // listFinalityRecords returns the records that follow the era record in a new log.
 func (r *Replica) listFinalityRecords() (records [][]byte) {
-	if r.hasLostHeights {
-		records = append(records, codec.AppendBool([]byte{recordLostHeights}, true))
+	if r.hasLostHeights || r.finalHeights[chain.MaxThreshold] < r.lostHeight {
+		records = append(records, r.encodeLostHeights())
 	}
 	for _, proof := range r.loggedProofs {
 		records = append(records, proof.record)
@@ -99,11 +102,29 @@ func (r *Replica) listFinalityRecords() (records [][]byte) {
 	return records
 }
 
+func (r *Replica) encodeLostHeights() []byte {
+	record := codec.AppendBool([]byte{recordLostHeights}, r.hasLostHeights)
+	if r.lostHeight != 0 {
+		record = binary.BigEndian.AppendUint64(record, uint64(r.lostHeight))
+	}
+	return record
+}
+
+func (r *Replica) replayLostHeights(reader *codec.Reader) {
+	if r.hasLostHeights = reader.ReadBool(); reader.Len() != 0 {
+		r.lostHeight = chain.Height(reader.ReadUint64())
+	}
+}
+
+// GetLostHeight returns the height at which the node caught up after its last loss of the log, or 0.
+// It may have reported the blocks up to that height at thresholds that it has not regained.
+func (r *Replica) GetLostHeight() chain.Height { return r.lostHeight }
+
 // noteLostHeights records that the log may lack heights that the node has reported. The caller syncs the log.
 func (r *Replica) noteLostHeights() {
 	r.hasLostHeights, r.hasCaughtUp = true, false
 	if r.log != nil {
-		r.log.Append(codec.AppendBool([]byte{recordLostHeights}, true))
+		r.log.Append(r.encodeLostHeights())
 	}
 }
 
@@ -112,9 +133,9 @@ func (r *Replica) evaluateContinuity(state State) Continuity {
 	r.hasCaughtUp = r.hasCaughtUp || (state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight() &&
 		(r.isValidator || r.catchUp.GetProgress().IsCurrent))
 	if r.hasCaughtUp && r.hasLostHeights && r.job == nil {
-		r.hasLostHeights = false
+		r.hasLostHeights, r.lostHeight = false, r.finalHeights[chain.NetworkThreshold]
 		if r.log != nil {
-			r.log.Append(codec.AppendBool([]byte{recordLostHeights}, false))
+			r.log.Append(r.encodeLostHeights())
 			r.syncLog()
 		}
 	}

@@ -6,6 +6,8 @@
 //	accounts.bin   genesis accounts, needed whenever data/ledger is empty
 //	data/signing   write-ahead log, which is the signing state
 //	data/blocks, data/ledger, data/index, data/addresses.json
+//	data/archive   marks the data of an archive
+//	recovered      marks a home whose key may have signed elsewhere
 //	lock           held by the one process that has the home open
 package home
 
@@ -85,7 +87,7 @@ func Open(directory string) (*Home, error) {
 		return nil, errors.Join(err, opened.Close())
 	}
 	var configError, keyError, genesisError error
-	opened.Config, configError = config.Load(opened.GetPath(ConfigFile))
+	opened.Config, configError = opened.loadConfig()
 	opened.Key, keyError = keys.Load(opened.GetPath(KeyFile))
 	opened.Genesis, opened.Network, genesisError = genesis.LoadDocument(opened.GetPath(genesis.FileName))
 	if err := errors.Join(configError, keyError, genesisError); err != nil {
@@ -106,7 +108,11 @@ func (h *Home) GetPath(path string) string {
 }
 
 // DiscardSigningState deletes the signing state, as a restore from a backup requires.
+// It leaves an empty directory, which distinguishes this from a loss.
 func (h *Home) DiscardSigningState() error {
+	if err := os.Mkdir(h.GetPath(SigningDirectory), 0o700); err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	return replica.DiscardSigningState(storage.OSFS{}, h.GetPath(SigningDirectory))
 }
 
@@ -124,7 +130,7 @@ type CreateOptions struct {
 	// EditConfig, if set, changes that configuration before it is saved.
 	EditConfig func(*config.Config)
 	// OmitSigningState is for a key that may have signed on this chain before.
-	// The validator then signs nothing until the era after next.
+	// The validator then signs nothing until the era after next. It also applies to every later Create of the home.
 	OmitSigningState bool
 }
 
@@ -148,6 +154,11 @@ func Create(directory string, options CreateOptions) (chain.PublicKey, error) {
 	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
 		return chain.PublicKey{}, fmt.Errorf("%s is already initialized: %s is not empty", directory, created.GetPath(DataDirectory))
 	}
+	if options.OmitSigningState {
+		if err := created.createMarker(recoveryMarker); err != nil {
+			return chain.PublicKey{}, err
+		}
+	}
 	if err := created.installKey(options.Key); err != nil {
 		return chain.PublicKey{}, err
 	}
@@ -161,7 +172,7 @@ func Create(directory string, options CreateOptions) (chain.PublicKey, error) {
 		return chain.PublicKey{}, err
 	}
 	publicKey := created.Key.GetPublicKey()
-	if options.OmitSigningState {
+	if created.hasMarker(recoveryMarker) {
 		return publicKey, nil
 	}
 	return publicKey, replica.Initialize(storage.OSFS{}, created.GetPath(SigningDirectory), network, publicKey)

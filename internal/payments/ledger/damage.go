@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
 )
@@ -18,9 +19,38 @@ func (l *Ledger) detectDamage(read func() error) error {
 	}
 	err := statefile.CatchFaults(read)
 	if errors.Is(err, ErrCorrupt) {
-		return l.recordDamage(err)
+		return l.recordDamage(l.store.classifyDamage(err))
 	}
 	return err
+}
+
+// supersededFileError is damage in the data file at path, which only earlier states use.
+type supersededFileError struct {
+	error
+	path string
+}
+
+func (e *supersededFileError) Unwrap() error { return e.error }
+
+// FindSupersededFile returns the path of the damaged file that err reports if the newest state does not use it,
+// and otherwise "". Once that file is removed, Open drops the states that use it.
+func FindSupersededFile(err error) string {
+	if superseded, isSuperseded := errors.AsType[*supersededFileError](err); isSuperseded {
+		return superseded.path
+	}
+	return ""
+}
+
+// classifyDamage wraps err in a supersededFileError if it is one.
+func (s *store) classifyDamage(err error) error {
+	mismatch, isMismatch := errors.AsType[*statefile.ChecksumError](err)
+	if !isMismatch || !s.catalog.listFileNames()[mismatch.FileName] {
+		return err
+	}
+	if slices.ContainsFunc(s.catalog.getNewest().layout.listDataFiles(), func(f *dataFile) bool { return f.getName() == mismatch.FileName }) {
+		return err
+	}
+	return &supersededFileError{err, s.getPath(mismatch.FileName)}
 }
 
 var errOtherChain = errors.New("manifest is for another chain")

@@ -12,6 +12,9 @@ import (
 // damagedPrefix starts the names of the files that SetAsideFiles has renamed. No other step reads them.
 const damagedPrefix = "damaged-"
 
+// completeSetMarker is the file that SetAsideFiles renames last.
+const completeSetMarker = damagedPrefix + addressFileName
+
 // NeedsRebuild reports whether err shows damage that a ledger without any state would not have.
 func NeedsRebuild(err error) bool {
 	return errors.Is(err, ErrCorrupt) && !errors.Is(err, errOtherChain)
@@ -27,8 +30,7 @@ func SetAsideFiles(fileSystem storage.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	// The address table is renamed last, and so marks a complete set.
-	hasEarlierSet := slices.Contains(names, damagedPrefix+addressFileName)
+	hasEarlierSet := slices.Contains(names, completeSetMarker)
 	names = slices.DeleteFunc(names, func(name string) bool { return isSetAside(name) || name == addressFileName })
 	for _, name := range append(names, addressFileName) {
 		if hasEarlierSet {
@@ -41,6 +43,12 @@ func SetAsideFiles(fileSystem storage.FS, path string) error {
 		}
 	}
 	return d.syncEntries()
+}
+
+// HasSetAsideFiles reports whether the directory path holds a complete set of the files of SetAsideFiles.
+func HasSetAsideFiles(fileSystem storage.FS, path string) bool {
+	names, err := fileSystem.List(path)
+	return err == nil && slices.Contains(names, completeSetMarker)
 }
 
 func isSetAside(name string) bool { return strings.HasPrefix(name, damagedPrefix) }

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -14,6 +16,8 @@ func TestFilesThatAreSetAsideStayUntilTheirHeightIsRebuilt(t *testing.T) {
 	config := newTestConfig()
 	l := openTestLedger(t, config, getTestLimits())
 	testutil.RequireNoError(t, errors.Join(blocks.executeThrough(t, l, 18), l.Flush()))
+	addresses, err := storage.ReadFile(config.FS, l.store.getPath(addressFileName))
+	testutil.RequireNoError(t, err)
 	// The second pass sets aside an earlier state, which must not replace the first.
 	for range 2 {
 		testutil.RequireNoError(t, errors.Join(l.Close(), SetAsideFiles(config.FS, config.Directory)))
@@ -23,6 +27,10 @@ func TestFilesThatAreSetAsideStayUntilTheirHeightIsRebuilt(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(blocks.executeThrough(t, l, 10), l.Flush()))
 		if kept := listFiles(t, l, formatHeightName(damagedPrefix+headFilePrefix, 18)); len(kept) != 1 {
 			t.Fatalf("the files are %v, expected the damaged head of height 18", listFiles(t, l, ""))
+		}
+		kept, err := storage.ReadFile(config.FS, l.store.getPath(damagedPrefix+addressFileName))
+		if err != nil || !bytes.Equal(kept, addresses) || len(listFiles(t, l, formatHeightName(damagedPrefix+headFilePrefix, 10))) != 0 {
+			t.Fatalf("the files are %v with error %v, expected only the first set, unchanged", listFiles(t, l, ""), err)
 		}
 	}
 	testutil.RequireNoError(t, errors.Join(blocks.executeThrough(t, l, 18), l.Flush()))
@@ -74,4 +82,36 @@ func TestLedgerOpensUnderALimitOnAddressSpace(t *testing.T) {
 	config.FS, config.Directory = limitedFS{storage.OSFS{}}, t.TempDir()
 	_, err := openTestLedger(t, config, getDefaultLimits()).GetAccount(getTestAddress(0))
 	testutil.RequireNoError(t, err)
+}
+
+func TestDamageThatAPeerFindsInAnEarlierStateDoesNotCostTheNewest(t *testing.T) {
+	blocks, source := openDamageSource(t)
+	oldest, supersededCount := source.store.catalog.states[0], 0
+	for _, damaged := range oldest.layout.listDataFiles() {
+		config, file := cloneFiles(t, source, damaged.getName())
+		_, err := file.WriteAt(bytes.Repeat([]byte{1}, damaged.size), 0)
+		testutil.RequireNoError(t, err)
+		config.OnDamagedSnapshot = func(error) {}
+		l, err := openLedger(config, source.limits)
+		if err != nil {
+			continue
+		}
+		for index := 0; index < oldest.manifest.getChunkCount() && err == nil; index++ {
+			_, err = l.ReadSnapshotChunk(oldest.getHeight(), index, 0)
+		}
+		_ = l.Close()
+		path, isInNewest := FindSupersededFile(err), slices.Contains(source.store.getNewestLayout().listDataFiles(), damaged)
+		if (path != "") != (NeedsRebuild(err) && !isInNewest) {
+			t.Fatalf("superseded file is %q after %v; the newest state uses it: %t", path, err, isInNewest)
+		}
+		if path != "" {
+			supersededCount++
+			testutil.RequireNoError(t, config.FS.Remove(path))
+			requireIntactFiles(t, openTestLedger(t, config, source.limits), blocks[damagedHeight].commit)
+			blocks.checkContinuation(t, openTestLedger(t, config, source.limits))
+		}
+	}
+	if supersededCount == 0 {
+		t.Error("no read found damage in a superseded file")
+	}
 }

@@ -76,6 +76,18 @@ func NewArray(format ArrayFormat, name string, mapping storage.Mapping, contentS
 	return Array{format: format, name: name, mapping: mapping, stored: stored}
 }
 
+// ChecksumError is the ErrCorrupt of one block of an Array.
+type ChecksumError struct {
+	FileName     string
+	offset, size int
+}
+
+func (e *ChecksumError) Error() string {
+	return fmt.Sprintf("%v: the %d bytes at offset %d of %s do not match their checksum", ErrCorrupt, e.size, e.offset, e.FileName)
+}
+
+func (e *ChecksumError) Unwrap() error { return ErrCorrupt }
+
 // ReadBlock copies the content of one block, from offset on, to destination.
 func (a *Array) ReadBlock(destination []byte, blockIndex, offset int) error {
 	blockSize := a.format.BlockSize
@@ -83,8 +95,7 @@ func (a *Array) ReadBlock(destination []byte, blockIndex, offset int) error {
 	block := a.stored[start : start+blockSize+checksumSize]
 	copy(destination, block[offset:blockSize])
 	if a.format.computeChecksum(blockIndex, block[:blockSize]) != binary.BigEndian.Uint32(block[blockSize:]) {
-		return fmt.Errorf("%w: the %d bytes at offset %d of %s do not match their checksum",
-			ErrCorrupt, blockSize, a.fileOffset+start, a.name)
+		return &ChecksumError{FileName: a.name, offset: a.fileOffset + start, size: blockSize}
 	}
 	return nil
 }

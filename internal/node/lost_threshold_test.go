@@ -1,0 +1,63 @@
+package node
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// readHighestThresholdHeight returns the final height at 66%, and whether the node reports one.
+func (n *testNode) readHighestThresholdHeight(t *testing.T) (height uint64, isReported bool) {
+	t.Helper()
+	// A kept connection would be one to the previous process.
+	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := httpClient.Post("http://"+n.settings.API.ListenAddress+rpc.PathPrefix+"ReadBlocks", "application/json",
+		strings.NewReader(`{"range": {"from_height": 1000000, "threshold_percent": 66}}`))
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	var page struct {
+		FinalHeight uint64 `json:"final_height,string"`
+	}
+	testutil.RequireNoError(t, json.NewDecoder(response.Body).Decode(&page))
+	return page.FinalHeight, response.StatusCode == http.StatusOK
+}
+
+func TestLostThresholdStaysWithheldAfterASecondRestart(t *testing.T) {
+	t.Parallel()
+	nodes := createNodes(t, 4)
+	var stopFunctions []func()
+	for _, created := range nodes {
+		stopFunctions = append(stopFunctions, created.startNode(t))
+	}
+	wiped, reportedHeight := nodes[0], uint64(0)
+	wiped.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	for deadline := time.Now().Add(testTimeout); reportedHeight == 0; time.Sleep(50 * time.Millisecond) {
+		if reportedHeight, _ = wiped.readHighestThresholdHeight(t); time.Now().After(deadline) {
+			t.Fatal("no block became final at 66%")
+		}
+	}
+	stopFunctions[0]()
+	nodes[1].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	// The wiped validator abstains, so no later block reaches 66%. It cannot know that it did not report the first of those.
+	reportedHeight = uint64(requireFinalTransfer(t, nodes[1].newClient(t, "http", nil), nodes[1].key).Height)
+	for range 3 {
+		requireFinalTransfer(t, nodes[1].newClient(t, "http", nil), nodes[1].key)
+	}
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(wiped.directory, home.DataDirectory)))
+	for startIndex := range 2 {
+		stopNode := wiped.startNode(t)
+		wiped.waitForMetricsPage(t, "/readyz", http.StatusOK, "")
+		if height, isReported := wiped.readHighestThresholdHeight(t); isReported && height < reportedHeight {
+			t.Errorf("final height at 66%% is %d after start %d, expected at least %d", height, startIndex, reportedHeight)
+		}
+		stopNode()
+	}
+}

@@ -1,0 +1,11 @@
+# `export` took a missing log for a discarded one
+
+**Found by** an independent tester of the operator's tools (a model), who tried to break [an earlier fix](export-without-log.md).
+
+**Symptom.** Without `data/blocks` and the log, `export` credited 85,000 of 145,000 final units and exited with 0.
+
+**Cause.** It accepted a missing `log` beside `log.batches`, and a missing directory above height 0.
+
+**Fix.** Only an existing, empty `data/signing` counts as discarded, and `discard-signing-state` creates it. The loss of every file in that directory looks the same.
+
+**Test.** `TestExportRefusesAMissingLogUntilItIsDiscarded`.

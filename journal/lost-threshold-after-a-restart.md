@@ -1,0 +1,11 @@
+# A second restart lowered the final height of a restored node
+
+**Found by** the testbed's [new probes](checker-exemptions.md), in their first run of `crash-loop`.
+
+**Symptom.** A validator gave `final_height` 757 at 66%, was restored from a backup, caught up, lost power, and then gave 130 without `is_stale`.
+
+**Cause.** A node [withholds](final-height-of-an-old-disk.md) a threshold until it reaches the height at which the node caught up. That height was only in memory.
+
+**Fix.** Log record 14 holds it, and new logs repeat it until every threshold has reached it. The rule only withholds reports, so the safety argument is unchanged.
+
+**Test.** `TestLostThresholdStaysWithheldAfterASecondRestart`.
