@@ -28,9 +28,13 @@ type nodeRecord struct {
 	events   []record.Event
 	usage    []record.Usage
 	statuses []record.Status
+	reads    []record.Read
+	denials  []record.Denial
 	metrics  []record.Metrics
 	attack   *report.Attacker
 	summary  *record.NodeSummary
+	// hasFailedReturn is set once checkReturn has reported the node.
+	hasFailedReturn bool
 }
 
 func (n *nodeRecord) isHonest() bool { return !n.Group.IsHostile() }
@@ -46,6 +50,7 @@ type checker struct {
 	submissions []record.Submission
 	readers     []record.Reader
 	order       []record.Block
+	wallet      walletRecord
 
 	// These are derived from the order.
 	digests    []record.Digest
@@ -53,6 +58,8 @@ type checker struct {
 	ledger     *ledger
 	// progress has the first status that showed each new highest height of the honest nodes.
 	progress []record.Status
+	// quorumPeriods has, by node, the periods in which the schedule connects it to a quorum.
+	quorumPeriods [][]period
 }
 
 // Check merges the records of all hosts, in any order, and returns the report.
@@ -67,11 +74,13 @@ func Check(run *record.Run, hosts []*record.Host) *report.Report {
 	if hasAllTransfers := c.mergeRecords(hosts); hasAllTransfers {
 		c.replayOrder()
 		c.checkSubmissions()
+		c.checkWalletPayments()
 		c.checkOrders()
 	}
 	c.checkEvidence()
 	c.checkResources()
 	c.checkAttackers()
+	c.quorumPeriods = c.listQuorumPeriods()
 	c.checkFaults()
 	c.measureRun()
 	return c.report
@@ -173,6 +182,14 @@ func (c *checker) mergeNodeRecords(host *record.Host) {
 		node := c.getNode(status.Node)
 		node.statuses = append(node.statuses, status)
 	}
+	for _, read := range host.Reads {
+		node := c.getNode(read.Node)
+		node.reads = append(node.reads, read)
+	}
+	for _, denial := range host.Denials {
+		node := c.getNode(denial.Node)
+		node.denials = append(node.denials, denial)
+	}
 	for _, metrics := range host.Metrics {
 		node := c.getNode(metrics.Node)
 		node.metrics = append(node.metrics, metrics)
@@ -214,6 +231,7 @@ func (c *checker) mergeClientRecords(host *record.Host) {
 		}
 		c.readers = append(c.readers, reader)
 	}
+	c.wallet.results = append(c.wallet.results, host.WalletPayments...)
 	for name, count := range host.ClientCounters {
 		c.report.ClientCounters[name] += count
 	}

@@ -75,7 +75,10 @@ func (n *nodeRecord) findEvent(kind record.EventKind, from time.Duration) (time.
 }
 
 // hasQuorum reports whether the schedule leaves a connected quorum of honest validators running at the time at.
-func (c *checker) hasQuorum(at time.Duration) bool {
+func (c *checker) hasQuorum(at time.Duration) bool { return c.listQuorumSide(at) != nil }
+
+// listQuorumSide returns the honest nodes that run and are connected to such a quorum at the time at.
+func (c *checker) listQuorumSide(at time.Duration) []int {
 	isDown := make([]bool, len(c.nodes))
 	for _, outage := range c.Plan.Outages {
 		isDown[outage.Node] = isDown[outage.Node] || (outage.Start <= at && at < outage.End)
@@ -89,10 +92,13 @@ func (c *checker) hasQuorum(at time.Duration) bool {
 			sides = partition.Sides
 		}
 	}
-	return slices.ContainsFunc(sides, func(side []int) bool {
+	for _, side := range sides {
 		available := slices.DeleteFunc(slices.Clone(side), func(node int) bool { return isDown[node] || !c.nodes[node].isHonest() })
-		return c.Plan.IsQuorum(c.Plan.SumWeights(available))
-	})
+		if c.Plan.IsQuorum(c.Plan.SumWeights(available)) {
+			return available
+		}
+	}
+	return nil
 }
 
 func (c *checker) checkPartition(partition scenario.Partition) {
@@ -131,39 +137,37 @@ func (c *checker) checkMinorityNode(node *nodeRecord, partition scenario.Partiti
 		case status.Height > heightLimit:
 			c.addViolation("P8", "minority_finalized", "%s reached height %d at %v without a quorum since %v, expected at most %d", node.Name, status.Height, status.At, partition.Start, heightLimit)
 			return
-		case status.At > partition.Start+refusalDelay && status.State == record.StateVoting:
+		case status.At > partition.Start+refusalDelay && record.IsServingState(status.State):
 			c.addViolation("P8", "minority_not_refusing", "%s is %s at %v without a quorum since %v", node.Name, status.State, status.At, partition.Start)
 			return
 		}
 	}
 }
 
-// findNextFault returns the start of the first partition, or outage for which isRelevant holds, that ends after the time after.
-func (c *checker) findNextFault(after time.Duration, isRelevant func(scenario.Outage) bool) time.Duration {
-	next := scenario.Never
-	for _, partition := range c.Plan.Partitions {
-		if partition.End > after {
-			next = min(next, partition.Start)
+// findQuorumLoss returns the first time after the time after at which the schedule leaves no quorum.
+func (c *checker) findQuorumLoss(after time.Duration) time.Duration {
+	for _, at := range c.listScheduleChanges() {
+		if at > after && !c.hasQuorum(at) {
+			return at
 		}
 	}
-	for _, outage := range c.Plan.Outages {
-		if outage.End > after && outage.Start < next && isRelevant(outage) {
-			next = outage.Start
-		}
-	}
-	return next
+	return scenario.Never
 }
 
 // checkResumption measures the time and the rounds from the return of a quorum, at the time at, until the next block is final.
 func (c *checker) checkResumption(interval scenario.Interval, at time.Duration) {
-	nextFault := c.findNextFault(interval.End, func(outage scenario.Outage) bool { return outage.Start > interval.End && !c.hasQuorum(outage.Start) })
+	nextFault := c.findQuorumLoss(interval.End)
 	recovery := report.Recovery{Cause: string(interval.Fault.Kind), AtSeconds: roundFigure(at.Seconds()), Millis: report.Infinite}
 	baseline := c.findBaseline(interval, at)
 	if index := slices.IndexFunc(c.progress, func(status record.Status) bool { return status.Height > baseline.Height }); index >= 0 && c.progress[index].At < nextFault {
 		resumed := c.progress[index]
 		recovery.Rounds, recovery.Millis = c.countRounds(baseline, resumed), c.measureFirstResult(at)
-		if recovery.Rounds > maxRoundsToResume && interval.Fault.Kind == scenario.FaultPartition {
-			c.addViolation("P8", "slow_resumption", "finalization resumed %d rounds after the heal at %v, expected at most %d", recovery.Rounds, at, maxRoundsToResume)
+		if interval.Fault.Kind != scenario.FaultPartition {
+			recovery.Rounds = c.countRoundsAfterOutage(baseline, resumed)
+		}
+		if recovery.Rounds > maxRoundsToResume {
+			c.addViolation("P8", "slow_resumption", "finalization resumed %d rounds after the end of the %s at %v, expected at most %d",
+				recovery.Rounds, interval.Fault.Kind, at, maxRoundsToResume)
 		}
 	} else if nextFault-at < maxResumeTime {
 		return
@@ -223,38 +227,22 @@ func (c *checker) countRounds(from, to record.Status) int {
 	return max(count, 0)
 }
 
-// checkReturn measures how long node took to catch up and to vote after returnTime.
-// It requires both unless another fault interrupts the node.
-// On a narrow link it requires continuous service instead of votes.
-func (c *checker) checkReturn(node *nodeRecord, interval scenario.Interval, returnTime time.Duration) {
-	if !c.IsThresholdReachable(node.Group.Threshold) {
-		return
-	}
-	nextFault := c.findNextFault(interval.End, func(outage scenario.Outage) bool { return outage.Node == node.Index })
-	catchUpTime, votingTime := report.Infinite, report.Infinite
-	for _, status := range node.statuses {
-		if status.At <= returnTime || status.At >= nextFault || !record.IsServingState(status.State) || status.Height < c.getNetworkHeight(max(returnTime, status.At-maxLag)) {
-			continue
-		}
-		catchUpTime = min(catchUpTime, report.ToMillis(status.At-returnTime))
-		if c.hasNarrowLink(node, interval.End) {
-			c.checkServing(node, status.At, min(nextFault, c.Plan.Duration))
-			votingTime = 0
-			break
-		}
-		if status.State == record.StateVoting || node.IsArchive() {
-			votingTime = report.ToMillis(status.At - returnTime)
-			break
+// countRoundsAfterOutage is countRounds without the delay of the polls, which a stopped or starting node does not respond to.
+// It starts no earlier than the baseline's block, and takes off one round for each block after the first new one,
+// except for the rounds in which a poll shows the stall.
+func (c *checker) countRoundsAfterOutage(baseline, resumed record.Status) int {
+	if height := int(baseline.Height); height != 0 && height <= len(c.order) {
+		if block := &c.order[height-1]; block.Era > baseline.Era || (block.Era == baseline.Era && block.Round > baseline.Round) {
+			baseline.Era, baseline.Round = block.Era, block.Round
 		}
 	}
-	if nextFault != scenario.Never && votingTime == report.Infinite {
-		return
+	count := max(0, c.countRounds(baseline, resumed)-int(resumed.Height-baseline.Height-1))
+	for _, node := range c.nodes {
+		for _, status := range node.statuses {
+			if status.At < resumed.At && status.Era >= baseline.Era && node.isHonest() && node.Group.Threshold <= chain.NetworkThreshold {
+				count = max(count, c.countRounds(baseline, status))
+			}
+		}
 	}
-	if catchUpTime == report.Infinite {
-		c.addViolation("P9", "not_caught_up", "%s did not catch up after the %s that ended at %v", node.Name, interval.Fault.Kind, returnTime)
-	} else if votingTime == report.Infinite && !hasLostData(c.Plan.ListOutages(node.Index), -scenario.Never, returnTime) {
-		// A validator that lost its log abstains for some eras, which can outlast the run.
-		c.addViolation("P9", "not_voting", "%s did not vote after the %s that ended at %v", node.Name, interval.Fault.Kind, returnTime)
-	}
-	c.report.CatchUpMillis, c.report.VotingMillis = max(c.report.CatchUpMillis, catchUpTime), max(c.report.VotingMillis, votingTime)
+	return count
 }

@@ -152,6 +152,9 @@ func (f *fixture) sealOrder() {
 		var leaves []chain.Hash
 		for _, entry := range block.Entries {
 			unsigned := f.Book.BuildTransfer(f.Workload.GetSubmission(int(entry.Index)), uint64(entry.Nonce))
+			if entry.Foreign != nil {
+				unsigned = *entry.Foreign
+			}
 			leaves = append(leaves, transfer.HashLeaf(unsigned.ComputeID(f.ChainID), entry.Outcome))
 		}
 		block.Commit = chain.Commit{Height: previous.Height + 1, Previous: previous.ComputeHash(), OutcomeCount: uint32(len(leaves)), OutcomeRoot: transfer.ReduceToRoot(leaves)}

@@ -10,29 +10,26 @@ import (
 
 const (
 	mebibyte = 1 << 20
-	// minVotingMbitPerSecond is the link that docs/operations.md requires of a validator.
-	minVotingMbitPerSecond = 16
+	// A validator must vote on a link that has votingRateFactor times the traffic of the live rounds: its
+	// probe needs twice that. It must also vote on documentedMbitPerSecond, the link in docs/operations.md.
+	votingRateFactor        = 2.5
+	documentedMbitPerSecond = 16
 )
 
-// checkStatuses checks that an honest node never halts and never retracts a height while it keeps its disk.
+// checkStatuses checks that an honest node never halts.
 func (c *checker) checkStatuses(node *nodeRecord) {
 	outages := c.Plan.ListOutages(node.Index)
-	var highest record.Status
 	for _, status := range node.statuses {
 		isStopping := slices.ContainsFunc(outages, func(outage scenario.Outage) bool { return outage.Start <= status.At && status.At < outage.End })
 		if status.State == record.StateHalted && !isStopping {
 			c.addViolation(promiseCrash, "node_halted", "%s is halted at %v, height %d", node.Name, status.At, status.Height)
 			return
 		}
-		if status.Height < highest.Height && !hasLostData(outages, highest.At, status.At) {
-			c.addViolation("P3", "height_retracted", "%s reported height %d at %v and height %d at %v", node.Name, highest.Height, highest.At, status.Height, status.At)
-		}
-		highest = status
 	}
 }
 
-// checkVoting returns the measured time in which an honest validator ran without voting. One that no
-// outage or partition affects must vote in the second half of the run, unless its link is too narrow for that.
+// checkVoting returns the measured time in which an honest validator ran without voting. It must vote in
+// the second half of the run if the schedule gives it the time, unless its link is too narrow for that.
 func (c *checker) checkVoting(node *nodeRecord) (notVotingTime time.Duration) {
 	outages := c.Plan.ListOutages(node.Index)
 	hasVoted := false
@@ -52,22 +49,24 @@ func (c *checker) checkVoting(node *nodeRecord) (notVotingTime time.Duration) {
 		}
 		notVotingTime += max(0, end-max(0, status.At))
 	}
+	_, isRequired := c.findReturnDeadline(node, c.Plan.Duration/2)
 	switch {
-	case len(node.statuses) == 0 || len(outages)+len(c.Plan.Partitions) != 0:
+	case len(node.statuses) == 0 || !isRequired:
 	case c.hasNarrowLink(node, c.Plan.Duration/2):
-		c.checkServing(node, c.Plan.Duration/2, c.Plan.Duration)
-	case !hasVoted:
+		// checkReturn covers the time after an interruption.
+		c.checkServing(node, c.Plan.Duration/2, min(c.Plan.Duration, c.findInterruption(node, -scenario.Never)))
+	case !hasVoted && !c.mayAbstain(node, scenario.Never) && !node.hasFailedReturn:
 		c.addViolation("P9", "never_voting", "%s did not vote from %v on", node.Name, c.Plan.Duration/2)
 	}
 	return notVotingTime
 }
 
-// hasNarrowLink reports whether the link of node is below minVotingMbitPerSecond from the time from to the end.
+// hasNarrowLink reports whether the link of node is too slow for the live rounds from the time from to the end.
 func (c *checker) hasNarrowLink(node *nodeRecord, from time.Duration) bool {
 	for _, link := range c.Plan.SlowLinks {
 		rate := link.Fault.Link.MbitPerSecond
-		if rate > 0 && rate < minVotingMbitPerSecond && link.Start <= from && link.End >= c.Plan.Duration &&
-			slices.Contains(link.Nodes, node.Index) {
+		if rate > 0 && rate < documentedMbitPerSecond && link.Start <= from && link.End >= c.Plan.Duration &&
+			slices.Contains(link.Nodes, node.Index) && rate < votingRateFactor*c.measureLiveRate(from) {
 			return true
 		}
 	}
@@ -85,10 +84,30 @@ func (c *checker) checkServing(node *nodeRecord, from, to time.Duration) {
 	}
 }
 
-func hasLostData(outages []scenario.Outage, from, to time.Duration) bool {
-	return slices.ContainsFunc(outages, func(outage scenario.Outage) bool {
-		return record.LosesData(outage) && outage.End > from && outage.Start <= to
+// measureLiveRate returns the median traffic in Mbit/s of the honest validators from the time from on, in the busier direction.
+func (c *checker) measureLiveRate(from time.Duration) float64 {
+	var rates []float64
+	for index := range c.nodes {
+		if node := &c.nodes[index]; node.isHonestValidator() {
+			series := newResourceSeries(node)
+			used := series.measurePeriod(from, c.Plan.Duration)
+			rates = append(rates, max(used.SentMbit, used.ReceivedMbit))
+		}
+	}
+	slices.Sort(rates)
+	return rates[len(rates)/2]
+}
+
+// mayAbstain reports whether node has lost its log, and has not served through the era in which it must sign again before deadline.
+func (c *checker) mayAbstain(node *nodeRecord, deadline time.Duration) bool {
+	const abstainedEraCount = 2
+	if !c.hasLostData(node, -scenario.Never, deadline-1) {
+		return false
+	}
+	serving := slices.DeleteFunc(slices.Clone(node.statuses), func(status record.Status) bool {
+		return status.At >= deadline || !record.IsServingState(status.State) || c.hasLostData(node, status.At, deadline-1)
 	})
+	return len(serving) == 0 || serving[len(serving)-1].Era <= serving[0].Era+abstainedEraCount
 }
 
 // checkEvidence requires on every honest node exactly one record per equivocator and no other.

@@ -23,8 +23,14 @@ type accountReading struct {
 func (c *checker) replayOrder() {
 	c.ledger = newLedger(c.Workload.ListBalances(), c.Network.Parameters.MinimumBalance)
 	c.placements = make([]placement, c.Workload.Len())
+	c.wallet.payment, c.wallet.exists = c.Workload.FindWalletPayment()
 	readings := map[chain.Height][]accountReading{}
 	for _, node := range c.nodes {
+		for _, read := range node.reads {
+			if read.Account != nil {
+				readings[read.Height] = append(readings[read.Height], accountReading{*read.Account, node.Name})
+			}
+		}
 		if node.summary != nil && node.isHonest() {
 			for _, account := range node.summary.Accounts {
 				readings[account.Height] = append(readings[account.Height], accountReading{account, node.Name})
@@ -60,6 +66,9 @@ func (c *checker) replayEntry(entry *record.Entry, height chain.Height, position
 	if entry.HasBadSignature {
 		c.addViolation("P11", "forged_transfer", "entry %d at height %d has an invalid signature", position, height)
 	}
+	if entry.Foreign != nil && c.replayWalletPayment(entry, height, position) {
+		return entry.Foreign.ComputeID(c.Network.ChainID)
+	}
 	index := int(entry.Index)
 	if entry.Foreign != nil || index >= len(c.placements) {
 		c.addViolation("P11", "forged_transfer", "entry %d at height %d is no submission of the workload: %+v", position, height, entry.Foreign)
@@ -77,14 +86,18 @@ func (c *checker) replayEntry(entry *record.Entry, height chain.Height, position
 	} else {
 		c.placements[index] = placement{height: uint32(height), position: uint32(position), nonce: entry.Nonce, outcome: entry.Outcome}
 	}
-	if nextNonce := c.ledger.nonces[submission.Sender]; uint64(entry.Nonce) != nextNonce {
-		c.addViolation("P11", "wrong_nonce", "submission %d at height %d has nonce %d, expected %d", index, height, entry.Nonce, nextNonce)
-	}
-	if expected := c.ledger.executeTransfer(submission.Sender, submission.Recipient, submission.Amount); entry.Outcome != expected {
-		c.addViolation("P11", "wrong_outcome", "submission %d at height %d has outcome %s, expected %s", index, height, entry.Outcome, expected)
-	}
+	c.executeEntry(submission, uint64(entry.Nonce), entry.Outcome, height, position)
 	unsigned := c.Book.BuildTransfer(submission, uint64(entry.Nonce))
 	return unsigned.ComputeID(c.Network.ChainID)
+}
+
+func (c *checker) executeEntry(submission workload.Submission, nonce uint64, outcome transfer.Outcome, height chain.Height, position int) {
+	if nextNonce := c.ledger.nonces[submission.Sender]; nonce != nextNonce {
+		c.addViolation("P11", "wrong_nonce", "entry %d at height %d has nonce %d, expected %d", position, height, nonce, nextNonce)
+	}
+	if expected := c.ledger.executeTransfer(submission.Sender, submission.Recipient, submission.Amount); outcome != expected {
+		c.addViolation("P11", "wrong_outcome", "entry %d at height %d has outcome %s, expected %s", position, height, outcome, expected)
+	}
 }
 
 func (c *checker) compareAccounts(readings []accountReading) {
@@ -122,6 +135,7 @@ func (c *checker) checkOrders() {
 			continue
 		}
 		c.checkStatuses(&node)
+		c.checkReads(&node)
 		switch {
 		case node.summary != nil && node.summary.Error == "":
 			compareDigests(&node.summary.Digests, node.Name, node.Group.Threshold)

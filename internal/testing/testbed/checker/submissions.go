@@ -78,6 +78,10 @@ func (c *checker) checkOtherResult(index int, submission workload.Submission) {
 		addViolation("valid_transfer_refused")
 	case sent.Result == record.ResultStaleNonce && !isNonceUsed:
 		addViolation("unused_nonce_refused")
+	case submission.Kind == workload.KindReplay && sent.Result == record.ResultStaleNonce && c.placements[submission.Original].height != 0:
+		addViolation("final_transfer_refused")
+	case sent.Result == record.ResultAbandoned && mayAbandon && placed.height != 0:
+		addViolation("refused_transfer_ordered")
 	case submission.Kind == workload.KindReplay || submission.Kind == workload.KindNonceGap:
 	case sent.Result == record.ResultAbandoned && (mayAbandon || submission.Kind == workload.KindDoubleSpend):
 	case placed.height != 0:

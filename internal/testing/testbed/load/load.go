@@ -4,11 +4,14 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
@@ -41,11 +44,19 @@ func Run(ctx context.Context, run *record.Run, clientIndex int, recorder *record
 	if err != nil {
 		return err
 	}
+	walletContext, stopWallet := context.WithCancel(runContext)
+	defer stopWallet()
+	var wallet errgroup.Group
+	if clientIndex == 0 {
+		wallet.Go(func() error { return sendWalletPayments(walletContext, run, recorder) })
+	}
 	generator := newGenerator(run, submitter.submitTransfer)
 	generator.sendAll(runContext, clientIndex)
 	defer context.AfterFunc(runContext, closeSubmitter)()
 	generator.pending.Wait()
 	run.SleepUntil(runContext, run.Plan.Duration)
+	stopWallet()
+	walletErr := wallet.Wait()
 	readers.stopAtHeight(runContext, generator.highestHeight)
 
 	recorder.AddClientCounters(generator.reasonCounts)
@@ -53,7 +64,7 @@ func Run(ctx context.Context, run *record.Run, clientIndex int, recorder *record
 	recorder.Update(func(host *record.Host) {
 		host.Submissions = slices.DeleteFunc(generator.results, func(sent record.Submission) bool { return sent.Result == record.ResultUnsent })
 	})
-	return ctx.Err()
+	return errors.Join(ctx.Err(), walletErr)
 }
 
 type scheduledSubmission struct {

@@ -39,6 +39,9 @@ type Monitor struct {
 	archive  *orderReader
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
+	// The pollers end before the reader of the order.
+	stopPollers context.CancelFunc
+	pollers     sync.WaitGroup
 }
 
 type watchedNode struct {
@@ -54,7 +57,8 @@ type watchedNode struct {
 // node is among them, to read the order. The caller must call Finish.
 func Start(ctx context.Context, run *record.Run, hostIndex int, recorder *record.Recorder) *Monitor {
 	ctx, cancel := context.WithCancel(ctx)
-	m := &Monitor{run: run, recorder: recorder, cancel: cancel}
+	pollContext, stopPollers := context.WithCancel(ctx)
+	m := &Monitor{run: run, recorder: recorder, cancel: cancel, stopPollers: stopPollers}
 	for _, index := range run.Plan.HostList[hostIndex].Nodes {
 		node := &watchedNode{Node: &run.Plan.Nodes[index]}
 		if node.Group.IsHostile() {
@@ -72,8 +76,9 @@ func Start(ctx context.Context, run *record.Run, hostIndex int, recorder *record
 			node.faultEnds = append(node.faultEnds, partition.End)
 		}
 		m.nodes = append(m.nodes, node)
-		m.running.Go(func() { m.pollStatus(ctx, node) })
-		m.running.Go(func() { m.pollMetrics(ctx, node) })
+		m.pollers.Go(func() { m.pollStatus(pollContext, node) })
+		m.pollers.Go(func() { m.pollMetrics(pollContext, node) })
+		m.pollers.Go(func() { m.pollReads(pollContext, node) })
 		if node.IsArchive() {
 			m.archive = &orderReader{Run: run, node: node, recorder: recorder}
 			m.running.Go(func() { m.archive.followOrder(ctx) })
@@ -133,12 +138,7 @@ func (m *Monitor) recordStatus(ctx context.Context, node *watchedNode) *record.S
 func (m *Monitor) Finish(ctx context.Context) {
 	nodes := slices.DeleteFunc(slices.Clone(m.nodes), func(node *watchedNode) bool { return !m.run.Plan.IsRunningAtEnd(node.Index) })
 	m.waitForNodes(ctx, nodes)
-	summaries := make([]record.NodeSummary, len(nodes))
-	var readers sync.WaitGroup
-	for position, node := range nodes {
-		readers.Go(func() { summaries[position] = m.readSummary(ctx, node) })
-	}
-	readers.Wait()
+	summaries := m.auditNodes(ctx, nodes, m.readCurrentState, readStoredOrder)
 	if m.archive != nil {
 		m.archive.waitForEnd(ctx)
 	}
@@ -161,9 +161,11 @@ func (m *Monitor) waitForNodes(ctx context.Context, nodes []*watchedNode) {
 		}
 	}
 	for _, node := range nodes {
-		for m.run.IsThresholdReachable(node.Group.Threshold) && m.run.GetOffset() < end && ctx.Err() == nil {
+		canAdvance := m.run.IsThresholdReachable(node.Group.Threshold)
+		for m.run.GetOffset() < end && ctx.Err() == nil {
 			status := node.status.Load()
-			if status != nil && status.At > begin && status.Height >= target && (status.State == record.StateVoting || (node.IsArchive() && status.State == record.StateObserving)) {
+			if status != nil && status.At > begin && (status.Height >= target || !canAdvance) &&
+				(status.State == record.StateVoting || (node.IsArchive() && status.State == record.StateObserving)) {
 				break
 			}
 			time.Sleep(fastPollInterval)

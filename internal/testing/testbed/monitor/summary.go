@@ -14,24 +14,47 @@ import (
 )
 
 const (
+	// summaryTimeout applies to each auditStep of each node.
 	summaryTimeout = time.Minute
+	// maxOrderReaders limits the nodes of a host that read all their blocks at once, since they share a disk with each other's logs.
+	maxOrderReaders = 8
 	// The accounts of these numbers of the busiest senders and payees are read.
 	validatorRankCount = 10
 	archiveRankCount   = 1000
 )
 
-func (m *Monitor) readSummary(ctx context.Context, node *watchedNode) record.NodeSummary {
-	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
-	defer cancel()
-	summary := record.NodeSummary{Node: node.Index}
-	if err := m.fillSummary(ctx, node, &summary); err != nil {
-		summary.Error = err.Error()
+// auditStep fills a part of the summary of node.
+type auditStep func(ctx context.Context, node *watchedNode, summary *record.NodeSummary) error
+
+// auditNodes runs readState, which needs new final blocks, on all nodes before readOrder loads the disk on any.
+func (m *Monitor) auditNodes(ctx context.Context, nodes []*watchedNode, readState, readOrder auditStep) []record.NodeSummary {
+	summaries := make([]record.NodeSummary, len(nodes))
+	runStep := func(step auditStep, maxConcurrency int) {
+		var readers errgroup.Group
+		readers.SetLimit(maxConcurrency)
+		for position, node := range nodes {
+			summary := &summaries[position]
+			summary.Node = node.Index
+			readers.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+				defer cancel()
+				if err := step(ctx, node, summary); err != nil && summary.Error == "" {
+					summary.Error = err.Error()
+				}
+				return nil
+			})
+		}
+		_ = readers.Wait() // The errors are in summaries.
 	}
-	return summary
+	runStep(readState, len(nodes))
+	// Later statuses would extend the drain, by whose end every node must have returned.
+	m.stopPollers()
+	m.pollers.Wait()
+	runStep(readOrder, maxOrderReaders)
+	return summaries
 }
 
-func (m *Monitor) fillSummary(ctx context.Context, node *watchedNode, summary *record.NodeSummary) error {
-	// Only the accounts need the other hosts to be running, so they are read first.
+func (m *Monitor) readCurrentState(ctx context.Context, node *watchedNode, summary *record.NodeSummary) error {
 	if err := m.readAccounts(ctx, node, summary); err != nil {
 		return err
 	}
@@ -47,6 +70,10 @@ func (m *Monitor) fillSummary(ctx context.Context, node *watchedNode, summary *r
 	for _, entry := range evidence {
 		summary.Evidence = append(summary.Evidence, record.Evidence{Validator: int(entry.ValidatorIndex), Era: entry.Era})
 	}
+	return nil
+}
+
+func readStoredOrder(ctx context.Context, node *watchedNode, summary *record.NodeSummary) (err error) {
 	for {
 		summary.Digests, err = readDigests(ctx, node)
 		if _, isPruned := errors.AsType[*client.PrunedError](err); !isPruned || ctx.Err() != nil {
@@ -88,6 +115,9 @@ func readDigests(ctx context.Context, node *watchedNode) (digests record.DigestR
 	status, err := node.client.GetStatus(ctx)
 	if err != nil {
 		return digests, fmt.Errorf("read status: %w", err)
+	}
+	if status.State == record.StateHalted {
+		return digests, fmt.Errorf("the node is halted: %s", status.Reason)
 	}
 	from := max(status.EarliestHeight, 1)
 	if status.FinalizedHeight < from {

@@ -68,6 +68,8 @@ type Host struct {
 
 	// The monitor supplies these.
 	Statuses []Status
+	Reads    []Read
+	Denials  []Denial
 	Metrics  []Metrics
 	Nodes    []NodeSummary
 	Order    []Block `json:"-"`
@@ -75,6 +77,8 @@ type Host struct {
 	// The load generator supplies these.
 	Submissions []Submission `json:"-"`
 	Readers     []Reader
+	// WalletPayments has no Index and no times.
+	WalletPayments []Submission
 	// ClientCounters holds totals of the public client and its results by reason, for the report only.
 	ClientCounters map[string]int
 	Problems       []Problem

@@ -43,7 +43,7 @@ type Submission struct {
 	Result                Result
 
 	// The remaining fields are set for ResultFinal.
-	Outcome   transfer.Outcome
+	Outcome   transfer.Outcome `json:",omitempty"`
 	Threshold chain.Percent
 	Height    uint32
 	Position  uint32
