@@ -90,6 +90,8 @@ type Client struct {
 	restoreCount int
 	// hasPassedProbe outlives a join, until the broadcasts show that the link does not suffice.
 	hasPassedProbe bool
+	// postponedJoinCount is the number of calls of PostponeJoin.
+	postponedJoinCount int
 	// provenAt is the time at which the queue last grew.
 	provenAt time.Duration
 
@@ -221,14 +223,18 @@ func (c *Client) HandleConnected(peer transport.PeerID) {
 	}
 	c.claimRequestAt = 0
 	if int(peer) < len(c.peers) {
-		c.peers[peer].equalClaimCount = 0
+		c.peers[peer].equalClaimCount, c.peers[peer].silentFrom = 0, 0
 	}
 }
 
 // HandleMessage takes one response or push. Call Advance afterwards. An error is fatal.
 func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded []byte) error {
 	c.now = now
-	if int(peer) >= len(c.peers) || !c.isExpected(peer, encoded) {
+	if int(peer) >= len(c.peers) {
+		return nil
+	}
+	c.peers[peer].silentFrom = 0
+	if !c.isExpected(peer, encoded) {
 		return nil
 	}
 	received, err := decodeResponse(c.config.Network, encoded)
@@ -255,6 +261,9 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 	c.dropExecutedBlocks()
 	switch err := c.handleResponse(peer, received); {
 	case err == nil:
+		if c.probe != nil && len(c.probePeers) != 0 {
+			c.probe.otherBytes += len(encoded)
+		}
 		c.recordSuccess(key, peer, len(encoded))
 		return nil
 	case errors.Is(err, errUnavailable):

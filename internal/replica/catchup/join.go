@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// A link suffices if it carries capacityFactor times the live broadcasts.
-	capacityFactor = 2
+	// A link suffices if it carries capacityFactor times the live broadcasts. After strictProbeCount failed probes
+	// minCapacityFactor is worth a trial. Each postponed join doubles that count, up to maxStrictProbeShift times.
+	capacityFactor, minCapacityFactor     = 2, 1.5
+	strictProbeCount, maxStrictProbeShift = 6, 4
 	// minRateSpan is the shortest period over which the block rate is measured, and maxRateSpan the longest.
 	minRateSpan, maxRateSpan = time.Second, 30 * time.Second
 	// maxBlockSampleCount keeps one large block from enlarging a probe.
@@ -18,7 +20,7 @@ const (
 	probePeerCount, probeResponseCount = 16, 12
 	// Those take minProbeTime on a link that just suffices. Each further probe is twice as large, up to maxProbeTime.
 	minProbeTime, maxProbeTime = 125 * time.Millisecond, time.Second
-	// probeTolerance is allowed beside that time and 1.5 round trips.
+	// probeTolerance is allowed for a small probe beside that time and 1.5 round trips.
 	probeTolerance = 250 * time.Millisecond
 	// maxFastTransferTime is the time that the smallest window takes at about 4 Mbit/s.
 	maxFastTransferTime = 500 * time.Millisecond
@@ -38,7 +40,7 @@ const (
 // that is too narrow for them, and interrupt the service to clients (journal/slow-links.md).
 //
 //  1. If the download was fast enough for the broadcasts, it joins at once.
-//  2. Otherwise it probes the link. Probes grow until one is late, so none queues for long.
+//  2. Otherwise it probes the link. Probes grow until one is late, and a follower waits for the blocks that each delays.
 //  3. After three failures it follows the stream, and probes again later.
 //  4. A follower or a distant validator that passes joins at the start of an era, where it has few units to fetch.
 //
@@ -56,6 +58,9 @@ type joinState struct {
 	meanBlockBytes, blockSampleCount int
 	// probe is nil unless one is in transit.
 	probe *linkProbe
+	// nextProbeTime is the nominal time of the probe that continues a series, or 0.
+	nextProbeTime time.Duration
+	probeEndedAt  time.Duration
 	// probePeers responded to the last probe in time.
 	probePeers []transport.PeerID
 	// passedAt is the time at which the link passed its last probe, or 0.
@@ -66,12 +71,15 @@ type linkProbe struct {
 	request
 	sentAt, nominalTime time.Duration
 	awaitedPeers        []transport.PeerID
+	// otherBytes is the size of the other responses since the first one to the probe.
+	otherBytes int
 }
 
 // PostponeJoin keeps a validator's client executing blocks until the given time, and then until its link has passed
 // a probe, for as long as the chain grows without it.
 func (c *Client) PostponeJoin(until time.Duration) {
 	c.joinAt, c.isFollowing, c.hasPassedProbe = until, true, false
+	c.postponedJoinCount++
 }
 
 // IsJoinPostponed reports whether the validator follows the stream after PostponeJoin or a failed probe.
@@ -88,7 +96,7 @@ func (c *Client) hasChainStopped() bool {
 }
 
 func (c *Client) requiresProbe() bool {
-	hasProbed := c.probe != nil || c.failedProbeCount != 0 || c.passedAt != 0
+	hasProbed := c.probe != nil || c.nextProbeTime != 0 || c.failedProbeCount != 0 || c.passedAt != 0
 	return c.isFollowing || hasProbed || (c.wasDownloadSlow() && !c.hasPassedProbe)
 }
 
@@ -126,7 +134,11 @@ func (c *Client) estimateRequiredRate() float64 {
 	}
 	blockCount := max(c.lastPoll.height, c.firstPoll.height) - c.firstPoll.height
 	blockRate := float64(blockCount) / (c.lastPoll.learnedAt - c.firstPoll.learnedAt).Seconds()
-	return capacityFactor * blockRate * float64(c.config.EstimateLiveBytes(c.meanBlockBytes))
+	factor := float64(capacityFactor)
+	if c.failedProbeCount >= strictProbeCount<<min(c.postponedJoinCount, maxStrictProbeShift) {
+		factor = minCapacityFactor
+	}
+	return factor * blockRate * float64(c.config.EstimateLiveBytes(c.meanBlockBytes))
 }
 
 // advanceJoin requires that the store holds the target.
@@ -140,42 +152,59 @@ func (c *Client) advanceJoin() {
 	if c.requiresProbe() && !c.hasChainStopped() {
 		c.advanceProbe()
 		awaitsEra := c.isFollowing && c.now < c.passedAt+maxEraWait && !isEraStart
-		// The blocks that the probe has delayed come first.
-		hasRecovered := c.IsCaughtUp() && c.reached.learnedAt >= c.passedAt
-		mayJoin = c.passedAt != 0 && hasRecovered && !awaitsEra
+		mayJoin = c.passedAt != 0 && c.hasRecoveredFromProbe() && !awaitsEra
 	}
 	if mayJoin {
 		c.mode, c.blockFailureCount, c.restoreCount, c.joinState = modePrefetching, 0, 0, joinState{}
 	}
 }
 
+// hasRecoveredFromProbe reports whether the blocks that the last probe delayed have arrived.
+// A follower serves clients, so it needs a margin for the lag that its next probe or its join adds.
+func (c *Client) hasRecoveredFromProbe() bool {
+	return c.IsCaughtUp() && c.reached.learnedAt >= c.probeEndedAt && (!c.isFollowing || c.lag <= maxLiveLag+2*c.roundTrip)
+}
+
 func (c *Client) advanceProbe() {
 	probe := c.probe
 	if probe == nil {
-		if c.passedAt == 0 && c.now >= c.joinAt && c.IsCaughtUp() && c.estimateRequiredRate() != 0 {
-			c.startProbe(minProbeTime)
+		c.isFollowing = c.isFollowing || (c.failedProbeCount > toleratedProbeFailures && c.hasRecoveredFromProbe())
+		if c.passedAt == 0 && c.now >= c.joinAt && c.hasRecoveredFromProbe() && c.estimateRequiredRate() != 0 {
+			c.startProbe(max(minProbeTime, c.nextProbeTime))
 		}
 		return
 	}
-	c.probe = nil
-	deadline := probe.sentAt + probe.nominalTime + c.roundTrip*3/2 + probeTolerance
+	c.probe, c.nextProbeTime, c.probeEndedAt = nil, 0, c.now
+	deadline := c.computeProbeDeadline(probe)
 	switch isComplete := len(c.probePeers) >= probeResponseCount; {
 	case isComplete && (probe.nominalTime >= maxProbeTime || c.now <= probe.sentAt+probe.nominalTime):
 		c.passedAt, c.hasPassedProbe = c.now, true
 		c.isFollowing = c.isFollowing || c.roundTrip > longRoundTrip
-	// Twice the padding takes twice the time. A follower sends no probe that would only fail after a longer queue.
-	case isComplete && (!c.isFollowing || c.now <= deadline-probeTolerance/2):
+	case isComplete && !c.isFollowing:
 		c.startProbe(2 * probe.nominalTime)
-	case !isComplete && c.now < deadline:
+	case isComplete:
+		c.nextProbeTime = 2 * probe.nominalTime
+	case c.now < deadline:
 		c.probe = probe
 		c.scheduleAdvance(deadline)
 	default:
 		backoff := min(minProbeBackoff<<min(c.failedProbeCount, 8), maxProbeBackoff)
-		c.failedProbeCount++
-		c.joinAt, c.isFollowing = c.now+backoff, c.isFollowing || c.failedProbeCount > toleratedProbeFailures
 		c.config.Logger.Warn("the link has too little spare capacity for live rounds",
 			"required_kbit_per_second", int(c.estimateRequiredRate()/125), "retry_after", backoff)
+		c.failedProbeCount++
+		c.joinAt = c.now + backoff
 	}
+}
+
+// computeProbeDeadline allows for the blocks that share the link. The last two probes of a series
+// have the same margin in proportion, so the largest is sent only if it is likely to pass.
+func (c *Client) computeProbeDeadline(probe *linkProbe) time.Duration {
+	tolerance := probeTolerance
+	if 2*probe.nominalTime >= maxProbeTime {
+		tolerance = probe.nominalTime / 8
+	}
+	otherTime := probe.nominalTime * time.Duration(probe.otherBytes) / time.Duration(probeResponseCount*probe.argument+1)
+	return probe.sentAt + probe.nominalTime + min(otherTime, maxProbeTime) + c.roundTrip*3/2 + tolerance
 }
 
 func (c *Client) startProbe(nominalTime time.Duration) {
@@ -193,7 +222,7 @@ func (c *Client) startProbe(nominalTime time.Duration) {
 	paddingBytes := c.estimateRequiredRate() * nominalTime.Seconds() / probeResponseCount
 	// The height tells the responses to successive probes apart.
 	key := request{query: queryPadding, height: c.getHeight(), argument: min(uint64(paddingBytes), maxPaddingBytes)}
-	c.probe, c.probePeers = &linkProbe{key, c.now, nominalTime, peers}, nil
+	c.probe, c.probePeers = &linkProbe{request: key, sentAt: c.now, nominalTime: nominalTime, awaitedPeers: peers}, nil
 	for _, peer := range peers {
 		c.sendRequest(peer, key)
 	}

@@ -39,6 +39,8 @@ type peerState struct {
 	hasResponded, hasAdvanced bool
 	// equalClaimCount is the number of responses in a row that claimed last.
 	equalClaimCount int
+	// silentFrom is silenceTimeout after the first request since the peer's last message, or 0.
+	silentFrom time.Duration
 	// laggingUntil is the time until which polls prefer other peers.
 	laggingUntil time.Duration
 }
@@ -161,7 +163,7 @@ func (c *Client) recordClaim(peer transport.PeerID, received *response) {
 	}
 }
 
-// updateIsCurrent requires a certificate at or above the claims of over two-thirds of the connected weight. A
+// updateIsCurrent requires a certificate at or above the claims of over two-thirds of the responsive weight. A
 // follower has few peers, which may all have old disks or be cut off. So their heights must also rise, unless
 // more than a third of the total weight agrees, which includes a signer of every certificate.
 func (c *Client) updateIsCurrent() {
@@ -188,6 +190,12 @@ func (c *Client) updateIsCurrent() {
 		if !c.isConnected(peer) {
 			continue
 		}
+		if mustRequest {
+			c.requestClaim(peer, agrees)
+		}
+		if c.isSilent(peer) {
+			continue
+		}
 		connectedWeight += weight
 		if agrees {
 			agreeingWeight += weight
@@ -197,9 +205,6 @@ func (c *Client) updateIsCurrent() {
 		}
 		if state.last == math.MaxUint64 {
 			undecidedWeight += weight
-		}
-		if mustRequest {
-			c.requestClaim(peer, agrees)
 		}
 	}
 	if validators.ExceedsOneThird(totalAgreeingWeight) {
@@ -214,6 +219,7 @@ func (c *Client) updateIsCurrent() {
 
 func (c *Client) requestClaim(peer transport.PeerID, agrees bool) {
 	c.sendRequest(peer, request{query: queryRange})
+	c.awaitResponse(peer)
 	if state := &c.peers[peer]; agrees && state.equalClaimCount >= maxEqualClaimCount && c.IsCaughtUp() && c.config.ReplacePeer != nil {
 		c.config.ReplacePeer(peer)
 	}

@@ -89,3 +89,13 @@ func TestKnownIssueFollowerOfLyingPeersIsCurrent(t *testing.T) {
 		return nil
 	})
 }
+
+func TestFollowerBecomesCurrentBesidePausedPeers(t *testing.T) {
+	live := newLiveChain(t, 150, 100, 100*time.Millisecond, true)
+	clear(live.sources[5:])
+	live.setExtraDelay(noDeadline)
+	live.behaviors[1] = nil
+	if live.runToHeight(100); !live.client.isCurrent {
+		t.Errorf("the follower is not current at height %d of 100", live.node.GetHeight())
+	}
+}

@@ -22,6 +22,8 @@ const (
 	minRequestBytes = 32 << 10
 	// rangeTimeoutFactor is the ratio of the minimum timeout of a range to the response time of a full window.
 	rangeTimeoutFactor = 3
+	// A peer that sends nothing for silenceTimeout after a request counts as silent, for at most silenceDuration.
+	silenceTimeout, silenceDuration = 2 * time.Second, 15 * time.Second
 
 	noPeer = transport.PeerID(math.MaxUint32)
 )
@@ -161,7 +163,7 @@ func (c *Client) rankPeer(key request, peer transport.PeerID) requester.Rank {
 	if c.refusalCount >= scarceRefusalCount && c.hasHolder() {
 		isHolder = peer == c.holder
 	}
-	if isHolder {
+	if isHolder && !c.isSilent(peer) {
 		return requester.RankHolder
 	}
 	return requester.RankOther
@@ -174,6 +176,18 @@ func (c *Client) sendRequest(peer transport.PeerID, sent request) {
 	c.config.Transport.Send(peer, transport.LaneBulk, sent.encodeMessage())
 }
 
+// isSilent reports whether peer may be paused, although its connection is open.
+func (c *Client) isSilent(peer transport.PeerID) bool {
+	silentFrom := c.peers[peer].silentFrom
+	return silentFrom != 0 && c.now >= silentFrom && c.now < silentFrom+silenceDuration
+}
+
+func (c *Client) awaitResponse(peer transport.PeerID) {
+	if state := &c.peers[peer]; state.silentFrom == 0 || c.now >= state.silentFrom+silenceDuration {
+		state.silentFrom = c.now + silenceTimeout
+	}
+}
+
 func (c *Client) sendDueRequests() {
 	for _, source := range c.listRequesters() {
 		requests, deadline := source.TakeDueRequests(c.now, c.rankPeer)
@@ -184,6 +198,7 @@ func (c *Client) sendDueRequests() {
 			hasTimedOut := open.peer != noPeer && c.progressAt <= open.sentAt
 			open.peer, open.sentAt = due.Peer, c.now
 			c.sendRequest(due.Peer, due.Key)
+			c.awaitResponse(due.Peer)
 			if due.Key.query == queryCommits {
 				c.recordSentPoll(due.Key, due.Peer)
 			}

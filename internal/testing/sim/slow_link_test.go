@@ -101,9 +101,9 @@ func TestProposalThatIsFortyRoundsLateCostsNoLaterOne(t *testing.T) {
 func TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence(t *testing.T) {
 	t.Parallel()
 	upgradeTimes := map[float64]time.Duration{1.65: 75 * time.Second, 1.5: 100 * time.Second}
-	seedCount := uint64(4)
+	seedCount := uint64(5)
 	if os.Getenv("BULRUSH_LONG_TESTS") != "" {
-		seedCount = 12
+		seedCount = 36
 	}
 	for seed := uint64(1); seed <= cmp.Or(*narrowLinkSeedCount, seedCount); seed++ {
 		for mbitPerSecond, upgradeTime := range upgradeTimes {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -171,6 +172,29 @@ func TestKnownIssueRestartedValidatorNeedsDirectLinksToAQuorum(t *testing.T) {
 	testutil.ExpectFailure(t, "a restarted validator that reaches a quorum only through others does not vote", func() error {
 		if status.State != replica.StateVoting {
 			return fmt.Errorf("validator 6 is %s 30s after its restart: %s", status.State, status.Reason)
+		}
+		return nil
+	})
+}
+
+// The uplink of validator 0 carries 1.25 copies of its payloads, and it needs no other validator's vote.
+func TestKnownIssueValidatorThatIsAQuorumAloneOutrunsItsPeers(t *testing.T) {
+	t.Parallel()
+	const end = 50 * time.Second
+	scenario := NewScenario(1, 4)
+	scenario.Parameters, scenario.MinDuration, scenario.StopsAtHeal = chain.GetDefaultParameters(), end, true
+	scenario.Nodes[0].Weight, scenario.Nodes[0].SlowLink, scenario.SubmitInterval = 1000, &SlowLink{MbitPerSecond: 1}, 0
+	var earlierHeight chain.Height
+	scenario.script = func(r *run) {
+		for at := time.Second; at < end; at += 100 * time.Millisecond {
+			r.runAt(at, func() { r.nodes[0].application.Submit(testkit.PadEntry(fmt.Sprint(at), 10_000)) })
+		}
+		r.runAt(end-10*time.Second, func() { earlierHeight = r.finalHeight })
+	}
+	status := runChecked(t, scenario).Nodes[1].Status
+	testutil.ExpectFailure(t, "the peers of a validator that is a quorum alone fall behind", func() error {
+		if status.FinalizedHeight < earlierHeight {
+			return fmt.Errorf("validator 1 is %s at height %d, and the chain had %d blocks 10s earlier", status.State, status.FinalizedHeight, earlierHeight)
 		}
 		return nil
 	})

@@ -16,23 +16,29 @@ import (
 // The chain grows by about 35 blocks per round trip of the returning validator.
 func TestValidatorReturnsOverARoundTripOfOneSecond(t *testing.T) {
 	t.Parallel()
-	checkReturnOverLongRoundTrip(t, 7, 1500)
+	checkReturnOverLongRoundTrip(t, NewScenario(1, 7), 1500)
 }
 
-// The network signs about one ordinary page of units per round trip.
+// The network signs about one ordinary page of units per round trip, and then more than a page holds.
 func TestValidatorJoinsALargeEraOverALongRoundTrip(t *testing.T) {
 	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
 		t.Skip("set BULRUSH_LONG_TESTS to run this test")
 	}
-	checkReturnOverLongRoundTrip(t, 64, 1200)
+	checkReturnOverLongRoundTrip(t, NewScenario(1, 64), 1200)
+	// With the default links, even a fault-free round of 64 validators takes over 40 ms.
+	fastScenario := NewScenario(1, 64)
+	fastScenario.Jitter /= 4
+	for index := range fastScenario.Nodes {
+		fastScenario.Nodes[index].Latency /= 4
+	}
+	checkReturnOverLongRoundTrip(t, fastScenario, 1500)
 }
 
-func checkReturnOverLongRoundTrip(t *testing.T, validatorCount int, minHeight chain.Height) {
+func checkReturnOverLongRoundTrip(t *testing.T, scenario *Scenario, minHeight chain.Height) {
 	const returnTime, deadline, end = 15 * time.Second, 45 * time.Second, 60 * time.Second
-	scenario := NewScenario(1, validatorCount)
 	scenario.Parameters, scenario.Timing = chain.GetDefaultParameters(), consensus.GetDefaultTiming()
 	scenario.SubmitInterval, scenario.StopsAtHeal = 10*time.Millisecond, true
-	for index := range validatorCount {
+	for index := range scenario.Nodes {
 		scenario.Nodes[index].Weight = 100
 	}
 	scenario.Nodes[6].Weight, scenario.Nodes[6].Latency = 1, 350*time.Millisecond

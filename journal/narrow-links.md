@@ -1,0 +1,39 @@
+# Validators on narrow links did not vote, or kept returning to `catching_up`
+
+The simulator showed it first ([slow-links.md](slow-links.md)), where the test had been limited to four passing seeds. An independent tester of client histories (a model) showed it on real processes:
+8 and 9 returns to `catching_up` in 150 s at 2 Mbit/s, and no vote on a link with 1.4 times the live traffic.
+
+| cause | fix |
+| --- | --- |
+| Beside the broadcasts, catch-up fetched every block that the core was fetching too, and the core repeated each payload request every 100 ms into a queue of a second. That was a livelock. | That mode only polls, and payload requests get the timeout of a page. |
+| Late responses to repeated polls were dropped, and a poll was dated from its first attempt. | Each response counts, with its own time. |
+| Subscriptions started, or got credit, behind a queue, so blocks arrived twice. | Neither happens on a full link. |
+| Service started and ended at the same lag, and a slow download could join without a probe. | Service starts at 1.5 s and ends at 4 s. The download's peak rate decides on the probe. |
+| A series of probes queued for up to 3 s, which was the remaining interruption. | A follower waits for its blocks between two probes. It sends the largest only if the one before had the same margin in proportion, and joins only at a lag under 1 s. |
+| The probe always required twice the broadcasts, and the blocks beside it counted against the link. | Those blocks count for it. After six failures 1.5 times suffices, and each postponed join doubles that count. |
+
+| runs of `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` that fail | |
+| --- | --- |
+| Before | 8 of 36 |
+| The first four fixes | 2 and 3 of 72 |
+| Every validator waits between probes, with a credit for all other bytes. Not kept: service started 30 s later, and links that were too narrow passed. | 34 of 72 |
+| All fixes | 0 of 72 |
+
+The test runs its first values (1.65 Mbit/s, upgrade at 75 s) again, beside the eased ones. `TestLongValidatorReturnsOverASlowLink` covers real processes.
+
+The cost: a link with 1.55 to 1.75 times the broadcasts now observes for over a minute before it votes. A link just at the lower threshold can join and fall behind, at intervals that double up to about 50 minutes.
+
+## Two tests that had been loosened
+
+`TestWindowFollowsTheCapacityOfTheLink` again requires three quarters of the bandwidth-delay product. A draining window was halved once more than necessary, and now shrinks by quarters.
+
+`TestValidatorJoinsALargeEraOverALongRoundTrip` required 1,500 blocks, so that the network signs more than a page of units per round trip. It had 1,344 in the commit that added it,
+because even a fault-free round of that scenario takes 42 ms. The test now also runs with faster links between the other validators, and requires 1,500 there.
+
+## Not fixed
+
+A validator that is a quorum alone outruns its peers (`TestKnownIssueValidatorThatIsAQuorumAloneOutrunsItsPeers`). At 3,000 transfers/s one copy of the live traffic is 2.7 Mbit/s,
+so an uplink of 3 Mbit/s cannot serve three peers. Waiting for peers whose votes are not needed would let any minority slow the chain.
+
+A restarted validator needs direct links to a quorum (`TestKnownIssueRestartedValidatorNeedsDirectLinksToAQuorum`). The start-up query and the registration are authenticated by their connection.
+Relaying them needs signed messages with replay protection, on which the protection against double signing would then depend. That was not attempted.
