@@ -12,6 +12,9 @@ An archive that reaches no validator omits the height by itself, so that it stay
 Random runs with restores then showed two more cases. A node that had caught up at 33% gave lower heights at 50% and 66%; those thresholds now stay `unavailable`
 until they reach the height at which it caught up. And no peer can prove the rollback of an observer, so its log records the identity of a file.
 
+A tester of the fix (a model) found that neither `rsync` onto an observer
+nor the copy of a cleanly stopped validator was noticed. Both now compare the identity of the batch file too.
+
 **What no node can do.** Take an exact image of a disk at height 265. In one execution the node stops there. In the other it reports 413 and is reset to the image.
 Started without peers, it has the same inputs in both. The first requires it to report 265, and so it does in the second too. The response has `is_stale` in both.
 

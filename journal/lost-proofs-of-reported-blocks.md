@@ -9,6 +9,10 @@ proof of the core only after that sync. A new log begins with those proofs.
 
 **Tests.** `TestObserverRecoversEveryThresholdWithItsCertificateAfterAPowerLoss`. After every step, the simulator requires a proof from the current process for each height reported at 33%.
 
+A tester of the fix (a model) found that a return by snapshot still took the proofs above 33%: one beyond the gap replaced them. A proof before a gap is now kept
+until its block is pruned, and the store writes the last certificate of each threshold before a restore
+(`TestBlocksBeforeARestoreKeepTheCertificateOfEachThreshold`, `TestSummitProofBeforeAGapIsKept`).
+
 **Cost.** Two log records a round, of about 100 bytes per signer each: up to 60 KB at 300 validators, by calculation. A certificate that raises no height needs a sync of its own.
 
 **Failed attempts.** Starting that sync ahead of the core's tasks changed the order of the steps, and two simulated tests of timing failed. It now starts only when the loop is idle.

@@ -166,3 +166,13 @@ func TestStoredBlockWhoseProofIsBeyondAGapIsNotCalledPruned(t *testing.T) {
 		t.Errorf("the error is %v with the detail %v, expected unavailable with the earliest height 4", encoded, pruned)
 	}
 }
+
+func TestSummitProofBeforeAGapIsKept(t *testing.T) {
+	node := newTestNode(t, false)
+	node.reportSummit(node.appendTransfers())
+	node.checkError(node.store.ContinueFrom(chain.Commit{Height: 100}))
+	node.reportFinal(66)
+	node.OnCertificate(testkit.NewCertificate(node.network, 0, node.store.GetLastCommit(), 4))
+	_, err := node.WaitForCommitChain(newCanceledContext(), 1, 50, true)
+	node.checkError(err)
+}

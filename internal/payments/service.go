@@ -104,9 +104,8 @@ type Service struct {
 
 // report is what the replica has told this service. A published value is immutable.
 type report struct {
-	heights chain.FinalHeights
-	// certificates[t] is the latest certificate with at least threshold t.
-	certificates [chain.MaxThreshold + 1]*chain.Certificate
+	heights      chain.FinalHeights
+	certificates chain.CertificateTable
 	// summits holds the recent summit proofs, in ascending order of height.
 	summits []*heldSummit
 	// refusalReason is empty while the node takes transfers.
@@ -323,29 +322,11 @@ func (s *Service) OnContinuity(continuity replica.Continuity) {
 func (s *Service) OnCertificate(certificate *chain.Certificate) {
 	s.updateReport(func(next *report) {
 		if latest := next.certificates[0]; latest != nil && latest.Headers[0].Body.Era < certificate.Headers[0].Body.Era {
-			next.cloneCertificates()
+			next.certificates.CloneCertificates()
 		}
-		for threshold := range min(certificate.GetThreshold(s.config.Network.Validators), chain.MaxThreshold) + 1 {
-			if latest := next.certificates[threshold]; latest == nil || latest.Commit.Height <= certificate.Commit.Height {
-				next.certificates[threshold] = certificate
-			}
-		}
-		next.dropOldSummits(certificate.Commit.Height)
+		next.certificates.AddCertificate(certificate, certificate.GetThreshold(s.config.Network.Validators))
+		next.dropOldSummits(s.store, certificate.Commit.Height)
 	})
-}
-
-// cloneCertificates releases the DAG of the last era, which the certificate of a threshold that is no longer reached would retain.
-func (r *report) cloneCertificates() {
-	var original, clone *chain.Certificate
-	for threshold, certificate := range r.certificates {
-		if certificate == nil {
-			break
-		}
-		if certificate != original {
-			original, clone = certificate, certificate.Clone()
-		}
-		r.certificates[threshold] = clone
-	}
 }
 
 // OnState implements a part of replica.Listener.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 const (
@@ -62,19 +63,21 @@ func (s *Service) OnSummitProof(proof *chain.SummitProof) {
 		case next.summits[index].threshold < added.threshold:
 			next.summits[index] = added
 		}
-		next.dropOldSummits(proof.Commit.Height)
+		next.dropOldSummits(s.store, proof.Commit.Height)
 	})
 }
 
 // dropOldSummits replaces r.summits by a copy without the proofs far below height that other proofs cover.
-func (r *report) dropOldSummits(height chain.Height) {
+func (r *report) dropOldSummits(store *blockstore.Store, height chain.Height) {
 	kept := make([]*heldSummit, 0, len(r.summits))
 	var laterThreshold chain.Percent
 	for _, held := range slices.Backward(r.summits) {
 		certificate := r.certificates[min(held.threshold, chain.MaxThreshold)]
-		switch provedHeight := held.proof.Commit.Height; {
+		provedHeight := held.proof.Commit.Height
+		hasLaterProof := held.threshold <= laterThreshold || (certificate != nil && certificate.Commit.Height >= provedHeight)
+		switch {
 		case provedHeight+maxSummitDepth > height:
-		case held.threshold <= laterThreshold || (certificate != nil && certificate.Commit.Height >= provedHeight):
+		case hasLaterProof && !store.HasGapAfter(provedHeight, height):
 			continue
 		case !held.isCloned:
 			held = &heldSummit{proof: held.proof.Clone(), threshold: held.threshold, isCloned: true}

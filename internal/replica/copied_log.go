@@ -97,7 +97,7 @@ func (r *Replica) updateLogIdentity() {
 // detectCopiedLog follows the replay of the log.
 func (r *Replica) detectCopiedLog() error {
 	if r.ownStart.status == startEnded {
-		return nil
+		return r.detectRestoredLog(r.ownStart.files)
 	}
 	identity, err := r.getLogIdentity()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -49,8 +49,8 @@ type signingState struct {
 	finalHeights chain.FinalHeights
 	// syncedHeights is the part of finalHeights that survives a crash.
 	syncedHeights chain.FinalHeights
-	// isObserverCopy is set if the log of an observer was written in other files.
-	isObserverCopy bool
+	// observerIdentity is the content of recordObserverIdentity, or zero.
+	observerIdentity logIdentity
 	// ownStart and peerStarts have records of their own. peerStarts has the highest registered id of each peer.
 	ownStart   ownStart
 	peerStarts map[chain.ValidatorIndex]startID
@@ -162,7 +162,7 @@ func (r *Replica) replayRecord(record []byte) error {
 	case kind == recordCertificate || kind == recordSummitProof:
 		r.replayProof(record, reader)
 	case kind == recordObserverIdentity:
-		return r.replayObserverIdentity(reader)
+		r.observerIdentity = readLogIdentity(reader)
 	case kind == recordLostHeights:
 		r.replayLostHeights(reader)
 	case kind == recordEvidence:
@@ -199,8 +199,8 @@ func (r *Replica) openLog() error {
 		}
 	}
 	if !r.isValidator {
-		r.core, r.hasLostHeights = nil, r.hasLostHeights || r.isObserverCopy
-		return nil
+		r.core = nil
+		return r.detectRestoredLog(r.observerIdentity)
 	}
 	return r.detectCopiedLog()
 }

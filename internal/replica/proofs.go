@@ -47,7 +47,8 @@ func (r *Replica) retainProof(added loggedProof) bool {
 	servedHeight := max(r.finalHeights[1], r.config.Store.GetLastCommit().Height)
 	isRedundant := func(proof loggedProof, others []loggedProof) bool {
 		return slices.ContainsFunc(others, func(other loggedProof) bool {
-			return other.coversProof(proof) && other.height <= max(proof.height, servedHeight)
+			return other.coversProof(proof) && other.height <= max(proof.height, servedHeight) &&
+				!r.config.Store.HasGapAfter(proof.height, other.height)
 		})
 	}
 	if isRedundant(added, r.loggedProofs) {
@@ -170,9 +171,6 @@ func (r *Replica) recoverProofs() {
 		}
 		r.newCertificates = append(r.newCertificates, certificate)
 		// The store's file of the latest certificate is not synced.
-		if latest := store.GetLatestCertificate(); latest != nil && latest.Commit.Height > proof.height {
-			continue
-		}
 		if commit, err := store.ReadCommit(proof.height); err == nil && commit == certificate.Commit {
 			r.recordFailure(store.SetCertificate(certificate))
 		}

@@ -145,3 +145,16 @@ func TestRefetchedBlocksAreDurableBeforeTheyAreReportedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyOfACleanlyStoppedValidatorWithholdsItsFinalHeight(t *testing.T) {
+	config, _ := newConfig(t, blockstoretest.NewChain(t, 4, 5, 1), 5)
+	createLog(t, config, signingState{})
+	original := openReplica(t, config)
+	requireContinuity(t, original, 0, ContinuityPending)
+	original.beginRegistration()
+	original.logStartStatus(startEnded)
+	original.syncLog()
+	requireContinuity(t, original, time.Minute, ContinuityAssumed)
+	config.FS = config.FS.(*memfs.FS).CopyFiles()
+	requireContinuity(t, openReplica(t, config), time.Minute, ContinuityLost)
+}

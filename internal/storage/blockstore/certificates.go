@@ -36,6 +36,7 @@ func (s *Store) SetCertificate(certificate *chain.Certificate) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.addRecentCertificate(certificate)
+	s.heaviestCertificates.AddCertificate(certificate, s.getThreshold(certificate))
 	if err := s.storeRareCertificate(certificate); err != nil {
 		return err
 	}
@@ -88,10 +89,14 @@ func (s *Store) storeDueCertificate() error {
 	return s.storeCertificate(due)
 }
 
-// StoreLatestCertificate durably ends the blocks before a gap with a certificate, since no later one can prove them.
+// StoreLatestCertificate durably ends the blocks before a gap with the latest certificate of each threshold,
+// since no later one can prove them.
 func (s *Store) StoreLatestCertificate() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if err := s.storeHeaviestCertificates(); err != nil {
+		return err
+	}
 	latest := s.GetLatestCertificate()
 	if latest != nil && latest.Commit.Height > s.storedCertificateHeight {
 		if err := s.storeCertificate(latest); err != nil {
@@ -224,6 +229,7 @@ func (s *Store) SaveCheckpoint(checkpoint *chain.Checkpoint) error {
 		return err
 	}
 	s.addRecentCertificate(checkpoint.Certificate)
+	s.heaviestCertificates.CloneCertificates()
 	s.mutex.Lock()
 	s.checkpoint = checkpoint
 	for position, certificate := range s.recentCertificates {

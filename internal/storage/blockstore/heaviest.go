@@ -33,3 +33,21 @@ func (s *Store) ListHeaviestCertificates() (certificates []*chain.Certificate) {
 	}
 	return certificates
 }
+
+// HasGapAfter reports whether the block at height is stored, and a gap keeps a proof of laterHeight from covering it.
+func (s *Store) HasGapAfter(height, laterHeight chain.Height) bool {
+	gap, found := s.ListGaps().FindNext(height)
+	return found && gap.First > height && gap.First < laterHeight
+}
+
+// storeHeaviestCertificates writes those of heaviestCertificates that no stored one covers. It requires writeMutex.
+func (s *Store) storeHeaviestCertificates() error {
+	for threshold, held := range slices.Backward(s.heaviestCertificates[:]) {
+		if held != nil && held.Commit.Height > s.storedHeights[threshold] {
+			if err := s.storeCertificate(held); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

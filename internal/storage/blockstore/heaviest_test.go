@@ -19,3 +19,17 @@ func TestLateCertificateOfAHigherThresholdIsStored(t *testing.T) {
 		t.Errorf("the certificate is %+v with error %v, expected that of height 1040", found, err)
 	}
 }
+
+func TestBlocksBeforeARestoreKeepTheCertificateOfEachThreshold(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 95, 0)
+	node := &blockstoretest.Node{Chain: blocks, FS: memfs.New(1)}
+	testutil.RequireNoError(t, node.Open())
+	testutil.RequireNoError(t, node.AppendUntil(95))
+	testutil.RequireNoError(t, node.Store.SetCertificate(testkit.NewCertificate(blocks.Network, 0, blocks.Records[5].Commit, 4)))
+	testutil.RequireNoError(t, node.Store.StoreLatestCertificate())
+	node.FS.Crash()
+	testutil.RequireNoError(t, node.Open())
+	if found, err := node.Store.FindCertificate(1, 66); err != nil || found.Commit.Height != 5 {
+		t.Errorf("the certificate is %+v with error %v, expected that of height 5", found, err)
+	}
+}

@@ -114,6 +114,8 @@ type Store struct {
 	storedCertificateHeight chain.Height
 	// storedHeights has the highest certificate of each threshold that this process has written to a segment.
 	storedHeights chain.FinalHeights
+	// heaviestCertificates has the highest certificate of each threshold that SetCertificate got, or nil.
+	heaviestCertificates chain.CertificateTable
 	// loadedCertificateHeight is the highest height in the files of the checkpoint and the latest certificate at Open.
 	loadedCertificateHeight chain.Height
 	// replayHeight is the last commit's height at Open.
