@@ -18,7 +18,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -29,6 +28,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
 
 // Paths relative to the home directory.
@@ -149,10 +149,8 @@ func Create(directory string, options CreateOptions) (chain.PublicKey, error) {
 		return chain.PublicKey{}, err
 	}
 	defer created.Close()
-	// A new file system that is mounted there has lost+found.
-	entries, _ := os.ReadDir(created.GetPath(DataDirectory))
-	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
-		return chain.PublicKey{}, fmt.Errorf("%s is already initialized: %s is not empty", directory, created.GetPath(DataDirectory))
+	if err := created.prepareDataDirectory(); err != nil {
+		return chain.PublicKey{}, err
 	}
 	if options.OmitSigningState {
 		if err := created.createMarker(recoveryMarker); err != nil {
@@ -176,6 +174,19 @@ func Create(directory string, options CreateOptions) (chain.PublicKey, error) {
 		return publicKey, nil
 	}
 	return publicKey, replica.Initialize(storage.OSFS{}, created.GetPath(SigningDirectory), network, publicKey)
+}
+
+// prepareDataDirectory fails if the home holds data, and removes the remains of a failed Create.
+func (h *Home) prepareDataDirectory() error {
+	entries, _ := os.ReadDir(h.GetPath(DataDirectory))
+	for _, entry := range entries {
+		isIncompleteLog := entry.Name() == filepath.Base(SigningDirectory) && wal.IsLogMissing(storage.OSFS{}, h.GetPath(SigningDirectory))
+		// A new file system that is mounted there has lost+found.
+		if !isIncompleteLog && entry.Name() != "lost+found" {
+			return fmt.Errorf("%s is already initialized: %s is not empty", h.Directory, h.GetPath(DataDirectory))
+		}
+	}
+	return replica.DiscardSigningState(storage.OSFS{}, h.GetPath(SigningDirectory))
 }
 
 func (h *Home) installKey(key *keys.PrivateKey) error {

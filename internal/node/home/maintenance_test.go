@@ -43,3 +43,13 @@ func TestCreateAcceptsANewFileSystemAtTheDataDirectory(t *testing.T) {
 	_, err := Create(directory, options)
 	testutil.RequireNoError(t, err)
 }
+
+func TestCreateCanBeRepeatedAfterItsLastWriteFailed(t *testing.T) {
+	directory, options := createHome(t, false)
+	headPath := filepath.Join(directory, SigningDirectory, "log")
+	testutil.RequireNoError(t, os.Rename(headPath, headPath+".tmp"))
+	_, err := Create(directory, options)
+	testutil.RequireNoError(t, err)
+	_, err = os.Stat(headPath)
+	testutil.RequireNoError(t, err)
+}

@@ -12,6 +12,12 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
+// IsLogMissing reports whether directory is readable and has no head file, as after a failed CreateLog.
+func IsLogMissing(fileSystem storage.FS, directory string) bool {
+	names, err := fileSystem.List(directory)
+	return err == nil && !slices.Contains(names, headFileName)
+}
+
 func roundUpToPage(size int64) int64 { return (size + pageSize - 1) / pageSize * pageSize }
 
 // computeFileSize returns the size of a batch file that holds usedBytes and has space for more.
