@@ -244,13 +244,13 @@ func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
 	} else if isReady {
 		class = classReady
 	}
-	if reason := cmp.Or(offered.findInheritedRefusal(queue), a.findExceededLimit(offered, class)); reason != "" {
+	countedAmount := offered.getCountedAmount(position == len(queue.entries))
+	if reason := cmp.Or(offered.findInheritedRefusal(queue), a.findExceededLimit(offered, class, countedAmount)); reason != "" {
 		if offered.Nonce == plan.firstMissingNonce && position < len(queue.entries) {
 			a.gapRefusals = append(a.gapRefusals, offered)
 		}
 		return VerdictRefused, reason
 	}
-	countedAmount := offered.getCountedAmount()
 	if countedAmount != offered.Amount {
 		plan.overdraftCount++
 	}
@@ -290,9 +290,9 @@ func (a *admission) recordSignedRefusals() {
 	}
 }
 
-// getCountedAmount returns 0 for an overdraft, which exceeds the whole spendable balance.
-func (o *offer) getCountedAmount() uint64 {
-	if o.Amount > o.Account.Spendable {
+// getCountedAmount returns 0 for an overdraft, which exceeds what the lower nonces leave.
+func (o *offer) getCountedAmount(hasHighestNonce bool) uint64 {
+	if o.Amount > o.Account.Spendable || (hasHighestNonce && !o.plan.isCovered(o.Amount, o.Account.Spendable)) {
 		return 0
 	}
 	return o.Amount
@@ -332,11 +332,11 @@ func (o *offer) findInheritedRefusal(queue *senderQueue) api.Reason {
 	}
 }
 
-func (a *admission) findExceededLimit(offered *offer, class class) api.Reason {
+func (a *admission) findExceededLimit(offered *offer, class class, countedAmount uint64) api.Reason {
 	switch {
 	case offered.Nonce-offered.Account.Nonce >= NonceWindow:
 		return api.ReasonNonceTooHigh
-	case !offered.plan.canAdd(offered.getCountedAmount(), offered.Account.Spendable):
+	case !offered.plan.canAdd(countedAmount, offered.Account.Spendable):
 		return api.ReasonUncoveredLimit
 	// Without space for a ready transfer, the pool would refuse the nonce that an early one waits for.
 	case !a.hasSpace(offered.plan, class) || !a.hasSpace(offered.plan, classReady):

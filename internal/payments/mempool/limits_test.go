@@ -110,3 +110,12 @@ func TestOverdraftRefusesNoFundedTransfer(t *testing.T) {
 		t.Errorf("%d transfers were ordered, expected %d", len(c.ordered), len(transfers))
 	}
 }
+
+func TestTransferBeyondTheRemainingBalanceRefusesNoFundedOne(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
+	transfers := pooltest.NewSequence(1, 0, 1000)
+	for nonce := range uint64(2) {
+		transfers[nonce] = pooltest.NewTransfer(1, 0, pooltest.InitialBalance*3/5, nonce)
+	}
+	c.submitQueued(0, transfers...)
+}
