@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -61,6 +62,11 @@ func newDevnetCommand() *cobra.Command {
 		options.Invocation, options.Output = getInvocation(), command.OutOrStdout()
 		ctx, stop := createSignalContext(command)
 		defer stop()
+		if !signal.Ignored(syscall.SIGHUP) {
+			var stopHangup context.CancelFunc
+			ctx, stopHangup = signal.NotifyContext(ctx, syscall.SIGHUP)
+			defer stopHangup()
+		}
 		return devnet.Run(ctx, options)
 	}
 	return command
