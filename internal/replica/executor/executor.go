@@ -46,7 +46,7 @@ func OpenStore(state application.Executor, config blockstore.Config) (*blockstor
 // It checks the signatures of those above the latest certificate.
 func (e Executor) replayBlocks() error {
 	for {
-		record, err := e.store.ReadRecord(e.store.GetLastCommit().Height + 1)
+		record, err := e.store.ReadNextRecord()
 		if errors.Is(err, blockstore.ErrNotFound) {
 			return nil
 		} else if err != nil {

@@ -15,7 +15,7 @@ import (
 // stored blocks that follow it, and then calls FinishRecovery.
 func Open(config Config) (*Store, error) {
 	s := &Store{config: config, segmentBytes: maxSegmentBytes, lastCommit: config.State.GetLastCommit()}
-	s.replayHeight = s.lastCommit.Height
+	s.replayHeight, s.unverifiedRecords = s.lastCommit.Height, map[chain.Height]*Record{}
 	if config.DiskCap > 0 && !config.Archive {
 		s.segmentBytes = min(max(config.DiskCap/segmentsPerDiskCap, minSegmentBytes), maxSegmentBytes)
 	}
@@ -32,6 +32,7 @@ func Open(config Config) (*Store, error) {
 
 // FinishRecovery completes Open, once the caller has appended the stored blocks again.
 func (s *Store) FinishRecovery() error {
+	s.unverifiedRecords = nil
 	if err := s.sealDetachedSegment(); err != nil {
 		return err
 	}

@@ -116,6 +116,9 @@ func (s *Store) selectProvenFrames(source *segment, candidates []decodedFrame) (
 			originalHeight--
 		} else if err := s.config.State.VerifyOutcomes(&record.Commit, record.Payload, record.Outcomes); errors.Is(err, chain.ErrInvalid) ||
 			errors.Is(err, codec.ErrMalformed) {
+			if s.unverifiedRecords != nil {
+				s.unverifiedRecords[candidate.height] = record
+			}
 			continue
 		} else if err != nil {
 			return nil, err
@@ -124,6 +127,17 @@ func (s *Store) selectProvenFrames(source *segment, candidates []decodedFrame) (
 	}
 	slices.Reverse(proven)
 	return proven, nil
+}
+
+// ReadNextRecord returns the block after the last commit, for its execution before FinishRecovery. Its outcomes
+// may be wrong: after damage they cannot be checked until the state has the accounts that the block names.
+func (s *Store) ReadNextRecord() (*Record, error) {
+	height := s.GetLastCommit().Height + 1
+	record, err := s.ReadRecord(height)
+	if unverified := s.unverifiedRecords[height]; unverified != nil && errors.Is(err, ErrNotFound) {
+		return unverified, nil
+	}
+	return record, err
 }
 
 func (s *Store) isValidCertificate(certificate *chain.Certificate) bool {

@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
@@ -234,4 +236,35 @@ func TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted(t *testing.T) {
 	}
 	testutil.RequireNoError(t, node.Store.SetCertificate(blocks.BuildCertificate(1)))
 	testutil.CheckErrorContains(t, node.Open(), "but a quorum certified")
+}
+
+// growingState is like a ledger in which each block names an account that the previous one created.
+type growingState struct{ application.Executor }
+
+func (g growingState) VerifyOutcomes(commit *chain.Commit, payload, outcomes []byte) error {
+	if commit.Height > g.GetLastCommit().Height+1 {
+		return fmt.Errorf("%w account index", chain.ErrInvalid)
+	}
+	return g.Executor.VerifyOutcomes(commit, payload, outcomes)
+}
+
+func TestDamagedCertificateOfVersion1CostsNoBlockWithNewAccounts(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	content := encodeSegment(t, blocks, 1)
+	damaged := encodeFrame(2, 33, blocks.BuildCertificate(2).Append(nil))
+	damaged[0] ^= 1
+	content = slices.Insert(content, bytes.Index(content, encodeBlockFrame(blocks.Records[3])), damaged...)
+	fileSystem := memfs.New(1)
+	testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory("blocks"), storage.WriteFile(fileSystem, "blocks/"+firstActiveName, content)))
+	for range 2 {
+		store, err := executor.OpenStore(growingState{testkit.NewApplication(blocks.Network)},
+			blockstore.Config{FS: fileSystem, Directory: "blocks", Network: blocks.Network, Verifier: testkit.Verifier{}})
+		testutil.RequireNoError(t, err)
+		for _, expected := range blocks.Records[1:] {
+			if record, err := store.ReadRecord(expected.Commit.Height); !reflect.DeepEqual(record, expected) {
+				t.Fatalf("block %d is missing or wrong: %v", expected.Commit.Height, err)
+			}
+		}
+		testutil.RequireNoError(t, store.Close())
+	}
 }

@@ -120,6 +120,8 @@ type Store struct {
 	loadedCertificateHeight chain.Height
 	// replayHeight is the last commit's height at Open.
 	replayHeight chain.Height
+	// unverifiedRecords has, until FinishRecovery, the proven blocks of damaged files whose outcomes failed their check.
+	unverifiedRecords map[chain.Height]*Record
 	// certificateFile is nil before FinishRecovery.
 	certificateFile storage.File
 
