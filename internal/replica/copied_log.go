@@ -82,7 +82,8 @@ func (r *Replica) updateLogIdentity() {
 		return
 	}
 	identity, err := r.getLogIdentity()
-	if errors.Is(err, fs.ErrNotExist) {
+	// A moved identity file lacks its reserved blocks. Between two starts, a crash during its creation is harmless.
+	if errors.Is(err, fs.ErrNotExist) || (r.ownStart.status == startEnded && identity != r.ownStart.files) {
 		if err = r.createIdentityFile(); err == nil {
 			identity, err = r.getLogIdentity()
 		}
@@ -103,8 +104,11 @@ func (r *Replica) detectCopiedLog() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read the identity of the write-ahead log: %w", err)
 	}
-	isOverwritten := r.ownStart.status == startRegistered && r.log.WasMarkerBlank()
+	isOverwritten := r.ownStart.status == startRegistered && r.log.WasOverwritten()
 	if r.isUnverifiedCopy = identity != r.ownStart.files || isOverwritten; r.isUnverifiedCopy {
+		// The first sync writes a marker, so it must also record that the files are not those of the start.
+		r.ownStart.files = logIdentity{}
+		r.logStartStatus(r.ownStart.status)
 		r.core.SetSigner(nil)
 		r.noteLostHeights()
 		r.config.Logger.Warn(r.describeCopiedLog())

@@ -62,7 +62,9 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 	if r.hasJoinedStall || (isStalled && r.hasReached(since+noQuorumDelay)) {
 		return StateNoQuorum, fmt.Sprintf("no quorum of validators has reached round %d", r.core.GetRound())
 	}
-	if r.hasReached(r.finalizedAt+minFinalityTimeout) && r.hasReached(r.finalizedAt+r.getFinalityTimeout()) {
+	// After a stall, only a final block ends the state. Otherwise the finality timeout could expire just after it has ended.
+	isStallUnresolved := r.state == StateNoQuorum && r.now >= r.finalizedAt+noQuorumDelay
+	if isStallUnresolved || (r.hasReached(r.finalizedAt+minFinalityTimeout) && r.hasReached(r.finalizedAt+r.getFinalityTimeout())) {
 		return StateNoQuorum, fmt.Sprintf("no block has become final after height %d", r.lastFinalHeight)
 	}
 	return StateVoting, ""

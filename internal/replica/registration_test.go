@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -83,14 +84,31 @@ func TestRegisteredIDSurvivesAPowerLossAndALogRotation(t *testing.T) {
 }
 
 func TestZeroedBatchFileIsNotTrusted(t *testing.T) {
-	f, path := newStartupFixture(t, true).restartWithRegistration(0), signingDirectory+"/log.batches"
+	for _, filler := range []byte{0, 0xa5} {
+		f, path := newStartupFixture(t, true).restartWithRegistration(0), signingDirectory+"/log.batches"
+		f.deliverRegistration(f.ownStart.id, 1, 2)
+		f.rewriteLog()
+		content, err := storage.ReadFile(f.config.FS, path)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, storage.WriteFile(f.config.FS, path, bytes.Repeat([]byte{filler}, len(content))))
+		openReplica(t, f.config)
+		for startCount := range 3 {
+			if f = f.restartWithRegistration(0); !f.isAbstaining() {
+				t.Errorf("filler %#x: the validator does not abstain after %d earlier starts", filler, startCount)
+			}
+			testutil.RequireNoError(t, f.Close())
+		}
+	}
+}
+
+func TestMovedHomeGetsANewIdentityFile(t *testing.T) {
+	f := newStartupFixture(t, true).restartWithRegistration(0)
 	f.deliverRegistration(f.ownStart.id, 1, 2)
-	f.rewriteLog()
-	content, err := storage.ReadFile(f.config.FS, path)
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, storage.WriteFile(f.config.FS, path, make([]byte, len(content))))
-	if !f.restartWithRegistration(0).isAbstaining() {
-		t.Error("the validator does not abstain")
+	testutil.RequireNoError(t, f.Close())
+	f.config.FS = f.config.FS.(*memfs.FS).CopyFiles()
+	testutil.RequireNoError(t, storage.WriteFile(f.config.FS, f.getIdentityPath(), []byte("copy")))
+	if content, err := storage.ReadFile(f.restartWithRegistration(0).config.FS, f.getIdentityPath()); string(content) != identityFileContent {
+		t.Errorf("the identity file holds %q with error %v, expected a new file", content, err)
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 	fileHeaderSize = 5 + 1 + 8 + 4
 	// A batch header holds the salt, its own offset, the length and checksum of the body, and a checksum.
 	batchHeaderSize = 8 + 8 + 4 + 4 + 4
-	syncMarkerSize  = 8 + 4
+	syncMarkerSize  = 8 + 4 + 4
 	// maxRetainedBuffer limits the batch buffer that is kept between calls to Sync.
 	maxRetainedBuffer = 1 << 20
 	// cachedLogBytes covers the page that the next batch continues. Only a start reads the log.
@@ -80,8 +80,8 @@ type Log struct {
 	firstBatch []byte
 	salt       uint64
 	endOffset  int64
-	// wasMarkerBlank is the result of WasMarkerBlank.
-	wasMarkerBlank bool
+	// wasOverwritten is the result of WasOverwritten.
+	wasOverwritten bool
 	// batch is space for a batch header, followed by the unsynced records.
 	batch []byte
 	err   error
@@ -209,9 +209,9 @@ func (l *Log) GetBatchFileIdentity() (storage.FileIdentity, error) {
 	return l.fileSystem.GetIdentity(l.getPath(batchFileName))
 }
 
-// WasMarkerBlank reports whether OpenLog found zeros in place of the sync marker. If an earlier
-// Log has completed a Sync, the file was then overwritten.
-func (l *Log) WasMarkerBlank() bool { return l.wasMarkerBlank }
+// WasOverwritten reports whether OpenLog found neither a batch nor any sync marker in the batch file.
+// That is normal only if no Sync with a marker has ever completed.
+func (l *Log) WasOverwritten() bool { return l.wasOverwritten }
 
 // Close releases the file and discards unsynced records.
 func (l *Log) Close() error {
@@ -235,10 +235,13 @@ func (l *Log) finishWrite(operationName string, err error) error {
 	return l.err
 }
 
-// encodeSyncMarker returns endOffset with a checksum that also covers the salt.
+// encodeSyncMarker returns endOffset, a checksum that also covers the salt, and one that stays valid after a rotation.
 func (l *Log) encodeSyncMarker(endOffset int64) []byte {
-	return appendChecksum(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.salt), uint64(endOffset)))[8:]
+	salted := appendChecksum(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.salt), uint64(endOffset)))
+	return appendChecksum(salted[8:])
 }
+
+func (l *Log) hasLaterBatches() bool { return l.endOffset > fileHeaderSize+int64(len(l.firstBatch)) }
 
 func (l *Log) writeSyncMarker() error {
 	_, err := l.file.WriteAt(l.encodeSyncMarker(l.endOffset), 0)

@@ -62,7 +62,8 @@ func (l *Log) recoverRecords(headFile storage.File, replay func(record []byte) e
 	} else if err = scanner.checkSyncMarker(); err == nil {
 		err = scanner.syncLastBatch(lastBatchOffset)
 	}
-	if err != nil {
+	// Without a batch, a new marker would hide an overwritten file from the next start.
+	if err != nil || !l.hasLaterBatches() {
 		return err
 	}
 	return l.writeSyncMarker()
@@ -186,7 +187,8 @@ func (s *logScanner) checkSyncMarker() error {
 	if _, err := s.source.ReadAt(marker, 0); err != nil {
 		return err
 	}
-	s.wasMarkerBlank = [syncMarkerSize]byte(marker) == [syncMarkerSize]byte{}
+	isIntact := binary.BigEndian.Uint32(marker[syncMarkerSize-4:]) == storage.UpdateChecksum(0, marker[:syncMarkerSize-4])
+	s.wasOverwritten = !isIntact && !s.hasLaterBatches()
 	offset := int64(binary.BigEndian.Uint64(marker))
 	if bytes.Equal(marker, s.encodeSyncMarker(offset)) && offset > s.endOffset {
 		return fmt.Errorf("%w: the batches end at offset %d, but were synced up to offset %d", ErrLogDamaged, s.endOffset, offset)
