@@ -57,6 +57,8 @@ type finalityState struct {
 	publishRound chain.Round
 	// contentHeight is the highest block with a payload or that ends the era.
 	contentHeight chain.Height
+
+	missedSummitState
 }
 
 // isTallyClosed reports whether block is too far below the latest certificate to gain signers.
@@ -122,9 +124,8 @@ func (c *Core) detectFinality() {
 	}
 	if c.hasNewUnits {
 		c.hasNewUnits, c.detectedAt = false, c.now
-		if summit := c.detector.Detect(chain.NetworkThreshold); summit != nil {
-			c.summits = append(c.summits[max(0, len(c.summits)-maxSummits+1):], summit)
-		}
+		c.addSummit(c.detector.Detect(chain.NetworkThreshold))
+		c.detectMissedSummits()
 		c.detector.DetectAll()
 		for _, counted := range c.tallies {
 			if threshold := c.validators.GetQuorumThreshold(counted.weight); threshold > counted.reportedThreshold {
@@ -135,6 +136,13 @@ func (c *Core) detectFinality() {
 	}
 	c.requestFinalBlocks()
 	c.buildCertificates()
+}
+
+// addSummit ignores nil.
+func (c *Core) addSummit(summit *finality.Summit) {
+	if summit != nil {
+		c.summits = append(c.summits[max(0, len(c.summits)-maxSummits+1):], summit)
+	}
 }
 
 // getUnsafeThreshold returns the highest threshold that known equivocation has reached.

@@ -113,15 +113,25 @@ func (d *Detector) Detect(threshold chain.Percent) *Summit {
 		return nil
 	}
 	found := d.findHighestFinal(d.returned[threshold], d.beginSearch(), threshold)
-	if found == nil {
+	if found == nil || !d.tryLatchSummit(found.block, threshold) {
 		return nil
 	}
-	d.RaiseThreshold(found.block, threshold)
-	if threshold <= d.getFrozenThreshold() {
-		return nil
-	}
-	d.returned[threshold] = found.block
 	return d.buildSummit(found)
+}
+
+// tryLatchSummit records a summit that is about to be returned. It fails if that freezes threshold.
+func (d *Detector) tryLatchSummit(block *dag.Block, threshold chain.Percent) bool {
+	d.RaiseThreshold(block, threshold)
+	if threshold <= d.getFrozenThreshold() {
+		return false
+	}
+	d.returned[threshold] = block
+	return true
+}
+
+// HasReturnedSummit reports whether the detector has returned a summit for block or a descendant at threshold.
+func (d *Detector) HasReturnedSummit(block *dag.Block, threshold chain.Percent) bool {
+	return d.returned[clampThreshold(threshold)].Supports(block)
 }
 
 // DetectAll raises the latch of every threshold to the highest block that has a summit at it.

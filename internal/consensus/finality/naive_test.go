@@ -24,7 +24,7 @@ type naiveDetector struct {
 	downsets map[*dag.Unit]unitSet
 	// thresholds holds the highest threshold that each block has had.
 	thresholds map[*dag.Block]chain.Percent
-	// limit, unless nil, restricts the DAG to the downset of that unit.
+	// limit, unless nil, restricts the DAG, and its evidence, to the downset of that unit.
 	limit *dag.Unit
 }
 
@@ -59,16 +59,28 @@ func (n *naiveDetector) sumWeights(mask uint64) (sum chain.Weight) {
 	return sum
 }
 
+// findLatest returns nil for an equivocator and for a validator without units.
+func (n *naiveDetector) findLatest(validator chain.ValidatorIndex) (latest *dag.Unit) {
+	if n.limit == nil && !n.graph.IsFaulty(validator) {
+		return n.graph.GetLatest(validator)
+	}
+	if n.limit == nil || n.limit.Panorama.GetEntries()[validator] == dag.Faulty {
+		return nil
+	}
+	for unit := range n.getDownset(n.limit) {
+		if unit.Creator == validator && (latest == nil || unit.Sequence > latest.Sequence) {
+			latest = unit
+		}
+	}
+	return latest
+}
+
 // buildSummit returns the maximal C_0 to C_k for block and quorum.
 func (n *naiveDetector) buildSummit(block *dag.Block, quorum chain.Weight) []unitSet {
 	levels := []unitSet{{}}
 	for index := range n.graph.Validators.Len() {
-		validator := chain.ValidatorIndex(index)
-		unit := n.graph.GetLatest(validator)
-		for n.limit != nil && unit != nil && !n.getDownset(n.limit)[unit] {
-			unit = unit.PreviousUnit
-		}
-		for ; !n.graph.IsFaulty(validator) && unit != nil && unit.Vote.Supports(block); unit = unit.PreviousUnit {
+		unit := n.findLatest(chain.ValidatorIndex(index))
+		for ; unit != nil && unit.Vote.Supports(block); unit = unit.PreviousUnit {
 			levels[0][unit] = true
 		}
 	}
@@ -148,6 +160,8 @@ type comparison struct {
 	summits   map[*Summit]unitSet
 	// deepClaimCount is the number of compared claims with more than one level.
 	deepClaimCount int
+	// missedSummitCount is the number of summits in downsets whose block has none in the whole DAG.
+	missedSummitCount int
 }
 
 func (c *comparison) compareLatches() {
@@ -216,6 +230,33 @@ func (c *comparison) compareClaims() {
 	}
 }
 
+// compareDownsets checks DetectInDownset for a random block below the vote of every fourth unit.
+func (c *comparison) compareDownsets(random *rand.Rand) {
+	downsets := comparison{dagBuilder: c.dagBuilder, threshold: c.threshold, summits: map[*Summit]unitSet{}}
+	for _, top := range c.graph.GetUnits() {
+		if top.Position%4 != 0 || top.Vote == c.graph.Genesis {
+			continue
+		}
+		block := top.Vote.GetAncestor(1 + chain.Height(random.IntN(int(top.Vote.Height))))
+		summit := NewDetector(c.graph).DetectInDownset(top, block, c.threshold)
+		c.naive.limit = top
+		if expected := c.naive.computeThreshold(block) >= c.threshold; (summit != nil) != expected {
+			c.test.Fatalf("unit %d, height %d: summit is %+v, expected one: %t", top.Position, block.Height, summit, expected)
+		}
+		if summit == nil {
+			continue
+		}
+		topLevel := c.naive.buildSummit(block, summit.Quorum)[summit.LevelCount]
+		maps.DeleteFunc(topLevel, func(unit *dag.Unit, _ bool) bool { return c.graph.IsFaulty(unit.Creator) })
+		downsets.summits[summit], c.naive.limit = topLevel, nil
+		c.detector.RaiseThreshold(block, c.threshold)
+		if c.graph.GetFaultyWeight() != 0 && c.naive.computeThreshold(block) < c.threshold {
+			c.missedSummitCount++
+		}
+	}
+	downsets.compareCoverage()
+}
+
 func runComparison(t *testing.T, seed uint64) *comparison {
 	random := rand.New(rand.NewPCG(seed, 0))
 	weights, maxWeight := make([]chain.Weight, 4+random.IntN(6)), 1+random.IntN(6)
@@ -250,11 +291,12 @@ func runComparison(t *testing.T, seed uint64) *comparison {
 	run.compareLatches()
 	run.compareCoverage()
 	run.compareClaims()
+	run.compareDownsets(random)
 	return run
 }
 
 func TestDetectorMatchesNaiveDefinition(t *testing.T) {
-	levelCounts, forkedCount, lateCount, deepClaimCount := map[int]int{}, 0, 0, 0
+	levelCounts, forkedCount, lateCount, deepClaimCount, missedSummitCount := map[int]int{}, 0, 0, 0, 0
 	for seed := range uint64(*seedCount) {
 		run := runComparison(t, seed)
 		for summit := range run.summits {
@@ -264,6 +306,7 @@ func TestDetectorMatchesNaiveDefinition(t *testing.T) {
 			forkedCount++
 		}
 		deepClaimCount += run.deepClaimCount
+		missedSummitCount += run.missedSummitCount
 		isLate := func(unit *dag.Unit) bool {
 			return run.graph.GetCited(unit.Panorama, unit.Creator) != unit.PreviousUnit
 		}
@@ -276,8 +319,11 @@ func TestDetectorMatchesNaiveDefinition(t *testing.T) {
 	}
 	t.Logf("summits by level count: %v; DAGs with summits and equivocators: %d, and late shared-body confirmations: %d",
 		levelCounts, forkedCount, lateCount)
-	caseCounts := []int{forkedCount, lateCount, deepClaimCount, levelCounts[1], levelCounts[2], levelCounts[3]}
+	caseCounts := []int{
+		forkedCount, lateCount, deepClaimCount, missedSummitCount, levelCounts[1], levelCounts[2], levelCounts[3],
+	}
 	if slices.Contains(caseCounts, 0) {
-		t.Fatal("the random DAGs lack equivocators, late confirmations, deep claims or summits of 1 to 3 levels")
+		t.Fatal("the random DAGs lack equivocators, late confirmations, deep claims, missed summits " +
+			"or summits of 1 to 3 levels")
 	}
 }
