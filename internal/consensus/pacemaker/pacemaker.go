@@ -147,10 +147,10 @@ type roundState struct {
 	oneThirdAt time.Duration
 	// attemptStarts has the start of each attempt that adds some of chain.MaxLeaderCount collectors.
 	attemptStarts [5]time.Duration
-	// timeoutAt ends the attempt.
-	timeoutAt      time.Duration
-	hasSharedUnits bool
-	backoff        backoffMode
+	// timeoutAt ends the attempt. timeoutLag is the longest time from such an end to its handling.
+	timeoutAt, timeoutLag time.Duration
+	hasSharedUnits        bool
+	backoff               backoffMode
 }
 
 // New returns a pacemaker in round 0. The caller calls EnterRound before AdvanceRound.
@@ -267,6 +267,7 @@ func (p *Pacemaker) RecordExchange(now time.Duration, leaderRank int) (isLate bo
 
 func (p *Pacemaker) beginNextAttempt(now time.Duration) {
 	p.attempt++
+	p.timeoutLag = max(p.timeoutLag, now-p.timeoutAt)
 	if p.attempt < len(p.attemptStarts) {
 		p.attemptStarts[p.attempt] = now
 	}

@@ -18,7 +18,7 @@ const (
 type floorState struct {
 	failedRoundCount, floorResetCount int
 	hasCompetingProposals             bool
-	timeoutFloor                      time.Duration
+	timeoutFloor, previousTimeoutLag  time.Duration
 }
 
 // RecordCompetingProposals records that two leaders have proposed in one round. Without that, failed
@@ -28,6 +28,10 @@ func (p *Pacemaker) RecordCompetingProposals() { p.hasCompetingProposals = true 
 // raiseTimeoutFloor accounts for the round that ends. The floor rises to at most the timeout that
 // the round's duration, without the backoff, would give as the estimate.
 func (p *Pacemaker) raiseTimeoutFloor(now time.Duration) {
+	// No timeout expires during a sync or a task. One late timeout may be a pause, but those of two
+	// successive rounds measure the validator's own steps, which a timeout must cover.
+	p.timeoutFloor = max(p.timeoutFloor, min(p.timeoutLag, p.previousTimeoutLag)*timeoutPercent/100)
+	p.previousTimeoutLag = p.timeoutLag
 	if p.attempt < failedRoundAttempt {
 		return
 	}

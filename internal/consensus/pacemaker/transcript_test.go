@@ -35,6 +35,7 @@ func newTranscript() *transcript {
 //	samples ms=(N, ...)     adds samples and prints the timeout after each
 //	return validator=N weight=N, certificate   call RecordReturn and RecordCertificate
 //	recover validator=N weight=N, compete      call RecordLinkRecovery and RecordCompetingProposals
+//	block for=D             lets D pass without a call, as a slow sync does
 //	fail count=N            leaves N rounds at their second timeout and prints the timeout after each
 //	follow count=N [PROGRESS]   confirms N rounds as early as allowed and prints their durations
 //
@@ -91,6 +92,10 @@ func (s *transcript) runCommand(t *testing.T, command *datadriven.TestData) stri
 	case "recover":
 		validator, weight := readInteger(t, command, "validator", 0), readInteger(t, command, "weight", 1)
 		s.RecordLinkRecovery(chain.ValidatorIndex(validator), chain.Weight(weight))
+	case "block":
+		var duration time.Duration
+		command.ScanArgs(t, "for", &duration)
+		s.now += duration
 	case "compete":
 		s.RecordCompetingProposals()
 	case "fail":
