@@ -25,9 +25,15 @@ const (
 )
 
 // servedCheckpoint is the last checkpoint that was sent to a peer.
+// eraNoticeInterval is the least time between two notices that tell one peer that its era has ended. An honest
+// backlog arrives at once, and a notice for each of its messages would exhaust the budget of its sender.
+const eraNoticeInterval = 10 * time.Millisecond
+
 type servedCheckpoint struct {
 	era      chain.Era
 	repeatAt time.Duration
+	// noticeAt is the earliest time of the next notice.
+	noticeAt time.Duration
 }
 
 type futureMessages struct {
@@ -210,7 +216,9 @@ func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.K
 		if r.isRunning && era == r.era+1 && len(waiting.messages) < maxFutureMessages && waiting.bytes+len(encoded) <= maxFutureBytes {
 			waiting.messages, waiting.bytes = append(waiting.messages, encoded), waiting.bytes+len(encoded)
 		}
+	case r.now < r.servedCheckpoints[peer].noticeAt:
 	case era < r.getProvenEra() && (kind == wire.KindUnits || kind == wire.KindUnitRequest):
+		r.servedCheckpoints[peer].noticeAt = r.now + eraNoticeInterval
 		// The envelope's era tells peer that it is behind. It requests the checkpoint unless it completes it itself.
 		r.enqueueResponse(peer, scheduler.ClassControl, func(int) ([]byte, int) {
 			return wire.Encode(r.getProvenEra(), &wire.CheckpointRequest{}), 0
@@ -261,7 +269,7 @@ func (r *Replica) serveCheckpoint(peer chain.ValidatorIndex, peerEra chain.Era) 
 	checkpoint, served := r.getProvenCheckpoint(), &r.servedCheckpoints[peer]
 	if peerEra < getEraAfter(checkpoint) && (checkpoint.Block.Era != served.era || r.now >= served.repeatAt) {
 		r.serveRequest(peer, func() wire.Message {
-			*served = servedCheckpoint{checkpoint.Block.Era, r.now + checkpointRepeatInterval}
+			served.era, served.repeatAt = checkpoint.Block.Era, r.now+checkpointRepeatInterval
 			return &wire.Checkpoint{Checkpoint: checkpoint}
 		})
 	}
