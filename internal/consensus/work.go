@@ -17,6 +17,8 @@ const (
 	requestCost = 4
 	// endorsementCost covers one signature and a part of a log sync.
 	endorsementCost = 8
+	// checksPerEvidence is the number of signed headers in one evidence record.
+	checksPerEvidence = 2
 	// entriesPerToken is the number of panorama entries that are resolved and hashed for a token.
 	entriesPerToken = 128
 	// duplicatesPerToken is the number of items that are decoded and dropped for a token.
@@ -64,6 +66,25 @@ func (c *Core) DropMessage(peer chain.ValidatorIndex, message wire.Message) (has
 func (c *Core) ReduceBundle(leader chain.ValidatorIndex, bundle *wire.Proposal) {
 	c.config.Peers.Work.ChargeDropped(c.now, leader, len(bundle.Batch)/duplicatesPerToken)
 	bundle.Batch, bundle.Payload = bundle.Batch[len(bundle.Batch)-1:], nil
+}
+
+// CheckBundleCost returns an error if the headers and block evidence of bundle need more signature checks than
+// any honest message. It needs no DAG, so it applies to a bundle that the node cannot use yet.
+func (c *Core) CheckBundleCost(bundle *wire.Proposal) error {
+	checkCount, maxCost := 0, c.config.Peers.Work.GetMaxCost()
+	for _, item := range bundle.Batch {
+		if item.Unit == nil {
+			continue
+		}
+		checkCount++
+		if item.Unit.Block != nil {
+			checkCount += checksPerEvidence * len(item.Unit.Block.Evidence)
+		}
+	}
+	if checkCount > maxCost {
+		return fmt.Errorf("%w: bundle needs %d signature checks, the limit is %d", chain.ErrInvalid, checkCount, maxCost)
+	}
+	return nil
 }
 
 // isBundleAwaited reports whether bundle is the first for its slot from a leader that the node may follow now or next.

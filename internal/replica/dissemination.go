@@ -160,7 +160,31 @@ func (r *Replica) buildBroadcastKey(leader chain.ValidatorIndex, proposal *wire.
 	return broadcast.Key{Era: r.era, Round: proposal.GetLeaderRound(), Leader: leader, IsWitness: isWitness}
 }
 
+// checkStartupBundle checks the cost of a bundle that a starting node discards, if the work budget of peer covers
+// the decoding. A flood of such bundles would otherwise delay the start-up without a penalty.
+func (r *Replica) checkStartupBundle(peer chain.ValidatorIndex, encoded []byte) {
+	if r.core == nil || !r.core.ScreenEnvelope(r.now, peer, wire.KindProposal, len(encoded)) {
+		return
+	}
+	_, message := r.decodeMessage(transport.PeerID(peer), encoded)
+	if bundle, isBundle := message.(*wire.Proposal); isBundle && r.admitBundleCost(peer, bundle) {
+		r.core.ReduceBundle(peer, bundle)
+	}
+}
+
+// admitBundleCost returns false, and penalizes leader, if bundle exceeds the limit on signature checks.
+func (r *Replica) admitBundleCost(leader chain.ValidatorIndex, bundle *wire.Proposal) bool {
+	err := r.core.CheckBundleCost(bundle)
+	if err != nil {
+		r.penalizePeer(transport.PeerID(leader), err)
+	}
+	return err == nil
+}
+
 func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Proposal, encoded []byte) {
+	if !r.admitBundleCost(leader, proposal) {
+		return
+	}
 	r.lastProposalKey = r.buildBroadcastKey(leader, proposal)
 	if r.isEarlyRound(proposal.GetLeaderRound()) {
 		r.holdProposal(leader, proposal, encoded)

@@ -96,6 +96,9 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 	}
 	isBoundToEra := wire.IsBoundToEra(kind) && reader.Err() == nil
 	if isBoundToEra && !r.admitEra(peer, era, kind, encoded) {
+		if kind == wire.KindProposal && !r.isStarted() {
+			r.checkStartupBundle(peer, encoded)
+		}
 		return
 	}
 	if isBoundToEra && !r.core.ScreenEnvelope(r.now, peer, kind, len(encoded)) {

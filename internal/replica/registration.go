@@ -82,7 +82,7 @@ func readOwnStart(reader *codec.Reader) ownStart {
 
 // registration is the registration that this process has begun.
 type registration struct {
-	beganAt, repeatAt time.Duration
+	beganAt, repeatAt, lastResponseAt time.Duration
 	// beganEra is the proven era at beganAt.
 	beganEra chain.Era
 	// registeredIDs holds the id that each responding peer has registered for this validator.
@@ -120,7 +120,7 @@ func (r *Replica) advanceRegistration() {
 	case rejectingWeight != 0 && r.era >= r.registration.beganEra+abstentionEras:
 		// The chain advances without this validator, so an abstention ends, and yields a higher position.
 		r.abstainFrom(r.getProvenEra(), "no quorum has registered this start")
-	case r.hasReached(r.registration.repeatAt):
+	case r.isRepeatDue(r.registration.repeatAt, r.registration.lastResponseAt):
 		r.registration.repeatAt = r.now + startupQueryInterval
 		r.deadline = min(r.deadline, r.registration.repeatAt)
 		for index := range r.validators.Len() {
@@ -174,7 +174,7 @@ func (r *Replica) handleRegistrationResponse(peer chain.ValidatorIndex, reader *
 	if r.registration == nil || requested != r.ownStart.id {
 		return
 	}
-	r.registration.registeredIDs[peer] = registered
+	r.registration.registeredIDs[peer], r.registration.lastResponseAt = registered, r.now
 	if registered == requested {
 		return
 	}

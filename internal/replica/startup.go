@@ -14,6 +14,8 @@ import (
 const (
 	// startupQueryInterval is the time between repeats of the query to peers that have not responded.
 	startupQueryInterval = time.Second
+	// maxRepeatPostponement limits the time by which a series of responses postpones a repeat.
+	maxRepeatPostponement = 2 * time.Second
 	// remainingPeersTimeout limits the wait for further responses after those of a quorum.
 	remainingPeersTimeout = 2 * time.Second
 	// connectionTimeout ends that wait earlier if no response has arrived for this long, and every
@@ -210,8 +212,15 @@ func (r *Replica) getRemainingPeersDeadline() time.Duration {
 	return deadline
 }
 
+// isRepeatDue reports whether repeatAt has passed and the responses have paused. While they still
+// arrive the peers are busy, and a repeat to all of them would only add to that.
+func (r *Replica) isRepeatDue(repeatAt, lastResponseAt time.Duration) bool {
+	return r.hasReached(repeatAt) &&
+		(lastResponseAt == 0 || r.hasReached(min(lastResponseAt+startupQueryInterval/2, repeatAt+maxRepeatPostponement)))
+}
+
 func (r *Replica) repeatQueries() {
-	if !r.hasReached(r.queryAt) {
+	if !r.isRepeatDue(r.queryAt, r.lastResponseAt) {
 		return
 	}
 	mustRepeat := !r.isStarted() || r.isAbstaining()

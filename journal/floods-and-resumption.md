@@ -1,0 +1,34 @@
+# Floods that delay a resumption beyond 10 s
+
+**Found by** campaigns of `bulrush-sim run --suite attacks --validators 300 --until-resumed`. **It is still open.**
+
+**Symptom.** These seeds have no final block within 10 s of the heal. In each, five honest validators share a core, and the flood begins while the network starts.
+
+| seed | flood | cause |
+| --- | --- | --- |
+| 2300074 | 50 `request_flood` | Receiving small packets saturates the cores before any budget applies. |
+| 8300007 | 162 light validators with `old_payload_requests` | The same, and the refusals cost twice as much again. |
+| 6300126 | 98 `evidence_flood` | Bundles above the cost limit got no penalty from a starting node, or for a later round. Starting nodes also repeated their requests to busy peers every second. |
+
+**Fixed parts.**
+
+| change | test |
+| --- | --- |
+| The cost limit applies to every decoded bundle, and a starting node decodes what the sender's work budget covers. | `TestUnusableBundleAboveTheCostLimitDisconnectsItsSender` |
+| Start-up queries and registrations are repeated only 0.5 s after the last response. That costs a lost request up to 2 s more. | `TestBusyStartRepeatsFewRequests` |
+
+Seed 6300126 takes 12.3 s with only the second change, and 10.7 s with both.
+
+**Failed attempts**, one run each, none kept:
+
+| attempt | result |
+| --- | --- |
+| One refusal a second for each of 300 peers | 8300007 reached round 3 instead of 1 in the 10 s. |
+| Start-up repeats every 3 s, with that limit | 2300074 did the same. |
+| A penalty of 15 s for a bundle above the limit | 6300126 took 10.4 s. |
+
+**What would fix it.** A packet costs CPU time before the node can judge it, so senders must be asked to pace their packets, and disconnected if they do not.
+An unreleased branch did that and took 2300074 to 6 s. We did not port it: it infers packets from reads and could penalize an honest peer, and we could not test it on separate machines.
+Pausing the reader sooner would satisfy the simulator, in which a paused peer costs nothing, but the kernel still pays for its packets.
+
+**Test.** `TestLongKnownIssuePacketFloodDelaysTheResumption` is an expected failure.
