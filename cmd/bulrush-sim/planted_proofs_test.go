@@ -81,6 +81,10 @@ var scriptedBugs = []struct {
 	{plantedBug{
 		name: "report a commit that nobody else signed", path: "internal/consensus/finalize.go",
 		original: "c.signed.FindCommonAncestor(c.lastFinal)", replacement: "c.lastFinal",
+		secondGuard: &plantedBug{
+			path:     "internal/replica/proofs.go",
+			original: "height = min(height, proved[min(threshold, int(chain.NetworkThreshold))])",
+		},
 	}, "internal/testing/sim", "TestNodeWithDamagedStateHaltsBeforeItReportsAnOutcome"},
 	{plantedBug{
 		name: "credit bans twice in the cap", path: "internal/chain/attestation.go",

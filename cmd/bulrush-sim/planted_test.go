@@ -23,6 +23,8 @@ type plantedBug struct {
 	suite, expectedChecks string
 	// validatorCount is 4 unless it is set.
 	validatorCount int
+	// secondGuard, unless nil, removes a check in another file that also prevents the bug.
+	secondGuard *plantedBug
 }
 
 var plantedBugs = []plantedBug{
@@ -84,6 +86,20 @@ var plantedBugs = []plantedBug{
 // writeOverlay returns the path of a file for go build -overlay that plants the bug.
 func (b plantedBug) writeOverlay(t *testing.T) string {
 	t.Helper()
+	replacements := map[string]string{}
+	for change := &b; change != nil; change = change.secondGuard {
+		sourcePath, plantedPath := change.writePlantedSource(t)
+		replacements[sourcePath] = plantedPath
+	}
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return writeTemporaryFile(t, "overlay.json", string(overlay))
+}
+
+func (b plantedBug) writePlantedSource(t *testing.T) (sourcePath, plantedPath string) {
+	t.Helper()
 	sourcePath, err := filepath.Abs(filepath.Join("..", "..", b.path))
 	if err != nil {
 		t.Fatal(err)
@@ -92,18 +108,16 @@ func (b plantedBug) writeOverlay(t *testing.T) string {
 	if count := strings.Count(string(source), b.original); err != nil || count != 1 {
 		t.Fatalf("%s contains %q %d times, expected once (error: %v)", b.path, b.original, count, err)
 	}
-	directory := t.TempDir()
-	plantedPath, overlayPath := filepath.Join(directory, "planted.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: plantedPath}})
-	if err != nil {
+	return sourcePath, writeTemporaryFile(t, "planted.go", strings.Replace(string(source), b.original, b.replacement, 1))
+}
+
+func writeTemporaryFile(t *testing.T, name, content string) (path string) {
+	t.Helper()
+	path = filepath.Join(t.TempDir(), name)
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for path, content := range map[string]string{plantedPath: strings.Replace(string(source), b.original, b.replacement, 1), overlayPath: string(overlay)} {
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return overlayPath
+	return path
 }
 
 // TestPlantedBugsAreFound checks that each replacement still applies and, with -planted, that random seeds expose it.
