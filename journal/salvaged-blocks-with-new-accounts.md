@@ -1,12 +1,13 @@
-# The repair of a version 1 segment dropped intact blocks
+# The repair of a file without a marker deleted intact blocks
 
-**Found by** an independent tester of the operator's tools (a model), by reading [the fix for embedded frames](embedded-frames.md).
+**Found by** independent testers of the operator's tools and of disk faults (models). [The fix for embedded frames](embedded-frames.md) had caused it.
 
-**Symptom.** After one damaged frame in an active segment of version 1, the later blocks that name new accounts were deleted.
+**Symptom.** One changed bit in an active segment of version 1, or a zeroed first sector in one of version 2, cost 56 of 60 final payments.
 
-**Cause.** Their outcomes can be checked only against a ledger that has those accounts, and the repair runs before the replay.
+**Cause.** The outcomes of the later blocks can be checked only against a ledger that has their accounts, and the repair runs before the replay.
 
-**Fix.** The hash chain proves such a block and its payload. The store keeps it in memory, and the replay executes it and stores the new outcomes.
-It is still dropped if an earlier block is missing, or if the node crashes before the next sync. Peers then serve it.
+**Fix.** The check only excludes copies inside a payload, and a copy comes after its original. So a run of proven blocks is kept unchecked if it is larger than the
+damaged range before it. The other proven blocks are kept in memory, and the replay executes them again. That second part alone was the first attempt, but it stops at a missing block.
+A run that is smaller than the damage before it, names new accounts and follows a missing block is still dropped.
 
-**Test.** `TestDamagedCertificateOfVersion1CostsNoBlockWithNewAccounts`.
+**Tests.** `TestDamagedBlockInAFileWithoutAMarkerCostsNoLaterBlock`, `TestDamagedCertificateOfVersion1CostsNoBlockWithNewAccounts`.

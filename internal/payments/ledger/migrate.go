@@ -39,9 +39,6 @@ func (s *store) createVersion1Guard() error {
 // migrateVersion1 converts the states of store version 1, oldest first. It removes a state file
 // only after that state's head is durable, so the next Open continues an interrupted migration.
 func (s *store) migrateVersion1() error {
-	if err := s.createVersion1Guard(); err != nil {
-		return err
-	}
 	names, err := s.listFiles()
 	if err != nil {
 		return err
@@ -51,6 +48,10 @@ func (s *store) migrateVersion1() error {
 		if height, isState := parseHeightName(version1StateFilePrefix, name); isState {
 			heights = append(heights, height)
 		}
+	}
+	// Only pruning frees a full disk, and it needs an open ledger. The next start then creates the guard.
+	if err := s.createVersion1Guard(); err != nil && (len(heights) != 0 || s.catalog.getNewest() == nil || !storage.IsDiskFull(err)) {
+		return err
 	}
 	for position, height := range heights {
 		if newest := s.catalog.getNewest(); newest == nil || newest.getHeight() < height {

@@ -103,3 +103,16 @@ func TestFirstReleaseCannotTakeTheDirectoryForEmpty(t *testing.T) {
 		testutil.RequireNoError(t, os.RemoveAll(paths[0]))
 	}
 }
+
+func TestLedgerWithoutTheGuardOpensOnAFullDisk(t *testing.T) {
+	blocks, source := openDamageSource(t)
+	config := source.config
+	testutil.RequireNoError(t, storage.RemoveFiles(config.FS, source.store.getPath(version1GuardName)))
+	config.FS = fullFS{config.FS}
+	requireIntactFiles(t, openTestLedger(t, config, source.limits), blocks[damagedHeight].commit)
+}
+
+// fullFS cannot create a file.
+type fullFS struct{ storage.FS }
+
+func (fullFS) Create(string) (storage.File, error) { return nil, syscall.ENOSPC }

@@ -33,11 +33,14 @@ func (s *Store) importSegments() error {
 
 // importSegment moves the file at path to the name of a sealed segment, unless an intact one has that name.
 func (s *Store) importSegment(path string, found *segment) error {
-	if err := s.scanImportedFile(path, found); err != nil {
+	name := filepath.Join(importDirectory, found.getName())
+	if err := s.scanImportedFile(path, found); errors.Is(err, ErrDamaged) {
+		// Each resulting file is intact, and so has every block of a file that it replaces.
+		s.logWarning("an imported block file is incomplete; the node keeps its intact blocks", "file", path, "cause", err)
+		_, err = s.splitDamagedFile(name, maxHeight)
 		return err
-	}
-	if found.isEmpty() {
-		return s.config.FS.Remove(path)
+	} else if err != nil {
+		return err
 	}
 	// The intact blocks of a damaged segment with that name get other names.
 	salvaged, err := s.salvageSegment(found.getName(), maxHeight)
@@ -53,7 +56,8 @@ func (s *Store) importSegment(path string, found *segment) error {
 	return s.config.FS.SyncDirectory(s.config.Directory)
 }
 
-// scanImportedFile syncs the file at path, and makes found the sealed segment of its intact start.
+// scanImportedFile syncs the file at path, and makes found the sealed segment of its blocks.
+// The error wraps ErrDamaged unless the file has blocks and is intact.
 func (s *Store) scanImportedFile(path string, found *segment) error {
 	// The marker is read only for a segment that is not sealed.
 	found.isSealed = false
@@ -62,9 +66,12 @@ func (s *Store) scanImportedFile(path string, found *segment) error {
 		return err
 	}
 	defer file.Close()
-	index, _, err := scanFrames(file, found.size, found.first, found.marker, true)
+	index, intactSize, err := scanFrames(file, found.size, found.first, found.marker, true)
 	if err != nil {
 		return err
+	}
+	if intactSize != found.size || len(index.blocks) == 0 {
+		return fmt.Errorf("%w: invalid frame at offset %d", ErrDamaged, intactSize)
 	}
 	found.isSealed, found.last = true, found.first+chain.Height(len(index.blocks))-1
 	return file.Sync()

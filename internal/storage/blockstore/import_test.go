@@ -68,3 +68,12 @@ func TestTruncatedCopyHidesNoIntactBlock(t *testing.T) {
 		t.Errorf("repair count is %d, expected 1", node.Store.GetRepairCount())
 	}
 }
+
+func TestImportKeepsTheBlocksAfterADamagedFirstOne(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 20, 200)
+	content := readBlockFile(t, openNode(t, blockstoretest.Node{Chain: blocks, Archive: true}, 20), firstActiveName)
+	content[150] ^= 1
+	node := openNode(t, blockstoretest.Node{Chain: blocks}, 2)
+	copyAndReopen(t, node, "import/"+firstActiveName, content)
+	requireBlocksThrough(t, node, 20)
+}

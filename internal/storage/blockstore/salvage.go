@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -70,6 +71,7 @@ func (s *Store) findAuthenticFrames(name string, content []byte) ([]decodedFrame
 		frames, offset = append(frames, next), next.getEndOffset()
 	}
 	var found []decodedFrame
+	intactSize := offset
 	for ; offset < int64(len(content)); offset++ {
 		if !bytes.HasSuffix(content[:offset], marker) {
 			continue
@@ -80,53 +82,115 @@ func (s *Store) findAuthenticFrames(name string, content []byte) ([]decodedFrame
 	}
 	var err error
 	if marker == nil && len(found) != 0 {
-		found, err = s.selectProvenFrames(parseSegmentName(strings.TrimSuffix(name, damagedSuffix)), found)
+		source := parseSegmentName(strings.TrimSuffix(filepath.Base(name), damagedSuffix))
+		if found, err = s.selectProvenFrames(source, found); err == nil {
+			found, err = s.removeWrongOutcomes(found, findOriginalBlocks(source, frames, intactSize, found))
+		}
 	}
 	return append(frames, found...), err
 }
 
-// selectProvenFrames returns the candidates of case 3. source is the segment as its file name describes it, or nil.
-//
-// A commit covers its block and payload, but only the application can compare it with the outcomes, and only if
-// it knows the accounts. That is unnecessary for a frame that cannot be a copy. A copy of a proven block is in
-// the payload of a later one, so the last block of a sealed file is no copy, nor is a block before its original successor.
+// selectProvenFrames returns the valid certificates among candidates, and the blocks whose commits are proven.
+// source is the segment as its file name describes it, or nil.
 func (s *Store) selectProvenFrames(source *segment, candidates []decodedFrame) ([]decodedFrame, error) {
-	var originalHeight chain.Height
-	if source != nil && source.isSealed {
-		originalHeight = source.last
-	}
-	isProven, err := s.listTrustedCommits(originalHeight)
+	isProven, err := s.listTrustedCommits(getSealedLast(source))
 	if err != nil {
 		return nil, err
 	}
 	var proven []decodedFrame
 	for _, candidate := range slices.Backward(candidates) {
-		if certificate := candidate.certificate; certificate != nil {
-			if s.isValidCertificate(certificate) {
-				isProven[certificate.Commit.ComputeHash()], proven = true, append(proven, candidate)
-			}
-			continue
+		if certificate := candidate.certificate; certificate != nil && s.isValidCertificate(certificate) {
+			isProven[certificate.Commit.ComputeHash()], proven = true, append(proven, candidate)
+		} else if record := candidate.record; record != nil && isProven[record.Commit.ComputeHash()] {
+			isProven[record.Commit.Previous], proven = true, append(proven, candidate)
 		}
-		record := candidate.record
-		if !isProven[record.Commit.ComputeHash()] {
-			continue
-		}
-		isProven[record.Commit.Previous] = true
-		if candidate.height == originalHeight {
-			originalHeight--
-		} else if err := s.config.State.VerifyOutcomes(&record.Commit, record.Payload, record.Outcomes); errors.Is(err, chain.ErrInvalid) ||
-			errors.Is(err, codec.ErrMalformed) {
-			if s.unverifiedRecords != nil {
-				s.unverifiedRecords[candidate.height] = record
-			}
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		proven = append(proven, candidate)
 	}
 	slices.Reverse(proven)
 	return proven, nil
+}
+
+// getSealedLast returns the last height of source, or 0 if its name has none.
+func getSealedLast(source *segment) chain.Height {
+	if source == nil || !source.isSealed {
+		return 0
+	}
+	return source.last
+}
+
+// findOriginalBlocks returns the offsets of the blocks in proven that cannot be copies. proven follows prefix, which ends at
+// intactSize. A copy of a proven block is in the payload of a later one, and so after its original. Therefore:
+//
+//   - The last block of a sealed file is no copy, nor is a block before its original successor.
+//   - Adjacent frames with consecutive heights are no copies if their originals would not fit between the previous original and them.
+func findOriginalBlocks(source *segment, prefix []decodedFrame, intactSize int64, proven []decodedFrame) map[int64]bool {
+	isOriginal, originalHeight := map[int64]bool{}, getSealedLast(source)
+	if source == nil {
+		return isOriginal
+	}
+	for _, next := range slices.Backward(proven) {
+		if next.record != nil && next.height == originalHeight {
+			isOriginal[next.offset], originalHeight = true, originalHeight-1
+		}
+	}
+	// The originals above knownHeight start at or after knownEnd.
+	knownHeight, knownEnd := source.first-1, intactSize
+	for _, next := range prefix {
+		if next.record != nil {
+			knownHeight = max(knownHeight, next.height)
+		}
+	}
+	for _, run := range listAdjacentBlocks(proven) {
+		var provenSize int64
+		for _, next := range run {
+			// The size of the outcomes, and so of their count, is not proven.
+			provenSize += int64(int(next.size) - len(next.record.Outcomes) - binary.MaxVarintLen32)
+		}
+		if first, last := run[0], run[len(run)-1]; first.height > knownHeight && provenSize > first.offset-knownEnd {
+			knownHeight, knownEnd = last.height, last.getEndOffset()
+			for _, next := range run {
+				isOriginal[next.offset] = true
+			}
+		}
+	}
+	return isOriginal
+}
+
+// listAdjacentBlocks returns the runs of consecutive blocks between which frames has only certificates and markers.
+func listAdjacentBlocks(frames []decodedFrame) (runs [][]decodedFrame) {
+	var nextHeight chain.Height
+	for index, next := range frames {
+		if index != 0 && next.offset-frames[index-1].getEndOffset() > frameHeaderSize {
+			nextHeight = 0
+		}
+		if next.record == nil {
+			continue
+		}
+		if next.height != nextHeight {
+			runs = append(runs, nil)
+		}
+		runs[len(runs)-1], nextHeight = append(runs[len(runs)-1], next), next.height+1
+	}
+	return runs
+}
+
+// removeWrongOutcomes completes case 3. A commit covers its block and payload, but only the application can
+// compare it with the outcomes, and only if it knows the accounts. That is unnecessary for an original.
+func (s *Store) removeWrongOutcomes(proven []decodedFrame, isOriginal map[int64]bool) (kept []decodedFrame, err error) {
+	for _, next := range proven {
+		var err error
+		if record := next.record; record != nil && !isOriginal[next.offset] {
+			err = s.config.State.VerifyOutcomes(&record.Commit, record.Payload, record.Outcomes)
+		}
+		switch {
+		case err == nil:
+			kept = append(kept, next)
+		case !errors.Is(err, chain.ErrInvalid) && !errors.Is(err, codec.ErrMalformed):
+			return nil, err
+		case s.unverifiedRecords != nil:
+			s.unverifiedRecords[next.height] = next.record
+		}
+	}
+	return kept, nil
 }
 
 // ReadNextRecord returns the block after the last commit, for its execution before FinishRecovery. Its outcomes

@@ -253,6 +253,8 @@ func TestDamagedCertificateOfVersion1CostsNoBlockWithNewAccounts(t *testing.T) {
 	content := encodeSegment(t, blocks, 1)
 	damaged := encodeFrame(2, 33, blocks.BuildCertificate(2).Append(nil))
 	damaged[0] ^= 1
+	// The damage is long enough to have held the later blocks, so only their execution shows that they are no copies.
+	damaged = append(damaged, make([]byte, len(content))...)
 	content = slices.Insert(content, bytes.Index(content, encodeBlockFrame(blocks.Records[3])), damaged...)
 	fileSystem := memfs.New(1)
 	testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory("blocks"), storage.WriteFile(fileSystem, "blocks/"+firstActiveName, content)))
@@ -267,4 +269,65 @@ func TestDamagedCertificateOfVersion1CostsNoBlockWithNewAccounts(t *testing.T) {
 		}
 		testutil.RequireNoError(t, store.Close())
 	}
+}
+
+func TestDamagedBlockInAFileWithoutAMarkerCostsNoLaterBlock(t *testing.T) {
+	plain := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	// This payload has a run of proven blocks with wrong outcomes.
+	embedding := newEmbeddingChain(t, func(blocks *blockstoretest.Chain) (frames []byte) {
+		for _, record := range blocks.Records[1:] {
+			changed := *record
+			changed.Outcomes = bytes.Repeat([]byte{7}, 2000)
+			frames = append(frames, encodeBlockFrame(&changed)...)
+		}
+		certificate := blocks.BuildCertificate(embeddingHeight - 1)
+		return append(frames, encodeFrame(embeddingHeight-1, certificate.GetThreshold(blocks.Network.Validators), certificate.Append(nil))...)
+	})
+	for blocks, lastDamaged := range map[*blockstoretest.Chain]chain.Height{plain: 1, embedding: embeddingHeight} {
+		for _, version := range []int{1, 2} {
+			content := encodeSegment(t, blocks, version)
+			clear(content[:bytes.Index(content, encodeBlockFrame(blocks.Records[lastDamaged]))+frameHeaderSize])
+			fileSystem := memfs.New(1)
+			testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory("blocks"), storage.WriteFile(fileSystem, "blocks/"+firstActiveName, content)))
+			store, err := executor.OpenStore(growingState{testkit.NewApplication(blocks.Network)},
+				blockstore.Config{FS: fileSystem, Directory: "blocks", Network: blocks.Network, Verifier: testkit.Verifier{}})
+			testutil.RequireNoError(t, err)
+			for _, expected := range blocks.Records[1:] {
+				record, err := store.ReadRecord(expected.Commit.Height)
+				mayBeLost := expected.Commit.Height <= lastDamaged || blocks == embedding
+				if !reflect.DeepEqual(record, expected) && (err == nil || !mayBeLost) {
+					t.Fatalf("version %d: block %d is missing or wrong: %v", version, expected.Commit.Height, err)
+				}
+			}
+		}
+	}
+}
+
+func TestKnownIssueShortRunAfterLongDamageInAFileWithoutAMarkerIsDropped(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	content, fileSystem := encodeSegment(t, blocks, 1), memfs.New(1)
+	clear(content[:bytes.Index(content, encodeBlockFrame(blocks.Records[blockstoretest.EraLength]))])
+	testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory("blocks"), storage.WriteFile(fileSystem, "blocks/"+firstActiveName, content)))
+	store, err := executor.OpenStore(growingState{testkit.NewApplication(blocks.Network)},
+		blockstore.Config{FS: fileSystem, Directory: "blocks", Network: blocks.Network, Verifier: testkit.Verifier{}})
+	testutil.RequireNoError(t, err)
+	testutil.ExpectFailure(t, "an intact block that could be a copy is dropped", func() error {
+		_, err := store.ReadRecord(blockstoretest.EraLength)
+		return err
+	})
+}
+
+func TestKnownIssueFullDiskWithOneSegmentOfVersion1DoesNotOpen(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 200, 1000)
+	node := openNode(t, blockstoretest.Node{Chain: blocks}, 200)
+	node.FS.Restart()
+	testutil.RequireNoError(t, storage.WriteFile(node.FS, filepath.Join(blockstoretest.Directory, firstActiveName), encodeSegment(t, blocks, 1)))
+	node.DiskCap = smallDiskCap
+	node.FS.SetCapacity(node.FS.GetUsage())
+	testutil.ExpectFailure(t, "a lower cap does not free a segment of version 1 in part", func() error {
+		if err := node.Open(); err != nil || node.FS.GetUsage() <= node.DiskCap {
+			return err
+		}
+		return fmt.Errorf("usage is still %d bytes", node.FS.GetUsage())
+	})
 }
