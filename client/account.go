@@ -8,56 +8,154 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
+// maxReplayedBlockCount limits the blocks that GetAccount reads to compare two states.
+const maxReplayedBlockCount = 256
+
+// accountReport is one node's response to GetAccount.
+type accountReport struct {
+	Account
+	isCurrent bool
+}
+
+type accountResponse = queryResponse[accountReport]
+
 // GetAccount returns a balance and a next nonce, which have no proof. It returns the state on which two nodes agree,
-// or else the one with the median balance of three, or the lower balance of two, or that of the only responding node.
-// It fails if two nodes contradict each other at one height and no third decides. To sign a payment, use GetNonce.
+// or else the one with the median balance of three, or that of the only responding node. It ignores stale nodes
+// if another one proves a later height. Of two different states it returns the later one if the blocks between them
+// explain the difference, and fails otherwise. To sign a payment, use GetNonce.
 func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, error) {
 	responses, err := i.collectAccounts(ctx, address, false)
 	if err != nil {
 		return Account{}, err
 	}
+	hasStaleNode := slices.ContainsFunc(responses, func(response accountResponse) bool { return !response.value.isCurrent })
+	if len(i.nodes.nodes) > 1 && (hasStaleNode || (len(responses) == 2 && !haveEqualStates(responses))) {
+		responses = i.refreshAccounts(ctx, address, responses)
+	}
 	if len(responses) == 2 && !haveEqualStates(responses) {
-		// One of the two may be behind or cut off. In a stall neither responds again.
-		if fresh, err := i.collectAccounts(ctx, address, true); err == nil {
-			responses = fresh
+		slices.SortFunc(responses, compareHeights)
+		if err := i.verifyStateChange(ctx, address, responses[0], responses[1]); err != nil {
+			return Account{}, fmt.Errorf("node %s reports %+v, but node %s reports %+v: %w",
+				responses[0].source.url, responses[0].value.Account, responses[1].source.url, responses[1].value.Account, err)
 		}
+		return responses[1].value.Account, nil
 	}
-	if len(responses) == 2 && !haveEqualStates(responses) && responses[0].value.Height == responses[1].value.Height {
-		return Account{}, fmt.Errorf("%w: node %s reports %+v, but node %s reports %+v",
-			ErrInvalid, responses[0].source.url, responses[0].value, responses[1].source.url, responses[1].value)
-	}
-	slices.SortFunc(responses, func(a, b queryResponse[Account]) int {
-		return cmp.Or(cmp.Compare(a.value.Balance, b.value.Balance), cmp.Compare(a.value.Nonce, b.value.Nonce), cmp.Compare(a.value.Height, b.value.Height))
+	slices.SortFunc(responses, func(a, b accountResponse) int {
+		return cmp.Or(cmp.Compare(a.value.Balance, b.value.Balance), cmp.Compare(a.value.Nonce, b.value.Nonce), compareHeights(a, b))
 	})
-	return responses[(len(responses)-1)/2].value, nil
+	return responses[(len(responses)-1)/2].value.Account, nil
 }
 
-func (i *Inspector) collectAccounts(ctx context.Context, address Address, waitsForNewBlocks bool) ([]queryResponse[Account], error) {
-	policy := collectPolicy[Account]{expectedCount: confirmationCount, isSufficient: haveEqualStates}
-	return collectResponses(ctx, i, policy, func(ctx context.Context, target *node) (Account, error) {
-		return target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String(), WaitForNewBlocks: waitsForNewBlocks})
+func compareHeights(a, b accountResponse) int { return cmp.Compare(a.value.Height, b.value.Height) }
+
+// refreshAccounts returns the responses of the nodes that finalize further blocks, or previous if there is none, as in a stall.
+func (i *Inspector) refreshAccounts(ctx context.Context, address Address, previous []accountResponse) []accountResponse {
+	fresh, err := i.collectAccounts(ctx, address, true)
+	if err != nil {
+		return previous
+	}
+	// A lying node can claim to be the only current one, so its height needs a proof.
+	others := slices.DeleteFunc(slices.Clone(previous), func(response accountResponse) bool { return response.source == fresh[0].source })
+	if len(fresh) == 1 && len(others) > 0 && !i.isProvedAhead(ctx, fresh[0], slices.MaxFunc(others, compareHeights)) {
+		return previous
+	}
+	return fresh
+}
+
+func (i *Inspector) isProvedAhead(ctx context.Context, later, earlier accountResponse) bool {
+	if later.value.Height <= earlier.value.Height {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, i.stragglerTimeout)
+	defer cancel()
+	reader, err := i.buildProofReader(ctx, earlier.source)
+	if err == nil {
+		_, err = reader.proveCommit(ctx, later.value.Height, DefaultThreshold, later.source, nil)
+	}
+	return err == nil
+}
+
+// buildProofReader returns a client that cannot submit, and that checks proofs against the genesis of source.
+// Such a proof can only serve to reject what source reports.
+func (i *Inspector) buildProofReader(ctx context.Context, source *node) (*Client, error) {
+	exported, err := (&Inspector{nodes: &nodeSet{nodes: []*node{source}}, lifetime: i.lifetime}).FetchNetwork(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	network, err := importNetwork(exported)
+	return &Client{Inspector: i, network: network, verifier: sigverify.New(), commits: newCommitCache()}, err
+}
+
+// verifyStateChange checks that the blocks between two responses turn the earlier state into the later one.
+func (i *Inspector) verifyStateChange(ctx context.Context, address Address, earlier, later accountResponse) error {
+	expected, actual := earlier.value.Account, later.value.Account
+	if blockCount := actual.Height - expected.Height; blockCount == 0 || blockCount > maxReplayedBlockCount {
+		return fmt.Errorf("%w: the states are %d blocks apart, expected 1 to %d", ErrInvalid, blockCount, maxReplayedBlockCount)
+	}
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	reader, err := i.buildProofReader(ctx, earlier.source)
+	if err != nil {
+		return err
+	}
+	for block, err := range reader.StreamBlocks(ctx, BlockRange{From: expected.Height + 1, To: actual.Height, WithTransfers: true}) {
+		if err != nil {
+			return err
+		}
+		expected.applyBlock(address, block)
+	}
+	if expected != actual {
+		return fmt.Errorf("%w: the blocks between them yield %+v", ErrInvalid, expected)
+	}
+	return nil
+}
+
+func (a *Account) applyBlock(address Address, block *Block) {
+	a.Height = block.Commit.Height
+	for _, entry := range block.Entries {
+		if entry.Transfer.Sender == address {
+			a.Nonce++
+		}
+		if entry.Outcome == Applied && entry.Transfer.Sender == address {
+			a.Balance -= entry.Transfer.Amount
+		}
+		if entry.Outcome == Applied && entry.Transfer.Recipient == address {
+			a.Exists, a.Balance = true, a.Balance+entry.Transfer.Amount
+		}
+	}
+}
+
+func (i *Inspector) collectAccounts(ctx context.Context, address Address, waitsForNewBlocks bool) ([]accountResponse, error) {
+	policy := collectPolicy[accountReport]{expectedCount: confirmationCount, isSufficient: haveEqualStates}
+	return collectResponses(ctx, i, policy, func(ctx context.Context, target *node) (accountReport, error) {
+		report, err := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String(), WaitForNewBlocks: waitsForNewBlocks})
+		if err == nil && waitsForNewBlocks && report.Height == 0 {
+			err = fmt.Errorf("%w: its height is 0 after wait_for_new_blocks", errNodeBehind)
+		}
+		return report, err
 	})
 }
 
 // haveEqualStates reports whether there are two responses, which differ at most in their heights.
-func haveEqualStates(responses []queryResponse[Account]) bool {
+func haveEqualStates(responses []accountResponse) bool {
 	if len(responses) != 2 {
 		return false
 	}
-	first, second := responses[0].value, responses[1].value
+	first, second := responses[0].value.Account, responses[1].value.Account
 	first.Height = second.Height
 	return first == second
 }
 
-func (n *node) getAccount(ctx context.Context, request *bulrushv1.GetAccountRequest) (Account, error) {
+func (n *node) getAccount(ctx context.Context, request *bulrushv1.GetAccountRequest) (accountReport, error) {
 	response, err := n.getService().GetAccount(ctx, connect.NewRequest(request))
 	if err != nil {
-		return Account{}, err
+		return accountReport{}, err
 	}
 	decoded := convert.DecodeAccount(response.Msg)
-	return Account{Exists: decoded.Exists, Balance: decoded.Balance, Nonce: decoded.Nonce, Height: decoded.Height}, nil
+	return accountReport{Account{Exists: decoded.Exists, Balance: decoded.Balance, Nonce: decoded.Nonce, Height: decoded.Height}, response.Msg.GetIsCurrent()}, nil
 }

@@ -30,7 +30,8 @@ type nonceAllocator struct {
 	// reserved holds the nonces of the signed transfers that are neither final nor refused.
 	reserved map[uint64]*reservation
 	// released holds, by nonce, the payments that lost their reservation. Their callers may still retry them.
-	released map[uint64][]paymentFields
+	// The value is false if every submission of the payment was refused.
+	released map[uint64]map[paymentFields]bool
 	// skipped holds the free nonces that a payment did not take, because it would have had the id of a released one.
 	skipped map[uint64]bool
 	// unresolved are the transfers whose last result was unknown and that are not being resent.
@@ -52,12 +53,12 @@ type reservation struct {
 	paymentFields
 	// isNew is set from assignNonce until the first submission.
 	isNew bool
-	// mayBeAccepted is set once a result of the transfer was unknown. No later refusal frees the nonce.
+	// mayBeAccepted is set unless every other submission of the transfer is known to be refused. No later refusal frees the nonce.
 	mayBeAccepted bool
 }
 
 func newNonceAllocator() *nonceAllocator {
-	return &nonceAllocator{reserved: map[uint64]*reservation{}, released: map[uint64][]paymentFields{}, skipped: map[uint64]bool{}}
+	return &nonceAllocator{reserved: map[uint64]*reservation{}, released: map[uint64]map[paymentFields]bool{}, skipped: map[uint64]bool{}}
 }
 
 func (a *nonceAllocator) needsRead() bool {
@@ -74,20 +75,21 @@ func (a *nonceAllocator) setReportedNonce(reportedNonce uint64) {
 	a.nextNonce, a.freeNonces = max(reportedNonce, a.provedNonce), nil
 	for nonce, holder := range a.reserved {
 		if nonce < a.nextNonce {
-			a.recordRelease(nonce, holder)
+			a.recordRelease(nonce, holder.paymentFields, true)
 			delete(a.reserved, nonce)
 		}
 	}
-	maps.DeleteFunc(a.released, func(nonce uint64, _ []paymentFields) bool { return nonce < a.provedNonce })
+	maps.DeleteFunc(a.released, func(nonce uint64, _ map[paymentFields]bool) bool { return nonce < a.provedNonce })
 	maps.DeleteFunc(a.skipped, func(nonce uint64, _ bool) bool { return nonce < a.nextNonce })
 	a.unresolved = slices.DeleteFunc(a.unresolved, func(earlier Transfer) bool { return earlier.Nonce < a.nextNonce })
 }
 
 // recordRelease requires the mutex.
-func (a *nonceAllocator) recordRelease(nonce uint64, holder *reservation) {
-	if !slices.Contains(a.released[nonce], holder.paymentFields) {
-		a.released[nonce] = append(a.released[nonce], holder.paymentFields)
+func (a *nonceAllocator) recordRelease(nonce uint64, fields paymentFields, mayBeAccepted bool) {
+	if a.released[nonce] == nil {
+		a.released[nonce] = map[paymentFields]bool{}
 	}
+	a.released[nonce][fields] = mayBeAccepted
 }
 
 // assignNonce reserves the lowest free nonce at which unsigned has an id that no earlier payment had.
@@ -103,9 +105,10 @@ func (a *nonceAllocator) assignNonce(unsigned *Transfer) {
 			unsigned.Nonce = a.nextNonce
 			a.nextNonce++
 		}
+		_, isReleased := a.released[unsigned.Nonce][fields]
 		switch nonce := unsigned.Nonce; {
 		case nonce < a.provedNonce || a.reserved[nonce] != nil:
-		case slices.Contains(a.released[nonce], fields):
+		case isReleased:
 			a.skipped[nonce] = true
 		default:
 			a.reserved[nonce] = &reservation{paymentFields: fields, isNew: true}
@@ -115,22 +118,26 @@ func (a *nonceAllocator) assignNonce(unsigned *Transfer) {
 }
 
 // beginSubmission reserves the nonce of signed, which may have been refused or come
-// from an earlier process. It reports whether signed may have been submitted before.
-func (a *nonceAllocator) beginSubmission(signed *Transfer) (isRetry bool) {
+// from an earlier process.
+func (a *nonceAllocator) beginSubmission(signed *Transfer) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.unresolved = slices.DeleteFunc(a.unresolved, func(earlier Transfer) bool { return earlier == *signed })
 	if holder := a.findHolder(signed); holder != nil {
-		isRetry, holder.isNew = !holder.isNew, false
-		return isRetry
+		holder.mayBeAccepted, holder.isNew = !holder.isNew, false
+		return
 	}
-	claim := &reservation{paymentFields: getPaymentFields(signed)}
-	if a.reserved[signed.Nonce] == nil {
-		a.reserved[signed.Nonce] = claim
-	} else {
-		a.recordRelease(signed.Nonce, claim)
+	fields := getPaymentFields(signed)
+	if a.reserved[signed.Nonce] != nil {
+		a.recordRelease(signed.Nonce, fields, true)
+		return
 	}
-	return true
+	mayBeAccepted, isReleased := a.released[signed.Nonce][fields]
+	if !isReleased {
+		// Its earlier results are not known. A transfer that honest nodes always refuse must not keep the nonce.
+		mayBeAccepted = ValidateAddress(signed.Recipient) == nil
+	}
+	a.reserved[signed.Nonce] = &reservation{paymentFields: fields, mayBeAccepted: mayBeAccepted}
 }
 
 // findHolder returns the reservation of signed, or nil. It requires the mutex.
@@ -191,7 +198,7 @@ func (a *nonceAllocator) freeNonce(nonce uint64) {
 	}
 }
 
-// recordResult updates the nonces. It changes the refusal of a transfer whose earlier result was unknown to unknown.
+// recordResult updates the nonces. It changes the refusal of a transfer that may have been accepted to unknown.
 func (a *nonceAllocator) recordResult(result *Result) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -208,12 +215,13 @@ func (a *nonceAllocator) recordResult(result *Result) {
 		delete(a.reserved, signed.Nonce)
 		delete(a.released, signed.Nonce)
 	case holder == nil:
-		// The nonce is consumed, or belongs to another payment.
+		result.MarkPossiblyAccepted() // The nonce is consumed, or belongs to another payment.
 	case result.Status == StatusRefused && !holder.mayBeAccepted:
-		a.recordRelease(signed.Nonce, holder)
+		a.recordRelease(signed.Nonce, holder.paymentFields, false)
 		a.freeNonce(signed.Nonce)
 	default:
-		result.Status, holder.mayBeAccepted = StatusUnknown, true
+		result.MarkPossiblyAccepted()
+		holder.mayBeAccepted = true
 		a.unresolved = append(a.unresolved, *signed)
 	}
 }

@@ -98,9 +98,7 @@ func (c *Client) waitForPage(
 		if errors.Is(err, errPartlyPruned) && time.Since(start) > pageTimeout {
 			return nil, err
 		}
-		_, isPruned := errors.AsType[*PrunedError](err)
-		// A single node that sends invalid data has no replacement.
-		if err == nil || isPruned || errors.Is(err, errClosed) || (errors.Is(err, ErrInvalid) && len(c.nodes.nodes) == 1) {
+		if err == nil || c.isPermanentReadError(err) {
 			return page, err
 		}
 		if cause := waitForDuration(ctx, pageRetryDelay); cause != nil {
@@ -110,6 +108,13 @@ func (c *Client) waitForPage(
 			return nil, err
 		}
 	}
+}
+
+// isPermanentReadError reports whether it is useless to repeat a query for a block that failed with err.
+func (c *Client) isPermanentReadError(err error) bool {
+	_, isPruned := errors.AsType[*PrunedError](err)
+	// A single node that sends invalid data has no replacement.
+	return isPruned || c.lifetime.Err() != nil || errors.Is(err, errAllNodesOutdated) || (errors.Is(err, ErrInvalid) && len(c.nodes.nodes) == 1)
 }
 
 // queryPage runs one query for a page. A download extends its timeout, and the
@@ -194,7 +199,7 @@ func (c *Client) verifyPage(ctx context.Context, source *node, blocks BlockRange
 		if block.Commit.ComputeHash() != expectedHash {
 			return fmt.Errorf("%w: the block at height %d differs from the certified one", ErrInvalid, block.Commit.Height)
 		}
-		if err := c.verifyHeader(block); err != nil {
+		if _, err := c.verifyHeader(block); err != nil {
 			return err
 		}
 		if !blocks.HeadersOnly {
@@ -208,19 +213,19 @@ func (c *Client) verifyPage(ctx context.Context, source *node, blocks BlockRange
 }
 
 // verifyHeader checks the era, round and proposer of a block whose commit is proved.
-func (c *Client) verifyHeader(block *api.Block) error {
+func (c *Client) verifyHeader(block *api.Block) (*chain.Block, error) {
 	if len(block.Header) == 0 {
-		return fmt.Errorf("%w: the block at height %d has no header; the node may need an upgrade", ErrInvalid, block.Commit.Height)
+		return nil, fmt.Errorf("%w: the block at height %d has no header: %w", ErrInvalid, block.Commit.Height, errNodeOutdated)
 	}
 	reader := codec.NewReader(block.Header)
 	header := chain.ReadBlock(reader, c.network)
 	if err := reader.Finish(); err != nil {
-		return markMalformed(err)
+		return nil, markMalformed(err)
 	}
 	if header.ID != block.Commit.BlockID || header.Era != block.Era || header.Round != block.Round || header.Proposer != block.Proposer {
-		return fmt.Errorf("%w: the header of the block at height %d differs from the certified one", ErrInvalid, block.Commit.Height)
+		return nil, fmt.Errorf("%w: the header of the block at height %d differs from the certified one", ErrInvalid, block.Commit.Height)
 	}
-	return nil
+	return header, nil
 }
 
 // verifySignatures checks the signature of each entry that has a transfer. An id does not cover the signature.

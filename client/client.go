@@ -49,6 +49,7 @@ type Client struct {
 	verifier   chain.Verifier
 	skipProofs bool
 	commits    *commitCache
+	payloads   payloadCache
 	submitter  *submitter
 }
 

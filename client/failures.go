@@ -16,7 +16,7 @@ type queryFailures struct {
 	needsConfirmation bool
 	nodeCount         int
 
-	notFoundCount int
+	notFoundCount, outdatedCount int
 	// lackingCount counts the nodes that a retry cannot make serve the data.
 	lackingCount int
 	// mostInformative has the highest rankError. lastTransient is the last error that lackingCount omits.
@@ -34,6 +34,9 @@ func (f *queryFailures) addError(err error) {
 	if isPruned && (f.pruned == nil || pruned.EarliestHeight < f.earliestHeight) {
 		f.pruned, f.earliestHeight = err, pruned.EarliestHeight
 	}
+	if errors.Is(err, errNodeOutdated) {
+		f.outdatedCount++
+	}
 	switch {
 	case errors.Is(err, ErrNotFound):
 		f.notFoundCount++
@@ -48,6 +51,8 @@ func (f *queryFailures) addError(err error) {
 // confirmationCount nodes, or all if there are fewer, and a *PrunedError takes all nodes.
 func (f *queryFailures) getError() error {
 	switch err := f.mostInformative; {
+	case f.outdatedCount > 0 && f.outdatedCount == f.nodeCount:
+		return fmt.Errorf("%w: %w", errAllNodesOutdated, err)
 	case !f.needsConfirmation || errors.Is(err, errPending):
 		return err
 	case f.pruned != nil && f.lackingCount == f.nodeCount:

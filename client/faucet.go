@@ -60,7 +60,12 @@ func (c *Client) requestGrant(ctx context.Context, target *node, recipient Addre
 		}
 	}
 	response, err := target.getService().RequestFunds(ctx, connect.NewRequest(&bulrushv1.RequestFundsRequest{Address: recipient.String()}))
-	if err != nil {
+	if err != nil && len(c.nodes.nodes) > 1 && !connect.IsWireError(err) && ctx.Err() == nil {
+		// The faucet may have paid before the connection broke, so no other one must be called.
+		result := buildResult(StatusUnknown, ReasonUnreachable, target)
+		result.Err = err
+		return faucetGrant{result: result}, nil
+	} else if err != nil {
 		return faucetGrant{}, err
 	}
 	claim, err := convert.DecodeResult(response.Msg.GetResult())

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -12,30 +12,50 @@ import (
 )
 
 // GetFinalHeight returns the highest height that up to 8 nodes report as final at threshold and that has a proof.
-// As in GetNonce, a node counts only after it has finalized two further blocks, so the call fails in a stall.
+// It fails, after 30 s at most, unless one of them finalizes two further blocks.
 func (c *Client) GetFinalHeight(ctx context.Context, threshold Percent) (Height, error) {
 	threshold, err := resolveThreshold(threshold)
 	if err != nil {
 		return 0, err
 	}
-	responses, err := collectResponses(ctx, c.Inspector, collectPolicy[Height]{expectedCount: initialSampleSize}, func(ctx context.Context, target *node) (Height, error) {
-		if _, err := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true}); err != nil {
-			return 0, err
+	ctx, cancel := context.WithTimeout(ctx, nonceTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var highest Height
+	_, err = collectResponses(ctx, c.Inspector, collectPolicy[struct{}]{expectedCount: initialSampleSize}, func(ctx context.Context, target *node) (struct{}, error) {
+		_, waitErr := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true})
+		if waitErr != nil {
+			// The height of a stalled node counts too, or in a stall one lying node would decide.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, c.stragglerTimeout)
+			defer cancel()
 		}
-		response, err := target.getService().ReadBlocks(ctx, connect.NewRequest(&bulrushv1.ReadBlocksRequest{
-			Range: &bulrushv1.BlockRange{FromHeight: MaxAmount, ThresholdPercent: uint32(threshold), HeadersOnly: true},
-		}))
-		if err != nil {
-			return 0, err
+		height, err := c.readFinalHeight(ctx, target, threshold)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil {
+			highest = max(highest, height)
 		}
-		height := Height(response.Msg.GetFinalHeight())
-		if height != 0 && !c.skipProofs {
-			_, err = c.proveCommit(ctx, height, threshold, target, nil)
-		}
-		return height, err
+		return struct{}{}, cmp.Or(waitErr, err)
 	})
 	if err != nil {
 		return 0, fmt.Errorf("find the latest block that is final at %d%%: %w", threshold, err)
 	}
-	return slices.MaxFunc(responses, func(a, b queryResponse[Height]) int { return cmp.Compare(a.value, b.value) }).value, nil
+	mutex.Lock()
+	defer mutex.Unlock()
+	return highest, nil
+}
+
+func (c *Client) readFinalHeight(ctx context.Context, target *node, threshold Percent) (Height, error) {
+	response, err := target.getService().ReadBlocks(ctx, connect.NewRequest(&bulrushv1.ReadBlocksRequest{
+		Range: &bulrushv1.BlockRange{FromHeight: MaxAmount, ThresholdPercent: uint32(threshold), HeadersOnly: true},
+	}))
+	if err != nil {
+		return 0, err
+	}
+	height := Height(response.Msg.GetFinalHeight())
+	if height != 0 && !c.skipProofs {
+		_, err = c.proveCommit(ctx, height, threshold, target, nil)
+	}
+	return height, err
 }

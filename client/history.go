@@ -22,6 +22,8 @@ type historyResponse struct {
 	entries     []proof.Proof
 	next        *Position
 	finalHeight Height
+	isStale     bool
+	source      *node
 }
 
 // getEnd returns the first position that the page does not cover.
@@ -47,6 +49,7 @@ func (r *historyResponse) omitsEntryOf(other *historyResponse) bool {
 
 // ListAccountTransfers returns a page of an account's transfers from the archive nodes, oldest first. Each entry
 // is proved at DefaultThreshold. Nothing proves that a node omitted none, so it compares the pages of up to three.
+// Beyond its entries, a page covers only what two archives confirm, unless the others are stale or do not respond.
 func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryRequest) (HistoryPage, error) {
 	if request.Limit < 0 || request.Limit > api.MaxHistoryLimit {
 		return HistoryPage{}, fmt.Errorf("history limit is %d, expected 0 to %d", request.Limit, api.MaxHistoryLimit)
@@ -63,7 +66,7 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 		}
 		var pages []*historyResponse
 		if pages, verificationErr = c.verifyHistoryPages(ctx, responses); len(pages) > 0 {
-			return selectHistoryPage(pages), nil
+			return c.selectHistoryPage(ctx, pages), nil
 		}
 		for _, response := range responses {
 			excluded = append(excluded, response.source)
@@ -79,7 +82,7 @@ func (c *Client) readHistoryPage(ctx context.Context, target *node, request Hist
 	if err != nil {
 		return nil, err
 	}
-	page := &historyResponse{finalHeight: Height(min(response.Msg.GetFinalHeight(), MaxAmount))}
+	page := &historyResponse{finalHeight: Height(min(response.Msg.GetFinalHeight(), MaxAmount)), isStale: response.Msg.GetIsStale(), source: target}
 	page.entries, err = convert.DecodeList(response.Msg.GetEntries(), "entries", convert.DecodePositionedEntry)
 	if count := len(page.entries); count > 0 {
 		page.finalHeight = max(page.finalHeight, page.entries[count-1].Height)
@@ -181,19 +184,23 @@ func (c *Client) verifyHistoryEntries(ctx context.Context, source *node, entries
 }
 
 // selectHistoryPage ignores the verified pages that omit an entry. Of the others it takes the shortest with entries,
-// since a longer one may omit later entries. If none has any, it takes the median, so that one node cannot hold the reader back.
-func selectHistoryPage(pages []*historyResponse) HistoryPage {
+// since a longer one may omit later entries. After its last entry, the result ends no later than findConfirmedPage's.
+func (c *Client) selectHistoryPage(ctx context.Context, pages []*historyResponse) HistoryPage {
 	// One page always remains: where two pages first differ, only one has the earlier entry.
 	complete := slices.DeleteFunc(slices.Clone(pages), func(page *historyResponse) bool { return slices.ContainsFunc(pages, page.omitsEntryOf) })
 	slices.SortFunc(complete, func(a, b *historyResponse) int {
 		return cmp.Or(cmp.Compare(a.getEnd().Height, b.getEnd().Height), cmp.Compare(a.getEnd().Index, b.getEnd().Index))
 	})
-	selected := complete[len(complete)/2]
-	if index := slices.IndexFunc(complete, func(page *historyResponse) bool { return len(page.entries) > 0 }); index >= 0 {
-		selected = complete[index]
+	confirmed := c.findConfirmedPage(ctx, complete)
+	index := slices.IndexFunc(complete, func(page *historyResponse) bool { return len(page.entries) > 0 })
+	if index < 0 {
+		return HistoryPage{Next: confirmed.next, FinalHeight: confirmed.finalHeight}
 	}
-	page := HistoryPage{Next: selected.next, FinalHeight: selected.finalHeight}
-	if len(selected.entries) > 0 && slices.ContainsFunc(complete, func(other *historyResponse) bool {
+	selected := complete[index]
+	page, last := HistoryPage{Next: selected.next, FinalHeight: selected.finalHeight}, selected.entries[len(selected.entries)-1]
+	if confirmed.getEnd().IsBefore(selected.getEnd()) {
+		page = HistoryPage{Next: &Position{Height: last.Height, Index: last.Index + 1}, FinalHeight: confirmed.finalHeight}
+	} else if slices.ContainsFunc(complete, func(other *historyResponse) bool {
 		return len(other.entries) > len(selected.entries) || (other.next != nil && !other.next.IsBefore(selected.getEnd()))
 	}) {
 		page.Next = new(selected.getEnd())
@@ -202,4 +209,23 @@ func selectHistoryPage(pages []*historyResponse) HistoryPage {
 		page.Entries = append(page.Entries, HistoryEntry{Entry: exportEntry(entry.Entry), Position: Position(entry.Position)})
 	}
 	return page
+}
+
+// findConfirmedPage returns the second longest of sorted, so that one node can neither skip heights nor, among
+// three, hold the reader back. It returns the longest if the others are stale and its last height has a proof.
+func (c *Client) findConfirmedPage(ctx context.Context, sorted []*historyResponse) *historyResponse {
+	longest, others := sorted[len(sorted)-1], sorted[:len(sorted)-1]
+	if len(others) == 0 {
+		return longest
+	}
+	second := others[len(others)-1]
+	if second.getEnd() == longest.getEnd() || slices.ContainsFunc(others, func(page *historyResponse) bool { return !page.isStale }) {
+		return second
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.stragglerTimeout)
+	defer cancel()
+	if _, err := c.proveCommit(ctx, max(longest.getEnd().Height, 2)-1, DefaultThreshold, longest.source, nil); err != nil {
+		return second
+	}
+	return longest
 }

@@ -69,10 +69,12 @@ func (i *Inspector) sampleNonce(ctx context.Context, address Address, minHeight 
 			target := i.nodes.nodes[sample[calledCount]]
 			go func() {
 				account, err := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String(), WaitForNewBlocks: true})
-				if err == nil && account.Height < minHeight {
+				if err == nil && !account.isCurrent {
+					err = fmt.Errorf("wait_for_new_blocks was ignored: %w", errNodeOutdated)
+				} else if err == nil && account.Height < minHeight {
 					err = fmt.Errorf("%w: its height is %d, expected at least %d", errNodeBehind, account.Height, minHeight)
 				}
-				responses <- queryResponse[Account]{target, account, err}
+				responses <- queryResponse[Account]{target, account.Account, err}
 			}()
 		}
 	}

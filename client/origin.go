@@ -2,75 +2,98 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
-	"sync/atomic"
-
-	"connectrpc.com/connect"
-
-	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
-	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 )
 
-// VerifyOrigin takes the result of submitting a transfer from SignRandomized, and returns it unchanged unless it is
-// the final result of another payment with the same id. That happens if the nonce was outdated, and
-// yields ReasonStaleNonce. A Wallet calls it by itself.
+// VerifyOrigin turns the result of an id into the result of a payment. A Wallet calls it by itself.
 //
-// A block with the deterministic signature of Sign holds either a retry with an explicit nonce or another payment.
-// If isRetry is set, because the transfer was submitted before, that counts as this payment.
-// Otherwise the result is StatusUnknown with ReasonNonceConflict.
-func (c *Client) VerifyOrigin(ctx context.Context, result Result, key *Key, isRetry bool) Result {
+// Equal payments with one nonce share an id, so a payment from SignRandomized is identified by its signature. The id belongs
+// to the first valid signature in the block's payload, which is read and proved. For a final result, that signature decides:
+//
+//   - That of result.Transfer: the result is unchanged.
+//   - Another randomized one: StatusRefused with ReasonStaleNonce.
+//   - The deterministic one of Sign, which may be a retry of this payment or another payment: StatusUnknown with ReasonNonceConflict.
+//   - Not proved before ctx ends, or within DefaultTimeout if ctx has no deadline: StatusUnknown.
+//
+// The decision depends only on the transfer and the block, so no retry or restart changes it.
+// A transfer from Sign stands for its id, and its result is unchanged.
+// key is nil for an external signer. Every other signature then yields ReasonNonceConflict.
+func (c *Client) VerifyOrigin(ctx context.Context, result Result, key *Key) Result {
 	signed := result.Transfer
-	if result.Status != StatusFinal || result.signaturePrefix == (*transfer.Transfer)(&signed).GetSignaturePrefix() {
+	if result.Status != StatusFinal || (c.skipProofs && result.signaturePrefix == (*transfer.Transfer)(&signed).GetSignaturePrefix()) {
 		return result
 	}
 	deterministic := signed
-	deterministic.Sign(c.network.ChainID, key)
-	if signed == deterministic || !c.hasValidSignature(&signed, result.ID) {
-		return result
+	if key != nil {
+		if deterministic.Sign(c.network.ChainID, key); signed == deterministic {
+			return result
+		}
 	}
-	replaced := c.buildRefusal(signed, ReasonStaleNonce, nil)
+	replaced := buildResult(StatusUnknown, ReasonNonceConflict, nil)
+	replaced.ID, replaced.Transfer = result.ID, signed
 	replaced.Node, replaced.NodeIndex, replaced.SendCount = result.Node, result.NodeIndex, result.SendCount
-	switch signature, err := c.readOrderedSignature(ctx, &result); {
+	switch signature, err := c.proveOrderedSignature(ctx, result); {
 	case err != nil:
-		replaced.Status, replaced.Reason = StatusUnknown, ReasonInvalidProof
-		replaced.Err = fmt.Errorf("block %d may hold another payment with this id, and its signature could not be read: %w", result.Height, err)
-	case signature == signed.Signature, signature == deterministic.Signature && isRetry:
+		replaced.Reason = getPayloadFailureReason(err)
+		replaced.Err = fmt.Errorf("a transfer with this id is %s at height %d, but no node proved that it is this payment: %w", result.Outcome, result.Height, err)
+	case signature == signed.Signature:
 		return result
-	case signature == deterministic.Signature:
-		replaced.Status, replaced.Reason, replaced.ConflictID = StatusUnknown, ReasonNonceConflict, result.ID
+	case key == nil || signature == deterministic.Signature:
+		replaced.ConflictID = result.ID
 		replaced.Err = fmt.Errorf("another program signed this id too, and its transfer is %s at height %d; "+
 			"sign the payment again only if that was not a retry of it", result.Outcome, result.Height)
 	default:
-		replaced.ConflictID = result.ID
+		replaced.Status, replaced.Reason, replaced.ConflictID = StatusRefused, ReasonStaleNonce, result.ID
 	}
 	return replaced
 }
 
-// readOrderedSignature returns the signature that the block of a final result holds.
-func (c *Client) readOrderedSignature(ctx context.Context, result *Result) (Signature, error) {
-	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
-	defer cancel()
-	policy := queryPolicy{preferred: new(atomic.Pointer[node])}
-	if index := slices.IndexFunc(c.nodes.nodes, func(member *node) bool { return member.url == result.Node }); index >= 0 {
-		policy.preferred.Store(c.nodes.nodes[index])
+// MarkPossiblyAccepted must be called if another submission of the transfer may have been accepted.
+// It changes a refusal to StatusUnknown, unless a proof shows that another transfer consumed the nonce.
+func (r *Result) MarkPossiblyAccepted() {
+	if r.Status == StatusRefused && r.Reason != ReasonStaleNonce {
+		r.Status = StatusUnknown
 	}
-	return runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (Signature, error) {
-		request := &bulrushv1.GetProofRequest{Id: result.ID.String(), ThresholdPercent: 1, AcceptSummitProof: true}
-		response, err := target.getService().GetProof(ctx, connect.NewRequest(request))
-		if err != nil {
-			return Signature{}, err
+}
+
+func getPayloadFailureReason(err error) Reason {
+	switch _, isPruned := errors.AsType[*PrunedError](err); {
+	case isPruned:
+		return ReasonNoncePruned
+	case errors.Is(err, ErrInvalid):
+		return ReasonInvalidProof
+	case errors.Is(err, context.Canceled), errors.Is(err, errClosed):
+		return ReasonCanceled
+	case errors.Is(err, context.DeadlineExceeded):
+		return ReasonTimeout
+	default:
+		return GetFailureReason(err)
+	}
+}
+
+// proveOrderedSignature returns the first signature in the block of a final result that is valid for its id.
+func (c *Client) proveOrderedSignature(ctx context.Context, result Result) (Signature, error) {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
+		defer cancel()
+	}
+	payload, err := c.waitForPayload(ctx, result)
+	if err != nil {
+		return Signature{}, err
+	}
+	candidate := result.Transfer
+	for _, entry := range payload.entries[payloadKey{candidate.Amount, candidate.Nonce}] {
+		candidate.Signature = entry.Signature
+		if (entry.Sender == candidate.Sender || entry.Sender == Address{}) && c.hasValidSignature(&candidate, result.ID) {
+			return entry.Signature, nil
 		}
-		ordered := result.Transfer
-		err = convert.ParseField(&ordered.Signature, response.Msg.GetEntry().GetEntry().GetTransfer().GetSignature(), "signature")
-		if err == nil && !c.hasValidSignature(&ordered, result.ID) {
-			err = fmt.Errorf("the signature of transfer %s is invalid", result.ID)
-		}
-		return ordered.Signature, markMalformed(err)
-	})
+	}
+	return Signature{}, fmt.Errorf("%w: the payload at height %d has no signature of transfer %s", ErrInvalid, result.Height, result.ID)
 }
 
 func (c *Client) hasValidSignature(signed *Transfer, id Hash) bool {

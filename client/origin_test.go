@@ -105,9 +105,10 @@ func TestDeterministicSignatureCountsAsARetry(t *testing.T) {
 		}
 		expectResult(t, client.Submit(t.Context(), ordered, SubmitOptions{}), StatusFinal, "")
 		result := client.Submit(t.Context(), retried, SubmitOptions{})
-		expectResult(t, client.VerifyOrigin(t.Context(), result, key, true), StatusFinal, "")
 		if isDeterministicFirst {
-			expectResult(t, client.VerifyOrigin(t.Context(), result, key, false), StatusUnknown, ReasonNonceConflict)
+			expectResult(t, client.VerifyOrigin(t.Context(), result, key), StatusUnknown, ReasonNonceConflict)
+		} else {
+			expectResult(t, client.VerifyOrigin(t.Context(), result, key), StatusFinal, "")
 		}
 	}
 }
@@ -312,7 +313,7 @@ func TestResultWithoutASignaturePrefixIsChecked(t *testing.T) {
 		signed.SignRandomized(ledger.Network.ChainID, key)
 		result := client.Submit(t.Context(), signed, SubmitOptions{})
 		result.signaturePrefix = 0
-		expectResult(t, client.VerifyOrigin(t.Context(), result, key, false), expected.Status, expected.Reason)
+		expectResult(t, client.VerifyOrigin(t.Context(), result, key), expected.Status, expected.Reason)
 	}
 }
 

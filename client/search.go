@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,8 +18,9 @@ const retentionInterval = time.Minute
 
 // retentionRecord is a node's last statement of which blocks it holds.
 type retentionRecord struct {
-	holdsAllBlocks bool
-	receivedAt     time.Time
+	// holdsAllBlocks is also set for an archive with a gap, for which hasGap is set.
+	holdsAllBlocks, hasGap bool
+	receivedAt             time.Time
 }
 
 // runSearch is runRead for a query by transfer id. A node that has pruned the transfer's block
@@ -29,14 +31,14 @@ func runSearch[T any](ctx context.Context, inspector *Inspector, call func(conte
 		return value, err
 	}
 	completeNodes, unknownCount := inspector.findCompleteNodes(ctx)
-	switch {
-	case len(completeNodes) > 0:
-		return runRead(ctx, &Inspector{nodes: &nodeSet{nodes: completeNodes}, lifetime: inspector.lifetime}, call)
-	case unknownCount > 0:
-		return value, fmt.Errorf("%w, since the %d others may include an archive: %s", errUnconfirmed, unknownCount, err.Error())
-	default:
-		return value, err
+	if len(completeNodes) > 0 {
+		value, err = runRead(ctx, &Inspector{nodes: &nodeSet{nodes: completeNodes}, lifetime: inspector.lifetime}, call)
 	}
+	hasGaplessNode := slices.ContainsFunc(completeNodes, func(member *node) bool { return !member.retention.Load().hasGap })
+	if errors.Is(err, ErrNotFound) && !errors.Is(err, errPending) && unknownCount > 0 && !hasGaplessNode {
+		return value, fmt.Errorf("%w, since the %d others may include an archive: %s", errUnconfirmed, unknownCount, err.Error())
+	}
+	return value, err
 }
 
 // findCompleteNodes returns the nodes that state that they hold every block, and the number that have never responded.
@@ -50,7 +52,8 @@ func (i *Inspector) findCompleteNodes(ctx context.Context) (completeNodes []*nod
 		}
 		calls.Go(func() {
 			if response, err := target.getService().GetStatus(ctx, connect.NewRequest(&bulrushv1.GetStatusRequest{})); err == nil {
-				target.retention.Store(&retentionRecord{response.Msg.GetIsArchive() || response.Msg.GetEarliestHeight() <= 1, time.Now()})
+				target.retention.Store(&retentionRecord{response.Msg.GetIsArchive() || response.Msg.GetEarliestHeight() <= 1,
+					response.Msg.GetEarliestHeight() > 1, time.Now()})
 			}
 		})
 	}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -37,15 +36,11 @@ type Wallet struct {
 	// nonceReads lets concurrent payments share one query and its error.
 	nonceReads singleflight.Group
 	nonces     *nonceAllocator
-	// hasOwnTransfer is set once a final transfer has passed VerifyOrigin, which shows that the nonce was not outdated.
-	hasOwnTransfer atomic.Bool
-	// ambiguousIDs holds the ids that VerifyOrigin could not attribute. A retry must not make them final.
-	ambiguousIDs sync.Map
 }
 
 // NewWallet returns the wallet of signer, which is a *Key, an ed25519.PrivateKey or any
 // other Ed25519 signer that is safe for concurrent use. It reads the account's nonce on first use.
-// With the first two types, it also applies VerifyOrigin to each result.
+// It applies VerifyOrigin to each result. Only the first two types give each payment a signature of its own.
 func (c *Client) NewWallet(signer crypto.Signer) *Wallet {
 	wallet := &Wallet{
 		client: c, signer: signer, nonces: newNonceAllocator(),
@@ -137,6 +132,9 @@ func (w *Wallet) Submit(ctx context.Context, signed Transfer, options SubmitOpti
 		return w.client.Submit(ctx, signed, options)
 	}
 	// An invalid transfer can never consume its nonce, so it must not reserve it.
+	if !signed.IsInRange() {
+		return w.client.Submit(ctx, signed, options)
+	}
 	if !w.client.hasValidSignature(&signed, signed.ComputeID(w.client.network.ChainID)) {
 		return w.client.buildRefusal(signed, ReasonInvalidSignature, nil)
 	}
@@ -144,18 +142,10 @@ func (w *Wallet) Submit(ctx context.Context, signed Transfer, options SubmitOpti
 }
 
 func (w *Wallet) submitValidTransfer(ctx context.Context, signed Transfer, options SubmitOptions) Result {
-	isRetry := w.nonces.beginSubmission(&signed)
-	result := w.waitForResult(ctx, signed, options)
-	// A node of an earlier version sends no prefix, which would cost a query for every payment.
-	if w.key != nil && (result.signaturePrefix != 0 || !w.hasOwnTransfer.Load()) {
-		_, isAmbiguous := w.ambiguousIDs.Load(result.ID)
-		result = w.client.VerifyOrigin(ctx, result, w.key, isRetry && !isAmbiguous)
-		if result.Status == StatusFinal && !isRetry {
-			w.hasOwnTransfer.Store(true)
-		} else if result.Status == StatusUnknown && result.ConflictID == result.ID {
-			w.ambiguousIDs.Store(result.ID, true)
-		}
-	}
+	originContext, cancel := context.WithTimeout(ctx, cmp.Or(options.Timeout, DefaultTimeout))
+	defer cancel()
+	w.nonces.beginSubmission(&signed)
+	result := w.client.VerifyOrigin(originContext, w.waitForResult(ctx, signed, options), w.key)
 	w.nonces.recordResult(&result)
 	return result
 }
@@ -223,7 +213,7 @@ func (w *Wallet) synchronizeNonce(ctx context.Context, sender Address) error {
 	}
 }
 
-// readNonce compensates for the lack of VerifyOrigin with an external signer: one current node then outweighs many that lag.
+// readNonce compensates for the deterministic signatures of an external signer: one current node then outweighs many that lag.
 func (w *Wallet) readNonce(ctx context.Context, sender Address) (nonce uint64, err error) {
 	var minHeight Height
 	if w.key == nil && len(w.client.nodes.nodes) > 1 {

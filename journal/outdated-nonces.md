@@ -29,4 +29,4 @@ of peers needs a new peer message, and observers have only four peers.
 
 **Remains.** A signer outside the process signs deterministically, so its payments cannot be told apart afterwards. Its wallet ignores nodes below
 the highest proved height, but is still misled if every responding node lags by over two blocks (`TestKnownIssueExternalSignerRepeatsAPaymentBehindLaggingNodes`).
-The signature in a block is verified against the sender, not against the payload hash, so an outdated nonce together with a lying entry node defeats the comparison.
+The comparison of signatures had further faults, and [payment-attribution.md](payment-attribution.md) replaced it with a proof.

@@ -3,13 +3,16 @@
 //
 // Without NONCE, each run is a new payment. The file KEY_FILE.pending blocks further ones until it is
 // decided, because they would get its nonce. Until then, repeat the run with the printed nonce: that never pays twice.
+// The directory KEY_FILE.state records the nonces that were used, because a node that lags reports an old one. Remove it
+// if the network restarts from its genesis. Nothing else may sign with the key: equal payments with one nonce are one transfer.
 //
 // This program trusts the node's response. For a node that you do not operate,
 // check the printed id with `bulrush lookup ID --node URL --chain-id CHAIN_ID`.
 import { Buffer } from "node:buffer";
 import console from "node:console";
 import { createHash, createPrivateKey, sign } from "node:crypto";
-import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import process from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -100,10 +103,10 @@ async function sendTransfer(nodeUrl, id, transfer) {
  * @param {string} nodeUrl
  * @param {string} id
  * @param {Transfer} transfer
+ * @param {boolean} mayBeAccepted whether an earlier run may have sent the transfer
  * @returns {Promise<Result>}
  */
-async function submitTransfer(nodeUrl, id, transfer) {
-  let mayBeAccepted = false;
+async function submitTransfer(nodeUrl, id, transfer, mayBeAccepted) {
   for (let attemptCount = 1; ; attemptCount++) {
     const result = await sendTransfer(nodeUrl, id, transfer);
     if (!result.retryable) {
@@ -142,6 +145,29 @@ async function readNonce(nodeUrl, address) {
 }
 
 /**
+ * The state is a set of empty files, NONCE.ID for a sent transfer and NONCE.consumed, so concurrent runs lose no update.
+ * @param {string} stateDirectory
+ * @returns {number} the nonce after the highest consumed one
+ */
+function getRecordedNonce(stateDirectory) {
+  return Math.max(0, ...readdirSync(stateDirectory).filter((name) => name.endsWith(".consumed")).map((name) => parseInt(name, 10) + 1));
+}
+
+/**
+ * @param {string} stateDirectory
+ * @param {number} nonce
+ */
+function recordConsumedNonce(stateDirectory, nonce) {
+  const consumedName = `${nonce}.consumed`;
+  writeFileSync(join(stateDirectory, consumedName), "", { flush: true });
+  for (const name of readdirSync(stateDirectory)) {
+    if (name !== consumedName && parseInt(name, 10) <= nonce) {
+      rmSync(join(stateDirectory, name), { force: true });
+    }
+  }
+}
+
+/**
  * Creates the file at pendingPath, which must not exist, and records the result of signPayment in it.
  * @param {string} pendingPath
  * @param {() => Promise<{id: string, transfer: Transfer}>} signPayment
@@ -177,13 +203,27 @@ async function runTransfer(parameters) {
   const pendingPath = `${keyPath}.pending`;
   /** @param {string} nonce */
   const signWithNonce = (nonce) => signTransfer(chainId, key, recipient, amount, parseInteger("NONCE", nonce));
-  const { id, transfer } = nonceText === undefined
-    ? await reservePayment(pendingPath, async () => signWithNonce(await readNonce(nodeUrl, key.public_key)))
-    : signWithNonce(nonceText);
+  const stateDirectory = join(`${keyPath}.state`, parseHash("CHAIN_ID", chainId).toString("hex"), key.public_key);
+  mkdirSync(stateDirectory, { recursive: true });
+  const signNewPayment = async () => {
+    const nonce = Math.max(Number(await readNonce(nodeUrl, key.public_key)), getRecordedNonce(stateDirectory));
+    const signed = signWithNonce(String(nonce));
+    if (existsSync(join(stateDirectory, `${nonce}.${signed.id}`))) {
+      throw new Error(`nothing was sent: an equal payment is undecided. Repeat it with NONCE ${nonce} first.`);
+    }
+    return signed;
+  };
+  const { id, transfer } = nonceText === undefined ? await reservePayment(pendingPath, signNewPayment) : signWithNonce(nonceText);
+  const sentPath = join(stateDirectory, `${transfer.nonce}.${id}`);
+  const mayBeAccepted = existsSync(sentPath) || Number(transfer.nonce) < getRecordedNonce(stateDirectory);
+  writeFileSync(sentPath, "", { flush: true });
   // This precedes the first send, so that a run that is killed can be repeated too.
   console.error(`sending transfer ${id}; to retry it, pass NONCE ${transfer.nonce}`);
-  const result = await submitTransfer(nodeUrl, id, transfer);
+  const result = await submitTransfer(nodeUrl, id, transfer, mayBeAccepted);
   console.log(JSON.stringify({ ...result, nonce: transfer.nonce }));
+  if (result.status === "final" || result.reason === "stale_nonce") {
+    recordConsumedNonce(stateDirectory, Number(transfer.nonce));
+  }
   if (!result.retryable && existsSync(pendingPath) && readFileSync(pendingPath, "utf8").includes(id)) {
     rmSync(pendingPath);
   }

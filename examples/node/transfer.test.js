@@ -81,3 +81,17 @@ test("no new payment starts while one is undecided", async () => {
   const { exitStatuses, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? FINAL : refusal), [[], [], ["7"], []]);
   assert.deepEqual([exitStatuses, submissions.length], [[1, 1, 0, 0], 7]);
 });
+
+test("a new payment follows the last consumed nonce, although the node lags", async () => {
+  for (const firstArguments of [[], ["7"]]) {
+    const { result } = await runAgainstMock(() => FINAL, [firstArguments, [], []]);
+    assert.equal(result.nonce, "9");
+  }
+});
+
+test("a new payment never takes the id of an undecided run with NONCE, whose retry is never refused", async () => {
+  const timeout = { status: "unknown", reason: "timeout", retryable: true, retry_after_ms: 0 };
+  const refusal = { ...timeout, status: "refused", reason: "no_quorum" };
+  const { result, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? refusal : timeout), [["7"], [], ["7"]]);
+  assert.deepEqual([result.status, submissions.length], ["unknown", 10]);
+});

@@ -67,10 +67,11 @@ func (i *invocation) readNextEntries(connected *client.Client, request *client.H
 	const pollInterval = 100 * time.Millisecond
 	ctx, cancel := i.createTimeoutContext()
 	defer cancel()
+	var lagErr error
 	for {
 		page, err := connected.ListAccountTransfers(ctx, *request)
 		if err != nil {
-			return nil, err
+			return nil, errors.Join(lagErr, err)
 		}
 		if page.Next != nil {
 			request.From = *page.Next
@@ -83,8 +84,9 @@ func (i *invocation) readNextEntries(connected *client.Client, request *client.H
 		if page.Next == nil {
 			time.Sleep(pollInterval)
 		}
-		if ctx.Err() != nil {
-			return nil, fmt.Errorf("the archive has reached only height %d: %w", page.FinalHeight, context.Cause(ctx))
+		lagErr = fmt.Errorf("an archive has reached only height %d", page.FinalHeight)
+		if page.FinalHeight == 0 {
+			lagErr = errors.New("an archive reports no final height; it may need an upgrade")
 		}
 	}
 }

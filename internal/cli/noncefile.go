@@ -51,8 +51,11 @@ type nonceRecord struct {
 	// Released are the transfers that were refused or signed with --nonce. They reserve no nonce and
 	// are not resent, but a command with --nonce may retry one, so no new payment may have its id.
 	Released []storedTransfer `json:"released,omitempty"`
-	// Duplicates are the latest payments whose id another payment took. A retry needs their signatures to get that result again.
+	// Duplicates are the latest payments whose nonce is consumed, but not provably by themselves.
+	// Another payment may have taken the id, so a retry needs their signatures.
 	Duplicates []storedTransfer `json:"duplicates,omitempty"`
+	// EvictedNonce follows the highest nonce of a payment whose signature was deleted to limit the file's size.
+	EvictedNonce uint64 `json:"evicted_nonce,omitempty"`
 	// SkippedNonces are the free nonces that a payment did not take, because it would have had the id of a released one.
 	SkippedNonces []uint64 `json:"skipped_nonces,omitempty"`
 }
@@ -64,6 +67,18 @@ type storedTransfer struct {
 	Amount    uint64           `json:"amount"`
 	Nonce     uint64           `json:"nonce"`
 	Signature client.Signature `json:"signature"`
+	// HasGivenNonce is set if a command with --nonce signed the transfer. A retry yields the same signature.
+	HasGivenNonce bool `json:"has_given_nonce,omitempty"`
+	// AttemptCount is the number of commands with --nonce that sent the transfer and have not recorded a refusal.
+	AttemptCount int `json:"attempt_count,omitempty"`
+}
+
+func buildStoredTransfer(signed client.Transfer) storedTransfer {
+	return storedTransfer{Sender: signed.Sender, Recipient: signed.Recipient, Amount: signed.Amount, Nonce: signed.Nonce, Signature: signed.Signature}
+}
+
+func (s *storedTransfer) toTransfer() client.Transfer {
+	return client.Transfer{Sender: s.Sender, Recipient: s.Recipient, Amount: s.Amount, Nonce: s.Nonce, Signature: s.Signature}
 }
 
 // getDefaultNonceFilePath returns the same path for every symbolic link to a key file.
@@ -214,45 +229,72 @@ func (r *nonceRecord) chooseNonce(unsigned *client.Transfer, firstNonce uint64) 
 	}
 }
 
-// recordRetry returns the recorded transfer with the id of signed, which it adds if there is none.
-func (r *nonceRecord) recordRetry(signed client.Transfer) (recorded client.Transfer, isUnresolved bool) {
-	if index := findTransfer(r.Unresolved, signed); index >= 0 {
-		return client.Transfer(r.Unresolved[index]), true
+// findStored returns the recorded transfer with the id of signed, or nil.
+func (r *nonceRecord) findStored(signed client.Transfer) *storedTransfer {
+	for _, transfers := range [][]storedTransfer{r.Unresolved, r.Released, r.Duplicates} {
+		if index := findTransfer(transfers, signed); index >= 0 {
+			return &transfers[index]
+		}
 	}
-	inactive := slices.Concat(r.Released, r.Duplicates)
-	if index := findTransfer(inactive, signed); index >= 0 {
-		return client.Transfer(inactive[index]), false
+	return nil
+}
+
+// beginAttempt records a command with --nonce, and returns the recorded transfer with the id of signed, or else signed.
+// mayBeEvicted is set if the file may once have held a payment with that id.
+func (r *nonceRecord) beginAttempt(signed client.Transfer) (recorded client.Transfer, mayBeEvicted bool) {
+	if stored := r.findStored(signed); stored != nil {
+		stored.AttemptCount++
+		return stored.toTransfer(), stored.HasGivenNonce && signed.Nonce < r.EvictedNonce
 	}
 	if signed.Nonce >= r.ProvedNonce {
-		r.addReleased(signed)
+		stored := buildStoredTransfer(signed)
+		stored.HasGivenNonce, stored.AttemptCount = true, 1
+		r.Released = r.appendBounded(r.Released, stored, maxReleasedCount)
 	}
-	return signed, false
+	return signed, signed.Nonce < r.EvictedNonce
 }
 
-// addReleased deletes the oldest transfers beyond maxReleasedCount.
-func (r *nonceRecord) addReleased(signed client.Transfer) {
-	r.Released = append(r.Released[max(0, len(r.Released)+1-maxReleasedCount):], storedTransfer(signed))
-}
-
-// addDuplicate deletes the oldest transfers beyond maxUnresolvedCount.
-func (r *nonceRecord) addDuplicate(signed client.Transfer) {
-	if findTransfer(r.Duplicates, signed) < 0 {
-		r.Duplicates = append(r.Duplicates[max(0, len(r.Duplicates)+1-maxUnresolvedCount):], storedTransfer(signed))
+// appendBounded appends added to transfers, and evicts the oldest ones beyond maxCount.
+func (r *nonceRecord) appendBounded(transfers []storedTransfer, added storedTransfer, maxCount int) []storedTransfer {
+	for ; len(transfers) >= maxCount; transfers = transfers[1:] {
+		if !transfers[0].HasGivenNonce {
+			r.EvictedNonce = max(r.EvictedNonce, transfers[0].Nonce+1)
+		}
 	}
+	return append(transfers, added)
 }
 
-// releaseNonce gives the nonce of a refused transfer to the next command.
-func (r *nonceRecord) releaseNonce(refused client.Transfer) {
-	if index := findTransfer(r.Unresolved, refused); index >= 0 {
-		r.Unresolved = slices.Delete(r.Unresolved, index, index+1)
-		r.addReleased(refused)
+// recordRefusal reports whether another command's submission of refused may have been accepted.
+// If none was, the nonce of a new payment goes to the next command.
+func (r *nonceRecord) recordRefusal(refused client.Transfer, hasGivenNonce bool) (mayBeAccepted bool) {
+	stored, index := r.findStored(refused), findTransfer(r.Unresolved, refused)
+	switch {
+	case stored == nil || refused.Nonce < max(r.ProvedNonce, r.EvictedNonce):
+		return true
+	case hasGivenNonce:
+		stored.AttemptCount--
+		return stored.AttemptCount > 0 || index >= 0
+	case stored.AttemptCount > 0 || index < 0:
+		return true
 	}
+	r.Released = r.appendBounded(r.Released, *stored, maxReleasedCount)
+	r.Unresolved = slices.Delete(r.Unresolved, index, index+1)
+	return false
 }
 
-// recordConsumedNonce deletes the transfers up to nonce.
-func (r *nonceRecord) recordConsumedNonce(nonce uint64) {
-	r.ProvedNonce = max(r.ProvedNonce, nonce+1)
+// recordConsumedNonce deletes the transfers up to the nonce of result, and keeps the signatures that a retry needs.
+func (r *nonceRecord) recordConsumedNonce(result client.Result) {
+	r.ProvedNonce = max(r.ProvedNonce, result.Transfer.Nonce+1)
 	isConsumed := func(stored storedTransfer) bool { return stored.Nonce < r.ProvedNonce }
+	isFinal := func(stored storedTransfer) bool {
+		return result.Status == client.StatusFinal && stored.toTransfer() == result.Transfer
+	}
+	r.Duplicates = slices.DeleteFunc(r.Duplicates, isFinal)
+	for _, stored := range slices.Concat(r.Released, r.Unresolved) {
+		if isConsumed(stored) && !isFinal(stored) && !stored.HasGivenNonce {
+			r.Duplicates = r.appendBounded(r.Duplicates, stored, maxUnresolvedCount)
+		}
+	}
 	r.Unresolved, r.Released = slices.DeleteFunc(r.Unresolved, isConsumed), slices.DeleteFunc(r.Released, isConsumed)
 	r.SkippedNonces = slices.DeleteFunc(r.SkippedNonces, func(skipped uint64) bool { return skipped < r.ProvedNonce })
 }

@@ -24,6 +24,8 @@ type payment struct {
 	transfer client.Transfer
 	// nonceFilePath is the value of --nonce-file.
 	nonceFilePath string
+	// readOnlyFile, if set, receives the updates instead of the nonce file, which is not writable.
+	readOnlyFile *nonceFile
 }
 
 func getRemainingTime(ctx context.Context) time.Duration {
@@ -46,13 +48,13 @@ func (p *payment) readNonce(ctx context.Context) (uint64, error) {
 	}
 }
 
-func (p *payment) submitTransfer(ctx context.Context, isRetry bool) client.Result {
+func (p *payment) submitTransfer(ctx context.Context) client.Result {
 	for {
 		options := client.SubmitOptions{Threshold: p.getThreshold(), Timeout: getRemainingTime(ctx),
 			MaxRefusals: len(p.nodes)}
 		result := p.client.Submit(p.command.Context(), p.transfer, options)
 		if result.Status != client.StatusRefused || !isWorthRetrying(ctx, result.Reason) {
-			return p.client.VerifyOrigin(ctx, result, p.key, isRetry)
+			return p.client.VerifyOrigin(ctx, result, p.key)
 		}
 		time.Sleep(retryDelay)
 	}
@@ -78,6 +80,10 @@ func (p *payment) reportResult(result client.Result) error {
 
 // updateRecord applies update to the sender's record in the nonce file.
 func (p *payment) updateRecord(ctx context.Context, update func(*nonceRecord)) (err error) {
+	if p.readOnlyFile != nil {
+		update(p.readOnlyFile.findOrAddRecord(p.chainID, p.transfer.Sender))
+		return nil
+	}
 	if p.nonceFilePath == "" {
 		if p.nonceFilePath, err = getDefaultNonceFilePath(p.trust.keyPath); err != nil {
 			return err
@@ -90,43 +96,50 @@ func isNonceConsumed(result client.Result) bool {
 	return result.Status == client.StatusFinal || result.ConflictID != client.Hash{}
 }
 
-// recordResult has a timeout of its own, because the submission may have used up that of the command.
-func (p *payment) recordResult(result client.Result) error {
+// recordResult changes the refusal of a payment that may have been accepted, or that the next command resends, to unknown.
+// It has a timeout of its own, because the submission may have used up that of the command.
+func (p *payment) recordResult(result *client.Result, hasGivenNonce bool) {
 	ctx, cancel := p.createTimeoutContext()
 	defer cancel()
-	return p.updateRecord(ctx, func(record *nonceRecord) {
-		if result.Reason == client.ReasonStaleNonce && result.ConflictID == result.ID {
-			record.addDuplicate(result.Transfer)
+	if isNonceConsumed(*result) {
+		// After a failure the transfer stays in the file, which is safe.
+		_ = p.updateRecord(ctx, func(record *nonceRecord) { record.recordConsumedNonce(*result) })
+	} else if result.Status == client.StatusRefused {
+		mayBeAccepted := false
+		err := p.updateRecord(ctx, func(record *nonceRecord) { mayBeAccepted = record.recordRefusal(p.transfer, hasGivenNonce) })
+		if result.Err = errors.Join(result.Err, err); mayBeAccepted || err != nil {
+			result.MarkPossiblyAccepted()
 		}
-		if isNonceConsumed(result) {
-			record.recordConsumedNonce(result.Transfer.Nonce)
-		} else {
-			record.releaseNonce(result.Transfer)
-		}
-	})
+	}
 }
 
-// payWithGivenNonce records the transfer, so that no later payment takes its id. It needs no
-// record if the default nonce file cannot exist, because no command without --nonce can use that file.
+// payWithGivenNonce records the transfer, so that no later payment takes its id. It only reads
+// a default nonce file that it cannot write, because no command without --nonce can use that file.
 func (p *payment) payWithGivenNonce(ctx context.Context) error {
 	p.transfer.Sign(p.chainID, p.key)
-	isDefaultPath, isUnresolved := p.nonceFilePath == "", false
+	isDefaultPath, mayBeEvicted, isUnresolved := p.nonceFilePath == "", false, false
 	var preceding []client.Transfer
-	err := p.updateRecord(ctx, func(record *nonceRecord) {
-		p.transfer, isUnresolved = record.recordRetry(p.transfer)
-		preceding = p.listPreceding(record, record.ProvedNonce)
-	})
-	isUnwritable := errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EROFS)
-	if err != nil && !isUnresolved && (!isDefaultPath || !isUnwritable) {
+	beginAttempt := func(record *nonceRecord) {
+		p.transfer, mayBeEvicted = record.beginAttempt(p.transfer)
+		preceding, isUnresolved = p.listPreceding(record, record.ProvedNonce), findTransfer(record.Unresolved, p.transfer) >= 0
+	}
+	err := p.updateRecord(ctx, beginAttempt)
+	if isDefaultPath && (errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EROFS)) {
+		if p.readOnlyFile, err = readNonceFile(p.nonceFilePath); err == nil || errors.Is(err, fs.ErrPermission) {
+			p.readOnlyFile = cmp.Or(p.readOnlyFile, new(nonceFile))
+			err = p.updateRecord(ctx, beginAttempt)
+		}
+	}
+	if err != nil && !isUnresolved {
 		return fmt.Errorf("this command sent nothing: %w", err)
 	}
 	p.submitPreceding(ctx, preceding)
-	result := p.submitTransfer(ctx, true)
-	if isNonceConsumed(result) && err == nil {
-		_ = p.recordResult(result) // The transfer stays in the file, which is safe.
-	} else if !isNonceConsumed(result) && isUnresolved {
-		result.Status = client.StatusUnknown // The next command resends it.
+	result := p.submitTransfer(ctx)
+	if mayBeEvicted {
+		// Another signature in the block may be the evicted one or that of another payment.
+		result = p.client.VerifyOrigin(ctx, result, nil)
 	}
+	p.recordResult(&result, true)
 	return p.reportResult(result)
 }
 
@@ -165,18 +178,13 @@ func (p *payment) payWithNextNonce(ctx context.Context) error {
 			len(preceding))
 	}
 
-	result := p.submitTransfer(ctx, false)
+	result := p.submitTransfer(ctx)
 	if result.Status != client.StatusFinal && reportedNonce < provedNonce {
 		result.Err = errors.Join(result.Err, fmt.Errorf(
 			"the nodes report the next nonce %d, but %s records %d; remove that file if the network restarted from its genesis",
 			reportedNonce, p.nonceFilePath, provedNonce))
 	}
-	if result.Status != client.StatusUnknown || isNonceConsumed(result) {
-		// If the write fails, the transfer stays in the file and the next command resends it.
-		if err := p.recordResult(result); err != nil && !isNonceConsumed(result) {
-			result.Status, result.Err = client.StatusUnknown, errors.Join(result.Err, err)
-		}
-	}
+	p.recordResult(&result, false)
 	return p.reportResult(result)
 }
 
@@ -188,7 +196,7 @@ func (p *payment) signNextTransfer(record *nonceRecord, reportedNonce uint64) []
 	preceding := p.listPreceding(record, firstNonce)
 	if len(preceding) < maxUnresolvedCount {
 		p.transfer.SignRandomized(p.chainID, p.key)
-		record.Unresolved = append(record.Unresolved, storedTransfer(p.transfer))
+		record.Unresolved = append(record.Unresolved, buildStoredTransfer(p.transfer))
 	}
 	return preceding
 }
@@ -197,7 +205,7 @@ func (p *payment) signNextTransfer(record *nonceRecord, reportedNonce uint64) []
 // the unresolved ones, and a transfer of 1 to the sender for each nonce that chooseNonce skipped.
 func (p *payment) listPreceding(record *nonceRecord, firstNonce uint64) (preceding []client.Transfer) {
 	for _, stored := range record.Unresolved {
-		preceding = append(preceding, client.Transfer(stored))
+		preceding = append(preceding, stored.toTransfer())
 	}
 	for _, nonce := range record.SkippedNonces {
 		if !record.isReserved(nonce) {

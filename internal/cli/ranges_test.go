@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
@@ -18,6 +19,10 @@ type cutOffBackend struct{ *rpctest.Chain }
 
 func (cutOffBackend) WaitForNewBlocks(context.Context) error {
 	return &api.UnavailableError{Reason: api.ReasonNoQuorum}
+}
+
+func (cutOffBackend) WaitForHeightStatus(context.Context, client.Percent) (api.HeightStatus, error) {
+	return api.HeightStale, nil
 }
 
 func TestSuccessMeansTheWholeRange(t *testing.T) {

@@ -88,7 +88,21 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 			break
 		}
 	}
+	if request.Msg.GetWithPayload() && len(response.Blocks) != 0 {
+		var err error
+		if response.Payload, err = s.backend.ReadPayload(ctx, blocks.from, blocks.threshold); err != nil {
+			return nil, convert.EncodeError(err)
+		}
+	}
 	return connect.NewResponse(response), nil
+}
+
+// isCurrent reports whether the node follows the chain. It does not wait.
+func (s *service) isCurrent() bool {
+	canceled, cancel := context.WithCancel(context.Background())
+	cancel()
+	status, err := s.backend.WaitForHeightStatus(canceled, chain.NetworkThreshold)
+	return err == nil && status == api.HeightCurrent
 }
 
 func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[bulrushv1.StreamBlocksRequest], stream *connect.ServerStream[bulrushv1.StreamBlocksResponse]) error {

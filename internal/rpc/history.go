@@ -34,6 +34,7 @@ func (s *service) ListAccountTransfers(
 	if err != nil {
 		return nil, convert.EncodeError(err)
 	}
+	response.IsStale = !s.isCurrent()
 	return connect.NewResponse(response), nil
 }
 

@@ -79,7 +79,9 @@ func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulru
 	if err != nil {
 		return nil, convert.EncodeError(err)
 	}
-	return connect.NewResponse(convert.EncodeAccount(account)), nil
+	response := convert.EncodeAccount(account)
+	response.IsCurrent = request.Msg.GetWaitForNewBlocks() || s.isCurrent()
+	return connect.NewResponse(response), nil
 }
 
 func (s *service) waitForCommitChain(

@@ -21,7 +21,7 @@ import (
 // An index is valid only if its account existed at the last checkpoint, which
 // all validators of an era have executed. The address form is always valid.
 const (
-	payloadVersion    = 1
+	payloadVersion    = transfer.PayloadVersion
 	payloadHeaderSize = 1 + 2
 	minEntrySize      = 4 + len(chain.Signature{})
 	// MaxEntrySize is the largest encoded size of one transfer in a payload.

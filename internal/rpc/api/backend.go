@@ -69,6 +69,8 @@ type DataBackend interface {
 	ReadBlock(ctx context.Context, height chain.Height, threshold chain.Percent, withTransfers bool) (*Block, error)
 	// ReadBlockHeader is ReadBlock without Block.Entries. It does not decode the payload.
 	ReadBlockHeader(ctx context.Context, height chain.Height, threshold chain.Percent) (*Block, error)
+	// ReadPayload returns the encoded payload of the block at height, with the errors of ReadBlock.
+	ReadPayload(ctx context.Context, height chain.Height, threshold chain.Percent) ([]byte, error)
 	// WaitForCommitChain waits for the nearest certificate at or above height with
 	// at least threshold and returns it with the commits from height up to it.
 	// Height 0 selects the latest such certificate, with no further commits. It

@@ -201,6 +201,14 @@ func (c *Chain) ReadBlockHeader(ctx context.Context, height chain.Height, thresh
 	return block, err
 }
 
+// ReadPayload implements api.Backend.
+func (c *Chain) ReadPayload(_ context.Context, height chain.Height, threshold chain.Percent) ([]byte, error) {
+	if height > c.GetFinalHeight(threshold) {
+		return nil, api.ErrNotFound
+	}
+	return c.listBlocks()[height-1].payload, nil
+}
+
 // WaitForCommitChain implements api.Backend. It uses the next block's certificate if that block exists.
 func (c *Chain) WaitForCommitChain(ctx context.Context, height chain.Height, threshold chain.Percent, _ bool) (*api.CommitChain, error) {
 	if err := c.WaitUntilFinal(ctx, max(height, 1), threshold); err != nil {

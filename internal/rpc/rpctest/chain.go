@@ -4,6 +4,7 @@ package rpctest
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -45,6 +46,7 @@ type Chain struct {
 
 type storedBlock struct {
 	api.Block
+	payload        []byte
 	tree           *transfer.Tree
 	getCertificate func() *chain.Certificate
 }
@@ -97,6 +99,7 @@ func (c *Chain) Order(transfers ...transfer.Transfer) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var entries []api.Entry
+	var dropped []transfer.Transfer
 	for _, offered := range transfers {
 		sender := c.getAccount(offered.Sender)
 		if c.pending[offered.Sender] == nil {
@@ -105,6 +108,8 @@ func (c *Chain) Order(transfers ...transfer.Transfer) {
 		queue := c.pending[offered.Sender]
 		if offered.Nonce >= sender.Nonce {
 			queue[offered.Nonce] = offered
+		} else {
+			dropped = append(dropped, offered)
 		}
 		for next, found := queue[sender.Nonce]; found; next, found = queue[sender.Nonce] {
 			delete(queue, sender.Nonce)
@@ -118,24 +123,37 @@ func (c *Chain) Order(transfers ...transfer.Transfer) {
 		}
 	}
 	if len(entries) > 0 {
-		c.appendBlock(entries)
+		c.appendBlock(entries, dropped)
 	}
 }
 
-func (c *Chain) appendBlock(entries []api.Entry) {
+// EncodePayload returns a payload without account indexes.
+func EncodePayload(transfers ...transfer.Transfer) []byte {
+	payload := binary.BigEndian.AppendUint16([]byte{transfer.PayloadVersion}, uint16(len(transfers)))
+	for _, signed := range transfers {
+		payload = append(append(payload, 0), signed.Sender[:]...)
+		payload = append(append(payload, 0), signed.Recipient[:]...)
+		payload = append(binary.AppendUvarint(binary.AppendUvarint(payload, signed.Amount), signed.Nonce), signed.Signature[:]...)
+	}
+	return payload
+}
+
+func (c *Chain) appendBlock(entries []api.Entry, dropped []transfer.Transfer) {
 	previous := c.Network.GetGenesisCommit()
 	if len(c.blocks) > 0 {
 		previous = c.blocks[len(c.blocks)-1].Commit
 	}
 	height, leaves := previous.Height+1, make([]chain.Hash, len(entries))
+	var ordered []transfer.Transfer
 	for index, entry := range entries {
+		ordered = append(ordered, *entry.Transfer)
 		leaves[index], c.positions[entry.ID] = transfer.HashLeaf(entry.ID, entry.Outcome), api.Position{Height: height, Index: uint32(index)}
 	}
-	tree := transfer.BuildTree(leaves)
-	header := (&chain.Block{Height: height, Parent: previous.BlockID, PayloadHash: tree.GetRoot()}).Seal()
+	tree, payload := transfer.BuildTree(leaves), EncodePayload(append(ordered, dropped...)...)
+	header := (&chain.Block{Height: height, Parent: previous.BlockID, PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload))}).Seal()
 	commit := chain.Commit{Height: height, BlockID: header.ID, Previous: previous.ComputeHash(), OutcomeRoot: tree.GetRoot(), OutcomeCount: uint32(len(entries))}
 	c.blocks = append(c.blocks, &storedBlock{
-		Block: api.Block{Commit: commit, Header: header.Append(nil), Threshold: Threshold, Entries: entries}, tree: tree,
+		Block: api.Block{Commit: commit, Header: header.Append(nil), Threshold: Threshold, Entries: entries}, tree: tree, payload: payload,
 		getCertificate: sync.OnceValue(func() *chain.Certificate { return c.Certify(commit, ValidatorCount-1) }),
 	})
 	close(c.changed)

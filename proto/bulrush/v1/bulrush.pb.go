@@ -1110,8 +1110,10 @@ type GetAccountResponse struct {
 	Exists  bool                   `protobuf:"varint,1,opt,name=exists,proto3" json:"exists,omitempty"`
 	Balance uint64                 `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`
 	// The nonce of the account's next transfer.
-	Nonce         uint64 `protobuf:"varint,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	Nonce  uint64 `protobuf:"varint,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	// Set unless the node is catching up, halted or without a quorum. It is always set after wait_for_new_blocks.
+	IsCurrent     bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1174,13 @@ func (x *GetAccountResponse) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *GetAccountResponse) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
 }
 
 type Position struct {
@@ -1301,7 +1310,9 @@ type ListAccountTransfersResponse struct {
 	// The value of from for the next page; absent after the last page.
 	Next *Position `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// The last page is complete up to this height, which the network may have passed.
-	FinalHeight   uint64 `protobuf:"varint,3,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	FinalHeight uint64 `protobuf:"varint,3,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	// As in ReadBlocksResponse.
+	IsStale       bool `protobuf:"varint,4,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1355,6 +1366,13 @@ func (x *ListAccountTransfersResponse) GetFinalHeight() uint64 {
 		return x.FinalHeight
 	}
 	return 0
+}
+
+func (x *ListAccountTransfersResponse) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
 }
 
 type Block struct {
@@ -1552,8 +1570,10 @@ type ReadBlocksRequest struct {
 	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Requests only the blocks. A node that has lost data serves them before it has caught up only if this is set.
 	OmitFinalHeight bool `protobuf:"varint,3,opt,name=omit_final_height,json=omitFinalHeight,proto3" json:"omit_final_height,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Requests the payload of the first block.
+	WithPayload   bool `protobuf:"varint,4,opt,name=with_payload,json=withPayload,proto3" json:"with_payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadBlocksRequest) Reset() {
@@ -1607,6 +1627,13 @@ func (x *ReadBlocksRequest) GetOmitFinalHeight() bool {
 	return false
 }
 
+func (x *ReadBlocksRequest) GetWithPayload() bool {
+	if x != nil {
+		return x.WithPayload
+	}
+	return false
+}
+
 type ReadBlocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A prefix of the range, possibly empty.
@@ -1615,7 +1642,9 @@ type ReadBlocksResponse struct {
 	// in an archive that has lost data and reaches no validator.
 	FinalHeight uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	// Set if the node is catching up, halted or without a quorum: the order may continue far above final_height.
-	IsStale       bool `protobuf:"varint,3,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	IsStale bool `protobuf:"varint,3,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	// The payload of the first block. The header has its hash, which proves the signatures that were ordered.
+	Payload       []byte `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1669,6 +1698,13 @@ func (x *ReadBlocksResponse) GetIsStale() bool {
 		return x.IsStale
 	}
 	return false
+}
+
+func (x *ReadBlocksResponse) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
 }
 
 type StreamBlocksRequest struct {
@@ -3091,12 +3127,14 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\fcommit_chain\x18\x02 \x01(\v2\x17.bulrush.v1.CommitChainR\vcommitChain\"\\\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
-	"\x13wait_for_new_blocks\x18\x02 \x01(\bR\x10waitForNewBlocks\"t\n" +
+	"\x13wait_for_new_blocks\x18\x02 \x01(\bR\x10waitForNewBlocks\"\x93\x01\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x04R\abalance\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\x12\x16\n" +
-	"\x06height\x18\x04 \x01(\x04R\x06height\"8\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x05 \x01(\bR\tisCurrent\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x94\x01\n" +
@@ -3104,11 +3142,12 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12(\n" +
 	"\x04from\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
-	"\twith_path\x18\x04 \x01(\bR\bwithPath\"\xa2\x01\n" +
+	"\twith_path\x18\x04 \x01(\bR\bwithPath\"\xbd\x01\n" +
 	"\x1cListAccountTransfersResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.bulrush.v1.PositionedEntryR\aentries\x12(\n" +
 	"\x04next\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04next\x12!\n" +
-	"\ffinal_height\x18\x03 \x01(\x04R\vfinalHeight\"\x81\x02\n" +
+	"\ffinal_height\x18\x03 \x01(\x04R\vfinalHeight\x12\x19\n" +
+	"\bis_stale\x18\x04 \x01(\bR\aisStale\"\x81\x02\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x10\n" +
@@ -3126,15 +3165,17 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\tto_height\x18\x02 \x01(\x04R\btoHeight\x12+\n" +
 	"\x11threshold_percent\x18\x03 \x01(\rR\x10thresholdPercent\x12%\n" +
 	"\x0ewith_transfers\x18\x04 \x01(\bR\rwithTransfers\x12!\n" +
-	"\fheaders_only\x18\x05 \x01(\bR\vheadersOnly\"\x86\x01\n" +
+	"\fheaders_only\x18\x05 \x01(\bR\vheadersOnly\"\xa9\x01\n" +
 	"\x11ReadBlocksRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.bulrush.v1.BlockRangeR\x05range\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12*\n" +
-	"\x11omit_final_height\x18\x03 \x01(\bR\x0fomitFinalHeight\"}\n" +
+	"\x11omit_final_height\x18\x03 \x01(\bR\x0fomitFinalHeight\x12!\n" +
+	"\fwith_payload\x18\x04 \x01(\bR\vwithPayload\"\x97\x01\n" +
 	"\x12ReadBlocksResponse\x12)\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x11.bulrush.v1.BlockR\x06blocks\x12!\n" +
 	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\x12\x19\n" +
-	"\bis_stale\x18\x03 \x01(\bR\aisStale\"C\n" +
+	"\bis_stale\x18\x03 \x01(\bR\aisStale\x12\x18\n" +
+	"\apayload\x18\x04 \x01(\fR\apayload\"C\n" +
 	"\x13StreamBlocksRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.bulrush.v1.BlockRangeR\x05range\"?\n" +
 	"\x14StreamBlocksResponse\x12'\n" +
