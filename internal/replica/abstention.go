@@ -99,7 +99,8 @@ func (r *Replica) handleUnknownOwnUnit(header *chain.Header) {
 // handleOtherProcess takes the knowledge that another process may have signed with the key up to era.
 func (r *Replica) handleOtherProcess(era chain.Era, cause string) {
 	if r.hasSigned {
-		r.core.Halt(cause)
+		r.isSuperseded = true
+		r.core.Halt(cause + "; never start this home again without `bulrush discard-signing-state`")
 	}
 	r.abstainFrom(era, cause)
 }

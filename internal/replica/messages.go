@@ -151,7 +151,9 @@ func (r *Replica) sendMessage(peer chain.ValidatorIndex, era chain.Era, message 
 }
 
 func (r *Replica) sendEncoded(peer chain.ValidatorIndex, encoded []byte) {
-	r.config.Transport.Send(transport.PeerID(peer), transport.LaneLive, encoded)
+	if !r.isFenced(transport.PeerID(peer), encoded[0]) {
+		r.config.Transport.Send(transport.PeerID(peer), transport.LaneLive, encoded)
+	}
 }
 
 // throttlePeer pauses the reading from peer, after a dropped message, if its work budget is exhausted.

@@ -160,6 +160,7 @@ func (r *Replica) requestRegistration(peer chain.ValidatorIndex) {
 	case r.registration == nil:
 	case r.config.LacksRegistration(transport.PeerID(peer)):
 		r.registration.registeredIDs[peer], r.deadline = r.ownStart.id, r.now
+		r.confirmPeer(peer)
 	default:
 		r.sendEncoded(peer, r.ownStart.id.appendEncoding([]byte{kindRegistrationRequest}))
 	}
@@ -175,6 +176,9 @@ func (r *Replica) handleRegistrationResponse(peer chain.ValidatorIndex, reader *
 		return
 	}
 	r.registration.registeredIDs[peer], r.registration.lastResponseAt = registered, r.now
+	if registered.comparePosition(requested) <= 0 {
+		r.confirmPeer(peer)
+	}
 	if registered == requested {
 		return
 	}
@@ -201,7 +205,7 @@ func (r *Replica) endRegistration() {
 	if r.ownStart.status == startRegistered && !r.isUnverifiedCopy {
 		r.logStartStatus(startEnded)
 	}
-	r.registration = nil
+	r.registration, r.unconfirmedPeers = nil, nil
 }
 
 func (r *Replica) describeRegistration() string {

@@ -200,6 +200,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	r.sealer.ResetPeer(chain.ValidatorIndex(peer))
 	r.resetSubscription(chain.ValidatorIndex(peer))
 	r.queryPeer(chain.ValidatorIndex(peer))
+	r.requireConfirmation(chain.ValidatorIndex(peer))
 	r.requestRegistration(chain.ValidatorIndex(peer))
 	if r.isRunning {
 		r.core.HandleConnected(chain.ValidatorIndex(peer))

@@ -83,6 +83,9 @@ func (r *Replica) sendResponses() {
 }
 
 func (r *Replica) sendResponse(peer transport.PeerID, message []byte) {
+	if r.isFenced(peer, message[0]) {
+		return
+	}
 	lane := transport.LaneLive
 	if len(message) > maxLiveResponseBytes {
 		lane = transport.LaneBulk

@@ -62,6 +62,7 @@ type startupState struct {
 	inventoryState
 	registryState
 	copiedLogState
+	fencingState
 }
 
 type startupResponse struct {
@@ -193,6 +194,7 @@ func (r *Replica) advanceStartup() {
 	}
 	r.verifyCopiedLog()
 	r.advanceRegistration()
+	r.repeatConfirmationRequests()
 	r.respondToRegistrations()
 }
 

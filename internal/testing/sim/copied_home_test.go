@@ -158,6 +158,51 @@ func TestCopyNamesItsRemedyInAStall(t *testing.T) {
 	runChecked(t, scenario)
 }
 
+// runTakeover cuts off a validator that the quorum needs, lets a copy of its home sign, and then reconnects
+// the original. It returns an error if another validator gets evidence.
+func runTakeover(t *testing.T, restartsOriginal bool) error {
+	scenario := newRebuildScenario(1, 4)
+	scenario.Nodes[0].Weight, scenario.StopsAtHeal, scenario.MinDuration = 2, true, 20*time.Second
+	scenario.markByzantine(0)
+	scenario.script = func(r *run) {
+		subject := r.nodes[0]
+		var original *incarnation
+		var originalDisk, copiedDisk *memfs.FS
+		r.runAt(time.Second, func() {
+			copiedDisk = subject.disk.CopyFiles()
+			r.dropsMessage = func(sender, _ *node, _ []byte) bool { return sender == subject }
+		})
+		r.runAt(2*time.Second, func() {
+			original, originalDisk = subject.incarnation, subject.disk
+			r.dropsMessage, subject.disk = nil, copiedDisk
+			subject.restoreDisk(copiedDisk)
+		})
+		r.runAt(7*time.Second, func() {
+			hidden, accepted := original.replica.GetCore().GetDAG().GetLatest(0), r.nodes[1].replica.GetCore().GetDAG().GetChain(0)
+			if len(accepted) <= int(hidden.Sequence) || accepted[hidden.Sequence].ID == hidden.ID {
+				t.Errorf("the copy has signed no other unit with sequence %d", hidden.Sequence)
+			}
+			subject.stopProcess(false)
+			if subject.disk = originalDisk; restartsOriginal {
+				subject.startProcess()
+				return
+			}
+			subject.incarnation, subject.pauseCount = original, 1
+			subject.resumeProcess()
+		})
+	}
+	if equivocators := runChecked(t, scenario).Nodes[1].Equivocators; len(equivocators) != 0 {
+		return fmt.Errorf("validator 1 holds evidence against %v", equivocators)
+	}
+	return nil
+}
+
+func TestSupersededProcessWithholdsItsUnits(t *testing.T) {
+	t.Parallel()
+	testutil.RequireNoError(t, runTakeover(t, false))
+	testutil.RequireNoError(t, runTakeover(t, true))
+}
+
 // matchViolation returns the violation of result if it is of check. Any other one fails the test.
 func matchViolation(t *testing.T, result *Result, check Check) error {
 	if result.Violation == nil {

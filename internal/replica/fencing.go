@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/aggregation"
+)
+
+// confirmationInterval is the time between registration requests to an unconfirmed peer.
+const confirmationInterval = 250 * time.Millisecond
+
+// While a process is paused or cut off, a copy of its home can take over and sign its next sequences.
+// The peers then have replaced their connections. So on a new connection after a stall, the process
+// sends no unit or evidence until that peer has confirmed that it knows no later start.
+type fencingState struct {
+	unconfirmedPeers map[chain.ValidatorIndex]bool
+	confirmationAt   time.Duration
+	// connectionKeys identifies the last connection to each peer that HandleConnected has seen.
+	connectionKeys map[transport.PeerID][]byte
+	// isSuperseded is set once a process that has signed learns of another one. It then withholds them from every peer.
+	isSuperseded bool
+}
+
+func (r *Replica) mayBeSuperseded() bool {
+	return r.isRegistered() && (r.now < r.recentStallUntil || r.now >= r.lastArrivalAt+noQuorumDelay)
+}
+
+func (r *Replica) getConnectionKey(peer transport.PeerID) []byte {
+	if r.config.GetConnectionKey == nil {
+		return nil
+	}
+	return r.config.GetConnectionKey(peer)
+}
+
+// isUnconfirmed includes a connection whose event is still queued, because the transport already sends on it.
+func (r *Replica) isUnconfirmed(peer transport.PeerID) bool {
+	return int(peer) < r.validators.Len() && (r.unconfirmedPeers[chain.ValidatorIndex(peer)] ||
+		(r.mayBeSuperseded() && !bytes.Equal(r.getConnectionKey(peer), r.connectionKeys[peer])))
+}
+
+// requireConfirmation follows a new connection to peer.
+func (r *Replica) requireConfirmation(peer chain.ValidatorIndex) {
+	if r.connectionKeys == nil {
+		r.connectionKeys = map[transport.PeerID][]byte{}
+	}
+	r.connectionKeys[transport.PeerID(peer)] = r.getConnectionKey(transport.PeerID(peer))
+	if !r.mayBeSuperseded() || r.config.LacksRegistration(transport.PeerID(peer)) {
+		return
+	}
+	if len(r.unconfirmedPeers) == 0 {
+		r.unconfirmedPeers, r.confirmationAt = map[chain.ValidatorIndex]bool{}, r.now+confirmationInterval
+	}
+	r.unconfirmedPeers[peer] = true
+}
+
+func (r *Replica) confirmPeer(peer chain.ValidatorIndex) {
+	if r.unconfirmedPeers[peer] && r.isRunning {
+		r.core.HandleConnected(peer)
+	}
+	delete(r.unconfirmedPeers, peer)
+}
+
+func (r *Replica) repeatConfirmationRequests() {
+	if len(r.unconfirmedPeers) == 0 || !r.hasReached(r.confirmationAt) {
+		return
+	}
+	r.confirmationAt = r.now + confirmationInterval
+	r.deadline = min(r.deadline, r.confirmationAt)
+	for _, peer := range slices.Sorted(maps.Keys(r.unconfirmedPeers)) {
+		if r.isConnected(peer) {
+			r.requestRegistration(peer)
+		}
+	}
+}
+
+// isFenced reports whether a message of kind must not be sent to peer.
+func (r *Replica) isFenced(peer transport.PeerID, kind wire.Kind) bool {
+	if !r.isSuperseded && !r.isUnconfirmed(peer) {
+		return false
+	}
+	switch kind {
+	case wire.KindUnits, wire.KindProposal, wire.KindShard, wire.KindUnitResponse, wire.KindEvidenceResponse,
+		aggregation.KindSealed, aggregation.KindAggregate, kindBanResponse:
+		return true
+	}
+	return false
+}

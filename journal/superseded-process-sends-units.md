@@ -1,0 +1,20 @@
+# A paused validator sent a conflicting unit after its copy took over
+
+**Found by** an independent tester of disk faults (a model), in the fix for [two homes with one key](two-homes-with-one-key.md).
+
+**Symptom.** A validator that the quorum needs is paused, and a copy of its home is started elsewhere. The copy signs. When the original continues, the key is banned.
+
+**Cause.** The copy cannot tell a paused original from a crashed one. The original signed and sent its next unit before a third of its peers had told it of the later start.
+
+**Fix.** On a new connection after a stall, a process sends no unit or evidence until that peer confirms its start id. Once it knows of another process, it sends none at all.
+The other option was never to accept a copy without the operator, which stalls every network whose homes are moved after a crash.
+
+The first version passed in the simulator and failed 1 of 2 runs on real processes: the mesh sends on a new connection before the replica handles its event.
+The check now compares the connection's key, and 20 of 20 runs pass. No automated test covers that race.
+
+**Test.** `TestSupersededProcessWithholdsItsUnits`.
+
+**Cost.** One round trip on each connection that is made in a stall.
+
+**What remains.** The original's unit exists in its log. By the code, a hostile peer that confirms falsely gets it. So does any peer if the original is restarted in that era
+without `discard-signing-state` and a quorum of other validators responds. Neither was reproduced.
