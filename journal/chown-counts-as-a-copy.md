@@ -12,3 +12,5 @@ Without `fallocate` it still compares the change time, which errs toward abstent
 **Test.** `TestIdentityChangesWithAnOverwriteButNotWithTheMode`.
 
 **Cost.** 256 KiB for each home. A restore that rewrites the log's files in place and leaves `identity` alone, as `rsync --inplace` does, is undetected as before, like a disk snapshot.
+
+A tester of disk faults (a model) saw restores of only the log's files go undetected, because ext4 reuses inode numbers. The identity now includes the birth time (`TestRecreatedFileHasAnotherIdentity`).

@@ -13,6 +13,8 @@ Each summit's top level has a quorum, so it includes one of those peers, whose u
 must cite its whole DAG, which puts that unit into the top level. A validator that is not rebuilt signs nothing more in the era. The summit lemma then applies with the old threshold.
 The rules of validity and finality are unchanged, and the argument was rechecked against them by reading only.
 
+A tester of disk faults (a model) found that the refusal advised a new network where a moved home only lacked its confirmation. It now names that command first.
+
 **Tests.** `TestRebuildRefusesToReplaceFinalBlocks`, `TestConcurrentRebuildsKeepEveryFinalBlock`, `TestFirstUnitAfterARebuildCitesTheWholeDAG`.
 
 **Cost.** If at least two-thirds of the weight loses its signing state, the network needs an export and a new genesis. Peers of an earlier release send no inventory.

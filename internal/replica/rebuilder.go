@@ -82,6 +82,9 @@ func (b *Rebuilder) CheckResponses() error {
 			remedy = fmt.Sprintf("start or upgrade %s and repeat the command; if their signing state is lost too, %s",
 				b.config.FormatNames(report.Silent), remedy)
 		}
+		if len(report.Abstaining) != 0 || b.replica.isUnverifiedCopy {
+			remedy = "run `bulrush confirm-moved-home` for each validator whose home was only moved; otherwise " + remedy
+		}
 		return fmt.Errorf("weight %d of %d has responded with its signing state, and more than a third must, "+
 			"or other blocks can become final in place of final ones; %s", intactWeight, validators.TotalWeight, remedy)
 	case len(report.Silent) != 0:

@@ -12,6 +12,7 @@ const identityReserveBytes = 256 << 10
 // FileIdentity holds the attributes of a file that no program can give to a copy of it.
 // A snapshot of the whole file system keeps them.
 type FileIdentity struct {
+	// Inode is the inode number plus the birth time, if that is known, because a new file can reuse a number.
 	Inode uint64
 	// ChangeTime is the time of the last change of content, owner or mode, in nanoseconds. While the
 	// file has the blocks of ReserveIdentityBlocks, it is that of the content only.
@@ -24,10 +25,11 @@ func (OSFS) GetIdentity(path string) (FileIdentity, error) {
 	if err := unix.Stat(path, &status); err != nil {
 		return FileIdentity{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
+	inode := status.Ino + getBirthTime(path)
 	if status.Blocks*512 >= status.Size+identityReserveBytes {
-		return FileIdentity{Inode: status.Ino, ChangeTime: status.Mtim.Nano()}, nil
+		return FileIdentity{Inode: inode, ChangeTime: status.Mtim.Nano()}, nil
 	}
-	return FileIdentity{Inode: status.Ino, ChangeTime: status.Ctim.Nano()}, nil
+	return FileIdentity{Inode: inode, ChangeTime: status.Ctim.Nano()}, nil
 }
 
 // ReserveIdentityBlocks allocates blocks after the first size bytes of file, if its file system can.

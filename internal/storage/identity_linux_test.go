@@ -43,3 +43,21 @@ func TestIdentityChangesWithAnOverwriteButNotWithTheMode(t *testing.T) {
 		t.Error("an overwrite that restores the modification time has kept the identity")
 	}
 }
+
+func TestRecreatedFileHasAnotherIdentity(t *testing.T) {
+	path, seenInodes := filepath.Join(t.TempDir(), "file"), map[uint64]bool{}
+	for range 8 {
+		testutil.RequireNoError(t, os.WriteFile(path, nil, 0o600))
+		if getBirthTime(path) == 0 {
+			t.Skip("the file system has no birth times")
+		}
+		identity, err := OSFS{}.GetIdentity(path)
+		if err != nil || seenInodes[identity.Inode] {
+			t.Fatalf("identity is %+v with error %v, expected a new one", identity, err)
+		}
+		seenInodes[identity.Inode] = true
+		// This exceeds the resolution of the kernel's timestamps.
+		time.Sleep(30 * time.Millisecond)
+		testutil.RequireNoError(t, os.Remove(path))
+	}
+}

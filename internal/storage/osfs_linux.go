@@ -45,3 +45,12 @@ func (f osFile) PunchHole(offset, length int64) error {
 func (f osFile) reserveBlocks(length int64) {
 	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, length)
 }
+
+// getBirthTime returns the creation time of the file at path in nanoseconds, or 0 if it is unknown.
+func getBirthTime(path string) uint64 {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return uint64(status.Btime.Sec)*1e9 + uint64(status.Btime.Nsec)
+}

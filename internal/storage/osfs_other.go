@@ -10,3 +10,6 @@ func (osFile) EvictCache(int64) {}
 
 // reserveBlocks does nothing, because only Linux has fallocate.
 func (osFile) reserveBlocks(int64) {}
+
+// getBirthTime returns 0, because only Linux has statx.
+func getBirthTime(string) uint64 { return 0 }

@@ -72,7 +72,7 @@ func TestRebuildRefusesToReplaceFinalBlocks(t *testing.T) {
 		var rebuildNext func()
 		rebuildNext = func() {
 			r.nodes[refusalCount].runRebuild(nil, func(err error) {
-				testutil.CheckErrorContains(t, err, "weight 1 of 4", "other blocks can become final", "export")
+				testutil.CheckErrorContains(t, err, "weight 1 of 4", "other blocks can become final", "export", "confirm-moved-home")
 				refusalCount++
 				if r.isFinished = refusalCount == 3; !r.isFinished {
 					rebuildNext()
