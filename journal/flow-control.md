@@ -52,7 +52,7 @@ A timeout that expires without any response now halves, down to the longest back
 | In those of the consensus core. Chosen. | 5.3 s | 20, 4.8 s | the same 10 |
 
 Halving in catch-up made `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` fail. That is weak evidence, because most other seeds fail without any halving:
-the follower returns to `catching_up` after it has served, or serves late. This is [open](slow-links.md#links-that-carry-only-the-blocks). So is a peer that keeps a stale timeout high by responding, without data, just before it expires.
+the follower returns to `catching_up` after it has served, or serves late. This is [open](slow-links.md#links-that-carry-only-the-blocks). A peer could also [keep a stale timeout high](stale-request-timeout.md).
 The change was not measured at 300 validators.
 
 ## Wrong guesses

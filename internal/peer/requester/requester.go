@@ -310,7 +310,12 @@ func (r *Requester[K]) RecordResponse(now time.Duration, key K, peer transport.P
 	state := r.requestsByKey[key]
 	wasInFlight := state.isInFlight
 	taken := r.takeAttempt(state, peer)
-	r.timeout.recordResponse(now, taken)
+	// A claimed holder that sends no data counts as silent. Its sample would restore a stale timeout.
+	if outcome == OutcomeEmpty && taken.isAttracted && r.config.HalvesStaleTimeout {
+		r.timeout.tryHalveTimeout(now)
+	} else {
+		r.timeout.recordResponse(now, taken)
+	}
 	switch outcome {
 	case OutcomeComplete:
 		r.peers.resetBackoff(peer)

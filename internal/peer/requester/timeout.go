@@ -41,13 +41,7 @@ func newTimeoutEstimator(config Config) timeoutEstimator {
 }
 
 func (e *timeoutEstimator) recordTimeout(now, sentAt time.Duration) {
-	if sentAt < e.countedFrom {
-		return
-	}
-	lowerBound := max(e.config.MaxBackoff, e.config.MinTimeout)
-	if e.config.HalvesStaleTimeout && e.value > lowerBound {
-		e.value = max(e.value/2, lowerBound)
-		e.timeoutCount, e.countedFrom = 0, now
+	if sentAt < e.countedFrom || e.tryHalveTimeout(now) {
 		return
 	}
 	e.timeoutCount++
@@ -55,6 +49,17 @@ func (e *timeoutEstimator) recordTimeout(now, sentAt time.Duration) {
 		e.value = max(e.value, min(2*e.value, e.config.MaxBackoff))
 		e.timeoutCount, e.countedFrom = 0, now
 	}
+}
+
+// tryHalveTimeout applies Config.HalvesStaleTimeout, and reports whether the timeout has fallen.
+func (e *timeoutEstimator) tryHalveTimeout(now time.Duration) bool {
+	lowerBound := max(e.config.MaxBackoff, e.config.MinTimeout)
+	if !e.config.HalvesStaleTimeout || e.value <= lowerBound {
+		return false
+	}
+	e.value = max(e.value/2, lowerBound)
+	e.timeoutCount, e.countedFrom = 0, now
+	return true
 }
 
 func (e *timeoutEstimator) recordResponse(now time.Duration, sent attempt) {
