@@ -3,13 +3,17 @@
 package mesh
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// MeasureRoundTrip returns the duration of the last probe of peer.
+// MeasureRoundTrip returns the duration of the last probe of peer, or else of the last TCP connect.
 func (m *Mesh) MeasureRoundTrip(peer transport.PeerID) (roundTrip time.Duration, isKnown bool) {
-	roundTrip = time.Duration(m.peers[peer].roundTrip.Load())
-	return roundTrip, roundTrip > 0
+	sample := cmp.Or(m.peers[peer].probeSample.Load(), m.peers[peer].connectSample.Load())
+	if sample == nil {
+		return 0, false
+	}
+	return sample.end - sample.start, true
 }
