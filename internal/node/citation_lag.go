@@ -7,13 +7,10 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 )
 
-// sampledValidatorCount is the number of validators whose latest unit one measurement reads.
-const sampledValidatorCount = 8
-
 // If eras last less than maxShortEraDuration, a distant validator's units may all arrive after their era.
 const maxShortEraDuration = 2 * time.Second
 
-// citationTimer measures the time from a unit of this validator until it receives a unit that cites
+// citationTimer measures the time from a unit of this validator until it receives units that cite
 // that one. Units have no timestamps, so this round trip is the only bound on the age of what it receives.
 type citationTimer struct {
 	validators *chain.ValidatorSet
@@ -24,8 +21,10 @@ type citationTimer struct {
 	// startTime is zero while the timer is stopped.
 	startTime time.Time
 	// lag is the last round trip, or the duration of the current one if that is longer.
-	lag          time.Duration
-	sampledIndex int
+	lag time.Duration
+	// isPaused excludes the time from measuredAt to the next measurement.
+	isPaused   bool
+	measuredAt time.Time
 	// checkCurrency is replica.Replica.CheckCurrency.
 	checkCurrency func() bool
 }
@@ -38,6 +37,10 @@ func (t *citationTimer) measureLag(now time.Time, graph *dag.DAG) {
 	if own == nil || t.validators.IsQuorum(t.validators.Weights[t.self]) {
 		return
 	}
+	if t.isPaused && !t.startTime.IsZero() {
+		t.startTime = t.startTime.Add(now.Sub(t.measuredAt))
+	}
+	t.isPaused, t.measuredAt = false, now
 	if t.hasSpannedShortEras(now, own) && t.checkCurrency() {
 		t.resetTimer()
 	}
@@ -45,19 +48,28 @@ func (t *citationTimer) measureLag(now time.Time, graph *dag.DAG) {
 		t.startTimer(now, own)
 	}
 	t.lag = max(t.lag, now.Sub(t.startTime))
-	for range sampledValidatorCount {
-		t.sampledIndex = (t.sampledIndex + 1) % t.validators.Len()
-		latest := graph.GetLatest(chain.ValidatorIndex(t.sampledIndex))
+	if t.isCitedByAThird(graph) {
+		t.lag = now.Sub(t.startTime)
+		t.startTimer(now, own)
+	}
+}
+
+// isCitedByAThird requires citations by over a third of the weight, the validator's own included.
+// Fewer validators can lag together and cite each other while a quorum continues.
+func (t *citationTimer) isCitedByAThird(graph *dag.DAG) bool {
+	citingWeight := t.validators.Weights[t.self]
+	for index, weight := range t.validators.Weights {
+		latest := graph.GetLatest(chain.ValidatorIndex(index))
 		if latest == nil || latest.Creator == t.self {
 			continue
 		}
-		cited := graph.GetCited(latest.Panorama, t.self)
-		if cited != nil && (cited.Body.Era > t.era || cited.Sequence >= t.sequence) {
-			t.lag = now.Sub(t.startTime)
-			t.startTimer(now, own)
-			return
+		if cited := graph.GetCited(latest.Panorama, t.self); cited != nil && (cited.Body.Era > t.era || cited.Sequence >= t.sequence) {
+			if citingWeight += weight; t.validators.ExceedsOneThird(citingWeight) {
+				return true
+			}
 		}
 	}
+	return false
 }
 
 func (t *citationTimer) startTimer(now time.Time, latestOwn *dag.Unit) {

@@ -89,12 +89,16 @@ func (e *eventLog) OnState(state replica.State) {
 	defer e.mutex.Unlock()
 	e.Service.OnState(state)
 	e.state, e.overridingState = state, ""
-	e.citations.resetTimer()
+	// A stall is no lag, but a node that lags has short stalls, which must not hide its lag.
+	e.citations.isPaused = true
 }
 
 func (e *eventLog) getCitationLag() time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.state != replica.StateVoting {
+		return 0
+	}
 	return e.citations.lag
 }
 
