@@ -11,17 +11,20 @@ The simulator showed it first ([slow-links.md](slow-links.md)), where the test h
 | Service started and ended at the same lag, and a slow download could join without a probe. | Service starts at 1.5 s and ends at 4 s. The download's peak rate decides on the probe. |
 | A series of probes queued for up to 3 s, which was the remaining interruption. | A follower waits for its blocks between two probes. It sends the largest only if the one before had the same margin in proportion, and joins only at a lag under 1 s. |
 | The probe always required twice the broadcasts, and the blocks beside it counted against the link. | Those blocks count for it. After six failures 1.5 times suffices, and each postponed join doubles that count. |
+| A probe that ended while an era's last blocks were missing was never checked against its deadline. | Late responses do not count. |
+| A real link drops packets instead of delaying polls, which the simulator does not model. The source fell behind unnoticed and its blocks arrived twice, so real processes still had 7 returns. | After a failed probe on a slow link the validator only polls, with a range timeout of 3 s (`TestValidatorWhoseLinkFailedItsProbeOnlyPolls`). Two runs then had no return. |
 
 | runs of `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` that fail | |
 | --- | --- |
 | Before | 8 of 36 |
 | The first four fixes | 2 and 3 of 72 |
 | Every validator waits between probes, with a credit for all other bytes. Not kept: service started 30 s later, and links that were too narrow passed. | 34 of 72 |
-| All fixes | 0 of 72 |
+| The first six fixes | 1 of 200 |
+| All fixes | 0 of 200 |
 
 The test runs its first values (1.65 Mbit/s, upgrade at 75 s) again, beside the eased ones. `TestLongValidatorReturnsOverASlowLink` covers real processes.
 
-The cost: a link with 1.55 to 1.75 times the broadcasts now observes for over a minute before it votes. A link just at the lower threshold can join and fall behind, at intervals that double up to about 50 minutes.
+The cost: a validator that only polls gets blocks up to 0.4 s later. A link with 1.55 to 1.75 times the broadcasts now observes for over a minute before it votes. A link just at the lower threshold can join and fall behind, at intervals that double up to about 50 minutes.
 
 ## Two tests that had been loosened
 
@@ -34,6 +37,7 @@ because even a fault-free round of that scenario takes 42 ms. The test now also 
 
 A validator that is a quorum alone outruns its peers (`TestKnownIssueValidatorThatIsAQuorumAloneOutrunsItsPeers`). At 3,000 transfers/s one copy of the live traffic is 2.7 Mbit/s,
 so an uplink of 3 Mbit/s cannot serve three peers. Waiting for peers whose votes are not needed would let any minority slow the chain.
+The peers report `catching_up`, refuse transfers, and return by themselves once the link suffices.
 
 A restarted validator needs direct links to a quorum (`TestKnownIssueRestartedValidatorNeedsDirectLinksToAQuorum`). The start-up query and the registration are authenticated by their connection.
 Relaying them needs signed messages with replay protection, on which the protection against double signing would then depend. That was not attempted.

@@ -236,7 +236,8 @@ func (c *Client) isPaddingAwaited(key request, peer transport.PeerID) bool {
 func (c *Client) handlePadding(peer transport.PeerID, received *response) {
 	index := slices.Index(c.probe.awaitedPeers, peer)
 	c.probe.awaitedPeers = slices.Delete(c.probe.awaitedPeers, index, index+1)
-	if uint64(len(received.content)) == received.argument {
+	// advanceProbe does not run while the store lacks a new checkpoint, so it may have missed the deadline.
+	if uint64(len(received.content)) == received.argument && c.now <= c.computeProbeDeadline(c.probe) {
 		c.probePeers = append(c.probePeers, peer)
 	}
 }

@@ -219,7 +219,11 @@ func (c *Client) recordSuccess(key request, peer transport.PeerID, size int) {
 		}
 		c.window.recordResponse(c.now, sentAt, size, c.requestedBytes)
 		// After many small ranges, a large one would time out in transit, and its retry would double the queue.
-		c.ranges.SetMinTimeout(min(rangeTimeoutFactor*c.window.fullResponseTime, maxBackoff))
+		minTimeout := min(rangeTimeoutFactor*c.window.fullResponseTime, maxBackoff)
+		if c.isLinkNarrow() {
+			minTimeout = maxBackoff
+		}
+		c.ranges.SetMinTimeout(minTimeout)
 	}
 	c.selectRequester(key).RecordResponse(c.now, key, peer, requester.OutcomeComplete)
 	c.removeRequest(key)

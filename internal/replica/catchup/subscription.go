@@ -47,7 +47,7 @@ type subscriptionState struct {
 func (c *Client) startSubscription(peer transport.PeerID) {
 	c.cancelSubscription()
 	hasBacklog := c.window.isLinkCongested || c.probe != nil || (c.requestedBytes != 0 && !c.IsCaughtUp())
-	if c.mode == modeMonitoring || c.now < c.subscribeAt || hasBacklog {
+	if c.mode == modeMonitoring || c.now < c.subscribeAt || hasBacklog || c.isLinkNarrow() {
 		return
 	}
 	c.source, c.credit, c.pushedHeight = peer, 0, c.GetProvenCommit().Height
@@ -64,6 +64,8 @@ func (c *Client) cancelSubscription() {
 
 func (c *Client) advanceSubscription() {
 	switch {
+	case c.isLinkNarrow():
+		c.cancelSubscription()
 	case c.fasterPeer == noPeer:
 	case c.pushedHeight >= c.polledHeight:
 		c.fasterPeer = noPeer
@@ -139,6 +141,12 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 // isDelayed reports whether responseTime includes a wait in a queue.
 func (c *Client) isDelayed(responseTime time.Duration) bool {
 	return responseTime >= c.roundTrip*3/2+maxPushQueueDelay
+}
+
+// isLinkNarrow reports whether a slow link has failed its probe. A link that drops packets instead of
+// queueing them delays no poll, while its source falls behind and the pushed blocks arrive twice.
+func (c *Client) isLinkNarrow() bool {
+	return c.failedProbeCount != 0 && c.passedAt == 0 && c.isDelayed(c.getWindowTime())
 }
 
 // isLinkFull reports whether the link is slow, and the last poll or the open one is delayed.

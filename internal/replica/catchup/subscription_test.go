@@ -233,3 +233,19 @@ func TestWindowShrinksAfterABaseThatWasMeasuredBehindOtherTraffic(t *testing.T) 
 		}
 	}
 }
+
+// The blocks take half of the link, and the live broadcasts would take all of it.
+func TestValidatorWhoseLinkFailedItsProbeOnlyPolls(t *testing.T) {
+	live := newLiveChain(t, 900, 10_000, 100*time.Millisecond, false)
+	live.client.config.EstimateLiveBytes = func(blockBytes int) int { return 2 * blockBytes }
+	live.bytesPerSecond, live.now = 200_000, 10*time.Second
+	live.runToHeight(400)
+	requestCount := live.requestCounts[querySubscribe]
+	lag := live.runToHeight(900)
+	if !live.client.IsJoinPostponed() || live.client.source != noPeer || live.requestCounts[querySubscribe] != requestCount {
+		t.Errorf("source is %d after requests %v, expected a follower without a subscription", live.client.source, live.requestCounts)
+	}
+	if timeout := live.client.ranges.GetTimeout(); lag > maxCurrentLag || timeout < maxBackoff {
+		t.Errorf("lag is %s and the timeout of a range %s, expected at most %s and at least %s", lag, timeout, maxCurrentLag, maxBackoff)
+	}
+}
