@@ -7,5 +7,7 @@
 **Cause.** It accepted a missing `log` beside `log.batches`, and a missing directory above height 0.
 
 **Fix.** Only an existing, empty `data/signing` counts as discarded, and `discard-signing-state` creates it. The loss of every file in that directory looks the same.
+A tester of disk faults (a model) saw the same mistake for a zeroed `log.batches`, which `export` now refuses in a validator. It cannot tell that from a log without any batch,
+as in a new home or one that the previous release left exactly at an era change, and refuses those too. Healthy observers have such logs, so they are exempt.
 
-**Test.** `TestExportRefusesAMissingLogUntilItIsDiscarded`.
+**Tests.** `TestExportRefusesAMissingLogUntilItIsDiscarded`, `TestExportRefusesAZeroedBatchFile`.

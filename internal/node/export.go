@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -73,7 +74,8 @@ func recoverFinalBlocks(state *chainState) error {
 	if err != nil {
 		return err
 	}
-	if err := checkLog(state.home.GetPath(home.SigningDirectory), store.GetLastCommit().Height); err != nil {
+	isValidator := slices.Contains(state.home.Network.Validators.Keys, state.home.Key.GetPublicKey())
+	if err := checkLog(state.home.GetPath(home.SigningDirectory), store.GetLastCommit().Height, isValidator); err != nil {
 		return err
 	}
 	recovered, err := replica.Open(state.buildReplicaConfig(store, executorOnly{Executor: state.ledger}, offlineTransport{}, slog.New(slog.DiscardHandler)), 0)
@@ -97,7 +99,7 @@ func recoverFinalBlocks(state *chainState) error {
 
 // checkLog fails if the write-ahead log in directory is lost without an operator's decision, because it
 // may be the only record of the last final blocks. Only `discard-signing-state` leaves an empty directory.
-func checkLog(directory string, storedHeight chain.Height) error {
+func checkLog(directory string, storedHeight chain.Height, isValidator bool) error {
 	names, err := storage.OSFS{}.List(directory)
 	if err != nil && storedHeight == 0 {
 		return fmt.Errorf("the home has neither blocks nor a write-ahead log; mount its data, or export from another node: %w", err)
@@ -105,6 +107,10 @@ func checkLog(directory string, storedHeight chain.Height) error {
 		return nil
 	}
 	log, err := wal.OpenLog(storage.OSFS{}, directory, func([]byte) error { return nil })
+	// An intact log of an observer may have no batch.
+	if err == nil && isValidator && log.WasOverwritten() {
+		err = errors.Join(log.Close(), fmt.Errorf("%w: its batch file was overwritten, or the node has never written to it", wal.ErrLogDamaged))
+	}
 	if errors.Is(err, wal.ErrLogDamaged) || errors.Is(err, wal.ErrLogMissing) {
 		return fmt.Errorf("%w; it may record later final blocks, so export from another node, "+
 			"or run `bulrush discard-signing-state` first to omit them", err)

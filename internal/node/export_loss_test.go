@@ -64,3 +64,20 @@ func TestExportRefusesAMissingLogUntilItIsDiscarded(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	}
 }
+
+func TestExportRefusesAZeroedBatchFile(t *testing.T) {
+	t.Parallel()
+	only := createNodes(t, 1)[0]
+	stopNode := only.startNode(t)
+	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	requireFinalTransfer(t, only.newClient(t, "http", nil), only.key)
+	stopNode()
+	path := filepath.Join(only.directory, home.SigningDirectory, "log.batches")
+	content, err := os.ReadFile(path)
+	clear(content)
+	testutil.RequireNoError(t, errors.Join(err, os.WriteFile(path, content, 0o600), os.RemoveAll(filepath.Join(only.directory, home.BlocksDirectory))))
+	for range 2 {
+		_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+		testutil.CheckErrorContains(t, err, "was overwritten")
+	}
+}
