@@ -19,4 +19,4 @@ A peer with version 4 counts as accepting, so an upgrade cannot stall, and the p
 No rule of validity or finality has changed, so their safety argument is unaffected.
 
 The extra messages changed the simulator's random draws, and `TestLayeredBombCostDoesNotDependOnItsSize` failed. It compared one node's count of 210 KB pages, 5 to 10, within 10%,
-and failed for 4 of 8 seeds before this change. It now compares the sum over all honest nodes and four seeds, within the same 10%.
+and failed for 4 of 8 seeds before this change. It now compares the sum over all honest nodes and four seeds, within the same 10%. A [second reading](replaced-tests.md) found the cause of that spread.

@@ -109,7 +109,6 @@ func (w *workspace) extractRecording(path string) (recorded recording) {
 	}
 	for index := range observerIndex + 1 {
 		w.editConfig(getHome(recordedChain, index), func(settings *config.Config) {
-			settings.Peers.ListenAddress = w.getAddress(index, 0)
 			settings.API.ListenAddress = w.getAddress(index, 1)
 			settings.Metrics.ListenAddress = w.getAddress(index, 2)
 			settings.Peers.Addresses = map[string]string{}

@@ -24,7 +24,8 @@ const (
 )
 
 // bombCost sums, over the honest nodes, their units per round and the most bytes that each fetched from one peer.
-type bombCost struct{ storedUnits, fetchedBytes uint64 }
+// maxFetchedBytes is the largest term of fetchedBytes, since a sum can hide one node's cost.
+type bombCost struct{ storedUnits, fetchedBytes, maxFetchedBytes uint64 }
 
 // runLayeredBomb runs one bomb of at least forkCount forks inside a single era, so that no ban helps.
 func runLayeredBomb(t *testing.T, seed uint64, forkCount int, script func(*run)) (cost bombCost) {
@@ -51,7 +52,7 @@ func runLayeredBomb(t *testing.T, seed uint64, forkCount int, script func(*run))
 		for _, view := range summary.Views {
 			maxBytes = max(maxBytes, view.FetchedBytes)
 		}
-		cost.fetchedBytes += maxBytes
+		cost.fetchedBytes, cost.maxFetchedBytes = cost.fetchedBytes+maxBytes, max(cost.maxFetchedBytes, maxBytes)
 	}
 	signedCount, sentCount := builder.attackStats.ForksSigned.Load(), builder.attackStats.ForksSent.Load()
 	t.Logf("%d forks signed, %d served; honest nodes: %+v, at most %d forks of one validator, height %d", signedCount, sentCount, cost, result.MaxStoredForks, result.Height)
@@ -71,16 +72,22 @@ func requireBombTests(t *testing.T) {
 func TestLayeredBombCostDoesNotDependOnItsSize(t *testing.T) {
 	t.Parallel()
 	// How often a node draws the builder for a request is random, so the costs are sums over several seeds.
+	const seedCount = 4
 	var small, large bombCost
-	for seed := uint64(1); seed <= 4; seed++ {
+	for seed := uint64(1); seed <= seedCount; seed++ {
 		for forkCount, total := range map[int]*bombCost{10_000: &small, 100_000: &large} {
 			cost := runLayeredBomb(t, seed, forkCount, func(*run) {})
 			total.storedUnits, total.fetchedBytes = total.storedUnits+cost.storedUnits, total.fetchedBytes+cost.fetchedBytes
+			total.maxFetchedBytes = max(total.maxFetchedBytes, cost.maxFetchedBytes)
 		}
 	}
 	isClose := func(first, second uint64) bool { return 10*max(first, second) <= 11*min(first, second) }
 	if !isClose(small.storedUnits, large.storedUnits) || !isClose(small.fetchedBytes, large.fetchedBytes) {
 		t.Errorf("cost is %+v at 10,000 forks and %+v at 100,000, expected at most 10%% difference", small, large)
+	}
+	// The large bomb has eight times the forks, so a cost that follows its size on one node exceeds this limit.
+	if limit := 4 * small.fetchedBytes / (seedCount * (bombValidatorCount - bombColluderCount)); large.maxFetchedBytes > limit {
+		t.Errorf("one node fetched %d bytes from one peer, expected at most %d, four times the mean at 10,000 forks", large.maxFetchedBytes, limit)
 	}
 }
 

@@ -192,8 +192,8 @@ func (n *node) stopProcess(isPowerLoss bool) {
 		return
 	}
 	n.collectCounters()
-	if n.replica != nil && n.replica.GetLogBytes() == 0 {
-		// The log was lost before this process, which has not created another.
+	if n.replica != nil && n.replica.GetLogBytes() == 0 && !n.continuity.AllowsFinalHeight() {
+		// The log was lost before this process, which has neither created another nor given clients a final height.
 		n.reportedHeights = chain.FinalHeights{}
 	}
 	n.incarnation, n.inbox = nil, nil
