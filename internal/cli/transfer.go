@@ -65,7 +65,8 @@ func newTransferCommand() *cobra.Command {
 	current.addThresholdFlag()
 	current.addTrustFlags()
 	flags := command.Flags()
-	flags.StringVar(&current.trust.keyPath, "key", "", "the sender's key file; a genesis.json beside it is the trusted genesis (required)")
+	flags.StringVar(&current.trust.keyPath, "key", "", "the sender's key file (required); a genesis.json beside it is the trusted genesis,\n"+
+		"unless --genesis, --chain-id or $"+genesisVariable+" is set")
 	recipient := flags.String("to", "", "the recipient's address (required)")
 	var signed client.Transfer
 	flags.Var(decimalFlag{&signed.Amount}, "amount", "the amount (required)")

@@ -1,0 +1,18 @@
+# The documents contradicted each other
+
+**Found by** a reviewer (a model) that listed every promise with its source. Seventeen pairs of statements disagreed.
+
+**Cause.** Facts that two pages state were changed on one of them. Each pair was compared with the code; no test covers the wording.
+
+**Fix.** Bug fixes ended four: blocks that a rebuild replaced, the assumption about undetectable rollbacks, results in `catching_up`, and the rebuild of a damaged ledger.
+In eight, only the wording was wrong: default thresholds, `invalid_transfer`, the limit of a stream, halting and stopping, payloads of forks, format versions, the code for a pruned height, and the order of trusted genesis files.
+
+**Not fixed.** For these statements to hold without a condition, the system would have to change:
+
+| statement | exception | it would take |
+| --- | --- | --- |
+| A client's threshold counts equivocating weight. | It counts all Byzantine weight. | Proofs that let a client validate the units. |
+| An accepted transfer becomes final. | One behind a missing nonce expires. | Refusing such transfers. |
+| Every stored block has a certificate. | Blocks before a gap whose start all validators have pruned. | A stored certificate for every block. |
+| Disk use stays under the cap. | The ledger, its snapshots and later blocks are kept above it. | Stopping the node at the cap. |
+| A fifth of a core and 16 Mbit/s suffice. | 15,000 transfers a second take up to 1 core and 32 Mbit/s. | Less work per transfer. |
