@@ -10,6 +10,9 @@ The statement is four bytes in a field that the previous release ignores and lea
 
 Tests: `TestObserverOfAValidatorWithOldMessagesIsNotReady`, `TestPeersCountAsLaggingOnlyIfAllOfThemLag`.
 
+A later tester (a model) saw a cut-off archive stay ready for 6.9 s instead of 5. By the code, a heavier certificate of its last block had restarted that limit.
+Only a new height does so now (`TestSecondCertificateOfOneHeightDoesNotExtendReadiness`).
+
 ## Peers that lie
 
 If all peers delay the chain and one denies it, the observer receives exactly what a network with slower rounds would send. Telling the two apart takes a signed time or the observer's own

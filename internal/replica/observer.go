@@ -74,7 +74,11 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 		// The store keeps only some certificates, so the log holds the heights and the proof that a restart serves again.
 		r.syncLog()
 	}
-	r.certificate, r.certifiedAt = certificate, r.now
+	// A heavier certificate of the same block does not show that the chain grows.
+	if r.certificate == nil || certificate.Commit.Height > r.certificate.Commit.Height {
+		r.certifiedAt = r.now
+	}
+	r.certificate = certificate
 }
 
 func (r *Replica) evaluateObserverState() (State, string) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
@@ -32,5 +33,22 @@ func TestArchiveKeepsItsReportedHeightAfterAPowerLoss(t *testing.T) {
 		if height := openArchive().GetStatus().FinalizedHeight; reportedHeight != last || height != last {
 			t.Fatalf("height is %d before the power loss and %d after it, expected %d", reportedHeight, height, last)
 		}
+	}
+}
+
+func TestSecondCertificateOfOneHeightDoesNotExtendReadiness(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 5, 1)
+	node := &blockstoretest.Node{Chain: blocks, FS: memfs.New(1)}
+	testutil.RequireNoError(t, node.Open())
+	testutil.RequireNoError(t, node.AppendUntil(5))
+	config, _ := newConfig(t, blocks, 0)
+	config.PublicKey, config.FS, config.Store, config.Application = testkit.NewSigner(4).PublicKey, node.FS, node.Store, node.App
+	observer := openReplica(t, config)
+	_, err := observer.Advance(time.Second)
+	testutil.RequireNoError(t, err)
+	observer.now = 3 * time.Second
+	observer.followCertificate(node.Store.GetLatestCertificate().Clone())
+	if observer.certifiedAt != time.Second {
+		t.Errorf("certifiedAt is %s, expected the 1s at which the height last rose", observer.certifiedAt)
 	}
 }
