@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -43,5 +44,23 @@ func TestHTTPServiceSurvivesAnAcceptError(t *testing.T) {
 	defer response.Body.Close()
 	if !listener.hasFailed.Load() || response.StatusCode != http.StatusNotFound {
 		t.Errorf("accept failed: %t; status is %d, expected 404", listener.hasFailed.Load(), response.StatusCode)
+	}
+}
+
+func TestHTTPSocketLimitsItsUnsentBytes(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	defer listener.Close()
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	testutil.RequireNoError(t, err)
+	defer dialed.Close()
+	accepted, err := retryingListener{Listener: listener}.Accept()
+	testutil.RequireNoError(t, err)
+	defer accepted.Close()
+	file, err := accepted.(*net.TCPConn).File()
+	testutil.RequireNoError(t, err)
+	defer file.Close()
+	if limit, err := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT); limit != maxUnsentBytes {
+		t.Errorf("the limit is %d with error %v, expected %d", limit, err, maxUnsentBytes)
 	}
 }

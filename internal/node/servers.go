@@ -49,7 +49,7 @@ func (n *node) addHTTPService(name string, server *http.Server, listener net.Lis
 }
 
 func (n *node) buildHTTPServices(name string, server *http.Server, listener net.Listener) []func(context.Context) error {
-	listener = retryingListener{rawsocket.Listener{Listener: listener}, n.logger}
+	listener = quota.Listener{Listener: rawsocket.Listener{Listener: retryingListener{listener, n.logger}}}
 	// The server's own messages, such as failed TLS handshakes, are caused by clients.
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)
 	return []func(context.Context) error{func(context.Context) error {

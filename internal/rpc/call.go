@@ -95,6 +95,7 @@ func (h *Handler) newCall(writer http.ResponseWriter, request *http.Request, cla
 	c.requestLease = h.requestBytes.NewLease(c.client, class, evictCall)
 	c.responseLease = h.responseBytes.NewLease(c.client, class, evictCall)
 	c.closingLease = h.closingCalls.NewLease(c.client, class, c.connection.Close)
+	c.connection.NoteRequest(c.isHTTP2)
 	c.connection.AddCalls(class, 1)
 	return c
 }

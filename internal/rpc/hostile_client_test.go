@@ -4,15 +4,16 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
@@ -68,42 +69,35 @@ func TestUnreadSmallResponsesCountAsOpenCalls(t *testing.T) {
 	waitForStats(t, server, "the calls are released", func(s rpc.Stats) bool { return s.OpenCalls.Usage == 0 })
 }
 
-// trackingListener reports each accepted connection that has been garbage collected.
-type trackingListener struct {
-	net.Listener
-	collectedCount *atomic.Int64
-}
-
-func (l trackingListener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	tracked := &struct{ net.Conn }{accepted}
-	runtime.AddCleanup(tracked, func(count *atomic.Int64) { count.Add(1) }, l.collectedCount)
-	return tracked, err
-}
-
+// Outside a bubble, a stopped timer can stay in its processor's heap and retain the connection too.
 func TestConnectionThatClosesWithAnOpenCallIsFreed(t *testing.T) {
-	ledger, collectedCount := rpctest.NewChain(t, "test"), new(atomic.Int64)
-	handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
-	testutil.RequireNoError(t, err)
-	server := &rpctest.Server{Server: httptest.NewUnstartedServer(handler), Handler: handler}
-	server.Config, server.Listener = handler.NewServer(handler, nil), trackingListener{server.Listener, collectedCount}
-	server.Start()
-	defer server.Stop()
-	connection, err := net.Dial("tcp", server.Listener.Addr().String())
-	testutil.RequireNoError(t, err)
-	httpClient := newHTTP2Client(t)
-	httpClient.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return connection, nil }
-	go func() {
-		body := strings.NewReader(`{"range":{"from_height":99},"wait_ms":300000}`)
-		if response, err := httpClient.Post(server.URL+rpc.PathPrefix+"ReadBlocks", "application/json", body); err == nil {
-			_ = response.Body.Close()
+	ledger := rpctest.NewChain(t, "test")
+	synctest.Test(t, func(t *testing.T) {
+		handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
+		testutil.RequireNoError(t, err)
+		server, listener := handler.NewServer(handler, nil), make(pipeListener)
+		defer server.Close()
+		go func() { _ = server.Serve(listener) }()
+		clientEnd, serverEnd := net.Pipe()
+		accepted := &addressedConnection{serverEnd, new(net.TCPAddr)}
+		reference := weak.Make(accepted)
+		listener <- accepted
+		go func() { _, _ = io.Copy(io.Discard, clientEnd) }()
+		_, err = clientEnd.Write(buildUnreadRequests(1, ""))
+		testutil.RequireNoError(t, err)
+		synctest.Wait()
+		if count := handler.GetStats().OpenCalls.Usage; count != 1 {
+			t.Fatalf("%d calls are open, expected 1", count)
 		}
-	}()
-	waitForStats(t, server, "the call is open", func(s rpc.Stats) bool { return s.OpenCalls.Usage == 1 })
-	testutil.RequireNoError(t, connection.Close())
-	testutil.WaitUntil(t, 30*time.Second, "the connection is collected", func() bool {
-		runtime.GC()
-		return collectedCount.Load() == 1
+		testutil.RequireNoError(t, clientEnd.Close())
+		// A sync.Pool keeps its content through one collection.
+		for range 3 {
+			time.Sleep(time.Second)
+			runtime.GC()
+		}
+		if reference.Value() != nil {
+			t.Error("the closed connection is still reachable")
+		}
 	})
 }
 

@@ -11,6 +11,9 @@ import (
 func TestEveryAccountRowIsUsedOrNamedInAnError(t *testing.T) {
 	expandAddresses := strings.NewReplacer("$1", testAccounts[0].Address.String(), "$2", testAccounts[2].Address.String()).Replace
 	for text, expected := range map[string]string{
+		"address,balance,a\n$1,1,000.00\n":           "may be one balance",
+		"address,balance,a,b\n$1,1,00,000\n":         "may be one balance",
+		"address,balance,a\n$1,12,500 EUR\n":         "may be one balance",
 		"name,address,balance\na,$1,1000\n#N/A,$2,5": "line 3 starts with #",
 		"address;balance\r\n$1;1000\r\n#REF!;5\r\n":  "line 3 starts with #",
 		"address,balance\n$1,1000\n#N/A,#N/A\n":      "line 3 starts with #",

@@ -26,7 +26,8 @@ const (
 // addressPattern keeps an account above the header from being skipped as a title.
 var addressPattern = regexp.MustCompile(`[0-9A-Fa-f]{64}`)
 
-var digitGroupPattern = regexp.MustCompile(`^[0-9]{3}$`)
+// digitGroupPattern matches what follows the first comma of 6,000, 1,000.00 and 1,00,000.
+var digitGroupPattern = regexp.MustCompile(`^([0-9]{2},)*[0-9]{3}([^0-9-]|$)`)
 
 var errLongRow = fmt.Errorf("a row is longer than %d bytes, or a quote is not closed", maxPrefixSize)
 
@@ -177,7 +178,7 @@ func (l accountListLayout) parseRow(row []string) (account Account, err error) {
 		return account, fmt.Errorf("row has %d fields, but the header has %d; write balances without thousands separators", len(row), l.columnCount)
 	}
 	address, balance := row[l.addressIndex], row[l.balanceIndex]
-	if next := l.balanceIndex + 1; l.separator == ',' && next < len(row) && len(balance) <= 3 && digitGroupPattern.MatchString(row[next]) {
+	if next := l.balanceIndex + 1; l.separator == ',' && next < len(row) && len(balance) <= 3 && digitGroupPattern.MatchString(strings.Join(row[next:], ",")) {
 		return account, fmt.Errorf("%s,%s may be one balance; write balances without thousands separators, or remove the column after %s",
 			balance, row[next], balanceColumn)
 	}

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestCopiesInOneSubmissionAreCountedOnce(t *testing.T) {
@@ -118,4 +120,17 @@ func TestTransferBeyondTheRemainingBalanceRefusesNoFundedOne(t *testing.T) {
 		transfers[nonce] = pooltest.NewTransfer(1, 0, pooltest.InitialBalance*3/5, nonce)
 	}
 	c.submitQueued(0, transfers...)
+}
+
+func TestKnownIssueReplacedNonceLeavesUnfundedReadyTransfers(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
+	c.submitQueued(0, pooltest.NewSequence(1, 0, 1000)...)
+	c.executeBlock(pooltest.BuildPayload(t, c.ledger, pooltest.NewTransfer(1, 2, pooltest.InitialBalance, 0)))
+	c.runRounds(10)
+	testutil.ExpectFailure(t, "transfers that lost their funds keep the ready capacity", func() error {
+		if count := c.pools[0].GetStats().ReadyCount; count > MaxUncoveredCount {
+			return fmt.Errorf("%d ready transfers have no funds", count)
+		}
+		return nil
+	})
 }

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -25,6 +26,8 @@ type Connection struct {
 	lease     *Lease
 	cancel    context.CancelFunc
 	idleTimer *time.Timer
+	// streams is nil unless a Listener has accepted the connection.
+	streams *streamCounter
 
 	mutex      sync.Mutex
 	callCounts [ClassCount]int
@@ -40,6 +43,8 @@ func LimitConnections(server *http.Server, pool *Pool) {
 	// timer retains its buffers. So idleTimer enforces server.IdleTimeout, which must be positive.
 	idleTimeout := server.IdleTimeout
 	server.IdleTimeout = -1
+	server.ReadTimeout = cmp.Or(server.ReadTimeout, unlimitedReadTimeout)
+	unhandledStreams := NewPool(maxUnhandledStreams)
 	var connections sync.Map
 	var lastID atomic.Uint64
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
@@ -52,6 +57,10 @@ func LimitConnections(server *http.Server, pool *Pool) {
 		}
 		// The first request is unknown yet, so the connection is admitted as if it were a payment.
 		connection.lease = pool.NewLease(ParseClient(accepted.RemoteAddr().String()), ClassPayment, connection.Close)
+		connection.streams, _ = connection.socket.(*streamCounter)
+		if connection.streams != nil {
+			connection.streams.lease = unhandledStreams.NewLease(connection.lease.client, ClassIdle, connection.Close)
+		}
 		if !connection.lease.TryResize(1) {
 			connection.Close()
 		}
@@ -74,6 +83,9 @@ func LimitConnections(server *http.Server, pool *Pool) {
 			connections.Delete(accepted)
 			connection.idleTimer.Stop()
 			connection.lease.Release()
+			if connection.streams != nil {
+				connection.streams.addStreams(0, true)
+			}
 		}
 	}
 }
