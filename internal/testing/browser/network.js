@@ -3,7 +3,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 
 /** The bytes that one step of a gate passes on each connection. */
 const STEP_BYTES = 4096;
@@ -38,7 +38,8 @@ export class Network {
   startNode(nodeIndex, peerSettings = []) {
     const home = String(this.homes[nodeIndex]);
     writeFileSync(join(home, "config.toml"), [
-      `api.listen_address = "127.0.0.1:${this.getPeerPort(nodeIndex) + 1}"`, 'metrics.listen_address = ""', 'log.level = "error"', ...peerSettings,
+      `api.listen_address = "127.0.0.1:${this.getPeerPort(nodeIndex) + 1}"`, 'metrics.listen_address = ""', 'log.level = "error"',
+      `storage.archive = ${basename(home) === "archive"}`, ...peerSettings,
     ].join("\n"));
     this.#processes.set(nodeIndex, spawn(this.executable, ["start", "--home", home], { stdio: ["ignore", "inherit", "inherit"] }));
   }
