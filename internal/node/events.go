@@ -84,6 +84,7 @@ func (e *eventLog) OnState(state replica.State) {
 	if e.roleListener != nil && state != replica.StateCatchingUp {
 		e.roleListener.NoteCaughtUp()
 	}
+	e.mesh.SetNoQuorum(state == replica.StateNoQuorum)
 	e.mesh.SetUrgent(state == replica.StateNoQuorum || state == replica.StateCatchingUp)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -156,6 +156,9 @@ func (m *Mesh) dialValidator(target *peer, address string, timeout time.Duration
 	link := m.newConnection(connected.conn, true)
 	m.closeDeadConnection(target)
 	if err := m.handleOutbound(link, target); err != nil {
+		if !errors.Is(err, errRedundant) && !errors.Is(err, errDuplicateKey) {
+			m.recordFailedHandshake(target, connected.address)
+		}
 		return link.closeWithError(err)
 	}
 	return nil

@@ -110,6 +110,7 @@ type Mesh struct {
 	admission     *admission
 	counters      counters
 	isUrgent      atomic.Bool
+	lacksQuorum   atomic.Bool
 	// maintenanceSignal wakes runMaintenance.
 	maintenanceSignal chan struct{}
 
@@ -123,6 +124,8 @@ type Mesh struct {
 	nextRotation  time.Duration
 	lastRotation  time.Duration
 	nextPathCheck time.Duration
+	// lastQuorumTime is when an observer last found lacksQuorum false.
+	lastQuorumTime time.Duration
 	// networkDelay is the last result of computeNetworkDelay.
 	networkDelay time.Duration
 	pacingState
@@ -300,6 +303,9 @@ func (m *Mesh) SetUrgent(isUrgent bool) {
 		sendSignal(m.maintenanceSignal)
 	}
 }
+
+// SetNoQuorum makes an observer try other validators sooner, since its own may be in a minority partition.
+func (m *Mesh) SetNoQuorum(lacksQuorum bool) { m.lacksQuorum.Store(lacksQuorum) }
 
 // disconnectPeer closes the connection and discards the messages not yet delivered. The caller holds m.mutex.
 func (m *Mesh) disconnectPeer(target *peer, cause error) {

@@ -71,6 +71,8 @@ type peerState struct {
 	isUnreachable bool
 	// failureCount counts the dials since the last connection that lasted.
 	failureCount int
+	// failedAddresses holds the resolved addresses at which a handshake failed, the most recent last.
+	failedAddresses []string
 	// backoffStart is when the last dial began or the last connection ended.
 	backoffStart time.Duration
 	// refusedUntil delays the next dial after the peer has refused this node.
@@ -244,13 +246,19 @@ func (m *Mesh) learnAddress(target *peer, link *connection, address string) {
 		return
 	}
 	// A remote validator must not direct this node's dials at its own host or link.
-	if IsLocalAddress(address) && !link.socket.getSource().IsLoopback() {
+	if isWildcardAddress(address) || (IsLocalAddress(address) && !link.socket.getSource().IsLoopback()) {
 		return
 	}
 	target.address.HostPort = address
 	if m.config.OnAddress != nil {
 		m.config.OnAddress(chain.ValidatorIndex(target.id), address)
 	}
+}
+
+// isWildcardAddress reports whether the host of address is an unspecified IP address, a dial of which leads to this host.
+func isWildcardAddress(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return net.ParseIP(host).IsUnspecified()
 }
 
 // IsLocalAddress reports whether the host of address is localhost, a loopback

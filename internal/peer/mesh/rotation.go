@@ -25,8 +25,14 @@ func (m *Mesh) countObserverDials(now time.Duration) int {
 	if !m.isUrgent.Load() || !m.canRotate(connectedCount+dialCount) {
 		m.nextRotation = now + m.timing.rotationInterval
 	}
+	if !m.lacksQuorum.Load() {
+		m.lastQuorumTime = now
+	}
+	// The first rotationInterval without a quorum replaces up to all connections, one at a time.
+	isEarlyRotationDue := m.canRotate(connectedCount) && now < m.lastQuorumTime+m.timing.rotationInterval &&
+		now >= max(m.lastRotation, m.lastQuorumTime)+m.timing.rotationInterval/(observerConnectionCount+1)
 	isSlowRotationDue := m.canRotate(connectedCount) && now >= m.lastRotation+m.timing.slowRotationInterval
-	if oldest != nil && (now >= m.nextRotation || isSlowRotationDue) {
+	if oldest != nil && (now >= m.nextRotation || isEarlyRotationDue || isSlowRotationDue) {
 		m.rotateConnection(now, oldest)
 	}
 	return observerConnectionCount - connectedCount - dialCount
