@@ -234,7 +234,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	n.payments = payments.New(payments.Config{
 		Network: network, Ledger: n.ledger, Verifier: verifier, FS: storage.OSFS{}, Directory: n.home.GetPath(home.IndexDirectory),
 		DiskCap: int64(settings.Storage.DiskCap), Archive: settings.Storage.Archive, Threshold: threshold, Logger: n.logger,
-		OnPending: func() { sendSignal(n.pendingSignal) },
+		OnPending: func() { sendSignal(n.pendingSignal) }, GetSourceHash: n.mesh.GetSourceHash,
 	})
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
 	if n.store, err = state.openStore(cancelableReplay{wrappedApplication, ctx.Err}, blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, Logger: n.logger}); err != nil {
@@ -257,6 +257,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	replicaConfig.Listener, replicaConfig.Profiler = &n.events, n.profiler
 	replicaConfig.MeasureRoundTrip = n.mesh.MeasureRoundTrip
 	replicaConfig.ReplacePeer = n.mesh.ReplacePeer
+	replicaConfig.GetConnectionGeneration = n.mesh.GetConnectionGeneration
 	replicaConfig.GetConnectionKey = n.mesh.GetConnectionKey
 	replicaConfig.HasDuplicate = func() bool { return n.mesh.GetDuplicateKeyAddress() != "" }
 	replicaConfig.LacksRegistration = n.mesh.LacksRegistration

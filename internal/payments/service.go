@@ -25,6 +25,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/payments/notify"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -58,7 +59,9 @@ type Config struct {
 	Threshold chain.Percent
 	// OnPending, if set, is called from any goroutine when the pool becomes non-empty. It must not block.
 	OnPending func()
-	Logger    *slog.Logger
+	// GetSourceHash, if set, identifies the host of a peer.
+	GetSourceHash func(transport.PeerID) uint64
+	Logger        *slog.Logger
 }
 
 // Stats describes a Service. Fields that end in Total only grow.
@@ -150,6 +153,7 @@ func New(config Config) *Service {
 		Network: config.Network, Ledger: config.Ledger, Verifier: config.Verifier,
 		Budget: mempool.NewBudget(time.Now), OnPending: config.OnPending,
 	})
+	service.pool.SetSourceHashFunc(config.GetSourceHash)
 	service.application = &paymentApplication{Executor: config.Ledger, Pool: service.pool, service: service}
 	service.report.Store(&report{refusalReason: api.ReasonCatchingUp})
 	service.waiters = newWaiterSet(func() *chain.FinalHeights { return &service.report.Load().heights })

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,13 @@ const (
 	maxUnacknowledgedBytes = 64 << 10
 	// receiptTimeout keeps the batches to a validator that sends no receipt below an observer's share of its read limit.
 	receiptTimeout = time.Second
+	// maxReceiptTimeout applies instead while the batch may still be in the send queue.
+	maxReceiptTimeout = 10 * time.Second
+	// For slowLinkDuration after a batch was unsent for backlogWindow, the unsent batches of
+	// its connection are limited to minBacklogBytes plus what it has transmitted in about backlogWindow.
+	slowLinkDuration = time.Minute
+	minBacklogBytes  = 4 << 10
+	backlogWindow    = 500 * time.Millisecond
 	// refusalDelay is the pause of the batches to a validator that lacked space.
 	refusalDelay = 50 * time.Millisecond
 	// The time until an unexecuted entry goes to another validator starts at twice meanWait, and doubles, within these limits.
@@ -46,8 +54,21 @@ type forwardState struct {
 	preferredAt    time.Duration
 	sentEntries    map[chain.Hash]*sentEntry
 	unacknowledged []sentBatch
+	// slowUntil is the end of slowLinkDuration for each validator.
+	slowUntil      map[chain.ValidatorIndex]time.Duration
+	recentForwards map[chain.ValidatorIndex]decayingByteCount
 	// meanWait is a moving average of the time from the first forward of an entry until it leaves the pool.
 	meanWait time.Duration
+}
+
+// decayingByteCount is a sum that decays with the time constant backlogWindow.
+type decayingByteCount struct {
+	byteCount int
+	updatedAt time.Duration
+}
+
+func (c decayingByteCount) getByteCount(now time.Duration) int {
+	return int(float64(c.byteCount) * math.Exp(-float64(now-c.updatedAt)/float64(backlogWindow)))
 }
 
 type sentEntry struct {
@@ -111,7 +132,10 @@ func (r *Replica) forwardToValidator() {
 }
 
 func (r *Replica) forwardDueEntries() {
-	r.unacknowledged = slices.DeleteFunc(r.unacknowledged, func(batch sentBatch) bool { return r.now >= batch.expiresAt })
+	if r.recentForwards == nil {
+		r.recentForwards, r.slowUntil = map[chain.ValidatorIndex]decayingByteCount{}, map[chain.ValidatorIndex]time.Duration{}
+	}
+	r.unacknowledged = slices.DeleteFunc(r.unacknowledged, r.hasBatchExpired)
 	peers := r.listRecipients()
 	if len(peers) == 0 {
 		return
@@ -165,15 +189,45 @@ func (r *Replica) forgetEntries(hasLeft func(*sentEntry) bool) {
 	}
 }
 
-// sendDueEntries sends one batch to peer, if its connection has space. It returns false if entries may be left.
-func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
-	maxBytes := maxUnacknowledgedBytes
+func (r *Replica) hasBatchExpired(batch sentBatch) bool {
+	if r.now < batch.expiresAt {
+		return false
+	}
+	return batch.ids == nil || r.now >= batch.expiresAt-receiptTimeout+maxReceiptTimeout ||
+		r.config.Transport.GetUnsentBytes(transport.PeerID(batch.peer)) < batch.size
+}
+
+// computeBatchLimit returns the maximum size of the next batch to peer, or 0 if its connection has too little space.
+func (r *Replica) computeBatchLimit(peer chain.ValidatorIndex) int {
+	var unacknowledgedBytes, recentBytes int
 	for _, batch := range r.unacknowledged {
 		if batch.peer == peer {
-			maxBytes -= batch.size
+			unacknowledgedBytes += batch.size
+			if batch.ids == nil || r.now < batch.expiresAt-receiptTimeout+backlogWindow {
+				recentBytes += batch.size
+			}
 		}
 	}
-	if maxBytes < maxUnacknowledgedBytes/4 {
+	// A backlog of other messages alone does not stop the batches.
+	unsentBytes := min(unacknowledgedBytes, r.config.Transport.GetUnsentBytes(transport.PeerID(peer)))
+	if unsentBytes > recentBytes+minBacklogBytes {
+		r.slowUntil[peer] = r.now + slowLinkDuration
+	}
+	windowSpace, backlogSpace := maxUnacknowledgedBytes-unacknowledgedBytes, maxUnacknowledgedBytes
+	if r.now < r.slowUntil[peer] {
+		transmittedBytes := max(r.recentForwards[peer].getByteCount(r.now)-unsentBytes, 0)
+		backlogSpace = minBacklogBytes + transmittedBytes - unsentBytes
+	}
+	if windowSpace < maxUnacknowledgedBytes/4 || backlogSpace < minBacklogBytes/2 {
+		return 0
+	}
+	return min(windowSpace, backlogSpace)
+}
+
+// sendDueEntries sends one batch to peer, if its connection has space. It returns false if entries may be left.
+func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
+	maxBytes := r.computeBatchLimit(peer)
+	if maxBytes == 0 {
 		return false
 	}
 	entries, ids := r.config.Application.CollectSelected(maxBytes, func(id chain.Hash) bool {
@@ -201,14 +255,27 @@ func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
 		r.sendMessage(peer, r.era, &wire.Forward{Entries: entries})
 	}
 	r.unacknowledged = append(r.unacknowledged, sentBatch{peer, len(entries), r.now + receiptTimeout, ids})
+	r.recentForwards[peer] = decayingByteCount{r.recentForwards[peer].getByteCount(r.now) + len(entries), r.now}
 	return len(entries) < maxBytes/2
 }
 
 // admitForwardedEntries treats entries as client submissions. It drops them, without a receipt, unless the core runs.
 func (r *Replica) admitForwardedEntries(peer transport.PeerID, entries []byte) {
 	pool, peers := r.config.Application, r.config.Transport
+	// While the batch waits, its sender may be penalized, and another observer may take the slot.
+	isClosed := func() bool { return false }
+	if getGeneration := r.config.GetConnectionGeneration; getGeneration != nil {
+		generation := getGeneration(peer)
+		isClosed = func() bool { return getGeneration(peer) != generation }
+	}
 	admitBatch := func() {
+		if isClosed() {
+			return
+		}
 		err := pool.AdmitForward(peer, entries)
+		if isClosed() {
+			return
+		}
 		if refusal, isFull := errors.AsType[*application.PoolFullError](err); isFull {
 			peers.Send(peer, transport.LaneBulk, encodeForwardReceipt(len(entries), refusal.IsRefused...))
 		} else if err == nil {

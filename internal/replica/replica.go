@@ -45,6 +45,8 @@ type Config struct {
 	MeasureRoundTrip func(transport.PeerID) (time.Duration, bool)
 	// ReplacePeer makes an observer connect to another validator instead of this one. It may be nil.
 	ReplacePeer func(transport.PeerID)
+	// GetConnectionGeneration returns a number that changes with the connection of a peer, on any goroutine. It may be nil.
+	GetConnectionGeneration func(transport.PeerID) uint64
 	// GetConnectionKey may be nil, in which case units never take aggregators.
 	GetConnectionKey aggregation.KeySource
 	// UplinkBytesPerSecond selects the code of a broadcast: a slow uplink takes more and smaller shards.

@@ -40,6 +40,8 @@ type Decision struct {
 	Reason api.Reason
 	// Account is the sender's state that the verdict is based on.
 	Account ledger.AccountState
+	// hasInvalidSignature is set if a check failed after the refusal for another Reason.
+	hasInvalidSignature bool
 }
 
 // Submission is a batch of transfers from one connection.
@@ -277,9 +279,18 @@ func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
 
 // recordSignedRefusals records the gapRefusals with a valid signature. A recorded
 // refusal expires the sender's later transfers, so nobody else may cause one.
+// A refusal that is already recorded needs no check.
 func (a *admission) recordSignedRefusals() {
 	for _, refused := range a.gapRefusals {
+		a.pool.mutex.Lock()
+		current := a.pool.senders[refused.Sender]
+		needsRecord := current != nil && current.refusedNonce != refused.Nonce
+		a.pool.mutex.Unlock()
+		if !needsRecord {
+			continue
+		}
 		if !a.pool.config.Verifier.VerifyAll([]chain.SignatureCheck{refused.GetSignatureCheck(refused.ID)}) {
+			refused.hasInvalidSignature = true
 			continue
 		}
 		a.pool.mutex.Lock()

@@ -23,6 +23,8 @@ const (
 type inbox struct {
 	forwarders []forwarder
 	capacity   int64
+	// getSourceHash is nil unless SetSourceHashFunc was called.
+	getSourceHash func(transport.PeerID) uint64
 	// turn counts the calls to BuildPayload.
 	turn uint64
 	// unpreparedCount counts the transfers that arrived since the last PreparePayload or BuildPayload,

@@ -49,6 +49,12 @@ func (p *Pool) CollectSelected(maxBytes int, isSelected func(id chain.Hash) bool
 	return encodeBatch(entries, 0), ids
 }
 
+// SetSourceHashFunc gives the peers with equal results of getSourceHash one client address's share of the Budget.
+// It must precede any use of the pool.
+func (p *Pool) SetSourceHashFunc(getSourceHash func(transport.PeerID) uint64) {
+	p.inbox.getSourceHash = getSourceHash
+}
+
 // admitObserverBatch treats batch as a client's submission. It is safe for concurrent use.
 func (p *Pool) admitObserverBatch(peer transport.PeerID, batch packedBatch) error {
 	transfers, err := batch.decodeTransfers()
@@ -59,12 +65,16 @@ func (p *Pool) admitObserverBatch(peer transport.PeerID, batch packedBatch) erro
 		p.inbox.invalidBatchesTotal.Add(1)
 		return err
 	}
+	sourceHash := uint64(peer)
+	if p.inbox.getSourceHash != nil {
+		sourceHash = p.inbox.getSourceHash(peer)
+	}
 	isRefused := make([]bool, 0, len(transfers))
 	for part := range slices.Chunk(transfers, maxObserverSubmission) {
 		// Serial numbers of clients count up from zero, and those of observers down from the maximum.
-		connectionID := api.BuildConnectionID(uint64(peer), math.MaxUint32-uint64(peer))
+		connectionID := api.BuildConnectionID(sourceHash, math.MaxUint32-uint64(peer))
 		for _, decision := range p.Admit(Submission{Transfers: part, ConnectionID: connectionID}) {
-			if decision.Reason == api.ReasonInvalidSignature {
+			if decision.Reason == api.ReasonInvalidSignature || decision.hasInvalidSignature {
 				p.inbox.invalidBatchesTotal.Add(1)
 				return fmt.Errorf("%w forwarded batch: transfer %s has a bad signature", chain.ErrInvalid, decision.ID)
 			}
@@ -77,20 +87,21 @@ func (p *Pool) admitObserverBatch(peer transport.PeerID, batch packedBatch) erro
 	return nil
 }
 
-// checkConflicts rejects two different transfers of one sender and nonce, which no pool holds. An id does
-// not cover the signature, so Admit would report a forged copy as queued once it has the valid one.
+// checkConflicts rejects two transfers of one sender and nonce, which no pool holds. An id does
+// not cover the signature, so Admit would report a forged copy as queued once it has the valid one,
+// and it would verify each of many equal copies.
 func checkConflicts(transfers []transfer.Transfer) error {
 	type senderNonce struct {
 		sender chain.PublicKey
 		nonce  uint64
 	}
-	indexes := make(map[senderNonce]int, len(transfers))
+	isSeen := make(map[senderNonce]bool, len(transfers))
 	for index := range transfers {
 		key := senderNonce{transfers[index].Sender, transfers[index].Nonce}
-		if earlier, isRepeated := indexes[key]; isRepeated && transfers[earlier] != transfers[index] {
-			return fmt.Errorf("%w forwarded batch: two transfers or signatures for nonce %d of sender %s", chain.ErrInvalid, key.nonce, key.sender)
+		if isSeen[key] {
+			return fmt.Errorf("%w forwarded batch: two transfers for nonce %d of sender %s", chain.ErrInvalid, key.nonce, key.sender)
 		}
-		indexes[key] = index
+		isSeen[key] = true
 	}
 	return nil
 }
