@@ -21,9 +21,14 @@ func shortenPathTimeout(durations *timing) {
 // dropInboundPackets makes the kernel discard every packet for the socket of link.
 func dropInboundPackets(t *testing.T, link *connection) {
 	filter := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	var err error
 	testutil.RequireNoError(t, link.socket.rawConn.Control(func(descriptor uintptr) {
-		testutil.RequireNoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter))
+		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter)
 	}))
+	if errors.Is(err, unix.EPERM) && unix.Geteuid() != 0 {
+		t.Skip("this kernel permits SO_ATTACH_FILTER on a TCP socket only to root")
+	}
+	testutil.RequireNoError(t, err)
 }
 
 func TestDroppedPacketsEndTheConnectionFromEitherEnd(t *testing.T) {

@@ -160,7 +160,7 @@ func newMesh(config Config, versions versionRange) (*Mesh, error) {
 		session: generateUint64(), generation: generateUint64(), versions: versions, tlsConfig: tlsConfig,
 		memoryPools:   [laneCount]*memoryPool{newMemoryPool(liveMemoryCapacity), newMemoryPool(bulkMemoryCapacity)},
 		sharedBudgets: newSharedBudgets(config.MaxObservers), admission: newAdmission(validators.Len()),
-		maintenanceSignal: make(chan struct{}, 1),
+		maintenanceSignal: make(chan struct{}, 1), pacingState: newPacingState(generateUint64()),
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
 	peerCount := validators.Len()

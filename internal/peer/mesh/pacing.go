@@ -43,6 +43,12 @@ type pacingState struct {
 	retryCreditExpiry time.Duration
 	// urgentUntil is the end of timing.urgentHandshakeRate.
 	urgentUntil time.Duration
+	// dialRandom orders the dials that are due at the same time.
+	dialRandom *rand.Rand
+}
+
+func newPacingState(seed uint64) pacingState {
+	return pacingState{dialRandom: rand.New(rand.NewPCG(seed, 0))}
 }
 
 // candidate is a peer whose dial, inbound handshake or probe has been due since dueTime.
@@ -68,7 +74,7 @@ type handshakeQueues struct {
 func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 	queues := handshakeQueues{dialBudget: maxOutboundHandshakes, nextTime: now + m.timing.maxSleep}
 	// A random start spreads the first dials of many nodes, and selects an observer's validators.
-	start := rand.IntN(len(m.peers))
+	start := m.dialRandom.IntN(len(m.peers))
 	for offset := range m.peers {
 		target := m.peers[(start+offset)%len(m.peers)]
 		if target.isDialing && now < target.handshakeSlotExpiry {

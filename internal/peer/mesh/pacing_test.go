@@ -24,6 +24,14 @@ func newPacedMesh(t *testing.T, isUrgent bool) *pacedMesh {
 	return &pacedMesh{Mesh: mesh, now: time.Second}
 }
 
+// setSeed makes the order and the times of the dials reproducible.
+func (m *pacedMesh) setSeed(seed uint64) {
+	m.pacingState = newPacingState(seed)
+	for _, target := range m.peers {
+		target.jitter = m.dialRandom.Float64()
+	}
+}
+
 func (m *pacedMesh) connectPeer(target *peer) *connection {
 	link := &connection{socket: &socket{}, peer: target, cancel: func(error) {}}
 	link.lastReceived.Store(int64(m.now))
@@ -68,10 +76,12 @@ func getEventLimit(limit eventRate, duration time.Duration) int {
 func reachAll(*peer) bool  { return true }
 func reachNone(*peer) bool { return false }
 
+// The fan-out starts at the first retry of a reachable peer, which a random order can delay for seconds.
 func TestRetriesHaveOneRateForAllPeersAndFanOutAfterAHeal(t *testing.T) {
 	t.Parallel()
-	for _, isUrgent := range []bool{false, true} {
+	for seed, isUrgent := range []bool{false, true, false, true} {
 		mesh := newPacedMesh(t, isUrgent)
+		mesh.setSeed(uint64(seed))
 		mesh.runDials(time.Minute, reachNone)
 		if count, limit := mesh.runDials(time.Minute, reachNone), getEventLimit(mesh.timing.retryRate, time.Minute); count > limit || count < limit/2 {
 			t.Errorf("urgent %t: %d retries in a minute, expected about %d", isUrgent, count, limit)
