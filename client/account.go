@@ -3,8 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -16,6 +18,8 @@ import (
 // maxReplayedBlockCount limits the blocks that GetAccount reads to compare two states.
 const maxReplayedBlockCount = 256
 
+var errStateDiffers = fmt.Errorf("%w: the blocks between them yield another state", ErrInvalid)
+
 // accountReport is one node's response to GetAccount.
 type accountReport struct {
 	Account
@@ -26,10 +30,11 @@ type accountResponse = queryResponse[accountReport]
 
 // GetAccount returns a balance and a next nonce, which have no proof. It returns the state on which two nodes agree,
 // or else the one with the median balance of three, or that of the only responding node. It ignores stale nodes
-// if another one proves a later height. Of two different states it returns the later one if the blocks between them
+// if two others are current, or if one proves the blocks that lead to its state.
+// Of two different states it returns the later one if the blocks between them
 // explain the difference, and fails otherwise. To sign a payment, use GetNonce.
 func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, error) {
-	responses, err := i.collectAccounts(ctx, address, false)
+	responses, err := i.collectAccounts(ctx, address, nil)
 	if err != nil {
 		return Account{}, err
 	}
@@ -54,17 +59,40 @@ func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, e
 func compareHeights(a, b accountResponse) int { return cmp.Compare(a.value.Height, b.value.Height) }
 
 // refreshAccounts returns the responses of the nodes that finalize further blocks, or previous if there is none, as in a stall.
+// If no second node supports a state, it returns two different ones.
 func (i *Inspector) refreshAccounts(ctx context.Context, address Address, previous []accountResponse) []accountResponse {
-	fresh, err := i.collectAccounts(ctx, address, true)
+	lyingNodes := new(sync.Map)
+	fresh, err := i.collectAccounts(ctx, address, lyingNodes)
 	if err != nil {
 		return previous
 	}
-	// A lying node can claim to be the only current one, so its height needs a proof.
-	others := slices.DeleteFunc(slices.Clone(previous), func(response accountResponse) bool { return response.source == fresh[0].source })
-	if len(fresh) == 1 && len(others) > 0 && !i.isProvedAhead(ctx, fresh[0], slices.MaxFunc(others, compareHeights)) {
+	others := slices.DeleteFunc(slices.Clone(previous), func(response accountResponse) bool {
+		_, isLying := lyingNodes.Load(response.source)
+		return isLying || response.source == fresh[0].source
+	})
+	if len(fresh) > 1 || len(others) == 0 {
+		return fresh
+	}
+	// A lying node can claim to be the only current one, so its height needs a proof, and its state must follow from that of another node.
+	latest := slices.MaxFunc(others, compareHeights)
+	if !i.isProvedAhead(ctx, fresh[0], latest) {
 		return previous
 	}
-	return fresh
+	isDisproved := true
+	for _, other := range others {
+		if haveEqualStates([]accountResponse{other, fresh[0]}) {
+			return fresh
+		}
+		err := i.verifyStateChange(ctx, address, other, fresh[0])
+		if err == nil {
+			return fresh
+		}
+		isDisproved = isDisproved && errors.Is(err, errStateDiffers)
+	}
+	if isDisproved && haveEqualStates(others) {
+		return others
+	}
+	return []accountResponse{latest, fresh[0]}
 }
 
 func (i *Inspector) isProvedAhead(ctx context.Context, later, earlier accountResponse) bool {
@@ -110,7 +138,7 @@ func (i *Inspector) verifyStateChange(ctx context.Context, address Address, earl
 		expected.applyBlock(address, block)
 	}
 	if expected != actual {
-		return fmt.Errorf("%w: the blocks between them yield %+v", ErrInvalid, expected)
+		return fmt.Errorf("%w, %+v", errStateDiffers, expected)
 	}
 	return nil
 }
@@ -130,11 +158,16 @@ func (a *Account) applyBlock(address Address, block *Block) {
 	}
 }
 
-func (i *Inspector) collectAccounts(ctx context.Context, address Address, waitsForNewBlocks bool) ([]accountResponse, error) {
+// collectAccounts waits for new blocks unless lyingNodes is nil, and adds each node to it that reports new blocks and the height 0.
+func (i *Inspector) collectAccounts(ctx context.Context, address Address, lyingNodes *sync.Map) ([]accountResponse, error) {
+	waitsForNewBlocks := lyingNodes != nil
 	policy := collectPolicy[accountReport]{expectedCount: confirmationCount, isSufficient: haveEqualStates}
 	return collectResponses(ctx, i, policy, func(ctx context.Context, target *node) (accountReport, error) {
 		report, err := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String(), WaitForNewBlocks: waitsForNewBlocks})
 		if err == nil && waitsForNewBlocks && report.Height == 0 {
+			if report.isCurrent {
+				lyingNodes.Store(target, true)
+			}
 			err = fmt.Errorf("%w: its height is 0 after wait_for_new_blocks", errNodeBehind)
 		}
 		return report, err

@@ -1,10 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -22,21 +22,24 @@ func (c *Client) GetFinalHeight(ctx context.Context, threshold Percent) (Height,
 	defer cancel()
 	var mutex sync.Mutex
 	var highest Height
-	_, err = collectResponses(ctx, c.Inspector, collectPolicy[struct{}]{expectedCount: initialSampleSize}, func(ctx context.Context, target *node) (struct{}, error) {
-		_, waitErr := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true})
-		if waitErr != nil {
-			// The height of a stalled node counts too, or in a stall one lying node would decide.
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, c.stragglerTimeout)
-			defer cancel()
-		}
+	recordHeight := func(ctx context.Context, target *node, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
 		height, err := c.readFinalHeight(ctx, target, threshold)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err == nil {
 			highest = max(highest, height)
 		}
-		return struct{}{}, cmp.Or(waitErr, err)
+		return err
+	}
+	_, err = collectResponses(ctx, c.Inspector, collectPolicy[struct{}]{expectedCount: initialSampleSize}, func(ctx context.Context, target *node) (struct{}, error) {
+		// The height of a node whose wait fails or outlasts the query counts too, or in a stall one lying node would decide.
+		_ = recordHeight(ctx, target, c.stragglerTimeout)
+		if _, err := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true}); err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, recordHeight(ctx, target, nonceTimeout)
 	})
 	if err != nil {
 		return 0, fmt.Errorf("find the latest block that is final at %d%%: %w", threshold, err)
