@@ -11,7 +11,7 @@
 import { Buffer } from "node:buffer";
 import console from "node:console";
 import { createHash, createPrivateKey, sign } from "node:crypto";
-import { existsSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, readdirSync, readFileSync, realpathSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import process from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -200,10 +200,10 @@ async function runTransfer(parameters) {
   }
   const amount = parseInteger("AMOUNT", amountText);
   const key = /** @type {KeyFile} */ (JSON.parse(readFileSync(keyPath, "utf8")));
-  const pendingPath = `${keyPath}.pending`;
+  const pendingPath = `${realpathSync(keyPath)}.pending`;
   /** @param {string} nonce */
   const signWithNonce = (nonce) => signTransfer(chainId, key, recipient, amount, parseInteger("NONCE", nonce));
-  const stateDirectory = join(`${keyPath}.state`, parseHash("CHAIN_ID", chainId).toString("hex"), key.public_key);
+  const stateDirectory = join(`${realpathSync(keyPath)}.state`, parseHash("CHAIN_ID", chainId).toString("hex"), key.public_key);
   mkdirSync(stateDirectory, { recursive: true });
   const signNewPayment = async () => {
     const nonce = Math.max(Number(await readNonce(nodeUrl, key.public_key)), getRecordedNonce(stateDirectory));

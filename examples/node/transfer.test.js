@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -18,7 +18,7 @@ const FINAL = { status: "final", outcome: "applied", retryable: false };
  * @param {(attemptCount: number) => object | undefined} getResult the result of a Submit call; undefined closes its connection
  * @param {string[][]} extraArgumentsByRun consecutive runs share the key file; the last one is returned
  */
-async function runAgainstMock(getResult, extraArgumentsByRun = [[]]) {
+async function runAgainstMock(getResult, extraArgumentsByRun = [[]], usesSymbolicLinks = false) {
   /** @type {string[]} */
   const submissions = [];
   const server = createServer(async (request, response) => {
@@ -44,7 +44,9 @@ async function runAgainstMock(getResult, extraArgumentsByRun = [[]]) {
     let output = "";
     const exitStatuses = [];
     for (const extraArguments of extraArgumentsByRun) {
-      const child = spawn(process.execPath, [script, `http://127.0.0.1:${port}`, HASH, keyPath, HASH, "5000", ...extraArguments]);
+      const linkPath = join(directory, `link${exitStatuses.length}`);
+      symlinkSync(keyPath, linkPath);
+      const child = spawn(process.execPath, [script, `http://127.0.0.1:${port}`, HASH, usesSymbolicLinks ? linkPath : keyPath, HASH, "5000", ...extraArguments]);
       [output] = await Promise.all([text(child.stdout), once(child, "exit")]);
       exitStatuses.push(child.exitCode);
     }
@@ -94,4 +96,9 @@ test("a new payment never takes the id of an undecided run with NONCE, whose ret
   const refusal = { ...timeout, status: "refused", reason: "no_quorum" };
   const { result, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? refusal : timeout), [["7"], [], ["7"]]);
   assert.deepEqual([result.status, submissions.length], ["unknown", 10]);
+});
+
+test("symbolic links to one key share its state", async () => {
+  const { result } = await runAgainstMock(() => FINAL, [[], []], true);
+  assert.equal(result.nonce, "8");
 });

@@ -114,6 +114,12 @@ var errWriteUncertain = errors.New("the nonce file may hold this payment")
 
 // updateNonceFile applies update to the file at path, which need not exist, under the file's lock.
 func updateNonceFile(ctx context.Context, path string, update func(*nonceFile)) error {
+	// A write replaces the file, and must not replace a symbolic link to it.
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		path = resolved
+	} else if target, linkErr := os.Readlink(path); linkErr == nil {
+		return fmt.Errorf("nonce file %s is a symbolic link to %s, which cannot be resolved: %v", path, target, err.Error())
+	}
 	// This read keeps a lock file from appearing beside a file of another kind.
 	if _, err := readNonceFile(path); err != nil {
 		return err
