@@ -9,22 +9,29 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
+var errAmbiguousSignature = errors.New("the payload has two signatures of the id, and either may have been executed")
+
 // VerifyOrigin turns the result of an id into the result of a payment. A Wallet calls it by itself.
 //
 // Equal payments with one nonce share an id, so a payment from SignRandomized is identified by its signature. The id belongs
-// to the first valid signature in the block's payload, which is read and proved. For a final result, that signature decides:
+// to the signature that the block executed. For a final result, that signature decides:
 //
 //   - That of result.Transfer: the result is unchanged.
 //   - Another randomized one: StatusRefused with ReasonStaleNonce.
 //   - The deterministic one of Sign, which may be a retry of this payment or another payment: StatusUnknown with ReasonNonceConflict.
 //   - Not proved before ctx ends, or within DefaultTimeout if ctx has no deadline: StatusUnknown.
 //
-// The decision depends only on the transfer and the block, so no retry or restart changes it.
+// The signature is proved by the block's payload. In a block of more than 8 transfers, it suffices that the node of
+// the result and two random others (one, if only two are listed) report the signature prefix of result.Transfer.
 // A transfer from Sign stands for its id, and its result is unchanged.
 // key is nil for an external signer. Every other signature then yields ReasonNonceConflict.
 func (c *Client) VerifyOrigin(ctx context.Context, result Result, key *Key) Result {
+	return c.verifyOrigin(ctx, result, key, false)
+}
+
+func (c *Client) verifyOrigin(ctx context.Context, result Result, key *Key, followsOwnPayment bool) Result {
 	signed := result.Transfer
-	if result.Status != StatusFinal || (c.skipProofs && result.signaturePrefix == (*transfer.Transfer)(&signed).GetSignaturePrefix()) {
+	if result.Status != StatusFinal || (c.skipProofs && result.hasMatchingPrefix()) {
 		return result
 	}
 	deterministic := signed
@@ -33,10 +40,20 @@ func (c *Client) VerifyOrigin(ctx context.Context, result Result, key *Key) Resu
 			return result
 		}
 	}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
+		defer cancel()
+	}
+	if c.canOmitPayload(ctx, result, followsOwnPayment) {
+		return result
+	}
 	replaced := buildResult(StatusUnknown, ReasonNonceConflict, nil)
 	replaced.ID, replaced.Transfer = result.ID, signed
 	replaced.Node, replaced.NodeIndex, replaced.SendCount = result.Node, result.NodeIndex, result.SendCount
 	switch signature, err := c.proveOrderedSignature(ctx, result); {
+	case errors.Is(err, errAmbiguousSignature):
+		replaced.ConflictID, replaced.Err = result.ID, err
 	case err != nil:
 		replaced.Reason = getPayloadFailureReason(err)
 		replaced.Err = fmt.Errorf("a transfer with this id is %s at height %d, but no node proved that it is this payment: %w", result.Outcome, result.Height, err)
@@ -75,25 +92,34 @@ func getPayloadFailureReason(err error) Reason {
 	}
 }
 
-// proveOrderedSignature returns the first signature in the block of a final result that is valid for its id.
+// proveOrderedSignature returns the signature that the block of a final result executed for its id.
 func (c *Client) proveOrderedSignature(ctx context.Context, result Result) (Signature, error) {
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
-		defer cancel()
-	}
 	payload, err := c.waitForPayload(ctx, result)
 	if err != nil {
 		return Signature{}, err
 	}
-	candidate := result.Transfer
-	for _, entry := range payload.entries[payloadKey{candidate.Amount, candidate.Nonce}] {
+	var ordered Signature
+	// Of adjacent entries with one id, only the first can be executed. Another entry between them can make a later one executable.
+	candidate, isFound, isAdjacent := result.Transfer, false, true
+	for _, entry := range payload.listCandidates(result.Index) {
+		if ctx.Err() != nil {
+			return Signature{}, context.Cause(ctx)
+		}
 		candidate.Signature = entry.Signature
-		if (entry.Sender == candidate.Sender || entry.Sender == Address{}) && c.hasValidSignature(&candidate, result.ID) {
-			return entry.Signature, nil
+		hasEqualFields := entry.Amount == candidate.Amount && entry.Nonce == candidate.Nonce && (entry.Sender == candidate.Sender || entry.Sender == Address{})
+		switch {
+		case !hasEqualFields || !c.hasValidSignature(&candidate, result.ID):
+			isAdjacent = !isFound
+		case !isFound:
+			ordered, isFound = entry.Signature, true
+		case !isAdjacent && entry.Signature != ordered:
+			return Signature{}, errAmbiguousSignature
 		}
 	}
-	return Signature{}, fmt.Errorf("%w: the payload at height %d has no signature of transfer %s", ErrInvalid, result.Height, result.ID)
+	if !isFound {
+		return Signature{}, fmt.Errorf("%w: the payload at height %d has no signature of transfer %s", ErrInvalid, result.Height, result.ID)
+	}
+	return ordered, nil
 }
 
 func (c *Client) hasValidSignature(signed *Transfer, id Hash) bool {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -18,13 +17,19 @@ import (
 
 const cachedPayloadCount = 8
 
-type payloadKey struct{ amount, nonce uint64 }
-
 // provedPayload holds the entries of a payload that matches the proved header at height.
 type provedPayload struct {
 	height Height
 	// entries are in payload order. An address is zero where the payload has an account index.
-	entries map[payloadKey][]Transfer
+	entries []transfer.Transfer
+	// droppedCount is the number of entries without an outcome.
+	droppedCount int
+}
+
+// listCandidates returns the entries that can have the outcome at index. Execution keeps the payload order.
+func (p *provedPayload) listCandidates(index uint32) []transfer.Transfer {
+	remaining := p.entries[min(int(index), len(p.entries)):]
+	return remaining[:min(p.droppedCount+1, len(remaining))]
 }
 
 // payloadCache lets the payments of one block share a query. The zero value is ready to use.
@@ -32,6 +37,16 @@ type payloadCache struct {
 	queries singleflight.Group
 	// slots is indexed by height modulo cachedPayloadCount.
 	slots [cachedPayloadCount]atomic.Pointer[provedPayload]
+	// confirmationCount is the number of open calls of confirmSignaturePrefix.
+	confirmationCount atomic.Int32
+}
+
+// findPayload returns nil if the payload at height is not cached.
+func (p *payloadCache) findPayload(height Height) *provedPayload {
+	if cached := p.slots[height%cachedPayloadCount].Load(); cached != nil && cached.height == height {
+		return cached
+	}
+	return nil
 }
 
 // waitForPayload returns the payload of the block of a final result. It retries until ctx ends or an error is permanent.
@@ -54,38 +69,34 @@ func (c *Client) waitForPayload(ctx context.Context, result Result) (*provedPayl
 
 // queryPayload has a context of its own, because several payments may wait for it.
 func (c *Client) queryPayload(result Result) (*provedPayload, error) {
-	slot := &c.payloads.slots[result.Height%cachedPayloadCount]
-	if cached := slot.Load(); cached != nil && cached.height == result.Height {
+	if cached := c.payloads.findPayload(result.Height); cached != nil {
 		return cached, nil
 	}
 	ctx, cancel := context.WithTimeout(c.lifetime, DefaultTimeout)
 	defer cancel()
 	policy := queryPolicy{preferred: new(atomic.Pointer[node]), needsConfirmation: true}
-	if index := slices.IndexFunc(c.nodes.nodes, func(member *node) bool { return member.url == result.Node }); index >= 0 {
-		policy.preferred.Store(c.nodes.nodes[index])
-	}
+	policy.preferred.Store(c.nodes.findNodeByURL(result.Node))
 	payload, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (*provedPayload, error) {
 		return c.readPayload(ctx, target, result.Height, result.Threshold)
 	})
 	if err == nil {
-		slot.Store(payload)
+		c.payloads.slots[result.Height%cachedPayloadCount].Store(payload)
 	}
 	return payload, err
 }
 
 func (c *Client) readPayload(ctx context.Context, target *node, height Height, threshold Percent) (*provedPayload, error) {
-	response, err := target.getService().ReadBlocks(ctx, connect.NewRequest(&bulrushv1.ReadBlocksRequest{
-		WaitMs: convert.ToMilliseconds(blockWaitTime), OmitFinalHeight: true, WithPayload: true,
-		Range: &bulrushv1.BlockRange{FromHeight: uint64(height), ToHeight: uint64(height), ThresholdPercent: 1, HeadersOnly: true},
+	response, err := target.getService().GetSignatures(ctx, connect.NewRequest(&bulrushv1.GetSignaturesRequest{
+		Height: uint64(height), WaitMs: convert.ToMilliseconds(blockWaitTime),
 	}))
 	if err != nil {
 		return nil, err
 	}
-	if len(response.Msg.GetBlocks()) == 0 {
+	if response.Msg.GetBlock() == nil {
 		// ErrNotFound would end the query after three nodes.
 		return nil, fmt.Errorf("%w: height %d is not final there", errNodeBehind, height)
 	}
-	block, err := convert.DecodeBlock(response.Msg.GetBlocks()[0])
+	block, err := convert.DecodeBlock(response.Msg.GetBlock())
 	if err != nil {
 		return nil, markMalformed(err)
 	}
@@ -104,10 +115,5 @@ func (c *Client) readPayload(ctx context.Context, target *node, height Height, t
 		return nil, fmt.Errorf("%w: the payload at height %d differs from the certified one", ErrInvalid, height)
 	}
 	entries, err := transfer.DecodePayload(response.Msg.GetPayload())
-	payload := &provedPayload{height: height, entries: map[payloadKey][]Transfer{}}
-	for _, entry := range entries {
-		key := payloadKey{entry.Amount, entry.Nonce}
-		payload.entries[key] = append(payload.entries[key], Transfer(entry))
-	}
-	return payload, err
+	return &provedPayload{height: height, entries: entries, droppedCount: max(len(entries)-int(block.Commit.OutcomeCount), 0)}, err
 }

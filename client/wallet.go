@@ -41,6 +41,8 @@ type Wallet struct {
 // NewWallet returns the wallet of signer, which is a *Key, an ed25519.PrivateKey or any
 // other Ed25519 signer that is safe for concurrent use. It reads the account's nonce on first use.
 // It applies VerifyOrigin to each result. Only the first two types give each payment a signature of its own.
+// Once one of its payments is final, a later nonce cannot belong to a payment that was final before it. In a block of more than
+// 8 transfers, a first submission then needs only the signature prefix in its result, until the wallet sees a conflict.
 func (c *Client) NewWallet(signer crypto.Signer) *Wallet {
 	wallet := &Wallet{
 		client: c, signer: signer, nonces: newNonceAllocator(),
@@ -144,8 +146,12 @@ func (w *Wallet) Submit(ctx context.Context, signed Transfer, options SubmitOpti
 func (w *Wallet) submitValidTransfer(ctx context.Context, signed Transfer, options SubmitOptions) Result {
 	originContext, cancel := context.WithTimeout(ctx, cmp.Or(options.Timeout, DefaultTimeout))
 	defer cancel()
-	w.nonces.beginSubmission(&signed)
-	result := w.client.VerifyOrigin(originContext, w.waitForResult(ctx, signed, options), w.key)
+	isNew := w.nonces.beginSubmission(&signed)
+	result := w.waitForResult(ctx, signed, options)
+	result = w.client.verifyOrigin(originContext, result, w.key, isNew && w.nonces.followsOwnPayment(signed.Nonce))
+	if isNew && result.Status == StatusFinal {
+		w.nonces.recordOwnPayment(signed.Nonce)
+	}
 	w.nonces.recordResult(&result)
 	return result
 }

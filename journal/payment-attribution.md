@@ -26,5 +26,6 @@ All six seeds failed before. One case each: `TestFalseSignatureDecidesNoPayment`
 `TestRetryAfterALaterPaymentKeepsItsSignature`, `TestRetryOfAnEvictedPaymentIsUnknown`, `TestOneOfTwoSignaturesInABlockOwnsTheID`.
 
 **Cost.** A payment takes one more round trip, and its client downloads the block's payload once. `Client.Submit` does neither. New payments need upgraded nodes.
+That cost was too high: see [payload-per-payment.md](payload-per-payment.md).
 
 **Remains.** A deterministic signature is the same for equal payments. `--nonce` without the first attempt's nonce file cannot know whether it is a retry, and reports the result of the id.

@@ -88,12 +88,6 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 			break
 		}
 	}
-	if request.Msg.GetWithPayload() && len(response.Blocks) != 0 {
-		var err error
-		if response.Payload, err = s.backend.ReadPayload(ctx, blocks.from, blocks.threshold); err != nil {
-			return nil, convert.EncodeError(err)
-		}
-	}
 	return connect.NewResponse(response), nil
 }
 

@@ -35,7 +35,7 @@ func classifyPath(path string) route {
 	case bulrushv1connect.BulrushServiceGetAccountProcedure, bulrushv1connect.BulrushServiceGetCommitChainProcedure,
 		bulrushv1connect.BulrushServiceLookupTransferProcedure, bulrushv1connect.BulrushServiceGetProofProcedure,
 		bulrushv1connect.BulrushServiceGetGenesisProcedure, bulrushv1connect.BulrushServiceRequestFundsProcedure,
-		bulrushv1connect.BulrushServiceListPeersProcedure, "/", "/transfer":
+		bulrushv1connect.BulrushServiceListPeersProcedure, bulrushv1connect.BulrushServiceGetSignaturesProcedure, "/", "/transfer":
 		return route{class: quota.ClassQuery}
 	case "/" + grpcreflect.ReflectV1ServiceName + "/ServerReflectionInfo",
 		"/" + grpcreflect.ReflectV1AlphaServiceName + "/ServerReflectionInfo":

@@ -1570,10 +1570,8 @@ type ReadBlocksRequest struct {
 	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Requests only the blocks. A node that has lost data serves them before it has caught up only if this is set.
 	OmitFinalHeight bool `protobuf:"varint,3,opt,name=omit_final_height,json=omitFinalHeight,proto3" json:"omit_final_height,omitempty"`
-	// Requests the payload of the first block.
-	WithPayload   bool `protobuf:"varint,4,opt,name=with_payload,json=withPayload,proto3" json:"with_payload,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadBlocksRequest) Reset() {
@@ -1627,13 +1625,6 @@ func (x *ReadBlocksRequest) GetOmitFinalHeight() bool {
 	return false
 }
 
-func (x *ReadBlocksRequest) GetWithPayload() bool {
-	if x != nil {
-		return x.WithPayload
-	}
-	return false
-}
-
 type ReadBlocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A prefix of the range, possibly empty.
@@ -1642,9 +1633,7 @@ type ReadBlocksResponse struct {
 	// in an archive that has lost data and reaches no validator.
 	FinalHeight uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	// Set if the node is catching up, halted or without a quorum: the order may continue far above final_height.
-	IsStale bool `protobuf:"varint,3,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
-	// The payload of the first block. The header has its hash, which proves the signatures that were ordered.
-	Payload       []byte `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
+	IsStale       bool `protobuf:"varint,3,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1698,13 +1687,6 @@ func (x *ReadBlocksResponse) GetIsStale() bool {
 		return x.IsStale
 	}
 	return false
-}
-
-func (x *ReadBlocksResponse) GetPayload() []byte {
-	if x != nil {
-		return x.Payload
-	}
-	return nil
 }
 
 type StreamBlocksRequest struct {
@@ -3036,6 +3018,132 @@ func (x *ReadRecordsResponse) GetCertificate() []byte {
 	return nil
 }
 
+type GetSignaturesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The time to wait until the block is final at any threshold.
+	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// If set, the response has only the signature_prefix of this transfer.
+	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSignaturesRequest) Reset() {
+	*x = GetSignaturesRequest{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSignaturesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSignaturesRequest) ProtoMessage() {}
+
+func (x *GetSignaturesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSignaturesRequest.ProtoReflect.Descriptor instead.
+func (*GetSignaturesRequest) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *GetSignaturesRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetSignaturesRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *GetSignaturesRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// The response is empty if the block is not final within wait_ms.
+type GetSignaturesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The commit and the header, without entries.
+	Block *Block `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	// The payload that the header's hash covers.
+	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The first 8 bytes of the executed transfer's signature, big-endian. It has no proof.
+	SignaturePrefix uint64 `protobuf:"fixed64,3,opt,name=signature_prefix,json=signaturePrefix,proto3" json:"signature_prefix,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetSignaturesResponse) Reset() {
+	*x = GetSignaturesResponse{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSignaturesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSignaturesResponse) ProtoMessage() {}
+
+func (x *GetSignaturesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSignaturesResponse.ProtoReflect.Descriptor instead.
+func (*GetSignaturesResponse) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *GetSignaturesResponse) GetBlock() *Block {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *GetSignaturesResponse) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *GetSignaturesResponse) GetSignaturePrefix() uint64 {
+	if x != nil {
+		return x.SignaturePrefix
+	}
+	return 0
+}
+
 var File_bulrush_v1_bulrush_proto protoreflect.FileDescriptor
 
 const file_bulrush_v1_bulrush_proto_rawDesc = "" +
@@ -3165,17 +3273,15 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\tto_height\x18\x02 \x01(\x04R\btoHeight\x12+\n" +
 	"\x11threshold_percent\x18\x03 \x01(\rR\x10thresholdPercent\x12%\n" +
 	"\x0ewith_transfers\x18\x04 \x01(\bR\rwithTransfers\x12!\n" +
-	"\fheaders_only\x18\x05 \x01(\bR\vheadersOnly\"\xa9\x01\n" +
+	"\fheaders_only\x18\x05 \x01(\bR\vheadersOnly\"\x8c\x01\n" +
 	"\x11ReadBlocksRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.bulrush.v1.BlockRangeR\x05range\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12*\n" +
-	"\x11omit_final_height\x18\x03 \x01(\bR\x0fomitFinalHeight\x12!\n" +
-	"\fwith_payload\x18\x04 \x01(\bR\vwithPayload\"\x97\x01\n" +
+	"\x11omit_final_height\x18\x03 \x01(\bR\x0fomitFinalHeightJ\x04\b\x04\x10\x05\"\x83\x01\n" +
 	"\x12ReadBlocksResponse\x12)\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x11.bulrush.v1.BlockR\x06blocks\x12!\n" +
 	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\x12\x19\n" +
-	"\bis_stale\x18\x03 \x01(\bR\aisStale\x12\x18\n" +
-	"\apayload\x18\x04 \x01(\fR\apayload\"C\n" +
+	"\bis_stale\x18\x03 \x01(\bR\aisStaleJ\x04\b\x04\x10\x05\"C\n" +
 	"\x13StreamBlocksRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.bulrush.v1.BlockRangeR\x05range\"?\n" +
 	"\x14StreamBlocksResponse\x12'\n" +
@@ -3272,8 +3378,15 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\"Q\n" +
 	"\x13ReadRecordsResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\xb9\n" +
-	"\n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"W\n" +
+	"\x14GetSignaturesRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\x85\x01\n" +
+	"\x15GetSignaturesResponse\x12'\n" +
+	"\x05block\x18\x01 \x01(\v2\x11.bulrush.v1.BlockR\x05block\x12\x18\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x12)\n" +
+	"\x10signature_prefix\x18\x03 \x01(\x06R\x0fsignaturePrefix2\x8f\v\n" +
 	"\x0eBulrushService\x12?\n" +
 	"\x06Submit\x12\x19.bulrush.v1.SubmitRequest\x1a\x1a.bulrush.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.bulrush.v1.SubmitStreamRequest\x1a .bulrush.v1.SubmitStreamResponse(\x010\x01\x12W\n" +
@@ -3283,7 +3396,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"GetAccount\x12\x1d.bulrush.v1.GetAccountRequest\x1a\x1e.bulrush.v1.GetAccountResponse\x12i\n" +
 	"\x14ListAccountTransfers\x12'.bulrush.v1.ListAccountTransfersRequest\x1a(.bulrush.v1.ListAccountTransfersResponse\x12K\n" +
 	"\n" +
-	"ReadBlocks\x12\x1d.bulrush.v1.ReadBlocksRequest\x1a\x1e.bulrush.v1.ReadBlocksResponse\x12S\n" +
+	"ReadBlocks\x12\x1d.bulrush.v1.ReadBlocksRequest\x1a\x1e.bulrush.v1.ReadBlocksResponse\x12T\n" +
+	"\rGetSignatures\x12 .bulrush.v1.GetSignaturesRequest\x1a!.bulrush.v1.GetSignaturesResponse\x12S\n" +
 	"\fStreamBlocks\x12\x1f.bulrush.v1.StreamBlocksRequest\x1a .bulrush.v1.StreamBlocksResponse0\x01\x12N\n" +
 	"\vReadRecords\x12\x1e.bulrush.v1.ReadRecordsRequest\x1a\x1f.bulrush.v1.ReadRecordsResponse\x12W\n" +
 	"\x0eGetCommitChain\x12!.bulrush.v1.GetCommitChainRequest\x1a\".bulrush.v1.GetCommitChainResponse\x12e\n" +
@@ -3307,7 +3421,7 @@ func file_bulrush_v1_bulrush_proto_rawDescGZIP() []byte {
 	return file_bulrush_v1_bulrush_proto_rawDescData
 }
 
-var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*Transfer)(nil),                     // 0: bulrush.v1.Transfer
 	(*Result)(nil),                       // 1: bulrush.v1.Result
@@ -3354,6 +3468,8 @@ var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*RequestFundsResponse)(nil),         // 42: bulrush.v1.RequestFundsResponse
 	(*ReadRecordsRequest)(nil),           // 43: bulrush.v1.ReadRecordsRequest
 	(*ReadRecordsResponse)(nil),          // 44: bulrush.v1.ReadRecordsResponse
+	(*GetSignaturesRequest)(nil),         // 45: bulrush.v1.GetSignaturesRequest
+	(*GetSignaturesResponse)(nil),        // 46: bulrush.v1.GetSignaturesResponse
 }
 var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	10, // 0: bulrush.v1.Result.conflict:type_name -> bulrush.v1.PositionedEntry
@@ -3382,43 +3498,46 @@ var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	37, // 23: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
 	0,  // 24: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
 	1,  // 25: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
-	2,  // 26: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
-	4,  // 27: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
-	7,  // 28: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
-	12, // 29: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
-	14, // 30: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
-	17, // 31: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
-	21, // 32: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
-	23, // 33: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	43, // 34: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
-	25, // 35: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	27, // 36: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	30, // 37: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	33, // 38: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	36, // 39: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	39, // 40: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	41, // 41: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	3,  // 42: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	6,  // 43: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	8,  // 44: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	13, // 45: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	15, // 46: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	18, // 47: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	22, // 48: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	24, // 49: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	44, // 50: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
-	26, // 51: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	28, // 52: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	32, // 53: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	35, // 54: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	38, // 55: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	40, // 56: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	42, // 57: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	42, // [42:58] is the sub-list for method output_type
-	26, // [26:42] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 26: bulrush.v1.GetSignaturesResponse.block:type_name -> bulrush.v1.Block
+	2,  // 27: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
+	4,  // 28: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
+	7,  // 29: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
+	12, // 30: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
+	14, // 31: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
+	17, // 32: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
+	21, // 33: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
+	45, // 34: bulrush.v1.BulrushService.GetSignatures:input_type -> bulrush.v1.GetSignaturesRequest
+	23, // 35: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
+	43, // 36: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
+	25, // 37: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	27, // 38: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	30, // 39: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	33, // 40: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	36, // 41: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	39, // 42: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	41, // 43: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	3,  // 44: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	6,  // 45: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	8,  // 46: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	13, // 47: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	15, // 48: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	18, // 49: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	22, // 50: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	46, // 51: bulrush.v1.BulrushService.GetSignatures:output_type -> bulrush.v1.GetSignaturesResponse
+	24, // 52: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	44, // 53: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
+	26, // 54: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	28, // 55: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	32, // 56: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	35, // 57: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	38, // 58: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	40, // 59: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	42, // 60: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	44, // [44:61] is the sub-list for method output_type
+	27, // [27:44] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_bulrush_v1_bulrush_proto_init() }
@@ -3433,7 +3552,7 @@ func file_bulrush_v1_bulrush_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulrush_v1_bulrush_proto_rawDesc), len(file_bulrush_v1_bulrush_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

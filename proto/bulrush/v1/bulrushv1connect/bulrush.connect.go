@@ -55,6 +55,9 @@ const (
 	// BulrushServiceReadBlocksProcedure is the fully-qualified name of the BulrushService's ReadBlocks
 	// RPC.
 	BulrushServiceReadBlocksProcedure = "/bulrush.v1.BulrushService/ReadBlocks"
+	// BulrushServiceGetSignaturesProcedure is the fully-qualified name of the BulrushService's
+	// GetSignatures RPC.
+	BulrushServiceGetSignaturesProcedure = "/bulrush.v1.BulrushService/GetSignatures"
 	// BulrushServiceStreamBlocksProcedure is the fully-qualified name of the BulrushService's
 	// StreamBlocks RPC.
 	BulrushServiceStreamBlocksProcedure = "/bulrush.v1.BulrushService/StreamBlocks"
@@ -100,6 +103,8 @@ type BulrushServiceClient interface {
 	ListAccountTransfers(context.Context, *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error)
 	// Returns one page of finalized blocks.
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
+	// GetSignatures tells which of several transfers with one id a block holds.
+	GetSignatures(context.Context, *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error)
 	// Streams finalized blocks in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest]) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
 	// Returns stored blocks in their canonical encoding, to fill the gaps of another archive. Archive nodes only.
@@ -173,6 +178,12 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(bulrushServiceMethods.ByName("ReadBlocks")),
 			connect.WithClientOptions(opts...),
 		),
+		getSignatures: connect.NewClient[v1.GetSignaturesRequest, v1.GetSignaturesResponse](
+			httpClient,
+			baseURL+BulrushServiceGetSignaturesProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("GetSignatures")),
+			connect.WithClientOptions(opts...),
+		),
 		streamBlocks: connect.NewClient[v1.StreamBlocksRequest, v1.StreamBlocksResponse](
 			httpClient,
 			baseURL+BulrushServiceStreamBlocksProcedure,
@@ -239,6 +250,7 @@ type bulrushServiceClient struct {
 	getAccount           *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
 	listAccountTransfers *connect.Client[v1.ListAccountTransfersRequest, v1.ListAccountTransfersResponse]
 	readBlocks           *connect.Client[v1.ReadBlocksRequest, v1.ReadBlocksResponse]
+	getSignatures        *connect.Client[v1.GetSignaturesRequest, v1.GetSignaturesResponse]
 	streamBlocks         *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
 	readRecords          *connect.Client[v1.ReadRecordsRequest, v1.ReadRecordsResponse]
 	getCommitChain       *connect.Client[v1.GetCommitChainRequest, v1.GetCommitChainResponse]
@@ -283,6 +295,11 @@ func (c *bulrushServiceClient) ListAccountTransfers(ctx context.Context, req *co
 // ReadBlocks calls bulrush.v1.BulrushService.ReadBlocks.
 func (c *bulrushServiceClient) ReadBlocks(ctx context.Context, req *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error) {
 	return c.readBlocks.CallUnary(ctx, req)
+}
+
+// GetSignatures calls bulrush.v1.BulrushService.GetSignatures.
+func (c *bulrushServiceClient) GetSignatures(ctx context.Context, req *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error) {
+	return c.getSignatures.CallUnary(ctx, req)
 }
 
 // StreamBlocks calls bulrush.v1.BulrushService.StreamBlocks.
@@ -346,6 +363,8 @@ type BulrushServiceHandler interface {
 	ListAccountTransfers(context.Context, *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error)
 	// Returns one page of finalized blocks.
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
+	// GetSignatures tells which of several transfers with one id a block holds.
+	GetSignatures(context.Context, *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error)
 	// Streams finalized blocks in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error
 	// Returns stored blocks in their canonical encoding, to fill the gaps of another archive. Archive nodes only.
@@ -413,6 +432,12 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		BulrushServiceReadBlocksProcedure,
 		svc.ReadBlocks,
 		connect.WithSchema(bulrushServiceMethods.ByName("ReadBlocks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	bulrushServiceGetSignaturesHandler := connect.NewUnaryHandler(
+		BulrushServiceGetSignaturesProcedure,
+		svc.GetSignatures,
+		connect.WithSchema(bulrushServiceMethods.ByName("GetSignatures")),
 		connect.WithHandlerOptions(opts...),
 	)
 	bulrushServiceStreamBlocksHandler := connect.NewServerStreamHandler(
@@ -485,6 +510,8 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 			bulrushServiceListAccountTransfersHandler.ServeHTTP(w, r)
 		case BulrushServiceReadBlocksProcedure:
 			bulrushServiceReadBlocksHandler.ServeHTTP(w, r)
+		case BulrushServiceGetSignaturesProcedure:
+			bulrushServiceGetSignaturesHandler.ServeHTTP(w, r)
 		case BulrushServiceStreamBlocksProcedure:
 			bulrushServiceStreamBlocksHandler.ServeHTTP(w, r)
 		case BulrushServiceReadRecordsProcedure:
@@ -538,6 +565,10 @@ func (UnimplementedBulrushServiceHandler) ListAccountTransfers(context.Context, 
 
 func (UnimplementedBulrushServiceHandler) ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.ReadBlocks is not implemented"))
+}
+
+func (UnimplementedBulrushServiceHandler) GetSignatures(context.Context, *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.GetSignatures is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error {
