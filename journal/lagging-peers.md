@@ -10,6 +10,10 @@ The statement is four bytes in a field that the previous release ignores and lea
 
 Tests: `TestObserverOfAValidatorWithOldMessagesIsNotReady`, `TestPeersCountAsLaggingOnlyIfAllOfThemLag`.
 
+That passed its first run on real processes, and then failed three of four with balances of 6 to 8 s. The stated lag grew only with each final block, the sum only with each response,
+and an observer whose polls were stuck behind old pushes stayed ready. Both values now grow with time, and readiness requires a recent response
+(`TestLagBehindLaggingPeersGrowsBetweenPolls`, `TestObserverWithoutResponsesToItsPollsIsNotReady`). The cost is that a pause in finality takes observers out of service after about 3.5 s instead of 5.
+
 A later tester (a model) saw a cut-off archive stay ready for 6.9 s instead of 5. By the code, a heavier certificate of its last block had restarted that limit.
 Only a new height does so now (`TestSecondCertificateOfOneHeightDoesNotExtendReadiness`).
 

@@ -12,7 +12,7 @@ The simulator showed it first ([slow-links.md](slow-links.md)), where the test h
 | A series of probes queued for up to 3 s, which was the remaining interruption. | A follower waits for its blocks between two probes. It sends the largest only if the one before had the same margin in proportion, and joins only at a lag under 1 s. |
 | The probe always required twice the broadcasts, and the blocks beside it counted against the link. | Those blocks count for it. After six failures 1.5 times suffices, and each postponed join doubles that count. |
 | A probe that ended while an era's last blocks were missing was never checked against its deadline. | Late responses do not count. |
-| A real link drops packets instead of delaying polls, which the simulator does not model. The source fell behind unnoticed and its blocks arrived twice, so real processes still had 7 returns. | After a failed probe on a slow link the validator only polls, with a range timeout of 3 s (`TestValidatorWhoseLinkFailedItsProbeOnlyPolls`). Two runs then had no return. |
+| A real link drops packets instead of delaying polls, which the simulator does not model. The source fell behind unnoticed and its blocks arrived twice, so real processes still had 7 returns. | After a failed probe on a slow link the validator only polls, with a range timeout of 3 s (`TestValidatorWhoseLinkFailedItsProbeOnlyPolls`). Three runs then had no return. |
 
 | runs of `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` that fail | |
 | --- | --- |
@@ -23,6 +23,7 @@ The simulator showed it first ([slow-links.md](slow-links.md)), where the test h
 | All fixes | 0 of 200 |
 
 The test runs its first values (1.65 Mbit/s, upgrade at 75 s) again, beside the eased ones. `TestLongValidatorReturnsOverASlowLink` covers real processes.
+On a real link with 1.4 times the live traffic, the validator now serves after about 22 s and votes after about 92 s.
 
 The cost: a validator that only polls gets blocks up to 0.4 s later. A link with 1.55 to 1.75 times the broadcasts now observes for over a minute before it votes. A link just at the lower threshold can join and fall behind, at intervals that double up to about 50 minutes.
 

@@ -80,3 +80,11 @@ func (t *citationTimer) hasSpannedShortEras(now time.Time, latestOwn *dag.Unit) 
 	completeEraCount := time.Duration(latestOwn.Body.Era-t.era) - 1
 	return !t.startTime.IsZero() && now.Sub(t.startTime) < completeEraCount*maxShortEraDuration
 }
+
+// estimateAge returns the age of the validator's latest final block, which grows until the next measurement.
+func (t *citationTimer) estimateAge(now time.Time) time.Duration {
+	if t.isPaused || t.measuredAt.IsZero() {
+		return t.lag
+	}
+	return t.lag + now.Sub(t.measuredAt)
+}

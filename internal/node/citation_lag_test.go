@@ -32,6 +32,9 @@ func TestCitationLagIgnoresALaggingMinorityAndOutlastsStalls(t *testing.T) {
 	if timer.lag != 3*time.Second {
 		t.Errorf("lag is %s without a citation by validator 3, expected 3s", timer.lag)
 	}
+	if age := timer.estimateAge(now.Add(time.Second)); age != 4*time.Second {
+		t.Errorf("the latest block has age %s after another second, expected 4s", age)
+	}
 	for round := chain.Round(5); round < 10; round++ {
 		builder.AddRound(round, 0, 1, 2, 3)
 		measureLag(round)

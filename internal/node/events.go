@@ -94,13 +94,13 @@ func (e *eventLog) OnState(state replica.State) {
 	e.citations.isPaused = true
 }
 
-func (e *eventLog) getCitationLag() time.Duration {
+func (e *eventLog) getCitationLag() (lag, blockAge time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.state != replica.StateVoting {
-		return 0
+		return 0, 0
 	}
-	return e.citations.lag
+	return e.citations.lag, e.citations.estimateAge(time.Now())
 }
 
 func (e *eventLog) hasFinalTime() bool {

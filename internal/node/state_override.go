@@ -43,11 +43,19 @@ func (n *node) runStateMonitor(ctx context.Context) error {
 
 // getExcessCitationLag returns the citation lag, or 0 if idle rounds explain it.
 func (n *node) getExcessCitationLag() time.Duration {
-	if lag := n.events.getCitationLag(); lag > maxCitationLagRounds*n.home.Config.Consensus.IdleRound.Duration {
+	lag, _ := n.events.getCitationLag()
+	return n.ignoreIdleLag(lag)
+}
+
+func (n *node) ignoreIdleLag(lag time.Duration) time.Duration {
+	if lag > maxCitationLagRounds*n.home.Config.Consensus.IdleRound.Duration {
 		return lag
 	}
 	return 0
 }
 
 // getLag returns the lag that the validator states to the nodes that follow it.
-func (n *node) getLag() time.Duration { return max(n.replica.GetLag(), n.getExcessCitationLag()) }
+func (n *node) getLag() time.Duration {
+	_, blockAge := n.events.getCitationLag()
+	return max(n.replica.GetLag(), n.ignoreIdleLag(blockAge))
+}

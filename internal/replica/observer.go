@@ -86,7 +86,7 @@ func (r *Replica) evaluateObserverState() (State, string) {
 	switch isCurrent := client.GetProgress().IsCurrent; {
 	case !isCurrent && !client.IsCaughtUp():
 		return StateCatchingUp, "fetching certified blocks or a snapshot"
-	case r.hasReached(silentSince+r.getSilenceLimit()) || (r.hasReached(silentSince+observerSilenceLimit) && !client.IsRecent()):
+	case r.hasReached(silentSince + r.getSilenceLimit()):
 		silence := (r.now - silentSince).Truncate(time.Second)
 		r.deadline = min(r.deadline, silentSince+silence+time.Second)
 		return StateNoQuorum, fmt.Sprintf("no validator has offered a new certificate for %s", silence)
@@ -94,6 +94,9 @@ func (r *Replica) evaluateObserverState() (State, string) {
 		return StateNoQuorum, "the validators that this node follows have no quorum"
 	case client.HasLaggingPeers():
 		return StateCatchingUp, laggingPeersReason
+	// Pushes alone do not show how old their blocks are.
+	case !client.IsRecent():
+		return StateNoQuorum, "no validator has confirmed the node's height in the last seconds"
 	case !isCurrent:
 		return StateCatchingUp, "too few validators have confirmed the node's height"
 	}

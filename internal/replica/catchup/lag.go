@@ -134,6 +134,7 @@ func (c *Client) measureLag() {
 	if c.IsRecent() {
 		c.scheduleAdvance(c.getExpiryTime(*c.reached))
 	}
+	c.updateHasLaggingPeers()
 }
 
 // clearCurrency records that the node is behind, so that earlier claims no longer count.

@@ -50,6 +50,11 @@ func (c *Client) recordPeerLag(peer transport.PeerID, sentAt, statedLag time.Dur
 		c.peers[peer].laggingUntil = c.now + laggingPeerBackoff
 	}
 	c.peerLag, c.peerLagAt, c.lastStatedLag = min(c.peerLag+sentAt-c.peerLagAt, statedLag), sentAt, statedLag
+	c.updateHasLaggingPeers()
+}
+
+// updateHasLaggingPeers also runs between two polls, whose responses a lagging peer's link delays.
+func (c *Client) updateHasLaggingPeers() {
 	if c.peerLag <= maxLiveLag {
 		c.hasLaggingPeers = false
 		return
@@ -58,7 +63,10 @@ func (c *Client) recordPeerLag(peer transport.PeerID, sentAt, statedLag time.Dur
 	if c.hasLaggingPeers {
 		maxLag -= maxLiveLag
 	}
-	c.hasLaggingPeers = c.GetLag() > maxLag
+	c.hasLaggingPeers = c.reached == nil || c.now >= c.reached.learnedAt-c.peerLag+maxLag
+	if !c.hasLaggingPeers {
+		c.scheduleAdvance(c.reached.learnedAt - c.peerLag + maxCurrentLag)
+	}
 }
 
 // GetLag returns the last measured lag behind the network: that behind the peers, and theirs.

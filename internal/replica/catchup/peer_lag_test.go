@@ -40,6 +40,20 @@ func TestPeersCountAsLaggingOnlyIfAllOfThemLag(t *testing.T) {
 	}
 }
 
+func TestLagBehindLaggingPeersGrowsBetweenPolls(t *testing.T) {
+	live := newLiveChain(t, 80, 100, 100*time.Millisecond, true)
+	for peer := range live.behaviors {
+		live.setStatedLag(peer, 2*time.Second)
+	}
+	if live.runToHeight(50); live.client.HasLaggingPeers() {
+		t.Fatal("HasLaggingPeers is true at a lag of 2s")
+	}
+	live.setExtraDelay(noDeadline)
+	if live.runToHeight(75); !live.client.HasLaggingPeers() {
+		t.Fatal("HasLaggingPeers is false after a further 2.5s without a response")
+	}
+}
+
 func FuzzDecodeLag(f *testing.F) {
 	f.Add(encodeLag(LagNoQuorum))
 	f.Fuzz(func(t *testing.T, content []byte) {

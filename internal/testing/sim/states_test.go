@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -66,6 +67,19 @@ func TestFollowingValidatorStopsServingWithoutAQuorum(t *testing.T) {
 			}
 			return nil
 		})
+	}
+	runChecked(t, scenario)
+}
+
+// Pushes alone do not show how old their blocks are.
+func TestObserverWithoutResponsesToItsPollsIsNotReady(t *testing.T) {
+	t.Parallel()
+	const faultTime, end, kindPollResponse = 3 * time.Second, 15 * time.Second, transport.FirstCatchUpResponseKind + 1
+	scenario := newObservedScenario(end)
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(_, _ *node, encoded []byte) bool { return r.now > faultTime && encoded[0] == kindPollResponse }
+		r.requireStateDuring(t, 4, replica.StateObserving, faultTime, faultTime)
+		r.requireStateDuring(t, 4, replica.StateNoQuorum, faultTime+6*time.Second, end)
 	}
 	runChecked(t, scenario)
 }
