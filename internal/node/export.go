@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,8 +76,8 @@ func recoverFinalBlocks(state *chainState) error {
 		return err
 	}
 	isValidator := slices.Contains(state.home.Network.Validators.Keys, state.home.Key.GetPublicKey())
-	if err := checkLog(state.home.GetPath(home.SigningDirectory), store.GetLastCommit().Height, isValidator); err != nil {
-		return err
+	if err := checkLog(state.home, store.GetLastCommit().Height, isValidator); err != nil {
+		return errors.Join(err, checkKnownHeight(state.home, store))
 	}
 	recovered, err := replica.Open(state.buildReplicaConfig(store, executorOnly{Executor: state.ledger}, offlineTransport{}, slog.New(slog.DiscardHandler)), 0)
 	if err != nil {
@@ -88,22 +89,28 @@ func recoverFinalBlocks(state *chainState) error {
 			"export from another node, or run `bulrush discard-signing-state` first to omit those final blocks",
 			finalHeight, executedHeight)
 	}
-	if knownHeight := store.GetKnownHeight(); executedHeight < knownHeight {
-		err = fmt.Errorf("%s shows that height %d is final, but its accounts and blocks now end at height %d; export from another node, "+
-			"or start this one so that it fetches the missing blocks. To omit final blocks instead, move the later block files, "+
-			"`certificate` and `checkpoint` out of that directory, and run `bulrush discard-signing-state`",
-			state.home.GetPath(home.BlocksDirectory), knownHeight, executedHeight)
-	}
-	return errors.Join(err, recovered.Close())
+	return errors.Join(cmp.Or(checkKnownHeight(state.home, store), err), recovered.Close())
 }
 
-// checkLog fails if the write-ahead log in directory is lost without an operator's decision, because it
-// may be the only record of the last final blocks. Only `discard-signing-state` leaves an empty directory.
-func checkLog(directory string, storedHeight chain.Height, isValidator bool) error {
+// checkKnownHeight fails if store shows a final block above its last commit.
+func checkKnownHeight(opened *home.Home, store *blockstore.Store) error {
+	if executedHeight, knownHeight := store.GetLastCommit().Height, store.GetKnownHeight(); executedHeight < knownHeight {
+		return fmt.Errorf("%s shows that height %d is final, but its accounts and blocks now end at height %d; export from another node, "+
+			"or start this one so that it fetches the missing blocks. To omit final blocks instead, move the later block files, "+
+			"`certificate` and `checkpoint` out of that directory, and run `bulrush discard-signing-state`",
+			opened.GetPath(home.BlocksDirectory), knownHeight, executedHeight)
+	}
+	return nil
+}
+
+// checkLog fails if the write-ahead log of opened is lost without an operator's decision, because it
+// may be the only record of the last final blocks.
+func checkLog(opened *home.Home, storedHeight chain.Height, isValidator bool) error {
+	directory := opened.GetPath(home.SigningDirectory)
 	names, err := storage.OSFS{}.List(directory)
 	if err != nil && storedHeight == 0 {
 		return fmt.Errorf("the home has neither blocks nor a write-ahead log; mount its data, or export from another node: %w", err)
-	} else if err == nil && len(names) == 0 {
+	} else if err == nil && len(names) == 0 && opened.IsSigningStateDiscarded() {
 		return nil
 	}
 	log, err := wal.OpenLog(storage.OSFS{}, directory, func([]byte) error { return nil })

@@ -81,3 +81,20 @@ func TestExportRefusesAZeroedBatchFile(t *testing.T) {
 		testutil.CheckErrorContains(t, err, "was overwritten")
 	}
 }
+
+func TestExportRefusesEmptyDataDirectories(t *testing.T) {
+	t.Parallel()
+	only := createNodes(t, 1)[0]
+	// A start ends the effect of an earlier discard.
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(only.directory, "data/signing-discarded"), nil, 0o600))
+	stopNode := only.startNode(t)
+	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	requireFinalTransfer(t, only.newClient(t, "http", nil), only.key)
+	stopNode()
+	for _, name := range []string{home.BlocksDirectory, home.SigningDirectory, home.LedgerDirectory} {
+		path := filepath.Join(only.directory, name)
+		testutil.RequireNoError(t, errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)))
+	}
+	_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	testutil.CheckErrorContains(t, err, "write-ahead log is missing", "discard-signing-state")
+}

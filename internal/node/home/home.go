@@ -108,12 +108,17 @@ func (h *Home) GetPath(path string) string {
 }
 
 // DiscardSigningState deletes the signing state, as a restore from a backup requires.
-// It leaves an empty directory, which distinguishes this from a loss.
+// It leaves a marker, which distinguishes this from a loss.
 func (h *Home) DiscardSigningState() error {
-	if err := os.Mkdir(h.GetPath(SigningDirectory), 0o700); err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Mkdir(h.GetPath(SigningDirectory), 0o700); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return replica.DiscardSigningState(storage.OSFS{}, h.GetPath(SigningDirectory))
+	if err := replica.DiscardSigningState(storage.OSFS{}, h.GetPath(SigningDirectory)); err != nil {
+		return err
+	}
+	return h.createMarker(discardMarker)
 }
 
 // CreateOptions describes a new home.

@@ -15,6 +15,8 @@ import (
 const (
 	archiveMarker  = "data/archive"
 	recoveryMarker = "recovered"
+	// discardMarker exists from DiscardSigningState until the next start.
+	discardMarker = "data/signing-discarded"
 )
 
 // accountIndexDirectory has files only in an archive. It identifies those of earlier releases, which have no marker.
@@ -56,4 +58,18 @@ func (h *Home) UpdateArchiveMarker() error {
 		return h.createMarker(archiveMarker)
 	}
 	return os.RemoveAll(h.GetPath(archiveMarker))
+}
+
+// IsSigningStateDiscarded reports whether DiscardSigningState has run since the last start.
+func (h *Home) IsSigningStateDiscarded() bool {
+	_, err := os.Stat(h.GetPath(discardMarker))
+	return err == nil
+}
+
+// RemoveDiscardMarker is called by a starting node, whose new log no operator has discarded.
+func (h *Home) RemoveDiscardMarker() error {
+	if !h.IsSigningStateDiscarded() {
+		return nil
+	}
+	return errors.Join(os.Remove(h.GetPath(discardMarker)), storage.OSFS{}.SyncDirectory(h.GetPath(DataDirectory)))
 }
