@@ -14,7 +14,7 @@ the stored outcomes, so those are checked too, unless the frame's position exclu
 An active segment of version 1 is sealed at the first start. No rule of validity, finality or signing changed.
 
 An earlier release may have adopted such frames already. So a start checks the signatures of the blocks above the latest certificate, fails if a certificate
-contradicts a stored block, and takes a certificate that does not decode for damage (`TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted`).
+contradicts a stored block, and takes a certificate that does not decode for damage (`TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted`). That was [not enough](adopted-block-after-an-upgrade.md).
 
 The other readers were checked. The write-ahead log has a secret salt in each batch header. The ledger, the indexes and the files `checkpoint` and `certificate`
 are read only at computed offsets. `export` uses the same block store code.

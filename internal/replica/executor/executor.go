@@ -46,7 +46,7 @@ func OpenStore(state application.Executor, config blockstore.Config) (*blockstor
 // It checks the signatures of those above the latest certificate.
 func (e Executor) replayBlocks() error {
 	for {
-		record, err := e.store.ReadNextRecord()
+		record, certified, err := e.store.ReadNextRecord()
 		if errors.Is(err, blockstore.ErrNotFound) {
 			return nil
 		} else if err != nil {
@@ -57,7 +57,7 @@ func (e Executor) replayBlocks() error {
 			if record.Commit.Height <= e.store.GetLoadedCertificateHeight() {
 				payload.AdoptCommit(&record.Commit)
 			}
-			_, err = e.ExecuteBlock(record.Block, payload, nil)
+			_, err = e.ExecuteBlock(record.Block, payload, certified)
 		}
 		if err != nil {
 			return fmt.Errorf("execute the stored block %d: %w", record.Block.Height, err)

@@ -15,14 +15,16 @@ import (
 // stored blocks that follow it, and then calls FinishRecovery.
 func Open(config Config) (*Store, error) {
 	s := &Store{config: config, segmentBytes: maxSegmentBytes, lastCommit: config.State.GetLastCommit()}
-	s.replayHeight, s.unverifiedRecords = s.lastCommit.Height, map[chain.Height]*Record{}
+	s.replayHeight = s.lastCommit.Height
 	if config.DiskCap > 0 && !config.Archive {
 		s.segmentBytes = min(max(config.DiskCap/segmentsPerDiskCap, minSegmentBytes), maxSegmentBytes)
 	}
 	if err := config.FS.CreateDirectory(config.Directory); err != nil {
 		return nil, err
 	}
-	for _, runStep := range []func() error{s.pruneBeforeWriting, s.finishInterruptedWrites, s.importSegments, s.loadSegments, s.loadCertifiedHeight} {
+	for _, runStep := range []func() error{
+		s.pruneBeforeWriting, s.finishInterruptedWrites, s.verifyVersion1Segments, s.loadSegments, s.loadCertifiedHeight,
+	} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
@@ -32,8 +34,10 @@ func Open(config Config) (*Store, error) {
 
 // FinishRecovery completes Open, once the caller has appended the stored blocks again.
 func (s *Store) FinishRecovery() error {
-	s.unverifiedRecords = nil
 	if err := s.sealDetachedSegment(); err != nil {
+		return err
+	}
+	if err := s.mergeUnprovenFiles(); err != nil {
 		return err
 	}
 	if err := s.loadCertificates(); err != nil {
@@ -62,7 +66,7 @@ func (s *Store) finishInterruptedWrites() error {
 	}
 	for _, name := range names {
 		if err == nil && strings.HasSuffix(name, damagedSuffix) {
-			_, err = s.splitDamagedFile(name, maxHeight)
+			_, err = s.splitDamagedFile(name, nil)
 		}
 	}
 	return err
@@ -130,7 +134,7 @@ func (s *Store) loadSegment(found *segment) error {
 	}
 	if errors.Is(err, ErrDamaged) {
 		s.recordDamage(found.getName(), err)
-		salvaged, err := s.salvageSegment(found.getName(), maxHeight)
+		salvaged, err := s.salvageSegment(found.getName(), nil)
 		s.segments = append(s.segments, salvaged...)
 		return err
 	} else if err != nil {
@@ -160,7 +164,7 @@ func (s *Store) loadSegment(found *segment) error {
 	return s.Sync()
 }
 
-// scanActiveSegment indexes found up to its torn tail. The error wraps ErrDamaged if an authentic block follows that.
+// scanActiveSegment indexes found up to its torn tail. The error wraps ErrDamaged if an intact frame follows that.
 func (s *Store) scanActiveSegment(file storage.File, found *segment) error {
 	index, intactSize, err := scanFrames(file, found.size, found.first, found.marker, true)
 	if err != nil {
@@ -172,7 +176,7 @@ func (s *Store) scanActiveSegment(file storage.File, found *segment) error {
 		if err != nil {
 			return err
 		}
-		frames, err := s.findAuthenticFrames(found.getName(), content)
+		frames, intactCount, err := s.findAuthenticFrames(found.getName(), content)
 		if err != nil {
 			return err
 		}
@@ -180,7 +184,7 @@ func (s *Store) scanActiveSegment(file storage.File, found *segment) error {
 		for _, next := range frames {
 			authentic.addFrame(next.frame)
 		}
-		if !slices.Equal(authentic.blocks, index.blocks) {
+		if !slices.Equal(authentic.blocks, index.blocks) || intactCount > len(index.blocks)+len(index.certificates) {
 			return fmt.Errorf("%w: invalid frame at offset %d", ErrDamaged, intactSize)
 		}
 	}

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,7 +39,9 @@ func (s *Store) pruneThrough(limit chain.Height) (isUnderCap bool, err error) {
 	if s.config.ReservedBytes != nil {
 		usage += s.config.ReservedBytes()
 	}
-	files := slices.Concat(s.coveredSegments, s.segments)
+	files := slices.Concat(s.unprovenFiles, s.segments)
+	slices.SortStableFunc(files, func(a, b *segment) int { return cmp.Compare(a.last, b.last) })
+	files = slices.Concat(s.coveredSegments, files)
 	for _, stored := range files {
 		usage += stored.size
 	}
@@ -121,14 +124,17 @@ func (s *Store) pruneBeforeWriting() error {
 }
 
 // pruneSegmentStart deletes the blocks up to limit from the segment file name, on a full disk. It frees their
-// bytes in place, and then repairs the file as a damaged one. Without a marker, that could cost later blocks.
+// bytes in place, and then writes the other frames to new segments. After a crash, Open repairs the file as a damaged one.
 func (s *Store) pruneSegmentStart(name string, limit chain.Height) error {
 	content, err := storage.ReadFile(s.config.FS, s.getPath(name))
-	if err != nil || findMarker(content) == nil {
+	if err != nil {
 		return err
 	}
-	frames, err := s.findAuthenticFrames(name, content)
+	frames, intactCount, err := s.findAuthenticFrames(name, content)
 	keptIndex := slices.IndexFunc(frames, func(kept decodedFrame) bool { return kept.height > limit })
+	if keptIndex < 0 {
+		keptIndex = slices.IndexFunc(frames, func(kept decodedFrame) bool { return kept.height == limit })
+	}
 	if err != nil || keptIndex <= 0 {
 		return err
 	}
@@ -145,6 +151,11 @@ func (s *Store) pruneSegmentStart(name string, limit chain.Height) error {
 	} else if err != nil {
 		return err
 	}
-	_, err = s.salvageSegment(name, maxHeight)
+	header, _ := s.encodeSegmentHeader()
+	// verifyVersion1Segments has yet to check these frames, and finds them by their format version.
+	if findMarker(content) == nil && parseSegmentName(name).isSealed {
+		header = encodeFileHeader(s.config.Network)
+	}
+	_, err = s.replaceFile(name, header, content, frames[keptIndex:], len(frames) < intactCount)
 	return err
 }

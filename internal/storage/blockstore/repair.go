@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,7 +16,7 @@ import (
 //
 //  1. The file is durably renamed to end in damagedSuffix.
 //  2. The new segments are written. Open repeats this step after a crash.
-//  3. The file is removed. Its damaged blocks are now a gap.
+//  3. The file is removed, or becomes an unproven file if an intact frame is in no new segment. Its damaged blocks are now a gap.
 const damagedSuffix = ".damaged"
 
 const maxHeight = chain.Height(math.MaxUint64)
@@ -31,7 +32,7 @@ func (s *Store) repairSegment(target *segment, cause error) error {
 		return nil
 	}
 	s.recordDamage(target.getName(), cause)
-	return s.recordFailure(s.rewriteSegment(target, maxHeight))
+	return s.recordFailure(s.rewriteSegment(target, nil))
 }
 
 func (s *Store) recordDamage(name string, cause error) {
@@ -40,8 +41,8 @@ func (s *Store) recordDamage(name string, cause error) {
 		"file", s.getPath(name), "cause", cause)
 }
 
-// rewriteSegment replaces target by its intact blocks up to height last.
-func (s *Store) rewriteSegment(target *segment, last chain.Height) error {
+// rewriteSegment replaces target by its intact frames, without those that isExcluded reports. isExcluded may be nil.
+func (s *Store) rewriteSegment(target *segment, isExcluded func(decodedFrame) bool) error {
 	if target == s.active {
 		_, err := s.restoreActiveFile()
 		if err := errors.Join(err, s.Sync(), s.replaceActiveFile(nil)); err != nil {
@@ -49,7 +50,7 @@ func (s *Store) rewriteSegment(target *segment, last chain.Height) error {
 		}
 		s.active = nil
 	}
-	salvaged, err := s.salvageSegment(target.getName(), last)
+	salvaged, err := s.salvageSegment(target.getName(), isExcluded)
 	if err != nil {
 		return fmt.Errorf("rewrite %s: %w", s.getPath(target.getName()), err)
 	}
@@ -77,7 +78,7 @@ func (s *Store) restoreActiveFile() (wasMissing bool, err error) {
 }
 
 // salvageSegment runs steps 1 to 3 on the file name, which may be missing.
-func (s *Store) salvageSegment(name string, last chain.Height) ([]*segment, error) {
+func (s *Store) salvageSegment(name string, isExcluded func(decodedFrame) bool) ([]*segment, error) {
 	err := s.config.FS.Rename(s.getPath(name), s.getPath(name+damagedSuffix))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -87,60 +88,101 @@ func (s *Store) salvageSegment(name string, last chain.Height) ([]*segment, erro
 	if err := s.config.FS.SyncDirectory(s.config.Directory); err != nil {
 		return nil, err
 	}
-	return s.splitDamagedFile(name+damagedSuffix, last)
+	return s.splitDamagedFile(name+damagedSuffix, isExcluded)
 }
 
 // splitDamagedFile runs steps 2 and 3.
-func (s *Store) splitDamagedFile(name string, last chain.Height) ([]*segment, error) {
+func (s *Store) splitDamagedFile(name string, isExcluded func(decodedFrame) bool) ([]*segment, error) {
 	content, err := storage.ReadFile(s.config.FS, s.getPath(name))
 	if err != nil {
 		return nil, err
 	}
-	frames, err := s.findAuthenticFrames(name, content)
+	frames, intactCount, err := s.findAuthenticFrames(name, content)
 	if err != nil {
 		return nil, err
 	}
-	header, marker := s.encodeSegmentHeader()
-	var salvaged []*segment
-	var contents [][]byte
-	for _, found := range frames {
-		if found.height > last {
+	hasUnproven := len(frames) < intactCount
+	if isExcluded != nil {
+		frames = slices.DeleteFunc(frames, isExcluded)
+	}
+	header, _ := s.encodeSegmentHeader()
+	return s.replaceFile(name, header, content, frames, hasUnproven)
+}
+
+// replaceFile writes frames, which are in content, to new segments that start with header. It then removes the file name,
+// unless hasUnproven is set or no read would find one of the certificates. In those cases the file becomes an unproven one.
+func (s *Store) replaceFile(name string, header, content []byte, frames []decodedFrame, hasUnproven bool) ([]*segment, error) {
+	written, err := s.writeSegments(header, content, frames)
+	if err != nil {
+		return nil, err
+	}
+	source := parseSourceName(name)
+	isDetached := func(next decodedFrame) bool {
+		return len(written) == 0 || (source != nil && next.height < source.first && written[0].first != source.first)
+	}
+	switch {
+	case slices.ContainsFunc(written, func(next *segment) bool { return next.getName() == name }):
+	case hasUnproven || slices.ContainsFunc(frames, isDetached):
+		err = s.retainFile(name)
+	default:
+		err = s.config.FS.Remove(s.getPath(name))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return written, s.config.FS.SyncDirectory(s.config.Directory)
+}
+
+// writeSegments writes one sealed segment for each run of consecutive blocks in frames. A certificate goes to the
+// last one that starts at or below its height, or else to the first. A file that has the same name becomes an unproven one.
+func (s *Store) writeSegments(header, content []byte, frames []decodedFrame) (written []*segment, err error) {
+	for _, next := range frames {
+		if next.record == nil {
 			continue
 		}
-		if found.threshold == 0 {
-			if len(salvaged) == 0 || salvaged[len(salvaged)-1].last+1 != found.height {
-				salvaged = append(salvaged, &segment{first: found.height, isSealed: true})
-				contents = append(contents, slices.Clone(header))
-			}
-			salvaged[len(salvaged)-1].last = found.height
+		if len(written) == 0 || written[len(written)-1].last+1 != next.height {
+			written = append(written, &segment{first: next.height, isSealed: true})
 		}
-		if count := len(contents); count != 0 {
-			contents[count-1] = append(append(contents[count-1], marker...), content[found.offset:found.getEndOffset()]...)
-		}
+		written[len(written)-1].last = next.height
 	}
-	for index, written := range salvaged {
-		written.size = int64(len(contents[index]))
-		if err := storage.WriteFile(s.config.FS, s.getPath(written.getName()), contents[index]); err != nil {
+	marker := findMarker(header)
+	for index, target := range written {
+		encoded, nextHeight := slices.Clone(header), target.first
+		for _, next := range frames {
+			if next.record != nil && next.height == nextHeight && nextHeight <= target.last {
+				nextHeight++
+			} else if next.record != nil || (index != 0 && next.height < target.first) ||
+				(index+1 < len(written) && next.height >= written[index+1].first && next.height > target.last) {
+				continue
+			}
+			encoded = append(append(encoded, marker...), content[next.offset:next.getEndOffset()]...)
+		}
+		target.size = int64(len(encoded))
+		if err := s.retainFile(target.getName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if err := storage.WriteFile(s.config.FS, s.getPath(target.getName()), encoded); err != nil {
 			return nil, err
 		}
 	}
-	if err := s.config.FS.Remove(s.getPath(name)); err != nil {
-		return nil, err
-	}
-	return salvaged, s.config.FS.SyncDirectory(s.config.Directory)
+	return written, nil
 }
 
 // reconcileStoredBlock reports whether the block of commit, which was just executed, is
 // stored already. It deletes stored blocks that differ, unless a certificate proves them.
-func (s *Store) reconcileStoredBlock(commit chain.Commit) (isStored bool, err error) {
+func (s *Store) reconcileStoredBlock(commit chain.Commit, outcomes []byte) (isStored bool, err error) {
 	if !s.HasBlock(commit.Height) {
 		return false, nil
 	}
 	stored, err := s.ReadRecord(commit.Height)
 	if errors.Is(err, ErrNotFound) {
 		return false, nil
-	} else if err != nil || stored.Commit == commit {
+	} else if err != nil || (stored.Commit == commit && bytes.Equal(stored.Outcomes, outcomes)) {
 		return true, err
+	}
+	if stored.Commit == commit {
+		s.logWarning("replacing a block whose stored outcomes differ from its execution", "height", commit.Height)
+		return false, s.removeBlocks(commit.Height, commit.Height)
 	}
 	certificate, _ := s.NewReader().findStoredCertificate(commit.Height, 1, maxHeight)
 	if certificate != nil || commit.Height <= s.loadedCertificateHeight {
@@ -149,17 +191,24 @@ func (s *Store) reconcileStoredBlock(commit chain.Commit) (isStored bool, err er
 	}
 	s.logWarning("deleting uncertified blocks whose stored results differ from their execution",
 		"first_height", commit.Height)
+	return false, s.removeBlocks(commit.Height, maxHeight)
+}
+
+// removeBlocks deletes the blocks from first to last from every segment.
+func (s *Store) removeBlocks(first, last chain.Height) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	for _, target := range slices.Backward(s.segments) {
-		if target.last < commit.Height {
-			break
+	isExcluded := func(next decodedFrame) bool { return next.record != nil && next.height >= first && next.height <= last }
+	for _, target := range slices.Backward(slices.Concat(s.segments, s.coveredSegments)) {
+		if target.last < first || target.first > last {
+			continue
 		}
-		if err := s.rewriteSegment(target, commit.Height-1); err != nil {
-			return false, err
+		s.coveredSegments = slices.DeleteFunc(s.coveredSegments, func(other *segment) bool { return other == target })
+		if err := s.rewriteSegment(target, isExcluded); err != nil {
+			return err
 		}
 	}
-	return false, nil
+	return nil
 }
 
 // LedgerRepair ends the error for an execution that contradicts a certificate.

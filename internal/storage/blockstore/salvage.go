@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -19,6 +18,8 @@ import (
 //  1. It directly follows the file header or a frame of this case.
 //  2. It directly follows the marker of its file, which is secret.
 //  3. The file has no marker, and signatures or the hash chain prove all of the frame's content.
+//
+// Cases 1 and 2 hold only for a file that this node wrote. See unproven.go and upgrade.go for the others.
 
 // decodedFrame has either a record or a certificate.
 type decodedFrame struct {
@@ -58,20 +59,8 @@ func (s *Store) decodeCertificate(body []byte, location frame) (*chain.Certifica
 	return certificate, reader.Finish()
 }
 
-// findAuthenticFrames returns the authentic frames of the segment file name, in the order of content.
-func (s *Store) findAuthenticFrames(name string, content []byte) ([]decodedFrame, error) {
-	marker, offset := findMarker(content), int64(fileHeaderSize)
-	offset += int64(len(marker))
-	var frames []decodedFrame
-	for {
-		next, isIntact := s.decodeFrame(content, offset+int64(len(marker)))
-		if !isIntact {
-			break
-		}
-		frames, offset = append(frames, next), next.getEndOffset()
-	}
-	var found []decodedFrame
-	intactSize := offset
+// findIntactFrames returns the intact frames from offset on that follow marker, which may be nil.
+func (s *Store) findIntactFrames(content []byte, offset int64, marker []byte) (found []decodedFrame) {
 	for ; offset < int64(len(content)); offset++ {
 		if !bytes.HasSuffix(content[:offset], marker) {
 			continue
@@ -80,33 +69,100 @@ func (s *Store) findAuthenticFrames(name string, content []byte) ([]decodedFrame
 			found, offset = append(found, next), next.getEndOffset()-1
 		}
 	}
-	var err error
-	if marker == nil && len(found) != 0 {
-		source := parseSegmentName(strings.TrimSuffix(filepath.Base(name), damagedSuffix))
-		if found, err = s.selectProvenFrames(source, found); err == nil {
-			found, err = s.removeWrongOutcomes(found, findOriginalBlocks(source, frames, intactSize, found))
-		}
-	}
-	return append(frames, found...), err
+	return found
 }
 
-// selectProvenFrames returns the valid certificates among candidates, and the blocks whose commits are proven.
-// source is the segment as its file name describes it, or nil.
-func (s *Store) selectProvenFrames(source *segment, candidates []decodedFrame) ([]decodedFrame, error) {
-	isProven, err := s.listTrustedCommits(getSealedLast(source))
-	if err != nil {
-		return nil, err
+// decodePrefix returns the frames before the first damage, and their end offset.
+func (s *Store) decodePrefix(content []byte) (frames []decodedFrame, intactSize int64) {
+	markerSize := int64(len(findMarker(content)))
+	intactSize = fileHeaderSize + markerSize
+	for {
+		next, isIntact := s.decodeFrame(content, intactSize+markerSize)
+		if !isIntact {
+			return frames, intactSize
+		}
+		frames, intactSize = append(frames, next), next.getEndOffset()
 	}
-	var proven []decodedFrame
-	for _, candidate := range slices.Backward(candidates) {
-		if certificate := candidate.certificate; certificate != nil && s.isValidCertificate(certificate) {
-			isProven[certificate.Commit.ComputeHash()], proven = true, append(proven, candidate)
-		} else if record := candidate.record; record != nil && isProven[record.Commit.ComputeHash()] {
-			isProven[record.Commit.Previous], proven = true, append(proven, candidate)
+}
+
+// findAuthenticFrames returns the authentic frames of the segment file name, in the order of content,
+// and the number of its intact frames, authentic or not.
+func (s *Store) findAuthenticFrames(name string, content []byte) (frames []decodedFrame, intactCount int, err error) {
+	marker := findMarker(content)
+	frames, intactSize := s.decodePrefix(content)
+	found := s.findIntactFrames(content, intactSize, marker)
+	intactCount = len(frames) + len(found)
+	// A frame whose marker is damaged is intact too.
+	start := intactSize
+	for _, next := range append(slices.Clip(found), decodedFrame{frame: frame{offset: int64(len(content))}}) {
+		if marker != nil {
+			intactCount += len(s.findIntactFrames(content[:next.offset], start, nil))
+		}
+		start = next.getEndOffset()
+	}
+	if marker == nil && len(found) != 0 {
+		source := parseSourceName(name)
+		proven, err := s.listTrustedCommits(getSealedLast(source))
+		if err != nil {
+			return nil, 0, err
+		}
+		found = s.selectProvenFrames(content, found, proven)
+		if found, err = s.removeWrongOutcomes(found, findOriginalBlocks(source, frames, intactSize, found)); err != nil {
+			return nil, 0, err
 		}
 	}
-	slices.Reverse(proven)
-	return proven, nil
+	return append(frames, found...), intactCount, nil
+}
+
+// parseSourceName is parseSegmentName for a name that may end in damagedSuffix.
+func parseSourceName(name string) *segment {
+	return parseSegmentName(strings.TrimSuffix(name, damagedSuffix))
+}
+
+// provenCommits maps heights to the hashes of their final commits.
+type provenCommits map[chain.Height]chain.Hash
+
+func (p provenCommits) addCommit(commit *chain.Commit) {
+	if commit.Height != 0 {
+		p[commit.Height], p[commit.Height-1] = commit.ComputeHash(), commit.Previous
+	}
+}
+
+// extendChain reports whether commit is proven, and if so adds its predecessor.
+func (p provenCommits) extendChain(commit *chain.Commit) bool {
+	if hash, isKnown := p[commit.Height]; !isKnown || hash != commit.ComputeHash() {
+		return false
+	}
+	p[commit.Height-1] = commit.Previous
+	return true
+}
+
+// extendThroughDamage calls extendChain for the commits that are intact within damaged frames.
+func (p provenCommits) extendThroughDamage(damaged []byte) {
+	for offset := len(damaged) - chain.CommitSize; offset >= 0; offset-- {
+		if height := chain.Height(binary.BigEndian.Uint64(damaged[offset:])); height != 0 && p[height] != (chain.Hash{}) {
+			p.extendChain(new(chain.ReadCommit(codec.NewReader(damaged[offset:]))))
+		}
+	}
+}
+
+// selectProvenFrames returns the valid certificates among candidates, and the blocks to which the hash chain leads
+// from those or from proven, which it extends. Every frame of doubtful origin enters the store through it.
+func (s *Store) selectProvenFrames(content []byte, candidates []decodedFrame, proven provenCommits) (selected []decodedFrame) {
+	end := int64(len(content))
+	for _, candidate := range slices.Backward(candidates) {
+		proven.extendThroughDamage(content[candidate.getEndOffset():end])
+		end = candidate.offset
+		if certificate := candidate.certificate; certificate != nil && s.isValidCertificate(certificate) {
+			proven.addCommit(&certificate.Commit)
+			selected = append(selected, candidate)
+		} else if candidate.record != nil && proven.extendChain(&candidate.record.Commit) {
+			selected = append(selected, candidate)
+		}
+	}
+	proven.extendThroughDamage(content[:end])
+	slices.Reverse(selected)
+	return selected
 }
 
 // getSealedLast returns the last height of source, or 0 if its name has none.
@@ -186,22 +242,9 @@ func (s *Store) removeWrongOutcomes(proven []decodedFrame, isOriginal map[int64]
 			kept = append(kept, next)
 		case !errors.Is(err, chain.ErrInvalid) && !errors.Is(err, codec.ErrMalformed):
 			return nil, err
-		case s.unverifiedRecords != nil:
-			s.unverifiedRecords[next.height] = next.record
 		}
 	}
 	return kept, nil
-}
-
-// ReadNextRecord returns the block after the last commit, for its execution before FinishRecovery. Its outcomes
-// may be wrong: after damage they cannot be checked until the state has the accounts that the block names.
-func (s *Store) ReadNextRecord() (*Record, error) {
-	height := s.GetLastCommit().Height + 1
-	record, err := s.ReadRecord(height)
-	if unverified := s.unverifiedRecords[height]; unverified != nil && errors.Is(err, ErrNotFound) {
-		return unverified, nil
-	}
-	return record, err
 }
 
 func (s *Store) isValidCertificate(certificate *chain.Certificate) bool {
@@ -212,18 +255,29 @@ func (s *Store) isValidCertificate(certificate *chain.Certificate) bool {
 	return err == nil
 }
 
-// listTrustedCommits returns the hashes of the last executed commit, of that of the latest certificate, and
-// of that at height last if a segment starts with its successor.
-func (s *Store) listTrustedCommits(last chain.Height) (map[chain.Hash]bool, error) {
-	isTrusted := map[chain.Hash]bool{s.lastCommit.ComputeHash(): true}
-	_, body, err := s.readSingleFrame(certificateFileName)
+// listCertifiedCommits returns the commits of the checkpoint and of the latest certificate.
+func (s *Store) listCertifiedCommits() (provenCommits, error) {
+	proven := provenCommits{}
+	_, body, checkpointErr := s.readSingleFrame(checkpointFileName)
+	reader := codec.NewReader(body)
+	if checkpoint := chain.ReadCheckpoint(reader, s.config.Network); reader.Finish() == nil {
+		proven.addCommit(&checkpoint.Certificate.Commit)
+	}
+	_, body, certificateErr := s.readSingleFrame(certificateFileName)
+	if len(body) >= chain.CommitSize {
+		proven.addCommit(new(chain.ReadCommit(codec.NewReader(body))))
+	}
+	return proven, errors.Join(checkpointErr, certificateErr)
+}
+
+// listTrustedCommits adds to listCertifiedCommits the last executed commit, and
+// that at height last if a segment starts with its successor.
+func (s *Store) listTrustedCommits(last chain.Height) (provenCommits, error) {
+	trusted, err := s.listCertifiedCommits()
 	if err != nil {
 		return nil, err
 	}
-	if len(body) >= chain.CommitSize {
-		certified := chain.ReadCommit(codec.NewReader(body))
-		isTrusted[certified.ComputeHash()] = true
-	}
+	trusted.addCommit(&s.lastCommit)
 	names, err := s.config.FS.List(s.config.Directory)
 	for _, name := range names {
 		if successor := parseSegmentName(name); successor == nil || last == 0 || successor.first != last+1 {
@@ -240,8 +294,8 @@ func (s *Store) listTrustedCommits(last chain.Height) (map[chain.Hash]bool, erro
 			first, isIntact = s.decodeFrame(content, first.getEndOffset()+markerSize)
 		}
 		if isIntact {
-			isTrusted[first.record.Commit.Previous] = true
+			trusted.addCommit(&first.record.Commit)
 		}
 	}
-	return isTrusted, err
+	return trusted, err
 }

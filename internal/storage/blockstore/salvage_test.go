@@ -231,6 +231,11 @@ func TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	forged := encodeBlockFrame(&blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes})
 	node := openSegmentFile(t, blocks, "0000000000000001-0000000000000001.blocks", slices.Concat(content[:fileHeaderSize], forged))
+	if node.GetHeight() != 0 || node.Store.HasBlock(1) {
+		t.Error("the block without a proof was executed or is stored")
+	}
+	// The node wrote the frames of an active segment itself, so they need no proof.
+	node = openSegmentFile(t, blocks, firstActiveName, slices.Concat(content[:fileHeaderSize], forged))
 	if node.App.IsExecuted(testkit.ForgedPrefix) {
 		t.Error("the entry without a signature was executed")
 	}
@@ -314,20 +319,5 @@ func TestKnownIssueShortRunAfterLongDamageInAFileWithoutAMarkerIsDropped(t *test
 	testutil.ExpectFailure(t, "an intact block that could be a copy is dropped", func() error {
 		_, err := store.ReadRecord(blockstoretest.EraLength)
 		return err
-	})
-}
-
-func TestKnownIssueFullDiskWithOneSegmentOfVersion1DoesNotOpen(t *testing.T) {
-	blocks := blockstoretest.NewChain(t, 4, 200, 1000)
-	node := openNode(t, blockstoretest.Node{Chain: blocks}, 200)
-	node.FS.Restart()
-	testutil.RequireNoError(t, storage.WriteFile(node.FS, filepath.Join(blockstoretest.Directory, firstActiveName), encodeSegment(t, blocks, 1)))
-	node.DiskCap = smallDiskCap
-	node.FS.SetCapacity(node.FS.GetUsage())
-	testutil.ExpectFailure(t, "a lower cap does not free a segment of version 1 in part", func() error {
-		if err := node.Open(); err != nil || node.FS.GetUsage() <= node.DiskCap {
-			return err
-		}
-		return fmt.Errorf("usage is still %d bytes", node.FS.GetUsage())
 	})
 }

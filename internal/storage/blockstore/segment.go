@@ -70,11 +70,16 @@ type segment struct {
 	indexDigest chain.Hash
 	// index is nil in a sealed segment that has not been read recently.
 	index *segmentIndex
+	// unprovenName is set only for an unproven file, whose blocks need not be consecutive.
+	unprovenName string
 }
 
 func (s *segment) isEmpty() bool { return s.last < s.first }
 
 func (s *segment) getName() string {
+	if s.unprovenName != "" {
+		return s.unprovenName
+	}
 	if s.isSealed {
 		return fmt.Sprintf(sealedNameFormat, uint64(s.first), uint64(s.last))
 	}

@@ -9,6 +9,8 @@
 //  4. Only pruning deletes an intact block, because no peer may hold it. So there may be
 //     gaps, and blocks above the last commit that wait for the executor to reach them.
 //  5. Every read is checked. One that finds damage turns the damaged blocks into a gap.
+//  6. A segment holds only frames that this node wrote, or that selectProvenFrames accepted.
+//     Other intact frames stay in unproven files, which no read uses.
 //
 // One goroutine appends, restores and sets certificates. Prepend, Sync and the
 // methods that read are safe for concurrent use.
@@ -120,8 +122,10 @@ type Store struct {
 	loadedCertificateHeight chain.Height
 	// replayHeight is the last commit's height at Open.
 	replayHeight chain.Height
-	// unverifiedRecords has, until FinishRecovery, the proven blocks of damaged files whose outcomes failed their check.
-	unverifiedRecords map[chain.Height]*Record
+	// unprovenFiles are those that the last merge has left. They count toward the disk cap.
+	unprovenFiles []*segment
+	// replaySource is set from the first block that the replay finds in no segment until FinishRecovery.
+	replaySource *unprovenSet
 	// certificateFile is nil before FinishRecovery.
 	certificateFile storage.File
 
@@ -164,7 +168,7 @@ func (s *Store) Append(record *Record) error {
 
 // appendRecord makes record, which follows the last commit, the last one.
 func (s *Store) appendRecord(record *Record) error {
-	isStored, err := s.reconcileStoredBlock(record.Commit)
+	isStored, err := s.reconcileStoredBlock(record.Commit, record.Outcomes)
 	if err != nil {
 		return err
 	}
@@ -290,7 +294,8 @@ func (s *Store) startSegment() error {
 	return s.replaceActiveFile(file)
 }
 
-// sealActiveSegment syncs the active segment and gives it its final name, or deletes it if it is empty.
+// sealActiveSegment syncs the active segment and gives it its final name, or deletes it if it has no frame.
+// One with only certificates becomes an unproven file, from which the next merge moves them to their blocks.
 func (s *Store) sealActiveSegment() error {
 	target := s.active
 	if err := s.Sync(); err != nil || target == nil {
@@ -305,7 +310,10 @@ func (s *Store) sealActiveSegment() error {
 	if err := s.replaceActiveFile(nil); err != nil {
 		return err
 	}
-	if target.isEmpty() {
+	if target.isEmpty() && len(target.index.certificates) != 0 {
+		s.setSegments(s.listOtherSegments(target))
+		return s.retainFile(target.getName())
+	} else if target.isEmpty() {
 		return s.removeSegment(target)
 	}
 	s.mutex.Lock()
@@ -317,6 +325,7 @@ func (s *Store) sealActiveSegment() error {
 }
 
 func (s *Store) removeSegment(target *segment) error {
+	s.unprovenFiles = slices.DeleteFunc(s.unprovenFiles, func(other *segment) bool { return other == target })
 	s.coveredSegments = slices.DeleteFunc(s.coveredSegments, func(other *segment) bool { return other == target })
 	s.setSegments(s.listOtherSegments(target))
 	// An open handle moves the cost of freeing the file's blocks off this goroutine.
@@ -379,6 +388,9 @@ func (s *Store) ContinueFrom(commit chain.Commit) error {
 	s.lastCommit, s.recentCertificates, s.storedCertificateHeight = commit, nil, commit.Height
 	s.mutex.Unlock()
 	s.writeMutex.Unlock()
+	if err == nil {
+		err = s.mergeUnprovenFiles()
+	}
 	if err == nil && s.observer != nil {
 		s.observer.OnRestore(commit)
 	}
