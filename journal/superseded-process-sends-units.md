@@ -16,5 +16,5 @@ The check now compares the connection's key, and 20 of 20 runs pass. No automate
 
 **Cost.** One round trip on each connection that is made in a stall.
 
-**What remains.** The original's unit exists in its log. By the code, a hostile peer that confirms falsely gets it. So does any peer if the original is restarted in that era
-without `discard-signing-state` and a quorum of other validators responds. Neither was reproduced.
+**What remains.** The original's unit exists in its log. By the code, a hostile peer that confirms falsely gets it. That was not reproduced.
+A [restart of the original](restart-of-a-superseded-home.md) was fixed later.

@@ -80,6 +80,9 @@ func (r *Replica) logFirstEra(firstEra chain.Era) {
 
 // handleRollback takes an authentic header of a start-up response that the log lacks.
 func (r *Replica) handleRollback(header *chain.Header) {
+	if header.Body.Era >= r.era {
+		r.markOwnUnitsUnverified()
+	}
 	if header.Body.Era < r.firstEra {
 		return
 	}
@@ -93,6 +96,9 @@ func (r *Replica) handleRollback(header *chain.Header) {
 func (r *Replica) handleUnknownOwnUnit(header *chain.Header) {
 	cause := fmt.Sprintf("another process signed sequence %d of era %d with this validator's key",
 		header.Sequence, header.Body.Era)
+	if !r.isLogged(header) {
+		r.markOwnUnitsUnverified()
+	}
 	r.handleOtherProcess(header.Body.Era, cause)
 }
 

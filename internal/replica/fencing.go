@@ -25,6 +25,26 @@ type fencingState struct {
 	connectionKeys map[transport.PeerID][]byte
 	// isSuperseded is set once a process that has signed learns of another one. It then withholds them from every peer.
 	isSuperseded bool
+	// unverifiedUnitID is the validator's latest unit at the time it learned that another process may have signed in that era.
+	unverifiedUnitID chain.Hash
+}
+
+// markOwnUnitsUnverified records that the logged own units may conflict with units of another process.
+func (r *Replica) markOwnUnitsUnverified() {
+	if latest := r.getHighestHeader(r.self); latest != nil {
+		r.unverifiedUnitID = latest.ID
+	}
+}
+
+// mayHoldConflictingUnit reports whether sending the DAG could get the key banned. Unlike isSuperseded, it is derived
+// again after a restart. Without evidence it ends with the era, or once a received unit extends the own chain.
+func (r *Replica) mayHoldConflictingUnit() bool {
+	if r.core == nil {
+		return false
+	}
+	latest := r.core.GetDAG().GetLatest(r.self)
+	return r.core.IsOwnKeyFaulty() || r.findEvidence(r.self) != nil ||
+		(r.isAbstaining() && latest != nil && latest.ID == r.unverifiedUnitID)
 }
 
 func (r *Replica) mayBeSuperseded() bool {
@@ -81,13 +101,10 @@ func (r *Replica) repeatConfirmationRequests() {
 
 // isFenced reports whether a message of kind must not be sent to peer.
 func (r *Replica) isFenced(peer transport.PeerID, kind wire.Kind) bool {
-	if !r.isSuperseded && !r.isUnconfirmed(peer) {
-		return false
-	}
 	switch kind {
 	case wire.KindUnits, wire.KindProposal, wire.KindShard, wire.KindUnitResponse, wire.KindEvidenceResponse,
 		aggregation.KindSealed, aggregation.KindAggregate, kindBanResponse:
-		return true
+		return r.isSuperseded || r.isUnconfirmed(peer) || r.mayHoldConflictingUnit()
 	}
 	return false
 }

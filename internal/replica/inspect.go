@@ -43,7 +43,8 @@ func (r *Replica) isBanned() bool { return r.core != nil && r.core.GetDAG().IsFa
 func (r *Replica) evaluateValidatorState() (State, string) {
 	switch {
 	case r.isBanned():
-		return StateHalted, "banned: this validator's key signed two units with one sequence, and peers refuse it for good"
+		return StateHalted, "banned: this validator's key signed two units with one sequence, and each peer that has both refuses it for good; " +
+			"if other nodes list no evidence, only this home is affected: stop it and keep the other process with this key"
 	case r.haltReason != "":
 		return StateHalted, r.haltReason
 	case r.catchUp.IsActive():

@@ -183,6 +183,7 @@ func (r *Replica) handleRegistrationResponse(peer chain.ValidatorIndex, reader *
 		return
 	}
 	if _, rejectingWeight := r.sumRegistrationWeights(); !r.validators.IsQuorum(r.validators.TotalWeight - rejectingWeight) {
+		r.markOwnUnitsUnverified()
 		r.handleOtherProcess(r.getProvenEra(), "peers have registered another start with this validator's key")
 	}
 }

@@ -158,11 +158,22 @@ func TestCopyNamesItsRemedyInAStall(t *testing.T) {
 	runChecked(t, scenario)
 }
 
-// runTakeover cuts off a validator that the quorum needs, lets a copy of its home sign, and then reconnects
+// takeoverOptions selects a variant of runTakeover.
+type takeoverOptions struct {
+	// confirmsMove runs ConfirmMove on the copy, with equal weights. Otherwise the quorum needs the validator.
+	confirmsMove bool
+	// restartsOriginal restarts the original before it reconnects, and restartsAfterHalt 5 s after that.
+	restartsOriginal, restartsAfterHalt bool
+}
+
+// runTakeover cuts off a validator, lets a copy of its home sign, and then reconnects
 // the original. It returns an error if another validator gets evidence.
-func runTakeover(t *testing.T, restartsOriginal bool) error {
+func runTakeover(t *testing.T, options takeoverOptions) error {
 	scenario := newRebuildScenario(1, 4)
 	scenario.Nodes[0].Weight, scenario.StopsAtHeal, scenario.MinDuration = 2, true, 20*time.Second
+	if options.confirmsMove {
+		scenario.Nodes[0].Weight, scenario.Parameters.EraRounds = 1, 1024
+	}
 	scenario.markByzantine(0)
 	scenario.script = func(r *run) {
 		subject := r.nodes[0]
@@ -175,6 +186,9 @@ func runTakeover(t *testing.T, restartsOriginal bool) error {
 		r.runAt(2*time.Second, func() {
 			original, originalDisk = subject.incarnation, subject.disk
 			r.dropsMessage, subject.disk = nil, copiedDisk
+			if options.confirmsMove {
+				testutil.RequireNoError(t, replica.ConfirmMove(copiedDisk, logDirectory))
+			}
 			subject.restoreDisk(copiedDisk)
 		})
 		r.runAt(7*time.Second, func() {
@@ -183,13 +197,22 @@ func runTakeover(t *testing.T, restartsOriginal bool) error {
 				t.Errorf("the copy has signed no other unit with sequence %d", hidden.Sequence)
 			}
 			subject.stopProcess(false)
-			if subject.disk = originalDisk; restartsOriginal {
+			if subject.disk = originalDisk; options.restartsOriginal {
 				subject.startProcess()
 				return
 			}
 			subject.incarnation, subject.pauseCount = original, 1
 			subject.resumeProcess()
 		})
+		if options.restartsAfterHalt {
+			r.runAt(12*time.Second, func() {
+				if !original.replica.GetCore().GetDAG().IsFaulty(0) {
+					t.Error("the original holds no evidence against its key before the restart")
+				}
+				subject.stopProcess(false)
+				subject.startProcess()
+			})
+		}
 	}
 	if equivocators := runChecked(t, scenario).Nodes[1].Equivocators; len(equivocators) != 0 {
 		return fmt.Errorf("validator 1 holds evidence against %v", equivocators)
@@ -199,8 +222,21 @@ func runTakeover(t *testing.T, restartsOriginal bool) error {
 
 func TestSupersededProcessWithholdsItsUnits(t *testing.T) {
 	t.Parallel()
-	testutil.RequireNoError(t, runTakeover(t, false))
-	testutil.RequireNoError(t, runTakeover(t, true))
+	testutil.RequireNoError(t, runTakeover(t, takeoverOptions{}))
+	testutil.RequireNoError(t, runTakeover(t, takeoverOptions{restartsOriginal: true}))
+}
+
+func TestSupersededHomeWithholdsItsUnitsAfterARestart(t *testing.T) {
+	t.Parallel()
+	for _, options := range []takeoverOptions{
+		{confirmsMove: true, restartsOriginal: true},
+		{confirmsMove: true, restartsAfterHalt: true},
+		{restartsAfterHalt: true},
+	} {
+		if err := runTakeover(t, options); err != nil {
+			t.Errorf("%+v: %v", options, err)
+		}
+	}
 }
 
 // matchViolation returns the violation of result if it is of check. Any other one fails the test.

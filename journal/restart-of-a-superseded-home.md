@@ -1,0 +1,18 @@
+# A restart of a superseded home published its second signature
+
+**Found by** an independent tester of the core (a model), in the fix for [a superseded process](superseded-process-sends-units.md).
+
+**Symptom.** A copy of a home takes over from a hung validator. The original continues, logs one more unit, and is restarted, as a reboot does. The key is banned within a second.
+If the quorum needs the validator, the chain ends.
+
+**Cause.** Only a process that had signed withheld its units, and that flag was in memory. The restarted process abstained, fetched the copy's units, and sent its conflicting unit or the evidence.
+
+**Fix.** The condition is derived from facts that a restart finds again. A validator sends no unit or evidence while it holds evidence against its key, which is in its log.
+It also sends none from the time it learns of another start or of a unit that its log lacks, until a received unit extends its own chain or the era ends. It signs nothing in either state.
+No rule of validity, finality or signing has changed: to its peers, the node is silent. Its status no longer claims that peers refuse the key.
+
+**Test.** `TestSupersededHomeWithholdsItsUnitsAfterARestart`. Two of its three cases first passed without the fix, because the era had ended before the original returned.
+
+**Cost.** A rolled-back validator serves no units until it has fetched its next own one.
+
+**What remains.** By the code, not reproduced: the restarted original sends its unit if none of the peers that have responded knows the copy's units, and at most a third has rejected its start.
