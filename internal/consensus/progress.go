@@ -38,7 +38,7 @@ func (c *Core) measureProgress() pacemaker.Progress {
 	}
 	progress.NeedsWitnessStep = c.allowsWitnessStep() && c.quorums.NeedsWitnessStep(progress.Units.Arrived)
 	// A leader holds a new certificate before the others do, and clients wait for it.
-	progress.IsIdle = c.hasNothingToOrder() && c.round > c.publishRound
+	progress.IsIdle = c.hasNothingToOrder() && c.round > c.publishRound && c.round >= c.recoveryEndRound
 	progress.HasRoundEnded = c.highestRound >= c.round &&
 		c.validators.ExceedsOneThird(c.sumWeightFrom(c.round, chain.PhaseProposal))
 	return progress

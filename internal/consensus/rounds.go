@@ -3,6 +3,7 @@ package consensus
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
@@ -12,6 +13,13 @@ import (
 
 // pendingRounds is the number of rounds after which a pending unit is dropped.
 const pendingRounds = 4
+
+// If Timing.IdleRound exceeds maxRecoveryIdleRound, a leader does not wait for it in the recoveryRoundCount
+// rounds after a stall or a restart, because nodes refuse entries until those rounds finalize a block.
+const (
+	maxRecoveryIdleRound = 500 * time.Millisecond
+	recoveryRoundCount   = 6
+)
 
 // roundState connects the pacemaker, which decides what is due, with the DAG.
 type roundState struct {
@@ -26,6 +34,8 @@ type roundState struct {
 	nextEraLeaders []chain.ValidatorIndex
 	// hasForwarded is set once entries were sent in this round.
 	hasForwarded bool
+	// recoveryEndRound is the first round that may be idle again after a stall or a restart.
+	recoveryEndRound chain.Round
 
 	// highestRound is the highest round of an accepted unit.
 	highestRound chain.Round
@@ -68,6 +78,13 @@ func (c *Core) resumeRounds() {
 		}
 	}
 	c.enterRound(own.Body.Round + 1)
+	c.beginRecoveryRounds()
+}
+
+func (c *Core) beginRecoveryRounds() {
+	if c.config.Timing.IdleRound > maxRecoveryIdleRound {
+		c.recoveryEndRound = c.round + recoveryRoundCount
+	}
 }
 
 // hasTimedOut reports whether the first leader of the round has failed.
@@ -209,6 +226,7 @@ func (c *Core) countTimeout() {
 	if attempt == pacemaker.StalledAttempt {
 		c.config.Counters.Stalls++
 		c.mustDetect = true
+		c.beginRecoveryRounds()
 	}
 }
 

@@ -64,7 +64,8 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 		return StateNoQuorum, fmt.Sprintf("no quorum of validators has reached round %d", r.core.GetRound())
 	}
 	// After a stall, only a final block ends the state. Otherwise the finality timeout could expire just after it has ended.
-	isStallUnresolved := r.state == StateNoQuorum && r.now >= r.finalizedAt+noQuorumDelay
+	// A long idle round could delay that block, and the state refuses the entries that would end the round.
+	isStallUnresolved := r.state == StateNoQuorum && r.now >= r.finalizedAt+noQuorumDelay && r.config.Timing.IdleRound <= maxTypicalRound
 	if isStallUnresolved || (r.hasReached(r.finalizedAt+minFinalityTimeout) && r.hasReached(r.finalizedAt+r.getFinalityTimeout())) {
 		return StateNoQuorum, fmt.Sprintf("no block has become final after height %d", r.lastFinalHeight)
 	}
