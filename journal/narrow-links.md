@@ -40,5 +40,4 @@ A validator that is a quorum alone outruns its peers (`TestKnownIssueValidatorTh
 so an uplink of 3 Mbit/s cannot serve three peers. Waiting for peers whose votes are not needed would let any minority slow the chain.
 The peers report `catching_up`, refuse transfers, and return by themselves once the link suffices.
 
-A restarted validator needs direct links to a quorum (`TestKnownIssueRestartedValidatorNeedsDirectLinksToAQuorum`). The start-up query and the registration are authenticated by their connection.
-Relaying them needs signed messages with replay protection, on which the protection against double signing would then depend. That was not attempted.
+A [restart without direct links to a quorum](restart-without-an-inbound-port.md) was fixed later.

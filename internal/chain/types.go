@@ -61,6 +61,7 @@ const (
 	DomainRegistration
 	DomainSnapshot
 	DomainConfirmation
+	DomainStartupEnvelope
 )
 
 // HashParts returns the SHA-256 digest of domain followed by parts.

@@ -66,13 +66,22 @@ func (r *Replica) handleRegistrationRequest(peer chain.ValidatorIndex, reader *c
 	if _, isWaiting := r.requestedIDs[peer]; isWaiting || r.log == nil {
 		return
 	}
-	r.trackSyncs()
 	r.requestedIDs[peer] = requested
+	r.registerStart(peer, requested)
+}
+
+// registerStart records requested if it is the highest id of peer. hasUnsyncedStarts is set until that is durable.
+func (r *Replica) registerStart(peer chain.ValidatorIndex, requested startID) {
+	r.trackSyncs()
 	if requested.comparePosition(r.peerStarts[peer]) > 0 {
 		r.setPeerStart(peer, requested)
 		r.log.Append(r.encodePeerStarts(peer))
 		r.hasUnsyncedStarts = true
 	}
+}
+
+func (r *Replica) encodeRegistrationResponse(peer chain.ValidatorIndex, requested startID) []byte {
+	return r.peerStarts[peer].appendEncoding(requested.appendEncoding([]byte{kindRegistrationResponse}))
 }
 
 func (r *Replica) trackSyncs() {
@@ -92,7 +101,7 @@ func (r *Replica) respondToRegistrations() {
 		return
 	}
 	for _, peer := range slices.Sorted(maps.Keys(r.requestedIDs)) {
-		response := r.peerStarts[peer].appendEncoding(r.requestedIDs[peer].appendEncoding([]byte{kindRegistrationResponse}))
+		response := r.encodeRegistrationResponse(peer, r.requestedIDs[peer])
 		r.enqueueResponse(peer, scheduler.ClassControl, func(int) ([]byte, int) { return response, 0 })
 	}
 	clear(r.requestedIDs)

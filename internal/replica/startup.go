@@ -63,6 +63,7 @@ type startupState struct {
 	registryState
 	copiedLogState
 	fencingState
+	startupRelayState
 }
 
 type startupResponse struct {
@@ -127,15 +128,20 @@ func (r *Replica) findHighestReceivedHeader(validator chain.ValidatorIndex) *cha
 // signing state, the node first regains the era that it had, which its response must not understate.
 func (r *Replica) handleStartupQuery(peer chain.ValidatorIndex, query *wire.StartupQuery) {
 	r.recordNotice(peer, query.IsAbstaining)
-	if r.lacksSigningState() || getEraAfter(r.getDurableCheckpoint())+abstentionEras < r.firstEra {
-		return
+	if r.canRespondToQueries() {
+		r.serveRequest(peer, func() wire.Message { return r.buildStartupResponse(peer, query.Nonce) })
 	}
-	r.serveRequest(peer, func() wire.Message {
-		return &wire.StartupResponse{
-			Nonce: query.Nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold],
-			VoteHeight: r.core.FindHighestVote(), Header: r.findHighestReceivedHeader(peer),
-		}
-	})
+}
+
+func (r *Replica) canRespondToQueries() bool {
+	return !r.lacksSigningState() && getEraAfter(r.getDurableCheckpoint())+abstentionEras >= r.firstEra
+}
+
+func (r *Replica) buildStartupResponse(peer chain.ValidatorIndex, nonce uint64) *wire.StartupResponse {
+	return &wire.StartupResponse{
+		Nonce: nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold],
+		VoteHeight: r.core.FindHighestVote(), Header: r.findHighestReceivedHeader(peer),
+	}
 }
 
 func (r *Replica) handleStartupResponse(peer chain.ValidatorIndex, era chain.Era, response *wire.StartupResponse) {
@@ -194,6 +200,7 @@ func (r *Replica) advanceStartup() {
 	}
 	r.verifyCopiedLog()
 	r.advanceRegistration()
+	r.sendRelayedRequests()
 	r.repeatConfirmationRequests()
 	r.respondToRegistrations()
 }
