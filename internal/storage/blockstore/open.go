@@ -34,6 +34,9 @@ func Open(config Config) (*Store, error) {
 
 // FinishRecovery completes Open, once the caller has appended the stored blocks again.
 func (s *Store) FinishRecovery() error {
+	if err := s.finishUpgrade(); err != nil {
+		return err
+	}
 	if err := s.sealDetachedSegment(); err != nil {
 		return err
 	}

@@ -101,6 +101,7 @@ func (s *Store) splitDamagedFile(name string, isExcluded func(decodedFrame) bool
 	if err != nil {
 		return nil, err
 	}
+	frames = slices.DeleteFunc(frames, s.isRejectedFrame)
 	hasUnproven := len(frames) < intactCount
 	if isExcluded != nil {
 		frames = slices.DeleteFunc(frames, isExcluded)

@@ -240,11 +240,16 @@ func (s *Store) removeWrongOutcomes(proven []decodedFrame, isOriginal map[int64]
 		switch {
 		case err == nil:
 			kept = append(kept, next)
-		case !errors.Is(err, chain.ErrInvalid) && !errors.Is(err, codec.ErrMalformed):
+		case !isInvalid(err):
 			return nil, err
 		}
 	}
 	return kept, nil
+}
+
+// isInvalid reports whether err is the fault of the checked record, unlike an I/O error.
+func isInvalid(err error) bool {
+	return errors.Is(err, chain.ErrInvalid) || errors.Is(err, codec.ErrMalformed)
 }
 
 func (s *Store) isValidCertificate(certificate *chain.Certificate) bool {

@@ -234,11 +234,17 @@ func TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted(t *testing.T) {
 	if node.GetHeight() != 0 || node.Store.HasBlock(1) {
 		t.Error("the block without a proof was executed or is stored")
 	}
-	// The node wrote the frames of an active segment itself, so they need no proof.
 	node = openSegmentFile(t, blocks, firstActiveName, slices.Concat(content[:fileHeaderSize], forged))
-	if node.App.IsExecuted(testkit.ForgedPrefix) {
-		t.Error("the entry without a signature was executed")
+	if node.App.IsExecuted(testkit.ForgedPrefix) || node.Store.HasBlock(1) {
+		t.Error("the entry without a signature was executed or is stored")
 	}
+	// Only a certificate exposes a block with valid signatures.
+	payload = testkit.NewPayload("signed")
+	block = testkit.NewBlock(blocks.Network, blocks.Records[0].Commit, 0, payload.GetBytes(), false)
+	commit, outcomes, err = testkit.NewApplication(blocks.Network).Execute(block, payload)
+	testutil.RequireNoError(t, err)
+	forged = encodeBlockFrame(&blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes})
+	node = openSegmentFile(t, blocks, firstActiveName, slices.Concat(content[:fileHeaderSize], forged))
 	testutil.RequireNoError(t, node.Store.SetCertificate(blocks.BuildCertificate(1)))
 	testutil.CheckErrorContains(t, node.Open(), "but a quorum certified")
 }

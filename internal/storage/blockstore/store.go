@@ -71,6 +71,7 @@ type State interface {
 	GetRetainedHeight() chain.Height
 	GetDiskUsage() int64
 	VerifyOutcomes(commit *chain.Commit, payload, outcomes []byte) error
+	VerifySignatures(block *chain.Block, commit *chain.Commit, payload []byte) error
 }
 
 // Config configures a Store.
@@ -124,6 +125,8 @@ type Store struct {
 	replayHeight chain.Height
 	// unprovenFiles are those that the last merge has left. They count toward the disk cap.
 	unprovenFiles []*segment
+	// upgrade is set at the first start on the segments of an earlier release, until FinishRecovery.
+	upgrade *upgradeState
 	// replaySource is set from the first block that the replay finds in no segment until FinishRecovery.
 	replaySource *unprovenSet
 	// certificateFile is nil before FinishRecovery.

@@ -48,6 +48,8 @@ type unprovenSet struct {
 	boundaries provenCommits
 	// records has the proven blocks of the file that the replay has read last.
 	records map[chain.Height]*Record
+	// recordsFile is that file.
+	recordsFile *segment
 }
 
 // unprovenContent is one unproven file in memory.
@@ -151,6 +153,9 @@ func isMissing(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is
 func (s *Store) ReadNextRecord() (record *Record, certified *chain.Commit, err error) {
 	height := s.GetLastCommit().Height + 1
 	record, readErr := s.readRepairedRecord(height)
+	if readErr == nil {
+		readErr = s.checkReplayedRecord(record)
+	}
 	if !errors.Is(readErr, ErrNotFound) {
 		return record, nil, readErr
 	}
@@ -169,7 +174,7 @@ func (s *Store) ReadNextRecord() (record *Record, certified *chain.Commit, err e
 		if err != nil {
 			return nil, nil, err
 		}
-		set.records = map[chain.Height]*Record{}
+		set.records, set.recordsFile = map[chain.Height]*Record{}, file
 		for _, next := range loaded.proven {
 			if next.record != nil {
 				set.records[next.height] = next.record
@@ -179,7 +184,21 @@ func (s *Store) ReadNextRecord() (record *Record, certified *chain.Commit, err e
 	if record = set.records[height]; record == nil {
 		return nil, nil, readErr
 	}
+	if err := s.verifyRetainedRecord(set.recordsFile, record); isInvalid(err) {
+		return nil, nil, readErr
+	} else if err != nil {
+		return nil, nil, err
+	}
 	return record, &record.Commit, nil
+}
+
+// verifyRetainedRecord checks the signatures of record unless file is imported.
+// The upgrade may have rejected record, but kept a forged successor that proves it.
+func (s *Store) verifyRetainedRecord(file *segment, record *Record) error {
+	if !strings.HasSuffix(file.getName(), unprovenSuffix) {
+		return nil
+	}
+	return s.config.State.VerifySignatures(record.Block, &record.Commit, record.Payload)
 }
 
 // mergeUnprovenFiles copies to the segments what they lack and is proven now.
@@ -229,7 +248,11 @@ func (s *Store) mergeUnprovenFile(file *segment, boundaries provenCommits) (isMe
 		if next.record == nil {
 			certificates = append(certificates, next)
 		} else if !s.HasBlock(next.height) {
-			blocks = append(blocks, next)
+			if err := s.verifyRetainedRecord(file, next.record); err == nil {
+				blocks = append(blocks, next)
+			} else if !isInvalid(err) {
+				return false, err
+			}
 		}
 	}
 	if blocks, err = s.removeWrongOutcomes(blocks, nil); err == nil && len(blocks) != 0 {

@@ -62,17 +62,14 @@ func TestAdoptedBlockOfRulesVersion0IsNotExecuted(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAdoptedBlockDirectlyBeforeLaterDamageIsExecuted(t *testing.T) {
+func TestAdoptedBlockDirectlyBeforeLaterDamageIsNotExecuted(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
 	// The name shows that the file was truncated after the earlier release wrote it.
 	content, _ := buildAdoptedSegment(t, blocks, 5)
 	node := openSegmentFile(t, blocks, firstSealedName, content)
-	testutil.ExpectFailure(t, "the blocks before the damage in a sealed segment of version 1 need no proof", func() error {
-		if node.App.IsExecuted(testkit.ForgedPrefix) {
-			return errors.New("the entry without a signature was executed")
-		}
-		return nil
-	})
+	if node.App.IsExecuted(testkit.ForgedPrefix) || countAuthenticBlocks(t, node) != 4 {
+		t.Errorf("stored heights are %s, expected 1 to 4 and no execution of the forged entry", node.Store.ListRanges())
+	}
 }
 
 func TestRestoreAfterAnUpgradeKeepsTheLatestCertificate(t *testing.T) {

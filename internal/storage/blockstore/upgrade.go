@@ -11,18 +11,46 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
-// verifiedFileName is an empty file that shows that verifyVersion1Segments has completed.
-const verifiedFileName = "version1-verified"
+// The repair of earlier releases copied frames out of payloads, and their replay could append those to the active segment.
+// An undamaged store has blocks without a certificate too, so the first start keeps such a block unless one of these holds:
+//
+//   - A certificate proves another commit at its height.
+//   - Its signatures or outcomes are wrong. Above the ledger, the replay checks that, because it needs the accounts.
+//   - It is above the ledger, and the replay does not reach it.
+const (
+	// verifyingFileName is an empty file that exists from verifyVersion1Segments until finishUpgrade.
+	verifyingFileName = "version1-verifying"
+	// verifiedFileName is its name after finishUpgrade.
+	verifiedFileName = "version1-verified"
+)
 
-// verifyVersion1Segments checks the sealed segments of earlier releases once. The repair of those releases
-// copied frames out of payloads, but only to sealed segments. So this must precede the sealing of the active one.
+// recordKey identifies a record, whose commit covers its block and payload.
+type recordKey struct {
+	commit       chain.Commit
+	outcomesHash chain.Hash
+}
+
+func computeRecordKey(record *Record) recordKey {
+	return recordKey{record.Commit, chain.HashPayload(record.Outcomes)}
+}
+
+// upgradeState is the result of verifyVersion1Segments.
+type upgradeState struct {
+	// unchecked has the records above the ledger that no certificate proves, until the replay accepts them.
+	unchecked map[recordKey]bool
+	// rejected has the records that finishUpgrade moves to unproven files.
+	rejected map[recordKey]bool
+}
+
+// verifyVersion1Segments sets s.upgrade at the first start on the segments of an earlier release. It changes no segment.
 func (s *Store) verifyVersion1Segments() error {
 	names, err := s.config.FS.List(s.config.Directory)
 	if err != nil || slices.Contains(names, verifiedFileName) {
 		return err
 	}
 	var listed []*segment
-	hasVersion1 := false
+	// An interrupted upgrade may have rewritten every segment of version 1.
+	hasVersion1 := slices.Contains(names, verifyingFileName)
 	for _, name := range names {
 		found := parseSegmentName(name)
 		if found == nil {
@@ -49,57 +77,126 @@ func (s *Store) verifyVersion1Segments() error {
 	if err != nil {
 		return err
 	}
+	s.upgrade = &upgradeState{unchecked: map[recordKey]bool{}, rejected: map[recordKey]bool{}}
+	executed := provenCommits{}
+	executed.addCommit(&s.lastCommit)
 	getUpperBound := func(source *segment) chain.Height { return cmp.Or(getSealedLast(source), maxHeight) }
 	slices.SortStableFunc(listed, func(a, b *segment) int { return cmp.Compare(getUpperBound(b), getUpperBound(a)) })
 	for _, source := range listed {
-		maps.DeleteFunc(proven, func(height chain.Height, _ chain.Hash) bool { return height > getUpperBound(source) })
-		if err := s.verifySegment(source, proven); err != nil {
+		isAboveSource := func(height chain.Height, _ chain.Hash) bool { return height > getUpperBound(source) }
+		maps.DeleteFunc(proven, isAboveSource)
+		maps.DeleteFunc(executed, isAboveSource)
+		if err := s.verifySegment(source, proven, executed); err != nil {
 			return fmt.Errorf("verify %s: %w", s.getPath(source.getName()), err)
 		}
 	}
-	return storage.WriteFile(s.config.FS, s.getPath(verifiedFileName), nil)
+	return storage.WriteFile(s.config.FS, s.getPath(verifyingFileName), nil)
 }
 
-// verifySegment adds the commits of source to proven, and moves the frames without a proof to an unproven file.
-func (s *Store) verifySegment(source *segment, proven provenCommits) error {
-	name := source.getName()
-	content, err := storage.ReadFile(s.config.FS, s.getPath(name))
+// verifySegment adds the blocks of source to s.upgrade. It extends proven, and executed, the hash chain below the ledger's commit.
+func (s *Store) verifySegment(source *segment, proven, executed provenCommits) error {
+	content, err := storage.ReadFile(s.config.FS, s.getPath(source.getName()))
 	if err != nil {
 		return err
 	}
-	marker := findMarker(content)
 	prefix, intactSize := s.decodePrefix(content)
-	isOwnFile, lastCommit := !source.isSealed || marker != nil, new(chain.Commit)
-	// The replay compares the outcomes of the blocks above the ledger, which may lack their accounts.
-	skipsOutcomeCheck := map[int64]bool{}
-	for _, next := range prefix {
-		if next.record != nil {
-			lastCommit, skipsOutcomeCheck[next.offset] = &next.record.Commit, next.height > s.lastCommit.Height
+	frames := slices.Concat(prefix, s.findIntactFrames(content, intactSize, findMarker(content)))
+	isProven, isExecuted := map[int64]bool{}, map[int64]bool{}
+	for _, next := range s.selectProvenFrames(content, frames, proven) {
+		isProven[next.offset] = true
+	}
+	blocks := slices.DeleteFunc(frames, func(next decodedFrame) bool { return next.record == nil })
+	for _, next := range slices.Backward(blocks) {
+		isExecuted[next.offset] = executed.extendChain(&next.record.Commit)
+	}
+	isForgedCommit := map[chain.Hash]bool{}
+	for _, next := range blocks {
+		record, hash := next.record, next.record.Commit.ComputeHash()
+		provenHash, hasProvenHash := proven[next.height]
+		var defect error
+		switch isAboveLedger := next.height > s.lastCommit.Height; {
+		case isProven[next.offset] && isAboveLedger:
+		case isProven[next.offset]:
+			defect = s.config.State.VerifyOutcomes(&record.Commit, record.Payload, record.Outcomes)
+		case (hasProvenHash && provenHash != hash) || isForgedCommit[record.Commit.Previous]:
+			defect = fmt.Errorf("%w commit: %s is not in the final chain", chain.ErrInvalid, hash)
+		case isAboveLedger:
+			s.upgrade.unchecked[computeRecordKey(record)] = true
+		case isExecuted[next.offset]:
+			if defect = s.config.State.VerifySignatures(record.Block, &record.Commit, record.Payload); defect == nil {
+				// The commit is valid, so wrong outcomes show only that this frame is a copy.
+				isProven[next.offset] = true
+				defect = s.config.State.VerifyOutcomes(&record.Commit, record.Payload, record.Outcomes)
+			}
+		default:
+			defect = s.verifyRecord(record)
+		}
+		switch {
+		case defect == nil:
+		case !isInvalid(defect):
+			return defect
+		case isExecuted[next.offset] && !isProven[next.offset]:
+			return fmt.Errorf("the ledger has executed the forged block %d, which no certificate proves: %w; %s", next.height, defect, LedgerRepair)
+		default:
+			s.upgrade.rejected[computeRecordKey(record)], isForgedCommit[hash] = true, !isProven[next.offset]
 		}
 	}
-	// An earlier repair wrote an intact file. Later damage cuts the hash chain, but is no sign of an adopted frame.
-	if isOwnFile || lastCommit.Height < source.last {
-		proven.addCommit(lastCommit)
-	}
-	selected := s.selectProvenFrames(content, slices.Concat(prefix, s.findIntactFrames(content, intactSize, marker)), proven)
-	if isOwnFile {
-		return nil
-	}
-	isExecuted := func(next decodedFrame) bool {
-		return next.record != nil && next.record.Commit.BlockID == s.lastCommit.BlockID
-	}
-	if slices.ContainsFunc(prefix, isExecuted) && !slices.ContainsFunc(selected, isExecuted) && !proven.extendChain(&s.lastCommit) {
-		return fmt.Errorf("the ledger has executed block %d, which no certificate proves; %s", s.lastCommit.Height, LedgerRepair)
-	}
-	if selected, err = s.removeWrongOutcomes(selected, skipsOutcomeCheck); err != nil {
+	return nil
+}
+
+// verifyRecord checks the outcomes and signatures of record, whose accounts the ledger must have.
+func (s *Store) verifyRecord(record *Record) error {
+	if err := s.config.State.VerifyOutcomes(&record.Commit, record.Payload, record.Outcomes); err != nil {
 		return err
 	}
-	// The repair at the first read checks the frames after prefix.
-	if count := len(prefix); count == 0 || (len(selected) >= count && selected[count-1].frame == prefix[count-1].frame) {
+	return s.config.State.VerifySignatures(record.Block, &record.Commit, record.Payload)
+}
+
+// checkReplayedRecord returns an error that wraps ErrNotFound if the upgrade rejects record, which is the next to execute.
+func (s *Store) checkReplayedRecord(record *Record) error {
+	if s.upgrade == nil {
 		return nil
 	}
-	s.recordDamage(name, errors.New("an earlier release stored frames that no certificate proves"))
-	header, _ := s.encodeSegmentHeader()
-	_, err = s.replaceFile(name, header, content, selected, true)
-	return err
+	key, last := computeRecordKey(record), s.GetLastCommit()
+	if !s.upgrade.unchecked[key] && !s.upgrade.rejected[key] {
+		return nil
+	}
+	if !s.upgrade.rejected[key] && record.Block.Parent == last.BlockID {
+		if err := s.verifyRecord(record); !isInvalid(err) {
+			delete(s.upgrade.unchecked, key)
+			return err
+		}
+	}
+	return fmt.Errorf("%w: the stored block %d is forged", ErrNotFound, record.Commit.Height)
+}
+
+func (s *Store) isRejectedFrame(next decodedFrame) bool {
+	return s.upgrade != nil && next.record != nil && s.upgrade.rejected[computeRecordKey(next.record)]
+}
+
+// finishUpgrade follows the replay, and moves the rejected and the unchecked blocks to unproven files.
+func (s *Store) finishUpgrade() error {
+	if s.upgrade == nil {
+		return nil
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	maps.Copy(s.upgrade.rejected, s.upgrade.unchecked)
+	keys := slices.Collect(maps.Keys(s.upgrade.rejected))
+	for _, target := range slices.Backward(slices.Concat(s.segments, s.coveredSegments)) {
+		isInTarget := func(key recordKey) bool { return key.commit.Height >= target.first && key.commit.Height <= target.last }
+		if !slices.ContainsFunc(keys, isInTarget) {
+			continue
+		}
+		s.recordDamage(target.getName(), errors.New("an earlier release stored blocks that fail verification"))
+		s.coveredSegments = slices.DeleteFunc(s.coveredSegments, func(other *segment) bool { return other == target })
+		if err := s.rewriteSegment(target, nil); err != nil {
+			return err
+		}
+	}
+	s.upgrade = nil
+	if err := s.config.FS.Rename(s.getPath(verifyingFileName), s.getPath(verifiedFileName)); err != nil {
+		return err
+	}
+	return s.config.FS.SyncDirectory(s.config.Directory)
 }
