@@ -13,5 +13,4 @@ A ledger that has executed one fails the start. Repair, import and upgrade now s
 
 **Cost.** That start reads and hashes all old segments (not measured). Real blocks between an old file's last certificate and a gap are not served until something proves them.
 
-**Open.** If the same file is damaged again before the upgrade, the blocks before that damage need no proof, since one changed bit would otherwise hide about 32 real blocks
-(`TestKnownIssueAdoptedBlockDirectlyBeforeLaterDamageIsExecuted`). The outcomes of old blocks above the ledger are checked only if they are executed.
+**Superseded.** This fix [harmed undamaged homes](upgrade-hid-uncertified-blocks.md) and [was incomplete](adopted-block-with-later-frames.md).
