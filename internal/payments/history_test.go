@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
@@ -26,9 +28,16 @@ func (w waitObserver) Done() <-chan struct{} {
 }
 
 func TestHistoryEndsAtDamageThatTheIndexFindsDuringTheRequest(t *testing.T) {
+	synctest.Test(t, checkHistoryEndsAtDamage)
+}
+
+func checkHistoryEndsAtDamage(t *testing.T) {
 	const damagedHeight = 2
 	node := newTestNode(t, true)
 	node.appendMixedBlocks()
+	// The timers of OnAppend read accountIndex, so they must have run before it is replaced.
+	time.Sleep(2 * indexDelay)
+	synctest.Wait()
 	record, err := node.store.ReadRecord(damagedHeight)
 	node.checkError(errors.Join(err, node.accountIndex.Close()))
 	release := make(chan struct{})

@@ -216,7 +216,10 @@ func TestTinyTLSRecordsCannotBypassTheBudget(t *testing.T) {
 	testutil.WaitUntil(t, testTimeout, "the outbox has released the socket", func() bool {
 		meshes[1].outbox.mutex.Lock()
 		defer meshes[1].outbox.mutex.Unlock()
-		return !link.isScheduled
+		// While isScheduled is set, no later control frame makes the outbox a second writer.
+		wasScheduled := link.isScheduled
+		link.isScheduled = true
+		return !wasScheduled
 	})
 	for index, value := range append(appendFrameHeader(nil, frameLive, 64<<10), make([]byte, 64<<10)...) {
 		if _, err := link.tls.Write([]byte{value}); err != nil || index%1024 == 0 && link.socket.flushBlocking() != nil {
