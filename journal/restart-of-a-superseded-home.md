@@ -16,3 +16,9 @@ No rule of validity, finality or signing has changed: to its peers, the node is 
 **Cost.** A rolled-back validator serves no units until it has fetched its next own one.
 
 **What remains.** By the code, not reproduced: the restarted original sends its unit if none of the peers that have responded knows the copy's units, and at most a third has rejected its start.
+
+## Replaced connections
+
+A peer keeps one connection per key, so the original also kept replacing those of the copy, which paused finality.
+A process with evidence against its own key now disconnects and refuses all validators (`TestDisabledConnectionsAreRefusedWithoutABan`; the node's call was checked only by hand, on real processes).
+A process that merely abstains still replaces them, because it may be the only one with the key (`TestLongKnownIssueAbstainingSecondHomeReplacesConnections`).

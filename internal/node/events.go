@@ -28,6 +28,8 @@ type eventLog struct {
 	*payments.Service
 	mesh      *mesh.Mesh
 	threshold chain.Percent
+	// ownIndex is nil in an observer.
+	ownIndex *chain.ValidatorIndex
 	// certificateSignal wakes the catch-up server, whose followers wait for certificates.
 	certificateSignal chan struct{}
 	roleListener      RoleListener
@@ -72,6 +74,9 @@ func (e *eventLog) OnCertificate(certificate *chain.Certificate) {
 }
 
 func (e *eventLog) OnEvidence(evidence *chain.Evidence) {
+	if e.ownIndex != nil && evidence.GetValidator() == *e.ownIndex {
+		e.mesh.DisableValidatorConnections()
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.evidence = append(e.evidence, evidence)

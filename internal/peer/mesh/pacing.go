@@ -89,7 +89,7 @@ func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 		}
 		link := target.connection.Load()
 		needsDial := link == nil || link.getPathState() == pathDead
-		if !target.isValidator || uint16(target.id) == m.selfIndex || target.isBlocked || target.isDialing || !needsDial {
+		if !target.isValidator || uint16(target.id) == m.selfIndex || target.isBlocked || target.isDisabled || target.isDialing || !needsDial {
 			continue
 		}
 		switch dueTime := m.getDialTime(target); {

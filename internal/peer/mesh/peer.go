@@ -62,6 +62,7 @@ type peerState struct {
 	isBlocked      bool
 	penalty        time.Duration
 	penalizedUntil time.Duration
+	isDisabled     bool
 	penaltyCount   uint64
 
 	isDialing bool
@@ -234,6 +235,8 @@ func (p *peerState) findRefusal(now time.Duration) refusal {
 	switch {
 	case p.isBlocked:
 		return refusalBlocked
+	case p.isDisabled:
+		return refusalDisabled
 	case now < p.penalizedUntil:
 		return refusalPenalized
 	}

@@ -105,6 +105,7 @@ const (
 	refusalRate
 	refusalObserverLimit
 	refusalSelf
+	refusalDisabled
 	refusalEnd
 )
 
@@ -119,6 +120,7 @@ var refusalDescriptions = [refusalEnd - refusalMalformed]string{
 	"too many handshakes",
 	"no free observer slot",
 	"the node dialed itself",
+	"the process holds evidence against its own key and has halted",
 }
 
 func isRefusal(firstByte byte) bool {

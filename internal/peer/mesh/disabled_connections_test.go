@@ -1,0 +1,18 @@
+package mesh
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestDisabledConnectionsAreRefusedWithoutABan(t *testing.T) {
+	t.Parallel()
+	meshes := newFixture(t, 2).startValidators()
+	meshes[0].DisableValidatorConnections()
+	testutil.WaitUntil(t, testTimeout, "the peer's dial is refused", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalDisabled) })
+	if meshes[0].IsConnected(1) || findPeerStats(meshes[1], 0).HasBlockedLocal {
+		t.Error("the peer is connected, or reports that its key is blocked")
+	}
+}
