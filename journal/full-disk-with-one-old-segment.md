@@ -8,4 +8,4 @@
 
 **Fix.** It writes the frames that it had read before. After a crash in between, the repair keeps those without a proof in an unproven file.
 
-**Test.** `TestOpenOnAFullDiskPrunesTheStartOfASegmentOfVersion1` replaces the expected failure, whose `memfs` cannot punch holes. A file system without holes still needs other free space.
+**Test.** `TestOpenOnAFullDiskPrunesTheStartOfASegmentOfVersion1`. A file system without holes still needs other free space (`TestKnownIssueFullDiskWithoutHolePunchingKeepsASegmentOfVersion1`).

@@ -13,3 +13,5 @@ Where the comparison was unclear, it removed the tested guard with `go test -ove
 **The layered bomb.** The old comparison of the worst node within 10% cannot be restored. At 2a448cc that node fetched 5 or 6 pages of 210 KB, equally many at both sizes, for seeds 1 to 8.
 Since the fix for [single-unit responses](single-unit-responses.md) the count varies, now from 5 to 10, and either size can have the higher one.
 The builder serves about 135,000 forks in a run instead of 92,000. That is the same for a bomb of eight times the size, within 7%.
+
+**A deleted expected failure.** The case of a full disk with one segment of version 1 still fails where holes cannot be punched, so its test is back.
