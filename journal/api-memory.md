@@ -13,6 +13,9 @@ A second tester then reached 1.5 GiB with unread requests that `net/http` reject
 `quota.Listener` now counts the streams without a call, and connections are closed beyond 1,024 of them. `net/http` has no hook for a new stream, so it counts a side effect: the socket's read deadline is cleared once per stream.
 Parsing the frames instead would have moved TLS out of `net/http`. `TestRejectedStreamsAreBounded` fails if a Go release changes this.
 
+A third tester showed that this count harmed valid clients. The metrics listener never subtracted its requests, and `net/http` drops some canceled streams without a call, so one connection could hold the whole limit and the next was closed.
+A count is now at most 256 and ends when its connection is idle, and the oldest holder is closed first. Tests: `TestMetricsListenerKeepsBusyConnections`, `TestEarlierUnhandledStreamsDoNotCloseAnotherConnection`.
+
 **One open transfer** kept all 4,096 waiters of its message, 430 MiB in the tester's run. A submission now drops its completed waiters once they are the majority. Test: `TestOpenWaiterRetainsNoCompletedOnes`.
 
 **Cost.** A unary HTTP/2 response ends with a separate frame.

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -62,5 +65,27 @@ func TestHTTPSocketLimitsItsUnsentBytes(t *testing.T) {
 	defer file.Close()
 	if limit, err := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT); limit != maxUnsentBytes {
 		t.Errorf("the limit is %d with error %v, expected %d", limit, err, maxUnsentBytes)
+	}
+}
+
+func TestMetricsListenerKeepsBusyConnections(t *testing.T) {
+	t.Parallel()
+	only := createNodes(t, 1)[0]
+	only.startNode(t)
+	address := only.settings.Metrics.ListenAddress
+	waitForResponse(t, http.DefaultClient, "http://"+address+"/readyz", http.StatusOK, "voting")
+	var connections []net.Conn
+	for range 8 {
+		connection, err := net.Dial("tcp", address)
+		testutil.RequireNoError(t, err)
+		defer connection.Close()
+		connections = append(connections, connection)
+	}
+	for _, connection := range slices.Repeat(connections, 100) {
+		_, err := io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+		testutil.RequireNoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, response.Body.Close())
 	}
 }

@@ -125,6 +125,7 @@ func limitMonitoring(routes http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ctx, class := request.Context(), rpc.GetPathClass(request.URL.Path)
 		connection := quota.GetConnection(ctx)
+		connection.NoteRequest(request.ProtoMajor == 2)
 		connection.AddCalls(class, 1)
 		defer connection.AddCalls(class, -1)
 		task := scheduler.NewTask(ctx, quota.ParseClient(request.RemoteAddr), class)

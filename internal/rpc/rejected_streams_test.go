@@ -7,8 +7,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
@@ -35,9 +37,8 @@ func buildUnreadRequests(count uint32, encodedHeaders string) []byte {
 	return frames
 }
 
-// sendRejectedRequests uses a header that HTTP/2 forbids. It reports whether the server then responds to a ping.
-func sendRejectedRequests(connection net.Conn) (isOpen bool) {
-	frames := buildUnreadRequests(streamsPerConnection, "\x00\x02te\x04gzip")
+// sendFrames reports whether the server responds to a ping after frames.
+func sendFrames(connection net.Conn, frames []byte) (isOpen bool) {
 	_, err := connection.Write(appendFrame(frames, framePing, 0, 0, "12345678"))
 	for header := make([]byte, 9); err == nil && header[3] != framePing; {
 		if _, err = io.ReadFull(connection, header); err == nil {
@@ -55,18 +56,19 @@ func TestRejectedStreamsAreBounded(t *testing.T) {
 	server.Config, server.Listener = handler.NewServer(handler, nil), quota.Listener{Listener: server.Listener}
 	server.Start()
 	defer server.Stop()
-	heldCount := 0
+	const forbiddenHeader = "\x00\x02te\x04gzip"
+	var connections []net.Conn
 	for range 20 {
 		connection, err := net.Dial("tcp", server.Listener.Addr().String())
 		testutil.RequireNoError(t, err)
 		defer connection.Close()
-		if sendRejectedRequests(connection) {
-			heldCount += streamsPerConnection
-		}
+		sendFrames(connection, buildUnreadRequests(streamsPerConnection, forbiddenHeader))
+		connections = append(connections, connection)
 	}
-	if heldCount != 5*streamsPerConnection {
-		t.Errorf("the server holds %d rejected streams, expected %d", heldCount, 5*streamsPerConnection)
-	}
+	testutil.WaitUntil(t, time.Minute, "the server holds the rejected streams of 5 connections", func() bool {
+		connections = slices.DeleteFunc(connections, func(connection net.Conn) bool { return !sendFrames(connection, nil) })
+		return len(connections) == 5
+	})
 	// Valid requests, more than the remaining limit, do not count.
 	for _, httpClient := range []*http.Client{server.Client(), newHTTP2Client(t)} {
 		for range streamsPerConnection {

@@ -16,7 +16,6 @@ import (
 
 const (
 	maxHeaderBytes       = 16 << 10
-	maxStreamsPerConn    = 256
 	receiveBufferBytes   = 256 << 10
 	idleTimeout          = 2 * time.Minute
 	pingAfterIdle        = time.Minute
@@ -39,7 +38,7 @@ func (h *Handler) NewServer(routes http.Handler, tlsConfig *tls.Config) *http.Se
 		// A client can cause these messages at will, so they are not warnings.
 		ErrorLog: slog.NewLogLogger(h.logger.Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreamsPerConn, MaxReadFrameSize: 16 << 10,
+			MaxConcurrentStreams: quota.MaxStreamsPerConnection, MaxReadFrameSize: 16 << 10,
 			MaxReceiveBufferPerConnection: receiveBufferBytes, MaxReceiveBufferPerStream: receiveBufferBytes,
 			SendPingTimeout: pingAfterIdle, WriteByteTimeout: stalledSocketTimeout,
 		},

@@ -77,15 +77,14 @@ func LimitConnections(server *http.Server, pool *Pool) {
 		switch connection := value.(*Connection); state {
 		case http.StateNew, http.StateIdle:
 			connection.idleTimer.Reset(idleTimeout)
+			connection.streams.addStreams(-MaxStreamsPerConnection, false)
 		case http.StateActive:
 			connection.idleTimer.Stop()
 		case http.StateClosed, http.StateHijacked:
 			connections.Delete(accepted)
 			connection.idleTimer.Stop()
 			connection.lease.Release()
-			if connection.streams != nil {
-				connection.streams.addStreams(0, true)
-			}
+			connection.streams.addStreams(0, true)
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// MaxStreamsPerConnection limits the open HTTP/2 streams of one connection.
+	MaxStreamsPerConnection = 256
 	// A connection has freeStreamCount unhandled streams, and all share maxUnhandledStreams further ones.
 	freeStreamCount     = 2
 	maxUnhandledStreams = 1024
@@ -59,21 +61,30 @@ func (s *streamCounter) CloseWrite() error {
 }
 
 func (s *streamCounter) addStreams(count int64, isStopped bool) {
+	if s == nil {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hadLease := s.unhandledCount > freeStreamCount
-	s.unhandledCount, s.isStopped = s.unhandledCount+count, s.isStopped || isStopped
+	s.unhandledCount, s.isStopped = min(max(0, s.unhandledCount+count), MaxStreamsPerConnection), s.isStopped || isStopped
 	if s.isStopped {
 		s.unhandledCount = 0
 	}
-	if (hadLease || s.unhandledCount > freeStreamCount) && !s.lease.TryResize(max(0, s.unhandledCount-freeStreamCount)) {
+	if !hadLease && s.unhandledCount <= freeStreamCount {
+		return
+	}
+	// A new stream usually gets its call at once. In the higher class it evicts the client's oldest holder.
+	s.lease.SetClass(ClassPayment)
+	defer s.lease.SetClass(ClassBulk)
+	if !s.lease.TryResize(max(0, s.unhandledCount-freeStreamCount)) {
 		_ = s.Close() // The server may have closed it already.
 	}
 }
 
 // NoteRequest records that a request has reached the server's handler.
 func (c *Connection) NoteRequest(isHTTP2 bool) {
-	if c != nil && c.streams != nil {
+	if c != nil {
 		c.streams.addStreams(-1, !isHTTP2)
 	}
 }
