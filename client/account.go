@@ -80,12 +80,13 @@ func (i *Inspector) refreshAccounts(ctx context.Context, address Address, previo
 	}
 	isDisproved := true
 	for _, other := range others {
-		if haveEqualStates([]accountResponse{other, fresh[0]}) {
-			return fresh
-		}
 		err := i.verifyStateChange(ctx, address, other, fresh[0])
 		if err == nil {
 			return fresh
+		}
+		// Both nodes support an equal state only at the lower height.
+		if pair := []accountResponse{other, fresh[0]}; haveEqualStates(pair) {
+			return pair
 		}
 		isDisproved = isDisproved && errors.Is(err, errStateDiffers)
 	}

@@ -37,6 +37,28 @@ func TestProvedHeightDoesNotProveABalance(t *testing.T) {
 	}
 }
 
+// oldStateBackend reports the accounts of earlier at its own height.
+type oldStateBackend struct {
+	*rpctest.Chain
+	earlier *rpctest.Chain
+}
+
+func (b oldStateBackend) GetAccount(ctx context.Context, address Address) (api.Account, error) {
+	account, err := b.earlier.GetAccount(ctx, address)
+	account.Height = b.GetFinalHeight(DefaultThreshold)
+	return account, err
+}
+
+func TestOldStateIsNotReportedAtALaterHeight(t *testing.T) {
+	t.Parallel()
+	ledger, earlier := buildChain(t, 2), buildChain(t, 1)
+	client, _ := startClient(t, ledger, Config{}, oldStateBackend{ledger, earlier}, staleBackend{earlier})
+	client.stragglerTimeout = time.Hour
+	if account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); account.Height != 1 {
+		t.Errorf("the account is %+v with error %v, expected the height 1", account, err)
+	}
+}
+
 // fixedHeightService reports finalHeight at once, and responds to GetAccount after accountDelay.
 type fixedHeightService struct {
 	bulrushv1connect.BulrushServiceClient
