@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
@@ -37,14 +39,14 @@ func TestProvedHeightDoesNotProveABalance(t *testing.T) {
 	}
 }
 
-// oldStateBackend reports the accounts of earlier at its own height.
-type oldStateBackend struct {
+// mixedStateBackend reports the accounts of accountSource at its own height.
+type mixedStateBackend struct {
 	*rpctest.Chain
-	earlier *rpctest.Chain
+	accountSource *rpctest.Chain
 }
 
-func (b oldStateBackend) GetAccount(ctx context.Context, address Address) (api.Account, error) {
-	account, err := b.earlier.GetAccount(ctx, address)
+func (b mixedStateBackend) GetAccount(ctx context.Context, address Address) (api.Account, error) {
+	account, err := b.accountSource.GetAccount(ctx, address)
 	account.Height = b.GetFinalHeight(DefaultThreshold)
 	return account, err
 }
@@ -52,11 +54,25 @@ func (b oldStateBackend) GetAccount(ctx context.Context, address Address) (api.A
 func TestOldStateIsNotReportedAtALaterHeight(t *testing.T) {
 	t.Parallel()
 	ledger, earlier := buildChain(t, 2), buildChain(t, 1)
-	client, _ := startClient(t, ledger, Config{}, oldStateBackend{ledger, earlier}, staleBackend{earlier})
+	client, _ := startClient(t, ledger, Config{}, mixedStateBackend{ledger, earlier}, staleBackend{earlier})
 	client.stragglerTimeout = time.Hour
 	if account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); account.Height != 1 {
 		t.Errorf("the account is %+v with error %v, expected the height 1", account, err)
 	}
+}
+
+func TestKnownIssueLyingNodeLowersTheHeightOfABalance(t *testing.T) {
+	t.Parallel()
+	ledger := buildChain(t, 2)
+	client, _ := startClient(t, ledger, Config{}, mixedStateBackend{buildChain(t, 1), ledger}, ledger)
+	client.stragglerTimeout = time.Hour
+	account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender)
+	testutil.ExpectFailure(t, "two equal states are reported at the lower height", func() error {
+		if err == nil && account.Height != 2 {
+			return fmt.Errorf("the state of height 2 is reported at height %d", account.Height)
+		}
+		return nil
+	})
 }
 
 // fixedHeightService reports finalHeight at once, and responds to GetAccount after accountDelay.
