@@ -104,8 +104,7 @@ func (r *Replica) detectCopiedLog() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read the identity of the write-ahead log: %w", err)
 	}
-	isOverwritten := r.ownStart.status == startRegistered && r.log.WasOverwritten()
-	if r.isUnverifiedCopy = identity != r.ownStart.files || isOverwritten; r.isUnverifiedCopy {
+	if r.isUnverifiedCopy = identity != r.ownStart.files || r.log.WasOverwritten(); r.isUnverifiedCopy {
 		// The first sync writes a marker, so it must also record that the files are not those of the start.
 		r.ownStart.files = logIdentity{}
 		r.logStartStatus(r.ownStart.status)

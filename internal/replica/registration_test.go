@@ -128,3 +128,17 @@ func FuzzRegistrationDecoders(f *testing.F) {
 		fixture.advanceTime(time.Second)
 	})
 }
+
+func TestZeroedBatchFileIsNotTrustedAfterARotationDuringRegistration(t *testing.T) {
+	f, path := newStartupFixture(t, true).restartWithRegistration(0), signingDirectory+"/log.batches"
+	f.rewriteLog()
+	if f.deliverRegistration(f.ownStart.id, 1, 2); !f.hasSigned {
+		t.Fatal("the validator has not signed after its registration")
+	}
+	content, err := storage.ReadFile(f.config.FS, path)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, storage.WriteFile(f.config.FS, path, make([]byte, len(content))))
+	if f = f.restartWithRegistration(0); !f.isAbstaining() {
+		t.Errorf("the validator does not abstain, and repeats the start id %+v", f.ownStart.id)
+	}
+}
