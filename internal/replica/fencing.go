@@ -15,12 +15,17 @@ import (
 // confirmationInterval is the time between registration requests to an unconfirmed peer.
 const confirmationInterval = 250 * time.Millisecond
 
+// oldPeerFencingDelay replaces the confirmation of a peer without registration, so that other peers can report a later start first.
+const oldPeerFencingDelay = 3 * time.Second
+
 // While a process is paused or cut off, a copy of its home can take over and sign its next sequences.
 // The peers then have replaced their connections. So on a new connection after a stall, the process
 // sends no unit or evidence until that peer has confirmed that it knows no later start.
 type fencingState struct {
 	unconfirmedPeers map[chain.ValidatorIndex]bool
 	confirmationAt   time.Duration
+	// oldPeerFencedUntil has the end of oldPeerFencingDelay for each of unconfirmedPeers.
+	oldPeerFencedUntil map[chain.ValidatorIndex]time.Duration
 	// connectionKeys identifies the last connection to each peer that HandleConnected has seen.
 	connectionKeys map[transport.PeerID][]byte
 	// isSuperseded is set once a process that has signed learns of another one. It then withholds them from every peer.
@@ -70,13 +75,14 @@ func (r *Replica) requireConfirmation(peer chain.ValidatorIndex) {
 		r.connectionKeys = map[transport.PeerID][]byte{}
 	}
 	r.connectionKeys[transport.PeerID(peer)] = r.getConnectionKey(transport.PeerID(peer))
-	if !r.mayBeSuperseded() || r.config.LacksRegistration(transport.PeerID(peer)) {
+	if !r.mayBeSuperseded() {
 		return
 	}
 	if len(r.unconfirmedPeers) == 0 {
 		r.unconfirmedPeers, r.confirmationAt = map[chain.ValidatorIndex]bool{}, r.now+confirmationInterval
+		r.oldPeerFencedUntil = map[chain.ValidatorIndex]time.Duration{}
 	}
-	r.unconfirmedPeers[peer] = true
+	r.unconfirmedPeers[peer], r.oldPeerFencedUntil[peer] = true, r.now+oldPeerFencingDelay
 }
 
 func (r *Replica) confirmPeer(peer chain.ValidatorIndex) {

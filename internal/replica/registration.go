@@ -165,7 +165,9 @@ func (r *Replica) requestRegistration(peer chain.ValidatorIndex) {
 	case r.registration == nil:
 	case r.config.LacksRegistration(transport.PeerID(peer)):
 		r.registration.registeredIDs[peer], r.deadline = r.ownStart.id, r.now
-		r.confirmPeer(peer)
+		if r.now >= r.oldPeerFencedUntil[peer] {
+			r.confirmPeer(peer)
+		}
 	default:
 		r.sendEncoded(peer, r.ownStart.id.appendEncoding([]byte{kindRegistrationRequest}))
 	}
