@@ -18,3 +18,12 @@ The check now compares the connection's key, and 20 of 20 runs pass. No automate
 
 **What remains.** The original's unit exists in its log. By the code, a hostile peer that confirms falsely gets it. That was not reproduced.
 A [restart of the original](restart-of-a-superseded-home.md) was fixed later.
+
+## Short pauses and peers of the previous release
+
+An independent tester of the core (a model) got the ban during a rolling upgrade: a peer without registration cannot confirm, and got the unit at once.
+Such a peer now gets no units for 3 s, in which the others can report the later start (`TestUnitsAreDelayedForAPeerThatCannotConfirmAStart`).
+
+That still failed 4 of 12 runs on real processes. A confirmed copy can take over in less than the 2 s after which the original detects a stall.
+So every new connection of a registered process now needs the confirmation, which costs one round trip (`TestNewConnectionNeedsAConfirmationWithoutAStall`).
+An original that reaches only old peers for 3 s still sends its unit (`TestKnownIssueSupersededProcessSendsUnitsToAnOldPeer`).

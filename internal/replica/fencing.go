@@ -19,7 +19,7 @@ const confirmationInterval = 250 * time.Millisecond
 const oldPeerFencingDelay = 3 * time.Second
 
 // While a process is paused or cut off, a copy of its home can take over and sign its next sequences.
-// The peers then have replaced their connections. So on a new connection after a stall, the process
+// The peers then have replaced their connections. So on each new connection, the process
 // sends no unit or evidence until that peer has confirmed that it knows no later start.
 type fencingState struct {
 	unconfirmedPeers map[chain.ValidatorIndex]bool
@@ -52,10 +52,6 @@ func (r *Replica) mayHoldConflictingUnit() bool {
 		(r.isAbstaining() && latest != nil && latest.ID == r.unverifiedUnitID)
 }
 
-func (r *Replica) mayBeSuperseded() bool {
-	return r.isRegistered() && (r.now < r.recentStallUntil || r.now >= r.lastArrivalAt+noQuorumDelay)
-}
-
 func (r *Replica) getConnectionKey(peer transport.PeerID) []byte {
 	if r.config.GetConnectionKey == nil {
 		return nil
@@ -66,7 +62,7 @@ func (r *Replica) getConnectionKey(peer transport.PeerID) []byte {
 // isUnconfirmed includes a connection whose event is still queued, because the transport already sends on it.
 func (r *Replica) isUnconfirmed(peer transport.PeerID) bool {
 	return int(peer) < r.validators.Len() && (r.unconfirmedPeers[chain.ValidatorIndex(peer)] ||
-		(r.mayBeSuperseded() && !bytes.Equal(r.getConnectionKey(peer), r.connectionKeys[peer])))
+		(r.isRegistered() && !bytes.Equal(r.getConnectionKey(peer), r.connectionKeys[peer])))
 }
 
 // requireConfirmation follows a new connection to peer.
@@ -75,7 +71,7 @@ func (r *Replica) requireConfirmation(peer chain.ValidatorIndex) {
 		r.connectionKeys = map[transport.PeerID][]byte{}
 	}
 	r.connectionKeys[transport.PeerID(peer)] = r.getConnectionKey(transport.PeerID(peer))
-	if !r.mayBeSuperseded() {
+	if !r.isRegistered() {
 		return
 	}
 	if len(r.unconfirmedPeers) == 0 {

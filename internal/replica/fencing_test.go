@@ -8,11 +8,11 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-// reconnectOldPeer returns a stalled, registered validator to which validator 1, of an earlier release, has just connected.
+// reconnectOldPeer returns a registered validator to which validator 1, of an earlier release, has just connected.
 func reconnectOldPeer(t *testing.T) startupFixture {
 	f := newStartupFixture(t, true).restartWithRegistration(1)
-	if f.deliverRegistration(f.ownStart.id, 2); !f.hasSigned || !f.mayBeSuperseded() {
-		t.Fatal("the validator has not signed and stalled")
+	if f.deliverRegistration(f.ownStart.id, 2); !f.hasSigned {
+		t.Fatal("the validator has not signed")
 	}
 	f.HandleConnected(f.now, 1)
 	return f
@@ -38,4 +38,20 @@ func TestKnownIssueSupersededProcessSendsUnitsToAnOldPeer(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// A copy can take over in less time than the original needs to detect a stall.
+func TestNewConnectionNeedsAConfirmationWithoutAStall(t *testing.T) {
+	f := reconnectOldPeer(t)
+	// The validator's own units count as arrivals too.
+	for range 10 {
+		f.counters.UnitsAccepted++
+		f.advanceTime(noQuorumDelay / 2)
+	}
+	if f.HandleConnected(f.now, 2); f.isDAGStalled() || !f.isFenced(2, wire.KindUnits) {
+		t.Fatalf("isDAGStalled is %t and isFenced is %t, expected false and true", f.isDAGStalled(), f.isFenced(2, wire.KindUnits))
+	}
+	if f.deliverRegistration(f.ownStart.id, 2); f.isFenced(2, wire.KindUnits) {
+		t.Error("the peer gets no units after its confirmation")
+	}
 }

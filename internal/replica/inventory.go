@@ -48,8 +48,6 @@ type inventoryState struct {
 	// arrivalCount counts the accepted units and the early proposals. It last changed at lastArrivalAt.
 	arrivalCount  uint64
 	lastArrivalAt time.Duration
-	// recentStallUntil is some seconds after the last time at which nothing had arrived for noQuorumDelay.
-	recentStallUntil time.Duration
 }
 
 func (i *inventory) encodeMessage() []byte {
@@ -114,9 +112,6 @@ func (r *Replica) buildInventory(requester chain.ValidatorIndex, nonce uint64) *
 }
 
 func (r *Replica) trackArrivals() {
-	if r.now >= r.lastArrivalAt+noQuorumDelay {
-		r.recentStallUntil = r.now + 2*noQuorumDelay
-	}
 	if count := r.counters.UnitsAccepted + r.counters.ProposalsHeld + r.counters.Eras; count != r.arrivalCount {
 		r.arrivalCount, r.lastArrivalAt = count, r.now
 	}
