@@ -67,7 +67,7 @@ func (a *acceptedIDs) hasEarlierID(id chain.Hash) bool {
 // listInsertedPrefixes omits resends, which would displace the ids of other transfers.
 func listInsertedPrefixes(decisions []mempool.Decision) (prefixes []byte) {
 	for index := range decisions {
-		if decision := &decisions[index]; decision.IsInserted {
+		if decision := &decisions[index]; decision.IsFirstSubmission {
 			prefixes = append(prefixes, decision.ID[:acceptedPrefixSize]...)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
@@ -23,6 +24,17 @@ func TestTransferThatAnEarlierProcessTookIsNotRefused(t *testing.T) {
 		node.submitTransfers(33, taken).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
 		node.submitTransfers(33, pooltest.NewTransfer(2, 0, 1, 0)).expectResult(api.StatusRefused, api.ReasonNoQuorum)
 	}
+}
+
+func TestTransferThatAPeerForwardedFirstIsNotRefusedAfterARestart(t *testing.T) {
+	node, taken := newTestNode(t, false), pooltest.NewTransfer(1, 0, 1, 0)
+	if node.pool.Admit(mempool.Submission{Transfers: []transfer.Transfer{taken}})[0].Verdict != mempool.VerdictQueued {
+		t.Fatal("the forwarded transfer is not queued")
+	}
+	node.submitTransfers(33, taken)
+	node.restartNode()
+	node.OnState(replica.StateNoQuorum)
+	node.submitTransfers(33, taken).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
 }
 
 func TestNeitherResendsNorLaterProcessesDisplaceAnAcceptedID(t *testing.T) {

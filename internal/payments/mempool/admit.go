@@ -34,8 +34,8 @@ const (
 type Decision struct {
 	ID      chain.Hash
 	Verdict Verdict
-	// IsInserted is set with VerdictQueued if the pool did not hold the transfer before.
-	IsInserted bool
+	// IsFirstSubmission is set at the first call of OnQueued for a queued transfer. A peer may have forwarded it before.
+	IsFirstSubmission bool
 	// Reason is set in a refusal.
 	Reason api.Reason
 	// Account is the sender's state that the verdict is based on.
@@ -193,6 +193,8 @@ func (a *admission) decideAll() (undecidedCount int) {
 		case offered.Verdict == verdictUndecided:
 			undecidedCount++
 		case offered.Verdict == VerdictQueued && a.OnQueued != nil:
+			offered.IsFirstSubmission = !pool.ids[offered.ID]
+			pool.ids[offered.ID] = true
 			a.OnQueued(offered.index, offered.ID)
 		case offered.Verdict == VerdictRefused && pool.hasExpired(offered.ID):
 			offered.Verdict = VerdictUnknown
@@ -265,7 +267,6 @@ func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
 			Transfer: *offered.Transfer, id: offered.ID, connectionID: a.ConnectionID, class: class,
 			countedAmount: countedAmount, isCovered: queue.addTransfer(countedAmount, account.Spendable),
 		})
-		offered.IsInserted = true
 		return VerdictQueued, ""
 	}
 	a.plannedCounts[class]++
@@ -371,7 +372,7 @@ func (p *Pool) insertEntry(queue *senderQueue, position int, inserted *entry) {
 	inserted.sequence, inserted.round = p.nextSequence, p.round
 	p.nextSequence++
 	queue.entries = slices.Insert(queue.entries, position, inserted)
-	p.ids[inserted.id] = struct{}{}
+	p.ids[inserted.id] = false
 	p.chargeEntry(queue, inserted, +1)
 	p.stats.AcceptedTotal++
 }

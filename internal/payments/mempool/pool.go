@@ -82,7 +82,8 @@ type Pool struct {
 	senders map[chain.PublicKey]*senderQueue
 	// queues holds the values of senders in a deterministic order.
 	queues []*senderQueue
-	ids    map[chain.Hash]struct{}
+	// ids maps each queued id to whether a client has submitted it to this node.
+	ids map[chain.Hash]bool
 	// expiredIDs holds the current and the previous generation. A leader may still
 	// hold an expired transfer, so a resubmission must not be refused.
 	expiredIDs [2]map[chain.Hash]struct{}
@@ -109,7 +110,7 @@ func New(config Config) *Pool {
 	pool := &Pool{
 		config:         config,
 		senders:        map[chain.PublicKey]*senderQueue{},
-		ids:            map[chain.Hash]struct{}{},
+		ids:            map[chain.Hash]bool{},
 		congestion:     newCongestion(config.Network),
 		executedHeight: config.Ledger.GetLastCommit().Height,
 	}
