@@ -40,4 +40,7 @@ A validator that is a quorum alone outruns its peers (`TestKnownIssueValidatorTh
 so an uplink of 3 Mbit/s cannot serve three peers. Waiting for peers whose votes are not needed would let any minority slow the chain.
 The peers report `catching_up`, refuse transfers, and return by themselves once the link suffices.
 
-A [restart without direct links to a quorum](restart-without-an-inbound-port.md) was fixed later.
+A restarted validator needs direct links to a quorum (`TestKnownIssueRestartedValidatorNeedsDirectLinksToAQuorum`). The start-up query and the registration are authenticated by their connection.
+Relaying them needs signed messages with replay protection, on which the protection against double signing would then depend. That was built, passed the case, and was reverted.
+An independent tester (a model) showed that a copy which registers through a relay does not replace the original's connections, so the original resumed, sent a conflicting unit and got the key banned.
+Closing those connections would not cover the peers outside the quorum, and a ban is worse than a validator that does not return.

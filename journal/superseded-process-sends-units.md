@@ -27,3 +27,4 @@ Such a peer now gets no units for 3 s, in which the others can report the later 
 That still failed 4 of 12 runs on real processes. A confirmed copy can take over in less than the 2 s after which the original detects a stall.
 So every new connection of a registered process now needs the confirmation, which costs one round trip (`TestNewConnectionNeedsAConfirmationWithoutAStall`).
 An original that reaches only old peers for 3 s still sends its unit (`TestKnownIssueSupersededProcessSendsUnitsToAnOldPeer`).
+An honest peer that never heard of the later start confirms the original and gets its unit. A tester reproduced that with two closed ports (`TestKnownIssueSupersededProcessSendsUnitsToAnUninformedPeer`).

@@ -61,7 +61,6 @@ const (
 	DomainRegistration
 	DomainSnapshot
 	DomainConfirmation
-	DomainStartupEnvelope
 )
 
 // HashParts returns the SHA-256 digest of domain followed by parts.

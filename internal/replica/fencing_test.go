@@ -55,3 +55,18 @@ func TestNewConnectionNeedsAConfirmationWithoutAStall(t *testing.T) {
 		t.Error("the peer gets no units after its confirmation")
 	}
 }
+
+// Validator 3 has no link to the copy, so it has not registered the later start.
+func TestKnownIssueSupersededProcessSendsUnitsToAnUninformedPeer(t *testing.T) {
+	f := newStartupFixture(t, true).restartWithRegistration(0)
+	f.deliverRegistration(f.ownStart.id, 1, 2)
+	f.HandleConnected(f.now, 3)
+	f.deliverRegistration(startID{count: f.ownStart.id.count + 1}, 1)
+	f.deliverRegistration(f.ownStart.id, 3)
+	testutil.ExpectFailure(t, "a superseded process sends units to a peer that missed the takeover", func() error {
+		if !f.isFenced(3, wire.KindUnits) {
+			return errors.New("validator 3 gets units although validator 1 has reported a later start")
+		}
+		return nil
+	})
+}

@@ -47,8 +47,6 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleDistances(peer, encoded[1:])
 	case (encoded[0] == kindInventoryRequest || encoded[0] == kindInventoryResponse) && r.isValidatorLink(peer):
 		r.handleInventoryMessage(chain.ValidatorIndex(peer), encoded)
-	case encoded[0] == kindStartupEnvelope && r.isValidatorLink(peer):
-		r.handleStartupEnvelope(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == kindRegistrationRequest && r.isValidatorLink(peer):
 		r.handleRegistrationRequest(chain.ValidatorIndex(peer), codec.NewReader(encoded[1:]))
 	case encoded[0] == kindRegistrationResponse && r.isValidatorLink(peer):

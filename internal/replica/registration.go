@@ -89,11 +89,6 @@ type registration struct {
 	registeredIDs map[chain.ValidatorIndex]startID
 }
 
-func (s *registration) hasResponse(peer chain.ValidatorIndex) bool {
-	_, found := s.registeredIDs[peer]
-	return found
-}
-
 func (r *Replica) isRegistered() bool {
 	return r.registration != nil && r.ownStart.status == startRegistered
 }
@@ -130,7 +125,7 @@ func (r *Replica) advanceRegistration() {
 		r.deadline = min(r.deadline, r.registration.repeatAt)
 		for index := range r.validators.Len() {
 			peer := chain.ValidatorIndex(index)
-			if !r.registration.hasResponse(peer) && peer != r.self && r.isConnected(peer) {
+			if _, hasResponded := r.registration.registeredIDs[peer]; !hasResponded && peer != r.self && r.isConnected(peer) {
 				r.requestRegistration(peer)
 			}
 		}

@@ -66,22 +66,13 @@ func (r *Replica) handleRegistrationRequest(peer chain.ValidatorIndex, reader *c
 	if _, isWaiting := r.requestedIDs[peer]; isWaiting || r.log == nil {
 		return
 	}
-	r.requestedIDs[peer] = requested
-	r.registerStart(peer, requested)
-}
-
-// registerStart records requested if it is the highest id of peer. hasUnsyncedStarts is set until that is durable.
-func (r *Replica) registerStart(peer chain.ValidatorIndex, requested startID) {
 	r.trackSyncs()
+	r.requestedIDs[peer] = requested
 	if requested.comparePosition(r.peerStarts[peer]) > 0 {
 		r.setPeerStart(peer, requested)
 		r.log.Append(r.encodePeerStarts(peer))
 		r.hasUnsyncedStarts = true
 	}
-}
-
-func (r *Replica) encodeRegistrationResponse(peer chain.ValidatorIndex, requested startID) []byte {
-	return r.peerStarts[peer].appendEncoding(requested.appendEncoding([]byte{kindRegistrationResponse}))
 }
 
 func (r *Replica) trackSyncs() {
@@ -101,7 +92,7 @@ func (r *Replica) respondToRegistrations() {
 		return
 	}
 	for _, peer := range slices.Sorted(maps.Keys(r.requestedIDs)) {
-		response := r.encodeRegistrationResponse(peer, r.requestedIDs[peer])
+		response := r.peerStarts[peer].appendEncoding(r.requestedIDs[peer].appendEncoding([]byte{kindRegistrationResponse}))
 		r.enqueueResponse(peer, scheduler.ClassControl, func(int) ([]byte, int) { return response, 0 })
 	}
 	clear(r.requestedIDs)

@@ -63,7 +63,6 @@ type startupState struct {
 	registryState
 	copiedLogState
 	fencingState
-	startupRelayState
 }
 
 type startupResponse struct {
@@ -128,20 +127,15 @@ func (r *Replica) findHighestReceivedHeader(validator chain.ValidatorIndex) *cha
 // signing state, the node first regains the era that it had, which its response must not understate.
 func (r *Replica) handleStartupQuery(peer chain.ValidatorIndex, query *wire.StartupQuery) {
 	r.recordNotice(peer, query.IsAbstaining)
-	if r.canRespondToQueries() {
-		r.serveRequest(peer, func() wire.Message { return r.buildStartupResponse(peer, query.Nonce) })
+	if r.lacksSigningState() || getEraAfter(r.getDurableCheckpoint())+abstentionEras < r.firstEra {
+		return
 	}
-}
-
-func (r *Replica) canRespondToQueries() bool {
-	return !r.lacksSigningState() && getEraAfter(r.getDurableCheckpoint())+abstentionEras >= r.firstEra
-}
-
-func (r *Replica) buildStartupResponse(peer chain.ValidatorIndex, nonce uint64) *wire.StartupResponse {
-	return &wire.StartupResponse{
-		Nonce: nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold],
-		VoteHeight: r.core.FindHighestVote(), Header: r.findHighestReceivedHeader(peer),
-	}
+	r.serveRequest(peer, func() wire.Message {
+		return &wire.StartupResponse{
+			Nonce: query.Nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold],
+			VoteHeight: r.core.FindHighestVote(), Header: r.findHighestReceivedHeader(peer),
+		}
+	})
 }
 
 func (r *Replica) handleStartupResponse(peer chain.ValidatorIndex, era chain.Era, response *wire.StartupResponse) {
@@ -200,7 +194,6 @@ func (r *Replica) advanceStartup() {
 	}
 	r.verifyCopiedLog()
 	r.advanceRegistration()
-	r.sendRelayedRequests()
 	r.repeatConfirmationRequests()
 	r.respondToRegistrations()
 }

@@ -171,6 +171,26 @@ func TestObserverReportsActiveAndFaultyWeight(t *testing.T) {
 	}
 }
 
+// Validators 3 to 6 exchange no messages, as if none of them had an inbound port.
+func TestKnownIssueRestartedValidatorNeedsDirectLinksToAQuorum(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 7)
+	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 256, 40*time.Second, true
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{6}, Start: 9 * time.Second, Duration: time.Second}}
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, receiver *node, _ []byte) bool {
+			return r.now > 3*time.Second && sender.id >= 3 && receiver.id >= 3
+		}
+	}
+	status := runChecked(t, scenario).Nodes[6].Status
+	testutil.ExpectFailure(t, "a restarted validator that reaches a quorum only through others does not vote", func() error {
+		if status.State != replica.StateVoting {
+			return fmt.Errorf("validator 6 is %s 30s after its restart: %s", status.State, status.Reason)
+		}
+		return nil
+	})
+}
+
 // The uplink of validator 0 carries 1.25 copies of its payloads, and it needs no other validator's vote.
 func TestKnownIssueValidatorThatIsAQuorumAloneOutrunsItsPeers(t *testing.T) {
 	t.Parallel()
