@@ -255,6 +255,9 @@ func (s *Store) mergeUnprovenFile(file *segment, boundaries provenCommits) (isMe
 			}
 		}
 	}
+	if blocks, err = s.appendDeferredBlocks(blocks, loaded, boundaries); err != nil {
+		return false, err
+	}
 	if blocks, err = s.removeWrongOutcomes(blocks, nil); err == nil && len(blocks) != 0 {
 		err = s.addBlocks(loaded.content, blocks)
 	}

@@ -16,7 +16,7 @@ import (
 //
 //   - A certificate proves another commit at its height.
 //   - Its signatures or outcomes are wrong. Above the ledger, the replay checks that, because it needs the accounts.
-//   - It is above the ledger, and the replay does not reach it.
+//   - It is above the ledger, and the replay does not reach it. appendDeferredBlocks checks it after a snapshot restore.
 const (
 	// verifyingFileName is an empty file that exists from verifyVersion1Segments until finishUpgrade.
 	verifyingFileName = "version1-verifying"
@@ -181,6 +181,9 @@ func (s *Store) finishUpgrade() error {
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if err := s.deferUncheckedRecords(); err != nil {
+		return err
+	}
 	maps.Copy(s.upgrade.rejected, s.upgrade.unchecked)
 	keys := slices.Collect(maps.Keys(s.upgrade.rejected))
 	for _, target := range slices.Backward(slices.Concat(s.segments, s.coveredSegments)) {
