@@ -116,7 +116,9 @@ func checkLog(opened *home.Home, storedHeight chain.Height, isValidator bool) er
 	log, err := wal.OpenLog(storage.OSFS{}, directory, func([]byte) error { return nil })
 	// An intact log of an observer may have no batch.
 	if err == nil && isValidator && log.WasOverwritten() {
-		err = errors.Join(log.Close(), fmt.Errorf("%w: its batch file was overwritten, or the node has never written to it", wal.ErrLogDamaged))
+		if isIntact, readErr := log.HasProofOfNoSync(); !isIntact {
+			err = errors.Join(readErr, log.Close(), fmt.Errorf("%w: its batch file was overwritten, or the node has never written to it", wal.ErrLogDamaged))
+		}
 	}
 	if errors.Is(err, wal.ErrLogDamaged) || errors.Is(err, wal.ErrLogMissing) {
 		return fmt.Errorf("%w; it may record later final blocks, so export from another node, "+

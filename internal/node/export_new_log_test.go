@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -31,4 +33,33 @@ func TestKnownIssueExportRefusesAnIntactLogWithoutABatch(t *testing.T) {
 		_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
 		return err
 	})
+}
+
+func TestExportAcceptsARotatedLogOfAnEarlierRelease(t *testing.T) {
+	only := createNodes(t, 1)[0]
+	directory := filepath.Join(only.directory, home.SigningDirectory)
+	var records [][]byte
+	log, err := wal.OpenLog(storage.OSFS{}, directory, func(record []byte) error {
+		records = append(records, record)
+		return nil
+	})
+	testutil.RequireNoError(t, err)
+	for range 20 {
+		log.Append(slices.Repeat([]byte{1}, 1000))
+		testutil.RequireNoError(t, log.Sync())
+	}
+	testutil.RequireNoError(t, errors.Join(log.Rotate(records...), log.Close()))
+	path := filepath.Join(directory, "log.batches")
+	content, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	exportWithZeroedPrefix := func(byteCount int) error {
+		testutil.RequireNoError(t, os.WriteFile(path, slices.Concat(make([]byte, byteCount), content[byteCount:]), 0o600))
+		_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+		return err
+	}
+	for _, byteCount := range []int{len(content), 4096} {
+		testutil.CheckErrorContains(t, exportWithZeroedPrefix(byteCount), "was overwritten")
+	}
+	// The earlier release wrote no sync marker in the first 16 bytes.
+	testutil.RequireNoError(t, exportWithZeroedPrefix(16))
 }
