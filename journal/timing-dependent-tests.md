@@ -8,4 +8,9 @@ CI and runs on a busy machine showed three tests that waited for a state that pa
 | `TestPenaltyEndsAndBlockDoesNot` | The peer did not dial within the penalty of 1 s. | The penalty is the longest one until the peer has seen it, and then ends by its own timer. |
 | `TestIdleConnectionsDoNotLockOutHealthChecks` | It assumed which connection is evicted. | It counts the connections that are still served. |
 
+Two more tests failed in a full run for other causes:
+
+- `TestHeapGoalIsConstantUntilTheLiveHeapNeedsMore` read a goal of 89 MiB instead of 96. The goal follows the process's memory limit, which also counts what earlier tests leave, so the test now runs in its own process.
+- `TestLayeredBombExhaustsMemoryCapWithoutAdmission` builds a core that accepts forks without proofs. That core attached an empty proof to such a fork, and the run ended before the memory cap. It now sends none.
+
 No product code was at fault, and every earlier assertion on the product remains.

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"os"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"testing"
 	"time"
 )
@@ -22,6 +25,16 @@ func checkGoalAfterGrowth(t *testing.T) {
 }
 
 func TestHeapGoalIsConstantUntilTheLiveHeapNeedsMore(t *testing.T) {
+	// The stacks and metadata that other tests leave count toward the memory limit, and lower the goal.
+	const childVariable = "BULRUSH_HEAP_TEST_CHILD"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		if output, err := child.CombinedOutput(); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()) {
+			t.Fatalf("the test's own process ended with error %v:\n%s", err, output)
+		}
+		return
+	}
 	debug.SetMemoryLimit(192 << 20)
 	setConstantHeapGoal()
 	checkGoalAfterGrowth(t)

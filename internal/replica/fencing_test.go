@@ -40,6 +40,18 @@ func TestKnownIssueSupersededProcessSendsUnitsToAnOldPeer(t *testing.T) {
 	})
 }
 
+func TestKnownIssueReconnectedOldPeerGetsNoUnits(t *testing.T) {
+	f := reconnectOldPeer(t)
+	f.deliverRegistration(f.ownStart.id, 2)
+	f.advanceTime(oldPeerFencingDelay / 2)
+	testutil.ExpectFailure(t, "an upgraded peer's confirmation does not end the delay for a peer of an earlier release", func() error {
+		if f.isFenced(1, wire.KindUnits) {
+			return errors.New("validator 1 gets no units although validator 2 has confirmed the start")
+		}
+		return nil
+	})
+}
+
 // A copy can take over in less time than the original needs to detect a stall.
 func TestNewConnectionNeedsAConfirmationWithoutAStall(t *testing.T) {
 	f := reconnectOldPeer(t)

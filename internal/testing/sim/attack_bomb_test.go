@@ -114,6 +114,10 @@ func TestLayeredBombStaysUnderMemoryCap(t *testing.T) {
 // admissionRemovals turns the core into one that fetches and stores every valid fork, as the paper's basic protocol does.
 var admissionRemovals = map[string][][2]string{
 	"consensus/admission/work.go": {{"return b.peers[peer].awaited.GetRefillTime(0) <= now", "return true"}},
+	// It holds forks above its own tip without a proof, and passes them on without one.
+	"consensus/admission/forks.go": {{
+		"if grant == nil || hasBranch[", "if grant == nil || int(unit.Sequence-grant.Branch.FirstSequence) >= len(grant.Branch.BodyHashes) || hasBranch[",
+	}},
 	// It follows the dependencies of the builder for as long as the responses make progress.
 	"consensus/fetch.go": {
 		{"	isHolder := c.markHolders(blocked)\n", "	isHolder := c.markHolders(blocked)\n	isHolder[bombBuilder] = true\n"},
