@@ -42,7 +42,8 @@ func TestKnownIssueSupersededProcessSendsUnitsToAnOldPeer(t *testing.T) {
 
 func TestKnownIssueReconnectedOldPeerGetsNoUnits(t *testing.T) {
 	f := reconnectOldPeer(t)
-	f.deliverRegistration(f.ownStart.id, 2)
+	confirmation := f.ownStart.id.appendEncoding(f.ownStart.id.appendEncoding([]byte{kindRegistrationResponse}))
+	testutil.RequireNoError(t, f.HandleMessage(f.now, 2, confirmation))
 	f.advanceTime(oldPeerFencingDelay / 2)
 	testutil.ExpectFailure(t, "an upgraded peer's confirmation does not end the delay for a peer of an earlier release", func() error {
 		if f.isFenced(1, wire.KindUnits) {
