@@ -112,7 +112,7 @@ func NewClient(config ClientConfig) *Client {
 		peers: make([]peerState, config.Network.Validators.Len()),
 	}
 	c.averageRecordSize, c.source, c.fasterPeer = initialRecordSize, noPeer, noPeer
-	c.peerLag = LagNoQuorum
+	c.lowestLag, c.peerLag, c.lastPolledPeer = LagNoQuorum, LagNoQuorum, noPeer
 	c.initializeRequests()
 	return c
 }
@@ -159,6 +159,9 @@ func (c *Client) becomeIdle() {
 	c.mode, c.joinState = modeIdle, joinState{}
 	// The link may differ at the next catch-up.
 	c.window.fullResponseTime, c.window.peakRate = 0, 0
+	for index := range c.peers {
+		c.peers[index].statement = nil
+	}
 	c.clearQueue()
 }
 

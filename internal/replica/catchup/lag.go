@@ -41,8 +41,8 @@ type peerState struct {
 	equalClaimCount int
 	// silentFrom is silenceTimeout after the first request since the peer's last message, or 0.
 	silentFrom time.Duration
-	// laggingUntil is the time until which polls prefer other peers.
-	laggingUntil time.Duration
+	// statement is from the peer's last response to a poll, or nil.
+	statement *lagStatement
 }
 
 // sentPoll is one attempt of a poll.

@@ -17,17 +17,27 @@ const (
 	encodedLagSize = 4
 )
 
-// laggingPeerBackoff is the time for which polls avoid a peer that has stated a lag above maxLiveLag.
+// laggingPeerBackoff is the time for which polls avoid the peers that have stated a lag above maxLiveLag.
 const laggingPeerBackoff = 2 * time.Second
 
 // peerLagState tracks how far the client's peers are behind the network, since blocks have no timestamps.
-// The lowest recent statement counts, so no peer can raise the result while another one is current.
+// The second-lowest recent statement counts, so one peer cannot lower the result, and
+// none can raise it while two others are current.
 type peerLagState struct {
-	// peerLag is the least lag of any peer at peerLagAt.
-	peerLag, peerLagAt time.Duration
-	lastStatedLag      time.Duration
-	hasLaggingPeers    bool
+	// lowestLag is the least lag of any peer at lowestLagAt.
+	lowestLag, lowestLagAt time.Duration
+	// peerLag is the greater of lowestLag and computeConfirmedLag at the last response to a poll.
+	peerLag time.Duration
+	// lastPolledPeer sent that response, with lastStatedLag. It is noPeer at first.
+	lastPolledPeer  transport.PeerID
+	lastStatedLag   time.Duration
+	hasLaggingPeers bool
+	// lagBackoffUntil is common to all lagging peers, which could otherwise take turns and get every poll.
+	lagBackoffUntil time.Duration
 }
+
+// lagStatement is the lag that a peer has stated in response to the poll of sentAt.
+type lagStatement struct{ lag, sentAt time.Duration }
 
 // encodeLag returns nil for a lag of 0, which is also what an earlier release sends.
 func encodeLag(lag time.Duration) []byte {
@@ -47,10 +57,69 @@ func decodeLag(content []byte) time.Duration {
 // recordPeerLag takes the lag that peer has stated in response to the poll of sentAt.
 func (c *Client) recordPeerLag(peer transport.PeerID, sentAt, statedLag time.Duration) {
 	if statedLag > maxLiveLag {
-		c.peers[peer].laggingUntil = c.now + laggingPeerBackoff
+		c.lagBackoffUntil = c.now + laggingPeerBackoff
 	}
-	c.peerLag, c.peerLagAt, c.lastStatedLag = min(c.peerLag+sentAt-c.peerLagAt, statedLag), sentAt, statedLag
+	c.lowestLag, c.lowestLagAt = min(c.lowestLag+sentAt-c.lowestLagAt, statedLag), sentAt
+	c.peerLag, c.lastPolledPeer, c.lastStatedLag = max(c.lowestLag, c.computeConfirmedLag()), peer, statedLag
 	c.updateHasLaggingPeers()
+}
+
+// computeConfirmedLag returns the lowest lag that two connected peers state, or one with over a third
+// of the weight. It returns 0 if fewer than two peers have a statement.
+func (c *Client) computeConfirmedLag() time.Duration {
+	validators := c.config.Network.Validators
+	lowestLag, confirmedLag := noDeadline, noDeadline
+	for index, weight := range validators.Weights {
+		lag, hasStatement := c.findStatedLag(transport.PeerID(index))
+		if !hasStatement {
+			continue
+		}
+		if validators.ExceedsOneThird(weight) {
+			confirmedLag = min(confirmedLag, lag)
+		}
+		lowestLag, confirmedLag = min(lowestLag, lag), min(confirmedLag, max(lowestLag, lag))
+	}
+	if confirmedLag == noDeadline {
+		return 0
+	}
+	return confirmedLag
+}
+
+// findStatedLag returns the lag of a connected peer. A statement is outdated once its lag and its age add up to
+// maxCurrentLag. It then expires if the peer was current, and otherwise grows with its age.
+func (c *Client) findStatedLag(peer transport.PeerID) (lag time.Duration, hasStatement bool) {
+	state := &c.peers[peer]
+	switch {
+	case !c.isConnected(peer):
+		return 0, false
+	// The first response to a poll must not make a starting observer ready while another peer is responsive.
+	case state.statement == nil:
+		return LagCatchingUp, state.hasResponded || (c.config.Follow && !c.isCurrent && !c.isSilent(peer))
+	}
+	lag = state.statement.lag
+	if agedLag := lag + c.now - state.statement.sentAt; agedLag >= maxCurrentLag {
+		return agedLag, lag > maxLiveLag
+	}
+	return lag, true
+}
+
+// isPollCandidate alternates among the peers outside the backoff, so that two have a recent statement.
+func (c *Client) isPollCandidate(peer transport.PeerID) bool {
+	if peer == c.lastPolledPeer {
+		for index := range c.peers {
+			other := transport.PeerID(index)
+			if other != peer && c.isConnected(other) && !c.isSilent(other) && !c.isInLagBackoff(other) {
+				return false
+			}
+		}
+	}
+	return !c.isInLagBackoff(peer)
+}
+
+// isInLagBackoff is false while the node itself is out of service and needs new statements.
+func (c *Client) isInLagBackoff(peer transport.PeerID) bool {
+	statement := c.peers[peer].statement
+	return statement != nil && statement.lag > maxLiveLag && c.now < c.lagBackoffUntil && !c.hasLaggingPeers
 }
 
 // updateHasLaggingPeers also runs between two polls, whose responses a lagging peer's link delays.
@@ -72,7 +141,7 @@ func (c *Client) updateHasLaggingPeers() {
 // GetLag returns the last measured lag behind the network: that behind the peers, and theirs.
 func (c *Client) GetLag() time.Duration { return c.lag + c.peerLag }
 
-// HasLaggingPeers reports whether the node is behind because every peer that it polls is.
+// HasLaggingPeers reports whether the node is behind because its peers are, with at most one exception.
 func (c *Client) HasLaggingPeers() bool { return c.hasLaggingPeers }
 
 // HasPeersWithoutQuorum is HasLaggingPeers, if the last peer that was polled has no quorum.

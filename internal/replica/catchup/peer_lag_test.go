@@ -20,9 +20,10 @@ func (l *liveChain) setStatedLag(peer int, lag time.Duration) {
 	}
 }
 
+// Peer 2 never states a lag, which counts only while peer 1 confirms it.
 func TestPeersCountAsLaggingOnlyIfAllOfThemLag(t *testing.T) {
 	live := newLiveChain(t, 400, 100, 100*time.Millisecond, true)
-	for peer := 2; peer < len(live.behaviors); peer++ {
+	for peer := 3; peer < len(live.behaviors); peer++ {
 		live.setStatedLag(peer, LagCatchingUp)
 	}
 	for live.runToHeight(50); live.source.GetHeight() < 300; live.runToHeight(live.source.GetHeight() + 1) {
@@ -37,6 +38,40 @@ func TestPeersCountAsLaggingOnlyIfAllOfThemLag(t *testing.T) {
 	live.setStatedLag(1, 0)
 	if live.runToHeight(400); live.client.HasLaggingPeers() || len(live.penalized) != 0 {
 		t.Fatalf("HasLaggingPeers is true 5s after peer 1 became current, with penalties %v", live.penalized)
+	}
+}
+
+// Peer 1 has the same blocks as the lagging peers and states no lag, as a liar or an earlier release does.
+func TestOnePeerThatDeniesTheLagDoesNotMakeAFollowerCurrent(t *testing.T) {
+	for peerCount := 2; peerCount <= 4; peerCount++ {
+		for seed := range uint64(8) {
+			live := newLiveChain(t, 150, 100, 100*time.Millisecond, true)
+			clear(live.sources[1+peerCount:])
+			live.startClient(seed, true, nil)
+			for peer := 2; peer <= peerCount; peer++ {
+				live.setStatedLag(peer, 20*time.Second)
+			}
+			for live.source.GetHeight() < 150 {
+				if live.runToHeight(live.source.GetHeight() + 1); live.client.isCurrent && !live.client.HasLaggingPeers() {
+					t.Fatalf("peerCount %d, seed %d: the follower is current at %s", peerCount, seed, live.now)
+				}
+			}
+			if height := live.node.GetHeight(); height < 140 {
+				t.Fatalf("peerCount %d, seed %d: height is %d, expected at least 140", peerCount, seed, height)
+			}
+		}
+	}
+}
+
+func TestTwoPeersThatStateAFalseLagDoNotInterruptAFollower(t *testing.T) {
+	live := newLiveChain(t, 600, 100, time.Second, true)
+	clear(live.sources[5:])
+	live.setStatedLag(3, LagNoQuorum)
+	live.setStatedLag(4, LagNoQuorum)
+	for live.runToHeight(5); live.source.GetHeight() < 600; live.runToHeight(live.source.GetHeight() + 1) {
+		if live.client.HasLaggingPeers() {
+			t.Fatalf("HasLaggingPeers is true at %s, although peers 1 and 2 are current", live.now)
+		}
 	}
 }
 

@@ -158,7 +158,7 @@ func (c *Client) isPending(pending query) bool {
 func (c *Client) rankPeer(key request, peer transport.PeerID) requester.Rank {
 	isHolder := (key.query != queryBlocks && key.query != queryBackfill) || c.peers[peer].earliest <= key.height
 	if key.query == queryCommits {
-		isHolder = c.now >= c.peers[peer].laggingUntil
+		isHolder = c.isPollCandidate(peer)
 	}
 	if c.refusalCount >= scarceRefusalCount && c.hasHolder() {
 		isHolder = peer == c.holder
