@@ -66,6 +66,7 @@ type payloadState struct {
 	// built is the payload of this node's proposal in builtRound, until it is logged.
 	built      application.Payload
 	builtRound chain.Round
+	drainState
 }
 
 func (r *Replica) isConnected(validator chain.ValidatorIndex) bool {

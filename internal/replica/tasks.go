@@ -173,8 +173,15 @@ func (r *Replica) preparePayload() {
 
 func (r *Replica) buildPayload(request *consensus.BuildRequest) []byte {
 	defer r.endStage(StageBuildPayload, r.beginStage())
-	payload, invalidForwarders := r.config.Application.BuildPayload(
-		r.listEffectivePayloads(request.Parent), request.MaxBytes)
+	maxBytes := r.limitPayloadToUplink(request.MaxBytes)
+	if maxBytes == 0 {
+		// An empty byte string is a valid payload by contract.
+		payload, err := r.config.Application.DecodePayload(nil)
+		r.recordFailure(err)
+		r.built, r.builtRound = payload, request.Round
+		return nil
+	}
+	payload, invalidForwarders := r.config.Application.BuildPayload(r.listEffectivePayloads(request.Parent), maxBytes)
 	for _, peer := range invalidForwarders {
 		r.penalizePeer(peer, fmt.Errorf("%w: forwarded entry with a bad signature", chain.ErrInvalid))
 	}

@@ -35,7 +35,7 @@ type link struct {
 	lastArrivals [2]time.Duration
 	held         []event
 	packets      packetState
-	// bulkMessages includes the messages of the bulk lane that are not acknowledged.
+	// bulkMessages includes the unacknowledged messages that GetUnsentBytes counts.
 	bulkMessages []sentMessage
 }
 
@@ -82,14 +82,16 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	delay += receiver.spec.SlowLink.scheduleMessage(run, &receiver.slowDownlinkFreeAt, len(message)+framingBytes)
 	outgoing.lastArrivals[lane] = max(outgoing.lastArrivals[lane], e.uplinkFreeAt[lane]+delay)
 	run.scheduleEvent(outgoing.lastArrivals[lane], event{node: receiver, message: message, sentAt: run.now, sender: e.id, id: outgoing.connectionID})
-	if lane == transport.LaneBulk {
+	if lane == transport.LaneBulk || e.isQuorumAlone() {
 		isAcknowledged := func(sent sentMessage) bool { return sent.acknowledgedAt <= run.now }
 		sent := sentMessage{len(message), outgoing.lastArrivals[lane] + delay}
 		outgoing.bulkMessages = append(slices.DeleteFunc(outgoing.bulkMessages, isAcknowledged), sent)
 	}
 }
 
-// GetUnsentBytes implements transport.Transport. It counts only the bulk lane.
+func (e endpoint) isQuorumAlone() bool { return e.run.network.Validators.IsQuorum(e.spec.Weight) }
+
+// GetUnsentBytes implements transport.Transport. It counts the live lane only for a validator that is a quorum alone.
 func (e endpoint) GetUnsentBytes(peer transport.PeerID) (byteCount int) {
 	for _, sent := range e.links[peer].bulkMessages {
 		if sent.acknowledgedAt > e.run.now {

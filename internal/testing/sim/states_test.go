@@ -192,7 +192,7 @@ func TestKnownIssueRestartedValidatorNeedsDirectLinksToAQuorum(t *testing.T) {
 }
 
 // The uplink of validator 0 carries 1.25 copies of its payloads, and it needs no other validator's vote.
-func TestKnownIssueValidatorThatIsAQuorumAloneOutrunsItsPeers(t *testing.T) {
+func TestValidatorThatIsAQuorumAloneDoesNotOutrunItsPeers(t *testing.T) {
 	t.Parallel()
 	const end = 50 * time.Second
 	scenario := NewScenario(1, 4)
@@ -203,13 +203,19 @@ func TestKnownIssueValidatorThatIsAQuorumAloneOutrunsItsPeers(t *testing.T) {
 		for at := time.Second; at < end; at += 100 * time.Millisecond {
 			r.runAt(at, func() { r.nodes[0].application.Submit(testkit.PadEntry(fmt.Sprint(at), 10_000)) })
 		}
-		r.runAt(end-10*time.Second, func() { earlierHeight = r.finalHeight })
+		r.runAt(end-10*time.Second, func() {
+			earlierHeight = r.finalHeight
+			// The uplink carries three copies of the entries of about 16s by now.
+			for at, expected := range map[time.Duration]bool{5 * time.Second: true, 30 * time.Second: false} {
+				if isExecuted := r.nodes[1].application.IsExecuted(testkit.PadEntry(fmt.Sprint(at), 10_000)); isExecuted != expected {
+					t.Errorf("isExecuted is %t for the entry of %s, expected %t", isExecuted, at, expected)
+				}
+			}
+		})
 	}
-	status := runChecked(t, scenario).Nodes[1].Status
-	testutil.ExpectFailure(t, "the peers of a validator that is a quorum alone fall behind", func() error {
-		if status.FinalizedHeight < earlierHeight {
-			return fmt.Errorf("validator 1 is %s at height %d, and the chain had %d blocks 10s earlier", status.State, status.FinalizedHeight, earlierHeight)
+	for index, result := range runChecked(t, scenario).Nodes {
+		if status := result.Status; status.FinalizedHeight <= earlierHeight {
+			t.Errorf("validator %d is %s at height %d, and the chain had %d blocks 10s earlier", index, status.State, status.FinalizedHeight, earlierHeight)
 		}
-		return nil
-	})
+	}
 }
