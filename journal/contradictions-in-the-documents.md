@@ -16,3 +16,6 @@ In eight, only the wording was wrong: default thresholds, `invalid_transfer`, th
 | Every stored block has a certificate. | Blocks before a gap whose start all validators have pruned. | A stored certificate for every block. |
 | Disk use stays under the cap. | The ledger, its snapshots and later blocks are kept above it. | Stopping the node at the cap. |
 | A fifth of a core and 16 Mbit/s suffice. | 15,000 transfers a second take up to 1 core and 32 Mbit/s. | Less work per transfer. |
+
+A transfer whose preceding nonce never arrives cannot become final, and refusing every gap would break senders that use several entry nodes (`TestKnownIssueAcceptedTransferExpiresBehindANonceGap`).
+The retained data is the same on all validators, so stopping at the cap would stop those with equal caps together (`TestKnownIssueRetainedDataExceedsTheDiskCap`).

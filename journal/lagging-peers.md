@@ -5,7 +5,7 @@ This was a documented limit. An independent tester of client histories (a model)
 Blocks have no timestamps, so an observer measured its lag only against its peers.
 
 A validator now states its own lag in each response to a poll: the round trip of its citations, the lag of its catch-up, or that it is behind or has no quorum.
-A node that follows certified blocks adds the lowest recent statement to its own lag, and is not ready above 4 s. Polls avoid a lagging peer for 2 s, so one current peer suffices and a hostile one cannot take the node out of service.
+A node that follows certified blocks adds the lowest recent statement to its own lag, and is not ready above 4 s. Polls avoid a lagging peer for 2 s.
 The statement is four bytes in a field that the previous release ignores and leaves empty, which means a lag of 0.
 
 Tests: `TestObserverOfAValidatorWithOldMessagesIsNotReady`, `TestPeersCountAsLaggingOnlyIfAllOfThemLag`.
@@ -19,7 +19,16 @@ Only a new height does so now (`TestSecondCertificateOfOneHeightDoesNotExtendRea
 
 ## Peers that lie
 
-If all peers delay the chain and one denies it, the observer receives exactly what a network with slower rounds would send. Telling the two apart takes a signed time or the observer's own
+The lowest statement counted, so one peer that lied or ran the previous release outvoted three honest ones. Now the second-lowest counts, unless one peer has over a third of the weight or no other responds.
+Polls alternate between peers, so that two statements are recent, and a starting observer waits for the second. A first version kept the backoff per peer; four lagging peers then took most polls, and the two current statements expired.
+
+`TestOnePeerThatDeniesTheLagDoesNotMakeAFollowerCurrent` fails without the fix, and `TestTwoPeersThatStateAFalseLagDoNotInterruptAFollower` covers the opposite lie.
+`TestPeersCountAsLaggingOnlyIfAllOfThemLag` asserted that one denial suffices. It now has a second peer that never states a lag, and the same assertions.
+
+The cost: readiness starts one poll later, and an observer with one current peer among lagging or lying ones is not ready until it finds a second.
+With 40 hostile validators of 300, three of four peers are hostile in under 1% of the selections.
+
+If all peers delay the chain and deny it, the observer receives exactly what a network with slower rounds would send. Telling the two apart takes a signed time or the observer's own
 nonce from over a third of the weight, which is 101 signatures per observer every few seconds. That was not built, and the case stays open: `TestKnownIssueFollowerOfLyingPeersIsCurrent`.
 
 It is now shorter. An observer replaces its oldest connection every minute even when it is ready (`TestObserverOutsideTheUrgentStateReplacesValidators`).

@@ -34,11 +34,20 @@ The cost: a validator that only polls gets blocks up to 0.4 s later. A link with
 `TestValidatorJoinsALargeEraOverALongRoundTrip` required 1,500 blocks, so that the network signs more than a page of units per round trip. It had 1,344 in the commit that added it,
 because even a fault-free round of that scenario takes 42 ms. The test now also runs with faster links between the other validators, and requires 1,500 there.
 
+## A validator that is a quorum alone
+
+The same tester saw its peers reach under half of its height, behind an uplink of 3 Mbit/s at 3,000 transfers/s. The wait for confirmations is every other leader's backpressure, and this one had none.
+Waiting for votes would let any minority slow the chain, and slower rounds only enlarge the blocks. It now proposes empty blocks while the connections to all subscribed validators have a backlog,
+and at most 32 KiB for 3 s afterwards. Without that second limit, the first block took all waiting entries and the peers still fell behind.
+
+`TestValidatorThatIsAQuorumAloneDoesNotOutrunItsPeers` fails without the fix. On real processes the peers now vote, 15 blocks behind. No rule of validity, finality or signing changes.
+The cost: that network orders only what its uplink delivers, about 1,000 transfers/s. If all other validators stop reading, it orders 32 KiB every 3 s until their connections close.
+
 ## Not fixed
 
-A validator that is a quorum alone outruns its peers (`TestKnownIssueValidatorThatIsAQuorumAloneOutrunsItsPeers`). At 3,000 transfers/s one copy of the live traffic is 2.7 Mbit/s,
-so an uplink of 3 Mbit/s cannot serve three peers. Waiting for peers whose votes are not needed would let any minority slow the chain.
-The peers report `catching_up`, refuse transfers, and return by themselves once the link suffices.
+At 1.4 times the live traffic a validator votes after 90 s at the earliest (`TestKnownIssueProbeBackoffDelaysVotingOnANarrowLink`). With 0.4 of the traffic to spare, 10 s of missed blocks take about 25 s.
+The first six probes require twice the broadcasts and must fail, and their backoffs add 1 + 2 + 4 + 8 + 16 + 30 = 61 s. The next era starts up to 8 s later. In one run the join then failed.
+Lowering the requirement after four probes was tried and not kept. On real processes the validator spent 66 s instead of 30 s in `catching_up` and returned to it three times, and the narrow-link test failed.
 
 A restarted validator needs direct links to a quorum (`TestKnownIssueRestartedValidatorNeedsDirectLinksToAQuorum`). The start-up query and the registration are authenticated by their connection.
 Relaying them needs signed messages with replay protection, on which the protection against double signing would then depend. That was built, passed the case, and was reverted.
