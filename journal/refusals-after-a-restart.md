@@ -15,6 +15,17 @@ predecessor's (`TestNeitherResendsNorLaterProcessesDisplaceAnAcceptedID`).
 
 **Cost.** One write of 8 bytes per transfer for each request, and 256 KiB of disk and memory.
 
-**Open.** That file is not synced, so after a power loss a node without a quorum can still refuse a transfer that it had forwarded, though never one that it reported final
-(`TestKnownIssuePowerLossErasesTheAcceptedTransfers`). Responding `unknown` to everything there would break the promise that a side without a quorum refuses,
-and a sync would have to precede every forward.
+## After a power loss
+
+That file is not synced, so a node without a quorum still refused a forwarded transfer after a power loss. Reading the code showed a second window:
+the pool could forward the first transfers of a request before any id was written.
+
+**Fix.** `data/index/accepted-state` holds `synced` after a clean stop, and otherwise the ids of the boot and the mount, synced before the first admission.
+A process that finds other ids, or no such file beside stored blocks, responds `unknown` instead of each retryable refusal. That lasts through restarts,
+until 1,024 blocks after a catch-up, twice the age at which a peer expires a transfer. Ids are now written before the pool inserts their transfers.
+
+**Rejected.** A sync before each forward adds disk latency to every payment. Distrusting every unclean stop would end the refusals of a killed node without a quorum.
+
+**Tests.** `TestAcceptedTransferIsNotRefusedAfterAPowerLoss`, `TestKilledNodeRefusesNewTransfersOnlyWithAMountID`, `TestIDsAreAnnouncedBeforeTheirInsertion`.
+
+**Cost.** Two syncs per start and three per stop. The same period follows an upgrade, the removal of `data/index`, and a kill in a new container or on a system other than Linux.

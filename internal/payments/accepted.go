@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool"
@@ -30,10 +31,16 @@ const (
 type acceptedIDs struct {
 	// earlierPrefixes is the sorted content of the file at the start.
 	earlierPrefixes []uint64
+	// mayLackIDs is set while a pending transfer of an earlier process may be missing from earlierPrefixes.
+	mayLackIDs atomic.Bool
 
-	mutex  sync.Mutex
-	file   storage.File
-	offset int
+	fileSystem         storage.FS
+	directory, mountID string
+
+	mutex          sync.Mutex
+	file           storage.File
+	offset         int
+	hasFailedWrite bool
 }
 
 func openAcceptedIDs(fileSystem storage.FS, directory string) (*acceptedIDs, error) {
@@ -49,7 +56,7 @@ func openAcceptedIDs(fileSystem storage.FS, directory string) (*acceptedIDs, err
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	accepted := &acceptedIDs{file: file}
+	accepted := &acceptedIDs{file: file, fileSystem: fileSystem, directory: directory}
 	for ; len(content) >= acceptedPrefixSize; content = content[acceptedPrefixSize:] {
 		accepted.earlierPrefixes = append(accepted.earlierPrefixes, binary.BigEndian.Uint64(content))
 	}
@@ -64,10 +71,10 @@ func (a *acceptedIDs) hasEarlierID(id chain.Hash) bool {
 	return found
 }
 
-// listInsertedPrefixes omits resends, which would displace the ids of other transfers.
+// listInsertedPrefixes omits resends, which would displace the ids of other transfers, and the ids that are already written.
 func listInsertedPrefixes(decisions []mempool.Decision) (prefixes []byte) {
 	for index := range decisions {
-		if decision := &decisions[index]; decision.IsFirstSubmission {
+		if decision := &decisions[index]; decision.IsFirstSubmission && !decision.IsAnnounced {
 			prefixes = append(prefixes, decision.ID[:acceptedPrefixSize]...)
 		}
 	}
@@ -85,6 +92,9 @@ func (a *acceptedIDs) appendPrefixes(prefixes []byte) error {
 	for len(prefixes) != 0 {
 		size := min(len(prefixes), maxAcceptedBytes-a.offset)
 		if _, err := a.file.WriteAt(prefixes[:size], int64(a.offset)); err != nil {
+			if !a.hasFailedWrite {
+				a.hasFailedWrite, err = true, errors.Join(err, a.writeState(""))
+			}
 			return err
 		}
 		prefixes, a.offset = prefixes[size:], (a.offset+size)%maxAcceptedBytes
@@ -93,11 +103,15 @@ func (a *acceptedIDs) appendPrefixes(prefixes []byte) error {
 	return nil
 }
 
-// Close releases the file. Later calls of any method have no effect on it.
+// Close syncs and releases the file. Later calls of any method have no effect on it.
 func (a *acceptedIDs) Close() (err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.file != nil {
+		if !a.mayLackIDs.Load() && !a.hasFailedWrite && a.file.Sync() == nil {
+			// After a failure the next process assumes a loss, which is safe.
+			_ = a.writeState(syncedState)
+		}
 		err, a.file = a.file.Close(), nil
 	}
 	return err

@@ -2,7 +2,6 @@ package payments
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -12,7 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 )
 
 func TestTransferThatAnEarlierProcessTookIsNotRefused(t *testing.T) {
@@ -81,21 +80,50 @@ func TestAcceptedIDsKeepTheLatestEntries(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePowerLossErasesTheAcceptedTransfers(t *testing.T) {
+// restartAfterFault restarts the node without a quorum, on the files that applyFault leaves of the running node.
+func (n *testNode) restartAfterFault(applyFault func(*memfs.FS), mountID string) {
+	image := n.fileSystem.Clone()
+	n.closeNode()
+	applyFault(image)
+	n.fileSystem, n.mountID = image, mountID
+	n.openNode()
+	n.OnContinuity(replica.ContinuityAssumed)
+	n.OnState(replica.StateNoQuorum)
+}
+
+func TestAcceptedTransferIsNotRefusedAfterAPowerLoss(t *testing.T) {
 	node, taken := newTestNode(t, false), pooltest.NewTransfer(1, 0, 1, 0)
+	node.restartNode()
 	node.submitTransfers(33, taken)
-	node.closeNode()
-	// The unsynced content is lost.
-	file, err := node.fileSystem.Create(indexDirectory + "/" + acceptedFileName)
-	node.checkError(err)
-	node.checkError(file.Close())
-	node.openNode()
-	node.OnContinuity(replica.ContinuityAssumed)
+	node.restartAfterFault(func(image *memfs.FS) {
+		image.Crash()
+		// The unsynced content is lost.
+		file, err := image.Create(indexDirectory + "/" + acceptedFileName)
+		node.checkError(err)
+		node.checkError(file.Close())
+	}, "second")
+	node.submitTransfers(33, taken).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+
+	node.restartAfterFault((*memfs.FS).Restart, "second")
+	node.submitTransfers(33, taken).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+	node.restartNode()
 	node.OnState(replica.StateNoQuorum)
-	testutil.ExpectFailure(t, "after a power loss, a node without a quorum refuses a transfer that it had taken", func() error {
-		if result := node.submitTransfers(33, taken).receiveResult(); result.Status == api.StatusRefused {
-			return fmt.Errorf("the result is refused with reason %s, expected unknown", result.Reason)
-		}
-		return nil
-	})
+	for range forwardLifetimeBlocks {
+		node.submitTransfers(33, taken).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+		node.appendTransfers()
+		node.reportFinal(33)
+	}
+	node.submitTransfers(33, taken).expectResult(api.StatusRefused, api.ReasonNoQuorum)
+	node.restartAfterFault((*memfs.FS).Restart, "second")
+	node.submitTransfers(33, taken).expectResult(api.StatusRefused, api.ReasonNoQuorum)
+}
+
+func TestKilledNodeRefusesNewTransfersOnlyWithAMountID(t *testing.T) {
+	for mountID, expected := range map[string]api.Status{"second": api.StatusRefused, "": api.StatusUnknown} {
+		node := newTestNode(t, false)
+		node.mountID = mountID
+		node.restartNode() // A reboot after a clean stop loses nothing.
+		node.restartAfterFault((*memfs.FS).Restart, mountID)
+		node.submitTransfers(33, pooltest.NewTransfer(1, 0, 1, 0)).expectResult(expected, api.ReasonNoQuorum)
+	}
 }

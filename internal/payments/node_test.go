@@ -32,10 +32,19 @@ type testNode struct {
 	network    *chain.Network
 	fileSystem *memfs.FS
 	isArchive  bool
+	mountID    string
 }
 
+// mountedFS adds a mount id to a memfs.FS.
+type mountedFS struct {
+	*memfs.FS
+	mountID string
+}
+
+func (m mountedFS) GetMountID(string) string { return m.mountID }
+
 func newTestNode(tb testing.TB, isArchive bool) *testNode {
-	node := &testNode{tb: tb, network: pooltest.NewNetwork(tb, 4), fileSystem: memfs.New(1), isArchive: isArchive}
+	node := &testNode{tb: tb, network: pooltest.NewNetwork(tb, 4), fileSystem: memfs.New(1), isArchive: isArchive, mountID: "first"}
 	node.openNode()
 	tb.Cleanup(func() { node.closeNode() })
 	return node
@@ -46,7 +55,7 @@ func (n *testNode) openNode() {
 	verifier := new(pooltest.Verifier)
 	n.Service = New(Config{
 		Network: n.network, Ledger: pooltest.OpenLedger(n.tb, n.network, verifier, testAccounts), Verifier: verifier,
-		FS: n.fileSystem, Directory: indexDirectory, DiskCap: 1 << 20, Archive: n.isArchive,
+		FS: mountedFS{n.fileSystem, n.mountID}, Directory: indexDirectory, DiskCap: 1 << 20, Archive: n.isArchive,
 	})
 	store, err := executor.OpenStore(n.GetApplication(), blockstore.Config{
 		FS: n.fileSystem, Directory: "/blocks", Network: n.network,

@@ -117,6 +117,8 @@ type report struct {
 	// lostHeight is the height at which the node caught up after a loss of data, or 0. It may have reported
 	// the blocks up to it at any threshold, but has regained only the network threshold for certain.
 	lostHeight chain.Height
+	// caughtUpHeight is the final height at which continuity became ContinuityVerified.
+	caughtUpHeight chain.Height
 }
 
 // getUnavailableReason returns why the node must not serve reads, or "".
@@ -183,6 +185,7 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 	if s.acceptedIDs, err = openAcceptedIDs(s.config.FS, s.config.Directory); err != nil {
 		return errors.Join(err, s.Close())
 	}
+	s.logAcceptedError(s.acceptedIDs.loadState(store.GetLastCommit().Height > 0))
 	s.waiters.startDispatcher()
 	return nil
 }
@@ -317,6 +320,9 @@ func (s *Service) OnContinuity(continuity replica.Continuity) {
 	s.updateReport(func(next *report) {
 		if next.continuity == replica.ContinuityLost || next.continuity == replica.ContinuityLostOffline {
 			next.lostHeight = max(next.lostHeight, next.heights[chain.NetworkThreshold])
+		}
+		if next.continuity != replica.ContinuityVerified {
+			next.caughtUpHeight = next.heights[chain.NetworkThreshold]
 		}
 		next.continuity = continuity
 	})

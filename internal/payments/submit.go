@@ -32,8 +32,12 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		results = append(results, result)
 	}
 
+	if current.continuity == replica.ContinuityVerified && current.heights[chain.NetworkThreshold] >= current.caughtUpHeight+forwardLifetimeBlocks {
+		s.logAcceptedError(s.acceptedIDs.expireLostIDs())
+	}
 	decisions := s.pool.Admit(mempool.Submission{
 		Transfers: request.Transfers, ConnectionID: request.ConnectionID, RefusalReason: cmp.Or(unavailableReason, current.refusalReason),
+		BeforeInsertion: s.recordAcceptedIDs,
 		OnQueued: func(index int, id chain.Hash) {
 			if unavailableReason != "" {
 				addResult(index, id, api.StatusUnknown, unavailableReason)
@@ -42,9 +46,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 			}
 		},
 	})
-	if err := s.acceptedIDs.appendPrefixes(listInsertedPrefixes(decisions)); err != nil {
-		s.acceptedWarning.Do(func() { s.config.Logger.Warn("cannot record the ids of accepted transfers", "error", err) })
-	}
+	s.logAcceptedError(s.acceptedIDs.appendPrefixes(listInsertedPrefixes(decisions)))
 	var consumedIndexes []int
 	for index := range decisions {
 		decision := &decisions[index]
@@ -89,12 +91,27 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 	s.waiters.armSubmission(ctx, owner, request.Timeout-time.Since(start))
 }
 
+func (s *Service) recordAcceptedIDs(ids []chain.Hash) {
+	prefixes := make([]byte, 0, (len(ids)+1)*acceptedPrefixSize)
+	for index := range ids {
+		prefixes = append(prefixes, ids[index][:acceptedPrefixSize]...)
+	}
+	s.logAcceptedError(s.acceptedIDs.appendPrefixes(prefixes))
+}
+
+// logAcceptedError logs the first err of acceptedIDs that is not nil.
+func (s *Service) logAcceptedError(err error) {
+	if err != nil {
+		s.acceptedWarning.Do(func() { s.config.Logger.Warn("cannot record the ids of accepted transfers", "error", err) })
+	}
+}
+
 // selectRefusalStatus returns unknown for a transfer that the pool has refused, if an earlier process may have taken
 // or reported it. A node that has kept its data and lacks a quorum refuses all others, even before it has caught up.
 func (s *Service) selectRefusalStatus(current *report, decision *mempool.Decision) api.Status {
 	hasCompleteLedger := current.continuity == replica.ContinuityVerified ||
 		(current.continuity == replica.ContinuityAssumed && current.refusalReason != api.ReasonCatchingUp)
-	if decision.Reason.IsRetryable() && (!hasCompleteLedger || s.acceptedIDs.hasEarlierID(decision.ID)) {
+	if decision.Reason.IsRetryable() && (!hasCompleteLedger || s.acceptedIDs.mayLackIDs.Load() || s.acceptedIDs.hasEarlierID(decision.ID)) {
 		return api.StatusUnknown
 	}
 	return api.StatusRefused

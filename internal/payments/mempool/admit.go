@@ -36,6 +36,8 @@ type Decision struct {
 	Verdict Verdict
 	// IsFirstSubmission is set at the first call of OnQueued for a queued transfer. A peer may have forwarded it before.
 	IsFirstSubmission bool
+	// IsAnnounced is set if BeforeInsertion has received ID.
+	IsAnnounced bool
 	// Reason is set in a refusal.
 	Reason api.Reason
 	// Account is the sender's state that the verdict is based on.
@@ -50,6 +52,9 @@ type Submission struct {
 	ConnectionID uint64
 	// RefusalReason, if set, refuses every transfer that would be a new entry.
 	RefusalReason api.Reason
+	// BeforeInsertion, if set, receives the ids of verified transfers before the pool can forward them, without the pool's lock.
+	// It receives one id per sender and nonce in a call. The pool may still refuse them.
+	BeforeInsertion func(ids []chain.Hash)
 	// OnQueued, if set, is called once for each transfer with VerdictQueued. It runs
 	// under the pool's lock, so it precedes the transfer's Removal.
 	OnQueued func(index int, id chain.Hash)
@@ -78,6 +83,8 @@ func (p *Pool) admitSubmission(submission *Submission, runCharged func(connectio
 			chunk.isVerified = runCharged(submission.ConnectionID, undecidedCount, chunk.verifyTransfers)
 			if !chunk.isVerified {
 				chunk.closedReason = api.ReasonOverloaded
+			} else if submission.BeforeInsertion != nil {
+				chunk.announceInsertions()
 			}
 			chunk.decideAll()
 		}
@@ -169,6 +176,19 @@ func (a *admission) readAccounts() {
 		}
 		offered.Account = account
 	}
+}
+
+// announceInsertions calls BeforeInsertion with the first verified offer of each sender and nonce.
+func (a *admission) announceInsertions() {
+	ids := make([]chain.Hash, 0, len(a.offers))
+	lastNonces := make(map[*senderPlan]uint64)
+	for _, offered := range a.offers {
+		lastNonce, hasLastNonce := lastNonces[offered.plan]
+		if offered.Verdict == verdictUndecided && offered.Reason == "" && (!hasLastNonce || lastNonce != offered.Nonce) {
+			ids, offered.IsAnnounced, lastNonces[offered.plan] = append(ids, offered.ID), true, offered.Nonce
+		}
+	}
+	a.BeforeInsertion(ids)
 }
 
 // decideAll decides every transfer that it can and returns the number of the others.

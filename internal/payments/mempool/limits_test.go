@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -122,12 +123,43 @@ func TestTransferBeyondTheRemainingBalanceRefusesNoFundedOne(t *testing.T) {
 	c.submitQueued(0, transfers...)
 }
 
-func TestKnownIssueReplacedNonceLeavesUnfundedReadyTransfers(t *testing.T) {
+func TestReplacedNonceFreesTheReadyCapacity(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
 	c.submitQueued(0, pooltest.NewSequence(1, 0, 1000)...)
 	c.executeBlock(pooltest.BuildPayload(t, c.ledger, pooltest.NewTransfer(1, 2, pooltest.InitialBalance, 0)))
-	c.runRounds(10)
-	testutil.ExpectFailure(t, "transfers that lost their funds keep the ready capacity", func() error {
+	if stats := c.pools[0].GetStats(); stats.ReadyCount != 0 || stats.ParkedCount != 999 {
+		t.Errorf("the stats are %+v, expected 0 ready and 999 parked transfers", stats)
+	}
+	c.runRounds(1000 / MaxUncoveredCount * (pipelineDepth + 1))
+	c.checkEmpty()
+	if account, err := c.ledger.GetAccount(pooltest.NewTransfer(1, 0, 1, 0).Sender); account.Nonce != 1000 {
+		t.Errorf("the next nonce is %d with error %v, expected 1000", account.Nonce, err)
+	}
+}
+
+func TestIDsAreAnnouncedBeforeTheirInsertion(t *testing.T) {
+	pool, announcedCount := newCluster(t, pooltest.NewNetwork(t, 4), 10).pools[0], 0
+	transfers := append(pooltest.NewSequence(1, 0, 1000), pooltest.NewTransfer(1, 2, 7, 0))
+	pool.Admit(Submission{Transfers: transfers, BeforeInsertion: func(ids []chain.Hash) {
+		for _, id := range ids {
+			if isQueued, _ := pool.Contains(id); !isQueued {
+				announcedCount++
+			}
+		}
+	}})
+	if announcedCount != 1000 {
+		t.Errorf("%d ids were announced before their insertion, expected 1000", announcedCount)
+	}
+}
+
+func TestKnownIssueReplacedNonceLeavesUnfundedReadyTransfers(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 100)
+	capacity := unfundedCapacityBlocks * c.pools[0].congestion.getCapacity(classParked)
+	for sender := 1; sender <= capacity/999+2; sender++ {
+		c.submitQueued(0, pooltest.NewSequence(sender, 0, 1000)...)
+		c.executeBlock(pooltest.BuildPayload(t, c.ledger, pooltest.NewTransfer(sender, 0, pooltest.InitialBalance, 0)))
+	}
+	testutil.ExpectFailure(t, "beyond the unfunded capacity, transfers that lost their funds keep the ready capacity", func() error {
 		if count := c.pools[0].GetStats().ReadyCount; count > MaxUncoveredCount {
 			return fmt.Errorf("%d ready transfers have no funds", count)
 		}

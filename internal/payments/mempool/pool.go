@@ -53,7 +53,7 @@ type Config struct {
 
 // Stats describes a Pool. Fields that end in Total only grow.
 type Stats struct {
-	// ReadyCount, EarlyCount and ParkedCount are the queued transfers of each class.
+	// ReadyCount, EarlyCount and ParkedCount are the queued transfers of each class. ParkedCount includes the unfunded ones.
 	ReadyCount, EarlyCount, ParkedCount int
 	// Capacity is the current limit on ReadyCount.
 	Capacity int
@@ -139,6 +139,7 @@ func (p *Pool) GetStats() Stats {
 	defer p.mutex.Unlock()
 	stats := p.stats
 	stats.ReadyCount, stats.EarlyCount, stats.ParkedCount = p.quotas[classReady].count, p.quotas[classEarly].count, p.quotas[classParked].count
+	stats.ParkedCount += p.quotas[classUnfunded].count
 	stats.Capacity, stats.ForwardLimit = p.congestion.getCapacity(classReady), p.congestion.forwardLimit
 	stats.PayloadLimit = p.congestion.payloadLimit
 	stats.InboxCount, stats.InvalidBatchesTotal = int(p.inbox.count.Load()), p.inbox.invalidBatchesTotal.Load()
@@ -193,6 +194,7 @@ func (p *Pool) RemoveExecuted(height chain.Height, payload *ledger.Payload, outc
 	entries := payload.GetEntries()
 	removals := make([]Removal, 0, min(len(entries), len(p.ids)))
 	var orderedCount uint32
+	var spentQueues []*senderQueue
 	for index := 0; index < len(entries) && len(p.ids) > 0; index++ {
 		if outcomes[index] == ledger.Dropped {
 			continue
@@ -200,7 +202,12 @@ func (p *Pool) RemoveExecuted(height chain.Height, payload *ledger.Payload, outc
 		executed := &entries[index]
 		// A queue can be ahead of the block if it was created after the ledger executed it.
 		if queue := p.senders[executed.Sender]; queue != nil && queue.ledgerNonce <= executed.Nonce {
-			if consumed := p.consumeNonce(queue, executed.Nonce+1); consumed != nil && consumed.id == executed.ID {
+			consumed := p.consumeNonce(queue, executed.Nonce+1)
+			wasQueued := consumed != nil && consumed.id == executed.ID
+			if !wasQueued && queue.spentHeight != height {
+				queue.spentHeight, spentQueues = height, append(spentQueues, queue)
+			}
+			if wasQueued {
 				removals = append(removals, Removal{ID: consumed.id, Cause: CauseExecuted, Index: orderedCount})
 			} else if consumed != nil {
 				removals = append(removals, Removal{
@@ -210,6 +217,11 @@ func (p *Pool) RemoveExecuted(height chain.Height, payload *ledger.Payload, outc
 			}
 		}
 		orderedCount++
+	}
+	for _, queue := range spentQueues {
+		if queue.countByClass[classReady] > MaxUncoveredCount {
+			p.reclassifyUnfunded(queue)
+		}
 	}
 	p.congestion.recordBlock(len(payload.GetBytes()), len(removals))
 	removals = p.expireTransfers(removals)
