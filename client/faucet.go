@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +52,23 @@ func (c *Client) RequestFunds(ctx context.Context, recipient Address) (amount ui
 	return received.amount, received.result, err
 }
 
+// excludesGrant reports whether a faucet returns err only if its node has not taken the transfer.
+func excludesGrant(err error) bool {
+	coded, isCoded := errors.AsType[*connect.Error](err)
+	if !isCoded || !connect.IsWireError(err) {
+		return false
+	}
+	switch coded.Code() {
+	case connect.CodeFailedPrecondition, connect.CodeInvalidArgument, connect.CodeResourceExhausted, connect.CodeUnimplemented:
+		return true
+	case connect.CodeUnavailable:
+		// A shutdown or a proxy yields this code with another message.
+		return strings.Contains(coded.Message(), new(api.UnavailableError).Error())
+	default:
+		return false
+	}
+}
+
 func (c *Client) requestGrant(ctx context.Context, target *node, recipient Address) (faucetGrant, error) {
 	// A hung node must be skipped before the request, which cannot be withdrawn.
 	probeContext, cancel := context.WithTimeout(ctx, faucetProbeTimeout)
@@ -60,8 +79,8 @@ func (c *Client) requestGrant(ctx context.Context, target *node, recipient Addre
 		}
 	}
 	response, err := target.getService().RequestFunds(ctx, connect.NewRequest(&bulrushv1.RequestFundsRequest{Address: recipient.String()}))
-	if err != nil && len(c.nodes.nodes) > 1 && !connect.IsWireError(err) && ctx.Err() == nil {
-		// The faucet may have paid before the connection broke, so no other one must be called.
+	if err != nil && len(c.nodes.nodes) > 1 && !excludesGrant(err) && ctx.Err() == nil {
+		// The faucet may have paid before the failure, so no other one must be called.
 		result := buildResult(StatusUnknown, ReasonUnreachable, target)
 		result.Err = err
 		return faucetGrant{result: result}, nil

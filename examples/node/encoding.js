@@ -17,7 +17,8 @@ export function requireCondition(condition, message) {
 }
 
 /**
- * JSON.parse keeps the last of two fields with one name, but other parsers keep the first. This function refuses them.
+ * JSON.parse keeps the last of two fields with one name, but other parsers keep the first. This function refuses them,
+ * and numbers with a fraction or an exponent, which it would round, and -0.
  * @param {string} text
  * @returns {unknown}
  */
@@ -27,7 +28,9 @@ export function parseJson(text) {
     if (!Array.isArray(this)) fieldCount++;
     return field;
   });
-  const colonCount = text.replaceAll(/\\./g, "").replaceAll(/"[^"]*"/g, "").split(":").length - 1;
+  const unquotedText = text.replaceAll(/\\./g, "").replaceAll(/"[^"]*"/g, "");
+  requireCondition(!/\d[.e]|-0/i.test(unquotedText), "a number is not a plain decimal integer");
+  const colonCount = unquotedText.split(":").length - 1;
   requireCondition(colonCount === fieldCount, "a field name occurs twice in one object");
   return value;
 }

@@ -333,7 +333,8 @@ export function verifyProof(network, proof) {
   requireCondition(parseHash("chain_id", proof.chain_id).equals(network.chainId), "chain_id is not that of the genesis");
   const { transfer } = proof;
   requireKnownFields(proof, PROOF_FIELDS);
-  if (transfer) {
+  if (transfer !== undefined && transfer !== null) {
+    requireCondition(typeof transfer === "object", "transfer is not an object");
     requireKnownFields(transfer, TRANSFER_FIELDS);
     const id = computeHash(DOMAINS.transferId, network.chainId,
       ...["sender", "recipient"].map((name) => parseHash(name, transfer[name])),

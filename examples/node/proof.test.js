@@ -80,3 +80,12 @@ test("ambiguous fields are refused", () => {
   assert.throws(() => verifyProof(network, { ...proof, ID: "" }), /unknown field "ID"/);
   assert.throws(() => verifyProof(network, { ...proof, transfer: { ...proof.transfer, Amount: 9 } }), /unknown field "Amount"/);
 });
+
+test("values that bulrush verify refuses are refused", () => {
+  for (const amount of ["5000.0000000000000001", "50000e-1", "5E3", "-0"]) {
+    assert.throws(() => parseJson(`{"amount": ${amount}}`), /plain decimal integer/);
+  }
+  for (const transfer of [0, false, ""]) {
+    assert.throws(() => verifyProof(network, { ...readVector("certificate"), transfer }), /not an object/);
+  }
+});

@@ -3,6 +3,7 @@ package convert
 import (
 	"context"
 	"errors"
+	"regexp"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -12,7 +13,10 @@ import (
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
-// EncodeError gives a backend's error its status code. It returns nil for nil.
+// directoryPattern matches the directories of an absolute path in an error message.
+var directoryPattern = regexp.MustCompile(`(^|[\s"])/[^\s:]*/`)
+
+// EncodeError gives a backend's error its status code, and removes the directories from an internal error. It returns nil for nil.
 func EncodeError(err error) error {
 	if err == nil {
 		return nil
@@ -43,6 +47,8 @@ func EncodeError(err error) error {
 		code = connect.CodeDeadlineExceeded
 	case errors.Is(err, context.Canceled):
 		code = connect.CodeCanceled
+	default:
+		err = &remoteError{directoryPattern.ReplaceAllString(err.Error(), "$1"), err}
 	}
 	return connect.NewError(code, err)
 }
