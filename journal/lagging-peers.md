@@ -25,6 +25,9 @@ Polls alternate between peers, so that two statements are recent, and a starting
 `TestOnePeerThatDeniesTheLagDoesNotMakeAFollowerCurrent` fails without the fix, and `TestTwoPeersThatStateAFalseLagDoNotInterruptAFollower` covers the opposite lie.
 `TestPeersCountAsLaggingOnlyIfAllOfThemLag` asserted that one denial suffices. It now has a second peer that never states a lag, and the same assertions.
 
+That first made an observer leave a minority partition after up to 18 s instead of 5. Each response of its one current peer changed `no_quorum` to `catching_up`, which restarted the timer for replacing peers.
+Only the statements of lagging peers now select the state (`TestOneCurrentPeerDoesNotInterruptNoQuorum`), and six runs took 3 to 5.4 s.
+
 The cost: readiness starts one poll later, and an observer with one current peer among lagging or lying ones is not ready until it finds a second.
 With 40 hostile validators of 300, three of four peers are hostile in under 1% of the selections.
 

@@ -28,8 +28,9 @@ type peerLagState struct {
 	lowestLag, lowestLagAt time.Duration
 	// peerLag is the greater of lowestLag and computeConfirmedLag at the last response to a poll.
 	peerLag time.Duration
-	// lastPolledPeer sent that response, with lastStatedLag. It is noPeer at first.
-	lastPolledPeer  transport.PeerID
+	// lastPolledPeer sent that response. It is noPeer at first.
+	lastPolledPeer transport.PeerID
+	// lastStatedLag is the last statement above maxLiveLag.
 	lastStatedLag   time.Duration
 	hasLaggingPeers bool
 	// lagBackoffUntil is common to all lagging peers, which could otherwise take turns and get every poll.
@@ -57,10 +58,10 @@ func decodeLag(content []byte) time.Duration {
 // recordPeerLag takes the lag that peer has stated in response to the poll of sentAt.
 func (c *Client) recordPeerLag(peer transport.PeerID, sentAt, statedLag time.Duration) {
 	if statedLag > maxLiveLag {
-		c.lagBackoffUntil = c.now + laggingPeerBackoff
+		c.lagBackoffUntil, c.lastStatedLag = c.now+laggingPeerBackoff, statedLag
 	}
 	c.lowestLag, c.lowestLagAt = min(c.lowestLag+sentAt-c.lowestLagAt, statedLag), sentAt
-	c.peerLag, c.lastPolledPeer, c.lastStatedLag = max(c.lowestLag, c.computeConfirmedLag()), peer, statedLag
+	c.peerLag, c.lastPolledPeer = max(c.lowestLag, c.computeConfirmedLag()), peer
 	c.updateHasLaggingPeers()
 }
 
@@ -144,7 +145,7 @@ func (c *Client) GetLag() time.Duration { return c.lag + c.peerLag }
 // HasLaggingPeers reports whether the node is behind because its peers are, with at most one exception.
 func (c *Client) HasLaggingPeers() bool { return c.hasLaggingPeers }
 
-// HasPeersWithoutQuorum is HasLaggingPeers, if the last peer that was polled has no quorum.
+// HasPeersWithoutQuorum is HasLaggingPeers, if the last lagging peer that was polled has no quorum.
 func (c *Client) HasPeersWithoutQuorum() bool {
 	return c.hasLaggingPeers && c.lastStatedLag >= LagNoQuorum
 }

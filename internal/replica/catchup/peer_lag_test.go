@@ -148,3 +148,17 @@ func TestFollowerBecomesCurrentBesidePausedPeers(t *testing.T) {
 		t.Errorf("the follower is not current at height %d of 100", live.node.GetHeight())
 	}
 }
+
+// An observer replaces its peers early only while it stays in no_quorum.
+func TestOneCurrentPeerDoesNotInterruptNoQuorum(t *testing.T) {
+	live := newLiveChain(t, 200, 100, 100*time.Millisecond, true)
+	clear(live.sources[5:])
+	for peer := 2; peer <= 4; peer++ {
+		live.setStatedLag(peer, LagNoQuorum)
+	}
+	for live.runToHeight(100); live.source.GetHeight() < 200; live.runToHeight(live.source.GetHeight() + 1) {
+		if !live.client.HasPeersWithoutQuorum() {
+			t.Fatalf("HasPeersWithoutQuorum is false at %s", live.now)
+		}
+	}
+}
