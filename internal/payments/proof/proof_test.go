@@ -17,8 +17,19 @@ import (
 
 // buildProof returns the proof of the second of three transfers in block 1, certified through block 2, and its file.
 func buildProof(tb testing.TB) (*rpctest.Chain, *proof.Proof, []byte) {
-	ledger := rpctest.NewChain(tb, "test")
-	signed := ledger.SignTransfer(1, 0, 7)
+	return buildProofOnChain(tb, "test", 7)
+}
+
+// buildFuzzSeed is buildProof with validator keys that derive from the certified commit. The fuzzer's
+// cached corpus outlives a change of the blocks, and must not hold these validators' signatures for other blocks.
+func buildFuzzSeed(tb testing.TB, amount uint64) (*rpctest.Chain, *proof.Proof, []byte) {
+	_, built, _ := buildProofOnChain(tb, "test", amount)
+	return buildProofOnChain(tb, built.Chain.Certificate.Commit.ComputeHash().String()[:16], amount)
+}
+
+func buildProofOnChain(tb testing.TB, chainName string, amount uint64) (*rpctest.Chain, *proof.Proof, []byte) {
+	ledger := rpctest.NewChain(tb, chainName)
+	signed := ledger.SignTransfer(1, 0, amount)
 	ledger.Order(ledger.SignTransfer(0, 0, 1), signed, ledger.SignTransfer(2, 0, 1))
 	ledger.Order(ledger.SignTransfer(0, 1, 1))
 	signed.Signature = chain.Signature{}
@@ -98,9 +109,20 @@ func TestFileFormat(t *testing.T) {
 	}
 }
 
+func TestFuzzSeedOfOtherBlocksDoesNotVerify(t *testing.T) {
+	ledger, built, _ := buildFuzzSeed(t, 7)
+	_, outdated, _ := buildFuzzSeed(t, 8)
+	if _, err := proof.VerifyCommitChain(ledger.Network, sigverify.New(), &built.Chain, 1); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := proof.VerifyCommitChain(ledger.Network, sigverify.New(), &outdated.Chain, 1); !errors.Is(err, chain.ErrInvalid) {
+		t.Fatalf("error is %v, expected %v", err, chain.ErrInvalid)
+	}
+}
+
 // FuzzDecodeFile checks that no change to a proof file proves another statement.
 func FuzzDecodeFile(f *testing.F) {
-	ledger, built, contents := buildProof(f)
+	ledger, built, contents := buildFuzzSeed(f, 7)
 	f.Add(contents)
 	f.Fuzz(func(t *testing.T, contents []byte) {
 		decoded, err := proof.DecodeFile(contents, ledger.Network)
@@ -114,7 +136,7 @@ func FuzzDecodeFile(f *testing.F) {
 }
 
 func FuzzDecodeCommitChain(f *testing.F) {
-	ledger, built, _ := buildProof(f)
+	ledger, built, _ := buildFuzzSeed(f, 7)
 	f.Add(built.Chain.Commits[0].Append(nil), built.Chain.Certificate.Append(nil))
 	f.Fuzz(func(t *testing.T, commit, certificate []byte) {
 		decoded, err := proof.DecodeCommitChain([][]byte{commit}, certificate, nil, ledger.Network)
