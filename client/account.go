@@ -42,6 +42,9 @@ func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, e
 	if len(i.nodes.nodes) > 1 && (hasStaleNode || (len(responses) == 2 && !haveEqualStates(responses))) {
 		responses = i.refreshAccounts(ctx, address, responses)
 	}
+	if len(responses) == 3 {
+		responses = i.selectSupportedAccounts(ctx, address, responses)
+	}
 	if len(responses) == 2 && !haveEqualStates(responses) {
 		slices.SortFunc(responses, compareHeights)
 		if err := i.verifyStateChange(ctx, address, responses[0], responses[1]); err != nil {
@@ -50,10 +53,38 @@ func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, e
 		}
 		return responses[1].value.Account, nil
 	}
-	slices.SortFunc(responses, func(a, b accountResponse) int {
-		return cmp.Or(cmp.Compare(a.value.Balance, b.value.Balance), cmp.Compare(a.value.Nonce, b.value.Nonce), compareHeights(a, b))
-	})
+	slices.SortFunc(responses, compareStates)
 	return responses[(len(responses)-1)/2].value.Account, nil
+}
+
+// selectSupportedAccounts reduces three responses to the one with the median balance if the others support
+// its remaining fields, and otherwise to two.
+func (i *Inspector) selectSupportedAccounts(ctx context.Context, address Address, responses []accountResponse) []accountResponse {
+	slices.SortFunc(responses, compareStates)
+	low, median, high := responses[0].value, responses[1].value, responses[2].value
+	if isBetween(median.Nonce, low.Nonce, high.Nonce) && isBetween(median.Height, low.Height, high.Height) &&
+		(median.Exists == low.Exists || median.Exists == high.Exists) {
+		return responses[1:2]
+	}
+	others := []accountResponse{responses[0], responses[2]}
+	for _, other := range others {
+		if pair := []accountResponse{other, responses[1]}; haveEqualStates(pair) {
+			return pair
+		}
+	}
+	for _, other := range others {
+		pair := []accountResponse{other, responses[1]}
+		if slices.SortFunc(pair, compareHeights); i.verifyStateChange(ctx, address, pair[0], pair[1]) == nil {
+			return responses[1:2]
+		}
+	}
+	return others
+}
+
+func isBetween[T cmp.Ordered](value, a, b T) bool { return min(a, b) <= value && value <= max(a, b) }
+
+func compareStates(a, b accountResponse) int {
+	return cmp.Or(cmp.Compare(a.value.Balance, b.value.Balance), cmp.Compare(a.value.Nonce, b.value.Nonce), compareHeights(a, b))
 }
 
 func compareHeights(a, b accountResponse) int { return cmp.Compare(a.value.Height, b.value.Height) }

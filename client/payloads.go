@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/singleflight"
@@ -39,6 +40,8 @@ type payloadCache struct {
 	slots [cachedPayloadCount]atomic.Pointer[provedPayload]
 	// confirmationCount is the number of open calls of confirmSignaturePrefix.
 	confirmationCount atomic.Int32
+	// comparisonResumeTime is the end of the backoff of isPrefixContradicted, or nil.
+	comparisonResumeTime atomic.Pointer[time.Time]
 }
 
 // findPayload returns nil if the payload at height is not cached.

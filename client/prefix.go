@@ -22,9 +22,14 @@ const (
 	prefixSampleSize = 2
 	// maxOpenConfirmationCount is the number of concurrent payments above which a client shares one payload among them.
 	maxOpenConfirmationCount = 64
+	// comparisonBackoff is the time without optional comparisons after one has failed, so that a paused node delays few payments.
+	comparisonBackoff = 10 * time.Second
 )
 
-var errPrefixDiffers = errors.New("the signature prefix differs")
+var (
+	errPrefixDiffers = errors.New("the signature prefix differs")
+	errNoSample      = errors.New("too few nodes are available, or too many confirmations are open")
+)
 
 func (r *Result) hasMatchingPrefix() bool {
 	return r.signaturePrefix == (*transfer.Transfer)(&r.Transfer).GetSignaturePrefix()
@@ -41,17 +46,33 @@ func (c *Client) canOmitPayload(ctx context.Context, result Result, followsOwnPa
 	if err != nil || proved.commit.OutcomeCount <= maxSmallBlockOutcomeCount {
 		return false
 	}
-	return followsOwnPayment || c.confirmSignaturePrefix(ctx, result, source)
+	if followsOwnPayment {
+		return !c.isPrefixContradicted(ctx, result, source)
+	}
+	return c.confirmSignaturePrefix(ctx, result, source, prefixSampleSize) == nil
 }
 
-// confirmSignaturePrefix reports whether a random sample of the nodes other than source reports the prefix of result.
+// isPrefixContradicted reports whether a random other node reports another prefix. A node that fails contradicts
+// nothing, because a payload per payment would overload the remaining ones.
+func (c *Client) isPrefixContradicted(ctx context.Context, result Result, source *node) bool {
+	if resumeTime := c.payloads.comparisonResumeTime.Load(); resumeTime != nil && time.Now().Before(*resumeTime) {
+		return false
+	}
+	err := c.confirmSignaturePrefix(ctx, result, source, 1)
+	if err != nil && !errors.Is(err, errPrefixDiffers) && !errors.Is(err, errNoSample) {
+		c.payloads.comparisonResumeTime.Store(new(time.Now().Add(comparisonBackoff)))
+	}
+	return errors.Is(err, errPrefixDiffers)
+}
+
+// confirmSignaturePrefix returns nil if a random sample of up to maxSampleSize nodes other than source reports the prefix of result.
 // It replaces no node that fails, because hostile nodes can be the quickest.
-func (c *Client) confirmSignaturePrefix(ctx context.Context, result Result, source *node) bool {
-	now, sampleSize := time.Now(), min(prefixSampleSize, len(c.nodes.nodes)-1)
+func (c *Client) confirmSignaturePrefix(ctx context.Context, result Result, source *node, maxSampleSize int) error {
+	now, sampleSize := time.Now(), min(maxSampleSize, len(c.nodes.nodes)-1)
 	others := slices.DeleteFunc(slices.Clone(c.nodes.nodes), func(member *node) bool { return member.url == source.url || member.isAvoided(now) })
 	defer c.payloads.confirmationCount.Add(-1)
 	if c.payloads.confirmationCount.Add(1) > maxOpenConfirmationCount || sampleSize == 0 || len(others) < sampleSize {
-		return false
+		return errNoSample
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.stragglerTimeout/2)
 	defer cancel()
@@ -61,13 +82,16 @@ func (c *Client) confirmSignaturePrefix(ctx context.Context, result Result, sour
 			response, err := others[index].getService().GetSignatures(ctx, connect.NewRequest(&bulrushv1.GetSignaturesRequest{
 				Height: uint64(result.Height), WaitMs: convert.ToMilliseconds(blockWaitTime), Id: result.ID.String(),
 			}))
+			if err == nil && response.Msg.GetSignaturePrefix() == 0 {
+				return errNodeBehind
+			}
 			if err == nil && response.Msg.GetSignaturePrefix() != result.signaturePrefix {
 				return errPrefixDiffers
 			}
 			return err
 		})
 	}
-	return calls.Wait() == nil
+	return calls.Wait()
 }
 
 // findNodeByURL returns nil if no node has url.

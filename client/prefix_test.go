@@ -89,8 +89,8 @@ func TestEchoedPrefixDecidesNoFirstPaymentOrRetry(t *testing.T) {
 }
 
 // payAfterAnotherWallet returns the result of a wallet's second payment, whose id another wallet has used.
-func payAfterAnotherWallet(t *testing.T, echoesPrefix bool) Result {
-	client, backend := startLargeBlockClient(t, 1)
+func payAfterAnotherWallet(t *testing.T, nodeCount int, echoesPrefix bool) Result {
+	client, backend := startLargeBlockClient(t, nodeCount)
 	wallet := client.NewWallet(GenerateKey())
 	expectResult(t, sendEqualPayment(t, wallet), StatusFinal, "")
 	expectResult(t, sendEqualPayment(t, client.NewWallet(wallet.key)), StatusFinal, "")
@@ -103,13 +103,20 @@ func payAfterAnotherWallet(t *testing.T, echoesPrefix bool) Result {
 
 func TestHonestNodeRevealsASecondWalletInALargeBlock(t *testing.T) {
 	t.Parallel()
-	expectResult(t, payAfterAnotherWallet(t, false), StatusRefused, ReasonStaleNonce)
+	expectResult(t, payAfterAnotherWallet(t, 1, false), StatusRefused, ReasonStaleNonce)
+}
+
+func TestAnotherNodeRevealsASecondWalletInALargeBlock(t *testing.T) {
+	t.Parallel()
+	for nodeCount := 2; nodeCount <= 3; nodeCount++ {
+		expectResult(t, payAfterAnotherWallet(t, nodeCount, true), StatusRefused, ReasonStaleNonce)
+	}
 }
 
 func TestKnownIssueLyingNodeHidesASecondWalletInALargeBlock(t *testing.T) {
 	t.Parallel()
-	result := payAfterAnotherWallet(t, true)
-	testutil.ExpectFailure(t, "after its first payment, a wallet accepts one node's signature prefix", func() error { return checkNotFinal(result) })
+	result := payAfterAnotherWallet(t, 1, true)
+	testutil.ExpectFailure(t, "after its first payment, a wallet accepts the only node's signature prefix", func() error { return checkNotFinal(result) })
 }
 
 func checkNotFinal(result Result) error {

@@ -42,7 +42,8 @@ type Wallet struct {
 // other Ed25519 signer that is safe for concurrent use. It reads the account's nonce on first use.
 // It applies VerifyOrigin to each result. Only the first two types give each payment a signature of its own.
 // Once one of its payments is final, a later nonce cannot belong to a payment that was final before it. In a block of more than
-// 8 transfers, a first submission then needs only the signature prefix in its result, until the wallet sees a conflict.
+// 8 transfers, a first submission then needs only the signature prefix in its result, until another node contradicts it
+// or the wallet sees a conflict.
 func (c *Client) NewWallet(signer crypto.Signer) *Wallet {
 	wallet := &Wallet{
 		client: c, signer: signer, nonces: newNonceAllocator(),
@@ -54,6 +55,7 @@ func (c *Client) NewWallet(signer crypto.Signer) *Wallet {
 	case ed25519.PrivateKey:
 		if len(private) == ed25519.PrivateKeySize {
 			wallet.key = DeriveKey([ed25519.SeedSize]byte(private))
+			wallet.signer = wallet.key // Formatting the slice would print the seed.
 		}
 	}
 	return wallet

@@ -8,3 +8,5 @@
 addresses use it. A key file may still use any letter case, but no name twice. `verify.js` refuses the same files.
 
 **Tests.** `TestAmbiguousJSONFilesAreRefused`, `FuzzDecodeJSON`. **Cost.** Two more passes over each file.
+
+A later tester (a model) found that `verify.js` rounded fractions and ignored `"transfer": 0`. It refuses both now (`proof.test.js`). `verify` still reads null as zero or empty.

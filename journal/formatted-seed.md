@@ -7,3 +7,5 @@
 **Fix.** `keys.PrivateKey` holds its bytes in a closure, which reflection cannot enter. That covers the node's key as well.
 
 **Test.** `TestFormattingNeverPrintsTheSeed`. **Cost.** None.
+
+A tester of the clients (a model) found the same in a `Wallet` of an `ed25519.PrivateKey`. It now keeps only the derived `Key` (`TestFormattedWalletOmitsTheSeed`).

@@ -12,3 +12,5 @@ A lying node answered `wait_for_new_blocks` at once, and the query ended while t
 The first attempt failed `TestOneNodeCannotFalsifyABalance`. A node that reports new blocks and the height 0 contradicts itself, and is now ignored.
 
 **Cost.** `GetFinalHeight` takes one more round trip. `account` fails if only one node is current and the others report another state, over 256 blocks earlier.
+
+**Remains.** Of two equal states, the lower height is reported, and can be false. Only the blocks between the heights can show that, and the liar chooses their number. No fix was attempted.

@@ -20,3 +20,6 @@ With one listed node, a `transfer` command and a wallet's first payments still r
 
 **Rejected.** Comparing the result's height with that of the nonce query: a lying node reports an old height too.
 A proof of constant size needs the signature in the outcome leaf, which changes every commit and proof file.
+
+**Later.** A wallet's later payments now compare the prefix with one other node (`TestAnotherNodeRevealsASecondWalletInALargeBlock`), at one call per payment.
+A node that fails suspends that for 10 s. If all responding nodes lie, only the payload can expose them, and reading it for each payment is the attempt that failed above.

@@ -28,4 +28,8 @@ All six seeds failed before. One case each: `TestFalseSignatureDecidesNoPayment`
 **Cost.** A payment takes one more round trip, and its client downloads the block's payload once. `Client.Submit` does neither. New payments need upgraded nodes.
 That cost was too high: see [payload-per-payment.md](payload-per-payment.md).
 
-**Remains.** A deterministic signature is the same for equal payments. `--nonce` without the first attempt's nonce file cannot know whether it is a retry, and reports the result of the id.
+**`--nonce` without a record** reported any equal payment as its own. It now gives `unknown` if the block proves another signature, also on a retry
+(`TestGivenNonceWithoutARecordIsUnknownForARandomizedSignature`). So does a true retry from a machine without the nonce file.
+
+**Remains.** Equal payments with deterministic signatures are the same bytes, so no client can tell them apart: a hardware signer, or two `--nonce` commands.
+`--nonce` also reports the result of the id below the file's proved nonce, and if no node serves the payload.

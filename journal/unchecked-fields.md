@@ -14,3 +14,7 @@ A grant must be above the final height from before the request. Balances and his
 
 **Remains.** A node that is the only one to respond can falsify a balance or omit history (`TestKnownIssueOnlyNodeCanFalsifyABalance`). A commit has no root of the
 current balances or of an account's history, so only a replay of the blocks could expose it. A root per block would change the certified commit and the proof format; it was not attempted.
+
+**Found later** by an independent tester of the clients (a model). The node with the median balance also set the nonce and the height. They must now lie between the others'
+or follow from the blocks (`TestMedianBalanceDoesNotDecideTheOtherFields`). A second faucet paid after the first one's shutdown, because every error response counted as a refusal
+(`TestSecondFaucetIsCalledOnlyAfterAnErrorThatExcludesAGrant`).

@@ -54,7 +54,8 @@ type nonceRecord struct {
 	// Duplicates are the latest payments whose nonce is consumed, but not provably by themselves.
 	// Another payment may have taken the id, so a retry needs their signatures.
 	Duplicates []storedTransfer `json:"duplicates,omitempty"`
-	// EvictedNonce follows the highest nonce of a payment whose signature was deleted to limit the file's size.
+	// EvictedNonce follows the highest nonce of a payment whose signature was deleted to limit the file's size,
+	// or that an equal payment of another program took.
 	EvictedNonce uint64 `json:"evicted_nonce,omitempty"`
 	// SkippedNonces are the free nonces that a payment did not take, because it would have had the id of a released one.
 	SkippedNonces []uint64 `json:"skipped_nonces,omitempty"`

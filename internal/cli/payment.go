@@ -13,7 +13,11 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 )
 
-const retryDelay = 500 * time.Millisecond
+const (
+	retryDelay = 500 * time.Millisecond
+	// equalPaymentTimeout limits the payload query of detectEqualPayment.
+	equalPaymentTimeout = 10 * time.Second
+)
 
 // payment is the state of a transfer command. It signs at most once, so every attempt has the same id.
 type payment struct {
@@ -26,6 +30,8 @@ type payment struct {
 	nonceFilePath string
 	// readOnlyFile, if set, receives the updates instead of the nonce file, which is not writable.
 	readOnlyFile *nonceFile
+	// hasEqualPayment is set if the block has a signature of the id that the nonce file never held.
+	hasEqualPayment bool
 }
 
 func getRemainingTime(ctx context.Context) time.Duration {
@@ -79,9 +85,29 @@ func (p *payment) reportResult(result client.Result) error {
 }
 
 // updateRecord applies update to the sender's record in the nonce file.
-func (p *payment) updateRecord(ctx context.Context, update func(*nonceRecord)) (err error) {
+func (p *payment) updateRecord(ctx context.Context, update func(*nonceRecord)) error {
+	return p.updateFile(ctx, func(file *nonceFile) { update(file.findOrAddRecord(p.chainID, p.transfer.Sender)) })
+}
+
+// checkOtherChains returns an error if the payment is new on this chain, but has no result on another one.
+// An export carries its effect into a new genesis, where signing it again would pay twice.
+func (p *payment) checkOtherChains(file *nonceFile) error {
+	if file.findOrAddRecord(p.chainID, p.transfer.Sender).findStored(p.transfer) != nil {
+		return nil
+	}
+	for _, record := range file.Accounts {
+		stored := record.findStored(p.transfer)
+		if record.Address == p.transfer.Sender && stored != nil && (stored.AttemptCount > 0 || findTransfer(record.Released, p.transfer) < 0) {
+			return fmt.Errorf("%s records this payment without a result on chain %s, as transfer %s; look that id up at an archive of that chain, "+
+				"and pay without --nonce only if it was not applied", p.nonceFilePath, record.ChainID, p.transfer.ComputeID(record.ChainID))
+		}
+	}
+	return nil
+}
+
+func (p *payment) updateFile(ctx context.Context, update func(*nonceFile)) (err error) {
 	if p.readOnlyFile != nil {
-		update(p.readOnlyFile.findOrAddRecord(p.chainID, p.transfer.Sender))
+		update(p.readOnlyFile)
 		return nil
 	}
 	if p.nonceFilePath == "" {
@@ -89,7 +115,7 @@ func (p *payment) updateRecord(ctx context.Context, update func(*nonceRecord)) (
 			return err
 		}
 	}
-	return updateNonceFile(ctx, p.nonceFilePath, func(file *nonceFile) { update(file.findOrAddRecord(p.chainID, p.transfer.Sender)) })
+	return updateNonceFile(ctx, p.nonceFilePath, update)
 }
 
 func isNonceConsumed(result client.Result) bool {
@@ -103,7 +129,12 @@ func (p *payment) recordResult(result *client.Result, hasGivenNonce bool) {
 	defer cancel()
 	if isNonceConsumed(*result) {
 		// After a failure the transfer stays in the file, which is safe.
-		_ = p.updateRecord(ctx, func(record *nonceRecord) { record.recordConsumedNonce(*result) })
+		_ = p.updateRecord(ctx, func(record *nonceRecord) {
+			record.recordConsumedNonce(*result)
+			if p.hasEqualPayment {
+				record.EvictedNonce = max(record.EvictedNonce, p.transfer.Nonce+1)
+			}
+		})
 	} else if result.Status == client.StatusRefused {
 		mayBeAccepted := false
 		err := p.updateRecord(ctx, func(record *nonceRecord) { mayBeAccepted = record.recordRefusal(p.transfer, hasGivenNonce) })
@@ -117,20 +148,27 @@ func (p *payment) recordResult(result *client.Result, hasGivenNonce bool) {
 // a default nonce file that it cannot write, because no command without --nonce can use that file.
 func (p *payment) payWithGivenNonce(ctx context.Context) error {
 	p.transfer.Sign(p.chainID, p.key)
-	isDefaultPath, mayBeEvicted, isUnresolved := p.nonceFilePath == "", false, false
+	isDefaultPath, mayBeEvicted, isUnresolved, lacksSignature := p.nonceFilePath == "", false, false, false
+	deterministic := p.transfer
 	var preceding []client.Transfer
-	beginAttempt := func(record *nonceRecord) {
+	var otherChainErr error
+	beginAttempt := func(file *nonceFile) {
+		if otherChainErr = p.checkOtherChains(file); otherChainErr != nil {
+			return
+		}
+		record := file.findOrAddRecord(p.chainID, p.transfer.Sender)
 		p.transfer, mayBeEvicted = record.beginAttempt(p.transfer)
+		lacksSignature = p.transfer == deterministic && p.transfer.Nonce >= record.ProvedNonce
 		preceding, isUnresolved = p.listPreceding(record, record.ProvedNonce), findTransfer(record.Unresolved, p.transfer) >= 0
 	}
-	err := p.updateRecord(ctx, beginAttempt)
+	err := p.updateFile(ctx, beginAttempt)
 	if isDefaultPath && (errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EROFS)) {
 		if p.readOnlyFile, err = readNonceFile(p.nonceFilePath); err == nil || errors.Is(err, fs.ErrPermission) {
 			p.readOnlyFile = cmp.Or(p.readOnlyFile, new(nonceFile))
-			err = p.updateRecord(ctx, beginAttempt)
+			err = p.updateFile(ctx, beginAttempt)
 		}
 	}
-	if err != nil && !isUnresolved {
+	if err = errors.Join(otherChainErr, err); err != nil && !isUnresolved {
 		return fmt.Errorf("this command sent nothing: %w", err)
 	}
 	p.submitPreceding(ctx, preceding)
@@ -138,9 +176,23 @@ func (p *payment) payWithGivenNonce(ctx context.Context) error {
 	if mayBeEvicted {
 		// Another signature in the block may be the evicted one or that of another payment.
 		result = p.client.VerifyOrigin(ctx, result, nil)
+	} else if lacksSignature {
+		result = p.detectEqualPayment(ctx, result)
 	}
 	p.recordResult(&result, true)
 	return p.reportResult(result)
+}
+
+// detectEqualPayment returns an unknown result if the block proves another signature than that of result.Transfer.
+// Otherwise it returns result, also if no node serves the payload, as those of an earlier version cannot.
+func (p *payment) detectEqualPayment(ctx context.Context, result client.Result) client.Result {
+	ctx, cancel := context.WithTimeout(ctx, equalPaymentTimeout)
+	defer cancel()
+	if verified := p.client.VerifyOrigin(ctx, result, nil); result.Status == client.StatusFinal && verified.Reason == client.ReasonNonceConflict {
+		p.hasEqualPayment = true
+		return verified
+	}
+	return result
 }
 
 // payWithNextNonce holds the lock of the key file until the result is known.

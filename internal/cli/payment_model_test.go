@@ -305,13 +305,33 @@ func TestRetryOfAnEvictedPaymentIsUnknown(t *testing.T) {
 	expectStatus(t, f.buildCommandPayer(f.url, ".own")(new(client.Transfer)), client.StatusUnknown, client.ReasonNonceConflict)
 }
 
-func TestKnownIssueGivenNonceWithoutARecordReportsAnEqualPayment(t *testing.T) {
+func TestGivenNonceWithoutARecordIsUnknownForARandomizedSignature(t *testing.T) {
 	f := newFixture(t)
 	f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url)...)
+	for range 2 {
+		expectStatus(t, f.buildCommandPayer(f.url, ".other")(new(client.Transfer)), client.StatusUnknown, client.ReasonNonceConflict)
+	}
+}
+
+func TestKnownIssueGivenNonceWithoutARecordReportsAnEqualPayment(t *testing.T) {
+	f := newFixture(t)
+	f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url, "--nonce", "0")...)
 	testutil.ExpectFailure(t, "--nonce without a record cannot distinguish a retry from an equal payment", func() error {
 		if result := f.buildCommandPayer(f.url, ".other")(new(client.Transfer)); result.Status == client.StatusFinal {
 			return fmt.Errorf("two commands with different nonce files are final with nonce %d", result.Transfer.Nonce)
 		}
 		return nil
 	})
+}
+
+func TestUnresolvedPaymentOfAnotherChainIsNotSignedAgain(t *testing.T) {
+	f := newFixture(t)
+	testutil.RequireNoError(t, updateNonceFile(t.Context(), f.keyPath+".own", func(file *nonceFile) {
+		lost := client.Transfer(f.ledger.SignTransfer(0, 0, 10))
+		file.findOrAddRecord(client.Hash{1}, lost.Sender).Unresolved = []storedTransfer{buildStoredTransfer(lost)}
+	}))
+	if output, err := f.runCommand(f.buildTransferArguments(f.url, "--nonce-file", f.keyPath+".own", "--nonce", "0")...); err == nil {
+		t.Errorf("the command printed %q, expected an error", output)
+	}
+	f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url, "--nonce-file", f.keyPath+".own")...)
 }

@@ -1,0 +1,9 @@
+# `transfer --nonce` paid twice after an export
+
+**Found by** an independent tester of the clients (a model). A payment ended `unknown` but was applied, the chain was exported, and the advised retry paid again.
+
+**Cause.** The command signed for the new chain id, and ignored the nonce file's record of the old chain.
+
+**Fix.** It sends nothing if another chain's record has the payment without a result, and names the old id. `transfer.js` has no such check.
+
+**Test.** `TestUnresolvedPaymentOfAnotherChainIsNotSignedAgain`.
