@@ -14,3 +14,20 @@ Blocks from `*.unproven` files get the same check. The upgrade is marked complet
 and `TestAdoptedBlockDirectlyBeforeLaterDamageIsNotExecuted`, formerly a known issue. `TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted` now forbids the forged block in an active segment too.
 
 **Cost.** See [upgrade-hid-uncertified-blocks](upgrade-hid-uncertified-blocks.md).
+
+## Valid signatures
+
+**Symptom.** With a signed transfer in the embedded block, real processes still reported it as final and exported its balances.
+
+**Fix.** The old repair wrote only sealed segments, and the old replay can copy an adopted block only to the start of an active one. So any later block there, like a certificate,
+*anchors* its ancestors. The upgrade does not execute blocks above the last anchored one. If the ledger ends at an unanchored block, the node reports only certified heights
+and `export` refuses, until that block's certificate or successor arrives. No rule of validity, finality or signing changed.
+
+**Tests.** `TestAdoptedBlockWithValidSignaturesIsNotExecuted`, `TestUnanchoredBlockIsNotReportedAtALoggedFinalHeight`, `TestExportRefusesALedgerAtAnUnanchoredBlockOfAnEarlierRelease`.
+Five older tests required the execution of an unanchored tail, which is this bug. Their stores now have a certificate, or have completed the upgrade.
+
+**Failed attempt.** Withholding every unanchored block above the ledger hid real blocks before a gap, which no peer may hold.
+
+**Cost.** A home that stopped directly after it sealed a segment fetches its uncertified blocks again, and counts that as a repair.
+
+**Open.** Below a restored snapshot, an adopted block is indistinguishable from [a real one without a certificate](upgrade-hid-uncertified-blocks.md) (`TestKnownIssueAdoptedBlockBeforeAGapIsServed`).

@@ -9,6 +9,8 @@ Of 53 stops of 2a448cc validators, 8 were refused before and none after. All 53 
 
 **Test.** `TestExportAcceptsARotatedLogOfAnEarlierRelease`. **Cost.** One more read of the batch file.
 
-**Still open.** A log that was never appended to has a batch file of zeros, so its files equal those of a log whose batches were zeroed, and no reader can distinguish them
-(`TestKnownIssueExportRefusesAnIntactLogWithoutABatch`). A rotated log of 2a448cc without an old batch at its end offset is refused too.
-`CreateLog` could write a marker, but that changes when a validator treats its log as a copy, which is a signing rule. It was not tried.
+**Second fix.** A log that was never appended to had a batch file of zeros, like a zeroed one. Each creation and rotation now stamps its salt into the batch file
+(`TestExportAcceptsAnIntactLogWithoutABatch`). The stamps are separate from the sync marker, so signing is unchanged. They cost one `fdatasync` per rotation.
+A first version with one checksum for both salts failed `TestCheckBatchFileAcceptsEveryCrashDuringARotation`, because a torn write destroyed both.
+
+**Limit.** An earlier release's log without a batch, and without an old one at its end offset, is still refused: its files equal those of a zeroed log.

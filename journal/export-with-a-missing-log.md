@@ -11,3 +11,8 @@ A tester of disk faults (a model) saw the same mistake for a zeroed `log.batches
 as in a new home or one that the previous release left exactly at an era change, and refuses those too. Healthy observers have such logs, so they are exempt.
 
 **Tests.** `TestExportRefusesAMissingLogUntilItIsDiscarded`, `TestExportRefusesAZeroedBatchFile`.
+
+**Later.** Leads of independent testers (models) showed two more cases in tests: an observer's zeroed `log.batches`, and one from before the last rotation beside a newer `log`.
+The [salt stamps](export-refused-an-intact-log.md) reveal both, so observers are no longer exempt, and a starting observer treats its heights as lost.
+An older copy from the same era remains a valid log. Tests: `TestExportRefusesTheZeroedBatchFileOfAnObserver`, `TestExportRefusesABatchFileFromBeforeTheLastRotation`,
+`TestObserverWithAZeroedBatchFileHasLostItsHeights`.

@@ -13,5 +13,5 @@ The start fails only if the ledger has executed a block that is shown to be forg
 **Test.** `TestUpgradeKeepsSealedBlocksWithoutACertificate`.
 
 **Cost.** The first start checks the signatures of the uncertified blocks. An adopted block with only valid signatures, which the earlier fix usually hid, is executed again
-unless a certificate contradicts it: its content does not distinguish it from a real one (`TestKnownIssueAdoptedBlockWithValidSignaturesIsExecuted`).
+unless a certificate contradicts it: its content does not distinguish it from a real one ([fixed later](adopted-block-with-later-frames.md#valid-signatures)).
 The size of a sealed file was considered as a sign of repair, and not used, because the segment size depends on a setting that may have changed.

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -75,8 +74,7 @@ func recoverFinalBlocks(state *chainState) error {
 	if err != nil {
 		return err
 	}
-	isValidator := slices.Contains(state.home.Network.Validators.Keys, state.home.Key.GetPublicKey())
-	if err := checkLog(state.home, store.GetLastCommit().Height, isValidator); err != nil {
+	if err := checkLog(state.home, store.GetLastCommit().Height); err != nil {
 		return errors.Join(err, checkKnownHeight(state.home, store))
 	}
 	recovered, err := replica.Open(state.buildReplicaConfig(store, executorOnly{Executor: state.ledger}, offlineTransport{}, slog.New(slog.DiscardHandler)), 0)
@@ -88,6 +86,9 @@ func recoverFinalBlocks(state *chainState) error {
 		err = fmt.Errorf("the node had finalized height %d, but its accounts and blocks now end at height %d; "+
 			"export from another node, or run `bulrush discard-signing-state` first to omit those final blocks",
 			finalHeight, executedHeight)
+	} else if store.GetAnchoredHeight() < executedHeight {
+		err = fmt.Errorf("the accounts end at block %d, which an earlier release stored and no certificate proves; "+
+			"export from another node, or start this one so that it fetches the proof", executedHeight)
 	}
 	return errors.Join(cmp.Or(checkKnownHeight(state.home, store), err), recovered.Close())
 }
@@ -105,7 +106,7 @@ func checkKnownHeight(opened *home.Home, store *blockstore.Store) error {
 
 // checkLog fails if the write-ahead log of opened is lost without an operator's decision, because it
 // may be the only record of the last final blocks.
-func checkLog(opened *home.Home, storedHeight chain.Height, isValidator bool) error {
+func checkLog(opened *home.Home, storedHeight chain.Height) error {
 	directory := opened.GetPath(home.SigningDirectory)
 	names, err := storage.OSFS{}.List(directory)
 	if err != nil && storedHeight == 0 {
@@ -114,11 +115,8 @@ func checkLog(opened *home.Home, storedHeight chain.Height, isValidator bool) er
 		return nil
 	}
 	log, err := wal.OpenLog(storage.OSFS{}, directory, func([]byte) error { return nil })
-	// An intact log of an observer may have no batch.
-	if err == nil && isValidator && log.WasOverwritten() {
-		if isIntact, readErr := log.HasProofOfNoSync(); !isIntact {
-			err = errors.Join(readErr, log.Close(), fmt.Errorf("%w: its batch file was overwritten, or the node has never written to it", wal.ErrLogDamaged))
-		}
+	if err == nil {
+		err = errors.Join(log.CheckBatchFile(), log.Close())
 	}
 	if errors.Is(err, wal.ErrLogDamaged) || errors.Is(err, wal.ErrLogMissing) {
 		return fmt.Errorf("%w; it may record later final blocks, so export from another node, "+
@@ -127,7 +125,7 @@ func checkLog(opened *home.Home, storedHeight chain.Height, isValidator bool) er
 		// replica.Open handles every other cause.
 		return nil
 	}
-	return log.Close()
+	return err
 }
 
 // executorOnly is an application without a pool.

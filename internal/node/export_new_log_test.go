@@ -14,7 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-func TestKnownIssueExportRefusesAnIntactLogWithoutABatch(t *testing.T) {
+func TestExportAcceptsAnIntactLogWithoutABatch(t *testing.T) {
 	only := createNodes(t, 1)[0]
 	stopNode := only.startNode(t)
 	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
@@ -29,10 +29,7 @@ func TestKnownIssueExportRefusesAnIntactLogWithoutABatch(t *testing.T) {
 	testutil.RequireNoError(t, log.Close())
 	// A new log has all its records in the head file.
 	testutil.RequireNoError(t, wal.CreateLog(storage.OSFS{}, directory, records...))
-	testutil.ExpectFailure(t, "export takes a batch file without a batch for an overwritten one", func() error {
-		_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
-		return err
-	})
+	testutil.RequireNoError(t, only.exportAccounts(t))
 }
 
 func TestExportAcceptsARotatedLogOfAnEarlierRelease(t *testing.T) {
@@ -60,6 +57,6 @@ func TestExportAcceptsARotatedLogOfAnEarlierRelease(t *testing.T) {
 	for _, byteCount := range []int{len(content), 4096} {
 		testutil.CheckErrorContains(t, exportWithZeroedPrefix(byteCount), "was overwritten")
 	}
-	// The earlier release wrote no sync marker in the first 16 bytes.
-	testutil.RequireNoError(t, exportWithZeroedPrefix(16))
+	// The earlier release wrote neither a sync marker nor a salt stamp in the first 40 bytes.
+	testutil.RequireNoError(t, exportWithZeroedPrefix(40))
 }

@@ -240,7 +240,8 @@ func (n *node) openReplica(ctx context.Context) error {
 		OnPending: func() { sendSignal(n.pendingSignal) }, GetSourceHash: n.mesh.GetSourceHash,
 	})
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
-	if n.store, err = state.openStore(cancelableReplay{wrappedApplication, ctx.Err}, blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, Logger: n.logger}); err != nil {
+	storeConfig := blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, Logger: n.logger, CheckCanceled: ctx.Err}
+	if n.store, err = state.openStore(cancelableReplay{wrappedApplication, ctx.Err}, storeConfig); err != nil {
 		return err
 	}
 	if err := n.home.UpdateArchiveMarker(); err != nil {

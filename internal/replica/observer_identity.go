@@ -26,14 +26,14 @@ func (r *Replica) appendObserverIdentity(records [][]byte) ([][]byte, error) {
 	return append(records, identity.appendEncoding([]byte{recordObserverIdentity})), err
 }
 
-// detectRestoredLog notes a loss of heights if the log's files differ from those that it records.
+// detectRestoredLog notes a loss of heights if the log's files differ from those that it records, or its batch file was overwritten.
 // Unlike the signing state, the heights can be outdated even in a copy that followed a clean stop.
 func (r *Replica) detectRestoredLog(recorded logIdentity) error {
 	identity, err := r.getLogIdentity()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read the identity of the write-ahead log: %w", err)
 	}
-	if recorded != (logIdentity{}) && recorded != identity {
+	if recorded != (logIdentity{}) && (recorded != identity || r.log.CheckBatchFile() != nil) {
 		r.noteLostHeights()
 	}
 	return nil

@@ -139,7 +139,7 @@ func (r *Replica) evaluateContinuity(state State) Continuity {
 			r.syncLog()
 		}
 	}
-	hasLostData := r.hasLostHeights || r.config.Store.GetLastCommit().Height < r.recoveredHeight
+	hasLostData := r.hasLostHeights || r.config.Store.GetAnchoredHeight() < r.recoveredHeight
 	switch {
 	case r.hasCaughtUp:
 		return ContinuityVerified

@@ -30,7 +30,7 @@ func (r *Replica) sumFaultyWeight() (faultyWeight chain.Weight) {
 
 // getDurableHeight returns the highest executed block that is durably final at threshold.
 func (r *Replica) getDurableHeight(threshold chain.Percent) chain.Height {
-	return min(r.syncedHeights[threshold], r.config.Store.GetLastCommit().Height)
+	return min(r.syncedHeights[threshold], r.config.Store.GetAnchoredHeight())
 }
 
 // isSafeCertificate reports whether the threshold of certificate exceeds the known equivocation.
@@ -99,7 +99,7 @@ func (r *Replica) reportFinality() {
 		listener.OnCertificate(certificate)
 	}
 	r.newSummitProofs, r.newCertificates = nil, nil
-	heights, executedHeight := r.syncedHeights, r.config.Store.GetLastCommit().Height
+	heights, executedHeight := r.syncedHeights, r.config.Store.GetAnchoredHeight()
 	for index := range heights {
 		heights[index] = max(min(heights[index], executedHeight), r.reportedHeights[index])
 	}

@@ -30,6 +30,7 @@ const (
 	embeddingHeight = 5
 	firstActiveName = "0000000000000001.active"
 	firstSealedName = "0000000000000001-000000000000000a.blocks"
+	verifiedName    = "version1-verified"
 )
 
 func encodeFrame(height chain.Height, threshold chain.Percent, body []byte) []byte {
@@ -88,11 +89,14 @@ func encodeSegment(t testing.TB, blocks *blockstoretest.Chain, version int) []by
 	return append(content, encodeFrame(blockstoretest.EraLength, certificate.GetThreshold(blocks.Network.Validators), certificate.Append(nil))...)
 }
 
-func openSegmentFile(t testing.TB, blocks *blockstoretest.Chain, name string, content []byte) *blockstoretest.Node {
+func openSegmentFile(t testing.TB, blocks *blockstoretest.Chain, name string, content []byte, emptyFileNames ...string) *blockstoretest.Node {
 	t.Helper()
 	fileSystem := memfs.New(1)
 	testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory(blockstoretest.Directory),
 		storage.WriteFile(fileSystem, filepath.Join(blockstoretest.Directory, name), content)))
+	for _, emptyName := range emptyFileNames {
+		testutil.RequireNoError(t, storage.WriteFile(fileSystem, filepath.Join(blockstoretest.Directory, emptyName), nil))
+	}
 	return openNode(t, blockstoretest.Node{Chain: blocks, FS: fileSystem}, 0)
 }
 
@@ -130,7 +134,15 @@ func TestFramesInAPayloadAreNeverAdopted(t *testing.T) {
 			}
 			t.Run(fmt.Sprintf("version %d, %s, torn", version, name), func(t *testing.T) {
 				for size := start; size < start+len(embedding); size += 7 {
-					checkCount(t, content[:size], embeddingHeight-1)
+					if version == 2 || name == firstActiveName {
+						checkCount(t, content[:size], embeddingHeight-1)
+						continue
+					}
+					// At the upgrade, nothing distinguishes these blocks from adopted ones. After it, they are known to be authentic.
+					checkCount(t, content[:size], 0)
+					if count := countAuthenticBlocks(t, openSegmentFile(t, blocks, name, content[:size], verifiedName)); count != embeddingHeight-1 {
+						t.Fatalf("%d blocks are left after the upgrade, expected %d", count, embeddingHeight-1)
+					}
 				}
 			})
 			t.Run(fmt.Sprintf("version %d, %s, changed bit", version, name), func(t *testing.T) {
@@ -238,13 +250,13 @@ func TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted(t *testing.T) {
 	if node.App.IsExecuted(testkit.ForgedPrefix) || node.Store.HasBlock(1) {
 		t.Error("the entry without a signature was executed or is stored")
 	}
-	// Only a certificate exposes a block with valid signatures.
+	// After the upgrade, a certificate exposes a block with valid signatures.
 	payload = testkit.NewPayload("signed")
 	block = testkit.NewBlock(blocks.Network, blocks.Records[0].Commit, 0, payload.GetBytes(), false)
 	commit, outcomes, err = testkit.NewApplication(blocks.Network).Execute(block, payload)
 	testutil.RequireNoError(t, err)
 	forged = encodeBlockFrame(&blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes})
-	node = openSegmentFile(t, blocks, firstActiveName, slices.Concat(content[:fileHeaderSize], forged))
+	node = openSegmentFile(t, blocks, firstActiveName, slices.Concat(content[:fileHeaderSize], forged), verifiedName)
 	testutil.RequireNoError(t, node.Store.SetCertificate(blocks.BuildCertificate(1)))
 	testutil.CheckErrorContains(t, node.Open(), "but a quorum certified")
 }

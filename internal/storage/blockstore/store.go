@@ -90,6 +90,8 @@ type Config struct {
 	Logger        *slog.Logger
 	Observer      Observer
 	ReservedBytes func() int64
+	// CheckCanceled may be nil. Its error ends the verification of an earlier release's segments, between two files.
+	CheckCanceled func() error
 }
 
 // Store is the block store.
@@ -127,6 +129,8 @@ type Store struct {
 	unprovenFiles []*segment
 	// upgrade is set at the first start on the segments of an earlier release, until FinishRecovery.
 	upgrade *upgradeState
+	// unanchoredHeight is the height of the last executed block that the upgrade found unanchored, or 0.
+	unanchoredHeight chain.Height
 	// replaySource is set from the first block that the replay finds in no segment until FinishRecovery.
 	replaySource *unprovenSet
 	// certificateFile is nil before FinishRecovery.

@@ -118,9 +118,9 @@ func (s *Store) readUnprovenFile(file *segment, boundaries provenCommits) (*unpr
 				continue
 			}
 			isRead[height] = true
-			if stored, err := s.readRepairedRecord(height); err == nil {
+			if stored, err := s.readRepairedRecord(height); err == nil && !s.isInUnanchoredTail(stored) {
 				proven.addCommit(&stored.Commit)
-			} else if !isMissing(err) {
+			} else if err != nil && !isMissing(err) {
 				return nil, err
 			}
 		}

@@ -66,8 +66,8 @@ func TestAdoptedBlockDirectlyBeforeLaterDamageIsNotExecuted(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
 	// The name shows that the file was truncated after the earlier release wrote it.
 	content, _ := buildAdoptedSegment(t, blocks, 5)
-	node := openSegmentFile(t, blocks, firstSealedName, content)
-	if node.App.IsExecuted(testkit.ForgedPrefix) || countAuthenticBlocks(t, node) != 4 {
+	node := openSegmentFile(t, blocks, firstSealedName, slices.Insert(content, fileHeaderSize+len(encodeBlockFrames(blocks.Records[1:5]...)), encodeCertificateFrame(blocks, 4)...))
+	if node.RequireConsistent(t); node.App.IsExecuted(testkit.ForgedPrefix) || node.GetHeight() != 4 || node.Store.HasBlock(5) {
 		t.Errorf("stored heights are %s, expected 1 to 4 and no execution of the forged entry", node.Store.ListRanges())
 	}
 }

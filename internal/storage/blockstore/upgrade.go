@@ -17,8 +17,12 @@ import (
 //   - A certificate proves another commit at its height.
 //   - Its signatures or outcomes are wrong. Above the ledger, the replay checks that, because it needs the accounts.
 //   - It is above the ledger, and the replay does not reach it. appendDeferredBlocks checks it after a snapshot restore.
+//   - It is above the ledger and above every anchored block. The node takes that height from its write-ahead log or a peer.
+//
+// A block is anchored if the hash chain leads to it from a certificate, or from a block that consensus or catch-up has appended.
+// The node reports no height as final whose execution ends at an unanchored block; see GetAnchoredHeight.
 const (
-	// verifyingFileName is an empty file that exists from verifyVersion1Segments until finishUpgrade.
+	// verifyingFileName is an empty file that exists from verifyVersion1Segments until a finishUpgrade at an anchored commit.
 	verifyingFileName = "version1-verifying"
 	// verifiedFileName is its name after finishUpgrade.
 	verifiedFileName = "version1-verified"
@@ -40,6 +44,12 @@ type upgradeState struct {
 	unchecked map[recordKey]bool
 	// rejected has the records that finishUpgrade moves to unproven files.
 	rejected map[recordKey]bool
+	// unanchored has the unchecked records that are not anchored.
+	unanchored map[recordKey]bool
+	// maxAnchoredHeight is the height of the highest anchored block in a segment.
+	maxAnchoredHeight chain.Height
+	// appended is the hash chain below the result of findAppendedCommit.
+	appended provenCommits
 }
 
 // verifyVersion1Segments sets s.upgrade at the first start on the segments of an earlier release. It changes no segment.
@@ -77,20 +87,40 @@ func (s *Store) verifyVersion1Segments() error {
 	if err != nil {
 		return err
 	}
-	s.upgrade = &upgradeState{unchecked: map[recordKey]bool{}, rejected: map[recordKey]bool{}}
+	s.upgrade = &upgradeState{
+		unchecked: map[recordKey]bool{}, rejected: map[recordKey]bool{}, unanchored: map[recordKey]bool{}, appended: provenCommits{},
+	}
 	executed := provenCommits{}
 	executed.addCommit(&s.lastCommit)
 	getUpperBound := func(source *segment) chain.Height { return cmp.Or(getSealedLast(source), maxHeight) }
 	slices.SortStableFunc(listed, func(a, b *segment) int { return cmp.Compare(getUpperBound(b), getUpperBound(a)) })
 	for _, source := range listed {
+		if s.config.CheckCanceled != nil {
+			if err := s.config.CheckCanceled(); err != nil {
+				return err
+			}
+		}
 		isAboveSource := func(height chain.Height, _ chain.Hash) bool { return height > getUpperBound(source) }
 		maps.DeleteFunc(proven, isAboveSource)
 		maps.DeleteFunc(executed, isAboveSource)
+		maps.DeleteFunc(s.upgrade.appended, isAboveSource)
 		if err := s.verifySegment(source, proven, executed); err != nil {
 			return fmt.Errorf("verify %s: %w", s.getPath(source.getName()), err)
 		}
 	}
 	return storage.WriteFile(s.config.FS, s.getPath(verifyingFileName), nil)
+}
+
+// findAppendedCommit returns the last commit in prefix, the frames of source before any damage, if no repair can have adopted its block.
+// A repair writes only sealed segments. The replay of an earlier release can copy an adopted block to an active segment, but
+// only as its first block, because Open seals an active segment that is below another one.
+func findAppendedCommit(source *segment, prefix []decodedFrame) *chain.Commit {
+	for _, next := range slices.Backward(prefix) {
+		if !source.isSealed && next.record != nil && next.height > source.first {
+			return &next.record.Commit
+		}
+	}
+	return nil
 }
 
 // verifySegment adds the blocks of source to s.upgrade. It extends proven, and executed, the hash chain below the ledger's commit.
@@ -101,13 +131,22 @@ func (s *Store) verifySegment(source *segment, proven, executed provenCommits) e
 	}
 	prefix, intactSize := s.decodePrefix(content)
 	frames := slices.Concat(prefix, s.findIntactFrames(content, intactSize, findMarker(content)))
-	isProven, isExecuted := map[int64]bool{}, map[int64]bool{}
+	if commit := findAppendedCommit(source, prefix); commit != nil {
+		s.upgrade.appended.addCommit(commit)
+	}
+	isProven, isExecuted, isAnchored := map[int64]bool{}, map[int64]bool{}, map[int64]bool{}
 	for _, next := range s.selectProvenFrames(content, frames, proven) {
 		isProven[next.offset] = true
 	}
 	blocks := slices.DeleteFunc(frames, func(next decodedFrame) bool { return next.record == nil })
 	for _, next := range slices.Backward(blocks) {
 		isExecuted[next.offset] = executed.extendChain(&next.record.Commit)
+		isAnchored[next.offset] = s.upgrade.appended.extendChain(&next.record.Commit) || isProven[next.offset]
+		if isAnchored[next.offset] {
+			s.upgrade.maxAnchoredHeight = max(s.upgrade.maxAnchoredHeight, next.height)
+		} else if next.record.Commit == s.lastCommit {
+			s.unanchoredHeight = next.height
+		}
 	}
 	isForgedCommit := map[chain.Hash]bool{}
 	for _, next := range blocks {
@@ -121,7 +160,8 @@ func (s *Store) verifySegment(source *segment, proven, executed provenCommits) e
 		case (hasProvenHash && provenHash != hash) || isForgedCommit[record.Commit.Previous]:
 			defect = fmt.Errorf("%w commit: %s is not in the final chain", chain.ErrInvalid, hash)
 		case isAboveLedger:
-			s.upgrade.unchecked[computeRecordKey(record)] = true
+			key := computeRecordKey(record)
+			s.upgrade.unchecked[key], s.upgrade.unanchored[key] = true, !isAnchored[next.offset]
 		case isExecuted[next.offset]:
 			if defect = s.config.State.VerifySignatures(record.Block, &record.Commit, record.Payload); defect == nil {
 				// The commit is valid, so wrong outcomes show only that this frame is a copy.
@@ -161,13 +201,36 @@ func (s *Store) checkReplayedRecord(record *Record) error {
 	if !s.upgrade.unchecked[key] && !s.upgrade.rejected[key] {
 		return nil
 	}
-	if !s.upgrade.rejected[key] && record.Block.Parent == last.BlockID {
+	if !s.upgrade.rejected[key] && !s.isInUnanchoredTail(record) && record.Block.Parent == last.BlockID {
 		if err := s.verifyRecord(record); !isInvalid(err) {
 			delete(s.upgrade.unchecked, key)
+			if s.upgrade.unanchored[key] {
+				s.unanchoredHeight = record.Commit.Height
+			}
 			return err
 		}
 	}
-	return fmt.Errorf("%w: the stored block %d is forged", ErrNotFound, record.Commit.Height)
+	return fmt.Errorf("%w: the stored block %d is forged or unanchored", ErrNotFound, record.Commit.Height)
+}
+
+func (s *Store) isInUnanchoredTail(record *Record) bool {
+	return s.upgrade != nil && record.Commit.Height > s.upgrade.maxAnchoredHeight && s.upgrade.unanchored[computeRecordKey(record)]
+}
+
+// GetAnchoredHeight returns the highest executed height that the node may report as final. It is below the last commit
+// only while that is an unanchored block of an earlier release: until its certificate or its successor arrives.
+func (s *Store) GetAnchoredHeight() (height chain.Height) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.lastCommit.Height != s.unanchoredHeight {
+		return s.lastCommit.Height
+	}
+	for _, certificate := range s.recentCertificates {
+		if certificate.Commit.Height < s.lastCommit.Height || certificate.Commit == s.lastCommit {
+			height = certificate.Commit.Height
+		}
+	}
+	return height
 }
 
 func (s *Store) isRejectedFrame(next decodedFrame) bool {
@@ -198,6 +261,9 @@ func (s *Store) finishUpgrade() error {
 		}
 	}
 	s.upgrade = nil
+	if s.unanchoredHeight != 0 && s.unanchoredHeight == s.lastCommit.Height {
+		return nil
+	}
 	if err := s.config.FS.Rename(s.getPath(verifyingFileName), s.getPath(verifiedFileName)); err != nil {
 		return err
 	}

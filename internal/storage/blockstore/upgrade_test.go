@@ -1,6 +1,7 @@
 package blockstore_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,9 +25,16 @@ func encodeBlockFrames(records ...*blockstore.Record) (frames []byte) {
 }
 
 func writeVersion1Segment(t *testing.T, fileSystem storage.FS, blocks *blockstoretest.Chain, first, last int, frames []byte) {
-	path := fmt.Sprintf("blocks/%016x-%016x.blocks", first, last)
+	writeVersion1File(t, fileSystem, blocks, fmt.Sprintf("%016x-%016x.blocks", first, last), frames)
+}
+
+func writeVersion1File(t *testing.T, fileSystem storage.FS, blocks *blockstoretest.Chain, name string, frames []byte) {
 	testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory("blocks"),
-		storage.WriteFile(fileSystem, path, slices.Concat([]byte("BRBLK\x01"), blocks.Network.ChainID[:], frames))))
+		storage.WriteFile(fileSystem, "blocks/"+name, slices.Concat([]byte("BRBLK\x01"), blocks.Network.ChainID[:], frames))))
+}
+
+func writeCertificateFile(t *testing.T, fileSystem storage.FS, blocks *blockstoretest.Chain, height chain.Height) {
+	writeVersion1File(t, fileSystem, blocks, "certificate", encodeCertificateFrame(blocks, height))
 }
 
 // executeBlocks returns the state after the blocks up to height.
@@ -67,6 +75,10 @@ func TestUpgradeKeepsSealedBlocksWithoutACertificate(t *testing.T) {
 			fileSystem := memfs.New(1)
 			writeVersion1Segment(t, fileSystem, blocks, 1, 3, encodeBlockFrames(blocks.Records[1:4]...))
 			writeVersion1Segment(t, fileSystem, blocks, 4, 6, encodeBlockFrames(blocks.Records[4:7]...))
+			// Above the ledger, only blocks below an anchored one stay.
+			if ledgerHeight < 6 {
+				writeVersion1Segment(t, fileSystem, blocks, 10, 10, slices.Concat(encodeBlockFrame(blocks.Records[10]), encodeCertificateFrame(blocks, 10)))
+			}
 			for range 2 {
 				store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, ledgerHeight))
 				testutil.RequireNoError(t, err)
@@ -96,6 +108,7 @@ func TestUpgradeRejectsAnUnsignedEntryDespiteLaterFramesAndCrashes(t *testing.T)
 					for heights, frames := range files {
 						writeVersion1Segment(t, fileSystem, blocks, heights[0], heights[1], frames)
 					}
+					writeCertificateFile(t, fileSystem, blocks, 4)
 					fileSystem.CrashAt(crashIndex)
 					_, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, ledgerHeight))
 					if hasCrashed = err != nil; !hasCrashed && crashIndex == 1 {
@@ -128,24 +141,116 @@ func TestUpgradeRejectsAnUnsignedEntryInTheActiveSegment(t *testing.T) {
 	testutil.RequireNoError(t, node.AppendUntil(blockstoretest.EraLength))
 }
 
-func TestKnownIssueAdoptedBlockWithValidSignaturesIsExecuted(t *testing.T) {
+func TestAdoptedBlockWithValidSignaturesIsNotExecuted(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	fork := buildForkRecords(t, blocks, "signed", "successor")
+	prefix, forged, successor := encodeBlockFrames(blocks.Records[1:5]...), encodeBlockFrame(fork[0]), encodeBlockFrame(fork[1])
+	formatName := func(first, last int) string { return fmt.Sprintf("%016x-%016x.blocks", first, last) }
+	for name, files := range map[string]map[string][]byte{
+		"end of a sealed segment":        {formatName(1, 5): slices.Concat(prefix, forged)},
+		"start of the active segment":    {formatName(1, 4): prefix, "0000000000000005.active": forged},
+		"successor in an active segment": {formatName(1, 5): slices.Concat(prefix, forged), "0000000000000006.active": successor},
+		"successor of an unproven file":  {formatName(1, 4): prefix, "0000000000000005.unproven": forged, formatName(6, 6): successor},
+	} {
+		for _, certifiedHeight := range []chain.Height{0, 4, 5, 9} {
+			t.Run(fmt.Sprint(name, ", certified height ", certifiedHeight), func(t *testing.T) {
+				for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
+					node := &blockstoretest.Node{Chain: blocks, FS: memfs.New(uint64(crashIndex))}
+					for fileName, frames := range files {
+						writeVersion1File(t, node.FS, blocks, fileName, frames)
+					}
+					if certifiedHeight != 0 {
+						writeCertificateFile(t, node.FS, blocks, certifiedHeight)
+					}
+					node.FS.CrashAt(crashIndex)
+					if hasCrashed = node.Open() != nil; !hasCrashed && crashIndex == 1 {
+						t.Fatal("the crash had no effect")
+					}
+					node.FS.Crash()
+					testutil.RequireNoError(t, node.Open())
+					if node.App.IsExecuted("signed") || node.Store.HasBlock(5) {
+						t.Fatalf("crash index %d: the adopted block 5 was executed or is stored", crashIndex)
+					}
+					testutil.RequireNoError(t, node.AppendUntil(blockstoretest.EraLength))
+					if node.RequireConsistent(t); len(node.Store.ListGaps()) != 0 {
+						t.Fatalf("crash index %d: gaps are %s, expected none", crashIndex, node.Store.ListGaps())
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestUpgradeExecutesTheUncertifiedBlocksThatAnActiveSegmentAnchors(t *testing.T) {
+	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
+	writeVersion1Segment(t, fileSystem, blocks, 1, 4, encodeBlockFrames(blocks.Records[1:5]...))
+	writeVersion1File(t, fileSystem, blocks, "0000000000000005.active", encodeBlockFrames(blocks.Records[5:7]...))
+	store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 2))
+	testutil.RequireNoError(t, err)
+	if store.GetAnchoredHeight() != 6 || store.GetRepairCount() != 0 {
+		t.Errorf("anchored height is %d after %d repairs, expected 6 after none", store.GetAnchoredHeight(), store.GetRepairCount())
+	}
+}
+
+func TestLedgerAtAnUnanchoredBlockNeedsItsCertificateOrSuccessor(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	for _, provenHeight := range []chain.Height{5, 6} {
+		node := &blockstoretest.Node{Chain: blocks, FS: memfs.New(1), App: executeBlocks(t, blocks, 5)}
+		writeVersion1Segment(t, node.FS, blocks, 1, 5, encodeBlockFrames(blocks.Records[1:6]...))
+		writeCertificateFile(t, node.FS, blocks, 3)
+		requireAnchoredHeight := func(expected chain.Height) {
+			t.Helper()
+			if height := node.Store.GetAnchoredHeight(); height != expected {
+				t.Fatalf("anchored height is %d, expected %d", height, expected)
+			}
+		}
+		restartStore := func() {
+			var err error
+			node.Store, err = openUpgradedStore(node.FS, blocks, node.App)
+			testutil.RequireNoError(t, err)
+		}
+		for range 2 {
+			restartStore()
+			requireAnchoredHeight(3)
+		}
+		testutil.RequireNoError(t, errors.Join(node.AppendUntil(provenHeight), node.Store.SetCertificate(blocks.BuildCertificate(provenHeight))))
+		requireAnchoredHeight(provenHeight)
+		restartStore()
+		requireAnchoredHeight(provenHeight)
+		_, err := storage.ReadFile(node.FS, "blocks/"+verifiedName)
+		testutil.RequireNoError(t, err)
+	}
+}
+
+func TestCanceledUpgradeStopsBetweenTwoFiles(t *testing.T) {
+	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
+	for height := 1; height <= 4; height++ {
+		writeVersion1Segment(t, fileSystem, blocks, height, height, encodeBlockFrame(blocks.Records[height]))
+	}
+	writeCertificateFile(t, fileSystem, blocks, 4)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := executor.OpenStore(executeBlocks(t, blocks, 4), blockstore.Config{
+		FS: fileSystem, Directory: "blocks", Network: blocks.Network, CheckCanceled: func() error { defer cancel(); return ctx.Err() },
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Fatalf("OpenStore returned %v, expected context.Canceled", err)
+	}
+	store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 4))
+	testutil.RequireNoError(t, err)
+	if store.ListRanges().String() != "1 to 4" {
+		t.Errorf("stored heights are %s, expected 1 to 4", store.ListRanges())
+	}
+}
+
+func TestKnownIssueAdoptedBlockBeforeAGapIsServed(t *testing.T) {
 	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
 	writeVersion1Segment(t, fileSystem, blocks, 1, 5, encodeBlockFrames(slices.Concat(blocks.Records[1:5], buildForkRecords(t, blocks, "signed"))...))
-	isForkExecuted := func(fileSystem storage.FS) bool {
-		app := testkit.NewApplication(blocks.Network)
-		_, err := openUpgradedStore(fileSystem, blocks, app)
-		testutil.RequireNoError(t, err)
-		return app.IsExecuted("signed")
-	}
-	certified := fileSystem.Clone()
-	testutil.RequireNoError(t, storage.WriteFile(certified, "blocks/certificate",
-		slices.Concat([]byte("BRBLK\x01"), blocks.Network.ChainID[:], encodeCertificateFrame(blocks, 5))))
-	if isForkExecuted(certified) {
-		t.Error("a block that contradicts the latest certificate was executed")
-	}
-	testutil.ExpectFailure(t, "an adopted block with valid signatures is kept unless a certificate contradicts it", func() error {
-		if isForkExecuted(fileSystem) {
-			return errors.New("a block that is not final was executed")
+	store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 9))
+	testutil.RequireNoError(t, err)
+	testutil.ExpectFailure(t, "below a restored snapshot, an adopted block with valid signatures is indistinguishable from an uncertified one", func() error {
+		if store.HasBlock(5) {
+			return errors.New("block 5 is stored, but is not final")
 		}
 		return nil
 	})

@@ -70,6 +70,7 @@ var (
 //   - I4. After a failed write or sync, every later Sync and Rotate fails.
 //   - I5. The batch file is never shorter than its recorded size, and no write exceeds that size.
 //     So a power loss cannot shorten the file, and a shorter file is damage.
+//   - I6. A salt stamp of the batch file durably holds a salt before the head file does. Earlier releases wrote no stamp.
 type Log struct {
 	fileSystem storage.FS
 	directory  string
@@ -82,6 +83,8 @@ type Log struct {
 	endOffset  int64
 	// wasOverwritten is the result of WasOverwritten.
 	wasOverwritten bool
+	// stampedSalts has the salt of each salt stamp, or 0 for an invalid one.
+	stampedSalts [2]uint64
 	// batch is space for a batch header, followed by the unsynced records.
 	batch []byte
 	err   error
@@ -187,7 +190,11 @@ func (l *Log) Rotate(records ...[]byte) error {
 	if l.err != nil {
 		return l.err
 	}
-	l.salt = l.fileSystem.GenerateSalt()
+	nextSalt := l.fileSystem.GenerateSalt()
+	if err := l.writeSaltStamps(nextSalt); err != nil {
+		return l.finishWrite("rotate", err)
+	}
+	l.salt = nextSalt
 	l.sealBatch(l.batch, fileHeaderSize)
 	fileSize := l.recordedSize
 	if 3*l.endOffset < fileSize {

@@ -62,6 +62,9 @@ func (l *Log) recoverRecords(headFile storage.File, replay func(record []byte) e
 	} else if err = scanner.checkSyncMarker(); err == nil {
 		err = scanner.syncLastBatch(lastBatchOffset)
 	}
+	if err == nil {
+		err = l.readSaltStamps()
+	}
 	// Without a batch, a new marker would hide an overwritten file from the next start.
 	if err != nil || !l.hasLaterBatches() {
 		return err
@@ -221,6 +224,9 @@ func (s *logScanner) migrateBatches() error {
 		return err
 	}
 	if err := s.copyBatches(fileHeaderSize + int64(len(s.firstBatch))); err != nil {
+		return err
+	}
+	if err := s.writeSaltStamps(s.salt); err != nil {
 		return err
 	}
 	return s.writeHeadFile(computeFileSize(s.endOffset))

@@ -1,0 +1,7 @@
+# The verification of old block files ignored SIGTERM
+
+**Found by** independent testers of upgrades and migrations (models): the process verified every file after the signal.
+
+**Cause.** Only the replay checked the context. **Fix.** The verification checks it before each file. The next start repeats the verification from the beginning.
+
+**Tests.** `TestCanceledUpgradeStopsBetweenTwoFiles`, `TestCanceledStartDoesNotFinishTheUpgrade`.
