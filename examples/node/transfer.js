@@ -5,6 +5,7 @@
 // decided, because they would get its nonce. Until then, repeat the run with the printed nonce: that never pays twice.
 // The directory KEY_FILE.state records the nonces that were used, because a node that lags reports an old one. Remove it
 // if the network restarts from its genesis. Nothing else may sign with the key: equal payments with one nonce are one transfer.
+// A run with NONCE sends nothing if that payment is undecided on another chain, whose export may include it.
 //
 // This program trusts the node's response. For a node that you do not operate,
 // check the printed id with `bulrush lookup ID --node URL --chain-id CHAIN_ID`.
@@ -154,15 +155,35 @@ function getRecordedNonce(stateDirectory) {
 }
 
 /**
+ * Keeps the undecided transfers of lower nonces, which checkOtherChains needs.
  * @param {string} stateDirectory
  * @param {number} nonce
  */
 function recordConsumedNonce(stateDirectory, nonce) {
-  const consumedName = `${nonce}.consumed`;
-  writeFileSync(join(stateDirectory, consumedName), "", { flush: true });
+  writeFileSync(join(stateDirectory, `${nonce}.consumed`), "", { flush: true });
   for (const name of readdirSync(stateDirectory)) {
-    if (name !== consumedName && parseInt(name, 10) <= nonce) {
+    if (name.endsWith(".consumed") ? parseInt(name, 10) < nonce : parseInt(name, 10) === nonce) {
       rmSync(join(stateDirectory, name), { force: true });
+    }
+  }
+}
+
+/**
+ * Throws if stateRoot records transfer as undecided on any chain. Call it only if the current chain has no such record.
+ * An export carries the effect of a transfer into a new genesis, where signing it again would pay twice.
+ * @param {string} stateRoot
+ * @param {string} pendingPath
+ * @param {KeyFile} key
+ * @param {Transfer} transfer
+ */
+function checkOtherChains(stateRoot, pendingPath, key, { recipient, amount, nonce }) {
+  for (const chainId of readdirSync(stateRoot).filter((name) => /^[0-9a-f]{64}$/.test(name))) {
+    const { id } = signTransfer(chainId, key, recipient, BigInt(amount), BigInt(nonce));
+    const sentPath = join(stateRoot, chainId, key.public_key, `${nonce}.${id}`);
+    if (existsSync(sentPath)) {
+      throw new Error(`nothing was sent: this payment is undecided on chain ${chainId}, as transfer ${id}. `
+        + `Look that id up at an archive of that chain, and then remove ${pendingPath} if it names that id. `
+        + `Only if the transfer was not applied, remove ${sentPath} and repeat this run.`);
     }
   }
 }
@@ -203,7 +224,8 @@ async function runTransfer(parameters) {
   const pendingPath = `${realpathSync(keyPath)}.pending`;
   /** @param {string} nonce */
   const signWithNonce = (nonce) => signTransfer(chainId, key, recipient, amount, parseInteger("NONCE", nonce));
-  const stateDirectory = join(`${realpathSync(keyPath)}.state`, parseHash("CHAIN_ID", chainId).toString("hex"), key.public_key);
+  const stateRoot = `${realpathSync(keyPath)}.state`;
+  const stateDirectory = join(stateRoot, parseHash("CHAIN_ID", chainId).toString("hex"), key.public_key);
   mkdirSync(stateDirectory, { recursive: true });
   const signNewPayment = async () => {
     const nonce = Math.max(Number(await readNonce(nodeUrl, key.public_key)), getRecordedNonce(stateDirectory));
@@ -215,6 +237,9 @@ async function runTransfer(parameters) {
   };
   const { id, transfer } = nonceText === undefined ? await reservePayment(pendingPath, signNewPayment) : signWithNonce(nonceText);
   const sentPath = join(stateDirectory, `${transfer.nonce}.${id}`);
+  if (nonceText !== undefined && !existsSync(sentPath)) {
+    checkOtherChains(stateRoot, pendingPath, key, transfer);
+  }
   const mayBeAccepted = existsSync(sentPath) || Number(transfer.nonce) < getRecordedNonce(stateDirectory);
   writeFileSync(sentPath, "", { flush: true });
   // This precedes the first send, so that a run that is killed can be repeated too.

@@ -17,8 +17,10 @@ const FINAL = { status: "final", outcome: "applied", retryable: false };
  * Runs transfer.js against a mock node that reports the nonce 7.
  * @param {(attemptCount: number) => object | undefined} getResult the result of a Submit call; undefined closes its connection
  * @param {string[][]} extraArgumentsByRun consecutive runs share the key file; the last one is returned
+ * @param {boolean} usesSymbolicLinks
+ * @param {string[]} chainIdsByRun a missing element selects HASH
  */
-async function runAgainstMock(getResult, extraArgumentsByRun = [[]], usesSymbolicLinks = false) {
+async function runAgainstMock(getResult, extraArgumentsByRun = [[]], usesSymbolicLinks = false, chainIdsByRun = []) {
   /** @type {string[]} */
   const submissions = [];
   const server = createServer(async (request, response) => {
@@ -46,7 +48,9 @@ async function runAgainstMock(getResult, extraArgumentsByRun = [[]], usesSymboli
     for (const extraArguments of extraArgumentsByRun) {
       const linkPath = join(directory, `link${exitStatuses.length}`);
       symlinkSync(keyPath, linkPath);
-      const child = spawn(process.execPath, [script, `http://127.0.0.1:${port}`, HASH, usesSymbolicLinks ? linkPath : keyPath, HASH, "5000", ...extraArguments]);
+      /** @type {string} */
+      const chainId = chainIdsByRun[exitStatuses.length] ?? HASH;
+      const child = spawn(process.execPath, [script, `http://127.0.0.1:${port}`, chainId, usesSymbolicLinks ? linkPath : keyPath, HASH, "5000", ...extraArguments]);
       [output] = await Promise.all([text(child.stdout), once(child, "exit")]);
       exitStatuses.push(child.exitCode);
     }
@@ -101,4 +105,17 @@ test("a new payment never takes the id of an undecided run with NONCE, whose ret
 test("symbolic links to one key share its state", async () => {
   const { result } = await runAgainstMock(() => FINAL, [[], []], true);
   assert.equal(result.nonce, "8");
+});
+
+test("a payment that is undecided on another chain is not signed again", async () => {
+  const timeout = { status: "unknown", reason: "timeout", retryable: true, retry_after_ms: 0 };
+  const newChainId = "02".repeat(32);
+  for (const firstArguments of [[], ["7"]]) {
+    // The second run consumes a later nonce, on the old chain or on the new one.
+    for (const secondChainId of [HASH, newChainId]) {
+      const { exitStatuses, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? FINAL : timeout),
+        [firstArguments, ["8"], ["7"], ["9"]], false, [HASH, secondChainId, newChainId, newChainId]);
+      assert.deepEqual([exitStatuses, submissions.length], [[1, 0, 1, 0], 7]);
+    }
+  }
 });
