@@ -34,6 +34,14 @@ func (r *historyResponse) getEnd() Position {
 	return Position{Height: r.finalHeight + 1}
 }
 
+// truncateAfter makes a page that extends beyond toHeight the last one, and ends it at that height.
+func (r *historyResponse) truncateAfter(toHeight Height) {
+	if r.getEnd().Height > toHeight {
+		r.entries = slices.DeleteFunc(r.entries, func(entry proof.Proof) bool { return entry.Height > toHeight })
+		r.next, r.finalHeight = nil, toHeight
+	}
+}
+
 // omitsEntryOf reports whether other has an entry that the page covers but lacks.
 func (r *historyResponse) omitsEntryOf(other *historyResponse) bool {
 	for index, entry := range other.entries {
@@ -90,7 +98,11 @@ func (c *Client) readHistoryPage(ctx context.Context, target *node, request Hist
 	if next := response.Msg.GetNext(); next != nil {
 		page.next = new(Position(convert.DecodePosition(next)))
 	}
-	return page, markMalformed(errors.Join(err, c.validateHistory(request, page.entries, page.next)))
+	err = errors.Join(err, c.validateHistory(request, page.entries, page.next))
+	if request.ToHeight != 0 {
+		page.truncateAfter(request.ToHeight)
+	}
+	return page, markMalformed(err)
 }
 
 // validateHistory checks that entries belong to the account and that entries and next ascend from request.From.

@@ -83,6 +83,8 @@ type HistoryRequest struct {
 	From Position
 	// Limit is the highest number of entries, at most 1000; 0 selects 100.
 	Limit int
+	// ToHeight, unless it is 0, is the height at which the last page ends. Later entries need no proof.
+	ToHeight Height
 }
 
 // HistoryEntry is an Entry, with its Transfer, and its Position.

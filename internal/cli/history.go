@@ -49,6 +49,7 @@ func newHistoryCommand() *cobra.Command {
 // printHistory succeeds only if the pages cover every height up to to. It requests each page while it prints the one before.
 func (i *invocation) printHistory(connected *client.Client, request client.HistoryRequest, to client.Height) error {
 	var printing errgroup.Group
+	request.ToHeight = to
 	for request.From.Height <= to {
 		entries, err := i.readNextEntries(connected, &request, to)
 		if err != nil {
