@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -62,6 +63,7 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	return nil
 }
 
+// binaryCodec rejects unknown fields, because a response that ignored one could be wrong for its caller.
 type binaryCodec struct{}
 
 func (binaryCodec) Name() string { return "proto" }
@@ -92,5 +94,29 @@ func (binaryCodec) Unmarshal(data []byte, value any) error {
 		}
 		remaining = remaining[size:]
 	}
-	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, message)
+	if err := proto.Unmarshal(data, message); err != nil {
+		return err
+	}
+	return rejectUnknownFields(message.ProtoReflect())
+}
+
+// rejectUnknownFields returns an error if message or a nested message has an unknown field. No request has a map.
+func rejectUnknownFields(message protoreflect.Message) (err error) {
+	if unknown := message.GetUnknown(); len(unknown) > 0 {
+		number, wireType, _ := protowire.ConsumeTag(unknown)
+		return fmt.Errorf("unknown field %d with wire type %d in %s", number, wireType, message.Descriptor().Name())
+	}
+	fields := message.Descriptor().Fields()
+	for fieldIndex := 0; fieldIndex < fields.Len() && err == nil; fieldIndex++ {
+		switch field := fields.Get(fieldIndex); {
+		case field.Message() == nil || field.IsMap() || !message.Has(field):
+		case field.IsList():
+			for list, index := message.Get(field).List(), 0; index < list.Len() && err == nil; index++ {
+				err = rejectUnknownFields(list.Get(index).Message())
+			}
+		default:
+			err = rejectUnknownFields(message.Get(field).Message())
+		}
+	}
+	return err
 }
