@@ -4,6 +4,6 @@
 
 **Cause.** The command signed for the new chain id, and ignored the nonce file's record of the old chain.
 
-**Fix.** It sends nothing if another chain's record has the payment without a result, and names the old id. `transfer.js` has no such check.
+**Fix.** It sends nothing if another chain's record has the payment without a result, and names the old id. `transfer.js` does the same, and keeps its records of undecided transfers for that (`transfer.test.js`).
 
 **Test.** `TestUnresolvedPaymentOfAnotherChainIsNotSignedAgain`.
