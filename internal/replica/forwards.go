@@ -46,7 +46,8 @@ const (
 //
 //  1. sends each entry once, to its preferred validator, or to another if that connection has no space;
 //  2. sends an entry again if a receipt says that the validator lacked space;
-//  3. sends an entry again, and changes the preferred validator, if it stays unexecuted.
+//  3. sends an entry again, and changes the preferred validator, if it stays unexecuted;
+//  4. avoids the validators that are catching up or lack a quorum, while it has another.
 type forwardState struct {
 	forwardAt time.Duration
 	// preferredPeer has been the first recipient since preferredAt.
@@ -140,6 +141,7 @@ func (r *Replica) forwardDueEntries() {
 	if len(peers) == 0 {
 		return
 	}
+	peers = r.excludePeersOutOfService(peers)
 	index := slices.Index(peers, r.preferredPeer)
 	mustChange := r.markOverdueEntries() && r.now >= r.preferredAt+minRepeatDelay
 	if index < 0 || r.preferredAt == 0 {
@@ -154,6 +156,26 @@ func (r *Replica) forwardDueEntries() {
 			return
 		}
 	}
+}
+
+// excludePeersOutOfService returns an observer's peers without those that are catching up or lack a
+// quorum, unless all do. If the result lacks the preferred validator, all sent entries become due.
+func (r *Replica) excludePeersOutOfService(peers []chain.ValidatorIndex) []chain.ValidatorIndex {
+	if r.isValidator {
+		return peers
+	}
+	usablePeers := slices.DeleteFunc(slices.Clone(peers), func(peer chain.ValidatorIndex) bool {
+		return r.catchUp.IsPeerOutOfService(transport.PeerID(peer))
+	})
+	if len(usablePeers) == 0 || len(usablePeers) == len(peers) {
+		return peers
+	}
+	if !slices.Contains(usablePeers, r.preferredPeer) {
+		for _, sent := range r.sentEntries {
+			sent.isDue = true
+		}
+	}
+	return usablePeers
 }
 
 // markOverdueEntries forgets the entries that have left the pool, and reports whether any other has reached its repeatAt.

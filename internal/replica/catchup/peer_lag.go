@@ -20,6 +20,9 @@ const (
 // laggingPeerBackoff is the time for which polls avoid the peers that have stated a lag above maxLiveLag.
 const laggingPeerBackoff = 2 * time.Second
 
+// maxServiceStatementAge keeps a peer that has recovered, but gets no poll, from staying out of service.
+const maxServiceStatementAge = 10 * time.Second
+
 // peerLagState tracks how far the client's peers are behind the network, since blocks have no timestamps.
 // The second-lowest recent statement counts, so one peer cannot lower the result, and
 // none can raise it while two others are current.
@@ -137,6 +140,13 @@ func (c *Client) updateHasLaggingPeers() {
 	if !c.hasLaggingPeers {
 		c.scheduleAdvance(c.reached.learnedAt - c.peerLag + maxCurrentLag)
 	}
+}
+
+// IsPeerOutOfService reports whether peer's last statement is LagCatchingUp or LagNoQuorum, and
+// at most maxServiceStatementAge old.
+func (c *Client) IsPeerOutOfService(peer transport.PeerID) bool {
+	statement := c.peers[peer].statement
+	return statement != nil && statement.lag >= LagCatchingUp && c.now <= statement.sentAt+maxServiceStatementAge
 }
 
 // GetLag returns the last measured lag behind the network: that behind the peers, and theirs.

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/catchup"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// pollQuery is the offset of a poll among the kinds of catch-up messages.
+const pollQuery = 1
+
+// pollingObserver is a stalledObserver whose validators respond to polls with statedLags.
+type pollingObserver struct {
+	stalledObserver
+	statedLags  [4]time.Duration
+	unreadPolls [4][]byte
+}
+
+func newPollingObserver(t *testing.T) *pollingObserver {
+	config, host := newConfig(t, blockstoretest.NewChain(t, 4, 1, 1), 0)
+	observer := &pollingObserver{stalledObserver: stalledObserver{testHost: host}}
+	config.PublicKey, config.Signer, config.Transport = chain.PublicKey{1}, nil, observer
+	config.Application.(*testkit.Application).Submit(testkit.PadEntry("entry", stalledEntryBytes))
+	for peer := range observer.statedLags {
+		observer.statedLags[peer] = catchup.LagNoQuorum
+	}
+	observer.replica = openReplica(t, config)
+	return observer
+}
+
+func (o *pollingObserver) Send(peer transport.PeerID, lane transport.Lane, encoded []byte) {
+	if encoded[0] == transport.FirstCatchUpRequestKind+pollQuery {
+		o.unreadPolls[peer] = encoded
+	}
+	o.stalledObserver.Send(peer, lane, encoded)
+}
+
+// runStep advances by 11 ms, and sends all receipts and responses.
+func (o *pollingObserver) runStep(t *testing.T) {
+	o.runUntil(t, o.replica.now+12*time.Millisecond, func(size int) []byte { return encodeForwardReceipt(size) })
+	polls := o.unreadPolls
+	o.unreadPolls = [4][]byte{}
+	for peer, poll := range polls {
+		if poll == nil {
+			continue
+		}
+		// The response has no retry delay, heights, checkpoint, certificate, commits or records.
+		response := append([]byte{transport.FirstCatchUpResponseKind + pollQuery}, poll[1:]...)
+		response = codec.AppendCount(codec.AppendCount(append(response, make([]byte, 4+8+8+2)...), 0), 0)
+		response = codec.AppendPrefixed(response, binary.BigEndian.AppendUint32(nil, uint32(o.statedLags[peer].Milliseconds())))
+		testutil.RequireNoError(t, o.replica.HandleMessage(o.replica.now, transport.PeerID(peer), response))
+	}
+}
+
+func TestObserverForwardsToItsOnlyValidatorWithAQuorum(t *testing.T) {
+	observer := newPollingObserver(t)
+	for observer.replica.now < 20*time.Second {
+		observer.runStep(t)
+	}
+	for peer := range observer.statedLags {
+		if !observer.replica.catchUp.IsPeerOutOfService(transport.PeerID(peer)) {
+			t.Fatalf("validator %d has not stated that it lacks a quorum", peer)
+		}
+	}
+	observer.forwardedBytes = [4]int{}
+	for end := observer.replica.now + 2*maxRepeatDelay; observer.forwardedBytes == [4]int{}; observer.runStep(t) {
+		if observer.replica.now > end {
+			t.Fatal("the entry is not repeated while all validators lack a quorum")
+		}
+	}
+	currentPeer := (observer.replica.preferredPeer + 1) % 4
+	observer.statedLags[currentPeer] = 0
+	for observer.replica.catchUp.IsPeerOutOfService(transport.PeerID(currentPeer)) {
+		observer.forwardedBytes = [4]int{}
+		observer.runStep(t)
+	}
+	for end := observer.replica.now + 3*observerForwardInterval; observer.replica.now < end; {
+		observer.runStep(t)
+	}
+	for peer, byteCount := range observer.forwardedBytes {
+		if (byteCount != 0) != (peer == int(currentPeer)) {
+			t.Fatalf("forwarded bytes are %v, expected some for validator %d only", observer.forwardedBytes, currentPeer)
+		}
+	}
+}
