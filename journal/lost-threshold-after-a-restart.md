@@ -9,3 +9,9 @@
 **Fix.** Log record 14 holds it, and new logs repeat it until every threshold has reached it. The rule only withholds reports, so the safety argument is unchanged.
 
 **Test.** `TestLostThresholdStaysWithheldAfterASecondRestart`.
+
+## The status gave the lower height
+
+An independent tester of the recorded history (a model) saw a recovered validator at 40% report `observing` with `finalized_height` 0, after 1182.
+`GetStatus` ignored the lost height. Below it, `observing` is now reported as `catching_up`, although lower thresholds are served.
+A validator that signs stays `voting`, for which restarts wait, and only its `reason` marks the height. Test: `TestNodeBelowItsLostHeightIsNotObserving`.

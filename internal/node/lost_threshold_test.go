@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -59,5 +61,51 @@ func TestLostThresholdStaysWithheldAfterASecondRestart(t *testing.T) {
 			t.Errorf("final height at 66%% is %d after start %d, expected at least %d", height, startIndex, reportedHeight)
 		}
 		stopNode()
+	}
+}
+
+func TestNodeBelowItsLostHeightIsNotObserving(t *testing.T) {
+	t.Parallel()
+	parameters := chain.GetDefaultParameters()
+	parameters.EraRounds = 2048
+	nodes := createNodesWithParameters(t, []chain.Weight{1, 1, 1, 1}, parameters)
+	wiped := nodes[0]
+	wiped.settings.Consensus.ThresholdPercent = 66
+	stopNode := wiped.startNode(t)
+	for _, started := range nodes[1:] {
+		started.startNode(t)
+	}
+	wiped.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	testutil.WaitUntil(t, testTimeout, "a block is final at 66%", func() bool {
+		height, _ := wiped.readHighestThresholdHeight(t)
+		return height != 0
+	})
+	stopNode()
+	nodes[1].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	// The wiped validator abstains, so these blocks do not reach 66%.
+	for range 4 {
+		requireFinalTransfer(t, nodes[1].newClient(t, "http", nil), nodes[1].key)
+	}
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(wiped.directory, home.DataDirectory)))
+	wiped.startNode(t)
+	wiped.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "catching_up: finalized_height may be lower")
+}
+
+func TestLostHeightChangesOnlyTheStateObserving(t *testing.T) {
+	const lostHeight = 10
+	for _, row := range []struct {
+		state, expectedState string
+		finalizedHeight      chain.Height
+		hasReason            bool
+	}{
+		{"observing", "catching_up", lostHeight - 1, true},
+		{"observing", "observing", lostHeight, false},
+		{"voting", "voting", lostHeight - 1, true},
+		{"no_quorum", "no_quorum", 0, false},
+	} {
+		status := api.NodeStatus{State: row.state, Threshold: 40, FinalizedHeight: row.finalizedHeight}
+		if reportLostHeight(&status, lostHeight); status.State != row.expectedState || (status.Reason != "") != row.hasReason {
+			t.Errorf("%+v: state is %q with reason %q", row, status.State, status.Reason)
+		}
 	}
 }

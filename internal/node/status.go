@@ -161,7 +161,27 @@ func (n *node) GetStatus() api.NodeStatus {
 			"because it signed two units with one sequence", weight, validators.TotalWeight)
 	}
 	n.events.overrideState(current.status.State, replica.State(status.State))
+	// This follows overrideState, since the node still serves requests at lower thresholds.
+	reportLostHeight(&status, n.payments.GetLostHeight())
 	return status
+}
+
+// reportLostHeight marks a ready status whose FinalizedHeight is below lostHeight.
+// A validator that signs stays in StateVoting, for which a rolling restart waits.
+func reportLostHeight(status *api.NodeStatus, lostHeight chain.Height) {
+	if status.Threshold <= chain.NetworkThreshold || status.FinalizedHeight >= lostHeight {
+		return
+	}
+	reason := fmt.Sprintf("finalized_height may be lower than one reported before a loss of data, "+
+		"until height %d reaches the node's threshold of %d%%", lostHeight, status.Threshold)
+	switch status.State {
+	case string(replica.StateObserving):
+		status.State = string(replica.StateCatchingUp)
+	case string(replica.StateVoting):
+	default:
+		return
+	}
+	status.Reason = strings.TrimSuffix(reason+"; "+status.Reason, "; ")
 }
 
 // listCauses returns why the node is not voting or not finalizing, the most direct cause first.

@@ -29,6 +29,9 @@ func (s *Service) GetFinalHeight(threshold chain.Percent) chain.Height {
 	return s.report.Load().heights[threshold]
 }
 
+// GetLostHeight returns the height at which the node caught up after a loss of data, or 0.
+func (s *Service) GetLostHeight() chain.Height { return s.report.Load().lostHeight }
+
 // WaitForHeightStatus implements api.DataBackend.
 func (s *Service) WaitForHeightStatus(ctx context.Context, threshold chain.Percent) (api.HeightStatus, error) {
 	var current *report
