@@ -25,6 +25,8 @@ and `export` refuses, until that block's certificate or successor arrives. No ru
 
 **Tests.** `TestAdoptedBlockWithValidSignaturesIsNotExecuted`, `TestUnanchoredBlockIsNotReportedAtALoggedFinalHeight`, `TestExportRefusesALedgerAtAnUnanchoredBlockOfAnEarlierRelease`.
 Five older tests required the execution of an unanchored tail, which is this bug. Their stores now have a certificate, or have completed the upgrade.
+A second reader (a model) found that they no longer failed without the check against a contradicting certificate, and added
+`TestUpgradeRejectsABlockThatContradictsACertificate` and `TestUpgradeRetainsAnUnanchoredTailUntilItsCertificateArrives`.
 
 **Failed attempt.** Withholding every unanchored block above the ledger hid real blocks before a gap, which no peer may hold.
 
