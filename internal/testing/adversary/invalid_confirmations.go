@@ -32,6 +32,10 @@ func (i *invalidConfirmations) interceptSend(peer transport.PeerID, encoded []by
 	if encoded[0] != wire.KindUnits || own == nil {
 		return false
 	}
+	// A replacement is a fork, so it would get the attacker disconnected before both_forms has sent anything.
+	if slices.Contains(i.config.Behaviors, "both_forms") && i.config.Stats.GetActionCount("both_forms") == 0 {
+		return false
+	}
 	if own != i.lastUnit {
 		i.lastUnit, i.replacement, i.isWithheld = own, i.buildReplacement(own), i.random.IntN(3) == 0
 	}

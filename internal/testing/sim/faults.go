@@ -96,6 +96,8 @@ const (
 	effectPollInterval = 100 * time.Millisecond
 	// maxExtension limits that extension.
 	maxExtension = 5 * time.Minute
+	// keepaliveTimeout is the extension after which a cut closes the idle connections of an attacker.
+	keepaliveTimeout = time.Minute
 )
 
 func (r *run) beginFault(fault Fault) {
@@ -114,6 +116,9 @@ func (r *run) beginFault(fault Fault) {
 
 func (f *activeFault) endFault() {
 	run := f.run
+	if run.now > f.Start+f.Duration+keepaliveTimeout && !f.hasEffect() {
+		f.closeIdleConnections()
+	}
 	if !f.hasEffect() {
 		if run.now > f.Start+f.Duration+maxExtension {
 			run.recordViolation(CheckFaultEffect, "fault %+v took no effect", f.Fault)
@@ -131,6 +136,19 @@ func (f *activeFault) endFault() {
 	run.result.FaultCounts[f.Kind]++
 	run.remainingFaults--
 	run.noteTopologyChange()
+}
+
+// closeIdleConnections models dropped keepalives, the only traffic of an attacker whose replica has halted.
+// An honest sender that is silent for as long still fails CheckFaultEffect.
+func (f *activeFault) closeIdleConnections() {
+	if f.Kind != FaultDropInbound && f.Kind != FaultDropOutbound {
+		return
+	}
+	f.forEachLink(func(sender, receiver *node) {
+		if !sender.isHonest() {
+			f.run.closeConnection(sender, receiver, 0)
+		}
+	})
 }
 
 // applyFault starts the fault. It returns false if another fault must end first.

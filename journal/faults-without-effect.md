@@ -1,0 +1,12 @@
+# Two simulated faults took no effect
+
+**Found by** 17,000 runs of the `attacks` suite.
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 9001157 | `drop_outbound` targeted an attacker that no longer sent anything, and the simulator had no keepalives. | After a minute without a message, the drop closes an attacker's connections. A silent honest sender still fails the check. |
+| 11000132 | `invalid_confirmations` exposed the attacker before `both_forms` had acted. | It waits for the first action of `both_forms`. |
+
+**Test.** `TestFaultTakesEffectOnAHaltedOrExposedAttacker` runs both seeds. It does not script their situations, so a protocol change can make it miss them.
+
+**Rejected.** Excusing exposed attackers would weaken the check.
