@@ -11,3 +11,6 @@ If the store is still over its cap and a trial write fails, it therefore prunes 
 of the segment with `fallocate` and repairs the rest as a damaged file. That last step needs Linux and a segment of version 2. The blocks above the ledger are never deleted.
 
 **Tests.** `TestOpenPrunesToALowerCapWithoutAnAppend`, `TestOpenOnAFullDiskPrunesASegmentAboveTheOldestSnapshot`, `TestOpenOnAFullDiskPrunesTheStartOfTheOnlySegment`.
+
+**A slightly lower cap still freed nothing**, as a later tester found: the indexes and the log counted as 0 before they were open. The start now measures their files. The indexes count in
+proportion to the kept blocks, or a much lower cap would delete all history. Test: `TestOpenCountsUnopenedIndexesInProportionToTheBlocks`.

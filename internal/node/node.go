@@ -240,7 +240,9 @@ func (n *node) openReplica(ctx context.Context) error {
 		OnPending: func() { sendSignal(n.pendingSignal) }, GetSourceHash: n.mesh.GetSourceHash,
 	})
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
-	storeConfig := blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, Logger: n.logger, CheckCanceled: ctx.Err}
+	storeConfig := blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, UnopenedIndexBytes: n.payments.MeasureIndexFiles(), Logger: n.logger, CheckCanceled: ctx.Err}
+	// The store prunes before the indexes and the log are open.
+	n.peakLogBytes = storage.MeasureDirectory(storage.OSFS{}, n.home.GetPath(home.SigningDirectory))
 	if n.store, err = state.openStore(cancelableReplay{wrappedApplication, ctx.Err}, storeConfig); err != nil {
 		return err
 	}

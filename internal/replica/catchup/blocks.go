@@ -38,6 +38,8 @@ type blockState struct {
 	averageRecordSize int
 	// blockFailureCount counts the failed requests for the next block.
 	blockFailureCount int
+	// consecutiveBlockFailureCount counts those since the last successful request, across attempts to restore a snapshot.
+	consecutiveBlockFailureCount int
 }
 
 // GetProvenCommit returns the commit that the next chain of commits must extend.
@@ -83,6 +85,7 @@ func (c *Client) dropExecutedBlocks() {
 			c.queuedBytes -= getRecordSize(record)
 		}
 		c.queue[0], c.queue, c.blockFailureCount = queuedBlock{}, c.queue[1:], 0
+		c.consecutiveBlockFailureCount = 0
 	}
 	for key := range c.openRequests {
 		if key.query == queryBlocks && key.height+chain.Height(key.argument) <= height+1 {
@@ -223,7 +226,8 @@ func (c *Client) isForNextBlock(key request) bool { return key.height <= c.getHe
 
 // DescribeObstacle names the block that catch-up cannot get, and the repair. It returns "" if there is none.
 func (c *Client) DescribeObstacle() string {
-	if !c.IsActive() || min(c.blockFailureCount, c.refusalCount) < lostBlockFailureCount {
+	failureCount := max(c.blockFailureCount, c.consecutiveBlockFailureCount)
+	if !c.IsActive() || min(failureCount, c.refusalCount) < lostBlockFailureCount {
 		return ""
 	}
 	return fmt.Sprintf("no connected validator has block %d or a later snapshot; start one that does, "+

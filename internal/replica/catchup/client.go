@@ -156,7 +156,7 @@ func (c *Client) FinishAssistance(since time.Duration) {
 }
 
 func (c *Client) becomeIdle() {
-	c.mode, c.joinState = modeIdle, joinState{}
+	c.mode, c.joinState, c.consecutiveBlockFailureCount = modeIdle, joinState{}, 0
 	// The link may differ at the next catch-up.
 	c.window.fullResponseTime, c.window.peakRate = 0, 0
 	for index := range c.peers {

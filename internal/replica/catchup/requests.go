@@ -227,7 +227,7 @@ func (c *Client) recordSuccess(key request, peer transport.PeerID, size int) {
 	}
 	c.selectRequester(key).RecordResponse(c.now, key, peer, requester.OutcomeComplete)
 	c.removeRequest(key)
-	c.holder, c.progressAt, c.refusalCount = peer, c.now, 0
+	c.holder, c.progressAt, c.refusalCount, c.consecutiveBlockFailureCount = peer, c.now, 0, 0
 }
 
 // recordRefusal passes the request to another peer at once.
@@ -245,5 +245,6 @@ func (c *Client) recordFailure(failed request) {
 		c.snapshotFailureCount++
 	case failed.query != queryBackfill && c.isForNextBlock(failed):
 		c.blockFailureCount++
+		c.consecutiveBlockFailureCount++
 	}
 }

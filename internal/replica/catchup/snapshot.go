@@ -65,7 +65,9 @@ func (c *Client) advanceSnapshot() error {
 		c.clearQueue()
 		c.clearCurrency()
 		c.snapshot = new(c.latestSnapshot)
-		c.config.Logger.Info("restoring a snapshot", "height", c.snapshot.SnapshotHeight)
+		if c.DescribeObstacle() == "" {
+			c.config.Logger.Info("restoring a snapshot", "height", c.snapshot.SnapshotHeight)
+		}
 	}
 	if latest := c.latestSnapshot; c.restorer == nil && latest.SnapshotHeight > c.snapshot.SnapshotHeight {
 		// Nothing is restored yet, and peers keep the later snapshot for longer.
@@ -177,7 +179,8 @@ func (c *Client) handleManifest(received *response) (err error) {
 	}
 	c.restorer, c.snapshot = restorer, &commit
 	c.updateMissingChunks()
-	return nil
+	// The executor has reserved the space of the snapshot, and no Append prunes before its chunks are written.
+	return c.config.Store.PruneToCap()
 }
 
 func (c *Client) handleChunk(received *response) error {

@@ -24,14 +24,22 @@ func (s *Store) getPruneLimit() chain.Height {
 	return min(s.config.State.GetRetainedHeight(), snapshotHeight)
 }
 
+// PruneToCap frees the space that the executor has reserved without an Append, as it does for a restore.
+func (s *Store) PruneToCap() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.pruneSegments()
+}
+
 // pruneSegments deletes the oldest segments until the next one fits under the disk cap.
 func (s *Store) pruneSegments() error {
-	_, err := s.pruneThrough(s.getPruneLimit())
+	_, err := s.pruneThrough(s.getPruneLimit(), 0)
 	return err
 }
 
 // pruneThrough is pruneSegments for the segments that end at or below limit.
-func (s *Store) pruneThrough(limit chain.Height) (isUnderCap bool, err error) {
+// It also counts indexBytes, which it expects to shrink in proportion to the segments.
+func (s *Store) pruneThrough(limit chain.Height, indexBytes int64) (isUnderCap bool, err error) {
 	if s.config.Archive || s.config.DiskCap <= 0 {
 		return true, nil
 	}
@@ -42,22 +50,22 @@ func (s *Store) pruneThrough(limit chain.Height) (isUnderCap bool, err error) {
 	files := slices.Concat(s.unprovenFiles, s.segments)
 	slices.SortStableFunc(files, func(a, b *segment) int { return cmp.Compare(a.last, b.last) })
 	files = slices.Concat(s.coveredSegments, files)
+	var blockBytes int64
 	for _, stored := range files {
-		usage += stored.size
+		blockBytes += stored.size
 	}
+	indexRatio := float64(indexBytes) / float64(max(blockBytes, 1))
+	maxBlockBytes := float64(s.config.DiskCap-usage) / (1 + indexRatio)
+	var pruned []*segment
 	for _, oldest := range files {
-		if usage <= s.config.DiskCap {
+		if float64(blockBytes) <= maxBlockBytes {
 			break
 		}
-		if !oldest.isSealed || oldest.last > limit {
-			continue
+		if oldest.isSealed && oldest.last <= limit {
+			pruned, blockBytes = append(pruned, oldest), blockBytes-oldest.size
 		}
-		if err := s.removeSegment(oldest); err != nil {
-			return false, fmt.Errorf("prune segment %s: %w", oldest.getName(), err)
-		}
-		usage -= oldest.size
 	}
-	return usage <= s.config.DiskCap, nil
+	return float64(blockBytes) <= maxBlockBytes, s.removeSegments(pruned...)
 }
 
 // isDiskFull reports whether the disk lacks the space for one segment.
@@ -108,7 +116,7 @@ func (s *Store) pruneBeforeWriting() error {
 	}
 	s.setSegments(listed)
 	defer func() { s.segments, s.coveredSegments, s.ranges = nil, nil, nil }()
-	if isUnderCap, err := s.pruneThrough(limit); isUnderCap || err != nil {
+	if isUnderCap, err := s.pruneThrough(limit, s.config.UnopenedIndexBytes); isUnderCap || err != nil {
 		return err
 	}
 	if isFull, err := s.isDiskFull(); !isFull {
@@ -117,7 +125,7 @@ func (s *Store) pruneBeforeWriting() error {
 	// A segment from the time of a higher cap can reach far above limit. A node that cannot start serves
 	// no peer either, so it keeps only the blocks that its durable state lacks.
 	s.logWarning("the disk is full, so the node also prunes blocks that its peers may need")
-	if isUnderCap, err := s.pruneThrough(s.lastCommit.Height); isUnderCap || err != nil || len(s.segments) == 0 {
+	if isUnderCap, err := s.pruneThrough(s.lastCommit.Height, s.config.UnopenedIndexBytes); isUnderCap || err != nil || len(s.segments) == 0 {
 		return err
 	}
 	return s.pruneSegmentStart(s.segments[0].getName(), s.lastCommit.Height)

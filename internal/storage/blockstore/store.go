@@ -54,6 +54,8 @@ const (
 	cachedSegmentBytes = 4 << 20
 	// pruneInterval is the number of blocks between checks of the disk cap within one segment.
 	pruneInterval = 32
+	// maxBackgroundCloseCount limits the file descriptors that one removeSegments leaves open.
+	maxBackgroundCloseCount = 4
 )
 
 // Observer learns of changes after Open, on the goroutine that makes them.
@@ -90,6 +92,8 @@ type Config struct {
 	Logger        *slog.Logger
 	Observer      Observer
 	ReservedBytes func() int64
+	// UnopenedIndexBytes is the size of the indexes of the blocks, which ReservedBytes omits during Open.
+	UnopenedIndexBytes int64
 	// CheckCanceled may be nil. Its error ends the verification of an earlier release's segments, between two files.
 	CheckCanceled func() error
 }
@@ -321,7 +325,7 @@ func (s *Store) sealActiveSegment() error {
 		s.setSegments(s.listOtherSegments(target))
 		return s.retainFile(target.getName())
 	} else if target.isEmpty() {
-		return s.removeSegment(target)
+		return s.removeSegments(target)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -331,19 +335,39 @@ func (s *Store) sealActiveSegment() error {
 	return s.config.FS.Rename(oldPath, s.getPath(target.getName()))
 }
 
-func (s *Store) removeSegment(target *segment) error {
-	s.unprovenFiles = slices.DeleteFunc(s.unprovenFiles, func(other *segment) bool { return other == target })
-	s.coveredSegments = slices.DeleteFunc(s.coveredSegments, func(other *segment) bool { return other == target })
-	s.setSegments(s.listOtherSegments(target))
-	// An open handle moves the cost of freeing the file's blocks off this goroutine.
-	file, err := s.config.FS.Open(s.getPath(target.getName()))
-	if errors.Is(err, fs.ErrNotExist) {
+// removeSegments unlists targets and deletes their files, in order.
+func (s *Store) removeSegments(targets ...*segment) error {
+	if len(targets) == 0 {
 		return nil
-	} else if err != nil {
+	}
+	targetSet := make(map[*segment]bool, len(targets))
+	for _, target := range targets {
+		targetSet[target] = true
+	}
+	isTarget := func(other *segment) bool { return targetSet[other] }
+	s.unprovenFiles = slices.DeleteFunc(s.unprovenFiles, isTarget)
+	s.coveredSegments = slices.DeleteFunc(s.coveredSegments, isTarget)
+	s.setSegments(slices.DeleteFunc(slices.Clone(s.segments), isTarget))
+	for index, target := range targets {
+		removeFile := s.config.FS.Remove
+		if index < maxBackgroundCloseCount {
+			removeFile = s.removeFileInBackground
+		}
+		if err := removeFile(s.getPath(target.getName())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("remove segment %s: %w", target.getName(), err)
+		}
+	}
+	return nil
+}
+
+// removeFileInBackground unlinks path. An open handle moves the cost of freeing its blocks off this goroutine.
+func (s *Store) removeFileInBackground(path string) error {
+	file, err := s.config.FS.Open(path)
+	if err != nil {
 		return err
 	}
 	defer file.CloseInBackground()
-	return s.config.FS.Remove(s.getPath(target.getName()))
+	return s.config.FS.Remove(path)
 }
 
 func (s *Store) listOtherSegments(excluded *segment) []*segment {
