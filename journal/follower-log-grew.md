@@ -7,3 +7,8 @@
 **Fix.** A validator whose core does not run replaces its log at each checkpoint that catch-up stores, once its start-up query is complete.
 
 **Test.** `TestValidatorThatOnlyFollowsRotatesItsLog`.
+
+A later tester found two more cases:
+
+- A validator that reached no quorum never completed its start-up query. It now rotates from 30 s after its start, and still signs nothing before the query completes (`TestValidatorWithoutAStartupQuorumRotatesItsLogAndRejoins`).
+- An observer that stays an era behind saves no checkpoint. It now also rotates after `2 * era_rounds` blocks (`TestObserverThatSavesNoCheckpointRotatesItsLog`).

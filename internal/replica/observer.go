@@ -18,6 +18,8 @@ const (
 type observerState struct {
 	certificate *chain.Certificate
 	certifiedAt time.Duration
+	// rotationHeight is the certified height at the last rewrite of the log.
+	rotationHeight chain.Height
 	// signatures is nil, or indexed by validator.
 	signatures []observedSignature
 }
@@ -66,9 +68,11 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 		return
 	}
 	r.raiseCertified(certificate)
+	// An observer that stays an era behind saves no checkpoint, so the store's era does not change.
+	isRotationDue := certificate.Commit.Height > r.rotationHeight+2*chain.Height(r.config.Network.Parameters.EraRounds)
 	// The first certificate of a process records the identity of the log's files.
-	if era := r.getStoreEra(); era != r.era || r.certificate == nil {
-		r.era = era
+	if era := r.getStoreEra(); era != r.era || r.certificate == nil || isRotationDue {
+		r.era, r.rotationHeight = era, certificate.Commit.Height
 		r.rewriteLog()
 	} else {
 		// The store keeps only some certificates, so the log holds the heights and the proof that a restart serves again.

@@ -16,6 +16,9 @@ const (
 	rollbackDetectionTimeout = 2 * time.Second
 	// certifiedReportInterval is the shortest time between two reports of a validator whose core does not run.
 	certifiedReportInterval = time.Second
+	// startupRotationTimeout is the time for which an incomplete start-up query delays the rotation of the
+	// log, so that the responses of all reachable peers are compared with the logged units.
+	startupRotationTimeout = 30 * time.Second
 )
 
 // Continuity says whether a node's final heights include all that its earlier processes have reported.
@@ -170,7 +173,7 @@ func (r *Replica) reportCertifiedHeights() {
 		return
 	}
 	// Otherwise the log of a validator that never rejoins would grow with each certificate.
-	if r.isStarted() && r.getStoreEra() > r.era {
+	if r.getStoreEra() > r.era && (r.isStarted() || r.now >= r.startedAt+startupRotationTimeout) {
 		r.rotateEra(r.config.Store.GetLatestCheckpoint(), false)
 	}
 	certificate := r.config.Store.GetLatestCertificate()
