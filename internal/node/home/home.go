@@ -187,7 +187,7 @@ func (h *Home) prepareDataDirectory() error {
 	for _, entry := range entries {
 		isIncompleteLog := entry.Name() == filepath.Base(SigningDirectory) && wal.IsLogMissing(storage.OSFS{}, h.GetPath(SigningDirectory))
 		// A new file system that is mounted there has lost+found.
-		if !isIncompleteLog && entry.Name() != "lost+found" {
+		if !isIncompleteLog && entry.Name() != "lost+found" && entry.Name() != filepath.Base(dataLockFile) {
 			return fmt.Errorf("%s is already initialized: %s is not empty", h.Directory, h.GetPath(DataDirectory))
 		}
 	}
