@@ -54,8 +54,7 @@ type nonceRecord struct {
 	// Duplicates are the latest payments whose nonce is consumed, but not provably by themselves.
 	// Another payment may have taken the id, so a retry needs their signatures.
 	Duplicates []storedTransfer `json:"duplicates,omitempty"`
-	// EvictedNonce follows the highest nonce of a payment whose signature was deleted to limit the file's size,
-	// or that an equal payment of another program took.
+	// EvictedNonce follows the highest nonce of a payment whose signature was deleted to limit the file's size.
 	EvictedNonce uint64 `json:"evicted_nonce,omitempty"`
 	// SkippedNonces are the free nonces that a payment did not take, because it would have had the id of a released one.
 	SkippedNonces []uint64 `json:"skipped_nonces,omitempty"`
@@ -70,6 +69,8 @@ type storedTransfer struct {
 	Signature client.Signature `json:"signature"`
 	// HasGivenNonce is set if a command with --nonce signed the transfer. A retry yields the same signature.
 	HasGivenNonce bool `json:"has_given_nonce,omitempty"`
+	// HasEqualPayment is set if a block has proved another program's signature for this id.
+	HasEqualPayment bool `json:"has_equal_payment,omitempty"`
 	// AttemptCount is the number of commands with --nonce that sent the transfer and have not recorded a refusal.
 	AttemptCount int `json:"attempt_count,omitempty"`
 }
@@ -251,7 +252,7 @@ func (r *nonceRecord) findStored(signed client.Transfer) *storedTransfer {
 func (r *nonceRecord) beginAttempt(signed client.Transfer) (recorded client.Transfer, mayBeEvicted bool) {
 	if stored := r.findStored(signed); stored != nil {
 		stored.AttemptCount++
-		return stored.toTransfer(), stored.HasGivenNonce && signed.Nonce < r.EvictedNonce
+		return stored.toTransfer(), stored.HasEqualPayment || (stored.HasGivenNonce && signed.Nonce < r.EvictedNonce)
 	}
 	if signed.Nonce >= r.ProvedNonce {
 		stored := buildStoredTransfer(signed)
@@ -298,7 +299,7 @@ func (r *nonceRecord) recordConsumedNonce(result client.Result) {
 	}
 	r.Duplicates = slices.DeleteFunc(r.Duplicates, isFinal)
 	for _, stored := range slices.Concat(r.Released, r.Unresolved) {
-		if isConsumed(stored) && !isFinal(stored) && !stored.HasGivenNonce {
+		if isConsumed(stored) && !isFinal(stored) && (!stored.HasGivenNonce || stored.AttemptCount > 0) {
 			r.Duplicates = r.appendBounded(r.Duplicates, stored, maxUnresolvedCount)
 		}
 	}

@@ -131,8 +131,8 @@ func (p *payment) recordResult(result *client.Result, hasGivenNonce bool) {
 		// After a failure the transfer stays in the file, which is safe.
 		_ = p.updateRecord(ctx, func(record *nonceRecord) {
 			record.recordConsumedNonce(*result)
-			if p.hasEqualPayment {
-				record.EvictedNonce = max(record.EvictedNonce, p.transfer.Nonce+1)
+			if stored := record.findStored(p.transfer); stored != nil && p.hasEqualPayment {
+				stored.HasEqualPayment = true
 			}
 		})
 	} else if result.Status == client.StatusRefused {

@@ -335,3 +335,26 @@ func TestUnresolvedPaymentOfAnotherChainIsNotSignedAgain(t *testing.T) {
 	}
 	f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url, "--nonce-file", f.keyPath+".own")...)
 }
+
+func TestGivenNonceWithoutAResultSurvivesALaterPayment(t *testing.T) {
+	f := newFixture(t)
+	testutil.RequireNoError(t, updateNonceFile(t.Context(), f.keyPath+".own", func(file *nonceFile) {
+		lost := client.Transfer(f.ledger.SignTransfer(0, 0, 10))
+		record := file.findOrAddRecord(client.Hash{1}, lost.Sender)
+		record.beginAttempt(lost)
+		record.recordConsumedNonce(client.Result{Status: client.StatusFinal, Transfer: client.Transfer(f.ledger.SignTransfer(0, 1, 10))})
+	}))
+	if output, err := f.runCommand(f.buildTransferArguments(f.url, "--nonce-file", f.keyPath+".own", "--nonce", "0")...); err == nil {
+		t.Errorf("the command printed %q, expected an error", output)
+	}
+}
+
+func TestConflictOfALaterNonceLeavesAnEarlierPaymentFinal(t *testing.T) {
+	f := newFixture(t)
+	f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url)...)
+	f.expectJSON(true, formatLine(`{"nonce":1}`), f.buildTransferArguments(f.url, "--nonce-file", f.keyPath+".other")...)
+	if output, err := f.runCommand(f.buildTransferArguments(f.url, "--nonce", "1")...); err == nil {
+		t.Fatalf("the command printed %q, expected a conflict", output)
+	}
+	f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url, "--nonce", "0")...)
+}
