@@ -29,3 +29,5 @@ until 1,024 blocks after a catch-up, twice the age at which a peer expires a tra
 **Tests.** `TestAcceptedTransferIsNotRefusedAfterAPowerLoss`, `TestKilledNodeRefusesNewTransfersOnlyWithAMountID`, `TestIDsAreAnnouncedBeforeTheirInsertion`.
 
 **Cost.** Two syncs per start and three per stop. The same period follows an upgrade, the removal of `data/index`, and a kill in a new container or on a system other than Linux.
+
+**The period without refusals did not end** on a node that received no submission, because only `Submit` ended it. An independent tester of payments (a model) found that. Finality ends it now, at the cost of one sync on the consensus loop (`TestLostIDsExpireWithoutSubmissions`).

@@ -127,3 +127,17 @@ func TestKilledNodeRefusesNewTransfersOnlyWithAMountID(t *testing.T) {
 		node.submitTransfers(33, pooltest.NewTransfer(1, 0, 1, 0)).expectResult(expected, api.ReasonNoQuorum)
 	}
 }
+
+func TestLostIDsExpireWithoutSubmissions(t *testing.T) {
+	node, offered := newTestNode(t, false), pooltest.NewTransfer(1, 0, 1, 0)
+	node.restartNode()
+	node.restartAfterFault((*memfs.FS).Crash, "second")
+	node.submitTransfers(33, offered).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+	node.restartNode()
+	for range forwardLifetimeBlocks {
+		node.appendTransfers()
+		node.reportFinal(33)
+	}
+	node.restartAfterFault((*memfs.FS).Restart, "second")
+	node.submitTransfers(33, offered).expectResult(api.StatusRefused, api.ReasonNoQuorum)
+}

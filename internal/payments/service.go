@@ -308,6 +308,10 @@ func (s *Service) OnFinality(heights *chain.FinalHeights) {
 		}
 	})
 	s.waiters.notifyFinality()
+	current := s.report.Load()
+	if current.continuity == replica.ContinuityVerified && current.heights[chain.NetworkThreshold] >= current.caughtUpHeight+forwardLifetimeBlocks {
+		s.logAcceptedError(s.acceptedIDs.expireLostIDs())
+	}
 }
 
 // SetLostHeight gives the height at which an earlier process caught up after a loss of data.

@@ -32,9 +32,6 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		results = append(results, result)
 	}
 
-	if current.continuity == replica.ContinuityVerified && current.heights[chain.NetworkThreshold] >= current.caughtUpHeight+forwardLifetimeBlocks {
-		s.logAcceptedError(s.acceptedIDs.expireLostIDs())
-	}
 	decisions := s.pool.Admit(mempool.Submission{
 		Transfers: request.Transfers, ConnectionID: request.ConnectionID, RefusalReason: cmp.Or(unavailableReason, current.refusalReason),
 		BeforeInsertion: s.recordAcceptedIDs,
