@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -22,6 +23,8 @@ type drainState struct {
 	// drainDeadline is the latest end of the running drain, or 0.
 	drainDeadline      time.Duration
 	smallPayloadsUntil time.Duration
+	// slowPeers have kept a backlog since the deadline of a drain that another peer completed. No drain waits for them.
+	slowPeers []transport.PeerID
 }
 
 // limitPayloadToUplink returns the part of maxBytes that the next own payload may use, which is 0 during a drain.
@@ -29,25 +32,42 @@ func (r *Replica) limitPayloadToUplink(maxBytes int) int {
 	if !r.validators.IsQuorum(r.validators.Weights[r.self]) {
 		return maxBytes
 	}
-	isEveryPeerBacklogged, maxBacklogBytes := true, 0
+	backlogBytesByPeer := map[transport.PeerID]int{}
 	for index := range r.validators.Len() {
 		if peer := chain.ValidatorIndex(index); peer != r.self && r.isSubscribed(peer) {
-			backlogBytes := r.config.Transport.GetUnsentBytes(transport.PeerID(peer))
-			isEveryPeerBacklogged = isEveryPeerBacklogged && backlogBytes > drainStartBytes
-			maxBacklogBytes = max(maxBacklogBytes, backlogBytes)
+			backlogBytesByPeer[transport.PeerID(peer)] = r.config.Transport.GetUnsentBytes(transport.PeerID(peer))
 		}
 	}
-	isDraining := r.drainDeadline != 0
+	return r.advanceDrain(r.now, backlogBytesByPeer, maxBytes)
+}
+
+// advanceDrain starts or ends a drain, and returns the part of maxBytes that a payload may use at now.
+func (d *drainState) advanceDrain(now time.Duration, backlogBytesByPeer map[transport.PeerID]int, maxBytes int) int {
+	d.slowPeers = slices.DeleteFunc(d.slowPeers, func(peer transport.PeerID) bool { return backlogBytesByPeer[peer] <= drainEndBytes })
+	isEveryPeerBacklogged, isAnyPeerDrained := len(backlogBytesByPeer) > 0, false
+	var drainingPeers []transport.PeerID
+	for peer, backlogBytes := range backlogBytesByPeer {
+		isEveryPeerBacklogged = isEveryPeerBacklogged && backlogBytes > drainStartBytes
+		if backlogBytes <= drainEndBytes {
+			isAnyPeerDrained = true
+		} else if !slices.Contains(d.slowPeers, peer) {
+			drainingPeers = append(drainingPeers, peer)
+		}
+	}
+	isDraining := d.drainDeadline != 0
 	switch {
-	case isDraining && (maxBacklogBytes <= drainEndBytes || r.now >= r.drainDeadline):
-		r.drainDeadline, r.smallPayloadsUntil = 0, r.now+maxDrainDuration
+	case isDraining && ((len(drainingPeers) == 0 && !isEveryPeerBacklogged) || now >= d.drainDeadline):
+		d.drainDeadline, d.smallPayloadsUntil = 0, now+maxDrainDuration
+		if isAnyPeerDrained {
+			d.slowPeers = append(d.slowPeers, drainingPeers...)
+		}
 	case isDraining:
 		return 0
-	case isEveryPeerBacklogged && maxBacklogBytes != 0:
-		r.drainDeadline = r.now + maxDrainDuration
+	case isEveryPeerBacklogged:
+		d.drainDeadline = now + maxDrainDuration
 		return 0
 	}
-	if r.now < r.smallPayloadsUntil {
+	if now < d.smallPayloadsUntil {
 		return min(maxBytes, smallPayloadBytes)
 	}
 	return maxBytes
