@@ -28,3 +28,15 @@ That still failed 4 of 12 runs on real processes. A confirmed copy can take over
 So every new connection of a registered process now needs the confirmation, which costs one round trip (`TestNewConnectionNeedsAConfirmationWithoutAStall`).
 An original that reaches only old peers for 3 s still sends its unit (`TestKnownIssueSupersededProcessSendsUnitsToAnOldPeer`).
 An honest peer that never heard of the later start confirms the original and gets its unit. A tester reproduced that with two closed ports (`TestKnownIssueSupersededProcessSendsUnitsToAnUninformedPeer`).
+
+## Failed attempt: confirmation by a third of the weight
+
+After a new connection or a pause of 1 s, the process withheld its units until a third of the weight had confirmed its start again.
+On real processes, 0 of 4 runs ended in a ban, and an [old peer's reconnection](old-peer-reconnection.md) paused finality for 1.4 s (1 run).
+The change was not kept, because it failed simulator tests. Its extra messages alter the schedules, and two of the failures also occur without it:
+
+| test | mechanism | failing seeds without and with the change |
+| --- | --- | --- |
+| `TestSeedReproducesRun`, scenario 3 | A validator and the only receiver of its last unit are restored together. In the stall, every peer truthfully states that it holds no further unit, so the [copy](restored-home-signs-twice.md) signs that sequence again. | 2 and 3 of 80 |
+| `TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting` | The joining validator's third leader timeout moves from 19.996 s to 20.000 s, where the check for disk writes begins. That this timeout causes the write is inferred. | 48 and 52 of 100 |
+| `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` | Unknown. One seed failed on an earlier commit. | 0 and 0 of 36 |
