@@ -9,3 +9,5 @@
 **Fix.** The mark is an optional field of the one transfer, `has_equal_payment`.
 
 **Test.** `TestConflictOfALaterNonceLeavesAnEarlierPaymentFinal`.
+
+**Cost.** One optional field in the nonce file.

@@ -12,3 +12,5 @@
 
 **Hard links.** An independent tester of the clients (a model) damaged a running validator's block file by `export` on a `cp -al` copy without `lock`, which shares files but no directory.
 The empty file `data/inode` is now locked too (`TestLockCoversACopyOfHardLinks`). The data files themselves are not locked, since a network file system may enforce that against the node's other descriptors.
+
+**Cost.** Six more open descriptors, and one empty file.

@@ -16,3 +16,5 @@ as in a new home or one that the previous release left exactly at an era change,
 The [salt stamps](export-refused-an-intact-log.md) reveal both, so observers are no longer exempt, and a starting observer treats its heights as lost.
 An older copy from the same era remains a valid log. Tests: `TestExportRefusesTheZeroedBatchFileOfAnObserver`, `TestExportRefusesABatchFileFromBeforeTheLastRotation`,
 `TestObserverWithAZeroedBatchFileHasLostItsHeights`.
+
+**Cost.** `export` also refuses an observer's intact log that an earlier version never wrote to.

@@ -14,3 +14,5 @@ of the segment with `fallocate` and repairs the rest as a damaged file. That las
 
 **A slightly lower cap still freed nothing**, as a later tester found: the indexes and the log counted as 0 before they were open. The start now measures their files. The indexes count in
 proportion to the kept blocks, or a much lower cap would delete all history. Test: `TestOpenCountsUnopenedIndexesInProportionToTheBlocks`.
+
+**Cost.** A start on a full disk deletes blocks that peers could otherwise have fetched.

@@ -15,3 +15,5 @@
 An independent tester of the recorded history (a model) saw a recovered validator at 40% report `observing` with `finalized_height` 0, after 1182.
 `GetStatus` ignored the lost height. Below it, `observing` is now reported as `catching_up`, although lower thresholds are served.
 A validator that signs stays `voting`, for which restarts wait, and only its `reason` marks the height. Test: `TestNodeBelowItsLostHeightIsNotObserving`.
+
+**Cost.** A node that does not vote stays unready until its threshold has regained that height.

@@ -9,3 +9,5 @@
 **Test.** `TestUnresolvedPaymentOfAnotherChainIsNotSignedAgain`.
 
 **The first fix was incomplete.** An independent tester of payments (a model) paid twice in 3 of 3 runs: `--nonce 0` ended `unknown`, and a final `--nonce 1` deleted its record. A payment with `--nonce` and no result now stays in the nonce file (`TestGivenNonceWithoutAResultSurvivesALaterPayment`). It takes one of the 1,024 entries for consumed nonces.
+
+**Cost.** Such a retry fails, also if the old chain never made the payment.
