@@ -17,6 +17,9 @@ const (
 	minFinalityTimeout    = 5 * time.Second
 	// maxSilentRounds is the number of idle rounds that may pass without a new certificate.
 	maxSilentRounds = 4
+	// maxResidualRounds is the number of rounds above its highest unit that a validator can enter with
+	// units that were signed before a stall.
+	maxResidualRounds = 2
 )
 
 // participationState tracks which validators sign and whether the chain advances, independently of
@@ -33,9 +36,11 @@ type participationState struct {
 	wasBehind      bool
 	// quorumSeenAt is the latest of the start-up, a live round's entry and a new certificate from catch-up.
 	quorumSeenAt time.Duration
-	// hasJoinedStall is set from the end of a catch-up without a recent quorum until the next round. That
+	// hasJoinedStall is set from the end of a catch-up without a recent quorum until the next live round. That
 	// catch-up restarts the timeouts and finalizes old blocks, which would hide the stall.
 	hasJoinedStall bool
+	// residualRoundCount is the number of further rounds that are not live, because old units may complete them.
+	residualRoundCount int
 }
 
 // abstentionNotice is a peer's statement that it signs nothing. It expires with the peer's next unit.
@@ -69,13 +74,17 @@ func (r *Replica) trackProgress() {
 	}
 	isNewRound := r.isRunning && r.core.GetRound() != r.lastRound
 	if isNewRound {
+		// The first round of an era counts as one.
+		r.residualRoundCount -= max(int(r.core.GetRound())-int(r.lastRound), 1)
 		r.lastRound, r.roundEnteredAt = r.core.GetRound(), r.now
 	}
+	isLiveRound := isNewRound && !isBehind && !r.wasBehind && (!r.hasJoinedStall || r.residualRoundCount < 0)
 	switch {
-	case !r.isStarted() || r.catchUp.IsChainGrowing() || (isNewRound && !isBehind && !r.wasBehind):
+	case !r.isStarted() || r.catchUp.IsChainGrowing() || isLiveRound:
 		r.quorumSeenAt, r.hasJoinedStall = r.now, false
 	case r.wasBehind && !isBehind:
 		r.hasJoinedStall = r.now >= r.quorumSeenAt+r.getSilenceLimit()
+		r.residualRoundCount = int(r.core.GetHighestRound()) + maxResidualRounds - int(r.lastRound)
 	}
 	r.wasBehind = isBehind
 }

@@ -39,6 +39,9 @@ type isolation struct {
 	since    time.Duration
 	// operationCount is the node's disk operation count at since + noQuorumTime, or 0 before that.
 	operationCount int
+	// heights and lastPublished are the node's values when operationCount was set.
+	heights       chain.FinalHeights
+	lastPublished unitPosition
 }
 
 // progress is the state of the liveness checks.
@@ -51,6 +54,9 @@ type progress struct {
 
 	remainingFaults   int
 	isTopologyChanged bool
+	// hasLateUnits is set by a script while isolated nodes process units that it has withheld. They may
+	// then write, but only together with a higher final height or a new own unit.
+	hasLateUnits bool
 	// heal is nil until the last fault has ended.
 	heal *healState
 }
@@ -123,9 +129,14 @@ func (n *node) checkLongIsolation() {
 	if n.isolation == nil || n.pauseCount > 0 || n.run.now < n.isolation.since+noQuorumTime || n.run.safeThreshold > 1 {
 		return
 	}
-	if n.isolation.operationCount == 0 {
-		n.isolation.operationCount = n.disk.GetOperationCount()
+	isFirstCheck := n.isolation.operationCount == 0
+	if isFirstCheck {
 		n.run.result.LongIsolationCount++
+	}
+	hasNewResult := n.heights != n.isolation.heights || n.lastPublished != n.isolation.lastPublished
+	if isFirstCheck || (n.run.hasLateUnits && hasNewResult) {
+		n.isolation.operationCount = n.disk.GetOperationCount()
+		n.isolation.heights, n.isolation.lastPublished = n.heights, n.lastPublished
 	}
 	if count := n.disk.GetOperationCount(); count != n.isolation.operationCount {
 		n.recordViolation(CheckIsolation, "wrote to its disk after %s without a quorum", n.run.now-n.isolation.since)

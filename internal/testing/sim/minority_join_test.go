@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,10 +12,21 @@ import (
 // Validator 0 restarts before a 50/50 partition, and receives the era's units only late in it.
 func TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting(t *testing.T) {
 	t.Parallel()
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			t.Parallel()
+			runMinorityJoin(t, seed+1)
+		})
+	}
+}
+
+func runMinorityJoin(t *testing.T, seed uint64) {
+	t.Helper()
 	const cutTime, healTime = 5 * time.Second, 35 * time.Second
-	// The validator logs the units, and an isolated node may write only until noQuorumTime.
 	const joinTime = cutTime + noQuorumTime - time.Second
-	scenario := NewScenario(1, 8)
+	// The validator's next unit raises the thresholds of old blocks on its side, and each node logs those.
+	const lateUnitDuration = 4 * time.Second
+	scenario := NewScenario(seed, 8)
 	scenario.Parameters.EraRounds, scenario.SubmitInterval = 128, time.Second
 	scenario.Faults = []Fault{
 		{Kind: FaultKill, Nodes: []int{0}, Start: time.Second, Duration: 2 * time.Second},
@@ -26,7 +38,8 @@ func TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting(t *testing.T
 		r.dropsMessage = func(_, receiver *node, encoded []byte) bool {
 			return receiver == subject && r.now < joinTime && encoded[0] == wire.KindUnitResponse
 		}
-		r.runAt(joinTime, func() { stateAtJoin = subject.state })
+		r.runAt(joinTime, func() { stateAtJoin, r.hasLateUnits = subject.state, true })
+		r.runAt(joinTime+lateUnitDuration, func() { r.hasLateUnits = false })
 		r.runAt(healTime, func() { stateAtHeal = subject.state })
 		r.repeatUntil(func() bool {
 			if r.now > joinTime && subject.state == replica.StateVoting {
