@@ -31,6 +31,7 @@ type logIdentity struct {
 //
 //   - The chain passes two eras without it.
 //   - The chain stalls, and every other validator states that it holds no further unit of this key.
+//     A validator without signing state may have lost one, so its statement counts only if those with it are no quorum.
 //   - The operator confirms that the original signed nothing after the copy.
 type copiedLogState struct {
 	isUnverifiedCopy bool
@@ -135,7 +136,7 @@ func (r *Replica) verifyCopiedLog() {
 		r.logFirstEra(r.firstEra)
 	case !r.isRunning || !r.isDAGStalled():
 		clear(r.inventories)
-	case slices.ContainsFunc(r.listUnbannedPeers(), r.mayHoldOwnUnit):
+	case slices.ContainsFunc(r.listUnbannedPeers(), r.mayHoldOwnUnit) || r.hasAvoidableUnreliableInventory():
 		r.requestInventories()
 	default:
 		r.acceptCopiedLog()
@@ -148,6 +149,16 @@ func (r *Replica) verifyCopiedLog() {
 func (r *Replica) mayHoldOwnUnit(peer chain.ValidatorIndex) bool {
 	stated := r.inventories[peer]
 	return stated == nil || !stated.isStalled || r.lacksUnitsOf(stated, r.self)
+}
+
+// hasAvoidableUnreliableInventory reports whether a peer lacks its signing state while those that have it are a quorum,
+// which ends the stall without this validator. Every unbanned peer must have an inventory.
+func (r *Replica) hasAvoidableUnreliableInventory() bool {
+	peers := r.listUnbannedPeers()
+	intactPeers := slices.DeleteFunc(slices.Clone(peers), func(peer chain.ValidatorIndex) bool {
+		return !r.inventories[peer].hasSigningState
+	})
+	return len(intactPeers) < len(peers) && r.validators.IsQuorum(r.validators.SumWeights(intactPeers))
 }
 
 func (r *Replica) acceptCopiedLog() {
