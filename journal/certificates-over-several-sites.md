@@ -19,6 +19,19 @@ with pauses they did not. Also `TestObserverTakesOnlyRequestedAndValidCertificat
 
 **Cost.** When finality jumps over a 16th height, the certificate of the later block takes one more round. An observer receives up to two more certificates a second.
 
-**Open.** A validator's own threshold can still exceed every proof: its summits count banned weight, which certificates do not, and can include the last units
-of a validator that stops before it names the block. Limiting reports to proved thresholds would hide that, but take the higher thresholds from callers who trust their node.
-`TestKnownIssueCertificatesDoNotCountBannedWeight` shows the first case.
+## Validators reported thresholds that nobody could prove
+
+**Found by** the developer of the fix above (a model). With one of four validators banned, the others reported 66%, but certificates had 41%.
+
+**Cause.** Summits count banned weight, and can include the last units of a validator that stops before it names the block. A report above 33% needed only a proof of 33%.
+
+**Fix.** Above 33%, a report takes a logged certificate of its threshold. That only withholds reports, so the safety argument is unchanged.
+A summit proof does not suffice, since observers and readers of blocks use none.
+
+**Tests.** `TestObserverReachesEveryThresholdThatAValidatorReports`; every simulator run now checks each report.
+
+**Cost.** A threshold above 33% is reported a round later, or up to 16 blocks later if it needs distant validators. Thresholds above the signing weight minus a third are no longer reached with banned validators,
+even those that a summit proof would show. Heights that an earlier version reported stay reported.
+
+**Not built.** Ban credit in certificates is sound: the signers that two conflicting proofs share are not among the banned. It would restore those thresholds,
+but needs new formats in the store, the peer protocol and every client, and does not cover the last units.

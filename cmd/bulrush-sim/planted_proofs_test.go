@@ -83,7 +83,7 @@ var scriptedBugs = []struct {
 		original: "c.signed.FindCommonAncestor(c.lastFinal)", replacement: "c.lastFinal",
 		secondGuard: &plantedBug{
 			path:     "internal/replica/proofs.go",
-			original: "height = min(height, proved[min(threshold, int(chain.NetworkThreshold))])",
+			original: "height = min(height, proved[threshold])",
 		},
 	}, "internal/testing/sim", "TestNodeWithDamagedStateHaltsBeforeItReportsAnOutcome"},
 	{plantedBug{

@@ -82,7 +82,8 @@ func (r *Replica) logCertificate(certificate *chain.Certificate) {
 }
 
 // logCoreProofs logs the proofs of output, and raises the final heights as far as logged proofs support them.
-// A block needs a proof at its threshold, or at the network threshold if that is lower.
+// Above the network threshold that takes a certificate: observers and readers of blocks use no summit proof,
+// and only at the network threshold is a summit proof always followed by a certificate of its threshold.
 func (r *Replica) logCoreProofs(output *consensus.Output) {
 	for _, certificate := range slices.Backward(output.Certificates) {
 		r.logCertificate(certificate)
@@ -99,8 +100,10 @@ func (r *Replica) logCoreProofs(output *consensus.Output) {
 	for _, proof := range r.loggedProofs {
 		proved.RaiseHeight(proof.height, proof.threshold)
 	}
+	certified := r.computeCertifiedHeights()
+	copy(proved[chain.NetworkThreshold+1:], certified[chain.NetworkThreshold+1:])
 	for threshold, height := range detected {
-		height = min(height, proved[min(threshold, int(chain.NetworkThreshold))])
+		height = min(height, proved[threshold])
 		r.finalHeights[threshold] = max(r.finalHeights[threshold], height)
 	}
 }

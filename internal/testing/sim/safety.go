@@ -123,6 +123,10 @@ func (l listener) OnFinality(heights *chain.FinalHeights) {
 			l.recordViolation(CheckRetraction, "reported heights %v after %v", *heights, l.heights)
 			return
 		}
+		if certified := l.certifiedHeights[threshold]; threshold > int(chain.NetworkThreshold) && height > certified {
+			l.recordViolation(CheckCertificate, "reported height %d at %d%%, but such certificates end at height %d", height, threshold, certified)
+			return
+		}
 		l.reportedHeights[threshold] = max(l.reportedHeights[threshold], height)
 	}
 	l.heights = *heights

@@ -9,7 +9,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The near site is a quorum, so the units of the other sites arrive many rounds late. Pauses make those
@@ -82,22 +81,37 @@ func TestValidatorThatOnlyFollowsRotatesItsLog(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCertificatesDoNotCountBannedWeight(t *testing.T) {
+// Summits count banned weight, and the last units of a validator that stops before it names their block.
+func TestObserverReachesEveryThresholdThatAValidatorReports(t *testing.T) {
 	t.Parallel()
 	const end = 10 * time.Second
-	scenario := NewScenario(1, 4)
-	scenario.MinDuration = end
-	scenario.AddAttacker(3, Attack{Behaviors: []string{"fork_bomb"}, ForksPerRound: 2})
-	var reportedHeight, certifiedHeight chain.Height
-	scenario.script = func(r *run) {
-		r.runAt(end/2, func() { reportedHeight = r.nodes[0].heights[chain.MaxThreshold] })
-		r.runAt(end, func() { certifiedHeight = r.nodes[0].certifiedHeights[chain.MaxThreshold] })
+	for _, isBanned := range []bool{true, false} {
+		t.Run(fmt.Sprint("isBanned=", isBanned), func(t *testing.T) {
+			scenario := NewScenario(1, 4)
+			observer := scenario.Nodes[0]
+			observer.Weight = 0
+			scenario.Nodes, scenario.MinDuration = append(scenario.Nodes, observer), end
+			if isBanned {
+				scenario.AddAttacker(3, Attack{Behaviors: []string{"fork_bomb"}, ForksPerRound: 2})
+			} else {
+				scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: end / 4, Duration: end}}
+			}
+			var reported, certified, observed chain.FinalHeights
+			scenario.script = func(r *run) {
+				r.runAt(end/2, func() { reported = r.nodes[0].heights })
+				r.runAt(end, func() { certified, observed = r.nodes[0].certifiedHeights, r.nodes[4].heights })
+			}
+			runChecked(t, scenario)
+			// Three of four validators certify 41%.
+			if reported[41] <= certified[42] {
+				t.Fatalf("validator 3 signed until height %d, expected less than %d", certified[42], reported[41])
+			}
+			for threshold, height := range reported {
+				if min(certified[threshold], observed[threshold]) < height {
+					t.Fatalf("height %d is final at %d%%, but such certificates end at height %d, and the observer has height %d",
+						height, threshold, certified[threshold], observed[threshold])
+				}
+			}
+		})
 	}
-	runChecked(t, scenario)
-	testutil.ExpectFailure(t, "a threshold that depends on banned weight has no certificate", func() error {
-		if certifiedHeight < reportedHeight {
-			return fmt.Errorf("height %d is final at 66%%, but such certificates end at height %d", reportedHeight, certifiedHeight)
-		}
-		return nil
-	})
 }
