@@ -9,7 +9,17 @@
 
 **Cost.** Honest observers that share a network can lose a slot of a full validator, and then use another validator.
 
-**Open.** One party with addresses in as many /16 networks as there are slots still holds them all (`TestKnownIssueManySourceNetworksHoldAllObserverSlots`).
-A validator cannot tell it from that many honest observers without a list of keys. Evicting by age would only let that party displace the observers that are already connected.
+## One party in many networks held all slots
+
+**Symptom.** With holders in as many /16 networks as there are slots, no network has an excess, and an archive never connected. That repeated on real processes with two slots.
+
+**Fix.** A validator cannot tell that party from as many honest observers, so it shares time. Refused hosts queue, and half of the slots are leased to them for 30 s, round-robin by network.
+The lease belongs to the slot, so a holder that reconnects gains nothing. A leased handshake is exempt from the common handshake rate, and a refusal no longer uses that rate.
+
+**Tests.** `TestObserverGetsASlotWhileOtherNetworksHoldAll`, `TestManyHostsCannotExcludeAnObserver`, `TestOneNetworkGetsOneLease`.
+
+**Cost.** At a full validator, observers in the leased half are served with pauses, which grow with the number of competing networks. Beyond 256 waiting networks, hosts race for the queue.
+
+**Wrong guess.** A plain queue of hosts let one network with many addresses take all leases. A network now has at most one.
 
 **Rejected.** Evicting idle observers: a hostile one can send anything, and an honest one rarely polls a light validator.

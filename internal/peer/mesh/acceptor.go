@@ -42,7 +42,7 @@ var errPendingLimit = errors.New("too many unauthenticated connections")
 //     Beyond the limit the oldest is closed; an honest one is pending for a moment only.
 //  2. Each validator has one inbound TLS handshake at a time and its own rate,
 //     and then waits for the rate of all validators (pacing.go).
-//  3. Observers' handshakes have a rate per source address and a common one.
+//  3. Observers' handshakes have a rate per source address and, unless they have a lease, a common one.
 type admission struct {
 	maxPendingCount int
 	observerLimiter *rate.Limiter
@@ -82,18 +82,14 @@ func (a *admission) getPendingCount() int {
 	return a.pending.Len()
 }
 
-func (a *admission) allowObserverHandshake(source netip.Addr) bool {
-	if source.Is6() {
-		// One host usually controls a whole /64.
-		source = netip.PrefixFrom(source, 64).Masked().Addr()
-	}
+func (a *admission) allowObserverDial(source netip.Addr) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	limiter := &a.sourceLimiters[maphash.Comparable(a.sourceSeed, source.As16())%sourceBucketCount]
+	limiter := &a.sourceLimiters[maphash.Comparable(a.sourceSeed, getHost(source).As16())%sourceBucketCount]
 	if *limiter == nil {
 		*limiter = rate.NewLimiter(sourceHandshakeRate, sourceHandshakeBurst)
 	}
-	return (*limiter).Allow() && a.observerLimiter.Allow()
+	return (*limiter).Allow()
 }
 
 func (m *Mesh) acceptConnections() {
@@ -134,10 +130,11 @@ func (m *Mesh) handleInbound(link *connection, pendingElement *list.Element) err
 		return err
 	}
 	if received.dialer == observerIndex {
-		if err := m.admitObserver(link); err != nil {
+		leasedSlot, err := m.admitObserver(link.socket.getSource())
+		if err != nil {
 			return err
 		}
-		return m.authenticateObserver(link, received.session)
+		return m.authenticateObserver(link, received.session, leasedSlot)
 	}
 	dialer := m.peers[received.dialer]
 	grantSignal := make(chan struct{})
@@ -193,17 +190,26 @@ func (m *Mesh) readPreamble(source *socket) (preamble, error) {
 	return received, nil
 }
 
-func (m *Mesh) admitObserver(link *connection) error {
-	if !m.admission.allowObserverHandshake(link.socket.getSource()) {
-		return refusalRate
+// admitObserver allows a handshake with source. leasedSlot is nil unless source has waited for a slot.
+func (m *Mesh) admitObserver(source netip.Addr) (leasedSlot *peer, err error) {
+	if !m.admission.allowObserverDial(source) {
+		return nil, refusalRate
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// No observer has the zero key, so this finds only a slot that it may take.
-	if m.findObserverSlot(chain.PublicKey{}, 0, link.socket.getSource()) == nil {
-		return refusalObserverLimit
+	if m.findObserverSlot(chain.PublicKey{}, 0, source) == nil {
+		err = refusalObserverLimit
+	} else if !m.admission.observerLimiter.Allow() {
+		err = refusalRate
 	}
-	return nil
+	// Another host can take a free slot during each handshake, so a waiter needs its lease even then.
+	if err != nil || m.leaseQueue.findWaiter(source) >= 0 {
+		if leasedSlot = m.leaseQueue.requestLease(m.getObserverSlots(), source, m.getTime(), &m.timing); leasedSlot != nil {
+			return leasedSlot, nil
+		}
+	}
+	return nil, err
 }
 
 // admitValidator queues link for its handshake, which may start once grantSignal is closed.

@@ -53,6 +53,9 @@ type timing struct {
 	unresponsiveAfter, probeTimeout time.Duration
 	// An observer replaces one validator after each rotationInterval in the urgent state, or else slowRotationInterval.
 	rotationInterval, slowRotationInterval time.Duration
+	// A host that has waited for an observer slot holds it for at least leaseDuration. It must dial again
+	// within waiterTimeout, which covers maxBackoff and a dial of each validator at retryRate.
+	leaseDuration, waiterTimeout time.Duration
 	// The maintenance goroutine sleeps at least minSleep and at most maxSleep.
 	minSleep, maxSleep time.Duration
 }
@@ -70,6 +73,7 @@ func getDefaultTiming(validatorCount int) timing {
 		probeInterval: max(count*300*time.Millisecond, 2*time.Second), urgentProbeInterval: max(count*10*time.Millisecond, 500*time.Millisecond),
 		probeRate: eventRate{time.Second / 2, 4 * time.Second}, unresponsiveAfter: 2 * time.Second, probeTimeout: 30 * time.Second,
 		rotationInterval: 10 * time.Second, slowRotationInterval: time.Minute, minSleep: 20 * time.Millisecond, maxSleep: time.Second,
+		leaseDuration: 30 * time.Second, waiterTimeout: 20*time.Second + count*250*time.Millisecond,
 	}
 }
 

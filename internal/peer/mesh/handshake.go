@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -92,8 +93,8 @@ func (m *Mesh) authenticateValidator(link *connection, target *peer) error {
 	return m.installConnection(target, link, received)
 }
 
-// authenticateObserver runs the handshake and installs the connection in an observer slot.
-func (m *Mesh) authenticateObserver(link *connection, session uint64) error {
+// authenticateObserver runs the handshake and installs the connection in an observer slot. leasedSlot may be nil.
+func (m *Mesh) authenticateObserver(link *connection, session uint64, leasedSlot *peer) error {
 	key, err := m.runTLSHandshake(link)
 	if err != nil {
 		return err
@@ -107,10 +108,13 @@ func (m *Mesh) authenticateObserver(link *connection, session uint64) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	slot := m.findObserverSlot(key, session, link.socket.getSource())
+	source := link.socket.getSource()
+	slot := cmp.Or(m.findObserverSlot(key, session, source), leasedSlot)
 	if slot == nil {
+		m.leaseQueue.enqueueWaiter(m.getObserverSlots(), source, m.getTime(), &m.timing)
 		return refusalObserverLimit
 	}
+	m.leaseQueue.removeWaiter(source)
 	m.assignSlot(slot, key, session, link)
 	return m.installConnection(slot, link, received)
 }

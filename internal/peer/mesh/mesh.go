@@ -128,6 +128,7 @@ type Mesh struct {
 	lastQuorumTime time.Duration
 	// networkDelay is the last result of computeNetworkDelay.
 	networkDelay time.Duration
+	leaseQueue   leaseQueue
 	pacingState
 }
 

@@ -44,10 +44,10 @@ func TestLargeMessagesOfObserversDoNotDelayAnotherObserver(t *testing.T) {
 	}
 }
 
-// sourceListener gives each accepted connection the source address 10.0.0.host.
+// sourceListener gives each accepted connection the source address 10.network.0.host.
 type sourceListener struct {
 	net.Listener
-	host atomic.Uint32
+	network, host atomic.Uint32
 }
 
 type sourceConn struct {
@@ -59,7 +59,7 @@ func (c sourceConn) RemoteAddr() net.Addr { return c.source }
 
 func (l *sourceListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return sourceConn{conn, &net.TCPAddr{IP: net.IPv4(10, 0, 0, byte(l.host.Load()))}}, err
+	return sourceConn{conn, &net.TCPAddr{IP: net.IPv4(10, byte(l.network.Load()), 0, byte(l.host.Load()))}}, err
 }
 
 func TestObserverTakesASlotFromAHostThatHoldsAll(t *testing.T) {
@@ -104,19 +104,6 @@ func TestSlotsAreDividedAmongSourceNetworks(t *testing.T) {
 			t.Errorf("isAdmitted is %t for %+v", isAdmitted, test)
 		}
 	}
-}
-
-func TestKnownIssueManySourceNetworksHoldAllObserverSlots(t *testing.T) {
-	testutil.ExpectFailure(t, "one party with an address in as many networks as there are observer slots holds them all", func() error {
-		var slots []*peer
-		for index := range byte(16) {
-			slots = append(slots, &peer{peerState: peerState{source: netip.AddrFrom4([4]byte{10, index, 0, 1})}})
-		}
-		if findExcessSlot(slots, netip.AddrFrom4([4]byte{10, 100, 0, 1})) == nil {
-			return refusalObserverLimit
-		}
-		return nil
-	})
 }
 
 func TestObserversWithOneKeyGetASlotEach(t *testing.T) {

@@ -58,6 +58,9 @@ type peerState struct {
 	// session identifies the observer's process. Its key has held the slot since assignedAt.
 	session    uint64
 	assignedAt time.Duration
+	// No source may take over the observer slot until leaseEnd. A host in leaseNetwork got the last lease.
+	leaseEnd     time.Duration
+	leaseNetwork netip.Prefix
 
 	isBlocked      bool
 	penalty        time.Duration
