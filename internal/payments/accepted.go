@@ -41,6 +41,12 @@ type acceptedIDs struct {
 	file           storage.File
 	offset         int
 	hasFailedWrite bool
+	// periodByteCounts holds the bytes of ids written in the current and the previous period of
+	// forwardLifetimeBlocks. The first period includes the ids of earlier processes.
+	periodByteCounts [2]int
+
+	// periodEndHeight belongs to the caller of expireIDs.
+	periodEndHeight chain.Height
 }
 
 func openAcceptedIDs(fileSystem storage.FS, directory string) (*acceptedIDs, error) {
@@ -60,6 +66,7 @@ func openAcceptedIDs(fileSystem storage.FS, directory string) (*acceptedIDs, err
 	for ; len(content) >= acceptedPrefixSize; content = content[acceptedPrefixSize:] {
 		accepted.earlierPrefixes = append(accepted.earlierPrefixes, binary.BigEndian.Uint64(content))
 	}
+	accepted.periodByteCounts[0] = max(0, len(accepted.earlierPrefixes)-1) * acceptedPrefixSize
 	accepted.offset = max(0, slices.Index(accepted.earlierPrefixes, 0)) * acceptedPrefixSize
 	slices.Sort(accepted.earlierPrefixes)
 	return accepted, nil
@@ -88,19 +95,17 @@ func (a *acceptedIDs) appendPrefixes(prefixes []byte) error {
 	if len(prefixes) == 0 || a.file == nil {
 		return nil
 	}
+	stateErr := a.updateState(func() { a.periodByteCounts[0] += len(prefixes) })
 	prefixes = binary.BigEndian.AppendUint64(prefixes, 0)
 	for len(prefixes) != 0 {
 		size := min(len(prefixes), maxAcceptedBytes-a.offset)
 		if _, err := a.file.WriteAt(prefixes[:size], int64(a.offset)); err != nil {
-			if !a.hasFailedWrite {
-				a.hasFailedWrite, err = true, errors.Join(err, a.writeState(""))
-			}
-			return err
+			return errors.Join(stateErr, err, a.updateState(func() { a.hasFailedWrite = true }))
 		}
 		prefixes, a.offset = prefixes[size:], (a.offset+size)%maxAcceptedBytes
 	}
 	a.offset = (a.offset + maxAcceptedBytes - acceptedPrefixSize) % maxAcceptedBytes
-	return nil
+	return stateErr
 }
 
 // Close syncs and releases the file. Later calls of any method have no effect on it.
@@ -108,7 +113,7 @@ func (a *acceptedIDs) Close() (err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.file != nil {
-		if !a.mayLackIDs.Load() && !a.hasFailedWrite && a.file.Sync() == nil {
+		if a.isComplete() && a.file.Sync() == nil {
 			// After a failure the next process assumes a loss, which is safe.
 			_ = a.writeState(syncedState)
 		}

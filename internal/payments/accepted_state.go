@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
@@ -14,8 +15,7 @@ const (
 	// a clean stop, and the mount id while writes are unsynced. Any other content means that ids may be missing.
 	acceptedStateFileName = "accepted-state"
 	syncedState           = "synced"
-	// forwardLifetimeBlocks is the number of blocks after which the peers have executed or expired a forwarded transfer.
-	forwardLifetimeBlocks = 2 * mempool.ExpiryRounds
+	forwardLifetimeBlocks = mempool.ForwardLifetimeBlocks
 )
 
 // loadState sets mayLackIDs, and durably replaces the state before the first id is written.
@@ -43,15 +43,42 @@ func (a *acceptedIDs) writeState(state string) error {
 	return errors.Join(err, file.Sync(), file.Close(), a.fileSystem.SyncDirectory(a.directory))
 }
 
-// expireLostIDs records that no transfer of an earlier process can still be pending.
-func (a *acceptedIDs) expireLostIDs() error {
-	if !a.mayLackIDs.CompareAndSwap(true, false) {
+// isComplete reports whether the file has the id of every accepted transfer that may be pending. It requires the mutex.
+func (a *acceptedIDs) isComplete() bool {
+	return !a.mayLackIDs.Load() && !a.hasFailedWrite && a.periodByteCounts[0]+a.periodByteCounts[1] < maxAcceptedBytes
+}
+
+// updateState calls update, and writes the state if that has changed isComplete. It requires the mutex.
+func (a *acceptedIDs) updateState(update func()) error {
+	wasComplete := a.isComplete()
+	update()
+	switch {
+	case a.file == nil || a.isComplete() == wasComplete:
+		return nil
+	case wasComplete:
+		return a.writeState("")
+	}
+	return a.writeState(a.mountID)
+}
+
+// markIDsLost records that the file may be older than the node's last process, or a replacement.
+func (a *acceptedIDs) markIDsLost() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.updateState(func() { a.mayLackIDs.Store(true) })
+}
+
+// expireIDs records that height is final, and that no transfer of an earlier process can still be pending.
+func (a *acceptedIDs) expireIDs(height chain.Height) error {
+	if height < a.periodEndHeight && !a.mayLackIDs.Load() {
 		return nil
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.file == nil || a.hasFailedWrite {
-		return nil
-	}
-	return a.writeState(a.mountID)
+	return a.updateState(func() {
+		a.mayLackIDs.Store(false)
+		if height >= a.periodEndHeight {
+			a.periodEndHeight, a.periodByteCounts = height+forwardLifetimeBlocks, [2]int{0, a.periodByteCounts[0]}
+		}
+	})
 }

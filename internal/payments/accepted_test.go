@@ -60,7 +60,12 @@ func TestNodeThatMayLackReportedBlocksRefusesNoValidTransfer(t *testing.T) {
 	node.OnContinuity(replica.ContinuityLost)
 	node.submitTransfers(33, sent).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
 	node.OnContinuity(replica.ContinuityAssumed)
-	node.submitTransfers(33, sent).expectResult(api.StatusRefused, api.ReasonNoQuorum)
+	node.submitTransfers(33, sent).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+
+	intactNode := newTestNode(t, false)
+	intactNode.OnState(replica.StateNoQuorum)
+	intactNode.OnContinuity(replica.ContinuityAssumed)
+	intactNode.submitTransfers(33, sent).expectResult(api.StatusRefused, api.ReasonNoQuorum)
 }
 
 func TestAcceptedIDsKeepTheLatestEntries(t *testing.T) {
@@ -140,4 +145,54 @@ func TestLostIDsExpireWithoutSubmissions(t *testing.T) {
 	}
 	node.restartAfterFault((*memfs.FS).Restart, "second")
 	node.submitTransfers(33, offered).expectResult(api.StatusRefused, api.ReasonNoQuorum)
+}
+
+func (n *testNode) finalizeEmptyBlocks(blockCount int) {
+	for range blockCount {
+		n.appendTransfers()
+		n.reportFinal(33)
+	}
+}
+
+func TestNodeThatLostItsHomeRefusesNoTransferAfterItsCatchUp(t *testing.T) {
+	node, offered := newTestNode(t, false), pooltest.NewTransfer(1, 0, 1, 0)
+	node.OnContinuity(replica.ContinuityLost)
+	node.OnContinuity(replica.ContinuityVerified)
+	node.OnState(replica.StateNoQuorum)
+	node.submitTransfers(33, offered).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+	node.restartNode()
+	node.OnState(replica.StateNoQuorum)
+	node.submitTransfers(33, offered).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+	node.finalizeEmptyBlocks(forwardLifetimeBlocks)
+	node.submitTransfers(33, offered).expectResult(api.StatusRefused, api.ReasonNoQuorum)
+}
+
+func TestTransferWhoseIDWasOverwrittenIsRefusedOnlyAfterItsLifetime(t *testing.T) {
+	for name, test := range map[string]struct {
+		restartCount, blockCount int
+		expected                 api.Status
+	}{
+		"at once":            {0, 0, api.StatusUnknown},
+		"by a later process": {1, 0, api.StatusUnknown},
+		"after one period":   {0, forwardLifetimeBlocks, api.StatusUnknown},
+		"after two periods":  {0, 2 * forwardLifetimeBlocks, api.StatusRefused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, taken := newTestNode(t, false), pooltest.NewTransfer(1, 0, 1, 1)
+			node.submitTransfers(33, taken)
+			halfOfTheFile := slices.Repeat([]byte{1}, maxAcceptedBytes/2)
+			node.checkError(node.acceptedIDs.appendPrefixes(halfOfTheFile))
+			for range test.restartCount {
+				node.restartNode()
+			}
+			node.checkError(node.acceptedIDs.appendPrefixes(halfOfTheFile))
+			node.finalizeEmptyBlocks(test.blockCount)
+			node.restartNode()
+			if node.acceptedIDs.hasEarlierID(pooltest.GetID(taken)) {
+				t.Fatal("the id was not overwritten")
+			}
+			node.OnState(replica.StateNoQuorum)
+			node.submitTransfers(33, taken).expectResult(test.expected, api.ReasonNoQuorum)
+		})
+	}
 }

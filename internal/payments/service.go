@@ -310,7 +310,7 @@ func (s *Service) OnFinality(heights *chain.FinalHeights) {
 	s.waiters.notifyFinality()
 	current := s.report.Load()
 	if current.continuity == replica.ContinuityVerified && current.heights[chain.NetworkThreshold] >= current.caughtUpHeight+forwardLifetimeBlocks {
-		s.logAcceptedError(s.acceptedIDs.expireLostIDs())
+		s.logAcceptedError(s.acceptedIDs.expireIDs(current.heights[chain.NetworkThreshold]))
 	}
 }
 
@@ -321,8 +321,11 @@ func (s *Service) SetLostHeight(height chain.Height) {
 
 // OnContinuity implements a part of replica.Listener.
 func (s *Service) OnContinuity(continuity replica.Continuity) {
+	if continuity.IsLost() {
+		s.logAcceptedError(s.acceptedIDs.markIDsLost())
+	}
 	s.updateReport(func(next *report) {
-		if next.continuity == replica.ContinuityLost || next.continuity == replica.ContinuityLostOffline {
+		if next.continuity.IsLost() {
 			next.lostHeight = max(next.lostHeight, next.heights[chain.NetworkThreshold])
 		}
 		if next.continuity != replica.ContinuityVerified {

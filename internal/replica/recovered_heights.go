@@ -42,6 +42,11 @@ func (c Continuity) AllowsFinalHeight() bool {
 	return c == ContinuityAssumed || c == ContinuityVerified
 }
 
+// IsLost reports whether the node has lost data and has not caught up since.
+func (c Continuity) IsLost() bool {
+	return c == ContinuityLost || c == ContinuityLostOffline
+}
+
 type continuityState struct {
 	// continuity is the value that the listener has.
 	continuity Continuity
@@ -133,6 +138,11 @@ func (r *Replica) noteLostHeights() {
 
 // evaluateContinuity returns the Continuity of a node that is in state.
 func (r *Replica) evaluateContinuity(state State) Continuity {
+	// The listener must learn of a loss even if the node has caught up in the same step.
+	if r.hasLostHeights && !r.hasCaughtUp && !r.continuity.IsLost() {
+		r.continuity = ContinuityLost
+		r.config.Listener.OnContinuity(ContinuityLost)
+	}
 	r.hasCaughtUp = r.hasCaughtUp || (state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight() &&
 		(r.isValidator || r.catchUp.GetProgress().IsCurrent))
 	if r.hasCaughtUp && r.hasLostHeights && r.job == nil {

@@ -216,7 +216,7 @@ func (a *admission) decideAll() (undecidedCount int) {
 			offered.IsFirstSubmission = !pool.ids[offered.ID]
 			pool.ids[offered.ID] = true
 			a.OnQueued(offered.index, offered.ID)
-		case offered.Verdict == VerdictRefused && pool.hasExpired(offered.ID):
+		case offered.Verdict == VerdictRefused && (pool.hasExpired(offered.ID) || (offered.Reason.IsRetryable() && pool.hasDeletedPendingIDs())):
 			offered.Verdict = VerdictUnknown
 		}
 	}

@@ -35,6 +35,8 @@ const (
 	ParkRounds = 24
 	// ExpiryRounds is the age at which a transfer expires if an earlier nonce is still missing.
 	ExpiryRounds = 512
+	// ForwardLifetimeBlocks is the number of blocks after which the peers have executed or expired a forwarded transfer.
+	ForwardLifetimeBlocks = 2 * ExpiryRounds
 
 	// expiredIDCount is the smallest number of expired ids that the pool remembers.
 	expiredIDCount = 16384
@@ -87,7 +89,10 @@ type Pool struct {
 	// expiredIDs holds the current and the previous generation. A leader may still
 	// hold an expired transfer, so a resubmission must not be refused.
 	expiredIDs [2]map[chain.Hash]struct{}
-	quotas     [classCount]quota
+	// expiredUntil holds the height up to which a leader may hold a transfer of each generation. The last
+	// element is for the generations that were deleted.
+	expiredUntil [3]chain.Height
+	quotas       [classCount]quota
 	// inactiveCount is the number of transfers in parked queues.
 	inactiveCount int
 	congestion    congestion
@@ -319,10 +324,14 @@ func (p *Pool) expireTransfers(removals []Removal) []Removal {
 func (p *Pool) rememberExpired(id chain.Hash) {
 	if p.expiredIDs[0] == nil || len(p.expiredIDs[0]) >= expiredIDCount {
 		p.expiredIDs = [2]map[chain.Hash]struct{}{{}, p.expiredIDs[0]}
+		copy(p.expiredUntil[1:], p.expiredUntil[:])
 	}
-	p.expiredIDs[0][id] = struct{}{}
+	p.expiredIDs[0][id], p.expiredUntil[0] = struct{}{}, p.executedHeight+ForwardLifetimeBlocks
 	p.stats.ExpiredTotal++
 }
+
+// hasDeletedPendingIDs reports whether a leader may still hold an expired transfer that hasExpired does not find.
+func (p *Pool) hasDeletedPendingIDs() bool { return p.executedHeight < p.expiredUntil[2] }
 
 func (p *Pool) hasExpired(id chain.Hash) bool {
 	_, isRecent := p.expiredIDs[0][id]

@@ -1,0 +1,24 @@
+# A node refused a transfer that it had forwarded, after a restore or a burst
+
+**Found by** an independent tester of the recorded history (a model), in the fix for [refusals after a restart](refusals-after-a-restart.md).
+
+**Symptom.** An observer takes a transfer behind a nonce gap. Its home is then wiped or restored, or it takes 34,000 other transfers and restarts.
+Cut off, it responds `refused` to the resend, and the transfer is later applied. 12 of 12 runs.
+
+**Cause.** Three records could forget a transfer that a leader still held:
+
+- `accepted-state` was trusted in a restored home, and its absence in a wiped one.
+- The ring buffer overwrote ids of any age, and a clean stop still marked it complete.
+- By reading the code: the pool keeps only the last 16,384 to 32,768 expired ids.
+
+**Fix.** Each detected loss of data marks the ids as incomplete. So do 32,768 ids within two periods of 1,024 blocks, for the next process. A pool that deletes
+expired ids younger than 1,024 blocks responds `unknown` instead of a retryable refusal until they are that old.
+The replica also skipped `ContinuityLost` if it caught up in the step that found the loss, and now reports it.
+
+**Rejected.** Keeping every pending id needs a file as large as the pool and all that has expired from it, which a client can choose.
+
+**Tests.** `TestNodeThatLostItsHomeRefusesNoTransferAfterItsCatchUp`, `TestTransferWhoseIDWasOverwrittenIsRefusedOnlyAfterItsLifetime`,
+`TestTransferWhoseExpiryWasDeletedIsRefusedOnlyAfterItsLifetime`, `TestLossIsReportedAlthoughTheNodeCatchesUpInTheSameStep`. The four cases pass on real processes, one run each.
+`TestNodeThatMayLackReportedBlocksRefusesNoValidTransfer` expected a refusal just after a loss, which was this bug; it now expects that of an intact node only.
+
+**Cost.** `unknown` instead of `refused` for 1,024 blocks after such a loss, after the restart of a busy entry node, and after a flood of nonce gaps.
