@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 )
 
 const (
-	// maxErrorBytes limits the JSON of an error, whose details take far more memory than bytes.
-	maxErrorBytes = 64 << 10
 	// progressBytes is the part of a response that counts as progress.
 	progressBytes = 64 << 10
 )
@@ -36,7 +36,7 @@ func (r *progressReader) Read(destination []byte) (int, error) {
 	return size, err
 }
 
-// envelopeReader applies maxErrorBytes to the envelope that ends a stream, which is the only one with flags.
+// envelopeReader applies convert.MaxErrorBytes to the envelope that ends a stream, which is the only one with flags.
 type envelopeReader struct {
 	io.ReadCloser
 	// unreadPrefix and unreadSize are the remainders of the current envelope's prefix and body.
@@ -51,8 +51,8 @@ func (r *envelopeReader) Read(destination []byte) (int, error) {
 			return 0, err
 		}
 		size := int64(binary.BigEndian.Uint32(prefix[1:]))
-		if prefix[0] != 0 && size > maxErrorBytes {
-			return 0, fmt.Errorf("%w response: the end of the stream has %d bytes, expected at most %d", ErrInvalid, size, maxErrorBytes)
+		if prefix[0] != 0 && size > convert.MaxErrorBytes {
+			return 0, fmt.Errorf("%w response: the end of the stream has %d bytes, expected at most %d", ErrInvalid, size, convert.MaxErrorBytes)
 		}
 		r.unreadPrefix, r.unreadSize = prefix, size
 	}

@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
 
@@ -127,7 +128,7 @@ func newNodeSet(urls []string, httpClient connect.HTTPClient) (*nodeSet, error) 
 			continue
 		}
 		set.nodes = append(set.nodes, &node{url: name, index: index, getService: sync.OnceValue(func() bulrushv1connect.BulrushServiceClient {
-			return bulrushv1connect.NewBulrushServiceClient(httpClient, baseURL, connect.WithCodec(responseCodec{}),
+			return bulrushv1connect.NewBulrushServiceClient(httpClient, baseURL, connect.WithCodec(convert.ResponseCodec{}),
 				connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		})})
 	}

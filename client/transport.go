@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
 
@@ -27,11 +28,9 @@ func (t messageTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		request = request.Clone(request.Context())
 		request.Body = &messageReader{ReadCloser: request.Body}
 	}
-	response, err := t.RoundTripper.RoundTrip(request)
+	response, err := convert.ErrorLimitTransport{RoundTripper: t.RoundTripper}.RoundTrip(request)
 	switch onProgress, hasCallback := request.Context().Value(progressKey{}).(func()); {
-	case err != nil:
-	case response.StatusCode != http.StatusOK:
-		response.Body = http.MaxBytesReader(nil, response.Body, maxErrorBytes)
+	case err != nil || response.StatusCode != http.StatusOK:
 	case isStream:
 		response.Body = &envelopeReader{ReadCloser: response.Body}
 	case hasCallback:

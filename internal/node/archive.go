@@ -13,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
@@ -25,9 +26,18 @@ const (
 )
 
 // archiveSourceClient follows no redirect, by which an untrusted source could make the node call any address.
-var archiveSourceClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error {
-	return errors.New("the source responded with a redirect; storage.archive_sources must name the final URL")
-}}
+var archiveSourceClient = &http.Client{
+	Transport: convert.ErrorLimitTransport{RoundTripper: newArchiveSourceTransport()},
+	CheckRedirect: func(*http.Request, []*http.Request) error {
+		return errors.New("the source responded with a redirect; storage.archive_sources must name the final URL")
+	},
+}
+
+func newArchiveSourceTransport() *http.Transport {
+	sourceTransport := http.DefaultTransport.(*http.Transport).Clone()
+	sourceTransport.MaxResponseHeaderBytes = convert.MaxErrorBytes
+	return sourceTransport
+}
 
 // getRecordReader returns nil unless the node is an archive.
 func (n *node) getRecordReader() rpc.RecordReader {
@@ -58,7 +68,7 @@ func (n *node) runArchiveSources(ctx context.Context) error {
 func (n *node) fillGapsFrom(ctx context.Context, sourceURL string) {
 	parsed, _ := url.Parse(sourceURL) // The configuration is validated.
 	logger := n.logger.With("source", parsed.Redacted())
-	source := bulrushv1connect.NewBulrushServiceClient(archiveSourceClient, sourceURL,
+	source := bulrushv1connect.NewBulrushServiceClient(archiveSourceClient, sourceURL, connect.WithCodec(convert.ResponseCodec{}),
 		connect.WithReadMaxBytes(transport.MaxMessageSize), connect.WithAcceptCompression("gzip", nil, nil))
 	config := catchup.BackfillConfig{
 		Network: n.home.Network, Verifier: sigverify.New(), Store: n.store, VerifyOutcomes: n.ledger.VerifyOutcomes,

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"strings"
@@ -19,10 +20,22 @@ const (
 	logInterval = 5 * time.Second
 	// maxLogMessages bounds the table of message texts. Further texts share one limit.
 	maxLogMessages = 256
+	// maxLogValueBytes bounds a text or an error in a log record, which may quote a peer or a client.
+	maxLogValueBytes = 4096
 )
 
+func truncateLogValue(_ []string, attribute slog.Attr) slog.Attr {
+	if _, isError := attribute.Value.Any().(error); !isError && attribute.Value.Kind() != slog.KindString {
+		return attribute
+	}
+	if text := attribute.Value.String(); len(text) > maxLogValueBytes {
+		return slog.String(attribute.Key, fmt.Sprintf("%s... (%d bytes)", text[:maxLogValueBytes], len(text)))
+	}
+	return attribute
+}
+
 func newLogger(output io.Writer, settings config.Log) *slog.Logger {
-	options := &slog.HandlerOptions{Level: settings.GetLevel()}
+	options := &slog.HandlerOptions{Level: settings.GetLevel(), ReplaceAttr: truncateLogValue}
 	var handler slog.Handler = slog.NewTextHandler(output, options)
 	if strings.EqualFold(settings.Format, "json") {
 		handler = slog.NewJSONHandler(output, options)

@@ -1,28 +1,51 @@
-package client
+package convert
 
 import (
 	"fmt"
+	"net/http"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
 )
+
+// MaxErrorBytes limits the JSON of an error, whose details take far more memory than bytes.
+const MaxErrorBytes = 64 << 10
+
+// ErrorLimitTransport limits the body of each unsuccessful response to MaxErrorBytes.
+type ErrorLimitTransport struct {
+	http.RoundTripper
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t ErrorLimitTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err == nil && response.StatusCode != http.StatusOK {
+		response.Body = http.MaxBytesReader(nil, response.Body, MaxErrorBytes)
+	}
+	return response, err
+}
 
 // maxResponseElements is twice the number of messages in a page that ends with a block of 65,535 transfers.
 const maxResponseElements = 1 << 18
 
-// responseCodec is the protobuf codec with a limit on the elements of a message.
+// ResponseCodec is the protobuf codec with a limit on the elements of a message.
 // An empty element takes 2 bytes on the wire and over 100 in memory.
-type responseCodec struct{}
+type ResponseCodec struct{}
 
-func (responseCodec) Name() string { return "proto" }
+// Name implements connect.Codec.
+func (ResponseCodec) Name() string { return "proto" }
 
-func (responseCodec) Marshal(value any) ([]byte, error) { return proto.Marshal(value.(proto.Message)) }
+// Marshal implements connect.Codec.
+func (ResponseCodec) Marshal(value any) ([]byte, error) { return proto.Marshal(value.(proto.Message)) }
 
-func (responseCodec) Unmarshal(encoded []byte, value any) error {
+// Unmarshal implements connect.Codec.
+func (ResponseCodec) Unmarshal(encoded []byte, value any) error {
 	message := value.(proto.Message)
 	if countElements(encoded, message.ProtoReflect().Descriptor()) > maxResponseElements {
-		return fmt.Errorf("%w response: over %d elements", ErrInvalid, maxResponseElements)
+		return fmt.Errorf("%w response: over %d elements", chain.ErrInvalid, maxResponseElements)
 	}
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message)
 }
