@@ -24,8 +24,6 @@ type nonceAllocator struct {
 	isSynchronized bool
 	// reportedNonce is the last nonce that was read. provedNonce follows the highest nonce that is proved to be consumed.
 	reportedNonce, provedNonce uint64
-	// ownNonce follows the lowest nonce that a new payment of this wallet consumed since the last conflict or read. It is 0 if there is none.
-	ownNonce uint64
 	// A payment takes the first nonce that it can reserve, of freeNonces, which ascend, and then from nextNonce on.
 	freeNonces []uint64
 	nextNonce  uint64
@@ -73,7 +71,7 @@ func (a *nonceAllocator) needsRead() bool {
 func (a *nonceAllocator) setReportedNonce(reportedNonce uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.isSynchronized, a.reportedNonce, a.ownNonce = true, reportedNonce, 0
+	a.isSynchronized, a.reportedNonce = true, reportedNonce
 	a.nextNonce, a.freeNonces = max(reportedNonce, a.provedNonce), nil
 	for nonce, holder := range a.reserved {
 		if nonce < a.nextNonce {
@@ -120,19 +118,19 @@ func (a *nonceAllocator) assignNonce(unsigned *Transfer) {
 }
 
 // beginSubmission reserves the nonce of signed, which may have been refused or come
-// from an earlier process. It reports whether this is the first submission after assignNonce.
-func (a *nonceAllocator) beginSubmission(signed *Transfer) (isNew bool) {
+// from an earlier process.
+func (a *nonceAllocator) beginSubmission(signed *Transfer) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.unresolved = slices.DeleteFunc(a.unresolved, func(earlier Transfer) bool { return earlier == *signed })
 	if holder := a.findHolder(signed); holder != nil {
 		holder.mayBeAccepted, holder.isNew = !holder.isNew, false
-		return !holder.mayBeAccepted
+		return
 	}
 	fields := getPaymentFields(signed)
 	if a.reserved[signed.Nonce] != nil {
 		a.recordRelease(signed.Nonce, fields, true)
-		return false
+		return
 	}
 	mayBeAccepted, isReleased := a.released[signed.Nonce][fields]
 	if !isReleased {
@@ -140,22 +138,6 @@ func (a *nonceAllocator) beginSubmission(signed *Transfer) (isNew bool) {
 		mayBeAccepted = ValidateAddress(signed.Recipient) == nil
 	}
 	a.reserved[signed.Nonce] = &reservation{paymentFields: fields, mayBeAccepted: mayBeAccepted}
-	return false
-}
-
-func (a *nonceAllocator) recordOwnPayment(nonce uint64) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.ownNonce == 0 || nonce < a.ownNonce {
-		a.ownNonce = nonce + 1
-	}
-}
-
-// followsOwnPayment reports whether this wallet consumed a nonce below nonce, and has seen no other signer since.
-func (a *nonceAllocator) followsOwnPayment(nonce uint64) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.isSynchronized && a.ownNonce != 0 && nonce >= a.ownNonce
 }
 
 // findHolder returns the reservation of signed, or nil. It requires the mutex.

@@ -20,19 +20,23 @@ func TestKnownIssueOnlyNodeCanFalsifyABalance(t *testing.T) {
 	})
 }
 
-func TestKnownIssueExternalSignerRepeatsAPaymentBehindLaggingNodes(t *testing.T) {
+func TestKnownIssueRetryAfterARestartOfAnExternalSignerReportsAnEqualPayment(t *testing.T) {
 	t.Parallel()
 	ledger, key := rpctest.NewChain(t, "test"), GenerateKey()
-	backend := newFalseNonceBackend(ledger, 0)
-	client, _ := startClient(t, ledger, Config{}, backend)
-	signer := &remoteSigner{Signer: key, signingKey: key}
-	first, err := client.NewWallet(signer).Send(t.Context(), key.GetPublicKey(), 5, SubmitOptions{})
+	client, _ := startClient(t, ledger, Config{}, nil)
+	stopped := newExternalWallet(client, key)
+	var stored Transfer
+	for range 2 {
+		var err error
+		stored, err = stopped.Sign(t.Context(), key.GetPublicKey(), 5)
+		expectNoError(t, err)
+	}
+	other, err := newExternalWallet(client, key).Send(t.Context(), key.GetPublicKey(), 5, SubmitOptions{})
 	expectNoError(t, err)
-	backend.offset.Store(^uint64(0))
-	testutil.ExpectFailure(t, "a deterministic signature cannot distinguish a payment from an earlier one with its id", func() error {
-		second, _ := client.NewWallet(signer).Send(t.Context(), key.GetPublicKey(), 5, SubmitOptions{})
-		if second.Status == StatusFinal && second.ID == first.ID {
-			return fmt.Errorf("two payments are final as transfer %s", first.ID)
+	expectResult(t, other, StatusFinal, "")
+	testutil.ExpectFailure(t, "a stored deterministic transfer does not name the marker of its wallet", func() error {
+		if retried := newExternalWallet(client, key).Submit(t.Context(), stored, SubmitOptions{}); retried.Status == StatusFinal && retried.ID == other.ID {
+			return fmt.Errorf("two payments are final as transfer %s", other.ID)
 		}
 		return nil
 	})

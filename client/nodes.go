@@ -189,3 +189,11 @@ func (s *nodeSet) countAvoided() (count int) {
 	}
 	return count
 }
+
+// findNodeByURL returns nil if no node has url.
+func (s *nodeSet) findNodeByURL(url string) *node {
+	if index := slices.IndexFunc(s.nodes, func(member *node) bool { return member.url == url }); index >= 0 {
+		return s.nodes[index]
+	}
+	return nil
+}

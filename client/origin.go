@@ -18,18 +18,14 @@ var errAmbiguousSignature = errors.New("the payload has two signatures of the id
 //
 //   - That of result.Transfer: the result is unchanged.
 //   - Another randomized one: StatusRefused with ReasonStaleNonce.
-//   - The deterministic one of Sign, which may be a retry of this payment or another payment: StatusUnknown with ReasonNonceConflict.
+//   - That of Sign or SignPossibleRetry, which may be a retry of this payment
+//     or another payment: StatusUnknown with ReasonNonceConflict.
 //   - Not proved before ctx ends, or within DefaultTimeout if ctx has no deadline: StatusUnknown.
 //
-// The signature is proved by the block's payload. In a block of more than 8 transfers, it suffices that the node of
-// the result and two random others (one, if only two are listed) report the signature prefix of result.Transfer.
+// The block's payload proves the signature.
 // A transfer from Sign stands for its id, and its result is unchanged.
 // key is nil for an external signer. Every other signature then yields ReasonNonceConflict.
 func (c *Client) VerifyOrigin(ctx context.Context, result Result, key *Key) Result {
-	return c.verifyOrigin(ctx, result, key, false)
-}
-
-func (c *Client) verifyOrigin(ctx context.Context, result Result, key *Key, followsOwnPayment bool) Result {
 	signed := result.Transfer
 	if result.Status != StatusFinal || (c.skipProofs && result.hasMatchingPrefix()) {
 		return result
@@ -45,12 +41,7 @@ func (c *Client) verifyOrigin(ctx context.Context, result Result, key *Key, foll
 		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
 		defer cancel()
 	}
-	if c.canOmitPayload(ctx, result, followsOwnPayment) {
-		return result
-	}
-	replaced := buildResult(StatusUnknown, ReasonNonceConflict, nil)
-	replaced.ID, replaced.Transfer = result.ID, signed
-	replaced.Node, replaced.NodeIndex, replaced.SendCount = result.Node, result.NodeIndex, result.SendCount
+	replaced := buildUndecidedResult(result)
 	switch signature, err := c.proveOrderedSignature(ctx, result); {
 	case errors.Is(err, errAmbiguousSignature):
 		replaced.ConflictID, replaced.Err = result.ID, err
@@ -59,13 +50,21 @@ func (c *Client) verifyOrigin(ctx context.Context, result Result, key *Key, foll
 		replaced.Err = fmt.Errorf("a transfer with this id is %s at height %d, but no node proved that it is this payment: %w", result.Outcome, result.Height, err)
 	case signature == signed.Signature:
 		return result
-	case key == nil || signature == deterministic.Signature:
+	case key == nil || signature == deterministic.Signature || transfer.HasRetryMark(signature):
 		replaced.ConflictID = result.ID
-		replaced.Err = fmt.Errorf("another program signed this id too, and its transfer is %s at height %d; "+
-			"sign the payment again only if that was not a retry of it", result.Outcome, result.Height)
+		replaced.Err = fmt.Errorf("a transfer with this id and another signature is %s at height %d; "+
+			"sign the payment again only if that was not another attempt of it", result.Outcome, result.Height)
 	default:
 		replaced.Status, replaced.Reason, replaced.ConflictID = StatusRefused, ReasonStaleNonce, result.ID
 	}
+	return replaced
+}
+
+// buildUndecidedResult returns an unknown result with ReasonNonceConflict for the submission of final.
+func buildUndecidedResult(final Result) Result {
+	replaced := buildResult(StatusUnknown, ReasonNonceConflict, nil)
+	replaced.ID, replaced.Transfer = final.ID, final.Transfer
+	replaced.Node, replaced.NodeIndex, replaced.SendCount = final.Node, final.NodeIndex, final.SendCount
 	return replaced
 }
 
@@ -75,6 +74,10 @@ func (r *Result) MarkPossiblyAccepted() {
 	if r.Status == StatusRefused && r.Reason != ReasonStaleNonce {
 		r.Status = StatusUnknown
 	}
+}
+
+func (r *Result) hasMatchingPrefix() bool {
+	return r.signaturePrefix == (*transfer.Transfer)(&r.Transfer).GetSignaturePrefix()
 }
 
 func getPayloadFailureReason(err error) Reason {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/singleflight"
@@ -38,10 +37,6 @@ type payloadCache struct {
 	queries singleflight.Group
 	// slots is indexed by height modulo cachedPayloadCount.
 	slots [cachedPayloadCount]atomic.Pointer[provedPayload]
-	// confirmationCount is the number of open calls of confirmSignaturePrefix.
-	confirmationCount atomic.Int32
-	// comparisonResumeTime is the end of the backoff of isPrefixContradicted, or nil.
-	comparisonResumeTime atomic.Pointer[time.Time]
 }
 
 // findPayload returns nil if the payload at height is not cached.

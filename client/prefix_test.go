@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // largeBlockBackend orders each transfer in a block of 21, and counts the reads of payloads.
@@ -59,17 +57,16 @@ func sendEqualPayment(t *testing.T, wallet *Wallet) Result {
 	return result
 }
 
-func TestPaymentsReadNoLargePayload(t *testing.T) {
+func TestPaymentsOfOneBlockShareItsPayload(t *testing.T) {
 	t.Parallel()
-	for nodeCount, expectedReadCount := range map[int]int64{1: 1, 2: 0, 3: 0} {
-		client, backend := startLargeBlockClient(t, nodeCount)
-		wallet := client.NewWallet(GenerateKey())
-		for range 5 {
-			expectResult(t, sendEqualPayment(t, wallet), StatusFinal, "")
-		}
-		if readCount := backend.payloadReadCount.Load(); readCount != expectedReadCount {
-			t.Errorf("%d nodes served %d payloads, expected %d", nodeCount, readCount, expectedReadCount)
-		}
+	client, backend := startLargeBlockClient(t, 1)
+	wallet := client.NewWallet(GenerateKey())
+	signed := sendEqualPayment(t, wallet).Transfer
+	for range 5 {
+		expectResult(t, wallet.Submit(t.Context(), signed, SubmitOptions{}), StatusFinal, "")
+	}
+	if readCount := backend.payloadReadCount.Load(); readCount != 1 {
+		t.Errorf("the node served %d payloads, expected 1", readCount)
 	}
 }
 
@@ -113,17 +110,9 @@ func TestAnotherNodeRevealsASecondWalletInALargeBlock(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLyingNodeHidesASecondWalletInALargeBlock(t *testing.T) {
+func TestLyingNodeCannotHideASecondWalletInALargeBlock(t *testing.T) {
 	t.Parallel()
-	result := payAfterAnotherWallet(t, 1, true)
-	testutil.ExpectFailure(t, "after its first payment, a wallet accepts the only node's signature prefix", func() error { return checkNotFinal(result) })
-}
-
-func checkNotFinal(result Result) error {
-	if result.Status == StatusFinal {
-		return fmt.Errorf("two payments are final as transfer %s", result.ID)
-	}
-	return nil
+	expectResult(t, payAfterAnotherWallet(t, 1, true), StatusRefused, ReasonStaleNonce)
 }
 
 type falsePrefixBackend struct {
@@ -137,7 +126,7 @@ func (b falsePrefixBackend) LookupTransfer(ctx context.Context, id Hash, thresho
 	return result, err
 }
 
-func TestKnownIssueColludingNodesConfirmAFalsePrefix(t *testing.T) {
+func TestColludingNodesCannotConfirmAFalsePrefix(t *testing.T) {
 	t.Parallel()
 	client, backend := startLargeBlockClient(t, 1)
 	key := GenerateKey()
@@ -147,7 +136,5 @@ func TestKnownIssueColludingNodesConfirmAFalsePrefix(t *testing.T) {
 	hostile := falsePrefixBackend{backend, (*transfer.Transfer)(&second).GetSignaturePrefix()}
 	client, _ = startClient(t, backend.Chain, Config{}, hostile, hostile, hostile)
 	client.stragglerTimeout = time.Hour
-	testutil.ExpectFailure(t, "a signature prefix that three nodes report has no proof", func() error {
-		return checkNotFinal(client.NewWallet(key).Submit(t.Context(), second, SubmitOptions{}))
-	})
+	expectResult(t, client.NewWallet(key).Submit(t.Context(), second, SubmitOptions{}), StatusRefused, ReasonStaleNonce)
 }

@@ -41,9 +41,13 @@ func (t *Transfer) Sign(chainID Hash, key *Key) Hash {
 // SignRandomized is Sign for a new payment. Its signature is unique, so that Client.VerifyOrigin
 // can distinguish the payment from another one with the same id.
 func (t *Transfer) SignRandomized(chainID Hash, key *Key) Hash {
-	id := t.ComputeID(chainID)
-	t.Signature = key.private.SignRandomized(chain.BuildSigningMessage(chain.DomainTransferSignature, id))
-	return id
+	return (*transfer.Transfer)(t).SignRandomized(chainID, key.private, false)
+}
+
+// SignPossibleRetry is SignRandomized for a payment that may repeat an attempt whose signature is lost. If this signature is
+// executed, VerifyOrigin gives that attempt ReasonNonceConflict, not ReasonStaleNonce. Verify this one's result without a key.
+func (t *Transfer) SignPossibleRetry(chainID Hash, key *Key) Hash {
+	return (*transfer.Transfer)(t).SignRandomized(chainID, key.private, true)
 }
 
 // SignWith is Sign for any Ed25519 signer, such as a hardware module. It passes the signer

@@ -36,14 +36,18 @@ type Wallet struct {
 	// nonceReads lets concurrent payments share one query and its error.
 	nonceReads singleflight.Group
 	nonces     *nonceAllocator
+	// ownership is nil unless key is. undecidedQueries lets concurrent payments share the resends that it needs.
+	ownership        *ownershipTracker
+	undecidedQueries singleflight.Group
 }
 
 // NewWallet returns the wallet of signer, which is a *Key, an ed25519.PrivateKey or any
 // other Ed25519 signer that is safe for concurrent use. It reads the account's nonce on first use.
 // It applies VerifyOrigin to each result. Only the first two types give each payment a signature of its own.
-// Once one of its payments is final, a later nonce cannot belong to a payment that was final before it. In a block of more than
-// 8 transfers, a first submission then needs only the signature prefix in its result, until another node contradicts it
-// or the wallet sees a conflict.
+//
+// Any other signer first signs a marker: a transfer of a random amount to the sender itself, which moves no funds. The wallet
+// waits until that is final before its first payment, and again after another program has used the key. A payment that was
+// in flight when that happened can end as StatusUnknown with ReasonNonceConflict.
 func (c *Client) NewWallet(signer crypto.Signer) *Wallet {
 	wallet := &Wallet{
 		client: c, signer: signer, nonces: newNonceAllocator(),
@@ -58,10 +62,13 @@ func (c *Client) NewWallet(signer crypto.Signer) *Wallet {
 			wallet.signer = wallet.key // Formatting the slice would print the seed.
 		}
 	}
+	if wallet.key == nil {
+		wallet.ownership = newOwnershipTracker()
+	}
 	return wallet
 }
 
-// Send pays amount to recipient and waits for the result, within options.Timeout. An error means that nothing was sent.
+// Send pays amount to recipient and waits for the result, within options.Timeout. An error means that the payment was not sent.
 // To retry a payment that is not final, pass Result.Transfer to Submit: another Send is another payment.
 func (w *Wallet) Send(ctx context.Context, recipient Address, amount uint64, options SubmitOptions) (Result, error) {
 	deadline := time.Now().Add(cmp.Or(max(options.Timeout, 0), DefaultTimeout))
@@ -84,7 +91,7 @@ func (w *Wallet) Sign(ctx context.Context, recipient Address, amount uint64) (Tr
 	return w.signPayment(ctx, recipient, amount, SubmitOptions{})
 }
 
-// signPayment applies options to the gap fillers that it may have to wait for.
+// signPayment applies options to the marker and the gap fillers that it may have to wait for.
 func (w *Wallet) signPayment(ctx context.Context, recipient Address, amount uint64, options SubmitOptions) (Transfer, error) {
 	if amount > MaxAmount {
 		return Transfer{}, fmt.Errorf("amount is %d, expected at most %d", amount, uint64(MaxAmount))
@@ -96,21 +103,31 @@ func (w *Wallet) signPayment(ctx context.Context, recipient Address, amount uint
 	if err != nil {
 		return Transfer{}, err
 	}
-	if err := w.synchronizeNonce(ctx, sender); err != nil {
+	if err := w.synchronizeNonce(ctx, sender, options); err != nil {
 		return Transfer{}, err
 	}
 	if err := w.limitSkippedNonces(ctx, sender, options); err != nil {
 		return Transfer{}, err
 	}
 	signed := Transfer{Sender: sender, Recipient: recipient, Amount: amount}
-	w.nonces.assignNonce(&signed)
-	if w.key != nil {
-		signed.SignRandomized(w.client.network.ChainID, w.key)
-	} else if _, err := signed.SignWith(w.client.network.ChainID, w.signer); err != nil {
-		w.nonces.cancelReservation(&signed)
+	if err := w.signWithNextNonce(&signed); err != nil {
 		return Transfer{}, err
 	}
 	return signed, nil
+}
+
+func (w *Wallet) signWithNextNonce(unsigned *Transfer) error {
+	w.nonces.assignNonce(unsigned)
+	if w.key != nil {
+		unsigned.SignRandomized(w.client.network.ChainID, w.key)
+		return nil
+	}
+	if _, err := unsigned.SignWith(w.client.network.ChainID, w.signer); err != nil {
+		w.nonces.cancelReservation(unsigned)
+		return err
+	}
+	w.ownership.recordTransfer(*unsigned)
+	return nil
 }
 
 // limitSkippedNonces consumes the skipped nonces once there are maxSkippedCount, so that an outage cannot add more.
@@ -148,14 +165,26 @@ func (w *Wallet) Submit(ctx context.Context, signed Transfer, options SubmitOpti
 func (w *Wallet) submitValidTransfer(ctx context.Context, signed Transfer, options SubmitOptions) Result {
 	originContext, cancel := context.WithTimeout(ctx, cmp.Or(options.Timeout, DefaultTimeout))
 	defer cancel()
-	isNew := w.nonces.beginSubmission(&signed)
-	result := w.waitForResult(ctx, signed, options)
-	result = w.client.verifyOrigin(originContext, result, w.key, isNew && w.nonces.followsOwnPayment(signed.Nonce))
-	if isNew && result.Status == StatusFinal {
-		w.nonces.recordOwnPayment(signed.Nonce)
+	w.nonces.beginSubmission(&signed)
+	if w.ownership != nil {
+		w.ownership.recordResent(signed)
 	}
+	result := w.waitForResult(ctx, signed, options)
+	if w.ownership != nil {
+		w.ownership.recordResult(&result)
+		result = w.verifyOwnership(originContext, result)
+	}
+	result = w.client.VerifyOrigin(originContext, result, w.key)
 	w.nonces.recordResult(&result)
 	return result
+}
+
+// recordResult takes the result of a transfer that no caller waits for.
+func (w *Wallet) recordResult(result Result) {
+	if w.ownership != nil {
+		w.ownership.recordResult(&result)
+	}
+	w.nonces.recordResult(&result)
 }
 
 // waitForResult submits signed, and keeps the lower nonces in flight until it has a result.
@@ -189,7 +218,10 @@ func (w *Wallet) submitPreceding(signed *Transfer) (startedFillers []*submission
 	}
 	slices.SortFunc(preceding, func(a, b Transfer) int { return cmp.Compare(a.Nonce, b.Nonce) })
 	for _, earlier := range preceding {
-		started := w.client.startSubmission(earlier, SubmitOptions{}, func(result Result) { w.nonces.recordResult(&result) })
+		if w.ownership != nil {
+			w.ownership.recordTransfer(earlier)
+		}
+		started := w.client.startSubmission(earlier, SubmitOptions{}, w.recordResult)
 		if earlier.Recipient == earlier.Sender && earlier.Amount == fillerAmount {
 			startedFillers = append(startedFillers, started)
 		}
@@ -197,14 +229,21 @@ func (w *Wallet) submitPreceding(signed *Transfer) (startedFillers []*submission
 	return startedFillers
 }
 
-// synchronizeNonce reads the account's nonce if that is due.
-func (w *Wallet) synchronizeNonce(ctx context.Context, sender Address) error {
-	if ctx.Err() != nil || !w.nonces.needsRead() {
+func (w *Wallet) needsSynchronization() bool {
+	return w.nonces.needsRead() || (w.ownership != nil && w.ownership.needsMarker())
+}
+
+// synchronizeNonce reads the account's nonce if that is due. For an external signer it also submits a marker with options.
+func (w *Wallet) synchronizeNonce(ctx context.Context, sender Address, options SubmitOptions) error {
+	if ctx.Err() != nil || !w.needsSynchronization() {
 		return context.Cause(ctx)
 	}
 	reads := w.nonceReads.DoChan("", func() (any, error) {
-		if !w.nonces.needsRead() {
+		if !w.needsSynchronization() {
 			return nil, nil
+		}
+		if w.ownership != nil {
+			return nil, w.submitMarker(sender, options)
 		}
 		// The query outlives ctx, because other payments may wait for it.
 		reportedNonce, err := w.readNonce(w.client.lifetime, sender)

@@ -23,3 +23,5 @@ A proof of constant size needs the signature in the outcome leaf, which changes 
 
 **Later.** A wallet's later payments now compare the prefix with one other node (`TestAnotherNodeRevealsASecondWalletInALargeBlock`), at one call per payment.
 A node that fails suspends that for 10 s. If all responding nodes lie, only the payload can expose them, and reading it for each payment is the attempt that failed above.
+
+The shortcut was later removed: see [equal-payments-without-a-proof.md](equal-payments-without-a-proof.md).

@@ -33,3 +33,4 @@ That cost was too high: see [payload-per-payment.md](payload-per-payment.md).
 
 **Remains.** Equal payments with deterministic signatures are the same bytes, so no client can tell them apart: a hardware signer, or two `--nonce` commands.
 `--nonce` also reports the result of the id below the file's proved nonce, and if no node serves the payload.
+See [equal-payments-without-a-proof.md](equal-payments-without-a-proof.md) for the later fixes.

@@ -1,6 +1,6 @@
-// Ed25519 verification by the rules of ZIP-215, which nodes apply. It handles only public values.
+// Ed25519 verification by the rules of ZIP-215, which nodes apply, and randomized signing. Node.js has neither.
 import { Buffer } from "node:buffer";
-import { createHash, createPublicKey, verify } from "node:crypto";
+import { createHash, createPublicKey, randomBytes, verify } from "node:crypto";
 
 /** @typedef {{x: bigint, y: bigint, z: bigint, t: bigint}} Point in extended coordinates */
 
@@ -30,6 +30,22 @@ function computePower(base, exponent) {
 /** @param {Buffer} bytes */
 function decodeLittleEndian(bytes) {
   return BigInt(`0x${Buffer.from(bytes).reverse().toString("hex")}`);
+}
+
+/** @param {bigint} value below 2^256 */
+function encodeLittleEndian(value) {
+  return Buffer.from(value.toString(16).padStart(64, "0"), "hex").reverse();
+}
+
+/** @param {Point} point */
+function encodePoint({ x, y, z }) {
+  const inverse = computePower(z, FIELD_ORDER - 2n);
+  return encodeLittleEndian(reduceElement(y * inverse) | ((reduceElement(x * inverse) & 1n) << 255n));
+}
+
+/** @param {Buffer[]} parts */
+function hashToScalar(...parts) {
+  return decodeLittleEndian(createHash("sha512").update(Buffer.concat(parts)).digest()) % GROUP_ORDER;
 }
 
 /**
@@ -90,9 +106,27 @@ export function isValidSignature(publicKey, message, signature) {
   const [keyPoint, commitment] = [decodePoint(publicKey), decodePoint(encodedCommitment)];
   const response = decodeLittleEndian(signature.subarray(32));
   if (!keyPoint || !commitment || response >= GROUP_ORDER) return false;
-  const digest = createHash("sha512").update(encodedCommitment).update(publicKey).update(message).digest();
-  const challenge = decodeLittleEndian(digest) % GROUP_ORDER;
+  const challenge = hashToScalar(encodedCommitment, publicKey, message);
   const left = multiplyPoint(BASE_POINT, COFACTOR * response);
   const right = multiplyPoint(addPoints(commitment, multiplyPoint(keyPoint, challenge)), COFACTOR);
   return reduceElement(left.x * right.z - right.x * left.z) === 0n && reduceElement(left.y * right.z - right.y * left.z) === 0n;
+}
+
+/**
+ * Returns a unique RFC 8032 signature whose first byte is 0. That byte tells the Go client that the transfer may be a retry.
+ * BigInt arithmetic does not take constant time, so the secret scalar of the multiplication is blinded.
+ * @param {Buffer} seed
+ * @param {Buffer} publicKey
+ * @param {Buffer} message
+ * @returns {Buffer}
+ */
+export function signRandomized(seed, publicKey, message) {
+  const expandedSeed = createHash("sha512").update(seed).digest();
+  const privateScalar = (decodeLittleEndian(expandedSeed.subarray(0, 32)) & (2n ** 254n - 8n)) | 2n ** 254n;
+  let ephemeralScalar = hashToScalar(expandedSeed.subarray(32), randomBytes(32), message);
+  let commitment = multiplyPoint(BASE_POINT, ephemeralScalar + decodeLittleEndian(randomBytes(32)) * GROUP_ORDER);
+  for (; encodePoint(commitment)[0] !== 0; ephemeralScalar++) commitment = addPoints(commitment, BASE_POINT);
+  const encodedCommitment = encodePoint(commitment);
+  const response = (ephemeralScalar + hashToScalar(encodedCommitment, publicKey, message) * privateScalar) % GROUP_ORDER;
+  return Buffer.concat([encodedCommitment, encodeLittleEndian(response)]);
 }

@@ -4,7 +4,9 @@
 // Without NONCE, each run is a new payment. The file KEY_FILE.pending blocks further ones until it is
 // decided, because they would get its nonce. Until then, repeat the run with the printed nonce: that never pays twice.
 // The directory KEY_FILE.state records the nonces that were used, because a node that lags reports an old one. Remove it
-// if the network restarts from its genesis. Nothing else may sign with the key: equal payments with one nonce are one transfer.
+// if the network restarts from its genesis. It also keeps the signatures of the undecided and of the last 1,024 final payments.
+// Equal payments with one nonce are one transfer, which belongs to the signature in the block. If that is not
+// the recorded one, the result is unknown with nonce_conflict: another program paid, or an attempt that was not recorded.
 // A run with NONCE sends nothing if that payment is undecided on another chain, whose export may include it.
 //
 // This program trusts the node's response. For a node that you do not operate,
@@ -17,12 +19,13 @@ import { join } from "node:path";
 import process from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { signRandomized } from "./ed25519.js";
 import { parseHash } from "./encoding.js";
 
 /**
  * @typedef {{public_key: string, seed: string}} KeyFile
  * @typedef {{sender: string, recipient: string, amount: string, nonce: string, signature: string}} Transfer
- * @typedef {{id: string, status: string, reason: string, retryable: boolean, retry_after_ms: number, outcome: string}} Result
+ * @typedef {{id: string, status: string, reason: string, retryable: boolean, retry_after_ms: number, outcome: string, height?: string}} Result
  */
 
 const TRANSFER_ID_DOMAIN = 0x0d;
@@ -31,6 +34,7 @@ const TRANSFER_SIGNATURE_DOMAIN = 0x0e;
 const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
 const MAX_AMOUNT = 2n ** 53n - 1n;
 const MAX_ATTEMPT_COUNT = 5;
+const FINAL_SIGNATURE_COUNT = 1024;
 const RETRY_DELAY_MS = 500;
 const SUBMIT_TIMEOUT_MS = 10_000;
 
@@ -53,7 +57,13 @@ async function callMethod(nodeUrl, method, request) {
   return response.json();
 }
 
+/** @param {Buffer} id */
+function buildSigningMessage(id) {
+  return Buffer.concat([Buffer.of(TRANSFER_SIGNATURE_DOMAIN), id]);
+}
+
 /**
+ * Returns the transfer with its deterministic signature, which selectSignature replaces.
  * @param {string} chainId
  * @param {KeyFile} key
  * @param {string} recipient
@@ -73,9 +83,50 @@ function signTransfer(chainId, key, recipient, amount, nonce) {
     .update(integers)
     .digest();
   const privateKey = createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, parseHash("seed", key.seed)]), format: "der", type: "pkcs8" });
-  const signature = sign(null, Buffer.concat([Buffer.of(TRANSFER_SIGNATURE_DOMAIN), id]), privateKey);
+  const signature = sign(null, buildSigningMessage(id), privateKey);
   const transfer = { sender: key.public_key, recipient, amount: String(amount), nonce: String(nonce), signature: signature.toString("hex") };
   return { id: id.toString("hex"), transfer };
+}
+
+/**
+ * Returns the signature of an earlier attempt if isRetry is set and there was one. Otherwise it records a new one at sentPath.
+ * @param {KeyFile} key
+ * @param {{id: string, transfer: Transfer}} signed
+ * @param {{sentPath: string, finalPath: string, isRetry: boolean}} record
+ * @returns {string}
+ */
+function selectSignature(key, { id, transfer }, { sentPath, finalPath, isRetry }) {
+  if (isRetry && existsSync(sentPath)) {
+    // An earlier version wrote an empty file and sent the deterministic signature.
+    return readFileSync(sentPath, "utf8") || transfer.signature;
+  }
+  const [finalId, finalSignature] = isRetry && existsSync(finalPath) ? readFileSync(finalPath, "utf8").split(" ") : [];
+  const signature = (finalId === id && finalSignature)
+    || signRandomized(parseHash("seed", key.seed), parseHash("public_key", key.public_key), buildSigningMessage(Buffer.from(id, "hex"))).toString("hex");
+  writeFileSync(sentPath, signature, { flag: "wx", flush: true });
+  return signature;
+}
+
+/**
+ * Changes a final result to unknown unless the block has the signature of transfer.
+ * @param {string} nodeUrl
+ * @param {string} id
+ * @param {Transfer} transfer
+ * @param {Result} result
+ * @returns {Promise<Result>}
+ */
+async function checkOrigin(nodeUrl, id, transfer, result) {
+  const response = await callMethod(nodeUrl, "GetSignatures", { height: result.height, id });
+  const prefix = BigInt(/** @type {{signature_prefix?: string}} */ (response).signature_prefix ?? 0);
+  if (prefix === 0n) {
+    throw new Error(`GetSignatures returned no signature_prefix for height ${result.height}`);
+  }
+  if (prefix === Buffer.from(transfer.signature, "hex").readBigUInt64BE()) {
+    return result;
+  }
+  console.error(`a transfer with this id and another signature is ${result.outcome} at height ${result.height}; `
+    + "pay again only if that was not another attempt of this payment");
+  return { id, status: "unknown", reason: "nonce_conflict", retryable: false, retry_after_ms: 0, outcome: "" };
 }
 
 /**
@@ -92,7 +143,7 @@ async function sendTransfer(nodeUrl, id, transfer) {
     if (!result) {
       throw new Error("Submit returned no result");
     }
-    return result;
+    return result.status === "final" ? await checkOrigin(nodeUrl, id, transfer, result) : result;
   } catch (error) {
     console.error(error instanceof Error ? error.message : error);
     return { id, status: "unknown", reason: "unreachable", retryable: true, retry_after_ms: RETRY_DELAY_MS, outcome: "" };
@@ -146,7 +197,7 @@ async function readNonce(nodeUrl, address) {
 }
 
 /**
- * The state is a set of empty files, NONCE.ID for a sent transfer and NONCE.consumed, so concurrent runs lose no update.
+ * The state is a set of files, NONCE.ID for a sent transfer, NONCE.consumed and those in final, so concurrent runs lose no update.
  * @param {string} stateDirectory
  * @returns {number} the nonce after the highest consumed one
  */
@@ -155,14 +206,14 @@ function getRecordedNonce(stateDirectory) {
 }
 
 /**
- * Keeps the undecided transfers of lower nonces, which checkOtherChains needs.
+ * Keeps the undecided transfers, whatever their nonces are, which checkOtherChains needs.
  * @param {string} stateDirectory
  * @param {number} nonce
  */
 function recordConsumedNonce(stateDirectory, nonce) {
   writeFileSync(join(stateDirectory, `${nonce}.consumed`), "", { flush: true });
   for (const name of readdirSync(stateDirectory)) {
-    if (name.endsWith(".consumed") ? parseInt(name, 10) < nonce : parseInt(name, 10) === nonce) {
+    if (name.endsWith(".consumed") && parseInt(name, 10) < nonce) {
       rmSync(join(stateDirectory, name), { force: true });
     }
   }
@@ -226,7 +277,7 @@ async function runTransfer(parameters) {
   const signWithNonce = (nonce) => signTransfer(chainId, key, recipient, amount, parseInteger("NONCE", nonce));
   const stateRoot = `${realpathSync(keyPath)}.state`;
   const stateDirectory = join(stateRoot, parseHash("CHAIN_ID", chainId).toString("hex"), key.public_key);
-  mkdirSync(stateDirectory, { recursive: true });
+  mkdirSync(join(stateDirectory, "final"), { recursive: true });
   const signNewPayment = async () => {
     const nonce = Math.max(Number(await readNonce(nodeUrl, key.public_key)), getRecordedNonce(stateDirectory));
     const signed = signWithNonce(String(nonce));
@@ -241,13 +292,21 @@ async function runTransfer(parameters) {
     checkOtherChains(stateRoot, pendingPath, key, transfer);
   }
   const mayBeAccepted = existsSync(sentPath) || Number(transfer.nonce) < getRecordedNonce(stateDirectory);
-  writeFileSync(sentPath, "", { flush: true });
+  const finalPath = join(stateDirectory, "final", String(Number(transfer.nonce) % FINAL_SIGNATURE_COUNT));
+  transfer.signature = selectSignature(key, { id, transfer }, { sentPath, finalPath, isRetry: nonceText !== undefined });
   // This precedes the first send, so that a run that is killed can be repeated too.
   console.error(`sending transfer ${id}; to retry it, pass NONCE ${transfer.nonce}`);
   const result = await submitTransfer(nodeUrl, id, transfer, mayBeAccepted);
   console.log(JSON.stringify({ ...result, nonce: transfer.nonce }));
-  if (result.status === "final" || result.reason === "stale_nonce") {
+  if (result.status === "final") {
+    writeFileSync(finalPath, `${id} ${transfer.signature}`, { flush: true });
+  }
+  const isDecided = result.status === "final" || result.reason === "stale_nonce";
+  if (isDecided || (result.reason === "nonce_conflict" && !result.retryable)) {
     recordConsumedNonce(stateDirectory, Number(transfer.nonce));
+  }
+  if (isDecided) {
+    rmSync(sentPath, { force: true });
   }
   if (!result.retryable && existsSync(pendingPath) && readFileSync(pendingPath, "utf8").includes(id)) {
     rmSync(pendingPath);

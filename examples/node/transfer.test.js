@@ -16,11 +16,12 @@ const FINAL = { status: "final", outcome: "applied", retryable: false };
 /**
  * Runs transfer.js against a mock node that reports the nonce 7.
  * @param {(attemptCount: number) => object | undefined} getResult the result of a Submit call; undefined closes its connection
- * @param {string[][]} extraArgumentsByRun consecutive runs share the key file; the last one is returned
+ * @param {string[][]} extraArgumentsByRun nothing, NONCE, or AMOUNT and NONCE. Consecutive runs share the key file; the last one is returned
  * @param {boolean} usesSymbolicLinks
  * @param {string[]} chainIdsByRun a missing element selects HASH
+ * @param {Map<string, string>} orderedSignatures the first signature that the mock received for each nonce
  */
-async function runAgainstMock(getResult, extraArgumentsByRun = [[]], usesSymbolicLinks = false, chainIdsByRun = []) {
+async function runAgainstMock(getResult, extraArgumentsByRun = [[]], usesSymbolicLinks = false, chainIdsByRun = [], orderedSignatures = new Map()) {
   /** @type {string[]} */
   const submissions = [];
   const server = createServer(async (request, response) => {
@@ -29,9 +30,16 @@ async function runAgainstMock(getResult, extraArgumentsByRun = [[]], usesSymboli
       response.end(JSON.stringify({ nonce: JSON.parse(body).wait_for_new_blocks ? "7" : "6" }));
       return;
     }
+    if (request.url?.endsWith("/GetSignatures")) {
+      // The height of each result is its nonce.
+      response.end(JSON.stringify({ signature_prefix: String(BigInt(`0x${orderedSignatures.get(JSON.parse(body).height)?.slice(0, 16)}`)) }));
+      return;
+    }
     const result = getResult(submissions.push(body));
     if (result) {
-      response.end(JSON.stringify({ results: [result] }));
+      const [{ nonce, signature }] = JSON.parse(body).transfers;
+      orderedSignatures.set(nonce, orderedSignatures.get(nonce) ?? signature);
+      response.end(JSON.stringify({ results: [{ height: nonce, ...result }] }));
     } else {
       response.destroy();
     }
@@ -50,7 +58,8 @@ async function runAgainstMock(getResult, extraArgumentsByRun = [[]], usesSymboli
       symlinkSync(keyPath, linkPath);
       /** @type {string} */
       const chainId = chainIdsByRun[exitStatuses.length] ?? HASH;
-      const child = spawn(process.execPath, [script, `http://127.0.0.1:${port}`, chainId, usesSymbolicLinks ? linkPath : keyPath, HASH, "5000", ...extraArguments]);
+      const paymentArguments = extraArguments.length > 1 ? extraArguments : ["5000", ...extraArguments];
+      const child = spawn(process.execPath, [script, `http://127.0.0.1:${port}`, chainId, usesSymbolicLinks ? linkPath : keyPath, HASH, ...paymentArguments]);
       [output] = await Promise.all([text(child.stdout), once(child, "exit")]);
       exitStatuses.push(child.exitCode);
     }
@@ -118,4 +127,22 @@ test("a payment that is undecided on another chain is not signed again", async (
       assert.deepEqual([exitStatuses, submissions.length], [[1, 0, 1, 0], 7]);
     }
   }
+});
+
+test("the equal payment of another key directory is not reported as applied", async () => {
+  for (const extraArguments of [[], ["7"]]) {
+    const orderedSignatures = new Map();
+    const first = await runAgainstMock(() => FINAL, [extraArguments, ["7"], [], ["7"]], false, [], orderedSignatures);
+    assert.deepEqual(first.exitStatuses, [0, 0, 0, 0]);
+    const { exitStatuses, result } = await runAgainstMock(() => FINAL, [extraArguments, ["7"]], false, [], orderedSignatures);
+    assert.deepEqual([exitStatuses, result.status, result.reason], [[1, 1], "unknown", "nonce_conflict"]);
+  }
+});
+
+test("the stale_nonce of another payment keeps an undecided one from being signed on another chain", async () => {
+  const timeout = { status: "unknown", reason: "timeout", retryable: true, retry_after_ms: 0 };
+  const stale = { status: "refused", reason: "stale_nonce", retryable: false };
+  const { submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? stale : timeout),
+    [["7"], ["500", "7"], ["7"], ["8"]], false, [HASH, HASH, "02".repeat(32)]);
+  assert.equal(submissions.length, 7);
 });

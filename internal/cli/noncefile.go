@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,6 +29,8 @@ const (
 	maxUnresolvedCount = 1024
 	// maxReleasedCount limits nonceRecord.Released, so that the file stays below maxNonceFileBytes.
 	maxReleasedCount = 8192
+	// maxOwnRangeCount limits nonceRecord.OwnNonces.
+	maxOwnRangeCount = 4096
 	lockRetryDelay   = 10 * time.Millisecond
 )
 
@@ -58,6 +61,14 @@ type nonceRecord struct {
 	EvictedNonce uint64 `json:"evicted_nonce,omitempty"`
 	// SkippedNonces are the free nonces that a payment did not take, because it would have had the id of a released one.
 	SkippedNonces []uint64 `json:"skipped_nonces,omitempty"`
+	// OwnNonces are the highest ranges of nonces that this file's payments are proved to have consumed, in ascending order.
+	OwnNonces []nonceRange `json:"own_nonces,omitempty"`
+}
+
+// nonceRange includes First and Last.
+type nonceRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
 }
 
 // storedTransfer is a client.Transfer with the field names of the API.
@@ -67,9 +78,9 @@ type storedTransfer struct {
 	Amount    uint64           `json:"amount"`
 	Nonce     uint64           `json:"nonce"`
 	Signature client.Signature `json:"signature"`
-	// HasGivenNonce is set if a command with --nonce signed the transfer. A retry yields the same signature.
+	// HasGivenNonce is set if a command with --nonce signed the transfer.
 	HasGivenNonce bool `json:"has_given_nonce,omitempty"`
-	// HasEqualPayment is set if a block has proved another program's signature for this id.
+	// HasEqualPayment is unused. Files of an earlier version have it.
 	HasEqualPayment bool `json:"has_equal_payment,omitempty"`
 	// AttemptCount is the number of commands with --nonce that sent the transfer and have not recorded a refusal.
 	AttemptCount int `json:"attempt_count,omitempty"`
@@ -247,19 +258,38 @@ func (r *nonceRecord) findStored(signed client.Transfer) *storedTransfer {
 	return nil
 }
 
-// beginAttempt records a command with --nonce, and returns the recorded transfer with the id of signed, or else signed.
-// mayBeEvicted is set if the file may once have held a payment with that id.
-func (r *nonceRecord) beginAttempt(signed client.Transfer) (recorded client.Transfer, mayBeEvicted bool) {
+// beginAttempt records a command with --nonce, and returns the recorded transfer with the id of signed, or nil if there was none.
+func (r *nonceRecord) beginAttempt(signed client.Transfer) *storedTransfer {
 	if stored := r.findStored(signed); stored != nil {
 		stored.AttemptCount++
-		return stored.toTransfer(), stored.HasEqualPayment || (stored.HasGivenNonce && signed.Nonce < r.EvictedNonce)
+		return stored
 	}
+	stored := buildStoredTransfer(signed)
+	stored.HasGivenNonce, stored.AttemptCount = true, 1
 	if signed.Nonce >= r.ProvedNonce {
-		stored := buildStoredTransfer(signed)
-		stored.HasGivenNonce, stored.AttemptCount = true, 1
 		r.Released = r.appendBounded(r.Released, stored, maxReleasedCount)
+	} else if !r.isOwnNonce(signed.Nonce) {
+		r.Duplicates = r.appendBounded(r.Duplicates, stored, maxUnresolvedCount)
 	}
-	return signed, signed.Nonce < r.EvictedNonce
+	return nil
+}
+
+func (r *nonceRecord) isOwnNonce(nonce uint64) bool {
+	return slices.ContainsFunc(r.OwnNonces, func(own nonceRange) bool { return own.First <= nonce && nonce <= own.Last })
+}
+
+func (r *nonceRecord) addOwnNonce(nonce uint64) {
+	ranges := append(r.OwnNonces, nonceRange{nonce, nonce})
+	slices.SortFunc(ranges, func(a, b nonceRange) int { return cmp.Compare(a.First, b.First) })
+	merged := ranges[:1]
+	for _, next := range ranges[1:] {
+		if previous := &merged[len(merged)-1]; next.First <= previous.Last+1 {
+			previous.Last = max(previous.Last, next.Last)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	r.OwnNonces = merged[max(len(merged)-maxOwnRangeCount, 0):]
 }
 
 // appendBounded appends added to transfers, and evicts the oldest ones beyond maxCount.
@@ -293,6 +323,9 @@ func (r *nonceRecord) recordRefusal(refused client.Transfer, hasGivenNonce bool)
 // recordConsumedNonce deletes the transfers up to the nonce of result, and keeps the signatures that a retry needs.
 func (r *nonceRecord) recordConsumedNonce(result client.Result) {
 	r.ProvedNonce = max(r.ProvedNonce, result.Transfer.Nonce+1)
+	if result.Status == client.StatusFinal {
+		r.addOwnNonce(result.Transfer.Nonce)
+	}
 	isConsumed := func(stored storedTransfer) bool { return stored.Nonce < r.ProvedNonce }
 	isFinal := func(stored storedTransfer) bool {
 		return result.Status == client.StatusFinal && stored.toTransfer() == result.Transfer

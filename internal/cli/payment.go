@@ -13,11 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 )
 
-const (
-	retryDelay = 500 * time.Millisecond
-	// equalPaymentTimeout limits the payload query of detectEqualPayment.
-	equalPaymentTimeout = 10 * time.Second
-)
+const retryDelay = 500 * time.Millisecond
 
 // payment is the state of a transfer command. It signs at most once, so every attempt has the same id.
 type payment struct {
@@ -30,8 +26,6 @@ type payment struct {
 	nonceFilePath string
 	// readOnlyFile, if set, receives the updates instead of the nonce file, which is not writable.
 	readOnlyFile *nonceFile
-	// hasEqualPayment is set if the block has a signature of the id that the nonce file never held.
-	hasEqualPayment bool
 }
 
 func getRemainingTime(ctx context.Context) time.Duration {
@@ -54,13 +48,14 @@ func (p *payment) readNonce(ctx context.Context) (uint64, error) {
 	}
 }
 
-func (p *payment) submitTransfer(ctx context.Context) client.Result {
+// submitTransfer passes originKey to VerifyOrigin.
+func (p *payment) submitTransfer(ctx context.Context, originKey *client.Key) client.Result {
 	for {
 		options := client.SubmitOptions{Threshold: p.getThreshold(), Timeout: getRemainingTime(ctx),
 			MaxRefusals: len(p.nodes)}
 		result := p.client.Submit(p.command.Context(), p.transfer, options)
 		if result.Status != client.StatusRefused || !isWorthRetrying(ctx, result.Reason) {
-			return p.client.VerifyOrigin(ctx, result, p.key)
+			return p.client.VerifyOrigin(ctx, result, originKey)
 		}
 		time.Sleep(retryDelay)
 	}
@@ -129,12 +124,7 @@ func (p *payment) recordResult(result *client.Result, hasGivenNonce bool) {
 	defer cancel()
 	if isNonceConsumed(*result) {
 		// After a failure the transfer stays in the file, which is safe.
-		_ = p.updateRecord(ctx, func(record *nonceRecord) {
-			record.recordConsumedNonce(*result)
-			if stored := record.findStored(p.transfer); stored != nil && p.hasEqualPayment {
-				stored.HasEqualPayment = true
-			}
-		})
+		_ = p.updateRecord(ctx, func(record *nonceRecord) { record.recordConsumedNonce(*result) })
 	} else if result.Status == client.StatusRefused {
 		mayBeAccepted := false
 		err := p.updateRecord(ctx, func(record *nonceRecord) { mayBeAccepted = record.recordRefusal(p.transfer, hasGivenNonce) })
@@ -147,9 +137,10 @@ func (p *payment) recordResult(result *client.Result, hasGivenNonce bool) {
 // payWithGivenNonce records the transfer, so that no later payment takes its id. It only reads
 // a default nonce file that it cannot write, because no command without --nonce can use that file.
 func (p *payment) payWithGivenNonce(ctx context.Context) error {
-	p.transfer.Sign(p.chainID, p.key)
-	isDefaultPath, mayBeEvicted, isUnresolved, lacksSignature := p.nonceFilePath == "", false, false, false
-	deterministic := p.transfer
+	p.transfer.SignPossibleRetry(p.chainID, p.key)
+	isDefaultPath, isUnresolved := p.nonceFilePath == "", false
+	// Without a key, another signature in the block is never stale_nonce: it may be an attempt that the file does not record.
+	var originKey *client.Key
 	var preceding []client.Transfer
 	var otherChainErr error
 	beginAttempt := func(file *nonceFile) {
@@ -157,8 +148,15 @@ func (p *payment) payWithGivenNonce(ctx context.Context) error {
 			return
 		}
 		record := file.findOrAddRecord(p.chainID, p.transfer.Sender)
-		p.transfer, mayBeEvicted = record.beginAttempt(p.transfer)
-		lacksSignature = p.transfer == deterministic && p.transfer.Nonce >= record.ProvedNonce
+		if stored := record.beginAttempt(p.transfer); stored != nil {
+			if p.transfer = stored.toTransfer(); !stored.HasGivenNonce {
+				originKey = p.key
+			}
+		} else if record.isOwnNonce(p.transfer.Nonce) {
+			// The id, if it is final, is that of the file's payment. VerifyOrigin accepts the deterministic signature for the id.
+			p.transfer.Sign(p.chainID, p.key)
+			originKey = p.key
+		}
 		preceding, isUnresolved = p.listPreceding(record, record.ProvedNonce), findTransfer(record.Unresolved, p.transfer) >= 0
 	}
 	err := p.updateFile(ctx, beginAttempt)
@@ -172,27 +170,9 @@ func (p *payment) payWithGivenNonce(ctx context.Context) error {
 		return fmt.Errorf("this command sent nothing: %w", err)
 	}
 	p.submitPreceding(ctx, preceding)
-	result := p.submitTransfer(ctx)
-	if mayBeEvicted {
-		// Another signature in the block may be the evicted one or that of another payment.
-		result = p.client.VerifyOrigin(ctx, result, nil)
-	} else if lacksSignature {
-		result = p.detectEqualPayment(ctx, result)
-	}
+	result := p.submitTransfer(ctx, originKey)
 	p.recordResult(&result, true)
 	return p.reportResult(result)
-}
-
-// detectEqualPayment returns an unknown result if the block proves another signature than that of result.Transfer.
-// Otherwise it returns result, also if no node serves the payload, as those of an earlier version cannot.
-func (p *payment) detectEqualPayment(ctx context.Context, result client.Result) client.Result {
-	ctx, cancel := context.WithTimeout(ctx, equalPaymentTimeout)
-	defer cancel()
-	if verified := p.client.VerifyOrigin(ctx, result, nil); result.Status == client.StatusFinal && verified.Reason == client.ReasonNonceConflict {
-		p.hasEqualPayment = true
-		return verified
-	}
-	return result
 }
 
 // payWithNextNonce holds the lock of the key file until the result is known.
@@ -230,7 +210,7 @@ func (p *payment) payWithNextNonce(ctx context.Context) error {
 			len(preceding))
 	}
 
-	result := p.submitTransfer(ctx)
+	result := p.submitTransfer(ctx, p.key)
 	if result.Status != client.StatusFinal && reportedNonce < provedNonce {
 		result.Err = errors.Join(result.Err, fmt.Errorf(
 			"the nodes report the next nonce %d, but %s records %d; remove that file if the network restarted from its genesis",

@@ -313,15 +313,76 @@ func TestGivenNonceWithoutARecordIsUnknownForARandomizedSignature(t *testing.T) 
 	}
 }
 
-func TestKnownIssueGivenNonceWithoutARecordReportsAnEqualPayment(t *testing.T) {
+func TestGivenNonceWithoutARecordReportsNoEqualPayment(t *testing.T) {
 	f := newFixture(t)
 	f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url, "--nonce", "0")...)
-	testutil.ExpectFailure(t, "--nonce without a record cannot distinguish a retry from an equal payment", func() error {
-		if result := f.buildCommandPayer(f.url, ".other")(new(client.Transfer)); result.Status == client.StatusFinal {
-			return fmt.Errorf("two commands with different nonce files are final with nonce %d", result.Transfer.Nonce)
-		}
-		return nil
-	})
+	for range 2 {
+		expectStatus(t, f.buildCommandPayer(f.url, ".other")(new(client.Transfer)), client.StatusUnknown, client.ReasonNonceConflict)
+		f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url, "--nonce", "0")...)
+	}
+	f.expectPaidTotal(10)
+}
+
+func TestGivenNonceBelowTheProvedNonceIsFinalOnlyForItsOwnFile(t *testing.T) {
+	f := newFixture(t)
+	payers := []payFunction{f.buildCommandPayer(f.url, ".first"), f.buildCommandPayer(f.url, ".second")}
+	owners := []int{0, 0, 1, 0, 1, 1}
+	for _, owner := range owners {
+		expectStatus(t, payers[owner](nil), client.StatusFinal, "")
+	}
+	for nonce, owner := range owners {
+		retried := &client.Transfer{Nonce: uint64(nonce)}
+		expectStatus(t, payers[1-owner](retried), client.StatusUnknown, client.ReasonNonceConflict)
+		expectStatus(t, payers[owner](retried), client.StatusFinal, "")
+	}
+}
+
+func TestRefusedGivenNonceStaysUnknownAfterALaterPayment(t *testing.T) {
+	f := newFixture(t)
+	f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url)...)
+	backend, url := f.startModelNode()
+	pay := f.buildCommandPayer(url, ".other")
+	backend.setFault(faultRefusal, 0)
+	expectStatus(t, pay(new(client.Transfer)), client.StatusRefused, client.ReasonUnknownSender)
+	backend.setFault(faultNone, 0)
+	expectStatus(t, pay(&client.Transfer{Nonce: 1}), client.StatusFinal, "")
+	expectStatus(t, pay(new(client.Transfer)), client.StatusUnknown, client.ReasonNonceConflict)
+}
+
+func TestGivenNonceIsUnknownWithoutAProofOfItsSignature(t *testing.T) {
+	f := newFixture(t)
+	f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url)...)
+	backend, url := f.startModelNode()
+	backend.setFault(faultOwnSignature, 0)
+	expectStatus(t, f.buildCommandPayer(url, ".other")(new(client.Transfer)), client.StatusUnknown, client.ReasonInvalidProof)
+}
+
+func TestDeterministicRecordOfAnEarlierVersionIsFinal(t *testing.T) {
+	f := newFixture(t)
+	sent := f.ledger.SignTransfer(0, 0, 10)
+	f.ledger.Order(sent)
+	testutil.RequireNoError(t, updateNonceFile(t.Context(), f.keyPath+".own", func(file *nonceFile) {
+		file.findOrAddRecord(f.ledger.Network.ChainID, sent.Sender).beginAttempt(client.Transfer(sent))
+	}))
+	for range 2 {
+		expectStatus(t, f.buildCommandPayer(f.url, ".own")(new(client.Transfer)), client.StatusFinal, "")
+	}
+}
+
+func TestOwnNoncesMergeIntoBoundedRanges(t *testing.T) {
+	var record nonceRecord
+	for _, nonce := range []uint64{5, 3, 0, 4, 4, 7} {
+		record.addOwnNonce(nonce)
+	}
+	if expected := []nonceRange{{0, 0}, {3, 5}, {7, 7}}; !slices.Equal(record.OwnNonces, expected) {
+		t.Errorf("OwnNonces is %v, expected %v", record.OwnNonces, expected)
+	}
+	for index := range uint64(maxOwnRangeCount) {
+		record.addOwnNonce(10 + 2*index)
+	}
+	if len(record.OwnNonces) != maxOwnRangeCount || record.isOwnNonce(7) || !record.isOwnNonce(10) {
+		t.Errorf("OwnNonces has %d ranges from %v, expected %d from nonce 10", len(record.OwnNonces), record.OwnNonces[0], maxOwnRangeCount)
+	}
 }
 
 func TestUnresolvedPaymentOfAnotherChainIsNotSignedAgain(t *testing.T) {
