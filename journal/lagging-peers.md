@@ -32,7 +32,23 @@ The cost: readiness starts one poll later, and an observer with one current peer
 With 40 hostile validators of 300, three of four peers are hostile in under 1% of the selections.
 
 If all peers delay the chain and deny it, the observer receives exactly what a network with slower rounds would send. Telling the two apart takes a signed time or the observer's own
-nonce from over a third of the weight, which is 101 signatures per observer every few seconds. That was not built, and the case stays open: `TestKnownIssueFollowerOfLyingPeersIsCurrent`.
+nonce from over a third of the weight, which is 101 signatures per observer every few seconds.
 
-It is now shorter. An observer replaces its oldest connection every minute even when it is ready (`TestObserverOutsideTheUrgentStateReplacesValidators`).
+A first step made that case shorter. An observer replaces its oldest connection every minute even when it is ready (`TestObserverOutsideTheUrgentStateReplacesValidators`).
 With 40 hostile validators of 300, all four peers are hostile in about one minute of 3,600. The cost is one handshake a minute, and up to one poll interval of delay if the replaced peer was the source of the pushes.
+
+## Signed statements
+
+A node that signs no units is now ready only while over a third of the weight has [signed](../docs/storage.md#freshness) its nonce and a height that it holds, within 10 s.
+That also covers a validator that abstains or follows certified blocks, which had the same gap. One peer collects the signatures for all of its waiting followers, so no observer needs more connections.
+
+`TestObserverOfPeersThatDelayTheChainIsNotReady` runs four validators of 16 that pass the chain on at half speed. Without the fix the observer is ready at a lag of 21 s, and with it up to 10 s.
+It replaces `TestKnownIssueFollowerOfLyingPeersIsCurrent`, which tested the catch-up client alone. The lying peers were not reproduced on real processes.
+There, a new observer was ready within 1 s beside 4 or 19 validators of the second version, and beside 16 of which 3 or 12 were upgraded.
+
+**Cost.** Version 6 of the peer protocol. With 300 validators, each observer causes 150 signatures and 12 KB every 3 s, and hostile observers at most 100 signatures a second on each validator.
+Readiness starts one exchange later. In 22 random partial partitions, one observer that had lost most of its peers was out of service for 0.1 s for lack of statements.
+
+**Rejected.** A signed time needs wall clocks. A nonce in a block makes an idle chain grow, for free. Accepting a peer's word that the validators are too old to sign lets hostile peers turn the check off.
+
+**What remains.** Earlier versions sign nothing, so a node that has itself seen over a third of the weight with them is exempt (`TestKnownIssueObserverOfEarlierVersionsIsExemptFromFreshness`).

@@ -63,6 +63,12 @@ const (
 	DomainConfirmation
 )
 
+// The domains of package freshness.
+const (
+	DomainFreshness Domain = iota + 32
+	DomainFreshnessNonces
+)
+
 // HashParts returns the SHA-256 digest of domain followed by parts.
 func HashParts(domain Domain, parts ...[]byte) Hash {
 	buffer := append(make([]byte, 0, 256), domain)

@@ -12,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/aggregation"
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 )
 
 // inboundMessage is a decoded message that waits for the next batch of signature checks.
@@ -43,6 +44,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleLinkProbeMessage(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == kindRelayedEntries && r.isValidatorLink(peer):
 		r.handleRelayedEntries(peer, encoded[1:])
+	case encoded[0] >= freshness.KindRequest && encoded[0] <= freshness.KindResponse:
+		r.handleFreshnessMessage(peer, encoded)
 	case encoded[0] == kindDistances:
 		r.handleDistances(peer, encoded[1:])
 	case (encoded[0] == kindInventoryRequest || encoded[0] == kindInventoryResponse) && r.isValidatorLink(peer):

@@ -45,6 +45,10 @@ type Config struct {
 	MeasureRoundTrip func(transport.PeerID) (time.Duration, bool)
 	// ReplacePeer makes an observer connect to another validator instead of this one. It may be nil.
 	ReplacePeer func(transport.PeerID)
+	// LacksFreshness reports whether a connected peer is of a release that signs no freshness statements. It may be nil.
+	LacksFreshness func(transport.PeerID) bool
+	// GetStatedLag returns the lag that a validator states to its followers. If it is nil, that is the result of GetLag.
+	GetStatedLag func() time.Duration
 	// GetConnectionGeneration returns a number that changes with the connection of a peer, on any goroutine. It may be nil.
 	GetConnectionGeneration func(transport.PeerID) uint64
 	// GetConnectionKey may be nil, in which case units never take aggregators.
@@ -122,6 +126,7 @@ type Replica struct {
 	topologyState
 	linkProbeState
 	entryRelayState
+	freshnessState
 	aggregationState
 }
 
@@ -156,6 +161,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	})
 	r.pausedUntil, r.checkpointRequests = make([]time.Duration, count), r.newCheckpointRequester()
 	r.banRequests = r.newBanRequester()
+	r.initializeFreshness(selfID)
 	r.futureMessages, r.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
 	if err := r.openLog(); err != nil {
 		return nil, err
@@ -193,6 +199,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 		return
 	}
 	r.catchUp.HandleConnected(peer)
+	r.freshnessMonitor.HandleConnected(peer)
 	if r.err != nil || !r.isValidator || int(peer) >= r.validators.Len() {
 		return
 	}
@@ -229,6 +236,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.requestPayloads()
 		r.sendLinkProbes()
 		r.relayPendingEntries()
+		r.deadline = min(r.deadline, r.freshnessCollector.Advance(now))
 		r.sendResponses()
 		r.advanceSubscription()
 		r.trackProgress()

@@ -69,7 +69,7 @@ func (r *Replica) reportChanges() {
 
 	r.noteHalt()
 	r.publishReadBarrier()
-	state, reason := r.refineState(r.evaluateState())
+	state, reason := r.requireFreshness(r.refineState(r.evaluateState()))
 	r.publishLag(state)
 	continuity := r.evaluateContinuity(state)
 	if r.err != nil {

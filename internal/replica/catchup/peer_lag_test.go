@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -125,18 +124,6 @@ func TestFollowerBecomesCurrentBesideAPeerThatAwaitsItsStartupQuorum(t *testing.
 		return 0
 	}
 	testutil.RequireNoError(t, f.runUntil(3*time.Second, func() bool { return f.client.isCurrent }))
-}
-
-// The network certifies a block every 100 ms. All peers pass on one every 200 ms, and state no lag.
-func TestKnownIssueFollowerOfLyingPeersIsCurrent(t *testing.T) {
-	live := newLiveChain(t, 400, 100, 200*time.Millisecond, true)
-	live.runToHeight(200)
-	testutil.ExpectFailure(t, "a follower whose peers all delay the chain and deny it counts as current", func() error {
-		if live.client.isCurrent && !live.client.HasLaggingPeers() {
-			return fmt.Errorf("the follower is current at height %d of %d", live.node.GetHeight(), len(live.source.Chain.Records))
-		}
-		return nil
-	})
 }
 
 func TestFollowerBecomesCurrentBesidePausedPeers(t *testing.T) {

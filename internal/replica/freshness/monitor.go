@@ -1,0 +1,210 @@
+package freshness
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+const (
+	// renewalAge is the age of the state from which a Monitor sends a request per interval. The
+	// time until MaxAge covers three peers in a row that withhold the statements.
+	renewalAge = 3 * time.Second
+	// replacementInterval is the least time between two replacements of a peer of an earlier release.
+	replacementInterval = 100 * time.Millisecond
+)
+
+// Monitor requests and verifies the statements for one node.
+//
+// Validators of earlier releases sign none. So the node is exempt once validators with over a third of
+// the weight, which hostile ones alone do not have, were last connected with such a release.
+type Monitor struct {
+	config Config
+	// expiresAt is the time at which the node's state may be MaxAge old.
+	expiresAt time.Duration
+	// requests have not expired, oldest first. The next is not before requestAt.
+	requests     []*sentRequest
+	requestCount uint64
+	requestAt    time.Duration
+	// peerOrder is a permutation of the validators, and peerIndex the element that got the last request.
+	peerOrder []int
+	peerIndex int
+	// replaceAt is the earliest time of the next replacement, or 0 while none is needed.
+	replaceAt time.Duration
+	// evaluatedHeight is the node's height when expiresAt was last computed.
+	evaluatedHeight  chain.Height
+	hasNewStatements bool
+	// lacksSupport is indexed by validator, and unsupportedWeight is the weight of its set elements.
+	lacksSupport      []bool
+	unsupportedWeight chain.Weight
+}
+
+type sentRequest struct {
+	nonce  nonce
+	peer   transport.PeerID
+	sentAt time.Duration
+	// isChecked limits the signature checks to one for each validator.
+	isChecked  map[chain.ValidatorIndex]bool
+	statements []statement
+}
+
+// NewMonitor returns a Monitor whose state has expired.
+func NewMonitor(config Config) *Monitor {
+	count := config.Network.Validators.Len()
+	return &Monitor{config: config, peerOrder: rand.New(rand.NewPCG(config.Seed, 2)).Perm(count), lacksSupport: make([]bool, count)}
+}
+
+// RecordCurrent records that the node is current at now by other means, such as its own votes.
+func (m *Monitor) RecordCurrent(now time.Duration) { m.expiresAt = now + MaxAge }
+
+// HandleConnected records the release of peer.
+func (m *Monitor) HandleConnected(peer transport.PeerID) {
+	if int(peer) < len(m.lacksSupport) && m.config.isConnected(peer) {
+		m.recordSupport(chain.ValidatorIndex(peer), m.config.lacksSupport(peer))
+	}
+}
+
+func (m *Monitor) recordSupport(validator chain.ValidatorIndex, lacksSupport bool) {
+	switch weight := m.config.Network.Validators.Weights[validator]; {
+	case lacksSupport == m.lacksSupport[validator]:
+	case lacksSupport:
+		m.unsupportedWeight += weight
+	default:
+		m.unsupportedWeight -= weight
+	}
+	m.lacksSupport[validator] = lacksSupport
+}
+
+// HandleMessage takes a KindResponse. An error is the fault of peer. An invalid signature may be that of its signer.
+func (m *Monitor) HandleMessage(peer transport.PeerID, encoded []byte) error {
+	received, err := decodeMessage(m.config.Network.Validators, encoded)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(m.requests, func(sent *sentRequest) bool {
+		return sent.peer == peer && slices.Contains(received.nonces, sent.nonce)
+	})
+	if index < 0 {
+		return nil
+	}
+	sent, digest := m.requests[index], computeDigest(received.nonces)
+	statements := slices.DeleteFunc(received.statements, func(each statement) bool {
+		isIgnored := sent.isChecked[each.signer] || transport.PeerID(each.signer) == m.config.Self
+		sent.isChecked[each.signer] = true
+		return isIgnored
+	})
+	checks := make([]chain.SignatureCheck, len(statements))
+	for index := range statements {
+		each := &statements[index]
+		checks[index] = chain.SignatureCheck{
+			Key: &m.config.Network.Validators.Keys[each.signer], Signature: &each.signature,
+			Message: each.buildSigningMessage(m.config.Network, digest),
+		}
+	}
+	isBatchValid := m.config.Verifier.VerifyAll(checks)
+	for index, each := range statements {
+		if isBatchValid || m.config.Verifier.VerifyAll(checks[index:index+1]) {
+			sent.statements, m.hasNewStatements = append(sent.statements, each), true
+			m.recordSupport(each.signer, false)
+		}
+	}
+	return nil
+}
+
+// CheckFreshness reports whether the node's state is under MaxAge old, or the node is exempt. It sends a
+// request if one is due, and returns the time at which it must be called again while its result matters.
+func (m *Monitor) CheckFreshness(now time.Duration) (isFresh bool, deadline time.Duration) {
+	m.requests = slices.DeleteFunc(m.requests, func(sent *sentRequest) bool { return now >= sent.sentAt+MaxAge })
+	if height := m.config.GetHeight(); m.hasNewStatements || height != m.evaluatedHeight {
+		m.evaluatedHeight, m.hasNewStatements = height, false
+		m.expiresAt = max(m.expiresAt, m.computeExpiryTime(height))
+	}
+	isExempt := m.config.Network.Validators.ExceedsOneThird(m.unsupportedWeight)
+	renewalTime := m.expiresAt - MaxAge + renewalAge
+	if now >= max(renewalTime, m.requestAt) {
+		m.sendRequest(now)
+	}
+	deadline = max(renewalTime, m.requestAt)
+	switch {
+	case now < m.expiresAt:
+		m.replaceAt = 0
+		return true, min(deadline, m.expiresAt)
+	case isExempt:
+		return true, deadline
+	}
+	return false, min(deadline, m.replaceUnsupportedPeers(now))
+}
+
+// computeExpiryTime returns the latest time until which the statements up to height cover over a third of the weight, or 0.
+func (m *Monitor) computeExpiryTime(height chain.Height) time.Duration {
+	type signerExpiry struct {
+		signer    chain.ValidatorIndex
+		expiresAt time.Duration
+	}
+	var expiries []signerExpiry
+	for _, sent := range m.requests {
+		for _, each := range sent.statements {
+			if expiresAt := sent.sentAt - each.lag + MaxAge; each.height <= height && expiresAt > m.expiresAt {
+				expiries = append(expiries, signerExpiry{each.signer, expiresAt})
+			}
+		}
+	}
+	slices.SortFunc(expiries, func(first, second signerExpiry) int { return cmp.Compare(second.expiresAt, first.expiresAt) })
+	validators, isCounted := m.config.Network.Validators, map[chain.ValidatorIndex]bool{}
+	var weight chain.Weight
+	for _, each := range expiries {
+		if !isCounted[each.signer] {
+			isCounted[each.signer], weight = true, weight+validators.Weights[each.signer]
+		}
+		if validators.ExceedsOneThird(weight) {
+			return each.expiresAt
+		}
+	}
+	return 0
+}
+
+// sendRequest gives each connected validator its turn.
+func (m *Monitor) sendRequest(now time.Duration) {
+	m.requestAt = now + m.config.getInterval()
+	for range m.peerOrder {
+		m.peerIndex = (m.peerIndex + 1) % len(m.peerOrder)
+		peer := transport.PeerID(m.peerOrder[m.peerIndex])
+		if !m.config.isConnected(peer) || m.config.lacksSupport(peer) {
+			continue
+		}
+		m.requestCount++
+		hash := chain.HashParts(chain.DomainFreshnessNonces,
+			binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.config.Seed), m.requestCount))
+		sent := &sentRequest{nonce: nonce(hash[:]), peer: peer, sentAt: now, isChecked: map[chain.ValidatorIndex]bool{}}
+		m.requests = append(m.requests, sent)
+		m.config.Transport.Send(sent.peer, transport.LaneLive, (&message{kind: KindRequest, nonces: []nonce{sent.nonce}}).encodeMessage())
+		return
+	}
+}
+
+// replaceUnsupportedPeers makes an observer find either a supporting peer or the weight for its exemption.
+// It returns the time of its next call.
+func (m *Monitor) replaceUnsupportedPeers(now time.Duration) time.Duration {
+	if m.unsupportedWeight == 0 || m.config.ReplacePeer == nil {
+		return noDeadline
+	}
+	if m.replaceAt == 0 {
+		// The first request may succeed.
+		m.replaceAt = now + m.config.getInterval()
+	}
+	if now < m.replaceAt {
+		return m.replaceAt
+	}
+	for index, lacksSupport := range m.lacksSupport {
+		if peer := transport.PeerID(index); lacksSupport && m.config.isConnected(peer) {
+			m.config.ReplacePeer(peer)
+		}
+	}
+	m.replaceAt = now + replacementInterval
+	return m.replaceAt
+}
