@@ -1,9 +1,8 @@
 # Closed inbound ports can interrupt finality
 
-**Found by** an independent tester of network topologies (a model). Neither case is fixed; opening the ports ends both.
+**Found by** an independent tester of network topologies (a model).
 
-**A copied home.** A home that was moved after a crash needs the inventory of every validator to sign in a stall, and requests them only over direct links. If the quorum needs it, the chain stalls.
-Relayed start-up messages were [tried and reverted](narrow-links.md#not-fixed). `TestKnownIssueCopiedHomeNeedsDirectLinksToAllValidators` shows it.
+**A copied home** stalled the chain without a link to every validator. [Relayed requests](relayed-start-up.md) fixed that.
 
 **Few ports.** Ten idle validators finalize 198 blocks in 50 s with all ports open, 60 with four, 16 with two and 9 with one. With two or fewer they often report `no_quorum`.
 The previous release does so too. `TestKnownIssueFewInboundPortsInterruptFinality` shows it.

@@ -49,7 +49,4 @@ At 1.4 times the live traffic a validator votes after 90 s at the earliest (`Tes
 The first six probes require twice the broadcasts and must fail, and their backoffs add 1 + 2 + 4 + 8 + 16 + 30 = 61 s. The next era starts up to 8 s later. In one run the join then failed.
 Lowering the requirement after four probes was tried and not kept. On real processes the validator spent 66 s instead of 30 s in `catching_up` and returned to it three times, and the narrow-link test failed.
 
-A restarted validator needs direct links to a quorum (`TestKnownIssueRestartedValidatorNeedsDirectLinksToAQuorum`). The start-up query and the registration are authenticated by their connection.
-Relaying them needs signed messages with replay protection, on which the protection against double signing would then depend. That was built, passed the case, and was reverted.
-An independent tester (a model) showed that a copy which registers through a relay does not replace the original's connections, so the original resumed, sent a conflicting unit and got the key banned.
-Closing those connections would not cover the peers outside the quorum, and a ban is worse than a validator that does not return.
+A restarted validator needed direct links to a quorum. That was [fixed later](relayed-start-up.md).

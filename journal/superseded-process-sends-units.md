@@ -22,21 +22,32 @@ A [restart of the original](restart-of-a-superseded-home.md) was fixed later.
 ## Short pauses and peers of the previous release
 
 An independent tester of the core (a model) got the ban during a rolling upgrade: a peer without registration cannot confirm, and got the unit at once.
-Such a peer now gets no units for 3 s, in which the others can report the later start (`TestUnitsAreDelayedForAPeerThatCannotConfirmAStart`).
+Such a peer now gets no units for 3 s, in which the others can report the later start (`TestUnitsAreDelayedForPeersThatCannotConfirmAStart`).
 
 That still failed 4 of 12 runs on real processes. A confirmed copy can take over in less than the 2 s after which the original detects a stall.
 So every new connection of a registered process now needs the confirmation, which costs one round trip (`TestNewConnectionNeedsAConfirmationWithoutAStall`).
-An original that reaches only old peers for 3 s still sends its unit (`TestKnownIssueSupersededProcessSendsUnitsToAnOldPeer`).
-An honest peer that never heard of the later start confirms the original and gets its unit. A tester reproduced that with two closed ports (`TestKnownIssueSupersededProcessSendsUnitsToAnUninformedPeer`).
 
-## Failed attempt: confirmation by a third of the weight
+## Peers that missed the takeover
 
-After a new connection or a pause of 1 s, the process withheld its units until a third of the weight had confirmed its start again.
-On real processes, 0 of 4 runs ended in a ban, and an [old peer's reconnection](old-peer-reconnection.md) paused finality for 1.4 s (1 run).
-The change was not kept, because it failed simulator tests. Its extra messages alter the schedules, and two of the failures also occur without it:
+A tester (a model) closed two ports: an honest peer that had never heard of the later start confirmed the original and got its unit. So did an old peer, after 3 s.
 
-| test | mechanism | failing seeds without and with the change |
-| --- | --- | --- |
-| `TestSeedReproducesRun`, scenario 3 | A validator and the only receiver of its last unit are restored together. In the stall, every peer truthfully states that it holds no further unit, so the [copy](restored-home-signs-twice.md) signs that sequence again. | 2 and 3 of 80 |
-| `TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting` | The joining validator's third leader timeout moves from 19.996 s to 20.000 s, where the check for disk writes begins. That this timeout causes the write is inferred. | 48 and 52 of 100 |
-| `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` | Unknown. One seed failed on an earlier commit. | 0 and 0 of 36 |
+**Fix.** After a pause, and for a connection that follows a period without messages, a third of the weight must confirm too. Every quorum has a member in it.
+
+- A pause is 0.5 s, because a copy's start-up waits that long for a peer that does not respond. The check follows each sync, so it also sees a pause between signing and sending.
+- A confirmation counts from its request, since a response can wait in a socket during the pause. Peers of the previous build echo the request's token, so no message has changed.
+- Without [relays](relayed-start-up.md), a validator with links to under a third would be silent for good. A draft used a timeout there, which kept the tester's case.
+- A peer with a later id, from a second home that got no quorum, never confirmed and never got units. A quorum's confirmation now overrides it. That was found by reading.
+
+The validator only sends less, so the safety argument is unaffected.
+
+**Tests.** `internal/replica/fencing_test.go`, `TestSupersededProcessWithholdsItsUnitsFromAnUninformedPeer`.
+On real processes, 4 of 8 runs ended in a ban before, and 0 of 8 after. With that peer on the second version, 0 of 6 did.
+
+**Cost.** An idle validator wakes five times a second. A pause or a job of 0.5 s costs a request to every peer and a round trip.
+After a pause or a reconnection, validators that together reach under a third exchange no units until they reach more.
+
+**Failed attempt.** A first version required the third on every connection. It was dropped because its messages shifted the simulator's schedules into two failures that also occurred without it:
+[homes restored together](homes-restored-together.md), and a validator that finishes its catch-up in a minority. Both were fixed first.
+
+**What remains.** Peers of the second version record no start. With a third of the weight they are part of every quorum, and respond the same whether or not a copy has taken over.
+So the process must either stall every upgrade or send (`TestKnownIssueSupersededProcessSendsUnitsToAnOldQuorum`). By the code, a hostile member of the third can confirm falsely.

@@ -69,6 +69,9 @@ const (
 	DomainFreshnessNonces
 )
 
+// DomainRelay is that of a message between validators that takes a relay.
+const DomainRelay Domain = 48
+
 // HashParts returns the SHA-256 digest of domain followed by parts.
 func HashParts(domain Domain, parts ...[]byte) Hash {
 	buffer := append(make([]byte, 0, 256), domain)

@@ -270,6 +270,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	replicaConfig.GetConnectionGeneration = n.mesh.GetConnectionGeneration
 	replicaConfig.GetConnectionKey = n.mesh.GetConnectionKey
 	replicaConfig.HasDuplicate = func() bool { return n.mesh.GetDuplicateKeyAddress() != "" }
+	replicaConfig.GetTime = n.getTime
 	replicaConfig.LacksRegistration = n.mesh.LacksRegistration
 	if n.rebuild != nil {
 		replicaConfig.Signer = nil

@@ -37,6 +37,8 @@ type copiedLogState struct {
 	isUnverifiedCopy bool
 	// copyFirstEra is the end of those two eras. It is 0 until a quorum of other validators has responded.
 	copyFirstEra chain.Era
+	// lacksInventories is set while the validator requests those statements.
+	lacksInventories bool
 }
 
 func (i logIdentity) appendEncoding(buffer []byte) []byte {
@@ -123,6 +125,7 @@ func (r *Replica) describeCopiedLog() string {
 }
 
 func (r *Replica) verifyCopiedLog() {
+	r.lacksInventories = false
 	if !r.isUnverifiedCopy || !r.isStarted() || r.config.Signer == nil {
 		return
 	}
@@ -137,6 +140,7 @@ func (r *Replica) verifyCopiedLog() {
 	case !r.isRunning || !r.isDAGStalled():
 		clear(r.inventories)
 	case slices.ContainsFunc(r.listUnbannedPeers(), r.mayHoldOwnUnit) || r.hasAvoidableUnreliableInventory():
+		r.lacksInventories = true
 		r.requestInventories()
 	default:
 		r.acceptCopiedLog()

@@ -8,30 +8,61 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/aggregation"
 )
 
-// confirmationInterval is the time between registration requests to an unconfirmed peer.
-const confirmationInterval = 250 * time.Millisecond
+const (
+	// maxQueuedFenceBytes and maxQueuedFenceAge limit peerFence.queuedMessages.
+	maxQueuedFenceBytes = 1 << 20
+	maxQueuedFenceAge   = 2 * time.Second
+	// Reconnecting peers cause at most confirmationSeriesRate series of requests to all peers a second.
+	confirmationSeriesRate, confirmationSeriesBurst = 1, 4
+)
 
-// oldPeerFencingDelay replaces the confirmation of a peer without registration, so that other peers can report a later start first.
-const oldPeerFencingDelay = 3 * time.Second
+// peerFence keeps units and evidence from one peer.
+type peerFence struct {
+	// The peer must confirm the start at or after beganAt, and a third of the weight at or after thirdSince.
+	beganAt, thirdSince time.Duration
+	// queuedMessages are sent when the fence of a pause ends, so that a slow process loses no proposal.
+	queuedMessages []queuedMessage
+	freeBytes      int
+}
 
-// While a process is paused or cut off, a copy of its home can take over and sign its next sequences.
-// The peers then have replaced their connections. So on each new connection, the process
-// sends no unit or evidence until that peer has confirmed that it knows no later start.
+type queuedMessage struct {
+	queuedAt time.Duration
+	lane     transport.Lane
+	encoded  []byte
+}
+
+// While a process is paused or cut off, a copy of its home can take over and sign its next sequences. So after a
+// pause, and on each new connection, the process sends no unit or evidence to a peer until that peer has confirmed
+// that it knows no later start. The peer may have missed the takeover, so a third of the weight must
+// also have confirmed that since the last interruption.
 type fencingState struct {
-	unconfirmedPeers map[chain.ValidatorIndex]bool
-	confirmationAt   time.Duration
-	// oldPeerFencedUntil has the end of oldPeerFencingDelay for each of unconfirmedPeers.
-	oldPeerFencedUntil map[chain.ValidatorIndex]time.Duration
+	fences map[chain.ValidatorIndex]*peerFence
+	// confirmations is indexed by validator.
+	confirmations []peerConfirmation
+	// fenceCheckAt is the time of the next check of fences.
+	fenceCheckAt time.Duration
+	// lacksConfirmations is set while a fence needs other peers' responses from confirmationsSince on.
+	lacksConfirmations bool
+	confirmationsSince time.Duration
+	confirmationSeries tokenbucket.Bucket
 	// connectionKeys identifies the last connection to each peer that HandleConnected has seen.
 	connectionKeys map[transport.PeerID][]byte
 	// isSuperseded is set once a process that has signed learns of another one. It then withholds them from every peer.
 	isSuperseded bool
 	// unverifiedUnitID is the validator's latest unit at the time it learned that another process may have signed in that era.
 	unverifiedUnitID chain.Hash
+}
+
+func newFencingState(validatorCount int) fencingState {
+	return fencingState{
+		fences: map[chain.ValidatorIndex]*peerFence{}, confirmations: make([]peerConfirmation, validatorCount),
+		confirmationSeries: tokenbucket.New(confirmationSeriesRate, confirmationSeriesBurst), connectionKeys: map[transport.PeerID][]byte{},
+	}
 }
 
 // markOwnUnitsUnverified records that the logged own units may conflict with units of another process.
@@ -61,52 +92,120 @@ func (r *Replica) getConnectionKey(peer transport.PeerID) []byte {
 
 // isUnconfirmed includes a connection whose event is still queued, because the transport already sends on it.
 func (r *Replica) isUnconfirmed(peer transport.PeerID) bool {
-	return int(peer) < r.validators.Len() && (r.unconfirmedPeers[chain.ValidatorIndex(peer)] ||
+	return int(peer) < r.validators.Len() && (r.fences[chain.ValidatorIndex(peer)] != nil ||
 		(r.isRegistered() && !bytes.Equal(r.getConnectionKey(peer), r.connectionKeys[peer])))
 }
 
 // requireConfirmation follows a new connection to peer.
 func (r *Replica) requireConfirmation(peer chain.ValidatorIndex) {
-	if r.connectionKeys == nil {
-		r.connectionKeys = map[transport.PeerID][]byte{}
-	}
-	r.connectionKeys[transport.PeerID(peer)] = r.getConnectionKey(transport.PeerID(peer))
+	r.connectionKeys[transport.PeerID(peer)], r.confirmations[peer].connectedAt = r.getConnectionKey(transport.PeerID(peer)), r.now
+	r.recordContact()
+	r.resetSupersededConnection(peer)
 	if !r.isRegistered() {
 		return
 	}
-	if len(r.unconfirmedPeers) == 0 {
-		r.unconfirmedPeers, r.confirmationAt = map[chain.ValidatorIndex]bool{}, r.now+confirmationInterval
-		r.oldPeerFencedUntil = map[chain.ValidatorIndex]time.Duration{}
+	fence := &peerFence{beganAt: r.now, thirdSince: r.interruptionEndedAt}
+	if r.isOldPeer(peer) {
+		fence.thirdSince = max(fence.thirdSince, r.now)
 	}
-	r.unconfirmedPeers[peer], r.oldPeerFencedUntil[peer] = true, r.now+oldPeerFencingDelay
+	r.fences[peer], r.fenceCheckAt = fence, r.now
 }
 
-func (r *Replica) confirmPeer(peer chain.ValidatorIndex) {
-	if r.unconfirmedPeers[peer] && r.isRunning {
-		r.core.HandleConnected(peer)
+func (r *Replica) fenceAllPeers(pauseEndedAt time.Duration) {
+	for _, peer := range r.listUnbannedPeers() {
+		if r.fences[peer] == nil {
+			r.fences[peer] = &peerFence{freeBytes: maxQueuedFenceBytes}
+		}
+		r.fences[peer].beganAt, r.fences[peer].thirdSince = pauseEndedAt, pauseEndedAt
 	}
-	delete(r.unconfirmedPeers, peer)
+	r.fenceCheckAt, r.deadline = r.now, r.now
 }
 
-func (r *Replica) repeatConfirmationRequests() {
-	if len(r.unconfirmedPeers) == 0 || !r.hasReached(r.confirmationAt) {
+// advanceFences ends the fences that have their confirmations, and requests the missing ones.
+func (r *Replica) advanceFences() {
+	if len(r.fences) == 0 {
+		r.lacksConfirmations = false
 		return
 	}
-	r.confirmationAt = r.now + confirmationInterval
-	r.deadline = min(r.deadline, r.confirmationAt)
-	for _, peer := range slices.Sorted(maps.Keys(r.unconfirmedPeers)) {
-		if r.isConnected(peer) {
-			r.requestRegistration(peer)
+	if !r.hasReached(r.fenceCheckAt) {
+		return
+	}
+	r.fenceCheckAt = r.now + minConfirmationInterval
+	r.deadline = min(r.deadline, r.fenceCheckAt)
+	var requiredSince time.Duration
+	r.lacksConfirmations = false
+	isConfirmedSince := map[time.Duration]bool{}
+	for _, peer := range slices.Sorted(maps.Keys(r.fences)) {
+		fence := r.fences[peer]
+		if !r.isConnected(peer) {
+			fence.queuedMessages = nil
+			continue
+		}
+		if _, isCached := isConfirmedSince[fence.thirdSince]; !isCached {
+			isConfirmedSince[fence.thirdSince] = r.isStartConfirmed(fence.thirdSince)
+		}
+		switch {
+		case !isConfirmedSince[fence.thirdSince]:
+			r.lacksConfirmations, requiredSince = true, max(requiredSince, fence.thirdSince)
+		case r.isOldPeer(peer):
+			r.endFence(peer)
+		case !r.hasRespondedSince(peer, fence.beganAt):
+		case !r.hasReportedLaterStart(peer) || r.isLaterStartRefuted(fence.beganAt):
+			r.endFence(peer)
+		default:
+			r.lacksConfirmations, requiredSince = true, max(requiredSince, fence.beganAt)
+		}
+		r.requestConfirmation(peer, fence.beganAt)
+	}
+	if !r.lacksConfirmations {
+		return
+	}
+	if requiredSince > r.confirmationsSince && r.confirmationSeries.TryTakeTokens(r.now, 1) {
+		r.confirmationsSince = requiredSince
+	}
+	for _, peer := range r.listUnbannedPeers() {
+		r.requestConfirmation(peer, r.confirmationsSince)
+	}
+}
+
+func (r *Replica) endFence(peer chain.ValidatorIndex) {
+	queuedMessages := r.fences[peer].queuedMessages
+	delete(r.fences, peer)
+	for _, message := range queuedMessages {
+		if r.now-message.queuedAt <= maxQueuedFenceAge {
+			r.sendUnlessFenced(transport.PeerID(peer), message.lane, message.encoded)
 		}
 	}
+	if r.isRunning {
+		r.core.HandleConnected(peer)
+	}
+}
+
+// sendUnlessFenced reports whether it has sent encoded, or queued it until the end of the fence.
+func (r *Replica) sendUnlessFenced(peer transport.PeerID, lane transport.Lane, encoded []byte) bool {
+	if !r.isFenced(peer, encoded[0]) {
+		r.config.Transport.Send(peer, lane, encoded)
+		return true
+	}
+	fence := r.fences[chain.ValidatorIndex(peer)]
+	if !r.isValidatorLink(peer) || fence == nil || len(encoded) > fence.freeBytes {
+		return false
+	}
+	fence.freeBytes -= len(encoded)
+	fence.queuedMessages = append(fence.queuedMessages, queuedMessage{r.now, lane, encoded})
+	return true
 }
 
 // isFenced reports whether a message of kind must not be sent to peer.
 func (r *Replica) isFenced(peer transport.PeerID, kind wire.Kind) bool {
+	return canCarryOwnUnits(kind) && (r.isSuperseded || r.isUnconfirmed(peer) || r.mayHoldConflictingUnit())
+}
+
+func canCarryOwnUnits(kind wire.Kind) bool {
 	switch kind {
 	case wire.KindUnits, wire.KindProposal, wire.KindShard, wire.KindUnitResponse, wire.KindEvidenceResponse,
 		aggregation.KindSealed, aggregation.KindAggregate, kindBanResponse:
-		return r.isSuperseded || r.isUnconfirmed(peer) || r.mayHoldConflictingUnit()
+		return true
 	}
 	return false
 }

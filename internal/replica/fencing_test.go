@@ -3,8 +3,10 @@ package replica
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -18,21 +20,52 @@ func reconnectOldPeer(t *testing.T) startupFixture {
 	return f
 }
 
-func TestUnitsAreDelayedForAPeerThatCannotConfirmAStart(t *testing.T) {
-	f := reconnectOldPeer(t)
-	if f.advanceTime(oldPeerFencingDelay - 1); !f.isFenced(1, wire.KindUnits) {
-		t.Error("the peer gets units before the others could report a later start")
-	}
-	if f.advanceTime(confirmationInterval); f.isFenced(1, wire.KindUnits) {
-		t.Error("the peer gets no units after the delay")
+func newRegisteredFixture(t *testing.T) startupFixture {
+	f := newStartupFixture(t, true).restartWithRegistration(0)
+	f.deliverRegistration(f.ownStart.id, 1, 2, 3)
+	return f
+}
+
+// deliverProbeResponse delivers the responses of peers to a probe of requestedAt.
+func (f startupFixture) deliverProbeResponse(requestedAt time.Duration, registered startID, peers ...transport.PeerID) {
+	for _, peer := range peers {
+		encoded := registered.appendEncoding(startID{token: uint64(requestedAt)}.appendEncoding([]byte{kindRegistrationResponse}))
+		testutil.RequireNoError(f.t, f.HandleMessage(f.now, peer, encoded))
+		f.advanceTime(time.Millisecond)
 	}
 }
 
-// Validators 2 and 3, which could report a later start, are silent.
-func TestKnownIssueSupersededProcessSendsUnitsToAnOldPeer(t *testing.T) {
-	f := reconnectOldPeer(t)
-	f.advanceTime(2 * oldPeerFencingDelay)
-	testutil.ExpectFailure(t, "a process that may be superseded sends units to a peer of an earlier release", func() error {
+func (f startupFixture) deliverConfirmation(peers ...transport.PeerID) {
+	f.deliverProbeResponse(f.now, f.ownStart.id, peers...)
+}
+
+func (f startupFixture) requireFence(peer transport.PeerID, expected bool, situation string) {
+	f.t.Helper()
+	if isFenced := f.isFenced(peer, wire.KindUnits); isFenced != expected {
+		f.t.Fatalf("%s: isFenced is %t for validator %d, expected %t", situation, isFenced, peer, expected)
+	}
+}
+
+// Validators 1 and 2 run an earlier release, and form a quorum with validator 0.
+func reconnectOldQuorum(t *testing.T) startupFixture {
+	f := newStartupFixture(t, true).restartWithRegistration(2)
+	f.advanceTime(time.Minute)
+	f.HandleConnected(f.now, 1)
+	return f
+}
+
+func TestUnitsAreDelayedForPeersThatCannotConfirmAStart(t *testing.T) {
+	f := reconnectOldQuorum(t)
+	f.advanceTime(missingConfirmationTimeout - 1)
+	f.requireFence(1, true, "before the timeout")
+	f.advanceTime(minConfirmationInterval)
+	f.requireFence(1, false, "after the timeout")
+}
+
+func TestKnownIssueSupersededProcessSendsUnitsToAnOldQuorum(t *testing.T) {
+	f := reconnectOldQuorum(t)
+	f.advanceTime(2 * missingConfirmationTimeout)
+	testutil.ExpectFailure(t, "a process that may be superseded sends units while peers of an earlier release have a third of the weight", func() error {
 		if !f.isFenced(1, wire.KindUnits) {
 			return errors.New("validator 1 gets units although no peer has confirmed the start since the stall")
 		}
@@ -40,46 +73,85 @@ func TestKnownIssueSupersededProcessSendsUnitsToAnOldPeer(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReconnectedOldPeerGetsNoUnits(t *testing.T) {
+// Validators 2 and 3, which could report a later start, are silent.
+func TestSupersededProcessSendsNoUnitsToAnOldPeer(t *testing.T) {
 	f := reconnectOldPeer(t)
-	confirmation := f.ownStart.id.appendEncoding(f.ownStart.id.appendEncoding([]byte{kindRegistrationResponse}))
-	testutil.RequireNoError(t, f.HandleMessage(f.now, 2, confirmation))
-	f.advanceTime(oldPeerFencingDelay / 2)
-	testutil.ExpectFailure(t, "an upgraded peer's confirmation does not end the delay for a peer of an earlier release", func() error {
-		if f.isFenced(1, wire.KindUnits) {
-			return errors.New("validator 1 gets no units although validator 2 has confirmed the start")
-		}
-		return nil
-	})
+	f.advanceTime(2 * missingConfirmationTimeout)
+	f.requireFence(1, true, "without a confirmation")
+}
+
+func TestReconnectedOldPeerGetsUnitsAfterAConfirmation(t *testing.T) {
+	f := reconnectOldPeer(t)
+	f.deliverConfirmation(2)
+	f.requireFence(1, false, "after the confirmation of validator 2")
 }
 
 // A copy can take over in less time than the original needs to detect a stall.
 func TestNewConnectionNeedsAConfirmationWithoutAStall(t *testing.T) {
-	f := reconnectOldPeer(t)
+	f := newRegisteredFixture(t)
+	f.deliverConfirmation(1, 2, 3)
 	// The validator's own units count as arrivals too.
-	for range 10 {
-		f.counters.UnitsAccepted++
-		f.advanceTime(noQuorumDelay / 2)
+	f.counters.UnitsAccepted++
+	if f.HandleConnected(f.now, 2); f.isDAGStalled() {
+		t.Fatal("isDAGStalled is true, expected false")
 	}
-	if f.HandleConnected(f.now, 2); f.isDAGStalled() || !f.isFenced(2, wire.KindUnits) {
-		t.Fatalf("isDAGStalled is %t and isFenced is %t, expected false and true", f.isDAGStalled(), f.isFenced(2, wire.KindUnits))
-	}
-	if f.deliverRegistration(f.ownStart.id, 2); f.isFenced(2, wire.KindUnits) {
-		t.Error("the peer gets no units after its confirmation")
-	}
+	f.advanceTime(time.Millisecond)
+	f.requireFence(2, true, "after a new connection")
+	f.deliverRegistration(f.ownStart.id, 2)
+	f.requireFence(2, false, "after the peer's confirmation")
 }
 
 // Validator 3 has no link to the copy, so it has not registered the later start.
-func TestKnownIssueSupersededProcessSendsUnitsToAnUninformedPeer(t *testing.T) {
-	f := newStartupFixture(t, true).restartWithRegistration(0)
-	f.deliverRegistration(f.ownStart.id, 1, 2)
+func TestSupersededProcessSendsNoUnitsToAnUninformedPeer(t *testing.T) {
+	f := newRegisteredFixture(t)
 	f.HandleConnected(f.now, 3)
-	f.deliverRegistration(startID{count: f.ownStart.id.count + 1}, 1)
 	f.deliverRegistration(f.ownStart.id, 3)
-	testutil.ExpectFailure(t, "a superseded process sends units to a peer that missed the takeover", func() error {
-		if !f.isFenced(3, wire.KindUnits) {
-			return errors.New("validator 3 gets units although validator 1 has reported a later start")
-		}
-		return nil
-	})
+	f.requireFence(3, true, "while the others are silent")
+	f.deliverProbeResponse(f.now, startID{count: f.ownStart.id.count + 1}, 1)
+	f.requireFence(3, true, "after validator 1 has reported a later start")
+}
+
+func TestPausedProcessQueuesUnitsUntilAThirdConfirmsItsStart(t *testing.T) {
+	f := newRegisteredFixture(t)
+	pausedAt, sent := f.now, f.config.Transport.(*testHost).sent
+	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
+	f.advanceTime(minTakeoverDuration)
+	f.sendEncoded(3, []byte{wire.KindShard})
+	f.deliverProbeResponse(pausedAt, f.ownStart.id, 1, 2, 3)
+	f.requireFence(3, true, "after responses from before the pause")
+	if f.deliverConfirmation(3); sent[wire.KindShard] != nil {
+		t.Fatal("the queued shard was sent after one confirmation")
+	}
+	if f.deliverConfirmation(2); sent[wire.KindShard] == nil {
+		t.Error("the queued shard was not sent after two confirmations")
+	}
+}
+
+// Without a worker, one Advance logs a unit and sends it.
+func TestPauseDuringASyncFencesAllPeers(t *testing.T) {
+	f := newRegisteredFixture(t)
+	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now + minTakeoverDuration }, f.now
+	f.syncLog()
+	f.requireFence(3, true, "after the sync")
+}
+
+func TestReconnectingPeerDoesNotProlongTheFenceOfAnother(t *testing.T) {
+	f := newRegisteredFixture(t)
+	f.HandleConnected(f.now, 3)
+	f.deliverConfirmation(3)
+	f.HandleConnected(f.now, 1)
+	f.deliverConfirmation(2)
+	f.requireFence(3, false, "after the confirmations of validators 2 and 3")
+}
+
+// A second home has registered a later start at validator 3 only.
+func TestPeerWithALaterStartGetsUnitsOnceAQuorumConfirms(t *testing.T) {
+	f := newRegisteredFixture(t)
+	f.deliverConfirmation(1, 2)
+	f.HandleConnected(f.now, 3)
+	f.deliverProbeResponse(f.now, startID{era: 9}, 3)
+	f.deliverConfirmation(1)
+	f.requireFence(3, true, "after one confirmation")
+	f.deliverConfirmation(2)
+	f.requireFence(3, false, "after the confirmations of a quorum")
 }

@@ -122,6 +122,10 @@ func (r *Replica) isDAGStalled() bool {
 	return r.hasReached(r.lastArrivalAt + noQuorumDelay)
 }
 
+func (r *Replica) encodeInventoryRequest() []byte {
+	return binary.BigEndian.AppendUint64([]byte{kindInventoryRequest}, r.nonce)
+}
+
 // requestInventories sends a request to each connected peer if that is due, and reports whether it was.
 func (r *Replica) requestInventories() bool {
 	if !r.hasReached(r.inventoryRequestAt) {
@@ -129,7 +133,7 @@ func (r *Replica) requestInventories() bool {
 	}
 	r.inventoryRequestAt = r.now + inventoryRequestInterval
 	r.deadline = min(r.deadline, r.inventoryRequestAt)
-	request := binary.BigEndian.AppendUint64([]byte{kindInventoryRequest}, r.nonce)
+	request := r.encodeInventoryRequest()
 	for index := range r.validators.Len() {
 		if peer := chain.ValidatorIndex(index); peer != r.self && r.isConnected(peer) {
 			r.sendEncoded(peer, request)

@@ -253,6 +253,7 @@ func (r *Replica) appendHeights() {
 
 func (r *Replica) completeSync(err error) {
 	r.counters.LogSyncs++
+	r.detectPause()
 	if err != nil {
 		r.recordFailure(fmt.Errorf("sync the write-ahead log: %w", err))
 		return

@@ -32,6 +32,7 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case len(encoded) == 0:
 		r.penalizePeer(peer, fmt.Errorf("%w: empty message", codec.ErrMalformed))
 	case r.deferEvent(deferredEvent{peer, encoded}):
+	case r.isFromSupersededProcess(peer, encoded[0]):
 	case encoded[0] == kindSubscription:
 		r.handleSubscription(peer, encoded)
 	case encoded[0] == kindBanRequest || encoded[0] == kindBanResponse:
@@ -46,6 +47,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleRelayedEntries(peer, encoded[1:])
 	case encoded[0] >= freshness.KindRequest && encoded[0] <= freshness.KindResponse:
 		r.handleFreshnessMessage(peer, encoded)
+	case encoded[0] == KindRelayedMessage && r.isValidatorLink(peer):
+		r.handleRelayedMessage(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == kindDistances:
 		r.handleDistances(peer, encoded[1:])
 	case (encoded[0] == kindInventoryRequest || encoded[0] == kindInventoryResponse) && r.isValidatorLink(peer):
@@ -154,9 +157,7 @@ func (r *Replica) sendMessage(peer chain.ValidatorIndex, era chain.Era, message 
 }
 
 func (r *Replica) sendEncoded(peer chain.ValidatorIndex, encoded []byte) {
-	if !r.isFenced(transport.PeerID(peer), encoded[0]) {
-		r.config.Transport.Send(transport.PeerID(peer), transport.LaneLive, encoded)
-	}
+	r.sendUnlessFenced(transport.PeerID(peer), transport.LaneLive, encoded)
 }
 
 // throttlePeer pauses the reading from peer, after a dropped message, if its work budget is exhausted.

@@ -142,6 +142,7 @@ func (r *Replica) beginRegistration() {
 		*id = startID{id.era, id.count + 1, r.nonce}
 	}
 	r.registration = &registration{beganAt: r.now, beganEra: r.getProvenEra(), registeredIDs: map[chain.ValidatorIndex]startID{}}
+	r.confirmationsSince, r.interruptionEndedAt = r.now, r.now
 	r.updateLogIdentity()
 	r.logStartStatus(startRequested)
 	if r.err == nil {
@@ -160,12 +161,14 @@ func (r *Replica) requestRegistration(peer chain.ValidatorIndex) {
 	case r.registration == nil:
 	case r.config.LacksRegistration(transport.PeerID(peer)):
 		r.registration.registeredIDs[peer], r.deadline = r.ownStart.id, r.now
-		if r.now >= r.oldPeerFencedUntil[peer] {
-			r.confirmPeer(peer)
-		}
 	default:
-		r.sendEncoded(peer, r.ownStart.id.appendEncoding([]byte{kindRegistrationRequest}))
+		r.confirmations[peer].requestedAt = r.now
+		r.sendEncoded(peer, encodeRegistrationRequest(r.ownStart.id))
 	}
+}
+
+func encodeRegistrationRequest(id startID) []byte {
+	return id.appendEncoding([]byte{kindRegistrationRequest})
 }
 
 func (r *Replica) handleRegistrationResponse(peer chain.ValidatorIndex, reader *codec.Reader) {
@@ -174,14 +177,26 @@ func (r *Replica) handleRegistrationResponse(peer chain.ValidatorIndex, reader *
 		r.penalizePeer(transport.PeerID(peer), err)
 		return
 	}
-	if r.registration == nil || requested != r.ownStart.id {
+	if requested == r.ownStart.id {
+		delete(r.relayedResponders, peer)
+	}
+	r.applyRegistrationResponse(peer, requested, registered, r.confirmations[peer].connectedAt)
+}
+
+// applyRegistrationResponse takes the response to a request that was sent at or after requestedAt.
+func (r *Replica) applyRegistrationResponse(peer chain.ValidatorIndex, requested, registered startID, requestedAt time.Duration) {
+	if requested.comparePosition(startID{}) == 0 && r.isRegistered() && requested.token <= uint64(r.now) {
+		requestedAt = time.Duration(requested.token)
+	} else if r.registration == nil || requested != r.ownStart.id {
+		return
+	}
+	requestedAt = max(requestedAt, r.registration.beganAt)
+	if r.hasRespondedSince(peer, requestedAt) && registered.comparePosition(r.registration.registeredIDs[peer]) <= 0 {
 		return
 	}
 	r.registration.registeredIDs[peer], r.registration.lastResponseAt = registered, r.now
-	if registered.comparePosition(requested) <= 0 {
-		r.confirmPeer(peer)
-	}
-	if registered == requested {
+	r.confirmations[peer].respondedAt, r.fenceCheckAt = max(r.confirmations[peer].respondedAt, requestedAt), r.now
+	if registered == r.ownStart.id {
 		return
 	}
 	if _, rejectingWeight := r.sumRegistrationWeights(); !r.validators.IsQuorum(r.validators.TotalWeight - rejectingWeight) {
@@ -208,7 +223,8 @@ func (r *Replica) endRegistration() {
 	if r.ownStart.status == startRegistered && !r.isUnverifiedCopy {
 		r.logStartStatus(startEnded)
 	}
-	r.registration, r.unconfirmedPeers = nil, nil
+	r.registration = nil
+	clear(r.fences)
 }
 
 func (r *Replica) describeRegistration() string {

@@ -83,17 +83,13 @@ func (r *Replica) sendResponses() {
 }
 
 func (r *Replica) sendResponse(peer transport.PeerID, message []byte) {
-	if r.isFenced(peer, message[0]) {
-		return
-	}
 	lane := transport.LaneLive
 	if len(message) > maxLiveResponseBytes {
 		lane = transport.LaneBulk
 	}
-	if int(peer) < len(r.traffic) {
+	if r.sendUnlessFenced(peer, lane, message) && int(peer) < len(r.traffic) {
 		r.traffic[peer].ServedBytes += uint64(len(message))
 	}
-	r.config.Transport.Send(peer, lane, message)
 }
 
 // getTraffic includes the payloads that the catch-up server's goroutine has sent.

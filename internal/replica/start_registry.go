@@ -23,6 +23,8 @@ const (
 type registryState struct {
 	requestedIDs      map[chain.ValidatorIndex]startID
 	hasUnsyncedStarts bool
+	// relayedRegistrations has those of the requests whose response takes a relay.
+	relayedRegistrations map[chain.ValidatorIndex]*relayedMessage
 	// seenSyncCount is the last seen value of Counters.LogSyncs.
 	seenSyncCount  uint64
 	registrySyncAt time.Duration
@@ -63,15 +65,22 @@ func (r *Replica) handleRegistrationRequest(peer chain.ValidatorIndex, reader *c
 		r.penalizePeer(transport.PeerID(peer), err)
 		return
 	}
+	r.recordDirectStartID(peer, requested)
+	r.registerPeerStart(peer, requested, nil)
+}
+
+// registerPeerStart queues the response to a request, which is direct if relayed is nil.
+func (r *Replica) registerPeerStart(peer chain.ValidatorIndex, requested startID, relayed *relayedMessage) {
 	if _, isWaiting := r.requestedIDs[peer]; isWaiting || r.log == nil {
 		return
 	}
+	r.relayedRegistrations[peer] = relayed
 	r.trackSyncs()
 	r.requestedIDs[peer] = requested
 	if requested.comparePosition(r.peerStarts[peer]) > 0 {
 		r.setPeerStart(peer, requested)
 		r.log.Append(r.encodePeerStarts(peer))
-		r.hasUnsyncedStarts = true
+		r.hasUnsyncedStarts, r.supersededConnections[peer] = true, relayed != nil
 	}
 }
 
@@ -93,7 +102,12 @@ func (r *Replica) respondToRegistrations() {
 	}
 	for _, peer := range slices.Sorted(maps.Keys(r.requestedIDs)) {
 		response := r.peerStarts[peer].appendEncoding(r.requestedIDs[peer].appendEncoding([]byte{kindRegistrationResponse}))
+		if request := r.relayedRegistrations[peer]; request != nil {
+			r.sendRelayedResponse(request, response)
+			continue
+		}
 		r.enqueueResponse(peer, scheduler.ClassControl, func(int) ([]byte, int) { return response, 0 })
 	}
 	clear(r.requestedIDs)
+	clear(r.relayedRegistrations)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -63,6 +64,9 @@ type startupState struct {
 	registryState
 	copiedLogState
 	fencingState
+	pauseState
+	relayedRequestState
+	supersededConnectionState
 }
 
 type startupResponse struct {
@@ -75,6 +79,9 @@ func (r *Replica) beginStartup() {
 	r.responses = make([]*startupResponse, r.validators.Len())
 	r.notices = make([]abstentionNotice, r.validators.Len())
 	r.inventories, r.requestedIDs = make([]*inventory, r.validators.Len()), map[chain.ValidatorIndex]startID{}
+	r.fencingState, r.relayedRegistrations = newFencingState(r.validators.Len()), map[chain.ValidatorIndex]*relayedMessage{}
+	r.supersededConnectionState = newSupersededConnectionState()
+	r.relayedRequestState = relayedRequestState{r.now + relayInterval, map[relayBudgetKey]*tokenbucket.Bucket{}}
 	if r.isValidator {
 		r.beginReadBarrier()
 	} else {
@@ -101,8 +108,12 @@ func (r *Replica) isResponseMissing(peer chain.ValidatorIndex) bool {
 
 func (r *Replica) queryPeer(peer chain.ValidatorIndex) {
 	if r.isResponseMissing(peer) || r.isAbstaining() {
-		r.sendMessage(peer, r.getStoreEra(), &wire.StartupQuery{Nonce: r.nonce, IsAbstaining: r.isAbstaining()})
+		r.sendMessage(peer, r.getStoreEra(), r.buildStartupQuery())
 	}
+}
+
+func (r *Replica) buildStartupQuery() *wire.StartupQuery {
+	return &wire.StartupQuery{Nonce: r.nonce, IsAbstaining: r.isAbstaining()}
 }
 
 // getHighestHeader returns the highest header of validator that this node has accepted, or nil.
@@ -123,19 +134,25 @@ func (r *Replica) findHighestReceivedHeader(validator chain.ValidatorIndex) *cha
 	return cmp.Or(r.core.FindHighestHeader(validator), r.highestHeaders[validator])
 }
 
-// handleStartupQuery responds at once, also during this node's own start-up. After a loss of its
-// signing state, the node first regains the era that it had, which its response must not understate.
+// handleStartupQuery responds at once, also during this node's own start-up.
 func (r *Replica) handleStartupQuery(peer chain.ValidatorIndex, query *wire.StartupQuery) {
 	r.recordNotice(peer, query.IsAbstaining)
-	if r.lacksSigningState() || getEraAfter(r.getDurableCheckpoint())+abstentionEras < r.firstEra {
-		return
+	if r.canRespondToStartupQuery() {
+		r.serveRequest(peer, func() wire.Message { return r.buildStartupResponse(peer, query) })
 	}
-	r.serveRequest(peer, func() wire.Message {
-		return &wire.StartupResponse{
-			Nonce: query.Nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold],
-			VoteHeight: r.core.FindHighestVote(), Header: r.findHighestReceivedHeader(peer),
-		}
-	})
+}
+
+// canRespondToStartupQuery is false after a loss of the signing state, until the node has
+// regained the era that it had, which its response must not understate.
+func (r *Replica) canRespondToStartupQuery() bool {
+	return !r.lacksSigningState() && getEraAfter(r.getDurableCheckpoint())+abstentionEras >= r.firstEra
+}
+
+func (r *Replica) buildStartupResponse(peer chain.ValidatorIndex, query *wire.StartupQuery) *wire.StartupResponse {
+	return &wire.StartupResponse{
+		Nonce: query.Nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold],
+		VoteHeight: r.core.FindHighestVote(), Header: r.findHighestReceivedHeader(peer),
+	}
 }
 
 func (r *Replica) handleStartupResponse(peer chain.ValidatorIndex, era chain.Era, response *wire.StartupResponse) {
@@ -175,6 +192,7 @@ func (r *Replica) sumRespondedWeight() (weight chain.Weight) {
 }
 
 func (r *Replica) advanceStartup() {
+	r.detectPause()
 	switch {
 	case r.isStarted():
 	case !r.validators.IsQuorum(r.sumRespondedWeight()):
@@ -194,7 +212,10 @@ func (r *Replica) advanceStartup() {
 	}
 	r.verifyCopiedLog()
 	r.advanceRegistration()
-	r.repeatConfirmationRequests()
+	r.schedulePauseCheck()
+	r.advanceFences()
+	r.relayMissingRequests()
+	r.repeatDirectRequests()
 	r.respondToRegistrations()
 }
 

@@ -163,6 +163,7 @@ func (r *Replica) recordMessageArrival(peer transport.PeerID) {
 		r.outageEndedAt = r.now
 	}
 	r.lastMessageAt = r.now
+	r.recordContact()
 }
 
 // recordFailedTrial pauses the broadcasts. The lag after an outage says nothing about the link's capacity.

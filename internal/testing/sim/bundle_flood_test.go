@@ -38,7 +38,7 @@ func TestUnusableBundleAboveTheCostLimitDisconnectsItsSender(t *testing.T) {
 					}
 					// Without units, the network stays in round 1.
 					return kind == wire.KindUnits || (kind == wire.KindUnitResponse && r.now > 300*time.Millisecond) ||
-						(isStarting && receiver == target && kind == wire.KindStartupResponse)
+						(isStarting && receiver == target && mayBeStartupResponse(encoded))
 				}
 			}
 			counters := runChecked(t, scenario).Nodes[0].Status.Counters

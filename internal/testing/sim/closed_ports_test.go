@@ -10,7 +10,7 @@ import (
 )
 
 // The quorum needs validator 3, which has direct links to a quorum but none to validator 2.
-func TestKnownIssueCopiedHomeNeedsDirectLinksToAllValidators(t *testing.T) {
+func TestCopiedHomeGetsAnInventoryThroughARelay(t *testing.T) {
 	t.Parallel()
 	const end = 30 * time.Second
 	scenario := newRebuildScenario(1, 4)
@@ -23,12 +23,9 @@ func TestKnownIssueCopiedHomeNeedsDirectLinksToAllValidators(t *testing.T) {
 		r.runAt(end, func() { status = subject.getStatus() })
 	}
 	requireFault(t, runChecked(t, scenario), FaultPartition)
-	testutil.ExpectFailure(t, "a home that was moved after a crash stalls the chain without a link to every validator", func() error {
-		if status.State != replica.StateVoting {
-			return fmt.Errorf("validator 3 is %s: %s", status.State, status.Reason)
-		}
-		return nil
-	})
+	if status.State != replica.StateVoting {
+		t.Errorf("validator 3 is %s: %s", status.State, status.Reason)
+	}
 }
 
 // Only validator 0 has an inbound port.

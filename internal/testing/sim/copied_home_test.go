@@ -164,6 +164,8 @@ type takeoverOptions struct {
 	confirmsMove bool
 	// restartsOriginal restarts the original before it reconnects, and restartsAfterHalt 5 s after that.
 	restartsOriginal, restartsAfterHalt bool
+	// hasUninformedPeer keeps the messages of the copy from validator 3, and those of the original from the other peers.
+	hasUninformedPeer bool
 }
 
 // runTakeover cuts off a validator, lets a copy of its home sign, and then reconnects
@@ -185,7 +187,11 @@ func runTakeover(t *testing.T, options takeoverOptions) error {
 		})
 		r.runAt(2*time.Second, func() {
 			original, originalDisk = subject.incarnation, subject.disk
-			r.dropsMessage, subject.disk = nil, copiedDisk
+			subject.disk = copiedDisk
+			r.dropsMessage = func(sender, receiver *node, _ []byte) bool {
+				isOwnLink, isUninformedLink := sender == subject || receiver == subject, sender.id == 3 || receiver.id == 3
+				return options.hasUninformedPeer && isOwnLink && isUninformedLink != (subject.incarnation == original)
+			}
 			if options.confirmsMove {
 				testutil.RequireNoError(t, replica.ConfirmMove(copiedDisk, logDirectory))
 			}
@@ -224,6 +230,11 @@ func TestSupersededProcessWithholdsItsUnits(t *testing.T) {
 	t.Parallel()
 	testutil.RequireNoError(t, runTakeover(t, takeoverOptions{}))
 	testutil.RequireNoError(t, runTakeover(t, takeoverOptions{restartsOriginal: true}))
+}
+
+func TestSupersededProcessWithholdsItsUnitsFromAnUninformedPeer(t *testing.T) {
+	t.Parallel()
+	testutil.RequireNoError(t, runTakeover(t, takeoverOptions{confirmsMove: true, hasUninformedPeer: true}))
 }
 
 func TestSupersededHomeWithholdsItsUnitsAfterARestart(t *testing.T) {

@@ -155,7 +155,7 @@ func (n *node) openComponents() (err error) {
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n},
 		UplinkBytesPerSecond: int(n.spec.Bandwidth), LacksRegistration: func(transport.PeerID) bool { return false },
-		Worker: n.getWorker(), GetConnectionKey: func(transport.PeerID) []byte { return network.ChainID[:] },
+		GetTime: n.getLocalTime, Worker: n.getWorker(), GetConnectionKey: func(transport.PeerID) []byte { return network.ChainID[:] },
 	}, 0)
 	if err != nil {
 		return err

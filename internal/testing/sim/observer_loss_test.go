@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -19,6 +20,10 @@ func rollBackCertificate(t *testing.T, r *run, subject *node, backupTime, restor
 		testutil.RequireNoError(t, err)
 		r.runAt(restoreTime, func() { testutil.RequireNoError(t, storage.WriteFile(subject.disk, path, content)) })
 	})
+}
+
+func mayBeStartupResponse(message []byte) bool {
+	return message[0] == wire.KindStartupResponse || message[0] == replica.KindRelayedMessage
 }
 
 // The store's latest certificate is not synced, so a validator can restart with an older one.
@@ -37,7 +42,7 @@ func TestObserverThatLostDataNeverReportsALowerHeightWhileItsPeersRestart(t *tes
 				rollBackCertificate(t, r, validator, faultTime-downtime/2, faultTime+downtime/2)
 			}
 			r.dropsMessage = func(_, _ *node, message []byte) bool {
-				return r.now > faultTime && r.now < resumeTime && message[0] == wire.KindStartupResponse
+				return r.now > faultTime && r.now < resumeTime && mayBeStartupResponse(message)
 			}
 			r.runAt(faultTime-time.Millisecond, func() { r.requireNoLowerHeight(t, r.nodes[observerIndex], resumeTime) })
 		}
@@ -65,7 +70,7 @@ func TestObserverThatLostDataWaitsWhileRestartedPeersProveALowerHeight(t *testin
 				reportedHeight, resumeTime := subject.heights[chain.NetworkThreshold], r.now+holderDowntime
 				r.requireNoLowerHeight(t, subject, resumeTime)
 				r.dropsMessage = func(_, _ *node, message []byte) bool {
-					return r.now < resumeTime && message[0] == wire.KindStartupResponse
+					return r.now < resumeTime && mayBeStartupResponse(message)
 				}
 				r.addFault(Fault{Kind: FaultKill, Nodes: []int{0}, Duration: holderDowntime})
 				r.addFault(Fault{Kind: FaultKill, Nodes: []int{1, 2, 3}, Duration: downtime})

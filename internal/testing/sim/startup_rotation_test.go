@@ -15,8 +15,9 @@ func TestValidatorWithoutAStartupQuorumRotatesItsLogAndRejoins(t *testing.T) {
 	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: 2 * time.Second, Duration: time.Second}}
 	scenario.script = func(r *run) {
 		subject := r.nodes[3]
-		r.dropsMessage = func(sender, receiver *node, _ []byte) bool {
-			return r.now > 2*time.Second && r.now < healTime && (sender == subject || receiver == subject) && sender.id != 0 && receiver.id != 0
+		r.dropsMessage = func(sender, receiver *node, message []byte) bool {
+			return r.now > 2*time.Second && r.now < healTime && (sender == subject || receiver == subject) &&
+				((sender.id != 0 && receiver.id != 0) || message[0] == replica.KindRelayedMessage)
 		}
 		r.runAt(healTime-time.Second, func() {
 			status, logEra := subject.getStatus(), subject.replica.GetCore().GetDAG().Start.Era

@@ -10,7 +10,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // newObservedScenario returns four validators and an observer, which is node 4.
@@ -172,7 +171,7 @@ func TestObserverReportsActiveAndFaultyWeight(t *testing.T) {
 }
 
 // Validators 3 to 6 exchange no messages, as if none of them had an inbound port.
-func TestKnownIssueRestartedValidatorNeedsDirectLinksToAQuorum(t *testing.T) {
+func TestRestartedValidatorReachesAQuorumThroughRelays(t *testing.T) {
 	t.Parallel()
 	scenario := NewScenario(1, 7)
 	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 256, 40*time.Second, true
@@ -182,13 +181,9 @@ func TestKnownIssueRestartedValidatorNeedsDirectLinksToAQuorum(t *testing.T) {
 			return r.now > 3*time.Second && sender.id >= 3 && receiver.id >= 3
 		}
 	}
-	status := runChecked(t, scenario).Nodes[6].Status
-	testutil.ExpectFailure(t, "a restarted validator that reaches a quorum only through others does not vote", func() error {
-		if status.State != replica.StateVoting {
-			return fmt.Errorf("validator 6 is %s 30s after its restart: %s", status.State, status.Reason)
-		}
-		return nil
-	})
+	if status := runChecked(t, scenario).Nodes[6].Status; status.State != replica.StateVoting {
+		t.Errorf("validator 6 is %s 30s after its restart: %s", status.State, status.Reason)
+	}
 }
 
 // The uplink of validator 0 carries 1.25 copies of its payloads, and it needs no other validator's vote.

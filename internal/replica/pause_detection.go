@@ -1,0 +1,47 @@
+package replica
+
+import "time"
+
+const (
+	// minTakeoverDuration is the least time in which a copy of the home starts to sign while some peer has
+	// not heard of it, because its start-up waits that long for a peer that has not responded.
+	minTakeoverDuration = connectionTimeout
+	// pauseCheckInterval is the longest time for which a registered process sleeps.
+	pauseCheckInterval = minTakeoverDuration * 2 / 5
+)
+
+// pauseState records when the process may have missed a takeover.
+type pauseState struct {
+	// pauseCheckedAt is the time of the last detectPause, and lastContactAt that of the last event from a validator.
+	pauseCheckedAt, lastContactAt time.Duration
+	// interruptionEndedAt is the end of the last pause, or period without such an event, of minTakeoverDuration or more.
+	interruptionEndedAt time.Duration
+}
+
+// detectPause fences all peers after a pause, because a peer that has missed a takeover keeps its connection. It
+// also follows each sync, so it runs between the logging and the sending of every own unit. A slow job counts as a pause.
+func (r *Replica) detectPause() {
+	if r.config.GetTime == nil {
+		return
+	}
+	now := r.config.GetTime()
+	if r.isRegistered() && now-r.pauseCheckedAt >= minTakeoverDuration {
+		r.interruptionEndedAt = now
+		r.fenceAllPeers(now)
+	}
+	r.pauseCheckedAt = now
+}
+
+func (r *Replica) schedulePauseCheck() {
+	if r.config.GetTime != nil && r.isRegistered() {
+		r.deadline = min(r.deadline, r.now+pauseCheckInterval)
+	}
+}
+
+// recordContact follows each message and connection from a validator.
+func (r *Replica) recordContact() {
+	if r.now-r.lastContactAt >= minTakeoverDuration {
+		r.interruptionEndedAt = max(r.interruptionEndedAt, r.now)
+	}
+	r.lastContactAt = r.now
+}

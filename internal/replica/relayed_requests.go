@@ -1,0 +1,241 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// A validator that lacks responses to its start-up query, its registration or its inventory request repeats
+// the request through a connected validator. The source signs each message, so the relay can only drop or delay it.
+//
+//	KindRelayedMessage (1) signature (64) source (2) target (2) nonce (8) request time (8) inner message
+//
+// The nonce and the time are the requester's, and the response repeats them.
+const (
+	// KindRelayedMessage is the first byte of such a request or response.
+	KindRelayedMessage = transport.FirstOptionalKind + 40
+
+	// relayInterval is the time for direct responses, and the time between two series of relayed requests.
+	relayInterval = time.Second
+	// maxRelayedRequestCount limits the requests of one kind in a series.
+	maxRelayedRequestCount = 32
+	// maxRelayedResponseAge limits the time from a request to its response.
+	maxRelayedResponseAge = 10 * time.Second
+	// maxRelayedBaseBytes and binary.MaxVarintLen32 for each validator limit the size of an inner message.
+	maxRelayedBaseBytes = 1 << 10
+
+	// Each budget of a peer has totalRelayRate messages a second divided by the validator count, and at least minRelayRate.
+	totalRelayRate, minRelayRate, relayBurst = 2400, 8, 32
+)
+
+// relayedMessage is a decoded message of KindRelayedMessage.
+type relayedMessage struct {
+	signature      chain.Signature
+	source, target chain.ValidatorIndex
+	nonce          uint64
+	requestedAt    time.Duration
+	inner          []byte
+	// relay is the peer that has delivered the message. It is not encoded.
+	relay chain.ValidatorIndex
+}
+
+// relayRole selects one of a peer's budgets.
+type relayRole int
+
+const (
+	// roleForwardedSource and roleForwardedTarget limit what this node forwards.
+	roleForwardedSource relayRole = iota
+	roleForwardedTarget
+	// roleDeliveringRelay limits the signature checks, and roleRequester the responses.
+	roleDeliveringRelay
+	roleRequester
+)
+
+type relayBudgetKey struct {
+	peer chain.ValidatorIndex
+	role relayRole
+}
+
+type relayedRequestState struct {
+	relayedRequestAt      time.Duration
+	relayedMessageBudgets map[relayBudgetKey]*tokenbucket.Bucket
+}
+
+func (m *relayedMessage) appendSignedFields(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(buffer, uint16(m.source)), uint16(m.target))
+	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, m.nonce), uint64(m.requestedAt))
+	return append(buffer, m.inner...)
+}
+
+func (m *relayedMessage) buildSigningMessage(chainID chain.Hash) []byte {
+	return chain.BuildSigningMessage(chain.DomainRelay, chain.HashParts(chain.DomainRelay, chainID[:], m.appendSignedFields(nil)))
+}
+
+func (m *relayedMessage) encodeMessage() []byte {
+	return m.appendSignedFields(append([]byte{KindRelayedMessage}, m.signature[:]...))
+}
+
+func decodeRelayedMessage(validators *chain.ValidatorSet, encoded []byte) (*relayedMessage, error) {
+	reader, decoded := codec.NewReader(encoded[1:]), &relayedMessage{}
+	reader.ReadInto(decoded.signature[:])
+	decoded.source, decoded.target = validators.ReadIndex(reader), validators.ReadIndex(reader)
+	decoded.nonce, decoded.requestedAt = reader.ReadUint64(), time.Duration(reader.ReadUint64())
+	decoded.inner = reader.ReadBytes(reader.Len())
+	if maxBytes := maxRelayedBaseBytes + binary.MaxVarintLen32*validators.Len(); len(decoded.inner) == 0 || len(decoded.inner) > maxBytes {
+		reader.Failf("relayed message has %d inner bytes, expected 1 to %d", len(decoded.inner), maxBytes)
+	}
+	if decoded.source == decoded.target {
+		reader.Failf("relayed message has validator %d as its source and its target", decoded.source)
+	}
+	return decoded, reader.Finish()
+}
+
+// relayMissingRequests sends a series of relayed requests once direct responses have stopped arriving.
+func (r *Replica) relayMissingRequests() {
+	lacksResponses := r.startupPhase == awaitingQuorum || (r.startupHeight == math.MaxUint64 && !r.isStartupObsolete())
+	lacksRegistration := r.registration != nil && !r.isRegistered()
+	lastResponseAt := r.lastResponseAt
+	if r.registration != nil {
+		lastResponseAt = max(lastResponseAt, r.registration.lastResponseAt)
+	}
+	if r.config.Signer == nil || (!lacksResponses && !lacksRegistration && !r.lacksInventories && !r.lacksConfirmations) {
+		r.relayedRequestAt = r.now + relayInterval
+		return
+	}
+	if !r.isRepeatDue(r.relayedRequestAt, lastResponseAt) {
+		return
+	}
+	r.relayedRequestAt = r.now + relayInterval
+	r.deadline = min(r.deadline, r.relayedRequestAt)
+	if lacksResponses {
+		r.relayRequest(wire.Encode(r.getStoreEra(), r.buildStartupQuery()), r.isResponseMissing)
+	}
+	if r.lacksInventories {
+		r.relayRequest(r.encodeInventoryRequest(), func(peer chain.ValidatorIndex) bool { return !r.isConnected(peer) && r.mayHoldOwnUnit(peer) })
+	}
+	if lacksRegistration || r.lacksConfirmations {
+		r.relayRequest(encodeRegistrationRequest(r.ownStart.id), func(peer chain.ValidatorIndex) bool {
+			return !r.hasRespondedSince(peer, r.confirmationsSince)
+		})
+	}
+}
+
+// relayRequest sends request to a random subset of the peers for which isTarget is true, each through a random other peer.
+func (r *Replica) relayRequest(request []byte, isTarget func(chain.ValidatorIndex) bool) {
+	var relays, targets []chain.ValidatorIndex
+	for _, peer := range r.listUnbannedPeers() {
+		if isTarget(peer) {
+			targets = append(targets, peer)
+		}
+		if r.isConnected(peer) {
+			relays = append(relays, peer)
+		}
+	}
+	// A connection to a target may be dead, so the other peers are preferred.
+	if responsive := slices.DeleteFunc(slices.Clone(relays), isTarget); len(responsive) != 0 {
+		relays = responsive
+	}
+	if len(relays) == 0 {
+		return
+	}
+	r.random.Shuffle(len(targets), func(first, second int) { targets[first], targets[second] = targets[second], targets[first] })
+	for _, target := range targets[:min(len(targets), maxRelayedRequestCount)] {
+		if relay := relays[r.random.IntN(len(relays))]; relay != target {
+			r.sendRelayedMessage(&relayedMessage{relay: relay, target: target, nonce: r.nonce, requestedAt: r.now, inner: request})
+		}
+	}
+}
+
+func (r *Replica) sendRelayedMessage(message *relayedMessage) {
+	message.source = r.self
+	message.signature = r.config.Signer.Sign(message.buildSigningMessage(r.config.Network.ChainID))
+	r.sendEncoded(message.relay, message.encodeMessage())
+}
+
+func (r *Replica) sendRelayedResponse(request *relayedMessage, response []byte) {
+	r.sendRelayedMessage(&relayedMessage{
+		relay: request.relay, target: request.source, nonce: request.nonce, requestedAt: request.requestedAt, inner: response,
+	})
+}
+
+func (r *Replica) tryChargeRelayBudget(peer chain.ValidatorIndex, role relayRole) bool {
+	key := relayBudgetKey{peer, role}
+	if r.relayedMessageBudgets[key] == nil {
+		r.relayedMessageBudgets[key] = new(tokenbucket.New(int64(max(minRelayRate, totalRelayRate/r.validators.Len())), relayBurst))
+	}
+	return r.relayedMessageBudgets[key].TryTakeTokens(r.now, 1)
+}
+
+// handleRelayedMessage forwards or handles a message. A relay checks no signature, so a wrong one is not its fault.
+func (r *Replica) handleRelayedMessage(peer chain.ValidatorIndex, encoded []byte) {
+	message, err := decodeRelayedMessage(r.validators, encoded)
+	switch {
+	case err != nil:
+		r.penalizePeer(transport.PeerID(peer), err)
+	case message.target != r.self && message.source != peer:
+		r.penalizePeer(transport.PeerID(peer), fmt.Errorf("%w: message from validator %d to validator %d has a second relay",
+			chain.ErrInvalid, message.source, message.target))
+	case message.target != r.self:
+		if r.isConnected(message.target) && r.tryChargeRelayBudget(peer, roleForwardedSource) &&
+			r.tryChargeRelayBudget(message.target, roleForwardedTarget) {
+			r.sendEncoded(message.target, encoded)
+		}
+	case r.config.Signer != nil && r.tryChargeRelayBudget(peer, roleDeliveringRelay) && r.config.Verifier.VerifyAll([]chain.SignatureCheck{{
+		Key: &r.validators.Keys[message.source], Message: message.buildSigningMessage(r.config.Network.ChainID), Signature: &message.signature,
+	}}):
+		message.relay = peer
+		r.handleVerifiedRelayedMessage(message)
+	}
+}
+
+// handleVerifiedRelayedMessage ignores an inner message of another kind.
+func (r *Replica) handleVerifiedRelayedMessage(message *relayedMessage) {
+	isFresh := message.nonce == r.nonce && message.requestedAt <= r.now && message.requestedAt >= r.now-maxRelayedResponseAge
+	switch kind := message.inner[0]; {
+	case kind == wire.KindStartupQuery || kind == kindRegistrationRequest || kind == kindInventoryRequest:
+		if r.tryChargeRelayBudget(message.source, roleRequester) {
+			r.handleRelayedRequest(message)
+		}
+	case !isFresh:
+	case kind == wire.KindStartupResponse:
+		r.handleValidatorMessage(message.source, message.inner)
+	case kind == kindInventoryResponse:
+		r.handleInventoryMessage(message.source, message.inner)
+	case kind == kindRegistrationResponse:
+		reader := codec.NewReader(message.inner[1:])
+		if requested, registered := readStartID(reader), readStartID(reader); reader.Finish() == nil {
+			r.relayedResponders[message.source] = true
+			r.applyRegistrationResponse(message.source, requested, registered, message.requestedAt)
+		}
+	}
+}
+
+func (r *Replica) handleRelayedRequest(request *relayedMessage) {
+	reader := codec.NewReader(request.inner[1:])
+	switch request.inner[0] {
+	case kindRegistrationRequest:
+		if requested := readStartID(reader); reader.Finish() == nil {
+			r.registerPeerStart(request.source, requested, request)
+		}
+	case kindInventoryRequest:
+		// A direct connection may lead to another process with the key, which can still deliver a unit.
+		if nonce := reader.ReadUint64(); reader.Finish() == nil && !r.isConnected(request.source) {
+			r.sendRelayedResponse(request, r.buildInventory(request.source, nonce).encodeMessage())
+		}
+	default:
+		_, decoded, err := wire.Decode(r.config.Network, request.inner)
+		if query, isQuery := decoded.(*wire.StartupQuery); err == nil && isQuery && r.canRespondToStartupQuery() {
+			response := r.buildStartupResponse(request.source, query)
+			r.sendRelayedResponse(request, wire.Encode(getEraAfter(r.getDurableCheckpoint()), response))
+		}
+	}
+}

@@ -1,0 +1,20 @@
+# A start needed direct links
+
+**Found by** independent testers of closed ports (models).
+
+**Symptom.** A validator without an inbound port voted until it restarted, and then stayed in `no_quorum`. A home that the quorum needed, and that was moved after a crash, stalled the chain if it lacked one link.
+
+**Cause.** Units travel over any path, but start-up queries, registrations and inventories took only direct connections.
+
+**Fix.** After 1 s without the responses that it needs, a validator repeats those requests through random peers. Both ends sign, and a response repeats the requester's nonce and time, so a relay can only drop or delay.
+A peer that is connected to the requester's key sends no relayed inventory: that connection may lead to the original, which the copy has then not replaced.
+An earlier attempt was reverted, because a copy that registers through a relay does not replace the original's connections, and a tester (a model) got the key banned that way.
+Now a paused original needs [confirmations](superseded-process-sends-units.md#peers-that-missed-the-takeover) on those connections too, and a peer that has registered the copy drops their units.
+The same quorums respond as before, so the safety argument is unaffected.
+
+**Tests.** `TestRestartedValidatorReachesAQuorumThroughRelays`, `TestCopiedHomeGetsAnInventoryThroughARelay`, `TestChainResumesAfterAllValidatorsBehindOneRelayPauseOrRestart`, and `internal/replica/relayed_requests_test.go`.
+Four simulator tests withhold start-up responses. They now withhold relayed messages too, because a relay would undo their fault.
+
+**Cost.** A new optional message kind, which earlier builds ignore, so the relay and the target must be upgraded. A hostile validator can make each peer forward `max(8, 2400 / n)` messages a second, each with a signature check.
+
+**Limits.** A message takes one relay, and `rebuild-signing-state` takes none.
