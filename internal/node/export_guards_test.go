@@ -79,8 +79,8 @@ func TestCanceledStartDoesNotFinishTheUpgrade(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	testutil.RequireNoError(t, only.runNode(ctx, t.Output()))
-	if _, err := os.Stat(only.getBlockFilePath("version1-verified")); !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("Stat of version1-verified returned %v, expected fs.ErrNotExist", err)
+	if _, err := os.Stat(only.getBlockFilePath("version1-anchored")); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("Stat of version1-anchored returned %v, expected fs.ErrNotExist", err)
 	}
 }
 

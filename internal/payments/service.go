@@ -197,7 +197,8 @@ func (s *Service) openIndex(name string, visitKeys func(chain.Height, func(*bloc
 	}
 	return blockindex.Open(blockindex.Config{
 		FS: s.config.FS, Directory: filepath.Join(s.config.Directory, name), ChainID: s.config.Network.ChainID,
-		ListRanges: s.store.ListRanges, VisitKeys: visitKeys,
+		// An unanchored block may be replaced.
+		ListRanges: s.store.ListAnchoredRanges, VisitKeys: visitKeys, MayBeReplaced: s.store.OverlapsUnprovenBlocks,
 		MaxSegmentBytes: maxSegmentBytes, KeepsPruned: s.config.Archive, Logger: s.config.Logger,
 	})
 }

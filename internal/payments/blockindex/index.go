@@ -54,6 +54,8 @@ type Config struct {
 	ListRanges func() chain.HeightRanges
 	// VisitKeys passes every key of the block at height to visit. Two goroutines may call it at once.
 	VisitKeys func(height chain.Height, visit func(key *Key)) error
+	// MayBeReplaced, if set, reports whether the store may get other blocks at heights than an earlier process has indexed.
+	MayBeReplaced func(heights chain.HeightRange) bool
 	// MaxSegmentBytes limits one file: the unit of pruning, and the extra space of a merge.
 	MaxSegmentBytes int64
 	// KeepsPruned keeps segments below the earliest stored height, for a store that fills its gaps.
@@ -153,7 +155,8 @@ func (x *Index) loadSegments(last chain.Height) error {
 	slices.SortFunc(opened, func(a, b *segment) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.end, a.end)) })
 	for _, loaded := range opened {
 		count := len(x.segments)
-		if loaded.end > last || (count > 0 && (loaded.first < x.segments[count-1].end || loaded.key != x.key)) {
+		isOutdated := x.config.MayBeReplaced != nil && x.config.MayBeReplaced(chain.HeightRange{First: loaded.first, Last: loaded.end - 1})
+		if loaded.end > last || isOutdated || (count > 0 && (loaded.first < x.segments[count-1].end || loaded.key != x.key)) {
 			failures = append(failures, fileSystem.Remove(loaded.path))
 			continue
 		}

@@ -32,7 +32,7 @@ type backfillState struct {
 	// anchor is nil, or the verified certificate that a peer has sent as the nearest one above anchorBase.
 	anchor     *chain.Certificate
 	anchorBase chain.Height
-	// unprovenGaps are those of checkedGaps that follow a stored block without a certificate.
+	// unprovenGaps are those of checkedGaps that follow a stored block without a certificate, or have unproven blocks.
 	checkedGaps, unprovenGaps chain.HeightRanges
 }
 
@@ -53,6 +53,9 @@ func (c *Client) listBackfillGaps() chain.HeightRanges {
 	if !slices.Equal(gaps, c.checkedGaps) {
 		c.checkedGaps, c.gapIndex, c.backfillAt = gaps, 0, 0
 		c.unprovenGaps = slices.DeleteFunc(slices.Clone(gaps), func(gap chain.HeightRange) bool {
+			if _, isAwaited := store.FindAwaitedHeight(gap); isAwaited {
+				return false
+			}
 			certificate, err := store.FindCertificate(gap.First-1, 1)
 			return err == nil && certificate.Commit.Height < gap.First
 		})
@@ -75,7 +78,8 @@ func (c *Client) requestBackfill() {
 		gap.Last = min(gap.Last, c.anchor.Commit.Height)
 		c.addRequest(buildBackfillRequest(gap), 0)
 	case !c.config.Store.IsArchive() && gap.First != gap.Last:
-		c.addRequest(request{query: queryBackfill, height: gap.First}, 0)
+		awaitedHeight, _ := c.config.Store.FindAwaitedHeight(gap)
+		c.addRequest(request{query: queryBackfill, height: max(gap.First, awaitedHeight)}, 0)
 	case needsAnchor(c.config.Store, gap):
 		c.addRequest(request{query: queryBackfill, height: gap.Last - maxAnchorDistance}, 0)
 	default:

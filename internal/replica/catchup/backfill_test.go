@@ -3,13 +3,18 @@ package catchup
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -117,16 +122,81 @@ func TestOmittedCertificatesLeaveNoBlockWithoutAProof(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBlocksBeforeAGapThatEveryPeerHasPrunedHaveNoProof(t *testing.T) {
+func TestRestoreLeavesNoUnreportedBlockWithoutAProofIfEveryPeerHasPruned(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, 200, 1)
 	node := openNode(t, blockstoretest.Node{Chain: blocks}, 12)
 	testutil.RequireNoError(t, node.AppendUncertified())
 	f := newFixture(t, node, openNode(t, blockstoretest.Node{Chain: blocks, DiskCap: 1}, 200), 1)
 	testutil.RequireNoError(t, f.runUntil(20*time.Second, func() bool { return f.now > 10*time.Second }))
-	testutil.ExpectFailure(t, "no peer holds a certificate for the last blocks before the gap", func() error {
+	if ranges := node.Store.ListRanges().String(); ranges != "1 to 12, 193 to 200" || !hasEveryProof(node) {
+		t.Errorf("stored heights are %s, expected 1 to 12 and 193 to 200, with their proofs", ranges)
+	}
+}
+
+func TestWithheldBlocksReturnFromAPeerThatHasOnlyTheirSuccessor(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 200, 1)
+	source := openNode(t, blockstoretest.Node{Chain: blocks, DiskCap: 1}, 200)
+	node, successorHeight := openNode(t, blockstoretest.Node{Chain: blocks}, 12), source.Store.GetEarliestHeight()
+	for node.GetHeight() < successorHeight-1 {
+		testutil.RequireNoError(t, node.AppendUncertified())
+	}
+	testutil.RequireNoError(t, errors.Join(
+		node.Store.StoreLatestCertificate(), node.Store.WithholdUnprovenTail(0), node.Store.ContinueFrom(blocks.Records[200].Commit)))
+	if node.Store.HasBlock(13) {
+		t.Fatal("block 13 was not withheld")
+	}
+	f := newFixture(t, node, source, 1)
+	testutil.RequireNoError(t, f.runUntil(20*time.Second, func() bool { return node.Store.HasBlock(13) && hasEveryProof(node) }))
+}
+
+func TestKnownIssueBlocksBeforeADamagedOneThatEveryPeerHasPrunedHaveNoProof(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 200, 1)
+	node := openNode(t, blockstoretest.Node{Chain: blocks}, 200)
+	damageBlock(t, node, 15)
+	f := newFixture(t, node, openNode(t, blockstoretest.Node{Chain: blocks, DiskCap: 1}, 200), 1)
+	testutil.RequireNoError(t, f.runUntil(20*time.Second, func() bool { return f.now > 10*time.Second }))
+	testutil.ExpectFailure(t, "no node holds the commit that links the blocks before the damaged one to a certificate", func() error {
 		if !hasEveryProof(node) {
-			return errors.New("block 13 is stored without a proof")
+			return errors.New("the blocks 11 to 14 are stored without a proof")
 		}
 		return nil
 	})
+}
+
+// laterAccountsExecutor, like the ledger, cannot check the outcomes of a block whose accounts it lacks.
+type laterAccountsExecutor struct{ application.Executor }
+
+func (e laterAccountsExecutor) VerifyOutcomes(commit *chain.Commit, payload, outcomes []byte) error {
+	if commit.Height > e.GetLastCommit().Height+1 {
+		return fmt.Errorf("%w account index", chain.ErrInvalid)
+	}
+	return e.Executor.VerifyOutcomes(commit, payload, outcomes)
+}
+
+func TestShortRunAfterLongDamageInAFileWithoutAMarkerIsExecutedWithoutARestart(t *testing.T) {
+	const firstIntactHeight, lastHeight = 9, blockstoretest.EraLength
+	blocks := blockstoretest.NewChain(t, 4, lastHeight, 1)
+	// The peers have no certificate in the second case, so only the hash chain of the intact blocks proves theirs.
+	for _, certifiedHeight := range []chain.Height{firstIntactHeight - 1, 0} {
+		source := openNode(t, blockstoretest.Node{Chain: blocks}, certifiedHeight)
+		for source.GetHeight() < firstIntactHeight-1 {
+			testutil.RequireNoError(t, source.AppendUncertified())
+		}
+		node, path := openNode(t, blockstoretest.Node{Chain: blocks}, lastHeight), filepath.Join(blockstoretest.Directory, "0000000000000001.active")
+		content, err := storage.ReadFile(node.FS, path)
+		testutil.RequireNoError(t, err)
+		clear(content[:bytes.Index(content, blocks.Records[firstIntactHeight-1].Append(nil))+chain.CommitSize])
+		testutil.RequireNoError(t, errors.Join(storage.WriteFile(node.FS, path, content), node.Store.Close()))
+		node.App = testkit.NewApplication(blocks.Network)
+		node.Store, err = executor.OpenStore(laterAccountsExecutor{node.App}, blockstore.Config{
+			FS: node.FS, Directory: blockstoretest.Directory, Network: blocks.Network, Verifier: testkit.Verifier{},
+		})
+		if testutil.RequireNoError(t, err); node.Store.HasBlock(firstIntactHeight) {
+			t.Fatalf("block %d is in a segment before its outcomes are checked", firstIntactHeight)
+		}
+		f := newFixture(t, node, source, 1)
+		f.client.Start(0, blocks.BuildCheckpoint(lastHeight))
+		testutil.RequireNoError(t, f.runUntil(time.Minute, func() bool { return node.GetHeight() == lastHeight && hasEveryProof(node) }))
+		node.RequireConsistent(t)
+	}
 }

@@ -244,6 +244,8 @@ func (c *Client) findNextBlock() (*chain.Block, []byte) {
 		if record, err := store.ReadRecord(height); err == nil {
 			return record.Block, record.Payload
 		}
+	} else if record := store.ReadPendingRecord(); record != nil {
+		return record.Block, record.Payload
 	}
 	if c.target == nil || c.config.FindHeldBlock == nil {
 		return nil, nil

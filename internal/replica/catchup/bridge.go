@@ -27,12 +27,8 @@ func (c *Client) requestBridge() {
 		return
 	}
 	if len(c.bridgeCommits) == 0 {
-		stored, found := c.config.Store.FindStoredHeight(height + 2)
-		if !found || stored-height > maxCommitCount {
-			return
-		}
-		commit, err := c.config.Store.ReadCommit(stored)
-		if err != nil {
+		commit, found := c.config.Store.FindLaterCommit(height + 2)
+		if !found || commit.Height-height > maxCommitCount {
 			return
 		}
 		c.bridgeCommits = []chain.Commit{commit}

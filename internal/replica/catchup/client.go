@@ -55,6 +55,8 @@ type ClientConfig struct {
 	Logger *slog.Logger
 	// FindHeldBlock, if set, returns the ancestor at height of a certified block with its payload, or nil.
 	FindHeldBlock func(certified *chain.Block, height chain.Height) (*chain.Block, []byte)
+	// GetReportedHeight, if set, returns the highest block that the node may have reported as final.
+	GetReportedHeight func() chain.Height
 	// EstimateLiveBytes, if set, returns the size of the live broadcast of a block of blockBytes.
 	EstimateLiveBytes func(blockBytes int) int
 	// ReplacePeer, if set, may close a follower's connection to peer in favor of one to another validator.
@@ -364,6 +366,12 @@ func (c *Client) handleResponse(peer transport.PeerID, received *response) error
 // must be called again. An error is fatal.
 func (c *Client) Advance(now time.Duration) (time.Duration, error) {
 	c.now, c.deadline = now, noDeadline
+	if wasDue, err := c.config.Store.MergeDueFile(); err != nil {
+		return 0, err
+	} else if wasDue {
+		c.checkedGaps = nil
+		c.scheduleAdvance(now)
+	}
 	if c.mode == modeExecuting {
 		if err := c.advanceExecution(); err != nil {
 			return 0, err

@@ -83,7 +83,11 @@ func (c *Client) advanceSnapshot() error {
 		c.restoreCount++
 		c.pollAt = c.now
 		c.scheduleAdvance(c.now)
-		return c.executor.FinishRestore(restorer)
+		var reportedHeight chain.Height
+		if c.config.GetReportedHeight != nil {
+			reportedHeight = c.config.GetReportedHeight()
+		}
+		return c.executor.FinishRestore(restorer, reportedHeight)
 	case c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)) &&
 		(!c.hasHolder() || c.now > c.progressAt+holderTimeout):
 		// The peers, including the last one that served data, have probably moved on to a later snapshot.

@@ -87,12 +87,16 @@ func (e Executor) ExecuteBlock(
 }
 
 // FinishRestore replaces the state by a complete snapshot and continues the store from it.
-func (e Executor) FinishRestore(restorer application.Restorer) error {
+// reportedHeight is the highest block that the node has reported as final.
+func (e Executor) FinishRestore(restorer application.Restorer, reportedHeight chain.Height) error {
 	if err := e.store.StoreLatestCertificate(); err != nil {
 		return err
 	}
 	if err := restorer.Finish(); err != nil {
 		return fmt.Errorf("finish the snapshot restore: %w", err)
+	}
+	if err := e.store.WithholdUnprovenTail(reportedHeight); err != nil {
+		return err
 	}
 	return e.store.ContinueFrom(e.state.GetLastCommit())
 }

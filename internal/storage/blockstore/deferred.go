@@ -31,7 +31,7 @@ func (s *Store) readDeferredHashes() (map[chain.Hash]bool, error) {
 	return hashes, nil
 }
 
-// deferUncheckedRecords adds the unchecked records to deferredFileName, except those that the replay refused and their descendants.
+// deferUncheckedRecords adds the anchored, unchecked records to deferredFileName, except those that the replay refused and their descendants.
 func (s *Store) deferUncheckedRecords() error {
 	// An interrupted upgrade may have moved deferred records already.
 	hashes, err := s.readDeferredHashes()
@@ -43,7 +43,7 @@ func (s *Store) deferUncheckedRecords() error {
 	for _, key := range slices.SortedFunc(maps.Keys(s.upgrade.unchecked), compareHeights) {
 		if key.commit.Height <= s.lastCommit.Height+1 || isRefused[key.commit.Previous] {
 			isRefused[key.commit.ComputeHash()] = true
-		} else {
+		} else if !s.upgrade.unanchored[key] {
 			hashes[key.computeHash()] = true
 		}
 	}

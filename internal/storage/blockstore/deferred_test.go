@@ -13,20 +13,24 @@ import (
 
 func TestUpgradeWithAnEmptyLedgerDefersBlocksAfterAGap(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	// Only an active segment anchors its blocks.
+	const activeName, sealedName = "0000000000000003.active", "0000000000000003-0000000000000006.blocks"
 	authentic := encodeBlockFrames(blocks.Records[5:7]...)
 	for name, test := range map[string]struct {
+		fileName     string
 		frames       []byte
 		ledgerHeight int
 		expected     string
 	}{
-		"authentic":              {authentic, 9, "3 to 6"},
-		"unsigned entry":         {encodeBlockFrames(buildForkRecords(t, blocks, testkit.ForgedPrefix, "signed")...), 9, "3 to 4"},
-		"contradicts the ledger": {encodeBlockFrames(blocks.Records[5], buildForkRecords(t, blocks, "first", "second")[1]), 7, "3 to 5"},
+		"authentic":              {activeName, authentic, 9, "3 to 6"},
+		"unsigned entry":         {activeName, encodeBlockFrames(buildForkRecords(t, blocks, testkit.ForgedPrefix, "signed")...), 9, "3 to 4"},
+		"contradicts the ledger": {activeName, encodeBlockFrames(buildForkRecords(t, blocks, "signed")...), 6, "3 to 4"},
+		"unanchored":             {sealedName, encodeBlockFrames(buildForkRecords(t, blocks, "signed", "successor")...), 9, "none"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
 				fileSystem := memfs.New(uint64(crashIndex))
-				writeVersion1Segment(t, fileSystem, blocks, 3, 6, slices.Concat(encodeBlockFrames(blocks.Records[3:5]...), test.frames))
+				writeVersion1File(t, fileSystem, blocks, test.fileName, slices.Concat(encodeBlockFrames(blocks.Records[3:5]...), test.frames))
 				if test.ledgerHeight == 9 {
 					// Block 7 is valid but was never in a segment, so it must stay unproven.
 					testutil.RequireNoError(t, storage.WriteFile(fileSystem, "blocks/0000000000000007.unproven", encodeBlockFrame(blocks.Records[7])))

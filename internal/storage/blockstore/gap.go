@@ -95,3 +95,27 @@ func (s *Store) logGaps() {
 			"heights", gaps.Clip(stored[0].First, stored[len(stored)-1].Last).String())
 	}
 }
+
+// WithholdUnprovenTail directly precedes the ContinueFrom of a restore. It moves the blocks above reportedHeight
+// and above the last certificate to an unproven file, because the gap separates them from every later certificate.
+func (s *Store) WithholdUnprovenTail(reportedHeight chain.Height) error {
+	last, anchoredHeight := s.GetLastCommit().Height, s.GetAnchoredHeight()
+	// A store that has known later blocks may have reported all of these before it lost its log.
+	if anchoredHeight == last && s.GetKnownHeight() > last {
+		return nil
+	}
+	first := max(min(reportedHeight, anchoredHeight)+1, s.GetEarliestHeight())
+	for first <= last {
+		certificate, err := s.FindCertificate(first, 1)
+		if isMissing(err) || (err == nil && certificate.Commit.Height > last) {
+			break
+		} else if err != nil {
+			return err
+		}
+		first = certificate.Commit.Height + 1
+	}
+	if first > last {
+		return nil
+	}
+	return s.excludeBlocks(&exclusion{first: first, last: last, isRetained: true})
+}

@@ -41,8 +41,18 @@ func (s *Store) recordDamage(name string, cause error) {
 		"file", s.getPath(name), "cause", cause)
 }
 
-// rewriteSegment replaces target by its intact frames, without those that isExcluded reports. isExcluded may be nil.
-func (s *Store) rewriteSegment(target *segment, isExcluded func(decodedFrame) bool) error {
+// exclusion selects the blocks that a rewrite omits. If isRetained is set, they stay in an unproven file.
+type exclusion struct {
+	first, last chain.Height
+	isRetained  bool
+}
+
+func (e *exclusion) containsFrame(next decodedFrame) bool {
+	return next.record != nil && next.height >= e.first && next.height <= e.last
+}
+
+// rewriteSegment replaces target by its intact frames, without those of excluded, which may be nil.
+func (s *Store) rewriteSegment(target *segment, excluded *exclusion) error {
 	if target == s.active {
 		_, err := s.restoreActiveFile()
 		if err := errors.Join(err, s.Sync(), s.replaceActiveFile(nil)); err != nil {
@@ -50,7 +60,7 @@ func (s *Store) rewriteSegment(target *segment, isExcluded func(decodedFrame) bo
 		}
 		s.active = nil
 	}
-	salvaged, err := s.salvageSegment(target.getName(), isExcluded)
+	salvaged, err := s.salvageSegment(target.getName(), excluded)
 	if err != nil {
 		return fmt.Errorf("rewrite %s: %w", s.getPath(target.getName()), err)
 	}
@@ -78,7 +88,7 @@ func (s *Store) restoreActiveFile() (wasMissing bool, err error) {
 }
 
 // salvageSegment runs steps 1 to 3 on the file name, which may be missing.
-func (s *Store) salvageSegment(name string, isExcluded func(decodedFrame) bool) ([]*segment, error) {
+func (s *Store) salvageSegment(name string, excluded *exclusion) ([]*segment, error) {
 	err := s.config.FS.Rename(s.getPath(name), s.getPath(name+damagedSuffix))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -88,11 +98,11 @@ func (s *Store) salvageSegment(name string, isExcluded func(decodedFrame) bool) 
 	if err := s.config.FS.SyncDirectory(s.config.Directory); err != nil {
 		return nil, err
 	}
-	return s.splitDamagedFile(name+damagedSuffix, isExcluded)
+	return s.splitDamagedFile(name+damagedSuffix, excluded)
 }
 
 // splitDamagedFile runs steps 2 and 3.
-func (s *Store) splitDamagedFile(name string, isExcluded func(decodedFrame) bool) ([]*segment, error) {
+func (s *Store) splitDamagedFile(name string, excluded *exclusion) ([]*segment, error) {
 	content, err := storage.ReadFile(s.config.FS, s.getPath(name))
 	if err != nil {
 		return nil, err
@@ -103,8 +113,8 @@ func (s *Store) splitDamagedFile(name string, isExcluded func(decodedFrame) bool
 	}
 	frames = slices.DeleteFunc(frames, s.isRejectedFrame)
 	hasUnproven := len(frames) < intactCount
-	if isExcluded != nil {
-		frames = slices.DeleteFunc(frames, isExcluded)
+	if excluded != nil {
+		frames, hasUnproven = slices.DeleteFunc(frames, excluded.containsFrame), hasUnproven || excluded.isRetained
 	}
 	header, _ := s.encodeSegmentHeader()
 	return s.replaceFile(name, header, content, frames, hasUnproven)
@@ -183,7 +193,7 @@ func (s *Store) reconcileStoredBlock(commit chain.Commit, outcomes []byte) (isSt
 	}
 	if stored.Commit == commit {
 		s.logWarning("replacing a block whose stored outcomes differ from its execution", "height", commit.Height)
-		return false, s.removeBlocks(commit.Height, commit.Height)
+		return false, s.excludeBlocks(&exclusion{first: commit.Height, last: commit.Height})
 	}
 	certificate, _ := s.NewReader().findStoredCertificate(commit.Height, 1, maxHeight)
 	if certificate != nil || commit.Height <= s.loadedCertificateHeight {
@@ -192,20 +202,19 @@ func (s *Store) reconcileStoredBlock(commit chain.Commit, outcomes []byte) (isSt
 	}
 	s.logWarning("deleting uncertified blocks whose stored results differ from their execution",
 		"first_height", commit.Height)
-	return false, s.removeBlocks(commit.Height, maxHeight)
+	return false, s.excludeBlocks(&exclusion{first: commit.Height, last: maxHeight})
 }
 
-// removeBlocks deletes the blocks from first to last from every segment.
-func (s *Store) removeBlocks(first, last chain.Height) error {
+// excludeBlocks removes the blocks of excluded from every segment.
+func (s *Store) excludeBlocks(excluded *exclusion) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	isExcluded := func(next decodedFrame) bool { return next.record != nil && next.height >= first && next.height <= last }
 	for _, target := range slices.Backward(slices.Concat(s.segments, s.coveredSegments)) {
-		if target.last < first || target.first > last {
+		if target.last < excluded.first || target.first > excluded.last {
 			continue
 		}
 		s.coveredSegments = slices.DeleteFunc(s.coveredSegments, func(other *segment) bool { return other == target })
-		if err := s.rewriteSegment(target, isExcluded); err != nil {
+		if err := s.rewriteSegment(target, excluded); err != nil {
 			return err
 		}
 	}

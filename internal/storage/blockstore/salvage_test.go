@@ -30,7 +30,7 @@ const (
 	embeddingHeight = 5
 	firstActiveName = "0000000000000001.active"
 	firstSealedName = "0000000000000001-000000000000000a.blocks"
-	verifiedName    = "version1-verified"
+	verifiedName    = "version1-anchored"
 )
 
 func encodeFrame(height chain.Height, threshold chain.Percent, body []byte) []byte {
@@ -324,20 +324,6 @@ func TestDamagedBlockInAFileWithoutAMarkerCostsNoLaterBlock(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestKnownIssueShortRunAfterLongDamageInAFileWithoutAMarkerIsDropped(t *testing.T) {
-	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
-	content, fileSystem := encodeSegment(t, blocks, 1), memfs.New(1)
-	clear(content[:bytes.Index(content, encodeBlockFrame(blocks.Records[blockstoretest.EraLength]))])
-	testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory("blocks"), storage.WriteFile(fileSystem, "blocks/"+firstActiveName, content)))
-	store, err := executor.OpenStore(growingState{testkit.NewApplication(blocks.Network)},
-		blockstore.Config{FS: fileSystem, Directory: "blocks", Network: blocks.Network, Verifier: testkit.Verifier{}})
-	testutil.RequireNoError(t, err)
-	testutil.ExpectFailure(t, "an intact block that could be a copy is dropped", func() error {
-		_, err := store.ReadRecord(blockstoretest.EraLength)
-		return err
-	})
 }
 
 // memfs, like the file system layer outside Linux, cannot punch holes.

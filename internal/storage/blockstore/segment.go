@@ -72,6 +72,8 @@ type segment struct {
 	index *segmentIndex
 	// unprovenName is set only for an unproven file, whose blocks need not be consecutive.
 	unprovenName string
+	// unmerged describes the blocks that the last merge has left in an unproven file.
+	unmerged unmergedBlocks
 }
 
 func (s *segment) isEmpty() bool { return s.last < s.first }

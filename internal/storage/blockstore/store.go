@@ -12,7 +12,7 @@
 //  6. A segment holds only frames that this node wrote, or that selectProvenFrames accepted.
 //     Other intact frames stay in unproven files, which no read uses.
 //
-// One goroutine appends, restores and sets certificates. Prepend, Sync and the
+// One goroutine appends, restores, merges and sets certificates. Prepend, Sync and the
 // methods that read are safe for concurrent use.
 package blockstore
 
@@ -94,7 +94,7 @@ type Config struct {
 	ReservedBytes func() int64
 	// UnopenedIndexBytes is the size of the indexes of the blocks, which ReservedBytes omits during Open.
 	UnopenedIndexBytes int64
-	// CheckCanceled may be nil. Its error ends the verification of an earlier release's segments, between two files.
+	// CheckCanceled may be nil. Its error ends the verification of an earlier release's segments, or a merge, between two files.
 	CheckCanceled func() error
 }
 
@@ -131,6 +131,10 @@ type Store struct {
 	replayHeight chain.Height
 	// unprovenFiles are those that the last merge has left. They count toward the disk cap.
 	unprovenFiles []*segment
+	// hasUnlistedFile is set if an unproven file may be missing from unprovenFiles.
+	hasUnlistedFile bool
+	// pendingSource serves ReadPendingRecord. Only the appending goroutine uses it.
+	pendingSource unprovenSet
 	// upgrade is set at the first start on the segments of an earlier release, until FinishRecovery.
 	upgrade *upgradeState
 	// unanchoredHeight is the height of the last executed block that the upgrade found unanchored, or 0.
@@ -161,6 +165,13 @@ func (s *Store) logWarning(message string, attributes ...any) {
 	if s.config.Logger != nil {
 		s.config.Logger.Warn(message, attributes...)
 	}
+}
+
+func (s *Store) checkCanceled() error {
+	if s.config.CheckCanceled == nil {
+		return nil
+	}
+	return s.config.CheckCanceled()
 }
 
 // IsArchive reports whether the store keeps every block.
@@ -420,7 +431,10 @@ func (s *Store) ContinueFrom(commit chain.Commit) error {
 	s.mutex.Unlock()
 	s.writeMutex.Unlock()
 	if err == nil {
-		err = s.mergeUnprovenFiles()
+		// After a cancellation, the next start completes the merge.
+		if err = s.mergeUnprovenFiles(); errors.Is(err, s.checkCanceled()) {
+			err = nil
+		}
 	}
 	if err == nil && s.observer != nil {
 		s.observer.OnRestore(commit)

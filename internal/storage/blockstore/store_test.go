@@ -31,6 +31,11 @@ func openNode(t testing.TB, node blockstoretest.Node, height chain.Height) *bloc
 
 // restoreSnapshot replaces the state of node by the latest snapshot of source.
 func restoreSnapshot(node, source *blockstoretest.Node) error {
+	return restoreSnapshotAbove(node, source, node.GetHeight())
+}
+
+// restoreSnapshotAbove is restoreSnapshot in a node that has reported the blocks up to reportedHeight.
+func restoreSnapshotAbove(node, source *blockstoretest.Node, reportedHeight chain.Height) error {
 	commit := source.Store.GetLastCommit()
 	manifest, err := source.App.ReadSnapshotManifest(commit.SnapshotHeight)
 	if err != nil {
@@ -46,7 +51,7 @@ func restoreSnapshot(node, source *blockstoretest.Node) error {
 			return err
 		}
 	}
-	return executor.New(node.App, node.Store).FinishRestore(restorer)
+	return executor.New(node.App, node.Store).FinishRestore(restorer, reportedHeight)
 }
 
 // fillGap prepends the missing blocks, seven at a time.

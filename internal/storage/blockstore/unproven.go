@@ -26,17 +26,23 @@ const (
 	unprovenSuffix = ".unproven"
 )
 
-// retainFile makes the file name an unproven one. The new name has the hash of the content, so it replaces no other file.
+// formatUnprovenName returns a name with the hash of content, so that the file replaces no other one.
+func formatUnprovenName(segmentName string, content []byte) string {
+	hash := chain.HashPayload(content)
+	return fmt.Sprintf("%s.%x%s", segmentName, hash[:16], unprovenSuffix)
+}
+
+// retainFile makes the file name an unproven one.
 func (s *Store) retainFile(name string) error {
 	content, err := storage.ReadFile(s.config.FS, s.getPath(name))
 	if err != nil {
 		return err
 	}
-	hash := chain.HashPayload(content)
-	retainedName := fmt.Sprintf("%s.%x%s", strings.TrimSuffix(name, damagedSuffix), hash[:16], unprovenSuffix)
+	retainedName := formatUnprovenName(strings.TrimSuffix(name, damagedSuffix), content)
 	if err := s.config.FS.Rename(s.getPath(name), s.getPath(retainedName)); err != nil {
 		return err
 	}
+	s.hasUnlistedFile = true
 	return s.config.FS.SyncDirectory(s.config.Directory)
 }
 
@@ -46,7 +52,7 @@ type unprovenSet struct {
 	files []*segment
 	// boundaries has the proven commits through which one file may prove the blocks of another.
 	boundaries provenCommits
-	// records has the proven blocks of the file that the replay has read last.
+	// records has the proven blocks of the file that readUnprovenRecord has read last.
 	records map[chain.Height]*Record
 	// recordsFile is that file.
 	recordsFile *segment
@@ -88,13 +94,20 @@ func (s *Store) scanUnprovenFiles() (*unprovenSet, error) {
 		return nil, err
 	}
 	for _, name := range names {
-		file := &segment{unprovenName: name, isSealed: true, first: maxHeight}
+		if err := s.checkCanceled(); err != nil {
+			return nil, err
+		}
+		file := newUnprovenFile(name)
 		if _, err := s.readUnprovenFile(file, set.boundaries); err != nil {
 			return nil, err
 		}
 		set.files = append(set.files, file)
 	}
 	return set, nil
+}
+
+func newUnprovenFile(name string) *segment {
+	return &segment{unprovenName: name, isSealed: true, first: maxHeight}
 }
 
 // readUnprovenFile sets the size and the heights of file, and extends boundaries.
@@ -165,14 +178,21 @@ func (s *Store) ReadNextRecord() (record *Record, certified *chain.Commit, err e
 			return nil, nil, err
 		}
 	}
-	set := s.replaySource
+	if record, err = s.readUnprovenRecord(s.replaySource, height); record == nil {
+		return nil, nil, cmp.Or(err, readErr)
+	}
+	return record, &record.Commit, nil
+}
+
+// readUnprovenRecord returns the proven block at height, which follows the last commit, or nil if no file of set has it.
+func (s *Store) readUnprovenRecord(set *unprovenSet, height chain.Height) (*Record, error) {
 	for _, file := range set.files {
 		if set.records[height] != nil || height < file.first || height > file.last {
 			continue
 		}
-		loaded, err := s.readUnprovenFile(file, set.boundaries)
+		loaded, err := s.readUnprovenFile(newUnprovenFile(file.getName()), set.boundaries)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		set.records, set.recordsFile = map[chain.Height]*Record{}, file
 		for _, next := range loaded.proven {
@@ -181,15 +201,16 @@ func (s *Store) ReadNextRecord() (record *Record, certified *chain.Commit, err e
 			}
 		}
 	}
-	if record = set.records[height]; record == nil {
-		return nil, nil, readErr
+	record := set.records[height]
+	if record == nil {
+		return nil, nil
 	}
 	if err := s.verifyRetainedRecord(set.recordsFile, record); isInvalid(err) {
-		return nil, nil, readErr
+		return nil, nil
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return record, &record.Commit, nil
+	return record, nil
 }
 
 // verifyRetainedRecord checks the signatures of record unless file is imported.
@@ -204,31 +225,22 @@ func (s *Store) verifyRetainedRecord(file *segment, record *Record) error {
 // mergeUnprovenFiles copies to the segments what they lack and is proven now.
 func (s *Store) mergeUnprovenFiles() error {
 	s.writeMutex.Lock()
-	s.replaySource, s.unprovenFiles = nil, nil
+	s.replaySource, s.unprovenFiles, s.hasUnlistedFile = nil, nil, false
 	s.writeMutex.Unlock()
 	set, err := s.scanUnprovenFiles()
 	if err != nil {
 		return err
 	}
+	s.pendingSource = unprovenSet{boundaries: set.boundaries}
 	var remaining []*segment
 	for _, file := range set.files {
-		path := s.getPath(file.getName())
-		isMerged, err := s.mergeUnprovenFile(file, set.boundaries)
-		if err == nil && isMerged {
-			// The replay may have appended blocks of the file to the active segment.
-			if err = errors.Join(s.Sync(), s.config.FS.SyncDirectory(s.config.Directory)); err == nil {
-				err = s.config.FS.Remove(path)
-			}
-		} else if err == nil {
-			s.logWarning("a block file has frames that the node cannot verify yet; it keeps the file and tries again at its next start", "file", path)
-			// A forged height must not exempt the file from pruning.
-			if first, err := strconv.ParseUint(fmt.Sprintf("%.16s", filepath.Base(path)), 16, 63); err == nil {
-				file.last = min(file.last, chain.Height(first)+maxSegmentBlocks)
-			}
-			remaining = append(remaining, file)
+		if err := s.checkCanceled(); err != nil {
+			return err
 		}
-		if err != nil {
-			return fmt.Errorf("merge %s: %w", path, err)
+		if isRemoved, err := s.mergeAndRemoveFile(file, set.boundaries); err != nil {
+			return err
+		} else if !isRemoved {
+			remaining = append(remaining, file)
 		}
 	}
 	s.writeMutex.Lock()
@@ -237,11 +249,34 @@ func (s *Store) mergeUnprovenFiles() error {
 	return nil
 }
 
-// mergeUnprovenFile reports whether file is redundant after the merge.
+// mergeAndRemoveFile merges file, which is not in unprovenFiles, and removes it if it is redundant then.
+func (s *Store) mergeAndRemoveFile(file *segment, boundaries provenCommits) (isRemoved bool, err error) {
+	path := s.getPath(file.getName())
+	isMerged, err := s.mergeUnprovenFile(file, boundaries)
+	if err == nil && isMerged {
+		// The replay may have appended blocks of the file to the active segment.
+		if err = errors.Join(s.Sync(), s.config.FS.SyncDirectory(s.config.Directory)); err == nil {
+			err = s.config.FS.Remove(path)
+		}
+	} else if err == nil {
+		s.logWarning("a block file has frames that the node cannot verify yet; it keeps the file, and serves its blocks once they are proven",
+			"file", path, "heights", file.unmerged.missing.String())
+	}
+	if err != nil {
+		return false, fmt.Errorf("merge %s: %w", path, err)
+	}
+	return isMerged, nil
+}
+
+// mergeUnprovenFile reports whether file is redundant after the merge, and sets file.unmerged.
 func (s *Store) mergeUnprovenFile(file *segment, boundaries provenCommits) (isMerged bool, err error) {
 	loaded, err := s.readUnprovenFile(file, boundaries)
 	if err != nil {
 		return false, err
+	}
+	// A forged height must not exempt the file from pruning.
+	if first, err := strconv.ParseUint(fmt.Sprintf("%.16s", filepath.Base(file.getName())), 16, 63); err == nil {
+		file.last = min(file.last, chain.Height(first)+maxSegmentBlocks)
 	}
 	var blocks, certificates []decodedFrame
 	for _, next := range loaded.proven {
@@ -264,6 +299,7 @@ func (s *Store) mergeUnprovenFile(file *segment, boundaries provenCommits) (isMe
 	if err == nil {
 		err = s.addCertificates(loaded.content, certificates)
 	}
+	file.unmerged = s.describeUnmergedBlocks(file, loaded)
 	lacksHeight := func(next decodedFrame) bool { return !s.HasBlock(next.height) }
 	return !slices.ContainsFunc(certificates, lacksHeight) &&
 		!slices.ContainsFunc(loaded.intact, func(next decodedFrame) bool { return next.record != nil && lacksHeight(next) }), err

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
@@ -16,16 +18,20 @@ import (
 //
 //   - A certificate proves another commit at its height.
 //   - Its signatures or outcomes are wrong. Above the ledger, the replay checks that, because it needs the accounts.
-//   - It is above the ledger, and the replay does not reach it. appendDeferredBlocks checks it after a snapshot restore.
+//   - It is above the ledger, and the replay does not reach it. If it is anchored, appendDeferredBlocks checks it after a snapshot restore.
 //   - It is above the ledger and above every anchored block. The node takes that height from its write-ahead log or a peer.
+//   - It is not anchored, and a gap separates it from the ledger above it. It returns once a merge proves it.
 //
 // A block is anchored if the hash chain leads to it from a certificate, or from a block that consensus or catch-up has appended.
 // The node reports no height as final whose execution ends at an unanchored block; see GetAnchoredHeight.
 const (
-	// verifyingFileName is an empty file that exists from verifyVersion1Segments until a finishUpgrade at an anchored commit.
+	// verifyingFileName exists from verifyVersion1Segments until a finishUpgrade at an anchored commit. It has the
+	// concatenated results of findAppendedCommit, because Open seals their segments. A damaged commit matches no block.
 	verifyingFileName = "version1-verifying"
 	// verifiedFileName is its name after finishUpgrade.
-	verifiedFileName = "version1-verified"
+	verifiedFileName = "version1-anchored"
+	// outdatedVerifiedFileName is the name from an upgrade that kept unanchored blocks before a gap.
+	outdatedVerifiedFileName = "version1-verified"
 )
 
 // recordKey identifies a record, whose commit covers its block and payload.
@@ -44,12 +50,13 @@ type upgradeState struct {
 	unchecked map[recordKey]bool
 	// rejected has the records that finishUpgrade moves to unproven files.
 	rejected map[recordKey]bool
-	// unanchored has the unchecked records that are not anchored.
+	// unanchored has the unchecked records that are not anchored, and those that are rejected only for that reason.
 	unanchored map[recordKey]bool
 	// maxAnchoredHeight is the height of the highest anchored block in a segment.
 	maxAnchoredHeight chain.Height
-	// appended is the hash chain below the result of findAppendedCommit.
-	appended provenCommits
+	// appendedCommits are the results of findAppendedCommit, and appended is the hash chain below them.
+	appendedCommits []chain.Commit
+	appended        provenCommits
 }
 
 // verifyVersion1Segments sets s.upgrade at the first start on the segments of an earlier release. It changes no segment.
@@ -61,6 +68,11 @@ func (s *Store) verifyVersion1Segments() error {
 	var listed []*segment
 	// An interrupted upgrade may have rewritten every segment of version 1.
 	hasVersion1 := slices.Contains(names, verifyingFileName)
+	if slices.Contains(names, outdatedVerifiedFileName) {
+		if hasVersion1, err = true, s.reopenOutdatedUpgrade(); err != nil {
+			return err
+		}
+	}
 	for _, name := range names {
 		found := parseSegmentName(name)
 		if found == nil {
@@ -90,15 +102,20 @@ func (s *Store) verifyVersion1Segments() error {
 	s.upgrade = &upgradeState{
 		unchecked: map[recordKey]bool{}, rejected: map[recordKey]bool{}, unanchored: map[recordKey]bool{}, appended: provenCommits{},
 	}
+	content, err := storage.ReadFile(s.config.FS, s.getPath(verifyingFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for ; len(content) >= chain.CommitSize; content = content[chain.CommitSize:] {
+		s.upgrade.addAppendedCommit(chain.ReadCommit(codec.NewReader(content)))
+	}
 	executed := provenCommits{}
 	executed.addCommit(&s.lastCommit)
 	getUpperBound := func(source *segment) chain.Height { return cmp.Or(getSealedLast(source), maxHeight) }
 	slices.SortStableFunc(listed, func(a, b *segment) int { return cmp.Compare(getUpperBound(b), getUpperBound(a)) })
 	for _, source := range listed {
-		if s.config.CheckCanceled != nil {
-			if err := s.config.CheckCanceled(); err != nil {
-				return err
-			}
+		if err := s.checkCanceled(); err != nil {
+			return err
 		}
 		isAboveSource := func(height chain.Height, _ chain.Hash) bool { return height > getUpperBound(source) }
 		maps.DeleteFunc(proven, isAboveSource)
@@ -108,7 +125,30 @@ func (s *Store) verifyVersion1Segments() error {
 			return fmt.Errorf("verify %s: %w", s.getPath(source.getName()), err)
 		}
 	}
-	return storage.WriteFile(s.config.FS, s.getPath(verifyingFileName), nil)
+	content = nil
+	for _, commit := range s.upgrade.appendedCommits {
+		content = commit.Append(content)
+	}
+	return storage.WriteFile(s.config.FS, s.getPath(verifyingFileName), content)
+}
+
+func (u *upgradeState) addAppendedCommit(commit chain.Commit) {
+	// Only a block that matches all of commit continues the chain to commit.Previous.
+	u.appended[commit.Height] = commit.ComputeHash()
+	if !slices.Contains(u.appendedCommits, commit) {
+		u.appendedCommits = append(u.appendedCommits, commit)
+	}
+}
+
+// reopenOutdatedUpgrade returns to the state of an interrupted upgrade. The deferred blocks may be unanchored.
+func (s *Store) reopenOutdatedUpgrade() error {
+	if err := s.config.FS.Remove(s.getPath(deferredFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := s.config.FS.SyncDirectory(s.config.Directory); err != nil {
+		return err
+	}
+	return s.config.FS.Rename(s.getPath(outdatedVerifiedFileName), s.getPath(verifyingFileName))
 }
 
 // findAppendedCommit returns the last commit in prefix, the frames of source before any damage, if no repair can have adopted its block.
@@ -132,7 +172,7 @@ func (s *Store) verifySegment(source *segment, proven, executed provenCommits) e
 	prefix, intactSize := s.decodePrefix(content)
 	frames := slices.Concat(prefix, s.findIntactFrames(content, intactSize, findMarker(content)))
 	if commit := findAppendedCommit(source, prefix); commit != nil {
-		s.upgrade.appended.addCommit(commit)
+		s.upgrade.addAppendedCommit(*commit)
 	}
 	isProven, isExecuted, isAnchored := map[int64]bool{}, map[int64]bool{}, map[int64]bool{}
 	for _, next := range s.selectProvenFrames(content, frames, proven) {
@@ -168,6 +208,9 @@ func (s *Store) verifySegment(source *segment, proven, executed provenCommits) e
 				isProven[next.offset] = true
 				defect = s.config.State.VerifyOutcomes(&record.Commit, record.Payload, record.Outcomes)
 			}
+		case !isAnchored[next.offset]:
+			key := computeRecordKey(record)
+			s.upgrade.rejected[key], s.upgrade.unanchored[key] = true, true
 		default:
 			defect = s.verifyRecord(record)
 		}
@@ -233,6 +276,12 @@ func (s *Store) GetAnchoredHeight() (height chain.Height) {
 	return height
 }
 
+// ListAnchoredRanges is ListRanges up to GetAnchoredHeight.
+func (s *Store) ListAnchoredRanges() chain.HeightRanges {
+	height := s.GetAnchoredHeight()
+	return s.ListRanges().Clip(1, height)
+}
+
 func (s *Store) isRejectedFrame(next decodedFrame) bool {
 	return s.upgrade != nil && next.record != nil && s.upgrade.rejected[computeRecordKey(next.record)]
 }
@@ -249,12 +298,15 @@ func (s *Store) finishUpgrade() error {
 	}
 	maps.Copy(s.upgrade.rejected, s.upgrade.unchecked)
 	keys := slices.Collect(maps.Keys(s.upgrade.rejected))
+	isDefective := func(key recordKey) bool { return !s.upgrade.unanchored[key] || s.upgrade.unchecked[key] }
 	for _, target := range slices.Backward(slices.Concat(s.segments, s.coveredSegments)) {
 		isInTarget := func(key recordKey) bool { return key.commit.Height >= target.first && key.commit.Height <= target.last }
 		if !slices.ContainsFunc(keys, isInTarget) {
 			continue
 		}
-		s.recordDamage(target.getName(), errors.New("an earlier release stored blocks that fail verification"))
+		if slices.ContainsFunc(keys, func(key recordKey) bool { return isInTarget(key) && isDefective(key) }) {
+			s.recordDamage(target.getName(), errors.New("an earlier release stored blocks that fail verification"))
+		}
 		s.coveredSegments = slices.DeleteFunc(s.coveredSegments, func(other *segment) bool { return other == target })
 		if err := s.rewriteSegment(target, nil); err != nil {
 			return err

@@ -69,8 +69,7 @@ func openUpgradedStore(fileSystem storage.FS, blocks *blockstoretest.Chain, app 
 
 func TestUpgradeKeepsSealedBlocksWithoutACertificate(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
-	// At height 9, a gap separates the blocks from the ledger.
-	for _, ledgerHeight := range []int{0, 2, 6, 9} {
+	for _, ledgerHeight := range []int{0, 2, 6} {
 		t.Run(fmt.Sprint("ledger height ", ledgerHeight), func(t *testing.T) {
 			fileSystem := memfs.New(1)
 			writeVersion1Segment(t, fileSystem, blocks, 1, 3, encodeBlockFrames(blocks.Records[1:4]...))
@@ -82,7 +81,7 @@ func TestUpgradeKeepsSealedBlocksWithoutACertificate(t *testing.T) {
 			for range 2 {
 				store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, ledgerHeight))
 				testutil.RequireNoError(t, err)
-				if store.ListRanges().String() != "1 to 6" || store.GetRepairCount() != 0 || store.GetLastCommit() != blocks.Records[max(ledgerHeight, 6)].Commit {
+				if store.ListRanges().String() != "1 to 6" || store.GetRepairCount() != 0 || store.GetLastCommit() != blocks.Records[6].Commit {
 					t.Errorf("stored heights are %s after %d repairs, expected 1 to 6, all executed, and no repair", store.ListRanges(), store.GetRepairCount())
 				}
 				testutil.RequireNoError(t, store.Close())
@@ -243,15 +242,12 @@ func TestCanceledUpgradeStopsBetweenTwoFiles(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAdoptedBlockBeforeAGapIsServed(t *testing.T) {
+// The active segment anchors both blocks of the fork, and no certificate names height 6.
+func TestUpgradeRejectsTheDescendantOfAForgedBlock(t *testing.T) {
 	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
-	writeVersion1Segment(t, fileSystem, blocks, 1, 5, encodeBlockFrames(slices.Concat(blocks.Records[1:5], buildForkRecords(t, blocks, "signed"))...))
+	fork := buildForkRecords(t, blocks, testkit.ForgedPrefix, "signed")
+	writeVersion1File(t, fileSystem, blocks, firstActiveName, encodeBlockFrames(slices.Concat(blocks.Records[1:5], fork)...))
 	store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 9))
 	testutil.RequireNoError(t, err)
-	testutil.ExpectFailure(t, "below a restored snapshot, an adopted block with valid signatures is indistinguishable from an uncertified one", func() error {
-		if store.HasBlock(5) {
-			return errors.New("block 5 is stored, but is not final")
-		}
-		return nil
-	})
+	requireStoredHeights(t, store, blocks, "1 to 4")
 }
