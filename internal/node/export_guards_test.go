@@ -116,6 +116,9 @@ func TestExportRefusesABatchFileFromBeforeTheLastRotation(t *testing.T) {
 	requireFinalTransfer(t, only.newClient(t, "http", nil), only.key)
 	stopNode()
 	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, backup, 0o600), os.RemoveAll(filepath.Join(only.directory, home.BlocksDirectory))))
+	testutil.CheckErrorContains(t, only.exportAccounts(t), "it is an older copy")
+	// The salt stamps suffice.
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, "end-offset")))
 	testutil.CheckErrorContains(t, only.exportAccounts(t), "does not belong to the head file")
 }
 

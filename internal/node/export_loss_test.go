@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -97,4 +98,28 @@ func TestExportRefusesEmptyDataDirectories(t *testing.T) {
 	}
 	_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
 	testutil.CheckErrorContains(t, err, "write-ahead log is missing", "discard-signing-state")
+}
+
+func TestExportRefusesAnOlderBatchFileOfTheSameEra(t *testing.T) {
+	t.Parallel()
+	parameters := chain.GetDefaultParameters()
+	parameters.EraRounds = 2048
+	only := createNodesWithParameters(t, []chain.Weight{1}, parameters)[0]
+	path := filepath.Join(only.directory, home.SigningDirectory, "log.batches")
+	var contents [2][]byte
+	for index := range contents {
+		stopNode := only.startNode(t)
+		only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+		requireFinalTransfer(t, only.newClient(t, "http", nil), only.key)
+		stopNode()
+		var err error
+		contents[index], err = os.ReadFile(path)
+		testutil.RequireNoError(t, err)
+	}
+	// A shorter file would be damage already.
+	older := append(contents[0], make([]byte, max(0, len(contents[1])-len(contents[0])))...)
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, older, 0o600), os.RemoveAll(filepath.Join(only.directory, home.BlocksDirectory))))
+	for range 2 {
+		testutil.CheckErrorContains(t, only.exportAccounts(t), "it is an older copy", "discard-signing-state")
+	}
 }

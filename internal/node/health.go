@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
@@ -62,7 +63,12 @@ func (n *node) isReady(ctx context.Context) bool {
 }
 
 func (n *node) checkState(ctx context.Context, expectedStates ...replica.State) (isExpected bool, text string) {
-	status, _ := quota.RunBetweenSteps(ctx, n.GetStatus) // The result is valid even if the call has ended.
+	// The result is valid even if the call has ended.
+	status, _ := quota.RunBetweenSteps(ctx, func() api.NodeStatus {
+		status, state := n.buildStatus()
+		status.State = string(state)
+		return status
+	})
 	if slices.Contains(expectedStates, replica.State(status.State)) {
 		return true, status.State
 	}

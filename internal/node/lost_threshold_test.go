@@ -2,6 +2,7 @@ package node
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,20 +17,26 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-// readHighestThresholdHeight returns the final height at 66%, and whether the node reports one.
-func (n *testNode) readHighestThresholdHeight(t *testing.T) (height uint64, isReported bool) {
+// callMethod decodes the JSON response into result, and reports whether the call has succeeded.
+func (n *testNode) callMethod(t *testing.T, method, request string, result any) bool {
 	t.Helper()
 	// A kept connection would be one to the previous process.
 	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := httpClient.Post("http://"+n.settings.API.ListenAddress+rpc.PathPrefix+"ReadBlocks", "application/json",
-		strings.NewReader(`{"range": {"from_height": 1000000, "threshold_percent": 66}}`))
+	response, err := httpClient.Post("http://"+n.settings.API.ListenAddress+rpc.PathPrefix+method, "application/json", strings.NewReader(request))
 	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
+	testutil.RequireNoError(t, json.NewDecoder(response.Body).Decode(result))
+	return response.StatusCode == http.StatusOK
+}
+
+// readHighestThresholdHeight returns the final height at 66%, and whether the node reports one.
+func (n *testNode) readHighestThresholdHeight(t *testing.T) (height uint64, isReported bool) {
+	t.Helper()
 	var page struct {
 		FinalHeight uint64 `json:"final_height,string"`
 	}
-	testutil.RequireNoError(t, json.NewDecoder(response.Body).Decode(&page))
-	return page.FinalHeight, response.StatusCode == http.StatusOK
+	isReported = n.callMethod(t, "ReadBlocks", `{"range": {"from_height": 1000000, "threshold_percent": 66}}`, &page)
+	return page.FinalHeight, isReported
 }
 
 func TestLostThresholdStaysWithheldAfterASecondRestart(t *testing.T) {
@@ -91,7 +98,7 @@ func TestNodeBelowItsLostHeightIsNotObserving(t *testing.T) {
 	wiped.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "catching_up: finalized_height may be lower")
 }
 
-func TestLostHeightChangesOnlyTheStateObserving(t *testing.T) {
+func TestLostHeightChangesOnlyAReadyState(t *testing.T) {
 	const lostHeight = 10
 	for _, row := range []struct {
 		state, expectedState string
@@ -100,12 +107,52 @@ func TestLostHeightChangesOnlyTheStateObserving(t *testing.T) {
 	}{
 		{"observing", "catching_up", lostHeight - 1, true},
 		{"observing", "observing", lostHeight, false},
-		{"voting", "voting", lostHeight - 1, true},
+		{"voting", "catching_up", lostHeight - 1, true},
+		{"voting", "voting", lostHeight, false},
 		{"no_quorum", "no_quorum", 0, false},
 	} {
 		status := api.NodeStatus{State: row.state, Threshold: 40, FinalizedHeight: row.finalizedHeight}
 		if reportLostHeight(&status, lostHeight); status.State != row.expectedState || (status.Reason != "") != row.hasReason {
 			t.Errorf("%+v: state is %q with reason %q", row, status.State, status.Reason)
 		}
+	}
+}
+
+func TestSigningValidatorBelowItsLostHeightIsReadyButReportsCatchingUp(t *testing.T) {
+	t.Parallel()
+	parameters := chain.GetDefaultParameters()
+	parameters.EraRounds = 16
+	nodes := createNodesWithParameters(t, []chain.Weight{1, 3, 3, 3, 1}, parameters)
+	wiped, absent := nodes[0], nodes[4]
+	wiped.settings.Consensus.ThresholdPercent, wiped.settings.Storage.Archive = 66, true
+	stopWiped, stopAbsent := wiped.startNode(t), absent.startNode(t)
+	for _, started := range nodes[1:4] {
+		started.startNode(t)
+	}
+	wiped.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	testutil.WaitUntil(t, testTimeout, "a block is final at 66%", func() bool {
+		height, _ := wiped.readHighestThresholdHeight(t)
+		return height != 0
+	})
+	stopWiped()
+	// Without the weight of absent, no later block reaches 66%.
+	stopAbsent()
+	nodes[1].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	for range 4 {
+		requireFinalTransfer(t, nodes[1].newClient(t, "http", nil), nodes[1].key)
+	}
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(wiped.directory, home.DataDirectory)))
+	wiped.startNode(t)
+	wiped.waitForMetricsPage(t, "/readyz/voting", http.StatusOK, "voting")
+	status, err := wiped.newClient(t, "http", nil).GetStatus(t.Context())
+	if testutil.RequireNoError(t, err); status.State == "voting" {
+		t.Errorf("state is voting with the finalized height %d, expected catching_up", status.FinalizedHeight)
+	}
+	var page struct {
+		IsStale bool `json:"is_stale"`
+	}
+	request := fmt.Sprintf(`{"address": "%s"}`, wiped.key.GetPublicKey())
+	if wiped.callMethod(t, "ListAccountTransfers", request, &page) && !page.IsStale {
+		t.Error("the account history lacks is_stale")
 	}
 }

@@ -28,11 +28,12 @@ func (n *node) newSummaryHandler() http.Handler {
 }
 
 func (n *node) collectConsensus(w *metricWriter) {
-	status, current := n.GetStatus(), n.getSnapshot()
+	status, currentState := n.buildStatus()
+	current := n.getSnapshot()
 	writeMetric(w, "info", "Always 1; the labels identify the node.", 1, "version", status.Version, "chain_id", status.ChainID.String(),
 		"public_key", status.PublicKey.String(), "is_validator", strconv.FormatBool(status.IsValidator))
 	for _, state := range []replica.State{replica.StateVoting, replica.StateObserving, replica.StateCatchingUp, replica.StateNoQuorum, replica.StateHalted} {
-		writeFlag(w, "state", "1 for the node's current state.", status.State == string(state), "state", string(state))
+		writeFlag(w, "state", "1 for the node's current state.", currentState == state, "state", string(state))
 	}
 	writeMetric(w, "era", "Current era.", status.Era)
 	writeMetric(w, "round", "Current round of the era.", status.Round)

@@ -130,6 +130,13 @@ func getQuorumWeight(validators *chain.ValidatorSet) chain.Weight {
 
 // GetStatus implements api.NodeBackend.
 func (n *node) GetStatus() api.NodeStatus {
+	status, _ := n.buildStatus()
+	return status
+}
+
+// buildStatus also returns the state for health checks and metrics. It differs
+// from status.State only in a validator that signs while its finalized height is outdated.
+func (n *node) buildStatus() (api.NodeStatus, replica.State) {
 	current, validators := n.getSnapshot(), n.home.Network.Validators
 	peers := current.listPeers()
 	_, _, lastFinalTime := n.events.getProgress()
@@ -162,12 +169,14 @@ func (n *node) GetStatus() api.NodeStatus {
 	}
 	n.events.overrideState(current.status.State, replica.State(status.State))
 	// This follows overrideState, since the node still serves requests at lower thresholds.
-	reportLostHeight(&status, n.payments.GetLostHeight())
-	return status
+	isVoting := status.State == string(replica.StateVoting)
+	if reportLostHeight(&status, n.payments.GetLostHeight()); isVoting {
+		return status, replica.StateVoting
+	}
+	return status, replica.State(status.State)
 }
 
-// reportLostHeight marks a ready status whose FinalizedHeight is below lostHeight.
-// A validator that signs stays in StateVoting, for which a rolling restart waits.
+// reportLostHeight changes a ready status to StateCatchingUp if its FinalizedHeight is below lostHeight.
 func reportLostHeight(status *api.NodeStatus, lostHeight chain.Height) {
 	if status.Threshold <= chain.NetworkThreshold || status.FinalizedHeight >= lostHeight {
 		return
@@ -176,11 +185,12 @@ func reportLostHeight(status *api.NodeStatus, lostHeight chain.Height) {
 		"until height %d reaches the node's threshold of %d%%", lostHeight, status.Threshold)
 	switch status.State {
 	case string(replica.StateObserving):
-		status.State = string(replica.StateCatchingUp)
 	case string(replica.StateVoting):
+		reason += "; the validator signs units"
 	default:
 		return
 	}
+	status.State = string(replica.StateCatchingUp)
 	status.Reason = strings.TrimSuffix(reason+"; "+status.Reason, "; ")
 }
 

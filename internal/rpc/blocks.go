@@ -92,10 +92,10 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 }
 
 // isCurrent reports whether the node follows the chain. It does not wait.
-func (s *service) isCurrent() bool {
+func (s *service) isCurrent(threshold chain.Percent) bool {
 	canceled, cancel := context.WithCancel(context.Background())
 	cancel()
-	status, err := s.backend.WaitForHeightStatus(canceled, chain.NetworkThreshold)
+	status, err := s.backend.WaitForHeightStatus(canceled, threshold)
 	return err == nil && status == api.HeightCurrent
 }
 

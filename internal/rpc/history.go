@@ -34,7 +34,7 @@ func (s *service) ListAccountTransfers(
 	if err != nil {
 		return nil, convert.EncodeError(err)
 	}
-	response.IsStale = !s.isCurrent()
+	response.IsStale = !s.isCurrent(max(s.backend.GetStatus().Threshold, chain.NetworkThreshold))
 	return connect.NewResponse(response), nil
 }
 

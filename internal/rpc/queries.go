@@ -80,7 +80,7 @@ func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulru
 		return nil, convert.EncodeError(err)
 	}
 	response := convert.EncodeAccount(account)
-	response.IsCurrent = request.Msg.GetWaitForNewBlocks() || s.isCurrent()
+	response.IsCurrent = request.Msg.GetWaitForNewBlocks() || s.isCurrent(chain.NetworkThreshold)
 	return connect.NewResponse(response), nil
 }
 

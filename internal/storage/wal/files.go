@@ -96,6 +96,15 @@ func (l *Log) openBatchFile(headFile storage.File) error {
 	return err
 }
 
+// trimBatchFile repeats a truncation of writeHeadFile that a power loss has undone.
+func (l *Log) trimBatchFile() error {
+	size, err := l.file.GetSize()
+	if err != nil || size <= l.recordedSize {
+		return err
+	}
+	return l.file.Truncate(l.recordedSize)
+}
+
 // writeHeadFile replaces the head file and resizes the batch file, in the order that invariant I5 requires.
 func (l *Log) writeHeadFile(fileSize int64) error {
 	previousSize := l.recordedSize

@@ -57,7 +57,8 @@ var (
 //  1. writes the batch at the end offset, in one call,
 //  2. calls fdatasync,
 //  3. writes the new end offset, the sync marker, at offset 0, which no batch uses. The next Sync
-//     makes it durable. It reveals damage that covers the whole end of the file.
+//     makes it durable. It reveals damage that covers the whole end of the file,
+//  4. copies the sync marker to the file endOffsetFileName.
 //
 // Invariants:
 //
@@ -77,6 +78,8 @@ type Log struct {
 	// file is the batch file, and recordedSize its size according to the head file.
 	file         storage.File
 	recordedSize int64
+	// endOffsetFile is nil before the first Sync.
+	endOffsetFile storage.File
 	// firstBatch is the sealed batch of the head file.
 	firstBatch []byte
 	salt       uint64
@@ -177,6 +180,9 @@ func (l *Log) Sync() error {
 		l.endOffset = batchEnd
 		err = l.writeSyncMarker()
 	}
+	if err == nil {
+		err = l.writeEndOffsetFile()
+	}
 	return l.finishWrite("sync", err)
 }
 
@@ -222,13 +228,14 @@ func (l *Log) WasOverwritten() bool { return l.wasOverwritten }
 
 // Close releases the file and discards unsynced records.
 func (l *Log) Close() error {
+	err := l.closeEndOffsetFile()
 	if l.err == nil {
 		l.err = fmt.Errorf("write-ahead log %s: %w", l.directory, fs.ErrClosed)
 	}
 	if l.file == nil {
-		return nil
+		return err
 	}
-	return l.file.Close()
+	return errors.Join(err, l.file.Close())
 }
 
 func (l *Log) finishWrite(operationName string, err error) error {

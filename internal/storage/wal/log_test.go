@@ -186,8 +186,8 @@ func TestBatchFileIsReusedAndShrinksAfterABurst(t *testing.T) {
 		return fileSystem.GetOperationCount() - initialCount
 	}
 	writeEra(50_000)
-	if operationCount := writeEra(50_000); operationCount != 3*syncCount {
-		t.Errorf("%d syncs took %d operations, expected two writes and one fdatasync each", syncCount, operationCount)
+	if operationCount := writeEra(50_000); operationCount != 4*syncCount {
+		t.Errorf("%d syncs took %d operations, expected three writes and one fdatasync each", syncCount, operationCount)
 	}
 	for range 8 {
 		writeEra(1000)
@@ -262,8 +262,10 @@ func TestTornRecordThatContainsBatchHeadersIsNotDamage(t *testing.T) {
 	_, err := log.file.WriteAt(make([]byte, 1+batchHeaderSize), log.endOffset-1)
 	testutil.RequireNoError(t, err)
 	// A torn write leaves the previous sync marker.
-	_, err = log.file.WriteAt(ownContent[:syncMarkerSize], 0)
-	testutil.RequireNoError(t, err)
+	for _, file := range []storage.File{log.file, log.endOffsetFile} {
+		_, err = file.WriteAt(ownContent[:syncMarkerSize], 0)
+		testutil.RequireNoError(t, err)
+	}
 	requireRecords(t, fileSystem, "torn batch", slices.Concat(testBatches...))
 }
 

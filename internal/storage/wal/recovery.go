@@ -65,6 +65,12 @@ func (l *Log) recoverRecords(headFile storage.File, replay func(record []byte) e
 	if err == nil {
 		err = l.readSaltStamps()
 	}
+	if err == nil {
+		err = l.checkEndOffsetFile()
+	}
+	if err == nil {
+		err = l.trimBatchFile()
+	}
 	// Without a batch, a new marker would hide an overwritten file from the next start.
 	if err != nil || !l.hasLaterBatches() {
 		return err
@@ -192,8 +198,7 @@ func (s *logScanner) checkSyncMarker() error {
 	}
 	isIntact := binary.BigEndian.Uint32(marker[syncMarkerSize-4:]) == storage.UpdateChecksum(0, marker[:syncMarkerSize-4])
 	s.wasOverwritten = !isIntact && !s.hasLaterBatches()
-	offset := int64(binary.BigEndian.Uint64(marker))
-	if bytes.Equal(marker, s.encodeSyncMarker(offset)) && offset > s.endOffset {
+	if offset, isAbove := s.isMarkerAboveEnd(marker); isAbove {
 		return fmt.Errorf("%w: the batches end at offset %d, but were synced up to offset %d", ErrLogDamaged, s.endOffset, offset)
 	}
 	return nil
