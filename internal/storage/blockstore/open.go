@@ -23,7 +23,7 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	for _, runStep := range []func() error{
-		s.pruneBeforeWriting, s.finishInterruptedWrites, s.verifyVersion1Segments, s.loadSegments, s.loadCertifiedHeight,
+		s.finishCompactions, s.pruneBeforeWriting, s.finishInterruptedWrites, s.verifyVersion1Segments, s.loadSegments, s.loadCertifiedHeight,
 	} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, s.Close())

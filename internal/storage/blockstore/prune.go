@@ -133,6 +133,7 @@ func (s *Store) pruneBeforeWriting() error {
 
 // pruneSegmentStart deletes the blocks up to limit from the segment file name, on a full disk. It frees their
 // bytes in place, and then writes the other frames to new segments. After a crash, Open repairs the file as a damaged one.
+// On a file system without holes, it runs a compaction instead.
 func (s *Store) pruneSegmentStart(name string, limit chain.Height) error {
 	content, err := storage.ReadFile(s.config.FS, s.getPath(name))
 	if err != nil {
@@ -155,7 +156,7 @@ func (s *Store) pruneSegmentStart(name string, limit chain.Height) error {
 		err = puncher.PunchHole(frames[0].offset, frames[keptIndex-1].getEndOffset()-frames[0].offset)
 	}
 	if err = errors.Join(err, file.Close()); errors.Is(err, errors.ErrUnsupported) {
-		return nil
+		return s.compactSegment(name, content, frames[keptIndex].height)
 	} else if err != nil {
 		return err
 	}

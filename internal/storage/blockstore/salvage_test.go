@@ -326,18 +326,3 @@ func TestDamagedBlockInAFileWithoutAMarkerCostsNoLaterBlock(t *testing.T) {
 	}
 }
 
-// memfs, like the file system layer outside Linux, cannot punch holes.
-func TestKnownIssueFullDiskWithoutHolePunchingKeepsASegmentOfVersion1(t *testing.T) {
-	blocks := blockstoretest.NewChain(t, 4, 200, 1000)
-	node := openNode(t, blockstoretest.Node{Chain: blocks}, 200)
-	node.FS.Restart()
-	testutil.RequireNoError(t, storage.WriteFile(node.FS, filepath.Join(blockstoretest.Directory, firstActiveName), encodeSegment(t, blocks, 1)))
-	node.DiskCap = smallDiskCap
-	node.FS.SetCapacity(node.FS.GetUsage())
-	testutil.ExpectFailure(t, "without hole punching, a lower cap does not free a segment of version 1 in part", func() error {
-		if err := node.Open(); err != nil || node.FS.GetUsage() <= node.DiskCap {
-			return err
-		}
-		return fmt.Errorf("usage is still %d bytes", node.FS.GetUsage())
-	})
-}
