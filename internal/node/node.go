@@ -306,7 +306,7 @@ func (n *node) openReplica(ctx context.Context) error {
 // getReservedBytes returns the part of the disk cap that the indexes and the write-ahead log use.
 func (n *node) getReservedBytes() int64 {
 	// The store counts the ledger once. A rebuild keeps the damaged one beside the new one.
-	reserved := n.payments.GetDiskUsage() + n.ledger.GetDiskUsage()
+	reserved := n.payments.GetDiskUsage() + n.ledger.GetStateBytes()
 	if n.replica != nil {
 		n.peakLogBytes = max(n.peakLogBytes, n.replica.GetLogBytes())
 	}

@@ -197,7 +197,10 @@ func (l *Ledger) GetLastCommit() chain.Commit { return *l.lastCommit.Load() }
 func (l *Ledger) GetRetainedHeight() chain.Height { return l.store.catalog.getRetainedHeight() }
 
 // GetDiskUsage returns an upper bound on the size of the files, including those of the next flush.
-func (l *Ledger) GetDiskUsage() int64 {
+func (l *Ledger) GetDiskUsage() int64 { return l.GetStateBytes() + l.store.restoreBytes.Load() }
+
+// GetStateBytes is GetDiskUsage without the space that a restore has reserved.
+func (l *Ledger) GetStateBytes() int64 {
 	l.tableLock.RLock()
 	accountCount := l.table.accountCount
 	l.tableLock.RUnlock()

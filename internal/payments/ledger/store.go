@@ -281,10 +281,10 @@ func (s *store) getRewriteSize(accountCount AccountIndex) int64 {
 		2*hashSize*s.limits.getGeometry(accountCount).getChunkCount() + maxHeadSize)
 }
 
-// getDiskUsage returns an upper bound on the size of the files after the next flush.
+// getDiskUsage returns an upper bound on the size of the files after the next flush, without those of a restore.
 func (s *store) getDiskUsage(accountCount AccountIndex) int64 {
 	addressBytes := s.getAddressFormat().GetStoredSize(int(accountCount) * addressSize)
-	return int64(addressBytes) + s.catalog.getFileBytes() + s.getRewriteSize(accountCount) + s.restoreBytes.Load()
+	return int64(addressBytes) + s.catalog.getFileBytes() + s.getRewriteSize(accountCount)
 }
 
 // closeStore releases every mapping. No flush may be running, and the table must be closed.
