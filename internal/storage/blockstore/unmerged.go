@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -18,8 +17,14 @@ type unmergedBlocks struct {
 	missing chain.HeightRanges
 	// awaitedHeights are the last heights of the ranges in missing that were not linked. Each causes one more merge.
 	awaitedHeights []chain.Height
-	// pendingCommits ascend. Their blocks are proven and above the ledger, so only an execution can check their outcomes.
-	pendingCommits []chain.Commit
+	// pendingRuns ascend. Their blocks are proven and above the ledger, so only an execution can check their outcomes.
+	pendingRuns []pendingRun
+}
+
+// pendingRun describes consecutive pending blocks.
+type pendingRun struct {
+	firstCommit chain.Commit
+	lastHeight  chain.Height
 }
 
 // isLinked reports whether the block at height is executed, and the store has the hash of its commit.
@@ -54,7 +59,10 @@ func (s *Store) describeUnmergedBlocks(file *segment, loaded *unprovenContent) (
 		}
 	}
 	for _, height := range slices.Sorted(maps.Keys(pending)) {
-		unmerged.pendingCommits = append(unmerged.pendingCommits, pending[height])
+		if _, hasPredecessor := pending[height-1]; !hasPredecessor {
+			unmerged.pendingRuns = append(unmerged.pendingRuns, pendingRun{firstCommit: pending[height]})
+		}
+		unmerged.pendingRuns[len(unmerged.pendingRuns)-1].lastHeight = height
 	}
 	return unmerged
 }
@@ -86,44 +94,37 @@ func (s *Store) FindAwaitedHeight(gap chain.HeightRange) (height chain.Height, f
 	return height, height != 0
 }
 
-// findPendingCommit returns the lowest pending commit at or above height, and its file. Both are nil if there is none.
-func (s *Store) findPendingCommit(height chain.Height) (lowest *chain.Commit, source *segment) {
+// FindLaterCommit returns the commit of the lowest block at or above height that is stored or starts a pending run.
+func (s *Store) FindLaterCommit(height chain.Height) (commit chain.Commit, found bool) {
+	if stored, isStored := s.FindStoredHeight(height); isStored {
+		var err error
+		commit, err = s.ReadCommit(stored)
+		found = err == nil
+	}
 	for _, file := range s.listUnprovenFiles() {
-		commits := file.unmerged.pendingCommits
-		index, _ := slices.BinarySearchFunc(commits, height, func(commit chain.Commit, height chain.Height) int {
-			return cmp.Compare(commit.Height, height)
-		})
-		if index < len(commits) && (lowest == nil || commits[index].Height < lowest.Height) {
-			lowest, source = &commits[index], file
+		for _, run := range file.unmerged.pendingRuns {
+			if run.firstCommit.Height >= height && (!found || run.firstCommit.Height < commit.Height) {
+				commit, found = run.firstCommit, true
+			}
 		}
 	}
-	return lowest, source
-}
-
-// FindLaterCommit returns the commit of the lowest block at or above height that is stored or pending.
-func (s *Store) FindLaterCommit(height chain.Height) (commit chain.Commit, found bool) {
-	stored, isStored := s.FindStoredHeight(height)
-	if pending, _ := s.findPendingCommit(height); pending != nil && (!isStored || pending.Height < stored) {
-		return *pending, true
-	} else if !isStored {
-		return commit, false
-	}
-	commit, err := s.ReadCommit(stored)
-	return commit, err == nil
+	return commit, found
 }
 
 // ReadPendingRecord returns the block after the last commit if it is pending, or else nil. Its outcomes may be wrong.
 func (s *Store) ReadPendingRecord() *Record {
-	height := s.GetLastCommit().Height + 1
-	commit, file := s.findPendingCommit(height)
-	if commit == nil || commit.Height != height {
+	height, files := s.GetLastCommit().Height+1, s.listUnprovenFiles()
+	containsHeight := func(run pendingRun) bool { return run.firstCommit.Height <= height && height <= run.lastHeight }
+	index := slices.IndexFunc(files, func(file *segment) bool { return slices.ContainsFunc(file.unmerged.pendingRuns, containsHeight) })
+	if index < 0 {
 		return nil
 	}
+	file := files[index]
 	s.pendingSource.files = []*segment{file}
 	record, err := s.readUnprovenRecord(&s.pendingSource, height)
 	if record == nil {
 		s.logWarning("cannot execute a block of an unproven file", "file", s.getPath(file.getName()), "height", height, "cause", err)
-		file.unmerged.pendingCommits = nil
+		file.unmerged.pendingRuns = nil
 	}
 	return record
 }
