@@ -32,4 +32,4 @@ A second reader (a model) found that they no longer failed without the check aga
 
 **Cost.** A home that stopped directly after it sealed a segment fetches its uncertified blocks again, and counts that as a repair.
 
-**Open.** Below a restored snapshot, an adopted block is indistinguishable from [a real one without a certificate](upgrade-hid-uncertified-blocks.md) (`TestKnownIssueAdoptedBlockBeforeAGapIsServed`).
+Below a restored snapshot, such a block was [still served](adopted-block-before-a-gap.md).

@@ -14,7 +14,7 @@ as in a new home or one that the previous release left exactly at an era change,
 
 **Later.** Leads of independent testers (models) showed two more cases in tests: an observer's zeroed `log.batches`, and one from before the last rotation beside a newer `log`.
 The [salt stamps](export-refused-an-intact-log.md) reveal both, so observers are no longer exempt, and a starting observer treats its heights as lost.
-An older copy from the same era remains a valid log. Tests: `TestExportRefusesTheZeroedBatchFileOfAnObserver`, `TestExportRefusesABatchFileFromBeforeTheLastRotation`,
+An older copy from the same era [needed another fix](export-with-an-older-batch-file.md). Tests: `TestExportRefusesTheZeroedBatchFileOfAnObserver`, `TestExportRefusesABatchFileFromBeforeTheLastRotation`,
 `TestObserverWithAZeroedBatchFileHasLostItsHeights`.
 
 **Cost.** `export` also refuses an observer's intact log that an earlier version never wrote to.

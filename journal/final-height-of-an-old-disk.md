@@ -15,11 +15,23 @@ until they reach the height at which it caught up. And no peer can prove the rol
 A tester of the fix (a model) found that neither `rsync` onto an observer
 nor the copy of a cleanly stopped validator was noticed. Both now compare the identity of the batch file too.
 
-**What no node can do.** Take an exact image of a disk at height 265. In one execution the node stops there. In the other it reports 413 and is reset to the image.
-Started without peers, it has the same inputs in both. The first requires it to report 265, and so it does in the second too. The response has `is_stale` in both.
-
 **Tests.** `TestFinalHeightIsWithheldWhileTheDiskMayBeOld`, `TestReadBlocksGivesNoFinalHeightAfterALossOfData`,
 `TestValidatorWithdrawsItsFinalHeightOnceARollbackIsProven`, `TestArchiveWithoutALogReportsItsStoredCertificates`,
 `TestHigherThresholdIsWithheldUntilItIsRegainedAfterALossOfData`, `TestObserverWithACopiedLogWithholdsItsFinalHeight`.
 
 **Cost.** A new observer cannot be told from a wiped one, so during its first catch-up a plain JSON reader needs `omit_final_height` too.
+
+## What no node can do
+
+Take an exact image of a disk at height 265. In one execution the node stops there. In the other it reports 413 and is reset to the image.
+Started at the same time and without peers, it has the same inputs in both, and so gives the same response:
+
+| response | breaks |
+| --- | --- |
+| 265 | the second execution, with a lower height |
+| less, such as 0 | both |
+| more | the first, where the block may never have become final |
+| an error | the first: a node that kept its disk [retracts what it reported](retracted-final-heights.md), for good if its network has ended |
+
+Peers help only once they respond, and they know nothing of an observer's earlier processes. A counter outside the disk would need hardware that a node cannot assume.
+So the node gives 265 with `is_stale`, which says that the order may continue (`TestKnownIssueDiskImageGivesItsOldFinalHeight`).

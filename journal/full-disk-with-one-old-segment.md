@@ -8,4 +8,15 @@
 
 **Fix.** It writes the frames that it had read before. After a crash in between, the repair keeps those without a proof in an unproven file.
 
-**Test.** `TestOpenOnAFullDiskPrunesTheStartOfASegmentOfVersion1`. A file system without holes still needs other free space (`TestKnownIssueFullDiskWithoutHolePunchingKeepsASegmentOfVersion1`).
+**Test.** `TestOpenOnAFullDiskPrunesTheStartOfASegmentOfVersion1`.
+
+## Without hole punching
+
+**Symptom.** With `fallocate` failing, each start on a full disk still failed, for segments of both versions.
+
+**Fix.** The start moves the kept frames to the beginning of the file and truncates it. A step overwrites only deleted or moved bytes, and the file's name records the progress.
+Holding the frames in memory across a truncation was rejected, because a crash would lose final blocks.
+
+**Test.** `TestLowerCapFreesAFullDiskWithoutHolePunchingDespiteCrashes`. On real processes with `fallocate` failing, five starts failed before the fix, and the first succeeded after it.
+
+**Limit.** It frees nothing if damage precedes the kept blocks, or if they are over 64 times the size of the deleted ones.

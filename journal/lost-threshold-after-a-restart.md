@@ -14,6 +14,12 @@
 
 An independent tester of the recorded history (a model) saw a recovered validator at 40% report `observing` with `finalized_height` 0, after 1182.
 `GetStatus` ignored the lost height. Below it, `observing` is now reported as `catching_up`, although lower thresholds are served.
-A validator that signs stays `voting`, for which restarts wait, and only its `reason` marks the height. Test: `TestNodeBelowItsLostHeightIsNotObserving`.
+Test: `TestNodeBelowItsLostHeightIsNotObserving`.
+
+That fix left a signing validator in `voting`, for which restarts wait, with the lower height. Its status now has `catching_up` too, while the health checks and metrics, which clients do not read, keep `voting`.
+The account history had the same mistake: `is_stale` described 33%, and `final_height` the node's threshold. Test: `TestSigningValidatorBelowItsLostHeightIsReadyButReportsCatchingUp`.
+Giving the height at 33% instead was rejected, since a reader would take it for the node's threshold.
+
+**Cost.** `status --wait-for-voting` waits until the threshold is regained.
 
 **Cost.** A node that does not vote stays unready until its threshold has regained that height.

@@ -11,4 +11,4 @@ The new property test then showed that a damaged marker deleted the intact frame
 
 **Tests.** `TestUnprovenBlocksReturnOnceTheGapIsFilled`, `TestRandomDamageNeverServesAForgedFrameOrDestroysAnIntactOne`.
 
-**Cost.** Up to one segment of space per damaged file, which an archive may keep for ever. A running node does not merge when it fills a gap.
+**Cost.** Up to one segment of space per damaged file, which an archive may keep for ever.

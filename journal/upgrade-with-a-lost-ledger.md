@@ -10,4 +10,6 @@ Blocks that the replay refused, and their descendants, are not listed. Leaving t
 
 **Test.** `TestUpgradeWithAnEmptyLedgerDefersBlocksAfterAGap`, with a crash at each operation of the first start.
 
-**Cost.** 32 bytes per listed block, never deleted. An adopted block with valid signatures is admitted, as with an intact ledger (`TestKnownIssueAdoptedBlockBeforeAGapIsServed`).
+**Cost.** 32 bytes per listed block, never deleted.
+
+Only [anchored](adopted-block-before-a-gap.md) blocks are listed now.

@@ -325,4 +325,3 @@ func TestDamagedBlockInAFileWithoutAMarkerCostsNoLaterBlock(t *testing.T) {
 		}
 	}
 }
-
