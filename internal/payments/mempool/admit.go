@@ -340,7 +340,8 @@ func (a *admission) findQueue(offered *offer) *senderQueue {
 	}
 	nonce := offered.Account.Nonce
 	*a.spareQueue = senderQueue{
-		sender: offered.Sender, ledgerNonce: nonce, expectedNonce: nonce, progressRound: a.pool.round, refusedNonce: noNonce,
+		sender: offered.Sender, ledgerNonce: nonce, expectedNonce: nonce, progressRound: a.pool.round,
+		refusedNonce: noNonce, unfundedNonce: noNonce,
 	}
 	return a.spareQueue
 }
@@ -371,7 +372,7 @@ func (a *admission) findExceededLimit(offered *offer, class class, countedAmount
 	case !offered.plan.canAdd(countedAmount, offered.Account.Spendable):
 		return api.ReasonUncoveredLimit
 	// Without space for a ready transfer, the pool would refuse the nonce that an early one waits for.
-	case !a.hasSpace(offered.plan, class) || !a.hasSpace(offered.plan, classReady):
+	case !a.hasSpace(offered.plan, class) || !a.hasSpace(offered.plan, classReady) || !a.hasUnfundedSpace(offered.plan):
 		return api.ReasonOverloaded
 	default:
 		return ""

@@ -94,8 +94,9 @@ func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool
 		}
 		start, end := queue.findReadyRange()
 		if start < end {
-			readyRuns = append(readyRuns, queue.entries[start:end])
-			backlogCount += end - start
+			usableCount := queue.countUsable(end - start)
+			readyRuns = append(readyRuns, queue.entries[start:start+usableCount])
+			backlogCount += usableCount
 		}
 		if end < len(queue.entries) {
 			earlyRuns = append(earlyRuns, queue.entries[end:])

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestCopiesInOneSubmissionAreCountedOnce(t *testing.T) {
@@ -152,17 +150,63 @@ func TestIDsAreAnnouncedBeforeTheirInsertion(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReplacedNonceLeavesUnfundedReadyTransfers(t *testing.T) {
-	c := newCluster(t, pooltest.NewNetwork(t, 4), 100)
+func TestUnfundedTransfersNeverKeepTheReadyCapacity(t *testing.T) {
+	const senderCount = 100
+	c := newCluster(t, pooltest.NewNetwork(t, 4), senderCount+2)
 	capacity := unfundedCapacityBlocks * c.pools[0].congestion.getCapacity(classParked)
-	for sender := 1; sender <= capacity/999+2; sender++ {
-		c.submitQueued(0, pooltest.NewSequence(sender, 0, 1000)...)
+	for sender := 1; sender <= senderCount; sender++ {
+		c.submitTransfers(0, uint64(sender), pooltest.NewSequence(sender, 0, 1000)...)
 		c.executeBlock(pooltest.BuildPayload(t, c.ledger, pooltest.NewTransfer(sender, 0, pooltest.InitialBalance, 0)))
 	}
-	testutil.ExpectFailure(t, "beyond the unfunded capacity, transfers that lost their funds keep the ready capacity", func() error {
-		if count := c.pools[0].GetStats().ReadyCount; count > MaxUncoveredCount {
-			return fmt.Errorf("%d ready transfers have no funds", count)
+	if count := c.pools[0].quotas[classUnfunded].count; count < capacity*9/10 || count > capacity {
+		t.Fatalf("%d transfers are unfunded, expected nearly %d", count, capacity)
+	}
+	for _, queue := range c.pools[0].queues {
+		if count := queue.countByClass[classReady]; count > MaxUncoveredCount {
+			t.Fatalf("%d ready transfers of a sender have no funds, expected at most %d", count, MaxUncoveredCount)
 		}
-		return nil
-	})
+	}
+	funded := pooltest.NewSequence(senderCount+1, 0, MaxUncoveredCount)
+	c.submitQueued(0, funded...)
+	c.runRounds(pipelineDepth + 1)
+	if _, isRemoved := c.removals[0][pooltest.GetID(funded[MaxUncoveredCount-1])]; !isRemoved {
+		t.Errorf("the next block lacks the %d transfers of another sender", MaxUncoveredCount)
+	}
+}
+
+func TestUnfundedBacklogDoesNotDelayAnotherSender(t *testing.T) {
+	const senderCount, maxRoundCount = 8, 6
+	for _, isReplaced := range []bool{true, false} {
+		c := newCluster(t, pooltest.NewNetwork(t, 4), senderCount+2)
+		for sender := 1; sender <= senderCount; sender++ {
+			spending := pooltest.NewTransfer(sender, 0, pooltest.InitialBalance, 0)
+			if isReplaced {
+				c.submitQueued(0, pooltest.NewSequence(sender, 0, 500)...)
+			} else {
+				c.submitQueued(0, pooltest.NewSequence(sender, 1, 499)...)
+				c.submitQueued(0, spending)
+			}
+			c.executeBlock(pooltest.BuildPayload(t, c.ledger, spending))
+		}
+		if stats := c.pools[0].GetStats(); stats.ParkedCount != senderCount*499 {
+			t.Errorf("isReplaced %t: the stats are %+v, expected %d parked transfers", isReplaced, stats, senderCount*499)
+		}
+		funded := pooltest.NewSequence(senderCount+1, 0, 4000)
+		c.submitQueued(0, funded...)
+		c.runRounds(maxRoundCount)
+		if _, isRemoved := c.removals[0][pooltest.GetID(funded[len(funded)-1])]; !isRemoved {
+			t.Errorf("isReplaced %t: the funded transfers are not executed after %d rounds", isReplaced, maxRoundCount)
+		}
+		c.runRounds(500 / MaxUncoveredCount)
+		c.checkEmpty()
+	}
+}
+
+func TestIncomingPaymentEndsTheLimitOnAnUnfundedBacklog(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
+	c.submitQueued(0, pooltest.NewSequence(1, 0, 1000)...)
+	c.executeBlock(pooltest.BuildPayload(t, c.ledger, pooltest.NewTransfer(1, 2, pooltest.InitialBalance, 0)))
+	c.executeBlock(pooltest.BuildPayload(t, c.ledger, pooltest.NewTransfer(2, 1, pooltest.InitialBalance, 0)))
+	c.runRounds(2 * (pipelineDepth + 1))
+	c.checkEmpty()
 }

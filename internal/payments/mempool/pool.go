@@ -209,7 +209,7 @@ func (p *Pool) RemoveExecuted(height chain.Height, payload *ledger.Payload, outc
 		if queue := p.senders[executed.Sender]; queue != nil && queue.ledgerNonce <= executed.Nonce {
 			consumed := p.consumeNonce(queue, executed.Nonce+1)
 			wasQueued := consumed != nil && consumed.id == executed.ID
-			if !wasQueued && queue.spentHeight != height {
+			if queue.spentHeight != height {
 				queue.spentHeight, spentQueues = height, append(spentQueues, queue)
 			}
 			if wasQueued {
@@ -224,9 +224,7 @@ func (p *Pool) RemoveExecuted(height chain.Height, payload *ledger.Payload, outc
 		orderedCount++
 	}
 	for _, queue := range spentQueues {
-		if queue.countByClass[classReady] > MaxUncoveredCount {
-			p.reclassifyUnfunded(queue)
-		}
+		p.reclassifyUnfunded(queue)
 	}
 	p.congestion.recordBlock(len(payload.GetBytes()), len(removals))
 	removals = p.expireTransfers(removals)

@@ -22,7 +22,7 @@ const (
 	// this class when the sender resumes, since the other classes may have no space for them.
 	// It also takes the transfers that follow an overdraft, which may leave them without funds.
 	classParked
-	// classUnfunded is for a ready transfer whose funds a transfer from another node has spent. It is
+	// classUnfunded is for a ready or early transfer whose funds another transfer has spent. It is
 	// forwarded, but a block takes only MaxUncoveredCount of a sender. No transfer is admitted to this class.
 	classUnfunded
 	classCount
@@ -52,8 +52,10 @@ type senderQueue struct {
 	progressRound uint64
 	countByClass  [classCount]int
 	isParked      bool
-	// spentHeight is the last height with a transfer of the sender that the pool did not hold.
+	// spentHeight is the last height with a transfer of the sender.
 	spentHeight chain.Height
+	// unfundedNonce is the first nonce that the balance at spentHeight does not cover, or noNonce.
+	unfundedNonce uint64
 	coverage
 	overdraftCount int
 	// refusedNonce is the lowest missing nonce that a limit of the pool refused to the sender itself, or noNonce.
