@@ -16,7 +16,7 @@ so the attempt that ignores claims never came. Its response times were the only 
 **Tests.** `TestSingleUnitResponsesDoNotStallARestartedValidator` (268 s of virtual time without the fix, under 10 s with it) and `TestSlowHoldersNeitherKeepTheRequestNorRaiseTheTimeout`.
 The behavior `single_unit_responses` is in the `attacks` suite.
 
-**Cost.** A fetch of several pages that only a holder can prove takes one more exchange per page. Nodes also request more pages from the builder of a layered bomb ([figures](replaced-tests.md)).
+**Cost.** A fetch of several pages that only a holder can prove takes one more exchange per page. Nodes also requested more pages from the builder of a layered bomb ([since fixed](layered-bomb-pages.md)).
 In 80 `deep-forks` runs with 100 validators from seed 5300000, tip collections rose from 261 to 443. The longest finality gap went from 766 to 733 ms.
 
 **Rejected.** Counting a short page as a failure: honest pages end at a fork too, and a faulty peer can call its page complete.

@@ -112,7 +112,11 @@ func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 	units.AddRequest(singleKey{}, c.now)
 	isHolder := c.markHolders(blocked)
 	due, deadline := units.TakeDueRequests(c.now, func(_ singleKey, peer transport.PeerID) requester.Rank {
-		return c.rankPeer(chain.ValidatorIndex(peer), isHolder[peer])
+		validator := chain.ValidatorIndex(peer)
+		if c.now < c.peers[peer].unitResponseDeadline && c.config.Peers.awaitsUnits(validator, true) {
+			return requester.RankExcluded
+		}
+		return c.rankPeer(validator, isHolder[peer])
 	})
 	for _, request := range due {
 		message := c.buildUnitRequest()
@@ -132,7 +136,8 @@ func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 
 func (c *Core) rankPeer(peer chain.ValidatorIndex, isHolder bool) requester.Rank {
 	switch {
-	case peer == c.config.Self || c.isKnownEquivocator(peer) || !c.config.Peers.Work.AllowsAwaited(c.now, peer):
+	case peer == c.config.Self || c.isKnownEquivocator(peer) || !c.config.Peers.Work.AllowsAwaited(c.now, peer),
+		c.peers[peer].hasServedUnprovenForks:
 		return requester.RankExcluded
 	case isHolder:
 		return requester.RankHolder
@@ -198,7 +203,7 @@ func (c *Core) requestOwnUnits(blocked []*admission.Pending) time.Duration {
 			unitCounts[pending.Peer], needsHeads[pending.Peer] = header.Sequence+1, c.isAmbiguous(pending)
 		}
 	}
-	ownUnits := c.config.Peers.ownUnits
+	ownUnits, deferredAt := c.config.Peers.ownUnits, NoDeadline
 	for index := range unitCounts {
 		peer := chain.ValidatorIndex(index)
 		if window := c.peers[index].deferredWindow; window != nil && c.isStalled() {
@@ -208,7 +213,12 @@ func (c *Core) requestOwnUnits(blocked []*admission.Pending) time.Duration {
 		if unitCounts[index] != 0 && (c.peers[index].offer != nil || c.rankPeer(peer, true) == requester.RankExcluded) {
 			unitCounts[index] = 0
 		}
-		if unitCounts[index] != 0 {
+		if unitCounts[index] == 0 {
+			continue
+		}
+		if responseDeadline := c.peers[index].unitResponseDeadline; c.now < responseDeadline && !ownUnits.HasRequest(peer) {
+			deferredAt = min(deferredAt, responseDeadline)
+		} else {
 			ownUnits.AddRequestTo(peer, transport.PeerID(peer), c.now)
 		}
 	}
@@ -224,7 +234,7 @@ func (c *Core) requestOwnUnits(blocked []*admission.Pending) time.Duration {
 		}
 		c.sendUnitRequest(peer, message)
 	}
-	return deadline
+	return min(deadline, deferredAt)
 }
 
 // listBlockedUnits returns the pending units whose dependencies are worth a request. In a timely round
@@ -262,6 +272,7 @@ func (c *Core) isBlockedOnFork(pending *admission.Pending) bool {
 func (c *Core) sendUnitRequest(peer chain.ValidatorIndex, request *wire.UnitRequest) {
 	c.sendMessage(peer, c.encodeMessage(request))
 	c.peers[peer].statedEquivocatorCount = len(c.forks.ListEquivocators())
+	c.peers[peer].unitResponseDeadline = c.now + min(c.config.Peers.units.GetTimeout(), maxRequestBackoff)
 	c.config.Counters.UnitRequestsSent++
 }
 
@@ -309,6 +320,7 @@ func appendForks(units, forks []*dag.Unit, limit int) []*dag.Unit {
 }
 
 func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitResponse) error {
+	c.peers[peer].unitResponseDeadline = 0
 	if response.Offer != nil && response.IsOwnUnits {
 		c.receiveOffer(peer, response)
 		return nil

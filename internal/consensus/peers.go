@@ -123,6 +123,11 @@ type peerState struct {
 	offer *wire.UnitResponse
 	// hasConflictingTips is set once it is known to have signed two tips for one equivocator and page.
 	hasConflictingTips bool
+	// hasServedUnprovenForks is set once a response of it has broken rule A1.
+	hasServedUnprovenForks bool
+	// unitResponseDeadline is the timeout of the last unit request to it, or 0 after a response. Until then it gets no request
+	// of the other kind: it stores only one, and a bomb would cost one page for each.
+	unitResponseDeadline time.Duration
 	// claimsEvidenceUntil is the end of the period in which it counts as a holder of missing evidence.
 	claimsEvidenceUntil time.Duration
 	// accusedUntil is the end of the period in which the evidence against it is requested.

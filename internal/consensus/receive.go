@@ -30,7 +30,7 @@ var errNotAdmitted = errors.New("unit of an equivocator is not below an endorsed
 // receiveBatch processes the items in order and stops at the first invalid one.
 func (c *Core) receiveBatch(peer chain.ValidatorIndex, batch wire.Batch, origin source) error {
 	var grants admission.Grants
-	blockedCount := 0
+	blockedCount, unproven := 0, unprovenUnits{}
 	// A pending unit may wait for every unit of the batch in turn, so it is retried only once, at the end.
 	defer c.retryUnblocked()
 	for _, item := range batch {
@@ -57,6 +57,9 @@ func (c *Core) receiveBatch(peer chain.ValidatorIndex, batch wire.Batch, origin 
 		default:
 			pending := admission.Pending{Candidate: item.Unit, Peer: peer, ArrivalRound: c.round, IsBundled: origin == sourceBundle}
 			isBlocked, err := c.receiveUnit(pending, grants[item.Unit.Header.ID], origin, origin != sourceResponse || blockedCount < maxPendingPerResponse)
+			if header := &item.Unit.Header; err == nil && origin == sourceResponse && grants[header.ID] == nil {
+				err = c.checkUnprovenUnit(peer, unproven, header)
+			}
 			if err != nil {
 				return err
 			}

@@ -19,6 +19,8 @@ const (
 	bombValidatorCount, bombColluderCount = 104, 33
 	// bombMemoryCap limits the live heap of the whole simulated network, the bomb itself included.
 	bombMemoryCap = 768 << 20
+	// maxBombPageBytes exceeds one response of the bomb's builder, but not two.
+	maxBombPageBytes = 256 << 10
 	// bombVariable enables the tests that take more than a few seconds or measure the heap.
 	bombVariable = "BULRUSH_BOMB_TESTS"
 )
@@ -26,6 +28,11 @@ const (
 // bombCost sums, over the honest nodes, their units per round and the most bytes that each fetched from one peer.
 // maxFetchedBytes is the largest term of fetchedBytes, since a sum can hide one node's cost.
 type bombCost struct{ storedUnits, fetchedBytes, maxFetchedBytes uint64 }
+
+func (c *bombCost) addCost(added bombCost) {
+	c.storedUnits, c.fetchedBytes = c.storedUnits+added.storedUnits, c.fetchedBytes+added.fetchedBytes
+	c.maxFetchedBytes = max(c.maxFetchedBytes, added.maxFetchedBytes)
+}
 
 // runLayeredBomb runs one bomb of at least forkCount forks inside a single era, so that no ban helps.
 func runLayeredBomb(t *testing.T, seed uint64, forkCount int, script func(*run)) (cost bombCost) {
@@ -71,23 +78,23 @@ func requireBombTests(t *testing.T) {
 
 func TestLayeredBombCostDoesNotDependOnItsSize(t *testing.T) {
 	t.Parallel()
-	// How often a node draws the builder for a request is random, so the costs are sums over several seeds.
-	const seedCount = 4
-	var small, large bombCost
-	for seed := uint64(1); seed <= seedCount; seed++ {
-		for forkCount, total := range map[int]*bombCost{10_000: &small, 100_000: &large} {
-			cost := runLayeredBomb(t, seed, forkCount, func(*run) {})
-			total.storedUnits, total.fetchedBytes = total.storedUnits+cost.storedUnits, total.fetchedBytes+cost.fetchedBytes
-			total.maxFetchedBytes = max(total.maxFetchedBytes, cost.maxFetchedBytes)
-		}
-	}
 	isClose := func(first, second uint64) bool { return 10*max(first, second) <= 11*min(first, second) }
-	if !isClose(small.storedUnits, large.storedUnits) || !isClose(small.fetchedBytes, large.fetchedBytes) {
-		t.Errorf("cost is %+v at 10,000 forks and %+v at 100,000, expected at most 10%% difference", small, large)
+	// The number of nodes that draw the builder for a request is random, so the sums are compared over all seeds.
+	var smallTotal, largeTotal bombCost
+	for seed := uint64(1); seed <= 4; seed++ {
+		small, large := runLayeredBomb(t, seed, 10_000, func(*run) {}), runLayeredBomb(t, seed, 100_000, func(*run) {})
+		if !isClose(small.maxFetchedBytes, large.maxFetchedBytes) {
+			t.Errorf("seed %d: the worst node fetched %d bytes from one peer at 10,000 forks and %d at 100,000, expected at most 10%% difference",
+				seed, small.maxFetchedBytes, large.maxFetchedBytes)
+		}
+		smallTotal.addCost(small)
+		largeTotal.addCost(large)
 	}
-	// The large bomb has eight times the forks, so a cost that follows its size on one node exceeds this limit.
-	if limit := 4 * small.fetchedBytes / (seedCount * (bombValidatorCount - bombColluderCount)); large.maxFetchedBytes > limit {
-		t.Errorf("one node fetched %d bytes from one peer, expected at most %d, four times the mean at 10,000 forks", large.maxFetchedBytes, limit)
+	if !isClose(smallTotal.storedUnits, largeTotal.storedUnits) || !isClose(smallTotal.fetchedBytes, largeTotal.fetchedBytes) {
+		t.Errorf("cost is %+v at 10,000 forks and %+v at 100,000, expected at most 10%% difference", smallTotal, largeTotal)
+	}
+	if largeTotal.maxFetchedBytes > maxBombPageBytes {
+		t.Errorf("one node fetched %d bytes from one peer, expected one page of at most %d", largeTotal.maxFetchedBytes, maxBombPageBytes)
 	}
 }
 
@@ -124,7 +131,8 @@ var admissionRemovals = map[string][][2]string{
 		{"c.isBehind, c.isSynchronized = false, true", "c.isSynchronized = true"},
 		{"	headAttemptCount = 2\n", fmt.Sprintln("	headAttemptCount = 2\n	bombBuilder =", bombColluderCount-1)},
 	},
-	"consensus/receive.go": {{"if isFaulty && grant == nil {", "if false {"}, {"	if isFaulty {\n", "	if grant != nil {\n"}},
+	"consensus/receive.go":        {{"if isFaulty && grant == nil {", "if false {"}, {"	if isFaulty {\n", "	if grant != nil {\n"}},
+	"consensus/unproven_forks.go": {{"found && id != header.ID", "found && id != header.ID && false"}},
 }
 
 func TestLayeredBombExhaustsMemoryCapWithoutAdmission(t *testing.T) {
