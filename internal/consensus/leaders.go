@@ -144,7 +144,9 @@ func (c *Core) listEligibleProposals(round chain.Round, collectors []chain.Valid
 			c.exceedsPayloadLimit(proposal) {
 			continue
 		}
-		if slices.Contains(collectors, proposal.Creator) || c.validators.ExceedsOneThird(c.sumCitingWeight(proposal)) {
+		// Earlier releases lack the complaint limit, so it yields to their confirmations.
+		if (slices.Contains(collectors, proposal.Creator) && !c.exceedsComplaintLimit(proposal)) ||
+			c.validators.ExceedsOneThird(c.sumCitingWeight(proposal)) {
 			eligible = append(eligible, proposal)
 		}
 	}

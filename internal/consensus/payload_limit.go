@@ -28,9 +28,12 @@ func (c *Core) computePayloadLimit(parent *dag.Block) int {
 	return min(limit, int(c.config.Network.Parameters.MaxPayloadBytes))
 }
 
-// exceedsPayloadLimit also applies to a proposal without a block that votes for another leader's new last block.
+// votesForNewBlock is also true of a proposal without a block that votes for another leader's new last block.
+func votesForNewBlock(proposal *dag.Unit) bool {
+	return proposal.Body.HasBlock || !proposal.Panorama.Majority.Supports(proposal.Vote)
+}
+
 func (c *Core) exceedsPayloadLimit(proposal *dag.Unit) bool {
 	block := proposal.Vote
-	isNew := proposal.Body.HasBlock || !proposal.Panorama.Majority.Supports(block)
-	return isNew && int(block.Header.PayloadSize) > c.computePayloadLimit(block.Parent)
+	return votesForNewBlock(proposal) && int(block.Header.PayloadSize) > c.computePayloadLimit(block.Parent)
 }

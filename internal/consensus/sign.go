@@ -31,7 +31,7 @@ func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit
 		block := &chain.Block{
 			Era: start.Era, EraID: start.ID, Height: parent.Height + 1, Parent: parent.ID, Round: round, Proposer: c.config.Self,
 			PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload)), Evidence: c.selectBlockEvidence(parent),
-			Rules: start.Rules, Complaints: c.listComplaints(round),
+			Rules: start.Rules, Complaints: c.limitComplaints(parent, round, c.listComplaints(round)),
 		}
 		if round >= c.config.Network.Parameters.EraRounds {
 			block.NextStandings = c.graph.ComputeNextStandings(parent, block)
