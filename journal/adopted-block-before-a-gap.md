@@ -13,7 +13,8 @@ so real blocks return and an adopted one is replaced. The indexes skip unanchore
 **Tests.** `TestUnanchoredBlocksBeforeAGapAreServedOnlyOnceProven`, `TestRestoreWithholdsAnExecutedAdoptedBlock`, `TestWithheldBlocksReturnFromAPeerThatHasOnlyTheirSuccessor`, `TestReplacedBlockIsIndexedAgain`.
 Two older tests required that unanchored blocks before a gap be served, which is this bug. On real processes, a block of a twin network before the gap of a 2a448cc home was served before the fix, and replaced after it.
 
-**Cost.** A real block without a certificate before a gap is `out_of_range` until a peer or a source has its successor; after a kill, that was one block in each of three runs. If all have pruned it, it stays in its file.
+**Cost.** A real block without a certificate before a gap is `out_of_range` until a peer or a source has its successor; after a kill, that was one block in each of three runs. If all have pruned it, it stays in its file (`TestKnownIssueUpgradeWithholdsARealBlockWithoutAProof`).
+No fix is possible for that: a leader can embed a block that the network might have finalized, and the old repair then writes the same files as if it had.
 A home with `version1-verified` is verified once more.
 
 **Rejected.** Limiting the suspect blocks to the size of one payload: one power loss can tear several frames.

@@ -183,3 +183,14 @@ func TestCanceledMergeStopsBetweenTwoFiles(t *testing.T) {
 		requireStoredHeights(t, store, blocks, "1 to 4")
 	}
 }
+
+func TestKnownIssueUpgradeWithholdsARealBlockWithoutAProof(t *testing.T) {
+	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
+	writeBlocksBeforeAGap(t, fileSystem, blocks, nil)
+	store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 9))
+	testutil.RequireNoError(t, err)
+	testutil.ExpectFailure(t, "a real block without a certificate is indistinguishable from an adopted one", func() error {
+		_, err := store.ReadRecord(4)
+		return err
+	})
+}

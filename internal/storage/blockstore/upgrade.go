@@ -52,6 +52,8 @@ type upgradeState struct {
 	rejected map[recordKey]bool
 	// unanchored has the unchecked records that are not anchored, and those that are rejected only for that reason.
 	unanchored map[recordKey]bool
+	// isUnrepaired is set if no release that repairs segments has opened the store.
+	isUnrepaired bool
 	// maxAnchoredHeight is the height of the highest anchored block in a segment.
 	maxAnchoredHeight chain.Height
 	// appendedCommits are the results of findAppendedCommit, and appended is the hash chain below them.
@@ -102,6 +104,9 @@ func (s *Store) verifyVersion1Segments() error {
 	s.upgrade = &upgradeState{
 		unchecked: map[recordKey]bool{}, rejected: map[recordKey]bool{}, unanchored: map[recordKey]bool{}, appended: provenCommits{},
 	}
+	// The second release creates the certificate file before it converts the log, and its repair seals the active segment.
+	s.upgrade.isUnrepaired = s.config.HasFirstReleaseLog && !slices.Contains(names, certificateFileName) &&
+		slices.ContainsFunc(listed, func(source *segment) bool { return !source.isSealed })
 	content, err := storage.ReadFile(s.config.FS, s.getPath(verifyingFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -134,9 +139,8 @@ func (s *Store) verifyVersion1Segments() error {
 
 func (u *upgradeState) addAppendedCommit(commit chain.Commit) {
 	// Only a block that matches all of commit continues the chain to commit.Previous.
-	u.appended[commit.Height] = commit.ComputeHash()
-	if !slices.Contains(u.appendedCommits, commit) {
-		u.appendedCommits = append(u.appendedCommits, commit)
+	if hash := commit.ComputeHash(); u.appended[commit.Height] != hash {
+		u.appended[commit.Height], u.appendedCommits = hash, append(u.appendedCommits, commit)
 	}
 }
 
@@ -154,9 +158,9 @@ func (s *Store) reopenOutdatedUpgrade() error {
 // findAppendedCommit returns the last commit in prefix, the frames of source before any damage, if no repair can have adopted its block.
 // A repair writes only sealed segments. The replay of an earlier release can copy an adopted block to an active segment, but
 // only as its first block, because Open seals an active segment that is below another one.
-func findAppendedCommit(source *segment, prefix []decodedFrame) *chain.Commit {
+func (u *upgradeState) findAppendedCommit(source *segment, prefix []decodedFrame) *chain.Commit {
 	for _, next := range slices.Backward(prefix) {
-		if !source.isSealed && next.record != nil && next.height > source.first {
+		if next.record != nil && (u.isUnrepaired || (!source.isSealed && next.height > source.first)) {
 			return &next.record.Commit
 		}
 	}
@@ -171,7 +175,7 @@ func (s *Store) verifySegment(source *segment, proven, executed provenCommits) e
 	}
 	prefix, intactSize := s.decodePrefix(content)
 	frames := slices.Concat(prefix, s.findIntactFrames(content, intactSize, findMarker(content)))
-	if commit := findAppendedCommit(source, prefix); commit != nil {
+	if commit := s.upgrade.findAppendedCommit(source, prefix); commit != nil {
 		s.upgrade.addAppendedCommit(*commit)
 	}
 	isProven, isExecuted, isAnchored := map[int64]bool{}, map[int64]bool{}, map[int64]bool{}
@@ -298,13 +302,12 @@ func (s *Store) finishUpgrade() error {
 	}
 	maps.Copy(s.upgrade.rejected, s.upgrade.unchecked)
 	keys := slices.Collect(maps.Keys(s.upgrade.rejected))
-	isDefective := func(key recordKey) bool { return !s.upgrade.unanchored[key] || s.upgrade.unchecked[key] }
 	for _, target := range slices.Backward(slices.Concat(s.segments, s.coveredSegments)) {
 		isInTarget := func(key recordKey) bool { return key.commit.Height >= target.first && key.commit.Height <= target.last }
 		if !slices.ContainsFunc(keys, isInTarget) {
 			continue
 		}
-		if slices.ContainsFunc(keys, func(key recordKey) bool { return isInTarget(key) && isDefective(key) }) {
+		if slices.ContainsFunc(keys, func(key recordKey) bool { return isInTarget(key) && !s.upgrade.unanchored[key] }) {
 			s.recordDamage(target.getName(), errors.New("an earlier release stored blocks that fail verification"))
 		}
 		s.coveredSegments = slices.DeleteFunc(s.coveredSegments, func(other *segment) bool { return other == target })

@@ -251,3 +251,43 @@ func TestUpgradeRejectsTheDescendantOfAForgedBlock(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	requireStoredHeights(t, store, blocks, "1 to 4")
 }
+
+func TestInterruptedUpgradeKeepsTheAppendedBlocksWithoutACertificate(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	for name, test := range map[string]struct {
+		hasFirstReleaseLog, hasCertificateFile bool
+		lastHeight, ledgerHeight               int
+		expected                               string
+	}{
+		"two active blocks":                 {false, false, 6, 0, "1 to 6"},
+		"one active block":                  {false, false, 5, 0, "none"},
+		"first release, one active block":   {true, false, 5, 0, "1 to 5"},
+		"first release, before a gap":       {true, false, 5, 9, "1 to 5"},
+		"interrupted start of a second one": {true, true, 5, 0, "1 to 3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
+				fileSystem := memfs.New(uint64(crashIndex))
+				writeVersion1Segment(t, fileSystem, blocks, 1, 4, encodeBlockFrames(blocks.Records[1:5]...))
+				writeVersion1File(t, fileSystem, blocks, "0000000000000005.active", encodeBlockFrames(blocks.Records[5:test.lastHeight+1]...))
+				if test.hasCertificateFile {
+					writeCertificateFile(t, fileSystem, blocks, 3)
+				}
+				openStore := func() (*blockstore.Store, error) {
+					return executor.OpenStore(executeBlocks(t, blocks, test.ledgerHeight), blockstore.Config{
+						FS: fileSystem, Directory: "blocks", Network: blocks.Network, Verifier: testkit.Verifier{}, HasFirstReleaseLog: test.hasFirstReleaseLog,
+					})
+				}
+				fileSystem.CrashAt(crashIndex)
+				store, err := openStore()
+				if hasCrashed = err != nil; !hasCrashed && (crashIndex == 1 || store.GetRepairCount() != 0) {
+					t.Fatalf("crash index %d had no effect, or %d repairs were counted", crashIndex, store.GetRepairCount())
+				}
+				fileSystem.Crash()
+				store, err = openStore()
+				testutil.RequireNoError(t, err)
+				requireStoredHeights(t, store, blocks, test.expected)
+			}
+		})
+	}
+}

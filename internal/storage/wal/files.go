@@ -18,6 +18,18 @@ func IsLogMissing(fileSystem storage.FS, directory string) bool {
 	return err == nil && !slices.Contains(names, headFileName)
 }
 
+// HasSingleFileVersion reports whether directory has a log in the format of the first release. It changes nothing.
+func HasSingleFileVersion(fileSystem storage.FS, directory string) bool {
+	log := newLog(fileSystem, directory)
+	headFile, err := fileSystem.Open(log.getPath(headFileName))
+	if err != nil {
+		return false
+	}
+	defer headFile.Close()
+	version, err := log.readFileHeader(headFile)
+	return err == nil && version == singleFileVersion
+}
+
 func roundUpToPage(size int64) int64 { return (size + pageSize - 1) / pageSize * pageSize }
 
 // computeFileSize returns the size of a batch file that holds usedBytes and has space for more.

@@ -446,3 +446,14 @@ func TestLogRotatesOnBothFileSystems(t *testing.T) {
 		testutil.RequireNoError(t, log.Close())
 	}
 }
+
+func TestHasSingleFileVersionEndsWithTheMigration(t *testing.T) {
+	encoded, _ := encodeSingleFileLog(t)
+	fileSystem := createFSWithLog(t, 1, logContent{headIndex: encoded})
+	if !HasSingleFileVersion(fileSystem, testDirectory) || HasSingleFileVersion(fileSystem, "missing") {
+		t.Error("HasSingleFileVersion is wrong for a log of version 1 or for a missing log")
+	}
+	if requireRecords(t, fileSystem, "migration", slices.Concat(testBatches...)); HasSingleFileVersion(fileSystem, testDirectory) {
+		t.Error("HasSingleFileVersion is true after the migration")
+	}
+}
