@@ -225,10 +225,10 @@ func (s *submitter) changeEntry(current *route, aliveAt time.Time) {
 }
 
 // fitsWindow reports whether the window lets next be sent. The transfers in flight cannot become final before lower
-// nonces, so it exempts the lowest one, and a window's worth of those that were submitted out of order.
+// nonces, so it exempts the lowest one, and a window's worth of those below a sent one.
 func (r *route) fitsWindow(next *submission) bool {
 	first, nonce := r.submissions[0], next.transfer.Nonce
-	fillsGap := next.sendCount == 0 && nonce < r.highestSentNonce && float64(nonce-first.transfer.Nonce) < r.window
+	fillsGap := nonce < r.highestSentNonce && float64(nonce-first.transfer.Nonce) < r.window
 	return float64(r.inFlightCount+1) <= r.window || next == first || fillsGap
 }
 
