@@ -50,3 +50,8 @@ The first six probes require twice the broadcasts and must fail, and their backo
 Lowering the requirement after four probes was tried and not kept. On real processes the validator spent 66 s instead of 30 s in `catching_up` and returned to it three times, and the narrow-link test failed.
 
 A restarted validator needed direct links to a quorum. That was [fixed later](relayed-start-up.md).
+
+## Failed attempt: a shorter backoff of the first probes
+
+With at most 2 s between the first six probes, the simulated validator voted after 53 to 64 s instead of 99 to 108 s. In the narrow-link test, 7 of 10 runs then failed:
+six because the validator had joined before the link was widened, and one because it left service after it had served. The earlier join trades service to clients for votes, so the change was not kept.

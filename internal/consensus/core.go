@@ -47,6 +47,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// Evidence holds the records of earlier eras and of certified blocks.
 	Evidence []*chain.Evidence
+	// HasSparseLinks reports whether too few validators are connected for a leader to collect directly. It may be nil.
+	HasSparseLinks func() bool
 	// WasInactive marks the validators that were absent when the last era ended. It may be nil.
 	WasInactive []bool
 

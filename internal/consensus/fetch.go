@@ -98,7 +98,7 @@ func (c *Core) advanceFetch() {
 func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 	units := c.config.Peers.units
 	// After one timeout the proposal is usually still in transit, or the next leader's will show what is missing.
-	mustPoll := c.hasBackupFailed() || (c.hasTimedOut() && c.isCollecting())
+	mustPoll := c.hasBackupFailed() || (c.hasTimedOut() && c.isCollecting()) || c.hasSparseLinks()
 	if !mustPoll {
 		c.pollAt, c.pollInterval = 0, 0
 	}
@@ -127,7 +127,7 @@ func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 			message.SlotLimit = c.findBlockedSlot(blocked)
 		}
 		c.sendUnitRequest(chain.ValidatorIndex(request.Peer), message)
-		if c.isStalled() {
+		if c.isStalled() || c.hasSparseLinks() {
 			c.sendOwnUnits(chain.ValidatorIndex(request.Peer))
 		}
 	}
@@ -346,7 +346,7 @@ func (c *Core) receiveResponse(peer chain.ValidatorIndex, response *wire.UnitRes
 	peers.units.RecordResponse(c.now, singleKey{}, transport.PeerID(peer), outcome)
 	// A peer that attracts requests could otherwise postpone the poll of the others for ever.
 	if !isAttracted {
-		c.pollInterval = min(2*max(c.pollInterval, peers.units.GetTimeout()), maxRequestBackoff)
+		c.pollInterval = c.computePollInterval()
 		c.pollAt = c.now + c.pollInterval
 	}
 	c.needsProofs = !response.IsComplete && (hasProof || outcome == requester.OutcomeEmpty)

@@ -27,7 +27,7 @@ func (c *Core) measureProgress() pacemaker.Progress {
 	progress.IsQuorumAligned = c.pacemaker.IsCertificateOverdue(&progress) && c.isQuorumAligned()
 	leader, found := c.FindLeader()
 	if found && leader != c.config.Self {
-		progress.IsLeaderUnreachable = c.isKnownEquivocator(leader) || !c.config.Host.IsConnected(leader)
+		progress.IsLeaderUnreachable = c.isKnownEquivocator(leader) || (!c.config.Host.IsConnected(leader) && !c.hasSparseLinks())
 	}
 	if c.round == 0 || (!c.isCollecting() && !c.hasTimedOut()) {
 		return progress

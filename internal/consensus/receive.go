@@ -86,7 +86,7 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 	}
 	// Unsolicited units stay out of the DAG of a validator that does not need
 	// them, so an attacker cannot choose the first chain that each node follows.
-	pending.IsDeferred = origin == sourceDirect && !c.isCollecting()
+	pending.IsDeferred = origin == sourceDirect && !c.acceptsUnsolicitedUnits()
 	if !pending.IsDeferred {
 		var unit *dag.Unit
 		unit, err = c.admitCandidate(pending.Candidate, grant)
@@ -201,7 +201,7 @@ func (c *Core) retryPending(ready []*admission.Pending) {
 
 // releaseDeferred tries the deferred units once the validator collects units.
 func (c *Core) releaseDeferred() {
-	if c.isCollecting() {
+	if c.acceptsUnsolicitedUnits() {
 		c.retryPending(c.pending.Filter(func(pending *admission.Pending) bool { return pending.IsDeferred }))
 	}
 }

@@ -151,6 +151,7 @@ func (c *Core) enterRound(round chain.Round) {
 		func(pending *admission.Pending) bool { return pending.ArrivalRound+pendingRounds < round },
 	)
 	c.sendToFirstLeader()
+	c.beginSparseRound()
 }
 
 // advanceRound takes one step and reports whether another may follow.

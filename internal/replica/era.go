@@ -97,7 +97,8 @@ func (r *Replica) createCore(previous *consensus.Core) {
 	r.unstoredPayloads = map[chain.Hash][]byte{}
 	r.payloadState = payloadState{payloads: map[chain.Hash]*payloadEntry{}}
 	config := consensus.Config{
-		Network: r.config.Network, Start: start, Self: r.self, Threshold: r.config.Threshold, Timing: r.config.Timing,
+		HasSparseLinks: func() bool { return r.hasSparseLinks },
+		Network:        r.config.Network, Start: start, Self: r.self, Threshold: r.config.Threshold, Timing: r.config.Timing,
 		Host: host{r}, Logger: r.config.Logger.With("era", start.Era), Evidence: r.evidence,
 		Random: r.random, Estimator: r.estimator, Peers: r.peers, Counters: &r.counters.Counters,
 	}

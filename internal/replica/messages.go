@@ -49,6 +49,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleFreshnessMessage(peer, encoded)
 	case encoded[0] == KindRelayedMessage && r.isValidatorLink(peer):
 		r.handleRelayedMessage(chain.ValidatorIndex(peer), encoded)
+	case encoded[0] == kindLinkShortage && r.isValidatorLink(peer):
+		r.handleLinkShortage(peer, encoded)
 	case encoded[0] == kindDistances:
 		r.handleDistances(peer, encoded[1:])
 	case (encoded[0] == kindInventoryRequest || encoded[0] == kindInventoryResponse) && r.isValidatorLink(peer):

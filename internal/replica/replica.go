@@ -128,6 +128,7 @@ type Replica struct {
 	topologyState
 	linkProbeState
 	entryRelayState
+	sparseLinkState
 	freshnessState
 	aggregationState
 }
@@ -165,6 +166,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.pausedUntil, r.checkpointRequests = make([]time.Duration, count), r.newCheckpointRequester()
 	r.banRequests = r.newBanRequester()
 	r.initializeFreshness(selfID)
+	r.sparseLinkState = newSparseLinkState(count)
 	r.futureMessages, r.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
 	if err := r.openLog(); err != nil {
 		return nil, err
@@ -211,6 +213,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	r.nextAnnouncementTimes[peer] = 0
 	r.sealer.ResetPeer(chain.ValidatorIndex(peer))
 	r.resetSubscription(chain.ValidatorIndex(peer))
+	r.resetLinkShortage(chain.ValidatorIndex(peer))
 	r.queryPeer(chain.ValidatorIndex(peer))
 	r.requireConfirmation(chain.ValidatorIndex(peer))
 	r.requestRegistration(chain.ValidatorIndex(peer))
@@ -238,6 +241,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.requestCheckpoint()
 		r.requestPayloads()
 		r.sendLinkProbes()
+		r.updateSparseLinks()
 		r.relayPendingEntries()
 		r.deadline = min(r.deadline, r.freshnessCollector.Advance(now))
 		r.sendResponses()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/replica"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The quorum needs validator 3, which has direct links to a quorum but none to validator 2.
@@ -29,7 +28,7 @@ func TestCopiedHomeGetsAnInventoryThroughARelay(t *testing.T) {
 }
 
 // Only validator 0 has an inbound port.
-func TestKnownIssueFewInboundPortsInterruptFinality(t *testing.T) {
+func TestFewInboundPortsDoNotInterruptFinality(t *testing.T) {
 	t.Parallel()
 	const validatorCount, end = 10, 70 * time.Second
 	scenario := NewScenario(1, validatorCount)
@@ -50,5 +49,45 @@ func TestKnownIssueFewInboundPortsInterruptFinality(t *testing.T) {
 		})
 	}
 	requireFault(t, runChecked(t, scenario), FaultPartition)
-	testutil.ExpectFailure(t, "validators that are connected only through one other report no_quorum", func() error { return stateError })
+	if stateError != nil {
+		t.Error(stateError)
+	}
+}
+
+// No validator has direct links to a quorum. Each one gets an entry, which must be final long before the heal.
+func TestEntriesBecomeFinalOverSparseLinks(t *testing.T) {
+	t.Parallel()
+	const validatorCount, submitTime, checkTime = 10, 20 * time.Second, 40 * time.Second
+	for name, isLinked := range map[string]func(first, second int) bool{
+		"line":      func(first, second int) bool { return second == first+1 },
+		"ring":      func(first, second int) bool { return second == first+1 || second-first == validatorCount-1 },
+		"bipartite": func(first, second int) bool { return first%2 != second%2 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario := newDefaultTimingScenario(1, validatorCount)
+			scenario.SubmitInterval = 0
+			scenario.script = func(r *run) {
+				r.runAt(3*time.Second, func() {
+					r.cutLinksFor(checkTime, func(first, second int) bool { return !isLinked(first, second) })
+				})
+				for _, subject := range r.nodes {
+					entry := fmt.Sprint("entry of ", subject.id)
+					r.runAt(submitTime, func() {
+						if subject.state != replica.StateVoting || subject.links[(subject.id+2)%validatorCount].connectionID != 0 {
+							t.Errorf("validator %d is in %s, expected voting without a link to its second neighbor", subject.id, subject.state)
+						}
+						subject.application.Submit(entry)
+						subject.scheduleBatchEnd()
+					})
+					r.runAt(checkTime, func() {
+						if !subject.application.IsExecuted(entry) {
+							t.Errorf("%q is not final after %s", entry, checkTime-submitTime)
+						}
+					})
+				}
+			}
+			runChecked(t, scenario)
+		})
+	}
 }

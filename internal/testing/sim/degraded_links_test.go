@@ -87,6 +87,7 @@ func TestEndOfALongDelayEndsTheBackoff(t *testing.T) {
 }
 
 // Only the links of validator 0 work, which leads no round. With more weight, every quorum needs it.
+// Validators work around links that are cut, so only a loss of messages on open connections must stall the chain.
 func TestHealOfAPartialPartitionEndsTheBackoff(t *testing.T) {
 	t.Parallel()
 	for _, centerWeight := range []chain.Weight{1, 2} {
@@ -94,25 +95,37 @@ func TestHealOfAPartialPartitionEndsTheBackoff(t *testing.T) {
 			t.Parallel()
 			stallCount := 0
 			for seed := range uint64(6) {
-				scenario, duration := newDefaultTimingScenario(seed, 5), time.Duration(180+17*seed)*time.Second
-				// The timeout cannot grow to the duration of a fetch through validator 0.
-				scenario.Nodes[0].Weight, scenario.Timing.MaxTimeout = centerWeight, scenario.Timing.MinTimeout
-				scenario.Nodes[0].Latency, scenario.SubmitInterval = 30*time.Millisecond, time.Second
-				scenario.script = func(r *run) {
-					r.suspendLeader(r.nodes[0], func() {
-						r.runAt(r.now+duration, func() {
-							if r.now-r.lastFinalityTime > duration/2 {
-								stallCount++
-							}
-						})
-						r.cutLinksFor(duration, func(first, _ int) bool { return first != 0 })
-					})
+				runStarPartition(t, seed, centerWeight, false)
+				if runStarPartition(t, seed, centerWeight, true) {
+					stallCount++
 				}
-				runChecked(t, scenario)
 			}
 			if stallCount == 0 {
 				t.Error("no seed was stalled in the second half of the partition, expected at least one")
 			}
 		})
 	}
+}
+
+func runStarPartition(t *testing.T, seed uint64, centerWeight chain.Weight, keepsConnections bool) (wasStalled bool) {
+	t.Helper()
+	scenario, duration := newDefaultTimingScenario(seed, 5), time.Duration(180+17*seed)*time.Second
+	// The timeout cannot grow to the duration of a fetch through validator 0.
+	scenario.Nodes[0].Weight, scenario.Timing.MaxTimeout = centerWeight, scenario.Timing.MinTimeout
+	scenario.Nodes[0].Latency, scenario.SubmitInterval = 30*time.Millisecond, time.Second
+	scenario.script = func(r *run) {
+		r.suspendLeader(r.nodes[0], func() {
+			healTime := r.now + duration
+			r.runAt(healTime, func() { wasStalled = r.now-r.lastFinalityTime > duration/2 })
+			if keepsConnections {
+				r.dropsMessage = func(sender, receiver *node, _ []byte) bool {
+					return r.now < healTime && sender.id != 0 && receiver.id != 0
+				}
+			} else {
+				r.cutLinksFor(duration, func(first, _ int) bool { return first != 0 })
+			}
+		})
+	}
+	runChecked(t, scenario)
+	return wasStalled
 }

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+const (
+	// kindLinkShortage is followed by one byte: 1 if the sender lacks direct links to a quorum, and else 0.
+	kindLinkShortage = transport.FirstOptionalKind + 59
+	// linkShortageDelay is the time for which a validator lacks those links before it says so.
+	linkShortageDelay = 3 * time.Second
+	// linkCheckInterval is the least time between two counts of the links.
+	linkCheckInterval = 100 * time.Millisecond
+)
+
+// Units and proposals travel directly between a leader and the other validators. If the links are too
+// sparse for that, the core passes them on from peer to peer (consensus.Config.HasSparseLinks).
+type sparseLinkState struct {
+	linkCheckAt time.Duration
+	// shortageAt is the time from which hasLinkShortage is due, or consensus.NoDeadline.
+	shortageAt      time.Duration
+	hasLinkShortage bool
+	// peerHasShortage is indexed by validator. It holds the last statement on the current connection.
+	peerHasShortage []bool
+	// hasSparseLinks is set if this validator, or connected ones with over a third of the weight, have a shortage.
+	hasSparseLinks bool
+}
+
+func newSparseLinkState(validatorCount int) sparseLinkState {
+	return sparseLinkState{shortageAt: consensus.NoDeadline, peerHasShortage: make([]bool, validatorCount)}
+}
+
+func (r *Replica) updateSparseLinks() {
+	if r.now < r.linkCheckAt {
+		return
+	}
+	r.linkCheckAt = r.now + linkCheckInterval
+	if r.isConnectedToQuorum() {
+		r.shortageAt = consensus.NoDeadline
+	} else {
+		r.shortageAt = min(r.shortageAt, r.now+linkShortageDelay)
+	}
+	hasChanged := r.hasLinkShortage != (r.now >= r.shortageAt)
+	r.hasLinkShortage = r.now >= r.shortageAt
+	var shortageWeight chain.Weight
+	for index, weight := range r.validators.Weights {
+		peer := chain.ValidatorIndex(index)
+		if r.peerHasShortage[peer] && r.isConnected(peer) {
+			shortageWeight += weight
+		}
+		if hasChanged && r.isConnected(peer) {
+			r.sendLinkShortage(peer)
+		}
+	}
+	if hasSparseLinks := r.hasLinkShortage || r.validators.ExceedsOneThird(shortageWeight); hasSparseLinks != r.hasSparseLinks {
+		r.hasSparseLinks = hasSparseLinks
+		r.config.Logger.Debug("changed the dissemination of units", "has_sparse_links", hasSparseLinks)
+	}
+}
+
+func (r *Replica) sendLinkShortage(peer chain.ValidatorIndex) {
+	r.sendEncoded(peer, codec.AppendBool([]byte{kindLinkShortage}, r.hasLinkShortage))
+}
+
+// resetLinkShortage follows a new connection, on which neither end has stated a shortage.
+func (r *Replica) resetLinkShortage(peer chain.ValidatorIndex) {
+	r.peerHasShortage[peer] = false
+	if r.hasLinkShortage {
+		r.sendLinkShortage(peer)
+	}
+}
+
+func decodeLinkShortage(body []byte) (hasShortage bool, err error) {
+	reader := codec.NewReader(body)
+	hasShortage = reader.ReadBool()
+	return hasShortage, reader.Finish()
+}
+
+func (r *Replica) handleLinkShortage(peer transport.PeerID, encoded []byte) {
+	hasShortage, err := decodeLinkShortage(encoded[1:])
+	if err != nil {
+		r.penalizePeer(peer, fmt.Errorf("link shortage message: %w", err))
+		return
+	}
+	r.peerHasShortage[peer] = hasShortage
+}
