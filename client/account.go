@@ -15,85 +15,144 @@ import (
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
-// maxReplayedBlockCount limits the blocks that GetAccount reads to compare two states.
+// maxReplayedBlockCount is the distance of two states above which GetAccount checks the later one against a snapshot.
 const maxReplayedBlockCount = 256
 
-var errStateDiffers = fmt.Errorf("%w: the blocks between them yield another state", ErrInvalid)
+var errStateDiffers = fmt.Errorf("%w: the proved blocks yield another state", ErrInvalid)
 
 // accountReport is one node's response to GetAccount.
 type accountReport struct {
 	Account
 	isCurrent bool
+	// isSupported is set once the state is known to follow from that of another node.
+	isSupported bool
 }
 
 type accountResponse = queryResponse[accountReport]
 
-// GetAccount returns a balance and a next nonce, which have no proof. It returns the state on which two nodes agree,
-// or else the one with the median balance of three, or that of the only responding node. It ignores stale nodes
-// if two others are current, or if one proves the blocks that lead to its state.
-// Of two different states it returns the later one if the blocks between them
-// explain the difference, and fails otherwise. To sign a payment, use GetNonce.
+// GetAccount returns a balance and a next nonce that two nodes support: they report one state, or the proved blocks between
+// their states explain the difference. It ignores stale nodes if two others are current, or if one proves the blocks that lead
+// to its state. If only one node responds, the result is that node's word. To sign a payment, use GetNonce.
 func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, error) {
-	responses, err := i.collectAccounts(ctx, address, nil)
-	if err != nil {
-		return Account{}, err
+	response, err := i.selectAccount(ctx, address)
+	return response.value.Account, err
+}
+
+// GetAccount is Inspector.GetAccount with a proof, unless Config.SkipProofs is set. The first call downloads up to 1.5 snapshot
+// intervals of blocks, later calls only the new ones, and each new address 1 MiB of a ledger snapshot.
+// That an address is absent from a snapshot of over 2^21 accounts has no proof, nor has a genesis of that size before
+// its first snapshot. The result then takes two nodes.
+func (c *Client) GetAccount(ctx context.Context, address Address) (Account, error) {
+	return retryWithLaterSnapshot(func() (Account, error) {
+		response, err := c.selectAccount(ctx, address)
+		if err != nil || c.skipProofs {
+			return response.value.Account, err
+		}
+		if err := c.verifyAccount(ctx, address, response); err != nil && (!response.value.isSupported || !errors.Is(err, errTooManyAccounts)) {
+			return Account{}, fmt.Errorf("verify the response %+v of node %s: %w", response.value.Account, response.source.url, err)
+		}
+		return response.value.Account, nil
+	})
+}
+
+// selectAccount returns a supported response, or that of the only responding node.
+func (i *Inspector) selectAccount(ctx context.Context, address Address) (accountResponse, error) {
+	responses, err := i.collectCurrentAccounts(ctx, address, haveEqualStates)
+	if haveEqualStates(responses) && len(i.nodes.nodes) > 2 {
+		if slices.SortFunc(responses, compareHeights); i.isStateUnchanged(ctx, address, responses[0], responses[1]) {
+			return markSupported(responses[1]), nil
+		}
+		responses, err = i.collectCurrentAccounts(ctx, address, nil)
 	}
+	if err != nil {
+		return accountResponse{}, err
+	}
+	if len(responses) == 1 {
+		return responses[0], nil
+	}
+	slices.SortFunc(responses, compareHeights)
+	supported, err := i.findSupportedAccount(ctx, address, responses)
+	// The blocks between two equal states do not show at which of the heights the state is right.
+	if err != nil && haveEqualStates(responses) {
+		for index, response := range slices.Backward(responses) {
+			if i.verifyAccountWithGenesisOf(ctx, address, response, responses[1-index].source) == nil {
+				return markSupported(response), nil
+			}
+		}
+	}
+	return supported, err
+}
+
+func markSupported(response accountResponse) accountResponse {
+	response.value.isSupported = true
+	return response
+}
+
+func (i *Inspector) collectCurrentAccounts(ctx context.Context, address Address, isSufficient func([]accountResponse) bool) ([]accountResponse, error) {
+	responses, err := i.collectAccounts(ctx, address, nil, isSufficient)
 	hasStaleNode := slices.ContainsFunc(responses, func(response accountResponse) bool { return !response.value.isCurrent })
 	if len(i.nodes.nodes) > 1 && (hasStaleNode || (len(responses) == 2 && !haveEqualStates(responses))) {
-		responses = i.refreshAccounts(ctx, address, responses)
+		responses = i.refreshAccounts(ctx, address, responses, isSufficient)
 	}
-	if len(responses) == 3 {
-		responses = i.selectSupportedAccounts(ctx, address, responses)
-	}
-	if len(responses) == 2 && !haveEqualStates(responses) {
-		slices.SortFunc(responses, compareHeights)
-		if err := i.verifyStateChange(ctx, address, responses[0], responses[1]); err != nil {
-			return Account{}, fmt.Errorf("node %s reports %+v, but node %s reports %+v: %w",
-				responses[0].source.url, responses[0].value.Account, responses[1].source.url, responses[1].value.Account, err)
-		}
-		return responses[1].value.Account, nil
-	}
-	slices.SortFunc(responses, compareStates)
-	return responses[(len(responses)-1)/2].value.Account, nil
+	return responses, err
 }
 
-// selectSupportedAccounts reduces three responses to the one with the median balance if the others support
-// its remaining fields, and otherwise to two.
-func (i *Inspector) selectSupportedAccounts(ctx context.Context, address Address, responses []accountResponse) []accountResponse {
-	slices.SortFunc(responses, compareStates)
-	low, median, high := responses[0].value, responses[1].value, responses[2].value
-	if isBetween(median.Nonce, low.Nonce, high.Nonce) && isBetween(median.Height, low.Height, high.Height) &&
-		(median.Exists == low.Exists || median.Exists == high.Exists) {
-		return responses[1:2]
-	}
-	others := []accountResponse{responses[0], responses[2]}
-	for _, other := range others {
-		if pair := []accountResponse{other, responses[1]}; haveEqualStates(pair) {
-			return pair
+// findSupportedAccount returns the later response of the first pair of sorted that passes verifyStateChange. That response
+// is right if either node is honest. The checks are concurrent, because a false height can delay one until its timeout.
+func (i *Inspector) findSupportedAccount(ctx context.Context, address Address, sorted []accountResponse) (accountResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pairCount := len(sorted) * (len(sorted) - 1) / 2
+	checked := make(chan accountResponse, pairCount)
+	for index, later := range sorted {
+		for _, earlier := range sorted[:index] {
+			go func() {
+				supported := markSupported(later)
+				if !i.isStateUnchanged(ctx, address, earlier, later) {
+					if err := i.verifyStateChange(ctx, address, earlier, later); err != nil {
+						supported = accountResponse{err: fmt.Errorf("node %s reports %+v, but node %s reports %+v: %w",
+							earlier.source.url, earlier.value.Account, later.source.url, later.value.Account, err)}
+					}
+				}
+				checked <- supported
+			}()
 		}
 	}
-	for _, other := range others {
-		pair := []accountResponse{other, responses[1]}
-		if slices.SortFunc(pair, compareHeights); i.verifyStateChange(ctx, address, pair[0], pair[1]) == nil {
-			return responses[1:2]
+	var pairErr error
+	for range pairCount {
+		response := <-checked
+		if response.err == nil {
+			return response, nil
 		}
+		pairErr = errors.Join(pairErr, response.err)
 	}
-	return others
+	return accountResponse{}, pairErr
 }
 
-func isBetween[T cmp.Ordered](value, a, b T) bool { return min(a, b) <= value && value <= max(a, b) }
-
-func compareStates(a, b accountResponse) int {
-	return cmp.Or(cmp.Compare(a.value.Balance, b.value.Balance), cmp.Compare(a.value.Nonce, b.value.Nonce), compareHeights(a, b))
+// isStateUnchanged reports whether the node of earlier has the state of later both at or below and at or above its height.
+// It then has it at that height too: each payment raises the nonce, and without one the balance only rises.
+func (i *Inspector) isStateUnchanged(ctx context.Context, address Address, earlier, later accountResponse) bool {
+	ctx, cancel := context.WithTimeout(ctx, i.stragglerTimeout)
+	defer cancel()
+	for callCount := 0; haveEqualStates([]accountResponse{earlier, later}); callCount++ {
+		if earlier.value.Height >= later.value.Height || callCount == 2 {
+			return earlier.value.Height >= later.value.Height
+		}
+		var err error
+		if earlier.value, err = earlier.source.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String(), WaitForNewBlocks: callCount > 0}); err != nil {
+			break
+		}
+	}
+	return false
 }
 
 func compareHeights(a, b accountResponse) int { return cmp.Compare(a.value.Height, b.value.Height) }
 
 // refreshAccounts returns the responses of the nodes that finalize further blocks, or previous if there is none, as in a stall.
 // If no second node supports a state, it returns two different ones.
-func (i *Inspector) refreshAccounts(ctx context.Context, address Address, previous []accountResponse) []accountResponse {
+func (i *Inspector) refreshAccounts(ctx context.Context, address Address, previous []accountResponse, isSufficient func([]accountResponse) bool) []accountResponse {
 	lyingNodes := new(sync.Map)
-	fresh, err := i.collectAccounts(ctx, address, lyingNodes)
+	fresh, err := i.collectAccounts(ctx, address, lyingNodes, isSufficient)
 	if err != nil {
 		return previous
 	}
@@ -113,11 +172,11 @@ func (i *Inspector) refreshAccounts(ctx context.Context, address Address, previo
 	for _, other := range others {
 		err := i.verifyStateChange(ctx, address, other, fresh[0])
 		if err == nil {
-			return fresh
+			return []accountResponse{markSupported(fresh[0])}
 		}
-		// Both nodes support an equal state only at the lower height.
-		if pair := []accountResponse{other, fresh[0]}; haveEqualStates(pair) {
-			return pair
+		// An equal state may be right at the lower height.
+		if haveEqualStates([]accountResponse{other, fresh[0]}) {
+			return append(others, fresh[0])
 		}
 		isDisproved = isDisproved && errors.Is(err, errStateDiffers)
 	}
@@ -141,21 +200,37 @@ func (i *Inspector) isProvedAhead(ctx context.Context, later, earlier accountRes
 }
 
 // buildProofReader returns a client that cannot submit, and that checks proofs against the genesis of source.
-// Such a proof can only serve to reject what source reports.
+// Such a proof can only serve to support what another node reports. A Client's own genesis takes precedence.
 func (i *Inspector) buildProofReader(ctx context.Context, source *node) (*Client, error) {
+	if i.proofReader != nil {
+		return i.proofReader, nil
+	}
 	exported, err := (&Inspector{nodes: &nodeSet{nodes: []*node{source}}, lifetime: i.lifetime}).FetchNetwork(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
 	network, err := importNetwork(exported)
-	return &Client{Inspector: i, network: network, verifier: sigverify.New(), commits: newCommitCache()}, err
+	return &Client{Inspector: i, network: network, verifier: sigverify.New(), commits: newCommitCache(),
+		replayed: newReplayCache(), scanLimit: maxScannedAccountCount}, err
 }
 
-// verifyStateChange checks that the blocks between two responses turn the earlier state into the later one.
+func (i *Inspector) verifyAccountWithGenesisOf(ctx context.Context, address Address, response accountResponse, genesisSource *node) error {
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	reader, err := i.buildProofReader(ctx, genesisSource)
+	if err != nil {
+		return err
+	}
+	return reader.verifyAccount(ctx, address, response)
+}
+
+// verifyStateChange checks that the later state is right if the earlier one is.
 func (i *Inspector) verifyStateChange(ctx context.Context, address Address, earlier, later accountResponse) error {
-	expected, actual := earlier.value.Account, later.value.Account
-	if blockCount := actual.Height - expected.Height; blockCount == 0 || blockCount > maxReplayedBlockCount {
-		return fmt.Errorf("%w: the states are %d blocks apart, expected 1 to %d", ErrInvalid, blockCount, maxReplayedBlockCount)
+	switch blockCount := later.value.Height - earlier.value.Height; {
+	case blockCount == 0:
+		return fmt.Errorf("%w: two states have the height %d", ErrInvalid, later.value.Height)
+	case blockCount > maxReplayedBlockCount:
+		return i.verifyAccountWithGenesisOf(ctx, address, later, earlier.source)
 	}
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
@@ -163,37 +238,17 @@ func (i *Inspector) verifyStateChange(ctx context.Context, address Address, earl
 	if err != nil {
 		return err
 	}
-	for block, err := range reader.StreamBlocks(ctx, BlockRange{From: expected.Height + 1, To: actual.Height, WithTransfers: true}) {
-		if err != nil {
-			return err
-		}
-		expected.applyBlock(address, block)
-	}
-	if expected != actual {
+	expected, err := reader.replayBlocks(ctx, address, earlier.value.Account, later.value.Height)
+	if err == nil && expected != later.value.Account {
 		return fmt.Errorf("%w, %+v", errStateDiffers, expected)
 	}
-	return nil
-}
-
-func (a *Account) applyBlock(address Address, block *Block) {
-	a.Height = block.Commit.Height
-	for _, entry := range block.Entries {
-		if entry.Transfer.Sender == address {
-			a.Nonce++
-		}
-		if entry.Outcome == Applied && entry.Transfer.Sender == address {
-			a.Balance -= entry.Transfer.Amount
-		}
-		if entry.Outcome == Applied && entry.Transfer.Recipient == address {
-			a.Exists, a.Balance = true, a.Balance+entry.Transfer.Amount
-		}
-	}
+	return err
 }
 
 // collectAccounts waits for new blocks unless lyingNodes is nil, and adds each node to it that reports new blocks and the height 0.
-func (i *Inspector) collectAccounts(ctx context.Context, address Address, lyingNodes *sync.Map) ([]accountResponse, error) {
+func (i *Inspector) collectAccounts(ctx context.Context, address Address, lyingNodes *sync.Map, isSufficient func([]accountResponse) bool) ([]accountResponse, error) {
 	waitsForNewBlocks := lyingNodes != nil
-	policy := collectPolicy[accountReport]{expectedCount: confirmationCount, isSufficient: haveEqualStates}
+	policy := collectPolicy[accountReport]{expectedCount: confirmationCount, isSufficient: isSufficient}
 	return collectResponses(ctx, i, policy, func(ctx context.Context, target *node) (accountReport, error) {
 		report, err := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String(), WaitForNewBlocks: waitsForNewBlocks})
 		if err == nil && waitsForNewBlocks && report.Height == 0 {
@@ -222,5 +277,5 @@ func (n *node) getAccount(ctx context.Context, request *bulrushv1.GetAccountRequ
 		return accountReport{}, err
 	}
 	decoded := convert.DecodeAccount(response.Msg)
-	return accountReport{Account{Exists: decoded.Exists, Balance: decoded.Balance, Nonce: decoded.Nonce, Height: decoded.Height}, response.Msg.GetIsCurrent()}, nil
+	return accountReport{Account: Account{Exists: decoded.Exists, Balance: decoded.Balance, Nonce: decoded.Nonce, Height: decoded.Height}, isCurrent: response.Msg.GetIsCurrent()}, nil
 }

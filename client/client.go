@@ -5,7 +5,7 @@
 // after it has verified a proof against the genesis. It resends and fails over
 // by itself, which is safe because a transfer is ordered at most once.
 //
-// Balances, nonces, retryable refusals and node status have no proof.
+// The result of GetNonce, retryable refusals and node status have no proof.
 package client
 
 import (
@@ -50,7 +50,11 @@ type Client struct {
 	skipProofs bool
 	commits    *commitCache
 	payloads   payloadCache
-	submitter  *submitter
+	accounts   accountCache
+	replayed   *replayCache
+	// scanLimit is maxScannedAccountCount.
+	scanLimit uint64
+	submitter *submitter
 }
 
 // New returns a client without contacting any node.
@@ -68,7 +72,10 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{Inspector: inspector, network: network, verifier: sigverify.New(),
-		skipProofs: config.SkipProofs, commits: newCommitCache()}
+		skipProofs: config.SkipProofs, commits: newCommitCache(), replayed: newReplayCache(), scanLimit: maxScannedAccountCount}
+	if !config.SkipProofs {
+		inspector.proofReader = client
+	}
 	client.submitter = newSubmitter(client, config)
 	return client, nil
 }

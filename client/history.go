@@ -56,8 +56,9 @@ func (r *historyResponse) omitsEntryOf(other *historyResponse) bool {
 }
 
 // ListAccountTransfers returns a page of an account's transfers from the archive nodes, oldest first. Each entry
-// is proved at DefaultThreshold. Nothing proves that a node omitted none, so it compares the pages of up to three.
+// is proved at DefaultThreshold. A page has no proof that it omits none, so it compares those of up to three nodes.
 // Beyond its entries, a page covers only what two archives confirm, unless the others are stale or do not respond.
+// VerifyHistory checks a whole history.
 func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryRequest) (HistoryPage, error) {
 	if request.Limit < 0 || request.Limit > api.MaxHistoryLimit {
 		return HistoryPage{}, fmt.Errorf("history limit is %d, expected 0 to %d", request.Limit, api.MaxHistoryLimit)

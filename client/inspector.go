@@ -33,6 +33,8 @@ type Inspector struct {
 	endLifetime context.CancelFunc
 	// stragglerTimeout applies to collectResponses.
 	stragglerTimeout time.Duration
+	// proofReader is the Client that includes the Inspector, if that checks proofs.
+	proofReader *Client
 }
 
 // NewInspector uses only config.Nodes and config.TLSConfig.

@@ -1,20 +1,38 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-func TestKnownIssueOnlyNodeCanFalsifyABalance(t *testing.T) {
+func TestKnownIssueTwoNodesFalsifyABalanceInALargeLedger(t *testing.T) {
 	t.Parallel()
 	ledger := buildChain(t, 1)
-	client, _ := startClient(t, ledger, Config{}, &tamperingBackend{Chain: ledger})
-	testutil.ExpectFailure(t, "a balance has no proof, so the only responding node can falsify it", func() error {
-		if account, err := client.GetAccount(t.Context(), Address{1}); err == nil && account.Balance != rpctest.InitialBalance {
-			return fmt.Errorf("the balance is %d, expected %d or an error", account.Balance, rpctest.InitialBalance)
+	client, _ := startClient(t, ledger, Config{}, inflatedBalanceBackend{ledger}, inflatedBalanceBackend{ledger})
+	client.stragglerTimeout, client.scanLimit = time.Hour, 1
+	account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender)
+	testutil.ExpectFailure(t, "a state whose proof takes too many accounts needs only two nodes", func() error {
+		if err == nil && account.Balance != rpctest.InitialBalance-1 {
+			return fmt.Errorf("the balance is %d, expected %d or an error", account.Balance, rpctest.InitialBalance-1)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueOnlyArchiveOmitsAFailedIncomingTransfer(t *testing.T) {
+	t.Parallel()
+	ledger := rpctest.NewChain(t, "test")
+	overdraft := ledger.SignTransfer(0, 0, 2*rpctest.InitialBalance)
+	ledger.Order(overdraft)
+	client, _ := startClient(t, ledger, Config{}, nil)
+	testutil.ExpectFailure(t, "a transfer that changes neither the balance nor the nonce does not enter the totals", func() error {
+		if client.VerifyHistory(t.Context(), NewHistoryTotals(overdraft.Recipient), 1) == nil {
+			return errors.New("an empty history passes, expected one entry")
 		}
 		return nil
 	})

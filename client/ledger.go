@@ -5,7 +5,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
-// Account is the state of one address, as one node reports it.
+// Account is the state of one address.
 type Account struct {
 	// Exists is false for an address that has never received funds.
 	Exists bool

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
@@ -61,18 +59,21 @@ func TestOldStateIsNotReportedAtALaterHeight(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLyingNodeLowersTheHeightOfABalance(t *testing.T) {
+func TestLyingNodeCannotLowerTheHeightOfABalance(t *testing.T) {
 	t.Parallel()
 	ledger := buildChain(t, 2)
-	client, _ := startClient(t, ledger, Config{}, mixedStateBackend{buildChain(t, 1), ledger}, ledger)
-	client.stragglerTimeout = time.Hour
-	account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender)
-	testutil.ExpectFailure(t, "two equal states are reported at the lower height", func() error {
-		if err == nil && account.Height != 2 {
-			return fmt.Errorf("the state of height 2 is reported at height %d", account.Height)
+	hostile := mixedStateBackend{buildChain(t, 1), ledger}
+	for honestCount := 1; honestCount <= 2; honestCount++ {
+		// With SkipProofs, as for an Inspector, the genesis comes from the nodes.
+		for _, skipsProofs := range []bool{false, true} {
+			client, _ := startClient(t, ledger, Config{SkipProofs: skipsProofs}, []api.Backend{hostile, ledger, ledger}[:1+honestCount]...)
+			client.stragglerTimeout = time.Hour
+			account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender)
+			if err != nil || account.Height != 2 {
+				t.Errorf("with %d honest nodes the account is %+v with error %v, expected the height 2", honestCount, account, err)
+			}
 		}
-		return nil
-	})
+	}
 }
 
 // fixedHeightService reports finalHeight at once, and responds to GetAccount after accountDelay.

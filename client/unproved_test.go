@@ -40,7 +40,7 @@ func TestCurrentNodeOutweighsStaleOnesOnlyWithAProof(t *testing.T) {
 	url := serveFixedResponse(t, ledger, bulrushv1connect.BulrushServiceGetAccountProcedure, &bulrushv1.GetAccountResponse{Height: 9, IsCurrent: true})
 	client, _ = startClient(t, ledger, Config{Nodes: []string{url}}, stale, stale)
 	previous := []accountResponse{{source: findNode(client, 1)}, {source: findNode(client, 2)}}
-	if responses := client.refreshAccounts(t.Context(), sender, previous); len(responses) != 2 {
+	if responses := client.refreshAccounts(t.Context(), sender, previous, haveEqualStates); len(responses) != 2 {
 		t.Errorf("the responses are %+v, expected those of the stale nodes", responses)
 	}
 }

@@ -14,3 +14,5 @@ The first attempt failed `TestOneNodeCannotFalsifyABalance`. A node that reports
 **Cost.** `GetFinalHeight` takes one more round trip. `account` fails if only one node is current and the others report another state, over 256 blocks earlier.
 
 **Remains.** Of two equal states, the lower height is reported, and can be false. Only the blocks between the heights can show that, and the liar chooses their number. No fix was attempted.
+
+What remained is fixed in [balances-without-a-proof.md](balances-without-a-proof.md).

@@ -7,3 +7,5 @@
 - **Test.** `TestOldStateIsNotReportedAtALaterHeight`.
 - **Remains.** A lying node can give the current state too low a height. The caller then takes a right balance for an older one.
 - **Cost.** Beside a stale node, `account` reads up to 256 blocks even if the states are equal.
+
+What remained is fixed in [balances-without-a-proof.md](balances-without-a-proof.md).

@@ -16,3 +16,5 @@
 **Cost.** With two nodes, a lying one makes `account` and `history` fail. With a stale node, `account` takes two more rounds.
 
 **Remains.** A balance and the completeness of a history have no proof, so the only current node can falsify them.
+
+What remained is fixed in [balances-without-a-proof.md](balances-without-a-proof.md).

@@ -18,3 +18,5 @@ current balances or of an account's history, so only a replay of the blocks coul
 **Found later** by an independent tester of the clients (a model). The node with the median balance also set the nonce and the height. They must now lie between the others'
 or follow from the blocks (`TestMedianBalanceDoesNotDecideTheOtherFields`). A second faucet paid after the first one's shutdown, because every error response counted as a refusal
 (`TestSecondFaucetIsCalledOnlyAfterAnErrorThatExcludesAGrant`).
+
+Balances and whole histories are now proved: see [balances-without-a-proof.md](balances-without-a-proof.md).

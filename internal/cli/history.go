@@ -40,18 +40,31 @@ func newHistoryCommand() *cobra.Command {
 			if to == 0 {
 				lastHeight, endErr = current.findLastHeight(ctx, connected)
 			}
-			return errors.Join(current.printHistory(connected, request, lastHeight), endErr)
+			totals := client.NewHistoryTotals(request.Address)
+			err := errors.Join(current.printHistory(connected, request, lastHeight, totals), endErr)
+			if err != nil || to != 0 || request.From.Height > 1 || !current.trust.isPinned() {
+				return err
+			}
+			if !command.Flags().Changed("timeout") {
+				current.timeout = stateProofTimeout
+			}
+			checkContext, cancel := current.createTimeoutContext()
+			defer cancel()
+			if err := connected.VerifyHistory(checkContext, totals, lastHeight); err != nil {
+				return fmt.Errorf("verify that the history is complete up to height %d: %w", lastHeight, err)
+			}
+			return nil
 		})
 	}
 	return command
 }
 
 // printHistory succeeds only if the pages cover every height up to to. It requests each page while it prints the one before.
-func (i *invocation) printHistory(connected *client.Client, request client.HistoryRequest, to client.Height) error {
+func (i *invocation) printHistory(connected *client.Client, request client.HistoryRequest, to client.Height, totals *client.HistoryTotals) error {
 	var printing errgroup.Group
 	request.ToHeight = to
 	for request.From.Height <= to {
-		entries, err := i.readNextEntries(connected, &request, to)
+		entries, err := i.readNextEntries(connected, &request, to, totals)
 		if err != nil {
 			err = fmt.Errorf("history from height %d to %d: %w", max(request.From.Height, 1), to, err)
 		}
@@ -64,7 +77,9 @@ func (i *invocation) printHistory(connected *client.Client, request client.Histo
 }
 
 // readNextEntries advances request.From until a page has entries or it has passed to, within one --timeout.
-func (i *invocation) readNextEntries(connected *client.Client, request *client.HistoryRequest, to client.Height) ([]client.HistoryEntry, error) {
+func (i *invocation) readNextEntries(
+	connected *client.Client, request *client.HistoryRequest, to client.Height, totals *client.HistoryTotals,
+) ([]client.HistoryEntry, error) {
 	const pollInterval = 100 * time.Millisecond
 	ctx, cancel := i.createTimeoutContext()
 	defer cancel()
@@ -74,6 +89,7 @@ func (i *invocation) readNextEntries(connected *client.Client, request *client.H
 		if err != nil {
 			return nil, errors.Join(lagErr, err)
 		}
+		totals.AddEntries(page.Entries)
 		if page.Next != nil {
 			request.From = *page.Next
 		} else if page.FinalHeight >= request.From.Height {

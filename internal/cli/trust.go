@@ -65,6 +65,8 @@ func (t *trustFlags) findGenesisPath() string {
 	return ""
 }
 
+func (t *trustFlags) isPinned() bool { return t.chainID != "" || t.findGenesisPath() != "" }
+
 // resolveNetwork returns the pinned genesis. Without a pin it accepts the genesis
 // of nodes on this machine only, because a node that chooses the genesis can prove anything.
 func (i *invocation) resolveNetwork(ctx context.Context, inspector *client.Inspector) (*client.Network, error) {

@@ -48,6 +48,10 @@ type DataBackend interface {
 	// GetAccount returns the account at the latest reportable height. An address
 	// that has no account yields a zero balance and nonce, not an error.
 	GetAccount(ctx context.Context, address chain.PublicKey) (Account, error)
+	// LocateAccount returns the manifest of the snapshot at height, or ErrNotFound, and the index of address.
+	LocateAccount(ctx context.Context, height chain.Height, address chain.PublicKey) (AccountLocation, error)
+	// ReadSnapshotChunk returns a chunk of the snapshot at height, or ErrNotFound.
+	ReadSnapshotChunk(ctx context.Context, height chain.Height, index uint32) ([]byte, error)
 	// WaitForNewBlocks returns once the node has shown that it follows the chain, by finalizing
 	// further blocks. A node that cannot finalize returns an *UnavailableError.
 	WaitForNewBlocks(ctx context.Context) error
@@ -96,4 +100,6 @@ type NodeBackend interface {
 	ListEvidence() []*chain.Evidence
 	// GetGenesis returns the contents of the genesis file. The caller must not modify them.
 	GetGenesis() []byte
+	// ReadGenesisChunk returns a chunk of the genesis accounts, as genesis.ReadAccountChunk does, or ErrNotFound.
+	ReadGenesisChunk(index uint32) ([]byte, error)
 }

@@ -26,6 +26,13 @@ type Account struct {
 	Height chain.Height
 }
 
+// AccountLocation tells which chunks of a snapshot hold an account.
+type AccountLocation struct {
+	Manifest []byte
+	// Index is nil if the address has no account. An account that is newer than the snapshot has an index beyond it.
+	Index *uint32
+}
+
 // Entry is one transfer in the finalized order.
 type Entry struct {
 	ID      chain.Hash

@@ -137,6 +137,24 @@ func (c *Chain) GetAccount(_ context.Context, address chain.PublicKey) (api.Acco
 	return account, nil
 }
 
+// LocateAccount implements api.Backend. The chain has no snapshots.
+func (c *Chain) LocateAccount(context.Context, chain.Height, chain.PublicKey) (api.AccountLocation, error) {
+	return api.AccountLocation{}, api.ErrNotFound
+}
+
+// ReadSnapshotChunk implements api.Backend.
+func (c *Chain) ReadSnapshotChunk(context.Context, chain.Height, uint32) ([]byte, error) {
+	return nil, api.ErrNotFound
+}
+
+// ReadGenesisChunk implements api.Backend.
+func (c *Chain) ReadGenesisChunk(index uint32) ([]byte, error) {
+	if index != 0 {
+		return nil, api.ErrNotFound
+	}
+	return slices.Clone(c.accountRecords), nil
+}
+
 // WaitForNewBlocks implements api.Backend. The chain is always current.
 func (c *Chain) WaitForNewBlocks(context.Context) error { return nil }
 

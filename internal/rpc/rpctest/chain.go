@@ -26,6 +26,8 @@ const (
 	Threshold chain.Percent = 41
 	// InitialBalance is the balance of every address before its first transfer.
 	InitialBalance = 1_000_000
+	// genesisAccountCount is the number of indexes of DeriveKey("account", index) whose InitialBalance has a proof.
+	genesisAccountCount = 16
 )
 
 // Chain orders a transfer as soon as it has the sender's lower nonces. It is safe for concurrent use.
@@ -34,6 +36,8 @@ type Chain struct {
 	// Genesis is the contents of the genesis file.
 	Genesis       []byte
 	validatorKeys []*keys.PrivateKey
+	// accountRecords is the only chunk of the genesis accounts.
+	accountRecords []byte
 
 	mutex sync.Mutex
 	// changed is closed and replaced with each new block.
@@ -67,8 +71,15 @@ func NewChain(tb testing.TB, name string) *Chain {
 		c.validatorKeys = append(c.validatorKeys, DeriveKey(name, index))
 		validators = append(validators, genesis.Validator{Name: fmt.Sprint("v", index), Key: c.validatorKeys[index].GetPublicKey(), Weight: 1, Address: fmt.Sprint("127.0.0.1:", index+1)})
 	}
-	var err error
-	c.Genesis, err = json.Marshal(genesis.New(name, chain.GetDefaultParameters(), validators, genesis.AccountsSummary{Count: 1, Supply: InitialBalance, SHA256: chain.Hash{1}}))
+	var accounts []genesis.Account
+	for index := range genesisAccountCount {
+		accounts = append(accounts, genesis.Account{Address: DeriveKey("account", index).GetPublicKey(), Balance: InitialBalance})
+		c.accountRecords = binary.BigEndian.AppendUint64(append(c.accountRecords, accounts[index].Address[:]...), InitialBalance)
+	}
+	summary, err := genesis.SummarizeAccounts(genesis.StreamAccounts(accounts))
+	if err == nil {
+		c.Genesis, err = json.Marshal(genesis.New(name, chain.GetDefaultParameters(), validators, summary))
+	}
 	if err == nil {
 		c.Network, err = genesis.Parse(c.Genesis)
 	}

@@ -3144,6 +3144,131 @@ func (x *GetSignaturesResponse) GetSignaturePrefix() uint64 {
 	return 0
 }
 
+type ReadStateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The snapshot_height of a recent commit. 0 selects the genesis accounts, which have no manifest.
+	SnapshotHeight uint64 `protobuf:"varint,1,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
+	// If set, the response has manifest and account_index instead of chunk.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	ChunkIndex    uint32 `protobuf:"varint,3,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadStateRequest) Reset() {
+	*x = ReadStateRequest{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadStateRequest) ProtoMessage() {}
+
+func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadStateRequest.ProtoReflect.Descriptor instead.
+func (*ReadStateRequest) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *ReadStateRequest) GetSnapshotHeight() uint64 {
+	if x != nil {
+		return x.SnapshotHeight
+	}
+	return 0
+}
+
+func (x *ReadStateRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ReadStateRequest) GetChunkIndex() uint32 {
+	if x != nil {
+		return x.ChunkIndex
+	}
+	return 0
+}
+
+type ReadStateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its hash is the commit's snapshot_root.
+	Manifest []byte `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// The position of the address in the account table, unless it has no account.
+	AccountIndex *uint32 `protobuf:"varint,2,opt,name=account_index,json=accountIndex,proto3,oneof" json:"account_index,omitempty"`
+	// Up to 512 KiB of the snapshot, or up to 8192 records of the genesis accounts file.
+	Chunk         []byte `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadStateResponse) Reset() {
+	*x = ReadStateResponse{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadStateResponse) ProtoMessage() {}
+
+func (x *ReadStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadStateResponse.ProtoReflect.Descriptor instead.
+func (*ReadStateResponse) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *ReadStateResponse) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *ReadStateResponse) GetAccountIndex() uint32 {
+	if x != nil && x.AccountIndex != nil {
+		return *x.AccountIndex
+	}
+	return 0
+}
+
+func (x *ReadStateResponse) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
 var File_bulrush_v1_bulrush_proto protoreflect.FileDescriptor
 
 const file_bulrush_v1_bulrush_proto_rawDesc = "" +
@@ -3386,7 +3511,17 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x15GetSignaturesResponse\x12'\n" +
 	"\x05block\x18\x01 \x01(\v2\x11.bulrush.v1.BlockR\x05block\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12)\n" +
-	"\x10signature_prefix\x18\x03 \x01(\x06R\x0fsignaturePrefix2\x8f\v\n" +
+	"\x10signature_prefix\x18\x03 \x01(\x06R\x0fsignaturePrefix\"v\n" +
+	"\x10ReadStateRequest\x12'\n" +
+	"\x0fsnapshot_height\x18\x01 \x01(\x04R\x0esnapshotHeight\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
+	"\vchunk_index\x18\x03 \x01(\rR\n" +
+	"chunkIndex\"\x81\x01\n" +
+	"\x11ReadStateResponse\x12\x1a\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12(\n" +
+	"\raccount_index\x18\x02 \x01(\rH\x00R\faccountIndex\x88\x01\x01\x12\x14\n" +
+	"\x05chunk\x18\x03 \x01(\fR\x05chunkB\x10\n" +
+	"\x0e_account_index2\xd9\v\n" +
 	"\x0eBulrushService\x12?\n" +
 	"\x06Submit\x12\x19.bulrush.v1.SubmitRequest\x1a\x1a.bulrush.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.bulrush.v1.SubmitStreamRequest\x1a .bulrush.v1.SubmitStreamResponse(\x010\x01\x12W\n" +
@@ -3397,7 +3532,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x14ListAccountTransfers\x12'.bulrush.v1.ListAccountTransfersRequest\x1a(.bulrush.v1.ListAccountTransfersResponse\x12K\n" +
 	"\n" +
 	"ReadBlocks\x12\x1d.bulrush.v1.ReadBlocksRequest\x1a\x1e.bulrush.v1.ReadBlocksResponse\x12T\n" +
-	"\rGetSignatures\x12 .bulrush.v1.GetSignaturesRequest\x1a!.bulrush.v1.GetSignaturesResponse\x12S\n" +
+	"\rGetSignatures\x12 .bulrush.v1.GetSignaturesRequest\x1a!.bulrush.v1.GetSignaturesResponse\x12H\n" +
+	"\tReadState\x12\x1c.bulrush.v1.ReadStateRequest\x1a\x1d.bulrush.v1.ReadStateResponse\x12S\n" +
 	"\fStreamBlocks\x12\x1f.bulrush.v1.StreamBlocksRequest\x1a .bulrush.v1.StreamBlocksResponse0\x01\x12N\n" +
 	"\vReadRecords\x12\x1e.bulrush.v1.ReadRecordsRequest\x1a\x1f.bulrush.v1.ReadRecordsResponse\x12W\n" +
 	"\x0eGetCommitChain\x12!.bulrush.v1.GetCommitChainRequest\x1a\".bulrush.v1.GetCommitChainResponse\x12e\n" +
@@ -3421,7 +3557,7 @@ func file_bulrush_v1_bulrush_proto_rawDescGZIP() []byte {
 	return file_bulrush_v1_bulrush_proto_rawDescData
 }
 
-var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*Transfer)(nil),                     // 0: bulrush.v1.Transfer
 	(*Result)(nil),                       // 1: bulrush.v1.Result
@@ -3470,6 +3606,8 @@ var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*ReadRecordsResponse)(nil),          // 44: bulrush.v1.ReadRecordsResponse
 	(*GetSignaturesRequest)(nil),         // 45: bulrush.v1.GetSignaturesRequest
 	(*GetSignaturesResponse)(nil),        // 46: bulrush.v1.GetSignaturesResponse
+	(*ReadStateRequest)(nil),             // 47: bulrush.v1.ReadStateRequest
+	(*ReadStateResponse)(nil),            // 48: bulrush.v1.ReadStateResponse
 }
 var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	10, // 0: bulrush.v1.Result.conflict:type_name -> bulrush.v1.PositionedEntry
@@ -3507,34 +3645,36 @@ var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	17, // 32: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
 	21, // 33: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
 	45, // 34: bulrush.v1.BulrushService.GetSignatures:input_type -> bulrush.v1.GetSignaturesRequest
-	23, // 35: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	43, // 36: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
-	25, // 37: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	27, // 38: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	30, // 39: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	33, // 40: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	36, // 41: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	39, // 42: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	41, // 43: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	3,  // 44: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	6,  // 45: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	8,  // 46: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	13, // 47: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	15, // 48: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	18, // 49: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	22, // 50: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	46, // 51: bulrush.v1.BulrushService.GetSignatures:output_type -> bulrush.v1.GetSignaturesResponse
-	24, // 52: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	44, // 53: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
-	26, // 54: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	28, // 55: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	32, // 56: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	35, // 57: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	38, // 58: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	40, // 59: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	42, // 60: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	44, // [44:61] is the sub-list for method output_type
-	27, // [27:44] is the sub-list for method input_type
+	47, // 35: bulrush.v1.BulrushService.ReadState:input_type -> bulrush.v1.ReadStateRequest
+	23, // 36: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
+	43, // 37: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
+	25, // 38: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	27, // 39: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	30, // 40: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	33, // 41: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	36, // 42: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	39, // 43: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	41, // 44: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	3,  // 45: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	6,  // 46: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	8,  // 47: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	13, // 48: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	15, // 49: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	18, // 50: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	22, // 51: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	46, // 52: bulrush.v1.BulrushService.GetSignatures:output_type -> bulrush.v1.GetSignaturesResponse
+	48, // 53: bulrush.v1.BulrushService.ReadState:output_type -> bulrush.v1.ReadStateResponse
+	24, // 54: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	44, // 55: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
+	26, // 56: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	28, // 57: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	32, // 58: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	35, // 59: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	38, // 60: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	40, // 61: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	42, // 62: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	45, // [45:63] is the sub-list for method output_type
+	27, // [27:45] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -3546,13 +3686,14 @@ func file_bulrush_v1_bulrush_proto_init() {
 		return
 	}
 	file_bulrush_v1_bulrush_proto_msgTypes[6].OneofWrappers = []any{}
+	file_bulrush_v1_bulrush_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulrush_v1_bulrush_proto_rawDesc), len(file_bulrush_v1_bulrush_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -58,6 +58,9 @@ const (
 	// BulrushServiceGetSignaturesProcedure is the fully-qualified name of the BulrushService's
 	// GetSignatures RPC.
 	BulrushServiceGetSignaturesProcedure = "/bulrush.v1.BulrushService/GetSignatures"
+	// BulrushServiceReadStateProcedure is the fully-qualified name of the BulrushService's ReadState
+	// RPC.
+	BulrushServiceReadStateProcedure = "/bulrush.v1.BulrushService/ReadState"
 	// BulrushServiceStreamBlocksProcedure is the fully-qualified name of the BulrushService's
 	// StreamBlocks RPC.
 	BulrushServiceStreamBlocksProcedure = "/bulrush.v1.BulrushService/StreamBlocks"
@@ -105,6 +108,8 @@ type BulrushServiceClient interface {
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
 	// GetSignatures tells which of several transfers with one id a block holds.
 	GetSignatures(context.Context, *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error)
+	// Returns a part of a ledger snapshot or of the genesis accounts, from which a client proves a balance.
+	ReadState(context.Context, *connect.Request[v1.ReadStateRequest]) (*connect.Response[v1.ReadStateResponse], error)
 	// Streams finalized blocks in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest]) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
 	// Returns stored blocks in their canonical encoding, to fill the gaps of another archive. Archive nodes only.
@@ -184,6 +189,12 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(bulrushServiceMethods.ByName("GetSignatures")),
 			connect.WithClientOptions(opts...),
 		),
+		readState: connect.NewClient[v1.ReadStateRequest, v1.ReadStateResponse](
+			httpClient,
+			baseURL+BulrushServiceReadStateProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("ReadState")),
+			connect.WithClientOptions(opts...),
+		),
 		streamBlocks: connect.NewClient[v1.StreamBlocksRequest, v1.StreamBlocksResponse](
 			httpClient,
 			baseURL+BulrushServiceStreamBlocksProcedure,
@@ -251,6 +262,7 @@ type bulrushServiceClient struct {
 	listAccountTransfers *connect.Client[v1.ListAccountTransfersRequest, v1.ListAccountTransfersResponse]
 	readBlocks           *connect.Client[v1.ReadBlocksRequest, v1.ReadBlocksResponse]
 	getSignatures        *connect.Client[v1.GetSignaturesRequest, v1.GetSignaturesResponse]
+	readState            *connect.Client[v1.ReadStateRequest, v1.ReadStateResponse]
 	streamBlocks         *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
 	readRecords          *connect.Client[v1.ReadRecordsRequest, v1.ReadRecordsResponse]
 	getCommitChain       *connect.Client[v1.GetCommitChainRequest, v1.GetCommitChainResponse]
@@ -300,6 +312,11 @@ func (c *bulrushServiceClient) ReadBlocks(ctx context.Context, req *connect.Requ
 // GetSignatures calls bulrush.v1.BulrushService.GetSignatures.
 func (c *bulrushServiceClient) GetSignatures(ctx context.Context, req *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error) {
 	return c.getSignatures.CallUnary(ctx, req)
+}
+
+// ReadState calls bulrush.v1.BulrushService.ReadState.
+func (c *bulrushServiceClient) ReadState(ctx context.Context, req *connect.Request[v1.ReadStateRequest]) (*connect.Response[v1.ReadStateResponse], error) {
+	return c.readState.CallUnary(ctx, req)
 }
 
 // StreamBlocks calls bulrush.v1.BulrushService.StreamBlocks.
@@ -365,6 +382,8 @@ type BulrushServiceHandler interface {
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
 	// GetSignatures tells which of several transfers with one id a block holds.
 	GetSignatures(context.Context, *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error)
+	// Returns a part of a ledger snapshot or of the genesis accounts, from which a client proves a balance.
+	ReadState(context.Context, *connect.Request[v1.ReadStateRequest]) (*connect.Response[v1.ReadStateResponse], error)
 	// Streams finalized blocks in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error
 	// Returns stored blocks in their canonical encoding, to fill the gaps of another archive. Archive nodes only.
@@ -440,6 +459,12 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		connect.WithSchema(bulrushServiceMethods.ByName("GetSignatures")),
 		connect.WithHandlerOptions(opts...),
 	)
+	bulrushServiceReadStateHandler := connect.NewUnaryHandler(
+		BulrushServiceReadStateProcedure,
+		svc.ReadState,
+		connect.WithSchema(bulrushServiceMethods.ByName("ReadState")),
+		connect.WithHandlerOptions(opts...),
+	)
 	bulrushServiceStreamBlocksHandler := connect.NewServerStreamHandler(
 		BulrushServiceStreamBlocksProcedure,
 		svc.StreamBlocks,
@@ -512,6 +537,8 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 			bulrushServiceReadBlocksHandler.ServeHTTP(w, r)
 		case BulrushServiceGetSignaturesProcedure:
 			bulrushServiceGetSignaturesHandler.ServeHTTP(w, r)
+		case BulrushServiceReadStateProcedure:
+			bulrushServiceReadStateHandler.ServeHTTP(w, r)
 		case BulrushServiceStreamBlocksProcedure:
 			bulrushServiceStreamBlocksHandler.ServeHTTP(w, r)
 		case BulrushServiceReadRecordsProcedure:
@@ -569,6 +596,10 @@ func (UnimplementedBulrushServiceHandler) ReadBlocks(context.Context, *connect.R
 
 func (UnimplementedBulrushServiceHandler) GetSignatures(context.Context, *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.GetSignatures is not implemented"))
+}
+
+func (UnimplementedBulrushServiceHandler) ReadState(context.Context, *connect.Request[v1.ReadStateRequest]) (*connect.Response[v1.ReadStateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.ReadState is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error {

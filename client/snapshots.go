@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+const (
+	// maxScannedAccountCount limits the addresses that a proof downloads, to 64 MiB of a snapshot or 80 MiB of a genesis.
+	maxScannedAccountCount  = 1 << 21
+	maxSnapshotAttemptCount = 3
+)
+
+var (
+	errSnapshotMissing = errors.New("the node does not hold the snapshot")
+	errTooManyAccounts = errors.New("a proof would take too many accounts")
+)
+
+// baseState is the proved state of an account in a snapshot or in the genesis.
+type baseState struct {
+	Account
+	// index is the position in the account table, if Exists is set.
+	index uint32
+}
+
+func readState(ctx context.Context, target *node, request *bulrushv1.ReadStateRequest) (*bulrushv1.ReadStateResponse, error) {
+	response, err := target.getService().ReadState(ctx, connect.NewRequest(request))
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil, fmt.Errorf("%w: %w", errNodeOutdated, err)
+	} else if connect.CodeOf(err) == connect.CodeNotFound {
+		// A caller must not mistake ErrNotFound for a missing account.
+		return nil, fmt.Errorf("%w: %s", errSnapshotMissing, err.Error())
+	} else if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+// retryWithLaterSnapshot repeats call if the nodes have deleted its snapshot meanwhile.
+func retryWithLaterSnapshot[T any](call func() (T, error)) (result T, err error) {
+	for range maxSnapshotAttemptCount {
+		if result, err = call(); !errors.Is(err, errSnapshotMissing) {
+			break
+		}
+	}
+	return result, err
+}
+
+// proveBaseState returns the state of address in the snapshot that a proved commit names, or in the genesis if it names none.
+func (c *Client) proveBaseState(ctx context.Context, address Address, commit *chain.Commit, source *node) (baseState, error) {
+	return runStateQuery(ctx, c, source, func(ctx context.Context, target *node) (baseState, error) {
+		if commit.SnapshotHeight != 0 {
+			return c.readSnapshotState(ctx, target, address, commit)
+		}
+		summary, err := c.readAccountsSummary(ctx, target)
+		if err != nil {
+			return baseState{}, err
+		}
+		return c.readGenesisState(ctx, target, address, summary)
+	})
+}
+
+// runStateQuery starts at source. It hedges late, because a call may download many chunks.
+func runStateQuery[T any](ctx context.Context, c *Client, source *node, call func(context.Context, *node) (T, error)) (T, error) {
+	policy := queryPolicy{preferred: new(atomic.Pointer[node]), hedgeDelay: defaultStragglerTimeout}
+	policy.preferred.Store(source)
+	return runQuery(ctx, c.Inspector, policy, call)
+}
+
+func (c *Client) readSnapshotState(ctx context.Context, target *node, address Address, commit *chain.Commit) (baseState, error) {
+	state, height := baseState{Account: Account{Height: commit.SnapshotHeight}}, uint64(commit.SnapshotHeight)
+	location, err := readState(ctx, target, &bulrushv1.ReadStateRequest{SnapshotHeight: height, Address: address.String()})
+	if err != nil {
+		return state, err
+	}
+	snapshot, err := proof.VerifyManifest(commit, location.GetManifest())
+	if err != nil {
+		return state, markMalformed(err)
+	}
+	// The addresses are not sorted, so only all of them prove that one is absent.
+	firstChunk, endChunk := uint32(0), snapshot.GetAddressChunkCount()
+	isListed := location.AccountIndex != nil && location.GetAccountIndex() < snapshot.AccountCount
+	if isListed {
+		firstChunk, _ = snapshot.LocateChunks(location.GetAccountIndex())
+		endChunk = firstChunk + 1
+	} else if uint64(snapshot.AccountCount) > c.scanLimit {
+		return state, fmt.Errorf("%w: the node does not find the address among the %d of the snapshot at height %d, expected at most %d",
+			errTooManyAccounts, snapshot.AccountCount, height, c.scanLimit)
+	}
+	for chunkIndex := firstChunk; chunkIndex < endChunk && !state.Exists; chunkIndex++ {
+		addresses, err := readState(ctx, target, &bulrushv1.ReadStateRequest{SnapshotHeight: height, ChunkIndex: chunkIndex})
+		if err != nil {
+			return state, err
+		}
+		if state.index, state.Exists, err = snapshot.FindAddress(chunkIndex, addresses.GetChunk(), address); err != nil {
+			return state, err
+		}
+	}
+	if !state.Exists && isListed {
+		return state, fmt.Errorf("%w: account %d of the snapshot is not %s", ErrInvalid, location.GetAccountIndex(), address)
+	} else if !state.Exists {
+		return state, nil
+	}
+	_, chunkIndex := snapshot.LocateChunks(state.index)
+	records, err := readState(ctx, target, &bulrushv1.ReadStateRequest{SnapshotHeight: height, ChunkIndex: chunkIndex})
+	if err == nil {
+		state.Balance, state.Nonce, err = snapshot.ReadRecord(state.index, records.GetChunk())
+	}
+	return state, err
+}
+
+// readAccountsSummary returns the part of the genesis that Network omits.
+func (c *Client) readAccountsSummary(ctx context.Context, target *node) (genesis.AccountsSummary, error) {
+	response, err := target.getService().GetGenesis(ctx, connect.NewRequest(&bulrushv1.GetGenesisRequest{}))
+	if err != nil {
+		return genesis.AccountsSummary{}, err
+	}
+	document, network, err := genesis.ParseDocument([]byte(response.Msg.GetGenesis()))
+	if err != nil {
+		return genesis.AccountsSummary{}, markMalformed(err)
+	}
+	if network.ChainID != c.network.ChainID {
+		return genesis.AccountsSummary{}, fmt.Errorf("%w: the genesis has chain id %s, expected %s", ErrInvalid, network.ChainID, c.network.ChainID)
+	}
+	return document.Accounts, nil
+}
+
+// readGenesisState downloads all accounts, because the genesis has only the hash of the whole file.
+func (c *Client) readGenesisState(ctx context.Context, target *node, address Address, expected genesis.AccountsSummary) (state baseState, readErr error) {
+	if expected.Count > c.scanLimit {
+		return state, fmt.Errorf("%w: no snapshot is certified yet, and the genesis has %d, expected at most %d", errTooManyAccounts, expected.Count, c.scanLimit)
+	}
+	actual, err := genesis.SummarizeAccounts(func(yield func(genesis.Account, error) bool) {
+		for first := uint64(0); first < expected.Count; first += genesis.ChunkAccountCount {
+			var response *bulrushv1.ReadStateResponse
+			if response, readErr = readState(ctx, target, &bulrushv1.ReadStateRequest{ChunkIndex: uint32(first / genesis.ChunkAccountCount)}); readErr != nil {
+				return
+			}
+			accounts, err := genesis.DecodeAccountChunk(response.GetChunk(), int(min(expected.Count-first, genesis.ChunkAccountCount)))
+			if readErr = markMalformed(err); err != nil {
+				return
+			}
+			for position, account := range accounts {
+				if account.Address == address {
+					state = baseState{Account{Exists: true, Balance: account.Balance}, uint32(first) + uint32(position)}
+				}
+				if !yield(account, nil) {
+					return
+				}
+			}
+		}
+	})
+	if readErr == nil && (err != nil || actual != expected) {
+		readErr = fmt.Errorf("%w: the genesis accounts differ from those of the chain id", ErrInvalid)
+	}
+	return state, readErr
+}
