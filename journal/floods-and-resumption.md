@@ -26,6 +26,8 @@ Seed 6300126 takes 12.3 s with only the second change, and 10.7 s with both.
 | One refusal a second for each of 300 peers | 8300007 reached round 3 instead of 1 in the 10 s. |
 | Start-up repeats every 3 s, with that limit | 2300074 did the same. |
 | A penalty of 15 s for a bundle above the limit | 6300126 took 10.4 s. |
+| Dropping every request of the attackers on arrival, which no node could do | 2300074 stayed in round 0: the packets alone fill the cores. |
+| Disconnecting a peer above 10 requests a second, with a burst of 30 | 2300074 reached round 2, or round 5 with a lasting debt. An honest validator that fetched after its restart was disconnected too. |
 
 **What would fix it.** A packet costs CPU time before the node can judge it, so senders must be asked to pace their packets, and disconnected if they do not.
 An unreleased branch did that and took 2300074 to 6 s. We did not port it: it infers packets from reads and could penalize an honest peer, and we could not test it on separate machines.
