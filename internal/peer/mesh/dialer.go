@@ -131,7 +131,7 @@ func (m *Mesh) getDialTime(target *peer) time.Duration {
 	if !target.isLocalArbiter && !m.isObserver() {
 		delay += m.timing.secondDialerDelay
 	}
-	return max(target.backoffStart+delay, target.penalizedUntil, target.refusedUntil)
+	return max(target.backoffStart+delay, target.penalizedUntil, target.refusedUntil, target.rotatedUntil)
 }
 
 func (m *Mesh) finishDial(target *peer, err error) {

@@ -30,3 +30,32 @@ func TestObserverWithoutAQuorumReplacesAValidatorWithinSeconds(t *testing.T) {
 		}
 	}
 }
+
+// The observer has replaced validator 0. It is connected to connectedCount others, and reaches no more.
+func TestObserverOutOfServiceRedialsAReplacedValidator(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 7)
+	for _, testCase := range []struct {
+		isUrgent       bool
+		connectedCount int
+		isDialExpected bool
+	}{{true, 0, true}, {true, 3, true}, {true, observerConnectionCount, false}, {false, 1, false}} {
+		observer, err := New(f.buildObserverConfig())
+		testutil.RequireNoError(t, err)
+		mesh := &pacedMesh{Mesh: observer, now: 20 * time.Second}
+		mesh.SetUrgent(testCase.isUrgent)
+		for _, target := range mesh.peers[:1+testCase.connectedCount] {
+			link := mesh.connectPeer(target)
+			link.ctx, link.cancel = context.WithCancelCause(t.Context())
+		}
+		replaced := mesh.peers[0]
+		mesh.rotateConnection(mesh.now, replaced.connection.Swap(nil))
+		for _, delay := range []time.Duration{mesh.timing.dialTimeout / 2, mesh.timing.dialTimeout} {
+			mesh.countObserverDials(mesh.now + delay)
+			isDialExpected := testCase.isDialExpected && delay >= mesh.timing.dialTimeout
+			if isDue := mesh.getDialTime(replaced) <= mesh.now+delay; isDue != isDialExpected {
+				t.Errorf("%+v: after %s, isDue is %t, expected %t", testCase, delay, isDue, isDialExpected)
+			}
+		}
+	}
+}

@@ -81,6 +81,8 @@ type peerState struct {
 	backoffStart time.Duration
 	// refusedUntil delays the next dial after the peer has refused this node.
 	refusedUntil time.Duration
+	// rotatedUntil does so after an observer has replaced the peer.
+	rotatedUntil time.Duration
 	// inboundHandshake is the inbound connection that waits for or is in its TLS handshake.
 	inboundHandshake *connection
 	// lastGrantTime is when the peer's last inbound handshake was allowed to start.

@@ -28,6 +28,7 @@ func (m *Mesh) countObserverDials(now time.Duration) int {
 	if !m.lacksQuorum.Load() {
 		m.lastQuorumTime = now
 	}
+	m.releaseRotatedPeers(now, connectedCount)
 	// The first rotationInterval without a quorum replaces up to all connections, one at a time.
 	isEarlyRotationDue := m.canRotate(connectedCount) && now < m.lastQuorumTime+m.timing.rotationInterval &&
 		now >= max(m.lastRotation, m.lastQuorumTime)+m.timing.rotationInterval/(observerConnectionCount+1)
@@ -36,6 +37,19 @@ func (m *Mesh) countObserverDials(now time.Duration) int {
 		m.rotateConnection(now, oldest)
 	}
 	return observerConnectionCount - connectedCount - dialCount
+}
+
+// releaseRotatedPeers lets an observer that is out of service dial a replaced validator again, if one
+// dialTimeout has not brought a full set of connections. It may be the only one that the observer reaches.
+func (m *Mesh) releaseRotatedPeers(now time.Duration, connectedCount int) {
+	if !m.isUrgent.Load() || connectedCount >= observerConnectionCount {
+		return
+	}
+	for _, target := range m.peers {
+		if rotatedAt := target.rotatedUntil - m.timing.rotationInterval; now < target.rotatedUntil && now >= rotatedAt+m.timing.dialTimeout {
+			target.rotatedUntil = now
+		}
+	}
 }
 
 // replaceUnresponsivePeers closes the connections to validators whose host has acknowledged a probe and whose
@@ -74,6 +88,6 @@ func (m *Mesh) inspectObserverConnections() (connectedCount, dialCount int, olde
 
 func (m *Mesh) rotateConnection(now time.Duration, link *connection) {
 	m.lastRotation, m.nextRotation = now, now+m.timing.rotationInterval
-	link.peer.refusedUntil = m.nextRotation
+	link.peer.rotatedUntil = m.nextRotation
 	link.cancel(errRotated)
 }
