@@ -21,4 +21,13 @@ No rule of validity, finality or signing has changed: to its peers, the node is 
 
 A peer keeps one connection per key, so the original also kept replacing those of the copy, which paused finality.
 A process with evidence against its own key now disconnects and refuses all validators (`TestDisabledConnectionsAreRefusedWithoutABan`; the node's call was checked only by hand, on real processes).
-A process that merely abstains still replaces them, because it may be the only one with the key (`TestLongKnownIssueAbstainingSecondHomeReplacesConnections`).
+
+A process that merely abstained still replaced them, because it may be the only one with the key. It now disconnects once it has a proof of another running process:
+a handshake with the own key, or an own unit more than rule V5's window beyond the start-up responses. A hostile peer can forge neither. A superseded process disconnects for good.
+
+The first version had a hole, found by reading: a disconnected process misses eras, so its abstention would have expired. It now repeats its start-up as after a rollback.
+
+**Tests.** `internal/replica/second_home_test.go`, `cmd/bulrush/second_home_test.go`. `TestSecondProcessWithOneKeyNeverBeginsToSign` expected the second process to follow the chain, which needs those connections. It now expects the disconnection.
+
+**Cost.** The second home serves no clients. At another address, it takes the connections for about 2 s at its start and briefly every 2 min, and for longer in a stall, in which no unit proves the other process.
+On real processes it voted 224 s after the first one had stopped.

@@ -32,7 +32,7 @@ A snapshot of the whole disk keeps the files' identity. Take a validator that th
 2. A snapshot is taken at t. The validator signs a unit that only H receives, crashes, and is restored.
 
 Its disk and all its messages are equal in both, so it signs in the second too. Rule V5 limits this to snapshots from its last window of units.
-Only a quorum's acknowledgment of each unit before it leaves would tell the two apart, which is an all-to-all exchange in every round. That was not built.
+Only [acknowledgments of each unit](acknowledged-units.md) before it leaves tell the two apart. They were built and not kept.
 `TestKnownIssueSnapshotOfARunningValidatorSignsTwice` is the expected failure.
 
 Likewise, a copy in a stall trusts the statements of all validators, so a hostile one can withhold a unit. Without that trust, no network could resume after its killed homes were moved.

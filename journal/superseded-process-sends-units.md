@@ -33,7 +33,7 @@ A tester (a model) closed two ports: an honest peer that had never heard of the 
 
 **Fix.** After a pause, and for a connection that follows a period without messages, a third of the weight must confirm too. Every quorum has a member in it.
 
-- A pause is 0.5 s, because a copy's start-up waits that long for a peer that does not respond. The check follows each sync, so it also sees a pause between signing and sending.
+- A pause is 2 s, because a moved home's start-up waits that long for a peer that does not respond. The check follows each sync, so it also sees a pause between signing and sending.
 - A confirmation counts from its request, since a response can wait in a socket during the pause. Peers of the previous build echo the request's token, so no message has changed.
 - Without [relays](relayed-start-up.md), a validator with links to under a third would be silent for good. A draft used a timeout there, which kept the tester's case.
 - A peer with a later id, from a second home that got no quorum, never confirmed and never got units. A quorum's confirmation now overrides it. That was found by reading.
@@ -43,11 +43,15 @@ The validator only sends less, so the safety argument is unaffected.
 **Tests.** `internal/replica/fencing_test.go`, `TestSupersededProcessWithholdsItsUnitsFromAnUninformedPeer`.
 On real processes, 4 of 8 runs ended in a ban before, and 0 of 8 after. With that peer on the second version, 0 of 6 did.
 
-**Cost.** An idle validator wakes five times a second. A pause or a job of 0.5 s costs a request to every peer and a round trip.
+**Cost.** An idle validator wakes twice a second. A pause or a job of 2 s costs a request to 45% of the peers and a round trip. A moved home starts 1.5 s later if a peer is down.
 After a pause or a reconnection, validators that together reach under a third exchange no units until they reach more.
 
 **Failed attempt.** A first version required the third on every connection. It was dropped because its messages shifted the simulator's schedules into two failures that also occurred without it:
 [homes restored together](homes-restored-together.md), and a validator that finishes its catch-up in a minority. Both were fixed first.
+
+**A regression.** The fix first counted 0.5 s as a pause and asked every peer. Its author found that 300 simulated validators, five to a core, then never resumed after a partition:
+the confirmations delayed each process for over 0.5 s, which counted as the next pause. Doubling the threshold with each pause ended the loop, but the heal still took 2.8 s longer.
+With 2 s, the longest gap is 3.9 s, as before the fix (`TestLongChainResumesAfterAPartitionOnSharedCores`). The doubling leaves a short second pause undetected (`TestKnownIssueSecondShortPauseIsUndetected`).
 
 **What remains.** Peers of the second version record no start. With a third of the weight they are part of every quorum, and respond the same whether or not a copy has taken over.
 So the process must either stall every upgrade or send (`TestKnownIssueSupersededProcessSendsUnitsToAnOldQuorum`). By the code, a hostile member of the third can confirm falsely.

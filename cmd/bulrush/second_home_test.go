@@ -3,33 +3,54 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/node/config"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-func TestLongKnownIssueAbstainingSecondHomeReplacesConnections(t *testing.T) {
+const secondHomeIndex = 4
+
+// startSecondHome starts a home with the key of validator 3, and waits until it has disconnected.
+func (w *workspace) startSecondHome(advertisedAddress string) *exec.Cmd {
+	w.initializeHome("first", secondHomeIndex, "--key 3.key --recover")
+	w.editConfig(getHome("first", secondHomeIndex), func(settings *config.Config) {
+		settings.Peers.ListenAddress, settings.Peers.AdvertisedAddress = w.getAddress(secondHomeIndex, 0), advertisedAddress
+	})
+	process := w.startNode(getHome("first", secondHomeIndex))
+	waitUntil(w.t, func() error {
+		status, err := w.tryJSONCommand("status --node %s", w.getURL(secondHomeIndex))
+		if err == nil && !strings.Contains(status.Reason, "has disconnected") {
+			return fmt.Errorf("the second home is %s because %q, expected a disconnection", status.State, status.Reason)
+		}
+		return err
+	})
+	return process
+}
+
+// The quorum needs validator 3 once validator 2 has stopped.
+func TestLongSecondHomeAtAnotherAddressLeavesTheConnectionsToTheSigner(t *testing.T) {
 	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
 		t.Skip("set BULRUSH_LONG_TESTS to run this test")
 	}
-	const duplicateIndex = 4
 	w := newWorkspace(t)
-	w.launchFundedNetwork()
-	w.waitForStatus(w.getURL(3), "voting", 1)
-	w.initializeHome("first", duplicateIndex, "--key 3.key --recover")
-	w.editConfig(getHome("first", duplicateIndex), func(settings *config.Config) {
-		settings.Peers.ListenAddress = w.getAddress(duplicateIndex, 0)
-	})
-	w.startNode(getHome("first", duplicateIndex))
-	testutil.ExpectFailure(t, "an abstaining process replaces the connections of the signing process with its key", func() error {
-		for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-			if status, err := w.tryJSONCommand("status --node %s", w.getURL(3)); err == nil && strings.Contains(status.Reason, "unreachable") {
-				return fmt.Errorf("validator 3 is %s: %s", status.State, status.Reason)
-			}
-		}
-		return nil
-	})
+	processes, _, _ := w.launchFundedNetwork()
+	w.startSecondHome(w.getAddress(secondHomeIndex, 0))
+	era := w.waitForStatus(w.getURL(3), "voting", 0).Era
+	w.stopProcess(processes[2])
+	w.waitForStatus(w.getURL(3), "voting", era+3)
+	w.requireNoEvidence(0)
+}
+
+func TestLongSecondHomeVotesAfterTheFirstHasStopped(t *testing.T) {
+	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
+		t.Skip("set BULRUSH_LONG_TESTS to run this test")
+	}
+	w := newWorkspace(t)
+	processes, _, _ := w.launchFundedNetwork()
+	w.startSecondHome(w.getAddress(3, 0))
+	w.stopProcess(processes[3])
+	w.waitForStatus(w.getURL(secondHomeIndex), "voting", 0)
+	w.requireNoEvidence(0)
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -116,17 +115,12 @@ func TestTruncatedLogIsDetectedWithoutPeersAndLowersTheMargin(t *testing.T) {
 }
 
 func TestSecondProcessWithOneKeyNeverBeginsToSign(t *testing.T) {
-	const duplicateIndex = 4
 	w := newWorkspace(t)
 	w.launchFundedNetwork()
-	w.initializeHome("first", duplicateIndex, "--key 3.key --recover")
-	w.editConfig(getHome("first", duplicateIndex), func(settings *config.Config) {
-		settings.Peers.ListenAddress = w.getAddress(duplicateIndex, 0)
-	})
-	duplicate := w.startNode(getHome("first", duplicateIndex))
-	era := w.waitForStatus(w.getURL(duplicateIndex), "observing", 0).Era
-	w.waitForStatus(w.getURL(duplicateIndex), "observing", era+3)
-	w.waitForReason(duplicateIndex, "observing", "another process with this node's key")
+	duplicate := w.startSecondHome(w.getAddress(3, 0))
+	era := w.waitForStatus(w.getURL(3), "voting", 0).Era
+	w.waitForStatus(w.getURL(3), "voting", era+3)
+	w.waitForReason(secondHomeIndex, "catching_up", "another process with this node's key", "has disconnected")
 	w.stopProcess(duplicate)
 	w.waitForStatus(w.getURL(3), "voting", era+3)
 	w.requireNoEvidence(0)

@@ -28,8 +28,6 @@ type eventLog struct {
 	*payments.Service
 	mesh      *mesh.Mesh
 	threshold chain.Percent
-	// ownIndex is nil in an observer.
-	ownIndex *chain.ValidatorIndex
 	// certificateSignal wakes the catch-up server, whose followers wait for certificates.
 	certificateSignal chan struct{}
 	roleListener      RoleListener
@@ -74,9 +72,6 @@ func (e *eventLog) OnCertificate(certificate *chain.Certificate) {
 }
 
 func (e *eventLog) OnEvidence(evidence *chain.Evidence) {
-	if e.ownIndex != nil && evidence.GetValidator() == *e.ownIndex {
-		e.mesh.DisableValidatorConnections()
-	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.evidence = append(e.evidence, evidence)

@@ -257,9 +257,6 @@ func (n *node) openReplica(ctx context.Context) error {
 	n.events = eventLog{Service: n.payments, mesh: n.mesh, threshold: threshold, state: replica.StateCatchingUp, lastFinalTime: n.startTime, certificateSignal: make(chan struct{}, 1)}
 	n.events.citations = citationTimer{validators: network.Validators, self: n.validatorIndex, checkCurrency: func() bool { return n.replica.CheckCurrency() }}
 	n.events.roleListener = n.roleListener
-	if n.isValidator {
-		n.events.ownIndex = &n.validatorIndex
-	}
 	n.events.getCore = func() *consensus.Core { return n.replica.GetCore() }
 	n.mesh.SetUrgent(true)
 	replicaConfig := state.buildReplicaConfig(n.store, wrappedApplication, peerTransport, n.logger)
@@ -270,6 +267,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	replicaConfig.GetConnectionGeneration = n.mesh.GetConnectionGeneration
 	replicaConfig.GetConnectionKey = n.mesh.GetConnectionKey
 	replicaConfig.HasDuplicate = func() bool { return n.mesh.GetDuplicateKeyAddress() != "" }
+	replicaConfig.SetConnectionsDisabled = n.mesh.SetValidatorConnectionsDisabled
 	replicaConfig.GetTime = n.getTime
 	replicaConfig.LacksRegistration = n.mesh.LacksRegistration
 	if n.rebuild != nil {

@@ -3,12 +3,9 @@ package node
 import (
 	"log/slog"
 	"slices"
-	"strings"
 	"testing"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/node/home"
-	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -37,18 +34,4 @@ func TestDiskCapReservesSpaceForASecondLedger(t *testing.T) {
 	if reservedBytes := only.getReservedBytes() - only.payments.GetDiskUsage() - only.replica.GetLogBytes(); reservedBytes < ledgerBytes || ledgerBytes == 0 {
 		t.Errorf("%d bytes are reserved beside the indexes and the log, expected the ledger's %d", reservedBytes, ledgerBytes)
 	}
-}
-
-func TestEvidenceAgainstTheOwnKeyDisablesValidatorConnections(t *testing.T) {
-	t.Parallel()
-	nodes := createNodes(t, 2)
-	banned, other := nodes[0].openWithoutServices(t), nodes[1].openWithoutServices(t)
-	banned.events.OnEvidence(&chain.Evidence{First: &chain.Header{Creator: banned.validatorIndex}})
-	banned.mesh.Start()
-	other.mesh.Start()
-	testutil.WaitUntil(t, testTimeout, "the peer's dial is refused", func() bool {
-		return slices.ContainsFunc(other.mesh.ListPeers(), func(stats mesh.PeerStats) bool {
-			return stats.DialError != nil && strings.Contains(stats.DialError.Error(), "evidence against its own key")
-		})
-	})
 }

@@ -80,6 +80,7 @@ func (r *Replica) logFirstEra(firstEra chain.Era) {
 
 // handleRollback takes an authentic header of a start-up response that the log lacks.
 func (r *Replica) handleRollback(header *chain.Header) {
+	r.detectRunningSigner(header)
 	if header.Body.Era >= r.era {
 		r.markOwnUnitsUnverified()
 	}
@@ -99,6 +100,7 @@ func (r *Replica) handleUnknownOwnUnit(header *chain.Header) {
 	if !r.isLogged(header) {
 		r.markOwnUnitsUnverified()
 	}
+	r.detectRunningSigner(header)
 	r.handleOtherProcess(header.Body.Era, cause)
 }
 
@@ -115,6 +117,7 @@ func (r *Replica) handleOtherProcess(era chain.Era, cause string) {
 func (r *Replica) detectUnknownSignature(checkpoint *chain.Checkpoint) {
 	for _, header := range checkpoint.Certificate.Headers {
 		if header.Creator == r.self && !r.isLogged(header) {
+			r.detectRunningSigner(header)
 			r.abstainFrom(header.Body.Era, "a checkpoint has a signature that the signing state lacks")
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	// missingConfirmationTimeout is the time that further peers get to report a later start, if the
 	// process has a quorum but no third can confirm it.
 	missingConfirmationTimeout = 3 * time.Second
+	// The first requests of a series go to firstSeriesPercent of the weight, and to at least minSeriesPeerCount peers.
+	firstSeriesPercent, minSeriesPeerCount = 45, 16
 )
 
 // peerConfirmation holds the times of the registration requests to one peer.
@@ -102,5 +104,28 @@ func (r *Replica) requestConfirmation(peer chain.ValidatorIndex, since time.Dura
 	default:
 		times.requestedAt = r.now
 		r.sendEncoded(peer, encodeRegistrationRequest(startID{token: uint64(r.now)}))
+	}
+}
+
+// requestConfirmationSeries requests the confirmations from requiredSince on. It repeats no request while responses arrive.
+func (r *Replica) requestConfirmationSeries(requiredSince time.Duration) {
+	isFirst := requiredSince > r.confirmationsSince && r.confirmationSeries.TryTakeTokens(r.now, 1)
+	switch {
+	case isFirst:
+		r.confirmationsSince, r.seriesRepeatAt = requiredSince, r.now+minConfirmationInterval
+	case r.isRepeatDue(r.seriesRepeatAt, r.registration.lastResponseAt):
+		r.seriesRepeatAt = r.now + maxConfirmationInterval
+	default:
+		return
+	}
+	var requestedWeight chain.Weight
+	for offset := 1; offset < r.validators.Len(); offset++ {
+		if isFirst && offset > minSeriesPeerCount && r.validators.ToPercent(requestedWeight) >= firstSeriesPercent {
+			return
+		}
+		if peer := chain.ValidatorIndex((int(r.self) + offset) % r.validators.Len()); r.isConnected(peer) && !r.isOldPeer(peer) {
+			r.requestConfirmation(peer, r.confirmationsSince)
+			requestedWeight += r.validators.Weights[peer]
+		}
 	}
 }

@@ -35,6 +35,8 @@ type logIdentity struct {
 //   - The operator confirms that the original signed nothing after the copy.
 type copiedLogState struct {
 	isUnverifiedCopy bool
+	// isMovedHome is set if the files are not those of the last start, which has ended or was confirmed to have.
+	isMovedHome bool
 	// copyFirstEra is the end of those two eras. It is 0 until a quorum of other validators has responded.
 	copyFirstEra chain.Era
 	// lacksInventories is set while the validator requests those statements.
@@ -100,12 +102,13 @@ func (r *Replica) updateLogIdentity() {
 
 // detectCopiedLog follows the replay of the log.
 func (r *Replica) detectCopiedLog() error {
-	if r.ownStart.status == startEnded {
-		return r.detectRestoredLog(r.ownStart.files)
-	}
 	identity, err := r.getLogIdentity()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read the identity of the write-ahead log: %w", err)
+	}
+	if r.ownStart.status == startEnded {
+		r.isMovedHome = r.ownStart.id.count != 0 && identity != r.ownStart.files
+		return r.detectRestoredLog(r.ownStart.files)
 	}
 	if r.isUnverifiedCopy = identity != r.ownStart.files || r.log.WasOverwritten(); r.isUnverifiedCopy {
 		// The first sync writes a marker, so it must also record that the files are not those of the start.

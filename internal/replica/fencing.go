@@ -23,7 +23,7 @@ const (
 
 // peerFence keeps units and evidence from one peer.
 type peerFence struct {
-	// The peer must confirm the start at or after beganAt, and a third of the weight at or after thirdSince.
+	// The peer must confirm the start at or after beganAt, unless that is 0, and a third of the weight at or after thirdSince.
 	beganAt, thirdSince time.Duration
 	// queuedMessages are sent when the fence of a pause ends, so that a slow process loses no proposal.
 	queuedMessages []queuedMessage
@@ -37,9 +37,8 @@ type queuedMessage struct {
 }
 
 // While a process is paused or cut off, a copy of its home can take over and sign its next sequences. So after a
-// pause, and on each new connection, the process sends no unit or evidence to a peer until that peer has confirmed
-// that it knows no later start. The peer may have missed the takeover, so a third of the weight must
-// also have confirmed that since the last interruption.
+// pause, and on each new connection, the process sends no unit or evidence until a third of the weight has confirmed,
+// since the last interruption, that it knows no later start. The peer of a new connection must confirm that too.
 type fencingState struct {
 	fences map[chain.ValidatorIndex]*peerFence
 	// confirmations is indexed by validator.
@@ -49,6 +48,7 @@ type fencingState struct {
 	// lacksConfirmations is set while a fence needs other peers' responses from confirmationsSince on.
 	lacksConfirmations bool
 	confirmationsSince time.Duration
+	seriesRepeatAt     time.Duration
 	confirmationSeries tokenbucket.Bucket
 	// connectionKeys identifies the last connection to each peer that HandleConnected has seen.
 	connectionKeys map[transport.PeerID][]byte
@@ -116,7 +116,7 @@ func (r *Replica) fenceAllPeers(pauseEndedAt time.Duration) {
 		if r.fences[peer] == nil {
 			r.fences[peer] = &peerFence{freeBytes: maxQueuedFenceBytes}
 		}
-		r.fences[peer].beganAt, r.fences[peer].thirdSince = pauseEndedAt, pauseEndedAt
+		r.fences[peer].thirdSince = pauseEndedAt
 	}
 	r.fenceCheckAt, r.deadline = r.now, r.now
 }
@@ -127,7 +127,7 @@ func (r *Replica) advanceFences() {
 		r.lacksConfirmations = false
 		return
 	}
-	if !r.hasReached(r.fenceCheckAt) {
+	if !r.hasReached(max(r.fenceCheckAt, r.interruptionEndedAt)) {
 		return
 	}
 	r.fenceCheckAt = r.now + minConfirmationInterval
@@ -147,7 +147,7 @@ func (r *Replica) advanceFences() {
 		switch {
 		case !isConfirmedSince[fence.thirdSince]:
 			r.lacksConfirmations, requiredSince = true, max(requiredSince, fence.thirdSince)
-		case r.isOldPeer(peer):
+		case r.isOldPeer(peer) || fence.beganAt == 0:
 			r.endFence(peer)
 		case !r.hasRespondedSince(peer, fence.beganAt):
 		case !r.hasReportedLaterStart(peer) || r.isLaterStartRefuted(fence.beganAt):
@@ -155,16 +155,12 @@ func (r *Replica) advanceFences() {
 		default:
 			r.lacksConfirmations, requiredSince = true, max(requiredSince, fence.beganAt)
 		}
-		r.requestConfirmation(peer, fence.beganAt)
+		if fence.beganAt != 0 {
+			r.requestConfirmation(peer, fence.beganAt)
+		}
 	}
-	if !r.lacksConfirmations {
-		return
-	}
-	if requiredSince > r.confirmationsSince && r.confirmationSeries.TryTakeTokens(r.now, 1) {
-		r.confirmationsSince = requiredSince
-	}
-	for _, peer := range r.listUnbannedPeers() {
-		r.requestConfirmation(peer, r.confirmationsSince)
+	if r.lacksConfirmations {
+		r.requestConfirmationSeries(requiredSince)
 	}
 }
 

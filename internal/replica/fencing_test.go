@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -125,6 +126,39 @@ func TestPausedProcessQueuesUnitsUntilAThirdConfirmsItsStart(t *testing.T) {
 	if f.deliverConfirmation(2); sent[wire.KindShard] == nil {
 		t.Error("the queued shard was not sent after two confirmations")
 	}
+}
+
+func TestKnownIssueSecondShortPauseIsUndetected(t *testing.T) {
+	f := newRegisteredFixture(t)
+	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
+	f.advanceTime(minTakeoverDuration)
+	f.deliverConfirmation(1, 2)
+	f.requireFence(3, false, "after the confirmations of the first pause")
+	f.advanceTime(minTakeoverDuration)
+	testutil.ExpectFailure(t, "a pause soon after another one needs twice the duration to be detected", func() error {
+		if !f.isFenced(3, wire.KindUnits) {
+			return errors.New("validator 3 gets units after a pause in which a copy can take over")
+		}
+		return nil
+	})
+}
+
+// disconnectedHost has no connections.
+type disconnectedHost struct{ transport.Transport }
+
+func (disconnectedHost) IsConnected(transport.PeerID) bool { return false }
+
+func TestMovedHomeWaitsForASilentPeerAsLongAsAPause(t *testing.T) {
+	f := newRegisteredFixture(t)
+	testutil.RequireNoError(t, f.Close())
+	config := newStartupFixture(t, false).config
+	config.FS, config.Transport = f.config.FS.(*memfs.FS).CopyFiles(), disconnectedHost{config.Transport}
+	f = startupFixture{openReplica(t, config), t}
+	f.deliverResponses(nil, 1, 2)
+	f.advanceTime(minTakeoverDuration - 1)
+	f.requireState(awaitingRemainingPeers, 0)
+	f.advanceTime(1)
+	f.requireState(startupComplete, 0)
 }
 
 // Without a worker, one Advance logs a unit and sends it.

@@ -47,6 +47,8 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 			"if other nodes list no evidence, only this home is affected: stop it and keep the other process with this key"
 	case r.haltReason != "":
 		return StateHalted, r.haltReason
+	case r.areConnectionsDisabled:
+		return StateCatchingUp, "another process runs with this validator's key, so this one has disconnected from all validators; stop one of them"
 	case r.catchUp.IsActive():
 		return StateCatchingUp, "fetching certified blocks or a snapshot"
 	case !r.isStarted():

@@ -3,11 +3,14 @@ package replica
 import "time"
 
 const (
-	// minTakeoverDuration is the least time in which a copy of the home starts to sign while some peer has
+	// minTakeoverDuration is the least time in which a moved home starts to sign while some peer has
 	// not heard of it, because its start-up waits that long for a peer that has not responded.
-	minTakeoverDuration = connectionTimeout
+	minTakeoverDuration = remainingPeersTimeout
 	// pauseCheckInterval is the longest time for which a registered process sleeps.
-	pauseCheckInterval = minTakeoverDuration * 2 / 5
+	pauseCheckInterval = minTakeoverDuration / 4
+	// On overloaded cores, the confirmations that follow a pause cause the next one. So each pause doubles the
+	// duration that counts as one, until no gap of minTakeoverDuration has occurred for pauseBackoffResetTime.
+	pauseBackoffResetTime = 30 * time.Second
 )
 
 // pauseState records when the process may have missed a takeover.
@@ -16,6 +19,8 @@ type pauseState struct {
 	pauseCheckedAt, lastContactAt time.Duration
 	// interruptionEndedAt is the end of the last pause, or period without such an event, of minTakeoverDuration or more.
 	interruptionEndedAt time.Duration
+	// pauseThreshold applies until pauseBackoffEndsAt.
+	pauseThreshold, pauseBackoffEndsAt time.Duration
 }
 
 // detectPause fences all peers after a pause, because a peer that has missed a takeover keeps its connection. It
@@ -25,11 +30,17 @@ func (r *Replica) detectPause() {
 		return
 	}
 	now := r.config.GetTime()
-	if r.isRegistered() && now-r.pauseCheckedAt >= minTakeoverDuration {
-		r.interruptionEndedAt = now
+	gap := now - r.pauseCheckedAt
+	if r.pauseCheckedAt = now; !r.isRegistered() || gap < minTakeoverDuration {
+		return
+	}
+	if now >= r.pauseBackoffEndsAt {
+		r.pauseThreshold = minTakeoverDuration
+	}
+	if r.pauseBackoffEndsAt = now + pauseBackoffResetTime; gap >= r.pauseThreshold {
+		r.pauseThreshold, r.interruptionEndedAt = 2*r.pauseThreshold, now
 		r.fenceAllPeers(now)
 	}
-	r.pauseCheckedAt = now
 }
 
 func (r *Replica) schedulePauseCheck() {

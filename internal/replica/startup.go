@@ -20,7 +20,7 @@ const (
 	// remainingPeersTimeout limits the wait for further responses after those of a quorum.
 	remainingPeersTimeout = 2 * time.Second
 	// connectionTimeout ends that wait earlier if no response has arrived for this long, and every
-	// connected peer has responded.
+	// connected peer has responded. It does not apply to a moved home (minTakeoverDuration).
 	connectionTimeout = 500 * time.Millisecond
 )
 
@@ -65,6 +65,7 @@ type startupState struct {
 	copiedLogState
 	fencingState
 	pauseState
+	secondHomeState
 	relayedRequestState
 	supersededConnectionState
 }
@@ -210,6 +211,7 @@ func (r *Replica) advanceStartup() {
 	if !r.isStartupObsolete() {
 		r.repeatQueries()
 	}
+	r.updateValidatorConnections()
 	r.verifyCopiedLog()
 	r.advanceRegistration()
 	r.schedulePauseCheck()
@@ -227,7 +229,7 @@ func (r *Replica) getRemainingPeersDeadline() time.Duration {
 		if !r.isResponseMissing(peer) {
 			continue
 		}
-		if r.isConnected(peer) {
+		if r.isConnected(peer) || r.isMovedHome {
 			return limit
 		}
 		deadline = min(r.lastResponseAt+connectionTimeout, limit)

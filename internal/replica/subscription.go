@@ -239,7 +239,7 @@ func (r *Replica) refineState(state State, reason string) (State, string) {
 	switch {
 	case !r.isValidator && r.lacksLoggedBlocks():
 		return StateCatchingUp, "fetching blocks that this node had reported and has lost"
-	case state != StateCatchingUp || !r.isValidator:
+	case state != StateCatchingUp || !r.isValidator || r.areConnectionsDisabled:
 		return state, reason
 	case !r.catchUp.IsRecent() || !r.isStarted() || r.isBelowStartupHeight():
 	// A peer that responds to polls without a new certificate may be cut off as well.

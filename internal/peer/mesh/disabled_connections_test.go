@@ -10,9 +10,11 @@ import (
 func TestDisabledConnectionsAreRefusedWithoutABan(t *testing.T) {
 	t.Parallel()
 	meshes := newFixture(t, 2).startValidators()
-	meshes[0].DisableValidatorConnections()
+	meshes[0].SetValidatorConnectionsDisabled(true)
 	testutil.WaitUntil(t, testTimeout, "the peer's dial is refused", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalDisabled) })
 	if meshes[0].IsConnected(1) || findPeerStats(meshes[1], 0).HasBlockedLocal {
 		t.Error("the peer is connected, or reports that its key is blocked")
 	}
+	meshes[0].SetValidatorConnectionsDisabled(false)
+	testutil.WaitUntil(t, testTimeout, "the peer is connected again", func() bool { return meshes[0].IsConnected(1) })
 }

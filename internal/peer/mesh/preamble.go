@@ -120,7 +120,7 @@ var refusalDescriptions = [refusalEnd - refusalMalformed]string{
 	"too many handshakes",
 	"no free observer slot",
 	"the node dialed itself",
-	"the process holds evidence against its own key and has halted",
+	"the process has found another one with its key, or evidence against it",
 }
 
 func isRefusal(firstByte byte) bool {
