@@ -13,3 +13,15 @@ The same window serves `ClassFetch`, so unit and payload fetches are covered too
 An honest peer that needs over 100 ms to acknowledge a response counts as slow, and gets its fair share of the window but not the reserve.
 
 **Rejected.** Fair queueing by the time in the window: a hostile reader takes the window whenever the honest peer has no request queued.
+
+## A distant peer counted as slow
+
+An independent tester of client records (a model) showed that this cost was starvation. At a round trip of 150 ms, twelve slow readers kept a returning validator in `catching_up` and an archive out of service.
+Their responses filled the window for 400 ms each, and a thirteenth of that rate is below the chain's.
+
+A peer that acknowledges within 100 ms and two of its round trips now counts as distant. Slow readers cannot take its reserve, and it cannot take that of a prompt peer, since distance can be faked.
+On real processes the validator now votes after 8 s, and the archive stays ready. `TestSlowReadersLeaveADistantPeerTheRateOfTheChain` fails without the fix.
+The cost is one more response in transit on a full uplink. It needs Linux, whose kernel reports the round trip.
+
+**What remains.** Slow readers that are about as far away, or pretend so, still share the honest peer's part (`TestKnownIssueDistantSlowReadersStarveADistantPeer`).
+A fix needs other evidence that the uplink is not full, such as the queueing delay to most validators. That was not built.

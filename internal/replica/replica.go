@@ -41,7 +41,7 @@ type Config struct {
 	Store       *blockstore.Store
 	Application application.Application
 	Transport   transport.Transport
-	// MeasureRoundTrip returns the round-trip time to a validator, if it is known. It may be nil.
+	// MeasureRoundTrip returns the round-trip time to a peer, if it is known, on any goroutine. It may be nil.
 	MeasureRoundTrip func(transport.PeerID) (time.Duration, bool)
 	// ReplacePeer makes an observer connect to another validator instead of this one. It may be nil.
 	ReplacePeer func(transport.PeerID)
@@ -151,6 +151,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		traffic:   make([]PeerTraffic, count), peakForks: make([]int, count), relayBudgets: newRelayBudgets(config.Network),
 	}
 	r.scheduler = scheduler.New(r.validators.Weights, config.Transport)
+	r.scheduler.SetRoundTripFunc(config.MeasureRoundTrip)
 	r.peers = consensus.NewPeers(r.validators, r.isConnected, r.random)
 	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
 	r.relayScores, r.topologyState = broadcast.NewRelayScores(r.self, count), newTopologyState(count)

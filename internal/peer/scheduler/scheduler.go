@@ -120,6 +120,11 @@ func New(weights []chain.Weight, uplink Uplink) *Scheduler {
 	return s
 }
 
+// SetRoundTripFunc lets the scheduler tell a distant peer from one that reads slowly. Call it before any other method.
+func (s *Scheduler) SetRoundTripFunc(measureRoundTrip func(transport.PeerID) (roundTrip time.Duration, isKnown bool)) {
+	s.window.measureRoundTrip = measureRoundTrip
+}
+
 // getQueue returns the queue of peer in state, which it creates at the first call.
 func (s *Scheduler) getQueue(state *classState, peer transport.PeerID) *peerQueue {
 	if queue := state.queues[peer]; queue != nil {

@@ -29,11 +29,21 @@ const (
 	groupCount
 )
 
+// readSpeed says how soon a peer has acknowledged its last response.
+type readSpeed uint8
+
+const (
+	// speedPrompt is within slowReadTime.
+	speedPrompt readSpeed = iota
+	// speedDistant is within two more round trips. A peer can fake its distance, so this is not speedPrompt.
+	speedDistant
+	speedSlow
+)
+
 // readerKind has all properties of a peer that decide whether the window is full for it.
 type readerKind struct {
 	group group
-	// isSlow is set from a response that is unsent after slowReadTime until one that is sent sooner.
-	isSlow bool
+	speed readSpeed
 }
 
 // reader is the state of one peer that all classes share.
@@ -51,17 +61,19 @@ type sentResponse struct {
 	sentAt time.Duration
 	// endOffset is reader.totalBytes after this response.
 	endOffset int64
-	// wasSlow is reader.isSlow at sentAt.
-	wasSlow bool
+	// wasPrompt is set if the reader had speedPrompt at sentAt.
+	wasPrompt bool
 }
 
 // window limits the unsent bytes of recent responses. Those cannot tell a full uplink from a peer that
 // reads slowly on purpose, so the last quarter is a reserve. For a given response, these cannot fill it:
 //  1. the responses to the other group;
-//  2. the responses to slow peers, unless they were slow before and its own peer is too, as all are if the uplink is full;
+//  2. the responses to slower peers than its own, and to those that were prompt and are no longer;
 //  3. the responses of higher classes, after maxPriorityWait.
 type window struct {
 	uplink Uplink
+	// measureRoundTrip may be nil.
+	measureRoundTrip func(transport.PeerID) (time.Duration, bool)
 	// recent lists the responses of the last windowDuration that may have unsent bytes.
 	recent      []sentResponse
 	congestions [ClassCount]struct{ start, end time.Duration }
@@ -70,18 +82,34 @@ type window struct {
 func (w *window) recordResponse(now time.Duration, recipient *reader, class Class, size int) {
 	recipient.totalBytes += int64(size)
 	if size >= minWindowedBytes {
-		w.recent = append(w.recent, sentResponse{recipient, class, size, now, recipient.totalBytes, recipient.isSlow})
+		w.recent = append(w.recent, sentResponse{recipient, class, size, now, recipient.totalBytes, recipient.speed == speedPrompt})
 	}
 }
 
-// readUnsentBytes returns the part of the window that sent occupies, and updates whether its peer is slow.
+// readUnsentBytes returns the part of the window that sent occupies, and updates the speed of its peer.
 func (w *window) readUnsentBytes(now time.Duration, sent sentResponse) int {
 	unsentBytes := w.uplink.GetUnsentBytes(sent.reader.peer)
 	isUnsent := int64(unsentBytes) >= sent.reader.totalBytes-sent.endOffset+minWindowedBytes
-	if isOld := now >= sent.sentAt+slowReadTime; isOld == isUnsent {
-		sent.reader.isSlow = isOld
+	switch age, speed := now-sent.sentAt, &sent.reader.speed; {
+	case isUnsent && *speed != speedSlow:
+		*speed = max(*speed, w.classifyAge(sent.reader.peer, age))
+	case !isUnsent && *speed != speedPrompt:
+		*speed = min(*speed, w.classifyAge(sent.reader.peer, age))
 	}
 	return min(sent.size, unsentBytes)
+}
+
+// classifyAge returns the speed of a peer that acknowledges a response at age.
+func (w *window) classifyAge(peer transport.PeerID, age time.Duration) readSpeed {
+	if age < slowReadTime {
+		return speedPrompt
+	}
+	if w.measureRoundTrip != nil {
+		if roundTrip, isKnown := w.measureRoundTrip(peer); isKnown && age < slowReadTime+2*roundTrip {
+			return speedDistant
+		}
+	}
+	return speedSlow
 }
 
 // isFull reports whether a response of class to recipient must wait. It reads the
@@ -107,7 +135,8 @@ func (w *window) isFull(now time.Duration, class Class, recipient *reader) bool 
 			continue
 		}
 		unsentBytes := w.readUnsentBytes(now, sent)
-		if sent.reader.group == recipient.group && (!sent.reader.isSlow || (recipient.isSlow && sent.wasSlow)) &&
+		speed := sent.reader.speed
+		if sent.reader.group == recipient.group && (speed == speedPrompt || (speed <= recipient.speed && !sent.wasPrompt)) &&
 			(sent.class == class || now < congestion.start+maxPriorityWait) {
 			competingBytes += unsentBytes
 		} else {
