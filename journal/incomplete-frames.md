@@ -14,3 +14,9 @@ the new peer's sum plus 200 ms. A validator's message also evicts any observer's
 **Cost.** Messages above 16 KiB are copied once more, so that a reader that waits for bytes holds no reference to an evicted buffer.
 
 **Rejected.** Reserving only the bytes that have arrived: the attackers send all but one. A fixed share per peer: 300 full proposals are 200 MB.
+
+## A small message closed an honest connection
+
+An independent tester of client records (a model) filled the pool with stalled messages and then announced smaller ones. Those evicted the largest message, an honest one, with its connection: 17 and 34 times in 35 s.
+The rule of size came before the overdue time. It now comes last, and does not apply if the new message's peer has been far more overdue. The same run closes no connection.
+`TestSmallMessageDoesNotEvictAPromptLargeOneBesideStalledOnes` fails without the fix.

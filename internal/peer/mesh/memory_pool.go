@@ -28,9 +28,10 @@ var errEvicted = errors.New("peer's incomplete message was the largest or stalle
 // memoryPool bounds the memory of one lane's large messages, from their header
 // to their delivery. When it is full, a new message evicts an incomplete one:
 //
-//  1. One that is stale, or over twice as large, loses its connection.
+//  1. One that is stale loses its connection.
 //  2. Otherwise one is discarded whose peer has recently been overdue for far longer than the new one's.
 //     An honest peer on a slow link can be, so the connection stays.
+//  3. Otherwise one that is over twice as large loses its connection, unless the new one's peer has been far more overdue.
 //
 // An observer evicts only a stale message of a validator, and a validator any observer's. So peers
 // that announce large messages and stall cannot keep out ordinary ones.
@@ -85,25 +86,32 @@ func (p *memoryPool) computeOverdueTime(link *connection, now time.Time) time.Du
 
 // selectVictim returns the connection whose message one of size bytes from link evicts, or nil. The caller holds p.mutex.
 func (p *memoryPool) selectVictim(link *connection, size int, now time.Time) (victim *connection, mustClose bool) {
-	var largest, slowest *connection
-	minOverdueTime, maxOverdueTime := 2*p.computeOverdueTime(link, now)+overdueTolerance, time.Duration(-1)
+	var largestStale, slowest, largest *connection
+	ownOverdueTime := p.computeOverdueTime(link, now)
+	minOverdueTime, maxOverdueTime := 2*ownOverdueTime+overdueTolerance, time.Duration(-1)
 	for candidate, held := range p.incomplete {
 		isStale := now.Sub(held.start) > staleMessageAge
 		if link.isFromObserver && !candidate.isFromObserver && !isStale {
 			continue
 		}
-		if (held.size > 2*size || isStale) && (largest == nil || held.size > p.incomplete[largest].size) {
-			largest = candidate
+		if isStale && (largestStale == nil || held.size > p.incomplete[largestStale].size) {
+			largestStale = candidate
 		}
 		overdueTime := p.computeOverdueTime(candidate, now)
+		if held.size > 2*size && ownOverdueTime <= 2*overdueTime+overdueTolerance && (largest == nil || held.size > p.incomplete[largest].size) {
+			largest = candidate
+		}
 		if (overdueTime > minOverdueTime || (candidate.isFromObserver && !link.isFromObserver)) && overdueTime > maxOverdueTime {
 			slowest, maxOverdueTime = candidate, overdueTime
 		}
 	}
-	if largest != nil {
-		return largest, true
+	switch {
+	case largestStale != nil:
+		return largestStale, true
+	case slowest != nil:
+		return slowest, false
 	}
-	return slowest, false
+	return largest, true
 }
 
 // removeReservation requires that link has one. The caller holds p.mutex.
