@@ -45,6 +45,7 @@ func newRelayBudgets(network *chain.Network) []tokenbucket.Bucket {
 func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	defer r.endStage(StageBroadcast, r.beginStage())
 	encoded := wire.Encode(r.era, proposal)
+	r.recordBroadcast(r.now, len(encoded))
 	nextLeader, hasNextLeader := r.core.FindLeader()
 	var peers, relays []chain.ValidatorIndex
 	for index := range r.validators.Len() {

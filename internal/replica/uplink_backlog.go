@@ -15,6 +15,8 @@ const (
 	maxDrainDuration               = 3 * time.Second
 	// smallPayloadBytes limits the payloads after a drain, or the first would take all entries that have waited.
 	smallPayloadBytes = 32 << 10
+	// maxTransitTime limits the round trip whose broadcasts are in transit, and so no backlog.
+	maxTransitTime = 500 * time.Millisecond
 )
 
 // drainState is the backpressure of a validator that is a quorum alone. Other leaders wait for
@@ -25,6 +27,36 @@ type drainState struct {
 	smallPayloadsUntil time.Duration
 	// slowPeers have kept a backlog since the deadline of a drain that another peer completed. No drain waits for them.
 	slowPeers []transport.PeerID
+	// recentBroadcasts covers the last maxTransitTime, oldest first.
+	recentBroadcasts []sentBroadcast
+}
+
+type sentBroadcast struct {
+	sentAt time.Duration
+	size   int
+}
+
+func (d *drainState) recordBroadcast(now time.Duration, size int) {
+	isOld := func(sent sentBroadcast) bool { return now >= sent.sentAt+maxTransitTime }
+	d.recentBroadcasts = append(slices.DeleteFunc(d.recentBroadcasts, isOld), sentBroadcast{now, size})
+}
+
+// computeBacklogBytes returns unsentBytes without the broadcasts that are too recent for an acknowledgment.
+func (d *drainState) computeBacklogBytes(now time.Duration, unsentBytes int, roundTrip time.Duration) int {
+	for _, sent := range d.recentBroadcasts {
+		if now < sent.sentAt+min(roundTrip, maxTransitTime) {
+			unsentBytes -= sent.size
+		}
+	}
+	return max(unsentBytes, 0)
+}
+
+func (r *Replica) measureBacklogBytes(peer transport.PeerID) int {
+	var roundTrip time.Duration
+	if r.config.MeasureRoundTrip != nil {
+		roundTrip, _ = r.config.MeasureRoundTrip(peer)
+	}
+	return r.computeBacklogBytes(r.now, r.config.Transport.GetUnsentBytes(peer), roundTrip)
 }
 
 // limitPayloadToUplink returns the part of maxBytes that the next own payload may use, which is 0 during a drain.
@@ -35,7 +67,7 @@ func (r *Replica) limitPayloadToUplink(maxBytes int) int {
 	backlogBytesByPeer := map[transport.PeerID]int{}
 	for index := range r.validators.Len() {
 		if peer := chain.ValidatorIndex(index); peer != r.self && r.isSubscribed(peer) {
-			backlogBytesByPeer[transport.PeerID(peer)] = r.config.Transport.GetUnsentBytes(transport.PeerID(peer))
+			backlogBytesByPeer[transport.PeerID(peer)] = r.measureBacklogBytes(transport.PeerID(peer))
 		}
 	}
 	return r.advanceDrain(r.now, backlogBytesByPeer, maxBytes)

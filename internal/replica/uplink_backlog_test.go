@@ -25,3 +25,19 @@ func TestPausedPeerDelaysOnlyOneDrain(t *testing.T) {
 		}
 	}
 }
+
+// The validator broadcasts 40 KiB every 25 ms, and its only peer acknowledges each after ackDelay.
+func TestBroadcastsInTransitStartNoDrain(t *testing.T) {
+	const size, interval, roundTrip = 40 << 10, 25 * time.Millisecond, 200 * time.Millisecond
+	for ackDelay, isDrainExpected := range map[time.Duration]bool{roundTrip: false, 2 * roundTrip: true} {
+		var state drainState
+		for now := interval; now < time.Second && state.drainDeadline == 0; now += interval {
+			unsentBytes := size * int(min(now, ackDelay)/interval-1)
+			state.advanceDrain(now, map[transport.PeerID]int{1: state.computeBacklogBytes(now, unsentBytes, roundTrip)}, size)
+			state.recordBroadcast(now, size)
+		}
+		if isDraining := state.drainDeadline != 0; isDraining != isDrainExpected {
+			t.Errorf("ackDelay %s: isDraining is %t, expected %t", ackDelay, isDraining, isDrainExpected)
+		}
+	}
+}
