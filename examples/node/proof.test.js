@@ -89,3 +89,14 @@ test("values that bulrush verify refuses are refused", () => {
     assert.throws(() => verifyProof(network, { ...readVector("certificate"), transfer }), /not an object/);
   }
 });
+
+test("a certificate with a signature that is valid only under ZIP-215 is accepted", () => {
+  // The key has order 2 and R has order 4, so only the cofactored equation holds. The certificate ends with its last signature.
+  const key = Buffer.from(`ec${"ff".repeat(30)}7f`, "hex");
+  const proof = readVector("certificate");
+  proof.certificate = proof.certificate.slice(0, -128) + "00".repeat(64);
+  const lastCreator = 9;
+  assert.throws(() => verifyProof(network, proof), new RegExp(`signature of validator ${lastCreator} is invalid`));
+  const validators = network.validators.map((validator, index) => (index === lastCreator ? { ...validator, key } : validator));
+  assert.equal(verifyProof({ ...network, validators }, proof), 48);
+});
