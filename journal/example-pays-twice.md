@@ -9,3 +9,6 @@ Four concurrent runs all exited with 0 for one transfer.
 It reads a fresh nonce, and `KEY_FILE.pending` blocks new payments until the current one is decided.
 
 **Test.** `examples/node/transfer.test.js`. **Cost.** Without a nonce argument, the key's directory must be writable.
+
+**Found later** by an independent tester of the clients (a model), by reading. The records were written without a sync of their directories, so a power loss could remove them,
+and the parser's error for a damaged key file quoted a part of the seed. The directories are now synced before the first send, which `strace` shows and no test does. The error names only the file (`transfer.test.js`).

@@ -11,3 +11,15 @@
 **The first fix was incomplete.** An independent tester of payments (a model) paid twice in 3 of 3 runs: `--nonce 0` ended `unknown`, and a final `--nonce 1` deleted its record. A payment with `--nonce` and no result now stays in the nonce file (`TestGivenNonceWithoutAResultSurvivesALaterPayment`). It takes one of the 1,024 entries for consumed nonces.
 
 **Cost.** Such a retry fails, also if the old chain never made the payment.
+
+**Found later** by an independent tester of the clients (a model).
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `--nonce` paid again after an export, if the first command was killed before it printed `final`, or its record was evicted. | Only stored payments without a result counted. | A payment counts as possibly made on the old chain unless its nonce is unused there, or the file knows another final payment with it. It keeps the ids of the last 1,024. `transfer.js` does the same. | `TestGivenNonceRepeatsNoPaymentOfAnotherChain`, `transfer.test.js` |
+| `transfer` printed `refused` for a payment that a concurrent `--nonce` command had resent. | A resend of a lower nonce was not recorded. | It counts as an attempt. | `TestPaymentThatAnotherCommandResentIsNeverRefused` |
+| `transfer.js` printed `refused` for an applied payment that was retried with the old chain id. | A permanent refusal ignored earlier attempts. | It is `unknown`. | `transfer.test.js` |
+
+The first attempt sent any nonce that the new chain had consumed. That cannot pay, but its `stale_nonce` permits signing again (`TestPaymentOfAnotherChainIsNeverStale`).
+
+**Cost.** On a new chain, a new payment with `--nonce` may need a new nonce file.

@@ -7,15 +7,15 @@
 // if the network restarts from its genesis. It also keeps the signatures of the undecided and of the last 1,024 final payments.
 // Equal payments with one nonce are one transfer, which belongs to the signature in the block. If that is not
 // the recorded one, the result is unknown with nonce_conflict: another program paid, or an attempt that was not recorded.
-// A run with NONCE sends nothing if that payment is undecided on another chain, whose export may include it.
+// A run with NONCE sends nothing if that payment may have been made on another chain, whose export may include it.
 //
 // This program trusts the node's response. For a node that you do not operate,
 // check the printed id with `bulrush lookup ID --node URL --chain-id CHAIN_ID`.
 import { Buffer } from "node:buffer";
 import console from "node:console";
 import { createHash, createPrivateKey, sign } from "node:crypto";
-import { existsSync, mkdirSync, readdirSync, readFileSync, realpathSync, rmSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
+import { closeSync, existsSync, fsyncSync, mkdirSync, openSync, readdirSync, readFileSync, realpathSync, rmSync, writeFileSync } from "node:fs";
+import { dirname, join } from "node:path";
 import process from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -89,19 +89,38 @@ function signTransfer(chainId, key, recipient, amount, nonce) {
 }
 
 /**
+ * @param {string} stateDirectory
+ * @param {string} nonce
+ */
+function getFinalPath(stateDirectory, nonce) {
+  return join(stateDirectory, "final", String(Number(nonce) % FINAL_SIGNATURE_COUNT));
+}
+
+/**
+ * @param {string} stateDirectory
+ * @param {string} nonce
+ * @returns {{id: string, signature: string} | undefined} the recorded final payment with that nonce
+ */
+function findFinalPayment(stateDirectory, nonce) {
+  const path = getFinalPath(stateDirectory, nonce);
+  const [finalNonce, id = "", signature = ""] = existsSync(path) ? readFileSync(path, "utf8").split(" ") : [];
+  return finalNonce === nonce ? { id, signature } : undefined;
+}
+
+/**
  * Returns the signature of an earlier attempt if isRetry is set and there was one. Otherwise it records a new one at sentPath.
  * @param {KeyFile} key
  * @param {{id: string, transfer: Transfer}} signed
- * @param {{sentPath: string, finalPath: string, isRetry: boolean}} record
+ * @param {{stateDirectory: string, sentPath: string, isRetry: boolean}} record
  * @returns {string}
  */
-function selectSignature(key, { id, transfer }, { sentPath, finalPath, isRetry }) {
+function selectSignature(key, { id, transfer }, { stateDirectory, sentPath, isRetry }) {
   if (isRetry && existsSync(sentPath)) {
     // An earlier version wrote an empty file and sent the deterministic signature.
     return readFileSync(sentPath, "utf8") || transfer.signature;
   }
-  const [finalId, finalSignature] = isRetry && existsSync(finalPath) ? readFileSync(finalPath, "utf8").split(" ") : [];
-  const signature = (finalId === id && finalSignature)
+  const final = isRetry ? findFinalPayment(stateDirectory, transfer.nonce) : undefined;
+  const signature = (final?.id === id && final.signature)
     || signRandomized(parseHash("seed", key.seed), parseHash("public_key", key.public_key), buildSigningMessage(Buffer.from(id, "hex"))).toString("hex");
   writeFileSync(sentPath, signature, { flag: "wx", flush: true });
   return signature;
@@ -161,13 +180,11 @@ async function sendTransfer(nodeUrl, id, transfer) {
 async function submitTransfer(nodeUrl, id, transfer, mayBeAccepted) {
   for (let attemptCount = 1; ; attemptCount++) {
     const result = await sendTransfer(nodeUrl, id, transfer);
-    if (!result.retryable) {
-      return result;
-    }
     mayBeAccepted ||= result.status === "unknown";
-    if (attemptCount === MAX_ATTEMPT_COUNT) {
-      // A refusal does not withdraw an earlier copy.
-      return mayBeAccepted ? { ...result, status: "unknown" } : result;
+    if (!result.retryable || attemptCount === MAX_ATTEMPT_COUNT) {
+      // A refusal does not withdraw an earlier copy. No node accepts an invalid recipient.
+      const isUndecided = mayBeAccepted && result.status === "refused" && !["stale_nonce", "invalid_recipient"].includes(result.reason);
+      return isUndecided ? { ...result, status: "unknown", retryable: true } : result;
     }
     await sleep(result.retry_after_ms);
   }
@@ -220,21 +237,27 @@ function recordConsumedNonce(stateDirectory, nonce) {
 }
 
 /**
- * Throws if stateRoot records transfer as undecided on any chain. Call it only if the current chain has no such record.
+ * Throws if stateRoot does not exclude that transfer was made on another chain. Call it only if the current chain has no record of it.
  * An export carries the effect of a transfer into a new genesis, where signing it again would pay twice.
  * @param {string} stateRoot
+ * @param {string} currentChainId
  * @param {string} pendingPath
  * @param {KeyFile} key
  * @param {Transfer} transfer
  */
-function checkOtherChains(stateRoot, pendingPath, key, { recipient, amount, nonce }) {
-  for (const chainId of readdirSync(stateRoot).filter((name) => /^[0-9a-f]{64}$/.test(name))) {
+function checkOtherChains(stateRoot, currentChainId, pendingPath, key, { recipient, amount, nonce }) {
+  for (const chainId of readdirSync(stateRoot).filter((name) => /^[0-9a-f]{64}$/.test(name) && name !== currentChainId.toLowerCase())) {
     const { id } = signTransfer(chainId, key, recipient, BigInt(amount), BigInt(nonce));
-    const sentPath = join(stateRoot, chainId, key.public_key, `${nonce}.${id}`);
+    const stateDirectory = join(stateRoot, chainId, key.public_key);
+    const sentPath = join(stateDirectory, `${nonce}.${id}`);
     if (existsSync(sentPath)) {
       throw new Error(`nothing was sent: this payment is undecided on chain ${chainId}, as transfer ${id}. `
         + `Look that id up at an archive of that chain, and then remove ${pendingPath} if it names that id. `
         + `Only if the transfer was not applied, remove ${sentPath} and repeat this run.`);
+    }
+    if (existsSync(stateDirectory) && Number(nonce) < getRecordedNonce(stateDirectory) && (findFinalPayment(stateDirectory, nonce)?.id ?? id) === id) {
+      throw new Error(`nothing was sent: this payment may have been made on chain ${chainId}, as transfer ${id}. `
+        + `If it was not, or if this is a new payment, omit NONCE or remove ${stateDirectory}.`);
     }
   }
 }
@@ -262,6 +285,35 @@ async function reservePayment(pendingPath, signPayment) {
 }
 
 /**
+ * Makes the entries of directory and of its ancestors up to lastAncestor durable.
+ * @param {string} directory
+ * @param {string} lastAncestor
+ */
+function syncDirectories(directory, lastAncestor) {
+  const descriptor = openSync(directory, "r");
+  try {
+    fsyncSync(descriptor);
+  } finally {
+    closeSync(descriptor);
+  }
+  if (directory !== lastAncestor) syncDirectories(dirname(directory), lastAncestor);
+}
+
+/**
+ * @param {string} keyPath
+ * @returns {KeyFile}
+ */
+function readKeyFile(keyPath) {
+  const text = readFileSync(keyPath, "utf8");
+  try {
+    return JSON.parse(text);
+  } catch {
+    // The message of the parser can quote the seed.
+    throw new Error(`KEY_FILE ${keyPath} is not valid JSON`);
+  }
+}
+
+/**
  * @param {string[]} parameters
  * @returns {Promise<boolean>} whether the transfer is final and applied
  */
@@ -271,7 +323,7 @@ async function runTransfer(parameters) {
     throw new Error("usage: node transfer.js NODE_URL CHAIN_ID KEY_FILE RECIPIENT AMOUNT [NONCE]");
   }
   const amount = parseInteger("AMOUNT", amountText);
-  const key = /** @type {KeyFile} */ (JSON.parse(readFileSync(keyPath, "utf8")));
+  const key = readKeyFile(keyPath);
   const pendingPath = `${realpathSync(keyPath)}.pending`;
   /** @param {string} nonce */
   const signWithNonce = (nonce) => signTransfer(chainId, key, recipient, amount, parseInteger("NONCE", nonce));
@@ -288,18 +340,18 @@ async function runTransfer(parameters) {
   };
   const { id, transfer } = nonceText === undefined ? await reservePayment(pendingPath, signNewPayment) : signWithNonce(nonceText);
   const sentPath = join(stateDirectory, `${transfer.nonce}.${id}`);
-  if (nonceText !== undefined && !existsSync(sentPath)) {
-    checkOtherChains(stateRoot, pendingPath, key, transfer);
-  }
   const mayBeAccepted = existsSync(sentPath) || Number(transfer.nonce) < getRecordedNonce(stateDirectory);
-  const finalPath = join(stateDirectory, "final", String(Number(transfer.nonce) % FINAL_SIGNATURE_COUNT));
-  transfer.signature = selectSignature(key, { id, transfer }, { sentPath, finalPath, isRetry: nonceText !== undefined });
+  if (nonceText !== undefined && !existsSync(sentPath) && findFinalPayment(stateDirectory, transfer.nonce)?.id !== id) {
+    checkOtherChains(stateRoot, chainId, pendingPath, key, transfer);
+  }
+  transfer.signature = selectSignature(key, { id, transfer }, { stateDirectory, sentPath, isRetry: nonceText !== undefined });
+  if (process.platform !== "win32") syncDirectories(stateDirectory, dirname(stateRoot));
   // This precedes the first send, so that a run that is killed can be repeated too.
   console.error(`sending transfer ${id}; to retry it, pass NONCE ${transfer.nonce}`);
   const result = await submitTransfer(nodeUrl, id, transfer, mayBeAccepted);
   console.log(JSON.stringify({ ...result, nonce: transfer.nonce }));
   if (result.status === "final") {
-    writeFileSync(finalPath, `${id} ${transfer.signature}`, { flush: true });
+    writeFileSync(getFinalPath(stateDirectory, transfer.nonce), `${transfer.nonce} ${id} ${transfer.signature}`, { flush: true });
   }
   const isDecided = result.status === "final" || result.reason === "stale_nonce";
   if (isDecided || (result.reason === "nonce_conflict" && !result.retryable)) {

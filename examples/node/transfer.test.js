@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -145,4 +145,30 @@ test("the stale_nonce of another payment keeps an undecided one from being signe
   const { submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? stale : timeout),
     [["7"], ["500", "7"], ["7"], ["8"]], false, [HASH, HASH, "02".repeat(32)]);
   assert.equal(submissions.length, 7);
+});
+
+test("a final payment is not signed again on another chain, but another one with its nonce is", async () => {
+  const newChainId = "02".repeat(32);
+  const { exitStatuses, submissions } = await runAgainstMock(() => FINAL, [["7"], ["7"], ["500", "7"]], false, [HASH, newChainId, newChainId]);
+  assert.deepEqual([exitStatuses.slice(0, 2), submissions.map((body) => JSON.parse(body).transfers[0].amount)], [[0, 1], ["5000", "500"]]);
+});
+
+test("a permanent refusal of a retry is unknown", async () => {
+  const timeout = { status: "unknown", reason: "timeout", retryable: true, retry_after_ms: 0 };
+  const refusal = { status: "refused", reason: "invalid_signature", retryable: false };
+  const { result, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? refusal : timeout), [[], ["7"], [], ["7"]]);
+  assert.deepEqual([result.status, submissions.length], ["unknown", 7]);
+});
+
+test("the error for a damaged key file does not quote it", () => {
+  const directory = mkdtempSync(join(tmpdir(), "transfer-"));
+  try {
+    const keyPath = join(directory, "payer.key");
+    writeFileSync(keyPath, `{"seed": ${"ab".repeat(32)}"}`);
+    const script = fileURLToPath(new URL("transfer.js", import.meta.url));
+    const { status, stderr } = spawnSync(process.execPath, [script, "unused", HASH, keyPath, HASH, "5000"], { encoding: "utf8" });
+    assert.deepEqual([status, stderr.includes("abababab")], [1, false]);
+  } finally {
+    rmSync(directory, { recursive: true });
+  }
 });

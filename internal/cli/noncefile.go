@@ -31,7 +31,9 @@ const (
 	maxReleasedCount = 8192
 	// maxOwnRangeCount limits nonceRecord.OwnNonces.
 	maxOwnRangeCount = 4096
-	lockRetryDelay   = 10 * time.Millisecond
+	// maxFinalCount limits nonceRecord.FinalPayments.
+	maxFinalCount  = 1024
+	lockRetryDelay = 10 * time.Millisecond
 )
 
 // nonceFile records the nonces that transfer commands have used, so that no
@@ -63,6 +65,14 @@ type nonceRecord struct {
 	SkippedNonces []uint64 `json:"skipped_nonces,omitempty"`
 	// OwnNonces are the highest ranges of nonces that this file's payments are proved to have consumed, in ascending order.
 	OwnNonces []nonceRange `json:"own_nonces,omitempty"`
+	// FinalPayments are the latest payments that were proved final.
+	FinalPayments []finalPayment `json:"final_payments,omitempty"`
+}
+
+// finalPayment identifies the transfer that consumed a nonce.
+type finalPayment struct {
+	Nonce uint64      `json:"nonce"`
+	ID    client.Hash `json:"id"`
 }
 
 // nonceRange includes First and Last.
@@ -82,7 +92,8 @@ type storedTransfer struct {
 	HasGivenNonce bool `json:"has_given_nonce,omitempty"`
 	// HasEqualPayment is unused. Files of an earlier version have it.
 	HasEqualPayment bool `json:"has_equal_payment,omitempty"`
-	// AttemptCount is the number of commands with --nonce that sent the transfer and have not recorded a refusal.
+	// AttemptCount is the number of commands with --nonce that sent the transfer and have not recorded a refusal,
+	// plus that of the commands that resent it before their own payment.
 	AttemptCount int `json:"attempt_count,omitempty"`
 }
 
@@ -274,6 +285,14 @@ func (r *nonceRecord) beginAttempt(signed client.Transfer) *storedTransfer {
 	return nil
 }
 
+// mayBeApplied reports whether a command with this record may have made the payment unsigned. A node can keep a transfer that it refused.
+func (r *nonceRecord) mayBeApplied(unsigned client.Transfer) bool {
+	if index := slices.IndexFunc(r.FinalPayments, func(final finalPayment) bool { return final.Nonce == unsigned.Nonce }); index >= 0 {
+		return r.FinalPayments[index].ID == unsigned.ComputeID(r.ChainID)
+	}
+	return r.findStored(unsigned) != nil || unsigned.Nonce < max(r.ProvedNonce, r.EvictedNonce)
+}
+
 func (r *nonceRecord) isOwnNonce(nonce uint64) bool {
 	return slices.ContainsFunc(r.OwnNonces, func(own nonceRange) bool { return own.First <= nonce && nonce <= own.Last })
 }
@@ -295,9 +314,7 @@ func (r *nonceRecord) addOwnNonce(nonce uint64) {
 // appendBounded appends added to transfers, and evicts the oldest ones beyond maxCount.
 func (r *nonceRecord) appendBounded(transfers []storedTransfer, added storedTransfer, maxCount int) []storedTransfer {
 	for ; len(transfers) >= maxCount; transfers = transfers[1:] {
-		if !transfers[0].HasGivenNonce {
-			r.EvictedNonce = max(r.EvictedNonce, transfers[0].Nonce+1)
-		}
+		r.EvictedNonce = max(r.EvictedNonce, transfers[0].Nonce+1)
 	}
 	return append(transfers, added)
 }
@@ -325,6 +342,9 @@ func (r *nonceRecord) recordConsumedNonce(result client.Result) {
 	r.ProvedNonce = max(r.ProvedNonce, result.Transfer.Nonce+1)
 	if result.Status == client.StatusFinal {
 		r.addOwnNonce(result.Transfer.Nonce)
+		if final := (finalPayment{result.Transfer.Nonce, result.Transfer.ComputeID(r.ChainID)}); !slices.Contains(r.FinalPayments, final) {
+			r.FinalPayments = append(r.FinalPayments[max(len(r.FinalPayments)+1-maxFinalCount, 0):], final)
+		}
 	}
 	isConsumed := func(stored storedTransfer) bool { return stored.Nonce < r.ProvedNonce }
 	isFinal := func(stored storedTransfer) bool {
@@ -332,7 +352,7 @@ func (r *nonceRecord) recordConsumedNonce(result client.Result) {
 	}
 	r.Duplicates = slices.DeleteFunc(r.Duplicates, isFinal)
 	for _, stored := range slices.Concat(r.Released, r.Unresolved) {
-		if isConsumed(stored) && !isFinal(stored) && (!stored.HasGivenNonce || stored.AttemptCount > 0) {
+		if isConsumed(stored) && !isFinal(stored) {
 			r.Duplicates = r.appendBounded(r.Duplicates, stored, maxUnresolvedCount)
 		}
 	}

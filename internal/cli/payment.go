@@ -84,17 +84,18 @@ func (p *payment) updateRecord(ctx context.Context, update func(*nonceRecord)) e
 	return p.updateFile(ctx, func(file *nonceFile) { update(file.findOrAddRecord(p.chainID, p.transfer.Sender)) })
 }
 
-// checkOtherChains returns an error if the payment is new on this chain, but has no result on another one.
-// An export carries its effect into a new genesis, where signing it again would pay twice.
+// checkOtherChains returns an error if the payment is new on this chain, but may have been made on another one.
+// An export carries its effect into a new genesis, where signing it again would pay twice, and stale_nonce would permit that.
 func (p *payment) checkOtherChains(file *nonceFile) error {
-	if file.findOrAddRecord(p.chainID, p.transfer.Sender).findStored(p.transfer) != nil {
+	current := file.findOrAddRecord(p.chainID, p.transfer.Sender)
+	if current.findStored(p.transfer) != nil || (current.isOwnNonce(p.transfer.Nonce) && current.mayBeApplied(p.transfer)) {
 		return nil
 	}
 	for _, record := range file.Accounts {
-		stored := record.findStored(p.transfer)
-		if record.Address == p.transfer.Sender && stored != nil && (stored.AttemptCount > 0 || findTransfer(record.Released, p.transfer) < 0) {
-			return fmt.Errorf("%s records this payment without a result on chain %s, as transfer %s; look that id up at an archive of that chain, "+
-				"and pay without --nonce only if it was not applied", p.nonceFilePath, record.ChainID, p.transfer.ComputeID(record.ChainID))
+		if record != current && record.Address == p.transfer.Sender && record.mayBeApplied(p.transfer) {
+			return fmt.Errorf("by %s, this payment may have been made on chain %s, as transfer %s; look that id up at an archive of that chain. "+
+				"If it was not applied, or if this is a new payment, omit --nonce or pass a new --nonce-file",
+				p.nonceFilePath, record.ChainID, p.transfer.ComputeID(record.ChainID))
 		}
 	}
 	return nil
@@ -234,10 +235,13 @@ func (p *payment) signNextTransfer(record *nonceRecord, reportedNonce uint64) []
 }
 
 // listPreceding returns the transfers from firstNonce on that the payment waits for, in ascending order of nonce:
-// the unresolved ones, and a transfer of 1 to the sender for each nonce that chooseNonce skipped.
+// the unresolved ones, and a transfer of 1 to the sender for each nonce that chooseNonce skipped. The caller must send them.
 func (p *payment) listPreceding(record *nonceRecord, firstNonce uint64) (preceding []client.Transfer) {
-	for _, stored := range record.Unresolved {
-		preceding = append(preceding, stored.toTransfer())
+	for index := range record.Unresolved {
+		if stored := &record.Unresolved[index]; firstNonce <= stored.Nonce && stored.Nonce < p.transfer.Nonce {
+			stored.AttemptCount++ // The command that signed it may still be running, and must not report a refusal.
+			preceding = append(preceding, stored.toTransfer())
+		}
 	}
 	for _, nonce := range record.SkippedNonces {
 		if !record.isReserved(nonce) {
