@@ -85,6 +85,8 @@ type Client struct {
 	peers         []peerState
 	// target is the latest verified checkpoint, or nil.
 	target *chain.Checkpoint
+	// earlierTarget is nil, or a former target that the store had not reached when a later one replaced it.
+	earlierTarget *chain.Checkpoint
 	// latestSnapshot is the certified commit that names the highest snapshot.
 	latestSnapshot chain.Commit
 	// restoreCount is the number of completed restores since the node was last current. Each doubles the distance
@@ -170,6 +172,9 @@ func (c *Client) becomeIdle() {
 func (c *Client) raiseTarget(checkpoint *chain.Checkpoint) {
 	if checkpoint == nil || checkpoint.Block.Era < c.getTargetEra() {
 		return
+	}
+	if c.earlierTarget == nil && c.getTargetHeight() > c.getHeight() {
+		c.earlierTarget = c.target
 	}
 	c.target = checkpoint
 	if commit := checkpoint.Certificate.Commit; commit.SnapshotHeight > c.latestSnapshot.SnapshotHeight {
@@ -403,17 +408,35 @@ func (c *Client) advanceExecution() error {
 		return err
 	}
 	hasTarget := c.getTargetHeight() <= c.getHeight()
-	held := c.config.Store.GetLatestCheckpoint()
-	if hasTarget && c.target != nil && (held == nil || held.Block.Era < c.target.Block.Era) {
-		if err := c.config.Store.SaveCheckpoint(c.target); err != nil {
-			return fmt.Errorf("save the checkpoint of era %d: %w", c.target.Block.Era, err)
-		}
+	if err := c.saveReachedTarget(); err != nil {
+		return err
 	}
 	c.measureLag()
 	if c.config.Follow {
 		c.updateIsCurrent()
 	} else if hasTarget {
 		c.advanceJoin()
+	}
+	return nil
+}
+
+// saveReachedTarget saves the target once the store holds it. A validator that stays behind never
+// reaches that, but replaces its log only at a saved checkpoint, so it saves earlierTarget instead.
+func (c *Client) saveReachedTarget() error {
+	store, reached := c.config.Store, c.target
+	if c.getTargetHeight() > c.getHeight() {
+		if reached = c.earlierTarget; reached == nil || reached.Block.Height > c.getHeight() {
+			return nil
+		} else if c.config.Follow || !store.HasBlock(reached.Block.Height) {
+			reached = nil
+		}
+	}
+	c.earlierTarget = nil
+	if held := store.GetLatestCheckpoint(); reached == nil || (held != nil && held.Block.Era >= reached.Block.Era) {
+		return nil
+	}
+	if err := store.SaveCheckpoint(reached); err != nil {
+		return fmt.Errorf("save the checkpoint of era %d: %w", reached.Block.Era, err)
 	}
 	return nil
 }
