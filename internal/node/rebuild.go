@@ -133,6 +133,8 @@ func (p *rebuildProcess) finishFetching(now time.Duration) error {
 	switch {
 	case err == nil:
 		return errRebuilt
+	case errors.Is(err, replica.ErrQuorumSigns):
+		return rebuildError{fmt.Errorf("refusing to rebuild the signing state: %w", err)}
 	case now >= p.deadline:
 		return rebuildError{fmt.Errorf("the signing state is not rebuilt after %s: %w", p.options.FetchTimeout, err)}
 	}

@@ -117,6 +117,8 @@ func (r *Replica) handleOtherProcess(era chain.Era, cause string) {
 func (r *Replica) detectUnknownSignature(checkpoint *chain.Checkpoint) {
 	for _, header := range checkpoint.Certificate.Headers {
 		if header.Creator == r.self && !r.isLogged(header) {
+			// The abstention makes handleRollback ignore later headers, so the start-up must know of the rollback now.
+			r.isRolledBack = r.isRolledBack || header.Body.Era >= r.firstEra
 			r.detectRunningSigner(header)
 			r.abstainFrom(header.Body.Era, "a checkpoint has a signature that the signing state lacks")
 		}

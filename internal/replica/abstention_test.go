@@ -140,3 +140,10 @@ func TestStalledValidatorRepeatsItsAbstentionNotice(t *testing.T) {
 		t.Errorf("isAbstaining is %t in state %s, expected a repeated query", starting.isAbstaining(), starting.state)
 	}
 }
+
+func TestUnknownSignatureInACheckpointCountsAsARollbackDuringTheStartup(t *testing.T) {
+	f := newStartupFixture(t, true)
+	f.detectUnknownSignature(&chain.Checkpoint{Certificate: &chain.Certificate{Headers: []*chain.Header{f.signOwnHeader()}}})
+	f.deliverResponses(nil, 1, 2)
+	f.requireState(awaitingQuorum, fixtureEra+abstentionEras)
+}

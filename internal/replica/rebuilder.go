@@ -9,6 +9,9 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
+// ErrQuorumSigns is the refusal of a rebuild that the chain does not need.
+var ErrQuorumSigns = errors.New("a quorum is still signing units, so the chain needs no rebuild; start the node, which votes within two eras")
+
 // RebuilderConfig configures a Rebuilder.
 type RebuilderConfig struct {
 	// Excluded lists the validators whose data no longer exists, according to the operator.
@@ -75,7 +78,7 @@ func (b *Rebuilder) CheckResponses() error {
 	intactWeight := validators.SumWeights(report.Intact)
 	switch {
 	case validators.IsQuorum(validators.SumWeights(b.listAdvancing(report.Intact))):
-		return errors.New("a quorum is still signing units, so the chain needs no rebuild; start the node, which votes within two eras")
+		return ErrQuorumSigns
 	case !validators.ExceedsOneThird(intactWeight):
 		remedy := "export the node or archive with the highest final block and start a new network from that export"
 		if validators.ExceedsOneThird(intactWeight + validators.SumWeights(report.Silent)) {
