@@ -22,3 +22,13 @@ The replica also skipped `ContinuityLost` if it caught up in the step that found
 `TestNodeThatMayLackReportedBlocksRefusesNoValidTransfer` expected a refusal just after a loss, which was this bug; it now expects that of an intact node only.
 
 **Cost.** `unknown` instead of `refused` for 1,024 blocks after such a loss, after the restart of a busy entry node, and after a flood of nonce gaps.
+
+## A validator that was cut off kept the transfer
+
+The same tester had an observer forward a transfer to a validator that a firewall then cut off. The observer lost power, and refused the transfer 1,100 blocks later. It was applied after the heal (3 of 3 runs).
+A pool never expired a ready transfer, so the 1,024 blocks were no bound. A transfer that only a peer submitted now expires 512 blocks after its admission, also during a catch-up.
+That alone failed 1 of 3 runs: I had assumed that forwards are bound to an era, but the validator forwarded the transfer before it caught up. A forward from over two eras and 512 rounds back is now ignored, unless an earlier release sends it. 6 of 6 runs pass.
+Tests: `TestForwardedTransferExpiresDuringACatchUpUnlessAClientSubmittedIt`, `TestForwardOfAValidatorThatIsErasBehindIsIgnored`. Cost: the peer repeats such a transfer, within 4 s.
+
+**What remains.** A hostile peer can keep a transfer for any time, and an honest one can relay it in the middle of its catch-up, or with eras longer than the default (`TestKnownIssueTransferThatAPeerKeptIsRefusedAfterALoss`).
+A node without the record cannot tell that transfer from a new one. It could respond `unknown` to every transfer for good after one loss, which would end the refusals that the design requires of a node without a quorum.

@@ -2,6 +2,7 @@ package payments
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestTransferThatAnEarlierProcessTookIsNotRefused(t *testing.T) {
@@ -195,4 +197,23 @@ func TestTransferWhoseIDWasOverwrittenIsRefusedOnlyAfterItsLifetime(t *testing.T
 			node.submitTransfers(33, taken).expectResult(test.expected, api.ReasonNoQuorum)
 		})
 	}
+}
+
+func TestKnownIssueTransferThatAPeerKeptIsRefusedAfterALoss(t *testing.T) {
+	node, taken := newTestNode(t, false), pooltest.NewTransfer(1, 0, 1, 0)
+	node.restartNode()
+	node.submitTransfers(33, taken)
+	node.restartAfterFault(func(image *memfs.FS) { node.checkError(image.Remove(indexDirectory + "/" + acceptedFileName)) }, "second")
+	node.OnContinuity(replica.ContinuityVerified)
+	node.finalizeEmptyBlocks(forwardLifetimeBlocks)
+	testutil.ExpectFailure(t, "a node refuses a transfer that it forwarded before a loss", func() error {
+		result := node.submitTransfers(33, taken).receiveResult()
+		node.appendTransfers(taken)
+		node.reportFinal(33)
+		node.submitTransfers(33, taken).expectResult(api.StatusFinal, "")
+		if result.Status == api.StatusRefused {
+			return errors.New("the result was refused, and then final")
+		}
+		return nil
+	})
 }

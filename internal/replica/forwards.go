@@ -348,3 +348,11 @@ func (r *Replica) handleForwardReceipt(peer transport.PeerID, encoded []byte) {
 		r.unacknowledged = slices.Delete(r.unacknowledged, index, index+1)
 	}
 }
+
+// isForwardOutdated reports whether a validator that forwards in era must catch up first, which expires the entries
+// that it holds for observers. A validator of an earlier release states an old era while it follows the chain.
+func (r *Replica) isForwardOutdated(peer transport.PeerID, era chain.Era) bool {
+	const maxRoundLag = 512
+	maxEraLag := max(2, maxRoundLag/chain.Era(r.config.Network.Parameters.EraRounds))
+	return r.era > maxEraLag && era < r.era-maxEraLag && (r.config.LacksFreshness == nil || !r.config.LacksFreshness(peer))
+}

@@ -131,7 +131,9 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 	case *wire.Refusal:
 		r.peers.RecordRefusal(r.now, peer, message)
 	case *wire.Forward:
-		r.handleForward(transport.PeerID(peer), message)
+		if !r.isForwardOutdated(transport.PeerID(peer), era) {
+			r.handleForward(transport.PeerID(peer), message)
+		}
 	case *wire.Proposal:
 		r.handleProposal(peer, message, encoded)
 	case *wire.UnitResponse:

@@ -52,6 +52,8 @@ type Submission struct {
 	ConnectionID uint64
 	// RefusalReason, if set, refuses every transfer that would be a new entry.
 	RefusalReason api.Reason
+	// isForwarded is set for the batch of a peer, which repeats each transfer for as long as it holds it.
+	isForwarded bool
 	// BeforeInsertion, if set, receives the ids of verified transfers before the pool can forward them, without the pool's lock.
 	// It receives one id per sender and nonce in a call. The pool may still refuse them.
 	BeforeInsertion func(ids []chain.Hash)
@@ -284,7 +286,7 @@ func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
 		}
 		queue.overdraftCount = plan.overdraftCount
 		a.pool.insertEntry(queue, position, &entry{
-			Transfer: *offered.Transfer, id: offered.ID, connectionID: a.ConnectionID, class: class,
+			Transfer: *offered.Transfer, id: offered.ID, connectionID: a.ConnectionID, class: class, isForwarded: a.isForwarded,
 			countedAmount: countedAmount, isCovered: queue.addTransfer(countedAmount, account.Spendable),
 		})
 		return VerdictQueued, ""
@@ -390,7 +392,7 @@ func (p *Pool) insertEntry(queue *senderQueue, position int, inserted *entry) {
 	if len(queue.entries) == 0 {
 		p.senders[queue.sender], p.queues = queue, append(p.queues, queue)
 	}
-	inserted.sequence, inserted.round = p.nextSequence, p.round
+	inserted.sequence, inserted.round, inserted.height = p.nextSequence, p.round, p.executedHeight
 	p.nextSequence++
 	queue.entries = slices.Insert(queue.entries, position, inserted)
 	p.ids[inserted.id] = false

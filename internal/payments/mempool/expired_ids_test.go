@@ -33,3 +33,25 @@ func TestTransferWhoseExpiryWasDeletedIsRefusedOnlyAfterItsLifetime(t *testing.T
 		}
 	}
 }
+
+func TestForwardedTransferExpiresDuringACatchUpUnlessAClientSubmittedIt(t *testing.T) {
+	for name, catchUp := range map[string]func(*cluster){
+		"blocks": func(c *cluster) {
+			for range ForwardLifetimeBlocks {
+				c.executeBlock(&ledger.Payload{})
+			}
+		},
+		"snapshot": func(c *cluster) { c.pools[0].RemoveRestored(ForwardLifetimeBlocks) },
+	} {
+		c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
+		pool, forwarded, submitted := c.pools[0], pooltest.NewTransfer(1, 0, 1, 0), pooltest.NewTransfer(2, 0, 1, 0)
+		if err := pool.HandleForward(4, encodeTransfers(forwarded, submitted)); err != nil || len(pool.ids) != 2 {
+			t.Fatalf("%s: the pool holds %d transfers with error %v, expected 2", name, len(pool.ids), err)
+		}
+		pool.Admit(Submission{Transfers: []transfer.Transfer{submitted}, OnQueued: func(int, chain.Hash) {}})
+		catchUp(c)
+		if _, hasSubmitted := pool.ids[pooltest.GetID(submitted)]; !hasSubmitted || len(pool.ids) != 1 {
+			t.Errorf("%s: the pool holds %d transfers, expected only the client's", name, len(pool.ids))
+		}
+	}
+}

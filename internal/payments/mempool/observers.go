@@ -73,7 +73,7 @@ func (p *Pool) admitObserverBatch(peer transport.PeerID, batch packedBatch) erro
 	for part := range slices.Chunk(transfers, maxObserverSubmission) {
 		// Serial numbers of clients count up from zero, and those of observers down from the maximum.
 		connectionID := api.BuildConnectionID(sourceHash, math.MaxUint32-uint64(peer))
-		for _, decision := range p.Admit(Submission{Transfers: part, ConnectionID: connectionID}) {
+		for _, decision := range p.Admit(Submission{Transfers: part, ConnectionID: connectionID, isForwarded: true}) {
 			if decision.Reason == api.ReasonInvalidSignature || decision.hasInvalidSignature {
 				p.inbox.invalidBatchesTotal.Add(1)
 				return fmt.Errorf("%w forwarded batch: transfer %s has a bad signature", chain.ErrInvalid, decision.ID)
@@ -104,4 +104,26 @@ func checkConflicts(transfers []transfer.Transfer) error {
 		isSeen[key] = true
 	}
 	return nil
+}
+
+// expireForwarded removes the transfers that only a peer has submitted, ExpiryRounds blocks after their admission.
+// That peer assumes after ForwardLifetimeBlocks that nobody holds them, even if this node was cut off meanwhile.
+func (p *Pool) expireForwarded(removals []Removal) []Removal {
+	const scanIntervalBlocks = 64
+	if p.executedHeight < p.forwardScanHeight {
+		return removals
+	}
+	p.forwardScanHeight = p.executedHeight + scanIntervalBlocks
+	for _, queue := range p.queues {
+		queue.entries = slices.DeleteFunc(queue.entries, func(held *entry) bool {
+			if !held.isForwarded || p.executedHeight < held.height+ExpiryRounds || p.ids[held.id] {
+				return false
+			}
+			p.releaseEntry(queue, held)
+			p.stats.ExpiredTotal++
+			removals = append(removals, Removal{ID: held.id, Cause: CauseExpired})
+			return true
+		})
+	}
+	return removals
 }

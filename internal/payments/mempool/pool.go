@@ -11,7 +11,7 @@
 //
 //  1. Every queued transfer has a valid signature and a nonce that the ledger has not consumed.
 //  2. The pool holds at most one transfer per sender and nonce.
-//  3. A transfer leaves the pool only in a Removal. It expires only while an earlier nonce is missing.
+//  3. A transfer leaves the pool only in a Removal. A client's expires only while an earlier nonce is missing.
 //  4. No signature check and no ledger read of a client's goroutine runs under the pool's lock.
 //
 // Unless stated otherwise, methods belong to the consensus loop.
@@ -101,9 +101,11 @@ type Pool struct {
 	// round counts the rounds in which a block was executed and this node offered all
 	// it could. It stops during a partition or catch-up, so nothing is parked there.
 	round, expiryRound uint64
-	roundHeight        chain.Height
-	nextSequence       uint64
-	stats              Stats
+	// forwardScanHeight is the next height at which expireForwarded searches.
+	forwardScanHeight chain.Height
+	roundHeight       chain.Height
+	nextSequence      uint64
+	stats             Stats
 
 	// activeCount is the number of queued transfers that are not parked.
 	activeCount atomic.Int64
@@ -168,7 +170,7 @@ const (
 	CauseExecuted Cause = iota
 	// CauseSuperseded means that another transfer consumed its nonce.
 	CauseSuperseded
-	// CauseExpired means that an earlier nonce stayed missing. The transfer may still become final.
+	// CauseExpired means that an earlier nonce stayed missing, or that a forwarded transfer is too old. The transfer may still become final.
 	CauseExpired
 	// CauseRestored means that a snapshot consumed its nonce, with this transfer or another one.
 	CauseRestored
@@ -227,7 +229,7 @@ func (p *Pool) RemoveExecuted(height chain.Height, payload *ledger.Payload, outc
 		p.reclassifyUnfunded(queue)
 	}
 	p.congestion.recordBlock(len(payload.GetBytes()), len(removals))
-	removals = p.expireTransfers(removals)
+	removals = p.expireForwarded(p.expireTransfers(removals))
 	p.deleteEmptyQueues()
 	return removals
 }
@@ -248,6 +250,7 @@ func (p *Pool) RemoveRestored(height chain.Height) []Removal {
 			removals = append(removals, Removal{ID: consumed.id, Cause: CauseRestored})
 		}
 	}
+	removals = p.expireForwarded(removals)
 	p.deleteEmptyQueues()
 	return removals
 }
@@ -342,8 +345,10 @@ type entry struct {
 	transfer.Transfer
 	id           chain.Hash
 	connectionID uint64
-	// sequence and round are the pool's counters at admission.
+	// sequence, round and height are the pool's counters at admission.
 	sequence, round uint64
+	height          chain.Height
+	isForwarded     bool
 	class           class
 	// countedAmount and isCovered are the argument and the result of the queue's addTransfer.
 	countedAmount uint64
