@@ -221,7 +221,10 @@ func (c *Client) updateIsCurrent() {
 func (c *Client) requestClaim(peer transport.PeerID, agrees bool) {
 	c.sendRequest(peer, request{query: queryRange})
 	c.awaitResponse(peer)
-	if state := &c.peers[peer]; agrees && state.equalClaimCount >= maxEqualClaimCount && c.IsCaughtUp() && c.config.ReplacePeer != nil {
+	state := &c.peers[peer]
+	// A peer that lacks its start-up quorum while the chain grows is cut off from that quorum.
+	isCutOff := state.last == math.MaxUint64 && c.IsChainGrowing()
+	if (agrees || isCutOff) && state.equalClaimCount >= maxEqualClaimCount && c.IsCaughtUp() && c.config.ReplacePeer != nil {
 		c.config.ReplacePeer(peer)
 	}
 }

@@ -149,3 +149,23 @@ func TestOneCurrentPeerDoesNotInterruptNoQuorum(t *testing.T) {
 		}
 	}
 }
+
+// Peers 3 and 4 have restarted in a minority partition, and peers 1 and 2 have under a third of the weight.
+func TestFollowerOfAGrowingChainReplacesPeersThatAwaitTheirStartupQuorum(t *testing.T) {
+	live := newLiveChain(t, 150, 100, 100*time.Millisecond, true)
+	clear(live.sources[5:])
+	live.startClient(1, true, nil)
+	for _, peer := range []int{3, 4} {
+		live.behaviors[peer] = func(key request, sent *response) time.Duration {
+			if key.query == queryRange {
+				sent.last = math.MaxUint64
+			}
+			return 0
+		}
+	}
+	isReplaced := map[transport.PeerID]bool{}
+	live.client.config.ReplacePeer = func(peer transport.PeerID) { isReplaced[peer], live.behaviors[peer] = true, nil }
+	if live.runToHeight(40); !live.client.isCurrent || len(isReplaced) == 0 || isReplaced[1] || isReplaced[2] {
+		t.Errorf("isCurrent is %t at %s after the replacement of %v, expected that of peer 3 or 4", live.client.isCurrent, live.now, isReplaced)
+	}
+}
