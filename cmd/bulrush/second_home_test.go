@@ -36,9 +36,9 @@ func TestLongSecondHomeAtAnotherAddressLeavesTheConnectionsToTheSigner(t *testin
 	}
 	w := newWorkspace(t)
 	processes, _, _ := w.launchFundedNetwork()
+	w.stopProcess(processes[2])
 	w.startSecondHome(w.getAddress(secondHomeIndex, 0))
 	era := w.waitForStatus(w.getURL(3), "voting", 0).Era
-	w.stopProcess(processes[2])
 	w.waitForStatus(w.getURL(3), "voting", era+3)
 	w.requireNoEvidence(0)
 }

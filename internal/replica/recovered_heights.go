@@ -48,8 +48,6 @@ func (c Continuity) IsLost() bool {
 }
 
 type continuityState struct {
-	// earlierTarget is the checkpoint that savePassedCheckpoint waits for, or nil.
-	earlierTarget *chain.Checkpoint
 	// continuity is the value that the listener has.
 	continuity Continuity
 	// hasLostHeights is set, durably, from a loss or rollback of the log until the node has caught up.
@@ -182,9 +180,6 @@ func (r *Replica) isOffline() bool {
 // reportCertifiedHeights makes the progress of catch-up reportable in a validator whose core does not run.
 func (r *Replica) reportCertifiedHeights() {
 	if r.err != nil || r.isRunning || r.log == nil {
-		return
-	}
-	if r.savePassedCheckpoint(); r.err != nil {
 		return
 	}
 	// Otherwise the log of a validator that never rejoins would grow with each certificate.

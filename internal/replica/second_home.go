@@ -25,19 +25,33 @@ func (r *Replica) detectRunningSigner(header *chain.Header) {
 	}
 }
 
-// exceedsStartupWindow reports whether header was signed after this start. By rule V5, a process
-// that had ended before is at most a window ahead of the start-up responses.
+// exceedsStartupWindow reports whether header was signed after this start. By rule V5, a process that had ended
+// before is at most a window ahead of the responses of any third. A quorum may need the other process, and never respond.
 func (r *Replica) exceedsStartupWindow(header *chain.Header) bool {
-	if !r.isStarted() || header.Body.Era < r.startupEra {
-		return false
-	}
+	var respondedWeight chain.Weight
+	var reportedEra chain.Era
 	var reportedSequence uint32
-	for _, response := range r.responses {
-		if response != nil && response.Header != nil && response.Header.Body.Era == header.Body.Era {
+	for index, response := range r.responses {
+		if !r.hasProvenResponse(chain.ValidatorIndex(index)) {
+			continue
+		}
+		respondedWeight, reportedEra = respondedWeight+r.validators.Weights[index], max(reportedEra, response.era)
+		if response.Header != nil && response.Header.Body.Era == header.Body.Era {
 			reportedSequence = max(reportedSequence, response.Header.Sequence)
 		}
 	}
-	return header.Body.Era >= r.startupEra+abstentionEras || header.Sequence > reportedSequence+r.config.Network.Parameters.Window
+	return r.intersectsEveryQuorum(respondedWeight) && header.Body.Era >= reportedEra &&
+		(header.Body.Era >= reportedEra+abstentionEras || header.Sequence > reportedSequence+r.config.Network.Parameters.Window)
+}
+
+// checkRepeatedResponse takes the header of a peer's further start-up response. An abstaining
+// process repeats its query on each new connection, and may get no units before its start-up ends.
+func (r *Replica) checkRepeatedResponse(peer chain.ValidatorIndex, header *chain.Header) {
+	if r.config.SetConnectionsDisabled != nil && header != nil && header.Creator == r.self && !r.isLogged(header) &&
+		isHigherHeader(header, r.responses[peer].Header) && r.chargeWork(peer, 1) &&
+		r.config.Verifier.VerifyAll([]chain.SignatureCheck{header.GetSignatureCheck(r.validators)}) {
+		r.detectRunningSigner(header)
+	}
 }
 
 // updateValidatorConnections disables the connections for good in a process that can never sign again.

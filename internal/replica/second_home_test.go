@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
 
 // trackDisconnection returns the last argument of Config.SetConnectionsDisabled.
@@ -31,6 +32,20 @@ func TestOnlyAUnitBeyondTheWindowDisconnectsASecondHome(t *testing.T) {
 	f.advanceTime(secondHomeDisconnection)
 	if deliverOwnHeader(window + 1); *isDisabled {
 		t.Error("the connections are disabled after the timeout, although the other process has signed nothing more")
+	}
+}
+
+func TestSecondHomeWithoutAStartupQuorumDisconnects(t *testing.T) {
+	f := newStartupFixture(t, false)
+	isDisabled := f.trackDisconnection()
+	laterHeader := testkit.NewCertificate(f.config.Network, fixtureEra+abstentionEras, chain.Commit{}, 1).Headers[0]
+	f.deliverResponses(f.signOwnHeader(), 1)
+	if f.deliverResponses(laterHeader, 1); *isDisabled {
+		t.Fatal("the responses of less than a third have disabled the connections")
+	}
+	f.deliverResponses(f.signOwnHeader(), 2)
+	if f.deliverResponses(laterHeader, 1); !*isDisabled || f.isStarted() {
+		t.Errorf("isDisabled is %t and isStarted is %t, expected true and false", *isDisabled, f.isStarted())
 	}
 }
 

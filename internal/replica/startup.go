@@ -157,7 +157,11 @@ func (r *Replica) buildStartupResponse(peer chain.ValidatorIndex, query *wire.St
 }
 
 func (r *Replica) handleStartupResponse(peer chain.ValidatorIndex, era chain.Era, response *wire.StartupResponse) {
-	if response.Nonce != r.nonce || r.responses[peer] != nil {
+	if response.Nonce != r.nonce {
+		return
+	}
+	if r.responses[peer] != nil {
+		r.checkRepeatedResponse(peer, response.Header)
 		return
 	}
 	if header := response.Header; header != nil && !r.isLogged(header) {
