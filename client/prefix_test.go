@@ -59,14 +59,23 @@ func sendEqualPayment(t *testing.T, wallet *Wallet) Result {
 
 func TestPaymentsOfOneBlockShareItsPayload(t *testing.T) {
 	t.Parallel()
-	client, backend := startLargeBlockClient(t, 1)
-	wallet := client.NewWallet(GenerateKey())
-	signed := sendEqualPayment(t, wallet).Transfer
-	for range 5 {
-		expectResult(t, wallet.Submit(t.Context(), signed, SubmitOptions{}), StatusFinal, "")
-	}
-	if readCount := backend.payloadReadCount.Load(); readCount != 1 {
-		t.Errorf("the node served %d payloads, expected 1", readCount)
+	for nodeCount := 1; nodeCount <= 3; nodeCount++ {
+		client, backend := startLargeBlockClient(t, nodeCount)
+		var wallets []*Wallet
+		var payments []transfer.Transfer
+		for range 21 {
+			wallet := client.NewWallet(GenerateKey())
+			signed, err := wallet.Sign(t.Context(), wallet.key.GetPublicKey(), 5)
+			expectNoError(t, err)
+			wallets, payments = append(wallets, wallet), append(payments, transfer.Transfer(signed))
+		}
+		backend.Order(payments...)
+		for index, wallet := range wallets[:5] {
+			expectResult(t, wallet.Submit(t.Context(), Transfer(payments[index]), SubmitOptions{}), StatusFinal, "")
+		}
+		if readCount := backend.payloadReadCount.Load(); readCount != 1 {
+			t.Errorf("%d nodes served %d payloads, expected 1", nodeCount, readCount)
+		}
 	}
 }
 

@@ -17,7 +17,7 @@ In eight, only the wording was wrong: default thresholds, `invalid_transfer`, th
 | Disk use stays under the cap. | The ledger, its snapshots and later blocks are kept above it. | Stopping the node at the cap. |
 | A fifth of a core and 16 Mbit/s suffice. | 15,000 transfers a second take up to 1 core and 32 Mbit/s. | Less work per transfer. |
 
-**Transfers behind a gap** (`TestKnownIssueAcceptedTransferExpiresBehindANonceGap`). No fix exists. Take two executions in which a node gets nonce 1: in one, nonce 0 reaches another node later, and in the other it is never signed.
+**Transfers behind a gap** (`TestKnownIssueAcceptedTransferExpiresBehindANonceGap`). No fix keeps the documented API. Take two executions in which a node gets nonce 1: in one, nonce 0 reaches another node later, and in the other it is never signed.
 The node cannot tell them apart. In the second the transfer cannot become final, so the promise needs a refusal in both, which breaks senders that use several entry nodes or concurrent requests.
 Keeping such transfers for good would let one sender fill the bounded capacity for good. It would also make refusals wrong: after a loss of data, a node relies on peers dropping its forwards within 1,024 blocks.
 

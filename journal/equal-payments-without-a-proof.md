@@ -29,4 +29,5 @@ the signing proves nothing if all nodes lag. The first `transfer.js` read `signa
 **Remains.** Wallet A signs nonces `n` and `n + 1`, stores them and stops. In one execution, wallet B takes `n` with its marker and makes A's second payment at `n + 1`.
 In the other, A's payment is at `n + 1` because A sent it, after a marker of its own at `n`. A's successor passes the same bytes to a new wallet and sees the same chain in both,
 so it must report both as final or neither, which would end recovery from a crash (`TestKnownIssueRetryAfterARestartOfAnExternalSignerReportsAnEqualPayment`).
+That holds only while a program stores nothing but the transfer. Storing the wallet's marker and nonces with it would tell the two apart, but needs a new API, which was not built.
 A program that signs deterministically without a marker cannot be detected either: with or without it, the chain has the same bytes.

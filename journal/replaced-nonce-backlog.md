@@ -16,5 +16,5 @@
 - **Fix.** Each block with a transfer of a sender with over 16 pending recomputes its first unfunded nonce. A batch ends 16 transfers after that. Admission reserves the unfunded capacity, so the move always succeeds.
 - **Tests.** `TestUnfundedBacklogDoesNotDelayAnotherSender`, `TestUnfundedTransfersNeverKeepTheReadyCapacity`. On real processes the client now waits 6 blocks.
 - **Cost.** One account read per such sender and block. After an incoming payment, the sender's backlog needs about three blocks to regain full speed.
-- **Limit.** While the unfunded capacity is full, other senders are limited to 16 pending transfers. A node cannot tell a funded backlog from one whose first nonce will be replaced, since the two differ only at another node.
+- **Limit.** While the unfunded capacity is full, other senders are limited to 16 pending transfers (`TestKnownIssueFullUnfundedCapacityLimitsOtherSenders`). A node cannot tell a funded backlog from one whose first nonce will be replaced, since the two differ only at another node.
   With bounded memory, no eviction and 16 unfunded transfers per sender and block, it must refuse both. Ordering more of them would remove the defense against transfers without funds.

@@ -11,3 +11,15 @@ Where the comparison was unclear, it removed the tested guard with `go test -ove
 | The simulator's `retraction` check | It exempted every process without a log. | It exempts only one that gave clients no final height. |
 
 **A deleted expected failure.** The case of a full disk with one segment of version 1 still fails where holes cannot be punched, so its test is back.
+
+## The tests replaced after 3681c80
+
+Another reviewer (a model) repeated the comparison. The tests of observer leases, of the layered bomb, of faults without effect and of a refunded backlog all fail without their fixes.
+
+| test | what it had lost | repair |
+| --- | --- | --- |
+| `TestPaymentsOfOneBlockShareItsPayload` | It repeated one payment at one node. | Five wallets pay in one block, at one to three nodes. |
+| `TestUnfundedTransfersNeverKeepTheReadyCapacity` | It submits only 16 funded transfers, and more are still refused. | That case is a [known issue](replaced-nonce-backlog.md) again. |
+
+`TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting` allows writes that the isolation check forbade, and its original seed now needs that.
+The [reason](ready-without-a-quorum.md#one-more-round-from-old-units) holds: each such write must come with a higher final height or a new own unit, and the check of the state is unchanged.

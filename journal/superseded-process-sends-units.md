@@ -54,4 +54,6 @@ the confirmations delayed each process for over 0.5 s, which counted as the next
 With 2 s, the longest gap is 3.9 s, as before the fix (`TestLongChainResumesAfterAPartitionOnSharedCores`). The doubling leaves a short second pause undetected (`TestKnownIssueSecondShortPauseIsUndetected`).
 
 **What remains.** Peers of the second version record no start. With a third of the weight they are part of every quorum, and respond the same whether or not a copy has taken over.
-So the process must either stall every upgrade or send (`TestKnownIssueSupersededProcessSendsUnitsToAnOldQuorum`). By the code, a hostile member of the third can confirm falsely.
+So the process must either stall every upgrade or send (`TestKnownIssueSupersededProcessSendsUnitsToAnOldQuorum`).
+The third and the quorum that registered the copy can also share only a hostile validator, which confirms falsely (`TestKnownIssueHostileValidatorConfirmsASupersededProcess`).
+Requiring a quorum of confirmations would exclude that within the fault bound, but a minority could then exchange no units after a pause. That was not tried.

@@ -112,6 +112,21 @@ func TestSupersededProcessSendsNoUnitsToAnUninformedPeer(t *testing.T) {
 	f.requireFence(3, true, "after validator 1 has reported a later start")
 }
 
+// A copy has registered at validators 1 and 2. Validator 1 is silent, 2 is hostile, and 3 has no link to the copy.
+func TestKnownIssueHostileValidatorConfirmsASupersededProcess(t *testing.T) {
+	f := newRegisteredFixture(t)
+	f.HandleConnected(f.now, 3)
+	f.deliverConfirmation(3)
+	f.requireFence(3, true, "after the confirmation of validator 3")
+	f.deliverConfirmation(2)
+	testutil.ExpectFailure(t, "a third of the weight may share only hostile validators with the quorum that registered a later start", func() error {
+		if !f.isFenced(3, wire.KindUnits) {
+			return errors.New("validator 3 gets units after a false confirmation of validator 2")
+		}
+		return nil
+	})
+}
+
 func TestPausedProcessQueuesUnitsUntilAThirdConfirmsItsStart(t *testing.T) {
 	f := newRegisteredFixture(t)
 	pausedAt, sent := f.now, f.config.Transport.(*testHost).sent

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestCopiesInOneSubmissionAreCountedOnce(t *testing.T) {
@@ -150,8 +152,8 @@ func TestIDsAreAnnouncedBeforeTheirInsertion(t *testing.T) {
 	}
 }
 
-func TestUnfundedTransfersNeverKeepTheReadyCapacity(t *testing.T) {
-	const senderCount = 100
+// fillUnfundedCapacity returns a cluster in which the senders from 1 to senderCount have queued transfers at node 0 and moved their funds.
+func fillUnfundedCapacity(t *testing.T, senderCount int) *cluster {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), senderCount+2)
 	capacity := unfundedCapacityBlocks * c.pools[0].congestion.getCapacity(classParked)
 	for sender := 1; sender <= senderCount; sender++ {
@@ -161,6 +163,24 @@ func TestUnfundedTransfersNeverKeepTheReadyCapacity(t *testing.T) {
 	if count := c.pools[0].quotas[classUnfunded].count; count < capacity*9/10 || count > capacity {
 		t.Fatalf("%d transfers are unfunded, expected nearly %d", count, capacity)
 	}
+	return c
+}
+
+func TestKnownIssueFullUnfundedCapacityLimitsOtherSenders(t *testing.T) {
+	const senderCount, fundedCount = 100, 1000
+	c := fillUnfundedCapacity(t, senderCount)
+	queuedCount := countQueued(c.submitTransfers(0, senderCount+1, pooltest.NewSequence(senderCount+1, 0, fundedCount)...))
+	testutil.ExpectFailure(t, "each transfer beyond a sender's first 16 needs space in the unfunded capacity", func() error {
+		if queuedCount != fundedCount {
+			return fmt.Errorf("node 0 queued %d funded transfers, expected %d", queuedCount, fundedCount)
+		}
+		return nil
+	})
+}
+
+func TestUnfundedTransfersNeverKeepTheReadyCapacity(t *testing.T) {
+	const senderCount = 100
+	c := fillUnfundedCapacity(t, senderCount)
 	for _, queue := range c.pools[0].queues {
 		if count := queue.countByClass[classReady]; count > MaxUncoveredCount {
 			t.Fatalf("%d ready transfers of a sender have no funds, expected at most %d", count, MaxUncoveredCount)
