@@ -32,3 +32,8 @@ Tests: `TestForwardedTransferExpiresDuringACatchUpUnlessAClientSubmittedIt`, `Te
 
 **What remains.** A hostile peer can keep a transfer for any time, and an honest one can relay it in the middle of its catch-up, or with eras longer than the default (`TestKnownIssueTransferThatAPeerKeptIsRefusedAfterALoss`).
 A node without the record cannot tell that transfer from a new one. It could respond `unknown` to every transfer for good after one loss, which would end the refusals that the design requires of a node without a quorum.
+
+## A backup of a cleanly stopped observer
+
+An independent tester of payments (a model) restored one without `discard-signing-state`, or deleted only `accepted`, and got the refusal again.
+The state after a clean stop now names that file's inode and change time, and a new file counts as a loss (`TestNodeWithACopiedOrMissingAcceptedFileRefusesNoTransfer`). Cost: the period without refusals also follows a move.

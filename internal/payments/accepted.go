@@ -36,6 +36,7 @@ type acceptedIDs struct {
 
 	fileSystem         storage.FS
 	directory, mountID string
+	isNewFile          bool
 
 	mutex          sync.Mutex
 	file           storage.File
@@ -52,7 +53,8 @@ type acceptedIDs struct {
 func openAcceptedIDs(fileSystem storage.FS, directory string) (*acceptedIDs, error) {
 	path := filepath.Join(directory, acceptedFileName)
 	file, err := fileSystem.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	isNewFile := errors.Is(err, fs.ErrNotExist)
+	if isNewFile {
 		file, err = fileSystem.Create(path)
 	}
 	if err != nil {
@@ -62,7 +64,7 @@ func openAcceptedIDs(fileSystem storage.FS, directory string) (*acceptedIDs, err
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	accepted := &acceptedIDs{file: file, fileSystem: fileSystem, directory: directory}
+	accepted := &acceptedIDs{file: file, fileSystem: fileSystem, directory: directory, isNewFile: isNewFile}
 	for ; len(content) >= acceptedPrefixSize; content = content[acceptedPrefixSize:] {
 		accepted.earlierPrefixes = append(accepted.earlierPrefixes, binary.BigEndian.Uint64(content))
 	}
@@ -115,7 +117,7 @@ func (a *acceptedIDs) Close() (err error) {
 	if a.file != nil {
 		if a.isComplete() && a.file.Sync() == nil {
 			// After a failure the next process assumes a loss, which is safe.
-			_ = a.writeState(syncedState)
+			_ = a.writeState(a.getSyncedState())
 		}
 		err, a.file = a.file.Close(), nil
 	}

@@ -2,6 +2,7 @@ package payments
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 
@@ -11,10 +12,9 @@ import (
 )
 
 const (
-	// acceptedStateFileName is the file that says whether acceptedFileName is complete. It holds syncedState after
+	// acceptedStateFileName is the file that says whether acceptedFileName is complete. It holds getSyncedState after
 	// a clean stop, and the mount id while writes are unsynced. Any other content means that ids may be missing.
 	acceptedStateFileName = "accepted-state"
-	syncedState           = "synced"
 	forwardLifetimeBlocks = mempool.ForwardLifetimeBlocks
 )
 
@@ -26,11 +26,20 @@ func (a *acceptedIDs) loadState(hasBlocks bool) error {
 	}
 	state, err := storage.ReadFile(a.fileSystem, filepath.Join(a.directory, acceptedStateFileName))
 	isNewHome := errors.Is(err, fs.ErrNotExist) && !hasBlocks
-	if isNewHome || string(state) == syncedState || (a.mountID != "" && string(state) == a.mountID) {
+	if isNewHome || (!a.isNewFile && len(state) != 0 && (string(state) == a.getSyncedState() || string(state) == a.mountID)) {
 		return a.writeState(a.mountID)
 	}
 	a.mayLackIDs.Store(true)
 	return a.writeState("")
+}
+
+// getSyncedState names the inode and change time of acceptedFileName, which a restore of a backup changes. It is empty after an error.
+func (a *acceptedIDs) getSyncedState() string {
+	identity, err := a.fileSystem.GetIdentity(filepath.Join(a.directory, acceptedFileName))
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("synced %d %d", identity.Inode, identity.ChangeTime)
 }
 
 // writeState truncates the file first, so an interrupted call leaves a state that reports a loss.

@@ -217,3 +217,19 @@ func TestKnownIssueTransferThatAPeerKeptIsRefusedAfterALoss(t *testing.T) {
 		return nil
 	})
 }
+
+func TestNodeWithACopiedOrMissingAcceptedFileRefusesNoTransfer(t *testing.T) {
+	offered := pooltest.NewTransfer(1, 0, 1, 0)
+	copied := newTestNode(t, false)
+	copied.closeNode()
+	copied.fileSystem = copied.fileSystem.CopyFiles()
+	copied.openNode()
+	copied.OnState(replica.StateNoQuorum)
+	copied.submitTransfers(33, offered).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+
+	killed := newTestNode(t, false)
+	killed.mountID = "second"
+	killed.restartNode()
+	killed.restartAfterFault(func(image *memfs.FS) { killed.checkError(image.Remove(indexDirectory + "/" + acceptedFileName)) }, "second")
+	killed.submitTransfers(33, offered).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+}

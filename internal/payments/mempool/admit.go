@@ -371,7 +371,8 @@ func (a *admission) findExceededLimit(offered *offer, class class, countedAmount
 	switch {
 	case offered.Nonce-offered.Account.Nonce >= NonceWindow:
 		return api.ReasonNonceTooHigh
-	case !offered.plan.canAdd(countedAmount, offered.Account.Spendable):
+	// Uncovered transfers with higher nonces must not keep out the nonces that they wait for.
+	case !offered.plan.canAdd(countedAmount, offered.Account.Spendable) && offered.Nonce-offered.Account.Nonce >= MaxUncoveredCount:
 		return api.ReasonUncoveredLimit
 	// Without space for a ready transfer, the pool would refuse the nonce that an early one waits for.
 	case !a.hasSpace(offered.plan, class) || !a.hasSpace(offered.plan, classReady) || !a.hasUnfundedSpace(offered.plan):

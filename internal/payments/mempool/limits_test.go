@@ -46,15 +46,17 @@ func TestResumedSendersStayWithinTheCapacity(t *testing.T) {
 
 func TestRefusedForgeryExpiresNoTransfer(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
+	const missingNonce = MaxUncoveredCount // The limit exempts lower nonces.
+	c.submitQueued(0, pooltest.NewSequence(1, 0, missingNonce)...)
 	for nonce := range uint64(MaxUncoveredCount) {
-		c.submitQueued(0, pooltest.NewTransfer(1, 0, 0, 1+nonce))
+		c.submitQueued(0, pooltest.NewTransfer(1, 0, 0, missingNonce+1+nonce))
 	}
-	checkRefused(t, c.submitTransfers(0, 2, pooltest.Forge(pooltest.NewTransfer(1, 0, 0, 0)))[0], api.ReasonUncoveredLimit)
+	checkRefused(t, c.submitTransfers(0, 2, pooltest.Forge(pooltest.NewTransfer(1, 0, 0, missingNonce)))[0], api.ReasonUncoveredLimit)
 	c.runRounds(3 * ParkRounds)
-	c.submitQueued(0, pooltest.NewTransfer(1, 0, 1, 0))
+	c.submitQueued(0, pooltest.NewTransfer(1, 0, 1, missingNonce))
 	c.runRounds(2 * pipelineDepth)
-	if len(c.ordered) != 1+MaxUncoveredCount {
-		t.Errorf("%d transfers were ordered, expected %d", len(c.ordered), 1+MaxUncoveredCount)
+	if expected := missingNonce + 1 + MaxUncoveredCount; len(c.ordered) != expected {
+		t.Errorf("%d transfers were ordered, expected %d", len(c.ordered), expected)
 	}
 }
 

@@ -36,7 +36,8 @@ func (p *Pool) CollectSelected(maxBytes int, isSelected func(id chain.Hash) bool
 	var readyRuns, earlyRuns [][]*entry
 	for _, queue := range p.queues {
 		if start, end := queue.findReadyRange(); !queue.isParked {
-			readyRuns, earlyRuns = appendRun(readyRuns, queue.entries[start:end]), appendRun(earlyRuns, queue.entries[end:])
+			readyRuns = appendRun(readyRuns, queue.entries[start:start+queue.countUsable(end-start)])
+			earlyRuns = appendRun(earlyRuns, queue.entries[end:])
 		}
 	}
 	limit := maxBytes / transfer.Size

@@ -28,3 +28,26 @@ func TestForgedObserverBatchIsRejectedAfterFewChecks(t *testing.T) {
 		}
 	}
 }
+
+func TestObserverForwardsOnlyTheUnfundedTransfersThatABlockCanTake(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 3)
+	c.submitQueued(0, pooltest.NewSequence(1, 0, 500)...)
+	c.executeBlock(pooltest.BuildPayload(t, c.ledger, pooltest.NewTransfer(1, 0, pooltest.InitialBalance, 0)))
+	_, ids := c.pools[0].CollectSelected(1<<20, func(chain.Hash) bool { return true })
+	if len(ids) != MaxUncoveredCount || ids[0] != pooltest.GetID(pooltest.NewSequence(1, 0, 2)[1]) {
+		t.Errorf("the batch has %d transfers, expected the next %d", len(ids), MaxUncoveredCount)
+	}
+}
+
+func TestUncoveredTransfersBehindAGapLeaveSpaceForTheNextNonces(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 3)
+	var transfers []transfer.Transfer
+	for nonce := range uint64(2*MaxUncoveredCount + 1) {
+		transfers = append(transfers, pooltest.NewTransfer(1, 0, 0, nonce))
+	}
+	c.submitQueued(0, transfers[MaxUncoveredCount+1:]...)
+	c.submitQueued(0, transfers[:MaxUncoveredCount]...)
+	if decisions := c.pools[0].Admit(Submission{Transfers: transfers[MaxUncoveredCount:][:1]}); decisions[0].Verdict != VerdictRefused {
+		t.Errorf("nonce %d has verdict %d, expected a refusal", MaxUncoveredCount, decisions[0].Verdict)
+	}
+}
