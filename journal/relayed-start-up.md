@@ -7,14 +7,21 @@
 **Cause.** Units travel over any path, but start-up queries, registrations and inventories took only direct connections.
 
 **Fix.** After 1 s without the responses that it needs, a validator repeats those requests through random peers. Both ends sign, and a response repeats the requester's nonce and time, so a relay can only drop or delay.
-A peer that is connected to the requester's key sends no relayed inventory: that connection may lead to the original, which the copy has then not replaced.
+A peer that is connected to the requester's key states no stall in a relayed inventory: that connection may lead to the original, which the copy has then not replaced.
 An earlier attempt was reverted, because a copy that registers through a relay does not replace the original's connections, and a tester (a model) got the key banned that way.
-Now a paused original needs [confirmations](superseded-process-sends-units.md#peers-that-missed-the-takeover) on those connections too, and a peer that has registered the copy drops their units.
+Now a paused original needs [confirmations](superseded-process-sends-units.md#peers-that-missed-the-takeover) on those connections too, and a peer that has registered the copy closes them.
 The same quorums respond as before, so the safety argument is unaffected.
 
 **Tests.** `TestRestartedValidatorReachesAQuorumThroughRelays`, `TestCopiedHomeGetsAnInventoryThroughARelay`, `TestChainResumesAfterAllValidatorsBehindOneRelayPauseOrRestart`, and `internal/replica/relayed_requests_test.go`.
 Four simulator tests withhold start-up responses. They now withhold relayed messages too, because a relay would undo their fault.
 
 **Cost.** A new optional message kind, which earlier builds ignore, so the relay and the target must be upgraded. A hostile validator can make each peer forward `max(8, 2400 / n)` messages a second, each with a signature check.
+
+**A regression.** An independent tester of the core (a model) got a key banned with it: a cut-off original's last unit waited in its kernel's send buffer, and arrived after the copy had signed.
+The peer had counted a stalled connection as none, and had taken its recovery for a new one. It now resets any such connection before it states a stall, and when it registers a later start through a relay.
+A moved home also registers with the peers that its quorum does not need, and renews relayed inventories each second.
+On real processes, 0 of 42 runs in six variants then ended in a ban, against about half before
+(`TestRelayedInventoryStatesNoStallWhileAConnectionCanDeliverAUnit`, `TestRelayedRegistrationClosesAnEarlierConnection`, `TestMovedHomeRelaysItsRegistrationBeyondItsQuorum`).
+By the code, an original that reconnects in the second or so between a peer's last inventory and the copy's registration can still deliver its unit.
 
 **Limits.** A message takes one relay, and `rebuild-signing-state` takes none.

@@ -268,6 +268,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	replicaConfig.GetConnectionKey = n.mesh.GetConnectionKey
 	replicaConfig.HasDuplicate = func() bool { return n.mesh.GetDuplicateKeyAddress() != "" }
 	replicaConfig.SetConnectionsDisabled = n.mesh.SetValidatorConnectionsDisabled
+	replicaConfig.CloseConnection = n.mesh.CloseConnection
 	replicaConfig.GetTime = n.getTime
 	replicaConfig.LacksRegistration = n.mesh.LacksRegistration
 	if n.rebuild != nil {

@@ -35,7 +35,7 @@ type logIdentity struct {
 //   - The operator confirms that the original signed nothing after the copy.
 type copiedLogState struct {
 	isUnverifiedCopy bool
-	// isMovedHome is set if the files are not those of the last start, which has ended or was confirmed to have.
+	// isMovedHome is set if the files are not those of the last start, and the validator may sign nevertheless.
 	isMovedHome bool
 	// copyFirstEra is the end of those two eras. It is 0 until a quorum of other validators has responded.
 	copyFirstEra chain.Era
@@ -169,7 +169,7 @@ func (r *Replica) hasAvoidableUnreliableInventory() bool {
 }
 
 func (r *Replica) acceptCopiedLog() {
-	r.isUnverifiedCopy = false
+	r.isUnverifiedCopy, r.isMovedHome = false, true
 	r.logStartStatus(startEnded)
 }
 

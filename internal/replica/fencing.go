@@ -100,7 +100,7 @@ func (r *Replica) isUnconfirmed(peer transport.PeerID) bool {
 func (r *Replica) requireConfirmation(peer chain.ValidatorIndex) {
 	r.connectionKeys[transport.PeerID(peer)], r.confirmations[peer].connectedAt = r.getConnectionKey(transport.PeerID(peer)), r.now
 	r.recordContact()
-	r.resetSupersededConnection(peer)
+	delete(r.supersededConnections, peer)
 	if !r.isRegistered() {
 		return
 	}

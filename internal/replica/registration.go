@@ -142,7 +142,9 @@ func (r *Replica) beginRegistration() {
 		*id = startID{id.era, id.count + 1, r.nonce}
 	}
 	r.registration = &registration{beganAt: r.now, beganEra: r.getProvenEra(), registeredIDs: map[chain.ValidatorIndex]startID{}}
-	r.confirmationsSince, r.interruptionEndedAt = r.now, r.now
+	if r.confirmationsSince, r.interruptionEndedAt = r.now, r.now; r.isMovedHome {
+		r.relayedRequestAt = r.now
+	}
 	r.updateLogIdentity()
 	r.logStartStatus(startRequested)
 	if r.err == nil {
@@ -176,9 +178,6 @@ func (r *Replica) handleRegistrationResponse(peer chain.ValidatorIndex, reader *
 	if err := reader.Finish(); err != nil {
 		r.penalizePeer(transport.PeerID(peer), err)
 		return
-	}
-	if requested == r.ownStart.id {
-		delete(r.relayedResponders, peer)
 	}
 	r.applyRegistrationResponse(peer, requested, registered, r.confirmations[peer].connectedAt)
 }

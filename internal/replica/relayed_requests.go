@@ -28,6 +28,8 @@ const (
 	relayInterval = time.Second
 	// maxRelayedRequestCount limits the requests of one kind in a series.
 	maxRelayedRequestCount = 32
+	// movedHomeRelayDuration is the time for which a moved home relays its registration to every missing peer.
+	movedHomeRelayDuration = 30 * time.Second
 	// maxRelayedResponseAge limits the time from a request to its response.
 	maxRelayedResponseAge = 10 * time.Second
 	// maxRelayedBaseBytes and binary.MaxVarintLen32 for each validator limit the size of an inner message.
@@ -102,7 +104,9 @@ func decodeRelayedMessage(validators *chain.ValidatorSet, encoded []byte) (*rela
 // relayMissingRequests sends a series of relayed requests once direct responses have stopped arriving.
 func (r *Replica) relayMissingRequests() {
 	lacksResponses := r.startupPhase == awaitingQuorum || (r.startupHeight == math.MaxUint64 && !r.isStartupObsolete())
-	lacksRegistration := r.registration != nil && !r.isRegistered()
+	// A moved home also registers beyond its quorum, so that the other peers close their connections to the original.
+	lacksRegistration := r.registration != nil &&
+		(!r.isRegistered() || (r.isMovedHome && r.now < r.registration.beganAt+movedHomeRelayDuration))
 	lastResponseAt := r.lastResponseAt
 	if r.registration != nil {
 		lastResponseAt = max(lastResponseAt, r.registration.lastResponseAt)
@@ -120,7 +124,12 @@ func (r *Replica) relayMissingRequests() {
 		r.relayRequest(wire.Encode(r.getStoreEra(), r.buildStartupQuery()), r.isResponseMissing)
 	}
 	if r.lacksInventories {
-		r.relayRequest(r.encodeInventoryRequest(), func(peer chain.ValidatorIndex) bool { return !r.isConnected(peer) && r.mayHoldOwnUnit(peer) })
+		// The second series renews the inventories that it has, because the original may have reconnected.
+		for _, isMissing := range [...]bool{true, false} {
+			r.relayRequest(r.encodeInventoryRequest(), func(peer chain.ValidatorIndex) bool {
+				return !r.isConnected(peer) && r.mayHoldOwnUnit(peer) == isMissing
+			})
+		}
 	}
 	if lacksRegistration || r.lacksConfirmations {
 		r.relayRequest(encodeRegistrationRequest(r.ownStart.id), func(peer chain.ValidatorIndex) bool {
@@ -213,7 +222,6 @@ func (r *Replica) handleVerifiedRelayedMessage(message *relayedMessage) {
 	case kind == kindRegistrationResponse:
 		reader := codec.NewReader(message.inner[1:])
 		if requested, registered := readStartID(reader), readStartID(reader); reader.Finish() == nil {
-			r.relayedResponders[message.source] = true
 			r.applyRegistrationResponse(message.source, requested, registered, message.requestedAt)
 		}
 	}
@@ -227,9 +235,8 @@ func (r *Replica) handleRelayedRequest(request *relayedMessage) {
 			r.registerPeerStart(request.source, requested, request)
 		}
 	case kindInventoryRequest:
-		// A direct connection may lead to another process with the key, which can still deliver a unit.
-		if nonce := reader.ReadUint64(); reader.Finish() == nil && !r.isConnected(request.source) {
-			r.sendRelayedResponse(request, r.buildInventory(request.source, nonce).encodeMessage())
+		if nonce := reader.ReadUint64(); reader.Finish() == nil {
+			r.sendRelayedResponse(request, r.buildRelayedInventory(request.source, nonce).encodeMessage())
 		}
 	default:
 		_, decoded, err := wire.Decode(r.config.Network, request.inner)

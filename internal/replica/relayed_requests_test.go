@@ -3,10 +3,13 @@ package replica
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -60,28 +63,79 @@ func TestMessageTakesOnlyOneRelay(t *testing.T) {
 	}
 }
 
-func TestConnectedValidatorGetsNoRelayedInventory(t *testing.T) {
+// keepConnection gives the validator one connection that only Config.CloseConnection reports, and returns whether it is open.
+func (f startupFixture) keepConnection() *bool {
+	isOpen := new(true)
+	f.config.CloseConnection = func(transport.PeerID) bool {
+		defer func() { *isOpen = false }()
+		return *isOpen
+	}
+	return isOpen
+}
+
+// unreachablePeerHost has no live connection to peer.
+type unreachablePeerHost struct {
+	transport.Transport
+	peer transport.PeerID
+}
+
+func (h unreachablePeerHost) IsConnected(peer transport.PeerID) bool { return peer != h.peer }
+
+func TestRelayedInventoryStatesNoStallWhileAConnectionCanDeliverAUnit(t *testing.T) {
 	f := newStartupFixture(t, true)
-	if f.deliverRelayed(1, 2, relayedMessage{source: 2, inner: f.encodeInventoryRequest()}) != nil {
-		t.Error("the validator has sent an inventory while another process with the requester's key may be connected")
+	f.advanceTime(time.Minute)
+	isOpen, host := f.keepConnection(), f.config.Transport.(*testHost)
+	requestIsStalled := func() bool {
+		f.handleRelayedRequest(&relayedMessage{relay: 1, source: 2, inner: f.encodeInventoryRequest()})
+		response, err := decodeRelayedMessage(f.validators, host.sent[KindRelayedMessage])
+		testutil.RequireNoError(t, err)
+		return readInventory(codec.NewReader(response.inner[1:]), f.validators.Len()).isStalled
+	}
+	if requestIsStalled() || !*isOpen {
+		t.Fatalf("isOpen is %t for a live connection, expected true and no stall", *isOpen)
+	}
+	if f.config.Transport = (unreachablePeerHost{host, 2}); requestIsStalled() || *isOpen {
+		t.Fatalf("isOpen is %t for a stalled connection, expected false and no stall", *isOpen)
+	}
+	if !requestIsStalled() {
+		t.Error("the inventory states no stall after the connection was closed")
 	}
 }
 
-func TestRelayedRegistrationSupersedesAnEarlierConnection(t *testing.T) {
+func TestRelayedRegistrationClosesAnEarlierConnection(t *testing.T) {
 	f := newRegisteredFixture(t)
+	isOpen := f.keepConnection()
 	deliverUnits := func() uint64 {
 		receivedBytes := f.traffic[2].ReceivedBytes
 		testutil.RequireNoError(t, f.HandleMessage(f.now, 2, wire.Encode(fixtureEra, &wire.UnitResponse{})))
 		return f.traffic[2].ReceivedBytes - receivedBytes
 	}
-	testutil.RequireNoError(t, f.HandleMessage(f.now, 2, encodeRegistrationRequest(startID{count: 1})))
-	f.advanceTime(minRegistrySyncInterval)
-	laterRequest := encodeRegistrationRequest(startID{count: 2})
-	if f.deliverRelayed(1, 2, relayedMessage{source: 2, inner: laterRequest}); deliverUnits() != 0 {
-		t.Error("the validator takes units from the connection of the earlier start")
+	request := relayedMessage{source: 2, inner: encodeRegistrationRequest(startID{count: 2})}
+	if f.deliverRelayed(1, 2, request); *isOpen || deliverUnits() != 0 {
+		t.Fatal("the connection of the earlier start is open, or its queued units are handled")
 	}
-	if testutil.RequireNoError(t, f.HandleMessage(f.now, 2, laterRequest)); deliverUnits() == 0 {
-		t.Error("the validator drops units from the connection of the later start")
+	f.advanceTime(minRegistrySyncInterval)
+	*isOpen = true
+	f.HandleConnected(f.now, 2)
+	if f.deliverRelayed(1, 2, request); !*isOpen || deliverUnits() == 0 {
+		t.Error("a replayed request has closed the next connection, or its units are dropped")
+	}
+}
+
+func TestMovedHomeRelaysItsRegistrationBeyondItsQuorum(t *testing.T) {
+	f := newRegisteredFixture(t)
+	testutil.RequireNoError(t, f.Close())
+	f.config.FS = f.config.FS.(*memfs.FS).CopyFiles()
+	f = f.restartWithRegistration(0)
+	for _, peer := range []transport.PeerID{1, 2} {
+		response := f.ownStart.id.appendEncoding(f.ownStart.id.appendEncoding([]byte{kindRegistrationResponse}))
+		testutil.RequireNoError(t, f.HandleMessage(f.now, peer, response))
+	}
+	f.advanceTime(0)
+	sent := f.config.Transport.(*testHost).sent
+	clear(sent)
+	if f.advanceTime(2 * relayInterval); !f.isRegistered() || sent[KindRelayedMessage] == nil {
+		t.Errorf("isRegistered is %t, expected true and a relayed request for validator 3", f.isRegistered())
 	}
 }
 

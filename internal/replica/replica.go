@@ -72,6 +72,8 @@ type Config struct {
 	// LacksRegistration reports whether a connected peer is of a release that registers no starts. Such a peer counts
 	// as accepting each one. If it is nil, the validator signs without a registration.
 	LacksRegistration func(transport.PeerID) bool
+	// CloseConnection resets the connection to a validator, even a stalled one, and reports whether there was one. It may be nil.
+	CloseConnection func(transport.PeerID) bool
 	// SetConnectionsDisabled disconnects and refuses all validators, or allows them again. It may be nil.
 	SetConnectionsDisabled func(isDisabled bool)
 	// GetTime returns the current time on the clock of Advance. If it is nil, the replica detects no pause.

@@ -23,6 +23,8 @@ const (
 type registryState struct {
 	requestedIDs      map[chain.ValidatorIndex]startID
 	hasUnsyncedStarts bool
+	// supersededConnections has the peers whose connection supersedeConnection has closed, until their next one.
+	supersededConnections map[chain.ValidatorIndex]bool
 	// relayedRegistrations has those of the requests whose response takes a relay.
 	relayedRegistrations map[chain.ValidatorIndex]*relayedMessage
 	// seenSyncCount is the last seen value of Counters.LogSyncs.
@@ -65,7 +67,6 @@ func (r *Replica) handleRegistrationRequest(peer chain.ValidatorIndex, reader *c
 		r.penalizePeer(transport.PeerID(peer), err)
 		return
 	}
-	r.recordDirectStartID(peer, requested)
 	r.registerPeerStart(peer, requested, nil)
 }
 
@@ -80,7 +81,9 @@ func (r *Replica) registerPeerStart(peer chain.ValidatorIndex, requested startID
 	if requested.comparePosition(r.peerStarts[peer]) > 0 {
 		r.setPeerStart(peer, requested)
 		r.log.Append(r.encodePeerStarts(peer))
-		r.hasUnsyncedStarts, r.supersededConnections[peer] = true, relayed != nil
+		if r.hasUnsyncedStarts = true; relayed != nil {
+			r.supersedeConnection(peer)
+		}
 	}
 }
 

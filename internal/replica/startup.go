@@ -67,7 +67,6 @@ type startupState struct {
 	pauseState
 	secondHomeState
 	relayedRequestState
-	supersededConnectionState
 }
 
 type startupResponse struct {
@@ -81,7 +80,7 @@ func (r *Replica) beginStartup() {
 	r.notices = make([]abstentionNotice, r.validators.Len())
 	r.inventories, r.requestedIDs = make([]*inventory, r.validators.Len()), map[chain.ValidatorIndex]startID{}
 	r.fencingState, r.relayedRegistrations = newFencingState(r.validators.Len()), map[chain.ValidatorIndex]*relayedMessage{}
-	r.supersededConnectionState = newSupersededConnectionState()
+	r.supersededConnections = map[chain.ValidatorIndex]bool{}
 	r.relayedRequestState = relayedRequestState{r.now + relayInterval, map[relayBudgetKey]*tokenbucket.Bucket{}}
 	if r.isValidator {
 		r.beginReadBarrier()
@@ -221,7 +220,6 @@ func (r *Replica) advanceStartup() {
 	r.schedulePauseCheck()
 	r.advanceFences()
 	r.relayMissingRequests()
-	r.repeatDirectRequests()
 	r.respondToRegistrations()
 }
 

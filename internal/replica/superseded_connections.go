@@ -1,66 +1,34 @@
 package replica
 
 import (
-	"maps"
-	"slices"
-	"time"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// A process that registers directly replaces the connection of the key's earlier process, with the units in its buffers.
-// One that registers through a relay does not. So the peer then takes no unit or evidence from its
-// connection to that key, until a request for the registered start id arrives on it.
-type supersededConnectionState struct {
-	// directStartIDs has the highest start id that each peer has requested on its current connection.
-	directStartIDs map[chain.ValidatorIndex]startID
-	// supersededConnections has the peers whose connection is older than a start that was registered through a relay.
-	supersededConnections map[chain.ValidatorIndex]bool
-	// relayedResponders have registered this start through a relay, and have not responded to a direct request since.
-	relayedResponders map[chain.ValidatorIndex]bool
-	directRequestAt   time.Duration
+// A process that connects directly replaces the connection of the key's earlier process, with the units in its
+// buffers. One that takes a relay does not, and even a dead process's kernel can still deliver those units.
+
+// closeConnection reports whether there was a connection to peer, which may have been stalled.
+func (r *Replica) closeConnection(peer chain.ValidatorIndex) bool {
+	return r.config.CloseConnection != nil && r.config.CloseConnection(transport.PeerID(peer))
 }
 
-func newSupersededConnectionState() supersededConnectionState {
-	return supersededConnectionState{
-		directStartIDs: map[chain.ValidatorIndex]startID{}, supersededConnections: map[chain.ValidatorIndex]bool{},
-		relayedResponders: map[chain.ValidatorIndex]bool{},
-	}
+// supersedeConnection follows the relayed registration of a later start of peer.
+func (r *Replica) supersedeConnection(peer chain.ValidatorIndex) {
+	r.supersededConnections[peer] = r.closeConnection(peer)
 }
 
-// resetSupersededConnection follows a new connection, on which the sender withholds its units until its start is confirmed.
-func (r *Replica) resetSupersededConnection(peer chain.ValidatorIndex) {
-	delete(r.directStartIDs, peer)
-	delete(r.supersededConnections, peer)
-}
-
-func (r *Replica) recordDirectStartID(peer chain.ValidatorIndex, requested startID) {
-	if requested.comparePosition(r.directStartIDs[peer]) > 0 {
-		r.directStartIDs[peer] = requested
-	}
-}
-
-// isFromSupersededProcess reports whether a message of kind from peer must be dropped.
+// isFromSupersededProcess reports whether a message of kind, which was queued before supersedeConnection, must be dropped.
 func (r *Replica) isFromSupersededProcess(peer transport.PeerID, kind wire.Kind) bool {
-	validator := chain.ValidatorIndex(peer)
-	return r.isValidatorLink(peer) && r.supersededConnections[validator] && canCarryOwnUnits(kind) &&
-		r.directStartIDs[validator].comparePosition(r.peerStarts[validator]) < 0
+	return r.isValidatorLink(peer) && r.supersededConnections[chain.ValidatorIndex(peer)] && canCarryOwnUnits(kind)
 }
 
-// repeatDirectRequests proves to relayedResponders that their connection leads to this process.
-func (r *Replica) repeatDirectRequests() {
-	if len(r.relayedResponders) == 0 || !r.hasReached(r.directRequestAt) {
-		return
-	}
-	r.directRequestAt = r.now + maxConfirmationInterval
-	r.deadline = min(r.deadline, r.directRequestAt)
-	for _, peer := range slices.Sorted(maps.Keys(r.relayedResponders)) {
-		if r.isConnected(peer) && r.registration != nil {
-			r.requestRegistration(peer)
-		} else {
-			delete(r.relayedResponders, peer)
-		}
-	}
+// buildRelayedInventory states no stall until no connection to the requester's key is left. It closes a stalled
+// one, whose queued messages are handled before the next request.
+func (r *Replica) buildRelayedInventory(requester chain.ValidatorIndex, nonce uint64) *inventory {
+	hasConnection := r.isConnected(requester) || r.closeConnection(requester)
+	built := r.buildInventory(requester, nonce)
+	built.isStalled = built.isStalled && !hasConnection
+	return built
 }

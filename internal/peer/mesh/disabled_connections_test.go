@@ -18,3 +18,14 @@ func TestDisabledConnectionsAreRefusedWithoutABan(t *testing.T) {
 	meshes[0].SetValidatorConnectionsDisabled(false)
 	testutil.WaitUntil(t, testTimeout, "the peer is connected again", func() bool { return meshes[0].IsConnected(1) })
 }
+
+func TestStalledConnectionIsClosedAndReplaced(t *testing.T) {
+	t.Parallel()
+	meshes := newFixture(t, 2).startValidators()
+	link := meshes[0].peers[1].connection.Load()
+	link.pathState.Store(uint32(pathStalled))
+	if !meshes[0].CloseConnection(1) || link.ctx.Err() == nil {
+		t.Fatal("the stalled connection is still open")
+	}
+	testutil.WaitUntil(t, testTimeout, "the peer is connected again", func() bool { return meshes[0].IsConnected(1) })
+}

@@ -155,7 +155,7 @@ func (n *node) openComponents() (err error) {
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n},
 		UplinkBytesPerSecond: int(n.spec.Bandwidth), LacksRegistration: func(transport.PeerID) bool { return false },
-		GetTime: n.getLocalTime, Worker: n.getWorker(), GetConnectionKey: func(transport.PeerID) []byte { return network.ChainID[:] },
+		CloseConnection: n.closeConnectionTo, GetTime: n.getLocalTime, Worker: n.getWorker(), GetConnectionKey: func(transport.PeerID) []byte { return network.ChainID[:] },
 	}, 0)
 	if err != nil {
 		return err
@@ -166,6 +166,12 @@ func (n *node) openComponents() (err error) {
 	})
 	n.process = behavior.WrapProcess(honestProcess{n.replica, server})
 	return nil
+}
+
+func (n *node) closeConnectionTo(peer transport.PeerID) bool {
+	wasOpen := n.links[peer].connectionID != 0
+	n.run.closeConnection(n, n.run.nodes[peer], 0)
+	return wasOpen
 }
 
 // honestBehavior wraps nothing.
