@@ -49,17 +49,12 @@ func (n *node) addHTTPService(name string, server *http.Server, listener net.Lis
 }
 
 func (n *node) buildHTTPServices(name string, server *http.Server, listener net.Listener) []func(context.Context) error {
-	listener = quota.Listener{Listener: rawsocket.Listener{Listener: retryingListener{listener, n.logger}}}
+	listener = quota.Listener{Listener: rawsocket.Listener{Listener: retryingListener{listener, n.logger}}, TLSConfig: server.TLSConfig}
 	// The server's own messages, such as failed TLS handshakes, are caused by clients.
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)
 	return []func(context.Context) error{func(context.Context) error {
 		n.logger.Info("serving "+name, "address", listener.Addr(), "tls", server.TLSConfig != nil)
-		var err error
-		if server.TLSConfig != nil {
-			err = server.ServeTLS(listener, "", "")
-		} else {
-			err = server.Serve(listener)
-		}
+		err := server.Serve(listener)
 		if errors.Is(err, http.ErrServerClosed) {
 			return nil
 		}
@@ -111,17 +106,17 @@ func (n *node) newMetricsServer(wrapRoutes func(http.Handler) http.Handler) *htt
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
 		routes.Handle("/debug/pprof/"+path, requireLocalClient(handler))
 	}
+	scheduler := quota.NewScheduler(metricsCPUPercent, 1)
 	server := &http.Server{
-		Handler: limitMonitoring(wrapRoutes(routes)), MaxHeaderBytes: maxMetricsHeaderBytes,
+		Handler: limitMonitoring(wrapRoutes(routes), scheduler), MaxHeaderBytes: maxMetricsHeaderBytes,
 		ReadTimeout: metricsTimeout, WriteTimeout: metricsTimeout, IdleTimeout: 10 * metricsTimeout,
 	}
-	quota.LimitConnections(server, quota.NewPool(maxMetricsConnections))
+	quota.LimitConnections(server, quota.NewPool(maxMetricsConnections), scheduler)
 	return server
 }
 
 // limitMonitoring gives routes a budget of their own, so that no client of the API can delay monitoring.
-func limitMonitoring(routes http.Handler) http.Handler {
-	scheduler := quota.NewScheduler(metricsCPUPercent, 1)
+func limitMonitoring(routes http.Handler, scheduler *quota.Scheduler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ctx, class := request.Context(), rpc.GetPathClass(request.URL.Path)
 		connection := quota.GetConnection(ctx)

@@ -92,6 +92,7 @@ func (h *Handler) newCall(writer http.ResponseWriter, request *http.Request, cla
 	c.ctx = quota.WithTask(context.WithValue(c.ctx, callKey{}, c), c.task)
 	evictCall := c.evictCall
 	c.callLease = h.calls.NewLease(c.client, class, evictCall)
+	c.callLease.SetPending(true)
 	c.requestLease = h.requestBytes.NewLease(c.client, class, evictCall)
 	c.responseLease = h.responseBytes.NewLease(c.client, class, evictCall)
 	c.closingLease = h.closingCalls.NewLease(c.client, class, c.connection.Close)
@@ -202,7 +203,9 @@ func (c *call) writeData(data []byte) (int, error) {
 		}
 		defer c.responseLease.Release()
 	}
-	c.writerTask.ChargeTime(chunkCost + time.Duration(len(data))*byteCost)
+	if cost := chunkCost + time.Duration(len(data))*byteCost; c.writerTask.ChargeTime(cost) {
+		c.connection.ReturnReadCost(cost) // The client acknowledges data with flow-control frames.
+	}
 	writtenBytes := 0
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
 		if writtenBytes > 0 {

@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -36,6 +37,9 @@ const (
 	refusalsPerSecond = 1000
 	refusalBurst      = 4096
 	maxRefusalDelay   = time.Second
+	// maxUnleasedHandlers limits the handlers beyond those of the open and the closing calls:
+	// delayed refusals, and handlers that wait for a mutex or have outlived their connection.
+	maxUnleasedHandlers = 2048
 )
 
 // Config configures a Handler.
@@ -63,13 +67,14 @@ type Config struct {
 
 // Handler serves every path of the API listener.
 type Handler struct {
-	limits      Limits
-	logger      *slog.Logger
-	routes      http.Handler
-	errorWriter *connect.ErrorWriter
-	counters    counters
-	lifetime    context.Context
-	endLifetime context.CancelFunc
+	limits       Limits
+	logger       *slog.Logger
+	routes       http.Handler
+	errorWriter  *connect.ErrorWriter
+	counters     counters
+	handlerCount atomic.Int64
+	lifetime     context.Context
+	endLifetime  context.CancelFunc
 
 	scheduler                                       *quota.Scheduler
 	connections, calls, requestBytes, responseBytes *quota.Pool
@@ -122,6 +127,12 @@ func (h *Handler) Close() { h.endLifetime() }
 // ServeHTTP applies the limits and runs one call.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.counters.calls.Add(1)
+	defer h.handlerCount.Add(-1)
+	if h.handlerCount.Add(1) > int64(2*h.limits.MaxCalls+maxUnleasedHandlers) {
+		h.counters.refusedCalls.Add(1)
+		quota.GetConnection(request.Context()).Close()
+		panic(http.ErrAbortHandler)
+	}
 	target := classifyPath(request.URL.Path)
 	current := h.newCall(writer, request, target.class)
 	defer current.finishCall()
@@ -147,7 +158,7 @@ func (h *Handler) admitCall(current *call, target route, contentLength int64) er
 	case !current.callLease.TryResize(1):
 		return newExhaustedError("the node has reached its limit of %d open calls", h.limits.MaxCalls)
 	case target.hasRequestStream:
-		return current.beginRequestStep(CallCost)
+		return current.beginFirstStep()
 	}
 	return current.receiveBody(contentLength)
 }

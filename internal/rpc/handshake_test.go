@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -55,7 +56,7 @@ func TestConnectionBurstDoesNotDelayAnotherAddress(t *testing.T) {
 		server := handler.NewServer(handler, &tls.Config{Certificates: certificateSource.TLS.Certificates, SessionTicketsDisabled: true})
 		defer server.Close()
 		listener := make(pipeListener, 4096)
-		go func() { _ = server.ServeTLS(listener, "", "") }()
+		go func() { _ = server.Serve(quota.Listener{Listener: listener, TLSConfig: server.TLSConfig}) }()
 		for index := range 4000 {
 			connection := listener.dialFrom(2)
 			defer connection.NetConn().Close()

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
 const (
@@ -52,7 +54,7 @@ func (c *call) receiveBody(contentLength int64) error {
 	if len(c.body.unread) > MaxRequestBytes {
 		return c.refuseOversized()
 	}
-	return c.beginRequestStep(CallCost)
+	return c.beginFirstStep()
 }
 
 // receiveEnvelope releases the previous message of a stream, buffers the next one and begins a step.
@@ -82,16 +84,25 @@ func (c *call) receiveEnvelope() error {
 	if err := c.handler.getRateLimiter(c).Wait(c.ctx); err != nil {
 		return err
 	}
-	return c.beginRequestStep(chunkCost)
+	return c.beginRequestStep(chunkCost, chunkCost)
+}
+
+// beginFirstStep moves the cost of receiving the request to the class of the call.
+func (c *call) beginFirstStep() error {
+	defer c.callLease.SetPending(false)
+	readCost := quota.GetRequestReadCost(c.isHTTP2)
+	return c.beginRequestStep(max(CallCost, readCost), readCost)
 }
 
 // beginRequestStep charges the receipt only once the step is granted, so that the calls
-// in the queue cannot put their class into deficit.
-func (c *call) beginRequestStep(fixedCost time.Duration) error {
+// in the queue cannot put their class into deficit. It returns readCost to the connection.
+func (c *call) beginRequestStep(fixedCost, readCost time.Duration) error {
 	if err := c.task.BeginStep(); err != nil {
 		return c.describeReadError(err)
 	}
-	c.task.ChargeTime(fixedCost + time.Duration(len(c.body.unread))*byteCost)
+	bodyCost := time.Duration(len(c.body.unread)) * byteCost
+	c.task.ChargeTime(fixedCost + bodyCost)
+	c.connection.ReturnReadCost(readCost + bodyCost)
 	return nil
 }
 

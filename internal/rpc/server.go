@@ -25,8 +25,8 @@ const (
 )
 
 // NewServer returns a server for routes, which must lead to h. It
-// speaks HTTP/1.1 and HTTP/2, with TLS if tlsConfig is set (start it with
-// ServeTLS) and without otherwise. Its Shutdown ends the open calls of h.
+// speaks HTTP/1.1 and HTTP/2, and must serve a quota.Listener with the server's
+// TLSConfig, which may be nil. Its Shutdown ends the open calls of h.
 func (h *Handler) NewServer(routes http.Handler, tlsConfig *tls.Config) *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
@@ -44,9 +44,10 @@ func (h *Handler) NewServer(routes http.Handler, tlsConfig *tls.Config) *http.Se
 		},
 	}
 	if tlsConfig != nil {
+		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 		quota.LimitHandshakes(tlsConfig, handshakesPerSecond*runtime.GOMAXPROCS(0))
 	}
-	quota.LimitConnections(server, h.connections)
+	quota.LimitConnections(server, h.connections, h.scheduler)
 	server.RegisterOnShutdown(h.Close)
 	return server
 }

@@ -3,7 +3,6 @@ package quota
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
@@ -36,14 +35,17 @@ type Connection struct {
 type connectionKey struct{}
 
 // LimitConnections makes each connection of server hold one unit of pool, and paces its accept loop.
+// scheduler, which may be nil, paces the reads of a Listener's connections.
 // A connection is idle unless the server's handler calls AddCalls.
-func LimitConnections(server *http.Server, pool *Pool) {
+func LimitConnections(server *http.Server, pool *Pool, scheduler *Scheduler) {
 	acceptLimiter := rate.NewLimiter(acceptsPerSecond, acceptsPerSecond/10)
 	// net/http restarts the idle timer of an HTTP/2 connection that closes with an open stream, and the
 	// timer retains its buffers. So idleTimer enforces server.IdleTimeout, which must be positive.
 	idleTimeout := server.IdleTimeout
 	server.IdleTimeout = -1
 	server.ReadTimeout = cmp.Or(server.ReadTimeout, unlimitedReadTimeout)
+	// Otherwise net/http would respond to "OPTIONS *" outside the limits of the handler.
+	server.DisableGeneralOptionsHandler = true
 	unhandledStreams := NewPool(maxUnhandledStreams)
 	var connections sync.Map
 	var lastID atomic.Uint64
@@ -51,15 +53,14 @@ func LimitConnections(server *http.Server, pool *Pool) {
 		time.Sleep(acceptLimiter.Reserve().Delay())
 		connection := &Connection{id: lastID.Add(1), socket: accepted}
 		ctx, connection.cancel = context.WithCancel(ctx)
-		// Closing a TLS connection writes an alert, which can block.
-		if encrypted, isTLS := accepted.(*tls.Conn); isTLS {
-			connection.socket = encrypted.NetConn()
-		}
 		// The first request is unknown yet, so the connection is admitted as if it were a payment.
 		connection.lease = pool.NewLease(ParseClient(accepted.RemoteAddr().String()), ClassPayment, connection.Close)
-		connection.streams, _ = connection.socket.(*streamCounter)
-		if connection.streams != nil {
-			connection.streams.lease = unhandledStreams.NewLease(connection.lease.client, ClassIdle, connection.Close)
+		if streams, isCounted := accepted.(*streamCounter); isCounted {
+			// Closing a TLS connection writes an alert, which can block.
+			connection.streams, connection.socket = streams, streams.socket
+			streams.ctx, streams.connection = ctx, connection
+			streams.meter.task = scheduler.NewTask(ctx, connection.lease.client, ClassIdle)
+			streams.lease = unhandledStreams.NewLease(connection.lease.client, ClassIdle, connection.Close)
 		}
 		if !connection.lease.TryResize(1) {
 			connection.Close()
@@ -120,6 +121,9 @@ func (c *Connection) AddCalls(class Class, callCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.callCounts[class] += callCount
+	if c.streams != nil {
+		c.streams.meter.openCallCount.Add(int64(callCount))
+	}
 	highest := ClassCount - 1
 	for highest > ClassIdle && c.callCounts[highest] == 0 {
 		highest--

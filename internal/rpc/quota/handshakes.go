@@ -2,27 +2,19 @@ package quota
 
 import (
 	"crypto/tls"
-	"hash/maphash"
-
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
+	"time"
 )
 
-// LimitHandshakes paces the handshakes of a server with config. A connection waits only once it has sent
-// its ClientHello, and clients take turns, so the backlog of one delays another by a single handshake.
+// LimitHandshakes paces the handshakes of a server with config. A connection waits only once it has sent its
+// ClientHello, and the client with the fewest handshakes goes first. A rate.Limiter would keep the
+// tokens of the connections that are evicted while they wait.
 func LimitHandshakes(config *tls.Config, handshakesPerSecond int) {
-	limiter, seed := rate.NewLimiter(rate.Limit(handshakesPerSecond), handshakesPerSecond/10+1), maphash.MakeSeed()
-	var clientLocks [clientBucketCount]*semaphore.Weighted
-	for index := range clientLocks {
-		clientLocks[index] = semaphore.NewWeighted(1)
-	}
+	const cpuPercent = 50
+	scheduler := NewScheduler(cpuPercent, 1)
+	budget := time.Second * cpuPercent / 100 * time.Duration(classLimits[ClassIdle].budgetPercent) / 100
+	cost := budget / time.Duration(handshakesPerSecond)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		client := ParseClient(hello.Conn.RemoteAddr().String())
-		lock := clientLocks[maphash.Comparable(seed, client)%clientBucketCount]
-		if err := lock.Acquire(hello.Context(), 1); err != nil {
-			return nil, err
-		}
-		defer lock.Release(1)
-		return nil, limiter.Wait(hello.Context())
+		return nil, scheduler.NewTask(hello.Context(), client, ClassIdle).waitAndCharge(cost)
 	}
 }

@@ -16,14 +16,19 @@ const (
 	maxStepCost = 200 * time.Millisecond
 	// maxClientCredit is how far the usage of a client can be below that of the backlogged clients.
 	maxClientCredit = 10 * time.Millisecond
+	// creditClientCount is the number of clients that can use their whole credit before a backlogged one continues.
+	creditClientCount = 8
 	// maxCreditDeficit is the deficit of a class up to which a client with credit still runs.
 	maxCreditDeficit = 100 * time.Millisecond
 	// busyBulkFactor multiplies the cost of bulk reads while payments wait for the node's consensus work.
 	busyBulkFactor = 4
+	// maxReadRate caps the budget of ClassIdle, in microseconds per second, because each refused call takes the pools' mutexes.
+	maxReadRate = 400_000
 )
 
 // classLimits divides the budget. The token bucket of ClassPayment is the whole budget and pays for
-// every class, so payments can use all of it, and the other classes leave them at least 30%.
+// every class of calls, so payments can use all of it, and the other classes leave them at least 30%.
+// ClassIdle pays for received data (see readMeter), in addition to that budget.
 var classLimits = [ClassCount]struct {
 	budgetPercent int64
 	// burstWindow is the period whose tokens can be spent at once.
@@ -32,6 +37,7 @@ var classLimits = [ClassCount]struct {
 	// maxSlotCount bounds the decoded blocks and requests in memory on a machine with many processors.
 	maxSlotCount int
 }{
+	ClassIdle:    {20, 250 * time.Millisecond, 1, 4},
 	ClassBulk:    {30, 200 * time.Millisecond, 0.5, 4},
 	ClassQuery:   {30, 500 * time.Millisecond, 2, 8},
 	ClassStatus:  {10, time.Second, 2, 8},
@@ -63,6 +69,8 @@ type classQueue struct {
 	refillTimer   *time.Timer
 	// virtualTime is the highest usage at which a client has started a step.
 	virtualTime time.Duration
+	// credit is how far the usage of a client can be below virtualTime now.
+	credit      time.Duration
 	usages      [clientBucketCount]time.Duration
 	chargedTime time.Duration
 }
@@ -70,10 +78,14 @@ type classQueue struct {
 // NewScheduler returns a scheduler whose budget is cpuPercent of each of processorCount processors.
 func NewScheduler(cpuPercent, processorCount int) *Scheduler {
 	s := &Scheduler{startTime: time.Now(), seed: maphash.MakeSeed()}
-	for class := ClassBulk; class < ClassCount; class++ {
+	for class := range ClassCount {
 		limits := &classLimits[class]
 		rate := time.Second.Microseconds() * int64(cpuPercent*processorCount) / 100 * limits.budgetPercent / 100
+		if class == ClassIdle {
+			rate = min(rate, maxReadRate)
+		}
 		queue := &classQueue{
+			credit:        maxClientCredit,
 			bucket:        tokenbucket.New(rate, int64(float64(rate)*limits.burstWindow.Seconds())),
 			freeSlotCount: min(max(1, int(limits.slotsPerProcessor*float64(processorCount))), limits.maxSlotCount),
 		}
@@ -91,7 +103,7 @@ func NewScheduler(cpuPercent, processorCount int) *Scheduler {
 func (s *Scheduler) getTime() time.Duration { return time.Since(s.startTime) }
 
 func (q *classQueue) getUsage(task *Task) time.Duration {
-	return max(q.usages[task.clientIndex], q.virtualTime-maxClientCredit)
+	return max(q.usages[task.clientIndex], q.virtualTime-q.credit)
 }
 
 // getStartTime returns the time from which the bucket lets task run. A client with credit does not
@@ -105,7 +117,8 @@ func (q *classQueue) getStartTime(task *Task) time.Duration {
 
 func (q *classQueue) takeSlot(task *Task) {
 	q.freeSlotCount--
-	q.virtualTime = max(q.virtualTime, q.getUsage(task))
+	advance := max(0, q.getUsage(task)-q.virtualTime)
+	q.virtualTime, q.credit = q.virtualTime+advance, min(q.credit+advance, maxClientCredit)
 }
 
 // dispatchTasks starts waiting tasks while there are slots and tokens.
@@ -162,13 +175,28 @@ func (s *Scheduler) chargeTask(task *Task, now, cost time.Duration, slotCount in
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	queue.usages[task.clientIndex] = queue.getUsage(task) + cost
+	usage := queue.getUsage(task)
+	if usage > queue.usages[task.clientIndex] {
+		// Otherwise each of thousands of new clients would use maxClientCredit before an earlier client continues.
+		queue.credit = max(0, queue.credit-cost/creditClientCount)
+	}
+	queue.usages[task.clientIndex] = usage + cost
 	queue.chargedTime += cost
 	queue.bucket.TakeTokens(now, classCost.Microseconds())
-	if task.class != ClassPayment {
+	if task.class != ClassPayment && task.class != ClassIdle {
 		s.queues[ClassPayment].bucket.TakeTokens(now, cost.Microseconds())
 	}
 	queue.freeSlotCount += slotCount
+	queue.dispatchTasks(now)
+}
+
+// returnCost reverses a charge of a task of ClassIdle.
+func (s *Scheduler) returnCost(task *Task, cost time.Duration) {
+	queue, now := s.queues[task.class], s.getTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue.usages[task.clientIndex] -= cost
+	queue.bucket.ReturnTokens(now, cost.Microseconds())
 	queue.dispatchTasks(now)
 }
 
@@ -179,7 +207,7 @@ type ClassStats struct {
 	WaitingCount int
 }
 
-// GetStats returns the statistics of a class other than ClassIdle.
+// GetStats returns the statistics of a class.
 func (s *Scheduler) GetStats(class Class) ClassStats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"context"
 	"errors"
 	"net"
 	"sync"
@@ -17,26 +18,20 @@ const (
 	unlimitedReadTimeout = 100 * 365 * 24 * time.Hour
 )
 
-// Listener lets LimitConnections limit the HTTP/2 streams that never reach the server's handler. net/http
-// responds to a request with invalid headers by itself, and holds it until the client reads that response.
+// streamCounter is a socket that counts its streams without a call. net/http responds to a
+// request with invalid headers by itself, and holds it until the client reads that response.
 //
 // net/http has no hook for a new stream. But with a ReadTimeout it clears the socket's read
 // deadline once for each, which TestRejectedStreamsAreBounded in package rpc depends on.
-type Listener struct{ net.Listener }
-
-// Accept implements net.Listener.
-func (l Listener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &streamCounter{Conn: accepted}, nil
-}
-
-// streamCounter is a socket that counts its streams without a call.
 type streamCounter struct {
 	net.Conn
-	lease *Lease
+	// socket and plaintext are the layers below Conn. They are equal without TLS.
+	socket, plaintext net.Conn
+	meter             readMeter
+	// LimitConnections sets ctx, connection and lease.
+	ctx        context.Context
+	connection *Connection
+	lease      *Lease
 
 	mutex          sync.Mutex
 	unhandledCount int64
@@ -52,9 +47,15 @@ func (s *streamCounter) SetReadDeadline(deadline time.Time) error {
 	return s.Conn.SetReadDeadline(deadline)
 }
 
+// Close implements net.Conn. It also ends a read that waits for the scheduler.
+func (s *streamCounter) Close() error {
+	defer s.connection.Close()
+	return s.Conn.Close()
+}
+
 // CloseWrite lets net/http end a response before it discards an unread request.
 func (s *streamCounter) CloseWrite() error {
-	if socket, isSupported := s.Conn.(interface{ CloseWrite() error }); isSupported {
+	if socket, isSupported := s.plaintext.(interface{ CloseWrite() error }); isSupported {
 		return socket.CloseWrite()
 	}
 	return errors.ErrUnsupported
@@ -78,7 +79,7 @@ func (s *streamCounter) addStreams(count int64, isStopped bool) {
 	s.lease.SetClass(ClassPayment)
 	defer s.lease.SetClass(ClassBulk)
 	if !s.lease.TryResize(max(0, s.unhandledCount-freeStreamCount)) {
-		_ = s.Close() // The server may have closed it already.
+		s.connection.Close()
 	}
 }
 

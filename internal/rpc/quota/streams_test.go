@@ -12,10 +12,10 @@ import (
 func TestEarlierUnhandledStreamsDoNotCloseAnotherConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := &http.Server{IdleTimeout: time.Minute}
-		LimitConnections(server, NewPool(100))
+		LimitConnections(server, NewPool(100), nil)
 		openStreams := func(streamCount int) *streamCounter {
 			socket, _ := net.Pipe()
-			counter := &streamCounter{Conn: socket}
+			counter := &streamCounter{Conn: socket, socket: socket}
 			server.ConnContext(t.Context(), counter)
 			for range streamCount {
 				_ = counter.SetReadDeadline(time.Time{})

@@ -14,9 +14,9 @@ type Task struct {
 	class       Class
 	clientIndex int
 	// granted is closed when the task leaves the queue with a slot.
-	granted       chan struct{}
-	isRunning     bool
-	stepStartTime time.Duration
+	granted           chan struct{}
+	isRunning, hasRun bool
+	stepStartTime     time.Duration
 }
 
 type taskKey struct{}
@@ -51,7 +51,7 @@ func (t *Task) BeginStep() error {
 	if t.ctx.Err() != nil || !t.scheduler.acquireSlot(t) {
 		return t.ctx.Err()
 	}
-	t.isRunning, t.stepStartTime = true, t.scheduler.getTime()
+	t.isRunning, t.hasRun, t.stepStartTime = true, true, t.scheduler.getTime()
 	return nil
 }
 
@@ -65,10 +65,31 @@ func (t *Task) EndStep() {
 	t.scheduler.chargeTask(t, now, min(now-t.stepStartTime, maxStepCost), 1)
 }
 
-// ChargeTime charges work outside a step, such as that of the HTTP server and the kernel.
-func (t *Task) ChargeTime(cost time.Duration) {
-	if t != nil {
-		t.scheduler.chargeTask(t, t.scheduler.getTime(), cost, 0)
+// ChargeTime charges work outside a step, such as that of the HTTP server and the kernel, and reports whether it did.
+// A task that never had a step is not charged: nothing would bound the deficit that such tasks leave to their class.
+func (t *Task) ChargeTime(cost time.Duration) bool {
+	if t == nil || !t.hasRun {
+		return false
+	}
+	t.scheduler.chargeTask(t, t.scheduler.getTime(), cost, 0)
+	return true
+}
+
+// waitAndCharge waits like BeginStep, and charges cost instead of the elapsed time.
+func (t *Task) waitAndCharge(cost time.Duration) error {
+	if t == nil {
+		return nil
+	}
+	if t.ctx.Err() != nil || !t.scheduler.acquireSlot(t) {
+		return t.ctx.Err()
+	}
+	t.scheduler.chargeTask(t, t.scheduler.getTime(), cost, 1)
+	return nil
+}
+
+func (t *Task) returnTime(cost time.Duration) {
+	if t != nil && cost > 0 {
+		t.scheduler.returnCost(t, cost)
 	}
 }
 

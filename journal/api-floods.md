@@ -1,0 +1,40 @@
+# Floods of refused calls and HTTP/2 control frames
+
+An independent tester of the clients (a model) found the first three symptoms. The others appeared when the developer repeated the floods from many addresses.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| 8.6 MB of empty calls took a validator to 1.8 GiB. | Handlers waited for the pools' mutexes, which no limit counted, and outlived their connections. | Reads are paced, so handlers start at a bounded rate. A counter bounds all handlers. The scan for a victim uses no map. | `TestHandlersThatOutliveTheirCallsAreBounded` |
+| Other addresses waited up to 178 s after the burst. | The error response of a refused or canceled call was charged to its class without a slot. | Only a task that has had a step is charged to its class. | `TestTasksWithoutAStepLeaveNoDeficit` |
+| Control frames stopped a validator from voting. | No budget covered them. | Each frame and TLS record is charged before `net/http` gets it. A call that gets a step moves its part to its class. | `TestFloodsArePacedAndAnotherAddressIsServed`, `TestServedCallsDoNotUseTheReadBudget` |
+| With 100 addresses that reconnect, no TLS handshake completed. | A `rate.Limiter` keeps the tokens of a canceled wait if another follows it. | Handshakes use the scheduler. | `TestCanceledHandshakesLeaveNoDeficit` |
+| A flood from 50 addresses evicted payments that waited for finality. | No address was above its share, so the oldest call went first. | Calls without a step go first, and addresses with few leases last. | `TestFloodFromManyClientsEvictsItsOwnLeases` |
+| An earlier client waited 40 s for 400 new addresses, in a unit test. | Each new address had 10 ms of credit. | New addresses share 80 ms. | `TestManyNewClientsDoNotStarveAnEarlierOne` |
+
+`OPTIONS *`, to which `net/http` responded outside every limit, now reaches the handler.
+
+## Design
+
+`quota.Listener` terminates TLS, and `net/http` sees unencrypted HTTP/2. Below TLS only bytes are visible, and a record of 16 KiB can be one upload frame or a thousand requests.
+Charging the time between reads was rejected: it includes the time for which the reader waits for a processor.
+
+The two new steps of eviction apply only while their leases are the majority. Otherwise the calls of an honest client would evict each other in a pool that others hold.
+
+## Measurements
+
+One validator of four, two processors, on a machine with a load average of 30 to 100. Another address calls `GetStatus` and `Submit` on new connections during each flood.
+
+| Flood | Peak MiB | Longest call, plain / TLS |
+| --- | ---: | --- |
+| The tester's, 1 s after its end | 44 | 0.0 s |
+| 250 calls per connection, 1 address | 82 | 0.2 / 0.2 s |
+| The same, 400 or 2,000 addresses | 124 | 1.6 / 3.2 s |
+| Pings, 1 to 2,000 addresses (0.4 to 0.5 processors in all) | 124 | 0.2 / 1.0 s |
+| Unread responses with 12 KiB of headers | 180 | not measured |
+
+**Cost.** An HTTP/2 call is charged 132 µs instead of 60, because a flood of served calls took 1.9 processors on a budget of 1. That lowers the highest rate of small unary calls by about 40%; streams are unaffected.
+The budget for reads is in addition to `api.cpu_percent`. A client that causes thousands of refusals a second is slowed on all its connections.
+
+**What remains.** Shares are per address. Beside 400 addresses, a client that polled `GetStatus` above its share got `resource_exhausted` for some calls.
+Beside 1,000 addresses that each reconnect four times a second, most TLS connections of a client that did the same were evicted before their handshake: the node cannot tell them apart.
+Over 4,096 connections a second wait in the kernel's queue, which does not distinguish addresses.
