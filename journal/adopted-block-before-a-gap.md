@@ -15,6 +15,6 @@ Two older tests required that unanchored blocks before a gap be served, which is
 
 **Cost.** A real block without a certificate before a gap is `out_of_range` until a peer or a source has its successor; after a kill, that was one block in each of three runs. If all have pruned it, it stays in its file (`TestKnownIssueUpgradeWithholdsARealBlockWithoutAProof`).
 No fix is possible for that: a leader can embed a block that the network might have finalized, and the old repair then writes the same files as if it had.
-A home with `version1-verified` is verified once more.
+A home with `version1-verified` is verified once more, but [keeps its unanchored blocks](second-verification-hid-blocks.md).
 
 **Rejected.** Limiting the suspect blocks to the size of one payload: one power loss can tear several frames.

@@ -19,7 +19,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
-	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
 
 // chainState is a home's ledger and block store. The ledger is never durable ahead of the store.
@@ -54,7 +53,7 @@ func (s *chainState) openStore(state application.Executor, storeConfig blockstor
 	storeConfig.FS, storeConfig.Directory, storeConfig.Network = storage.OSFS{}, s.home.GetPath(home.BlocksDirectory), s.home.Network
 	storeConfig.DiskCap, storeConfig.Archive = int64(s.home.Config.Storage.DiskCap), s.home.Config.Storage.Archive
 	storeConfig.Verifier = s.verifier
-	storeConfig.HasFirstReleaseLog = wal.HasSingleFileVersion(storage.OSFS{}, s.home.GetPath(home.SigningDirectory))
+	storeConfig.HasFirstReleaseLog = s.home.HasFirstReleaseLog()
 	store, err := executor.OpenStore(state, storeConfig)
 	if errors.Is(err, ledger.ErrCorrupt) {
 		// The operator removes the directory that the error names, and the blocks are intact.

@@ -110,6 +110,9 @@ func (h *Home) GetPath(path string) string {
 // DiscardSigningState deletes the signing state, as a restore from a backup requires.
 // It leaves a marker, which distinguishes this from a loss.
 func (h *Home) DiscardSigningState() error {
+	if err := h.recordFirstReleaseLog(); err != nil {
+		return err
+	}
 	if err := os.Mkdir(h.GetPath(SigningDirectory), 0o700); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil && !errors.Is(err, fs.ErrExist) {

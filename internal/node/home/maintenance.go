@@ -39,5 +39,8 @@ func ConfirmMove(directory string) error {
 		return err
 	}
 	defer opened.Close()
+	if err := opened.recordFirstReleaseLog(); err != nil {
+		return err
+	}
 	return replica.ConfirmMove(storage.OSFS{}, opened.GetPath(SigningDirectory))
 }

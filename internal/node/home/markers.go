@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
 
 // Markers are empty files that record an operator's decision.
@@ -17,6 +18,8 @@ const (
 	recoveryMarker = "recovered"
 	// discardMarker exists from DiscardSigningState until the next start.
 	discardMarker = "data/signing-discarded"
+	// firstReleaseMarker exists if a command has converted or deleted a log of the first release.
+	firstReleaseMarker = "data/first-version-log"
 )
 
 // accountIndexDirectory has files only in an archive. It identifies those of earlier releases, which have no marker.
@@ -72,4 +75,22 @@ func (h *Home) RemoveDiscardMarker() error {
 		return nil
 	}
 	return errors.Join(os.Remove(h.GetPath(discardMarker)), storage.OSFS{}.SyncDirectory(h.GetPath(DataDirectory)))
+}
+
+// HasFirstReleaseLog reports whether the log has or had the format of the first release, or is lost with an unknown format.
+func (h *Home) HasFirstReleaseLog() bool {
+	directory := h.GetPath(SigningDirectory)
+	if _, err := os.Stat(h.GetPath(firstReleaseMarker)); err == nil || wal.HasSingleFileVersion(storage.OSFS{}, directory) {
+		return true
+	}
+	_, err := os.Stat(directory)
+	return !h.IsSigningStateDiscarded() && (errors.Is(err, fs.ErrNotExist) || wal.IsLogMissing(storage.OSFS{}, directory))
+}
+
+// recordFirstReleaseLog preserves the result of HasFirstReleaseLog. It precedes each change of the log that does not open the block store.
+func (h *Home) recordFirstReleaseLog() error {
+	if _, err := os.Stat(h.GetPath(BlocksDirectory)); errors.Is(err, fs.ErrNotExist) || !h.HasFirstReleaseLog() {
+		return nil
+	}
+	return h.createMarker(firstReleaseMarker)
 }

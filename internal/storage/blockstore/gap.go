@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -58,9 +59,53 @@ func (s *Store) GetGap() (first, last chain.Height) {
 
 // Prepend durably stores verified, ascending records of one gap, and certificates for some of them.
 // The error wraps ErrNoGap unless the last record is the top of the gap or has a certificate.
+// If the records contradict the block before them, it becomes unproven and the store fails, because only a start drops its index entries.
 func (s *Store) Prepend(records []*Record, certificates ...*chain.Certificate) error {
+	contradicted, err := s.findContradictedTail(&records[0].Commit)
+	if err != nil {
+		return err
+	} else if contradicted == nil {
+		return s.writeGapSegment(records, certificates)
+	}
+	if err = s.excludeBlocks(contradicted); err == nil {
+		err = s.writeGapSegment(records, certificates)
+	}
+	return s.recordFailure(errors.Join(fmt.Errorf("an earlier release stored a block %d that is not in the final chain; "+
+		"start the node again to replace it", contradicted.last), err))
+}
+
+// findContradictedTail returns nil unless the stored block before the final commit successor is not its parent.
+// The result then selects that block and those before it, up to the last one with a certificate. It is nil if that is the block itself.
+func (s *Store) findContradictedTail(successor *chain.Commit) (*exclusion, error) {
+	tail := &exclusion{first: successor.Height, last: successor.Height - 1, isRetained: true}
+	if !s.HasBlock(tail.last) {
+		return nil, nil
+	}
+	if stored, err := s.readRepairedRecord(tail.last); isMissing(err) || (err == nil && stored.Commit.ComputeHash() == successor.Previous) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for ; s.HasBlock(tail.first - 1); tail.first-- {
+		certificate, err := s.FindCertificate(tail.first-1, 1)
+		if err != nil && !isMissing(err) {
+			return nil, err
+		} else if err == nil && certificate.Commit.Height == tail.first-1 && s.isValidCertificate(certificate) {
+			break
+		}
+	}
+	if tail.first > tail.last {
+		return nil, nil
+	}
+	return tail, nil
+}
+
+func (s *Store) writeGapSegment(records []*Record, certificates []*chain.Certificate) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if err := s.recordFailure(nil); err != nil {
+		return err
+	}
 	added := &segment{first: records[0].Commit.Height, last: records[len(records)-1].Commit.Height, isSealed: true}
 	gap, _ := s.ListGaps().FindNext(added.last)
 	isCertified := slices.ContainsFunc(certificates, func(certificate *chain.Certificate) bool { return certificate.Commit.Height == added.last })

@@ -66,41 +66,36 @@ func TestUnanchoredBlocksBeforeAGapAreServedOnlyOnceProven(t *testing.T) {
 		"real":    {blocks.Records[5:7], "1 to 9"},
 		"adopted": {buildForkRecords(t, blocks, "signed", "successor"), "1 to 3, 7 to 9"},
 	} {
-		for _, markerName := range []string{"", "version1-verified"} {
-			t.Run(fmt.Sprint(name, " ", markerName), func(t *testing.T) {
-				for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
-					fileSystem := memfs.New(uint64(crashIndex))
-					writeBlocksBeforeAGap(t, fileSystem, blocks, test.tail)
-					if markerName != "" {
-						testutil.RequireNoError(t, storage.WriteFile(fileSystem, "blocks/"+markerName, nil))
-					}
-					fileSystem.CrashAt(crashIndex)
-					store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 9))
-					if hasCrashed = err != nil; !hasCrashed && (crashIndex == 1 || store.GetRepairCount() != 0) {
-						t.Fatalf("crash index %d had no effect, or %d repairs were counted", crashIndex, store.GetRepairCount())
-					}
-					fileSystem.Crash()
+		t.Run(name, func(t *testing.T) {
+			for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
+				fileSystem := memfs.New(uint64(crashIndex))
+				writeBlocksBeforeAGap(t, fileSystem, blocks, test.tail)
+				fileSystem.CrashAt(crashIndex)
+				store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 9))
+				if hasCrashed = err != nil; !hasCrashed && (crashIndex == 1 || store.GetRepairCount() != 0) {
+					t.Fatalf("crash index %d had no effect, or %d repairs were counted", crashIndex, store.GetRepairCount())
+				}
+				fileSystem.Crash()
+				store, err = openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 9))
+				testutil.RequireNoError(t, err)
+				requireStoredHeights(t, store, blocks, "1 to 3")
+				if !store.OverlapsUnprovenBlocks(chain.HeightRange{First: 1, Last: 5}) || store.OverlapsUnprovenBlocks(chain.HeightRange{First: 1, Last: 3}) {
+					t.Fatal("OverlapsUnprovenBlocks does not report the blocks 4 to 6")
+				}
+				testutil.RequireNoError(t, store.Prepend(blocks.Records[7:10]))
+				mergeDueFiles(t, store)
+				requireStoredHeights(t, store, blocks, test.expected)
+				if _, last := store.GetGap(); last != 0 {
+					testutil.RequireNoError(t, store.Prepend(blocks.Records[5:7]))
+					testutil.RequireNoError(t, store.Close())
 					store, err = openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 9))
 					testutil.RequireNoError(t, err)
-					requireStoredHeights(t, store, blocks, "1 to 3")
-					if !store.OverlapsUnprovenBlocks(chain.HeightRange{First: 1, Last: 5}) || store.OverlapsUnprovenBlocks(chain.HeightRange{First: 1, Last: 3}) {
-						t.Fatal("OverlapsUnprovenBlocks does not report the blocks 4 to 6")
-					}
-					testutil.RequireNoError(t, store.Prepend(blocks.Records[7:10]))
-					mergeDueFiles(t, store)
-					requireStoredHeights(t, store, blocks, test.expected)
-					if _, last := store.GetGap(); last != 0 {
-						testutil.RequireNoError(t, store.Prepend(blocks.Records[5:7]))
-						testutil.RequireNoError(t, store.Close())
-						store, err = openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 9))
-						testutil.RequireNoError(t, err)
-					}
-					if requireStoredHeights(t, store, blocks, "1 to 9"); countUnprovenFiles(t, fileSystem) != 0 {
-						t.Fatalf("crash index %d: an unproven file remains", crashIndex)
-					}
 				}
-			})
-		}
+				if requireStoredHeights(t, store, blocks, "1 to 9"); countUnprovenFiles(t, fileSystem) != 0 {
+					t.Fatalf("crash index %d: an unproven file remains", crashIndex)
+				}
+			}
+		})
 	}
 }
 

@@ -30,7 +30,8 @@ const (
 	verifyingFileName = "version1-verifying"
 	// verifiedFileName is its name after finishUpgrade.
 	verifiedFileName = "version1-anchored"
-	// outdatedVerifiedFileName is the name from an upgrade that kept unanchored blocks before a gap.
+	// outdatedVerifiedFileName is the name from the third release's upgrade. That release has reported every block that
+	// it kept, and has removed the evidence of their anchors. So those count as anchored, unless a certificate contradicts them.
 	outdatedVerifiedFileName = "version1-verified"
 )
 
@@ -54,6 +55,8 @@ type upgradeState struct {
 	unanchored map[recordKey]bool
 	// isUnrepaired is set if no release that repairs segments has opened the store.
 	isUnrepaired bool
+	// hasOutdatedUpgrade is set if outdatedVerifiedFileName exists.
+	hasOutdatedUpgrade bool
 	// maxAnchoredHeight is the height of the highest anchored block in a segment.
 	maxAnchoredHeight chain.Height
 	// appendedCommits are the results of findAppendedCommit, and appended is the hash chain below them.
@@ -69,12 +72,8 @@ func (s *Store) verifyVersion1Segments() error {
 	}
 	var listed []*segment
 	// An interrupted upgrade may have rewritten every segment of version 1.
-	hasVersion1 := slices.Contains(names, verifyingFileName)
-	if slices.Contains(names, outdatedVerifiedFileName) {
-		if hasVersion1, err = true, s.reopenOutdatedUpgrade(); err != nil {
-			return err
-		}
-	}
+	hasOutdatedUpgrade, hasVersion1Active := slices.Contains(names, outdatedVerifiedFileName), false
+	hasVersion1 := hasOutdatedUpgrade || slices.Contains(names, verifyingFileName)
 	for _, name := range names {
 		found := parseSegmentName(name)
 		if found == nil {
@@ -90,6 +89,7 @@ func (s *Store) verifyVersion1Segments() error {
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return fmt.Errorf("load %s: %w", s.getPath(name), err)
 		}
+		hasVersion1Active = hasVersion1Active || (!found.isSealed && probe.marker == nil)
 	}
 	if !hasVersion1 {
 		return nil
@@ -103,10 +103,10 @@ func (s *Store) verifyVersion1Segments() error {
 	}
 	s.upgrade = &upgradeState{
 		unchecked: map[recordKey]bool{}, rejected: map[recordKey]bool{}, unanchored: map[recordKey]bool{}, appended: provenCommits{},
+		hasOutdatedUpgrade: hasOutdatedUpgrade,
 	}
 	// The second release creates the certificate file before it converts the log, and its repair seals the active segment.
-	s.upgrade.isUnrepaired = s.config.HasFirstReleaseLog && !slices.Contains(names, certificateFileName) &&
-		slices.ContainsFunc(listed, func(source *segment) bool { return !source.isSealed })
+	s.upgrade.isUnrepaired = s.config.HasFirstReleaseLog && !slices.Contains(names, certificateFileName) && hasVersion1Active
 	content, err := storage.ReadFile(s.config.FS, s.getPath(verifyingFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -144,23 +144,12 @@ func (u *upgradeState) addAppendedCommit(commit chain.Commit) {
 	}
 }
 
-// reopenOutdatedUpgrade returns to the state of an interrupted upgrade. The deferred blocks may be unanchored.
-func (s *Store) reopenOutdatedUpgrade() error {
-	if err := s.config.FS.Remove(s.getPath(deferredFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := s.config.FS.SyncDirectory(s.config.Directory); err != nil {
-		return err
-	}
-	return s.config.FS.Rename(s.getPath(outdatedVerifiedFileName), s.getPath(verifyingFileName))
-}
-
 // findAppendedCommit returns the last commit in prefix, the frames of source before any damage, if no repair can have adopted its block.
 // A repair writes only sealed segments. The replay of an earlier release can copy an adopted block to an active segment, but
 // only as its first block, because Open seals an active segment that is below another one.
 func (u *upgradeState) findAppendedCommit(source *segment, prefix []decodedFrame) *chain.Commit {
 	for _, next := range slices.Backward(prefix) {
-		if next.record != nil && (u.isUnrepaired || (!source.isSealed && next.height > source.first)) {
+		if next.record != nil && (u.isUnrepaired || u.hasOutdatedUpgrade || (!source.isSealed && next.height > source.first)) {
 			return &next.record.Commit
 		}
 	}
@@ -177,6 +166,12 @@ func (s *Store) verifySegment(source *segment, proven, executed provenCommits) e
 	frames := slices.Concat(prefix, s.findIntactFrames(content, intactSize, findMarker(content)))
 	if commit := s.upgrade.findAppendedCommit(source, prefix); commit != nil {
 		s.upgrade.addAppendedCommit(*commit)
+	}
+	for _, next := range frames[len(prefix):] {
+		// A frame that follows a marker is authentic despite earlier damage.
+		if next.record != nil && s.upgrade.hasOutdatedUpgrade && findMarker(content) != nil {
+			s.upgrade.addAppendedCommit(next.record.Commit)
+		}
 	}
 	isProven, isExecuted, isAnchored := map[int64]bool{}, map[int64]bool{}, map[int64]bool{}
 	for _, next := range s.selectProvenFrames(content, frames, proven) {

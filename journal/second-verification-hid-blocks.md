@@ -1,0 +1,20 @@
+# The second verification hid reported blocks
+
+**Found by** an independent tester of storage (a model), on real processes. [An earlier fix](adopted-block-before-a-gap.md) caused both cases.
+
+**Symptom.** An archive of the first version that the third had upgraded reported height 90, and 64 after the next upgrade; `export` refused. It also lost up to 35 blocks before each gap.
+The latter happened too if `confirm-moved-home` or `discard-signing-state` preceded the first start.
+
+**Cause.** The anchors were an unsealed segment, a missing `certificate` and an unconverted log. The third version removes all three, and the commands remove the last.
+
+**Fix.** With `version1-verified`, every stored block is anchored unless a proof contradicts it. The commands first write `data/first-version-log`, and a lost log counts as unconverted.
+A fetched block that contradicts its stored predecessor moves the uncertified blocks before it to an unproven file. The node then stops, because only a start drops their index entries.
+No rule of validity, finality or signing changed.
+
+**Tests.** `TestSecondVerificationKeepsEveryUncontradictedBlock`, `TestCommandsPreserveTheReleaseOfTheLog`, `TestFetchedSuccessorReplacesAnAdoptedBlock`.
+`TestUnanchoredBlocksBeforeAGapAreServedOnlyOnceProven` lost its cases with `version1-verified`, which required this bug.
+
+**Cost.** A home that the third version upgraded serves an adopted block before a gap, as that version did, until it fetches the successor; an import does not replace it (`TestKnownIssueThirdVersionHomeKeepsAnAdoptedBlock`).
+Its files equal those of a home whose block is real, so one of the two answers must be wrong. The real block needs no fault, and the adopted one needs a hostile leader and a torn write.
+
+**Rejected.** A missing `certificate` alone as the sign of the first version: an error of `export` tells operators to remove that file.
