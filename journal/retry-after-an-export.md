@@ -23,3 +23,11 @@
 The first attempt sent any nonce that the new chain had consumed. That cannot pay, but its `stale_nonce` permits signing again (`TestPaymentOfAnotherChainIsNeverStale`).
 
 **Cost.** On a new chain, a new payment with `--nonce` may need a new nonce file.
+
+**The fourth variant** was found by an independent tester of payments (a model): after 1,025 payments on the new chain, the retry got `stale_nonce`.
+The check was skipped if the new chain's record could have the payment, which holds for any evicted nonce. The exception itself was the cause: with an equal payment
+on the new chain, the arguments do not show which one is retried, and the old one got the result of the new one. The check now has no exception, in `transfer.js` either,
+and an unreadable file no longer counts as empty (`TestNoRecordOfTheCurrentChainOverridesAnotherChain`, `TestUnreadableNonceFileBlocksAGivenNonce`, `transfer.test.js`).
+`TestGivenNonceRepeatsNoPaymentOfAnotherChain` had required that wrong result, and now requires the error.
+
+**Cost.** While one file holds both chains, the retry of a new payment can be blocked too. With a new nonce file it has the same id, so it cannot pay twice.

@@ -237,7 +237,7 @@ function recordConsumedNonce(stateDirectory, nonce) {
 }
 
 /**
- * Throws if stateRoot does not exclude that transfer was made on another chain. Call it only if the current chain has no record of it.
+ * Throws if stateRoot does not exclude that transfer was made on another chain. An equal payment of the current chain is no exception.
  * An export carries the effect of a transfer into a new genesis, where signing it again would pay twice.
  * @param {string} stateRoot
  * @param {string} currentChainId
@@ -253,11 +253,11 @@ function checkOtherChains(stateRoot, currentChainId, pendingPath, key, { recipie
     if (existsSync(sentPath)) {
       throw new Error(`nothing was sent: this payment is undecided on chain ${chainId}, as transfer ${id}. `
         + `Look that id up at an archive of that chain, and then remove ${pendingPath} if it names that id. `
-        + `Only if the transfer was not applied, remove ${sentPath} and repeat this run.`);
+        + `Only if the transfer was not applied, or if this is another payment, remove ${sentPath} and repeat this run.`);
     }
     if (existsSync(stateDirectory) && Number(nonce) < getRecordedNonce(stateDirectory) && (findFinalPayment(stateDirectory, nonce)?.id ?? id) === id) {
       throw new Error(`nothing was sent: this payment may have been made on chain ${chainId}, as transfer ${id}. `
-        + `If it was not, or if this is a new payment, omit NONCE or remove ${stateDirectory}.`);
+        + `If it was not, or if this is another payment, remove ${stateDirectory} and repeat this run.`);
     }
   }
 }
@@ -341,7 +341,7 @@ async function runTransfer(parameters) {
   const { id, transfer } = nonceText === undefined ? await reservePayment(pendingPath, signNewPayment) : signWithNonce(nonceText);
   const sentPath = join(stateDirectory, `${transfer.nonce}.${id}`);
   const mayBeAccepted = existsSync(sentPath) || Number(transfer.nonce) < getRecordedNonce(stateDirectory);
-  if (nonceText !== undefined && !existsSync(sentPath) && findFinalPayment(stateDirectory, transfer.nonce)?.id !== id) {
+  if (nonceText !== undefined) {
     checkOtherChains(stateRoot, chainId, pendingPath, key, transfer);
   }
   transfer.signature = selectSignature(key, { id, transfer }, { stateDirectory, sentPath, isRetry: nonceText !== undefined });

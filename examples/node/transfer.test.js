@@ -153,6 +153,18 @@ test("a final payment is not signed again on another chain, but another one with
   assert.deepEqual([exitStatuses.slice(0, 2), submissions.map((body) => JSON.parse(body).transfers[0].amount)], [[0, 1], ["5000", "500"]]);
 });
 
+test("an equal payment of the new chain does not stand for one of the old chain", async () => {
+  const newChainId = "02".repeat(32);
+  const orderedSignatures = new Map();
+  const getResult = (/** @type {number} */ attemptCount) => {
+    if (attemptCount === 2) orderedSignatures.clear(); // The new chain starts.
+    return FINAL;
+  };
+  const { exitStatuses, submissions } = await runAgainstMock(getResult, [["7"], [], ["7"], []], false,
+    [HASH, newChainId, newChainId, newChainId], orderedSignatures);
+  assert.deepEqual([exitStatuses, submissions.length], [[0, 0, 1, 0], 3]);
+});
+
 test("a permanent refusal of a retry is unknown", async () => {
   const timeout = { status: "unknown", reason: "timeout", retryable: true, retry_after_ms: 0 };
   const refusal = { status: "refused", reason: "invalid_signature", retryable: false };

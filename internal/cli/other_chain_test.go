@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -50,8 +52,38 @@ func TestGivenNonceRepeatsNoPaymentOfAnotherChain(t *testing.T) {
 			if !example.isSent {
 				f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url)...)
 			}
-			f.expectJSON(true, formatLine(`{"nonce":0}`), arguments...)
+			if output, err := f.runCommand(arguments...); (err == nil) != example.isSent || (err != nil && output != "") {
+				t.Errorf("after an equal payment the command printed %q with error %v, expected a result: %t", output, err, example.isSent)
+			}
 			f.expectPaidTotal(10)
+		})
+	}
+}
+
+func TestNoRecordOfTheCurrentChainOverridesAnotherChain(t *testing.T) {
+	for name, prepareRecord := range map[string]func(*nonceRecord, client.Transfer){
+		"evicted final payment": func(record *nonceRecord, _ client.Transfer) {
+			record.ProvedNonce = 1
+			record.addOwnNonce(0)
+		},
+		"equal refused payment": func(record *nonceRecord, signed client.Transfer) {
+			record.Released = []storedTransfer{buildStoredTransfer(signed)}
+		},
+		"equal unresolved payment": func(record *nonceRecord, signed client.Transfer) {
+			record.Unresolved = []storedTransfer{buildStoredTransfer(signed)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			signed := client.Transfer(f.ledger.SignTransfer(0, 0, 10))
+			f.ledger.Order(f.ledger.SignTransfer(0, 0, 3))
+			testutil.RequireNoError(t, updateNonceFile(t.Context(), f.keyPath+nonceFileSuffix, func(file *nonceFile) {
+				file.findOrAddRecord(client.Hash{1}, signed.Sender).beginAttempt(signed)
+				prepareRecord(file.findOrAddRecord(f.ledger.Network.ChainID, signed.Sender), signed)
+			}))
+			if output, err := f.runCommand(f.buildTransferArguments(f.url, "--nonce", "0")...); err == nil || output != "" {
+				t.Errorf("the command printed %q with error %v, expected only an error", output, err)
+			}
 		})
 	}
 }
@@ -84,5 +116,16 @@ func TestPaymentOfAnotherChainIsNeverStale(t *testing.T) {
 	f.expectJSON(true, formatLine(`{"nonce":0}`), f.buildTransferArguments(f.url, "--amount", "3")...)
 	if output, err := f.runCommand(f.buildTransferArguments(f.url, "--nonce", "0")...); err == nil || output != "" {
 		t.Errorf("the command printed %q with error %v, expected only an error", output, err)
+	}
+}
+
+func TestUnreadableNonceFileBlocksAGivenNonce(t *testing.T) {
+	if os.Geteuid() == 0 {
+		t.Skip("root can read a file with mode 0")
+	}
+	f := newFixture(t)
+	testutil.RequireNoError(t, os.WriteFile(f.keyPath+nonceFileSuffix, nil, 0))
+	if output, err := f.runCommand(f.buildTransferArguments(f.url, "--nonce", "0")...); !errors.Is(err, os.ErrPermission) {
+		t.Errorf("the command printed %q with error %v, expected a permission error", output, err)
 	}
 }

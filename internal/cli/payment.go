@@ -84,18 +84,15 @@ func (p *payment) updateRecord(ctx context.Context, update func(*nonceRecord)) e
 	return p.updateFile(ctx, func(file *nonceFile) { update(file.findOrAddRecord(p.chainID, p.transfer.Sender)) })
 }
 
-// checkOtherChains returns an error if the payment is new on this chain, but may have been made on another one.
-// An export carries its effect into a new genesis, where signing it again would pay twice, and stale_nonce would permit that.
+// checkOtherChains returns an error if the payment may have been made on another chain. An export carries its effect into
+// a new genesis, where signing it again would pay twice, and stale_nonce would permit that. No record of the current chain
+// is an exception: the arguments do not show which of two equal payments the command retries.
 func (p *payment) checkOtherChains(file *nonceFile) error {
-	current := file.findOrAddRecord(p.chainID, p.transfer.Sender)
-	if current.findStored(p.transfer) != nil || (current.isOwnNonce(p.transfer.Nonce) && current.mayBeApplied(p.transfer)) {
-		return nil
-	}
 	for _, record := range file.Accounts {
-		if record != current && record.Address == p.transfer.Sender && record.mayBeApplied(p.transfer) {
-			return fmt.Errorf("by %s, this payment may have been made on chain %s, as transfer %s; look that id up at an archive of that chain. "+
-				"If it was not applied, or if this is a new payment, omit --nonce or pass a new --nonce-file",
-				p.nonceFilePath, record.ChainID, p.transfer.ComputeID(record.ChainID))
+		if record.ChainID != p.chainID && record.Address == p.transfer.Sender && record.mayBeApplied(p.transfer) {
+			return fmt.Errorf("by %s, this payment may have been made on chain %s, as transfer %s; look that id up at an archive of that chain, "+
+				"and omit --nonce only if it was not applied. If this is a payment of the current chain, as transfer %s, keep --nonce and pass a new --nonce-file",
+				p.nonceFilePath, record.ChainID, p.transfer.ComputeID(record.ChainID), p.transfer.ComputeID(p.chainID))
 		}
 	}
 	return nil
@@ -162,9 +159,10 @@ func (p *payment) payWithGivenNonce(ctx context.Context) error {
 	}
 	err := p.updateFile(ctx, beginAttempt)
 	if isDefaultPath && (errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EROFS)) {
-		if p.readOnlyFile, err = readNonceFile(p.nonceFilePath); err == nil || errors.Is(err, fs.ErrPermission) {
-			p.readOnlyFile = cmp.Or(p.readOnlyFile, new(nonceFile))
+		if p.readOnlyFile, err = readNonceFile(p.nonceFilePath); err == nil {
 			err = p.updateFile(ctx, beginAttempt)
+		} else {
+			err = fmt.Errorf("%w; it may record this payment, so make it readable or pass another --nonce-file", err)
 		}
 	}
 	if err = errors.Join(otherChainErr, err); err != nil && !isUnresolved {
