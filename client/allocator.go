@@ -181,6 +181,18 @@ func (a *nonceAllocator) findSkippedNonceAtLimit() (nonce uint64, found bool) {
 	return nonce, len(a.skipped) >= maxSkippedCount
 }
 
+// hasUnsubmittedTransfer reports whether a transfer with firstNonce or a higher one is signed, but was not passed to the wallet.
+func (a *nonceAllocator) hasUnsubmittedTransfer(firstNonce uint64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for nonce, holder := range a.reserved {
+		if holder.isNew && nonce >= firstNonce {
+			return true
+		}
+	}
+	return false
+}
+
 // cancelReservation frees the nonce of a transfer that the signer failed to sign.
 func (a *nonceAllocator) cancelReservation(unsigned *Transfer) {
 	a.mutex.Lock()

@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// markerAmountBits is the number of random bits in the amount of a marker.
-const markerAmountBits = 48
+const (
+	// markerAmountBits is the number of random bits in the amount of a marker.
+	markerAmountBits = 48
+	// defaultMinIdleTime is far below the retention of a node.
+	defaultMinIdleTime = 5 * time.Second
+)
 
 // buildMarker returns an unsigned transfer with a unique id, which changes no balance whatever its outcome is.
 func buildMarker(sender Address) Transfer {
@@ -49,23 +53,60 @@ func (w *Wallet) submitMarker(sender Address, options SubmitOptions) error {
 	}
 }
 
+// resolveIdleTransfer ends the open run if the nonce that it waits for is consumed, but the nodes no longer show by which
+// transfer. No later payment of that run could be attributed. It sends nothing: the caller may not have stored the transfer yet.
+func (w *Wallet) resolveIdleTransfer() {
+	idle, found := w.ownership.findIdleTransfer(w.minIdleTime)
+	if !found {
+		return
+	}
+	defer w.ownership.recordActivity()
+	if w.lookUpResult(idle) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(w.client.lifetime, 2*w.client.stragglerTimeout)
+	defer cancel()
+	nextNonce, err := w.client.GetNonce(ctx, idle.Sender)
+	// A marker would wait for a transfer that the caller still holds. The second look-up covers a transfer that just became final.
+	if err == nil && nextNonce > idle.Nonce && !w.nonces.hasUnsubmittedTransfer(nextNonce) && !w.lookUpResult(idle) {
+		w.ownership.closeRun()
+	}
+}
+
+// lookUpResult records the result of signed, if a node proves that it is final.
+func (w *Wallet) lookUpResult(signed Transfer) (isFinal bool) {
+	ctx, cancel := context.WithTimeout(w.client.lifetime, w.client.stragglerTimeout)
+	defer cancel()
+	result, err := w.client.LookupTransfer(ctx, signed.ComputeID(w.client.network.ChainID), DefaultThreshold)
+	if err != nil || result.Status != StatusFinal {
+		return false
+	}
+	result.Transfer = signed
+	w.ownership.recordResult(&result)
+	return true
+}
+
 // verifyOwnership changes a final result to unknown unless the wallet owns its nonce.
 func (w *Wallet) verifyOwnership(ctx context.Context, result Result) Result {
 	if result.Status != StatusFinal {
 		return result
 	}
-	ticker := time.NewTicker(resendInterval)
+	startTime, ticker := time.Now(), time.NewTicker(resendInterval)
 	defer ticker.Stop()
 	for {
-		state, changed := w.ownership.getOwnership(result.Transfer.Nonce)
+		state, changed := w.ownership.getOwnership(result.Transfer.Nonce, startTime)
 		if state == ownershipProved {
 			return result
 		}
-		if state == ownershipLost {
+		if state != ownershipPending {
+			cause := "another program used the key just before"
+			if state == ownershipPruned {
+				cause = "the nodes have pruned a lower nonce, which another program may have used"
+			}
 			replaced := buildUndecidedResult(result)
 			replaced.ConflictID = result.ID
-			replaced.Err = fmt.Errorf("a transfer with this id is %s at height %d, but another program used the key just before, "+
-				"and an equal payment of it has the same signature", result.Outcome, result.Height)
+			replaced.Err = fmt.Errorf("a transfer with this id is %s at height %d, but %s, "+
+				"and an equal payment of it has the same signature", result.Outcome, result.Height, cause)
 			return replaced
 		}
 		select {

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // ownership is the state of the nonce of a final transfer.
@@ -14,6 +15,8 @@ const (
 	ownershipPending
 	// ownershipLost means that another program consumed a nonce after the wallet's marker.
 	ownershipLost
+	// ownershipPruned means that the nodes have pruned the block that shows which transfer consumed a lower nonce.
+	ownershipPruned
 )
 
 // nonceRun is a range of consecutive nonces that a wallet's transfers consumed. A marker consumed first.
@@ -32,12 +35,17 @@ type ownershipTracker struct {
 	signed map[uint64]Transfer
 	// isFinal holds the consumed nonces outside the runs. It is false if another transfer consumed the nonce.
 	isFinal map[uint64]bool
+	// pruningTimes holds the time of the last ReasonNoncePruned for elements of signed. An archive may still have their results.
+	pruningTimes map[uint64]time.Time
+	// activityTime is when the wallet last tried to extend the last run, or had no need to.
+	activityTime time.Time
 	// changed is closed and replaced when a run grows or ends.
 	changed chan struct{}
 }
 
 func newOwnershipTracker() *ownershipTracker {
-	return &ownershipTracker{signed: map[uint64]Transfer{}, isFinal: map[uint64]bool{}, changed: make(chan struct{})}
+	return &ownershipTracker{signed: map[uint64]Transfer{}, isFinal: map[uint64]bool{},
+		pruningTimes: map[uint64]time.Time{}, changed: make(chan struct{})}
 }
 
 func (o *ownershipTracker) needsMarker() bool {
@@ -80,6 +88,11 @@ func (o *ownershipTracker) extendRun(run *nonceRun) {
 		run.last++
 		delete(o.isFinal, run.last)
 	}
+	o.notifyWaiters()
+}
+
+// notifyWaiters requires the mutex.
+func (o *ownershipTracker) notifyWaiters() {
 	close(o.changed)
 	o.changed = make(chan struct{})
 }
@@ -91,6 +104,30 @@ func (o *ownershipTracker) recordTransfer(signed Transfer) {
 	if !o.isConsumed(signed.Nonce) {
 		o.signed[signed.Nonce] = signed
 	}
+	if o.isInOpenRun(signed.Nonce) && signed.Nonce == o.findRun(signed.Nonce).last+1 {
+		o.activityTime = time.Now()
+	}
+}
+
+// isInOpenRun reports whether the open run can grow to nonce. It requires the mutex.
+func (o *ownershipTracker) isInOpenRun(nonce uint64) bool {
+	return o.hasOpenRun && nonce > o.runs[len(o.runs)-1].last
+}
+
+// findIdleTransfer returns the transfer without a result that the open run waits for, if there was no activity for minIdleTime.
+func (o *ownershipTracker) findIdleTransfer(minIdleTime time.Duration) (signed Transfer, found bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.hasOpenRun && time.Since(o.activityTime) >= minIdleTime {
+		signed, found = o.signed[o.runs[len(o.runs)-1].last+1]
+	}
+	return signed, found
+}
+
+func (o *ownershipTracker) recordActivity() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.activityTime = time.Now()
 }
 
 // recordResent is recordTransfer for a transfer from the caller, which a later one may have replaced.
@@ -114,11 +151,19 @@ func (o *ownershipTracker) recordResult(result *Result) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	nonce, isFinal := result.Transfer.Nonce, result.Status == StatusFinal
+	if o.isInOpenRun(nonce) {
+		o.activityTime = time.Now()
+	}
+	if result.Reason == ReasonNoncePruned && o.signed[nonce] == result.Transfer {
+		o.pruningTimes[nonce], o.hasOpenRun = time.Now(), o.hasOpenRun && !o.isInOpenRun(nonce)
+		o.notifyWaiters()
+	}
 	// A transfer that a later one replaced loses its nonce to that one, which does not end the run.
 	if !isFinal && (result.ConflictID == Hash{} || o.signed[nonce] != result.Transfer) {
 		return
 	}
 	delete(o.signed, nonce)
+	delete(o.pruningTimes, nonce)
 	run := o.findRun(nonce)
 	if run == nil || run.last < nonce {
 		o.isFinal[nonce] = isFinal
@@ -130,12 +175,16 @@ func (o *ownershipTracker) recordResult(result *Result) {
 
 // getOwnership returns the state of the nonce of a final transfer, and a channel that is closed when it may have changed.
 // A nonce below the first marker is that of an earlier process, whose transfer stands for its id.
-func (o *ownershipTracker) getOwnership(nonce uint64) (ownership, <-chan struct{}) {
+// A ReasonNoncePruned from before startTime does not count.
+func (o *ownershipTracker) getOwnership(nonce uint64, startTime time.Time) (ownership, <-chan struct{}) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	run := o.findRun(nonce)
 	if run == nil || nonce <= run.last {
 		return ownershipProved, nil
+	}
+	if o.pruningTimes[run.last+1].After(startTime) {
+		return ownershipPruned, nil
 	}
 	if _, isOpen := o.signed[run.last+1]; isOpen {
 		return ownershipPending, o.changed

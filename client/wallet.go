@@ -39,6 +39,8 @@ type Wallet struct {
 	// ownership is nil unless key is. undecidedQueries lets concurrent payments share the resends that it needs.
 	ownership        *ownershipTracker
 	undecidedQueries singleflight.Group
+	// minIdleTime is the time without a result after which the next payment first calls resolveIdleTransfer.
+	minIdleTime time.Duration
 }
 
 // NewWallet returns the wallet of signer, which is a *Key, an ed25519.PrivateKey or any
@@ -46,11 +48,12 @@ type Wallet struct {
 // It applies VerifyOrigin to each result. Only the first two types give each payment a signature of its own.
 //
 // Any other signer first signs a marker: a transfer of a random amount to the sender itself, which moves no funds. The wallet
-// waits until that is final before its first payment, and again after another program has used the key. A payment that was
-// in flight when that happened can end as StatusUnknown with ReasonNonceConflict.
+// waits until that is final before its first payment, and again after another program has used the key or the nodes
+// have pruned a transfer whose result the wallet did not see. A payment that was in flight when that happened
+// can end as StatusUnknown with ReasonNonceConflict.
 func (c *Client) NewWallet(signer crypto.Signer) *Wallet {
 	wallet := &Wallet{
-		client: c, signer: signer, nonces: newNonceAllocator(),
+		client: c, signer: signer, nonces: newNonceAllocator(), minIdleTime: defaultMinIdleTime,
 		getAddress: sync.OnceValues(func() (Address, error) { return GetSignerAddress(signer) }),
 	}
 	switch private := signer.(type) {
@@ -233,12 +236,22 @@ func (w *Wallet) needsSynchronization() bool {
 	return w.nonces.needsRead() || (w.ownership != nil && w.ownership.needsMarker())
 }
 
+func (w *Wallet) hasIdleTransfer() (found bool) {
+	if w.ownership != nil {
+		_, found = w.ownership.findIdleTransfer(w.minIdleTime)
+	}
+	return found
+}
+
 // synchronizeNonce reads the account's nonce if that is due. For an external signer it also submits a marker with options.
 func (w *Wallet) synchronizeNonce(ctx context.Context, sender Address, options SubmitOptions) error {
-	if ctx.Err() != nil || !w.needsSynchronization() {
+	if ctx.Err() != nil || (!w.hasIdleTransfer() && !w.needsSynchronization()) {
 		return context.Cause(ctx)
 	}
 	reads := w.nonceReads.DoChan("", func() (any, error) {
+		if w.ownership != nil {
+			w.resolveIdleTransfer()
+		}
 		if !w.needsSynchronization() {
 			return nil, nil
 		}
