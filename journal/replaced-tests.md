@@ -20,6 +20,7 @@ Another reviewer (a model) repeated the comparison. The tests of observer leases
 | --- | --- | --- |
 | `TestPaymentsOfOneBlockShareItsPayload` | It repeated one payment at one node. | Five wallets pay in one block, at one to three nodes. |
 | `TestUnfundedTransfersNeverKeepTheReadyCapacity` | It submits only 16 funded transfers, and more are still refused. | That case is a [known issue](replaced-nonce-backlog.md) again. |
+| `TestNodeThatMayLackReportedBlocksRefusesNoValidTransfer` | A loss now also marks the ids as incomplete, which hid the check of the continuity without a quorum. | It also submits while the continuity is pending. |
 
 `TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting` allows writes that the isolation check forbade, and its original seed now needs that.
 The [reason](ready-without-a-quorum.md#one-more-round-from-old-units) holds: each such write must come with a higher final height or a new own unit, and the check of the state is unchanged.

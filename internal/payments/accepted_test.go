@@ -66,6 +66,8 @@ func TestNodeThatMayLackReportedBlocksRefusesNoValidTransfer(t *testing.T) {
 
 	intactNode := newTestNode(t, false)
 	intactNode.OnState(replica.StateNoQuorum)
+	intactNode.OnContinuity(replica.ContinuityPending)
+	intactNode.submitTransfers(33, sent).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
 	intactNode.OnContinuity(replica.ContinuityAssumed)
 	intactNode.submitTransfers(33, sent).expectResult(api.StatusRefused, api.ReasonNoQuorum)
 }
