@@ -38,3 +38,6 @@ The budget for reads is in addition to `api.cpu_percent`. A client that causes t
 **What remains.** Shares are per address. Beside 400 addresses, a client that polled `GetStatus` above its share got `resource_exhausted` for some calls.
 Beside 1,000 addresses that each reconnect four times a second, most TLS connections of a client that did the same were evicted before their handshake: the node cannot tell them apart.
 Over 4,096 connections a second wait in the kernel's queue, which does not distinguish addresses.
+At 20,000 a second, new clients wait 2 to 5 s and some time out, while open connections are served (`TestKnownIssueConnectionFloodDelaysNewConnections`).
+A trial build closed that address's connections directly after `accept`, without pacing. The delay disappeared, but the node used 0.71 processors instead of 0.46, at 31 µs per connection.
+That cost grows with the flood and no budget covers it, so it would let one address stop a one-core validator from voting. It was dropped.

@@ -149,3 +149,29 @@ func TestPlainRequestToTLSListenerGetsAnExplanation(t *testing.T) {
 		expectContains(t, string(response), "400", "HTTPS server")
 	})
 }
+
+func TestKnownIssueConnectionFloodDelaysNewConnections(t *testing.T) {
+	ledger := rpctest.NewChain(t, "test")
+	var delay time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
+		testutil.RequireNoError(t, err)
+		server, listener := handler.NewServer(handler, nil), make(pipeListener, 4096)
+		defer server.Close()
+		go func() { _ = server.Serve(quota.Listener{Listener: listener}) }()
+		for range cap(listener) {
+			testutil.RequireNoError(t, listener.dialFrom(2).NetConn().Close())
+		}
+		start, connection := time.Now(), listener.dialFrom(1).NetConn()
+		defer connection.Close()
+		_, err = io.WriteString(connection, "GET")
+		testutil.RequireNoError(t, err)
+		delay = time.Since(start)
+	})
+	testutil.ExpectFailure(t, "the kernel's queue of new connections is first in, first out", func() error {
+		if delay > 100*time.Millisecond {
+			return fmt.Errorf("another address waited for %s, expected at most 100ms", delay)
+		}
+		return nil
+	})
+}
