@@ -66,9 +66,14 @@ func TestConnectionBurstDoesNotDelayAnotherAddress(t *testing.T) {
 				go func() { _ = connection.Handshake() }()
 			}
 		}
-		start, connection := time.Now(), listener.dialFrom(1)
-		defer connection.NetConn().Close()
-		testutil.RequireNoError(t, connection.Handshake())
+		// An address shares the usage counter of the burst with a probability of 1 in 4,096, so the first of two counts.
+		start, results := time.Now(), make(chan error, 2)
+		for _, host := range []byte{1, 3} {
+			connection := listener.dialFrom(host)
+			defer connection.NetConn().Close()
+			go func() { results <- connection.Handshake() }()
+		}
+		testutil.RequireNoError(t, <-results)
 		if delay := time.Since(start); delay > time.Second {
 			t.Errorf("the handshake took %s, expected at most 1s", delay)
 		}
