@@ -23,7 +23,7 @@ A peer keeps one connection per key, so the original also kept replacing those o
 A process with evidence against its own key now disconnects and refuses all validators (`TestDisabledConnectionsAreRefusedWithoutABan`; the node's call was checked only by hand, on real processes).
 
 A process that merely abstained still replaced them, because it may be the only one with the key. It now disconnects once it has a proof of another running process:
-a handshake with the own key, or an own unit more than rule V5's window beyond the start-up responses. A hostile peer can forge neither, but by understating its response it can cause a needless disconnection. A superseded process disconnects for good.
+a handshake with the own key, or an own unit more than rule V5's window beyond the start-up responses. A hostile peer can forge neither. A superseded process disconnects for good.
 
 The first version had a hole, found by reading: a disconnected process misses eras, so its abstention would have expired. It now repeats its start-up as after a rollback.
 A reviewer (a model) then showed that it never disconnected if the quorum needed the signer, because its own start-up could not end.

@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // trackDisconnection returns the last argument of Config.SetConnectionsDisabled.
@@ -40,13 +43,66 @@ func TestSecondHomeWithoutAStartupQuorumDisconnects(t *testing.T) {
 	isDisabled := f.trackDisconnection()
 	laterHeader := testkit.NewCertificate(f.config.Network, fixtureEra+abstentionEras, chain.Commit{}, 1).Headers[0]
 	f.deliverResponses(f.signOwnHeader(), 1)
-	if f.deliverResponses(laterHeader, 1); *isDisabled {
+	f.deliverResponses(laterHeader, 1)
+	if f.advanceTime(lateResponseTimeout); *isDisabled {
 		t.Fatal("the responses of less than a third have disabled the connections")
 	}
 	f.deliverResponses(f.signOwnHeader(), 2)
-	if f.deliverResponses(laterHeader, 1); !*isDisabled || f.isStarted() {
+	f.deliverResponses(laterHeader, 1)
+	if f.advanceTime(lateResponseTimeout); !*isDisabled || f.isStarted() {
 		t.Errorf("isDisabled is %t and isStarted is %t, expected true and false", *isDisabled, f.isStarted())
 	}
+}
+
+// newUnderstatedFixture returns the only process with its key. Validator 1 is hostile and 2 lags, so both
+// have responded without lastHeader, which an ended process has signed.
+func newUnderstatedFixture(t *testing.T) (f startupFixture, isDisabled *bool, lastHeader *chain.Header) {
+	f = newStartupFixture(t, false)
+	isDisabled = f.trackDisconnection()
+	f.deliverResponses(nil, 1, 2)
+	return f, isDisabled, testkit.NewCertificate(f.config.Network, fixtureEra+abstentionEras, chain.Commit{}, 1).Headers[0]
+}
+
+func TestLateResponseWithAnEarlierProcessesHeaderCausesNoDisconnection(t *testing.T) {
+	for _, isRevealedBefore := range []bool{false, true} {
+		f, isDisabled, lastHeader := newUnderstatedFixture(t)
+		if isRevealedBefore {
+			f.deliverResponses(lastHeader, 1)
+			f.advanceTime(lateResponseTimeout - 1)
+		}
+		testutil.RequireNoError(t, f.HandleMessage(f.now, 3, wire.Encode(lastHeader.Body.Era, &wire.StartupResponse{Nonce: f.nonce, Header: lastHeader})))
+		f.advanceTime(0)
+		if f.advanceTime(lateResponseTimeout); *isDisabled {
+			t.Errorf("isRevealedBefore %t: the connections are disabled", isRevealedBefore)
+		}
+	}
+}
+
+func TestDisconnectionWithoutAStartupQuorumIsShortAndNeedsAHigherHeader(t *testing.T) {
+	f, isDisabled, lastHeader := newUnderstatedFixture(t)
+	f.deliverResponses(lastHeader, 1)
+	if f.advanceTime(lateResponseTimeout); !*isDisabled {
+		t.Fatal("the connections are enabled after lateResponseTimeout")
+	}
+	f.advanceTime(minSecondHomeDisconnection)
+	f.deliverResponses(nil, 1, 2)
+	f.deliverResponses(lastHeader, 1)
+	if f.advanceTime(lateResponseTimeout); *isDisabled {
+		t.Error("the connections are disabled after minSecondHomeDisconnection")
+	}
+}
+
+// Validator 3 is unreachable, and validator 1 replays the units of the ended process as if it were running.
+func TestKnownIssueReplayedUnitsDisconnectAValidatorWithoutAStartupQuorum(t *testing.T) {
+	f, isDisabled, lastHeader := newUnderstatedFixture(t)
+	f.deliverResponses(lastHeader, 1)
+	f.advanceTime(lateResponseTimeout)
+	testutil.ExpectFailure(t, "without a quorum's responses, replayed units look like those of a second process", func() error {
+		if *isDisabled {
+			return errors.New("the only process with the key has disconnected")
+		}
+		return nil
+	})
 }
 
 func TestSecondHomeRepeatsItsStartupAfterADisconnection(t *testing.T) {
