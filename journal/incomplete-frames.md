@@ -20,4 +20,6 @@ the new peer's sum plus 200 ms. A validator's message also evicts any observer's
 An independent tester of client records (a model) filled the pool with stalled messages and then announced smaller ones. Those evicted the largest message, an honest one, with its connection: 17 and 34 times in 35 s.
 The rule of size came before the overdue time. It now comes last, and does not apply if the new message's peer has been far more overdue. The same run closes no connection.
 `TestSmallMessageDoesNotEvictAPromptLargeOneBesideStalledOnes` fails without the fix.
-By the code, peers without any overdue time can still close a connection that way, until their stalled messages are 0.4 s old. Only discarding the larger message fails `TestStalledLargeMessagesAreEvicted`.
+
+Peers without any overdue time could still close a connection that way, until their stalled messages were 0.4 s old. The larger message is now only discarded, and its connection is closed if it is still incomplete at 3 s
+(`TestEvictedLargeMessageClosesItsConnectionOnlyIfItBecomesStale`). Never closing it fails `TestStalledLargeMessagesAreEvicted`. The discarded message must be fetched again, as before.

@@ -31,7 +31,8 @@ var errEvicted = errors.New("peer's incomplete message was the largest or stalle
 //  1. One that is stale loses its connection.
 //  2. Otherwise one is discarded whose peer has recently been overdue for far longer than the new one's.
 //     An honest peer on a slow link can be, so the connection stays.
-//  3. Otherwise one that is over twice as large loses its connection, unless the new one's peer has been far more overdue.
+//  3. Otherwise one that is over twice as large is discarded, unless the new one's peer has been far more overdue.
+//     It loses its connection if it becomes stale.
 //
 // An observer evicts only a stale message of a validator, and a validator any observer's. So peers
 // that announce large messages and stall cannot keep out ordinary ones.
@@ -43,6 +44,8 @@ type memoryPool struct {
 	incomplete map[*connection]*reservation
 	// overdueTimes sums the time beyond messageGraceTime that the past messages of each peer took.
 	overdueTimes map[*peer]decayingTime
+	// closeTimers has the connections whose message rule 3 has discarded, until its last byte arrives.
+	closeTimers map[*connection]*time.Timer
 	// releaseSignal, if not nil, is closed at the next release.
 	releaseSignal chan struct{}
 }
@@ -71,7 +74,10 @@ type decayingTime struct {
 }
 
 func newMemoryPool(capacity int) *memoryPool {
-	return &memoryPool{capacity: capacity, incomplete: map[*connection]*reservation{}, overdueTimes: map[*peer]decayingTime{}}
+	return &memoryPool{
+		capacity: capacity, incomplete: map[*connection]*reservation{}, overdueTimes: map[*peer]decayingTime{},
+		closeTimers: map[*connection]*time.Timer{},
+	}
 }
 
 // computeOverdueTime includes the incomplete message of link. The caller holds p.mutex.
@@ -85,7 +91,7 @@ func (p *memoryPool) computeOverdueTime(link *connection, now time.Time) time.Du
 }
 
 // selectVictim returns the connection whose message one of size bytes from link evicts, or nil. The caller holds p.mutex.
-func (p *memoryPool) selectVictim(link *connection, size int, now time.Time) (victim *connection, mustClose bool) {
+func (p *memoryPool) selectVictim(link *connection, size int, now time.Time) (victim *connection, mustCloseIfStale bool) {
 	var largestStale, slowest, largest *connection
 	ownOverdueTime := p.computeOverdueTime(link, now)
 	minOverdueTime, maxOverdueTime := 2*ownOverdueTime+overdueTolerance, time.Duration(-1)
@@ -159,17 +165,19 @@ func (p *memoryPool) tryReserve(link *connection, size int) <-chan struct{} {
 	defer p.mutex.Unlock()
 	now := time.Now()
 	for p.usedBytes+size > p.capacity {
-		victim, mustClose := p.selectVictim(link, size, now)
+		victim, mustCloseIfStale := p.selectVictim(link, size, now)
 		if victim == nil {
 			if p.releaseSignal == nil {
 				p.releaseSignal = make(chan struct{})
 			}
 			return p.releaseSignal
 		}
-		if mustClose {
-			victim.cancel(errEvicted)
-		}
 		evicted := p.removeReservation(victim, now)
+		if remainingTime := staleMessageAge - now.Sub(evicted.start); mustCloseIfStale && remainingTime <= 0 {
+			victim.cancel(errEvicted)
+		} else if mustCloseIfStale {
+			p.closeTimers[victim] = time.AfterFunc(remainingTime, func() { victim.cancel(errEvicted) })
+		}
 		evicted.buffer.Store(nil)
 		p.usedBytes -= evicted.size
 	}
@@ -184,6 +192,10 @@ func (p *memoryPool) tryReserve(link *connection, size int) <-chan struct{} {
 func (p *memoryPool) takeReservation(link *connection) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if timer := p.closeTimers[link]; timer != nil {
+		timer.Stop()
+		delete(p.closeTimers, link)
+	}
 	if p.incomplete[link] == nil {
 		return 0
 	}

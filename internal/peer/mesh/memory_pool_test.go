@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -47,5 +48,27 @@ func TestSmallMessageDoesNotEvictAPromptLargeOneBesideStalledOnes(t *testing.T) 
 		if victim, _ := pool.selectVictim(newLink(ownOverdueTime), smallBytes, pool.incomplete[honest].start); victim == honest {
 			t.Errorf("ownOverdueTime %s: the victim is the honest message", ownOverdueTime)
 		}
+	}
+}
+
+// No peer has been overdue, so the size alone selects the victim.
+func TestEvictedLargeMessageClosesItsConnectionOnlyIfItBecomesStale(t *testing.T) {
+	for _, isCompleted := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := newMemoryPool(liveMemoryCapacity)
+			victim := &connection{peer: new(peer)}
+			victim.ctx, victim.cancel = context.WithCancelCause(t.Context())
+			pool.tryReserve(victim, liveMemoryCapacity)
+			if pool.tryReserve(&connection{peer: new(peer)}, 2*maxUnpooledSize) != nil || pool.incomplete[victim] != nil {
+				t.Fatal("the small message has not evicted the large one")
+			}
+			if time.Sleep(staleMessageAge - 1); isCompleted {
+				pool.takeReservation(victim)
+			}
+			time.Sleep(staleMessageAge)
+			if isOpen := victim.ctx.Err() == nil; isOpen != isCompleted {
+				t.Errorf("isOpen is %t for a message whose isCompleted is %t", isOpen, isCompleted)
+			}
+		})
 	}
 }
