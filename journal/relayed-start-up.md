@@ -22,6 +22,11 @@ The peer had counted a stalled connection as none, and had taken its recovery fo
 A moved home also registers with the peers that its quorum does not need, and renews relayed inventories each second.
 On real processes, 0 of 42 runs in six variants then ended in a ban, against about half before
 (`TestRelayedInventoryStatesNoStallWhileAConnectionCanDeliverAUnit`, `TestRelayedRegistrationClosesAnEarlierConnection`, `TestMovedHomeRelaysItsRegistrationBeyondItsQuorum`).
-By the code, an original that reconnects in the second or so between a peer's last inventory and the copy's registration can still deliver its unit.
+
+**A reconnection before the registration.** That fix's author read that an original which reconnects between a peer's last inventory and the copy's registration is still confirmed, and delivers its unit.
+The copy now registers and then requires a second inventory of every peer, which must name its start. Such a peer confirms the original no more. Until then the log stays marked as a copy, also across a restart.
+The copy only signs later, so the safety argument is unaffected. No message has changed. The cost is a round trip, or up to 2 s through a relay.
+A first version failed `TestChainResumesAfterAllHomesMove`: each copy's first unit ended the stall that the others needed. A copy now waits 1 s if another peer lacks its signing state.
+`TestCopySignsOnlyAfterInventoriesThatFollowItsRegistration` and `TestCopyIsUnverifiedAfterARestartDuringItsRegistration` show it. The race was not reproduced on real processes.
 
 **Limits.** A message takes one relay, and `rebuild-signing-state` takes none.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -31,6 +32,7 @@ type logIdentity struct {
 //
 //   - The chain passes two eras without it.
 //   - The chain stalls, and every other validator states that it holds no further unit of this key.
+//     It then registers its start, and each must state that again with that start, because the original may have reconnected.
 //     A validator without signing state may have lost one, so its statement counts only if those with it are no quorum.
 //   - The operator confirms that the original signed nothing after the copy.
 type copiedLogState struct {
@@ -41,6 +43,8 @@ type copiedLogState struct {
 	copyFirstEra chain.Era
 	// lacksInventories is set while the validator requests those statements.
 	lacksInventories bool
+	// signingBeginsAt lets other copies get their statements before this one's unit ends the stall.
+	signingBeginsAt time.Duration
 }
 
 func (i logIdentity) appendEncoding(buffer []byte) []byte {
@@ -82,8 +86,9 @@ func (r *Replica) createIdentityFile() error {
 }
 
 // updateLogIdentity binds the start of this process, if it has begun one, to the current files.
+// An unverified copy stays unbound, so that a restart verifies it again.
 func (r *Replica) updateLogIdentity() {
-	if r.registration == nil {
+	if r.registration == nil || r.isUnverifiedCopy {
 		return
 	}
 	identity, err := r.getLogIdentity()
@@ -137,15 +142,21 @@ func (r *Replica) verifyCopiedLog() {
 	}
 	switch {
 	case r.copyFirstEra != 0 && r.era >= r.copyFirstEra:
-		r.firstEra = max(r.firstEra, r.copyFirstEra)
+		r.firstEra, r.registration = max(r.firstEra, r.copyFirstEra), nil
 		r.acceptCopiedLog()
 		r.logFirstEra(r.firstEra)
-	case !r.isRunning || !r.isDAGStalled():
+	case !r.isRunning || !r.isDAGStalled() || (r.registration != nil && !r.hasRegistrationQuorum()):
 		clear(r.inventories)
 	case slices.ContainsFunc(r.listUnbannedPeers(), r.mayHoldOwnUnit) || r.hasAvoidableUnreliableInventory():
 		r.lacksInventories = true
 		r.requestInventories()
+	case r.registration == nil && r.needsRegistration() && r.era >= r.firstEra && r.haltReason == "":
+		r.isMovedHome, r.ownStart.status, r.inventoryRequestAt = true, startEnded, r.now
+		r.beginRegistration()
 	default:
+		if slices.ContainsFunc(r.listUnbannedPeers(), r.lacksPeerSigningState) {
+			r.signingBeginsAt = r.now + 2*inventoryRequestInterval
+		}
 		r.acceptCopiedLog()
 		r.hasLostData = r.isAbstaining()
 		r.updateReadBarrier()
@@ -155,22 +166,30 @@ func (r *Replica) verifyCopiedLog() {
 // mayHoldOwnUnit reports whether peer has not excluded that it holds a unit of this key that the DAG lacks.
 func (r *Replica) mayHoldOwnUnit(peer chain.ValidatorIndex) bool {
 	stated := r.inventories[peer]
-	return stated == nil || !stated.isStalled || r.lacksUnitsOf(stated, r.self)
+	return stated == nil || !stated.isStalled || r.lacksUnitsOf(stated, r.self) ||
+		(r.registration != nil && stated.registeredID.comparePosition(r.ownStart.id) < 0)
 }
 
 // hasAvoidableUnreliableInventory reports whether a peer lacks its signing state while those that have it are a quorum,
 // which ends the stall without this validator. Every unbanned peer must have an inventory.
 func (r *Replica) hasAvoidableUnreliableInventory() bool {
 	peers := r.listUnbannedPeers()
-	intactPeers := slices.DeleteFunc(slices.Clone(peers), func(peer chain.ValidatorIndex) bool {
-		return !r.inventories[peer].hasSigningState
-	})
+	intactPeers := slices.DeleteFunc(slices.Clone(peers), r.lacksPeerSigningState)
 	return len(intactPeers) < len(peers) && r.validators.IsQuorum(r.validators.SumWeights(intactPeers))
 }
 
+// lacksPeerSigningState requires an inventory of peer.
+func (r *Replica) lacksPeerSigningState(peer chain.ValidatorIndex) bool {
+	return !r.inventories[peer].hasSigningState
+}
+
 func (r *Replica) acceptCopiedLog() {
-	r.isUnverifiedCopy, r.isMovedHome = false, true
-	r.logStartStatus(startEnded)
+	r.isUnverifiedCopy, r.isMovedHome, r.ownStart.status = false, true, startEnded
+	if r.registration != nil {
+		r.updateLogIdentity()
+		r.ownStart.status = startRequested
+	}
+	r.logStartStatus(r.ownStart.status)
 }
 
 // ConfirmMove durably records the operator's statement that the key has signed nothing since the

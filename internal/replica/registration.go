@@ -104,7 +104,7 @@ func (r *Replica) isRegistrationAwaited() bool {
 }
 
 func (r *Replica) advanceRegistration() {
-	if !r.needsRegistration() || !r.isStarted() || r.isAbstaining() || r.haltReason != "" {
+	if !r.needsRegistration() || !r.isStarted() || (r.isAbstaining() && r.registration == nil) || r.haltReason != "" {
 		return
 	}
 	if r.registration == nil {
@@ -113,7 +113,7 @@ func (r *Replica) advanceRegistration() {
 	acceptingWeight, rejectingWeight := r.sumRegistrationWeights()
 	switch {
 	case r.err != nil:
-	case r.validators.IsQuorum(acceptingWeight):
+	case r.validators.IsQuorum(acceptingWeight) && !r.isUnverifiedCopy && r.hasReached(r.signingBeginsAt):
 		// The sync that precedes the first signed message covers the record.
 		r.logStartStatus(startRegistered)
 		r.core.SetSigner(r.getSigner())
@@ -215,6 +215,11 @@ func (r *Replica) sumRegistrationWeights() (acceptingWeight, rejectingWeight cha
 		}
 	}
 	return acceptingWeight, rejectingWeight
+}
+
+func (r *Replica) hasRegistrationQuorum() bool {
+	acceptingWeight, _ := r.sumRegistrationWeights()
+	return r.validators.IsQuorum(acceptingWeight)
 }
 
 // endRegistration keeps this process from signing under its start id. The caller syncs the log.
