@@ -33,7 +33,7 @@ A tester (a model) closed two ports: an honest peer that had never heard of the 
 
 **Fix.** After a pause, and for a connection that follows a period without messages, a third of the weight must confirm too. Every quorum has a member in it.
 
-- A pause is 2 s, because a moved home's start-up waits that long for a peer that does not respond. The check follows each sync, so it also sees a pause between signing and sending.
+- A pause is 2 s, because a moved home's start-up waits at least that long for a peer that does not respond. The check follows each sync, so it also sees a pause between signing and sending.
 - A confirmation counts from its request, since a response can wait in a socket during the pause. Peers of the previous build echo the request's token, so no message has changed.
 - Without [relays](relayed-start-up.md), a validator with links to under a third would be silent for good. A draft used a timeout there, which kept the tester's case.
 - A peer with a later id, from a second home that got no quorum, never confirmed and never got units. A quorum's confirmation now overrides it. That was found by reading.
@@ -51,7 +51,11 @@ After a pause or a reconnection, validators that together reach under a third ex
 
 **A regression.** The fix first counted 0.5 s as a pause and asked every peer. Its author found that 300 simulated validators, five to a core, then never resumed after a partition:
 the confirmations delayed each process for over 0.5 s, which counted as the next pause. Doubling the threshold with each pause ended the loop, but the heal still took 2.8 s longer.
-With 2 s, the longest gap is 3.9 s, as before the fix (`TestLongChainResumesAfterAPartitionOnSharedCores`). The doubling leaves a short second pause undetected (`TestKnownIssueSecondShortPauseIsUndetected`).
+With 2 s, the longest gap is 3.9 s, as before the fix (`TestLongChainResumesAfterAPartitionOnSharedCores`).
+
+The doubling left a short second pause undetected. The threshold now ends at 3 s, and a moved home waits that long for a peer that has not responded directly, so every pause that allows a takeover is detected
+(`TestEveryPauseInWhichACopyCanTakeOverIsDetected`). A relayed response had ended that wait early, although its sender can still be connected to the original (`TestMovedHomeWaitsForASilentPeerAsLongAsAPause`).
+The cost is that a moved home starts after 3 s if any peer is unreachable. Limits of 4 s and 8 s were too slow for the takeover in `TestSupersededProcessWithholdsItsUnitsFromAnUninformedPeer`.
 
 **What remains.** Peers of the second version record no start. With a third of the weight they are part of every quorum, and respond the same whether or not a copy has taken over.
 So the process must either stall every upgrade or send (`TestKnownIssueSupersededProcessSendsUnitsToAnOldQuorum`).

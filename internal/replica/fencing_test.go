@@ -131,7 +131,7 @@ func TestPausedProcessQueuesUnitsUntilAThirdConfirmsItsStart(t *testing.T) {
 	f := newRegisteredFixture(t)
 	pausedAt, sent := f.now, f.config.Transport.(*testHost).sent
 	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
-	f.advanceTime(minTakeoverDuration)
+	f.advanceTime(minPauseDuration)
 	f.sendEncoded(3, []byte{wire.KindShard})
 	f.deliverProbeResponse(pausedAt, f.ownStart.id, 1, 2, 3)
 	f.requireFence(3, true, "after responses from before the pause")
@@ -143,19 +143,15 @@ func TestPausedProcessQueuesUnitsUntilAThirdConfirmsItsStart(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSecondShortPauseIsUndetected(t *testing.T) {
+func TestEveryPauseInWhichACopyCanTakeOverIsDetected(t *testing.T) {
 	f := newRegisteredFixture(t)
 	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
-	f.advanceTime(minTakeoverDuration)
-	f.deliverConfirmation(1, 2)
-	f.requireFence(3, false, "after the confirmations of the first pause")
-	f.advanceTime(minTakeoverDuration)
-	testutil.ExpectFailure(t, "a pause soon after another one needs twice the duration to be detected", func() error {
-		if !f.isFenced(3, wire.KindUnits) {
-			return errors.New("validator 3 gets units after a pause in which a copy can take over")
-		}
-		return nil
-	})
+	for range 8 {
+		f.advanceTime(minTakeoverDuration)
+		f.requireFence(3, true, "after a pause")
+		f.deliverConfirmation(1, 2)
+		f.requireFence(3, false, "after the confirmations of a pause")
+	}
 }
 
 // disconnectedHost has no connections.
@@ -164,22 +160,25 @@ type disconnectedHost struct{ transport.Transport }
 func (disconnectedHost) IsConnected(transport.PeerID) bool { return false }
 
 func TestMovedHomeWaitsForASilentPeerAsLongAsAPause(t *testing.T) {
-	f := newRegisteredFixture(t)
-	testutil.RequireNoError(t, f.Close())
-	config := newStartupFixture(t, false).config
-	config.FS, config.Transport = f.config.FS.(*memfs.FS).CopyFiles(), disconnectedHost{config.Transport}
-	f = startupFixture{openReplica(t, config), t}
-	f.deliverResponses(nil, 1, 2)
-	f.advanceTime(minTakeoverDuration - 1)
-	f.requireState(awaitingRemainingPeers, 0)
-	f.advanceTime(1)
-	f.requireState(startupComplete, 0)
+	// In the second case, validator 3 has responded through a relay.
+	for _, responders := range [][]transport.PeerID{{1, 2}, {1, 2, 3}} {
+		f := newRegisteredFixture(t)
+		testutil.RequireNoError(t, f.Close())
+		config := newStartupFixture(t, false).config
+		config.FS, config.Transport = f.config.FS.(*memfs.FS).CopyFiles(), disconnectedHost{config.Transport}
+		f = startupFixture{openReplica(t, config), t}
+		f.deliverResponses(nil, responders...)
+		f.advanceTime(minTakeoverDuration - 1)
+		f.requireState(awaitingRemainingPeers, 0)
+		f.advanceTime(1)
+		f.requireState(startupComplete, 0)
+	}
 }
 
 // Without a worker, one Advance logs a unit and sends it.
 func TestPauseDuringASyncFencesAllPeers(t *testing.T) {
 	f := newRegisteredFixture(t)
-	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now + minTakeoverDuration }, f.now
+	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now + minPauseDuration }, f.now
 	f.syncLog()
 	f.requireFence(3, true, "after the sync")
 }

@@ -4,12 +4,14 @@ import "time"
 
 const (
 	// minTakeoverDuration is the least time in which a moved home starts to sign while some peer has
-	// not heard of it, because its start-up waits that long for a peer that has not responded.
-	minTakeoverDuration = remainingPeersTimeout
+	// not heard of it, because its start-up waits that long for a peer that has not responded directly.
+	minTakeoverDuration = 3 * time.Second
+	// minPauseDuration is the shortest gap that counts as a pause.
+	minPauseDuration = 2 * time.Second
 	// pauseCheckInterval is the longest time for which a registered process sleeps.
-	pauseCheckInterval = minTakeoverDuration / 4
-	// On overloaded cores, the confirmations that follow a pause cause the next one. So each pause doubles the
-	// duration that counts as one, until no gap of minTakeoverDuration has occurred for pauseBackoffResetTime.
+	pauseCheckInterval = minPauseDuration / 4
+	// On overloaded cores, the confirmations that follow a pause cause the next one. So after a pause only
+	// minTakeoverDuration counts as one, until no gap of minPauseDuration has occurred for pauseBackoffResetTime.
 	pauseBackoffResetTime = 30 * time.Second
 )
 
@@ -17,10 +19,10 @@ const (
 type pauseState struct {
 	// pauseCheckedAt is the time of the last detectPause, and lastContactAt that of the last event from a validator.
 	pauseCheckedAt, lastContactAt time.Duration
-	// interruptionEndedAt is the end of the last pause, or period without such an event, of minTakeoverDuration or more.
+	// interruptionEndedAt is the end of the last pause, or period without such an event, of minPauseDuration or more.
 	interruptionEndedAt time.Duration
-	// pauseThreshold applies until pauseBackoffEndsAt.
-	pauseThreshold, pauseBackoffEndsAt time.Duration
+	// Until pauseBackoffEndsAt, a gap below minTakeoverDuration is no pause.
+	pauseBackoffEndsAt time.Duration
 }
 
 // detectPause fences all peers after a pause, because a peer that has missed a takeover keeps its connection. It
@@ -31,14 +33,12 @@ func (r *Replica) detectPause() {
 	}
 	now := r.config.GetTime()
 	gap := now - r.pauseCheckedAt
-	if r.pauseCheckedAt = now; !r.isRegistered() || gap < minTakeoverDuration {
+	if r.pauseCheckedAt = now; !r.isRegistered() || gap < minPauseDuration {
 		return
 	}
-	if now >= r.pauseBackoffEndsAt {
-		r.pauseThreshold = minTakeoverDuration
-	}
-	if r.pauseBackoffEndsAt = now + pauseBackoffResetTime; gap >= r.pauseThreshold {
-		r.pauseThreshold, r.interruptionEndedAt = 2*r.pauseThreshold, now
+	isPause := gap >= minTakeoverDuration || now >= r.pauseBackoffEndsAt
+	if r.pauseBackoffEndsAt = now + pauseBackoffResetTime; isPause {
+		r.interruptionEndedAt = now
 		r.fenceAllPeers(now)
 	}
 }
@@ -51,7 +51,7 @@ func (r *Replica) schedulePauseCheck() {
 
 // recordContact follows each message and connection from a validator.
 func (r *Replica) recordContact() {
-	if r.now-r.lastContactAt >= minTakeoverDuration {
+	if r.now-r.lastContactAt >= minPauseDuration {
 		r.interruptionEndedAt = max(r.interruptionEndedAt, r.now)
 	}
 	r.lastContactAt = r.now

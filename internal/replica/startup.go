@@ -55,7 +55,7 @@ type startupState struct {
 	startupEra chain.Era
 	// hasSigned is set from this process's first signature until it abstains.
 	hasSigned bool
-	// registration is nil until the validator is free to sign, and during an abstention.
+	// registration is nil until the validator is free to sign, and during an abstention, except for the last step of verifyCopiedLog.
 	registration *registration
 
 	readBarrier
@@ -228,10 +228,14 @@ func (r *Replica) getRemainingPeersDeadline() time.Duration {
 	deadline, limit := r.quorumAt, r.quorumAt+remainingPeersTimeout
 	for index := range r.responses {
 		peer := chain.ValidatorIndex(index)
+		// A peer that has responded through a relay can still be connected to the original.
+		if r.isMovedHome && peer != r.self && (r.isResponseMissing(peer) || !r.isConnected(peer)) {
+			return r.quorumAt + minTakeoverDuration
+		}
 		if !r.isResponseMissing(peer) {
 			continue
 		}
-		if r.isConnected(peer) || r.isMovedHome {
+		if r.isConnected(peer) {
 			return limit
 		}
 		deadline = min(r.lastResponseAt+connectionTimeout, limit)
