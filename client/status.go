@@ -22,6 +22,8 @@ type NodeStatus struct {
 	IsValidator bool
 	// ValidatorIndex is the node's index if IsValidator is set.
 	ValidatorIndex ValidatorIndex
+	// IsVoting is set in the state voting, and in catching_up if the validator signs units and only FinalizedHeight may be outdated.
+	IsVoting bool
 	// IsArchive is set on a node that prunes no block.
 	IsArchive bool
 
@@ -101,7 +103,7 @@ type Peer struct {
 
 func exportStatus(status *api.NodeStatus) NodeStatus {
 	return NodeStatus{
-		State: status.State, Reason: status.Reason, Version: status.Version,
+		State: status.State, IsVoting: status.IsVoting || status.State == "voting", Reason: status.Reason, Version: status.Version,
 		ChainID: status.ChainID, PublicKey: status.PublicKey,
 		IsValidator: status.IsValidator, ValidatorIndex: status.ValidatorIndex, IsArchive: status.IsArchive,
 		Era: status.Era, Round: status.Round, Threshold: status.Threshold,

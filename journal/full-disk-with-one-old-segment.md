@@ -20,3 +20,9 @@ Holding the frames in memory across a truncation was rejected, because a crash w
 **Test.** `TestLowerCapFreesAFullDiskWithoutHolePunchingDespiteCrashes`. On real processes with `fallocate` failing, five starts failed before the fix, and the first succeeded after it.
 
 **Limit.** It frees nothing if damage precedes the kept blocks, or if they are over 64 times the size of the deleted ones.
+
+## With a hole that is too small
+
+An independent tester of storage (a model) saw each start fail on tmpfs when most of the segment was above the ledger: after the hole, the kept frames needed space for a second copy.
+The start now moves them within the file unless the hole exceeds them. The hole stays for the other cases, because a full copy-on-write file system cannot overwrite.
+Test: `TestLowerCapFreesAFullDiskIfTheKeptBlocksExceedTheHole`.

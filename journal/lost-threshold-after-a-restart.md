@@ -20,6 +20,7 @@ That fix left a signing validator in `voting`, for which restarts wait, with the
 The account history had the same mistake: `is_stale` described 33%, and `final_height` the node's threshold. Test: `TestSigningValidatorBelowItsLostHeightIsReadyButReportsCatchingUp`.
 Giving the height at 33% instead was rejected, since a reader would take it for the node's threshold.
 
-**Cost.** `status --wait-for-voting` waits until the threshold is regained.
+An independent tester of storage (a model) then saw `status --wait-for-voting` time out after a plain move, while the threshold was unreachable. A moved home cannot be told from a restored backup, so the state stays.
+`GetStatus` has the new field `is_voting`, for which the command waits; the same test checks it. `confirm-moved-home` does not clear the lost height, because an original that signed nothing may still have reported blocks.
 
 **Cost.** A node that does not vote stays unready until its threshold has regained that height.

@@ -117,7 +117,7 @@ func waitForVoting(ctx context.Context, inspector *client.Inspector) error {
 			if cause == nil || ctx.Err() == nil {
 				cause = err
 			}
-		case status.State == "voting":
+		case status.IsVoting:
 			return nil
 		case !status.IsValidator:
 			return errors.New("the node is an observer, which never votes")

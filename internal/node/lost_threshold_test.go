@@ -148,6 +148,9 @@ func TestSigningValidatorBelowItsLostHeightIsReadyButReportsCatchingUp(t *testin
 	if testutil.RequireNoError(t, err); status.State == "voting" {
 		t.Errorf("state is voting with the finalized height %d, expected catching_up", status.FinalizedHeight)
 	}
+	if !status.IsVoting {
+		t.Errorf("IsVoting, for which `status --wait-for-voting` waits, is false in the state %s: %s", status.State, status.Reason)
+	}
 	var page struct {
 		IsStale bool `json:"is_stale"`
 	}

@@ -228,7 +228,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	if err := n.home.RemoveDiscardMarker(); err != nil {
 		return err
 	}
-	state, err := openState(ctx, n.home, verifier)
+	state, err := openStateOrPrune(ctx, n.home, verifier, n.logger)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
 
 // chainState is a home's ledger and block store. The ledger is never durable ahead of the store.
@@ -48,12 +49,37 @@ func openState(ctx context.Context, opened *home.Home, verifier chain.Verifier) 
 	return state, nil
 }
 
+// openStateOrPrune is openState. If the conversion of the first release's ledger finds the disk full, it prunes blocks and tries again.
+func openStateOrPrune(ctx context.Context, opened *home.Home, verifier chain.Verifier, logger *slog.Logger) (*chainState, error) {
+	state, err := openState(ctx, opened, verifier)
+	if !storage.IsDiskFull(err) {
+		return state, err
+	}
+	ledgerDirectory := opened.GetPath(home.LedgerDirectory)
+	// The conversion keeps each old file until its replacement is durable.
+	reservedBytes := 2 * (sumFileSizes(ledgerDirectory) + sumFileSizes(opened.GetPath(home.SigningDirectory)))
+	storeConfig := blockstore.Config{
+		Logger: logger, ReservedBytes: func() int64 { return reservedBytes }, UnopenedIndexBytes: sumFileSizes(opened.GetPath(home.IndexDirectory)),
+	}
+	completeStoreConfig(&storeConfig, opened, verifier)
+	if pruneErr := blockstore.PruneWithoutState(storeConfig, ledger.FindVersion1Height(storage.OSFS{}, ledgerDirectory)); pruneErr != nil {
+		return nil, errors.Join(err, pruneErr)
+	}
+	return openState(ctx, opened, verifier)
+}
+
+func completeStoreConfig(storeConfig *blockstore.Config, opened *home.Home, verifier chain.Verifier) {
+	storeConfig.FS, storeConfig.Directory, storeConfig.Network = storage.OSFS{}, opened.GetPath(home.BlocksDirectory), opened.Network
+	storeConfig.DiskCap, storeConfig.Archive = int64(opened.Config.Storage.DiskCap), opened.Config.Storage.Archive
+	storeConfig.Verifier, storeConfig.HasFirstReleaseLog = verifier, opened.HasFirstReleaseLog()
+	if directory := opened.GetPath(home.SigningDirectory); wal.HasSingleFileVersion(storage.OSFS{}, directory) {
+		storeConfig.MigrationBytes = 2 * sumFileSizes(directory)
+	}
+}
+
 // openStore completes storeConfig from the home and replays the stored blocks into state.
 func (s *chainState) openStore(state application.Executor, storeConfig blockstore.Config) (*blockstore.Store, error) {
-	storeConfig.FS, storeConfig.Directory, storeConfig.Network = storage.OSFS{}, s.home.GetPath(home.BlocksDirectory), s.home.Network
-	storeConfig.DiskCap, storeConfig.Archive = int64(s.home.Config.Storage.DiskCap), s.home.Config.Storage.Archive
-	storeConfig.Verifier = s.verifier
-	storeConfig.HasFirstReleaseLog = s.home.HasFirstReleaseLog()
+	completeStoreConfig(&storeConfig, s.home, s.verifier)
 	store, err := executor.OpenStore(state, storeConfig)
 	if errors.Is(err, ledger.ErrCorrupt) {
 		// The operator removes the directory that the error names, and the blocks are intact.

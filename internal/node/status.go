@@ -169,8 +169,8 @@ func (n *node) buildStatus() (api.NodeStatus, replica.State) {
 	}
 	n.events.overrideState(current.status.State, replica.State(status.State))
 	// This follows overrideState, since the node still serves requests at lower thresholds.
-	isVoting := status.State == string(replica.StateVoting)
-	if reportLostHeight(&status, n.payments.GetLostHeight()); isVoting {
+	status.IsVoting = status.State == string(replica.StateVoting)
+	if reportLostHeight(&status, n.payments.GetLostHeight()); status.IsVoting {
 		return status, replica.StateVoting
 	}
 	return status, replica.State(status.State)
@@ -181,7 +181,7 @@ func reportLostHeight(status *api.NodeStatus, lostHeight chain.Height) {
 	if status.Threshold <= chain.NetworkThreshold || status.FinalizedHeight >= lostHeight {
 		return
 	}
-	reason := fmt.Sprintf("finalized_height may be lower than one reported before a loss of data, "+
+	reason := fmt.Sprintf("finalized_height may be lower than one reported before a loss or copy of its data, "+
 		"until height %d reaches the node's threshold of %d%%", lostHeight, status.Threshold)
 	switch status.State {
 	case string(replica.StateObserving):

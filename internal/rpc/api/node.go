@@ -18,7 +18,9 @@ type NodeStatus struct {
 	// IsValidator is false on an observer, where ValidatorIndex is meaningless.
 	IsValidator    bool
 	ValidatorIndex chain.ValidatorIndex
-	IsArchive      bool
+	// IsVoting is set in the state voting, and in catching_up if only FinalizedHeight may be outdated.
+	IsVoting  bool
+	IsArchive bool
 
 	Era   chain.Era
 	Round chain.Round

@@ -11,7 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
-// A compaction deletes the first blocks of a segment on a full disk that cannot punch holes. It moves the other
+// A compaction deletes the first blocks of a segment on a full disk that a hole cannot free. It moves the other
 // frames to the start of the file in steps, and truncates it. A step overwrites only bytes that are deleted or moved
 // already, and the file's name records the progress, so Open can continue after a crash.
 const (
@@ -39,23 +39,24 @@ func parseCompactionName(name string) (parsed compaction, isValid bool) {
 		fileHeaderSize <= parsed.targetOffset && parsed.targetOffset < parsed.sourceOffset
 }
 
-// compactSegment deletes the blocks below first from the segment file name, whose bytes are content.
-// It does nothing if damage precedes that block, or if it would free too little.
-func (s *Store) compactSegment(name string, content []byte, first chain.Height) error {
+// planCompaction returns the compaction that deletes the blocks below first from the segment file name, whose bytes are content.
+// It is not possible if damage precedes that block, or if it would free too little.
+func (s *Store) planCompaction(name string, content []byte, first chain.Height) (started compaction, isPossible bool) {
 	prefix, _ := s.decodePrefix(content)
 	index := slices.IndexFunc(prefix, func(next decodedFrame) bool { return next.record != nil && next.height == first })
 	if index <= 0 {
-		return nil
+		return started, false
 	}
 	result := parseSegmentName(name)
 	result.first = first
-	started := compaction{prefix[0].offset, prefix[index].offset, result.getName()}
+	started = compaction{prefix[0].offset, prefix[index].offset, result.getName()}
 	isNameUsed := slices.ContainsFunc(slices.Concat(s.segments, s.coveredSegments), func(other *segment) bool {
 		return other.getName() == started.segmentName
 	})
-	if isNameUsed || int64(len(content))-started.sourceOffset > maxCompactionStepCount*(started.sourceOffset-started.targetOffset) {
-		return nil
-	}
+	return started, !isNameUsed && int64(len(content))-started.sourceOffset <= maxCompactionStepCount*(started.sourceOffset-started.targetOffset)
+}
+
+func (s *Store) compactSegment(name string, started compaction) error {
 	if err := s.config.FS.Rename(s.getPath(name), s.getPath(started.getName())); err != nil {
 		return err
 	}

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -44,5 +46,75 @@ func TestLowerCapFreesAFullDiskWithoutHolePunchingDespiteCrashes(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// holeFS accepts a hole, which frees nothing.
+type holeFS struct{ *memfs.FS }
+
+type holeFile struct{ storage.File }
+
+func (f holeFS) Open(path string) (storage.File, error) {
+	file, err := f.FS.Open(path)
+	return holeFile{file}, err
+}
+
+func (f holeFile) PunchHole(offset, length int64) error {
+	_, err := f.WriteAt(make([]byte, length), offset)
+	return err
+}
+
+// writeOnlySegment returns a file system with one active segment of version 1 and with freeBytes of free space.
+func writeOnlySegment(t *testing.T, blocks *blockstoretest.Chain, freeBytes int64) *memfs.FS {
+	fileSystem := memfs.New(1)
+	writeVersion1File(t, fileSystem, blocks, firstActiveName, encodeBlockFrames(blocks.Records[1:]...))
+	fileSystem.SetCapacity(fileSystem.GetUsage() + freeBytes)
+	return fileSystem
+}
+
+func TestLowerCapFreesAFullDiskIfTheKeptBlocksExceedTheHole(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 100, 1000)
+	store, err := executor.OpenStore(executeBlocks(t, blocks, 30), blockstore.Config{
+		FS: holeFS{writeOnlySegment(t, blocks, 0)}, Directory: "blocks", Network: blocks.Network, DiskCap: smallDiskCap,
+	})
+	testutil.RequireNoError(t, err)
+	requireStoredHeights(t, store, blocks, "31 to 100")
+}
+
+func TestOpenFreesTheSpaceForAMigration(t *testing.T) {
+	const freeBytes = 20_000
+	blocks := blockstoretest.NewChain(t, 4, 100, 1000)
+	for migrationBytes, expected := range map[int64]string{0: "1 to 100", freeBytes: "91 to 100"} {
+		store, err := executor.OpenStore(executeBlocks(t, blocks, 90), blockstore.Config{
+			FS: writeOnlySegment(t, blocks, freeBytes), Directory: "blocks", Network: blocks.Network, DiskCap: smallDiskCap, MigrationBytes: migrationBytes,
+		})
+		testutil.RequireNoError(t, err)
+		requireStoredHeights(t, store, blocks, expected)
+	}
+}
+
+func TestPruneWithoutStateKeepsTheBlocksAboveTheStoredHeight(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 100, 1000)
+	for name, test := range map[string]struct {
+		diskCap      int64
+		isArchive    bool
+		storedHeight chain.Height
+		expected     string
+	}{
+		"above the cap":    {smallDiskCap, false, 90, "91 to 100"},
+		"below the cap":    {1 << 30, false, 90, "1 to 100"},
+		"archive":          {smallDiskCap, true, 90, "1 to 100"},
+		"no stored height": {smallDiskCap, false, 0, "1 to 100"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := writeOnlySegment(t, blocks, 0)
+			testutil.RequireNoError(t, blockstore.PruneWithoutState(blockstore.Config{
+				FS: fileSystem, Directory: "blocks", Network: blocks.Network, DiskCap: test.diskCap, Archive: test.isArchive,
+			}, test.storedHeight))
+			fileSystem.SetCapacity(0)
+			store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 90))
+			testutil.RequireNoError(t, err)
+			requireStoredHeights(t, store, blocks, test.expected)
+		})
 	}
 }

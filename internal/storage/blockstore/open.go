@@ -11,14 +11,19 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
-// Open recovers the store at the last commit of config.State. The caller executes and appends the
-// stored blocks that follow it, and then calls FinishRecovery.
-func Open(config Config) (*Store, error) {
+func newStore(config Config) *Store {
 	s := &Store{config: config, segmentBytes: maxSegmentBytes, lastCommit: config.State.GetLastCommit()}
 	s.replayHeight = s.lastCommit.Height
 	if config.DiskCap > 0 && !config.Archive {
 		s.segmentBytes = min(max(config.DiskCap/segmentsPerDiskCap, minSegmentBytes), maxSegmentBytes)
 	}
+	return s
+}
+
+// Open recovers the store at the last commit of config.State. The caller executes and appends the
+// stored blocks that follow it, and then calls FinishRecovery.
+func Open(config Config) (*Store, error) {
+	s := newStore(config)
 	if err := config.FS.CreateDirectory(config.Directory); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,9 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
+// holeAlignmentBytes is the part of a hole that a file system with large blocks may not free.
+const holeAlignmentBytes = 128 << 10
+
 // getPruneLimit returns the highest height that pruning may delete. It keeps the blocks that the executor
 // needs, and those after the snapshot that the checkpoint names, because a peer may know no later one.
 func (s *Store) getPruneLimit() chain.Height {
@@ -68,13 +71,19 @@ func (s *Store) pruneThrough(limit chain.Height, indexBytes int64) (isUnderCap b
 	return float64(blockBytes) <= maxBlockBytes, s.removeSegments(pruned...)
 }
 
-// isDiskFull reports whether the disk lacks the space for one segment.
+// isDiskFull reports whether the disk lacks the space for one segment and Config.MigrationBytes.
 func (s *Store) isDiskFull() (bool, error) {
+	if _, isUnopened := s.config.State.(unopenedState); isUnopened {
+		return true, nil
+	}
 	// Open deletes the file if this fails to.
 	path := s.getPath("free-space.tmp")
 	file, err := s.config.FS.Create(path)
 	if err == nil {
-		_, err = file.WriteAt(make([]byte, s.segmentBytes), 0)
+		zeros := make([]byte, s.segmentBytes)
+		for size := s.segmentBytes + s.config.MigrationBytes; size > 0 && err == nil; size -= s.segmentBytes {
+			_, err = file.WriteAt(zeros[:min(size, s.segmentBytes)], max(0, size-s.segmentBytes))
+		}
 		err = errors.Join(err, file.Close(), s.config.FS.Remove(path))
 	}
 	if storage.IsDiskFull(err) {
@@ -133,7 +142,7 @@ func (s *Store) pruneBeforeWriting() error {
 
 // pruneSegmentStart deletes the blocks up to limit from the segment file name, on a full disk. It frees their
 // bytes in place, and then writes the other frames to new segments. After a crash, Open repairs the file as a damaged one.
-// On a file system without holes, it runs a compaction instead.
+// It runs a compaction instead if the file system has no holes, or if the other frames would not fit in the freed space.
 func (s *Store) pruneSegmentStart(name string, limit chain.Height) error {
 	content, err := storage.ReadFile(s.config.FS, s.getPath(name))
 	if err != nil {
@@ -147,16 +156,25 @@ func (s *Store) pruneSegmentStart(name string, limit chain.Height) error {
 	if err != nil || keptIndex <= 0 {
 		return err
 	}
+	freedSize := frames[keptIndex-1].getEndOffset() - frames[0].offset
+	if int64(len(content))-freedSize+holeAlignmentBytes > freedSize {
+		if planned, isPossible := s.planCompaction(name, content, frames[keptIndex].height); isPossible {
+			return s.compactSegment(name, planned)
+		}
+	}
 	file, err := s.config.FS.Open(s.getPath(name))
 	if err != nil {
 		return err
 	}
 	err = errors.ErrUnsupported
 	if puncher, canPunch := file.(storage.HolePuncher); canPunch {
-		err = puncher.PunchHole(frames[0].offset, frames[keptIndex-1].getEndOffset()-frames[0].offset)
+		err = puncher.PunchHole(frames[0].offset, freedSize)
 	}
 	if err = errors.Join(err, file.Close()); errors.Is(err, errors.ErrUnsupported) {
-		return s.compactSegment(name, content, frames[keptIndex].height)
+		if planned, isPossible := s.planCompaction(name, content, frames[keptIndex].height); isPossible {
+			return s.compactSegment(name, planned)
+		}
+		return nil
 	} else if err != nil {
 		return err
 	}

@@ -94,6 +94,8 @@ type Config struct {
 	ReservedBytes func() int64
 	// UnopenedIndexBytes is the size of the indexes of the blocks, which ReservedBytes omits during Open.
 	UnopenedIndexBytes int64
+	// MigrationBytes is the free space that the start needs after Open, to convert other files.
+	MigrationBytes int64
 	// HasFirstReleaseLog is set if the write-ahead log shows no start of a later release than the first, which repaired no segment.
 	HasFirstReleaseLog bool
 	// CheckCanceled may be nil. Its error ends the verification of an earlier release's segments, or a merge, between two files.

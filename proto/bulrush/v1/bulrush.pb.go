@@ -2169,7 +2169,9 @@ type GetStatusResponse struct {
 	TotalWeight       uint64   `protobuf:"varint,18,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
 	MissingValidators []uint32 `protobuf:"varint,19,rep,packed,name=missing_validators,json=missingValidators,proto3" json:"missing_validators,omitempty"`
 	// Absent unless the node is catching up.
-	CatchUp       *CatchUpProgress `protobuf:"bytes,20,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	CatchUp *CatchUpProgress `protobuf:"bytes,20,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// Set in the state voting, and in catching_up if the validator signs units and only finalized_height may be outdated.
+	IsVoting      bool `protobuf:"varint,21,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2342,6 +2344,13 @@ func (x *GetStatusResponse) GetCatchUp() *CatchUpProgress {
 		return x.CatchUp
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetIsVoting() bool {
+	if x != nil {
+		return x.IsVoting
+	}
+	return false
 }
 
 type ListPeersRequest struct {
@@ -3433,7 +3442,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12#\n" +
 	"\rtarget_height\x18\x03 \x01(\x04R\ftargetHeight\x120\n" +
 	"\x14restored_chunk_count\x18\x04 \x01(\rR\x12restoredChunkCount\x12*\n" +
-	"\x11total_chunk_count\x18\x05 \x01(\rR\x0ftotalChunkCount\"\xd7\x05\n" +
+	"\x11total_chunk_count\x18\x05 \x01(\rR\x0ftotalChunkCount\"\xf4\x05\n" +
 	"\x11GetStatusResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -3457,7 +3466,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\rquorum_weight\x18\x11 \x01(\x04R\fquorumWeight\x12!\n" +
 	"\ftotal_weight\x18\x12 \x01(\x04R\vtotalWeight\x12-\n" +
 	"\x12missing_validators\x18\x13 \x03(\rR\x11missingValidators\x126\n" +
-	"\bcatch_up\x18\x14 \x01(\v2\x1b.bulrush.v1.CatchUpProgressR\acatchUp\"\x12\n" +
+	"\bcatch_up\x18\x14 \x01(\v2\x1b.bulrush.v1.CatchUpProgressR\acatchUp\x12\x1b\n" +
+	"\tis_voting\x18\x15 \x01(\bR\bisVoting\"\x12\n" +
 	"\x10ListPeersRequest\"\xbb\x03\n" +
 	"\x04Peer\x12\x1d\n" +
 	"\n" +
