@@ -15,3 +15,8 @@ The rule only makes a validator abstain in more cases, so the safety argument is
 **Cost.** One more write of 16 bytes per sync, without a sync of its own. A copy of a running node that reads `log.batches` before `end-offset` can count as a lost signing state.
 
 **Limit.** A power loss can take the copy's last writes. An older copy of the whole directory shows nothing either, like [a disk image](final-height-of-an-old-disk.md#what-no-node-can-do).
+
+## A validator's start after a crash
+
+A lead of an independent tester of signing (a model): only a start after a clean stop checked that `log.batches` belongs to `log`. After a crash, a validator with one from an earlier era relied on the start-up query alone.
+It now treats that log as a copy, and abstains. It only signs in fewer cases, so the safety argument is unchanged. Test: `TestBatchFileFromBeforeTheLastRotationIsNotTrusted`.

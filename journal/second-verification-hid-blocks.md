@@ -18,3 +18,12 @@ No rule of validity, finality or signing changed.
 Its files equal those of a home whose block is real, so one of the two answers must be wrong. The real block needs no fault, and the adopted one needs a hostile leader and a torn write.
 
 **Rejected.** A missing `certificate` alone as the sign of the first version: an error of `export` tells operators to remove that file.
+
+## Two more cases
+
+Leads of independent testers of storage (models) showed both in tests.
+
+- A first start that ended at an unanchored block left `version1-verifying`, so the next start verified the blocks appended since, and withheld reported ones before a new gap. The next appended block now ends the upgrade. Test: `TestSuccessorOfAnUnanchoredBlockEndsTheUpgrade`.
+- An interrupted first start of the third version had sealed the active segment. Its empty `version1-verifying` now counts as that segment, and this version never writes an empty one. Test: `TestUpgradeThatTheThirdReleaseInterruptedKeepsTheBlocksOfTheFirst`.
+
+**Limit.** A home of the first version that stopped without an active segment looks like one that the second has repaired, and is treated so.

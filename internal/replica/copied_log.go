@@ -115,7 +115,7 @@ func (r *Replica) detectCopiedLog() error {
 		r.isMovedHome = r.ownStart.id.count != 0 && identity != r.ownStart.files
 		return r.detectRestoredLog(r.ownStart.files)
 	}
-	if r.isUnverifiedCopy = identity != r.ownStart.files || r.log.WasOverwritten(); r.isUnverifiedCopy {
+	if r.isUnverifiedCopy = identity != r.ownStart.files || r.log.WasOverwritten() || r.log.CheckBatchFile() != nil; r.isUnverifiedCopy {
 		// The first sync writes a marker, so it must also record that the files are not those of the start.
 		r.ownStart.files = logIdentity{}
 		r.logStartStatus(r.ownStart.status)

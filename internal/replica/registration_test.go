@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -140,5 +141,27 @@ func TestZeroedBatchFileIsNotTrustedAfterARotationDuringRegistration(t *testing.
 	testutil.RequireNoError(t, storage.WriteFile(f.config.FS, path, make([]byte, len(content))))
 	if f = f.restartWithRegistration(0); !f.isAbstaining() {
 		t.Errorf("the validator does not abstain, and repeats the start id %+v", f.ownStart.id)
+	}
+}
+
+func TestBatchFileFromBeforeTheLastRotationIsNotTrusted(t *testing.T) {
+	f, path := newStartupFixture(t, true).restartWithRegistration(0), signingDirectory+"/log.batches"
+	outdated, err := storage.ReadFile(f.config.FS, path)
+	testutil.RequireNoError(t, err)
+	f.rewriteLog()
+	if f.deliverRegistration(f.ownStart.id, 1, 2); !f.hasSigned {
+		t.Fatal("the validator has not signed after its registration")
+	}
+	file, err := f.config.FS.Open(path)
+	testutil.RequireNoError(t, err)
+	size, err := file.GetSize()
+	testutil.RequireNoError(t, err)
+	// The copy keeps the inode and the size.
+	_, err = file.WriteAt(append(outdated, make([]byte, max(0, size-int64(len(outdated))))...), 0)
+	testutil.RequireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+	for startCount := range 2 {
+		if f = f.restartWithRegistration(0); !f.isAbstaining() {
+			t.Errorf("the validator does not abstain after %d earlier starts", startCount)
+		}
 	}
 }

@@ -90,7 +90,10 @@ func (s *Store) findContradictedTail(successor *chain.Commit) (*exclusion, error
 		certificate, err := s.FindCertificate(tail.first-1, 1)
 		if err != nil && !isMissing(err) {
 			return nil, err
-		} else if err == nil && certificate.Commit.Height == tail.first-1 && s.isValidCertificate(certificate) {
+		} else if err != nil || certificate.Commit.Height != tail.first-1 {
+			continue
+		}
+		if stored, err := s.ReadCommit(tail.first - 1); err == nil && stored == certificate.Commit && s.isValidCertificate(certificate) {
 			break
 		}
 	}

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -102,4 +104,28 @@ func TestKnownIssueThirdVersionHomeKeepsAnAdoptedBlock(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestUpgradeThatTheThirdReleaseInterruptedKeepsTheBlocksOfTheFirst(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	// Without that release's empty file, a repair of the second one may have sealed the segment.
+	for hasEmptyFile, expected := range map[bool]string{true: "1 to 4", false: "1 to 3"} {
+		for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
+			fileSystem := memfs.New(uint64(crashIndex))
+			writeBlocksBeforeAGap(t, fileSystem, blocks, nil)
+			if hasEmptyFile {
+				testutil.RequireNoError(t, storage.WriteFile(fileSystem, "blocks/version1-verifying", nil))
+			}
+			config := blockstore.Config{FS: fileSystem, Directory: "blocks", Network: blocks.Network, Verifier: testkit.Verifier{}, HasFirstReleaseLog: true}
+			fileSystem.CrashAt(crashIndex)
+			_, err := executor.OpenStore(executeBlocks(t, blocks, 9), config)
+			if hasCrashed = err != nil; !hasCrashed && crashIndex == 1 {
+				t.Fatal("the crash had no effect")
+			}
+			fileSystem.Crash()
+			store, err := executor.OpenStore(executeBlocks(t, blocks, 9), config)
+			testutil.RequireNoError(t, err)
+			requireStoredHeights(t, store, blocks, expected)
+		}
+	}
 }

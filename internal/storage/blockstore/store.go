@@ -143,6 +143,8 @@ type Store struct {
 	upgrade *upgradeState
 	// unanchoredHeight is the height of the last executed block that the upgrade found unanchored, or 0.
 	unanchoredHeight chain.Height
+	// awaitsAnchor is set from a finishUpgrade at unanchoredHeight until the next Append.
+	awaitsAnchor bool
 	// replaySource is set from the first block that the replay finds in no segment until FinishRecovery.
 	replaySource *unprovenSet
 	// certificateFile is nil before FinishRecovery.
@@ -200,6 +202,11 @@ func (s *Store) appendRecord(record *Record) error {
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if s.awaitsAnchor {
+		if err := s.markVerified(); err != nil {
+			return err
+		}
+	}
 	if isStored {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

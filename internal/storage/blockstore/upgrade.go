@@ -25,10 +25,10 @@ import (
 // A block is anchored if the hash chain leads to it from a certificate, or from a block that consensus or catch-up has appended.
 // The node reports no height as final whose execution ends at an unanchored block; see GetAnchoredHeight.
 const (
-	// verifyingFileName exists from verifyVersion1Segments until a finishUpgrade at an anchored commit. It has the
+	// verifyingFileName exists from verifyVersion1Segments until the last commit is anchored. It has the
 	// concatenated results of findAppendedCommit, because Open seals their segments. A damaged commit matches no block.
 	verifyingFileName = "version1-verifying"
-	// verifiedFileName is its name after finishUpgrade.
+	// verifiedFileName is its name after markVerified.
 	verifiedFileName = "version1-anchored"
 	// outdatedVerifiedFileName is the name from the third release's upgrade. That release has reported every block that
 	// it kept, and has removed the evidence of their anchors. So those count as anchored, unless a certificate contradicts them.
@@ -105,12 +105,14 @@ func (s *Store) verifyVersion1Segments() error {
 		unchecked: map[recordKey]bool{}, rejected: map[recordKey]bool{}, unanchored: map[recordKey]bool{}, appended: provenCommits{},
 		hasOutdatedUpgrade: hasOutdatedUpgrade,
 	}
-	// The second release creates the certificate file before it converts the log, and its repair seals the active segment.
-	s.upgrade.isUnrepaired = s.config.HasFirstReleaseLog && !slices.Contains(names, certificateFileName) && hasVersion1Active
 	content, err := storage.ReadFile(s.config.FS, s.getPath(verifyingFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	// The second release creates the certificate file before it converts the log, and its repair seals the active segment.
+	// The third one leaves an empty verifyingFileName before it seals that segment.
+	s.upgrade.isUnrepaired = s.config.HasFirstReleaseLog && !slices.Contains(names, certificateFileName) &&
+		(hasVersion1Active || (err == nil && len(content) == 0))
 	for ; len(content) >= chain.CommitSize; content = content[chain.CommitSize:] {
 		s.upgrade.addAppendedCommit(chain.ReadCommit(codec.NewReader(content)))
 	}
@@ -133,6 +135,10 @@ func (s *Store) verifyVersion1Segments() error {
 	content = nil
 	for _, commit := range s.upgrade.appendedCommits {
 		content = commit.Append(content)
+	}
+	if len(content) == 0 {
+		// A zero commit matches no block, and distinguishes the file from that of the third release.
+		content = make([]byte, chain.CommitSize)
 	}
 	return storage.WriteFile(s.config.FS, s.getPath(verifyingFileName), content)
 }
@@ -311,9 +317,15 @@ func (s *Store) finishUpgrade() error {
 		}
 	}
 	s.upgrade = nil
-	if s.unanchoredHeight != 0 && s.unanchoredHeight == s.lastCommit.Height {
+	if s.awaitsAnchor = s.unanchoredHeight != 0 && s.unanchoredHeight == s.lastCommit.Height; s.awaitsAnchor {
 		return nil
 	}
+	return s.markVerified()
+}
+
+// markVerified durably ends the upgrade. A later verification would find no anchor for some blocks that this release has reported.
+func (s *Store) markVerified() error {
+	s.awaitsAnchor = false
 	if err := s.config.FS.Rename(s.getPath(verifyingFileName), s.getPath(verifiedFileName)); err != nil {
 		return err
 	}

@@ -291,3 +291,19 @@ func TestInterruptedUpgradeKeepsTheAppendedBlocksWithoutACertificate(t *testing.
 		})
 	}
 }
+
+func TestSuccessorOfAnUnanchoredBlockEndsTheUpgrade(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	node := &blockstoretest.Node{Chain: blocks, FS: memfs.New(1), App: executeBlocks(t, blocks, 4)}
+	writeBlocksBeforeAGap(t, node.FS, blocks, nil)
+	var err error
+	node.Store, err = openUpgradedStore(node.FS, blocks, node.App)
+	if testutil.RequireNoError(t, err); node.Store.GetAnchoredHeight() >= 4 {
+		t.Fatal("block 4 is anchored")
+	}
+	// A restore seals the segment, after the node has reported block 5.
+	testutil.RequireNoError(t, errors.Join(node.AppendUncertified(), node.Store.ContinueFrom(blocks.Records[9].Commit), node.Store.Close()))
+	store, err := openUpgradedStore(node.FS, blocks, executeBlocks(t, blocks, 9))
+	testutil.RequireNoError(t, err)
+	requireStoredHeights(t, store, blocks, "1 to 5")
+}
