@@ -244,7 +244,7 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 		return nil
 	}
 	c.peers[peer].silentFrom = 0
-	if !c.isExpected(peer, encoded) {
+	if !c.tryTakeRepeat(peer, readResponseKey(encoded)) && !c.isExpected(peer, encoded) {
 		return nil
 	}
 	received, err := decodeResponse(c.config.Network, encoded)
@@ -387,6 +387,7 @@ func (c *Client) Advance(now time.Duration) (time.Duration, error) {
 		c.measureLag()
 		if c.mode != modeMonitoring {
 			c.requestBlocks()
+			c.repeatStalledRange()
 		}
 		c.advanceSubscription()
 	}

@@ -58,6 +58,8 @@ type lagState struct {
 	sentPolls []sentPoll
 	// lastPollSentAt is the time of the latest attempt with a response.
 	lastPollSentAt time.Duration
+	// promptPoll is the latest attempt whose response waited in no queue, from a peer with the next block.
+	promptPoll sentPoll
 	// markers holds the results of recent polls that the store has not reached, oldest first.
 	markers []marker
 	// reached is the last marker that the store reached, after lag. It is nil at first.

@@ -36,6 +36,9 @@ type openRequest struct {
 	// peer got the last attempt at sentAt. It is noPeer before the first attempt and after a response.
 	peer   transport.PeerID
 	sentAt time.Duration
+	// repeatPeer is awaited for the one request of repeatStalledRange, or is noPeer. isRepeated stays set.
+	repeatPeer transport.PeerID
+	isRepeated bool
 }
 
 type requestState struct {
@@ -106,7 +109,7 @@ func (c *Client) addRequest(key request, expectedBytes int) {
 	if expectedBytes != 0 {
 		expectedBytes = max(expectedBytes, minRequestBytes)
 	}
-	c.openRequests[key] = &openRequest{expectedBytes: expectedBytes, addedAt: c.now, peer: noPeer}
+	c.openRequests[key] = &openRequest{expectedBytes: expectedBytes, addedAt: c.now, peer: noPeer, repeatPeer: noPeer}
 	c.requestedBytes += expectedBytes
 	c.selectRequester(key).AddRequest(key, c.now)
 }

@@ -124,6 +124,9 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 	c.recordPeerLag(peer, sentAt, statedLag)
 	c.roundTrip = min(cmp.Or(c.roundTrip, noDeadline), c.now-polled.learnedAt)
 	c.measureLinkQueue(c.now - polled.learnedAt)
+	if !c.window.isLinkCongested && received.last > c.getHeight() {
+		c.promptPoll = sentPoll{received.request, peer, sentAt}
+	}
 	if isLatest || polled.height > polledHeight {
 		c.markers = append(c.markers, polled)
 	}

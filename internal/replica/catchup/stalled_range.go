@@ -1,0 +1,41 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// minStalledRangeAge is the least age at which a range counts as stalled.
+const minStalledRangeAge = time.Second
+
+// repeatStalledRange sends the request for the next block to a second peer. On a narrow link its timeout is so long
+// that one paused peer would take the node beyond maxCurrentLag. A duplicate is expensive there, so it requires that
+// half of that lag has passed, and that the range is older than a typical one and a later poll has overtaken it.
+func (c *Client) repeatStalledRange() {
+	if !c.isLinkNarrow() || !c.IsRecent() {
+		return
+	}
+	for key, open := range c.openRequests {
+		if key.query != queryBlocks || !c.isForNextBlock(key) || open.isRepeated || open.peer == noPeer ||
+			open.peer == c.promptPoll.peer || c.promptPoll.sentAt <= open.sentAt {
+			continue
+		}
+		if repeatAt := max(open.sentAt+max(minStalledRangeAge, c.getWindowTime()), c.reached.learnedAt+maxCurrentLag/2); c.now < repeatAt {
+			c.scheduleAdvance(repeatAt)
+			continue
+		}
+		open.repeatPeer, open.isRepeated = c.promptPoll.peer, true
+		c.sendRequest(open.repeatPeer, key)
+	}
+}
+
+// tryTakeRepeat reports whether a response of peer is the first to a request of repeatStalledRange.
+func (c *Client) tryTakeRepeat(peer transport.PeerID, key request) bool {
+	open := c.openRequests[key]
+	if open == nil || open.repeatPeer != peer {
+		return false
+	}
+	open.repeatPeer = noPeer
+	return true
+}
