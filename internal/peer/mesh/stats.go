@@ -43,6 +43,7 @@ type PeerStats struct {
 	IsResponsive bool
 	IsBlocked    bool
 	// HasBlockedLocal is true if the peer refused the last dial, because it holds evidence against this node.
+	// It is false for a blocked peer, whose dial can end with the same refusal by this node.
 	HasBlockedLocal bool
 	// DialError is the failure of the last dial, also while the peer is connected inbound.
 	DialError error
@@ -98,7 +99,7 @@ func (m *Mesh) ListPeers() []PeerStats {
 		}
 		stats := PeerStats{
 			ID: source.id, Key: source.key, IsValidator: source.isValidator, Address: source.address.HostPort,
-			IsBlocked: source.isBlocked, HasBlockedLocal: link == nil && errors.Is(source.dialError, refusalBlocked),
+			IsBlocked: source.isBlocked, HasBlockedLocal: link == nil && !source.isBlocked && errors.Is(source.dialError, refusalBlocked),
 			DialError: source.dialError, InboundError: source.inboundError, DisconnectError: source.disconnectError,
 			SentBytes: source.sentBytes.Load(), ReceivedBytes: source.receivedBytes.Load(), ReceivedCount: source.receivedCount.Load(),
 			DroppedSendCount: source.droppedSendCount.Load(), ConnectCount: source.connectCount, PenaltyCount: source.penaltyCount,
