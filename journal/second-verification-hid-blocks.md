@@ -9,9 +9,10 @@ The latter happened too if `confirm-moved-home` or `discard-signing-state` prece
 
 **Fix.** With `version1-verified`, every stored block is anchored unless a proof contradicts it. The commands first write `data/first-version-log`, and a lost log counts as unconverted.
 A fetched block that contradicts its stored predecessor moves the uncertified blocks before it to an unproven file. The node then stops, because only a start drops their index entries.
+On real processes with a planted block, a node that is no archive then left the withheld heights empty, so it now fetches a gap that starts at an unproven block.
 No rule of validity, finality or signing changed.
 
-**Tests.** `TestSecondVerificationKeepsEveryUncontradictedBlock`, `TestCommandsPreserveTheReleaseOfTheLog`, `TestFetchedSuccessorReplacesAnAdoptedBlock`.
+**Tests.** `TestSecondVerificationKeepsEveryUncontradictedBlock`, `TestCommandsPreserveTheReleaseOfTheLog`, `TestFetchedSuccessorReplacesAnAdoptedBlock`, `TestBlockThatReplacesAnUnprovenOneIsFetchedAfterACertifiedBlock`.
 `TestUnanchoredBlocksBeforeAGapAreServedOnlyOnceProven` lost its cases with `version1-verified`, which required this bug.
 
 **Cost.** A home that the third version upgraded serves an adopted block before a gap, as that version did, until it fetches the successor; an import does not replace it (`TestKnownIssueThirdVersionHomeKeepsAnAdoptedBlock`).

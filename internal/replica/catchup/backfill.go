@@ -53,7 +53,8 @@ func (c *Client) listBackfillGaps() chain.HeightRanges {
 	if !slices.Equal(gaps, c.checkedGaps) {
 		c.checkedGaps, c.gapIndex, c.backfillAt = gaps, 0, 0
 		c.unprovenGaps = slices.DeleteFunc(slices.Clone(gaps), func(gap chain.HeightRange) bool {
-			if _, isAwaited := store.FindAwaitedHeight(gap); isAwaited {
+			// The node may have served an unproven block at gap.First that no merge can return.
+			if _, isAwaited := store.FindAwaitedHeight(gap); isAwaited || store.OverlapsUnprovenBlocks(chain.HeightRange{First: gap.First, Last: gap.First}) {
 				return false
 			}
 			certificate, err := store.FindCertificate(gap.First-1, 1)

@@ -200,3 +200,18 @@ func TestShortRunAfterLongDamageInAFileWithoutAMarkerIsExecutedWithoutARestart(t
 		node.RequireConsistent(t)
 	}
 }
+
+func TestBlockThatReplacesAnUnprovenOneIsFetchedAfterACertifiedBlock(t *testing.T) {
+	const replacedHeight = 11
+	blocks, fork := blockstoretest.NewChain(t, 4, 200, 1), blockstoretest.NewChain(t, 4, 200, 2)
+	node := openNode(t, blockstoretest.Node{Chain: blocks}, 200)
+	content, err := storage.ReadFile(openNode(t, blockstoretest.Node{Chain: fork}, replacedHeight).FS, filepath.Join(blockstoretest.Directory, "0000000000000001.active"))
+	testutil.RequireNoError(t, errors.Join(err, storage.WriteFile(node.FS, filepath.Join(blockstoretest.Directory, "0000000000000001.unproven"), content)))
+	damageBlock(t, node, replacedHeight)
+	certificate, err := node.Store.FindCertificate(replacedHeight-1, 1)
+	if testutil.RequireNoError(t, err); certificate.Commit.Height >= replacedHeight || node.Store.HasBlock(replacedHeight) {
+		t.Fatalf("stored heights are %s with a certificate of %d, expected a gap directly after it", node.Store.ListRanges(), certificate.Commit.Height)
+	}
+	f := newFixture(t, node, openNode(t, blockstoretest.Node{Chain: blocks}, 200), 1)
+	testutil.RequireNoError(t, f.runUntil(20*time.Second, func() bool { return node.Store.HasBlock(replacedHeight) }))
+}
