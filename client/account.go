@@ -24,8 +24,6 @@ var errStateDiffers = fmt.Errorf("%w: the proved blocks yield another state", Er
 type accountReport struct {
 	Account
 	isCurrent bool
-	// isSupported is set once the state is known to follow from that of another node.
-	isSupported bool
 }
 
 type accountResponse = queryResponse[accountReport]
@@ -40,15 +38,15 @@ func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, e
 
 // GetAccount is Inspector.GetAccount with a proof, unless Config.SkipProofs is set. The first call downloads up to 1.5 snapshot
 // intervals of blocks, later calls only the new ones, and each new address 1 MiB of a ledger snapshot.
-// That an address is absent from a snapshot of over 2^21 accounts has no proof, nor has a genesis of that size before
-// its first snapshot. The result then takes two nodes.
+// An address that the snapshot lacks takes 32 bytes per account of the ledger, and any address 40 before the first snapshot.
+// If ctx has no deadline, the proof has a timeout of 5 minutes.
 func (c *Client) GetAccount(ctx context.Context, address Address) (Account, error) {
 	return retryWithLaterSnapshot(func() (Account, error) {
 		response, err := c.selectAccount(ctx, address)
 		if err != nil || c.skipProofs {
 			return response.value.Account, err
 		}
-		if err := c.verifyAccount(ctx, address, response); err != nil && (!response.value.isSupported || !errors.Is(err, errTooManyAccounts)) {
+		if err := c.verifyAccount(ctx, address, response); err != nil {
 			return Account{}, fmt.Errorf("verify the response %+v of node %s: %w", response.value.Account, response.source.url, err)
 		}
 		return response.value.Account, nil
@@ -60,7 +58,7 @@ func (i *Inspector) selectAccount(ctx context.Context, address Address) (account
 	responses, err := i.collectCurrentAccounts(ctx, address, haveEqualStates)
 	if haveEqualStates(responses) && len(i.nodes.nodes) > 2 {
 		if slices.SortFunc(responses, compareHeights); i.isStateUnchanged(ctx, address, responses[0], responses[1]) {
-			return markSupported(responses[1]), nil
+			return responses[1], nil
 		}
 		responses, err = i.collectCurrentAccounts(ctx, address, nil)
 	}
@@ -76,16 +74,11 @@ func (i *Inspector) selectAccount(ctx context.Context, address Address) (account
 	if err != nil && haveEqualStates(responses) {
 		for index, response := range slices.Backward(responses) {
 			if i.verifyAccountWithGenesisOf(ctx, address, response, responses[1-index].source) == nil {
-				return markSupported(response), nil
+				return response, nil
 			}
 		}
 	}
 	return supported, err
-}
-
-func markSupported(response accountResponse) accountResponse {
-	response.value.isSupported = true
-	return response
 }
 
 func (i *Inspector) collectCurrentAccounts(ctx context.Context, address Address, isSufficient func([]accountResponse) bool) ([]accountResponse, error) {
@@ -107,7 +100,7 @@ func (i *Inspector) findSupportedAccount(ctx context.Context, address Address, s
 	for index, later := range sorted {
 		for _, earlier := range sorted[:index] {
 			go func() {
-				supported := markSupported(later)
+				supported := later
 				if !i.isStateUnchanged(ctx, address, earlier, later) {
 					if err := i.verifyStateChange(ctx, address, earlier, later); err != nil {
 						supported = accountResponse{err: fmt.Errorf("node %s reports %+v, but node %s reports %+v: %w",
@@ -172,7 +165,7 @@ func (i *Inspector) refreshAccounts(ctx context.Context, address Address, previo
 	for _, other := range others {
 		err := i.verifyStateChange(ctx, address, other, fresh[0])
 		if err == nil {
-			return []accountResponse{markSupported(fresh[0])}
+			return []accountResponse{fresh[0]}
 		}
 		// An equal state may be right at the lower height.
 		if haveEqualStates([]accountResponse{other, fresh[0]}) {
@@ -211,7 +204,7 @@ func (i *Inspector) buildProofReader(ctx context.Context, source *node) (*Client
 	}
 	network, err := importNetwork(exported)
 	return &Client{Inspector: i, network: network, verifier: sigverify.New(), commits: newCommitCache(),
-		replayed: newReplayCache(), scanLimit: maxScannedAccountCount}, err
+		replayed: newReplayCache()}, err
 }
 
 func (i *Inspector) verifyAccountWithGenesisOf(ctx context.Context, address Address, response accountResponse, genesisSource *node) error {

@@ -52,9 +52,8 @@ type Client struct {
 	payloads   payloadCache
 	accounts   accountCache
 	replayed   *replayCache
-	// scanLimit is maxScannedAccountCount.
-	scanLimit uint64
-	submitter *submitter
+	scans      addressScanCache
+	submitter  *submitter
 }
 
 // New returns a client without contacting any node.
@@ -72,7 +71,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{Inspector: inspector, network: network, verifier: sigverify.New(),
-		skipProofs: config.SkipProofs, commits: newCommitCache(), replayed: newReplayCache(), scanLimit: maxScannedAccountCount}
+		skipProofs: config.SkipProofs, commits: newCommitCache(), replayed: newReplayCache()}
 	if !config.SkipProofs {
 		inspector.proofReader = client
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 )
 
@@ -25,17 +24,15 @@ func (t *HistoryTotals) AddEntries(entries []HistoryEntry) {
 
 // VerifyHistory checks the totals of all entries up to lastHeight against the latest ledger snapshot and the blocks between the two.
 // Omissions cannot cancel out, so success proves that the history has every transfer that the account sent and every amount
-// that it received. For an account of a genesis with over 2^21 accounts it proves only the former. Where GetAccount takes
-// two nodes instead of a proof, so does this, and checks only the former.
+// that it received.
 // An omission wraps ErrInvalid. The cost is that of GetAccount, plus the genesis accounts if the address is one of them.
 func (c *Client) VerifyHistory(ctx context.Context, totals *HistoryTotals, lastHeight Height) error {
 	if c.skipProofs {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, stateProofTimeout)
+	ctx, cancel := createProofContext(ctx)
 	defer cancel()
 	var source *node
-	isBaseProved := true
 	base, err := retryWithLaterSnapshot(func() (baseState, error) {
 		latest, err := c.selectAccount(ctx, totals.address)
 		if err != nil {
@@ -46,18 +43,14 @@ func (c *Client) VerifyHistory(ctx context.Context, totals *HistoryTotals, lastH
 		if err != nil {
 			return baseState{}, err
 		}
-		base, err := c.proveBaseState(ctx, totals.address, &proved.commit, source)
-		if latest.value.isSupported && errors.Is(err, errTooManyAccounts) {
-			base, isBaseProved, err = baseState{Account: latest.value.Account}, false, nil
-		}
-		return base, err
+		return c.proveBaseState(ctx, totals.address, &proved.commit, source)
 	})
 	if err != nil {
 		return err
 	}
-	initial, isInitialProved := base, isBaseProved
-	if isBaseProved && base.Height != 0 && base.Exists {
-		if initial, isInitialProved, err = c.proveInitialState(ctx, totals.address, base.index, source); err != nil {
+	initial := base
+	if base.Height != 0 && base.Exists {
+		if initial, err = c.proveInitialState(ctx, totals.address, base.index, source); err != nil {
 			return err
 		}
 	}
@@ -74,18 +67,17 @@ func (c *Client) VerifyHistory(ctx context.Context, totals *HistoryTotals, lastH
 	if listed.Nonce != expected.Nonce {
 		return fmt.Errorf("%w history: it yields the nonce %d at height %d, expected %d", ErrInvalid, listed.Nonce, commonHeight, expected.Nonce)
 	}
-	if isInitialProved && listed.Balance != expected.Balance {
+	if listed.Balance != expected.Balance {
 		return fmt.Errorf("%w history: it yields the balance %d at height %d, expected %d", ErrInvalid, int64(listed.Balance), commonHeight, expected.Balance)
 	}
 	return nil
 }
 
-// proveInitialState returns the state at height 0 of the account at index. isProved is false if the genesis is too large.
-func (c *Client) proveInitialState(ctx context.Context, address Address, index uint32, source *node) (state baseState, isProved bool, _ error) {
-	summary, err := runStateQuery(ctx, c, source, c.readAccountsSummary)
-	if err != nil || uint64(index) >= summary.Count || summary.Count > c.scanLimit {
-		return state, uint64(index) >= summary.Count, err
+// proveInitialState returns the state at height 0 of the account at index.
+func (c *Client) proveInitialState(ctx context.Context, address Address, index uint32, source *node) (baseState, error) {
+	summary, err := runStateQuery(ctx, c, source, 0, c.readAccountsSummary)
+	if err != nil || uint64(index) >= summary.Count {
+		return baseState{}, err
 	}
-	state, err = c.proveBaseState(ctx, address, new(c.network.GetGenesisCommit()), source)
-	return state, true, err
+	return c.proveGenesisState(ctx, address, summary, source)
 }

@@ -4,25 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
-
-func TestKnownIssueTwoNodesFalsifyABalanceInALargeLedger(t *testing.T) {
-	t.Parallel()
-	ledger := buildChain(t, 1)
-	client, _ := startClient(t, ledger, Config{}, inflatedBalanceBackend{ledger}, inflatedBalanceBackend{ledger})
-	client.stragglerTimeout, client.scanLimit = time.Hour, 1
-	account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender)
-	testutil.ExpectFailure(t, "a state whose proof takes too many accounts needs only two nodes", func() error {
-		if err == nil && account.Balance != rpctest.InitialBalance-1 {
-			return fmt.Errorf("the balance is %d, expected %d or an error", account.Balance, rpctest.InitialBalance-1)
-		}
-		return nil
-	})
-}
 
 func TestKnownIssueOnlyArchiveOmitsAFailedIncomingTransfer(t *testing.T) {
 	t.Parallel()

@@ -11,16 +11,23 @@ import (
 )
 
 const (
-	// stateProofTimeout limits the proof of one account.
+	// stateProofTimeout limits the proof of one account, unless the caller sets a deadline.
 	stateProofTimeout = 5 * time.Minute
 	// A replay reads up to maxOpenReplayCount ranges of replayRangeLength blocks at once.
 	replayRangeLength  = 64
 	maxOpenReplayCount = 8
 )
 
+func createProofContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, stateProofTimeout)
+}
+
 // verifyAccount checks a response against the snapshot that the commit at its height names, and the blocks since.
 func (c *Client) verifyAccount(ctx context.Context, address Address, response accountResponse) error {
-	ctx, cancel := context.WithTimeout(ctx, stateProofTimeout)
+	ctx, cancel := createProofContext(ctx)
 	defer cancel()
 	reported, commit := response.value.Account, c.network.GetGenesisCommit()
 	if reported.Height != 0 {

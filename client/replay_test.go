@@ -1,9 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -84,22 +82,6 @@ func TestColludingNodesCannotFalsifyABalance(t *testing.T) {
 	client, _ := startClient(t, ledger, Config{}, hostile, hostile, hostile)
 	_, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender)
 	expectInvalid(t, "a false balance of three nodes", err)
-}
-
-func TestStateAboveTheScanLimitTakesTwoNodes(t *testing.T) {
-	t.Parallel()
-	ledger := buildChain(t, 1)
-	address := signTransfer(ledger, 0, 0, 1).Sender
-	for nodeCount, expected := range map[int]error{1: errTooManyAccounts, 2: nil} {
-		client, _ := startClient(t, ledger, Config{}, make([]api.Backend, nodeCount)...)
-		client.stragglerTimeout, client.scanLimit = time.Hour, 1
-		if _, err := client.GetAccount(t.Context(), address); !errors.Is(err, expected) {
-			t.Errorf("with %d nodes the error is %v, expected %v", nodeCount, err, expected)
-		}
-		if err := client.VerifyHistory(t.Context(), NewHistoryTotals(address), 1); !errors.Is(err, cmp.Or(expected, ErrInvalid)) {
-			t.Errorf("with %d nodes the error of an empty history is %v, expected %v", nodeCount, err, cmp.Or(expected, ErrInvalid))
-		}
-	}
 }
 
 func TestReplayCacheEvictsTheLowestHeights(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -15,15 +16,12 @@ import (
 )
 
 const (
-	// maxScannedAccountCount limits the addresses that a proof downloads, to 64 MiB of a snapshot or 80 MiB of a genesis.
-	maxScannedAccountCount  = 1 << 21
+	// hedgeDelayPerAccount allows a node 40 MB a second for the genesis accounts.
+	hedgeDelayPerAccount    = time.Microsecond
 	maxSnapshotAttemptCount = 3
 )
 
-var (
-	errSnapshotMissing = errors.New("the node does not hold the snapshot")
-	errTooManyAccounts = errors.New("a proof would take too many accounts")
-)
+var errSnapshotMissing = errors.New("the node does not hold the snapshot")
 
 // baseState is the proved state of an account in a snapshot or in the genesis.
 type baseState struct {
@@ -45,10 +43,11 @@ func readState(ctx context.Context, target *node, request *bulrushv1.ReadStateRe
 	return response.Msg, nil
 }
 
-// retryWithLaterSnapshot repeats call if the nodes have deleted its snapshot meanwhile.
+// retryWithLaterSnapshot repeats call if the nodes have deleted its snapshot, or the blocks after it, meanwhile.
 func retryWithLaterSnapshot[T any](call func() (T, error)) (result T, err error) {
 	for range maxSnapshotAttemptCount {
-		if result, err = call(); !errors.Is(err, errSnapshotMissing) {
+		result, err = call()
+		if _, isPruned := errors.AsType[*PrunedError](err); !isPruned && !errors.Is(err, errSnapshotMissing) {
 			break
 		}
 	}
@@ -57,21 +56,27 @@ func retryWithLaterSnapshot[T any](call func() (T, error)) (result T, err error)
 
 // proveBaseState returns the state of address in the snapshot that a proved commit names, or in the genesis if it names none.
 func (c *Client) proveBaseState(ctx context.Context, address Address, commit *chain.Commit, source *node) (baseState, error) {
-	return runStateQuery(ctx, c, source, func(ctx context.Context, target *node) (baseState, error) {
-		if commit.SnapshotHeight != 0 {
+	if commit.SnapshotHeight != 0 {
+		return runStateQuery(ctx, c, source, 0, func(ctx context.Context, target *node) (baseState, error) {
 			return c.readSnapshotState(ctx, target, address, commit)
-		}
-		summary, err := c.readAccountsSummary(ctx, target)
-		if err != nil {
-			return baseState{}, err
-		}
+		})
+	}
+	summary, err := runStateQuery(ctx, c, source, 0, c.readAccountsSummary)
+	if err != nil {
+		return baseState{}, err
+	}
+	return c.proveGenesisState(ctx, address, summary, source)
+}
+
+func (c *Client) proveGenesisState(ctx context.Context, address Address, summary genesis.AccountsSummary, source *node) (baseState, error) {
+	return runStateQuery(ctx, c, source, time.Duration(summary.Count)*hedgeDelayPerAccount, func(ctx context.Context, target *node) (baseState, error) {
 		return c.readGenesisState(ctx, target, address, summary)
 	})
 }
 
-// runStateQuery starts at source. It hedges late, because a call may download many chunks.
-func runStateQuery[T any](ctx context.Context, c *Client, source *node, call func(context.Context, *node) (T, error)) (T, error) {
-	policy := queryPolicy{preferred: new(atomic.Pointer[node]), hedgeDelay: defaultStragglerTimeout}
+// runStateQuery starts at source. It hedges late, and not before minHedgeDelay, because a call may download many chunks.
+func runStateQuery[T any](ctx context.Context, c *Client, source *node, minHedgeDelay time.Duration, call func(context.Context, *node) (T, error)) (T, error) {
+	policy := queryPolicy{preferred: new(atomic.Pointer[node]), hedgeDelay: max(defaultStragglerTimeout, minHedgeDelay)}
 	policy.preferred.Store(source)
 	return runQuery(ctx, c.Inspector, policy, call)
 }
@@ -86,29 +91,24 @@ func (c *Client) readSnapshotState(ctx context.Context, target *node, address Ad
 	if err != nil {
 		return state, markMalformed(err)
 	}
-	// The addresses are not sorted, so only all of them prove that one is absent.
-	firstChunk, endChunk := uint32(0), snapshot.GetAddressChunkCount()
-	isListed := location.AccountIndex != nil && location.GetAccountIndex() < snapshot.AccountCount
-	if isListed {
-		firstChunk, _ = snapshot.LocateChunks(location.GetAccountIndex())
-		endChunk = firstChunk + 1
-	} else if uint64(snapshot.AccountCount) > c.scanLimit {
-		return state, fmt.Errorf("%w: the node does not find the address among the %d of the snapshot at height %d, expected at most %d",
-			errTooManyAccounts, snapshot.AccountCount, height, c.scanLimit)
-	}
-	for chunkIndex := firstChunk; chunkIndex < endChunk && !state.Exists; chunkIndex++ {
+	searchChunk := func(chunkIndex uint32) (found bool, err error) {
 		addresses, err := readState(ctx, target, &bulrushv1.ReadStateRequest{SnapshotHeight: height, ChunkIndex: chunkIndex})
-		if err != nil {
-			return state, err
+		if err == nil {
+			state.index, state.Exists, err = snapshot.FindAddress(chunkIndex, addresses.GetChunk(), address)
 		}
-		if state.index, state.Exists, err = snapshot.FindAddress(chunkIndex, addresses.GetChunk(), address); err != nil {
-			return state, err
-		}
+		return state.Exists, err
 	}
-	if !state.Exists && isListed {
-		return state, fmt.Errorf("%w: account %d of the snapshot is not %s", ErrInvalid, location.GetAccountIndex(), address)
-	} else if !state.Exists {
-		return state, nil
+	if location.AccountIndex != nil && location.GetAccountIndex() < snapshot.AccountCount {
+		chunkIndex, _ := snapshot.LocateChunks(location.GetAccountIndex())
+		if _, err = searchChunk(chunkIndex); err == nil && !state.Exists {
+			err = fmt.Errorf("%w: account %d of the snapshot is not %s", ErrInvalid, location.GetAccountIndex(), address)
+		}
+	} else {
+		// The addresses are not sorted, so only all of them prove that one is absent.
+		err = c.scans.findOrAddScan(address).searchChunks(snapshot.GetAddressChunkCount(), searchChunk)
+	}
+	if err != nil || !state.Exists {
+		return state, err
 	}
 	_, chunkIndex := snapshot.LocateChunks(state.index)
 	records, err := readState(ctx, target, &bulrushv1.ReadStateRequest{SnapshotHeight: height, ChunkIndex: chunkIndex})
@@ -136,9 +136,6 @@ func (c *Client) readAccountsSummary(ctx context.Context, target *node) (genesis
 
 // readGenesisState downloads all accounts, because the genesis has only the hash of the whole file.
 func (c *Client) readGenesisState(ctx context.Context, target *node, address Address, expected genesis.AccountsSummary) (state baseState, readErr error) {
-	if expected.Count > c.scanLimit {
-		return state, fmt.Errorf("%w: no snapshot is certified yet, and the genesis has %d, expected at most %d", errTooManyAccounts, expected.Count, c.scanLimit)
-	}
 	actual, err := genesis.SummarizeAccounts(func(yield func(genesis.Account, error) bool) {
 		for first := uint64(0); first < expected.Count; first += genesis.ChunkAccountCount {
 			var response *bulrushv1.ReadStateResponse

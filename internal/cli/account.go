@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,10 +14,11 @@ import (
 const stateProofTimeout = 2 * time.Minute
 
 type accountOutput struct {
-	Balance uint64        `json:"balance"`
-	Nonce   uint64        `json:"nonce"`
-	Height  client.Height `json:"height"`
-	Exists  bool          `json:"exists"`
+	Balance  uint64        `json:"balance"`
+	Nonce    uint64        `json:"nonce"`
+	Height   client.Height `json:"height"`
+	Exists   bool          `json:"exists"`
+	IsProved bool          `json:"is_proved"`
 }
 
 func newAccountCommand() *cobra.Command {
@@ -32,10 +34,13 @@ func newAccountCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return current.printOutput(accountOutput{account.Balance, account.Nonce, account.Height, account.Exists},
+			return current.printOutput(accountOutput{account.Balance, account.Nonce, account.Height, account.Exists, current.trust.isPinned()},
 				"balance  %d\nnonce    %d\nheight   %d\nexists   %t\n", account.Balance, account.Nonce, account.Height, account.Exists)
 		}
 		if !current.trust.isPinned() {
+			if slices.ContainsFunc(current.nodes, isRemoteURL) {
+				command.PrintErrln("warning: the result has no proof; pass --genesis FILE or --chain-id HEX unless you trust the nodes")
+			}
 			return current.runWithInspector(func(ctx context.Context, inspector *client.Inspector) error {
 				return printAccount(inspector.GetAccount(ctx, address))
 			})

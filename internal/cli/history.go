@@ -14,6 +14,9 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
+// maxComparedBlockCount is the longest range that history compares with its blocks. The proof of an account reads as many.
+const maxComparedBlockCount = 1536
+
 type positionedOutput struct {
 	Height client.Height `json:"height"`
 	Index  uint32        `json:"index"`
@@ -41,8 +44,9 @@ func newHistoryCommand() *cobra.Command {
 				lastHeight, endErr = current.findLastHeight(ctx, connected)
 			}
 			totals := client.NewHistoryTotals(request.Address)
-			err := errors.Join(current.printHistory(connected, request, lastHeight, totals), endErr)
-			if err != nil || to != 0 || request.From.Height > 1 || !current.trust.isPinned() {
+			entryCount, err := current.printHistory(connected, request, lastHeight, totals)
+			firstHeight := max(request.From.Height, 1)
+			if err = errors.Join(err, endErr); err != nil || lastHeight < firstHeight || !current.trust.isPinned() {
 				return err
 			}
 			if !command.Flags().Changed("timeout") {
@@ -50,7 +54,15 @@ func newHistoryCommand() *cobra.Command {
 			}
 			checkContext, cancel := current.createTimeoutContext()
 			defer cancel()
-			if err := connected.VerifyHistory(checkContext, totals, lastHeight); err != nil {
+			switch {
+			case lastHeight-firstHeight < maxComparedBlockCount:
+				err = verifyEntryCount(checkContext, connected, request.Address, firstHeight, lastHeight, entryCount)
+			case to == 0 && firstHeight == 1:
+				err = connected.VerifyHistory(checkContext, totals, lastHeight)
+			default:
+				command.PrintErrf("warning: each entry is proved, but not that none is missing, because the range has over %d blocks\n", maxComparedBlockCount)
+			}
+			if err != nil {
 				return fmt.Errorf("verify that the history is complete up to height %d: %w", lastHeight, err)
 			}
 			return nil
@@ -59,8 +71,27 @@ func newHistoryCommand() *cobra.Command {
 	return command
 }
 
+// verifyEntryCount counts the transfers of address in the proved blocks. Entries are proved and distinct, so an equal count excludes any omission.
+func verifyEntryCount(ctx context.Context, connected *client.Client, address client.Address, from, to client.Height, entryCount int) error {
+	expectedCount := 0
+	for block, err := range connected.StreamBlocks(ctx, client.BlockRange{From: from, To: to, WithTransfers: true}) {
+		if err != nil {
+			return err
+		}
+		for _, entry := range block.Entries {
+			if entry.Transfer.Sender == address || entry.Transfer.Recipient == address {
+				expectedCount++
+			}
+		}
+	}
+	if entryCount != expectedCount {
+		return fmt.Errorf("%w history: it has %d entries, expected %d", client.ErrInvalid, entryCount, expectedCount)
+	}
+	return nil
+}
+
 // printHistory succeeds only if the pages cover every height up to to. It requests each page while it prints the one before.
-func (i *invocation) printHistory(connected *client.Client, request client.HistoryRequest, to client.Height, totals *client.HistoryTotals) error {
+func (i *invocation) printHistory(connected *client.Client, request client.HistoryRequest, to client.Height, totals *client.HistoryTotals) (entryCount int, _ error) {
 	var printing errgroup.Group
 	request.ToHeight = to
 	for request.From.Height <= to {
@@ -69,11 +100,12 @@ func (i *invocation) printHistory(connected *client.Client, request client.Histo
 			err = fmt.Errorf("history from height %d to %d: %w", max(request.From.Height, 1), to, err)
 		}
 		if err := cmp.Or(printing.Wait(), err); err != nil {
-			return err
+			return 0, err
 		}
+		entryCount += len(entries)
 		printing.Go(func() error { return i.printHistoryEntries(entries, to) })
 	}
-	return printing.Wait()
+	return entryCount, printing.Wait()
 }
 
 // readNextEntries advances request.From until a page has entries or it has passed to, within one --timeout.

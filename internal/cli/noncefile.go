@@ -200,6 +200,13 @@ var writeAtomically = fileio.WriteAtomically
 // writeRecords leaves the file unchanged if it fails, unless the error wraps errWriteUncertain.
 func (f *nonceFile) writeRecords() error {
 	contents, err := json.Marshal(f)
+	if err == nil && len(contents) >= maxNonceFileBytes {
+		// Without FinalPayments, mayBeApplied holds for more payments, which is safe.
+		for _, record := range f.Accounts {
+			record.FinalPayments = nil
+		}
+		contents, err = json.Marshal(f)
+	}
 	if err != nil {
 		return err
 	}

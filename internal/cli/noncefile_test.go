@@ -140,3 +140,11 @@ func TestAmbiguousJSONFilesAreRefused(t *testing.T) {
 		testutil.RequireNoError(t, os.WriteFile(edit.path, original, 0o600))
 	}
 }
+
+func TestFinalPaymentsOfManyKeysDoNotFillANonceFile(t *testing.T) {
+	testutil.RequireNoError(t, updateNonceFile(t.Context(), t.TempDir()+"/shared", func(file *nonceFile) {
+		for index := range byte(64) {
+			file.findOrAddRecord(client.Hash{1}, client.Address{index}).FinalPayments = make([]finalPayment, maxFinalCount)
+		}
+	}))
+}

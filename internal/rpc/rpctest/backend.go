@@ -149,10 +149,10 @@ func (c *Chain) ReadSnapshotChunk(context.Context, chain.Height, uint32) ([]byte
 
 // ReadGenesisChunk implements api.Backend.
 func (c *Chain) ReadGenesisChunk(index uint32) ([]byte, error) {
-	if index != 0 {
+	if int(index) >= len(c.genesisChunks) {
 		return nil, api.ErrNotFound
 	}
-	return slices.Clone(c.accountRecords), nil
+	return slices.Clone(c.genesisChunks[index]), nil
 }
 
 // WaitForNewBlocks implements api.Backend. The chain is always current.

@@ -36,8 +36,8 @@ type Chain struct {
 	// Genesis is the contents of the genesis file.
 	Genesis       []byte
 	validatorKeys []*keys.PrivateKey
-	// accountRecords is the only chunk of the genesis accounts.
-	accountRecords []byte
+	// genesisChunks is the only chunk of the genesis accounts.
+	genesisChunks [][]byte
 
 	mutex sync.Mutex
 	// changed is closed and replaced with each new block.
@@ -61,7 +61,10 @@ func DeriveKey(label string, index int) *keys.PrivateKey {
 }
 
 // NewChain returns a chain without blocks. Chains with different names have different validators.
-func NewChain(tb testing.TB, name string) *Chain {
+func NewChain(tb testing.TB, name string) *Chain { return NewChainWithFillers(tb, name, 0) }
+
+// NewChainWithFillers is NewChain with fillerCount more genesis accounts, which have no keys.
+func NewChainWithFillers(tb testing.TB, name string, fillerCount int) *Chain {
 	c := &Chain{
 		changed: make(chan struct{}), accounts: map[chain.PublicKey]*api.Account{},
 		pending: map[chain.PublicKey]map[uint64]transfer.Transfer{}, positions: map[chain.Hash]api.Position{},
@@ -74,7 +77,18 @@ func NewChain(tb testing.TB, name string) *Chain {
 	var accounts []genesis.Account
 	for index := range genesisAccountCount {
 		accounts = append(accounts, genesis.Account{Address: DeriveKey("account", index).GetPublicKey(), Balance: InitialBalance})
-		c.accountRecords = binary.BigEndian.AppendUint64(append(c.accountRecords, accounts[index].Address[:]...), InitialBalance)
+	}
+	for index := range fillerCount {
+		filler := genesis.Account{Address: accounts[0].Address, Balance: InitialBalance}
+		binary.BigEndian.PutUint64(filler.Address[:], uint64(index))
+		accounts = append(accounts, filler)
+	}
+	for chunk := range slices.Chunk(accounts, genesis.ChunkAccountCount) {
+		var records []byte
+		for _, account := range chunk {
+			records = binary.BigEndian.AppendUint64(append(records, account.Address[:]...), account.Balance)
+		}
+		c.genesisChunks = append(c.genesisChunks, records)
 	}
 	summary, err := genesis.SummarizeAccounts(genesis.StreamAccounts(accounts))
 	if err == nil {
