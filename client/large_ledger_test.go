@@ -1,3 +1,6 @@
+// The race detector makes the hashing of two million accounts 15 times slower.
+//go:build !race
+
 package client
 
 import (
@@ -9,7 +12,6 @@ import (
 )
 
 func TestTwoNodesCannotFalsifyALargeLedger(t *testing.T) {
-	t.Parallel()
 	ledger := rpctest.NewChainWithFillers(t, "test", 1<<21)
 	payment := ledger.SignTransfer(0, 0, 1)
 	ledger.Order(payment)
