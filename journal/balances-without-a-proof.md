@@ -22,6 +22,6 @@ A client holds up to 32 MB of blocks. Proofs need upgraded nodes. Three differen
 **Remains.**
 
 - A snapshot lists addresses in the order of their creation, so only all of them prove an absence: 3.2 GB for 100 million. The genesis has one hash of its whole accounts file.
-  Above 2^21 accounts these two reads take two nodes (`TestKnownIssueTwoNodesFalsifyABalanceInALargeLedger`). A short proof needs a sorted commitment, which changes every snapshot root and the chain id.
+  The client now [downloads them at any size](history-of-a-large-ledger.md). A short proof needs a sorted commitment, which changes every snapshot root and the chain id.
 - No commit covers the set of an account's transfers. An incoming transfer that moved no funds leaves no trace in the state (`TestKnownIssueOnlyArchiveOmitsAFailedIncomingTransfer`),
-  and nodes keep no old snapshots against which a range could be summed up. Only a replay of every block of the range can show such an omission, which `blocks --details` offers.
+  and nodes keep no old snapshots against which a range could be summed up. Only a replay of every block of the range can show such an omission, which `history` does for up to 1,536 blocks and `blocks --details` for more.
