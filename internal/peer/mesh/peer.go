@@ -23,8 +23,9 @@ import (
 const generationWindow = 1 << 20
 
 var (
-	errReplaced  = errors.New("replaced by a newer connection")
-	errRedundant = errors.New("another connection to the peer was established first")
+	errReplaced     = errors.New("replaced by a newer connection")
+	errRedundant    = errors.New("another connection to the peer was established first")
+	errLocalRefusal = errors.New("this node banned, penalized or disabled the peer during the dial")
 )
 
 // peer is a validator or an observer slot. Its budget outlives its connections.
@@ -180,6 +181,10 @@ func (c *connection) abortConnection(cause error) {
 func (m *Mesh) installConnection(target *peer, link *connection, received hello) error {
 	now := m.getTime()
 	if reason := target.findRefusal(now); reason != 0 {
+		if link.isOutbound {
+			// A refusal among the errors of a dial would count as the peer's.
+			return errLocalRefusal
+		}
 		return reason
 	}
 	current := target.connection.Load()
