@@ -6,6 +6,8 @@
 
 **Cause.** A dial that is in progress when the node bans its target ends with the node's own refusal. The status read that as the peer's.
 
-**Fix.** The refusal of a peer that this node has banned does not count.
+**Fix.** A local refusal has its own error, and the refusal of a peer that this node has banned does not count.
 
-**Test.** `TestBanOfAPeerDuringADialIsNotReportedAsThePeersRefusal`. The race was not repeated on real processes.
+**Tests.** `TestBanDuringADialIsNotReportedAsThePeersRefusal`, `TestRefusalOfABannedPeerIsNotReported`. The race was not repeated on real processes.
+
+**Cost.** None.

@@ -29,17 +29,3 @@ func TestStalledConnectionIsClosedAndReplaced(t *testing.T) {
 	}
 	testutil.WaitUntil(t, testTimeout, "the peer is connected again", func() bool { return meshes[0].IsConnected(1) })
 }
-
-// A dial that is in progress at the ban ends with this node's own refusal.
-func TestBanOfAPeerDuringADialIsNotReportedAsThePeersRefusal(t *testing.T) {
-	t.Parallel()
-	local := newFixture(t, 2).startValidators()[0]
-	local.BanPeer(1)
-	testutil.WaitUntil(t, testTimeout, "the peer is disconnected", func() bool { return local.peers[1].connection.Load() == nil })
-	local.mutex.Lock()
-	err := local.installConnection(local.peers[1], &connection{isOutbound: true}, hello{})
-	local.mutex.Unlock()
-	if local.finishDial(local.peers[1], err); !errors.Is(err, refusalBlocked) || findPeerStats(local, 1).HasBlockedLocal {
-		t.Errorf("the dial ended with %v, expected %v and a false HasBlockedLocal", err, refusalBlocked)
-	}
-}

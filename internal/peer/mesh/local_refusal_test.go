@@ -1,6 +1,11 @@
 package mesh
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
 
 func TestBanDuringADialIsNotReportedAsThePeersRefusal(t *testing.T) {
 	t.Parallel()
@@ -11,7 +16,17 @@ func TestBanDuringADialIsNotReportedAsThePeersRefusal(t *testing.T) {
 	err := local.installConnection(target, &connection{isOutbound: true}, hello{})
 	local.mutex.Unlock()
 	local.finishDial(target, err)
-	if err == nil || findPeerStats(local, 1).HasBlockedLocal {
+	if err == nil || errors.Is(err, refusalBlocked) || findPeerStats(local, 1).HasBlockedLocal {
 		t.Errorf("the dial ended with %v, expected an error that does not report the local key as blocked", err)
+	}
+}
+
+func TestRefusalOfABannedPeerIsNotReported(t *testing.T) {
+	t.Parallel()
+	local := newFixture(t, 2).startValidators()[0]
+	local.BanPeer(1)
+	testutil.WaitUntil(t, testTimeout, "the peer is disconnected", func() bool { return local.peers[1].connection.Load() == nil })
+	if local.finishDial(local.peers[1], refusalBlocked); findPeerStats(local, 1).HasBlockedLocal {
+		t.Error("HasBlockedLocal is true for a banned peer, expected false")
 	}
 }
