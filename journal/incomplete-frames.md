@@ -23,3 +23,6 @@ The rule of size came before the overdue time. It now comes last, and does not a
 
 Peers without any overdue time could still close a connection that way, until their stalled messages were 0.4 s old. The larger message is now only discarded, and its connection is closed if it is still incomplete at 3 s
 (`TestEvictedLargeMessageClosesItsConnectionOnlyIfItBecomesStale`). Never closing it fails `TestStalledLargeMessagesAreEvicted`. The discarded message must be fetched again, as before.
+
+That test also failed once under the race detector: a large message that was over 0.4 s old was selected for its overdue time, which never closed its connection.
+A victim of over twice the size now loses its connection at 3 s under either rule, and the test of the closing also covers an age of 1 s. The cost is that an honest peer that needs over 3 s for such a message reconnects.

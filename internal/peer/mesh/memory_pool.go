@@ -30,7 +30,7 @@ var errEvicted = errors.New("peer's incomplete message was the largest or stalle
 //
 //  1. One that is stale loses its connection.
 //  2. Otherwise one is discarded whose peer has recently been overdue for far longer than the new one's.
-//     An honest peer on a slow link can be, so the connection stays.
+//     An honest peer on a slow link can be, so the connection stays, unless the message is as large as in rule 3 and becomes stale.
 //  3. Otherwise one that is over twice as large is discarded, unless the new one's peer has been far more overdue.
 //     It loses its connection if it becomes stale.
 //
@@ -44,7 +44,7 @@ type memoryPool struct {
 	incomplete map[*connection]*reservation
 	// overdueTimes sums the time beyond messageGraceTime that the past messages of each peer took.
 	overdueTimes map[*peer]decayingTime
-	// closeTimers has the connections whose message rule 3 has discarded, until its last byte arrives.
+	// closeTimers has the connections whose large message was discarded, until its last byte arrives.
 	closeTimers map[*connection]*time.Timer
 	// releaseSignal, if not nil, is closed at the next release.
 	releaseSignal chan struct{}
@@ -115,7 +115,7 @@ func (p *memoryPool) selectVictim(link *connection, size int, now time.Time) (vi
 	case largestStale != nil:
 		return largestStale, true
 	case slowest != nil:
-		return slowest, false
+		return slowest, p.incomplete[slowest].size > 2*size
 	}
 	return largest, true
 }

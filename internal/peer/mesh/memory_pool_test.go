@@ -51,23 +51,28 @@ func TestSmallMessageDoesNotEvictAPromptLargeOneBesideStalledOnes(t *testing.T) 
 	}
 }
 
-// No peer has been overdue, so the size alone selects the victim.
+// At age 0 the size selects the victim, and at the other age its overdue time.
 func TestEvictedLargeMessageClosesItsConnectionOnlyIfItBecomesStale(t *testing.T) {
-	for _, isCompleted := range []bool{true, false} {
+	for _, test := range []struct {
+		age         time.Duration
+		isCompleted bool
+	}{{0, true}, {0, false}, {time.Second, true}, {time.Second, false}} {
+		age, isCompleted := test.age, test.isCompleted
 		synctest.Test(t, func(t *testing.T) {
 			pool := newMemoryPool(liveMemoryCapacity)
 			victim := &connection{peer: new(peer)}
 			victim.ctx, victim.cancel = context.WithCancelCause(t.Context())
 			pool.tryReserve(victim, liveMemoryCapacity)
+			time.Sleep(age)
 			if pool.tryReserve(&connection{peer: new(peer)}, 2*maxUnpooledSize) != nil || pool.incomplete[victim] != nil {
 				t.Fatal("the small message has not evicted the large one")
 			}
-			if time.Sleep(staleMessageAge - 1); isCompleted {
+			if time.Sleep(staleMessageAge - age - 1); isCompleted {
 				pool.takeReservation(victim)
 			}
 			time.Sleep(staleMessageAge)
 			if isOpen := victim.ctx.Err() == nil; isOpen != isCompleted {
-				t.Errorf("isOpen is %t for a message whose isCompleted is %t", isOpen, isCompleted)
+				t.Errorf("isOpen is %t for a message of age %s whose isCompleted is %t", isOpen, age, isCompleted)
 			}
 		})
 	}
