@@ -90,9 +90,10 @@ func (p *payment) updateRecord(ctx context.Context, update func(*nonceRecord)) e
 func (p *payment) checkOtherChains(file *nonceFile) error {
 	for _, record := range file.Accounts {
 		if record.ChainID != p.chainID && record.Address == p.transfer.Sender && record.mayBeApplied(p.transfer) {
-			return fmt.Errorf("by %s, this payment may have been made on chain %s, as transfer %s; look that id up at an archive of that chain, "+
-				"and omit --nonce only if it was not applied. If this is a payment of the current chain, as transfer %s, keep --nonce and pass a new --nonce-file",
-				p.nonceFilePath, record.ChainID, p.transfer.ComputeID(record.ChainID), p.transfer.ComputeID(p.chainID))
+			return fmt.Errorf("by %s, this payment may have been made on chain %s. If it is a payment of the current chain, keep --nonce and "+
+				"pass a new --nonce-file; omitting --nonce could pay twice. If it is one of that other chain, look up transfer %s at an archive "+
+				"of that chain, and make a new payment only if it was not applied",
+				p.nonceFilePath, record.ChainID, p.transfer.ComputeID(record.ChainID))
 		}
 	}
 	return nil
