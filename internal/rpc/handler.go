@@ -155,6 +155,9 @@ func (h *Handler) admitCall(current *call, target route, contentLength int64) er
 	case !h.getRateLimiter(current).Allow():
 		return newExhaustedError("this address exceeds the limit of %d %s requests per second",
 			h.limits.RequestsPerSecond, target.class)
+	}
+	current.connection.RenewReadAllowance()
+	switch {
 	case !current.callLease.TryResize(1):
 		return newExhaustedError("the node has reached its limit of %d open calls", h.limits.MaxCalls)
 	case target.hasRequestStream:

@@ -84,14 +84,14 @@ func (c *call) receiveEnvelope() error {
 	if err := c.handler.getRateLimiter(c).Wait(c.ctx); err != nil {
 		return err
 	}
+	c.connection.RenewReadAllowance()
 	return c.beginRequestStep(chunkCost, chunkCost)
 }
 
 // beginFirstStep moves the cost of receiving the request to the class of the call.
 func (c *call) beginFirstStep() error {
 	defer c.callLease.SetPending(false)
-	readCost := quota.GetRequestReadCost(c.isHTTP2)
-	return c.beginRequestStep(max(CallCost, readCost), readCost)
+	return c.beginRequestStep(CallCost, quota.GetRequestReadCost(c.isHTTP2))
 }
 
 // beginRequestStep charges the receipt only once the step is granted, so that the calls
@@ -99,6 +99,10 @@ func (c *call) beginFirstStep() error {
 func (c *call) beginRequestStep(fixedCost, readCost time.Duration) error {
 	if err := c.task.BeginStep(); err != nil {
 		return c.describeReadError(err)
+	}
+	// The excess would take 40% of the calls from a class with a small budget, while the whole budget is unused.
+	if readCost > fixedCost && !c.task.ChargeSpareTime(readCost-fixedCost) {
+		fixedCost = readCost
 	}
 	bodyCost := time.Duration(len(c.body.unread)) * byteCost
 	c.task.ChargeTime(fixedCost + bodyCost)

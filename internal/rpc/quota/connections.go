@@ -52,14 +52,14 @@ func LimitConnections(server *http.Server, pool *Pool, scheduler *Scheduler) {
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
 		time.Sleep(acceptLimiter.Reserve().Delay())
 		connection := &Connection{id: lastID.Add(1), socket: accepted}
-		ctx, connection.cancel = context.WithCancel(ctx)
+		ctx, connection.cancel = context.WithCancel(context.WithValue(ctx, connectionKey{}, connection))
 		// The first request is unknown yet, so the connection is admitted as if it were a payment.
 		connection.lease = pool.NewLease(ParseClient(accepted.RemoteAddr().String()), ClassPayment, connection.Close)
 		if streams, isCounted := accepted.(*streamCounter); isCounted {
 			// Closing a TLS connection writes an alert, which can block.
 			connection.streams, connection.socket = streams, streams.socket
 			streams.ctx, streams.connection = ctx, connection
-			streams.meter.task = scheduler.NewTask(ctx, connection.lease.client, ClassIdle)
+			streams.meter.initializeTasks(ctx, scheduler, connection.lease.client)
 			streams.lease = unhandledStreams.NewLease(connection.lease.client, ClassIdle, connection.Close)
 		}
 		if !connection.lease.TryResize(1) {
@@ -68,7 +68,7 @@ func LimitConnections(server *http.Server, pool *Pool, scheduler *Scheduler) {
 		connection.lease.SetClass(ClassIdle)
 		connection.idleTimer = time.AfterFunc(idleTimeout, connection.Close)
 		connections.Store(accepted, connection)
-		return context.WithValue(ctx, connectionKey{}, connection)
+		return ctx
 	}
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
 		value, found := connections.Load(accepted)
@@ -123,6 +123,8 @@ func (c *Connection) AddCalls(class Class, callCount int) {
 	c.callCounts[class] += callCount
 	if c.streams != nil {
 		c.streams.meter.openCallCount.Add(int64(callCount))
+		c.streams.meter.openPaymentCount.Store(int64(c.callCounts[ClassPayment]))
+		c.streams.meter.hasCarriedPayment.CompareAndSwap(false, class == ClassPayment)
 	}
 	highest := ClassCount - 1
 	for highest > ClassIdle && c.callCounts[highest] == 0 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http/httptest"
 	"slices"
@@ -156,3 +157,33 @@ type addressedSocket struct {
 }
 
 func (s addressedSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, s.host)} }
+
+func TestKnownIssueHandshakeFloodDelaysNewClients(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	var delay time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		config := &tls.Config{Certificates: certificateSource.TLS.Certificates, SessionTicketsDisabled: true}
+		LimitHandshakes(config, 10)
+		runHandshake := func(host byte) error {
+			clientEnd, serverEnd := net.Pipe()
+			defer serverEnd.Close()
+			clientConfig := &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}}
+			go func() { _ = tls.Client(clientEnd, clientConfig).Handshake() }()
+			return tls.Server(addressedSocket{serverEnd, host}, config).HandshakeContext(t.Context())
+		}
+		for host := range byte(100) {
+			go func() { _ = runHandshake(2 + host) }()
+		}
+		synctest.Wait()
+		start := time.Now()
+		testutil.RequireNoError(t, runHandshake(1))
+		delay = time.Since(start)
+	})
+	testutil.ExpectFailure(t, "a new client cannot be distinguished from the addresses of a flood before its handshake", func() error {
+		if delay > time.Second {
+			return fmt.Errorf("the handshake took %s, expected at most 1s", delay)
+		}
+		return nil
+	})
+}

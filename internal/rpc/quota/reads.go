@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"bytes"
+	"context"
 	"net"
 	"sync/atomic"
 	"time"
@@ -17,6 +19,12 @@ const (
 	// A byte of a request body is copied, and any other byte may be parsed.
 	bodyByteCost   = 2 * time.Nanosecond
 	parsedByteCost = 25 * time.Nanosecond
+	// lineCost covers the chunk headers and trailers in an HTTP/1.1 body.
+	lineCost = 60 * time.Nanosecond
+	// requestAllowance covers the setup of a connection and the headers of one request.
+	requestAllowance = 500 * time.Microsecond
+	// paymentByteAllowance covers a request body with its framing, but not control frames or tiny chunks.
+	paymentByteAllowance = 8 * time.Nanosecond
 	// minCharge is the cost that a connection accumulates before it waits for the scheduler.
 	minCharge = 40 * time.Microsecond
 )
@@ -29,26 +37,75 @@ const (
 
 // readMeter charges the data that one connection receives to ClassIdle, before net/http processes it.
 // Calls that get a step return their part, so the budget limits only the data that leads to none.
+//
+// A flood from thousands of clients leaves each a share of ClassIdle that is too small for one request. So while
+// that budget is exhausted, the budget for calls pays for the data that probably belongs to a call: the allowance.
 type readMeter struct {
-	// task and unchargedCost belong to the goroutine that reads.
-	task          *Task
-	unchargedCost time.Duration
+	// The tasks and unchargedCost belong to the goroutine that reads.
+	task, paymentTask *Task
+	unchargedCost     time.Duration
 	// returnableCost is the charged time that no call has returned.
-	returnableCost atomic.Int64
-	openCallCount  atomic.Int64
+	returnableCost                  atomic.Int64
+	openCallCount, openPaymentCount atomic.Int64
+	allowance                       atomic.Int64
+	hasCarriedPayment               atomic.Bool
+	// allowanceRenewed has capacity 1, and interrupts the wait of task.
+	allowanceRenewed chan struct{}
 }
 
-func (m *readMeter) chargeCost(cost time.Duration) error {
+func (m *readMeter) initializeTasks(ctx context.Context, scheduler *Scheduler, client Client) {
+	m.task, m.paymentTask = scheduler.NewTask(ctx, client, ClassIdle), scheduler.NewTask(ctx, client, ClassPayment)
+	m.allowanceRenewed = make(chan struct{}, 1)
+	m.allowance.Store(int64(requestAllowance))
+}
+
+func (m *readMeter) chargeCost(cost time.Duration, byteCount int) error {
+	if m.task == nil {
+		return nil
+	}
+	if m.openPaymentCount.Load() > 0 {
+		surplus := max(0, m.allowance.Load()-int64(requestAllowance))
+		m.allowance.Add(int64(byteCount)*int64(paymentByteAllowance) - surplus)
+	}
 	m.unchargedCost += cost
 	if m.unchargedCost < minCharge {
 		return nil
 	}
 	cost, m.unchargedCost = m.unchargedCost, 0
-	if m.task.waitAndCharge(cost) != nil {
-		return net.ErrClosed
+	for isCharged := m.task.tryCharge(cost); !isCharged; isCharged = m.task.waitAndChargeUnless(m.allowanceRenewed, cost) {
+		if m.task.ctx.Err() != nil {
+			return net.ErrClosed
+		}
+		if m.chargeAllowance(cost) {
+			return nil
+		}
 	}
 	m.returnableCost.Add(int64(cost))
 	return nil
+}
+
+// chargeAllowance reports whether the budget for calls has paid cost. It waits only on a connection that has carried a payment.
+func (m *readMeter) chargeAllowance(cost time.Duration) bool {
+	if m.allowance.Load() < int64(cost) {
+		return false
+	}
+	isCharged := m.task.ChargeSpareTime(cost) || (m.hasCarriedPayment.Load() && m.paymentTask.waitAndCharge(cost) == nil)
+	if isCharged {
+		m.allowance.Add(-int64(cost))
+	}
+	return isCharged
+}
+
+// RenewReadAllowance records a call or a stream message within the rate limit of its client.
+func (c *Connection) RenewReadAllowance() {
+	if c == nil || c.streams == nil {
+		return
+	}
+	c.streams.meter.allowance.Store(int64(requestAllowance))
+	select {
+	case c.streams.meter.allowanceRenewed <- struct{}{}:
+	default:
+	}
 }
 
 // ReturnReadCost returns cost, which a class of calls has been charged, to the budget for received data.
@@ -87,7 +144,7 @@ type meteredSocket struct {
 func (s *meteredSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
 	if count > 0 {
-		if err := s.meter.chargeCost(s.computeCost(buffer[:count])); err != nil {
+		if err := s.meter.chargeCost(s.computeCost(buffer[:count]), count); err != nil {
 			return 0, err
 		}
 	}
@@ -164,7 +221,7 @@ func (s *httpScanner) computeReadCost(data []byte) time.Duration {
 	case !s.isHTTP1:
 		return cost + s.frames.scanData(data, frameHeaderBytes, parseFrameHeader)
 	case s.meter.openCallCount.Load() > 0:
-		return cost + time.Duration(len(data))*bodyByteCost
+		return cost + time.Duration(len(data))*bodyByteCost + time.Duration(bytes.Count(data, []byte{'\n'}))*lineCost
 	}
 	return cost + time.Duration(len(data))*parsedByteCost
 }

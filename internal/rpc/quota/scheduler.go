@@ -56,6 +56,8 @@ type Scheduler struct {
 
 	startTime time.Time
 	seed      maphash.Seed
+	// spareThreshold is half the burst of ClassPayment, in microseconds.
+	spareThreshold int64
 
 	mutex  sync.Mutex
 	queues [ClassCount]*classQueue
@@ -84,9 +86,13 @@ func NewScheduler(cpuPercent, processorCount int) *Scheduler {
 		if class == ClassIdle {
 			rate = min(rate, maxReadRate)
 		}
+		burst := int64(float64(rate) * limits.burstWindow.Seconds())
+		if class == ClassPayment {
+			s.spareThreshold = burst / 2
+		}
 		queue := &classQueue{
 			credit:        maxClientCredit,
-			bucket:        tokenbucket.New(rate, int64(float64(rate)*limits.burstWindow.Seconds())),
+			bucket:        tokenbucket.New(rate, burst),
 			freeSlotCount: min(max(1, int(limits.slotsPerProcessor*float64(processorCount))), limits.maxSlotCount),
 		}
 		queue.refillTimer = time.AfterFunc(time.Hour, func() {
@@ -142,13 +148,39 @@ func (q *classQueue) dispatchTasks(now time.Duration) {
 	}
 }
 
-// acquireSlot returns false if the context of task ends first.
-func (s *Scheduler) acquireSlot(task *Task) bool {
+func (q *classQueue) tryTakeSlot(task *Task, now time.Duration) bool {
+	isAvailable := len(q.waiting) == 0 && q.freeSlotCount > 0 && q.getStartTime(task) <= now
+	if isAvailable {
+		q.takeSlot(task)
+	}
+	return isAvailable
+}
+
+func (s *Scheduler) tryAcquireSlot(task *Task) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queues[task.class].tryTakeSlot(task, s.getTime())
+}
+
+// takeSpareTokens takes cost from the whole budget if that leaves spareThreshold tokens, so it delays no call.
+func (s *Scheduler) takeSpareTokens(task *Task, cost time.Duration) bool {
+	bucket, now := &s.queues[ClassPayment].bucket, s.getTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if bucket.GetRefillTime(s.spareThreshold+cost.Microseconds()) > now {
+		return false
+	}
+	bucket.TakeTokens(now, cost.Microseconds())
+	s.queues[task.class].chargedTime += cost
+	return true
+}
+
+// acquireSlot returns false if the context of task ends first, or interrupt, which may be nil, receives a value.
+func (s *Scheduler) acquireSlot(task *Task, interrupt <-chan struct{}) bool {
 	queue, now := s.queues[task.class], s.getTime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(queue.waiting) == 0 && queue.freeSlotCount > 0 && queue.getStartTime(task) <= now {
-		queue.takeSlot(task)
+	if queue.tryTakeSlot(task, now) {
 		return true
 	}
 	task.granted = make(chan struct{})
@@ -158,6 +190,7 @@ func (s *Scheduler) acquireSlot(task *Task) bool {
 	select {
 	case <-task.granted:
 	case <-task.ctx.Done():
+	case <-interrupt:
 	}
 	s.mutex.Lock()
 	index := slices.Index(queue.waiting, task)

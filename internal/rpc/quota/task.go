@@ -48,7 +48,7 @@ func (t *Task) BeginStep() error {
 		return nil
 	}
 	t.EndStep()
-	if t.ctx.Err() != nil || !t.scheduler.acquireSlot(t) {
+	if t.ctx.Err() != nil || !t.scheduler.acquireSlot(t, nil) {
 		return t.ctx.Err()
 	}
 	t.isRunning, t.hasRun, t.stepStartTime = true, true, t.scheduler.getTime()
@@ -75,16 +75,40 @@ func (t *Task) ChargeTime(cost time.Duration) bool {
 	return true
 }
 
+// ChargeSpareTime charges cost to the part of the whole budget that no call uses, and reports whether there was one.
+func (t *Task) ChargeSpareTime(cost time.Duration) bool {
+	return t != nil && t.scheduler.takeSpareTokens(t, cost)
+}
+
 // waitAndCharge waits like BeginStep, and charges cost instead of the elapsed time.
 func (t *Task) waitAndCharge(cost time.Duration) error {
-	if t == nil {
+	if t == nil || t.waitAndChargeUnless(nil, cost) {
 		return nil
 	}
-	if t.ctx.Err() != nil || !t.scheduler.acquireSlot(t) {
-		return t.ctx.Err()
+	return t.ctx.Err()
+}
+
+// waitAndChargeUnless returns false if interrupt receives a value or the task's context ends first.
+// It closes the connection of that context if the client disconnects, which no read can detect meanwhile.
+func (t *Task) waitAndChargeUnless(interrupt <-chan struct{}, cost time.Duration) bool {
+	if t.ctx.Err() != nil {
+		return false
+	}
+	defer GetConnection(t.ctx).watchDisconnect()()
+	if !t.scheduler.acquireSlot(t, interrupt) {
+		return false
 	}
 	t.scheduler.chargeTask(t, t.scheduler.getTime(), cost, 1)
-	return nil
+	return true
+}
+
+// tryCharge charges cost if the class has tokens and no task waits for them.
+func (t *Task) tryCharge(cost time.Duration) bool {
+	if !t.scheduler.tryAcquireSlot(t) {
+		return false
+	}
+	t.scheduler.chargeTask(t, t.scheduler.getTime(), cost, 1)
+	return true
 }
 
 func (t *Task) returnTime(cost time.Duration) {

@@ -1,0 +1,5 @@
+package quota
+
+import "golang.org/x/sys/unix"
+
+const disconnectEvents = unix.POLLRDHUP

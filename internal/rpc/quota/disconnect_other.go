@@ -1,0 +1,7 @@
+//go:build !linux
+
+package quota
+
+import "golang.org/x/sys/unix"
+
+const disconnectEvents = unix.POLLHUP
