@@ -24,3 +24,6 @@ Another reviewer (a model) repeated the comparison. The tests of observer leases
 
 `TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting` allows writes that the isolation check forbade, and its original seed now needs that.
 The [reason](ready-without-a-quorum.md#one-more-round-from-old-units) holds: each such write must come with a higher final height or a new own unit, and the check of the state is unchanged.
+
+`TestFloodFromManyAddressesDoesNotDelayLargePayments` failed 19 of 60 runs on a busy machine, in its check that all floods still run.
+The first host could send its whole flood on the initial burst, before the others had connected. Each flood is now 30 times as long, which exceeds the budget of the whole test; 100 of 100 runs pass.

@@ -74,7 +74,8 @@ func TestFloodFromManyAddressesDoesNotDelayLargePayments(t *testing.T) {
 	const frameUnknown, hostCount = 0x55, 250
 	ledger := rpctest.NewChain(t, "test")
 	frame := appendFrame(nil, frameUnknown, 0, 0, strings.Repeat("x", 255))
-	flood := append(buildUnreadRequests(0, ""), bytes.Repeat(frame, 1000)...)
+	// One flood costs over 300 ms, which exceeds the read budget of the whole test even if one host gets all of it.
+	flood := append(buildUnreadRequests(0, ""), bytes.Repeat(frame, 30_000)...)
 	for _, isHTTP2 := range []bool{false, true} {
 		t.Run(fmt.Sprintf("HTTP2=%t", isHTTP2), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
