@@ -7,7 +7,7 @@ The latter happened too if `confirm-moved-home` or `discard-signing-state` prece
 
 **Cause.** The anchors were an unsealed segment, a missing `certificate` and an unconverted log. The third version removes all three, and the commands remove the last.
 
-**Fix.** With `version1-verified`, every stored block is anchored unless a proof contradicts it. The commands first write `data/first-version-log`, and a lost log counts as unconverted.
+**Fix.** With `version1-verified`, every stored block is anchored unless a proof contradicts it. The commands first write `data/first-version-log`, and a lost log counted as unconverted ([which was wrong](upgrade-trusted-blocks-without-evidence.md)).
 A fetched block that contradicts its stored predecessor moves the uncertified blocks before it to an unproven file. The node then stops, because only a start drops their index entries.
 On real processes with a planted block, a node that is no archive then left the withheld heights empty, so it now fetches a gap that starts at an unproven block.
 No rule of validity, finality or signing changed.

@@ -40,7 +40,11 @@ func TestCommandsPreserveTheReleaseOfTheLog(t *testing.T) {
 		"confirm a move, later release":    {ConfirmMove, false, false},
 		"discard the state, first release": {discardState, true, true},
 		"discard the state, later release": {discardState, false, false},
-		"lose the log":                     {removeLog, true, true},
+		"lose the log":                     {removeLog, false, false},
+		"lose the log, discard the state":  {func(directory string) error { return errors.Join(removeLog(directory), discardState(directory)) }, false, false},
+		"discard the state, start": {func(directory string) error {
+			return errors.Join(discardState(directory), useHome(directory, (*Home).RemoveDiscardMarker))
+		}, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory, _ := createHome(t, false)

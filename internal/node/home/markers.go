@@ -77,14 +77,10 @@ func (h *Home) RemoveDiscardMarker() error {
 	return errors.Join(os.Remove(h.GetPath(discardMarker)), storage.OSFS{}.SyncDirectory(h.GetPath(DataDirectory)))
 }
 
-// HasFirstReleaseLog reports whether the log has or had the format of the first release, or is lost with an unknown format.
+// HasFirstReleaseLog reports whether the log has or had the format of the first release. It is false for a lost log, whose format is unknown.
 func (h *Home) HasFirstReleaseLog() bool {
-	directory := h.GetPath(SigningDirectory)
-	if _, err := os.Stat(h.GetPath(firstReleaseMarker)); err == nil || wal.HasSingleFileVersion(storage.OSFS{}, directory) {
-		return true
-	}
-	_, err := os.Stat(directory)
-	return !h.IsSigningStateDiscarded() && (errors.Is(err, fs.ErrNotExist) || wal.IsLogMissing(storage.OSFS{}, directory))
+	_, err := os.Stat(h.GetPath(firstReleaseMarker))
+	return err == nil || wal.HasSingleFileVersion(storage.OSFS{}, h.GetPath(SigningDirectory))
 }
 
 // recordFirstReleaseLog preserves the result of HasFirstReleaseLog. It precedes each change of the log that does not open the block store.

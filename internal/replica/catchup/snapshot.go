@@ -114,11 +114,20 @@ func (c *Client) advanceSnapshot() error {
 			if !c.hasCredit() {
 				break
 			}
-			key := request{query: queryChunk, height: height, argument: uint64(index), baseHeight: c.restorer.GetBaseHeight()}
+			key := request{query: queryChunk, height: height, argument: uint64(index), baseHeight: c.getChunkBaseHeight()}
 			c.addRequest(key, cmp.Or(c.averageChunkSize, initialChunkSize))
 		}
 	}
 	return nil
+}
+
+// getChunkBaseHeight returns the snapshot's own height, which requests whole chunks, if the ledger ends at an unanchored block.
+// That block may be forged, and a correct difference would then fail its check.
+func (c *Client) getChunkBaseHeight() chain.Height {
+	if c.config.Store.GetAnchoredHeight() < c.getHeight() {
+		return c.snapshot.SnapshotHeight
+	}
+	return c.restorer.GetBaseHeight()
 }
 
 // canRollForward reports whether a later snapshot is certified, and near enough for its blocks to be cheaper than a new download.

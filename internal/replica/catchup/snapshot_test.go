@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
+	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -104,6 +106,41 @@ func TestRestoreFetchesOnlyChangedAccounts(t *testing.T) {
 		t.Errorf("the last commits differ, or the peers %v were penalized", f.penalized)
 	}
 }
+
+func TestRestoreOverAnAdoptedBlockPenalizesNoPeer(t *testing.T) {
+	const lastHeight = 104
+	network, random := blockstoretest.NewChain(t, 7, 0, 0).Network, rand.New(rand.NewPCG(1, 0))
+	source, sourceLedger := openLedgerNode(t, network)
+	for range lastHeight {
+		appendTransfers(t, source, sourceLedger, random)
+	}
+	node, nodeLedger := openLedgerNode(t, network)
+	appendTransfers(t, node, nodeLedger, rand.New(rand.NewPCG(2, 0)))
+	adopted, err := node.Store.ReadRecord(1)
+	testutil.RequireNoError(t, err)
+	// The block is in a sealed segment without a certificate, and the upgrade is incomplete.
+	config := blockstore.Config{FS: memfs.New(1), Directory: blockstoretest.Directory, Network: network}
+	store, err := executor.OpenStore(nodeLedger, config)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, errors.Join(store.Prepend([]*blockstore.Record{adopted}), store.Close(),
+		storage.WriteFile(config.FS, blockstoretest.Directory+"/version1-verifying", nil)))
+	node.Store, err = executor.OpenStore(unsignedLedger{nodeLedger}, config)
+	if testutil.RequireNoError(t, err); node.Store.GetAnchoredHeight() != 0 {
+		t.Fatal("the adopted block 1 is anchored")
+	}
+	f := newFixture(t, node, source, 1)
+	f.sourceExecutor = sourceLedger
+	f.client.config.Executor, f.client.executor = nodeLedger, executor.New(nodeLedger, node.Store)
+	err = f.runUntil(time.Minute, func() bool { return node.GetHeight() == lastHeight || len(f.penalized) != 0 })
+	if err != nil || nodeLedger.GetLastCommit() != sourceLedger.GetLastCommit() || len(f.penalized) != 0 {
+		t.Errorf("height is %d with error %v and the penalized peers %v, expected %d and none", node.GetHeight(), err, f.penalized, lastHeight)
+	}
+}
+
+// unsignedLedger accepts the unsigned transfers of appendTransfers.
+type unsignedLedger struct{ *ledger.Ledger }
+
+func (unsignedLedger) VerifySignatures(*chain.Block, *chain.Commit, []byte) error { return nil }
 
 // The link needs 126 s for the snapshot. Peers keep one for at most 112 s, and no block below it.
 func TestSnapshotThatOutlastsItsRetentionIsRestored(t *testing.T) {

@@ -13,7 +13,8 @@ import (
 
 // deferredFileName has the concatenated hashes of the record keys that the upgrade could not check, because a gap separated
 // them from the ledger. It distinguishes them from frames inside payloads. A damaged hash matches no record.
-const deferredFileName = "version1-deferred"
+// The third release's file version1-deferred lists unanchored records too, so it is never read.
+const deferredFileName = "version1-deferred-anchored"
 
 func (k *recordKey) computeHash() chain.Hash {
 	return chain.HashPayload(append(k.commit.Append(nil), k.outcomesHash[:]...))

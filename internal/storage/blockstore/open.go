@@ -29,6 +29,7 @@ func Open(config Config) (*Store, error) {
 	}
 	for _, runStep := range []func() error{
 		s.finishCompactions, s.pruneBeforeWriting, s.finishInterruptedWrites, s.verifyVersion1Segments, s.loadSegments, s.loadCertifiedHeight,
+		s.storeReportedRanges, s.withholdReportedBlocks,
 	} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, s.Close())

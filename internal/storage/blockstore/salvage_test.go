@@ -132,6 +132,24 @@ func TestFramesInAPayloadAreNeverAdopted(t *testing.T) {
 					t.Fatalf("%d blocks are left, expected %d", count, expectedCount)
 				}
 			}
+			// checkBrokenChain is checkCount for damage to a commit. At the upgrade, no anchor then remains for the sealed blocks before it.
+			checkBrokenChain := func(t *testing.T, damaged []byte, expectedCount int) {
+				t.Helper()
+				if version == 2 || name == firstActiveName {
+					checkCount(t, damaged, expectedCount)
+					return
+				}
+				if count := countAuthenticBlocks(t, openSegmentFile(t, blocks, name, damaged, verifiedName)); count != expectedCount {
+					t.Fatalf("%d blocks are left after the upgrade, expected %d", count, expectedCount)
+				}
+				checkCount(t, damaged, blockstoretest.EraLength-embeddingHeight)
+				node := openSegmentFile(t, blocks, name, damaged)
+				lostRecords := blocks.Records[embeddingHeight+1-(blockstoretest.EraLength-expectedCount) : embeddingHeight+1]
+				writeVersion1File(t, node.FS, blocks, "0000000000000004.unproven", encodeBlockFrames(lostRecords...))
+				if testutil.RequireNoError(t, node.Open()); countAuthenticBlocks(t, node) != blockstoretest.EraLength {
+					t.Fatalf("stored heights are %s after the damaged blocks were supplied, expected all", node.Store.ListRanges())
+				}
+			}
 			t.Run(fmt.Sprintf("version %d, %s, torn", version, name), func(t *testing.T) {
 				for size := start; size < start+len(embedding); size += 7 {
 					if version == 2 || name == firstActiveName {
@@ -149,13 +167,17 @@ func TestFramesInAPayloadAreNeverAdopted(t *testing.T) {
 				for offset := start; offset < start+len(embedding); offset += 7 {
 					damaged := slices.Clone(content)
 					damaged[offset] ^= 1 << (offset % 8)
-					checkCount(t, damaged, blockstoretest.EraLength-1)
+					if commitOffset := offset - start - frameHeaderSize; 0 <= commitOffset && commitOffset < chain.CommitSize {
+						checkBrokenChain(t, damaged, blockstoretest.EraLength-1)
+					} else {
+						checkCount(t, damaged, blockstoretest.EraLength-1)
+					}
 				}
 			})
 			t.Run(fmt.Sprintf("version %d, %s, zeroed", version, name), func(t *testing.T) {
 				damaged := slices.Clone(content)
 				clear(damaged[start-40 : start+40])
-				checkCount(t, damaged, blockstoretest.EraLength-2)
+				checkBrokenChain(t, damaged, blockstoretest.EraLength-2)
 				// Without a marker, nothing proves the blocks between the two damaged ranges.
 				clear(damaged[:100])
 				checkCount(t, damaged, blockstoretest.EraLength-embeddingHeight)

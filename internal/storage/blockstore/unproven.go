@@ -131,7 +131,7 @@ func (s *Store) readUnprovenFile(file *segment, boundaries provenCommits) (*unpr
 				continue
 			}
 			isRead[height] = true
-			if stored, err := s.readRepairedRecord(height); err == nil && !s.isInUnanchoredTail(stored) {
+			if stored, err := s.readRepairedRecord(height); err == nil && !s.isUnanchoredRecord(stored) {
 				proven.addCommit(&stored.Commit)
 			} else if err != nil && !isMissing(err) {
 				return nil, err

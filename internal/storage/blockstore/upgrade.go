@@ -19,8 +19,8 @@ import (
 //   - A certificate proves another commit at its height.
 //   - Its signatures or outcomes are wrong. Above the ledger, the replay checks that, because it needs the accounts.
 //   - It is above the ledger, and the replay does not reach it. If it is anchored, appendDeferredBlocks checks it after a snapshot restore.
-//   - It is above the ledger and above every anchored block. The node takes that height from its write-ahead log or a peer.
-//   - It is not anchored, and a gap separates it from the ledger above it. It returns once a merge proves it.
+//   - It is not anchored, and the hash chain does not lead to it from the ledger. It returns once a merge proves it,
+//     or the node takes that height from its write-ahead log or a peer.
 //
 // A block is anchored if the hash chain leads to it from a certificate, or from a block that consensus or catch-up has appended.
 // The node reports no height as final whose execution ends at an unanchored block; see GetAnchoredHeight.
@@ -30,8 +30,7 @@ const (
 	verifyingFileName = "version1-verifying"
 	// verifiedFileName is its name after markVerified.
 	verifiedFileName = "version1-anchored"
-	// outdatedVerifiedFileName is the name from the third release's upgrade. That release has reported every block that
-	// it kept, and has removed the evidence of their anchors. So those count as anchored, unless a certificate contradicts them.
+	// outdatedVerifiedFileName is the name from the third release's upgrade. See reported.go.
 	outdatedVerifiedFileName = "version1-verified"
 )
 
@@ -57,8 +56,10 @@ type upgradeState struct {
 	isUnrepaired bool
 	// hasOutdatedUpgrade is set if outdatedVerifiedFileName exists.
 	hasOutdatedUpgrade bool
-	// maxAnchoredHeight is the height of the highest anchored block in a segment.
-	maxAnchoredHeight chain.Height
+	// reported has the records that are anchored only because the third release has served them.
+	reported map[recordKey]bool
+	// sources are all segments.
+	sources []*segment
 	// appendedCommits are the results of findAppendedCommit, and appended is the hash chain below them.
 	appendedCommits []chain.Commit
 	appended        provenCommits
@@ -103,7 +104,7 @@ func (s *Store) verifyVersion1Segments() error {
 	}
 	s.upgrade = &upgradeState{
 		unchecked: map[recordKey]bool{}, rejected: map[recordKey]bool{}, unanchored: map[recordKey]bool{}, appended: provenCommits{},
-		hasOutdatedUpgrade: hasOutdatedUpgrade,
+		hasOutdatedUpgrade: hasOutdatedUpgrade, reported: map[recordKey]bool{}, sources: listed,
 	}
 	content, err := storage.ReadFile(s.config.FS, s.getPath(verifyingFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -155,7 +156,7 @@ func (u *upgradeState) addAppendedCommit(commit chain.Commit) {
 // only as its first block, because Open seals an active segment that is below another one.
 func (u *upgradeState) findAppendedCommit(source *segment, prefix []decodedFrame) *chain.Commit {
 	for _, next := range slices.Backward(prefix) {
-		if next.record != nil && (u.isUnrepaired || u.hasOutdatedUpgrade || (!source.isSealed && next.height > source.first)) {
+		if next.record != nil && (u.isUnrepaired || (!source.isSealed && next.height > source.first)) {
 			return &next.record.Commit
 		}
 	}
@@ -173,12 +174,7 @@ func (s *Store) verifySegment(source *segment, proven, executed provenCommits) e
 	if commit := s.upgrade.findAppendedCommit(source, prefix); commit != nil {
 		s.upgrade.addAppendedCommit(*commit)
 	}
-	for _, next := range frames[len(prefix):] {
-		// A frame that follows a marker is authentic despite earlier damage.
-		if next.record != nil && s.upgrade.hasOutdatedUpgrade && findMarker(content) != nil {
-			s.upgrade.addAppendedCommit(next.record.Commit)
-		}
-	}
+	shadowedHeight, hasMarker := s.upgrade.findShadowedHeight(source), findMarker(content) != nil
 	isProven, isExecuted, isAnchored := map[int64]bool{}, map[int64]bool{}, map[int64]bool{}
 	for _, next := range s.selectProvenFrames(content, frames, proven) {
 		isProven[next.offset] = true
@@ -187,9 +183,17 @@ func (s *Store) verifySegment(source *segment, proven, executed provenCommits) e
 	for _, next := range slices.Backward(blocks) {
 		isExecuted[next.offset] = executed.extendChain(&next.record.Commit)
 		isAnchored[next.offset] = s.upgrade.appended.extendChain(&next.record.Commit) || isProven[next.offset]
-		if isAnchored[next.offset] {
-			s.upgrade.maxAnchoredHeight = max(s.upgrade.maxAnchoredHeight, next.height)
-		} else if next.record.Commit == s.lastCommit {
+		// A frame that follows a marker is authentic despite earlier damage.
+		isAuthentic := hasMarker || next.offset < intactSize
+		if isAuthentic && !source.isSealed {
+			source.last = max(source.last, next.height)
+		}
+		if !isAnchored[next.offset] && s.upgrade.hasOutdatedUpgrade {
+			_, hasExecutedHash := executed[next.height]
+			wasServed := isExecuted[next.offset] || (isAuthentic && !hasExecutedHash && next.height > shadowedHeight)
+			isAnchored[next.offset] = s.upgrade.anchorReportedRecord(next.record, wasServed)
+		}
+		if !isAnchored[next.offset] && next.record.Commit == s.lastCommit {
 			s.unanchoredHeight = next.height
 		}
 	}
@@ -249,20 +253,17 @@ func (s *Store) checkReplayedRecord(record *Record) error {
 	if !s.upgrade.unchecked[key] && !s.upgrade.rejected[key] {
 		return nil
 	}
-	if !s.upgrade.rejected[key] && !s.isInUnanchoredTail(record) && record.Block.Parent == last.BlockID {
+	if !s.upgrade.rejected[key] && !s.upgrade.unanchored[key] && record.Block.Parent == last.BlockID {
 		if err := s.verifyRecord(record); !isInvalid(err) {
 			delete(s.upgrade.unchecked, key)
-			if s.upgrade.unanchored[key] {
-				s.unanchoredHeight = record.Commit.Height
-			}
 			return err
 		}
 	}
 	return fmt.Errorf("%w: the stored block %d is forged or unanchored", ErrNotFound, record.Commit.Height)
 }
 
-func (s *Store) isInUnanchoredTail(record *Record) bool {
-	return s.upgrade != nil && record.Commit.Height > s.upgrade.maxAnchoredHeight && s.upgrade.unanchored[computeRecordKey(record)]
+func (s *Store) isUnanchoredRecord(record *Record) bool {
+	return s.upgrade != nil && s.upgrade.unanchored[computeRecordKey(record)]
 }
 
 // GetAnchoredHeight returns the highest executed height that the node may report as final. It is below the last commit

@@ -74,9 +74,9 @@ func TestUpgradeKeepsSealedBlocksWithoutACertificate(t *testing.T) {
 			fileSystem := memfs.New(1)
 			writeVersion1Segment(t, fileSystem, blocks, 1, 3, encodeBlockFrames(blocks.Records[1:4]...))
 			writeVersion1Segment(t, fileSystem, blocks, 4, 6, encodeBlockFrames(blocks.Records[4:7]...))
-			// Above the ledger, only blocks below an anchored one stay.
+			// Above the ledger, only anchored blocks stay.
 			if ledgerHeight < 6 {
-				writeVersion1Segment(t, fileSystem, blocks, 10, 10, slices.Concat(encodeBlockFrame(blocks.Records[10]), encodeCertificateFrame(blocks, 10)))
+				writeVersion1Segment(t, fileSystem, blocks, 10, 10, slices.Concat(encodeBlockFrame(blocks.Records[10]), encodeCertificateFrame(blocks, 6)))
 			}
 			for range 2 {
 				store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, ledgerHeight))

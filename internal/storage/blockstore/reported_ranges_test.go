@@ -1,0 +1,14 @@
+package blockstore
+
+import "testing"
+
+func FuzzDecodeReportedRanges(f *testing.F) {
+	f.Add([]byte{7: 4, 15: 6, 31: 0})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		for _, decoded := range decodeReportedRanges(body) {
+			if decoded.First == 0 || decoded.First > decoded.Last || decoded.Last == maxHeight {
+				t.Errorf("%x is decoded to the invalid range %v", body, decoded)
+			}
+		}
+	})
+}

@@ -1,0 +1,120 @@
+package blockstore_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func openStoreAtHeight(t *testing.T, fileSystem storage.FS, blocks *blockstoretest.Chain, ledgerHeight int) *blockstore.Store {
+	t.Helper()
+	store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, ledgerHeight))
+	testutil.RequireNoError(t, err)
+	return store
+}
+
+// writeBlocksAroundAGap adds the certified block 10 to writeBlocksBeforeAGap.
+func writeBlocksAroundAGap(t *testing.T, fileSystem storage.FS, blocks *blockstoretest.Chain, tail []*blockstore.Record) {
+	writeBlocksBeforeAGap(t, fileSystem, blocks, tail)
+	writeVersion1Segment(t, fileSystem, blocks, 10, 10, slices.Concat(encodeBlockFrame(blocks.Records[10]), encodeCertificateFrame(blocks, 10)))
+}
+
+func TestDeferredFileOfTheThirdReleaseIsNotTrusted(t *testing.T) {
+	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
+	adopted := buildForkRecords(t, blocks, "signed")[0]
+	writeBlocksBeforeAGap(t, fileSystem, blocks, nil)
+	writeOutdatedUpgradeFiles(t, fileSystem)
+	writeVersion1File(t, fileSystem, blocks, "0000000000000005.unproven", encodeBlockFrame(adopted))
+	outcomesHash := chain.HashPayload(adopted.Outcomes)
+	keyHash := chain.HashPayload(append(adopted.Commit.Append(nil), outcomesHash[:]...))
+	testutil.RequireNoError(t, storage.WriteFile(fileSystem, "blocks/version1-deferred", keyHash[:]))
+	requireStoredHeights(t, openStoreAtHeight(t, fileSystem, blocks, 9), blocks, "1 to 4")
+}
+
+func TestLedgerRebuildDoesNotExecuteAnAdoptedBlockBeforeAGap(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	for _, test := range []struct{ hasOutdatedUpgrade, isUpgraded bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
+				fileSystem := memfs.New(uint64(crashIndex))
+				writeBlocksAroundAGap(t, fileSystem, blocks, buildForkRecords(t, blocks, "signed", "successor"))
+				if test.hasOutdatedUpgrade {
+					writeOutdatedUpgradeFiles(t, fileSystem)
+				}
+				if test.isUpgraded {
+					testutil.RequireNoError(t, openStoreAtHeight(t, fileSystem, blocks, 9).Close())
+				}
+				fileSystem.CrashAt(crashIndex)
+				_, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 0))
+				if hasCrashed = err != nil; !hasCrashed && crashIndex == 1 {
+					t.Fatal("the crash had no effect")
+				}
+				fileSystem.Crash()
+				if commit := openStoreAtHeight(t, fileSystem, blocks, 0).GetLastCommit(); commit != blocks.Records[3].Commit {
+					t.Fatalf("crash index %d: the replay ends at height %d, expected the certified block 3", crashIndex, commit.Height)
+				}
+				// The real block 4 returns after a restore, once its successor is fetched.
+				store := openStoreAtHeight(t, fileSystem, blocks, 9)
+				requireStoredHeights(t, store, blocks, "1 to 3, 10 to 10")
+				testutil.RequireNoError(t, store.Prepend(blocks.Records[5:10]))
+				requireStoredHeights(t, openStoreAtHeight(t, fileSystem, blocks, 0), blocks, "1 to 10")
+			}
+		})
+	}
+}
+
+func TestLedgerThatTheThirdReleaseRebuiltUpToAGapIsUnanchored(t *testing.T) {
+	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
+	fork := buildForkRecords(t, blocks, "signed")
+	writeBlocksAroundAGap(t, fileSystem, blocks, fork)
+	writeOutdatedUpgradeFiles(t, fileSystem)
+	forked := &blockstoretest.Chain{Network: blocks.Network, Records: slices.Concat(blocks.Records[:5], fork)}
+	for range 2 {
+		if height := openStoreAtHeight(t, fileSystem, forked, 5).GetAnchoredHeight(); height != 3 {
+			t.Fatalf("anchored height is %d, expected 3", height)
+		}
+	}
+	requireStoredHeights(t, openStoreAtHeight(t, fileSystem, blocks, 0), blocks, "1 to 3")
+}
+
+func TestCoveredAdoptedBlockDoesNotReplaceADamagedOne(t *testing.T) {
+	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
+	writeBlocksBeforeAGap(t, fileSystem, blocks, blocks.Records[5:8])
+	writeVersion1Segment(t, fileSystem, blocks, 5, 6, encodeBlockFrames(buildForkRecords(t, blocks, "signed", "successor")...))
+	writeOutdatedUpgradeFiles(t, fileSystem)
+	store := openStoreAtHeight(t, fileSystem, blocks, 9)
+	testutil.RequireNoError(t, store.Prepend(blocks.Records[8:10], blocks.BuildCertificate(9)))
+	requireStoredHeights(t, store, blocks, "1 to 9")
+	const path = "blocks/0000000000000001-0000000000000007.blocks"
+	content, err := storage.ReadFile(fileSystem, path)
+	testutil.RequireNoError(t, err)
+	content[bytes.Index(content, encodeBlockFrame(blocks.Records[5]))] ^= 1
+	testutil.RequireNoError(t, storage.WriteFile(fileSystem, path, content))
+	if record, err := store.ReadRecord(5); err == nil {
+		t.Fatalf("the damaged block 5 was replaced by one with payload %q", record.Payload)
+	}
+	requireStoredHeights(t, store, blocks, "1 to 4, 6 to 9")
+}
+
+func TestSecondVerificationKeepsReportedBlocksWithShadowedCopies(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	for _, ledgerHeight := range []int{0, 7, 9} {
+		fileSystem := memfs.New(1)
+		for _, heights := range [][2]int{{1, 5}, {1, 2}, {3, 4}, {4, 7}, {7, 7}} {
+			writeVersion1Segment(t, fileSystem, blocks, heights[0], heights[1], encodeBlockFrames(blocks.Records[heights[0]:heights[1]+1]...))
+		}
+		writeOutdatedUpgradeFiles(t, fileSystem)
+		store := openStoreAtHeight(t, fileSystem, blocks, ledgerHeight)
+		if requireStoredHeights(t, store, blocks, "1 to 7"); store.GetAnchoredHeight() != store.GetLastCommit().Height {
+			t.Errorf("ledger height %d: the last commit is unanchored", ledgerHeight)
+		}
+	}
+}
