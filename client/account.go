@@ -36,23 +36,6 @@ func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, e
 	return response.value.Account, err
 }
 
-// GetAccount is Inspector.GetAccount with a proof, unless Config.SkipProofs is set. The first call downloads up to 1.5 snapshot
-// intervals of blocks, later calls only the new ones, and each new address 1 MiB of a ledger snapshot.
-// An address that the snapshot lacks takes 32 bytes per account of the ledger, and any address 40 before the first snapshot.
-// If ctx has no deadline, the proof has a timeout of 5 minutes.
-func (c *Client) GetAccount(ctx context.Context, address Address) (Account, error) {
-	return retryWithLaterSnapshot(func() (Account, error) {
-		response, err := c.selectAccount(ctx, address)
-		if err != nil || c.skipProofs {
-			return response.value.Account, err
-		}
-		if err := c.verifyAccount(ctx, address, response); err != nil {
-			return Account{}, fmt.Errorf("verify the response %+v of node %s: %w", response.value.Account, response.source.url, err)
-		}
-		return response.value.Account, nil
-	})
-}
-
 // selectAccount returns a supported response, or that of the only responding node.
 func (i *Inspector) selectAccount(ctx context.Context, address Address) (accountResponse, error) {
 	responses, err := i.collectCurrentAccounts(ctx, address, haveEqualStates)
@@ -83,7 +66,7 @@ func (i *Inspector) selectAccount(ctx context.Context, address Address) (account
 
 func (i *Inspector) collectCurrentAccounts(ctx context.Context, address Address, isSufficient func([]accountResponse) bool) ([]accountResponse, error) {
 	responses, err := i.collectAccounts(ctx, address, nil, isSufficient)
-	hasStaleNode := slices.ContainsFunc(responses, func(response accountResponse) bool { return !response.value.isCurrent })
+	hasStaleNode := slices.ContainsFunc(responses, isStaleReport)
 	if len(i.nodes.nodes) > 1 && (hasStaleNode || (len(responses) == 2 && !haveEqualStates(responses))) {
 		responses = i.refreshAccounts(ctx, address, responses, isSufficient)
 	}
@@ -138,6 +121,8 @@ func (i *Inspector) isStateUnchanged(ctx context.Context, address Address, earli
 	}
 	return false
 }
+
+func isStaleReport(response accountResponse) bool { return !response.value.isCurrent }
 
 func compareHeights(a, b accountResponse) int { return cmp.Compare(a.value.Height, b.value.Height) }
 

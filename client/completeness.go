@@ -3,13 +3,16 @@ package client
 import (
 	"context"
 	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
 // HistoryTotals sums up the history of an account from height 1. It is not safe for concurrent use.
 type HistoryTotals struct {
 	address Address
 	// change is the effect of the entries on an empty account.
-	change Account
+	change     Account
+	entryCount int
 }
 
 // NewHistoryTotals returns the totals of an empty history.
@@ -17,33 +20,34 @@ func NewHistoryTotals(address Address) *HistoryTotals { return &HistoryTotals{ad
 
 // AddEntries adds the entries of the next page.
 func (t *HistoryTotals) AddEntries(entries []HistoryEntry) {
+	t.entryCount += len(entries)
 	for _, entry := range entries {
 		t.change.applyEffect(&t.address, new(buildEffect(entry.Entry)))
 	}
 }
 
-// VerifyHistory checks the totals of all entries up to lastHeight against the latest ledger snapshot and the blocks between the two.
-// Omissions cannot cancel out, so success proves that the history has every transfer that the account sent and every amount
-// that it received.
-// An omission wraps ErrInvalid. The cost is that of GetAccount, plus the genesis accounts if the address is one of them.
+// VerifyHistory checks that totals include every entry up to lastHeight. It has the cost and the errors of VerifyEntryCount.
 func (c *Client) VerifyHistory(ctx context.Context, totals *HistoryTotals, lastHeight Height) error {
+	if c.skipProofs {
+		return nil
+	}
+	return c.VerifyEntryCount(ctx, totals.address, 1, lastHeight, totals.entryCount, 0)
+}
+
+// VerifyHistoryTotals checks the totals of all entries up to lastHeight against the latest ledger snapshot and the blocks between the two.
+// Omissions cannot cancel out, so success proves that the history has every transfer that the account sent and every amount
+// that it received. It does not detect an omitted incoming transfer that moved no funds.
+// An omission wraps ErrInvalid. The cost is that of GetAccount, plus the genesis accounts if the address is one of them.
+func (c *Client) VerifyHistoryTotals(ctx context.Context, totals *HistoryTotals, lastHeight Height) error {
 	if c.skipProofs {
 		return nil
 	}
 	ctx, cancel := createProofContext(ctx)
 	defer cancel()
 	var source *node
-	base, err := retryWithLaterSnapshot(func() (baseState, error) {
-		latest, err := c.selectAccount(ctx, totals.address)
-		if err != nil {
-			return baseState{}, err
-		}
+	base, err := proveLatestReport(ctx, c, totals.address, func(ctx context.Context, latest accountResponse, commit *chain.Commit) (baseState, error) {
 		source = latest.source
-		proved, err := c.proveCommit(ctx, max(latest.value.Height, 1), DefaultThreshold, source, nil)
-		if err != nil {
-			return baseState{}, err
-		}
-		return c.proveBaseState(ctx, totals.address, &proved.commit, source)
+		return c.proveBaseState(ctx, totals.address, commit, source)
 	})
 	if err != nil {
 		return err

@@ -17,6 +17,8 @@ type queryFailures struct {
 	nodeCount         int
 
 	notFoundCount, outdatedCount int
+	// partialCount counts the nodes with a partialSearchError, which notFoundCount omits.
+	partialCount int
 	// lackingCount counts the nodes that a retry cannot make serve the data.
 	lackingCount int
 	// mostInformative has the highest rankError. lastTransient is the last error that lackingCount omits.
@@ -37,7 +39,9 @@ func (f *queryFailures) addError(err error) {
 	if errors.Is(err, errNodeOutdated) {
 		f.outdatedCount++
 	}
-	switch {
+	switch _, isPartial := errors.AsType[partialSearchError](err); {
+	case isPartial:
+		f.partialCount++
 	case errors.Is(err, ErrNotFound):
 		f.notFoundCount++
 	case isPruned, errors.Is(err, ErrUnsupported), errors.Is(err, ErrInvalid):
@@ -59,7 +63,7 @@ func (f *queryFailures) getError() error {
 		return f.pruned
 	case f.pruned != nil:
 		return errors.Join(fmt.Errorf("%w: %s", errPartlyPruned, f.pruned.Error()), f.lastTransient)
-	case errors.Is(err, ErrNotFound) && f.notFoundCount < min(confirmationCount, f.nodeCount):
+	case errors.Is(err, ErrNotFound) && f.notFoundCount < min(confirmationCount, f.nodeCount-f.partialCount):
 		return errors.Join(fmt.Errorf("%w: %s", errUnconfirmed, err.Error()), f.lastTransient)
 	default:
 		return err
@@ -74,7 +78,7 @@ func rankError(err error) int {
 		return 0
 	case errors.Is(err, errNoNewBlock), errors.Is(err, errPending):
 		return 4
-	case isPruned, errors.Is(err, ErrNotFound):
+	case isPruned, errors.Is(err, ErrNotFound), errors.Is(err, errSnapshotMissing):
 		return 3
 	case errors.Is(err, ErrInvalid):
 		return 2

@@ -57,8 +57,8 @@ func (r *historyResponse) omitsEntryOf(other *historyResponse) bool {
 
 // ListAccountTransfers returns a page of an account's transfers from the archive nodes, oldest first. Each entry
 // is proved at DefaultThreshold. A page has no proof that it omits none, so it compares those of up to three nodes.
-// Beyond its entries, a page covers only what two archives confirm, unless the others are stale or do not respond.
-// VerifyHistory checks a whole history.
+// Beyond its entries, a page covers only what two archives or the blocks confirm, unless the others are stale or do not respond.
+// VerifyEntryCount proves that the pages of a range omit nothing.
 func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryRequest) (HistoryPage, error) {
 	if request.Limit < 0 || request.Limit > api.MaxHistoryLimit {
 		return HistoryPage{}, fmt.Errorf("history limit is %d, expected 0 to %d", request.Limit, api.MaxHistoryLimit)
@@ -75,7 +75,12 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 		}
 		var pages []*historyResponse
 		if pages, verificationErr = c.verifyHistoryPages(ctx, responses); len(pages) > 0 {
-			return c.selectHistoryPage(ctx, pages), nil
+			complete := listCompletePages(pages)
+			page := c.selectHistoryPage(ctx, complete)
+			if len(complete) == 2 {
+				page = c.extendHistoryPage(ctx, request, page, complete[1])
+			}
+			return c.advanceToStart(ctx, request, page)
 		}
 		for _, response := range responses {
 			excluded = append(excluded, response.source)
@@ -196,14 +201,19 @@ func (c *Client) verifyHistoryEntries(ctx context.Context, source *node, entries
 	return proofs.Wait()
 }
 
-// selectHistoryPage ignores the verified pages that omit an entry. Of the others it takes the shortest with entries,
-// since a longer one may omit later entries. After its last entry, the result ends no later than findConfirmedPage's.
-func (c *Client) selectHistoryPage(ctx context.Context, pages []*historyResponse) HistoryPage {
+// listCompletePages returns the verified pages that omit no entry of another, in ascending order of their ends.
+func listCompletePages(pages []*historyResponse) []*historyResponse {
 	// One page always remains: where two pages first differ, only one has the earlier entry.
 	complete := slices.DeleteFunc(slices.Clone(pages), func(page *historyResponse) bool { return slices.ContainsFunc(pages, page.omitsEntryOf) })
 	slices.SortFunc(complete, func(a, b *historyResponse) int {
 		return cmp.Or(cmp.Compare(a.getEnd().Height, b.getEnd().Height), cmp.Compare(a.getEnd().Index, b.getEnd().Index))
 	})
+	return complete
+}
+
+// selectHistoryPage takes the shortest page of complete with entries, since a longer one may omit later entries.
+// After its last entry, the result ends no later than findConfirmedPage's.
+func (c *Client) selectHistoryPage(ctx context.Context, complete []*historyResponse) HistoryPage {
 	confirmed := c.findConfirmedPage(ctx, complete)
 	index := slices.IndexFunc(complete, func(page *historyResponse) bool { return len(page.entries) > 0 })
 	if index < 0 {
@@ -235,10 +245,15 @@ func (c *Client) findConfirmedPage(ctx context.Context, sorted []*historyRespons
 	if second.getEnd() == longest.getEnd() || slices.ContainsFunc(others, func(page *historyResponse) bool { return !page.isStale }) {
 		return second
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.stragglerTimeout)
-	defer cancel()
-	if _, err := c.proveCommit(ctx, max(longest.getEnd().Height, 2)-1, DefaultThreshold, longest.source, nil); err != nil {
+	if !c.hasProvedEnd(ctx, longest) {
 		return second
 	}
 	return longest
+}
+
+func (c *Client) hasProvedEnd(ctx context.Context, page *historyResponse) bool {
+	ctx, cancel := context.WithTimeout(ctx, c.stragglerTimeout)
+	defer cancel()
+	_, err := c.proveCommit(ctx, max(page.getEnd().Height, 2)-1, DefaultThreshold, page.source, nil)
+	return err == nil
 }

@@ -131,8 +131,10 @@ func TestOneNodeCannotFalsifyABalance(t *testing.T) {
 		client, _ := startClient(t, ledger, Config{}, backends...)
 		preferFirstNode(client)
 		client.stragglerTimeout = time.Hour
-		if account, err := client.GetAccount(t.Context(), signTransfer(ledger, 1, 0, 1).Recipient); account.Balance != rpctest.InitialBalance+1 {
-			t.Errorf("with %d nodes the account is %+v with error %v, expected one payment of 1", len(backends), account, err)
+		for _, getAccount := range listAccountReaders(client) {
+			if account, err := getAccount(t.Context(), signTransfer(ledger, 1, 0, 1).Recipient); account.Balance != rpctest.InitialBalance+1 {
+				t.Errorf("with %d nodes the account is %+v with error %v, expected one payment of 1", len(backends), account, err)
+			}
 		}
 	}
 }

@@ -7,17 +7,20 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
 
-func TestKnownIssueOnlyArchiveOmitsAFailedIncomingTransfer(t *testing.T) {
+func TestKnownIssueUnverifiedPageOfTheOnlyArchiveOmitsAnEntry(t *testing.T) {
 	t.Parallel()
-	ledger := rpctest.NewChain(t, "test")
-	overdraft := ledger.SignTransfer(0, 0, 2*rpctest.InitialBalance)
-	ledger.Order(overdraft)
-	client, _ := startClient(t, ledger, Config{}, nil)
-	testutil.ExpectFailure(t, "a transfer that changes neither the balance nor the nonce does not enter the totals", func() error {
-		if client.VerifyHistory(t.Context(), NewHistoryTotals(overdraft.Recipient), 1) == nil {
-			return errors.New("an empty history passes, expected one entry")
+	ledger := buildChain(t, 1)
+	address := signTransfer(ledger, 0, 0, 1).Sender
+	url := serveFixedResponse(t, ledger, bulrushv1connect.BulrushServiceListAccountTransfersProcedure, &bulrushv1.ListAccountTransfersResponse{FinalHeight: 1})
+	client, _ := startClient(t, ledger, Config{Nodes: []string{url}})
+	expectInvalid(t, "an empty page", client.VerifyEntryCount(t.Context(), address, 1, 1, 0, 0))
+	testutil.ExpectFailure(t, "no commit covers the set of an account's transfers", func() error {
+		if page, err := client.ListAccountTransfers(t.Context(), HistoryRequest{Address: address}); err == nil && len(page.Entries) == 0 {
+			return errors.New("the page is empty, expected one entry")
 		}
 		return nil
 	})

@@ -22,7 +22,7 @@ func TestTwoNodesCannotFalsifyALargeLedger(t *testing.T) {
 	}
 	_, err := connect(inflatedBalanceBackend{ledger}, inflatedBalanceBackend{ledger}).GetAccount(t.Context(), payment.Sender)
 	expectInvalid(t, "a false balance", err)
-	expectInvalid(t, "a history without its receipt", connect(nil, nil).VerifyHistory(t.Context(), NewHistoryTotals(payment.Recipient), 1))
+	expectInvalid(t, "a history without its receipt", connect(nil, nil).VerifyHistoryTotals(t.Context(), NewHistoryTotals(payment.Recipient), 1))
 	if account, err := connect(nil).GetAccount(t.Context(), payment.Recipient); account.Balance != rpctest.InitialBalance+1 {
 		t.Errorf("the account is %+v with error %v, expected the balance %d", account, err, rpctest.InitialBalance+1)
 	}

@@ -100,6 +100,7 @@ type HistoryPage struct {
 	// Next is the value of HistoryRequest.From for the next page, or nil after the last page.
 	Next *Position
 	// FinalHeight is the height up to which the last page is complete. The network may have passed it.
+	// A poller continues at FinalHeight+1, which is not before HistoryRequest.From, even if no archive has reached that.
 	FinalHeight Height
 }
 

@@ -24,8 +24,10 @@ func TestMedianBalanceDoesNotDecideTheOtherFields(t *testing.T) {
 	ledger := buildChain(t, 3)
 	client, _ := startClient(t, ledger, Config{}, falseFieldsBackend{ledger}, ledger, buildChain(t, 1))
 	client.stragglerTimeout = time.Hour
-	if account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); err != nil || account.Nonce > 3 || account.Height > 3 {
-		t.Errorf("the account is %+v with error %v, expected the state of an honest node", account, err)
+	for _, getAccount := range listAccountReaders(client) {
+		if account, err := getAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); err != nil || account.Nonce > 3 || account.Height > 3 {
+			t.Errorf("the account is %+v with error %v, expected the state of an honest node", account, err)
+		}
 	}
 }
 

@@ -35,6 +35,7 @@ var (
 // a random sample of the nodes: 8 that all agree, or else 31, of which it takes the median.
 // A node responds only after it has finalized two further blocks, so that the nonce follows
 // the transfers that were final before the call. It fails unless at least half of the sample responds.
+// If the nodes stay tied, a Client returns the nonce that Client.GetAccount proves.
 func (i *Inspector) GetNonce(ctx context.Context, address Address) (uint64, error) {
 	return i.readNonce(ctx, address, 0)
 }
@@ -51,6 +52,13 @@ func (i *Inspector) readNonce(ctx context.Context, address Address, minHeight He
 		}
 		isTransient := errors.Is(err, errNoncesDiffer) || errors.Is(err, errNodeBehind) || connect.CodeOf(err) == connect.CodeResourceExhausted
 		if !isTransient || time.Since(start) > nonceRetryPeriod || waitForDuration(ctx, delay) != nil {
+			if errors.Is(err, errNoncesDiffer) && i.proofReader != nil {
+				account, proofErr := i.proofReader.GetAccount(ctx, address)
+				if proofErr == nil && account.Height >= minHeight {
+					return account.Nonce, nil
+				}
+				err = errors.Join(err, proofErr)
+			}
 			return 0, fmt.Errorf("read the nonce of %s: %w", address, err)
 		}
 	}

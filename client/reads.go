@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -58,9 +59,10 @@ type Evidence struct {
 	Record []byte
 }
 
-// ListEvidence returns one node's records, one per equivocator, after checking their signatures.
+// ListEvidence returns the records of up to three nodes, one per equivocator, after checking their signatures.
 func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
-	return runRead(ctx, c.Inspector, func(ctx context.Context, target *node) ([]Evidence, error) {
+	policy := collectPolicy[[]Evidence]{expectedCount: confirmationCount}
+	responses, err := collectResponses(ctx, c.Inspector, policy, func(ctx context.Context, target *node) ([]Evidence, error) {
 		response, err := target.getService().ListEvidence(ctx, connect.NewRequest(&bulrushv1.ListEvidenceRequest{}))
 		if err != nil {
 			return nil, err
@@ -80,4 +82,13 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 				return Evidence{Validator: c.network.Validators.Keys[index], ValidatorIndex: index, Era: verified.GetEra(), Record: message.GetRecord()}, nil
 			})
 	})
+	var records []Evidence
+	for _, response := range responses {
+		for _, record := range response.value {
+			if !slices.ContainsFunc(records, func(listed Evidence) bool { return listed.ValidatorIndex == record.ValidatorIndex }) {
+				records = append(records, record)
+			}
+		}
+	}
+	return records, err
 }

@@ -29,17 +29,14 @@ func createProofContext(ctx context.Context) (context.Context, context.CancelFun
 func (c *Client) verifyAccount(ctx context.Context, address Address, response accountResponse) error {
 	ctx, cancel := createProofContext(ctx)
 	defer cancel()
-	reported, commit := response.value.Account, c.network.GetGenesisCommit()
-	if reported.Height != 0 {
-		proved, err := c.proveCommit(ctx, reported.Height, DefaultThreshold, response.source, nil)
-		if err != nil {
-			return err
-		}
-		commit = proved.commit
+	commit, err := c.proveReportedCommit(ctx, response)
+	if err != nil {
+		return err
 	}
+	reported := response.value.Account
 	base, found := c.accounts.findAccount(address)
 	if !found || base.Height < commit.SnapshotHeight || base.Height > reported.Height {
-		state, err := c.proveBaseState(ctx, address, &commit, response.source)
+		state, err := c.proveBaseState(ctx, address, commit, response.source)
 		if err != nil {
 			return err
 		}

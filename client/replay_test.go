@@ -123,8 +123,10 @@ func TestBalanceBetweenTwoHonestOnesIsNotReported(t *testing.T) {
 	}}
 	client, _ := startClient(t, ledger, Config{}, hostile, ledger, earlier)
 	client.stragglerTimeout = time.Hour
-	if account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); account.Nonce != 5 || account.Height != 5 {
-		t.Errorf("the account is %+v with error %v, expected the state at height 5", account, err)
+	for _, getAccount := range listAccountReaders(client) {
+		if account, err := getAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); account.Nonce != 5 || account.Height != 5 {
+			t.Errorf("the account is %+v with error %v, expected the state at height 5", account, err)
+		}
 	}
 }
 
@@ -165,7 +167,7 @@ func TestHistoryWithoutOneOfItsEntriesFailsVerification(t *testing.T) {
 	verifyWithout := func(first, end int) error {
 		totals := NewHistoryTotals(address)
 		totals.AddEntries(slices.Concat(page.Entries[:first], page.Entries[end:]))
-		return client.VerifyHistory(t.Context(), totals, 2)
+		return client.VerifyHistoryTotals(t.Context(), totals, 2)
 	}
 	expectNoError(t, verifyWithout(0, 0))
 	for first := range page.Entries {

@@ -23,6 +23,11 @@ type retentionRecord struct {
 	receivedAt             time.Time
 }
 
+// partialSearchError is the ErrNotFound of a node that may lack blocks. It does not count toward confirmationCount.
+type partialSearchError struct{ error }
+
+func (partialSearchError) Unwrap() error { return ErrNotFound }
+
 // runSearch is runRead for a query by transfer id. A node that has pruned the transfer's block
 // returns ErrNotFound too, so that error is confirmed at the nodes that hold every block.
 func runSearch[T any](ctx context.Context, inspector *Inspector, call func(context.Context, *node) (T, error)) (T, error) {
@@ -32,7 +37,17 @@ func runSearch[T any](ctx context.Context, inspector *Inspector, call func(conte
 	}
 	completeNodes, unknownCount := inspector.findCompleteNodes(ctx)
 	if len(completeNodes) > 0 {
-		value, err = runRead(ctx, &Inspector{nodes: &nodeSet{nodes: completeNodes}, lifetime: inspector.lifetime}, call)
+		value, err = runRead(ctx, &Inspector{nodes: &nodeSet{nodes: completeNodes}, lifetime: inspector.lifetime}, func(ctx context.Context, target *node) (T, error) {
+			value, err := call(ctx, target)
+			if connect.CodeOf(err) != connect.CodeNotFound {
+				return value, err
+			}
+			// The node may have pruned blocks since its retentionRecord.
+			if !inspector.refreshRetention(ctx, target) || target.retention.Load().hasGap {
+				err = partialSearchError{decodeError(err)}
+			}
+			return value, err
+		})
 	}
 	hasGaplessNode := slices.ContainsFunc(completeNodes, func(member *node) bool { return !member.retention.Load().hasGap })
 	if errors.Is(err, ErrNotFound) && !errors.Is(err, errPending) && unknownCount > 0 && !hasGaplessNode {
@@ -43,19 +58,12 @@ func runSearch[T any](ctx context.Context, inspector *Inspector, call func(conte
 
 // findCompleteNodes returns the nodes that state that they hold every block, and the number that have never responded.
 func (i *Inspector) findCompleteNodes(ctx context.Context) (completeNodes []*node, unknownCount int) {
-	ctx, cancel := context.WithTimeout(ctx, i.stragglerTimeout)
-	defer cancel()
 	var calls sync.WaitGroup
 	for _, target := range i.nodes.nodes {
 		if record := target.retention.Load(); record != nil && time.Since(record.receivedAt) < retentionInterval {
 			continue
 		}
-		calls.Go(func() {
-			if response, err := target.getService().GetStatus(ctx, connect.NewRequest(&bulrushv1.GetStatusRequest{})); err == nil {
-				target.retention.Store(&retentionRecord{response.Msg.GetIsArchive() || response.Msg.GetEarliestHeight() <= 1,
-					response.Msg.GetEarliestHeight() > 1, time.Now()})
-			}
-		})
+		calls.Go(func() { i.refreshRetention(ctx, target) })
 	}
 	calls.Wait()
 	for _, target := range i.nodes.nodes {
@@ -66,4 +74,15 @@ func (i *Inspector) findCompleteNodes(ctx context.Context) (completeNodes []*nod
 		}
 	}
 	return completeNodes, unknownCount
+}
+
+func (i *Inspector) refreshRetention(ctx context.Context, target *node) (hasResponded bool) {
+	ctx, cancel := context.WithTimeout(ctx, i.stragglerTimeout)
+	defer cancel()
+	response, err := target.getService().GetStatus(ctx, connect.NewRequest(&bulrushv1.GetStatusRequest{}))
+	if err == nil {
+		hasGap := response.Msg.GetEarliestHeight() > 1
+		target.retention.Store(&retentionRecord{response.Msg.GetIsArchive() || !hasGap, hasGap, time.Now()})
+	}
+	return err == nil
 }

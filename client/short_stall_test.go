@@ -28,11 +28,14 @@ func TestProvedHeightDoesNotProveABalance(t *testing.T) {
 	for honestCount := 1; honestCount <= 2; honestCount++ {
 		client, _ := startClient(t, ledger, Config{}, []api.Backend{inflatedBalanceBackend{ledger}, stale, stale}[:1+honestCount]...)
 		client.stragglerTimeout = time.Hour
-		account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender)
+		account, err := client.Inspector.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender)
 		if honestCount == 1 {
 			expectInvalid(t, "a false balance at a proved height", err)
 		} else if account.Balance != rpctest.InitialBalance-1 {
 			t.Errorf("the account is %+v with error %v, expected the balance %d", account, err, rpctest.InitialBalance-1)
+		}
+		if account, err = client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); account.Balance != rpctest.InitialBalance-1 || account.Height != 1 {
+			t.Errorf("the proved account is %+v with error %v, expected the state at height 1", account, err)
 		}
 	}
 }
@@ -54,8 +57,10 @@ func TestOldStateIsNotReportedAtALaterHeight(t *testing.T) {
 	ledger, earlier := buildChain(t, 2), buildChain(t, 1)
 	client, _ := startClient(t, ledger, Config{}, mixedStateBackend{ledger, earlier}, staleBackend{earlier})
 	client.stragglerTimeout = time.Hour
-	if account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); account.Height != 1 {
-		t.Errorf("the account is %+v with error %v, expected the height 1", account, err)
+	for _, getAccount := range listAccountReaders(client) {
+		if account, err := getAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); account.Height != 1 {
+			t.Errorf("the account is %+v with error %v, expected the height 1", account, err)
+		}
 	}
 }
 

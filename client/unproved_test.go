@@ -34,8 +34,10 @@ func TestCurrentNodeOutweighsStaleOnesOnlyWithAProof(t *testing.T) {
 	sender := signTransfer(ledger, 0, 0, 1).Sender
 	client, _ := startClient(t, ledger, Config{}, stale, stale, nil)
 	client.stragglerTimeout = time.Hour
-	if account, err := client.GetAccount(t.Context(), sender); account.Nonce != 2 {
-		t.Errorf("the account is %+v with error %v, expected the current nonce 2", account, err)
+	for _, getAccount := range listAccountReaders(client) {
+		if account, err := getAccount(t.Context(), sender); account.Nonce != 2 {
+			t.Errorf("the account is %+v with error %v, expected the current nonce 2", account, err)
+		}
 	}
 	url := serveFixedResponse(t, ledger, bulrushv1connect.BulrushServiceGetAccountProcedure, &bulrushv1.GetAccountResponse{Height: 9, IsCurrent: true})
 	client, _ = startClient(t, ledger, Config{Nodes: []string{url}}, stale, stale)
@@ -53,8 +55,12 @@ func TestTwoDifferentBalancesMustMatchTheBlocksBetweenThem(t *testing.T) {
 	for _, honestHeight := range []uint64{1, 3} {
 		client, _ := startClient(t, ledger, Config{Nodes: []string{url}}, buildChain(t, honestHeight))
 		client.stragglerTimeout = time.Hour
-		_, err := client.GetAccount(t.Context(), address)
+		_, err := client.Inspector.GetAccount(t.Context(), address)
 		expectInvalid(t, "a false balance at another height", err)
+		account, err := client.GetAccount(t.Context(), address)
+		if expected := (Account{true, rpctest.InitialBalance, honestHeight, Height(honestHeight)}); account != expected {
+			t.Errorf("the account is %+v with error %v, expected %+v", account, err, expected)
+		}
 	}
 	client, _ := startClient(t, ledger, Config{}, nil)
 	buildResponse := func(height Height) accountResponse {

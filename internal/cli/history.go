@@ -14,7 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
-// maxComparedBlockCount is the longest range that history compares with its blocks. The proof of an account reads as many.
+// maxComparedBlockCount is the longest range that history reads despite --skip-blocks. The proof of an account reads as many.
 const maxComparedBlockCount = 1536
 
 type positionedOutput struct {
@@ -29,6 +29,9 @@ func newHistoryCommand() *cobra.Command {
 	current.addTrustFlags()
 	request := client.HistoryRequest{Limit: api.MaxHistoryLimit}
 	var to uint64
+	var skipsBlocks bool
+	command.Flags().BoolVar(&skipsBlocks, "skip-blocks", false,
+		fmt.Sprintf("do not compare a range of over %d blocks with its blocks; an archive can then omit entries", maxComparedBlockCount))
 	command.Flags().Var(decimalFlag{(*uint64)(&request.From.Height)}, "from", "the first height (default 1)")
 	command.Flags().Var(decimalFlag{&to}, "to", "the last height, which an archive must reach within --timeout (default: the latest final block)")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -54,11 +57,15 @@ func newHistoryCommand() *cobra.Command {
 			}
 			checkContext, cancel := current.createTimeoutContext()
 			defer cancel()
+			isShortRange := lastHeight-firstHeight < maxComparedBlockCount
+			if !isShortRange && !skipsBlocks {
+				command.PrintErrf("reading %d blocks to verify that no entry is missing; --skip-blocks omits this check\n", lastHeight-firstHeight+1)
+			}
 			switch {
-			case lastHeight-firstHeight < maxComparedBlockCount:
-				err = verifyEntryCount(checkContext, connected, request.Address, firstHeight, lastHeight, entryCount)
+			case isShortRange || !skipsBlocks:
+				err = connected.VerifyEntryCount(command.Context(), request.Address, firstHeight, lastHeight, entryCount, current.timeout)
 			case to == 0 && firstHeight == 1:
-				err = connected.VerifyHistory(checkContext, totals, lastHeight)
+				err = connected.VerifyHistoryTotals(checkContext, totals, lastHeight)
 			default:
 				command.PrintErrf("warning: each entry is proved, but not that none is missing, because the range has over %d blocks\n", maxComparedBlockCount)
 			}
@@ -69,25 +76,6 @@ func newHistoryCommand() *cobra.Command {
 		})
 	}
 	return command
-}
-
-// verifyEntryCount counts the transfers of address in the proved blocks. Entries are proved and distinct, so an equal count excludes any omission.
-func verifyEntryCount(ctx context.Context, connected *client.Client, address client.Address, from, to client.Height, entryCount int) error {
-	expectedCount := 0
-	for block, err := range connected.StreamBlocks(ctx, client.BlockRange{From: from, To: to, WithTransfers: true}) {
-		if err != nil {
-			return err
-		}
-		for _, entry := range block.Entries {
-			if entry.Transfer.Sender == address || entry.Transfer.Recipient == address {
-				expectedCount++
-			}
-		}
-	}
-	if entryCount != expectedCount {
-		return fmt.Errorf("%w history: it has %d entries, expected %d", client.ErrInvalid, entryCount, expectedCount)
-	}
-	return nil
 }
 
 // printHistory succeeds only if the pages cover every height up to to. It requests each page while it prints the one before.
@@ -133,7 +121,7 @@ func (i *invocation) readNextEntries(
 		if page.Next == nil {
 			time.Sleep(pollInterval)
 		}
-		lagErr = fmt.Errorf("an archive has reached only height %d", page.FinalHeight)
+		lagErr = fmt.Errorf("an archive has no block above height %d", page.FinalHeight)
 		if page.FinalHeight == 0 {
 			lagErr = errors.New("an archive reports no final height; it may need an upgrade")
 		}

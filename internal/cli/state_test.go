@@ -57,6 +57,25 @@ func TestOnlyArchiveCannotOmitAnEntryOfAShortRange(t *testing.T) {
 	f.expectJSON(true, formatLine(`{"height":3}`), "history", f.payee, "--node", hostileURL, "--from", "3")
 }
 
+func TestOnlyArchiveCannotOmitAnEntryOfALongRange(t *testing.T) {
+	f := newFixture(t)
+	f.ledger.Order(f.ledger.SignTransfer(0, 0, 10))
+	f.ledger.Order(f.ledger.SignTransfer(0, 1, 2*rpctest.InitialBalance))
+	for nonce := range uint64(maxComparedBlockCount + 1) {
+		f.ledger.Order(f.ledger.SignTransfer(2, nonce, 1))
+	}
+	hostileURL := f.ledger.StartServer(t, rpc.Config{Backend: appliedOnlyBackend{f.ledger}}).URL
+	t.Setenv(genesisVariable, f.genesisPath)
+	if _, err := f.runCommand("history", f.payee, "--node", f.url); err != nil {
+		t.Errorf("the honest archive has the error %v", err)
+	}
+	for _, flags := range [][]string{nil, {"--from", "2"}} {
+		if output, err := f.runCommand(append(flags, "history", f.payee, "--node", hostileURL)...); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("with flags %v the command printed %q with error %v, expected ErrInvalid", flags, output, err)
+		}
+	}
+}
+
 // appliedOnlyBackend omits the history entries that moved no funds.
 type appliedOnlyBackend struct{ *rpctest.Chain }
 
@@ -74,13 +93,13 @@ func TestLongHistoryIsVerifiedOrHasAWarning(t *testing.T) {
 	}
 	hostileURL := f.ledger.StartServer(t, rpc.Config{Backend: omittingBackend{laggingBackend{f.ledger}}}).URL
 	t.Setenv(genesisVariable, f.genesisPath)
-	if output, err := f.runCommand("history", f.payee, "--node", hostileURL); !errors.Is(err, client.ErrInvalid) {
+	if output, err := f.runCommand("history", f.payee, "--node", hostileURL, "--skip-blocks"); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("the command printed %q with error %v, expected ErrInvalid", output, err)
 	}
 	var errorOutput strings.Builder
 	command := newHistoryCommand()
 	command.SetErr(&errorOutput)
-	command.SetArgs([]string{f.payee, "--node", f.url, "--from", "2"})
+	command.SetArgs([]string{f.payee, "--node", f.url, "--from", "2", "--skip-blocks"})
 	if err := command.ExecuteContext(t.Context()); err != nil || !strings.Contains(errorOutput.String(), "warning") {
 		t.Errorf("the error is %v and standard error has %q, expected success and a warning", err, errorOutput.String())
 	}

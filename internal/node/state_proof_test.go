@@ -137,7 +137,7 @@ func TestClientProvesBalancesAndHistoriesOfARealLedger(t *testing.T) {
 			for omittedCount := range min(len(page.Entries), 1) + 1 {
 				totals := client.NewHistoryTotals(address)
 				totals.AddEntries(page.Entries[omittedCount:])
-				err := waitForVerdict(func() error { return payerClient.VerifyHistory(t.Context(), totals, last.Height) })
+				err := waitForVerdict(func() error { return payerClient.VerifyHistoryTotals(t.Context(), totals, last.Height) })
 				if (omittedCount == 0 && err != nil) || (omittedCount == 1 && !errors.Is(err, client.ErrInvalid)) {
 					t.Fatalf("the history of %s without %d entries has the error %v", address, omittedCount, err)
 				}
