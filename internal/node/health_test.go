@@ -11,6 +11,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -18,24 +19,58 @@ import (
 // blockingApplication executes nothing while its mutex is held, like a node whose disk hangs.
 type blockingApplication struct {
 	application.Application
-	mutex *sync.Mutex
+	mutex     *sync.Mutex
+	isBlocked *atomic.Bool
 }
 
 func (a blockingApplication) Execute(block *chain.Block, payload application.Payload) (chain.Commit, []byte, error) {
-	a.mutex.Lock()
+	if !a.mutex.TryLock() {
+		a.isBlocked.Store(true)
+		a.mutex.Lock()
+		a.isBlocked.Store(false)
+	}
 	defer a.mutex.Unlock()
 	return a.Application.Execute(block, payload)
+}
+
+// stateRecordingProcess sets hasLeftVoting after each step that ends in another state.
+type stateRecordingProcess struct {
+	*replica.Replica
+	hasLeftVoting *atomic.Bool
+}
+
+func (p stateRecordingProcess) Advance(now time.Duration) (time.Duration, error) {
+	deadline, err := p.Replica.Advance(now)
+	if p.GetStatus().State != replica.StateVoting {
+		p.hasLeftVoting.Store(true)
+	}
+	return deadline, err
 }
 
 func TestNodeWithAHungDiskIsNotReady(t *testing.T) {
 	t.Parallel()
 	only, diskMutex := createNodes(t, 1)[0], new(sync.Mutex)
+	var isBlocked, hasLeftVoting atomic.Bool
 	only.hooks.WrapApplication = func(wrapped application.Application) application.Application {
-		return blockingApplication{wrapped, diskMutex}
+		return blockingApplication{wrapped, diskMutex, &isBlocked}
+	}
+	only.hooks.WrapProcess = func(wrapped transport.Process) transport.Process {
+		return stateRecordingProcess{wrapped.(*replica.Replica), &hasLeftVoting}
 	}
 	only.startNode(t)
-	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
-	diskMutex.Lock()
+	// After a slow sync the replica itself reports no_quorum, and the node then keeps that reason.
+	testutil.WaitUntil(t, testTimeout, "the disk hangs in the state voting", func() bool {
+		hasLeftVoting.Store(false)
+		only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+		diskMutex.Lock()
+		testutil.WaitUntil(t, testTimeout, "an execution blocks", isBlocked.Load)
+		if !hasLeftVoting.Load() {
+			return true
+		}
+		diskMutex.Unlock()
+		testutil.WaitUntil(t, testTimeout, "the execution continues", func() bool { return !isBlocked.Load() })
+		return false
+	})
 	releaseDisk := sync.OnceFunc(diskMutex.Unlock)
 	defer releaseDisk()
 	only.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "check the disk")
