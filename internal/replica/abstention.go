@@ -88,7 +88,7 @@ func (r *Replica) handleRollback(header *chain.Header) {
 		return
 	}
 	r.isRolledBack = true
-	r.abstainFrom(max(header.Body.Era, r.startupEra), "a peer holds a unit that the signing state lacks")
+	r.suspendSigning(max(header.Body.Era, r.startupEra), "a peer holds a unit that the signing state lacks")
 }
 
 // handleUnknownOwnUnit takes a received unit with the validator's key that the log lacks. A process
@@ -101,7 +101,11 @@ func (r *Replica) handleUnknownOwnUnit(header *chain.Header) {
 		r.markOwnUnitsUnverified()
 	}
 	r.detectRunningSigner(header)
-	r.handleOtherProcess(header.Body.Era, cause)
+	if r.hasSigned {
+		r.handleOtherProcess(header.Body.Era, cause)
+	} else {
+		r.suspendSigning(header.Body.Era, cause)
+	}
 }
 
 // handleOtherProcess takes the knowledge that another process may have signed with the key up to era.
@@ -120,7 +124,7 @@ func (r *Replica) detectUnknownSignature(checkpoint *chain.Checkpoint) {
 			// The abstention makes handleRollback ignore later headers, so the start-up must know of the rollback now.
 			r.isRolledBack = r.isRolledBack || header.Body.Era >= r.firstEra
 			r.detectRunningSigner(header)
-			r.abstainFrom(header.Body.Era, "a checkpoint has a signature that the signing state lacks")
+			r.suspendSigning(header.Body.Era, "a checkpoint has a signature that the signing state lacks")
 		}
 	}
 }

@@ -115,15 +115,19 @@ func (r *Replica) detectCopiedLog() error {
 		r.isMovedHome = r.ownStart.id.count != 0 && identity != r.ownStart.files
 		return r.detectRestoredLog(r.ownStart.files)
 	}
-	if r.isUnverifiedCopy = identity != r.ownStart.files || r.log.WasOverwritten() || r.log.CheckBatchFile() != nil; r.isUnverifiedCopy {
-		// The first sync writes a marker, so it must also record that the files are not those of the start.
-		r.ownStart.files = logIdentity{}
-		r.logStartStatus(r.ownStart.status)
-		r.core.SetSigner(nil)
-		r.noteLostHeights()
+	if identity != r.ownStart.files || r.log.WasOverwritten() || r.log.CheckBatchFile() != nil {
+		r.markCopyUnverified()
 		r.config.Logger.Warn(r.describeCopiedLog())
 	}
 	return nil
+}
+
+func (r *Replica) markCopyUnverified() {
+	// The next sync writes a marker, so it must also record that the files are not those of the start.
+	r.isUnverifiedCopy, r.ownStart.files = true, logIdentity{}
+	r.logStartStatus(r.ownStart.status)
+	r.core.SetSigner(nil)
+	r.noteLostHeights()
 }
 
 func (r *Replica) describeCopiedLog() string {
@@ -140,6 +144,10 @@ func (r *Replica) verifyCopiedLog() {
 	if r.copyFirstEra == 0 && r.validators.IsQuorum(r.GetStartupReport().RespondedWeight) {
 		r.copyFirstEra = r.getProvenEra() + abstentionEras
 	}
+	if r.isTakeoverInterrupted() && r.isDAGStalled() {
+		// The original's units must precede the record of acceptCopiedLog.
+		r.logAcceptedUnits()
+	}
 	switch {
 	case r.copyFirstEra != 0 && r.era >= r.copyFirstEra:
 		r.firstEra, r.registration = max(r.firstEra, r.copyFirstEra), nil
@@ -147,9 +155,10 @@ func (r *Replica) verifyCopiedLog() {
 		r.logFirstEra(r.firstEra)
 	case !r.isRunning || !r.isDAGStalled() || (r.registration != nil && !r.hasRegistrationQuorum()):
 		clear(r.inventories)
-	case slices.ContainsFunc(r.listUnbannedPeers(), r.mayHoldOwnUnit) || r.hasAvoidableUnreliableInventory():
-		r.lacksInventories = true
-		r.requestInventories()
+	case slices.ContainsFunc(r.listUnbannedPeers(), r.mayHoldOwnUnit) || r.hasAvoidableUnreliableInventory() || r.mayLackUnitOfOriginal():
+		if r.lacksInventories = true; r.requestInventories() && r.isTakeoverInterrupted() {
+			r.requestUnitsOfOriginal()
+		}
 	case r.registration == nil && r.needsRegistration() && r.era >= r.firstEra && r.haltReason == "":
 		r.isMovedHome, r.ownStart.status, r.inventoryRequestAt = true, startEnded, r.now
 		r.beginRegistration()

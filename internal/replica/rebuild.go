@@ -72,13 +72,17 @@ func (r *Replica) FinishRebuild() error {
 				index, header.Sequence, header.Body.Era)
 		}
 	}
-	for _, record := range r.core.TakeRecords() {
-		r.log.Append(record)
-	}
+	r.logAcceptedUnits()
 	r.abstainFrom(r.era, "the signing state is being rebuilt")
 	r.adoptRegisteredID()
 	r.logFirstEra(r.era)
 	return r.err
+}
+
+func (r *Replica) logAcceptedUnits() {
+	for _, record := range r.core.TakeRecords() {
+		r.log.Append(record)
+	}
 }
 
 // adoptRegisteredID lets the next start follow the highest one that a peer has registered.

@@ -87,6 +87,8 @@ type registration struct {
 	beganEra chain.Era
 	// registeredIDs holds the id that each responding peer has registered for this validator.
 	registeredIDs map[chain.ValidatorIndex]startID
+	// isInterrupted is set once suspendSigning has interrupted a takeover.
+	isInterrupted bool
 }
 
 func (r *Replica) isRegistered() bool {

@@ -219,6 +219,9 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	r.sealer.ResetPeer(chain.ValidatorIndex(peer))
 	r.resetSubscription(chain.ValidatorIndex(peer))
 	r.resetLinkShortage(chain.ValidatorIndex(peer))
+	if r.needsCurrentResponses() {
+		r.responses[peer] = nil
+	}
 	r.queryPeer(chain.ValidatorIndex(peer))
 	r.requireConfirmation(chain.ValidatorIndex(peer))
 	r.requestRegistration(chain.ValidatorIndex(peer))

@@ -72,6 +72,8 @@ type startupState struct {
 type startupResponse struct {
 	*wire.StartupResponse
 	era chain.Era
+	// wasConnected is set if the responder was connected at the arrival.
+	wasConnected bool
 }
 
 func (r *Replica) beginStartup() {
@@ -175,7 +177,7 @@ func (r *Replica) handleStartupResponse(peer chain.ValidatorIndex, era chain.Era
 		}
 		r.handleRollback(header)
 	}
-	r.responses[peer], r.lastResponseAt = &startupResponse{response, era}, r.now
+	r.responses[peer], r.lastResponseAt = &startupResponse{response, era, r.isConnected(peer)}, r.now
 	r.updateReadBarrier()
 	r.notePeerEra(peer, era)
 }
@@ -197,6 +199,7 @@ func (r *Replica) sumRespondedWeight() (weight chain.Weight) {
 
 func (r *Replica) advanceStartup() {
 	r.detectPause()
+	r.discardDisconnectedResponses()
 	switch {
 	case r.isStarted():
 	case !r.validators.IsQuorum(r.sumRespondedWeight()):
@@ -209,7 +212,7 @@ func (r *Replica) advanceStartup() {
 		r.finishStartup()
 	}
 	if r.log != nil && !r.hasSigned && r.hasDuplicate() {
-		r.abstainFrom(r.getProvenEra(), "another process holds this validator's key")
+		r.handleDuplicate()
 	}
 	if !r.isStartupObsolete() {
 		r.repeatQueries()
