@@ -228,7 +228,7 @@ func (c *Core) haltCore(reason string) {
 }
 
 func (c *Core) canSign() bool {
-	return c.config.Signer != nil && c.haltReason == "" && !c.graph.IsFaulty(c.config.Self)
+	return c.config.Signer != nil && c.output.UnknownOwnHeader == nil && c.haltReason == "" && !c.graph.IsFaulty(c.config.Self)
 }
 
 func (c *Core) encodeMessage(message wire.Message) []byte {

@@ -48,7 +48,7 @@ func (n *node) collectConsensus(w *metricWriter) {
 	}
 	writeMetric(w, "quorum_margin_ratio", "Reachable, signing weight above a quorum, as a fraction of the total; negative without a quorum.",
 		(float64(status.ReachableWeight)-float64(status.QuorumWeight))/float64(status.TotalWeight))
-	writeMetric(w, "equivocators", "Validators against which the node holds evidence.", len(n.ListEvidence()))
+	writeMetric(w, "equivocators", "Validators against which the node holds evidence.", len(n.events.listEvidence()))
 	writeMetric(w, "stored_units", "Units in the DAG of the current era.", current.status.StoredUnits)
 	writeEventCounts(w, "consensus_events_total", "Events in the consensus core and the replica.", current.status.Counters)
 	var lag chain.Height

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -309,8 +310,15 @@ func (n *node) ListPeers() []api.Peer {
 	return listed
 }
 
-// ListEvidence implements api.NodeBackend.
-func (n *node) ListEvidence() []*chain.Evidence { return n.events.listEvidence() }
+// ListEvidence implements api.NodeBackend. It omits the record against the node's own key unless a checkpoint
+// bans that key, because a superseded home may be its only holder, and any validator could get the key banned with it.
+func (n *node) ListEvidence() []*chain.Evidence {
+	checkpoint := n.store.GetLatestCheckpoint()
+	omitsOwnKey := n.isValidator && (checkpoint == nil || !checkpoint.Block.NextStandings[n.validatorIndex].Banned)
+	return slices.DeleteFunc(n.events.listEvidence(), func(evidence *chain.Evidence) bool {
+		return omitsOwnKey && evidence.GetValidator() == n.validatorIndex
+	})
+}
 
 // GetGenesis implements api.NodeBackend.
 func (n *node) GetGenesis() []byte { return n.genesisJSON }

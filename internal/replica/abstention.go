@@ -22,7 +22,7 @@ func (s trackingSigner) Sign(message []byte) chain.Signature {
 // getSigner returns nil if the validator must not sign in the current era.
 func (r *Replica) getSigner() chain.Signer {
 	if !r.isValidator || r.config.Signer == nil || r.era < r.firstEra || r.haltReason != "" ||
-		r.isUnverifiedCopy || r.needsRegistration() {
+		r.isUnverifiedCopy || r.needsRegistration() || r.unconfirmedPauseEndedAt != 0 {
 		return nil
 	}
 	return trackingSigner{r}

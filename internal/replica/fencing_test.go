@@ -143,6 +143,22 @@ func TestPausedProcessQueuesUnitsUntilAThirdConfirmsItsStart(t *testing.T) {
 	}
 }
 
+func TestPausedProcessHasNoSignerUntilAThirdConfirmsItsStart(t *testing.T) {
+	f := newRegisteredFixture(t)
+	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
+	f.advanceTime(minPauseDuration)
+	f.deliverConfirmation(3)
+	for range 2 * missingConfirmationTimeout / pauseCheckInterval {
+		f.advanceTime(pauseCheckInterval)
+	}
+	if f.getSigner() != nil || f.isConfirmationAwaited() {
+		t.Fatalf("the signer is %v and isConfirmationAwaited is %t after the timeout, expected nil and false", f.getSigner(), f.isConfirmationAwaited())
+	}
+	if f.deliverConfirmation(2); f.getSigner() == nil {
+		t.Error("the signer is nil after two confirmations")
+	}
+}
+
 func TestEveryPauseInWhichACopyCanTakeOverIsDetected(t *testing.T) {
 	f := newRegisteredFixture(t)
 	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now

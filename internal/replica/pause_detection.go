@@ -23,6 +23,8 @@ type pauseState struct {
 	interruptionEndedAt time.Duration
 	// Until pauseBackoffEndsAt, a gap below minTakeoverDuration is no pause.
 	pauseBackoffEndsAt time.Duration
+	// unconfirmedPauseEndedAt is the end of the last pause, or 0 once a third of the weight has confirmed the start since.
+	unconfirmedPauseEndedAt time.Duration
 }
 
 // detectPause fences all peers after a pause, because a peer that has missed a takeover keeps its connection. It
@@ -40,7 +42,26 @@ func (r *Replica) detectPause() {
 	if r.pauseBackoffEndsAt = now + pauseBackoffResetTime; isPause {
 		r.interruptionEndedAt = now
 		r.fenceAllPeers(now)
+		// A validator that is a quorum by itself needs no peer for a registration, so none can confirm it.
+		if !r.validators.IsQuorum(r.validators.Weights[r.self]) {
+			r.unconfirmedPauseEndedAt = now
+			r.core.SetSigner(nil)
+		}
 	}
+}
+
+// resumeSigning returns the signer to the core once the start is confirmed after a pause. A fence cannot
+// withhold a header that was signed before that, because it can complete a certificate, which any client gets.
+func (r *Replica) resumeSigning() {
+	if r.unconfirmedPauseEndedAt != 0 && (!r.isRegistered() || r.isStartConfirmed(r.unconfirmedPauseEndedAt)) {
+		r.unconfirmedPauseEndedAt = 0
+		r.core.SetSigner(r.getSigner())
+	}
+}
+
+// isConfirmationAwaited reports whether the core's rounds wait for resumeSigning, so that the validator misses none.
+func (r *Replica) isConfirmationAwaited() bool {
+	return r.unconfirmedPauseEndedAt != 0 && !r.hasReached(r.unconfirmedPauseEndedAt+missingConfirmationTimeout)
 }
 
 func (r *Replica) schedulePauseCheck() {

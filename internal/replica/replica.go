@@ -296,6 +296,9 @@ func (r *Replica) advanceCore() bool {
 	} else {
 		r.handleInbox()
 	}
+	if r.isConfirmationAwaited() {
+		return false
+	}
 	begin := r.beginStage()
 	output := r.core.Advance(r.now)
 	r.endStage(StageConsensus, begin)

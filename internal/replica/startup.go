@@ -222,6 +222,7 @@ func (r *Replica) advanceStartup() {
 	r.advanceRegistration()
 	r.schedulePauseCheck()
 	r.advanceFences()
+	r.resumeSigning()
 	r.relayMissingRequests()
 	r.respondToRegistrations()
 }
