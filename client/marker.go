@@ -22,6 +22,10 @@ func buildMarker(sender Address) Transfer {
 	return Transfer{Sender: sender, Recipient: sender, Amount: 1 + binary.BigEndian.Uint64(random[:])>>(64-markerAmountBits)}
 }
 
+func isMarker(signed *Transfer) bool {
+	return signed.Recipient == signed.Sender && signed.Amount > fillerAmount
+}
+
 // submitMarker reads the nonce and consumes it with a marker. It repeats that while other transfers have the nonce.
 func (w *Wallet) submitMarker(sender Address, options SubmitOptions) error {
 	// Other payments may wait for the marker, so a short timeout of options does not apply.

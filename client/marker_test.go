@@ -133,3 +133,46 @@ func TestRefusalsLeaveAnExternalSignerItsNonces(t *testing.T) {
 	}
 	expectReceivedAmount(t, ledger, recipient, 17)
 }
+
+func TestStoredTransferAboveAnotherWalletsMarkerIsUnknown(t *testing.T) {
+	t.Parallel()
+	ledger, key := rpctest.NewChain(t, "test"), GenerateKey()
+	client, _ := startClient(t, ledger, Config{}, nil)
+	stopped, recipient := newExternalWallet(client, key), GenerateKey().GetPublicKey()
+	var stored [3]Transfer
+	for index := range stored {
+		var err error
+		stored[index], err = stopped.Sign(t.Context(), recipient, 5)
+		expectNoError(t, err)
+	}
+	expectResult(t, client.Submit(t.Context(), stored[0], SubmitOptions{}), StatusFinal, "")
+	other, err := newExternalWallet(client, key).Send(t.Context(), recipient, 5, SubmitOptions{})
+	if other.Status != StatusFinal || other.Transfer != stored[2] {
+		t.Fatalf("the result is %+v with error %v, expected that %+v is final", other, err, stored[2])
+	}
+	restarted := newExternalWallet(client, key)
+	for range 2 {
+		expectResult(t, restarted.Submit(t.Context(), stored[0], SubmitOptions{}), StatusFinal, "")
+		expectResult(t, restarted.Submit(t.Context(), stored[1], SubmitOptions{}), StatusRefused, ReasonStaleNonce)
+		expectResult(t, restarted.Submit(t.Context(), stored[2], SubmitOptions{}), StatusUnknown, ReasonNonceConflict)
+	}
+	// The submission of stored[1] has started, but has no result yet.
+	concurrent := newExternalWallet(client, key)
+	concurrent.ownership.recordResent(stored[1])
+	expectResult(t, concurrent.Submit(t.Context(), stored[2], SubmitOptions{}), StatusUnknown, ReasonNonceConflict)
+}
+
+func TestStoredTransferAboveAReplacedOneIsFinal(t *testing.T) {
+	t.Parallel()
+	ledger, key, recipient := rpctest.NewChain(t, "test"), GenerateKey(), GenerateKey().GetPublicKey()
+	client, _ := startClient(t, ledger, Config{}, nil)
+	sender := key.GetPublicKey()
+	filler, replaced, later := buildFiller(sender, 0), Transfer{Sender: sender, Recipient: recipient, Amount: 5}, Transfer{Sender: sender, Recipient: recipient, Amount: 5, Nonce: 1}
+	for _, unsigned := range []*Transfer{&filler, &replaced, &later} {
+		unsigned.Sign(ledger.Network.ChainID, key)
+	}
+	expectResult(t, client.Submit(t.Context(), filler, SubmitOptions{}), StatusFinal, "")
+	restarted := newExternalWallet(client, key)
+	expectResult(t, restarted.Submit(t.Context(), replaced, SubmitOptions{}), StatusRefused, ReasonStaleNonce)
+	expectResult(t, restarted.Submit(t.Context(), later, SubmitOptions{}), StatusFinal, "")
+}

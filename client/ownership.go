@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +39,8 @@ type ownershipTracker struct {
 	isFinal map[uint64]bool
 	// pruningTimes holds the time of the last ReasonNoncePruned for elements of signed. An archive may still have their results.
 	pruningTimes map[uint64]time.Time
+	// foreignMarkerNonce is the lowest nonce below the runs that a stored payment lost to a marker, or math.MaxUint64.
+	foreignMarkerNonce uint64
 	// activityTime is when the wallet last tried to extend the last run, or had no need to.
 	activityTime time.Time
 	// changed is closed and replaced when a run grows or ends.
@@ -45,7 +49,7 @@ type ownershipTracker struct {
 
 func newOwnershipTracker() *ownershipTracker {
 	return &ownershipTracker{signed: map[uint64]Transfer{}, isFinal: map[uint64]bool{},
-		pruningTimes: map[uint64]time.Time{}, changed: make(chan struct{})}
+		pruningTimes: map[uint64]time.Time{}, foreignMarkerNonce: math.MaxUint64, changed: make(chan struct{})}
 }
 
 func (o *ownershipTracker) needsMarker() bool {
@@ -154,6 +158,12 @@ func (o *ownershipTracker) recordResult(result *Result) {
 	if o.isInOpenRun(nonce) {
 		o.activityTime = time.Now()
 	}
+	if o.findRun(nonce) == nil {
+		if result.isConflictMarker && !isMarker(&result.Transfer) {
+			o.foreignMarkerNonce = min(o.foreignMarkerNonce, nonce)
+		}
+		o.notifyWaiters()
+	}
 	if result.Reason == ReasonNoncePruned && o.signed[nonce] == result.Transfer {
 		o.pruningTimes[nonce], o.hasOpenRun = time.Now(), o.hasOpenRun && !o.isInOpenRun(nonce)
 		o.notifyWaiters()
@@ -174,12 +184,19 @@ func (o *ownershipTracker) recordResult(result *Result) {
 }
 
 // getOwnership returns the state of the nonce of a final transfer, and a channel that is closed when it may have changed.
-// A nonce below the first marker is that of an earlier process, whose transfer stands for its id.
+// A nonce below the first marker is that of an earlier process, whose transfer stands for its id
+// unless a lower one has lost its nonce to the marker of another wallet.
 // A ReasonNoncePruned from before startTime does not count.
 func (o *ownershipTracker) getOwnership(nonce uint64, startTime time.Time) (ownership, <-chan struct{}) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	run := o.findRun(nonce)
+	if run == nil && nonce > o.foreignMarkerNonce {
+		return ownershipLost, nil
+	}
+	if run == nil && len(o.listStoredBelow(nonce, 1)) > 0 {
+		return ownershipPending, o.changed
+	}
 	if run == nil || nonce <= run.last {
 		return ownershipProved, nil
 	}
@@ -199,6 +216,9 @@ func (o *ownershipTracker) getOwnership(nonce uint64, startTime time.Time) (owne
 func (o *ownershipTracker) listUndecided(nonce uint64) (undecided []Transfer) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if o.findRun(nonce) == nil {
+		return o.listStoredBelow(nonce, len(o.signed))
+	}
 	for next := o.findRun(nonce).last + 1; next < nonce; next++ {
 		if signed, isOpen := o.signed[next]; isOpen {
 			undecided = append(undecided, signed)
@@ -207,4 +227,18 @@ func (o *ownershipTracker) listUndecided(nonce uint64) (undecided []Transfer) {
 		}
 	}
 	return undecided
+}
+
+// listStoredBelow returns any maxCount transfers below nonce that have no result and are not pruned, in ascending order.
+// It requires the mutex.
+func (o *ownershipTracker) listStoredBelow(nonce uint64, maxCount int) (stored []Transfer) {
+	for lower, signed := range o.signed {
+		if _, isPruned := o.pruningTimes[lower]; lower < nonce && !isPruned {
+			if stored = append(stored, signed); len(stored) == maxCount {
+				break
+			}
+		}
+	}
+	slices.SortFunc(stored, func(a, b Transfer) int { return cmp.Compare(a.Nonce, b.Nonce) })
+	return stored
 }

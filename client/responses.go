@@ -42,6 +42,7 @@ func (s *submitter) handleResponse(responded *attempt, response *api.Result, lea
 			// The id binds the proof to this sender and nonce, whatever the node states.
 			conflict.Transfer.Sender, conflict.Transfer.Nonce = current.transfer.Sender, current.transfer.Nonce
 			conflict.Result.ID = conflict.Transfer.ComputeID(s.client.network.ChainID)
+			responded.isConflictMarker = isMarker((*Transfer)(&conflict.Transfer))
 			s.handleClaim(responded, &conflict.Result, leader)
 			return
 		}
@@ -126,7 +127,7 @@ func (s *submitter) acceptClaim(claiming *attempt) {
 	current := claiming.submission
 	if claiming.claim.ID != current.id {
 		result := buildResult(StatusRefused, ReasonStaleNonce, claiming.target)
-		result.ConflictID = claiming.claim.ID
+		result.ConflictID, result.isConflictMarker = claiming.claim.ID, claiming.isConflictMarker
 		s.finishSubmission(current, result)
 		return
 	}

@@ -105,6 +105,8 @@ type Result struct {
 
 	// signaturePrefix is that of the transfer in the block, as the node states it, or 0.
 	signaturePrefix uint64
+	// isConflictMarker is set if the transfer of ConflictID is another one, which passes isMarker.
+	isConflictMarker bool
 }
 
 // buildResult returns a result without an id. source may be nil.

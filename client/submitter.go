@@ -63,6 +63,8 @@ type attempt struct {
 	claim    *api.Result
 	group    *claimGroup
 	isClosed bool
+	// isConflictMarker is set if claim is the result of another transfer, which passes isMarker.
+	isConflictMarker bool
 }
 
 type completion struct {

@@ -26,8 +26,19 @@ A first byte of 0 now does, and other randomized signatures avoid that byte. No 
 **Wrong guesses.** A salt per nonce file would need no records, but a copied file would repeat signatures. A result above the final height from before
 the signing proves nothing if all nodes lag. The first `transfer.js` read `signature_prefix` from the result, where only its mock had it; a run on a devnet showed that.
 
-**Remains.** Wallet A signs nonces `n` and `n + 1`, stores them and stops. In one execution, wallet B takes `n` with its marker and makes A's second payment at `n + 1`.
-In the other, A's payment is at `n + 1` because A sent it, after a marker of its own at `n`. A's successor passes the same bytes to a new wallet and sees the same chain in both,
-so it must report both as final or neither, which would end recovery from a crash (`TestKnownIssueRetryAfterARestartOfAnExternalSignerReportsAnEqualPayment`).
-That holds only while a program stores nothing but the transfer. Storing the wallet's marker and nonces with it would tell the two apart, but needs a new API, which was not built.
+## Stored transfers of a hardware signer
+
+Wallet A signs nonces `n` and `n + 1`, stores them and stops. Wallet B takes `n` with its marker and makes A's second payment at `n + 1`. A's successor reported that as its own, also on a devnet.
+If it passes both transfers to its wallet, as documented, the result of `n` proves B's marker. A stored transfer now waits for the results of the lower ones that the wallet has, and is `unknown` above such a marker
+(`TestStoredTransferAboveAnotherWalletsMarkerIsUnknown`, `TestStoredTransferAboveAReplacedOneIsFinal`). Cost: it is also `unknown` if B made no equal payment, or if the marker was a later one of A.
+
+**Remains.** The successor passes only `n + 1`, or passes it first (`TestKnownIssueRetryAfterARestartOfAnExternalSignerReportsAnEqualPayment`). In a second execution, A sent `n + 1` after a marker of its own at `n`.
+The new wallet gets the same bytes and sees the same chain in both, so it gives both one result. Each way out breaks a documented use by a single program:
+
+| Change | What it breaks |
+| --- | --- |
+| Report `unknown` in both. | No payment is ever confirmed after a crash. |
+| Require the marker to be stored with the transfer. | The same, for every program that stores a `Transfer`. Its fields and signature have no spare bit. |
+| Let a marker reserve `k` nonces, which the next wallet first consumes. | `Sign` blocks after `k` unsent transfers, and each start takes `k` signatures. Without a bound, B cannot know which nonces A has signed. |
+
 A program that signs deterministically without a marker cannot be detected either: with or without it, the chain has the same bytes.

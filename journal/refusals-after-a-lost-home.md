@@ -31,7 +31,13 @@ That alone failed 1 of 3 runs: I had assumed that forwards are bound to an era, 
 Tests: `TestForwardedTransferExpiresDuringACatchUpUnlessAClientSubmittedIt`, `TestForwardOfAValidatorThatIsErasBehindIsIgnored`. Cost: the peer repeats such a transfer, within 4 s.
 
 **What remains.** A hostile peer can keep a transfer for any time, and an honest one can relay it in the middle of its catch-up, or with eras longer than the default (`TestKnownIssueTransferThatAPeerKeptIsRefusedAfterALoss`).
-A node without the record cannot tell that transfer from a new one. It could respond `unknown` to every transfer for good after one loss, which would end the refusals that the design requires of a node without a quorum.
+
+**Failed attempt.** A node that never clears the mark of a loss passes that test. It then never refuses again after one power loss, which fails three tests of the refusals that a node without a quorum owes.
+
+**No fix keeps both promises.** In one execution a node forwards a transfer, a peer keeps it, and the node's home is wiped. In another it never saw the transfer, and its home is wiped too.
+Its disk and all messages that it receives are the same in both, for any number of blocks, since a transfer has no expiry and the peer is silent. Cut off, it must refuse the transfer in the second execution, so it does in the first.
+Ids that a quorum stores before each forward would survive the wipe, but one behind a nonce gap could never be deleted, so a client could grow that record without bound.
+An expiry height in the signed transfer would end this, and invalidate every existing signer. The documented rule is safe in both executions: only a proved `stale_nonce` permits signing again.
 
 ## A backup of a cleanly stopped observer
 
