@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,9 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/cli/devnet"
+	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/report"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // nodeExecutable is the bulrush that TestMain builds.
@@ -156,6 +160,59 @@ groups:
 	}
 }
 
+const maxSetupTimeout = 2 * time.Minute
+
+// distributedRun has four hosts on loopback, with four validators and an archive node.
+type distributedRun struct {
+	fixture
+	basePort  int
+	startTime time.Time
+	commands  [4]*exec.Cmd
+}
+
+func (f fixture) startDistributedRun(setupTimeout time.Duration) *distributedRun {
+	basePort, err := devnet.FindFreePorts(20)
+	testutil.RequireNoError(f, err)
+	run := &distributedRun{fixture: f, basePort: basePort, startTime: time.Now().Add(setupTimeout).Truncate(time.Second)}
+	for index := range run.commands {
+		run.startHost(index)
+	}
+	return run
+}
+
+func (r *distributedRun) startHost(index int) {
+	command := r.buildRunCommand("--hosts", "127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1", "--host-index", strconv.Itoa(index),
+		"--start-time", strconv.FormatInt(r.startTime.Unix(), 10), "--base-port", strconv.Itoa(r.basePort))
+	command.Stdout, command.Stderr = r.Output(), r.Output()
+	testutil.RequireNoError(r, command.Start())
+	r.commands[index] = command
+}
+
+func (r *distributedRun) listHomes() (directories []string) {
+	paths, err := filepath.Glob(filepath.Join(r.directory, "out", "testbed-data-*", "homes", "*", genesis.FileName))
+	testutil.RequireNoError(r, err)
+	for _, path := range paths {
+		directories = append(directories, filepath.Dir(path))
+	}
+	if len(directories) == 0 {
+		r.Fatal("the run has no homes")
+	}
+	return directories
+}
+
+// waitUntilReady reports whether every node is ready before startTime.
+func (r *distributedRun) waitUntilReady() bool {
+	const nodeCount, portsPerNode, metricsPortOffset = 5, 3, 2
+	httpClient, readyCount := http.Client{Timeout: time.Second}, 0
+	for ; readyCount < nodeCount && time.Now().Before(r.startTime); time.Sleep(50 * time.Millisecond) {
+		response, err := httpClient.Get(fmt.Sprintf("http://127.0.0.1:%d/readyz", r.basePort+readyCount*portsPerNode+metricsPortOffset))
+		if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
+			readyCount++
+		}
+	}
+	return readyCount == nodeCount
+}
+
 func TestHostsResumeAfterAnExternalPowerLoss(t *testing.T) {
 	f := newFixture(t, `
 duration: 8s
@@ -164,39 +221,40 @@ hosts: {validators_per_host: 2}
 groups: [{name: honest, count: 4}]
 faults: [{kind: power_loss, percent: 100, at: 1s, duration: 7s, external: true}]
 `)
-	const hostCount, clientHost = 4, 2
-	basePort, err := devnet.FindFreePorts(20)
-	if err != nil {
-		t.Fatal(err)
-	}
-	startTime := time.Now().Add(8 * time.Second).Unix()
-	startHost := func(index int) *exec.Cmd {
-		command := f.buildRunCommand("--hosts", "127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1", "--host-index", strconv.Itoa(index),
-			"--start-time", strconv.FormatInt(startTime, 10), "--base-port", strconv.Itoa(basePort))
-		command.Stdout, command.Stderr = t.Output(), t.Output()
-		if err := command.Start(); err != nil {
-			t.Fatal(err)
+	const clientHost = 2
+	// The hosts need their start time in advance, so a slow machine repeats the setup with a later one.
+	setupTimeout := 8 * time.Second
+	run := f.startDistributedRun(setupTimeout)
+	for !run.waitUntilReady() {
+		for _, command := range run.commands {
+			_, _ = command.Process.Signal(syscall.SIGTERM), command.Wait()
 		}
-		return command
+		if setupTimeout *= 2; setupTimeout > maxSetupTimeout {
+			t.Fatalf("the nodes were not ready within %s", setupTimeout/2)
+		}
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(f.directory, "out")))
+		run = f.startDistributedRun(setupTimeout)
 	}
-	var commands [hostCount]*exec.Cmd
-	for index := range commands {
-		commands[index] = startHost(index)
-	}
-	time.Sleep(time.Until(time.Unix(startTime+2, 0)))
-	for index, command := range commands {
+	time.Sleep(time.Until(run.startTime.Add(2 * time.Second)))
+	for index, command := range run.commands {
 		if index != clientHost {
 			// The nodes stop because their standard input closes.
 			_, _ = command.Process.Signal(syscall.SIGKILL), command.Wait()
 		}
 	}
-	time.Sleep(time.Until(time.Unix(startTime+8, 0)))
-	for index := range commands {
+	for _, directory := range run.listHomes() {
+		testutil.WaitUntil(t, maxSetupTimeout, "the node has unlocked "+directory, func() bool {
+			opened, err := home.Open(directory)
+			return err == nil && opened.Close() == nil
+		})
+	}
+	time.Sleep(time.Until(run.startTime.Add(8 * time.Second)))
+	for index := range run.commands {
 		if index != clientHost {
-			commands[index] = startHost(index)
+			run.startHost(index)
 		}
 	}
-	for index, command := range commands {
+	for index, command := range run.commands {
 		if err := command.Wait(); err != nil {
 			t.Errorf("host %d: %v", index, err)
 		}

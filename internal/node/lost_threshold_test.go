@@ -144,13 +144,15 @@ func TestSigningValidatorBelowItsLostHeightIsReadyButReportsCatchingUp(t *testin
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(wiped.directory, home.DataDirectory)))
 	wiped.startNode(t)
 	wiped.waitForMetricsPage(t, "/readyz/voting", http.StatusOK, "voting")
-	status, err := wiped.newClient(t, "http", nil).GetStatus(t.Context())
-	if testutil.RequireNoError(t, err); status.State == "voting" {
-		t.Errorf("state is voting with the finalized height %d, expected catching_up", status.FinalizedHeight)
-	}
-	if !status.IsVoting {
-		t.Errorf("IsVoting, for which `status --wait-for-voting` waits, is false in the state %s: %s", status.State, status.Reason)
-	}
+	wipedClient := wiped.newClient(t, "http", nil)
+	// A slow validator can fall behind again between two requests.
+	testutil.WaitUntil(t, testTimeout, "IsVoting, for which `status --wait-for-voting` waits, is true", func() bool {
+		status, err := wipedClient.GetStatus(t.Context())
+		if testutil.RequireNoError(t, err); status.State == "voting" {
+			t.Fatalf("state is voting with the finalized height %d, expected catching_up", status.FinalizedHeight)
+		}
+		return status.IsVoting
+	})
 	var page struct {
 		IsStale bool `json:"is_stale"`
 	}

@@ -160,3 +160,30 @@ func FuzzRelayedMessage(f *testing.F) {
 		fixture.advanceTime(minRegistrySyncInterval)
 	})
 }
+
+func TestRelayedConfirmationCountsFromTheTimeOfItsRequest(t *testing.T) {
+	f := newRegisteredFixture(t)
+	response := f.ownStart.id.appendEncoding(f.ownStart.id.appendEncoding([]byte{kindRegistrationResponse}))
+	deliverConfirmations := func(requestedAt time.Duration) {
+		for _, source := range []chain.ValidatorIndex{1, 2} {
+			f.deliverRelayed(3, source, relayedMessage{source: source, nonce: f.nonce, requestedAt: requestedAt, inner: response})
+		}
+		f.advanceTime(0)
+	}
+	pausedAt := f.now
+	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
+	f.advanceTime(minPauseDuration)
+	deliverConfirmations(pausedAt)
+	f.requireFence(3, true, "after responses to requests from before the pause")
+	deliverConfirmations(f.now)
+	f.requireFence(3, false, "after responses to requests from after the pause")
+}
+
+func TestValidatorWithoutSigningStateIgnoresARelayedStartupQuery(t *testing.T) {
+	query := relayedMessage{source: 2, inner: wire.Encode(fixtureEra, &wire.StartupQuery{})}
+	for _, hasLog := range []bool{true, false} {
+		if hasResponded := newStartupFixture(t, hasLog).deliverRelayed(1, 2, query) != nil; hasResponded != hasLog {
+			t.Errorf("hasLog is %t, but hasResponded is %t", hasLog, hasResponded)
+		}
+	}
+}

@@ -145,3 +145,12 @@ func TestSigningProcessKeepsItsConnectionsBesideADuplicate(t *testing.T) {
 		t.Error("the connections are disabled")
 	}
 }
+
+func TestForgedHeaderInARepeatedResponseCausesNoDisconnection(t *testing.T) {
+	f, isDisabled, forged := newUnderstatedFixture(t)
+	forged.Signature[20]++
+	f.deliverResponses(forged, 1)
+	if f.advanceTime(lateResponseTimeout); *isDisabled {
+		t.Error("the connections are disabled")
+	}
+}

@@ -175,3 +175,35 @@ func TestKnownIssueConnectionFloodDelaysNewConnections(t *testing.T) {
 		return nil
 	})
 }
+
+func TestFloodOfPendingCallsEvictsNoStartedCall(t *testing.T) {
+	const maxCalls = 512
+	ledger := rpctest.NewChain(t, "test")
+	synctest.Test(t, func(t *testing.T) {
+		var startedCount, canceledCount, finishedCount atomic.Int64
+		handler, err := rpc.NewHandler(rpc.Config{
+			Backend: ledger, Network: ledger.Network, Limits: rpc.Limits{MaxCalls: maxCalls}, Scheduler: quota.NewScheduler(50, 1),
+			Pages: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				startedCount.Add(1)
+				<-request.Context().Done()
+				canceledCount.Add(1)
+			}),
+		})
+		testutil.RequireNoError(t, err)
+		t.Cleanup(waitForServerTimers)
+		defer handler.Close()
+		for index := range 2 * maxCalls {
+			request := httptest.NewRequest(http.MethodGet, "/", nil)
+			request.RemoteAddr = fmt.Sprintf("10.0.%d.%d:1", index/256, index%256)
+			go func() {
+				defer finishedCount.Add(1)
+				handler.ServeHTTP(httptest.NewRecorder(), request)
+			}()
+			synctest.Wait()
+		}
+		if startedCount.Load() == 0 || canceledCount.Load() != 0 || finishedCount.Load() != maxCalls {
+			t.Errorf("%d of %d started calls were canceled and %d calls have ended, expected 0 and %d",
+				canceledCount.Load(), startedCount.Load(), finishedCount.Load(), maxCalls)
+		}
+	})
+}

@@ -242,3 +242,27 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestCollectorCannotLowerAStatedHeightOrLag(t *testing.T) {
+	for name, modifyStatement := range map[string]func(*statement){
+		"height": func(signed *statement) { signed.height = 0 },
+		"lag":    func(signed *statement) { signed.lag = 0 },
+	} {
+		f := newFixture(t, 4)
+		f.heights, f.lags = slices.Repeat([]chain.Height{7}, 5), slices.Repeat([]time.Duration{time.Second}, 4)
+		f.modifyMessage = func(sent envelope) []byte {
+			decoded, err := decodeMessage(f.network.Validators, sent.encoded)
+			testutil.RequireNoError(t, err)
+			for index := range decoded.statements {
+				modifyStatement(&decoded.statements[index])
+			}
+			return decoded.encodeMessage()
+		}
+		if freshDuration := f.runFor(MaxAge); freshDuration != 0 {
+			t.Errorf("fresh for %s with a modified %s, expected 0", freshDuration, name)
+		}
+		if f.modifyMessage = nil; f.runFor(MaxAge) == 0 {
+			t.Error("not fresh with unmodified statements")
+		}
+	}
+}

@@ -189,3 +189,17 @@ func TestKnownIssueUpgradeWithholdsARealBlockWithoutAProof(t *testing.T) {
 		return err
 	})
 }
+
+// The node has lost its log and the blocks 15 to 17, so it may have reported the blocks 11 to 14.
+func TestRestoreWithholdsNoBlockBelowAKnownCertificate(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 40, 1)
+	source, node := openNode(t, blockstoretest.Node{Chain: blocks}, 40), openNode(t, blockstoretest.Node{Chain: blocks}, 10)
+	for node.GetHeight() < 14 {
+		testutil.RequireNoError(t, node.AppendUncertified())
+	}
+	testutil.RequireNoError(t, node.Store.Close())
+	writeCertificateFile(t, node.FS, blocks, 17)
+	testutil.RequireNoError(t, node.Open())
+	testutil.RequireNoError(t, restoreSnapshotAbove(node, source, 0))
+	requireStoredHeights(t, node.Store, blocks, "1 to 14")
+}
