@@ -16,3 +16,9 @@ and at the upgrade that the blocks before a damaged commit return with it. On re
 
 **Cost.** Real blocks between the last certificate and a gap or a damaged commit wait for a proof if they are above the ledger at the upgrade, or are listed at a later rebuild.
 A node that is no archive requests that proof only if it stores an earlier block. A lost or damaged `version1-reported` counts as empty.
+
+## A rejected successor
+
+An independent tester of storage (a model) still got the loop from an archive that had filled the gap under an earlier version. The real successor contradicts only the last adopted block,
+which stayed stored until the end of the upgrade and so proved the others. A rejected block now proves nothing, and the listed blocks before it are withheld below the ledger too. Test: `TestRejectedBlockDoesNotProveItsAdoptedPredecessor`.
+One case of `TestSecondVerificationKeepsEveryUncontradictedBlock` required that such a block be served, and now requires its return with the real successor.

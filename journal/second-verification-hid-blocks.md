@@ -15,7 +15,7 @@ No rule of validity, finality or signing changed.
 **Tests.** `TestSecondVerificationKeepsEveryUncontradictedBlock`, `TestCommandsPreserveTheReleaseOfTheLog`, `TestFetchedSuccessorReplacesAnAdoptedBlock`, `TestBlockThatReplacesAnUnprovenOneIsFetchedAfterACertifiedBlock`.
 `TestUnanchoredBlocksBeforeAGapAreServedOnlyOnceProven` lost its cases with `version1-verified`, which required this bug.
 
-**Cost.** A home that the third version upgraded serves an adopted block before a gap, as that version did, until it fetches the successor; an import does not replace it (`TestKnownIssueThirdVersionHomeKeepsAnAdoptedBlock`).
+**Cost.** A home that the third version upgraded serves an adopted block before a gap, as that version did, until it fetches or [imports](import-kept-adopted-blocks.md) the successor (`TestKnownIssueThirdVersionHomeKeepsAnAdoptedBlock`).
 Its files equal those of a home whose block is real, so one of the two answers must be wrong. The real block needs no fault, and the adopted one needs a hostile leader and a torn write.
 
 **Rejected.** A missing `certificate` alone as the sign of the first version: an error of `export` tells operators to remove that file.

@@ -182,6 +182,9 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 		// The index of a former archive would stay outside the disk cap.
 		return errors.Join(err, s.Close())
 	}
+	if err := store.ClearReplacedRanges(); err != nil {
+		return errors.Join(err, s.Close())
+	}
 	if s.acceptedIDs, err = openAcceptedIDs(s.config.FS, s.config.Directory); err != nil {
 		return errors.Join(err, s.Close())
 	}
@@ -198,7 +201,7 @@ func (s *Service) openIndex(name string, visitKeys func(chain.Height, func(*bloc
 	return blockindex.Open(blockindex.Config{
 		FS: s.config.FS, Directory: filepath.Join(s.config.Directory, name), ChainID: s.config.Network.ChainID,
 		// An unanchored block may be replaced.
-		ListRanges: s.store.ListAnchoredRanges, VisitKeys: visitKeys, MayBeReplaced: s.store.OverlapsUnprovenBlocks,
+		ListRanges: s.store.ListAnchoredRanges, VisitKeys: visitKeys, MayBeReplaced: s.store.OverlapsReplacedBlocks,
 		MaxSegmentBytes: maxSegmentBytes, KeepsPruned: s.config.Archive, Logger: s.config.Logger,
 	})
 }

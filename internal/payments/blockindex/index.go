@@ -158,6 +158,10 @@ func (x *Index) loadSegments(last chain.Height) error {
 		isOutdated := x.config.MayBeReplaced != nil && x.config.MayBeReplaced(chain.HeightRange{First: loaded.first, Last: loaded.end - 1})
 		if loaded.end > last || isOutdated || (count > 0 && (loaded.first < x.segments[count-1].end || loaded.key != x.key)) {
 			failures = append(failures, fileSystem.Remove(loaded.path))
+			if isOutdated {
+				// MayBeReplaced does not repeat its result after a crash.
+				failures = append(failures, fileSystem.SyncDirectory(directory))
+			}
 			continue
 		}
 		x.key = loaded.key

@@ -61,17 +61,28 @@ func (s *Store) GetGap() (first, last chain.Height) {
 // The error wraps ErrNoGap unless the last record is the top of the gap or has a certificate.
 // If the records contradict the block before them, it becomes unproven and the store fails, because only a start drops its index entries.
 func (s *Store) Prepend(records []*Record, certificates ...*chain.Certificate) error {
-	contradicted, err := s.findContradictedTail(&records[0].Commit)
-	if err != nil {
+	err := s.withholdContradictedTail(&records[0].Commit)
+	if errors.Is(err, errContradicted) {
+		return s.recordFailure(errors.Join(err, s.writeGapSegment(records, certificates)))
+	} else if err != nil {
 		return err
-	} else if contradicted == nil {
-		return s.writeGapSegment(records, certificates)
 	}
-	if err = s.excludeBlocks(contradicted); err == nil {
-		err = s.writeGapSegment(records, certificates)
+	return s.writeGapSegment(records, certificates)
+}
+
+var errContradicted = errors.New("not in the final chain")
+
+// withholdContradictedTail moves the result of findContradictedTail to unproven files. If there is one, the error wraps errContradicted.
+func (s *Store) withholdContradictedTail(successor *chain.Commit) error {
+	tail, err := s.findContradictedTail(successor)
+	if tail == nil {
+		return err
 	}
-	return s.recordFailure(errors.Join(fmt.Errorf("an earlier release stored a block %d that is not in the final chain; "+
-		"start the node again to replace it", contradicted.last), err))
+	err = fmt.Errorf("an earlier release stored a block %d that is %w; start the node again to replace it", tail.last, errContradicted)
+	if writeErr := s.withholdIndexedBlocks(chain.HeightRange{First: tail.first, Last: tail.last}); writeErr != nil {
+		return s.recordFailure(errors.Join(err, writeErr))
+	}
+	return err
 }
 
 // findContradictedTail returns nil unless the stored block before the final commit successor is not its parent.

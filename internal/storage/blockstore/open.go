@@ -29,7 +29,7 @@ func Open(config Config) (*Store, error) {
 	}
 	for _, runStep := range []func() error{
 		s.finishCompactions, s.pruneBeforeWriting, s.finishInterruptedWrites, s.verifyVersion1Segments, s.loadSegments, s.loadCertifiedHeight,
-		s.storeReportedRanges, s.withholdReportedBlocks,
+		s.loadReplacedRanges, s.storeReportedRanges, s.withholdReportedBlocks,
 	} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -46,7 +46,13 @@ func (s *Store) FinishRecovery() error {
 	if err := s.sealDetachedSegment(); err != nil {
 		return err
 	}
-	if err := s.mergeUnprovenFiles(); err != nil {
+	// The commits of contradicted blocks must prove nothing, so the merge starts again without them.
+	const maxAttemptCount = 8
+	err := errContradicted
+	for attemptCount := 0; attemptCount < maxAttemptCount && errors.Is(err, errContradicted) && s.recordFailure(nil) == nil; attemptCount++ {
+		err = s.mergeUnprovenFiles()
+	}
+	if err != nil {
 		return err
 	}
 	if err := s.loadCertificates(); err != nil {

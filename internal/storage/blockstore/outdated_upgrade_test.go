@@ -32,7 +32,7 @@ func TestSecondVerificationKeepsEveryUncontradictedBlock(t *testing.T) {
 		"above the ledger": {encodeBlockFrames(blocks.Records[5]), nil, 2, "1 to 5"},
 		"at the ledger":    {encodeBlockFrames(blocks.Records[5]), nil, 5, "1 to 5"},
 		"before a gap":     {encodeBlockFrames(blocks.Records[5]), nil, 9, "1 to 5"},
-		"contradicted":     {encodeBlockFrames(adopted...), slices.Concat(encodeBlockFrames(blocks.Records[6:10]...), encodeCertificateFrame(blocks, 9)), 9, "1 to 4, 6 to 9"},
+		"contradicted":     {encodeBlockFrames(adopted...), slices.Concat(encodeBlockFrames(blocks.Records[6:10]...), encodeCertificateFrame(blocks, 9)), 9, "1 to 3, 6 to 9"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
@@ -53,6 +53,11 @@ func TestSecondVerificationKeepsEveryUncontradictedBlock(t *testing.T) {
 				requireStoredHeights(t, store, blocks, test.expected)
 				if expected := chain.Height(max(test.ledgerHeight, 5)); store.GetAnchoredHeight() != expected {
 					t.Fatalf("crash index %d: anchored height is %d, expected %d", crashIndex, store.GetAnchoredHeight(), expected)
+				}
+				if test.laterFrames != nil {
+					// Block 4 may be adopted like its successor, so it returns with the real one.
+					testutil.RequireNoError(t, store.Prepend(blocks.Records[5:6]))
+					requireStoredHeights(t, openStoreAtHeight(t, fileSystem, blocks, test.ledgerHeight), blocks, "1 to 9")
 				}
 			}
 		})

@@ -1,11 +1,9 @@
 package blockstore
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
 // The third release's upgrade has removed the evidence of some anchors, and that release has reported those blocks.
@@ -14,7 +12,7 @@ import (
 //   - It does not apply to a block that another segment shadows, which no read has returned.
 //   - It does not permit the execution of a block before a gap, as in a rebuild of the ledger.
 
-// reportedFileName has one frame with the first and last height of each range of such blocks before a gap.
+// reportedFileName is a ranges file with the heights of such blocks before a gap.
 const reportedFileName = "version1-reported"
 
 // findShadowedHeight returns the height up to which findSegment prefers other segments to source.
@@ -52,47 +50,30 @@ func (s *Store) storeReportedRanges() error {
 			heights = append(heights, key.commit.Height)
 		}
 	}
-	slices.Sort(heights)
-	var ranges chain.HeightRanges
-	for index, height := range heights {
-		if index == 0 || height > heights[index-1]+1 {
-			ranges = append(ranges, chain.HeightRange{First: height})
-		}
-		ranges[len(ranges)-1].Last = height
-	}
+	ranges := groupHeights(heights)
 	knownHeight := max(s.lastCommit.Height, s.GetKnownHeight())
-	return s.writeReportedRanges(slices.DeleteFunc(ranges, func(next chain.HeightRange) bool { return next.Last >= knownHeight }))
-}
-
-func (s *Store) writeReportedRanges(ranges chain.HeightRanges) error {
-	content, _ := appendFrame(encodeFileHeader(s.config.Network), 0, 0, 0, func(buffer []byte) []byte {
-		for _, next := range ranges {
-			buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(next.First)), uint64(next.Last))
-		}
-		return buffer
-	})
-	return storage.WriteFile(s.config.FS, s.getPath(reportedFileName), content)
-}
-
-// decodeReportedRanges omits invalid ranges.
-func decodeReportedRanges(body []byte) (ranges chain.HeightRanges) {
-	for ; len(body) >= 16; body = body[16:] {
-		ranges = append(ranges, chain.HeightRange{First: chain.Height(binary.BigEndian.Uint64(body)), Last: chain.Height(binary.BigEndian.Uint64(body[8:]))})
-	}
-	return ranges.Clip(1, maxHeight-1)
+	return s.writeRangesFile(reportedFileName, slices.DeleteFunc(ranges, func(next chain.HeightRange) bool { return next.Last >= knownHeight }))
 }
 
 // withholdReportedBlocks precedes the replay. It moves the blocks of reportedFileName that are above the ledger
 // to unproven files, unless their successor is stored. From there, only proven blocks are executed.
+// A successor that the upgrade rejects proves nothing, and the blocks before it are moved below the ledger too.
 func (s *Store) withholdReportedBlocks() error {
-	_, body, err := s.readSingleFrame(reportedFileName)
+	ranges, err := s.readRangesFile(reportedFileName)
 	if err != nil {
 		return err
 	}
-	ranges, ledgerHeight := decodeReportedRanges(body), s.lastCommit.Height
+	ledgerHeight := s.lastCommit.Height
+	for _, next := range ranges {
+		if next.Last < ledgerHeight && s.hasUntrustedBlock(next.Last+1) {
+			if err := s.withholdIndexedBlocks(next); err != nil {
+				return err
+			}
+		}
+	}
 	for _, next := range ranges.Clip(ledgerHeight, maxHeight) {
 		// An error of ReadCommits leaves the range without a proof.
-		if commits, err := s.ReadCommits(next.Last, next.Last+1); err == nil && commits[1].Previous == commits[0].ComputeHash() {
+		if commits, err := s.ReadCommits(next.Last, next.Last+1); err == nil && commits[1].Previous == commits[0].ComputeHash() && !s.hasUntrustedBlock(next.Last+1) {
 			continue
 		}
 		if next.First == ledgerHeight {
@@ -102,15 +83,24 @@ func (s *Store) withholdReportedBlocks() error {
 		if next.First > next.Last {
 			continue
 		}
-		if err := s.excludeBlocks(&exclusion{first: next.First, last: next.Last, isRetained: true}); err != nil {
+		if err := s.withholdIndexedBlocks(next); err != nil {
 			return err
 		}
 		s.upgrade.revokeReportedAnchors(next)
 	}
 	if remaining := ranges.Clip(1, ledgerHeight); !slices.Equal(remaining, ranges) {
-		return s.writeReportedRanges(remaining)
+		return s.writeRangesFile(reportedFileName, remaining)
 	}
 	return nil
+}
+
+// hasUntrustedBlock reports whether finishUpgrade will remove the block that a read at height returns.
+func (s *Store) hasUntrustedBlock(height chain.Height) bool {
+	if s.upgrade == nil {
+		return false
+	}
+	record, err := s.readRepairedRecord(height)
+	return err == nil && s.isUntrustedRecord(record)
 }
 
 // revokeReportedAnchors keeps deferUncheckedRecords from listing the reported records in heights. u may be nil.

@@ -118,3 +118,72 @@ func TestSecondVerificationKeepsReportedBlocksWithShadowedCopies(t *testing.T) {
 		}
 	}
 }
+
+// importBlocks writes the blocks from first to 9 and the certificate of the last to the import directory.
+func importBlocks(t *testing.T, fileSystem storage.FS, blocks *blockstoretest.Chain, first int) {
+	testutil.RequireNoError(t, fileSystem.CreateDirectory("blocks/import"))
+	writeVersion1File(t, fileSystem, blocks, fmt.Sprintf("import/%016x.active", first),
+		slices.Concat(encodeBlockFrames(blocks.Records[first:10]...), encodeCertificateFrame(blocks, 9)))
+}
+
+func TestImportReplacesAdoptedBlocksAndInvalidatesTheirIndex(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	for firstImported, expected := range map[int]string{1: "1 to 9", 7: "1 to 3, 7 to 9"} {
+		for _, hasOutdatedUpgrade := range []bool{false, true} {
+			t.Run(fmt.Sprint("from height ", firstImported, ", third release ", hasOutdatedUpgrade), func(t *testing.T) {
+				for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
+					fileSystem := memfs.New(uint64(crashIndex))
+					writeBlocksBeforeAGap(t, fileSystem, blocks, buildForkRecords(t, blocks, "signed", "successor"))
+					if hasOutdatedUpgrade {
+						writeOutdatedUpgradeFiles(t, fileSystem)
+					}
+					importBlocks(t, fileSystem, blocks, firstImported)
+					fileSystem.CrashAt(crashIndex)
+					_, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 9))
+					if hasCrashed = err != nil; !hasCrashed && crashIndex == 1 {
+						t.Fatal("the crash had no effect")
+					}
+					fileSystem.Crash()
+					store, adoptedHeights := openStoreAtHeight(t, fileSystem, blocks, 9), chain.HeightRange{First: 5, Last: 6}
+					if requireStoredHeights(t, store, blocks, expected); !store.OverlapsReplacedBlocks(adoptedHeights) {
+						t.Fatalf("crash index %d: the index of the blocks 5 and 6 stays valid", crashIndex)
+					}
+					testutil.RequireNoError(t, store.ClearReplacedRanges())
+					if firstImported == 1 && openStoreAtHeight(t, fileSystem, blocks, 9).OverlapsReplacedBlocks(adoptedHeights) {
+						t.Fatalf("crash index %d: the index of the blocks 5 and 6 is invalidated twice", crashIndex)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestRejectedBlockDoesNotProveItsAdoptedPredecessor(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	for ledgerHeight, expected := range map[int]string{0: "1 to 3", 9: "1 to 3, 7 to 9"} {
+		for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
+			fileSystem := memfs.New(uint64(crashIndex))
+			writeBlocksBeforeAGap(t, fileSystem, blocks, buildForkRecords(t, blocks, "signed", "successor"))
+			writeVersion1Segment(t, fileSystem, blocks, 7, 9, slices.Concat(encodeBlockFrames(blocks.Records[7:10]...), encodeCertificateFrame(blocks, 9)))
+			writeOutdatedUpgradeFiles(t, fileSystem)
+			fileSystem.CrashAt(crashIndex)
+			_, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, ledgerHeight))
+			if hasCrashed = err != nil; !hasCrashed && crashIndex == 1 {
+				t.Fatal("the crash had no effect")
+			}
+			fileSystem.Crash()
+			requireStoredHeights(t, openStoreAtHeight(t, fileSystem, blocks, ledgerHeight), blocks, expected)
+			requireStoredHeights(t, openStoreAtHeight(t, fileSystem, blocks, 0), blocks, "1 to 3")
+		}
+	}
+}
+
+func TestImportAboveAnExecutedAdoptedBlockNamesTheRepair(t *testing.T) {
+	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
+	fork := buildForkRecords(t, blocks, "signed")
+	writeBlocksBeforeAGap(t, fileSystem, blocks, fork)
+	importBlocks(t, fileSystem, blocks, 1)
+	_, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, &blockstoretest.Chain{Network: blocks.Network, Records: slices.Concat(blocks.Records[:5], fork)}, 5))
+	testutil.CheckErrorContains(t, err, blockstore.LedgerRepair)
+	requireStoredHeights(t, openStoreAtHeight(t, fileSystem, blocks, 0), blocks, "1 to 9")
+}

@@ -137,6 +137,8 @@ type Store struct {
 	unprovenFiles []*segment
 	// hasUnlistedFile is set if an unproven file may be missing from unprovenFiles.
 	hasUnlistedFile bool
+	// replacedRanges is the content of replacedFileName, in no order.
+	replacedRanges chain.HeightRanges
 	// pendingSource serves ReadPendingRecord. Only the appending goroutine uses it.
 	pendingSource unprovenSet
 	// upgrade is set at the first start on the segments of an earlier release, until FinishRecovery.

@@ -131,7 +131,7 @@ func (s *Store) readUnprovenFile(file *segment, boundaries provenCommits) (*unpr
 				continue
 			}
 			isRead[height] = true
-			if stored, err := s.readRepairedRecord(height); err == nil && !s.isUnanchoredRecord(stored) {
+			if stored, err := s.readRepairedRecord(height); err == nil && !s.isUntrustedRecord(stored) {
 				proven.addCommit(&stored.Commit)
 			} else if err != nil && !isMissing(err) {
 				return nil, err
@@ -180,6 +180,9 @@ func (s *Store) ReadNextRecord() (record *Record, certified *chain.Commit, err e
 	}
 	if record, err = s.readUnprovenRecord(s.replaySource, height); record == nil {
 		return nil, nil, cmp.Or(err, readErr)
+	}
+	if last := s.GetLastCommit(); record.Commit.Previous != last.ComputeHash() {
+		return nil, nil, fmt.Errorf("the ledger has executed a block %d that is %w; %s", last.Height, errContradicted, LedgerRepair)
 	}
 	return record, &record.Commit, nil
 }
@@ -284,6 +287,9 @@ func (s *Store) mergeUnprovenFile(file *segment, boundaries provenCommits) (isMe
 			certificates = append(certificates, next)
 		} else if !s.HasBlock(next.height) {
 			if err := s.verifyRetainedRecord(file, next.record); err == nil {
+				if err := s.withholdContradictedTail(&next.record.Commit); err != nil {
+					return false, err
+				}
 				blocks = append(blocks, next)
 			} else if !isInvalid(err) {
 				return false, err

@@ -262,8 +262,12 @@ func (s *Store) checkReplayedRecord(record *Record) error {
 	return fmt.Errorf("%w: the stored block %d is forged or unanchored", ErrNotFound, record.Commit.Height)
 }
 
-func (s *Store) isUnanchoredRecord(record *Record) bool {
-	return s.upgrade != nil && s.upgrade.unanchored[computeRecordKey(record)]
+func (s *Store) isUntrustedRecord(record *Record) bool {
+	if s.upgrade == nil {
+		return false
+	}
+	key := computeRecordKey(record)
+	return s.upgrade.unanchored[key] || s.upgrade.rejected[key]
 }
 
 // GetAnchoredHeight returns the highest executed height that the node may report as final. It is below the last commit
@@ -304,6 +308,13 @@ func (s *Store) finishUpgrade() error {
 	}
 	maps.Copy(s.upgrade.rejected, s.upgrade.unchecked)
 	keys := slices.Collect(maps.Keys(s.upgrade.rejected))
+	var heights []chain.Height
+	for _, key := range keys {
+		heights = append(heights, key.commit.Height)
+	}
+	if err := s.addReplacedRanges(groupHeights(heights)...); err != nil {
+		return err
+	}
 	for _, target := range slices.Backward(slices.Concat(s.segments, s.coveredSegments)) {
 		isInTarget := func(key recordKey) bool { return key.commit.Height >= target.first && key.commit.Height <= target.last }
 		if !slices.ContainsFunc(keys, isInTarget) {

@@ -1,0 +1,55 @@
+package blockstore
+
+import (
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// replacedFileName is a ranges file with the heights of the withheld blocks that an index may still cover.
+// Their unproven file is no such record, because a merge can replace them and remove it before the indexes are opened.
+const replacedFileName = "replaced-heights"
+
+func (s *Store) loadReplacedRanges() (err error) {
+	s.replacedRanges, err = s.readRangesFile(replacedFileName)
+	return err
+}
+
+// addReplacedRanges precedes the removal of the blocks in ranges from the segments. It requires writeMutex.
+func (s *Store) addReplacedRanges(ranges ...chain.HeightRange) error {
+	if len(ranges) == 0 {
+		return nil
+	}
+	s.replacedRanges = append(s.replacedRanges, ranges...)
+	return s.writeRangesFile(replacedFileName, s.replacedRanges)
+}
+
+// withholdIndexedBlocks moves the blocks in heights, which an index may cover, to unproven files.
+func (s *Store) withholdIndexedBlocks(heights chain.HeightRange) error {
+	s.writeMutex.Lock()
+	err := s.addReplacedRanges(heights)
+	s.writeMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.excludeBlocks(&exclusion{first: heights.First, last: heights.Last, isRetained: true})
+}
+
+// OverlapsReplacedBlocks reports whether an index of an earlier process may describe other blocks in heights than the final ones.
+func (s *Store) OverlapsReplacedBlocks(heights chain.HeightRange) bool {
+	s.writeMutex.Lock()
+	ranges := slices.Clone(s.replacedRanges)
+	s.writeMutex.Unlock()
+	return len(ranges.Clip(heights.First, heights.Last)) != 0 || s.OverlapsUnprovenBlocks(heights)
+}
+
+// ClearReplacedRanges follows the durable removal of the index files for which OverlapsReplacedBlocks is true.
+func (s *Store) ClearReplacedRanges() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if len(s.replacedRanges) == 0 {
+		return nil
+	}
+	s.replacedRanges = nil
+	return s.config.FS.Remove(s.getPath(replacedFileName))
+}
