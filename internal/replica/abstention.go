@@ -101,11 +101,7 @@ func (r *Replica) handleUnknownOwnUnit(header *chain.Header) {
 		r.markOwnUnitsUnverified()
 	}
 	r.detectRunningSigner(header)
-	if r.hasSigned {
-		r.handleOtherProcess(header.Body.Era, cause)
-	} else {
-		r.suspendSigning(header.Body.Era, cause)
-	}
+	r.suspendSigning(header.Body.Era, cause)
 }
 
 // handleOtherProcess takes the knowledge that another process may have signed with the key up to era.

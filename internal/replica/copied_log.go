@@ -156,7 +156,8 @@ func (r *Replica) verifyCopiedLog() {
 	case !r.isRunning || !r.isDAGStalled() || (r.registration != nil && !r.hasRegistrationQuorum()):
 		clear(r.inventories)
 	case slices.ContainsFunc(r.listUnbannedPeers(), r.mayHoldOwnUnit) || r.hasAvoidableUnreliableInventory() || r.mayLackUnitOfOriginal():
-		if r.lacksInventories = true; r.requestInventories() && r.isTakeoverInterrupted() {
+		if r.lacksInventories = true; r.requestInventories() {
+			r.repeatMissingRegistrations()
 			r.requestUnitsOfOriginal()
 		}
 	case r.registration == nil && r.needsRegistration() && r.era >= r.firstEra && r.haltReason == "":
@@ -175,8 +176,21 @@ func (r *Replica) verifyCopiedLog() {
 // mayHoldOwnUnit reports whether peer has not excluded that it holds a unit of this key that the DAG lacks.
 func (r *Replica) mayHoldOwnUnit(peer chain.ValidatorIndex) bool {
 	stated := r.inventories[peer]
-	return stated == nil || !stated.isStalled || r.lacksUnitsOf(stated, r.self) ||
-		(r.registration != nil && stated.registeredID.comparePosition(r.ownStart.id) < 0)
+	return stated == nil || !stated.isStalled || r.lacksUnitsOf(stated, r.self) || r.isStartMissingFromInventory(peer)
+}
+
+func (r *Replica) isStartMissingFromInventory(peer chain.ValidatorIndex) bool {
+	stated := r.inventories[peer]
+	return r.registration != nil && stated != nil && stated.registeredID.comparePosition(r.ownStart.id) < 0
+}
+
+// repeatMissingRegistrations covers a peer that has lost its signing state since it accepted the start.
+func (r *Replica) repeatMissingRegistrations() {
+	for _, peer := range r.listUnbannedPeers() {
+		if r.isStartMissingFromInventory(peer) && r.isConnected(peer) {
+			r.requestRegistration(peer)
+		}
+	}
 }
 
 // hasAvoidableUnreliableInventory reports whether a peer lacks its signing state while those that have it are a quorum,

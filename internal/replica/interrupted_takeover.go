@@ -37,10 +37,10 @@ func (r *Replica) isTakeoverInterrupted() bool {
 	return r.registration != nil && r.registration.isInterrupted
 }
 
-// suspendSigning takes the knowledge that another process may have signed up to era, while this one has not signed.
+// suspendSigning takes the knowledge that another process may have signed up to era.
 func (r *Replica) suspendSigning(era chain.Era, cause string) {
 	if !r.isTakingOver() || era+abstentionEras <= r.firstEra {
-		r.abstainFrom(era, cause)
+		r.handleOtherProcess(era, cause)
 		return
 	}
 	if !r.registration.isInterrupted {
@@ -81,7 +81,7 @@ func (r *Replica) requestUnitsOfOriginal() {
 	holders := slices.DeleteFunc(r.listUnbannedPeers(), func(peer chain.ValidatorIndex) bool {
 		return r.inventories[peer] == nil || !r.lacksUnitsOf(r.inventories[peer], r.self)
 	})
-	if len(holders) != 0 {
+	if len(holders) != 0 && r.isTakeoverInterrupted() {
 		r.core.RequestUnitsFrom(holders[r.random.IntN(len(holders))])
 	}
 }

@@ -133,7 +133,7 @@ func (r *Replica) relayMissingRequests() {
 	}
 	if lacksRegistration || r.lacksConfirmations {
 		r.relayRequest(encodeRegistrationRequest(r.ownStart.id), func(peer chain.ValidatorIndex) bool {
-			return !r.hasRespondedSince(peer, r.confirmationsSince)
+			return !r.hasRespondedSince(peer, r.confirmationsSince) || (r.lacksInventories && r.isStartMissingFromInventory(peer))
 		})
 	}
 }

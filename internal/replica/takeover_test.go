@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -66,6 +69,38 @@ func TestCopyIsUnverifiedAfterARestartDuringItsRegistration(t *testing.T) {
 		}
 		if !f.restartWithRegistration(0).isUnverifiedCopy {
 			t.Errorf("isClean %t: isUnverifiedCopy is false", isClean)
+		}
+	}
+}
+
+// Validator 2 has lost its signing state after it registered the copy's start.
+func TestCopyRepeatsARegistrationThatAnInventoryLacks(t *testing.T) {
+	f, _ := newTakeoverFixture(t)
+	f.deliverRegistration(f.ownStart.id, 3)
+	f.deliverInventories(f.ownStart.id, 0, 1, 3)
+	f.deliverInventories(startID{}, 0, 2)
+	sent := f.config.Transport.(*testHost).sent
+	clear(sent)
+	f.advanceTime(relayInterval)
+	expected := encodeRegistrationRequest(f.ownStart.id)
+	for _, kind := range []byte{kindRegistrationRequest, KindRelayedMessage} {
+		if !bytes.HasSuffix(sent[kind], expected) {
+			t.Errorf("the last message of kind %d is %x, expected a registration request", kind, sent[kind])
+		}
+	}
+}
+
+func TestSigningProcessHaltsOnAForeignHeaderInACheckpointOrResponse(t *testing.T) {
+	for _, isInCheckpoint := range []bool{true, false} {
+		f := newRegisteredFixture(t)
+		isDisabled := f.trackDisconnection()
+		if certificate := testkit.NewCertificate(f.config.Network, f.era+1, chain.Commit{}, 1); isInCheckpoint {
+			f.detectUnknownSignature(&chain.Checkpoint{Certificate: certificate})
+		} else {
+			f.handleRollback(certificate.Headers[0])
+		}
+		if f.advanceTime(0); f.state != StateHalted || !*isDisabled {
+			t.Errorf("isInCheckpoint %t: the state is %s and isDisabled is %t, expected %s and true", isInCheckpoint, f.state, *isDisabled, StateHalted)
 		}
 	}
 }
