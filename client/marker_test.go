@@ -176,3 +176,23 @@ func TestStoredTransferAboveAReplacedOneIsFinal(t *testing.T) {
 	expectResult(t, restarted.Submit(t.Context(), replaced, SubmitOptions{}), StatusRefused, ReasonStaleNonce)
 	expectResult(t, restarted.Submit(t.Context(), later, SubmitOptions{}), StatusFinal, "")
 }
+
+func TestRefusedTransferThatTakesItsNonceBackKeepsTheRun(t *testing.T) {
+	t.Parallel()
+	ledger, key, recipient := rpctest.NewChain(t, "test"), GenerateKey(), GenerateKey().GetPublicKey()
+	client, response := startSwitchableClient(t, ledger)
+	wallet := newExternalWallet(client, key)
+	signPayment := func(amount uint64) Transfer {
+		signed, err := wallet.Sign(t.Context(), recipient, amount)
+		expectNoError(t, err)
+		return signed
+	}
+	refused := signPayment(5)
+	response.Store(&api.Result{Status: api.StatusRefused, Reason: api.ReasonNoQuorum})
+	expectResult(t, wallet.Submit(t.Context(), refused, SubmitOptions{MaxRefusals: 1}), StatusRefused, ReasonNoQuorum)
+	response.Store(nil)
+	replacement, next := signPayment(6), signPayment(7)
+	expectResult(t, client.Submit(t.Context(), refused, SubmitOptions{}), StatusFinal, "")
+	expectResult(t, wallet.Submit(t.Context(), replacement, SubmitOptions{}), StatusRefused, ReasonStaleNonce)
+	expectResult(t, wallet.Submit(t.Context(), next, SubmitOptions{}), StatusFinal, "")
+}

@@ -28,6 +28,8 @@ type nonceRun struct{ first, last uint64 }
 // A wallet owns a nonce if its transfers consumed every nonce from one of its markers to that one. Only one wallet
 // has the id of a marker, so no two own the same nonce. It is safe for concurrent use.
 type ownershipTracker struct {
+	chainID Hash
+
 	mutex sync.Mutex
 	// runs is in ascending order.
 	runs []nonceRun
@@ -35,6 +37,8 @@ type ownershipTracker struct {
 	hasOpenRun bool
 	// signed holds the wallet's latest transfer for each nonce without an element of isFinal and outside the runs.
 	signed map[uint64]Transfer
+	// replacedIDs holds the ids of the earlier transfers for the nonces of signed.
+	replacedIDs map[uint64][]Hash
 	// isFinal holds the consumed nonces outside the runs. It is false if another transfer consumed the nonce.
 	isFinal map[uint64]bool
 	// pruningTimes holds the time of the last ReasonNoncePruned for elements of signed. An archive may still have their results.
@@ -47,8 +51,8 @@ type ownershipTracker struct {
 	changed chan struct{}
 }
 
-func newOwnershipTracker() *ownershipTracker {
-	return &ownershipTracker{signed: map[uint64]Transfer{}, isFinal: map[uint64]bool{},
+func newOwnershipTracker(chainID Hash) *ownershipTracker {
+	return &ownershipTracker{chainID: chainID, signed: map[uint64]Transfer{}, replacedIDs: map[uint64][]Hash{}, isFinal: map[uint64]bool{},
 		pruningTimes: map[uint64]time.Time{}, foreignMarkerNonce: math.MaxUint64, changed: make(chan struct{})}
 }
 
@@ -106,6 +110,9 @@ func (o *ownershipTracker) recordTransfer(signed Transfer) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if !o.isConsumed(signed.Nonce) {
+		if earlier, found := o.signed[signed.Nonce]; found && earlier != signed {
+			o.replacedIDs[signed.Nonce] = append(o.replacedIDs[signed.Nonce], earlier.ComputeID(o.chainID))
+		}
 		o.signed[signed.Nonce] = signed
 	}
 	if o.isInOpenRun(signed.Nonce) && signed.Nonce == o.findRun(signed.Nonce).last+1 {
@@ -155,6 +162,7 @@ func (o *ownershipTracker) recordResult(result *Result) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	nonce, isFinal := result.Transfer.Nonce, result.Status == StatusFinal
+	isFinal = isFinal || (result.Reason == ReasonStaleNonce && slices.Contains(o.replacedIDs[nonce], result.ConflictID))
 	if o.isInOpenRun(nonce) {
 		o.activityTime = time.Now()
 	}
@@ -173,6 +181,7 @@ func (o *ownershipTracker) recordResult(result *Result) {
 		return
 	}
 	delete(o.signed, nonce)
+	delete(o.replacedIDs, nonce)
 	delete(o.pruningTimes, nonce)
 	run := o.findRun(nonce)
 	if run == nil || run.last < nonce {

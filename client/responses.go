@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -100,6 +101,9 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	}
 	current.mayBeAccepted = current.mayBeAccepted || failed.status != StatusRefused
 	current.refusalCount++
+	if len(current.failedNodes) < maxPrunedCount && !slices.Contains(current.failedNodes, target) {
+		current.failedNodes = append(current.failedNodes, target)
+	}
 	if failed.reason == ReasonNoncePruned {
 		current.prunedCount++
 	}
@@ -111,7 +115,7 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	}
 	isLimitReached := current.maxRefusals > 0 && current.refusalCount >= current.maxRefusals && len(current.attempts) == 0
 	switch {
-	case current.prunedCount > 0 && isLimitReached, current.prunedCount >= min(maxPrunedCount, len(s.client.nodes.nodes)):
+	case current.prunedCount > 0 && isLimitReached, min(current.prunedCount, len(current.failedNodes)) >= min(maxPrunedCount, len(s.client.nodes.nodes)):
 		s.finishSubmission(current, buildResult(StatusUnknown, ReasonNoncePruned, nil))
 	case isLimitReached && (!current.mayBeAccepted || (failed.status == StatusUnknown && failed.reason == ReasonInvalidProof)):
 		s.finishSubmission(current, buildResult(failed.status, failed.reason, target))

@@ -37,6 +37,8 @@ type submission struct {
 	isDependent bool
 	// prunedCount counts the responses with ReasonNoncePruned.
 	prunedCount int
+	// failedNodes holds the first maxPrunedCount distinct nodes at which an attempt has failed.
+	failedNodes []*node
 	// lastReason is that of the last refusal or failure, from lastNode.
 	lastReason Reason
 	lastNode   *node

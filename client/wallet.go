@@ -66,7 +66,7 @@ func (c *Client) NewWallet(signer crypto.Signer) *Wallet {
 		}
 	}
 	if wallet.key == nil {
-		wallet.ownership = newOwnershipTracker()
+		wallet.ownership = newOwnershipTracker(c.network.ChainID)
 	}
 	return wallet
 }
