@@ -102,6 +102,7 @@ type node struct {
 	profiler      *stageProfiler
 	events        eventLog
 	inspector     inspector
+	pauses        pauseMonitor
 	// pendingSignal wakes the loop when the pool becomes non-empty.
 	pendingSignal chan struct{}
 	genesisJSON   []byte
@@ -182,7 +183,7 @@ func (n *node) openComponents(ctx context.Context) error {
 		return fmt.Errorf("api.listen_address: %w", err)
 	}
 	n.closeListenerAtExit(apiListener)
-	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.runStateMonitor, n.addressBook.runSaver)
+	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.runStateMonitor, n.pauses.runHeartbeats, n.addressBook.runSaver)
 	apiServer, err := n.newAPIServer()
 	if err != nil {
 		return err
@@ -239,6 +240,7 @@ func (n *node) openReplica(ctx context.Context) error {
 		DiskCap: int64(settings.Storage.DiskCap), Archive: settings.Storage.Archive, Threshold: threshold, Logger: n.logger,
 		OnPending: func() { sendSignal(n.pendingSignal) }, GetSourceHash: n.mesh.GetSourceHash,
 	})
+	n.pauses.DataBackend = n.payments
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
 	storeConfig := blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, UnopenedIndexBytes: n.payments.MeasureIndexFiles(), Logger: n.logger, CheckCanceled: ctx.Err}
 	// The store prunes before the indexes and the log are open.

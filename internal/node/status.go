@@ -169,6 +169,9 @@ func (n *node) buildStatus() (api.NodeStatus, replica.State) {
 			"because it signed two units with one sequence", weight, validators.TotalWeight)
 	}
 	n.events.overrideState(current.status.State, replica.State(status.State))
+	if (status.State == string(replica.StateObserving) || status.State == string(replica.StateVoting)) && n.pauses.isResuming() {
+		status.State, status.Reason = string(replica.StateCatchingUp), fmt.Sprintf("the process did not run for over %s", maxHeartbeatGap-heartbeatInterval)
+	}
 	// This follows overrideState, since the node still serves requests at lower thresholds.
 	status.IsVoting = status.State == string(replica.StateVoting)
 	if reportLostHeight(&status, n.payments.GetLostHeight()); status.IsVoting {

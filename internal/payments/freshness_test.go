@@ -2,13 +2,16 @@ package payments
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestFreshReadNeedsNewFinalBlocks(t *testing.T) {
@@ -54,4 +57,39 @@ func TestNodeWithoutAQuorumGivesNoNegativeLookup(t *testing.T) {
 	if _, err := node.LookupTransfer(t.Context(), chain.Hash{1}, chain.NetworkThreshold, false); err == nil || errors.Is(err, api.ErrNotFound) {
 		t.Errorf("the error is %v, expected no_quorum", err)
 	}
+}
+
+func TestFreshReadWaitsForTheBacklogOfAPartition(t *testing.T) {
+	testutil.RequireNoError(t, checkReadAfterPartition(t, 10*time.Millisecond))
+}
+
+func TestKnownIssueSlowBacklogEndsTheWaitForNewBlocks(t *testing.T) {
+	testutil.ExpectFailure(t, "a block does not show whether it became final before the call", func() error {
+		return checkReadAfterPartition(t, 300*time.Millisecond)
+	})
+}
+
+// checkReadAfterPartition delivers the backlog of a partition of 1 s with one block per blockInterval.
+func checkReadAfterPartition(t *testing.T, blockInterval time.Duration) (heightErr error) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlogCount = 10
+		node := newTestNode(t, false)
+		node.finalizeEmptyBlocks(1)
+		time.Sleep(time.Second)
+		heights := make(chan chain.Height, 1)
+		go func() {
+			if err := node.WaitForNewBlocks(t.Context()); err != nil {
+				t.Error(err)
+			}
+			heights <- node.GetFinalHeight(chain.NetworkThreshold)
+		}()
+		for range backlogCount {
+			time.Sleep(10 * time.Millisecond)
+			node.finalizeEmptyBlocks(1)
+		}
+		if height := <-heights; height != 1+backlogCount {
+			heightErr = fmt.Errorf("the wait ended at height %d, expected %d", height, 1+backlogCount)
+		}
+	})
+	return heightErr
 }

@@ -119,6 +119,8 @@ type report struct {
 	lostHeight chain.Height
 	// caughtUpHeight is the final height at which continuity became ContinuityVerified.
 	caughtUpHeight chain.Height
+	// riseTime and backlogEndTime are set by recordRise.
+	riseTime, backlogEndTime time.Time
 }
 
 // getUnavailableReason returns why the node must not serve reads, or "".
@@ -307,6 +309,9 @@ func (s *Service) updateReport(update func(next *report)) {
 // OnFinality implements a part of replica.Listener. The store must hold every block that heights covers.
 func (s *Service) OnFinality(heights *chain.FinalHeights) {
 	s.updateReport(func(next *report) {
+		if heights[lowestThreshold] > next.heights[lowestThreshold] {
+			next.recordRise(time.Now())
+		}
 		for threshold, height := range heights {
 			next.heights[threshold] = max(next.heights[threshold], height)
 		}

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// maxHeartbeatGap is the time between two heartbeats above which the process counts as paused.
+	maxHeartbeatGap = 5 * time.Second
+	// resumptionPeriod lets the replica evaluate its state after a pause.
+	resumptionPeriod = time.Second
+)
+
+// pauseMonitor marks the reads of DataBackend as stale after a pause of the process, when an API call
+// can run before the replica has noticed that its state is old. It is safe for concurrent use.
+type pauseMonitor struct {
+	api.DataBackend
+	latest atomic.Pointer[heartbeat]
+}
+
+type heartbeat struct{ time, resumptionEndTime time.Time }
+
+func (m *pauseMonitor) runHeartbeats(ctx context.Context) error {
+	for current := (heartbeat{time: time.Now()}); ; {
+		m.latest.Store(new(current))
+		select {
+		case <-time.After(heartbeatInterval):
+		case <-ctx.Done():
+			return nil
+		}
+		current.advanceTime(time.Now())
+	}
+}
+
+func (h *heartbeat) advanceTime(now time.Time) {
+	if now.Sub(h.time) > maxHeartbeatGap {
+		h.resumptionEndTime = now.Add(resumptionPeriod)
+	}
+	h.time = now
+}
+
+func (m *pauseMonitor) isResuming() bool {
+	latest := m.latest.Load()
+	if latest == nil {
+		return false
+	}
+	current := *latest
+	current.advanceTime(time.Now())
+	return current.time.Before(current.resumptionEndTime)
+}
+
+// WaitForHeightStatus implements api.DataBackend.
+func (m *pauseMonitor) WaitForHeightStatus(ctx context.Context, threshold chain.Percent) (api.HeightStatus, error) {
+	status, err := m.DataBackend.WaitForHeightStatus(ctx, threshold)
+	if status == api.HeightCurrent && m.isResuming() {
+		status = api.HeightStale
+	}
+	return status, err
+}

@@ -1,0 +1,15 @@
+# A node gave an old state as current at the end of a short fault
+
+**Found by** an independent tester of the recorded history (a model). Only calls that were open when the fault ended showed it.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After SIGSTOP for 14 s, 5 of 20 balances were that old and had `is_current`, and 2 of 20 statuses were `observing`. | The call ran before the consensus loop. | A heartbeat that is over 5 s old makes reads stale, and a ready node `catching_up`, until 1 s after the next one. | `TestReadIsStaleAfterAPause` |
+| After a partition of 1.2 s, `blocks` and `history` exited with 0 without a final payment, and 7 of 20 nonces were old. | The first two steps of the backlog satisfied `wait_for_new_blocks`. | After an interval without blocks, the wait lasts as long again, up to 1.5 s, and then until the node has a quorum. | `TestFreshReadWaitsForTheBacklogOfAPartition` |
+
+**Failed attempt.** With half of the interval, 1 of 10 nonces was still old. With the whole, 0 of 30 were.
+
+**Cost.** Up to 1.5 s for a nonce or a final height just after a stall. With regular blocks, the second one takes about that interval anyway.
+
+**Remains.** The wait is no proof: a backlog that drains more slowly still ends it early, as for 1 of 20 nonces after the pause (`TestKnownIssueSlowBacklogEndsTheWaitForNewBlocks`).
+Freshness statements for a nonce that is drawn after the call would be one. That was not built; they are collected only every 0.5 to 1.5 s, and earlier versions sign none.
