@@ -32,6 +32,10 @@ const (
 	// With stateFaultIndex each address has the account at index 0.
 	stateFaultIndex
 	stateFaultManifest
+	// stateFaultAbsenceAtIndex is stateFaultAbsence with the location of stateFaultIndex.
+	stateFaultAbsenceAtIndex
+	// stateFaultAddresses is stateFaultAbsence with zeroed chunks of addresses.
+	stateFaultAddresses
 	stateFaultCount
 )
 
@@ -45,7 +49,7 @@ func (b falseStateBackend) GetAccount(ctx context.Context, address chain.PublicK
 	switch stateFault(b.fault.Load()) {
 	case stateFaultRecords:
 		account.Balance++
-	case stateFaultAbsence:
+	case stateFaultAbsence, stateFaultAbsenceAtIndex, stateFaultAddresses:
 		account = api.Account{Height: account.Height}
 	case stateFaultIndex:
 		account.Balance, account.Nonce = fillerBalance, 0
@@ -57,9 +61,9 @@ func (b falseStateBackend) GetAccount(ctx context.Context, address chain.PublicK
 func (b falseStateBackend) LocateAccount(ctx context.Context, height chain.Height, address chain.PublicKey) (api.AccountLocation, error) {
 	location, err := b.Backend.LocateAccount(ctx, height, address)
 	switch fault := stateFault(b.fault.Load()); {
-	case fault == stateFaultAbsence:
+	case fault == stateFaultAbsence || fault == stateFaultAddresses:
 		location.Index = nil
-	case fault == stateFaultIndex:
+	case fault == stateFaultIndex || fault == stateFaultAbsenceAtIndex:
 		location.Index = new(uint32)
 	case fault == stateFaultManifest && err == nil:
 		location.Manifest[1]++
@@ -70,6 +74,9 @@ func (b falseStateBackend) LocateAccount(ctx context.Context, height chain.Heigh
 func (b falseStateBackend) ReadSnapshotChunk(ctx context.Context, height chain.Height, index uint32) ([]byte, error) {
 	const addressChunkCount, recordSize = 3, 16
 	chunk, err := b.Backend.ReadSnapshotChunk(ctx, height, index)
+	if stateFault(b.fault.Load()) == stateFaultAddresses && index < addressChunkCount {
+		clear(chunk)
+	}
 	for offset := 0; stateFault(b.fault.Load()) == stateFaultRecords && index >= addressChunkCount && offset < len(chunk); offset += recordSize {
 		binary.BigEndian.PutUint64(chunk[offset:], binary.BigEndian.Uint64(chunk[offset:])+1)
 	}
@@ -156,8 +163,11 @@ func TestClientProvesBalancesAndHistoriesOfARealLedger(t *testing.T) {
 	checkHonestState()
 	for injected := stateFaultRecords; injected < stateFaultCount; injected++ {
 		fault.Store(int32(injected))
-		if account, err := getAccount(payer); !errors.Is(err, client.ErrInvalid) {
-			t.Errorf("with fault %d the account is %+v with error %v, expected ErrInvalid", injected, account, err)
+		// No block after the snapshot has the recipient, so only the snapshot can disprove its state.
+		for _, address := range []client.Address{payer, payments[0].Transfer.Recipient} {
+			if account, err := getAccount(address); !errors.Is(err, client.ErrInvalid) {
+				t.Errorf("with fault %d the account is %+v with error %v, expected ErrInvalid", injected, account, err)
+			}
 		}
 	}
 }
