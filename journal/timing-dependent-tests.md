@@ -14,3 +14,6 @@ Two more tests failed in a full run for other causes:
 - `TestLayeredBombExhaustsMemoryCapWithoutAdmission` builds a core that accepts forks without proofs. That core attached an empty proof to such a fork, and the run ended before the memory cap. It now sends none.
 
 No product code was at fault, and every earlier assertion on the product remains.
+
+`TestHostsResumeAfterAnExternalPowerLoss` assumed that its nodes start within 8 s and stop within 6 s, as a reviewer (a model) found by reading it.
+It now repeats the setup with a later start time until all nodes are ready before the fault, and restarts them only once their homes are unlocked. The limit of 20 s for the recovery remains.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
@@ -24,5 +25,36 @@ func TestUnitsQueuedBeforeATakeoverAreNotSentAfterIt(t *testing.T) {
 	f.isSuperseded = true
 	if f.endFence(3); f.config.Transport.(*testHost).sent[wire.KindShard] != nil {
 		t.Error("the queued shard was sent although isSuperseded is true")
+	}
+}
+
+// newFirstRoundFixture returns a validator that has just registered, so the timeout of its first round is still to come.
+func newFirstRoundFixture(t *testing.T) startupFixture {
+	f := newStartupFixture(t, true).restartWithRegistration(0)
+	for _, peer := range []chain.ValidatorIndex{1, 2, 3} {
+		f.applyRegistrationResponse(peer, f.ownStart.id, f.ownStart.id, f.now)
+	}
+	f.advanceTime(0)
+	return f
+}
+
+// countUnitsSignedIn advances the time by duration without a pause.
+func (f startupFixture) countUnitsSignedIn(duration time.Duration) uint32 {
+	initialCount := f.core.CountUnitsByCreator()[f.self]
+	for range duration / pauseCheckInterval {
+		f.advanceTime(pauseCheckInterval)
+	}
+	return f.core.CountUnitsByCreator()[f.self] - initialCount
+}
+
+func TestCoreSignsNoUnitAfterAnUnconfirmedPause(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		f := newFirstRoundFixture(t)
+		if f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now; isPaused {
+			f.advanceTime(minPauseDuration)
+		}
+		if count := f.countUnitsSignedIn(time.Minute); (count == 0) != isPaused {
+			t.Errorf("isPaused is %t, but the core has signed %d units", isPaused, count)
+		}
 	}
 }

@@ -21,3 +21,15 @@ func TestCopyDelaysItsFirstUnitForAPeerWithoutSigningState(t *testing.T) {
 		t.Error("the copy has no signer after the delay")
 	}
 }
+
+func TestInventoriesFromBeforeAnInterruptionDoNotCount(t *testing.T) {
+	f, _ := newTakeoverFixture(t)
+	f.deliverInventories(f.ownStart.id, 0, 1, 2)
+	f.startDuplicate()
+	if f.deliverInventories(f.ownStart.id, 0, 3); f.getSigner() != nil {
+		t.Fatal("the copy may sign without further inventories of validators 1 and 2")
+	}
+	if f.deliverInventories(f.ownStart.id, 0, 1, 2); f.getSigner() == nil {
+		t.Error("the copy may not sign after all inventories")
+	}
+}
