@@ -14,7 +14,7 @@ A ledger that already ends at such a block is unanchored, and its restore reques
 Two older tests required the execution of unanchored blocks. `TestUpgradeKeepsSealedBlocksWithoutACertificate` now anchors its blocks. `TestFramesInAPayloadAreNeverAdopted` requires its old counts after the upgrade,
 and at the upgrade that the blocks before a damaged commit return with it. On real processes, homes of the second and third version looped or stalled before the fix, and caught up after it.
 
-**Cost.** Real blocks between the last certificate and a gap or a damaged commit wait for a proof if they are above the ledger at the upgrade, or are listed at a later rebuild.
+**Cost.** Real blocks between the last certificate and a gap or a damaged commit wait for a proof if they are above the ledger at the upgrade, or are listed at a later rebuild (`TestKnownIssueRebuildWithholdsARealBlockOfAThirdVersionHome`; a tester counted 25 to 31 blocks).
 A node that is no archive requests that proof only if it stores an earlier block. A lost or damaged `version1-reported` counts as empty.
 
 ## A rejected successor

@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -76,4 +77,17 @@ func TestImportKeepsTheBlocksAfterADamagedFirstOne(t *testing.T) {
 	node := openNode(t, blockstoretest.Node{Chain: blocks}, 2)
 	copyAndReopen(t, node, "import/"+firstActiveName, content)
 	requireBlocksThrough(t, node, 20)
+}
+
+func TestImportMergesACertificateOfABlockInAnotherFileAtTheFirstStart(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	for _, name := range []string{"import/certificate", "import/0000000000000006.active"} {
+		fileSystem := memfs.New(1)
+		testutil.RequireNoError(t, fileSystem.CreateDirectory("blocks/import"))
+		writeVersion1File(t, fileSystem, blocks, "import/0000000000000001-0000000000000005.blocks", encodeBlockFrames(blocks.Records[1:6]...))
+		writeVersion1File(t, fileSystem, blocks, name, encodeCertificateFrame(blocks, 5))
+		if _, err := openStoreAtHeight(t, fileSystem, blocks, 9).FindCertificate(5, 1); err != nil {
+			t.Errorf("the certificate in %s is not merged: %v", name, err)
+		}
+	}
 }

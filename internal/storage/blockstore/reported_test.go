@@ -187,3 +187,16 @@ func TestImportAboveAnExecutedAdoptedBlockNamesTheRepair(t *testing.T) {
 	testutil.CheckErrorContains(t, err, blockstore.LedgerRepair)
 	requireStoredHeights(t, openStoreAtHeight(t, fileSystem, blocks, 0), blocks, "1 to 9")
 }
+
+func TestKnownIssueRebuildWithholdsARealBlockOfAThirdVersionHome(t *testing.T) {
+	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
+	writeBlocksAroundAGap(t, fileSystem, blocks, nil)
+	writeOutdatedUpgradeFiles(t, fileSystem)
+	requireStoredHeights(t, openStoreAtHeight(t, fileSystem, blocks, 9), blocks, "1 to 4, 10 to 10")
+	testutil.RequireNoError(t, openStoreAtHeight(t, fileSystem, blocks, 0).Close())
+	store := openStoreAtHeight(t, fileSystem, blocks, 9)
+	testutil.ExpectFailure(t, "a real block without a certificate is indistinguishable from an adopted one", func() error {
+		_, err := store.ReadRecord(4)
+		return err
+	})
+}

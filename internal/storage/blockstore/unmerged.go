@@ -17,6 +17,8 @@ type unmergedBlocks struct {
 	missing chain.HeightRanges
 	// awaitedHeights are the last heights of the ranges in missing that were not linked. Each causes one more merge.
 	awaitedHeights []chain.Height
+	// certificateHeights are those of the valid certificates whose blocks were missing.
+	certificateHeights []chain.Height
 	// pendingRuns ascend. Their blocks are proven and above the ledger, so only an execution can check their outcomes.
 	pendingRuns []pendingRun
 }

@@ -235,21 +235,47 @@ func (s *Store) mergeUnprovenFiles() error {
 		return err
 	}
 	s.pendingSource = unprovenSet{boundaries: set.boundaries}
-	var remaining []*segment
-	for _, file := range set.files {
-		if err := s.checkCanceled(); err != nil {
-			return err
-		}
-		if isRemoved, err := s.mergeAndRemoveFile(file, set.boundaries); err != nil {
-			return err
-		} else if !isRemoved {
-			remaining = append(remaining, file)
-		}
+	remaining, err := s.mergeFiles(set.files, set.boundaries)
+	if err == nil {
+		// A certificate can precede the file of its block.
+		remaining, err = s.mergeDetachedCertificates(remaining, set.boundaries)
+	}
+	if err != nil {
+		return err
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.unprovenFiles = remaining
 	return nil
+}
+
+// mergeFiles calls mergeAndRemoveFile for each of files, and returns those that it has not removed.
+func (s *Store) mergeFiles(files []*segment, boundaries provenCommits) (remaining []*segment, _ error) {
+	for _, file := range files {
+		if err := s.checkCanceled(); err != nil {
+			return nil, err
+		}
+		if isRemoved, err := s.mergeAndRemoveFile(file, boundaries); err != nil {
+			return nil, err
+		} else if !isRemoved {
+			remaining = append(remaining, file)
+		}
+	}
+	return remaining, nil
+}
+
+// mergeDetachedCertificates is mergeFiles for those of files with a certificate whose block was stored after their merge. The others remain.
+func (s *Store) mergeDetachedCertificates(files []*segment, boundaries provenCommits) (remaining []*segment, err error) {
+	for _, file := range files {
+		kept := []*segment{file}
+		if slices.ContainsFunc(file.unmerged.certificateHeights, s.HasBlock) {
+			if kept, err = s.mergeFiles(kept, boundaries); err != nil {
+				return nil, err
+			}
+		}
+		remaining = append(remaining, kept...)
+	}
+	return remaining, nil
 }
 
 // mergeAndRemoveFile merges file, which is not in unprovenFiles, and removes it if it is redundant then.
@@ -307,7 +333,12 @@ func (s *Store) mergeUnprovenFile(file *segment, boundaries provenCommits) (isMe
 	}
 	file.unmerged = s.describeUnmergedBlocks(file, loaded)
 	lacksHeight := func(next decodedFrame) bool { return !s.HasBlock(next.height) }
-	return !slices.ContainsFunc(certificates, lacksHeight) &&
+	for _, next := range certificates {
+		if lacksHeight(next) {
+			file.unmerged.certificateHeights = append(file.unmerged.certificateHeights, next.height)
+		}
+	}
+	return len(file.unmerged.certificateHeights) == 0 &&
 		!slices.ContainsFunc(loaded.intact, func(next decodedFrame) bool { return next.record != nil && lacksHeight(next) }), err
 }
 
