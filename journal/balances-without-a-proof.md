@@ -30,7 +30,7 @@ An incoming transfer that moved no funds leaves no trace in the state, and nodes
 So `VerifyHistory`, and a `history` of over 1,536 blocks, succeeded with entries missing. Both now count the account's transfers in every block of the range
 (`TestOmittedFailedIncomingTransferFailsVerification`, `TestOnlyArchiveCannotOmitAnEntryOfALongRange`).
 
-**Cost.** The download and the signature checks of the whole range: hours for weeks of full load. `--skip-blocks` and `VerifyHistoryTotals` keep the cheaper check.
+**Cost.** The download and the signature checks of the whole range: 7.4 s for 360,000 transfers on a busy machine, or by extrapolation 90 minutes per day of average load. `--skip-blocks` and `VerifyHistoryTotals` keep the cheaper check.
 
 **No shorter proof exists.** A commit's only commitment to its transfers' outcomes is a Merkle tree in block order, and its payload has one hash. Any entry that the client has not read may name the account.
 A page of `ListAccountTransfers` exists to avoid that reading, so it stays unproved until the caller passes its range to `VerifyEntryCount` (`TestKnownIssueUnverifiedPageOfTheOnlyArchiveOmitsAnEntry`).

@@ -31,3 +31,10 @@ and an unreadable file no longer counts as empty (`TestNoRecordOfTheCurrentChain
 `TestGivenNonceRepeatsNoPaymentOfAnotherChain` had required that wrong result, and now requires the error.
 
 **Cost.** While one file holds both chains, the retry of a new payment can be blocked too. With a new nonce file it has the same id, so it cannot pay twice.
+
+**Without a record**, an independent tester of the clients (a model) still paid twice: with the key in a read-only directory, and after a first attempt by the second version.
+A command that cannot write `KEY.nonces` now records its highest nonce per chain in the user's configuration directory, or sends nothing (`TestPaymentWithoutAWritableNonceFileIsNotRepeatedOnAnotherChain`).
+
+**Cost.** A user who can write neither must pass `--nonce-file`.
+
+**Remains.** If no file has the first attempt, its retry and a new payment have the same arguments, files and chain, and the new payment must be made (`TestKnownIssueUnrecordedPaymentIsRepeatedAfterAnExport`).

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -93,7 +95,7 @@ func (p *payment) checkOtherChains(file *nonceFile) error {
 			return fmt.Errorf("by %s, this payment may have been made on chain %s. If it is a payment of the current chain, keep --nonce and "+
 				"pass a new --nonce-file; omitting --nonce could pay twice. If it is one of that other chain, look up transfer %s at an archive "+
 				"of that chain, and make a new payment only if it was not applied",
-				p.nonceFilePath, record.ChainID, p.transfer.ComputeID(record.ChainID))
+				file.path, record.ChainID, p.transfer.ComputeID(record.ChainID))
 		}
 	}
 	return nil
@@ -110,6 +112,28 @@ func (p *payment) updateFile(ctx context.Context, update func(*nonceFile)) (err 
 		}
 	}
 	return updateNonceFile(ctx, p.nonceFilePath, update)
+}
+
+// recordNonceInUserFile applies checkOtherChains to a file in the user's configuration directory, which
+// holds the highest nonce per chain of the payments that a read-only nonce file cannot record.
+func (p *payment) recordNonceInUserFile(ctx context.Context) error {
+	directory, err := os.UserConfigDir()
+	if directory = filepath.Join(directory, "bulrush"); err == nil {
+		err = os.MkdirAll(directory, 0o700)
+	}
+	var otherChainErr error
+	if err == nil {
+		err = updateNonceFile(ctx, filepath.Join(directory, p.transfer.Sender.String()+nonceFileSuffix), func(file *nonceFile) {
+			if otherChainErr = p.checkOtherChains(file); otherChainErr == nil {
+				record := file.findOrAddRecord(p.chainID, p.transfer.Sender)
+				record.EvictedNonce = max(record.EvictedNonce, p.transfer.Nonce+1)
+			}
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("no file can record this payment, so pass a writable --nonce-file: %w", err)
+	}
+	return otherChainErr
 }
 
 func isNonceConsumed(result client.Result) bool {
@@ -161,7 +185,7 @@ func (p *payment) payWithGivenNonce(ctx context.Context) error {
 	err := p.updateFile(ctx, beginAttempt)
 	if isDefaultPath && (errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EROFS)) {
 		if p.readOnlyFile, err = readNonceFile(p.nonceFilePath); err == nil {
-			err = p.updateFile(ctx, beginAttempt)
+			err = errors.Join(p.updateFile(ctx, beginAttempt), p.recordNonceInUserFile(ctx))
 		} else {
 			err = fmt.Errorf("%w; it may record this payment, so make it readable or pass another --nonce-file", err)
 		}

@@ -70,7 +70,7 @@ func newTransferCommand() *cobra.Command {
 	recipient := flags.String("to", "", "the recipient's address (required)")
 	var signed client.Transfer
 	flags.Var(decimalFlag{&signed.Amount}, "amount", "the amount (required)")
-	flags.Var(decimalFlag{&signed.Nonce}, "nonce", "the nonce; repeating a command with the same nonce never pays twice (default: the account's next)")
+	flags.Var(decimalFlag{&signed.Nonce}, "nonce", "the nonce; repeating a command with the same nonce never pays twice on one chain (default: the account's next)")
 	nonceFilePath := flags.String("nonce-file", "",
 		"the record of the nonces that transfer commands have used (default: the key file's path with "+nonceFileSuffix+")")
 	command.RunE = func(*cobra.Command, []string) error {

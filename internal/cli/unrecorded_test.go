@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// payOnChain runs a transfer with the nonce 0 at a node of ledger.
+func (f *fixture) payOnChain(ledger *rpctest.Chain, flags ...string) error {
+	url := ledger.StartServer(f.t, rpc.Config{}).URL
+	_, err := f.runCommand(f.buildTransferArguments(url, append(flags, "--nonce", "0", "--chain-id", ledger.Network.ChainID.String())...)...)
+	return err
+}
+
+// createKeyPipe returns a path of the key beside which no user can write a file.
+func (f *fixture) createKeyPipe() string {
+	contents, err := os.ReadFile(f.keyPath)
+	testutil.RequireNoError(f.t, err)
+	reader, writer, err := os.Pipe()
+	testutil.RequireNoError(f.t, err)
+	f.t.Cleanup(func() { _ = reader.Close() })
+	_, err = writer.Write(contents)
+	testutil.RequireNoError(f.t, errors.Join(err, writer.Close()))
+	return fmt.Sprint("/dev/fd/", reader.Fd())
+}
+
+func TestPaymentWithoutAWritableNonceFileIsNotRepeatedOnAnotherChain(t *testing.T) {
+	f, exported := newFixture(t), rpctest.NewChain(t, "exported")
+	t.Setenv("XDG_CONFIG_HOME", f.keyPath)
+	if err := f.payOnChain(f.ledger, "--key", f.createKeyPipe()); err == nil || f.ledger.GetFinalHeight(1) != 0 {
+		t.Errorf("without any writable file the error is %v, expected that nothing is sent", err)
+	}
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	testutil.RequireNoError(t, f.payOnChain(f.ledger, "--key", f.createKeyPipe()))
+	if err := f.payOnChain(exported, "--key", f.createKeyPipe()); err == nil || exported.GetFinalHeight(1) != 0 {
+		t.Errorf("on another chain the error is %v, expected that nothing is sent", err)
+	}
+}
+
+func TestKnownIssueUnrecordedPaymentIsRepeatedAfterAnExport(t *testing.T) {
+	f := newFixture(t)
+	testutil.RequireNoError(t, f.payOnChain(f.ledger, "--nonce-file", f.keyPath+".lost"))
+	testutil.ExpectFailure(t, "a genesis has no record of the old chain's transfers", func() error {
+		if f.payOnChain(rpctest.NewChain(t, "exported")) == nil {
+			return errors.New("the payment is applied on both chains")
+		}
+		return nil
+	})
+}
