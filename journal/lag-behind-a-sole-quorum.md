@@ -1,0 +1,18 @@
+# Validators over 15 s behind a sole quorum reported current balances
+
+**Found by** an independent tester of client records (a model), on real processes. It is not fixed.
+
+**Symptom.** With weights 13, 2, 2 and 2, the heavy validator has 300 kbit/s and gets 300 transfers/s. The others fall hundreds of blocks behind, and alternate between `voting`, `no_quorum` and `catching_up`.
+In 4 of 6 runs of 45 s, up to 23 balances with `is_current` were over 15 s old. Networks without such a validator did not show it.
+
+**Cause,** by reading. The citation lag excludes the time around each change of state, because a stall is no lag. The attempts show that this is not the only cause.
+
+| failed attempt | runs that still fail |
+| --- | --- |
+| Exclude only the longest pause of a round trip. | 1 of 2 |
+| Exclude a pause only if the first measurement after it has the citation. | 3 of 5 |
+| Also measure in an era without an own unit. | 1 of 4 |
+
+None was kept, since each can also make a current validator report `catching_up` after a real stall. Requiring a quorum's freshness statements, as an observer does, was not tried.
+
+**Test.** `TestKnownIssueStateChangesHideTheCitationLag`.
