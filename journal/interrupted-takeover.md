@@ -22,3 +22,4 @@ It is then equal to a copy that was made after those units, so the safety argume
 
 **What remains.** That still happens if the original's first unit falls between the copy's last response and its registration, or reaches only peers to which the copy has no link
 (`TestKnownIssueInterruptedTakeoverWaitsForAnAbsentValidator`). Signing without the absent validator would risk a permanent ban to end a temporary stall.
+A copy that restarts before it has fetched those units abstains, because its log does not tell that case from a rollback (`TestKnownIssueRestartDuringAnInterruptedTakeoverStallsTheChain`). A record for that was not built.

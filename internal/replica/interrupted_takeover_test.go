@@ -103,3 +103,22 @@ func TestKnownIssueInterruptedTakeoverWaitsForAnAbsentValidator(t *testing.T) {
 		return nil
 	})
 }
+
+// The core has the signer, and signs once its fetch has timed out.
+func TestRegisteredMovedHomeSignsNothingAfterAHandshakeWithItsOriginal(t *testing.T) {
+	// Without an own unit in the log, the unit of round 0 is due.
+	f := newStartupFixture(t, true).restartWithRegistration(0)
+	f.isMovedHome = true
+	f.applyRegistrationResponse(1, f.ownStart.id, f.ownStart.id, f.now)
+	f.applyRegistrationResponse(2, f.ownStart.id, f.ownStart.id, f.now)
+	if f.advanceTime(0); f.getSigner() == nil || f.hasSigned {
+		t.Fatalf("the signer is %v and hasSigned is %t, expected a signer and false", f.getSigner(), f.hasSigned)
+	}
+	f.startDuplicate()
+	for range 4 {
+		f.advanceTime(time.Minute)
+	}
+	if f.hasSigned {
+		t.Error("the home has signed without any inventory")
+	}
+}

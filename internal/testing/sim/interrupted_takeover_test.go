@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-const kindRegistrationRequest = 48
+const kindRegistrationRequest, kindInventoryRequest = 48, 160
 
 // detachProcess disconnects the process as if it were paused, and leaves a copy of its files. The result makes it the node's process again.
 func (n *node) detachProcess() (reattachProcess func()) {
@@ -25,8 +26,36 @@ func (n *node) detachProcess() (reattachProcess func()) {
 // The quorum needs validator 0. Its original runs for originalDuration while the copy's registration requests are delayed.
 func TestCopyVotesAfterItsOriginalRanDuringTheRegistration(t *testing.T) {
 	t.Parallel()
+	testutil.RequireNoError(t, runInterruptedTakeovers(t, noRestart))
+}
+
+// Without the original's units in its log, the restarted copy would abstain.
+func TestCopyVotesAfterARestartDuringAnInterruptedTakeover(t *testing.T) {
+	t.Parallel()
+	testutil.RequireNoError(t, runInterruptedTakeovers(t, restartAfterFetch))
+}
+
+func TestKnownIssueRestartDuringAnInterruptedTakeoverStallsTheChain(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, "a copy that restarts before it has fetched its original's units abstains as after a rollback", func() error {
+		return runInterruptedTakeovers(t, restartBeforeFetch)
+	})
+}
+
+// restartPoint selects the inventory request at which the copy restarts.
+type restartPoint int
+
+const (
+	noRestart restartPoint = iota
+	restartBeforeFetch
+	restartAfterFetch
+)
+
+// runInterruptedTakeovers returns an error for the first run in which the chain stalls.
+func runInterruptedTakeovers(t *testing.T, restart restartPoint) (stall error) {
 	for seed, originalDuration := range []time.Duration{time.Second, time.Second, 3 * time.Second, 3 * time.Second, 20 * time.Second, 20 * time.Second} {
-		confirmsMove, hasChecked := seed%2 == 0, false
+		// A confirmed home requests no inventory before it has fetched a unit of its original.
+		confirmsMove, hasChecked := seed%2 == 0 && restart != restartBeforeFetch, false
 		scenario := newRebuildScenario(uint64(seed), 4)
 		scenario.Nodes[0].Weight, scenario.StopsAtHeal, scenario.MinDuration = 2, true, originalDuration+35*time.Second
 		scenario.markByzantine(0)
@@ -54,10 +83,29 @@ func TestCopyVotesAfterItsOriginalRanDuringTheRegistration(t *testing.T) {
 					}
 					subject.detachProcess()
 					reattachCopy()
+					var hasRequestedInventory, hasRestarted bool
+					hasFetchedUnits := func() bool {
+						held, latest := subject.replica.GetCore().GetDAG().GetLatest(0), peer.replica.GetCore().GetDAG().GetLatest(0)
+						return held != nil && latest != nil && held.ID == latest.ID
+					}
+					if restart != noRestart {
+						r.dropsMessage = func(sender, _ *node, message []byte) bool {
+							hasRequestedInventory = hasRequestedInventory || (sender == subject && message[0] == kindInventoryRequest && hasFetchedUnits() == (restart == restartAfterFetch))
+							return hasRequestedInventory && sender == subject
+						}
+						r.runWhen(func() bool { return hasRequestedInventory }, func() {
+							r.dropsMessage, hasRestarted = nil, true
+							if records := subject.replica.GetCore().TakeRecords(); restart == restartAfterFetch && len(records) != 0 {
+								t.Errorf("seed %d: the copy has %d unlogged records in the stall, expected 0", seed, len(records))
+							}
+							subject.stopCleanly(t)
+							subject.resumeNode()
+						})
+					}
 					era := peer.getStatus().Era
 					r.runAt(r.now+25*time.Second, func() {
-						if hasChecked = true; peer.getStatus().Era <= era+1 {
-							t.Errorf("seed %d: the chain has stalled, and the copy reports %q", seed, subject.getStatus().Reason)
+						if hasChecked = hasRestarted == (restart != noRestart); peer.getStatus().Era <= era+1 {
+							stall = fmt.Errorf("seed %d: the chain has stalled, and the copy reports %q", seed, subject.getStatus().Reason)
 						}
 					})
 				})
@@ -66,5 +114,9 @@ func TestCopyVotesAfterItsOriginalRanDuringTheRegistration(t *testing.T) {
 		if equivocators := runChecked(t, scenario).Nodes[1].Equivocators; len(equivocators) != 0 || !hasChecked {
 			t.Errorf("seed %d: equivocators are %v and hasChecked is %t, expected none and true", seed, equivocators, hasChecked)
 		}
+		if stall != nil {
+			return stall
+		}
 	}
+	return nil
 }
