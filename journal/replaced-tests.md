@@ -28,5 +28,5 @@ The [reason](ready-without-a-quorum.md#one-more-round-from-old-units) holds: eac
 `TestFloodFromManyAddressesDoesNotDelayLargePayments` failed 19 of 60 runs on a busy machine, in its check that all floods still run.
 The first host could send its whole flood on the initial burst, before the others had connected. Each flood is now 30 times as long, which exceeds the budget of the whole test; 100 of 100 runs pass.
 
-`TestNodeWithAHungDiskIsNotReady` failed once beside slow syncs: the replica had reported `no_quorum` before the disk hung, and rightly refused with that reason.
-The test now begins its unchanged checks only once an execution blocks in the state `voting`.
+`TestNodeWithAHungDiskIsNotReady` failed on busy cores. It waited for a refusal with `catching_up`, which lasts only about 1 s, until the replica's finality timeout changes the reason to `no_quorum`.
+A first repair, which hangs the disk only in the state `voting`, did not end the failures. The test now accepts both reasons, but requires that the first submission is refused. It fails without `overrideState`.

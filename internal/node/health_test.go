@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -74,7 +75,10 @@ func TestNodeWithAHungDiskIsNotReady(t *testing.T) {
 	releaseDisk := sync.OnceFunc(diskMutex.Unlock)
 	defer releaseDisk()
 	only.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "check the disk")
-	only.waitForRefusal(t, "check the disk")
+	// The reason is catching_up only until the replica's finality timeout, which also expires during an execution.
+	if body := only.submitForgedTransfer(t); !strings.Contains(body, "catching_up") && !strings.Contains(body, "no_quorum") {
+		t.Errorf("the first response of the unready node is %s, expected the reason catching_up or no_quorum", body)
+	}
 	releaseDisk()
 	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
 }

@@ -31,17 +31,24 @@ import (
 // A node that takes transfers would find its signature invalid.
 func (n *testNode) waitForRefusal(t *testing.T, expectedReason string) {
 	t.Helper()
-	request := fmt.Sprintf(`{"transfers":[{"sender":"%s","recipient":"%s","amount":5000,"nonce":9,"signature":"%s"}],"timeout_ms":1}`,
-		n.key.GetPublicKey(), keys.Generate().GetPublicKey(), strings.Repeat("01", 64))
 	testutil.WaitUntil(t, testTimeout, "the node refuses transfers", func() bool {
 		n.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, expectedReason)
-		response, err := http.Post("http://"+n.settings.API.ListenAddress+"/bulrush.v1.BulrushService/Submit", "application/json", strings.NewReader(request))
-		testutil.RequireNoError(t, err)
-		body, err := io.ReadAll(response.Body)
-		testutil.RequireNoError(t, errors.Join(err, response.Body.Close()))
+		body := n.submitForgedTransfer(t)
 		n.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, expectedReason)
-		return strings.Contains(string(body), "catching_up")
+		return strings.Contains(body, "catching_up")
 	})
+}
+
+// submitForgedTransfer returns the body of the response.
+func (n *testNode) submitForgedTransfer(t *testing.T) string {
+	t.Helper()
+	request := fmt.Sprintf(`{"transfers":[{"sender":"%s","recipient":"%s","amount":5000,"nonce":9,"signature":"%s"}],"timeout_ms":1}`,
+		n.key.GetPublicKey(), keys.Generate().GetPublicKey(), strings.Repeat("01", 64))
+	response, err := http.Post("http://"+n.settings.API.ListenAddress+"/bulrush.v1.BulrushService/Submit", "application/json", strings.NewReader(request))
+	testutil.RequireNoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	testutil.RequireNoError(t, errors.Join(err, response.Body.Close()))
+	return string(body)
 }
 
 func TestObserverOfAValidatorWithOldMessagesIsNotReady(t *testing.T) {
