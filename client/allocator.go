@@ -33,6 +33,7 @@ type nonceAllocator struct {
 	// The value is false if every submission of the payment was refused.
 	released map[uint64]map[paymentFields]bool
 	// skipped holds the free nonces that a payment did not take, because it would have had the id of a released one.
+	// skipNoncesAtLimit adds others, which get a filler only while they are not reserved.
 	skipped map[uint64]bool
 	// unresolved are the transfers whose last result was unknown and that are not being resent.
 	unresolved []Transfer
@@ -170,15 +171,28 @@ func (a *nonceAllocator) takePreceding(signed *Transfer) (preceding, fillers []T
 	return preceding, fillers
 }
 
-// findSkippedNonceAtLimit returns the highest skipped nonce if there are maxSkippedCount or more.
-func (a *nonceAllocator) findSkippedNonceAtLimit() (nonce uint64, found bool) {
+// skipNoncesAtLimit returns the highest skipped nonce if maxSkippedCount or more precede the first nonce that no transfer had.
+// It then marks every lower nonce as skipped, because no new payment can take one that is or becomes free.
+func (a *nonceAllocator) skipNoncesAtLimit() (highestNonce uint64, isAtLimit bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	maps.DeleteFunc(a.skipped, func(nonce uint64, _ bool) bool { return nonce < a.provedNonce })
-	for skippedNonce := range a.skipped {
-		nonce = max(nonce, skippedNonce)
+	if len(a.skipped) < maxSkippedCount {
+		return 0, false
 	}
-	return nonce, len(a.skipped) >= maxSkippedCount
+	firstNonce, skippedCount := max(a.reportedNonce, a.provedNonce), 0
+	for nonce := firstNonce; a.skipped[nonce] || a.reserved[nonce] != nil || a.released[nonce] != nil; nonce++ {
+		if a.skipped[nonce] {
+			highestNonce, skippedCount = nonce, skippedCount+1
+		}
+	}
+	if skippedCount < maxSkippedCount {
+		return 0, false
+	}
+	for nonce := firstNonce; nonce < highestNonce; nonce++ {
+		a.skipped[nonce] = true
+	}
+	return highestNonce, true
 }
 
 // hasUnsubmittedTransfer reports whether a transfer with firstNonce or a higher one is signed, but was not passed to the wallet.

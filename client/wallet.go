@@ -135,7 +135,7 @@ func (w *Wallet) signWithNextNonce(unsigned *Transfer) error {
 
 // limitSkippedNonces consumes the skipped nonces once there are maxSkippedCount, so that an outage cannot add more.
 func (w *Wallet) limitSkippedNonces(ctx context.Context, sender Address, options SubmitOptions) error {
-	nonce, isAtLimit := w.nonces.findSkippedNonceAtLimit()
+	nonce, isAtLimit := w.nonces.skipNoncesAtLimit()
 	if !isAtLimit {
 		return nil
 	}
