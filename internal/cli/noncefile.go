@@ -165,7 +165,7 @@ func updateNonceFile(ctx context.Context, path string, update func(*nonceFile)) 
 func readNonceFile(path string) (*nonceFile, error) {
 	file := &nonceFile{path: path}
 	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		file.Version = nonceFileVersion
+		file.Version, file.Accounts = nonceFileVersion, []*nonceRecord{} // decodeRecords rejects null.
 		return file, nil
 	} else if err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("nonce file %s is not a regular file", path)

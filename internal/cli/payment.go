@@ -114,16 +114,34 @@ func (p *payment) updateFile(ctx context.Context, update func(*nonceFile)) (err 
 	return updateNonceFile(ctx, p.nonceFilePath, update)
 }
 
+func (p *payment) getUserFilePath() (string, error) {
+	directory, err := os.UserConfigDir()
+	return filepath.Join(directory, "bulrush", p.transfer.Sender.String()+nonceFileSuffix), err
+}
+
+// checkUserFile applies checkOtherChains to the file of recordNonceInUserFile, if the user has one.
+func (p *payment) checkUserFile() error {
+	path, pathErr := p.getUserFilePath()
+	if _, statErr := os.Stat(path); pathErr == nil && statErr == nil {
+		file, err := readNonceFile(path)
+		if err != nil {
+			return err
+		}
+		return p.checkOtherChains(file)
+	}
+	return nil
+}
+
 // recordNonceInUserFile applies checkOtherChains to a file in the user's configuration directory, which
 // holds the highest nonce per chain of the payments that a read-only nonce file cannot record.
 func (p *payment) recordNonceInUserFile(ctx context.Context) error {
-	directory, err := os.UserConfigDir()
-	if directory = filepath.Join(directory, "bulrush"); err == nil {
-		err = os.MkdirAll(directory, 0o700)
+	path, err := p.getUserFilePath()
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(path), 0o700)
 	}
 	var otherChainErr error
 	if err == nil {
-		err = updateNonceFile(ctx, filepath.Join(directory, p.transfer.Sender.String()+nonceFileSuffix), func(file *nonceFile) {
+		err = updateNonceFile(ctx, path, func(file *nonceFile) {
 			if otherChainErr = p.checkOtherChains(file); otherChainErr == nil {
 				record := file.findOrAddRecord(p.chainID, p.transfer.Sender)
 				record.EvictedNonce = max(record.EvictedNonce, p.transfer.Nonce+1)
@@ -167,7 +185,10 @@ func (p *payment) payWithGivenNonce(ctx context.Context) error {
 	var preceding []client.Transfer
 	var otherChainErr error
 	beginAttempt := func(file *nonceFile) {
-		if otherChainErr = p.checkOtherChains(file); otherChainErr != nil {
+		if otherChainErr = p.checkOtherChains(file); otherChainErr == nil && isDefaultPath {
+			otherChainErr = p.checkUserFile()
+		}
+		if otherChainErr != nil {
 			return
 		}
 		record := file.findOrAddRecord(p.chainID, p.transfer.Sender)
@@ -185,7 +206,9 @@ func (p *payment) payWithGivenNonce(ctx context.Context) error {
 	err := p.updateFile(ctx, beginAttempt)
 	if isDefaultPath && (errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EROFS)) {
 		if p.readOnlyFile, err = readNonceFile(p.nonceFilePath); err == nil {
-			err = errors.Join(p.updateFile(ctx, beginAttempt), p.recordNonceInUserFile(ctx))
+			if beginAttempt(p.readOnlyFile); otherChainErr == nil {
+				err = p.recordNonceInUserFile(ctx)
+			}
 		} else {
 			err = fmt.Errorf("%w; it may record this payment, so make it readable or pass another --nonce-file", err)
 		}

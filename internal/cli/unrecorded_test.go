@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/rpc"
@@ -40,6 +41,28 @@ func TestPaymentWithoutAWritableNonceFileIsNotRepeatedOnAnotherChain(t *testing.
 	testutil.RequireNoError(t, f.payOnChain(f.ledger, "--key", f.createKeyPipe()))
 	if err := f.payOnChain(exported, "--key", f.createKeyPipe()); err == nil || exported.GetFinalHeight(1) != 0 {
 		t.Errorf("on another chain the error is %v, expected that nothing is sent", err)
+	}
+}
+
+func TestUserNonceFileIsCheckedOnceTheDefaultFileIsWritable(t *testing.T) {
+	f, exported := newFixture(t), rpctest.NewChain(t, "exported")
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	testutil.RequireNoError(t, f.payOnChain(f.ledger, "--key", f.createKeyPipe()))
+	if err := f.payOnChain(exported); err == nil || exported.GetFinalHeight(1) != 0 {
+		t.Fatalf("on another chain the error is %v, expected that nothing is sent", err)
+	}
+	if err := f.payOnChain(f.ledger); err == nil || !strings.Contains(err.Error(), "status unknown, reason nonce_conflict") {
+		t.Errorf("on the first chain the error is %v, expected the result of a retry without a recorded signature", err)
+	}
+	testutil.RequireNoError(t, f.payOnChain(exported, "--nonce-file", f.keyPath+".new"))
+}
+
+func TestWritableNonceFileNeedsNoConfigurationDirectory(t *testing.T) {
+	f := newFixture(t)
+	t.Setenv("XDG_CONFIG_HOME", "")
+	for _, homeDirectory := range []string{"", os.DevNull} {
+		t.Setenv("HOME", homeDirectory)
+		testutil.RequireNoError(t, f.payOnChain(f.ledger))
 	}
 }
 
