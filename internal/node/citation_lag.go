@@ -11,7 +11,7 @@ import (
 const maxShortEraDuration = 2 * time.Second
 
 // citationTimer measures the time from a unit of this validator until it receives units that cite
-// that one. Units have no timestamps, so this round trip is the only bound on the age of what it receives.
+// that one. It excludes stalls, so eventLog.isStaleVoter covers a validator that changes its state often.
 type citationTimer struct {
 	validators *chain.ValidatorSet
 	self       chain.ValidatorIndex
@@ -48,28 +48,10 @@ func (t *citationTimer) measureLag(now time.Time, graph *dag.DAG) {
 		t.startTimer(now, own)
 	}
 	t.lag = max(t.lag, now.Sub(t.startTime))
-	if t.isCitedByAThird(graph) {
+	if graph.IsCitedByAThird(t.self, t.era, t.sequence) {
 		t.lag = now.Sub(t.startTime)
 		t.startTimer(now, own)
 	}
-}
-
-// isCitedByAThird requires citations by over a third of the weight, the validator's own included.
-// Fewer validators can lag together and cite each other while a quorum continues.
-func (t *citationTimer) isCitedByAThird(graph *dag.DAG) bool {
-	citingWeight := t.validators.Weights[t.self]
-	for index, weight := range t.validators.Weights {
-		latest := graph.GetLatest(chain.ValidatorIndex(index))
-		if latest == nil || latest.Creator == t.self {
-			continue
-		}
-		if cited := graph.GetCited(latest.Panorama, t.self); cited != nil && (cited.Body.Era > t.era || cited.Sequence >= t.sequence) {
-			if citingWeight += weight; t.validators.ExceedsOneThird(citingWeight) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (t *citationTimer) startTimer(now time.Time, latestOwn *dag.Unit) {

@@ -1,14 +1,12 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag/dagtest"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // Validators 0 to 2 cite all validators once a second, and stall for a minute before round 2.
@@ -44,23 +42,4 @@ func TestCitationLagIgnoresALaggingMinorityAndOutlastsStalls(t *testing.T) {
 	if timer.lag > 2*time.Second {
 		t.Errorf("lag is %s with citations by all validators, expected at most 2s", timer.lag)
 	}
-}
-
-// Validator 3 is a quorum by itself and never cites validator 0, which changes its state between every two final blocks.
-func TestKnownIssueStateChangesHideTheCitationLag(t *testing.T) {
-	builder, now := dagtest.NewBuilder(t, 1, 1, 1, 10), time.Now()
-	timer := citationTimer{validators: builder.Graph.Validators}
-	var cited []*dag.Unit
-	for round := range chain.Round(6) {
-		added := builder.AddRound(round, 3)
-		added = append(added, builder.Add(dagtest.Draft{Creator: 0, Round: round, Phase: chain.PhaseConfirmation, Cited: cited}))
-		cited, timer.isPaused, now = added, true, now.Add(maxCitationLag/2)
-		timer.measureLag(now, builder.Graph)
-	}
-	testutil.ExpectFailure(t, "the citation lag excludes the time in other states, although a quorum may continue", func() error {
-		if timer.lag <= maxCitationLag {
-			return fmt.Errorf("lag is %s after %s without a citation", timer.lag, 5*maxCitationLag/2)
-		}
-		return nil
-	})
 }

@@ -34,6 +34,8 @@ type eventLog struct {
 	// getCore returns the replica's core, or nil. leader is the validator that it awaited at the last OnFinality.
 	getCore func() *consensus.Core
 	leader  atomic.Pointer[chain.ValidatorIndex]
+	// isStaleVoter is the last argument of setStaleVoter.
+	isStaleVoter atomic.Bool
 
 	mutex         sync.Mutex
 	state         replica.State
@@ -88,8 +90,11 @@ func (e *eventLog) OnState(state replica.State) {
 	e.mesh.SetUrgent(state == replica.StateNoQuorum || state == replica.StateCatchingUp)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.Service.OnState(state)
 	e.state, e.overridingState = state, ""
+	if state == replica.StateVoting && e.isStaleVoter.Load() {
+		e.overridingState = replica.StateCatchingUp
+	}
+	e.Service.OnState(cmp.Or(e.overridingState, state))
 	// A stall is no lag, but a node that lags has short stalls, which must not hide its lag.
 	e.citations.isPaused = true
 }

@@ -88,6 +88,8 @@ func (n *node) describeLag(current *snapshot, sinceLastFinal time.Duration) stri
 	case state == replica.StateVoting && citationLag > maxCitationLag:
 		return fmt.Sprintf("this validator's units take at least %s to be cited in those that it receives; check its link",
 			citationLag.Round(time.Second))
+	case state == replica.StateVoting && n.events.isStaleVoter.Load():
+		return "validators with over a third of the weight have neither cited a recent unit of this validator nor confirmed its height; check its link"
 	}
 	return ""
 }

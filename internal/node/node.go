@@ -266,6 +266,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	replicaConfig.MeasureRoundTrip = n.mesh.MeasureRoundTrip
 	replicaConfig.ReplacePeer = n.mesh.ReplacePeer
 	replicaConfig.LacksFreshness, replicaConfig.GetStatedLag = n.mesh.LacksFreshness, n.getLag
+	replicaConfig.SetStaleVoter = n.events.setStaleVoter
 	replicaConfig.GetConnectionGeneration = n.mesh.GetConnectionGeneration
 	replicaConfig.GetConnectionKey = n.mesh.GetConnectionKey
 	replicaConfig.HasDuplicate = func() bool { return n.mesh.GetDuplicateKeyAddress() != "" }

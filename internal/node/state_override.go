@@ -59,3 +59,13 @@ func (n *node) getLag() time.Duration {
 	_, blockAge := n.events.getCitationLag()
 	return max(n.replica.GetLag(), n.ignoreIdleLag(blockAge))
 }
+
+// setStaleVoter implements replica.Config.SetStaleVoter.
+func (e *eventLog) setStaleVoter(isStale bool) {
+	e.isStaleVoter.Store(isStale)
+	if isStale {
+		e.overrideState(replica.StateVoting, replica.StateCatchingUp)
+	} else if lag, _ := e.getCitationLag(); lag <= maxCitationLag {
+		e.overrideState(replica.StateVoting, replica.StateVoting)
+	}
+}

@@ -14,6 +14,7 @@ type freshnessState struct {
 	freshnessMonitor *freshness.Monitor
 	// freshnessCollector is nil in an observer.
 	freshnessCollector *freshness.Collector
+	voterFreshnessState
 }
 
 func (r *Replica) initializeFreshness(self transport.PeerID) {
@@ -62,9 +63,7 @@ func (r *Replica) handleFreshnessMessage(peer transport.PeerID, encoded []byte) 
 // requireFreshness takes a node that signs no units out of service unless signed statements bound the age of its state.
 // A voting validator measures that age by the citations of its units.
 func (r *Replica) requireFreshness(state State, reason string) (State, string) {
-	if state == StateVoting {
-		r.freshnessMonitor.RecordCurrent(r.now)
-	}
+	r.checkVoterFreshness(state)
 	if state != StateObserving {
 		return state, reason
 	}

@@ -47,6 +47,9 @@ type Config struct {
 	ReplacePeer func(transport.PeerID)
 	// LacksFreshness reports whether a connected peer is of a release that signs no freshness statements. It may be nil.
 	LacksFreshness func(transport.PeerID) bool
+	// SetStaleVoter gets true once the state of a voting validator may be freshness.MaxAge old, and false
+	// once it is newer. It precedes Listener.OnState. If it is nil, that age is not checked.
+	SetStaleVoter func(isStale bool)
 	// GetStatedLag returns the lag that a validator states to its followers. If it is nil, that is the result of GetLag.
 	GetStatedLag func() time.Duration
 	// GetConnectionGeneration returns a number that changes with the connection of a peer, on any goroutine. It may be nil.

@@ -59,8 +59,10 @@ func NewMonitor(config Config) *Monitor {
 	return &Monitor{config: config, peerOrder: rand.New(rand.NewPCG(config.Seed, 2)).Perm(count), lacksSupport: make([]bool, count)}
 }
 
-// RecordCurrent records that the node is current at now by other means, such as its own votes.
-func (m *Monitor) RecordCurrent(now time.Duration) { m.expiresAt = now + MaxAge }
+// RecordCurrent records that the node was current at currentAt by other means, such as its own votes.
+func (m *Monitor) RecordCurrent(currentAt time.Duration) {
+	m.expiresAt = max(m.expiresAt, currentAt+MaxAge)
+}
 
 // HandleConnected records the release of peer.
 func (m *Monitor) HandleConnected(peer transport.PeerID) {
