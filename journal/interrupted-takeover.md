@@ -22,4 +22,7 @@ It is then equal to a copy that was made after those units, so the safety argume
 
 **What remains.** That still happens if the original's first unit falls between the copy's last response and its registration, or reaches only peers to which the copy has no link
 (`TestKnownIssueInterruptedTakeoverWaitsForAnAbsentValidator`). Signing without the absent validator would risk a permanent ban to end a temporary stall.
-A copy that restarts before it has fetched those units abstains, because its log does not tell that case from a rollback (`TestKnownIssueRestartDuringAnInterruptedTakeoverStallsTheChain`). A record for that was not built.
+A [restart of the copy](restart-during-a-takeover.md) had the same effect.
+
+One peer of the second version still makes the copy abstain, although the upgraded ones halt the original (`TestKnownIssueOldPeerStallsAnInterruptedTakeover`).
+An independent tester of the core (a model) showed that in 3 of 3 runs. No fix was tried, because that peer cannot state an inventory that follows the registration.

@@ -39,6 +39,10 @@ func (r *Replica) isTakeoverInterrupted() bool {
 
 // suspendSigning takes the knowledge that another process may have signed up to era.
 func (r *Replica) suspendSigning(era chain.Era, cause string) {
+	if pending := r.pendingTakeover; pending != nil {
+		pending.signedEra, pending.cause = max(pending.signedEra, era), cause
+		return
+	}
 	if !r.isTakingOver() || era+abstentionEras <= r.firstEra {
 		r.handleOtherProcess(era, cause)
 		return

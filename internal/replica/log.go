@@ -54,6 +54,8 @@ type signingState struct {
 	// ownStart and peerStarts have records of their own. peerStarts has the highest registered id of each peer.
 	ownStart   ownStart
 	peerStarts map[chain.ValidatorIndex]startID
+	// takeover is the last recordTakeover, or zero.
+	takeover takeoverRecord
 }
 
 // Initialize creates the signing state of a key that has never signed on this chain.
@@ -152,6 +154,8 @@ func (r *Replica) replayRecord(record []byte) error {
 		r.replayFirstEra(chain.Era(reader.ReadUint64()))
 	case kind == recordOwnStart:
 		r.ownStart = readOwnStart(reader)
+	case kind == recordTakeover:
+		r.takeover = takeoverRecord{readStartID(reader), readLogIdentity(reader)}
 	case kind == recordPeerStarts:
 		r.replayPeerStarts(reader)
 	case kind == recordHeights:

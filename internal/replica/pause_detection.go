@@ -40,13 +40,29 @@ func (r *Replica) detectPause() {
 	}
 	isPause := gap >= minTakeoverDuration || now >= r.pauseBackoffEndsAt
 	if r.pauseBackoffEndsAt = now + pauseBackoffResetTime; isPause {
-		r.interruptionEndedAt = now
-		r.fenceAllPeers(now)
-		// A validator that is a quorum by itself needs no peer for a registration, so none can confirm it.
-		if !r.validators.IsQuorum(r.validators.Weights[r.self]) {
-			r.unconfirmedPauseEndedAt = now
-			r.core.SetSigner(nil)
-		}
+		r.recordPause(now)
+	}
+}
+
+// detectSlowRegistration follows the completion of a registration. A peer that accepted it
+// minPauseDuration ago may have registered a copy since, so that time counts as a pause.
+func (r *Replica) detectSlowRegistration() {
+	if r.config.GetTime == nil {
+		return
+	}
+	if now := r.config.GetTime(); now-r.registration.beganAt >= minPauseDuration {
+		r.recordPause(now)
+	}
+}
+
+// recordPause requires confirmations of the start from now on.
+func (r *Replica) recordPause(now time.Duration) {
+	r.interruptionEndedAt = now
+	r.fenceAllPeers(now)
+	// A validator that is a quorum by itself needs no peer for a registration, so none can confirm it.
+	if !r.validators.IsQuorum(r.validators.Weights[r.self]) {
+		r.unconfirmedPauseEndedAt = now
+		r.core.SetSigner(nil)
 	}
 }
 

@@ -89,6 +89,8 @@ type registration struct {
 	registeredIDs map[chain.ValidatorIndex]startID
 	// isInterrupted is set once suspendSigning has interrupted a takeover.
 	isInterrupted bool
+	// isResumed is set if an earlier process has begun the takeover.
+	isResumed bool
 }
 
 func (r *Replica) isRegistered() bool {
@@ -118,6 +120,7 @@ func (r *Replica) advanceRegistration() {
 	case r.validators.IsQuorum(acceptingWeight) && !r.isUnverifiedCopy && r.hasReached(r.signingBeginsAt):
 		// The sync that precedes the first signed message covers the record.
 		r.logStartStatus(startRegistered)
+		r.detectSlowRegistration()
 		r.core.SetSigner(r.getSigner())
 	case rejectingWeight != 0 && r.era >= r.registration.beganEra+abstentionEras:
 		// The chain advances without this validator, so an abstention ends, and yields a higher position.
@@ -147,7 +150,9 @@ func (r *Replica) beginRegistration() {
 	if r.confirmationsSince, r.interruptionEndedAt = r.now, r.now; r.isMovedHome {
 		r.relayedRequestAt = r.now
 	}
-	r.updateLogIdentity()
+	if r.updateLogIdentity(); r.isMovedHome {
+		r.logTakeover()
+	}
 	r.logStartStatus(startRequested)
 	if r.err == nil {
 		r.syncLog()
@@ -186,6 +191,10 @@ func (r *Replica) handleRegistrationResponse(peer chain.ValidatorIndex, reader *
 
 // applyRegistrationResponse takes the response to a request that was sent at or after requestedAt.
 func (r *Replica) applyRegistrationResponse(peer chain.ValidatorIndex, requested, registered startID, requestedAt time.Duration) {
+	if r.pendingTakeover != nil {
+		r.handleTakeoverProbeResponse(registered)
+		return
+	}
 	if requested.comparePosition(startID{}) == 0 && r.isRegistered() && requested.token <= uint64(r.now) {
 		requestedAt = time.Duration(requested.token)
 	} else if r.registration == nil || requested != r.ownStart.id {

@@ -123,7 +123,7 @@ func FuzzRegistrationDecoders(f *testing.F) {
 		for _, kind := range []byte{kindRegistrationRequest, kindRegistrationResponse} {
 			testutil.RequireNoError(t, fixture.HandleMessage(0, 1, append([]byte{kind}, body...)))
 		}
-		for _, kind := range []byte{recordOwnStart, recordPeerStarts} {
+		for _, kind := range []byte{recordOwnStart, recordPeerStarts, recordTakeover} {
 			_ = fixture.replayRecord(append([]byte{kind}, body...))
 		}
 		fixture.advanceTime(time.Second)

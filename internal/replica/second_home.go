@@ -100,7 +100,8 @@ func (r *Replica) updateValidatorConnections() {
 		return
 	}
 	r.scheduleDisconnection()
-	isSecondHome := r.config.Signer != nil && !r.hasSigned && (r.hasDuplicate() || !r.hasReached(r.disconnectedUntil)) && !r.isTakingOver()
+	isSecondHome := r.config.Signer != nil && !r.hasSigned && (r.hasDuplicate() || !r.hasReached(r.disconnectedUntil)) &&
+		!r.isTakingOver() && r.pendingTakeover == nil
 	if isSecondHome {
 		// No event marks the end of a duplicate.
 		r.deadline = min(r.deadline, r.now+startupQueryInterval)

@@ -58,7 +58,11 @@ func (r *Replica) encodeStartRecords() [][]byte {
 	if !r.isValidator {
 		return nil
 	}
-	return [][]byte{r.ownStart.encodeRecord(), r.encodePeerStarts(slices.Sorted(maps.Keys(r.peerStarts))...)}
+	records := [][]byte{r.ownStart.encodeRecord(), r.encodePeerStarts(slices.Sorted(maps.Keys(r.peerStarts))...)}
+	if r.hasUnfinishedTakeover() {
+		records = append(records, r.takeover.encodeRecord())
+	}
+	return records
 }
 
 func (r *Replica) handleRegistrationRequest(peer chain.ValidatorIndex, reader *codec.Reader) {

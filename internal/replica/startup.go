@@ -57,6 +57,8 @@ type startupState struct {
 	hasSigned bool
 	// registration is nil until the validator is free to sign, and during an abstention, except for the last step of verifyCopiedLog.
 	registration *registration
+	// pendingTakeover keeps the start-up from completing, unless it is nil.
+	pendingTakeover *pendingTakeover
 
 	readBarrier
 	participationState
@@ -86,6 +88,7 @@ func (r *Replica) beginStartup() {
 	r.relayedRequestState = relayedRequestState{r.now + relayInterval, map[relayBudgetKey]*tokenbucket.Bucket{}}
 	if r.isValidator {
 		r.beginReadBarrier()
+		r.detectUnfinishedTakeover()
 	} else {
 		r.startupPhase = startupComplete
 	}
@@ -95,7 +98,7 @@ func (r *Replica) isStarted() bool { return r.startupPhase == startupComplete }
 
 // lacksSigningState reports whether the log is not known to bound the eras in which the key has signed.
 func (r *Replica) lacksSigningState() bool {
-	return r.log == nil || (r.isRolledBack && !r.isStarted())
+	return r.log == nil || (r.isRolledBack && !r.isStarted() && !r.isResumingTakeover())
 }
 
 // isStartupObsolete reports whether every era in which an earlier process can have signed has ended.
@@ -109,6 +112,7 @@ func (r *Replica) isResponseMissing(peer chain.ValidatorIndex) bool {
 }
 
 func (r *Replica) queryPeer(peer chain.ValidatorIndex) {
+	r.probeTakeover(peer)
 	if r.isResponseMissing(peer) || r.isAbstaining() {
 		r.sendMessage(peer, r.getStoreEra(), r.buildStartupQuery())
 	}
@@ -199,6 +203,7 @@ func (r *Replica) sumRespondedWeight() (weight chain.Weight) {
 
 func (r *Replica) advanceStartup() {
 	r.detectPause()
+	r.expirePendingTakeover()
 	r.discardDisconnectedResponses()
 	switch {
 	case r.isStarted():
@@ -208,7 +213,7 @@ func (r *Replica) advanceStartup() {
 	case r.startupPhase == awaitingQuorum:
 		r.startupPhase, r.quorumAt = awaitingRemainingPeers, r.now
 	}
-	if r.startupPhase == awaitingRemainingPeers && r.hasReached(r.getRemainingPeersDeadline()) {
+	if r.startupPhase == awaitingRemainingPeers && r.pendingTakeover == nil && r.hasReached(r.getRemainingPeersDeadline()) {
 		r.finishStartup()
 	}
 	if r.log != nil && !r.hasSigned && r.hasDuplicate() {

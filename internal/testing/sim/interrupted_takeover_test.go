@@ -9,7 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-const kindRegistrationRequest, kindInventoryRequest = 48, 160
+const kindRegistrationRequest, kindRegistrationResponse, kindInventoryRequest = 48, 49, 160
 
 // detachProcess disconnects the process as if it were paused, and leaves a copy of its files. The result makes it the node's process again.
 func (n *node) detachProcess() (reattachProcess func()) {
@@ -35,11 +35,9 @@ func TestCopyVotesAfterARestartDuringAnInterruptedTakeover(t *testing.T) {
 	testutil.RequireNoError(t, runInterruptedTakeovers(t, restartAfterFetch))
 }
 
-func TestKnownIssueRestartDuringAnInterruptedTakeoverStallsTheChain(t *testing.T) {
+func TestCopyVotesAfterARestartBeforeItHasFetchedTheUnitsOfItsOriginal(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectFailure(t, "a copy that restarts before it has fetched its original's units abstains as after a rollback", func() error {
-		return runInterruptedTakeovers(t, restartBeforeFetch)
-	})
+	testutil.RequireNoError(t, runInterruptedTakeovers(t, restartBeforeFetch))
 }
 
 // restartPoint selects the inventory request at which the copy restarts.
@@ -83,17 +81,23 @@ func runInterruptedTakeovers(t *testing.T, restart restartPoint) (stall error) {
 					}
 					subject.detachProcess()
 					reattachCopy()
-					var hasRequestedInventory, hasRestarted bool
+					var hasRequestedInventory, isRegisteredBeforeCatchUp, hasRestarted bool
 					hasFetchedUnits := func() bool {
 						held, latest := subject.replica.GetCore().GetDAG().GetLatest(0), peer.replica.GetCore().GetDAG().GetLatest(0)
 						return held != nil && latest != nil && held.ID == latest.ID
 					}
 					if restart != noRestart {
+						needsCatchUp := subject.getStatus().Era < peer.getStatus().Era
 						r.dropsMessage = func(sender, _ *node, message []byte) bool {
 							hasRequestedInventory = hasRequestedInventory || (sender == subject && message[0] == kindInventoryRequest && hasFetchedUnits() == (restart == restartAfterFetch))
+							// A catch-up would fetch the units before the first inventory request, so it is withheld.
+							if restart == restartBeforeFetch && needsCatchUp {
+								isRegisteredBeforeCatchUp = isRegisteredBeforeCatchUp || (message[0] == kindRegistrationResponse && sender == peer && !hasFetchedUnits())
+								return sender == subject && message[0] != kindRegistrationRequest
+							}
 							return hasRequestedInventory && sender == subject
 						}
-						r.runWhen(func() bool { return hasRequestedInventory }, func() {
+						r.runWhen(func() bool { return hasRequestedInventory || isRegisteredBeforeCatchUp }, func() {
 							r.dropsMessage, hasRestarted = nil, true
 							if records := subject.replica.GetCore().TakeRecords(); restart == restartAfterFetch && len(records) != 0 {
 								t.Errorf("seed %d: the copy has %d unlogged records in the stall, expected 0", seed, len(records))
