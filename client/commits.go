@@ -23,6 +23,8 @@ const (
 	// certificateSourceCount is the number of nodes that are queried for a certificate at once.
 	certificateSourceCount = 2
 	certificateHedgeDelay  = 300 * time.Millisecond
+	certificateRetryDelay  = time.Second
+	certificateRetryCount  = 3
 )
 
 // errNoCertificate marks the failure of a certificate query, for which the node that reported the height is not at fault.
@@ -80,15 +82,7 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 	policy := queryPolicy{preferred: new(atomic.Pointer[node]), additional: leader, initialCount: certificateSourceCount, hedgeDelay: certificateHedgeDelay}
 	policy.preferred.Store(claimant)
 	proved, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (*provedCommit, error) {
-		response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{
-			Height: uint64(height), ThresholdPercent: uint32(threshold), AcceptSummitProof: true,
-		}))
-		if isProofTooDistant(err) {
-			return c.proveDistantCommit(ctx, target, height, threshold)
-		} else if err != nil {
-			return nil, err
-		}
-		return c.verifyCommitChain(response.Msg.GetCommitChain(), height, threshold)
+		return c.fetchCommit(ctx, target, height, threshold)
 	})
 	if errors.Is(err, ErrNotFound) {
 		// A caller must not mistake a missing certificate for a missing transfer.
@@ -96,6 +90,49 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w for height %d: %w", errNoCertificate, height, err)
+	}
+	return proved, nil
+}
+
+func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, threshold Percent) (*provedCommit, error) {
+	response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{
+		Height: uint64(height), ThresholdPercent: uint32(threshold), AcceptSummitProof: true,
+	}))
+	if isProofTooDistant(err) {
+		return c.proveDistantCommit(ctx, target, height, threshold)
+	} else if err != nil {
+		return nil, err
+	}
+	return c.verifyCommitChain(response.Msg.GetCommitChain(), height, threshold)
+}
+
+// getHeightProofTimeout returns the time after which a reported height without a proof yields to a lower one.
+func (c *Client) getHeightProofTimeout() time.Duration {
+	return min(DefaultTimeout, 5*c.stragglerTimeout)
+}
+
+// proveCommitWithRetries is proveCommit for a caller that falls back to a lower height. claimant may be
+// the only node with the proof, and proveCommit calls it at most once and may cancel that call.
+func (c *Client) proveCommitWithRetries(ctx context.Context, height Height, threshold Percent, claimant *node) (*provedCommit, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	retried := make(chan *provedCommit, 1)
+	go func() {
+		defer close(retried)
+		for attempt := 0; attempt < certificateRetryCount && waitForDuration(ctx, certificateRetryDelay) == nil; attempt++ {
+			if proved, err := c.fetchCommit(ctx, claimant, height, threshold); err == nil {
+				retried <- proved
+				cancel()
+				return
+			}
+		}
+	}()
+	proved, err := c.proveCommit(ctx, height, threshold, claimant, nil)
+	if err != nil {
+		if proved = <-retried; proved == nil {
+			return nil, err
+		}
 	}
 	return proved, nil
 }

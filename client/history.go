@@ -57,7 +57,7 @@ func (r *historyResponse) omitsEntryOf(other *historyResponse) bool {
 
 // ListAccountTransfers returns a page of an account's transfers from the archive nodes, oldest first. Each entry
 // is proved at DefaultThreshold. A page has no proof that it omits none, so it compares those of up to three nodes.
-// Beyond its entries, a page covers only what two archives or the blocks confirm, unless the others are stale or do not respond.
+// A page covers only what two archives or the blocks confirm, unless the others are stale or do not respond.
 // VerifyEntryCount proves that the pages of a range omit nothing.
 func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryRequest) (HistoryPage, error) {
 	if request.Limit < 0 || request.Limit > api.MaxHistoryLimit {
@@ -77,6 +77,9 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 		if pages, verificationErr = c.verifyHistoryPages(ctx, responses); len(pages) > 0 {
 			complete := listCompletePages(pages)
 			page := c.selectHistoryPage(ctx, complete)
+			if longest := complete[len(complete)-1]; len(page.Entries) == 0 && len(longest.entries) > 0 {
+				return c.readUnconfirmedEntries(ctx, request, page, longest)
+			}
 			if len(complete) == 2 {
 				page = c.extendHistoryPage(ctx, request, page, complete[1])
 			}
@@ -134,7 +137,7 @@ func (c *Client) validateHistory(request HistoryRequest, entries []proof.Proof, 
 }
 
 // verifyHistoryPages returns the valid pages and the error of an invalid one. An entry at a false height
-// never gets a proof, so once a page is valid, the others are dropped after stragglerTimeout without a proof.
+// never gets a proof, so once a page is valid, the others are dropped after getHeightProofTimeout without a proof.
 func (c *Client) verifyHistoryPages(ctx context.Context, responses []queryResponse[*historyResponse]) (pages []*historyResponse, err error) {
 	verifyContext, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -148,7 +151,7 @@ func (c *Client) verifyHistoryPages(ctx context.Context, responses []queryRespon
 	for remainingCount := len(responses); remainingCount > 0; {
 		var expired <-chan time.Time
 		if len(pages) > 0 {
-			expired = time.After(c.stragglerTimeout)
+			expired = time.After(c.getHeightProofTimeout())
 		}
 		select {
 		case <-progress:
@@ -187,10 +190,14 @@ func (c *Client) verifyHistoryEntries(ctx context.Context, source *node, entries
 	proofs.SetLimit(maxConcurrentProofs)
 	for height, blockEntries := range entriesByHeight {
 		proofs.Go(func() error {
+			proved, err := c.proveCommitWithRetries(ctx, height, DefaultThreshold, source)
+			if err != nil {
+				return err
+			}
 			for _, entry := range blockEntries {
 				result := api.Result{ID: entry.ID, Status: api.StatusFinal, Outcome: entry.Outcome, Height: height,
 					Index: entry.Index, Inclusion: api.Inclusion{Path: entry.Path}}
-				if err := c.proveResult(ctx, &result, DefaultThreshold, source); err != nil {
+				if err := proved.verifyResult(&result); err != nil {
 					return err
 				}
 			}
@@ -212,18 +219,16 @@ func listCompletePages(pages []*historyResponse) []*historyResponse {
 }
 
 // selectHistoryPage takes the shortest page of complete with entries, since a longer one may omit later entries.
-// After its last entry, the result ends no later than findConfirmedPage's.
+// The result ends no later than findConfirmedPage's.
 func (c *Client) selectHistoryPage(ctx context.Context, complete []*historyResponse) HistoryPage {
 	confirmed := c.findConfirmedPage(ctx, complete)
 	index := slices.IndexFunc(complete, func(page *historyResponse) bool { return len(page.entries) > 0 })
-	if index < 0 {
+	if index < 0 || confirmed.getEnd().IsBefore(complete[index].getEnd()) {
 		return HistoryPage{Next: confirmed.next, FinalHeight: confirmed.finalHeight}
 	}
 	selected := complete[index]
-	page, last := HistoryPage{Next: selected.next, FinalHeight: selected.finalHeight}, selected.entries[len(selected.entries)-1]
-	if confirmed.getEnd().IsBefore(selected.getEnd()) {
-		page = HistoryPage{Next: &Position{Height: last.Height, Index: last.Index + 1}, FinalHeight: confirmed.finalHeight}
-	} else if slices.ContainsFunc(complete, func(other *historyResponse) bool {
+	page := HistoryPage{Next: selected.next, FinalHeight: selected.finalHeight}
+	if slices.ContainsFunc(complete, func(other *historyResponse) bool {
 		return len(other.entries) > len(selected.entries) || (other.next != nil && !other.next.IsBefore(selected.getEnd()))
 	}) {
 		page.Next = new(selected.getEnd())

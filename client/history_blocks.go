@@ -64,6 +64,18 @@ func (c *Client) advanceToStart(ctx context.Context, request HistoryRequest, pag
 	return page, nil
 }
 
+// readUnconfirmedEntries continues an empty page with proved blocks, toward the last entry of longest.
+// No second archive covers that range, so longest may omit entries in it.
+func (c *Client) readUnconfirmedEntries(ctx context.Context, request HistoryRequest, page HistoryPage, longest *historyResponse) (HistoryPage, error) {
+	lastHeight := longest.entries[len(longest.entries)-1].Height
+	page = c.extendHistoryPage(ctx, request, page, &historyResponse{next: &Position{Height: lastHeight + 1}, source: longest.source})
+	if page.Next == nil {
+		return HistoryPage{}, fmt.Errorf("only node %s lists entries up to height %d, and no node proved the blocks after height %d: %w",
+			longest.source.url, lastHeight, page.FinalHeight, cmp.Or(context.Cause(ctx), errNodeBehind))
+	}
+	return page, nil
+}
+
 // extendHistoryPage continues a last or empty page with proved blocks, toward the end of longest. Of two archives, either
 // may lie: the shorter page about its height, or the longer about its entries. It stops at the first block after stragglerTimeout.
 func (c *Client) extendHistoryPage(ctx context.Context, request HistoryRequest, page HistoryPage, longest *historyResponse) HistoryPage {

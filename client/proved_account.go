@@ -14,7 +14,7 @@ import (
 // maxRejectedReportCount is the number of nodes with a false state or an unproved height that ends a query.
 const maxRejectedReportCount = 8
 
-// GetAccount returns the latest state that one of three nodes reports and that has a proof, so one honest node suffices.
+// GetAccount returns the latest state that one of three nodes reports and that has a proof, so one honest, current node suffices.
 // With Config.SkipProofs it is Inspector.GetAccount. The first call downloads up to 1.5 snapshot
 // intervals of blocks, later calls only the new ones, and each new address 1 MiB of a ledger snapshot.
 // An address that the snapshot lacks takes 32 bytes per account of the ledger, and any address 40 before the first snapshot.
@@ -37,6 +37,8 @@ func proveLatestReport[T any](
 	defer cancel()
 	var excluded []*node
 	var proofErr error
+	// hasUnprovedReport is set once a current report is excluded without being disproved.
+	var hasUnprovedReport bool
 	return retryWithLaterSnapshot(func() (zero T, _ error) {
 		for {
 			responses, err := c.collectLatestReports(ctx, address, excluded)
@@ -45,12 +47,16 @@ func proveLatestReport[T any](
 			}
 			latest, timeout := slices.MaxFunc(responses, compareHeights), DefaultTimeout
 			if len(responses) > 1 {
-				timeout = min(timeout, 2*c.stragglerTimeout)
+				timeout = c.getHeightProofTimeout()
+			}
+			if hasUnprovedReport && !slices.ContainsFunc(responses, isCurrentReport) {
+				return zero, fmt.Errorf("the remaining nodes are stale: %w", proofErr)
 			}
 			heightContext, cancel := context.WithTimeout(ctx, timeout)
 			commit, err := c.proveReportedCommit(heightContext, latest)
 			cancel()
 			isRejected := err != nil
+			hasUnprovedReport = hasUnprovedReport || (isRejected && isCurrentReport(latest))
 			if !isRejected {
 				var result T
 				if result, err = prove(ctx, latest, commit); err == nil {
@@ -89,18 +95,24 @@ func (c *Client) collectLatestReports(ctx context.Context, address Address, excl
 	for _, response := range responses {
 		policy.excluded = append(policy.excluded, response.source)
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*c.stragglerTimeout)
+	timeout := c.getHeightProofTimeout()
+	if slices.ContainsFunc(responses, isCurrentReport) {
+		timeout = 2 * c.stragglerTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	current, _ := collectReports(ctx, false) // In a stall no node is current.
 	return append(responses, current...), nil
 }
+
+func isCurrentReport(response accountResponse) bool { return !isStaleReport(response) }
 
 // proveReportedCommit returns the commit at the height of response.
 func (c *Client) proveReportedCommit(ctx context.Context, response accountResponse) (*chain.Commit, error) {
 	if response.value.Height == 0 {
 		return new(c.network.GetGenesisCommit()), nil
 	}
-	proved, err := c.proveCommit(ctx, response.value.Height, DefaultThreshold, response.source, nil)
+	proved, err := c.proveCommitWithRetries(ctx, response.value.Height, DefaultThreshold, response.source)
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,10 @@ func (s *service) GetProof(ctx context.Context, request *connect.Request[bulrush
 		return nil, err
 	}
 	if result.Status != api.StatusFinal {
+		if s.backend.GetStatus().State == string(api.ReasonNoQuorum) {
+			// Other nodes may have finalized the transfer.
+			return nil, convert.EncodeError(&api.UnavailableError{Reason: api.ReasonNoQuorum})
+		}
 		return nil, convert.EncodeError(fmt.Errorf("transfer %s is pending, so its proof is %w", id, api.ErrNotFound))
 	}
 	commitChain, err := s.waitForCommitChain(ctx, result.Height, threshold, request.Msg.GetAcceptSummitProof())

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
+)
+
+// failingProofBackend fails its first failureCount requests for a commit chain.
+type failingProofBackend struct {
+	*rpctest.Chain
+	failureCount int64
+	callCount    atomic.Int64
+}
+
+func (b *failingProofBackend) WaitForCommitChain(ctx context.Context, height Height, threshold Percent, acceptsSummit bool) (*api.CommitChain, error) {
+	if b.callCount.Add(1) <= b.failureCount {
+		return nil, &api.UnavailableError{Reason: api.ReasonTimeout}
+	}
+	return b.Chain.WaitForCommitChain(ctx, height, threshold, acceptsSummit)
+}
+
+func TestFailedProofRequestDoesNotSelectAnOlderReport(t *testing.T) {
+	t.Parallel()
+	ledger := buildChain(t, 3)
+	address := signTransfer(ledger, 0, 0, 1).Sender
+	for name, readHeight := range map[string]func(context.Context, *Client) (Height, error){
+		"account": func(ctx context.Context, client *Client) (Height, error) {
+			account, err := client.GetAccount(ctx, address)
+			return account.Height, err
+		},
+		"final height": func(ctx context.Context, client *Client) (Height, error) { return client.GetFinalHeight(ctx, 0) },
+		"history": func(ctx context.Context, client *Client) (Height, error) {
+			page, err := client.ListAccountTransfers(ctx, HistoryRequest{Address: address, From: Position{Height: 3}})
+			return page.FinalHeight, err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			current := &failingProofBackend{Chain: ledger, failureCount: 2}
+			client, _ := startClient(t, ledger, Config{}, current, &failingProofBackend{Chain: buildChain(t, 0), failureCount: 1 << 30})
+			client.stragglerTimeout = time.Hour
+			if height, err := readHeight(t.Context(), client); height != 3 || current.callCount.Load() <= current.failureCount {
+				t.Errorf("the height is %d with error %v after %d proof requests, expected 3 after more than 2", height, err, current.callCount.Load())
+			}
+		})
+	}
+}
+
+func TestStaleReportDoesNotReplaceAnUnprovedOne(t *testing.T) {
+	t.Parallel()
+	ledger := buildChain(t, 3)
+	client, _ := startClient(t, ledger, Config{}, &failingProofBackend{Chain: ledger, failureCount: 1 << 30}, staleBackend{buildChain(t, 1)})
+	client.stragglerTimeout = time.Hour
+	if account, err := client.GetAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); !errors.Is(err, errNoCertificate) {
+		t.Errorf("the account is %+v with error %v, expected errNoCertificate", account, err)
+	}
+}
+
+func TestLongestHistoryPageCannotOmitItsFirstEntries(t *testing.T) {
+	t.Parallel()
+	ledger, lagging := buildChain(t, 3), buildChain(t, 0)
+	request := HistoryRequest{Address: signTransfer(ledger, 1, 0, 1).Sender}
+	honest, _ := startClient(t, ledger, Config{}, nil)
+	expected, err := honest.ListAccountTransfers(t.Context(), request)
+	expectNoError(t, err)
+	response, err := findNode(honest, 0).getService().ListAccountTransfers(t.Context(),
+		connect.NewRequest(&bulrushv1.ListAccountTransfersRequest{Address: request.Address.String(), WithPath: true}))
+	expectNoError(t, err)
+	response.Msg.Entries = response.Msg.GetEntries()[1:]
+	url := serveFixedResponse(t, ledger, bulrushv1connect.BulrushServiceListAccountTransfersProcedure, response.Msg)
+	for _, backends := range [][]api.Backend{{lagging}, {lagging, lagging}} {
+		client, _ := startClient(t, ledger, Config{Nodes: []string{url}}, backends...)
+		client.stragglerTimeout = time.Hour
+		if page, err := client.ListAccountTransfers(t.Context(), request); !reflect.DeepEqual(page.Entries, expected.Entries) {
+			t.Errorf("with %d honest archives the page has %d entries with error %v, expected %d", len(backends), len(page.Entries), err, len(expected.Entries))
+		}
+	}
+}
+
+// partitionedBackend has no quorum, and reports every transfer as pending.
+type partitionedBackend struct{ staleBackend }
+
+func (partitionedBackend) GetStatus() api.NodeStatus { return api.NodeStatus{State: "no_quorum"} }
+
+func (partitionedBackend) LookupTransfer(_ context.Context, id Hash, _ Percent, _ bool) (api.Result, error) {
+	return api.Result{ID: id, Status: api.StatusUnknown, Reason: api.ReasonPending}, nil
+}
+
+func TestProofOfAPendingTransferIsUnavailableWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	ledger := buildChain(t, 1)
+	client, _ := startClient(t, ledger, Config{}, partitionedBackend{staleBackend{ledger}})
+	if _, _, err := client.GetProof(t.Context(), Hash{1}, 0); err == nil || errors.Is(err, ErrNotFound) {
+		t.Errorf("the error is %v, expected one other than ErrNotFound", err)
+	}
+}
