@@ -10,4 +10,4 @@
 
 **Test.** `TestImportReplacesAdoptedBlocksAndInvalidatesTheirIndex`.
 
-**Cost.** One synced file per event. Those index files are rebuilt even if the blocks prove real. An index of blocks that the third version itself replaced is not detected; removing `data/index` rebuilds it.
+**Cost.** One synced file per event. Those index files are rebuilt even if the blocks prove real. Blocks that the third version itself replaced needed [another fix](stale-index-of-the-third-version.md).

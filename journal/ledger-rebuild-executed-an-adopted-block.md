@@ -15,7 +15,7 @@ Two older tests required the execution of unanchored blocks. `TestUpgradeKeepsSe
 and at the upgrade that the blocks before a damaged commit return with it. On real processes, homes of the second and third version looped or stalled before the fix, and caught up after it.
 
 **Cost.** Real blocks between the last certificate and a gap or a damaged commit wait for a proof if they are above the ledger at the upgrade, or are listed at a later rebuild (`TestKnownIssueRebuildWithholdsARealBlockOfAThirdVersionHome`; a tester counted 25 to 31 blocks).
-A node that is no archive requests that proof only if it stores an earlier block. A lost or damaged `version1-reported` counts as empty.
+A node that is no archive requests that proof only if it stores an earlier block. A lost or damaged `version1-reported` [is rebuilt](lost-list-of-reported-blocks.md).
 
 ## A rejected successor
 

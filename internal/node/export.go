@@ -95,10 +95,11 @@ func recoverFinalBlocks(state *chainState) error {
 
 // checkKnownHeight fails if store shows a final block above its last commit.
 func checkKnownHeight(opened *home.Home, store *blockstore.Store) error {
-	if executedHeight, knownHeight := store.GetLastCommit().Height, store.GetKnownHeight(); executedHeight < knownHeight {
+	knownHeight := max(store.GetKnownHeight(), store.GetUnmergedCertificateHeight())
+	if executedHeight := store.GetLastCommit().Height; executedHeight < knownHeight {
 		return fmt.Errorf("%s shows that height %d is final, but its accounts and blocks now end at height %d; export from another node, "+
 			"or start this one so that it fetches the missing blocks. To omit final blocks instead, move the later block files, "+
-			"`certificate` and `checkpoint` out of that directory, and run `bulrush discard-signing-state`",
+			"`import`, `*.unproven`, `certificate` and `checkpoint` out of that directory, and run `bulrush discard-signing-state`",
 			opened.GetPath(home.BlocksDirectory), knownHeight, executedHeight)
 	}
 	return nil

@@ -32,3 +32,31 @@ func TestExportIncludesBlocksThatOnlyTheLogHolds(t *testing.T) {
 		t.Errorf("export has height %d, %d accounts and error %v, expected the account created at height %d", summary.Height, summary.Accounts.Count, err, result.Height)
 	}
 }
+
+func TestExportRefusesAHomeBelowAnImportedCertificate(t *testing.T) {
+	t.Parallel()
+	only, backup := createNodes(t, 1)[0], t.TempDir()
+	blocksDirectory := filepath.Join(only.directory, home.BlocksDirectory)
+	dataDirectory, importDirectory := filepath.Dir(blocksDirectory), filepath.Join(blocksDirectory, "import")
+	stopNode := only.startNode(t)
+	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	stopNode()
+	testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(dataDirectory)))
+	stopNode = only.startNode(t)
+	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	nodeClient := only.newClient(t, "http", nil)
+	_, _, err := nodeClient.GetProof(t.Context(), requireFinalTransfer(t, nodeClient, only.key).ID, 0)
+	testutil.RequireNoError(t, err)
+	stopNode()
+	certificate, err := os.ReadFile(filepath.Join(blocksDirectory, "certificate"))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.RemoveAll(dataDirectory))
+	testutil.RequireNoError(t, os.CopyFS(dataDirectory, os.DirFS(backup)))
+	testutil.RequireNoError(t, os.Mkdir(importDirectory, 0o700))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(importDirectory, "certificate"), certificate, 0o600))
+	_, err = ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	testutil.CheckErrorContains(t, err, "shows that height")
+	testutil.RequireNoError(t, os.RemoveAll(importDirectory))
+	_, err = ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	testutil.RequireNoError(t, err)
+}

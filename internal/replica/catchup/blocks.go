@@ -227,7 +227,9 @@ func (c *Client) isForNextBlock(key request) bool { return key.height <= c.getHe
 // DescribeObstacle names the block that catch-up cannot get, and the repair. It returns "" if there is none.
 func (c *Client) DescribeObstacle() string {
 	failureCount := max(c.blockFailureCount, c.consecutiveBlockFailureCount)
-	if !c.IsActive() || min(failureCount, c.refusalCount) < lostBlockFailureCount {
+	// The only validator of a network has no peer, so none of its requests fails.
+	hasNoSource := len(c.peers) == 1 && !c.config.Follow && c.getTargetHeight() > c.getHeight() && !c.config.Store.HasBlock(c.getHeight()+1)
+	if !c.IsActive() || (!hasNoSource && min(failureCount, c.refusalCount) < lostBlockFailureCount) {
 		return ""
 	}
 	return fmt.Sprintf("no connected validator has block %d or a later snapshot; start one that does, "+

@@ -58,3 +58,18 @@ func TestObstacleNamesTheBlockIfPeersLackTheSnapshotThatTheyOffer(t *testing.T) 
 	}
 	f.requireCaughtUp(time.Minute)
 }
+
+func TestObstacleNamesTheMissingBlockOfTheOnlyValidator(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 1, 2*blockstoretest.EraLength, 1)
+	source := openNode(t, blockstoretest.Node{Chain: blocks}, 2*blockstoretest.EraLength)
+	f := newFixture(t, openNode(t, blockstoretest.Node{Chain: blocks}, 2), source, 1)
+	if obstacle := f.client.DescribeObstacle(); !strings.Contains(obstacle, "block 3 ") {
+		t.Errorf("obstacle is %q, expected block 3", obstacle)
+	}
+	f.startClient(1, true, source.Store.GetLatestCheckpoint())
+	for name, client := range map[string]*Client{"an observer": f.client, "a validator at its target": newFixture(t, source, source, 1).client} {
+		if obstacle := client.DescribeObstacle(); obstacle != "" {
+			t.Errorf("obstacle of %s is %q, expected none", name, obstacle)
+		}
+	}
+}

@@ -332,6 +332,11 @@ func (s *Store) loadCertificates() (err error) {
 	}
 	if latest == nil {
 		certificates = append(certificates, s.findLastStoredCertificate())
+	} else if latest.Commit.Height < s.lastCommit.Height {
+		// A merge adds certificates only to sealed segments, where an earlier release may also have left an invalid one.
+		if stored := s.findLastStoredCertificate(); stored != nil && stored.Commit.Height > latest.Commit.Height && s.isValidCertificate(stored) {
+			certificates = append(certificates, stored)
+		}
 	}
 	for _, certificate := range certificates {
 		if certificate == nil {

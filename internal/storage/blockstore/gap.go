@@ -101,10 +101,7 @@ func (s *Store) findContradictedTail(successor *chain.Commit) (*exclusion, error
 		certificate, err := s.FindCertificate(tail.first-1, 1)
 		if err != nil && !isMissing(err) {
 			return nil, err
-		} else if err != nil || certificate.Commit.Height != tail.first-1 {
-			continue
-		}
-		if stored, err := s.ReadCommit(tail.first - 1); err == nil && stored == certificate.Commit && s.isValidCertificate(certificate) {
+		} else if err == nil && s.certifiesStoredBlock(certificate, tail.first-1) {
 			break
 		}
 	}
@@ -112,6 +109,15 @@ func (s *Store) findContradictedTail(successor *chain.Commit) (*exclusion, error
 		return nil, nil
 	}
 	return tail, nil
+}
+
+// certifiesStoredBlock reports whether certificate, which may be nil, is a valid one of the stored block at height.
+func (s *Store) certifiesStoredBlock(certificate *chain.Certificate, height chain.Height) bool {
+	if certificate == nil || certificate.Commit.Height != height {
+		return false
+	}
+	stored, err := s.ReadCommit(height)
+	return err == nil && stored == certificate.Commit && s.isValidCertificate(certificate)
 }
 
 func (s *Store) writeGapSegment(records []*Record, certificates []*chain.Certificate) error {

@@ -91,3 +91,16 @@ func TestImportMergesACertificateOfABlockInAnotherFileAtTheFirstStart(t *testing
 		}
 	}
 }
+
+func TestImportedCertificateSupersedesTheCertificateFile(t *testing.T) {
+	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
+	writeBlocksBeforeAGap(t, fileSystem, blocks, nil)
+	store := openStoreAtHeight(t, fileSystem, blocks, 4)
+	testutil.RequireNoError(t, errors.Join(store.SetCertificate(blocks.BuildCertificate(4)), store.Close()))
+	importBlocks(t, fileSystem, blocks, 1)
+	for _, ledgerHeight := range []int{4, 9} {
+		if height := openStoreAtHeight(t, fileSystem, blocks, ledgerHeight).GetLatestCertificate().Commit.Height; height != 9 {
+			t.Errorf("ledger height %d: the latest certificate has height %d, expected 9", ledgerHeight, height)
+		}
+	}
+}

@@ -28,8 +28,8 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	for _, runStep := range []func() error{
-		s.finishCompactions, s.pruneBeforeWriting, s.finishInterruptedWrites, s.verifyVersion1Segments, s.loadSegments, s.loadCertifiedHeight,
-		s.loadReplacedRanges, s.storeReportedRanges, s.withholdReportedBlocks,
+		s.finishCompactions, s.pruneBeforeWriting, s.finishInterruptedWrites, s.loadReplacedRanges, s.verifyVersion1Segments, s.loadSegments,
+		s.loadCertifiedHeight, s.storeReportedRanges, s.restoreReportedRanges, s.withholdReportedBlocks,
 	} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -61,6 +61,12 @@ func (s *Store) FinishRecovery() error {
 	s.observer = s.config.Observer
 	s.logGaps()
 	return nil
+}
+
+// hasFile reports whether the store's directory contains name.
+func (s *Store) hasFile(name string) (bool, error) {
+	names, err := s.config.FS.List(s.config.Directory)
+	return slices.Contains(names, name), err
 }
 
 // sealDetachedSegment seals the active segment unless the next block belongs in it.

@@ -10,8 +10,18 @@ import (
 // Their unproven file is no such record, because a merge can replace them and remove it before the indexes are opened.
 const replacedFileName = "replaced-heights"
 
-func (s *Store) loadReplacedRanges() (err error) {
-	s.replacedRanges, err = s.readRangesFile(replacedFileName)
+// allHeights is the replaced range that invalidates every index file.
+var allHeights = chain.HeightRange{First: 1, Last: maxHeight - 1}
+
+// loadReplacedRanges treats a damaged replacedFileName as allHeights.
+func (s *Store) loadReplacedRanges() error {
+	exists, err := s.hasFile(replacedFileName)
+	if !exists {
+		return err
+	}
+	if s.replacedRanges, err = s.readRangesFile(replacedFileName); len(s.replacedRanges) == 0 {
+		s.replacedRanges = chain.HeightRanges{allHeights}
+	}
 	return err
 }
 

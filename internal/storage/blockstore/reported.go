@@ -50,7 +50,34 @@ func (s *Store) storeReportedRanges() error {
 			heights = append(heights, key.commit.Height)
 		}
 	}
-	ranges := groupHeights(heights)
+	return s.writeReportedRanges(groupHeights(heights))
+}
+
+// restoreReportedRanges replaces a lost or damaged reportedFileName. The new file lists all blocks between a gap and the last certificate before it.
+func (s *Store) restoreReportedRanges() error {
+	if hasOutdatedUpgrade, err := s.hasFile(outdatedVerifiedFileName); !hasOutdatedUpgrade {
+		return err
+	}
+	if _, body, err := s.readSingleFrame(reportedFileName); err != nil || body != nil {
+		return err
+	}
+	s.logWarning("a file is missing or damaged, and is rebuilt from the segments", "file", s.getPath(reportedFileName))
+	var heights []chain.Height
+	reader := s.NewReader()
+	for _, stored := range slices.Clone(s.ranges) {
+		for height := stored.Last; height >= stored.First; height-- {
+			// A read error leaves the block at height without a proof.
+			if certificate, err := reader.findStoredCertificate(height, 1, stored.Last); err == nil && s.certifiesStoredBlock(certificate, height) {
+				break
+			}
+			heights = append(heights, height)
+		}
+	}
+	return s.writeReportedRanges(groupHeights(heights))
+}
+
+// writeReportedRanges writes those of ranges that end below the highest known block to reportedFileName.
+func (s *Store) writeReportedRanges(ranges chain.HeightRanges) error {
 	knownHeight := max(s.lastCommit.Height, s.GetKnownHeight())
 	return s.writeRangesFile(reportedFileName, slices.DeleteFunc(ranges, func(next chain.HeightRange) bool { return next.Last >= knownHeight }))
 }

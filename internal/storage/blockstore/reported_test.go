@@ -200,3 +200,67 @@ func TestKnownIssueRebuildWithholdsARealBlockOfAThirdVersionHome(t *testing.T) {
 		return err
 	})
 }
+
+func TestLedgerRebuildAfterALossOfTheReportedFileExecutesNoAdoptedBlock(t *testing.T) {
+	const path = "blocks/version1-reported"
+	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
+	for _, test := range []struct{ isDamaged, isRestarted bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			fileSystem := memfs.New(1)
+			writeBlocksAroundAGap(t, fileSystem, blocks, buildForkRecords(t, blocks, "signed", "successor"))
+			writeOutdatedUpgradeFiles(t, fileSystem)
+			testutil.RequireNoError(t, openStoreAtHeight(t, fileSystem, blocks, 9).Close())
+			testutil.RequireNoError(t, fileSystem.Remove(path))
+			if test.isDamaged {
+				testutil.RequireNoError(t, storage.WriteFile(fileSystem, path, []byte("damaged")))
+			}
+			if test.isRestarted && !openStoreAtHeight(t, fileSystem, blocks, 9).HasBlock(4) {
+				t.Fatal("a start without a rebuild withholds the reported block 4")
+			}
+			if commit := openStoreAtHeight(t, fileSystem, blocks, 0).GetLastCommit(); commit != blocks.Records[3].Commit {
+				t.Fatalf("the replay ends at height %d, expected the certified block 3", commit.Height)
+			}
+			testutil.RequireNoError(t, openStoreAtHeight(t, fileSystem, blocks, 9).Prepend(blocks.Records[5:10]))
+			requireStoredHeights(t, openStoreAtHeight(t, fileSystem, blocks, 0), blocks, "1 to 10")
+		})
+	}
+}
+
+func TestUpgradeInvalidatesTheIndexOfTheThirdReleaseOnce(t *testing.T) {
+	blocks, heights := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), chain.HeightRange{First: 5, Last: 6}
+	for _, name := range []string{"blocks/version1-verified", "blocks/version1-verifying"} {
+		for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
+			fileSystem := memfs.New(uint64(crashIndex))
+			writeVersion1Segment(t, fileSystem, blocks, 1, 9, slices.Concat(encodeBlockFrames(blocks.Records[1:10]...), encodeCertificateFrame(blocks, 9)))
+			testutil.RequireNoError(t, storage.WriteFile(fileSystem, name, nil))
+			fileSystem.CrashAt(crashIndex)
+			_, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 9))
+			if hasCrashed = err != nil; !hasCrashed && crashIndex == 1 {
+				t.Fatal("the crash had no effect")
+			}
+			fileSystem.Crash()
+			store := openStoreAtHeight(t, fileSystem, blocks, 9)
+			if !store.OverlapsReplacedBlocks(heights) {
+				t.Fatalf("%s, crash index %d: the index stays valid", name, crashIndex)
+			}
+			testutil.RequireNoError(t, store.ClearReplacedRanges())
+			if openStoreAtHeight(t, fileSystem, blocks, 9).OverlapsReplacedBlocks(heights) {
+				t.Fatalf("%s, crash index %d: the index is invalidated twice", name, crashIndex)
+			}
+		}
+	}
+}
+
+func TestImportAfterTheUpgradeInvalidatesTheIndexDespiteADamagedReplacedFile(t *testing.T) {
+	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
+	writeBlocksBeforeAGap(t, fileSystem, blocks, buildForkRecords(t, blocks, "signed", "successor"))
+	writeOutdatedUpgradeFiles(t, fileSystem)
+	testutil.RequireNoError(t, openStoreAtHeight(t, fileSystem, blocks, 9).ClearReplacedRanges())
+	importBlocks(t, fileSystem, blocks, 1)
+	for _, fileState := range []string{"intact", "damaged"} {
+		if !openStoreAtHeight(t, fileSystem, blocks, 9).OverlapsReplacedBlocks(chain.HeightRange{First: 5, Last: 6}) {
+			t.Errorf("replaced-heights is %s, and the index of the blocks 5 and 6 stays valid", fileState)
+		}
+		testutil.RequireNoError(t, storage.WriteFile(fileSystem, "blocks/replaced-heights", []byte("damaged")))
+	}
+}

@@ -84,6 +84,16 @@ func (s *Store) OverlapsUnprovenBlocks(heights chain.HeightRange) bool {
 	})
 }
 
+// GetUnmergedCertificateHeight returns the height of the highest valid certificate in an unproven file whose block was missing at its last merge, or 0.
+func (s *Store) GetUnmergedCertificateHeight() (height chain.Height) {
+	for _, file := range s.listUnprovenFiles() {
+		for _, certificateHeight := range file.unmerged.certificateHeights {
+			height = max(height, certificateHeight)
+		}
+	}
+	return height
+}
+
 // FindAwaitedHeight returns the highest height in gap whose block would prove blocks of an unproven file.
 func (s *Store) FindAwaitedHeight(gap chain.HeightRange) (height chain.Height, found bool) {
 	for _, file := range s.listUnprovenFiles() {

@@ -1,0 +1,13 @@
+# The third version left an index of blocks that it had replaced
+
+**Found by** a developer of storage (a model), by reading, and then shown on real processes.
+
+**Symptom.** An archive lost a segment with adopted blocks, and the third version fetched the real ones. After the upgrade, their transfers were `not_found` and missing from the history, on 3 of 3 networks.
+
+**Cause.** That version kept the index files, and no record of the replaced heights.
+
+**Fix.** The upgrade of a home that the third version had upgraded, or begun to, puts all heights into `replaced-heights`. A damaged `replaced-heights` counts as all heights too. No rule of validity, finality or signing changed.
+
+**Tests.** `TestUpgradeInvalidatesTheIndexOfTheThirdReleaseOnce`, `TestImportAfterTheUpgradeInvalidatesTheIndexDespiteADamagedReplacedFile`. The same three homes now give every transfer.
+
+**Cost.** Such a home indexes all its blocks once more, in the background; the time was not measured. Meanwhile a look-up that finds nothing gets `unavailable`.
