@@ -60,9 +60,17 @@ func (s *Store) GetGap() (first, last chain.Height) {
 // Prepend durably stores verified, ascending records of one gap, and certificates for some of them.
 // The error wraps ErrNoGap unless the last record is the top of the gap or has a certificate.
 // If the records contradict the block before them, it becomes unproven and the store fails, because only a start drops its index entries.
+// It also fails as described at invalidateReplacedIndex.
 func (s *Store) Prepend(records []*Record, certificates ...*chain.Certificate) error {
 	err := s.withholdContradictedTail(&records[0].Commit)
-	if errors.Is(err, errContradicted) {
+	if err == nil || errors.Is(err, errContradicted) {
+		indexErr := s.invalidateReplacedIndex(records)
+		if indexErr != nil && !errors.Is(indexErr, errIndexOutdated) {
+			return s.recordFailure(indexErr)
+		}
+		err = errors.Join(err, indexErr)
+	}
+	if errors.Is(err, errContradicted) || errors.Is(err, errIndexOutdated) {
 		return s.recordFailure(errors.Join(err, s.writeGapSegment(records, certificates)))
 	} else if err != nil {
 		return err

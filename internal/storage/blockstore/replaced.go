@@ -1,6 +1,9 @@
 package blockstore
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -50,8 +53,29 @@ func (s *Store) OverlapsReplacedBlocks(heights chain.HeightRange) bool {
 	s.writeMutex.Lock()
 	ranges := slices.Clone(s.replacedRanges)
 	s.writeMutex.Unlock()
-	return len(ranges.Clip(heights.First, heights.Last)) != 0 || s.OverlapsUnprovenBlocks(heights)
+	return len(ranges.Clip(heights.First, heights.Last)) != 0 || s.OverlapsUnprovenBlocks(heights) ||
+		slices.ContainsFunc(s.indexedReportedRanges.Clip(heights.First, heights.Last), func(reported chain.HeightRange) bool {
+			return len(s.initialGaps.Clip(reported.First, reported.Last)) != 0
+		})
 }
+
+// invalidateReplacedIndex precedes the write of records to a gap. If one replaces a block of reportedFileName that was lost
+// after Open, the index may describe an adopted block at its height, and the error wraps errIndexOutdated.
+func (s *Store) invalidateReplacedIndex(records []*Record) error {
+	heights := chain.HeightRange{First: records[0].Commit.Height, Last: records[len(records)-1].Commit.Height}
+	for height := heights.First; height <= heights.Last; height++ {
+		if !s.indexedReportedRanges.Contains(height) || s.initialGaps.Contains(height) || s.HasBlock(height) {
+			continue
+		}
+		s.writeMutex.Lock()
+		err := s.addReplacedRanges(heights)
+		s.writeMutex.Unlock()
+		return cmp.Or(err, fmt.Errorf("the lost block %d of an earlier release had no proof, so %w; start the node again to rebuild it", height, errIndexOutdated))
+	}
+	return nil
+}
+
+var errIndexOutdated = errors.New("its index may be outdated")
 
 // ClearReplacedRanges follows the durable removal of the index files for which OverlapsReplacedBlocks is true.
 func (s *Store) ClearReplacedRanges() error {

@@ -98,6 +98,8 @@ func (s *Store) withholdReportedBlocks() error {
 			}
 		}
 	}
+	s.indexedReportedRanges = slices.DeleteFunc(slices.Clone(ranges), func(next chain.HeightRange) bool { return next.Last >= ledgerHeight })
+	s.initialGaps = s.ListGaps()
 	for _, next := range ranges.Clip(ledgerHeight, maxHeight) {
 		// An error of ReadCommits leaves the range without a proof.
 		if commits, err := s.ReadCommits(next.Last, next.Last+1); err == nil && commits[1].Previous == commits[0].ComputeHash() && !s.hasUntrustedBlock(next.Last+1) {

@@ -226,9 +226,9 @@ func TestLedgerRebuildAfterALossOfTheReportedFileExecutesNoAdoptedBlock(t *testi
 	}
 }
 
-func TestUpgradeInvalidatesTheIndexOfTheThirdReleaseOnce(t *testing.T) {
+func TestUpgradeInvalidatesTheIndexOfAnEarlierReleaseOnce(t *testing.T) {
 	blocks, heights := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), chain.HeightRange{First: 5, Last: 6}
-	for _, name := range []string{"blocks/version1-verified", "blocks/version1-verifying"} {
+	for _, name := range []string{"blocks/certificate", "blocks/version1-verified", "blocks/version1-verifying"} {
 		for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
 			fileSystem := memfs.New(uint64(crashIndex))
 			writeVersion1Segment(t, fileSystem, blocks, 1, 9, slices.Concat(encodeBlockFrames(blocks.Records[1:10]...), encodeCertificateFrame(blocks, 9)))
@@ -262,5 +262,36 @@ func TestImportAfterTheUpgradeInvalidatesTheIndexDespiteADamagedReplacedFile(t *
 			t.Errorf("replaced-heights is %s, and the index of the blocks 5 and 6 stays valid", fileState)
 		}
 		testutil.RequireNoError(t, storage.WriteFile(fileSystem, "blocks/replaced-heights", []byte("damaged")))
+	}
+}
+
+func TestLostAdoptedBlockInvalidatesItsIndex(t *testing.T) {
+	blocks, heights := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), chain.HeightRange{First: 5, Last: 5}
+	for _, isRunning := range []bool{false, true} {
+		t.Run(fmt.Sprint("running ", isRunning), func(t *testing.T) {
+			fileSystem := memfs.New(1)
+			writeBlocksAroundAGap(t, fileSystem, blocks, buildForkRecords(t, blocks, "signed"))
+			writeOutdatedUpgradeFiles(t, fileSystem)
+			store := openStoreAtHeight(t, fileSystem, blocks, 9)
+			testutil.RequireNoError(t, store.ClearReplacedRanges())
+			testutil.RequireNoError(t, fileSystem.Remove("blocks/0000000000000001-0000000000000005.blocks"))
+			if isRunning {
+				if _, err := store.ReadRecord(5); err == nil {
+					t.Fatal("block 5 is readable after the removal of its segment")
+				}
+				testutil.CheckErrorContains(t, store.Prepend(blocks.Records[1:10]), "start the node again")
+			}
+			if store = openStoreAtHeight(t, fileSystem, blocks, 9); !store.OverlapsReplacedBlocks(heights) {
+				t.Fatal("the index of block 5 stays valid")
+			}
+			testutil.RequireNoError(t, store.ClearReplacedRanges())
+			if !isRunning {
+				testutil.RequireNoError(t, store.Prepend(blocks.Records[1:10]))
+			}
+			store = openStoreAtHeight(t, fileSystem, blocks, 9)
+			if requireStoredHeights(t, store, blocks, "1 to 10"); store.OverlapsReplacedBlocks(heights) {
+				t.Error("the index of block 5 is invalidated twice")
+			}
+		})
 	}
 }

@@ -131,6 +131,8 @@ type Store struct {
 	heaviestCertificates chain.CertificateTable
 	// loadedCertificateHeight is the highest height in the files of the checkpoint and the latest certificate at Open.
 	loadedCertificateHeight chain.Height
+	// indexedReportedRanges are those of reportedFileName below the ledger, and initialGaps is ListGaps. Only Open sets them.
+	indexedReportedRanges, initialGaps chain.HeightRanges
 	// replayHeight is the last commit's height at Open.
 	replayHeight chain.Height
 	// unprovenFiles are those that the last merge has left. They count toward the disk cap.

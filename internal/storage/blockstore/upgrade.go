@@ -112,10 +112,10 @@ func (s *Store) verifyVersion1Segments() error {
 	}
 	// The second release creates the certificate file before it converts the log, and its repair seals the active segment.
 	// The third one leaves an empty verifyingFileName before it seals that segment.
-	hasInterruptedUpgrade := err == nil && len(content) == 0
-	s.upgrade.isUnrepaired = s.config.HasFirstReleaseLog && !slices.Contains(names, certificateFileName) && (hasVersion1Active || hasInterruptedUpgrade)
-	if hasOutdatedUpgrade || hasInterruptedUpgrade {
-		// The third release kept the index files of the blocks that it replaced, and no record of their heights.
+	s.upgrade.isUnrepaired = s.config.HasFirstReleaseLog && !slices.Contains(names, certificateFileName) &&
+		(hasVersion1Active || (err == nil && len(content) == 0))
+	if !s.upgrade.isUnrepaired {
+		// The second and third release kept the index files of the blocks that they replaced, and no record of their heights.
 		if err := s.addReplacedRanges(allHeights); err != nil {
 			return err
 		}
