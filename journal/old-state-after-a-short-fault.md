@@ -13,3 +13,7 @@
 
 **Remains.** The wait is no proof: a backlog that drains more slowly still ends it early, as for 1 of 20 nonces after the pause (`TestKnownIssueSlowBacklogEndsTheWaitForNewBlocks`).
 Freshness statements for a nonce that is drawn after the call would be one. That was not built; they are collected only every 0.5 to 1.5 s, and earlier versions sign none.
+
+**Exact attempt, not kept.** A prototype made a voting validator wait for the height of a proposal that cites one of its units from after the call.
+On four idle validators, the median wait rose from 0.52 to 1.27 s, which precedes every first payment. After pauses of 1.5 to 14 s neither it nor the current wait gave an old height, so the run showed no gain.
+It cannot cover observers and archives, which sign no units, and it never ends at a distant validator whose units arrive after their short era.
