@@ -12,7 +12,7 @@
 | While the registration is synced or in transit, which `strace` delayed. | The copy keeps its registration, becomes unverified, fetches the original's units, and signs after the inventories of all validators. | 6 of 18, and 0 of 20 |
 
 **Safety.** The second fix lets a process sign that would have abstained. It first holds every own unit that it has seen or that any validator states after the registration, and logs them.
-It is then equal to a copy that was made after those units, so the safety argument is unaffected. It refuses while any peer lacks its signing state, and abstains as before beside a peer that registers no starts.
+It is then equal to a copy that was made after those units, so the safety argument is unaffected. It refuses while any peer lacks its signing state, and abstains as before if the peers that register starts lack a third.
 
 **Tests.** `TestCopyVotesAfterItsOriginalRanDuringTheRegistration` and `internal/replica/interrupted_takeover_test.go`.
 
@@ -24,5 +24,9 @@ It is then equal to a copy that was made after those units, so the safety argume
 (`TestKnownIssueInterruptedTakeoverWaitsForAnAbsentValidator`). Signing without the absent validator would risk a permanent ban to end a temporary stall.
 A [restart of the copy](restart-during-a-takeover.md) had the same effect.
 
-One peer of the second version still makes the copy abstain, although the upgraded ones halt the original (`TestKnownIssueOldPeerStallsAnInterruptedTakeover`).
-An independent tester of the core (a model) showed that in 3 of 3 runs. No fix was tried, because that peer cannot state an inventory that follows the registration.
+**A peer of the second version** made the copy abstain, although the upgraded ones halted the original. An independent tester of the core (a model) showed that in 3 of 3 runs.
+The copy now keeps its registration if the other peers have a third. The upgrade of that peer then ends the stall without a rebuild (`TestInterruptedTakeoverCompletesAfterTheUpgradeOfAnOldPeer`).
+The test of the abstention now has two old peers of three, because with one it required the bug.
+
+Until that upgrade the chain stalls (`TestKnownIssueOldPeerStallsAnInterruptedTakeover`), because the second version has no inventories. Its start-up response cannot replace one:
+it omits early proposals and messages of a later era, which that version does not discard on request. A unit of the original in those buffers would be evidence against the copy's first.

@@ -275,7 +275,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	replicaConfig.GetTime = n.getTime
 	replicaConfig.LacksRegistration = n.mesh.LacksRegistration
 	if n.rebuild != nil {
-		replicaConfig.Signer = nil
+		replicaConfig.Signer, replicaConfig.RelaySigner = nil, replicaConfig.Signer
 	}
 	observerWork := newObserverWorkQueue()
 	replicaConfig.QueueObserverWork, n.services = observerWork.queueWork, append(n.services, observerWork.runJobs)

@@ -88,7 +88,7 @@ func (r *Replica) createIdentityFile() error {
 // updateLogIdentity binds the start of this process, if it has begun one, to the current files.
 // An unverified copy stays unbound, so that a restart verifies it again.
 func (r *Replica) updateLogIdentity() {
-	if r.registration == nil || r.isUnverifiedCopy {
+	if r.registration == nil || r.isUnverifiedCopy || r.ownStart.status == startCanceled {
 		return
 	}
 	identity, err := r.getLogIdentity()
@@ -111,7 +111,7 @@ func (r *Replica) detectCopiedLog() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read the identity of the write-ahead log: %w", err)
 	}
-	if r.ownStart.status == startEnded {
+	if r.ownStart.status == startEnded || r.ownStart.status == startCanceled {
 		r.isMovedHome = r.ownStart.id.count != 0 && identity != r.ownStart.files
 		return r.detectRestoredLog(r.ownStart.files)
 	}

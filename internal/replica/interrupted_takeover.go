@@ -28,9 +28,14 @@ func (r *Replica) discardDisconnectedResponses() {
 }
 
 // isTakingOver reports whether a moved home is between the beginning of its registration and its first signature.
-// Peers that register no starts do not halt the original.
 func (r *Replica) isTakingOver() bool {
-	return r.isMovedHome && r.registration != nil && !r.hasSigned && !slices.ContainsFunc(r.listUnbannedPeers(), r.isOldPeer)
+	return r.isMovedHome && r.registration != nil && r.ownStart.status != startCanceled && !r.hasSigned && !r.doOldPeersPreventHalt()
+}
+
+// doOldPeersPreventHalt reports whether some peers register no starts, and the others lack the third that halts the original.
+func (r *Replica) doOldPeersPreventHalt() bool {
+	peers := r.listUnbannedPeers()
+	return slices.ContainsFunc(peers, r.isOldPeer) && !r.intersectsEveryQuorum(r.validators.SumWeights(slices.DeleteFunc(peers, r.isOldPeer)))
 }
 
 func (r *Replica) isTakeoverInterrupted() bool {

@@ -46,10 +46,27 @@ func TestInterruptedTakeoverIsUnverifiedAfterACrash(t *testing.T) {
 	}
 }
 
-func TestMovedHomeAbstainsBesideItsOriginalIfAPeerRegistersNoStarts(t *testing.T) {
-	f := newMovedFixture(t, 1)
+func TestMovedHomeAbstainsBesideItsOriginalIfNoThirdRegistersStarts(t *testing.T) {
+	f := newMovedFixture(t, 2)
 	if isDisabled := f.startDuplicate(); !*isDisabled || f.firstEra != f.era+abstentionEras {
 		t.Errorf("isDisabled is %t and firstEra is %d, expected true and %d", *isDisabled, f.firstEra, f.era+abstentionEras)
+	}
+}
+
+func TestInterruptedTakeoverCompletesAfterTheUpgradeOfAnOldPeer(t *testing.T) {
+	f := newMovedFixture(t, 1)
+	f.startDuplicate()
+	f.deliverRegistration(f.ownStart.id, 2, 3)
+	if f.deliverInventories(f.ownStart.id, 0, 2, 3); f.getSigner() != nil {
+		t.Fatal("the home may sign without the inventory of validator 1")
+	}
+	f.config.LacksRegistration = func(transport.PeerID) bool { return false }
+	if f.deliverInventories(startID{}, 0, 1); f.getSigner() != nil {
+		t.Fatal("the home may sign before validator 1 has registered its start")
+	}
+	f.deliverInventories(f.ownStart.id, 0, 1)
+	if f.advanceTime(0); f.getSigner() == nil {
+		t.Error("the signer is nil after all inventories")
 	}
 }
 

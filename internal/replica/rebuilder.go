@@ -44,7 +44,13 @@ func NewRebuilder(r *Replica, config RebuilderConfig) *Rebuilder { return &Rebui
 // SendRequests follows each Advance of the replica, and returns the latest time of the next one.
 func (b *Rebuilder) SendRequests() time.Duration {
 	r := b.replica
-	if r.job != nil || !r.requestInventories() || !r.isRunning {
+	if r.job != nil || !r.requestInventories() {
+		return r.deadline
+	}
+	if r.getRelaySigner() != nil && r.now >= r.startedAt+relayInterval {
+		r.relayRequest(r.encodeInventoryRequest(), func(peer chain.ValidatorIndex) bool { return !r.isConnected(peer) })
+	}
+	if !r.isRunning {
 		return r.deadline
 	}
 	holders := b.listHolders()

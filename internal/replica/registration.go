@@ -59,6 +59,9 @@ const (
 	startEnded startStatus = iota
 	startRequested
 	startRegistered
+	// startCanceled is startEnded for an id that may lack a quorum. The next process completes
+	// that registration without signing, and then registers the next position with its own token.
+	startCanceled
 )
 
 // ownStart is the durable state of the validator's last start.
@@ -74,7 +77,7 @@ func (s *ownStart) encodeRecord() []byte {
 
 func readOwnStart(reader *codec.Reader) ownStart {
 	status := startStatus(reader.ReadUint8())
-	if status > startRegistered {
+	if status > startCanceled {
 		reader.Failf("unknown start status %d", status)
 	}
 	return ownStart{status: status, id: readStartID(reader), files: readLogIdentity(reader)}
@@ -117,6 +120,9 @@ func (r *Replica) advanceRegistration() {
 	acceptingWeight, rejectingWeight := r.sumRegistrationWeights()
 	switch {
 	case r.err != nil:
+	case r.validators.IsQuorum(acceptingWeight) && r.ownStart.status == startCanceled:
+		r.ownStart.status, r.registration = startEnded, nil
+		r.advanceRegistration()
 	case r.validators.IsQuorum(acceptingWeight) && !r.isUnverifiedCopy && r.hasReached(r.signingBeginsAt):
 		// The sync that precedes the first signed message covers the record.
 		r.logStartStatus(startRegistered)
@@ -142,13 +148,18 @@ func (r *Replica) advanceRegistration() {
 func (r *Replica) beginRegistration() {
 	switch id := &r.ownStart.id; {
 	case id.era < r.firstEra:
-		*id = startID{r.firstEra, 1, r.nonce}
-	case r.ownStart.status != startRequested:
+		if *id = (startID{r.firstEra, 1, r.nonce}); r.ownStart.status == startCanceled {
+			r.ownStart.status = startEnded
+		}
+	case r.ownStart.status != startRequested && r.ownStart.status != startCanceled:
 		*id = startID{id.era, id.count + 1, r.nonce}
 	}
 	r.registration = &registration{beganAt: r.now, beganEra: r.getProvenEra(), registeredIDs: map[chain.ValidatorIndex]startID{}}
 	if r.confirmationsSince, r.interruptionEndedAt = r.now, r.now; r.isMovedHome {
 		r.relayedRequestAt = r.now
+	}
+	if r.ownStart.status == startCanceled {
+		return
 	}
 	if r.updateLogIdentity(); r.isMovedHome {
 		r.logTakeover()
@@ -240,6 +251,14 @@ func (r *Replica) endRegistration() {
 	}
 	r.registration = nil
 	clear(r.fences)
+}
+
+// cancelRegistration records a clean stop during a registration. The caller syncs the log.
+// An unfinished takeover keeps startRequested, because a restart signs under its id.
+func (r *Replica) cancelRegistration() {
+	if r.ownStart.status == startRequested && !r.isUnverifiedCopy && !r.hasUnfinishedTakeover() {
+		r.logStartStatus(startCanceled)
+	}
 }
 
 func (r *Replica) describeRegistration() string {

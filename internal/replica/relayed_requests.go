@@ -101,6 +101,14 @@ func decodeRelayedMessage(validators *chain.ValidatorSet, encoded []byte) (*rela
 	return decoded, reader.Finish()
 }
 
+// getRelaySigner returns nil if the process sends no relayed request or response.
+func (r *Replica) getRelaySigner() chain.Signer {
+	if r.config.Signer != nil {
+		return r.config.Signer
+	}
+	return r.config.RelaySigner
+}
+
 // relayMissingRequests sends a series of relayed requests once direct responses have stopped arriving.
 func (r *Replica) relayMissingRequests() {
 	lacksResponses := r.startupPhase == awaitingQuorum || (r.startupHeight == math.MaxUint64 && !r.isStartupObsolete())
@@ -111,7 +119,7 @@ func (r *Replica) relayMissingRequests() {
 	if r.registration != nil {
 		lastResponseAt = max(lastResponseAt, r.registration.lastResponseAt)
 	}
-	if r.config.Signer == nil || (!lacksResponses && !lacksRegistration && !r.lacksInventories && !r.lacksConfirmations) {
+	if r.getRelaySigner() == nil || (!lacksResponses && !lacksRegistration && !r.lacksInventories && !r.lacksConfirmations) {
 		r.relayedRequestAt = r.now + relayInterval
 		return
 	}
@@ -166,7 +174,7 @@ func (r *Replica) relayRequest(request []byte, isTarget func(chain.ValidatorInde
 
 func (r *Replica) sendRelayedMessage(message *relayedMessage) {
 	message.source = r.self
-	message.signature = r.config.Signer.Sign(message.buildSigningMessage(r.config.Network.ChainID))
+	message.signature = r.getRelaySigner().Sign(message.buildSigningMessage(r.config.Network.ChainID))
 	r.sendEncoded(message.relay, message.encodeMessage())
 }
 
@@ -198,7 +206,7 @@ func (r *Replica) handleRelayedMessage(peer chain.ValidatorIndex, encoded []byte
 			r.tryChargeRelayBudget(message.target, roleForwardedTarget) {
 			r.sendEncoded(message.target, encoded)
 		}
-	case r.config.Signer != nil && r.tryChargeRelayBudget(peer, roleDeliveringRelay) && r.config.Verifier.VerifyAll([]chain.SignatureCheck{{
+	case r.getRelaySigner() != nil && r.tryChargeRelayBudget(peer, roleDeliveringRelay) && r.config.Verifier.VerifyAll([]chain.SignatureCheck{{
 		Key: &r.validators.Keys[message.source], Message: message.buildSigningMessage(r.config.Network.ChainID), Signature: &message.signature,
 	}}):
 		message.relay = peer

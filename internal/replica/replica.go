@@ -32,9 +32,9 @@ type Config struct {
 	Network *chain.Network
 	// The node is an observer if PublicKey is not in the validator set.
 	PublicKey chain.PublicKey
-	// With a nil Signer, a validator signs nothing.
-	Signer   chain.Signer
-	Verifier chain.Verifier
+	// With a nil Signer, a validator signs nothing but relayed messages, and those only with a RelaySigner.
+	Signer, RelaySigner chain.Signer
+	Verifier            chain.Verifier
 	// Directory on FS holds the write-ahead log, which is the signing state.
 	FS          storage.FS
 	Directory   string
@@ -200,6 +200,7 @@ func (r *Replica) Close() error {
 	var err error
 	if r.err == nil && r.isValidator && r.config.LacksRegistration != nil {
 		r.endRegistration()
+		r.cancelRegistration()
 		err = r.log.Sync()
 	}
 	return errors.Join(err, r.log.Close())

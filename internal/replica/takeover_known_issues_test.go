@@ -11,13 +11,12 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-func TestKnownIssueCleanStopDuringARegistrationCountsAsACrash(t *testing.T) {
-	f := newRegisteredFixture(t).restartWithRegistration(0)
+func TestKnownIssueSecondMoveDuringATakeoverCountsAsACrash(t *testing.T) {
+	f := newMovedFixture(t, 0)
 	testutil.RequireNoError(t, f.Close())
-	f.config.FS = f.config.FS.(*memfs.FS).CopyFiles()
-	testutil.ExpectFailure(t, "a clean stop records only the end of a registered start", func() error {
-		if f.restartWithRegistration(0).isUnverifiedCopy {
-			return errors.New("isUnverifiedCopy is true after a clean stop and a move")
+	testutil.ExpectFailure(t, "a restart of the first copy signs under the same start id", func() error {
+		if f.startCopy(10).isUnverifiedCopy {
+			return errors.New("isUnverifiedCopy is true after a clean stop and a second move")
 		}
 		return nil
 	})
@@ -25,36 +24,13 @@ func TestKnownIssueCleanStopDuringARegistrationCountsAsACrash(t *testing.T) {
 
 func TestKnownIssueOldPeerStallsAnInterruptedTakeover(t *testing.T) {
 	f := newMovedFixture(t, 1)
-	f.applyRegistrationResponse(2, f.ownStart.id, f.ownStart.id, f.now)
-	f.applyRegistrationResponse(3, f.ownStart.id, f.ownStart.id, f.now)
 	f.startDuplicate()
-	testutil.ExpectFailure(t, "a moved home keeps its registration only if every peer registers starts", func() error {
-		if f.firstEra > f.era {
-			return errors.New("the moved home abstains, although validators 2 and 3 halt its original")
-		}
-		return nil
-	})
-}
-
-// partiallyConnectedHost has no connection to validator 3.
-type partiallyConnectedHost struct{ *testHost }
-
-func (partiallyConnectedHost) IsConnected(peer transport.PeerID) bool { return peer != 3 }
-
-func TestKnownIssueRebuildRelaysNoRequests(t *testing.T) {
-	f := newStartupFixture(t, false)
-	host := f.config.Transport.(*testHost)
-	// A rebuild has no signer.
-	f.config.Transport, f.config.Signer = partiallyConnectedHost{host}, nil
-	f.deliverResponses(nil, 1, 2)
-	rebuilder := NewRebuilder(f.Replica, RebuilderConfig{})
-	for range 10 {
-		f.advanceTime(time.Second)
-		rebuilder.SendRequests()
-	}
-	testutil.ExpectFailure(t, "relayed requests need a signature", func() error {
-		if host.sent[KindRelayedMessage] == nil {
-			return errors.New("the rebuild has relayed no request to validator 3")
+	f.deliverRegistration(f.ownStart.id, 2, 3)
+	f.deliverInventories(f.ownStart.id, 0, 2, 3)
+	f.advanceTime(time.Minute)
+	testutil.ExpectFailure(t, "a peer of the second version states no inventory, and may hold a unit of the original", func() error {
+		if f.getSigner() == nil {
+			return errors.New("the moved home does not sign, although validators 2 and 3 halt its original")
 		}
 		return nil
 	})
