@@ -18,7 +18,7 @@ const (
 	maxLoopSilence = 30 * time.Second
 	// A validator is behind once its citation lag exceeds both of these.
 	maxCitationLag       = 10 * time.Second
-	maxCitationLagRounds = 8
+	maxCitationLagRounds = replica.MaxCitationIdleRounds
 )
 
 // newHealthRoutes serves /healthz, which fails only if a restart could help, /readyz, which succeeds

@@ -58,3 +58,23 @@ func TestKnownIssueSoleQuorumSignsBesideItsCopy(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKnownIssueConnectionResetsDelayAMovedHome(t *testing.T) {
+	f := newRegisteredFixture(t)
+	testutil.RequireNoError(t, f.Close())
+	config := newStartupFixture(t, false).config
+	config.FS, config.LacksRegistration = f.config.FS.(*memfs.FS).CopyFiles(), f.config.LacksRegistration
+	f = startupFixture{openReplica(t, config), t}
+	for range 20 {
+		f.HandleConnected(f.now, 1)
+		f.advanceTime(0)
+		f.deliverResponses(nil, 1, 2)
+		f.advanceTime(minTakeoverDuration / 2)
+	}
+	testutil.ExpectFailure(t, "each new connection may follow one of the original, and restarts the wait for validator 3", func() error {
+		if f.registration == nil {
+			return errors.New("the moved home has not begun its registration")
+		}
+		return nil
+	})
+}

@@ -9,6 +9,9 @@ import (
 // citationRenewalAge is the age of the last cited own unit from which the validator checks for a later one.
 const citationRenewalAge = time.Second
 
+// MaxCitationIdleRounds is the number of idle rounds that the citation of an own unit may take.
+const MaxCitationIdleRounds = 8
+
 // timedUnit identifies an own unit. signedAt is 0 unless this process has signed it.
 type timedUnit struct {
 	id       chain.Hash
@@ -21,6 +24,8 @@ type timedUnit struct {
 type voterFreshnessState struct {
 	latestOwnUnit, awaitedOwnUnit timedUnit
 	citationRenewalAt             time.Duration
+	// citedUnitSignedAt is the latest signedAt of an own unit that over a third of the weight cites.
+	citedUnitSignedAt time.Duration
 	// checkedArrivalCount is arrivalCount at the last check for citations of awaitedOwnUnit.
 	checkedArrivalCount uint64
 	// isStaleVoter is the last argument of Config.SetStaleVoter.
@@ -43,6 +48,10 @@ func (r *Replica) checkVoterFreshness(state State) {
 	}
 	r.recordCitations()
 	isFresh, deadline := r.freshnessMonitor.CheckFreshness(r.now)
+	// In a long idle round no citation arrives, and the statement of a peer that is one block ahead does not count.
+	if expiresAt := max(r.startedAt, r.citedUnitSignedAt) + MaxCitationIdleRounds*r.config.Timing.IdleRound; !isFresh && r.now < expiresAt {
+		isFresh, deadline = true, min(deadline, expiresAt)
+	}
 	if r.deadline = min(r.deadline, deadline); isFresh == r.isStaleVoter {
 		r.isStaleVoter = !isFresh
 		r.config.SetStaleVoter(r.isStaleVoter)
@@ -65,6 +74,7 @@ func (r *Replica) recordCitations() {
 	r.checkedArrivalCount = r.arrivalCount
 	if awaited := r.awaitedOwnUnit; r.core.GetDAG().IsCitedByAThird(r.self, awaited.era, awaited.sequence) {
 		r.freshnessMonitor.RecordCurrent(awaited.signedAt)
+		r.citedUnitSignedAt = max(r.citedUnitSignedAt, awaited.signedAt)
 		r.awaitedOwnUnit, r.citationRenewalAt = r.latestOwnUnit, awaited.signedAt+citationRenewalAge
 	}
 }

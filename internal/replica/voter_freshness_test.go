@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
+)
+
+func TestVoterFreshnessLimitScalesWithTheIdleRound(t *testing.T) {
+	for idleRound, expectedLimit := range map[time.Duration]time.Duration{
+		250 * time.Millisecond: freshness.MaxAge, 30 * time.Second: 4 * time.Minute,
+	} {
+		f := newStartupFixture(t, true)
+		f.config.Timing.IdleRound, f.config.SetStaleVoter = idleRound, func(bool) {}
+		for _, age := range []time.Duration{expectedLimit - 1, expectedLimit} {
+			f.now = f.startedAt + age
+			if f.checkVoterFreshness(StateVoting); f.isStaleVoter != (age == expectedLimit) {
+				t.Errorf("idle round %s: isStaleVoter is %t after %s, expected a limit of %s", idleRound, f.isStaleVoter, age, expectedLimit)
+			}
+		}
+	}
+}
