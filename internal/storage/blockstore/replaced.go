@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
@@ -35,6 +36,18 @@ func (s *Store) addReplacedRanges(ranges ...chain.HeightRange) error {
 	}
 	s.replacedRanges = append(s.replacedRanges, ranges...)
 	return s.writeRangesFile(replacedFileName, s.replacedRanges)
+}
+
+// invalidateIndexBeforeImport precedes the write of a block of file to a segment, and adds allHeights if file is imported.
+// The import hides a loss of blocks from the indexes, and that loss may include adopted blocks outside file and every record of them.
+// It does nothing after FinishRecovery, because the indexes were opened while the block was missing.
+func (s *Store) invalidateIndexBeforeImport(file *segment) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.certificateFile != nil || strings.HasSuffix(file.getName(), unprovenSuffix) || slices.Contains(s.replacedRanges, allHeights) {
+		return nil
+	}
+	return s.addReplacedRanges(allHeights)
 }
 
 // withholdIndexedBlocks moves the blocks in heights, which an index may cover, to unproven files.

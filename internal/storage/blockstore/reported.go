@@ -62,6 +62,10 @@ func (s *Store) restoreReportedRanges() error {
 		return err
 	}
 	s.logWarning("a file is missing or damaged, and is rebuilt from the segments", "file", s.getPath(reportedFileName))
+	// The new file omits the blocks that are lost too, which an index may still cover.
+	if err := s.addReplacedRanges(allHeights); err != nil {
+		return err
+	}
 	var heights []chain.Height
 	reader := s.NewReader()
 	for _, stored := range slices.Clone(s.ranges) {

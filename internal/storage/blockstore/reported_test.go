@@ -295,3 +295,46 @@ func TestLostAdoptedBlockInvalidatesItsIndex(t *testing.T) {
 		})
 	}
 }
+
+func TestImportAfterALossOfAllBlocksInvalidatesTheIndexOnce(t *testing.T) {
+	blocks, heights := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), chain.HeightRange{First: 5, Last: 5}
+	for _, test := range []struct{ ledgerHeight, firstImported int }{{9, 1}, {9, 7}, {0, 1}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
+				fileSystem := memfs.New(uint64(crashIndex))
+				importBlocks(t, fileSystem, blocks, test.firstImported)
+				fileSystem.CrashAt(crashIndex)
+				_, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, test.ledgerHeight))
+				if hasCrashed = err != nil; !hasCrashed && crashIndex == 1 {
+					t.Fatal("the crash had no effect")
+				}
+				fileSystem.Crash()
+				store := openStoreAtHeight(t, fileSystem, blocks, test.ledgerHeight)
+				if !store.HasBlock(9) || !store.OverlapsReplacedBlocks(heights) {
+					t.Fatalf("crash index %d: block 9 is missing, or the index of block 5 stays valid", crashIndex)
+				}
+				testutil.RequireNoError(t, store.ClearReplacedRanges())
+				importBlocks(t, fileSystem, blocks, test.firstImported)
+				if openStoreAtHeight(t, fileSystem, blocks, 9).OverlapsReplacedBlocks(heights) {
+					t.Fatalf("crash index %d: an import that adds no block invalidates the index", crashIndex)
+				}
+			}
+		})
+	}
+}
+
+func TestLossOfTheReportedFileAndItsBlocksInvalidatesTheIndexOnce(t *testing.T) {
+	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
+	writeBlocksAroundAGap(t, fileSystem, blocks, buildForkRecords(t, blocks, "signed"))
+	writeOutdatedUpgradeFiles(t, fileSystem)
+	testutil.RequireNoError(t, openStoreAtHeight(t, fileSystem, blocks, 9).ClearReplacedRanges())
+	testutil.RequireNoError(t, fileSystem.Remove("blocks/0000000000000001-0000000000000005.blocks"))
+	testutil.RequireNoError(t, fileSystem.Remove("blocks/version1-reported"))
+	for _, expected := range []bool{true, false} {
+		store := openStoreAtHeight(t, fileSystem, blocks, 9)
+		if actual := store.OverlapsReplacedBlocks(chain.HeightRange{First: 5, Last: 5}); actual != expected {
+			t.Fatalf("OverlapsReplacedBlocks for block 5 is %t, expected %t", actual, expected)
+		}
+		testutil.RequireNoError(t, store.ClearReplacedRanges())
+	}
+}

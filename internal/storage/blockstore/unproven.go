@@ -184,6 +184,9 @@ func (s *Store) ReadNextRecord() (record *Record, certified *chain.Commit, err e
 	if last := s.GetLastCommit(); record.Commit.Previous != last.ComputeHash() {
 		return nil, nil, fmt.Errorf("the ledger has executed a block %d that is %w; %s", last.Height, errContradicted, LedgerRepair)
 	}
+	if err := s.invalidateIndexBeforeImport(s.replaySource.recordsFile); err != nil {
+		return nil, nil, err
+	}
 	return record, &record.Commit, nil
 }
 
@@ -326,7 +329,9 @@ func (s *Store) mergeUnprovenFile(file *segment, boundaries provenCommits) (isMe
 		return false, err
 	}
 	if blocks, err = s.removeWrongOutcomes(blocks, nil); err == nil && len(blocks) != 0 {
-		err = s.addBlocks(loaded.content, blocks)
+		if err = s.invalidateIndexBeforeImport(file); err == nil {
+			err = s.addBlocks(loaded.content, blocks)
+		}
 	}
 	if err == nil {
 		err = s.addCertificates(loaded.content, certificates)
