@@ -7,8 +7,11 @@
 **Cause.** The [fix of the lag behind a sole quorum](lag-behind-a-sole-quorum.md) required a citation or statements from the last 10 s. A citation takes several idle rounds,
 and a peer that is one block ahead in an idle round gives no statement that counts.
 
-**Fix.** A citation also counts for eight idle rounds, as in the check of the citation lag.
+**Fix.** A citation also counts for eight idle rounds, as in the check of the citation lag. That ends after eight final blocks,
+because the tester then showed a ready validator 21 s behind a busy chain.
 
-**Test.** `TestVoterFreshnessLimitScalesWithTheIdleRound`.
+**Failed attempt.** A limit of 16 uncited own units, in place of the blocks, left that validator ready.
 
-**Cost.** With an `idle_round` above 1.25 s, a lagging validator notices its lag that much later. The default is unaffected.
+**Tests.** `internal/replica/voter_freshness_test.go`.
+
+**Cost.** With an `idle_round` above 1.25 s, a lagging validator that finalizes few blocks notices its lag that much later. The default is unaffected.

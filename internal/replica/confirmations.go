@@ -45,6 +45,8 @@ func (r *Replica) isOldPeer(peer chain.ValidatorIndex) bool {
 type confirmedWeights struct {
 	// upgraded has confirmed the start, and old is connected with a release that cannot.
 	upgraded, old chain.Weight
+	// unverifiedOld is the part of old whose connection predates an unconfirmed pause, and may be dead.
+	unverifiedOld chain.Weight
 	// isAwaitingPeer is set if another connected peer has not confirmed it.
 	isAwaitingPeer bool
 }
@@ -55,6 +57,9 @@ func (r *Replica) sumConfirmedWeights(since time.Duration) (sums confirmedWeight
 		case peer == r.self:
 		case r.isOldPeer(peer):
 			sums.old += weight
+			if r.confirmations[peer].connectedAt < r.unconfirmedPauseEndedAt {
+				sums.unverifiedOld += weight
+			}
 		case r.hasRespondedSince(peer, since) && !r.hasReportedLaterStart(peer):
 			sums.upgraded += weight
 		case r.isConnected(peer):
@@ -74,10 +79,12 @@ func (r *Replica) intersectsEveryQuorum(weight chain.Weight) bool {
 func (r *Replica) isStartConfirmed(since time.Duration) bool {
 	sums := r.sumConfirmedWeights(since)
 	hasQuorum := r.validators.IsQuorum(r.validators.Weights[r.self] + sums.upgraded + sums.old)
+	reachedWeight := sums.upgraded + sums.old - sums.unverifiedOld
 	switch {
 	case r.intersectsEveryQuorum(sums.upgraded):
 		return true
-	case hasQuorum && sums.upgraded != 0 && (!sums.isAwaitingPeer || r.intersectsEveryQuorum(sums.upgraded+sums.old)):
+	case r.validators.IsQuorum(r.validators.Weights[r.self]+reachedWeight) && sums.upgraded != 0 &&
+		(!sums.isAwaitingPeer || r.intersectsEveryQuorum(reachedWeight)):
 		return true
 	default:
 		return (hasQuorum || r.intersectsEveryQuorum(sums.upgraded+sums.old)) && r.hasReached(since+missingConfirmationTimeout)

@@ -58,3 +58,17 @@ func TestCoreSignsNoUnitAfterAnUnconfirmedPause(t *testing.T) {
 		}
 	}
 }
+
+// The connection to validator 1 is dead, and validator 2 has missed a takeover.
+func TestOldPeerConnectionFromBeforeAPauseCountsOnlyAfterTheTimeout(t *testing.T) {
+	f := reconnectOldPeer(t)
+	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
+	f.advanceTime(minPauseDuration)
+	if f.deliverConfirmation(2); f.getSigner() != nil {
+		t.Fatal("the validator may sign before the transport can detect a dead connection")
+	}
+	f.requireFence(2, true, "before the timeout")
+	if f.countUnitsSignedIn(missingConfirmationTimeout); f.getSigner() == nil {
+		t.Error("the signer is nil although the connection has outlasted the timeout")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -74,6 +75,23 @@ func TestKnownIssueConnectionResetsDelayAMovedHome(t *testing.T) {
 	testutil.ExpectFailure(t, "each new connection may follow one of the original, and restarts the wait for validator 3", func() error {
 		if f.registration == nil {
 			return errors.New("the moved home has not begun its registration")
+		}
+		return nil
+	})
+}
+
+// With weights 4, 1, 1 and 1, a copy may have registered at validator 1 alone.
+func TestKnownIssueHeavyValidatorMissesATakeover(t *testing.T) {
+	f := newRegisteredFixture(t)
+	f.validators = new(*f.validators)
+	f.validators.Weights, f.validators.TotalWeight = []chain.Weight{4, 1, 1, 1}, 7
+	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
+	f.advanceTime(minTakeoverDuration)
+	f.deliverConfirmation(2)
+	f.countUnitsSignedIn(missingConfirmationTimeout)
+	testutil.ExpectFailure(t, "two quorums may share only a validator with over a third of the weight", func() error {
+		if f.getSigner() != nil {
+			return errors.New("the original may sign after the confirmation of validator 2 alone")
 		}
 		return nil
 	})

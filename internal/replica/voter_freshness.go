@@ -18,14 +18,16 @@ type timedUnit struct {
 	era      chain.Era
 	sequence uint32
 	signedAt time.Duration
+	// finalHeight is the final height at the time of the signature.
+	finalHeight chain.Height
 }
 
 // voterFreshnessState bounds the age of a voting validator's state: units that cite an own unit are newer than its signature.
 type voterFreshnessState struct {
 	latestOwnUnit, awaitedOwnUnit timedUnit
 	citationRenewalAt             time.Duration
-	// citedUnitSignedAt is the latest signedAt of an own unit that over a third of the weight cites.
-	citedUnitSignedAt time.Duration
+	// citedOwnUnit is the last awaitedOwnUnit that over a third of the weight has cited.
+	citedOwnUnit timedUnit
 	// checkedArrivalCount is arrivalCount at the last check for citations of awaitedOwnUnit.
 	checkedArrivalCount uint64
 	// isStaleVoter is the last argument of Config.SetStaleVoter.
@@ -49,7 +51,9 @@ func (r *Replica) checkVoterFreshness(state State) {
 	r.recordCitations()
 	isFresh, deadline := r.freshnessMonitor.CheckFreshness(r.now)
 	// In a long idle round no citation arrives, and the statement of a peer that is one block ahead does not count.
-	if expiresAt := max(r.startedAt, r.citedUnitSignedAt) + MaxCitationIdleRounds*r.config.Timing.IdleRound; !isFresh && r.now < expiresAt {
+	expiresAt := max(r.startedAt, r.citedOwnUnit.signedAt) + MaxCitationIdleRounds*r.config.Timing.IdleRound
+	areRoundsIdle := r.finalHeights[chain.NetworkThreshold] <= r.citedOwnUnit.finalHeight+MaxCitationIdleRounds
+	if !isFresh && areRoundsIdle && r.now < expiresAt {
 		isFresh, deadline = true, min(deadline, expiresAt)
 	}
 	if r.deadline = min(r.deadline, deadline); isFresh == r.isStaleVoter {
@@ -60,7 +64,7 @@ func (r *Replica) checkVoterFreshness(state State) {
 
 func (r *Replica) trackLatestOwnUnit() {
 	if header := r.getHighestHeader(r.self); header != nil && header.ID != r.latestOwnUnit.id {
-		r.latestOwnUnit = timedUnit{id: header.ID, era: header.Body.Era, sequence: header.Sequence}
+		r.latestOwnUnit = timedUnit{id: header.ID, era: header.Body.Era, sequence: header.Sequence, finalHeight: r.finalHeights[chain.NetworkThreshold]}
 		if r.hasSigned {
 			r.latestOwnUnit.signedAt = r.now
 		}
@@ -74,7 +78,7 @@ func (r *Replica) recordCitations() {
 	r.checkedArrivalCount = r.arrivalCount
 	if awaited := r.awaitedOwnUnit; r.core.GetDAG().IsCitedByAThird(r.self, awaited.era, awaited.sequence) {
 		r.freshnessMonitor.RecordCurrent(awaited.signedAt)
-		r.citedUnitSignedAt = max(r.citedUnitSignedAt, awaited.signedAt)
+		r.citedOwnUnit = awaited
 		r.awaitedOwnUnit, r.citationRenewalAt = r.latestOwnUnit, awaited.signedAt+citationRenewalAge
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 )
 
@@ -19,5 +20,15 @@ func TestVoterFreshnessLimitScalesWithTheIdleRound(t *testing.T) {
 				t.Errorf("idle round %s: isStaleVoter is %t after %s, expected a limit of %s", idleRound, f.isStaleVoter, age, expectedLimit)
 			}
 		}
+	}
+}
+
+func TestVoterFreshnessLimitIgnoresTheIdleRoundOnABusyChain(t *testing.T) {
+	f := newStartupFixture(t, true)
+	f.config.Timing.IdleRound, f.config.SetStaleVoter = 30*time.Second, func(bool) {}
+	f.finalHeights.RaiseHeight(MaxCitationIdleRounds+1, chain.NetworkThreshold)
+	f.now = f.startedAt + freshness.MaxAge
+	if f.checkVoterFreshness(StateVoting); !f.isStaleVoter {
+		t.Errorf("isStaleVoter is false after %s and %d blocks without a citation", freshness.MaxAge, MaxCitationIdleRounds+1)
 	}
 }
