@@ -67,6 +67,31 @@ func TestStaleReportDoesNotReplaceAnUnprovedOne(t *testing.T) {
 	}
 }
 
+// blockedAccountBackend never responds to GetAccount.
+type blockedAccountBackend struct {
+	*rpctest.Chain
+	callCount atomic.Int64
+}
+
+func (b *blockedAccountBackend) GetAccount(ctx context.Context, _ Address) (api.Account, error) {
+	b.callCount.Add(1)
+	<-ctx.Done()
+	return api.Account{}, ctx.Err()
+}
+
+func TestUnresponsiveNodeDoesNotExhaustTheAccountDeadline(t *testing.T) {
+	t.Parallel()
+	ledger := buildChain(t, 3)
+	blocked := &blockedAccountBackend{Chain: ledger}
+	client, _ := startClient(t, ledger, Config{}, staleBackend{ledger}, blocked)
+	client.stragglerTimeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), client.getHeightProofTimeout())
+	defer cancel()
+	if account, err := client.GetAccount(ctx, signTransfer(ledger, 0, 0, 1).Sender); err != nil || account.Height != 3 || blocked.callCount.Load() == 0 {
+		t.Errorf("the account is %+v with error %v after %d blocked calls, expected height 3 after at least 1", account, err, blocked.callCount.Load())
+	}
+}
+
 func TestLongestHistoryPageCannotOmitItsFirstEntries(t *testing.T) {
 	t.Parallel()
 	ledger, lagging := buildChain(t, 3), buildChain(t, 0)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
@@ -98,6 +99,9 @@ func (c *Client) collectLatestReports(ctx context.Context, address Address, excl
 	timeout := c.getHeightProofTimeout()
 	if slices.ContainsFunc(responses, isCurrentReport) {
 		timeout = 2 * c.stragglerTimeout
+	} else if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		// Reserve a third of the time until deadline for the proof.
+		timeout = min(timeout, max(2*c.stragglerTimeout, time.Until(deadline)/3*2))
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

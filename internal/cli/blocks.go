@@ -13,6 +13,9 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 )
 
+// defaultRangeTimeout is the default --timeout of blocks and history. It must exceed the 12 s for which one false height delays a query.
+const defaultRangeTimeout = 30 * time.Second
+
 type entryOutput struct {
 	ID      client.Hash    `json:"id"`
 	Outcome client.Outcome `json:"outcome"`
@@ -58,7 +61,7 @@ func (b blockOutput) String() string {
 }
 
 func newBlocksCommand() *cobra.Command {
-	command, current := newNodeCommand("blocks --node URL [--from H] [--to H]", "Print the finalized order, checked against certificates", defaultQueryTimeout)
+	command, current := newNodeCommand("blocks --node URL [--from H] [--to H]", "Print the finalized order, checked against certificates", defaultRangeTimeout)
 	current.addThresholdFlag()
 	current.addTrustFlags()
 	current.trust.isPinOptional = true

@@ -25,7 +25,7 @@ type positionedOutput struct {
 }
 
 func newHistoryCommand() *cobra.Command {
-	command, current := newNodeCommand("history ADDRESS --node URL", "List an account's transfers from an archive node, oldest first", defaultQueryTimeout, "ADDRESS")
+	command, current := newNodeCommand("history ADDRESS --node URL", "List an account's transfers from an archive node, oldest first", defaultRangeTimeout, "ADDRESS")
 	current.addTrustFlags()
 	request := client.HistoryRequest{Limit: api.MaxHistoryLimit}
 	var to uint64
@@ -96,7 +96,8 @@ func (i *invocation) printHistory(connected *client.Client, request client.Histo
 	return entryCount, printing.Wait()
 }
 
-// readNextEntries advances request.From until a page has entries or it has passed to, within one --timeout.
+// readNextEntries advances request.From until a page has entries or a Next at a later height, or it has passed to, within one --timeout.
+// An empty last page does not end the call, or a growing chain would extend the wait for to indefinitely.
 func (i *invocation) readNextEntries(
 	connected *client.Client, request *client.HistoryRequest, to client.Height, totals *client.HistoryTotals,
 ) ([]client.HistoryEntry, error) {
@@ -110,12 +111,13 @@ func (i *invocation) readNextEntries(
 			return nil, errors.Join(lagErr, err)
 		}
 		totals.AddEntries(page.Entries)
+		hasLaterPage := page.Next != nil && page.Next.Height > request.From.Height
 		if page.Next != nil {
 			request.From = *page.Next
 		} else if page.FinalHeight >= request.From.Height {
 			request.From = client.Position{Height: page.FinalHeight + 1}
 		}
-		if len(page.Entries) > 0 || request.From.Height > to {
+		if len(page.Entries) > 0 || hasLaterPage || request.From.Height > to {
 			return page.Entries, nil
 		}
 		if page.Next == nil {

@@ -122,14 +122,22 @@ func (p *payment) getUserFilePath() (string, error) {
 // checkUserFile applies checkOtherChains to the file of recordNonceInUserFile, if the user has one.
 func (p *payment) checkUserFile() error {
 	path, pathErr := p.getUserFilePath()
-	if _, statErr := os.Stat(path); pathErr == nil && statErr == nil {
+	if pathErr == nil && !isUserFileAbsent(path) {
 		file, err := readNonceFile(path)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w; it may record this payment, so make it readable or pass --nonce-file", err)
 		}
 		return p.checkOtherChains(file)
 	}
 	return nil
+}
+
+// isUserFileAbsent reports whether path, a result of getUserFilePath, does not exist or is in a home
+// directory without search permission, as for a service that inherits the $HOME of another user.
+func isUserFileAbsent(path string) bool {
+	_, fileErr := os.Stat(path)
+	_, configDirectoryErr := os.Lstat(filepath.Dir(filepath.Dir(path)))
+	return errors.Is(fileErr, fs.ErrNotExist) || errors.Is(fileErr, syscall.ENOTDIR) || errors.Is(configDirectoryErr, fs.ErrPermission)
 }
 
 // recordNonceInUserFile applies checkOtherChains to a file in the user's configuration directory, which

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -42,6 +43,64 @@ func TestSuccessMeansTheWholeRange(t *testing.T) {
 	}
 }
 
+// falseHeightBackend reports a final height that has no proof.
+type falseHeightBackend struct {
+	*rpctest.Chain
+	hasProofRequest atomic.Bool
+}
+
+const falseFinalHeight = 100000
+
+func (*falseHeightBackend) GetFinalHeight(client.Percent) client.Height { return falseFinalHeight }
+
+func (b *falseHeightBackend) WaitForCommitChain(ctx context.Context, height client.Height, threshold client.Percent, acceptsSummit bool) (*api.CommitChain, error) {
+	if height == falseFinalHeight {
+		b.hasProofRequest.Store(true)
+	}
+	return b.Chain.WaitForCommitChain(ctx, height, threshold, acceptsSummit)
+}
+
+func TestFalseHeightDoesNotExhaustTheDefaultTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.ledger.Order(f.ledger.SignTransfer(0, 0, 10))
+	for _, command := range [][]string{{"blocks"}, {"history", f.payee}} {
+		t.Run(command[0], func(t *testing.T) {
+			t.Parallel()
+			backend := &falseHeightBackend{Chain: f.ledger}
+			url := f.ledger.StartServer(t, rpc.Config{Backend: backend}).URL
+			output, err := f.runCommand(append(command, "--json", "--node", url+","+f.url)...)
+			if err != nil || !strings.Contains(output, `"height":1,`) {
+				t.Errorf("the command printed %q with error %v, expected height 1", output, err)
+			}
+			if !backend.hasProofRequest.Load() {
+				t.Errorf("the command requested no proof of height %d", falseFinalHeight)
+			}
+		})
+	}
+}
+
+// slowPageBackend returns an empty history page of one block after 100 ms.
+type slowPageBackend struct{ *rpctest.Chain }
+
+func (slowPageBackend) ListAccountTransfers(_ context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
+	time.Sleep(100 * time.Millisecond)
+	return api.HistoryPage{Next: &api.Position{Height: request.From.Height + 1}}, nil
+}
+
+func TestAdvancingHistoryPageRestartsTheTimeout(t *testing.T) {
+	const timeout = 3 * time.Second
+	f := newFixture(t)
+	for nonce := range uint64(40) {
+		f.ledger.Order(f.ledger.SignTransfer(2, nonce, 1))
+	}
+	startTime := time.Now()
+	_, err := f.runCommand("history", f.payee, "--to", "35", "--timeout", timeout.String(),
+		"--node", f.ledger.StartServer(t, rpc.Config{Backend: slowPageBackend{f.ledger}}).URL)
+	if elapsed := time.Since(startTime); err != nil || elapsed < timeout {
+		t.Errorf("the error is %v after %s, expected success after more than %s", err, elapsed, timeout)
+	}
+}
+
 // pausingWriter blocks its first write for pause.
 type pausingWriter struct{ pause time.Duration }
 
@@ -58,7 +117,7 @@ func TestBlockedOutputDoesNotCountTowardTheTimeout(t *testing.T) {
 	}
 	command := newBlocksCommand()
 	command.SetOut(&pausingWriter{pause: defaultQueryTimeout + 100*time.Millisecond})
-	command.SetArgs([]string{"--node", f.url, "--to", "300"})
+	command.SetArgs([]string{"--node", f.url, "--to", "300", "--timeout", defaultQueryTimeout.String()})
 	testutil.RequireNoError(t, command.ExecuteContext(t.Context()))
 }
 

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/rpc"
@@ -55,6 +57,17 @@ func TestUserNonceFileIsCheckedOnceTheDefaultFileIsWritable(t *testing.T) {
 		t.Errorf("on the first chain the error is %v, expected the result of a retry without a recorded signature", err)
 	}
 	testutil.RequireNoError(t, f.payOnChain(exported, "--nonce-file", f.keyPath+".new"))
+}
+
+func TestInaccessibleUserNonceFileBlocksThePayment(t *testing.T) {
+	f, configDirectory := newFixture(t), t.TempDir()
+	t.Setenv("XDG_CONFIG_HOME", configDirectory)
+	// Unlike a permission mode, a symbolic link loop makes stat fail for root too.
+	testutil.RequireNoError(t, os.Symlink("bulrush", filepath.Join(configDirectory, "bulrush")))
+	if err := f.payOnChain(f.ledger); !errors.Is(err, syscall.ELOOP) || f.ledger.GetFinalHeight(1) != 0 {
+		t.Fatalf("the error is %v, expected ELOOP and that nothing is sent", err)
+	}
+	testutil.RequireNoError(t, f.payOnChain(f.ledger, "--nonce-file", f.keyPath+nonceFileSuffix))
 }
 
 func TestWritableNonceFileNeedsNoConfigurationDirectory(t *testing.T) {
