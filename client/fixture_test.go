@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -107,9 +108,10 @@ func preferFirstNode(client *Client) {
 	}
 }
 
-// postponeHedges keeps the hedge delay at its maximum, whatever the latencies are.
+// postponeHedges prevents every hedge, whatever the latencies are.
 func postponeHedges(client *Client) {
-	client.submitter.hedging.delay, client.submitter.hedging.minDelay = maxHedgeDelay, maxHedgeDelay
+	hedging := &client.submitter.hedging
+	hedging.delay, hedging.minDelay, hedging.maxDelay = time.Hour, time.Hour, time.Hour
 }
 
 func findNode(client *Client, index int) *node {

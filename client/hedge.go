@@ -28,15 +28,15 @@ type frontierPoint struct {
 
 // hedgePolicy tells from recent latencies when a transfer is late, and whether its node or the network is the cause.
 type hedgePolicy struct {
-	delay, minDelay, median, lowerQuartile time.Duration
-	samples                                [latencySampleCount]time.Duration
-	sampleCount, skippedCount              int
+	delay, minDelay, maxDelay, median, lowerQuartile time.Duration
+	samples                                          [latencySampleCount]time.Duration
+	sampleCount, skippedCount                        int
 	// frontier ascends in both fields.
 	frontier []frontierPoint
 }
 
 func newHedgePolicy() hedgePolicy {
-	return hedgePolicy{delay: initialHedgeDelay, minDelay: minHedgeDelay}
+	return hedgePolicy{delay: initialHedgeDelay, minDelay: minHedgeDelay, maxDelay: maxHedgeDelay}
 }
 
 func (h *hedgePolicy) recordLatency(start, end time.Time, inFlightCount int) {
@@ -55,7 +55,7 @@ func (h *hedgePolicy) recordLatency(start, end time.Time, inFlightCount int) {
 	slices.Sort(sorted)
 	h.lowerQuartile, h.median = sorted[len(sorted)/4], sorted[len(sorted)/2]
 	if h.sampleCount >= minSampleCount {
-		h.delay = min(max(sorted[len(sorted)*3/4]*3/2, h.minDelay), maxHedgeDelay)
+		h.delay = min(max(sorted[len(sorted)*3/4]*3/2, h.minDelay), h.maxDelay)
 	}
 }
 
@@ -99,5 +99,5 @@ func (h *hedgePolicy) getDelay(hedgeCount int, threshold Percent) time.Duration 
 	if threshold > DefaultThreshold {
 		shift++
 	}
-	return min(h.delay<<shift, maxHedgeDelay)
+	return min(h.delay<<shift, h.maxDelay)
 }

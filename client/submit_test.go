@@ -29,7 +29,7 @@ func TestOneSenderUsesOneNodeAndSharesCertificates(t *testing.T) {
 	client, servers := startClient(t, ledger, Config{}, nil, nil, nil)
 	postponeHedges(client)
 	transfers := signTransfers(ledger, 0, 1500)
-	results := client.SubmitMany(t.Context(), transfers, SubmitOptions{})
+	results := client.SubmitMany(t.Context(), transfers, SubmitOptions{Timeout: 5 * time.Minute})
 	for index, result := range results {
 		expectResult(t, result, StatusFinal, "")
 		if result.ID != transfers[index].ComputeID(ledger.Network.ChainID) || result.Outcome != Applied || result.Threshold != rpctest.Threshold ||

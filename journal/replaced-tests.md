@@ -30,3 +30,6 @@ The first host could send its whole flood on the initial burst, before the other
 
 `TestNodeWithAHungDiskIsNotReady` failed on busy cores. It waited for a refusal with `catching_up`, which lasts only about 1 s, until the replica's finality timeout changes the reason to `no_quorum`.
 A first repair, which hangs the disk only in the state `voting`, did not end the failures. The test now accepts both reasons, but requires that the first submission is refused. It fails without `overrideState`.
+
+`TestOneSenderUsesOneNodeAndSharesCertificates` failed once under the race detector on a busy machine: it took 24 s, and its helper postponed hedges by only 10 s.
+The helper now prevents them, and the checks are unchanged.
