@@ -10,6 +10,8 @@
 | 8300007 | 162 light validators with `old_payload_requests` | The same, and the refusals cost twice as much again. |
 | 6300126 | 98 `evidence_flood` | Bundles above the cost limit got no penalty from a starting node, or for a later round. Starting nodes also repeated their requests to busy peers every second. |
 
+A later campaign, without `--until-resumed`, had 2 late seeds among 30: 91000016 (48 `request_flood`) and 91000007 (32 `packet_flood`, 37 `signature_flood`). Both share cores and have other attackers too; their cause was not traced.
+
 **Fixed parts.**
 
 | change | test |
