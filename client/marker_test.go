@@ -93,6 +93,8 @@ func TestExternalSignerNeedsOneMarkerForManyPayments(t *testing.T) {
 	if account, _ := ledger.GetAccount(t.Context(), key.GetPublicKey()); appliedCount != 100 || account.Nonce != 101 {
 		t.Errorf("%d payments are applied and the nonce is %d, expected 100 and 101", appliedCount, account.Nonce)
 	}
+	wallet.ownership.mutex.Lock()
+	defer wallet.ownership.mutex.Unlock()
 	if tracker := wallet.ownership; len(tracker.signed)+len(tracker.isFinal) != 0 {
 		t.Errorf("the tracker holds %d transfers and %d results, expected none", len(tracker.signed), len(tracker.isFinal))
 	}
