@@ -33,3 +33,6 @@ A first repair, which hangs the disk only in the state `voting`, did not end the
 
 `TestOneSenderUsesOneNodeAndSharesCertificates` failed once under the race detector on a busy machine: it took 24 s, and its helper postponed hedges by only 10 s.
 The helper now prevents them, and the checks are unchanged.
+
+On an overloaded machine, `TestExternalSignerNeedsOneMarkerForManyPayments` read a map without its mutex, and four tests of the node failed because `Send` could not read a nonce.
+The first now takes the mutex. `requireFinalTransfer` repeats only that read, and still requires the one signed transfer to be applied.

@@ -131,7 +131,13 @@ func (n *testNode) newClient(t *testing.T, scheme string, tlsConfig *tls.Config)
 
 func requireFinalTransfer(t *testing.T, nodeClient *client.Client, key *keys.PrivateKey) client.Result {
 	t.Helper()
-	result, err := nodeClient.NewWallet(key.ToEd25519()).Send(t.Context(), keys.Generate().GetPublicKey(), 5000, client.SubmitOptions{Timeout: testTimeout})
+	var result client.Result
+	var err error
+	// A slow sync can stall the chain, and Send then fails before it signs.
+	testutil.WaitUntil(t, testTimeout, "the wallet has signed the transfer", func() bool {
+		result, err = nodeClient.NewWallet(key.ToEd25519()).Send(t.Context(), keys.Generate().GetPublicKey(), 5000, client.SubmitOptions{Timeout: testTimeout})
+		return err == nil || !strings.HasPrefix(err.Error(), "read the nonce")
+	})
 	if err != nil || result.Status != client.StatusFinal || result.Outcome != client.Applied {
 		t.Fatalf("transfer has result %+v and error %v", result, err)
 	}
