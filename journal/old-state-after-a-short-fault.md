@@ -11,8 +11,7 @@
 
 **Cost.** Up to 1.5 s for a nonce or a final height just after a stall. With regular blocks, the second one takes about that interval anyway.
 
-**Remains.** The wait is no proof: a backlog that drains more slowly still ends it early, as for 1 of 20 nonces after the pause (`TestKnownIssueSlowBacklogEndsTheWaitForNewBlocks`).
-Freshness statements for a nonce that is drawn after the call would be one. That was not built; they are collected only every 0.5 to 1.5 s, and earlier versions sign none.
+**Remained.** The wait is no proof: a backlog that drains more slowly still ended it early, as for 1 of 20 nonces after the pause. A [read index](old-nonce-behind-a-slow-link.md) fixed that.
 
 **Exact attempt, not kept.** A prototype made a voting validator wait for the height of a proposal that cites one of its units from after the call.
 On four idle validators, the median wait rose from 0.52 to 1.27 s, which precedes every first payment. After pauses of 1.5 to 14 s neither it nor the current wait gave an old height, so the run showed no gain.

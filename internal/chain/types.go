@@ -67,6 +67,7 @@ const (
 const (
 	DomainFreshness Domain = iota + 32
 	DomainFreshnessNonces
+	DomainReadIndex
 )
 
 // DomainRelay is that of a message between validators that takes a relay.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
@@ -48,6 +50,20 @@ func (c *Core) FindHighestVote() chain.Height {
 	height := c.graph.Genesis.Height
 	for _, unit := range c.graph.GetChain(c.config.Self) {
 		height = max(height, unit.Vote.Height)
+	}
+	return height
+}
+
+// FindHighestPayloadVote returns the greatest height of a block with a payload that a vote of the validator
+// supports. The result is at least minHeight and the height of the era's start.
+func (c *Core) FindHighestPayloadVote(minHeight chain.Height) chain.Height {
+	height := max(minHeight, c.graph.Genesis.Height)
+	for _, unit := range slices.Backward(c.graph.GetChain(c.config.Self)) {
+		for block := unit.Vote; block.Height > height; block = block.Parent {
+			if block.Header.PayloadSize != 0 {
+				height = block.Height
+			}
+		}
 	}
 	return height
 }

@@ -103,7 +103,7 @@ type node struct {
 	events        eventLog
 	inspector     inspector
 	pauses        pauseMonitor
-	// pendingSignal wakes the loop when the pool becomes non-empty.
+	// pendingSignal wakes the loop when the pool becomes non-empty or a read needs a confirmation.
 	pendingSignal chan struct{}
 	genesisJSON   []byte
 	roleListener  RoleListener
@@ -239,6 +239,7 @@ func (n *node) openReplica(ctx context.Context) error {
 		Network: network, Ledger: n.ledger, Verifier: verifier, FS: storage.OSFS{}, Directory: n.home.GetPath(home.IndexDirectory),
 		DiskCap: int64(settings.Storage.DiskCap), Archive: settings.Storage.Archive, Threshold: threshold, Logger: n.logger,
 		OnPending: func() { sendSignal(n.pendingSignal) }, GetSourceHash: n.mesh.GetSourceHash,
+		OnPendingRead: func() { sendSignal(n.pendingSignal) },
 	})
 	n.pauses.DataBackend = n.payments
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
@@ -266,6 +267,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	replicaConfig.MeasureRoundTrip = n.mesh.MeasureRoundTrip
 	replicaConfig.ReplacePeer = n.mesh.ReplacePeer
 	replicaConfig.LacksFreshness, replicaConfig.GetStatedLag = n.mesh.LacksFreshness, n.getLag
+	replicaConfig.LacksReadIndex, replicaConfig.Reads = n.mesh.LacksReadIndex, n.payments
 	replicaConfig.SetStaleVoter = n.events.setStaleVoter
 	replicaConfig.GetConnectionGeneration = n.mesh.GetConnectionGeneration
 	replicaConfig.GetConnectionKey = n.mesh.GetConnectionKey

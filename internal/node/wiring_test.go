@@ -43,6 +43,7 @@ func TestNodeSetsTheReplicaCallbacksForSigningAndFreshness(t *testing.T) {
 	replicaConfig := reflect.ValueOf(createNodes(t, 1)[0].openWithoutServices(t).replica).Elem().FieldByName("config")
 	for _, name := range []string{
 		"GetTime", "CloseConnection", "SetConnectionsDisabled", "GetConnectionKey", "HasDuplicate", "LacksRegistration", "LacksFreshness", "GetStatedLag",
+		"LacksReadIndex", "Reads",
 	} {
 		if replicaConfig.FieldByName(name).IsNil() {
 			t.Errorf("Config.%s is nil", name)

@@ -60,20 +60,44 @@ func TestNodeWithoutAQuorumGivesNoNegativeLookup(t *testing.T) {
 }
 
 func TestFreshReadWaitsForTheBacklogOfAPartition(t *testing.T) {
-	testutil.RequireNoError(t, checkReadAfterPartition(t, 10*time.Millisecond))
+	testutil.RequireNoError(t, checkReadAfterPartition(t, 10*time.Millisecond, false))
 }
 
-func TestKnownIssueSlowBacklogEndsTheWaitForNewBlocks(t *testing.T) {
-	testutil.ExpectFailure(t, "a block does not show whether it became final before the call", func() error {
-		return checkReadAfterPartition(t, 300*time.Millisecond)
+func TestSlowBacklogDoesNotEndTheWaitForNewBlocks(t *testing.T) {
+	testutil.RequireNoError(t, checkReadAfterPartition(t, 300*time.Millisecond, true))
+}
+
+func TestConfirmationDoesNotCoverALaterRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, errs := newTestNode(t, false), make(chan error, 2)
+		node.config.OnPendingRead = func() {}
+		for range 2 {
+			go func() { errs <- node.WaitForNewBlocks(t.Context()) }()
+			synctest.Wait()
+		}
+		node.ConfirmReads(node.GetPendingRead() - 1)
+		for range newBlockCount {
+			node.finalizeEmptyBlocks(1)
+			synctest.Wait()
+		}
+		node.checkError(<-errs)
+		if err, _ := errors.AsType[*api.UnavailableError](<-errs); err == nil || err.Reason != api.ReasonNoQuorum {
+			t.Errorf("the unconfirmed read has error %v, expected no_quorum", err)
+		}
+		if sequence := node.GetPendingRead(); sequence != 0 {
+			t.Errorf("read %d is pending after its timeout", sequence)
+		}
 	})
 }
 
 // checkReadAfterPartition delivers the backlog of a partition of 1 s with one block per blockInterval.
-func checkReadAfterPartition(t *testing.T, blockInterval time.Duration) (heightErr error) {
+func checkReadAfterPartition(t *testing.T, blockInterval time.Duration, needsConfirmation bool) (heightErr error) {
 	synctest.Test(t, func(t *testing.T) {
 		const backlogCount = 10
 		node := newTestNode(t, false)
+		if needsConfirmation {
+			node.config.OnPendingRead = func() {}
+		}
 		node.finalizeEmptyBlocks(1)
 		time.Sleep(time.Second)
 		heights := make(chan chain.Height, 1)
@@ -87,6 +111,7 @@ func checkReadAfterPartition(t *testing.T, blockInterval time.Duration) (heightE
 			time.Sleep(10 * time.Millisecond)
 			node.finalizeEmptyBlocks(1)
 		}
+		node.ConfirmReads(node.GetPendingRead())
 		if height := <-heights; height != 1+backlogCount {
 			heightErr = fmt.Errorf("the wait ended at height %d, expected %d", height, 1+backlogCount)
 		}

@@ -59,6 +59,9 @@ type Config struct {
 	Threshold chain.Percent
 	// OnPending, if set, is called from any goroutine when the pool becomes non-empty. It must not block.
 	OnPending func()
+	// OnPendingRead is called from any goroutine when GetPendingRead has risen. It must not
+	// block. If it is nil, WaitForNewBlocks does not wait for ConfirmReads.
+	OnPendingRead func()
 	// GetSourceHash, if set, identifies the host of a peer.
 	GetSourceHash func(transport.PeerID) uint64
 	Logger        *slog.Logger
@@ -103,6 +106,10 @@ type Service struct {
 	// reportChanged is broadcast after each change of report.
 	reportChanged notify.Broadcaster
 	reportMutex   sync.Mutex
+
+	// readSequence counts the calls of WaitForNewBlocks, and openReadCount those that have not returned.
+	readSequence  atomic.Uint64
+	openReadCount atomic.Int64
 }
 
 // report is what the replica has told this service. A published value is immutable.
@@ -121,6 +128,8 @@ type report struct {
 	caughtUpHeight chain.Height
 	// riseTime and backlogEndTime are set by recordRise.
 	riseTime, backlogEndTime time.Time
+	// confirmedReadSequence is the highest argument of ConfirmReads.
+	confirmedReadSequence uint64
 }
 
 // getUnavailableReason returns why the node must not serve reads, or "".

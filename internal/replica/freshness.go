@@ -14,6 +14,7 @@ type freshnessState struct {
 	freshnessMonitor *freshness.Monitor
 	// freshnessCollector is nil in an observer.
 	freshnessCollector *freshness.Collector
+	readIndex          *freshness.ReadIndex
 	voterFreshnessState
 }
 
@@ -29,6 +30,18 @@ func (r *Replica) initializeFreshness(self transport.PeerID) {
 		// The read barrier keeps a validator from serving a state that is older than its start.
 		r.freshnessMonitor.RecordCurrent(r.now)
 	}
+	config.GetHeight, config.LacksSupport = r.getReadIndexHeight, r.config.LacksReadIndex
+	r.readIndex = freshness.NewReadIndex(config, r.config.Reads)
+}
+
+// getReadIndexHeight returns a height above which the validator has voted for no transfer.
+// The read barrier covers the final blocks whose votes the log has lost.
+func (r *Replica) getReadIndexHeight() chain.Height {
+	height := max(r.getLatestCertifiedHeight(), r.GetReadBarrier())
+	if r.core == nil {
+		return height
+	}
+	return r.core.FindHighestPayloadVote(height)
 }
 
 func (r *Replica) getLatestCertifiedHeight() chain.Height {
@@ -50,9 +63,12 @@ func (r *Replica) getStatedLag() time.Duration {
 
 func (r *Replica) handleFreshnessMessage(peer transport.PeerID, encoded []byte) {
 	var err error
-	if encoded[0] == freshness.KindResponse {
+	switch {
+	case encoded[0] >= freshness.FirstReadIndexKind:
+		err = r.readIndex.HandleMessage(r.now, peer, encoded)
+	case encoded[0] == freshness.KindResponse:
 		err = r.freshnessMonitor.HandleMessage(peer, encoded)
-	} else if r.isValidator {
+	case r.isValidator:
 		err = r.freshnessCollector.HandleMessage(r.now, peer, encoded)
 	}
 	if err != nil {

@@ -45,7 +45,7 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleLinkProbeMessage(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == kindRelayedEntries && r.isValidatorLink(peer):
 		r.handleRelayedEntries(peer, encoded[1:])
-	case encoded[0] >= freshness.KindRequest && encoded[0] <= freshness.KindResponse:
+	case encoded[0] >= freshness.KindRequest && encoded[0] <= freshness.LastReadIndexKind:
 		r.handleFreshnessMessage(peer, encoded)
 	case encoded[0] == KindRelayedMessage && r.isValidatorLink(peer):
 		r.handleRelayedMessage(chain.ValidatorIndex(peer), encoded)

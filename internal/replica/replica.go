@@ -23,6 +23,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
@@ -47,6 +48,10 @@ type Config struct {
 	ReplacePeer func(transport.PeerID)
 	// LacksFreshness reports whether a connected peer is of a release that signs no freshness statements. It may be nil.
 	LacksFreshness func(transport.PeerID) bool
+	// LacksReadIndex reports the same for read index statements. It may be nil.
+	LacksReadIndex func(transport.PeerID) bool
+	// Reads may be nil. Call Advance after a read has begun.
+	Reads freshness.ReadQueue
 	// SetStaleVoter gets true once the state of a voting validator may be freshness.MaxAge old, and false
 	// once it is newer. It precedes Listener.OnState. If it is nil, that age is not checked.
 	SetStaleVoter func(isStale bool)
@@ -264,6 +269,9 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.deadline = min(r.deadline, r.aggregator.SendDue(now, r.sendEncoded))
 		r.sendBanRequests()
 		r.reportChanges()
+	}
+	if r.err == nil && r.job == nil {
+		r.deadline = min(r.deadline, r.readIndex.Advance(now, r.reportedHeights[chain.NetworkThreshold]))
 	}
 	return r.deadline, r.err
 }

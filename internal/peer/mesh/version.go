@@ -9,7 +9,7 @@ import (
 const (
 	// ProtocolVersion is the highest version of the peer protocol that this build speaks.
 	// A connection uses the highest version that both ends speak.
-	ProtocolVersion = 6
+	ProtocolVersion = 7
 	// minProtocolVersion is the lowest one.
 	minProtocolVersion = 4
 	// lastSingleVersion is the last version whose refusals name no range.

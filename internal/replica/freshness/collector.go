@@ -30,6 +30,8 @@ type Collector struct {
 	collections   []*collection
 	// queryAllowedAt is indexed by validator. It allows one query per interval, and a burst of two.
 	queryAllowedAt []time.Duration
+	// handleOwnResponse takes the responses for the nonces of config.Self.
+	handleOwnResponse func(*message)
 }
 
 type collection struct {
@@ -84,7 +86,7 @@ func (c *Collector) handleQuery(now time.Duration, peer transport.PeerID, digest
 	interval := c.config.getInterval()
 	c.queryAllowedAt[peer] = max(c.queryAllowedAt[peer], now-interval) + interval
 	if signed := c.signStatement(digest); signed != nil {
-		response := message{kind: KindStatement, digest: digest, statements: signed}
+		response := message{kind: KindStatement, isReadIndex: c.config.isReadIndex, digest: digest, statements: signed}
 		c.config.Transport.Send(peer, transport.LaneLive, response.encodeMessage())
 	}
 }
@@ -95,7 +97,10 @@ func (c *Collector) signStatement(digest chain.Hash) []statement {
 	if c.config.Signer == nil || signed.lag >= MaxAge {
 		return nil
 	}
-	signed.signature = c.config.Signer.Sign(signed.buildSigningMessage(c.config.Network, digest))
+	if c.config.isReadIndex {
+		_, signed.unsupportedWeight = c.config.sumConnectedWeight()
+	}
+	signed.signature = c.config.Signer.Sign(signed.buildSigningMessage(c.config.Network, digest, c.config.isReadIndex))
 	return []statement{signed}
 }
 
@@ -145,11 +150,11 @@ func (c *Collector) startCollection(now time.Duration) {
 	started.unsentStatements = c.signStatement(started.digest)
 	c.collections, c.startAt = append(c.collections, started), now+c.config.getInterval()
 
-	query := (&message{kind: KindQuery, digest: started.digest}).encodeMessage()
+	query := (&message{kind: KindQuery, isReadIndex: c.config.isReadIndex, digest: started.digest}).encodeMessage()
 	validators := c.config.Network.Validators
 	var queriedWeight chain.Weight
 	for _, index := range c.random.Perm(validators.Len()) {
-		if 2*queriedWeight > validators.TotalWeight && len(started.isAwaited) >= minQueryCount {
+		if !c.config.isReadIndex && 2*queriedWeight > validators.TotalWeight && len(started.isAwaited) >= minQueryCount {
 			return
 		}
 		if peer := transport.PeerID(index); c.config.isConnected(peer) && !c.config.lacksSupport(peer) {
@@ -160,9 +165,14 @@ func (c *Collector) startCollection(now time.Duration) {
 }
 
 func (c *Collector) sendResponse(now time.Duration, open *collection) {
-	response := (&message{kind: KindResponse, nonces: open.nonces, statements: open.unsentStatements}).encodeMessage()
+	response := &message{kind: KindResponse, isReadIndex: c.config.isReadIndex, nonces: open.nonces, statements: open.unsentStatements}
+	encoded := response.encodeMessage()
 	for _, peer := range open.peers {
-		c.config.Transport.Send(peer, transport.LaneLive, response)
+		if peer == c.config.Self {
+			c.handleOwnResponse(response)
+		} else {
+			c.config.Transport.Send(peer, transport.LaneLive, encoded)
+		}
 	}
 	open.responseDelay *= 2
 	open.unsentStatements, open.respondAt = nil, now+open.responseDelay

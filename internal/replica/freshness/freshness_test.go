@@ -29,6 +29,10 @@ type fixture struct {
 	observerPeers []transport.PeerID
 	monitor       *Monitor
 	collectors    []*Collector
+	// configs has an element for each validator and the observer.
+	configs []Config
+	// isLinkCut may be nil.
+	isLinkCut func(first, second transport.PeerID) bool
 	// heights has an element for each validator and the observer.
 	heights      []chain.Height
 	lags         []time.Duration
@@ -52,6 +56,9 @@ func (e endpoint) Send(peer transport.PeerID, _ transport.Lane, encoded []byte) 
 }
 
 func (e endpoint) IsConnected(peer transport.PeerID) bool {
+	if isCut := e.fixture.isLinkCut; isCut != nil && isCut(min(e.self, peer), max(e.self, peer)) {
+		return false
+	}
 	return e.self != e.fixture.observer || slices.Contains(e.fixture.observerPeers, peer)
 }
 
@@ -75,6 +82,7 @@ func newFixture(t *testing.T, validatorCount int) *fixture {
 			config.Signer = signers[index]
 			f.collectors = append(f.collectors, NewCollector(config))
 		}
+		f.configs = append(f.configs, config)
 	}
 	return f
 }
@@ -234,6 +242,8 @@ func FuzzDecodeMessage(f *testing.F) {
 		{kind: KindStatement, statements: make([]statement, 1)},
 		{kind: KindResponse, nonces: make([]nonce, 2), statements: make([]statement, 3)},
 	} {
+		f.Add(seed.encodeMessage())
+		seed.isReadIndex = true
 		f.Add(seed.encodeMessage())
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -8,6 +8,8 @@
 //
 // Over a third of the weight includes an honest validator. A node that has reached the heights of such
 // statements therefore holds every block that this validator had certified when the node drew the nonce.
+//
+// A ReadIndex uses the same exchange, with other message kinds, to order single reads after all final transfers.
 package freshness
 
 import (
@@ -31,6 +33,12 @@ const (
 	KindStatement
 	// KindResponse is followed by the list of nonces and a list of statements.
 	KindResponse
+	// FirstReadIndexKind starts the same four kinds for a ReadIndex.
+	FirstReadIndexKind
+	// LastReadIndexKind is the response to a ReadIndex.
+	LastReadIndexKind = KindResponse + readIndexKindOffset
+
+	readIndexKindOffset = FirstReadIndexKind - KindRequest
 )
 
 const (
@@ -39,6 +47,9 @@ const (
 
 	// A Collector starts one collection per interval, which limits the queries that any validator gets to about 100/s.
 	minInterval, intervalPerValidator = 500 * time.Millisecond, 5 * time.Millisecond
+
+	// minReadIndexInterval replaces minInterval for a ReadIndex.
+	minReadIndexInterval = 50 * time.Millisecond
 
 	// maxNonceCount limits one collection.
 	maxNonceCount = 256
@@ -64,10 +75,29 @@ type Config struct {
 	LacksSupport func(transport.PeerID) bool
 	// ReplacePeer makes an observer connect to another validator instead of this one. It may be nil.
 	ReplacePeer func(transport.PeerID)
+	// isReadIndex is set by NewReadIndex.
+	isReadIndex bool
 }
 
 func (c *Config) getInterval() time.Duration {
-	return max(minInterval, time.Duration(c.Network.Validators.Len())*intervalPerValidator)
+	interval := time.Duration(c.Network.Validators.Len()) * intervalPerValidator
+	if c.isReadIndex {
+		return max(minReadIndexInterval, interval)
+	}
+	return max(minInterval, interval)
+}
+
+// sumConnectedWeight returns the weight of the connected validators, and of those among them that lack support.
+func (c *Config) sumConnectedWeight() (connectedWeight, unsupportedWeight chain.Weight) {
+	for index, weight := range c.Network.Validators.Weights {
+		if peer := transport.PeerID(index); c.isConnected(peer) {
+			connectedWeight += weight
+			if c.lacksSupport(peer) {
+				unsupportedWeight += weight
+			}
+		}
+	}
+	return connectedWeight, unsupportedWeight
 }
 
 func (c *Config) isConnected(peer transport.PeerID) bool {
@@ -81,24 +111,36 @@ func (c *Config) lacksSupport(peer transport.PeerID) bool {
 type nonce [16]byte
 
 // statement says that signer had certified no block above height, and was at most lag behind the network.
+// For a ReadIndex, it also says that signer had voted for no transfer above height, and lag is 0.
 type statement struct {
-	signer    chain.ValidatorIndex
-	height    chain.Height
-	lag       time.Duration
-	signature chain.Signature
+	signer chain.ValidatorIndex
+	height chain.Height
+	lag    time.Duration
+	// unsupportedWeight is that of the signer's connected peers without support. Only a ReadIndex transmits it.
+	unsupportedWeight chain.Weight
+	signature         chain.Signature
 }
 
-func (s *statement) appendFields(buffer []byte) []byte {
+func (s *statement) appendFields(buffer []byte, isReadIndex bool) []byte {
+	if isReadIndex {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(s.unsupportedWeight))
+	}
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(buffer, uint16(s.signer)), uint64(s.height))
 	return binary.BigEndian.AppendUint32(buffer, uint32(min(s.lag.Milliseconds(), math.MaxUint32)))
 }
 
-func (s *statement) buildSigningMessage(network *chain.Network, digest chain.Hash) []byte {
-	return chain.BuildSigningMessage(chain.DomainFreshness,
-		chain.HashParts(chain.DomainFreshness, network.ChainID[:], digest[:], s.appendFields(nil)))
+func (s *statement) buildSigningMessage(network *chain.Network, digest chain.Hash, isReadIndex bool) []byte {
+	domain := chain.DomainFreshness
+	if isReadIndex {
+		domain = chain.DomainReadIndex
+	}
+	return chain.BuildSigningMessage(domain, chain.HashParts(domain, network.ChainID[:], digest[:], s.appendFields(nil, isReadIndex)))
 }
 
-func readStatement(reader *codec.Reader, validators *chain.ValidatorSet) (read statement) {
+func readStatement(reader *codec.Reader, validators *chain.ValidatorSet, isReadIndex bool) (read statement) {
+	if isReadIndex {
+		read.unsupportedWeight = chain.Weight(reader.ReadUint64())
+	}
 	read.signer, read.height = validators.ReadIndex(reader), chain.Height(reader.ReadUint64())
 	read.lag = time.Duration(reader.ReadUint32()) * time.Millisecond
 	reader.ReadInto(read.signature[:])
@@ -119,14 +161,19 @@ func computeDigest(nonces []nonce) chain.Hash {
 
 // message leaves empty the fields that its kind lacks.
 type message struct {
-	kind       byte
-	digest     chain.Hash
-	nonces     []nonce
-	statements []statement
+	// kind is from KindRequest to KindResponse. With isReadIndex, it is encoded with readIndexKindOffset.
+	kind        byte
+	isReadIndex bool
+	digest      chain.Hash
+	nonces      []nonce
+	statements  []statement
 }
 
 func (m *message) encodeMessage() []byte {
 	buffer := []byte{m.kind}
+	if m.isReadIndex {
+		buffer[0] += readIndexKindOffset
+	}
 	switch m.kind {
 	case KindRequest:
 		buffer = append(buffer, m.nonces[0][:]...)
@@ -136,7 +183,7 @@ func (m *message) encodeMessage() []byte {
 		buffer = codec.AppendCount(appendNonces(buffer, m.nonces), len(m.statements))
 	}
 	for index := range m.statements {
-		buffer = append(m.statements[index].appendFields(buffer), m.statements[index].signature[:]...)
+		buffer = append(m.statements[index].appendFields(buffer, m.isReadIndex), m.statements[index].signature[:]...)
 	}
 	return buffer
 }
@@ -144,6 +191,9 @@ func (m *message) encodeMessage() []byte {
 func decodeMessage(validators *chain.ValidatorSet, encoded []byte) (*message, error) {
 	reader := codec.NewReader(encoded)
 	decoded := &message{kind: reader.ReadUint8()}
+	if decoded.kind >= FirstReadIndexKind && decoded.kind <= LastReadIndexKind {
+		decoded.kind, decoded.isReadIndex = decoded.kind-readIndexKindOffset, true
+	}
 	readNonces := func(count int) {
 		decoded.nonces = make([]nonce, count)
 		for index := range decoded.nonces {
@@ -157,11 +207,11 @@ func decodeMessage(validators *chain.ValidatorSet, encoded []byte) (*message, er
 		decoded.digest = chain.ReadHash(reader)
 	case KindStatement:
 		decoded.digest = chain.ReadHash(reader)
-		decoded.statements = []statement{readStatement(reader, validators)}
+		decoded.statements = []statement{readStatement(reader, validators, decoded.isReadIndex)}
 	case KindResponse:
 		readNonces(reader.ReadCount(maxNonceCount, len(nonce{})))
 		for range reader.ReadCount(validators.Len(), statementSize) {
-			decoded.statements = append(decoded.statements, readStatement(reader, validators))
+			decoded.statements = append(decoded.statements, readStatement(reader, validators, decoded.isReadIndex))
 		}
 	default:
 		reader.Failf("unknown kind %d", decoded.kind)

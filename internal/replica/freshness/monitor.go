@@ -2,8 +2,6 @@ package freshness
 
 import (
 	"cmp"
-	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,16 +22,11 @@ const (
 // Validators of earlier releases sign none. So the node is exempt once validators with over a third of
 // the weight, which hostile ones alone do not have, were last connected with such a release.
 type Monitor struct {
-	config Config
+	requester
+	// requestAt is the earliest time of the next request.
+	requestAt time.Duration
 	// expiresAt is the time at which the node's state may be MaxAge old.
 	expiresAt time.Duration
-	// requests have not expired, oldest first. The next is not before requestAt.
-	requests     []*sentRequest
-	requestCount uint64
-	requestAt    time.Duration
-	// peerOrder is a permutation of the validators, and peerIndex the element that got the last request.
-	peerOrder []int
-	peerIndex int
 	// replaceAt is the earliest time of the next replacement, or 0 while none is needed.
 	replaceAt time.Duration
 	// evaluatedHeight is the node's height when expiresAt was last computed.
@@ -44,19 +37,10 @@ type Monitor struct {
 	unsupportedWeight chain.Weight
 }
 
-type sentRequest struct {
-	nonce  nonce
-	peer   transport.PeerID
-	sentAt time.Duration
-	// isChecked limits the signature checks to one for each validator.
-	isChecked  map[chain.ValidatorIndex]bool
-	statements []statement
-}
-
 // NewMonitor returns a Monitor whose state has expired.
 func NewMonitor(config Config) *Monitor {
 	count := config.Network.Validators.Len()
-	return &Monitor{config: config, peerOrder: rand.New(rand.NewPCG(config.Seed, 2)).Perm(count), lacksSupport: make([]bool, count)}
+	return &Monitor{requester: newRequester(config), lacksSupport: make([]bool, count)}
 }
 
 // RecordCurrent records that the node was current at currentAt by other means, such as its own votes.
@@ -88,32 +72,9 @@ func (m *Monitor) HandleMessage(peer transport.PeerID, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	index := slices.IndexFunc(m.requests, func(sent *sentRequest) bool {
-		return sent.peer == peer && slices.Contains(received.nonces, sent.nonce)
-	})
-	if index < 0 {
-		return nil
-	}
-	sent, digest := m.requests[index], computeDigest(received.nonces)
-	statements := slices.DeleteFunc(received.statements, func(each statement) bool {
-		isIgnored := sent.isChecked[each.signer] || transport.PeerID(each.signer) == m.config.Self
-		sent.isChecked[each.signer] = true
-		return isIgnored
-	})
-	checks := make([]chain.SignatureCheck, len(statements))
-	for index := range statements {
-		each := &statements[index]
-		checks[index] = chain.SignatureCheck{
-			Key: &m.config.Network.Validators.Keys[each.signer], Signature: &each.signature,
-			Message: each.buildSigningMessage(m.config.Network, digest),
-		}
-	}
-	isBatchValid := m.config.Verifier.VerifyAll(checks)
-	for index, each := range statements {
-		if isBatchValid || m.config.Verifier.VerifyAll(checks[index:index+1]) {
-			sent.statements, m.hasNewStatements = append(sent.statements, each), true
-			m.recordSupport(each.signer, false)
-		}
+	for _, each := range m.acceptStatements(peer, received) {
+		m.hasNewStatements = true
+		m.recordSupport(each.signer, false)
 	}
 	return nil
 }
@@ -129,6 +90,7 @@ func (m *Monitor) CheckFreshness(now time.Duration) (isFresh bool, deadline time
 	isExempt := m.config.Network.Validators.ExceedsOneThird(m.unsupportedWeight)
 	renewalTime := m.expiresAt - MaxAge + renewalAge
 	if now >= max(renewalTime, m.requestAt) {
+		m.requestAt = now + m.config.getInterval()
 		m.sendRequest(now)
 	}
 	deadline = max(renewalTime, m.requestAt)
@@ -168,25 +130,6 @@ func (m *Monitor) computeExpiryTime(height chain.Height) time.Duration {
 		}
 	}
 	return 0
-}
-
-// sendRequest gives each connected validator its turn.
-func (m *Monitor) sendRequest(now time.Duration) {
-	m.requestAt = now + m.config.getInterval()
-	for range m.peerOrder {
-		m.peerIndex = (m.peerIndex + 1) % len(m.peerOrder)
-		peer := transport.PeerID(m.peerOrder[m.peerIndex])
-		if !m.config.isConnected(peer) || m.config.lacksSupport(peer) {
-			continue
-		}
-		m.requestCount++
-		hash := chain.HashParts(chain.DomainFreshnessNonces,
-			binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.config.Seed), m.requestCount))
-		sent := &sentRequest{nonce: nonce(hash[:]), peer: peer, sentAt: now, isChecked: map[chain.ValidatorIndex]bool{}}
-		m.requests = append(m.requests, sent)
-		m.config.Transport.Send(sent.peer, transport.LaneLive, (&message{kind: KindRequest, nonces: []nonce{sent.nonce}}).encodeMessage())
-		return
-	}
 }
 
 // replaceUnsupportedPeers makes an observer find either a supporting peer or the weight for its exemption.

@@ -12,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -55,6 +56,8 @@ type node struct {
 	// The directions of spec.SlowLink are busy until these times.
 	slowUplinkFreeAt, slowDownlinkFreeAt time.Duration
 
+	// reads is nil unless a script sets it before the node starts.
+	reads freshness.ReadQueue
 	// extraJobDelay is added to the duration of each job.
 	extraJobDelay time.Duration
 	// downCount and pauseCount are the active faults that keep the process stopped or paused.
@@ -153,7 +156,7 @@ func (n *node) openComponents() (err error) {
 	n.replica, err = replica.Open(replica.Config{
 		Network: network, PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: chargedVerifier{n},
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
-		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n},
+		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n}, Reads: n.reads,
 		UplinkBytesPerSecond: int(n.spec.Bandwidth), LacksRegistration: func(transport.PeerID) bool { return false },
 		CloseConnection: n.closeConnectionTo, GetTime: n.getLocalTime, Worker: n.getWorker(), GetConnectionKey: func(transport.PeerID) []byte { return network.ChainID[:] },
 	}, 0)

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// cappedDelayProcess receives messages at half speed while isSlow is set, until they are 4 s late.
+type cappedDelayProcess struct {
+	laggingProcess
+	hasReachedCap atomic.Bool
+}
+
+func (p *cappedDelayProcess) HandleMessage(now time.Duration, peer transport.PeerID, data []byte) error {
+	const maxDelay = 4 * time.Second
+	if !p.isSlow.Load() {
+		p.slowSince = now
+	}
+	p.hasReachedCap.Store(now-p.slowSince >= maxDelay)
+	p.queue = append(p.queue, delayedMessage{now + min(now-p.slowSince, maxDelay), peer, slices.Clone(data)})
+	return nil
+}
+
+func TestNonceOfALaggingValidatorFollowsAFinalTransfer(t *testing.T) {
+	t.Parallel()
+	nodes, link := createNodesWithParameters(t, []chain.Weight{1, 100_000}, chain.GetDefaultParameters()), new(cappedDelayProcess)
+	nodes[0].hooks.WrapProcess = func(wrapped transport.Process) transport.Process {
+		link.Process = wrapped
+		return link
+	}
+	for _, started := range nodes {
+		started.startNode(t)
+	}
+	for _, started := range nodes {
+		started.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	}
+	link.isSlow.Store(true)
+	testutil.WaitUntil(t, testTimeout, "the delay has reached its cap", link.hasReachedCap.Load)
+	requireFinalTransfer(t, nodes[1].newClient(t, "http", nil), nodes[1].key)
+	laggingClient := nodes[0].newClient(t, "http", nil)
+	testutil.WaitUntil(t, testTimeout, "the lagging validator returns a nonce", func() bool {
+		nonce, err := laggingClient.GetNonce(t.Context(), nodes[1].key.GetPublicKey())
+		if err == nil && nonce != 1 {
+			t.Fatalf("the nonce is %d, expected 1", nonce)
+		}
+		// A validator that has detected its lag may refuse the read.
+		link.isSlow.Store(false)
+		return err == nil
+	})
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// readChecker tracks the highest block with a payload that an honest node has reported as final.
+type readChecker struct {
+	t                            *testing.T
+	scannedHeight, payloadHeight chain.Height
+	// laggingReadCount counts the confirmed reads that began below payloadHeight.
+	laggingReadCount int
+}
+
+func (c *readChecker) updatePayloadHeight(r *run) {
+	for _, each := range r.nodes {
+		for each.incarnation != nil && each.isHonest() && c.scannedHeight < each.heights[chain.NetworkThreshold] {
+			record, err := each.store.ReadRecord(c.scannedHeight + 1)
+			if err != nil {
+				break
+			}
+			if c.scannedHeight++; record.Block.PayloadSize != 0 {
+				c.payloadHeight = c.scannedHeight
+			}
+		}
+	}
+}
+
+// continuousReads begins a read as soon as the previous one is confirmed.
+type continuousReads struct {
+	*readChecker
+	reader                *node
+	sequence              uint64
+	isPending, wasLagging bool
+	expectedHeight        chain.Height
+}
+
+func (c *continuousReads) GetPendingRead() uint64 {
+	if !c.isPending {
+		c.updatePayloadHeight(c.reader.run)
+		c.sequence, c.isPending, c.expectedHeight = c.sequence+1, true, c.payloadHeight
+		c.wasLagging = c.reader.heights[chain.NetworkThreshold] < c.expectedHeight
+	}
+	return c.sequence
+}
+
+func (c *continuousReads) ConfirmReads(sequence uint64) {
+	if height := c.reader.heights[chain.NetworkThreshold]; height < c.expectedHeight || sequence != c.sequence {
+		c.t.Errorf("node %d confirmed read %d at height %d, expected read %d and at least height %d", c.reader.id, sequence, height, c.sequence, c.expectedHeight)
+	}
+	if c.isPending = false; c.wasLagging {
+		c.laggingReadCount++
+	}
+}
+
+func TestConfirmedReadsFollowFinalTransfers(t *testing.T) {
+	t.Parallel()
+	laggingReadCount := 0
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			scenario, checker := GenerateScenario(seed, 7), &readChecker{t: t}
+			scenario.script = func(r *run) {
+				for _, reader := range r.nodes {
+					if reader.isHonest() {
+						reader.reads = &continuousReads{readChecker: checker, reader: reader}
+					}
+				}
+			}
+			runChecked(t, scenario)
+			laggingReadCount += checker.laggingReadCount
+		})
+	}
+	if laggingReadCount == 0 {
+		t.Error("no read that began at a lagging node was confirmed")
+	}
+}
