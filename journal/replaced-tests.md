@@ -12,6 +12,8 @@ Where the comparison was unclear, it removed the tested guard with `go test -ove
 
 **A deleted expected failure.** The case of a full disk with one segment of version 1 still fails where holes cannot be punched, so its test is back.
 
+`TestChangedBitInTheLedgerStopsTheNodeAndItsRepairWorks` became `TestNodeRebuildsALedgerWithAChangedBitAndStopsAtTheNext` when the node began to rebuild its ledger by itself.
+
 ## The tests replaced after 3681c80
 
 Another reviewer (a model) repeated the comparison. The tests of observer leases, of the layered bomb, of faults without effect and of a refunded backlog all fail without their fixes.

@@ -29,5 +29,6 @@ Another reviewer (a model) made 89 such removals. 26 failed none of the nearby t
 | A full pool evicts pending calls first | `TestFloodOfPendingCallsEvictsNoStartedCall` |
 | A restore keeps the blocks below a known certificate | `TestRestoreWithholdsNoBlockBelowAKnownCertificate` |
 | Four lines that give the replica its optional callbacks | `TestNodeSetsTheReplicaCallbacksForSigningAndFreshness` |
+| The timer of the pause check; a new connection needs confirmations since the pause; an unverified copy loses its signer | `pause_guards_test.go` |
 
-Still without a test: `schedulePauseCheck`, the assignment of `interruptionEndedAt` in `detectPause`, `SetSigner` in `markCopyUnverified`, and `logAcceptedUnits` in `verifyCopiedLog`.
+Still without a test: `logAcceptedUnits` in `verifyCopiedLog`.
