@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -66,11 +67,19 @@ func (i *Inspector) selectAccount(ctx context.Context, address Address) (account
 
 func (i *Inspector) collectCurrentAccounts(ctx context.Context, address Address, isSufficient func([]accountResponse) bool) ([]accountResponse, error) {
 	responses, err := i.collectAccounts(ctx, address, nil, isSufficient)
+	if err != nil {
+		return nil, err
+	}
 	hasStaleNode := slices.ContainsFunc(responses, isStaleReport)
 	if len(i.nodes.nodes) > 1 && (hasStaleNode || (len(responses) == 2 && !haveEqualStates(responses))) {
+		startTime := time.Now()
 		responses = i.refreshAccounts(ctx, address, responses, isSufficient)
+		// In a stall, a paused node delays refreshAccounts until ctx ends. That is no error if a current node had time to respond.
+		if err := i.checkInterruption(ctx); err != nil && time.Since(startTime) < 2*i.stragglerTimeout {
+			return nil, err
+		}
 	}
-	return responses, err
+	return responses, nil
 }
 
 // findSupportedAccount returns the later response of the first pair of sorted that passes verifyStateChange. That response
@@ -130,8 +139,8 @@ func compareHeights(a, b accountResponse) int { return cmp.Compare(a.value.Heigh
 // If no second node supports a state, it returns two different ones.
 func (i *Inspector) refreshAccounts(ctx context.Context, address Address, previous []accountResponse, isSufficient func([]accountResponse) bool) []accountResponse {
 	lyingNodes := new(sync.Map)
-	fresh, err := i.collectAccounts(ctx, address, lyingNodes, isSufficient)
-	if err != nil {
+	fresh, _ := i.collectAccounts(ctx, address, lyingNodes, isSufficient) // The caller checks for an interruption.
+	if len(fresh) == 0 {
 		return previous
 	}
 	others := slices.DeleteFunc(slices.Clone(previous), func(response accountResponse) bool {

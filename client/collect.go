@@ -1,14 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 )
 
 // defaultStragglerTimeout is the time for which collectResponses waits for further responses after the first.
 const defaultStragglerTimeout = 2 * time.Second
+
+// deadlineMargin is the time by which a node's error for a deadline can precede the end of the caller's context.
+const deadlineMargin = 5 * time.Millisecond
 
 // collectPolicy tells collectResponses which nodes to call and when to stop.
 type collectPolicy[T any] struct {
@@ -21,10 +26,11 @@ type collectPolicy[T any] struct {
 
 // collectResponses returns the first policy.expectedCount successful responses to call, for a statement that has no proof.
 // It returns fewer, but at least one, if the other nodes fail or exceed stragglerTimeout. It calls
-// the nodes in a fixed order, so that consecutive queries agree.
+// the nodes in a fixed order, so that consecutive queries agree. If ctx ends first, it returns the responses so far and an error.
 func collectResponses[T any](
 	ctx context.Context, inspector *Inspector, policy collectPolicy[T], call func(context.Context, *node) (T, error),
 ) ([]queryResponse[T], error) {
+	callerContext := ctx
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(inspector.lifetime, func() { cancel(errClosed) })()
@@ -47,7 +53,10 @@ func collectResponses[T any](
 	hedgeTicker := time.NewTicker(queryHedgeDelay)
 	defer hedgeTicker.Stop()
 	var collected []queryResponse[T]
-	for openCount > 0 && len(collected) < policy.expectedCount && ctx.Err() == nil && (policy.isSufficient == nil || !policy.isSufficient(collected)) {
+	isComplete := func() bool {
+		return len(collected) >= policy.expectedCount || (policy.isSufficient != nil && policy.isSufficient(collected))
+	}
+	for openCount > 0 && ctx.Err() == nil && !isComplete() {
 		select {
 		case response := <-responses:
 			openCount--
@@ -65,7 +74,24 @@ func collectResponses[T any](
 	if len(collected) == 0 {
 		return nil, errors.Join(context.Cause(ctx), failures.getError())
 	}
-	return collected, nil
+	if isComplete() {
+		return collected, nil
+	}
+	return collected, inspector.checkInterruption(callerContext)
+}
+
+// checkInterruption returns an error if ctx or the client has ended. A node that has not responded by then may have a later state.
+func (i *Inspector) checkInterruption(ctx context.Context) error {
+	err := context.Cause(ctx)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < deadlineMargin {
+		err = cmp.Or(err, context.DeadlineExceeded)
+	} else if i.lifetime.Err() != nil {
+		err = errClosed
+	}
+	if err != nil {
+		return fmt.Errorf("wait for the nodes that have not responded and may have a later state: %w", err)
+	}
+	return nil
 }
 
 // listCandidates returns the nodes that are not in excluded, with the avoided ones last.

@@ -79,16 +79,54 @@ func (b *blockedAccountBackend) GetAccount(ctx context.Context, _ Address) (api.
 	return api.Account{}, ctx.Err()
 }
 
+func (b *blockedAccountBackend) ListAccountTransfers(ctx context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
+	_, err := b.GetAccount(ctx, request.Address)
+	return api.HistoryPage{}, err
+}
+
 func TestUnresponsiveNodeDoesNotExhaustTheAccountDeadline(t *testing.T) {
 	t.Parallel()
 	ledger := buildChain(t, 3)
 	blocked := &blockedAccountBackend{Chain: ledger}
 	client, _ := startClient(t, ledger, Config{}, staleBackend{ledger}, blocked)
-	client.stragglerTimeout = 3 * time.Second
-	ctx, cancel := context.WithTimeout(t.Context(), client.getHeightProofTimeout())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	if account, err := client.GetAccount(ctx, signTransfer(ledger, 0, 0, 1).Sender); err != nil || account.Height != 3 || blocked.callCount.Load() == 0 {
 		t.Errorf("the account is %+v with error %v after %d blocked calls, expected height 3 after at least 1", account, err, blocked.callCount.Load())
+	}
+}
+
+func TestShortDeadlineDoesNotSelectAStaleReport(t *testing.T) {
+	t.Parallel()
+	ledger, stale := buildChain(t, 3), staleBackend{buildChain(t, 1)}
+	address := signTransfer(ledger, 0, 0, 1).Sender
+	readProved := func(ctx context.Context, client *Client) (any, error) { return client.GetAccount(ctx, address) }
+	readUnproved := func(ctx context.Context, client *Client) (any, error) {
+		return client.Inspector.GetAccount(ctx, address)
+	}
+	for name, test := range map[string]struct {
+		readState        func(context.Context, *Client) (any, error)
+		staleCount       int
+		stragglerTimeout time.Duration
+	}{
+		"proved account":                  {readProved, 1, time.Second},
+		"unproved account of one node":    {readUnproved, 1, time.Hour},
+		"unproved account of equal nodes": {readUnproved, 2, time.Hour},
+		"history": {func(ctx context.Context, client *Client) (any, error) {
+			return client.ListAccountTransfers(ctx, HistoryRequest{Address: GenerateKey().GetPublicKey()})
+		}, 1, time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			backends := []api.Backend{&blockedAccountBackend{Chain: ledger}, stale, stale}
+			client, _ := startClient(t, ledger, Config{}, backends[:1+test.staleCount]...)
+			client.stragglerTimeout = test.stragglerTimeout
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			if state, err := test.readState(ctx, client); !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("the state is %+v with error %v, expected context.DeadlineExceeded", state, err)
+			}
+		})
 	}
 }
 

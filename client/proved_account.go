@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
@@ -90,7 +89,7 @@ func (c *Client) collectLatestReports(ctx context.Context, address Address, excl
 		})
 	}
 	responses, err := collectReports(ctx, true)
-	if !slices.ContainsFunc(responses, isStaleReport) {
+	if err != nil || !slices.ContainsFunc(responses, isStaleReport) {
 		return responses, err
 	}
 	for _, response := range responses {
@@ -99,14 +98,11 @@ func (c *Client) collectLatestReports(ctx context.Context, address Address, excl
 	timeout := c.getHeightProofTimeout()
 	if slices.ContainsFunc(responses, isCurrentReport) {
 		timeout = 2 * c.stragglerTimeout
-	} else if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		// Reserve a third of the time until deadline for the proof.
-		timeout = min(timeout, max(2*c.stragglerTimeout, time.Until(deadline)/3*2))
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	current, _ := collectReports(ctx, false) // In a stall no node is current.
-	return append(responses, current...), nil
+	current, _ := collectReports(waitContext, false) // In a stall no node is current.
+	return append(responses, current...), c.checkInterruption(ctx)
 }
 
 func isCurrentReport(response accountResponse) bool { return !isStaleReport(response) }

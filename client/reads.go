@@ -82,6 +82,9 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 				return Evidence{Validator: c.network.Validators.Keys[index], ValidatorIndex: index, Era: verified.GetEra(), Record: message.GetRecord()}, nil
 			})
 	})
+	if err != nil {
+		return nil, err
+	}
 	var records []Evidence
 	for _, response := range responses {
 		for _, record := range response.value {
@@ -90,5 +93,5 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 			}
 		}
 	}
-	return records, err
+	return records, nil
 }

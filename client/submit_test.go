@@ -261,15 +261,17 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	}
 	client, _ := startClient(t, ledger, config)
 	postponeHedges(client)
-	// The first transfer goes to every node, so the leader states its index.
+	// The first transfer goes to every node, so the leader states its index, unless the result precedes the write of its copy.
 	client.submitter.fanOut = len(config.Nodes)
-	client.SubmitAsync(signTransfer(ledger, 0, 0, 1), SubmitOptions{}, func(Result) {})
-	client.submitter.fanOut = 1
 	testutil.WaitUntil(t, time.Minute, "the client knows the leader's node", func() bool {
+		client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{})
 		client.submitter.mutex.Lock()
 		defer client.submitter.mutex.Unlock()
 		return client.submitter.validatorNodes[*leaderIndex] == findNode(client, 0)
 	})
+	client.submitter.mutex.Lock()
+	client.submitter.fanOut = 1
+	client.submitter.mutex.Unlock()
 	// Without the hint, a query reaches at most 7 of the 21 nodes within the timeout.
 	for senderIndex := 1; senderIndex <= 10; senderIndex++ {
 		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1),

@@ -38,3 +38,5 @@ The helper now prevents them, and the checks are unchanged.
 
 On an overloaded machine, `TestExternalSignerNeedsOneMarkerForManyPayments` read a map without its mutex, and four tests of the node failed because `Send` could not read a nonce.
 The first now takes the mutex. `requireFinalTransfer` repeats only that read, and still requires the one signed transfer to be applied.
+
+`TestCertificateIsRequestedFromTheHintedLeader` failed once on a busy machine before its checks began. Its first transfer can be final before the copy for the leader is written, and the leader then states no index. The test now resends it until the index is known.
