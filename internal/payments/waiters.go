@@ -14,9 +14,12 @@ import (
 )
 
 const (
-	// maxRepeatedWaiters is the number of waiters from which a transfer that has one
-	// gets no further one. The pool bounds the first waiters.
+	// maxRepeatedWaiters limits the further waiters of transfers that have one, apart
+	// from minReservedWaiters per client. The pool bounds the first waiters.
 	maxRepeatedWaiters = 32768
+	// maxReservedWaiters is the last part of maxRepeatedWaiters, which reserveWaiter divides among the clients.
+	maxReservedWaiters = 4096
+	minReservedWaiters = 16
 	// maxPendingResults limits the results that wait for their threshold. Beyond it the
 	// oldest of the largest clients are reported as unknown, so an unreachable threshold cannot fill the memory.
 	maxPendingResults = 32768
@@ -44,7 +47,9 @@ type waiter struct {
 	// previous and next link the waiters of one id while isLinked is set.
 	previous, next *waiter
 	isLinked       bool
-	isDone         atomic.Bool
+	// isReserved is set if waiterSet.reservedCounts includes the waiter.
+	isReserved bool
+	isDone     atomic.Bool
 }
 
 // pendingResult is a result that is known, but is withheld until height is final at threshold.
@@ -75,6 +80,9 @@ type waiterSet struct {
 	submissions map[*submission]struct{}
 	stats       Stats
 	isStopped   bool
+	// reservedCounts holds the open waiters of reserveWaiter by client hash, and reservedTotal their sum.
+	reservedCounts map[uint64]int
+	reservedTotal  int
 
 	// queueMutex is the only lock here that the loop takes.
 	queueMutex           sync.Mutex
@@ -88,7 +96,7 @@ type waiterSet struct {
 
 func newWaiterSet(getHeights func() *chain.FinalHeights) *waiterSet {
 	return &waiterSet{
-		getHeights: getHeights, byID: map[chain.Hash]*waiter{}, submissions: map[*submission]struct{}{},
+		getHeights: getHeights, byID: map[chain.Hash]*waiter{}, submissions: map[*submission]struct{}{}, reservedCounts: map[uint64]int{},
 		stats: Stats{RefusedTotals: map[api.Reason]uint64{}}, wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
 }
@@ -126,7 +134,8 @@ func (w *waiterSet) addWaiter(owner *submission, requestIndex int, id chain.Hash
 	if isLinked {
 		added.next = w.byID[id]
 		if added.next != nil {
-			if w.stats.WaiterCount >= maxRepeatedWaiters {
+			added.isReserved = w.stats.WaiterCount >= maxRepeatedWaiters-maxReservedWaiters
+			if added.isReserved && !w.reserveWaiter(owner.clientHash) {
 				return nil
 			}
 			added.next.previous = added
@@ -137,6 +146,17 @@ func (w *waiterSet) addWaiter(owner *submission, requestIndex int, id chain.Hash
 	owner.openCount++
 	w.stats.WaiterCount++
 	return added
+}
+
+// reserveWaiter counts a waiter of clientHash, unless that client has minReservedWaiters
+// and as many as remain of maxReservedWaiters. It requires the mutex.
+func (w *waiterSet) reserveWaiter(clientHash uint64) bool {
+	if w.reservedCounts[clientHash] >= max(minReservedWaiters, maxReservedWaiters-w.reservedTotal) {
+		return false
+	}
+	w.reservedCounts[clientHash]++
+	w.reservedTotal++
+	return true
 }
 
 // unlinkWaiter requires the mutex.
@@ -169,6 +189,12 @@ func (w *waiterSet) claimWaiter(claimed *waiter) bool {
 	w.stats.WaiterCount--
 	owner := claimed.submission
 	owner.openCount--
+	if claimed.isReserved {
+		w.reservedTotal--
+		if w.reservedCounts[owner.clientHash]--; w.reservedCounts[owner.clientHash] == 0 {
+			delete(w.reservedCounts, owner.clientHash)
+		}
+	}
 	// No limit counts completed waiters, so they may be at most half of those that owner retains.
 	if len(owner.waiters) > 2*owner.openCount {
 		openWaiters := make([]*waiter, 0, owner.openCount)

@@ -2,12 +2,15 @@ package payments
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 	"weak"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestOpenWaiterRetainsNoCompletedOnes(t *testing.T) {
@@ -48,4 +51,31 @@ func TestPendingResultsAreEvictedFromTheLargestClient(t *testing.T) {
 	if keptCount := len(set.deliverPendingResults(pendingResults)); keptCount != maxPendingResults || evictedCounts != [2]int{0, 10} {
 		t.Errorf("%d results were kept, and the clients lost %v, expected [0 10]", keptCount, evictedCounts)
 	}
+}
+
+func TestRepeatedWaitersOfOtherClientsDoNotExcludeAResend(t *testing.T) {
+	const floodingCount = 20
+	node, signed := newTestNode(t, false), pooltest.NewSequence(0, 0, 1)
+	submitCopies := func(clientHash uint64, count int) *pendingResults {
+		return node.submitRequest(t.Context(), api.SubmitRequest{
+			Transfers: slices.Repeat(signed, count), Threshold: 33, Timeout: time.Hour, ConnectionID: clientHash << 32,
+		})
+	}
+	for clientHash := range uint64(floodingCount) {
+		submitCopies(clientHash, maxRepeatedWaiters+1).expectResult(api.StatusUnknown, api.ReasonOverloaded)
+	}
+	resent := submitCopies(floodingCount, minReservedWaiters)
+	if count, limit := node.GetStats().WaiterCount, maxRepeatedWaiters+floodingCount*minReservedWaiters; count > limit {
+		t.Errorf("the node has %d waiters, expected at most %d", count, limit)
+	}
+	node.appendOwnBlock()
+	node.reportFinal(33)
+	for range minReservedWaiters {
+		resent.expectResult(api.StatusFinal, "")
+	}
+	testutil.WaitUntil(t, testTimeout, "the reserve is released", func() bool {
+		node.waiters.mutex.Lock()
+		defer node.waiters.mutex.Unlock()
+		return node.waiters.reservedTotal == 0 && len(node.waiters.reservedCounts) == 0
+	})
 }
