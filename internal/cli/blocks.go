@@ -123,6 +123,9 @@ func (i *invocation) findLastHeight(ctx context.Context, connected *client.Clien
 	if err == nil {
 		return height, nil
 	}
+	// GetFinalHeight may have exhausted ctx.
+	ctx, cancel := context.WithTimeout(i.command.Context(), min(i.timeout, defaultQueryTimeout))
+	defer cancel()
 	status, _ := connected.GetStatus(ctx) // After a failure, the height is 0.
 	return status.FinalizedHeight, fmt.Errorf("blocks after height %d may be final; pass --to for a fixed range: %w", status.FinalizedHeight, err)
 }

@@ -81,9 +81,10 @@ func newHistoryCommand() *cobra.Command {
 // printHistory succeeds only if the pages cover every height up to to. It requests each page while it prints the one before.
 func (i *invocation) printHistory(connected *client.Client, request client.HistoryRequest, to client.Height, totals *client.HistoryTotals) (entryCount int, _ error) {
 	var printing errgroup.Group
+	var lagStartTime time.Time
 	request.ToHeight = to
 	for request.From.Height <= to {
-		entries, err := i.readNextEntries(connected, &request, to, totals)
+		entries, err := i.readNextEntries(connected, &request, to, totals, &lagStartTime)
 		if err != nil {
 			err = fmt.Errorf("history from height %d to %d: %w", max(request.From.Height, 1), to, err)
 		}
@@ -98,8 +99,9 @@ func (i *invocation) printHistory(connected *client.Client, request client.Histo
 
 // readNextEntries advances request.From until a page has entries or a Next at a later height, or it has passed to, within one --timeout.
 // An empty last page does not end the call, or a growing chain would extend the wait for to indefinitely.
+// For the same reason, it fails at a last page that ends before to more than --timeout after the first, whose time is lagStartTime.
 func (i *invocation) readNextEntries(
-	connected *client.Client, request *client.HistoryRequest, to client.Height, totals *client.HistoryTotals,
+	connected *client.Client, request *client.HistoryRequest, to client.Height, totals *client.HistoryTotals, lagStartTime *time.Time,
 ) ([]client.HistoryEntry, error) {
 	const pollInterval = 100 * time.Millisecond
 	ctx, cancel := i.createTimeoutContext()
@@ -117,15 +119,20 @@ func (i *invocation) readNextEntries(
 		} else if page.FinalHeight >= request.From.Height {
 			request.From = client.Position{Height: page.FinalHeight + 1}
 		}
+		lagErr = fmt.Errorf("an archive has no block above height %d", page.FinalHeight)
+		if page.FinalHeight == 0 {
+			lagErr = errors.New("an archive reports no final height; it may need an upgrade")
+		}
+		if page.Next == nil && request.From.Height <= to {
+			if *lagStartTime = cmp.Or(*lagStartTime, time.Now()); time.Since(*lagStartTime) > i.timeout {
+				return nil, fmt.Errorf("--timeout of %s expired: %w", i.timeout, lagErr)
+			}
+		}
 		if len(page.Entries) > 0 || hasLaterPage || request.From.Height > to {
 			return page.Entries, nil
 		}
 		if page.Next == nil {
 			time.Sleep(pollInterval)
-		}
-		lagErr = fmt.Errorf("an archive has no block above height %d", page.FinalHeight)
-		if page.FinalHeight == 0 {
-			lagErr = errors.New("an archive reports no final height; it may need an upgrade")
 		}
 	}
 }

@@ -28,6 +28,8 @@ type payment struct {
 	nonceFilePath string
 	// readOnlyFile, if set, receives the updates instead of the nonce file, which is not writable.
 	readOnlyFile *nonceFile
+	// mayHaveEarlierAttempt is set if the file of recordNonceInUserFile had this nonce or a higher one before the command.
+	mayHaveEarlierAttempt bool
 }
 
 func getRemainingTime(ctx context.Context) time.Duration {
@@ -119,7 +121,7 @@ func (p *payment) getUserFilePath() (string, error) {
 	return filepath.Join(directory, "bulrush", p.transfer.Sender.String()+nonceFileSuffix), err
 }
 
-// checkUserFile applies checkOtherChains to the file of recordNonceInUserFile, if the user has one.
+// checkUserFile applies checkUserRecords to the file of recordNonceInUserFile, if the user has one.
 func (p *payment) checkUserFile() error {
 	path, pathErr := p.getUserFilePath()
 	if pathErr == nil && !isUserFileAbsent(path) {
@@ -127,9 +129,15 @@ func (p *payment) checkUserFile() error {
 		if err != nil {
 			return fmt.Errorf("%w; it may record this payment, so make it readable or pass --nonce-file", err)
 		}
-		return p.checkOtherChains(file)
+		return p.checkUserRecords(file)
 	}
 	return nil
+}
+
+// checkUserRecords is checkOtherChains for the file of recordNonceInUserFile. It also sets mayHaveEarlierAttempt.
+func (p *payment) checkUserRecords(file *nonceFile) error {
+	p.mayHaveEarlierAttempt = p.transfer.Nonce < file.findOrAddRecord(p.chainID, p.transfer.Sender).EvictedNonce
+	return p.checkOtherChains(file)
 }
 
 // isUserFileAbsent reports whether path, a result of getUserFilePath, does not exist or is in a home
@@ -140,7 +148,7 @@ func isUserFileAbsent(path string) bool {
 	return errors.Is(fileErr, fs.ErrNotExist) || errors.Is(fileErr, syscall.ENOTDIR) || errors.Is(configDirectoryErr, fs.ErrPermission)
 }
 
-// recordNonceInUserFile applies checkOtherChains to a file in the user's configuration directory, which
+// recordNonceInUserFile applies checkUserRecords to a file in the user's configuration directory, which
 // holds the highest nonce per chain of the payments that a read-only nonce file cannot record.
 func (p *payment) recordNonceInUserFile(ctx context.Context) error {
 	path, err := p.getUserFilePath()
@@ -150,7 +158,7 @@ func (p *payment) recordNonceInUserFile(ctx context.Context) error {
 	var otherChainErr error
 	if err == nil {
 		err = updateNonceFile(ctx, path, func(file *nonceFile) {
-			if otherChainErr = p.checkOtherChains(file); otherChainErr == nil {
+			if otherChainErr = p.checkUserRecords(file); otherChainErr == nil {
 				record := file.findOrAddRecord(p.chainID, p.transfer.Sender)
 				record.EvictedNonce = max(record.EvictedNonce, p.transfer.Nonce+1)
 			}
@@ -177,7 +185,7 @@ func (p *payment) recordResult(result *client.Result, hasGivenNonce bool) {
 	} else if result.Status == client.StatusRefused {
 		mayBeAccepted := false
 		err := p.updateRecord(ctx, func(record *nonceRecord) { mayBeAccepted = record.recordRefusal(p.transfer, hasGivenNonce) })
-		if result.Err = errors.Join(result.Err, err); mayBeAccepted || err != nil {
+		if result.Err = errors.Join(result.Err, err); mayBeAccepted || p.mayHaveEarlierAttempt || err != nil {
 			result.MarkPossiblyAccepted()
 		}
 	}

@@ -142,3 +142,35 @@ func TestThresholdIsDecimal(t *testing.T) {
 		t.Errorf("the error is %v, expected one for the threshold 67", err)
 	}
 }
+
+// activeAccountBackend finalizes a transfer before each history page, which takes 100 ms.
+type activeAccountBackend struct{ *rpctest.Chain }
+
+func (b activeAccountBackend) ListAccountTransfers(ctx context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
+	time.Sleep(100 * time.Millisecond)
+	b.Order(b.SignTransfer(0, uint64(b.GetFinalHeight(1)), 1))
+	return b.Chain.ListAccountTransfers(ctx, request)
+}
+
+func TestNewEntriesDoNotExtendTheWaitForTheLastHeight(t *testing.T) {
+	f := newFixture(t)
+	url := f.ledger.StartServer(t, rpc.Config{Backend: activeAccountBackend{f.ledger}}).URL
+	if _, err := f.runCommand("history", f.payee, "--to", "100", "--timeout", "3s", "--node", url); err == nil || f.ledger.GetFinalHeight(1) >= 100 {
+		t.Errorf("the error is %v at height %d, expected a timeout below height 100", err, f.ledger.GetFinalHeight(1))
+	}
+}
+
+// newStallBackend finalizes no further block, and does not report that yet.
+type newStallBackend struct{ *rpctest.Chain }
+
+func (newStallBackend) WaitForNewBlocks(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestBlocksArePrintedAtTheStartOfAStall(t *testing.T) {
+	f := newFixture(t)
+	f.ledger.Order(f.ledger.SignTransfer(0, 0, 10))
+	url := f.ledger.StartServer(t, rpc.Config{Backend: newStallBackend{f.ledger}}).URL
+	f.expectJSON(false, formatLine(`{"height":1}`), "blocks", "--timeout", defaultQueryTimeout.String(), "--node", url)
+}

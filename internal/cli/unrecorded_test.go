@@ -59,6 +59,22 @@ func TestUserNonceFileIsCheckedOnceTheDefaultFileIsWritable(t *testing.T) {
 	testutil.RequireNoError(t, f.payOnChain(exported, "--nonce-file", f.keyPath+".new"))
 }
 
+func TestRetryOfAPaymentInTheUserNonceFileIsNeverRefused(t *testing.T) {
+	f := newFixture(t)
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	backend, url := f.startModelNode()
+	expectPaymentStatus := func(fault nodeFault, keyPath, nonce, status string) {
+		t.Helper()
+		backend.setFault(fault, 0)
+		f.expectJSON(false, formatLine(`{"status":%q}`, status), f.buildTransferArguments(url, "--key", keyPath, "--nonce", nonce)...)
+	}
+	expectPaymentStatus(faultLostResult, f.createKeyPipe(), "0", "unknown")
+	expectPaymentStatus(faultRefusal, f.createKeyPipe(), "0", "unknown")
+	expectPaymentStatus(faultRefusal, f.keyPath, "0", "unknown")
+	expectPaymentStatus(faultRefusal, f.createKeyPipe(), "1", "refused")
+	f.expectPaidTotal(10)
+}
+
 func TestInaccessibleUserNonceFileBlocksThePayment(t *testing.T) {
 	f, configDirectory := newFixture(t), t.TempDir()
 	t.Setenv("XDG_CONFIG_HOME", configDirectory)

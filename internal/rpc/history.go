@@ -48,6 +48,10 @@ func (s *service) readHistoryPage(
 	if err != nil {
 		return nil, err
 	}
+	// The backend may have read a later height. A poller continues after finalHeight, so no entry of a last page may be above it.
+	if count := len(page.Entries); count > 0 && page.Next == nil {
+		finalHeight = max(finalHeight, page.Entries[count-1].Height)
+	}
 	response := &bulrushv1.ListAccountTransfersResponse{Next: convert.EncodePosition(page.Next), FinalHeight: uint64(finalHeight)}
 	var tree transfer.Tree
 	for index, entry := range page.Entries {
