@@ -1,6 +1,6 @@
 # A sole quorum forked when its original resumed after a takeover
 
-**Found by** an independent tester of the core (a model), on real processes, in 4 of 5 runs. It is not fixed.
+**Found by** an independent tester of the core (a model), on real processes, in 4 of 5 runs. It is fixed only for an original that reaches a peer.
 
 **Symptom.** With weights 7, 1 and 1, the heavy validator is paused and copied. The copy starts after `confirm-moved-home`, and the original resumes. Both finalize different blocks.
 
@@ -20,7 +20,12 @@ So no node can tell C from an execution in which it must act as it does, and bot
 
 Preventing C takes a stall in A or B, in which a minority stops a correct quorum, or a lock outside the network.
 
-**With reachable peers,** as in the tester's runs, the original could wait for them after a pause, and halt if one reports a later start. That was not implemented.
-The report is unsigned, so one hostile validator of any weight could halt the chain. Signed start ids would narrow the bug to C, but change the protocol and the log.
+**Fix for reachable peers,** as in the tester's runs. A moved home [registers at every peer](heavy-validator-misses-a-takeover.md), and first waits 3 s, so that the original detects its pause.
+After a pause, the original signs nothing until its peers confirm its start, or for 3 s. While a peer reports a later start and none confirms, it keeps waiting, and the copy's units halt it.
+The report is unsigned, so it causes no halt, and one confirmation refutes it. A restarted original waits 3 s for its first response.
 
-**Test.** `TestKnownIssueSoleQuorumSignsBesideItsCopy`.
+**Rejected design,** by reasoning only: no timeout. That stalls A, which needs no mistake of an operator. It would not cover a network of one validator, or an original that is cut off without a pause.
+
+**Cost.** Up to 3 s after a move, and after a pause or start with silent peers. After a pause, a hostile peer can stall the chain while no honest one is reachable, until H restarts.
+
+**Tests.** `internal/replica/heavy_takeover_test.go`. On real processes both homes voted before the fix, and the original halted after it. `TestKnownIssueSoleQuorumSignsBesideItsCopy` shows what remains.

@@ -86,6 +86,8 @@ func (r *Replica) isStartConfirmed(since time.Duration) bool {
 	case r.validators.IsQuorum(r.validators.Weights[r.self]+reachedWeight) && sums.upgraded != 0 &&
 		(!sums.isAwaitingPeer || r.intersectsEveryQuorum(reachedWeight)):
 		return true
+	case r.hasUnrefutedTakeoverReport(since):
+		return false
 	default:
 		return (hasQuorum || r.intersectsEveryQuorum(sums.upgraded+sums.old)) && r.hasReached(since+missingConfirmationTimeout)
 	}

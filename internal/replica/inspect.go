@@ -17,6 +17,11 @@ func (r *Replica) evaluateState() (State, string) {
 	}
 	state, reason := r.evaluateValidatorState()
 	switch {
+	case state != StateHalted && !r.isAbstaining() && r.needsRegistrationsBeyondQuorum():
+		if state == StateVoting {
+			state = StateObserving
+		}
+		return state, r.describeMissingRegistrations()
 	case state == StateVoting && !r.isAbstaining() && r.needsRegistration():
 		return StateObserving, r.describeRegistration()
 	case state == StateHalted || !r.isAbstaining():
@@ -58,6 +63,9 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 			return StateNoQuorum, reason
 		}
 		return StateCatchingUp, reason
+	case r.unconfirmedPauseEndedAt != 0 && r.hasUnrefutedTakeoverReport(r.unconfirmedPauseEndedAt):
+		return StateCatchingUp, "a peer reports a later start with this validator's key, and none has confirmed this one since a pause; " +
+			"restart the node only if no other home with the key has run"
 	case r.isBehind():
 		return StateCatchingUp, "fetching the units and payloads of the current era"
 	}

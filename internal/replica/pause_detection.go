@@ -59,8 +59,7 @@ func (r *Replica) detectSlowRegistration() {
 func (r *Replica) recordPause(now time.Duration) {
 	r.interruptionEndedAt = now
 	r.fenceAllPeers(now)
-	// A validator that is a quorum by itself needs no peer for a registration, so none can confirm it.
-	if !r.validators.IsQuorum(r.validators.Weights[r.self]) {
+	if !r.validators.IsQuorum(r.validators.Weights[r.self]) || r.isSoleQuorumWithPeers() {
 		r.unconfirmedPauseEndedAt = now
 		r.core.SetSigner(nil)
 	}

@@ -123,7 +123,7 @@ func (r *Replica) advanceRegistration() {
 	case r.validators.IsQuorum(acceptingWeight) && r.ownStart.status == startCanceled:
 		r.ownStart.status, r.registration = startEnded, nil
 		r.advanceRegistration()
-	case r.validators.IsQuorum(acceptingWeight) && !r.isUnverifiedCopy && r.hasReached(r.signingBeginsAt):
+	case r.validators.IsQuorum(acceptingWeight) && !r.isUnverifiedCopy && !r.mayOriginalHaveQuorum() && r.hasReached(r.signingBeginsAt):
 		// The sync that precedes the first signed message covers the record.
 		r.logStartStatus(startRegistered)
 		r.detectSlowRegistration()

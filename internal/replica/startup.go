@@ -235,6 +235,10 @@ func (r *Replica) advanceStartup() {
 // getRemainingPeersDeadline returns the end of awaitingRemainingPeers.
 func (r *Replica) getRemainingPeersDeadline() time.Duration {
 	deadline, limit := r.quorumAt, r.quorumAt+remainingPeersTimeout
+	// Such an original signs without connections, so it must detect its pause. After a restart, only a response reveals its copy.
+	if r.isSoleQuorumWithPeers() && (r.isMovedHome || r.lastResponseAt == 0) {
+		return r.quorumAt + minTakeoverDuration
+	}
 	for index := range r.responses {
 		peer := chain.ValidatorIndex(index)
 		// A peer that has responded through a relay can still be connected to the original.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -80,18 +79,14 @@ func TestKnownIssueConnectionResetsDelayAMovedHome(t *testing.T) {
 	})
 }
 
-// With weights 4, 1, 1 and 1, a copy may have registered at validator 1 alone.
-func TestKnownIssueHeavyValidatorMissesATakeover(t *testing.T) {
-	f := newRegisteredFixture(t)
-	f.validators = new(*f.validators)
-	f.validators.Weights, f.validators.TotalWeight = []chain.Weight{4, 1, 1, 1}, 7
-	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
-	f.advanceTime(minTakeoverDuration)
-	f.deliverConfirmation(2)
-	f.countUnitsSignedIn(missingConfirmationTimeout)
-	testutil.ExpectFailure(t, "two quorums may share only a validator with over a third of the weight", func() error {
-		if f.getSigner() != nil {
-			return errors.New("the original may sign after the confirmation of validator 2 alone")
+func TestKnownIssueDiskImageOfAHeavyValidatorSignsBesideItsOriginal(t *testing.T) {
+	stopped := newRegisteredFixture(t)
+	testutil.RequireNoError(t, stopped.Close())
+	fileSystem := stopped.config.FS.(*memfs.FS)
+	image, original := stopped.openWithWeight(fileSystem.Clone(), heavyWeight), stopped.openWithWeight(fileSystem, heavyWeight)
+	testutil.ExpectFailure(t, "a disk image starts as a restarted home does, and two quorums may share only a validator with over a third", func() error {
+		if image.registerAt(1) && original.registerAt(2) {
+			return errors.New("the image may sign with validator 1, and the original with validator 2")
 		}
 		return nil
 	})

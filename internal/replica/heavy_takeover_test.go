@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// Beside three peers of weight 1, heavyWeight is a quorum with any one of them, and soleQuorumWeight with none.
+const heavyWeight, soleQuorumWeight = 4, 7
+
+// openWithWeight starts a process on fileSystem in which validator 0 has weight.
+func (f startupFixture) openWithWeight(fileSystem *memfs.FS, weight chain.Weight) startupFixture {
+	config := newStartupFixture(f.t, false).config
+	config.FS, config.Seed = fileSystem, f.config.Seed+1
+	config.LacksRegistration = func(transport.PeerID) bool { return false }
+	opened := startupFixture{openReplica(f.t, config), f.t}
+	opened.setOwnWeight(weight)
+	return opened
+}
+
+func (f startupFixture) setOwnWeight(weight chain.Weight) {
+	f.validators = new(*f.validators)
+	f.validators.Weights, f.validators.TotalWeight = []chain.Weight{weight, 1, 1, 1}, weight+3
+}
+
+// openStoppedHome stops a registered validator cleanly, and starts the result of copyDisk.
+func openStoppedHome(t *testing.T, copyDisk func(*memfs.FS) *memfs.FS, weight chain.Weight) startupFixture {
+	f := newRegisteredFixture(t)
+	testutil.RequireNoError(t, f.Close())
+	return f.openWithWeight(copyDisk(f.config.FS.(*memfs.FS)), weight)
+}
+
+// registerAt delivers the start-up and registration responses of peers, and reports whether the validator may then sign.
+func (f startupFixture) registerAt(peers ...transport.PeerID) bool {
+	f.deliverResponses(nil, peers...)
+	f.advanceTime(minTakeoverDuration)
+	f.deliverRegistration(f.ownStart.id, peers...)
+	return f.getSigner() != nil
+}
+
+func TestMovedHeavyHomeSignsOnlyOnceItsOriginalHasNoQuorum(t *testing.T) {
+	for weight, requiredPeerCount := range map[chain.Weight]int{1: 2, 2: 2, 3: 2, heavyWeight: 3, soleQuorumWeight: 3} {
+		for peerCount := 1; peerCount <= 3; peerCount++ {
+			f := openStoppedHome(t, (*memfs.FS).CopyFiles, weight)
+			if maySign := f.registerAt([]transport.PeerID{1, 2, 3}[:peerCount]...); maySign != (peerCount >= requiredPeerCount) {
+				t.Errorf("weight %d: maySign is %t after %d registrations, expected true from %d", weight, maySign, peerCount, requiredPeerCount)
+			}
+		}
+	}
+}
+
+func TestRestartedHeavyValidatorSignsWithAQuorum(t *testing.T) {
+	f := newRegisteredFixture(t)
+	if !f.openWithWeight(f.config.FS.(*memfs.FS).Clone(), heavyWeight).registerAt(1) {
+		t.Error("the signer is nil after the registration of a quorum")
+	}
+}
+
+func TestMovedHeavyHomeAwaitsAbsentPeersUntilConfirmMove(t *testing.T) {
+	f := openStoppedHome(t, (*memfs.FS).CopyFiles, heavyWeight)
+	fileSystem := f.config.FS.(*memfs.FS)
+	for _, isClean := range []bool{false, true, true} {
+		// A clean stop can add a registration.
+		if f.registerAt(1, 2); f.registerAt(1, 2) || !strings.Contains(f.reason, "confirm-moved-home") {
+			t.Fatalf("the signer is %v and the reason is %q, expected nil and the command", f.getSigner(), f.reason)
+		}
+		if isClean {
+			testutil.RequireNoError(t, f.Close())
+		}
+		fileSystem.Crash()
+		f = f.openWithWeight(fileSystem, heavyWeight)
+	}
+	testutil.RequireNoError(t, f.Close())
+	testutil.RequireNoError(t, ConfirmMove(fileSystem, signingDirectory))
+	if !f.openWithWeight(fileSystem, heavyWeight).registerAt(1) {
+		t.Error("the signer is nil after ConfirmMove")
+	}
+}
+
+func TestSoleQuorumDelaysItsStartupAfterAMoveOrWithoutAResponse(t *testing.T) {
+	moved, restarted := openStoppedHome(t, (*memfs.FS).CopyFiles, soleQuorumWeight), openStoppedHome(t, (*memfs.FS).Clone, soleQuorumWeight)
+	moved.deliverResponses(nil, 1, 2, 3)
+	restarted.config.Transport = disconnectedHost{restarted.config.Transport}
+	restarted.advanceTime(0)
+	for _, f := range []startupFixture{moved, restarted} {
+		f.advanceTime(minTakeoverDuration - 1)
+		f.requireState(awaitingRemainingPeers, 0)
+		f.advanceTime(1)
+		f.requireState(startupComplete, 0)
+	}
+}
+
+func newPausedSoleQuorumFixture(t *testing.T) startupFixture {
+	f := newRegisteredFixture(t)
+	f.setOwnWeight(soleQuorumWeight)
+	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
+	if f.advanceTime(minTakeoverDuration); f.getSigner() != nil {
+		t.Fatal("the validator may sign directly after a pause")
+	}
+	return f
+}
+
+func TestPausedSoleQuorumSignsAfterATimeoutWithoutResponses(t *testing.T) {
+	f := newPausedSoleQuorumFixture(t)
+	if f.countUnitsSignedIn(missingConfirmationTimeout); f.getSigner() == nil {
+		t.Error("the signer is nil after missingConfirmationTimeout")
+	}
+}
+
+func TestPausedSoleQuorumSignsNothingUntilALaterStartIsRefuted(t *testing.T) {
+	f := newPausedSoleQuorumFixture(t)
+	f.deliverProbeResponse(f.now, startID{count: f.ownStart.id.count + 1}, 1, 2)
+	if f.countUnitsSignedIn(time.Minute); f.getSigner() != nil || !strings.Contains(f.reason, "later start") {
+		t.Fatalf("the signer is %v and the reason is %q, expected nil and the report of a later start", f.getSigner(), f.reason)
+	}
+	if f.deliverConfirmation(3); f.getSigner() == nil {
+		t.Error("the signer is nil after the confirmation of validator 3")
+	}
+}
