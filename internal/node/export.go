@@ -93,14 +93,21 @@ func recoverFinalBlocks(state *chainState) error {
 	return errors.Join(cmp.Or(checkKnownHeight(state.home, store), err), recovered.Close())
 }
 
-// checkKnownHeight fails if store shows a final block above its last commit.
+// checkKnownHeight fails if store shows a final or imported block above its last commit.
 func checkKnownHeight(opened *home.Home, store *blockstore.Store) error {
 	knownHeight := max(store.GetKnownHeight(), store.GetUnmergedCertificateHeight())
-	if executedHeight := store.GetLastCommit().Height; executedHeight < knownHeight {
+	executedHeight := store.GetLastCommit().Height
+	if executedHeight < knownHeight {
 		return fmt.Errorf("%s shows that height %d is final, but its accounts and blocks now end at height %d; export from another node, "+
 			"or start this one so that it fetches the missing blocks. To omit final blocks instead, move the later block files, "+
 			"`import`, `*.unproven`, `certificate` and `checkpoint` out of that directory, and run `bulrush discard-signing-state`",
 			opened.GetPath(home.BlocksDirectory), knownHeight, executedHeight)
+	}
+	if importedHeight := store.GetUnmergedImportHeight(); executedHeight < importedHeight {
+		return fmt.Errorf("`import` in %s has blocks up to height %d, which may be final, but the proven blocks end at height %d; "+
+			"copy all block files of their source and its `certificate` into it, or export from that source. "+
+			"To omit those blocks instead, move `import` out of that directory",
+			opened.GetPath(home.BlocksDirectory), importedHeight, executedHeight)
 	}
 	return nil
 }

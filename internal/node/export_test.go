@@ -60,3 +60,31 @@ func TestExportRefusesAHomeBelowAnImportedCertificate(t *testing.T) {
 	_, err = ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
 	testutil.RequireNoError(t, err)
 }
+
+func TestExportRefusesAHomeBelowImportedBlocksWithoutACertificate(t *testing.T) {
+	t.Parallel()
+	only, backup := createNodes(t, 1)[0], t.TempDir()
+	blocksDirectory := filepath.Join(only.directory, home.BlocksDirectory)
+	dataDirectory, importDirectory := filepath.Dir(blocksDirectory), filepath.Join(blocksDirectory, "import")
+	stopNode := only.startNode(t)
+	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	stopNode()
+	testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(dataDirectory)))
+	stopNode = only.startNode(t)
+	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	result := requireFinalTransfer(t, only.newClient(t, "http", nil), only.key)
+	stopNode()
+	sourceDirectory := t.TempDir()
+	testutil.RequireNoError(t, os.CopyFS(sourceDirectory, os.DirFS(blocksDirectory)))
+	testutil.RequireNoError(t, os.Remove(filepath.Join(sourceDirectory, "certificate")))
+	testutil.RequireNoError(t, os.RemoveAll(dataDirectory))
+	testutil.RequireNoError(t, os.CopyFS(dataDirectory, os.DirFS(backup)))
+	testutil.RequireNoError(t, os.CopyFS(importDirectory, os.DirFS(sourceDirectory)))
+	// After 32 further blocks, the segment has a certificate that proves the transfer.
+	if summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv")); summary.Height < result.Height {
+		testutil.CheckErrorContains(t, err, "has blocks up to height")
+	}
+	testutil.RequireNoError(t, os.RemoveAll(importDirectory))
+	_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	testutil.RequireNoError(t, err)
+}

@@ -94,6 +94,16 @@ func (s *Store) GetUnmergedCertificateHeight() (height chain.Height) {
 	return height
 }
 
+// GetUnmergedImportHeight returns the highest block of an imported file that the segments lacked at its last merge, or 0.
+func (s *Store) GetUnmergedImportHeight() (height chain.Height) {
+	for _, file := range s.listUnprovenFiles() {
+		if missing := file.unmerged.missing; len(missing) != 0 && !strings.HasSuffix(file.getName(), unprovenSuffix) {
+			height = max(height, missing[len(missing)-1].Last)
+		}
+	}
+	return height
+}
+
 // FindAwaitedHeight returns the highest height in gap whose block would prove blocks of an unproven file.
 func (s *Store) FindAwaitedHeight(gap chain.HeightRange) (height chain.Height, found bool) {
 	for _, file := range s.listUnprovenFiles() {
