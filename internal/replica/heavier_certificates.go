@@ -48,8 +48,14 @@ func (r *Replica) computeCertifiedHeights() (heights chain.FinalHeights) {
 // fetchHeavierCertificates sends a request after each interval, while the highest threshold lags by minLag blocks.
 func (r *Replica) fetchHeavierCertificates(interval time.Duration, minLag chain.Height) {
 	r.adoptHeavierCertificate()
-	heights := r.computeCertifiedHeights()
-	if r.heavierCertificate != nil || heights[chain.MaxThreshold]+minLag > heights[1] || !r.hasReached(r.certificateRequestAt) {
+	if heights := r.computeCertifiedHeights(); heights[chain.MaxThreshold]+minLag <= heights[1] {
+		r.requestHeavierCertificate(&heights, interval)
+	}
+}
+
+// requestHeavierCertificate asks the next peer for a certificate that raises heights, at most once per interval.
+func (r *Replica) requestHeavierCertificate(heights *chain.FinalHeights, interval time.Duration) {
+	if r.heavierCertificate != nil || !r.hasReached(r.certificateRequestAt) {
 		return
 	}
 	r.certificateRequestAt = r.now + interval

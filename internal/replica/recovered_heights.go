@@ -48,6 +48,7 @@ func (c Continuity) IsLost() bool {
 }
 
 type continuityState struct {
+	thresholdRecoveryState
 	// continuity is the value that the listener has.
 	continuity Continuity
 	// hasLostHeights is set, durably, from a loss or rollback of the log until the node has caught up.
@@ -94,6 +95,7 @@ func (r *Replica) ReportRecoveredState() error {
 		r.syncLog()
 	}
 	if r.err == nil {
+		r.reportProofs()
 		r.reportFinality()
 	}
 	return r.err
@@ -143,8 +145,7 @@ func (r *Replica) evaluateContinuity(state State) Continuity {
 		r.continuity = ContinuityLost
 		r.config.Listener.OnContinuity(ContinuityLost)
 	}
-	r.hasCaughtUp = r.hasCaughtUp || (state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight() &&
-		(r.isValidator || r.catchUp.GetProgress().IsCurrent))
+	r.hasCaughtUp = r.hasCaughtUp || r.isCaughtUp(state)
 	if r.hasCaughtUp && r.hasLostHeights && r.job == nil {
 		r.hasLostHeights, r.lostHeight = false, r.finalHeights[chain.NetworkThreshold]
 		if r.log != nil {
@@ -164,6 +165,11 @@ func (r *Replica) evaluateContinuity(state State) Continuity {
 		return ContinuityAssumed
 	}
 	return ContinuityPending
+}
+
+// isCaughtUp reports whether a node in state has reached the height that the chain had at its start.
+func (r *Replica) isCaughtUp(state State) bool {
+	return state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight() && (r.isValidator || r.catchUp.GetProgress().IsCurrent)
 }
 
 // isOffline reports whether no validator has been connected for rollbackDetectionTimeout.

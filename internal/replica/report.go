@@ -69,13 +69,16 @@ func (r *Replica) reportChanges() {
 
 	r.noteHalt()
 	r.publishReadBarrier()
-	state, reason := r.requireFreshness(r.refineState(r.evaluateState()))
+	state, reason := r.recoverThresholds(r.requireFreshness(r.refineState(r.evaluateState())))
 	r.publishLag(state)
 	continuity := r.evaluateContinuity(state)
 	if r.err != nil {
 		return
 	}
-	r.reportFinality()
+	r.reportProofs()
+	if !r.isReportDelayed() {
+		r.reportFinality()
+	}
 	if continuity != r.continuity {
 		r.continuity = continuity
 		listener.OnContinuity(continuity)
@@ -88,10 +91,9 @@ func (r *Replica) reportChanges() {
 	}
 }
 
-// reportFinality gives the listener the durable heights of the executed blocks, and their proofs.
-func (r *Replica) reportFinality() {
+// reportProofs precedes reportFinality, so that a result that the new heights release finds its proof.
+func (r *Replica) reportProofs() {
 	listener := r.config.Listener
-	// A result that the new heights release finds its proof.
 	for _, proof := range r.newSummitProofs {
 		listener.OnSummitProof(proof)
 	}
@@ -99,6 +101,10 @@ func (r *Replica) reportFinality() {
 		listener.OnCertificate(certificate)
 	}
 	r.newSummitProofs, r.newCertificates = nil, nil
+}
+
+// reportFinality gives the listener the durable heights of the executed blocks.
+func (r *Replica) reportFinality() {
 	heights, executedHeight := r.syncedHeights, r.config.Store.GetAnchoredHeight()
 	for index := range heights {
 		heights[index] = max(min(heights[index], executedHeight), r.reportedHeights[index])
@@ -109,6 +115,6 @@ func (r *Replica) reportFinality() {
 	}
 	if r.err == nil && heights != r.reportedHeights {
 		r.reportedHeights = heights
-		listener.OnFinality(&r.reportedHeights)
+		r.config.Listener.OnFinality(&r.reportedHeights)
 	}
 }

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+const (
+	// thresholdRecoveryTimeout ends the requests, because a peer without a heavier certificate does not respond.
+	thresholdRecoveryTimeout = time.Second
+	// thresholdRecoveryInterval is the time between two of those requests.
+	thresholdRecoveryInterval = 100 * time.Millisecond
+	// maxReportDelay is the time after a start from which a validator that has not caught up reports new heights.
+	maxReportDelay = 30 * time.Second
+)
+
+// A validator that has lost data catches up with certificates that lack its own weight, and so prove lower
+// thresholds than it had reported. It fetches the peers' heavier certificates before it reports new heights.
+type thresholdRecoveryState struct {
+	// thresholdRecoveryHeight is the final height at the first request. thresholdRecoveryDeadline is 0 before it.
+	thresholdRecoveryHeight   chain.Height
+	thresholdRecoveryDeadline time.Duration
+	// isThresholdRecoveryDone is set no later than hasCaughtUp, and is never cleared.
+	isThresholdRecoveryDone bool
+}
+
+func (r *Replica) needsThresholdRecovery() bool {
+	return r.isValidator && r.hasLostHeights && r.hasLostData && !r.isThresholdRecoveryDone
+}
+
+// isReportDelayed reports whether the listener must not get new final heights yet.
+func (r *Replica) isReportDelayed() bool {
+	return r.needsThresholdRecovery() && !r.hasReached(r.startedAt+maxReportDelay)
+}
+
+// recoverThresholds requests heavier certificates once state is that of a current node, and returns StateCatchingUp meanwhile.
+func (r *Replica) recoverThresholds(state State, reason string) (State, string) {
+	if r.isThresholdRecoveryDone || (r.thresholdRecoveryDeadline == 0 && !r.isCaughtUp(state)) {
+		return state, reason
+	}
+	if r.thresholdRecoveryDeadline == 0 {
+		r.thresholdRecoveryHeight, r.thresholdRecoveryDeadline = r.getDurableHeight(1), r.now+thresholdRecoveryTimeout
+	}
+	if !r.needsThresholdRecovery() || state == StateHalted ||
+		r.getDurableHeight(chain.MaxThreshold) >= r.thresholdRecoveryHeight || r.hasReached(r.thresholdRecoveryDeadline) {
+		r.isThresholdRecoveryDone = true
+		return state, reason
+	}
+	if r.job == nil && r.log != nil {
+		r.adoptHeavierCertificate()
+		// Without this limit, the certificates of new blocks could take every response.
+		heights := r.computeCertifiedHeights()
+		for threshold, height := range heights {
+			heights[threshold] = min(height, r.thresholdRecoveryHeight)
+		}
+		r.certificateRequestAt = min(r.certificateRequestAt, r.now+thresholdRecoveryInterval)
+		r.requestHeavierCertificate(&heights, thresholdRecoveryInterval)
+	}
+	return StateCatchingUp, "fetching the certificates of the thresholds that this validator may have reported before it lost data"
+}

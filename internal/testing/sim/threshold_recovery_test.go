@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// checkThresholdsAfterLoss runs scenario, whose first fault is a loss of data. It returns an error if the
+// node of that fault serves a block with a lower threshold than the block had there at sampleTime.
+func checkThresholdsAfterLoss(t *testing.T, scenario *Scenario, sampleTime time.Duration, dropsCertificates bool) (err error) {
+	t.Helper()
+	const kindCertificateResponse = transport.FirstOptionalKind + 25
+	var sampledHeights chain.FinalHeights
+	hasLostData, droppedCount := false, 0
+	scenario.script = func(r *run) {
+		subject := r.nodes[scenario.Faults[0].Nodes[0]]
+		r.scheduleAction(sampleTime, func() { sampledHeights = subject.heights })
+		r.dropsMessage = func(_, _ *node, message []byte) bool {
+			if !subject.isRunning() {
+				return false
+			}
+			hasLostData = hasLostData || subject.continuity.IsLost()
+			for threshold, sampledHeight := range sampledHeights {
+				height, isStored := subject.store.FindStoredHeight(subject.heights[threshold] + 1)
+				if err == nil && isStored && height <= min(sampledHeight, subject.heights[1]) {
+					err = fmt.Errorf("block %d has %d%% at %s, expected %d%%",
+						height, subject.heights.GetThreshold(height), r.now, sampledHeights.GetThreshold(height))
+				}
+			}
+			isDropped := dropsCertificates && message[0] == kindCertificateResponse
+			if isDropped {
+				droppedCount++
+			}
+			return isDropped
+		}
+	}
+	runChecked(t, scenario)
+	if !hasLostData || sampledHeights[chain.MaxThreshold] == 0 || (droppedCount != 0) != dropsCertificates {
+		t.Fatalf("hasLostData is %t, droppedCount is %d and sampledHeights is %v, expected a loss after a block at 66%%", hasLostData, droppedCount, sampledHeights)
+	}
+	return err
+}
+
+func TestValidatorReportsNoLowerThresholdAfterALossOfData(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		for _, downtime := range []time.Duration{100 * time.Millisecond, 6 * time.Second} {
+			scenario := NewScenario(seed, 7)
+			scenario.MaxJobDelay = time.Duration(seed) * time.Millisecond
+			// An archive fetches the old blocks instead of a snapshot.
+			scenario.Nodes[0].IsArchive = downtime > time.Second
+			// The blocks reach 66% until 3 s, 52% until 5 s, and 38% afterwards.
+			scenario.Faults = []Fault{
+				{Kind: FaultWipeDisk, Nodes: []int{0}, Start: 5 * time.Second, Duration: downtime},
+				{Kind: FaultKill, Nodes: []int{6}, Start: 3 * time.Second, Duration: 15 * time.Second},
+			}
+			if err := checkThresholdsAfterLoss(t, scenario, 4900*time.Millisecond, false); err != nil {
+				t.Errorf("seed %d, downtime %s: %v", seed, downtime, err)
+			}
+		}
+	}
+}
+
+func TestKnownIssueThresholdFallsAfterALossOfData(t *testing.T) {
+	t.Parallel()
+	for name, nodeIndex := range map[string]int{"validator whose peers send no heavier certificate": 0, "observer": 4} {
+		t.Run(name, func(t *testing.T) {
+			scenario := NewScenario(1, 5)
+			scenario.Nodes[4].Weight = 0
+			scenario.Faults = []Fault{{Kind: FaultWipeDisk, Nodes: []int{nodeIndex}, Start: 5 * time.Second, Duration: time.Second}}
+			if scenario.Nodes[nodeIndex].IsArchive = true; nodeIndex != 0 {
+				scenario.Faults = append(scenario.Faults, Fault{Kind: FaultKill, Nodes: []int{0}, Start: 4 * time.Second, Duration: 8 * time.Second})
+			}
+			err := checkThresholdsAfterLoss(t, scenario, 4900*time.Millisecond, nodeIndex == 0)
+			testutil.ExpectFailure(t, "a node that has lost its data cannot know which thresholds it has reported", func() error { return err })
+		})
+	}
+}
