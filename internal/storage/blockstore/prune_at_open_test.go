@@ -47,11 +47,31 @@ func (f closeCountingFile) CloseInBackground() {
 	f.File.CloseInBackground()
 }
 
-func TestPruningManySegmentsLeavesFewDescriptorsOpen(t *testing.T) {
+func TestOpenFreesPrunedSpaceSynchronously(t *testing.T) {
 	node := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 4, 600, 200), DiskCap: 4 * smallDiskCap}, 600)
 	namesBefore, _ := node.FS.List(blockstoretest.Directory)
 	fileSystem := &closeCountingFS{FS: node.FS}
 	reopenStore(t, node, blockstore.Config{FS: fileSystem, DiskCap: 1})
+	namesAfter, _ := node.FS.List(blockstoretest.Directory)
+	if removedCount := len(namesBefore) - len(namesAfter); removedCount < 10 || fileSystem.backgroundCloseCount != 0 {
+		t.Errorf("%d of %d removed files were closed in the background, expected none of at least 10", fileSystem.backgroundCloseCount, removedCount)
+	}
+}
+
+func TestPruningManySegmentsLeavesFewDescriptorsOpen(t *testing.T) {
+	node := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 4, 600, 200), DiskCap: 4 * smallDiskCap}, 600)
+	namesBefore, _ := node.FS.List(blockstoretest.Directory)
+	fileSystem := &closeCountingFS{FS: node.FS}
+	var reservedBytes int64
+	testutil.RequireNoError(t, node.Store.Close())
+	store, err := blockstore.Open(blockstore.Config{
+		FS: fileSystem, Directory: blockstoretest.Directory, Network: node.Chain.Network, State: node.App,
+		DiskCap: node.DiskCap, ReservedBytes: func() int64 { return reservedBytes },
+	})
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, store.FinishRecovery())
+	reservedBytes = node.DiskCap
+	testutil.RequireNoError(t, store.PruneToCap())
 	namesAfter, _ := node.FS.List(blockstoretest.Directory)
 	if removedCount := len(namesBefore) - len(namesAfter); removedCount < 10 || fileSystem.backgroundCloseCount > 4 {
 		t.Errorf("%d of %d removed files were closed in the background, expected at most 4 of at least 10", fileSystem.backgroundCloseCount, removedCount)

@@ -376,7 +376,8 @@ func (s *Store) removeSegments(targets ...*segment) error {
 	s.setSegments(slices.DeleteFunc(slices.Clone(s.segments), isTarget))
 	for index, target := range targets {
 		removeFile := s.config.FS.Remove
-		if index < maxBackgroundCloseCount {
+		// Before FinishRecovery the disk may be full, so the next write needs the space.
+		if index < maxBackgroundCloseCount && s.certificateFile != nil {
 			removeFile = s.removeFileInBackground
 		}
 		if err := removeFile(s.getPath(target.getName())); err != nil && !errors.Is(err, fs.ErrNotExist) {
