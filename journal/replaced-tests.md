@@ -38,5 +38,7 @@ The helper now prevents them, and the checks are unchanged.
 
 On an overloaded machine, `TestExternalSignerNeedsOneMarkerForManyPayments` read a map without its mutex, and four tests of the node failed because `Send` could not read a nonce.
 The first now takes the mutex. `requireFinalTransfer` repeats only that read, and still requires the one signed transfer to be applied.
+A second reader (a model) delayed each sync of real processes by 0.3 to 6 s. At 0.3 s no read failed. Above that, each `catching_up` came with 5 s without a final block or a citation lag of over 10 s, as documented, so the repetition is needed.
+It accepted any error of the read, and now accepts only those of a stall. The runs also showed a [livelock](sole-leader-livelock.md).
 
 `TestCertificateIsRequestedFromTheHintedLeader` failed once on a busy machine before its checks began. Its first transfer can be final before the copy for the leader is written, and the leader then states no index. The test now resends it until the index is known.

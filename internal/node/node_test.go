@@ -23,6 +23,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
@@ -136,7 +138,10 @@ func requireFinalTransfer(t *testing.T, nodeClient *client.Client, key *keys.Pri
 	// A slow sync can stall the chain, and Send then fails before it signs.
 	testutil.WaitUntil(t, testTimeout, "the wallet has signed the transfer", func() bool {
 		result, err = nodeClient.NewWallet(key.ToEd25519()).Send(t.Context(), keys.Generate().GetPublicKey(), 5000, client.SubmitOptions{Timeout: testTimeout})
-		return err == nil || !strings.HasPrefix(err.Error(), "read the nonce")
+		stallReasons := []client.Reason{client.ReasonCatchingUp, client.ReasonNoQuorum, client.ReasonTimeout}
+		isStalled := slices.Contains(stallReasons, client.GetFailureReason(err)) || errors.Is(err, context.DeadlineExceeded) ||
+			connect.CodeOf(err) == connect.CodeDeadlineExceeded
+		return !isStalled || !strings.HasPrefix(err.Error(), "read the nonce")
 	})
 	if err != nil || result.Status != client.StatusFinal || result.Outcome != client.Applied {
 		t.Fatalf("transfer has result %+v and error %v", result, err)

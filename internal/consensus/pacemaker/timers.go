@@ -93,6 +93,9 @@ func (p *Pacemaker) getCloseTime(progress *Progress) time.Duration {
 	switch {
 	case progress.HasRoundEnded && p.attempt >= 2:
 		return p.GetConfirmationTime(progress)
+	case p.quorumAt != NoDeadline && p.attempt >= 1 && p.start.LeaderCount == 1 && p.start.OwnRank == 0:
+		// One sync can outlast the first timeout and all turns, so the only leader's turns begin after that timeout.
+		return max(p.quorumAt, p.attemptStarts[1]) + p.getTurnsDuration(p.start.LeaderCount+2)
 	case p.quorumAt != NoDeadline && p.attempt >= getFirstAttempt(p.start.LeaderCount):
 		return p.quorumAt + p.getTurnsDuration(p.start.LeaderCount+2)
 	}
