@@ -15,3 +15,11 @@ because the tester then showed a ready validator 21 s behind a busy chain.
 **Tests.** `internal/replica/voter_freshness_test.go`.
 
 **Cost.** With an `idle_round` above 1.25 s, a lagging validator that finalizes few blocks notices its lag that much later. The default is unaffected.
+
+## After a restart or a burst
+
+Another independent tester of the core (a model) found the symptom again, for 20 s, after a restart or five payments. The eight blocks were counted from the last cited unit.
+That is height 0 after a restart, and can precede a burst, since citations are checked once a second.
+
+They now count from the last height at which the state was known to be under 10 s old, if that is higher (`TestBlocksBeforeTheExpiryDoNotEndTheIdleAllowance`).
+With a long `idle_round`, a validator that lags behind a busy chain therefore stays ready for up to eight blocks more.

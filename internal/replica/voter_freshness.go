@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 )
 
 // citationRenewalAge is the age of the last cited own unit from which the validator checks for a later one.
@@ -28,6 +29,8 @@ type voterFreshnessState struct {
 	citationRenewalAt             time.Duration
 	// citedOwnUnit is the last awaitedOwnUnit that over a third of the weight has cited.
 	citedOwnUnit timedUnit
+	// freshHeight is the last final height at which the state was known to be under freshness.MaxAge old.
+	freshHeight chain.Height
 	// checkedArrivalCount is arrivalCount at the last check for citations of awaitedOwnUnit.
 	checkedArrivalCount uint64
 	// isStaleVoter is the last argument of Config.SetStaleVoter.
@@ -45,14 +48,21 @@ func (r *Replica) checkVoterFreshness(state State) {
 		return
 	}
 	r.trackLatestOwnUnit()
+	finalHeight := r.finalHeights[chain.NetworkThreshold]
+	if r.now < r.startedAt+freshness.MaxAge {
+		r.freshHeight = finalHeight
+	}
 	if state != StateVoting {
 		return
 	}
 	r.recordCitations()
 	isFresh, deadline := r.freshnessMonitor.CheckFreshness(r.now)
+	if isFresh {
+		r.freshHeight = finalHeight
+	}
 	// In a long idle round no citation arrives, and the statement of a peer that is one block ahead does not count.
 	expiresAt := max(r.startedAt, r.citedOwnUnit.signedAt) + MaxCitationIdleRounds*r.config.Timing.IdleRound
-	areRoundsIdle := r.finalHeights[chain.NetworkThreshold] <= r.citedOwnUnit.finalHeight+MaxCitationIdleRounds
+	areRoundsIdle := finalHeight <= max(r.freshHeight, r.citedOwnUnit.finalHeight)+MaxCitationIdleRounds
 	if !isFresh && areRoundsIdle && r.now < expiresAt {
 		isFresh, deadline = true, min(deadline, expiresAt)
 	}

@@ -32,3 +32,19 @@ func TestVoterFreshnessLimitIgnoresTheIdleRoundOnABusyChain(t *testing.T) {
 		t.Errorf("isStaleVoter is false after %s and %d blocks without a citation", freshness.MaxAge, MaxCitationIdleRounds+1)
 	}
 }
+
+func TestBlocksBeforeTheExpiryDoNotEndTheIdleAllowance(t *testing.T) {
+	for _, state := range []State{StateVoting, StateCatchingUp} {
+		f := newStartupFixture(t, true)
+		f.config.Timing.IdleRound, f.config.SetStaleVoter = 30*time.Second, func(bool) {}
+		f.finalHeights.RaiseHeight(100, chain.NetworkThreshold)
+		f.checkVoterFreshness(state)
+		f.now = f.startedAt + freshness.MaxAge
+		for _, blockCount := range []chain.Height{0, MaxCitationIdleRounds, MaxCitationIdleRounds + 1} {
+			f.finalHeights.RaiseHeight(100+blockCount, chain.NetworkThreshold)
+			if f.checkVoterFreshness(StateVoting); f.isStaleVoter != (blockCount > MaxCitationIdleRounds) {
+				t.Errorf("isStaleVoter is %t at %d blocks after state %s", f.isStaleVoter, blockCount, state)
+			}
+		}
+	}
+}
