@@ -10,6 +10,8 @@
 a summit proof makes a transfer final before other validators certify it, and a third of the weight can consist of lagging and hostile validators. So a quorum states its votes.
 Only blocks with transfers count, so an idle network waits no longer than before.
 
+The first version refused every read on a ring of ten validators, because statements travel two hops. A voting validator therefore also uses the units that cite its own (`TestCitationsConfirmReadsWithoutStatements`).
+
 **Result** on real processes, in the same case: the validator gave 8 current nonces, after 3 s each. The archive gave one and refused 7. With one of four validators at the previous commit, no nonce was old either.
 
 **Tests.** `TestNonceOfALaggingValidatorFollowsAFinalTransfer` fails without the fix. `TestConfirmedReadsFollowFinalTransfers` reads continuously in simulations with faults, and fails if validators state only their certified height.
@@ -17,7 +19,7 @@ Only blocks with transfers count, so an idle network waits no longer than before
 
 **Cost.** Version 7 of the peer protocol. On four validators the median wait stayed at 0.5 s when idle; under load it rose from 0.07 to 0.10 s at an archive.
 With 300 validators, by calculation: a collection takes 300 signatures, a read can wait 1.5 s for the next one, and continuous reads at all nodes take 200 signatures a second on each validator.
-A node refuses these reads if it and its peers together reach no quorum directly.
+A node that signs no units refuses these reads if it and its peers together reach no quorum directly.
 
 **Remains.** Earlier versions sign nothing, and count as confirming so that payments work during an upgrade (`TestKnownIssueEarlierVersionsConfirmAnOldRead`).
 The index proves that the node has the transfer at 33%. It may reach a higher threshold later than another node.

@@ -15,6 +15,7 @@ type freshnessState struct {
 	// freshnessCollector is nil in an observer.
 	freshnessCollector *freshness.Collector
 	readIndex          *freshness.ReadIndex
+	citationRead       citationRead
 	voterFreshnessState
 }
 
@@ -32,16 +33,6 @@ func (r *Replica) initializeFreshness(self transport.PeerID) {
 	}
 	config.GetHeight, config.LacksSupport = r.getReadIndexHeight, r.config.LacksReadIndex
 	r.readIndex = freshness.NewReadIndex(config, r.config.Reads)
-}
-
-// getReadIndexHeight returns a height above which the validator has voted for no transfer.
-// The read barrier covers the final blocks whose votes the log has lost.
-func (r *Replica) getReadIndexHeight() chain.Height {
-	height := max(r.getLatestCertifiedHeight(), r.GetReadBarrier())
-	if r.core == nil {
-		return height
-	}
-	return r.core.FindHighestPayloadVote(height)
 }
 
 func (r *Replica) getLatestCertifiedHeight() chain.Height {

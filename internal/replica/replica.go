@@ -271,7 +271,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.reportChanges()
 	}
 	if r.err == nil && r.job == nil {
-		r.deadline = min(r.deadline, r.readIndex.Advance(now, r.reportedHeights[chain.NetworkThreshold]))
+		r.advanceReads()
 	}
 	return r.deadline, r.err
 }

@@ -3,8 +3,11 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 )
 
 // readChecker tracks the highest block with a payload that an honest node has reported as final.
@@ -13,6 +16,7 @@ type readChecker struct {
 	scannedHeight, payloadHeight chain.Height
 	// laggingReadCount counts the confirmed reads that began below payloadHeight.
 	laggingReadCount int
+	dropsStatements  bool
 }
 
 func (c *readChecker) updatePayloadHeight(r *run) {
@@ -39,6 +43,9 @@ type continuousReads struct {
 }
 
 func (c *continuousReads) GetPendingRead() uint64 {
+	if _, isWrapped := c.reader.process.(statementDropper); c.dropsStatements && !isWrapped {
+		c.reader.process = statementDropper{c.reader.process}
+	}
 	if !c.isPending {
 		c.updatePayloadHeight(c.reader.run)
 		c.sequence, c.isPending, c.expectedHeight = c.sequence+1, true, c.payloadHeight
@@ -48,20 +55,37 @@ func (c *continuousReads) GetPendingRead() uint64 {
 }
 
 func (c *continuousReads) ConfirmReads(sequence uint64) {
+	if sequence < c.sequence {
+		return
+	}
 	if height := c.reader.heights[chain.NetworkThreshold]; height < c.expectedHeight || sequence != c.sequence {
 		c.t.Errorf("node %d confirmed read %d at height %d, expected read %d and at least height %d", c.reader.id, sequence, height, c.sequence, c.expectedHeight)
 	}
-	if c.isPending = false; c.wasLagging {
+	if c.isPending = false; c.wasLagging && !c.reader.run.network.Validators.IsQuorum(c.reader.spec.Weight) {
 		c.laggingReadCount++
 	}
 }
 
-func TestConfirmedReadsFollowFinalTransfers(t *testing.T) {
+// statementDropper drops all messages of the read index.
+type statementDropper struct{ transport.Process }
+
+func (d statementDropper) HandleMessage(now time.Duration, peer transport.PeerID, encoded []byte) error {
+	if len(encoded) != 0 && encoded[0] >= freshness.FirstReadIndexKind && encoded[0] <= freshness.LastReadIndexKind {
+		return nil
+	}
+	return d.Process.HandleMessage(now, peer, encoded)
+}
+
+func TestConfirmedReadsFollowFinalTransfers(t *testing.T) { checkContinuousReads(t, false) }
+
+func TestCitationsConfirmReadsWithoutStatements(t *testing.T) { checkContinuousReads(t, true) }
+
+func checkContinuousReads(t *testing.T, dropsStatements bool) {
 	t.Parallel()
 	laggingReadCount := 0
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			scenario, checker := GenerateScenario(seed, 7), &readChecker{t: t}
+			scenario, checker := GenerateScenario(seed, 7), &readChecker{t: t, dropsStatements: dropsStatements}
 			scenario.script = func(r *run) {
 				for _, reader := range r.nodes {
 					if reader.isHonest() {
