@@ -23,3 +23,4 @@ That is height 0 after a restart, and can precede a burst, since citations are c
 
 They now count from the last height at which the state was known to be under 10 s old, if that is higher (`TestBlocksBeforeTheExpiryDoNotEndTheIdleAllowance`).
 With a long `idle_round`, a validator that lags behind a busy chain therefore stays ready for up to eight blocks more.
+Both cases now pass on real processes, and the validator behind a busy chain was ready up to a lag of 10.0 s.

@@ -9,6 +9,6 @@ the idle round hid 250 ms of the lag. By calculation, syncs of 0.4 to 0.5 s do t
 
 **Fix.** The turns of a round's only leader begin when it has handled its first timeout. Rounds with several leaders need two timeouts to close, and are unchanged.
 
-**Test.** The pacemaker's transcript `sole-leader`.
+**Test.** The pacemaker's transcript `sole-leader`. On real processes the same case now finalizes a block in every round.
 
 **Cost.** An only leader that cannot propose closes its round one timeout later.
