@@ -16,6 +16,8 @@ type Network struct {
 	Validators *ValidatorSet
 	// Parameters are the consensus and ledger parameters.
 	Parameters Parameters
+	// PredecessorChainID is the chain whose export has the genesis accounts, or zero. ChainID does not cover it.
+	PredecessorChainID Hash
 }
 
 // ValidatorSet lists the validators in the order of the genesis file.
@@ -61,7 +63,7 @@ func exportNetwork(network *chain.Network, err error) (*Network, error) {
 	}
 	set := network.Validators
 	return &Network{
-		ChainID: network.ChainID, Parameters: Parameters(network.Parameters),
+		ChainID: network.ChainID, Parameters: Parameters(network.Parameters), PredecessorChainID: network.PredecessorChainID,
 		Validators: &ValidatorSet{Keys: set.Keys, Weights: set.Weights, TotalWeight: set.TotalWeight},
 	}, nil
 }

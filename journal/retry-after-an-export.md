@@ -37,4 +37,4 @@ A command that cannot write `KEY.nonces` now records its highest nonce per chain
 
 **Cost.** A user who can write neither must pass `--nonce-file`.
 
-**Remains.** If no file has the first attempt, its retry and a new payment have the same arguments, files and chain, and the new payment must be made (`TestKnownIssueUnrecordedPaymentIsRepeatedAfterAnExport`).
+The case in which no file has the first attempt has [its own fix](unrecorded-retry-after-an-export.md).

@@ -93,8 +93,11 @@ func newBuildCommand() *cobra.Command {
 		}
 		var unowned genesis.UnownedAddresses
 		path, output := filepath.Join(*directory, genesis.FileName), command.OutOrStdout()
-		document, err := genesis.Build(path, *chainName, parameters, validators, unowned.ScanAccounts(list.Accounts))
-		if err != nil {
+		document := genesis.New(*chainName, parameters, validators, genesis.AccountsSummary{})
+		if list.Export != nil {
+			document.PredecessorChainID = list.Export.ChainID
+		}
+		if _, err := genesis.BuildDocument(path, document, unowned.ScanAccounts(list.Accounts)); err != nil {
 			return err
 		}
 		if err := printGenesis(output, document); err != nil {

@@ -140,6 +140,7 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 
 	w.launchNetwork("second", "export-0.csv", 0, 1, 4, 5)
 	w.waitForBalance(w.getURL(4), payee, initialBalance-1)
+	w.requireFailure("the genesis is an export", "transfer --node %s --key payee.key --to %s --amount 1 --nonce 0 --nonce-file new.nonces", w.getURL(5), payer)
 	w.requireTransfer(w.getURL(5), "payee.key", payer, 40)
 	w.waitForBalance(w.getURL(0), payer, 41)
 

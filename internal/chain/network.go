@@ -61,6 +61,8 @@ type Network struct {
 	ChainID    Hash
 	Validators *ValidatorSet
 	Parameters Parameters
+	// PredecessorChainID is the chain whose export has the genesis accounts, or zero.
+	PredecessorChainID Hash
 }
 
 // FinalHeights holds, at index t, the highest block that is final at t percent.

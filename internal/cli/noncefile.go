@@ -300,6 +300,11 @@ func (r *nonceRecord) mayBeApplied(unsigned client.Transfer) bool {
 	return r.findStored(unsigned) != nil || unsigned.Nonce < max(r.ProvedNonce, r.EvictedNonce)
 }
 
+// hasPayment reports whether the record still holds the id of unsigned.
+func (r *nonceRecord) hasPayment(unsigned client.Transfer) bool {
+	return r.findStored(unsigned) != nil || slices.Contains(r.FinalPayments, finalPayment{unsigned.Nonce, unsigned.ComputeID(r.ChainID)})
+}
+
 func (r *nonceRecord) isOwnNonce(nonce uint64) bool {
 	return slices.ContainsFunc(r.OwnNonces, func(own nonceRange) bool { return own.First <= nonce && nonce <= own.Last })
 }

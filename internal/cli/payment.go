@@ -26,6 +26,9 @@ type payment struct {
 	transfer client.Transfer
 	// nonceFilePath is the value of --nonce-file.
 	nonceFilePath string
+	// nonceChainID is the value of --nonce-chain-id, or nil.
+	nonceChainID       *client.Hash
+	predecessorChainID client.Hash
 	// readOnlyFile, if set, receives the updates instead of the nonce file, which is not writable.
 	readOnlyFile *nonceFile
 	// mayHaveEarlierAttempt is set if the file of recordNonceInUserFile had this nonce or a higher one before the command.
@@ -99,6 +102,22 @@ func (p *payment) checkOtherChains(file *nonceFile) error {
 				"of that chain, and make a new payment only if it was not applied",
 				file.path, record.ChainID, p.transfer.ComputeID(record.ChainID))
 		}
+	}
+	return nil
+}
+
+// checkNonceChain returns an error if --nonce may have been chosen for another chain, although no file shows that.
+// Only --nonce-chain-id or record, that of the current chain, distinguishes a payment from the retry of one before an export.
+func (p *payment) checkNonceChain(record *nonceRecord) error {
+	describeLookup := func(chainID client.Hash) string {
+		return fmt.Sprintf("look up transfer %s at an archive of chain %s, and make a new payment only if it was not applied", p.transfer.ComputeID(chainID), chainID)
+	}
+	switch {
+	case p.nonceChainID != nil && *p.nonceChainID != p.chainID:
+		return fmt.Errorf("--nonce-chain-id is not the current chain %s; %s", p.chainID, describeLookup(*p.nonceChainID))
+	case p.nonceChainID == nil && p.predecessorChainID != client.Hash{} && !record.hasPayment(p.transfer):
+		return fmt.Errorf("the genesis is an export, which may include this payment. If it was first attempted before the export, %s. "+
+			"Otherwise keep --nonce and add --nonce-chain-id %s", describeLookup(p.predecessorChainID), p.chainID)
 	}
 	return nil
 }
@@ -204,10 +223,10 @@ func (p *payment) payWithGivenNonce(ctx context.Context) error {
 		if otherChainErr = p.checkOtherChains(file); otherChainErr == nil && isDefaultPath {
 			otherChainErr = p.checkUserFile()
 		}
-		if otherChainErr != nil {
+		record := file.findOrAddRecord(p.chainID, p.transfer.Sender)
+		if otherChainErr = cmp.Or(otherChainErr, p.checkNonceChain(record)); otherChainErr != nil {
 			return
 		}
-		record := file.findOrAddRecord(p.chainID, p.transfer.Sender)
 		if stored := record.beginAttempt(p.transfer); stored != nil {
 			if p.transfer = stored.toTransfer(); !stored.HasGivenNonce {
 				originKey = p.key

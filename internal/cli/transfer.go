@@ -71,6 +71,8 @@ func newTransferCommand() *cobra.Command {
 	var signed client.Transfer
 	flags.Var(decimalFlag{&signed.Amount}, "amount", "the amount (required)")
 	flags.Var(decimalFlag{&signed.Nonce}, "nonce", "the nonce; repeating a command with the same nonce never pays twice on one chain (default: the account's next)")
+	nonceChainText := flags.String("nonce-chain-id", "",
+		"the chain id for which --nonce was chosen; after an export, required unless the nonce file has the payment")
 	nonceFilePath := flags.String("nonce-file", "",
 		"the record of the nonces that transfer commands have used (default: the key file's path with "+nonceFileSuffix+")")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -83,6 +85,16 @@ func newTransferCommand() *cobra.Command {
 		if err := client.ValidateAddress(signed.Recipient); err != nil {
 			return fmt.Errorf("--to: no key has this address: %w", err)
 		}
+		var nonceChainID *client.Hash
+		if flags.Changed("nonce-chain-id") {
+			if !flags.Changed("nonce") {
+				return errors.New("--nonce-chain-id requires --nonce")
+			}
+			nonceChainID = new(client.Hash)
+			if err := parseHex(nonceChainID, *nonceChainText, "--nonce-chain-id"); err != nil {
+				return err
+			}
+		}
 		key, err := client.LoadKey(current.trust.keyPath)
 		if err != nil {
 			return err
@@ -92,6 +104,7 @@ func newTransferCommand() *cobra.Command {
 		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
 			started := &payment{invocation: current, client: connected, chainID: network.ChainID, key: key, transfer: signed, nonceFilePath: *nonceFilePath}
 			if flags.Changed("nonce") {
+				started.nonceChainID, started.predecessorChainID = nonceChainID, network.PredecessorChainID
 				return started.payWithGivenNonce(ctx)
 			}
 			return started.payWithNextNonce(ctx)

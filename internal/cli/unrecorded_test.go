@@ -95,10 +95,34 @@ func TestWritableNonceFileNeedsNoConfigurationDirectory(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUnrecordedPaymentIsRepeatedAfterAnExport(t *testing.T) {
+func TestUnrecordedPaymentIsNotRepeatedAfterAnExport(t *testing.T) {
+	f, exported := newFixture(t), rpctest.NewChain(t, "exported")
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	oldChainID, newChainID := f.ledger.Network.ChainID.String(), exported.Network.ChainID.String()
+	exported.Genesis = fmt.Appendf(nil, `{"predecessor_chain_id":%q,%s`, oldChainID, exported.Genesis[1:])
+	testutil.RequireNoError(t, f.payOnChain(f.ledger, "--nonce-file", f.keyPath+".lost"))
+	for _, flags := range [][]string{nil, {"--nonce-file", f.keyPath + ".new"}, {"--key", f.createKeyPipe()}, {"--nonce-chain-id", oldChainID}, nil} {
+		if err := f.payOnChain(exported, flags...); err == nil || !strings.Contains(err.Error(), f.computeID(0)) || exported.GetFinalHeight(1) != 0 {
+			t.Fatalf("with %v the error is %v, expected the old id and that nothing is sent", flags, err)
+		}
+	}
+	testutil.RequireNoError(t, f.payOnChain(exported, "--nonce-chain-id", newChainID))
+	testutil.RequireNoError(t, f.payOnChain(exported))
+
+	f.ledger = exported
+	backend, url := f.startModelNode()
+	backend.setFault(faultLostTransfer, 0)
+	f.expectJSON(false, formatLine(`{"status":"unknown","nonce":1}`), f.buildTransferArguments(url, "--chain-id", newChainID)...)
+	backend.setFault(faultNone, 0)
+	f.expectJSON(true, formatLine(`{"nonce":1}`), f.buildTransferArguments(url, "--chain-id", newChainID, "--nonce", "1")...)
+	f.url = url
+	f.expectPaidTotal(20)
+}
+
+func TestKnownIssueGenesisWithoutAPredecessorRepeatsAnUnrecordedPayment(t *testing.T) {
 	f := newFixture(t)
 	testutil.RequireNoError(t, f.payOnChain(f.ledger, "--nonce-file", f.keyPath+".lost"))
-	testutil.ExpectFailure(t, "a genesis has no record of the old chain's transfers", func() error {
+	testutil.ExpectFailure(t, "without predecessor_chain_id, nothing shows that a genesis is an export", func() error {
 		if f.payOnChain(rpctest.NewChain(t, "exported")) == nil {
 			return errors.New("the payment is applied on both chains")
 		}

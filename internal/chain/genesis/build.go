@@ -19,10 +19,14 @@ func GetAccountsPath(genesisPath string) string {
 // Build writes a new genesis.json at path and its accounts file beside it. It
 // never replaces a genesis, and leaves no file after a failure.
 func Build(path, chainName string, parameters chain.Parameters, validators []Validator, accounts AccountSequence) (*Document, error) {
+	return BuildDocument(path, New(chainName, parameters, validators, AccountsSummary{}), accounts)
+}
+
+// BuildDocument is Build for a document, whose Accounts it sets.
+func BuildDocument(path string, document *Document, accounts AccountSequence) (*Document, error) {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(err, fmt.Errorf("%s already exists", path))
 	}
-	document := New(chainName, parameters, validators, AccountsSummary{})
 	// Reading the accounts may take a while, so everything else is checked first.
 	if _, err := document.validateDefinition(); err != nil {
 		return nil, err

@@ -50,6 +50,9 @@ type Document struct {
 	Parameters    chain.Parameters `json:"parameters"`
 	Accounts      AccountsSummary  `json:"accounts"`
 	Validators    []Validator      `json:"validators"`
+	// PredecessorChainID is the chain whose export has the accounts, or zero. The chain id
+	// does not cover it, so it can be added to the genesis of a running chain.
+	PredecessorChainID chain.Hash `json:"predecessor_chain_id,omitzero"`
 }
 
 // New returns a document of the current format version. BuildNetwork and Save validate it.
@@ -112,7 +115,7 @@ func (d *Document) BuildNetwork() (*chain.Network, error) {
 	if err := d.Accounts.validateFields(); err != nil {
 		return nil, err
 	}
-	return &chain.Network{ChainID: d.computeChainID(), Validators: validators, Parameters: d.Parameters}, nil
+	return &chain.Network{ChainID: d.computeChainID(), Validators: validators, Parameters: d.Parameters, PredecessorChainID: d.PredecessorChainID}, nil
 }
 
 // validateDefinition checks every field but Accounts.
@@ -185,7 +188,7 @@ func (v Validator) appendIdentity(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(buffer, uint64(v.Weight))
 }
 
-// computeChainID hashes every field except the validators' addresses.
+// computeChainID hashes every field except PredecessorChainID and the validators' addresses.
 func (d *Document) computeChainID() chain.Hash {
 	content := binary.BigEndian.AppendUint32(nil, FormatVersion)
 	content = codec.AppendPrefixed(content, []byte(d.ChainName))
