@@ -16,5 +16,4 @@ Signing under the same id would let two copies sign. A new token at the same pos
 
 **Cost.** Such a start takes one more round trip. Earlier versions cannot open a log with the new status.
 
-**What remains.** A moved home that stops during its own registration, and is moved again, still counts as crashed (`TestKnownIssueSecondMoveDuringATakeoverCountsAsACrash`).
-Its restart [resumes the takeover](restart-during-a-takeover.md) and signs under the same id, which therefore cannot be canceled. A resumed takeover with two registrations was not tried.
+A [second move during a takeover](second-move-during-a-takeover.md) was fixed later.

@@ -112,7 +112,7 @@ func (r *Replica) detectCopiedLog() error {
 		return fmt.Errorf("read the identity of the write-ahead log: %w", err)
 	}
 	if r.ownStart.status == startEnded || r.ownStart.status == startCanceled {
-		r.isMovedHome = r.ownStart.id.count != 0 && identity != r.ownStart.files
+		r.isMovedHome = (r.ownStart.id.count != 0 && identity != r.ownStart.files) || r.hasUnfinishedTakeover()
 		return r.detectRestoredLog(r.ownStart.files)
 	}
 	if identity != r.ownStart.files || r.log.WasOverwritten() || r.log.CheckBatchFile() != nil {

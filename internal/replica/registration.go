@@ -111,7 +111,8 @@ func (r *Replica) isRegistrationAwaited() bool {
 }
 
 func (r *Replica) advanceRegistration() {
-	if !r.needsRegistration() || !r.isStarted() || (r.isAbstaining() && r.registration == nil) || r.haltReason != "" {
+	if !r.needsRegistration() || (!r.isStarted() && !r.isCompletingCanceledTakeover()) ||
+		(r.isAbstaining() && r.registration == nil) || r.haltReason != "" {
 		return
 	}
 	if r.registration == nil {
@@ -121,7 +122,9 @@ func (r *Replica) advanceRegistration() {
 	switch {
 	case r.err != nil:
 	case r.validators.IsQuorum(acceptingWeight) && r.ownStart.status == startCanceled:
-		r.ownStart.status, r.registration = startEnded, nil
+		if r.ownStart.status, r.registration = startEnded, nil; r.pendingTakeover != nil {
+			r.resumeTakeover()
+		}
 		r.advanceRegistration()
 	case r.validators.IsQuorum(acceptingWeight) && !r.isUnverifiedCopy && !r.mayOriginalHaveQuorum() && r.hasReached(r.signingBeginsAt):
 		// The sync that precedes the first signed message covers the record.
@@ -202,7 +205,7 @@ func (r *Replica) handleRegistrationResponse(peer chain.ValidatorIndex, reader *
 
 // applyRegistrationResponse takes the response to a request that was sent at or after requestedAt.
 func (r *Replica) applyRegistrationResponse(peer chain.ValidatorIndex, requested, registered startID, requestedAt time.Duration) {
-	if r.pendingTakeover != nil {
+	if r.pendingTakeover != nil && r.registration == nil {
 		r.handleTakeoverProbeResponse(registered)
 		return
 	}
@@ -254,9 +257,8 @@ func (r *Replica) endRegistration() {
 }
 
 // cancelRegistration records a clean stop during a registration. The caller syncs the log.
-// An unfinished takeover keeps startRequested, because a restart signs under its id.
 func (r *Replica) cancelRegistration() {
-	if r.ownStart.status == startRequested && !r.isUnverifiedCopy && !r.hasUnfinishedTakeover() {
+	if r.ownStart.status == startRequested && !r.isUnverifiedCopy && (r.pendingTakeover == nil || r.pendingTakeover.cause == "") {
 		r.logStartStatus(startCanceled)
 	}
 }

@@ -43,7 +43,8 @@ func (r *Replica) logTakeover() {
 }
 
 func (r *Replica) hasUnfinishedTakeover() bool {
-	return r.ownStart.status == startRequested && r.takeover.id == r.ownStart.id && min(r.era, r.ownStart.id.era) >= r.firstEra
+	return (r.ownStart.status == startRequested || r.ownStart.status == startCanceled) &&
+		r.takeover.id == r.ownStart.id && min(r.era, r.ownStart.id.era) >= r.firstEra
 }
 
 // detectUnfinishedTakeover follows the replay of the log. No registration halts an original that is a quorum by itself.
@@ -66,14 +67,24 @@ func (r *Replica) probeTakeover(peer chain.ValidatorIndex) {
 
 func (r *Replica) handleTakeoverProbeResponse(registered startID) {
 	pending := r.pendingTakeover
-	if registered != r.ownStart.id {
+	if registered != r.ownStart.id || !r.hasUnfinishedTakeover() {
 		pending.abandonAt = cmp.Or(pending.abandonAt, r.now+takeoverProbeTimeout)
 		return
 	}
+	r.resumeTakeover()
+}
+
+// resumeTakeover keeps pendingTakeover until the registration of a canceled id is complete, because no process may sign under that id.
+func (r *Replica) resumeTakeover() {
 	r.isMovedHome = true
-	r.beginRegistration()
-	r.registration.isResumed = true
-	r.endPendingTakeover()
+	if r.beginRegistration(); r.ownStart.status != startCanceled {
+		r.registration.isResumed = true
+		r.endPendingTakeover()
+	}
+}
+
+func (r *Replica) isCompletingCanceledTakeover() bool {
+	return r.pendingTakeover != nil && r.registration != nil
 }
 
 func (r *Replica) expirePendingTakeover() {
@@ -81,7 +92,12 @@ func (r *Replica) expirePendingTakeover() {
 	if pending == nil {
 		return
 	}
-	if r.lastResponseAt != 0 {
+	switch {
+	case r.isCompletingCanceledTakeover() && r.startupPhase == awaitingQuorum:
+		return
+	case r.isCompletingCanceledTakeover():
+		pending.abandonAt = max(r.quorumAt, r.registration.beganAt) + takeoverProbeTimeout
+	case r.lastResponseAt != 0:
 		pending.abandonAt = cmp.Or(pending.abandonAt, r.now+takeoverProbeTimeout)
 	}
 	if pending.abandonAt != 0 && r.hasReached(pending.abandonAt) {

@@ -11,17 +11,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-func TestKnownIssueSecondMoveDuringATakeoverCountsAsACrash(t *testing.T) {
-	f := newMovedFixture(t, 0)
-	testutil.RequireNoError(t, f.Close())
-	testutil.ExpectFailure(t, "a restart of the first copy signs under the same start id", func() error {
-		if f.startCopy(10).isUnverifiedCopy {
-			return errors.New("isUnverifiedCopy is true after a clean stop and a second move")
-		}
-		return nil
-	})
-}
-
 func TestKnownIssueOldPeerStallsAnInterruptedTakeover(t *testing.T) {
 	f := newMovedFixture(t, 1)
 	f.startDuplicate()
