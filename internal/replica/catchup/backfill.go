@@ -57,8 +57,7 @@ func (c *Client) listBackfillGaps() chain.HeightRanges {
 			if _, isAwaited := store.FindAwaitedHeight(gap); isAwaited || store.OverlapsUnprovenBlocks(chain.HeightRange{First: gap.First, Last: gap.First}) {
 				return false
 			}
-			certificate, err := store.FindCertificate(gap.First-1, 1)
-			return err == nil && certificate.Commit.Height < gap.First
+			return store.HasStoredCertificate(gap.First - 1)
 		})
 	}
 	return c.unprovenGaps

@@ -215,3 +215,45 @@ func TestBlockThatReplacesAnUnprovenOneIsFetchedAfterACertifiedBlock(t *testing.
 	f := newFixture(t, node, openNode(t, blockstoretest.Node{Chain: blocks}, 200), 1)
 	testutil.RequireNoError(t, f.runUntil(20*time.Second, func() bool { return node.Store.HasBlock(replacedHeight) }))
 }
+
+// openNodeWithOldBlocks returns a node whose block directory is a copy from height 15, and whose state is far above it.
+func openNodeWithOldBlocks(t *testing.T, blocks *blockstoretest.Chain, hasCertificateFile bool) *blockstoretest.Node {
+	t.Helper()
+	node := openNode(t, blockstoretest.Node{Chain: blocks}, 15)
+	backup := node.FS.Clone()
+	testutil.RequireNoError(t, errors.Join(node.AppendUntil(100), node.Store.Close()))
+	currentNames, _ := node.FS.List(blockstoretest.Directory)
+	for _, name := range currentNames {
+		testutil.RequireNoError(t, node.FS.Remove(filepath.Join(blockstoretest.Directory, name)))
+	}
+	backupNames, _ := backup.List(blockstoretest.Directory)
+	for _, name := range backupNames {
+		if path := filepath.Join(blockstoretest.Directory, name); name != "certificate" || hasCertificateFile {
+			content, err := storage.ReadFile(backup, path)
+			testutil.RequireNoError(t, errors.Join(err, storage.WriteFile(node.FS, path, content)))
+		}
+	}
+	testutil.RequireNoError(t, node.Open())
+	if first, _ := node.Store.GetGap(); first != 16 {
+		t.Fatalf("the gaps are %s, expected one from height 16", node.Store.ListGaps())
+	}
+	return node
+}
+
+func TestCertificateFileBeforeAGapOutlastsLaterCertificates(t *testing.T) {
+	node := openNodeWithOldBlocks(t, blockstoretest.NewChain(t, 4, 200, 1), true)
+	if testutil.RequireNoError(t, node.AppendUntil(200)); !hasEveryProof(node) {
+		t.Error("a block before the gap has no proof")
+	}
+}
+
+func TestCertificateInMemoryDoesNotPreventTheBackfillOfAProof(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 200, 1)
+	node := openNodeWithOldBlocks(t, blocks, false)
+	testutil.RequireNoError(t, errors.Join(node.Store.SetCertificate(blocks.BuildCertificate(15)), node.AppendUntil(100)))
+	f := newFixture(t, node, openNode(t, blockstoretest.Node{Chain: blocks}, 110), 1)
+	testutil.RequireNoError(t, f.runUntil(20*time.Second, func() bool { return f.now > 10*time.Second }))
+	if testutil.RequireNoError(t, node.AppendUntil(200)); !hasEveryProof(node) {
+		t.Error("a block before the gap has no proof")
+	}
+}

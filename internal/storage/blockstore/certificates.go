@@ -168,6 +168,12 @@ func (r *Reader) FindCertificate(height chain.Height, threshold chain.Percent) (
 	return nearest, nil
 }
 
+// HasStoredCertificate reports whether the segment of the block at height has its certificate. One in memory is evicted later.
+func (s *Store) HasStoredCertificate(height chain.Height) bool {
+	stored, err := s.NewReader().findStoredCertificate(height, 1, height)
+	return err == nil && stored != nil && stored.Commit.Height == height
+}
+
 // findStoredCertificate searches the segments of the blocks from height to last. It returns nil if they have none.
 func (r *Reader) findStoredCertificate(height chain.Height, threshold chain.Percent, last chain.Height) (
 	stored *chain.Certificate, err error,
@@ -319,6 +325,10 @@ func (s *Store) loadCertificates() (err error) {
 	if err != nil {
 		return err
 	}
+	// On a full disk the node starts, and fetches a proof from its peers instead.
+	if err := s.storeCertificateBeforeGap(latest); err != nil && !storage.IsDiskFull(err) {
+		return err
+	}
 	certificates := []*chain.Certificate{latest}
 	if s.checkpoint != nil {
 		certificates = append(certificates, s.checkpoint.Certificate)
@@ -355,6 +365,19 @@ func (s *Store) loadCertificates() (err error) {
 		s.certificateFile = file
 	}
 	return err
+}
+
+// storeCertificateBeforeGap adds certificate, which may be nil, to the segment of its block if a gap follows that block.
+func (s *Store) storeCertificateBeforeGap(certificate *chain.Certificate) error {
+	if certificate == nil {
+		return nil
+	}
+	height := certificate.Commit.Height
+	if !s.HasGapAfter(height, s.lastCommit.Height+1) || !s.certifiesStoredBlock(certificate, height) {
+		return nil
+	}
+	content, location := appendFrame(nil, 0, height, s.getThreshold(certificate), certificate.Append)
+	return s.addCertificates(content, []decodedFrame{{frame: location, certificate: certificate}})
 }
 
 // checkReplayedCommit fails if the executor has started from, or executed again, a block that contradicts certified.
