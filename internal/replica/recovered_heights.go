@@ -130,6 +130,14 @@ func (r *Replica) replayLostHeights(reader *codec.Reader) {
 // It may have reported the blocks up to that height at thresholds that it has not regained.
 func (r *Replica) GetLostHeight() chain.Height { return r.lostHeight }
 
+// getMaxReportedHeight returns an upper bound of the stored blocks that this or an earlier process has reported.
+func (r *Replica) getMaxReportedHeight() chain.Height {
+	if r.hasLostHeights {
+		return r.config.Store.GetLastCommit().Height
+	}
+	return r.finalHeights[1]
+}
+
 // noteLostHeights records that the log may lack heights that the node has reported. The caller syncs the log.
 func (r *Replica) noteLostHeights() {
 	r.hasLostHeights, r.hasCaughtUp = true, false

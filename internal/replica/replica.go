@@ -174,7 +174,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		Network: config.Network, Self: selfID, Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
 		Transport: config.Transport, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
 		FindHeldBlock: r.findHeldBlock, EstimateLiveBytes: r.estimateLiveBytes, ReplacePeer: config.ReplacePeer,
-		GetReportedHeight: func() chain.Height { return r.finalHeights[1] },
+		GetReportedHeight: r.getMaxReportedHeight,
 	})
 	r.pausedUntil, r.checkpointRequests = make([]time.Duration, count), r.newCheckpointRequester()
 	r.banRequests = r.newBanRequester()
