@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -62,4 +63,15 @@ func (m *pauseMonitor) WaitForHeightStatus(ctx context.Context, threshold chain.
 		status = api.HeightStale
 	}
 	return status, err
+}
+
+// LookupTransfer implements api.DataBackend.
+func (m *pauseMonitor) LookupTransfer(ctx context.Context, id chain.Hash, threshold chain.Percent, withInclusion bool) (api.Result, error) {
+	// The look-up reads the executed height first, and may then outlast resumptionPeriod.
+	wasResuming := m.isResuming()
+	result, err := m.DataBackend.LookupTransfer(ctx, id, threshold, withInclusion)
+	if wasResuming && (errors.Is(err, api.ErrNotFound) || (err == nil && result.Status != api.StatusFinal)) {
+		return api.Result{}, &api.UnavailableError{Reason: api.ReasonCatchingUp}
+	}
+	return result, err
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,5 +35,35 @@ func TestReadIsStaleAfterAPause(t *testing.T) {
 		expectStatus(resumptionPeriod, api.HeightCurrent)
 		go func() { _ = monitor.runHeartbeats(t.Context()) }()
 		expectStatus(time.Minute, api.HeightCurrent)
+	})
+}
+
+type lookupBackend struct {
+	api.DataBackend
+	result api.Result
+	err    error
+}
+
+func (b lookupBackend) LookupTransfer(context.Context, chain.Hash, chain.Percent, bool) (api.Result, error) {
+	return b.result, b.err
+}
+
+func TestLookupIsNotNegativeAfterAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, backend := range []lookupBackend{
+			{err: api.ErrNotFound},
+			{result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonPending}},
+			{result: api.Result{Status: api.StatusFinal}},
+		} {
+			for _, gap := range []time.Duration{maxHeartbeatGap, maxHeartbeatGap + 1} {
+				monitor := &pauseMonitor{DataBackend: backend}
+				monitor.latest.Store(&heartbeat{time: time.Now().Add(-gap)})
+				_, err := monitor.LookupTransfer(t.Context(), chain.Hash{}, chain.NetworkThreshold, false)
+				_, isUnavailable := errors.AsType[*api.UnavailableError](err)
+				if isUnavailable != (gap > maxHeartbeatGap && backend.result.Status != api.StatusFinal) {
+					t.Errorf("the error for %+v after a gap of %s is %v", backend, gap, err)
+				}
+			}
+		}
 	})
 }
