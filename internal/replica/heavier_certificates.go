@@ -21,6 +21,8 @@ const (
 	observerCertificateInterval, followerCertificateInterval = 500 * time.Millisecond, 5 * time.Second
 	// minFollowerCertificateLag is the lag of the highest threshold, in blocks, from which that validator sends requests.
 	minFollowerCertificateLag = 256
+	// missedCertificateTimeout allows a returned validator one request for each threshold above the network's.
+	missedCertificateTimeout = 20 * time.Second
 )
 
 // Catch-up delivers the first certificate of each block, which often has a bare quorum. Validators
@@ -33,6 +35,10 @@ type heavierCertificateState struct {
 	awaitedCertificatePeers map[transport.PeerID]bool
 	// heavierCertificate is verified and waits for its block to become final. It may be nil.
 	heavierCertificate *chain.Certificate
+	// returnHeight is the final height after catch-up number handledCatchUpCount.
+	handledCatchUpCount       uint64
+	returnHeight              chain.Height
+	missedCertificateDeadline time.Duration
 }
 
 // computeCertifiedHeights returns the heights that the logged certificates prove.
@@ -51,6 +57,33 @@ func (r *Replica) fetchHeavierCertificates(interval time.Duration, minLag chain.
 	if heights := r.computeCertifiedHeights(); heights[chain.MaxThreshold]+minLag <= heights[1] {
 		r.requestHeavierCertificate(&heights, interval)
 	}
+}
+
+// fetchMissedCertificates requests, after a validator's catch-up, the certificates of the eras whose units it has skipped.
+// Later blocks may never reach their thresholds.
+func (r *Replica) fetchMissedCertificates() {
+	if r.log == nil || r.isBehind() {
+		return
+	}
+	if r.handledCatchUpCount != r.counters.CatchUps {
+		r.handledCatchUpCount = r.counters.CatchUps
+		r.returnHeight, r.missedCertificateDeadline = r.getDurableHeight(1), r.now+missedCertificateTimeout
+	}
+	if r.now < r.missedCertificateDeadline && r.getDurableHeight(chain.MaxThreshold) < r.returnHeight {
+		r.fetchCertificatesUpTo(r.returnHeight, observerCertificateInterval)
+	}
+}
+
+// fetchCertificatesUpTo sends a request after each interval, for the thresholds whose heights are below maxHeight.
+func (r *Replica) fetchCertificatesUpTo(maxHeight chain.Height, interval time.Duration) {
+	r.adoptHeavierCertificate()
+	// Without this limit, the certificates of new blocks could take every response.
+	heights := r.computeCertifiedHeights()
+	for threshold, height := range heights {
+		heights[threshold] = min(height, maxHeight)
+	}
+	r.certificateRequestAt = min(r.certificateRequestAt, r.now+interval)
+	r.requestHeavierCertificate(&heights, interval)
 }
 
 // requestHeavierCertificate asks the next peer for a certificate that raises heights, at most once per interval.

@@ -257,6 +257,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	if r.err == nil && r.job == nil && r.isValidator {
 		r.requestCheckpoint()
 		r.requestPayloads()
+		r.fetchMissedCertificates()
 		r.sendLinkProbes()
 		r.updateSparseLinks()
 		r.relayPendingEntries()

@@ -48,14 +48,7 @@ func (r *Replica) recoverThresholds(state State, reason string) (State, string) 
 		return state, reason
 	}
 	if r.job == nil && r.log != nil {
-		r.adoptHeavierCertificate()
-		// Without this limit, the certificates of new blocks could take every response.
-		heights := r.computeCertifiedHeights()
-		for threshold, height := range heights {
-			heights[threshold] = min(height, r.thresholdRecoveryHeight)
-		}
-		r.certificateRequestAt = min(r.certificateRequestAt, r.now+thresholdRecoveryInterval)
-		r.requestHeavierCertificate(&heights, thresholdRecoveryInterval)
+		r.fetchCertificatesUpTo(r.thresholdRecoveryHeight, thresholdRecoveryInterval)
 	}
 	return StateCatchingUp, "fetching the certificates of the thresholds that this validator may have reported before it lost data"
 }

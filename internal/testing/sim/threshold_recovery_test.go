@@ -81,3 +81,27 @@ func TestKnownIssueThresholdFallsAfterALossOfData(t *testing.T) {
 		})
 	}
 }
+
+func TestReturnedValidatorLearnsTheThresholdsOfItsAbsence(t *testing.T) {
+	t.Parallel()
+	const threshold = 50
+	for seed := range uint64(4) {
+		scenario := NewScenario(seed, 10)
+		// Nine validators reach 56%, and the eight that sign after the return reach 46%.
+		scenario.Faults = []Fault{
+			{Kind: FaultKill, Nodes: []int{9}, Start: 2 * time.Second, Duration: 12 * time.Second},
+			{Kind: FaultKill, Nodes: []int{7, 8}, Start: 5 * time.Second, Duration: 21 * time.Second},
+		}
+		scenario.Nodes[9].IsArchive, scenario.MaxJobDelay = true, time.Duration(seed)*time.Millisecond
+		var heightAtStop, returnedHeight, expectedHeight chain.Height
+		scenario.script = func(r *run) {
+			r.scheduleAction(2*time.Second, func() { heightAtStop = r.nodes[0].heights[threshold] })
+			r.scheduleAction(5*time.Second, func() { expectedHeight = r.nodes[0].heights[threshold] })
+			r.scheduleAction(25*time.Second, func() { returnedHeight = r.nodes[9].heights[threshold] })
+		}
+		runChecked(t, scenario)
+		if expectedHeight <= heightAtStop || returnedHeight < expectedHeight {
+			t.Errorf("seed %d: the height at %d%% is %d, expected at least %d and above %d", seed, threshold, returnedHeight, expectedHeight, heightAtStop)
+		}
+	}
+}
