@@ -35,6 +35,8 @@ type heavierCertificateState struct {
 	awaitedCertificatePeers map[transport.PeerID]bool
 	// heavierCertificate is verified and waits for its block to become final. It may be nil.
 	heavierCertificate *chain.Certificate
+	// unusableHeights are proved by received certificates whose blocks were not stored.
+	unusableHeights chain.FinalHeights
 	// returnHeight is the final height after catch-up number handledCatchUpCount.
 	handledCatchUpCount       uint64
 	returnHeight              chain.Height
@@ -94,7 +96,11 @@ func (r *Replica) requestHeavierCertificate(heights *chain.FinalHeights, interva
 	r.certificateRequestAt = r.now + interval
 	r.deadline = min(r.deadline, r.certificateRequestAt)
 	request := []byte{kindCertificateRequest}
-	for _, height := range heights {
+	for threshold, height := range heights {
+		// Otherwise every peer would respond with that certificate again.
+		if unusableHeight := r.unusableHeights[threshold]; unusableHeight > height && !r.isHeightStored(unusableHeight) {
+			height = unusableHeight
+		}
 		request = binary.AppendUvarint(request, uint64(height))
 	}
 	for range r.validators.Len() {
@@ -110,6 +116,11 @@ func (r *Replica) requestHeavierCertificate(heights *chain.FinalHeights, interva
 	}
 }
 
+func (r *Replica) isHeightStored(height chain.Height) bool {
+	storedHeight, found := r.config.Store.FindStoredHeight(height)
+	return found && storedHeight == height
+}
+
 func (r *Replica) adoptHeavierCertificate() {
 	certificate := r.heavierCertificate
 	if r.err != nil || certificate == nil || certificate.Commit.Height > r.getDurableHeight(1) {
@@ -119,6 +130,9 @@ func (r *Replica) adoptHeavierCertificate() {
 	// The peer chooses the height, and an old one can take many reads.
 	if certificate.Commit.Height <= r.computeCertifiedHeights()[certificate.GetThreshold(r.validators)] {
 		return
+	}
+	if !r.isHeightStored(certificate.Commit.Height) {
+		r.unusableHeights.RaiseHeight(certificate.Commit.Height, certificate.GetThreshold(r.validators))
 	}
 	if commit, err := r.config.Store.ReadCommit(certificate.Commit.Height); err == nil && commit == certificate.Commit {
 		r.raiseCertified(certificate)

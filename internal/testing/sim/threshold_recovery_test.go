@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -103,5 +104,33 @@ func TestReturnedValidatorLearnsTheThresholdsOfItsAbsence(t *testing.T) {
 		if expectedHeight <= heightAtStop || returnedHeight < expectedHeight {
 			t.Errorf("seed %d: the height at %d%% is %d, expected at least %d and above %d", seed, threshold, returnedHeight, expectedHeight, heightAtStop)
 		}
+	}
+}
+
+func TestCertificateInAGapDoesNotStarveAnObserver(t *testing.T) {
+	t.Parallel()
+	const kindCertificateResponse, observerIndex = transport.FirstOptionalKind + 25, 10
+	scenario := NewScenario(1, 11)
+	scenario.Nodes[observerIndex].Weight = 0
+	scenario.Faults = []Fault{
+		{Kind: FaultKill, Nodes: []int{9}, Start: 15 * time.Second, Duration: 25 * time.Second},
+		{Kind: FaultKill, Nodes: []int{observerIndex}, Start: time.Second, Duration: 27 * time.Second},
+	}
+	uselessResponseCount := 0
+	scenario.script = func(r *run) {
+		observer := r.nodes[observerIndex]
+		r.dropsMessage = func(_, receiver *node, message []byte) bool {
+			if receiver == observer && observer.isRunning() && message[0] == kindCertificateResponse {
+				height := chain.ReadCertificate(codec.NewReader(message[1:]), r.network).Commit.Height
+				if storedHeight, found := observer.store.FindStoredHeight(height); found && storedHeight != height {
+					uselessResponseCount++
+				}
+			}
+			return false
+		}
+	}
+	runChecked(t, scenario)
+	if uselessResponseCount != 1 {
+		t.Errorf("%d responses had the last certificate of 66%%, whose block is in a gap; expected 1", uselessResponseCount)
 	}
 }
