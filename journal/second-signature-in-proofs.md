@@ -20,4 +20,13 @@ The validator only signs later, so the safety argument is unaffected.
 with 2.2 s per job, four simulated validators finalize 21 to 23 blocks in 300 s (before: 20 to 22), and with 3.2 s 10 to 12 (before: 3 to 6).
 
 **What remains.** A unit that was signed after the copy and before the pause, and reached no peer, can still complete a certificate (`TestKnownIssueCutOffOriginalCertifiesAConflictingHeader`).
-Counting an own unit only once a peer cites it would prevent that, but delay every certificate and era change that needs it. That was not built.
+Until a peer cites that unit, the original has the same inputs as in an execution in which it was delivered and no copy exists. The copy has the same as if the original had crashed before it signed.
+So a fix must delay proofs in executions without any fault.
+
+**Failed attempts.** Three variants put an own unit into a proof only once a peer has cited it.
+
+| variant | result |
+| --- | --- |
+| All proofs | The conflict disappears. But a validator that completes a checkpoint leaves the era without citing the last units of its peers. Fault-free networks of two and three validators had leader timeouts, and three simulator tests failed. |
+| All but checkpoints | The simulator's tests pass, but a checkpoint can still contain the unit. On three real validators with an `idle_round` of 5 s, 3 of 18 transfers at threshold 50 failed, and none without the change. The likely cause is that the citation waits for an idle round. |
+| The same, with one more round before the chain idles | Again 3 of 18 failed. |

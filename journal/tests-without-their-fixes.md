@@ -31,4 +31,4 @@ Another reviewer (a model) made 89 such removals. 26 failed none of the nearby t
 | Four lines that give the replica its optional callbacks | `TestNodeSetsTheReplicaCallbacksForSigningAndFreshness` |
 | The timer of the pause check; a new connection needs confirmations since the pause; an unverified copy loses its signer | `pause_guards_test.go` |
 
-Still without a test: `logAcceptedUnits` in `verifyCopiedLog`.
+Without `logAcceptedUnits` in `verifyCopiedLog`, the simulator's `TestCopyVotesAfterARestartDuringAnInterruptedTakeover` fails.
