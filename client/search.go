@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +17,9 @@ import (
 
 // retentionInterval is the time between two status queries for a node's retention.
 const retentionInterval = time.Minute
+
+// maxAdditionalSearchCount is the number of further nodes that runSearch calls before a negative result.
+const maxAdditionalSearchCount = 8
 
 // retentionRecord is a node's last statement of which blocks it holds.
 type retentionRecord struct {
@@ -28,12 +33,56 @@ type partialSearchError struct{ error }
 
 func (partialSearchError) Unwrap() error { return ErrNotFound }
 
-// runSearch is runRead for a query by transfer id. A node that has pruned the transfer's block
-// returns ErrNotFound too, so that error is confirmed at the nodes that hold every block.
+// runSearch is searchStoredBlocks, whose nodes may all lag. Before it returns ErrNotFound,
+// it gives up to maxAdditionalSearchCount random other nodes stragglerTimeout to prove the transfer.
 func runSearch[T any](ctx context.Context, inspector *Inspector, call func(context.Context, *node) (T, error)) (T, error) {
-	value, err := runRead(ctx, inspector, call)
-	if !errors.Is(err, ErrNotFound) || errors.Is(err, errPending) || len(inspector.nodes.nodes) <= confirmationCount {
+	var searchedNodes sync.Map
+	value, err := searchStoredBlocks(ctx, inspector, func(ctx context.Context, target *node) (T, error) {
+		value, err := call(ctx, target)
+		if ctx.Err() == nil {
+			searchedNodes.Store(target, true)
+		}
 		return value, err
+	})
+	if !errors.Is(err, ErrNotFound) {
+		return value, err
+	}
+	policy := collectPolicy[T]{isSufficient: func(responses []queryResponse[T]) bool { return len(responses) > 0 }}
+	for _, index := range rand.Perm(len(inspector.nodes.nodes)) {
+		member := inspector.nodes.nodes[index]
+		if _, isSearched := searchedNodes.Load(member); isSearched || policy.expectedCount == maxAdditionalSearchCount {
+			policy.excluded = append(policy.excluded, member)
+		} else {
+			policy.expectedCount++
+		}
+	}
+	if policy.expectedCount == 0 {
+		return value, err
+	}
+	waitContext, cancel := context.WithTimeout(ctx, inspector.stragglerTimeout)
+	defer cancel()
+	if responses, _ := collectResponses(waitContext, inspector, policy, call); len(responses) > 0 {
+		return responses[0].value, nil
+	}
+	if errors.Is(err, errPending) {
+		return value, err
+	}
+	return value, cmp.Or(inspector.checkInterruption(ctx), err)
+}
+
+// searchStoredBlocks is runRead for a query by transfer id. A node that has pruned the transfer's block
+// returns ErrNotFound too, so that error is confirmed at the nodes that hold every block.
+func searchStoredBlocks[T any](ctx context.Context, inspector *Inspector, call func(context.Context, *node) (T, error)) (T, error) {
+	value, err := runRead(ctx, inspector, call)
+	if !errors.Is(err, ErrNotFound) || len(inspector.nodes.nodes) <= confirmationCount {
+		return value, err
+	}
+	firstErr := err
+	if errors.Is(firstErr, errPending) {
+		// An unresponsive archive must not block the look-up of a pending transfer.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, 2*inspector.stragglerTimeout)
+		defer cancel()
 	}
 	completeNodes, unknownCount := inspector.findCompleteNodes(ctx)
 	if len(completeNodes) > 0 {
@@ -48,6 +97,9 @@ func runSearch[T any](ctx context.Context, inspector *Inspector, call func(conte
 			}
 			return value, err
 		})
+	}
+	if err != nil && errors.Is(firstErr, errPending) {
+		return value, firstErr
 	}
 	hasGaplessNode := slices.ContainsFunc(completeNodes, func(member *node) bool { return !member.retention.Load().hasGap })
 	if errors.Is(err, ErrNotFound) && !errors.Is(err, errPending) && unknownCount > 0 && !hasGaplessNode {

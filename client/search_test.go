@@ -1,9 +1,14 @@
 package client
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 )
 
 func TestNodesThatPrunedAfterTheirStatusDoNotConfirmNotFound(t *testing.T) {
@@ -25,4 +30,46 @@ func TestNodesThatPrunedAfterTheirStatusDoNotConfirmNotFound(t *testing.T) {
 			t.Errorf("with isArchiveStopped %t the result is %+v with error %v", isArchiveStopped, result, err)
 		}
 	}
+}
+
+// pendingPrunedBackend reports every transfer as pending.
+type pendingPrunedBackend struct{ prunedBackend }
+
+func (pendingPrunedBackend) LookupTransfer(_ context.Context, id Hash, _ Percent, _ bool) (api.Result, error) {
+	return api.Result{ID: id, Status: api.StatusUnknown, Reason: api.ReasonPending}, nil
+}
+
+func TestThreeNegativeResponsesDoNotHideAFinalTransfer(t *testing.T) {
+	t.Parallel()
+	ledger, lagging := buildChain(t, 1), buildChain(t, 0)
+	signed := signTransfer(ledger, 0, 0, 1)
+	for name, others := range map[string][]api.Backend{
+		"lagging archives":        slices.Repeat([]api.Backend{lagging}, confirmationCount+maxAdditionalSearchCount-1),
+		"pending at pruned nodes": slices.Repeat([]api.Backend{pendingPrunedBackend{prunedBackend{ledger}}}, 30),
+	} {
+		client, _ := startClient(t, ledger, Config{}, append([]api.Backend{nil}, others...)...)
+		client.stragglerTimeout = time.Hour
+		findNode(client, 0).pauseRequests(time.Hour) // The current archive is called last.
+		if result, err := client.LookupTransfer(t.Context(), signed.ComputeID(ledger.Network.ChainID), 0); result.Status != StatusFinal {
+			t.Errorf("%s: the result is %+v with error %v, expected final", name, result, err)
+		}
+	}
+}
+
+// blockedLookupBackend never responds to LookupTransfer.
+type blockedLookupBackend struct{ *rpctest.Chain }
+
+func (blockedLookupBackend) LookupTransfer(ctx context.Context, _ Hash, _ Percent, _ bool) (api.Result, error) {
+	<-ctx.Done()
+	return api.Result{}, ctx.Err()
+}
+
+func TestUnresponsiveArchiveDoesNotBlockAPendingResult(t *testing.T) {
+	t.Parallel()
+	ledger := buildChain(t, 1)
+	pending := pendingPrunedBackend{prunedBackend{ledger}}
+	client, _ := startClient(t, ledger, Config{}, blockedLookupBackend{ledger}, pending, pending, pending)
+	result, err := client.LookupTransfer(t.Context(), Hash{1}, 0)
+	expectNoError(t, err)
+	expectResult(t, result, StatusUnknown, ReasonPending)
 }
