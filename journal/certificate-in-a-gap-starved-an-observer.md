@@ -8,6 +8,6 @@
 
 **Fix.** A node remembers such certificates, and its requests count them as held until their blocks are stored. Peers need no upgrade.
 
-**Test.** `TestCertificateInAGapDoesNotStarveAnObserver`.
+**Test.** `TestCertificateInAGapDoesNotStarveAnObserver`. The tester's case passed one rerun on real processes.
 
 **Cost.** One request, 0.5 s, for each such certificate after a start.

@@ -8,4 +8,4 @@
 
 **Fix.** For 1 s after a pause, a look-up that finds no final result gives `unavailable`.
 
-**Test.** `TestLookupIsNotNegativeAfterAPause`.
+**Test.** `TestLookupIsNotNegativeAfterAPause`. The tester's case passed one rerun on real processes.

@@ -8,6 +8,6 @@
 
 **Fix.** After each catch-up, a validator requests them from its peers in turn, every 0.5 s for 20 s, unless its height at the return has reached 66%.
 
-**Test.** `TestReturnedValidatorLearnsTheThresholdsOfItsAbsence`.
+**Test.** `TestReturnedValidatorLearnsTheThresholdsOfItsAbsence`. The tester's case passed one rerun on real processes.
 
 **Cost.** Up to 40 requests per catch-up, and one sync for each certificate that raises a threshold. The validator is ready meanwhile, so its high thresholds lag for those seconds.
