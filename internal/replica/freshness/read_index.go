@@ -41,8 +41,6 @@ type ReadIndex struct {
 	// evaluatedHeight is the node's height when the requests were last evaluated.
 	evaluatedHeight chain.Height
 	needsEvaluation bool
-	// statedUnsupportedWeights has, by validator, the unsupportedWeight of its last statement.
-	statedUnsupportedWeights []chain.Weight
 }
 
 // NewReadIndex returns the ReadIndex of config.Self. config.GetHeight must return a height
@@ -50,7 +48,7 @@ type ReadIndex struct {
 func NewReadIndex(config Config, reads ReadQueue) *ReadIndex {
 	config.isReadIndex, config.GetLag = true, func() time.Duration { return 0 }
 	count := config.Network.Validators.Len()
-	r := &ReadIndex{requester: newRequester(config), reads: reads, statedUnsupportedWeights: make([]chain.Weight, count)}
+	r := &ReadIndex{requester: newRequester(config), reads: reads}
 	if int(config.Self) < count {
 		r.collector = NewCollector(config)
 		r.collector.handleOwnResponse = func(response *message) { r.handleResponse(config.Self, response) }
@@ -74,8 +72,8 @@ func (r *ReadIndex) HandleMessage(now time.Duration, peer transport.PeerID, enco
 }
 
 func (r *ReadIndex) handleResponse(peer transport.PeerID, response *message) {
-	for _, each := range r.acceptStatements(peer, response) {
-		r.statedUnsupportedWeights[each.signer], r.needsEvaluation = each.unsupportedWeight, true
+	if len(r.acceptStatements(peer, response)) != 0 {
+		r.needsEvaluation = true
 	}
 }
 
@@ -152,18 +150,25 @@ func (r *ReadIndex) reachesQuorum() bool {
 
 // findConfirmedSequence returns the highest read sequence after whose start a quorum has stated at most finalHeight, or 0.
 func (r *ReadIndex) findConfirmedSequence(finalHeight chain.Height, pendingSequence uint64) uint64 {
-	validators, weight := r.config.Network.Validators, r.estimateUnsupportedWeight()
-	if validators.IsQuorum(weight) {
+	validators := r.config.Network.Validators
+	statedWeights := make([]chain.Weight, validators.Len())
+	unsupportedWeight := r.estimateUnsupportedWeight(statedWeights)
+	if validators.IsQuorum(unsupportedWeight) {
 		return pendingSequence
 	}
+	var weight chain.Weight
 	isCounted := make([]bool, validators.Len())
 	for _, sent := range slices.Backward(r.requests) {
 		for _, each := range sent.statements {
+			statedWeights[each.signer] = each.unsupportedWeight
 			if each.height <= finalHeight && !isCounted[each.signer] {
 				isCounted[each.signer], weight = true, weight+validators.Weights[each.signer]
 			}
 		}
-		if validators.IsQuorum(min(weight, validators.TotalWeight)) {
+		if slices.Max(statedWeights) != 0 {
+			unsupportedWeight = r.estimateUnsupportedWeight(statedWeights)
+		}
+		if validators.IsQuorum(min(weight+unsupportedWeight, validators.TotalWeight)) {
 			return sent.readSequence
 		}
 	}
@@ -172,14 +177,15 @@ func (r *ReadIndex) findConfirmedSequence(finalHeight chain.Height, pendingSeque
 
 // estimateUnsupportedWeight returns the weight of the running validators of earlier releases. A node that is connected
 // to no quorum takes the highest value that half of its peers' weight states. A peer of such a release states the total weight.
-func (r *ReadIndex) estimateUnsupportedWeight() chain.Weight {
+// statedWeights has, by validator, the unsupportedWeight of a statement from after the start of the read.
+func (r *ReadIndex) estimateUnsupportedWeight(statedWeights []chain.Weight) chain.Weight {
 	validators := r.config.Network.Validators
 	connectedWeight, unsupportedWeight := r.config.sumConnectedWeight()
 	if r.reachesQuorum() {
 		return unsupportedWeight
 	}
 	peerWeightsByValue := map[chain.Weight]chain.Weight{}
-	for index, statedWeight := range r.statedUnsupportedWeights {
+	for index, statedWeight := range statedWeights {
 		if peer := transport.PeerID(index); r.config.isConnected(peer) {
 			if r.config.lacksSupport(peer) {
 				statedWeight = validators.TotalWeight

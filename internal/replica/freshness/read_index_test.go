@@ -194,3 +194,16 @@ func TestContinuousReadsShareOneCollectionPerInterval(t *testing.T) {
 		}
 	})
 }
+
+func TestUnsupportedWeightOfAnEarlierReadDoesNotCount(t *testing.T) {
+	runForEachRole(t, 16, func(f *readFixture) {
+		f.isLinkCut = func(first, second transport.PeerID) bool { return first >= 4 && second >= 15 }
+		copy(f.lacksSupport[4:], slices.Repeat([]bool{true}, 11))
+		f.requireSequenceAfter(time.Second, 1)
+		clear(f.lacksSupport)
+		f.heights, f.readSequence = slices.Repeat([]chain.Height{7}, 17), 2
+		f.requireSequenceAfter(time.Second, 1)
+		f.finalHeight = 7
+		f.requireSequenceAfter(stepDuration, 2)
+	})
+}
