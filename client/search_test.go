@@ -39,12 +39,19 @@ func (pendingPrunedBackend) LookupTransfer(_ context.Context, id Hash, _ Percent
 	return api.Result{ID: id, Status: api.StatusUnknown, Reason: api.ReasonPending}, nil
 }
 
+// notFoundBackend holds every block, and finds no transfer.
+type notFoundBackend struct{ *rpctest.Chain }
+
+func (notFoundBackend) LookupTransfer(context.Context, Hash, Percent, bool) (api.Result, error) {
+	return api.Result{}, api.ErrNotFound
+}
+
 func TestThreeNegativeResponsesDoNotHideAFinalTransfer(t *testing.T) {
 	t.Parallel()
-	ledger, lagging := buildChain(t, 1), buildChain(t, 0)
+	ledger := buildChain(t, 1)
 	signed := signTransfer(ledger, 0, 0, 1)
 	for name, others := range map[string][]api.Backend{
-		"lagging archives":        slices.Repeat([]api.Backend{lagging}, confirmationCount+maxAdditionalSearchCount-1),
+		"lagging archives":        slices.Repeat([]api.Backend{notFoundBackend{ledger}}, confirmationCount+maxAdditionalSearchCount-1),
 		"pending at pruned nodes": slices.Repeat([]api.Backend{pendingPrunedBackend{prunedBackend{ledger}}}, 30),
 	} {
 		client, _ := startClient(t, ledger, Config{}, append([]api.Backend{nil}, others...)...)

@@ -264,7 +264,7 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	// The first transfer goes to every node, so the leader states its index, unless the result precedes the write of its copy.
 	client.submitter.fanOut = len(config.Nodes)
 	testutil.WaitUntil(t, time.Minute, "the client knows the leader's node", func() bool {
-		client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{})
+		client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{Timeout: 5 * time.Second})
 		client.submitter.mutex.Lock()
 		defer client.submitter.mutex.Unlock()
 		return client.submitter.validatorNodes[*leaderIndex] == findNode(client, 0)
