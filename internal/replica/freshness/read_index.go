@@ -2,6 +2,7 @@ package freshness
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	readRetryInterval = 500 * time.Millisecond
 	// readRequestLifetime covers the timeout of a read.
 	readRequestLifetime = 30 * time.Second
+	// An observer replaces one peer per readReplacementInterval once no quorum has responded for readReplacementDelay.
+	readReplacementDelay, readReplacementInterval = 5 * time.Second, 2 * time.Second
 )
 
 // ReadQueue holds the reads that wait for a ReadIndex. Their sequences ascend from 1 in the order of their starts.
@@ -38,6 +41,8 @@ type ReadIndex struct {
 	// requestAt for a later read, and not before retryAt for the same one.
 	requestedSequence  uint64
 	requestAt, retryAt time.Duration
+	// replaceAt is the earliest time of the next replacement of a peer.
+	replaceAt time.Duration
 	// evaluatedHeight is the node's height when the requests were last evaluated.
 	evaluatedHeight chain.Height
 	needsEvaluation bool
@@ -113,6 +118,7 @@ func (r *ReadIndex) sendDueRequest(now time.Duration, pendingSequence uint64) ti
 		return dueAt
 	}
 	r.requests = slices.DeleteFunc(r.requests, func(sent *sentRequest) bool { return now >= sent.sentAt+readRequestLifetime })
+	r.replaceOverduePeer(now, pendingSequence)
 	interval := r.config.getInterval()
 	var sent *sentRequest
 	if r.shouldUseOwnCollector(now) {
@@ -127,6 +133,17 @@ func (r *ReadIndex) sendDueRequest(now time.Duration, pendingSequence uint64) ti
 	r.requestedSequence, r.needsEvaluation = pendingSequence, true
 	r.requestAt, r.retryAt = now+interval, now+max(interval, readRetryInterval)
 	return r.retryAt
+}
+
+// replaceOverduePeer makes an observer search for peers that together reach a quorum.
+func (r *ReadIndex) replaceOverduePeer(now time.Duration, pendingSequence uint64) {
+	if r.collector != nil || r.config.ReplacePeer == nil || len(r.requests) == 0 || now < max(r.replaceAt, r.requests[0].sentAt+readReplacementDelay) {
+		return
+	}
+	r.replaceAt = now + readReplacementInterval
+	if r.findConfirmedSequence(math.MaxUint64, pendingSequence) == 0 {
+		r.config.ReplacePeer(r.requests[len(r.requests)-1].peer)
+	}
 }
 
 // shouldUseOwnCollector is true in a validator that is connected to a quorum. While a

@@ -29,16 +29,20 @@ func (f *readFixture) GetPendingRead() uint64 {
 
 func (f *readFixture) ConfirmReads(sequence uint64) { f.confirmedSequence = sequence }
 
+func newReadFixture(t *testing.T, validatorCount, reader int) *readFixture {
+	f := &readFixture{fixture: newFixture(t, validatorCount), readSequence: 1}
+	for _, config := range f.configs {
+		f.readIndexes = append(f.readIndexes, NewReadIndex(config, nil))
+	}
+	f.readIndexes[reader].reads = f
+	return f
+}
+
 // runForEachRole runs check with a pending read in the last validator, and then in the observer.
 func runForEachRole(t *testing.T, validatorCount int, check func(*readFixture)) {
 	for name, reader := range map[string]int{"validator": validatorCount - 1, "observer": validatorCount} {
 		t.Run(name, func(t *testing.T) {
-			f := &readFixture{fixture: newFixture(t, validatorCount), readSequence: 1}
-			for _, config := range f.configs {
-				f.readIndexes = append(f.readIndexes, NewReadIndex(config, nil))
-			}
-			f.readIndexes[reader].reads = f
-			check(f)
+			check(newReadFixture(t, validatorCount, reader))
 		})
 	}
 }
@@ -205,5 +209,39 @@ func TestUnsupportedWeightOfAnEarlierReadDoesNotCount(t *testing.T) {
 		f.requireSequenceAfter(time.Second, 1)
 		f.finalHeight = 7
 		f.requireSequenceAfter(stepDuration, 2)
+	})
+}
+
+// newStarFixture has a pending read in an observer whose peers are connected only to validator 9.
+func newStarFixture(t *testing.T) *readFixture {
+	f := newReadFixture(t, 10, 10)
+	f.isLinkCut = func(_, second transport.PeerID) bool { return second < 9 }
+	return f
+}
+
+func TestObserverReplacesPeersUntilAQuorumResponds(t *testing.T) {
+	f, replacementCount := newStarFixture(t), 0
+	f.heights = slices.Repeat([]chain.Height{7}, 11)
+	f.readIndexes[f.observer].config.ReplacePeer = func(peer transport.PeerID) {
+		replacementCount++
+		f.observerPeers[slices.Index(f.observerPeers, peer)] = 9
+	}
+	f.requireSequenceAfter(20*time.Second, 0)
+	f.finalHeight = 7
+	if f.requireSequenceAfter(stepDuration, 1); replacementCount != 1 {
+		t.Errorf("%d peers were replaced, expected 1", replacementCount)
+	}
+}
+
+func TestKnownIssueObserverWithoutAQuorumInTwoHopsRefusesReads(t *testing.T) {
+	f := newStarFixture(t)
+	for range readRequestLifetime / stepDuration {
+		f.runStep()
+	}
+	testutil.ExpectFailure(t, "statements travel at most two hops", func() error {
+		if f.confirmedSequence == 0 {
+			return errors.New("the read of a current observer is not confirmed")
+		}
+		return nil
 	})
 }

@@ -1,0 +1,13 @@
+# A ready observer timed out every nonce read in a partial partition
+
+**Found by** an independent tester (a model), on real processes. It is a regression of the [read index](old-nonce-behind-a-slow-link.md).
+
+**Symptom.** The chain finalized, but an observer's peers reached no quorum directly. `transfer` and `blocks` failed there after 30 s.
+
+**Cause.** Statements travel two hops, and an observer signs no unit that a quorum could cite.
+
+**Partial fix.** After 5 s without a quorum's statements, an observer replaces one peer every 2 s (`TestObserverReplacesPeersUntilAQuorumResponds`).
+One rerun on a star of ten passed, but did not record whether it needed a replacement.
+
+**Remains.** An observer that can reach no better peer still fails (`TestKnownIssueObserverWithoutAQuorumInTwoHopsRefusesReads`). Relaying requests further was not attempted.
+Waiving the validators that its peers cannot reach was rejected, because it brings back old nonces at the end of a partition.
