@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	// resumptionPeriod lets the replica evaluate its state after a pause.
 	resumptionPeriod = time.Second
 )
+
+// stateDependentReasons are the refusals that a node with a later state of the sender's account may not give.
+var stateDependentReasons = []api.Reason{api.ReasonUnknownSender, api.ReasonNonceTooHigh, api.ReasonNonceConflict, api.ReasonUncoveredLimit}
 
 // pauseMonitor marks the reads of DataBackend as stale after a pause of the process, when an API call
 // can run before the replica has noticed that its state is old. It is safe for concurrent use.
@@ -74,4 +78,20 @@ func (m *pauseMonitor) LookupTransfer(ctx context.Context, id chain.Hash, thresh
 		return api.Result{}, &api.UnavailableError{Reason: api.ReasonCatchingUp}
 	}
 	return result, err
+}
+
+// Submit implements api.DataBackend. After a pause, it replaces stateDependentReasons with catching_up.
+func (m *pauseMonitor) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+	if !m.isResuming() {
+		m.DataBackend.Submit(ctx, request, deliver)
+		return
+	}
+	m.DataBackend.Submit(ctx, request, func(results []api.Result) {
+		for index := range results {
+			if slices.Contains(stateDependentReasons, results[index].Reason) {
+				results[index].Reason = api.ReasonCatchingUp
+			}
+		}
+		deliver(results)
+	})
 }

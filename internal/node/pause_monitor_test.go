@@ -67,3 +67,30 @@ func TestLookupIsNotNegativeAfterAPause(t *testing.T) {
 		}
 	})
 }
+
+func (b lookupBackend) Submit(_ context.Context, _ *api.SubmitRequest, deliver func([]api.Result)) {
+	deliver([]api.Result{b.result})
+}
+
+func TestRefusalAfterAPauseIsNotBasedOnTheOldState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for reason, dependsOnState := range map[api.Reason]bool{
+			api.ReasonUnknownSender: true, api.ReasonNonceTooHigh: true, api.ReasonNonceConflict: true, api.ReasonUncoveredLimit: true,
+			api.ReasonInvalidSignature: false, api.ReasonStaleNonce: false, api.ReasonHalted: false,
+		} {
+			for _, gap := range []time.Duration{maxHeartbeatGap, maxHeartbeatGap + 1} {
+				expected := api.Result{Status: api.StatusRefused, Reason: reason}
+				monitor := &pauseMonitor{DataBackend: lookupBackend{result: expected}}
+				monitor.latest.Store(&heartbeat{time: time.Now().Add(-gap)})
+				if dependsOnState && gap > maxHeartbeatGap {
+					expected.Reason = api.ReasonCatchingUp
+				}
+				var actual api.Result
+				monitor.Submit(t.Context(), &api.SubmitRequest{}, func(results []api.Result) { actual = results[0] })
+				if actual.Status != expected.Status || actual.Reason != expected.Reason {
+					t.Errorf("after a gap of %s, %s becomes %s with %s, expected %s", gap, reason, actual.Status, actual.Reason, expected.Reason)
+				}
+			}
+		}
+	})
+}
