@@ -18,7 +18,7 @@ import (
 var errPending = fmt.Errorf("the transfer is pending, so its result is %w", ErrNotFound)
 
 // LookupTransfer returns a final result, or an unknown one with ReasonPending,
-// or ErrNotFound if three nodes, or all of fewer, do not have the transfer.
+// or ErrNotFound if three nodes, or all of fewer, do not have the transfer and no other proves it within 2 s.
 func (c *Client) LookupTransfer(ctx context.Context, id Hash, threshold Percent) (Result, error) {
 	threshold, err := resolveThreshold(threshold)
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,9 +16,6 @@ import (
 
 // retentionInterval is the time between two status queries for a node's retention.
 const retentionInterval = time.Minute
-
-// maxAdditionalSearchCount is the number of further nodes that runSearch calls before a negative result.
-const maxAdditionalSearchCount = 8
 
 // retentionRecord is a node's last statement of which blocks it holds.
 type retentionRecord struct {
@@ -33,35 +29,28 @@ type partialSearchError struct{ error }
 
 func (partialSearchError) Unwrap() error { return ErrNotFound }
 
-// runSearch is searchStoredBlocks, whose nodes may all lag. Before it returns ErrNotFound,
-// it gives up to maxAdditionalSearchCount random other nodes stragglerTimeout to prove the transfer.
+// runSearch is runRead for a query by transfer id. The nodes that return ErrNotFound may lag or have pruned
+// the transfer's block, so searchOtherNodes and searchCompleteNodes then run concurrently.
 func runSearch[T any](ctx context.Context, inspector *Inspector, call func(context.Context, *node) (T, error)) (T, error) {
 	var searchedNodes sync.Map
-	value, err := searchStoredBlocks(ctx, inspector, func(ctx context.Context, target *node) (T, error) {
+	value, err := runRead(ctx, inspector, func(ctx context.Context, target *node) (T, error) {
 		value, err := call(ctx, target)
 		if ctx.Err() == nil {
 			searchedNodes.Store(target, true)
 		}
 		return value, err
 	})
-	if !errors.Is(err, ErrNotFound) {
-		return value, err
-	}
-	policy := collectPolicy[T]{isSufficient: func(responses []queryResponse[T]) bool { return len(responses) > 0 }}
-	for _, index := range rand.Perm(len(inspector.nodes.nodes)) {
-		member := inspector.nodes.nodes[index]
-		if _, isSearched := searchedNodes.Load(member); isSearched || policy.expectedCount == maxAdditionalSearchCount {
-			policy.excluded = append(policy.excluded, member)
-		} else {
-			policy.expectedCount++
-		}
-	}
-	if policy.expectedCount == 0 {
+	if !errors.Is(err, ErrNotFound) || len(inspector.nodes.nodes) <= confirmationCount {
 		return value, err
 	}
 	waitContext, cancel := context.WithTimeout(ctx, inspector.stragglerTimeout)
 	defer cancel()
-	if responses, _ := collectResponses(waitContext, inspector, policy, call); len(responses) > 0 {
+	otherResponses := make(chan []queryResponse[T], 1)
+	go func() { otherResponses <- searchOtherNodes(waitContext, inspector, &searchedNodes, call) }()
+	if value, err = searchCompleteNodes(ctx, inspector, err, call); !errors.Is(err, ErrNotFound) {
+		return value, err
+	}
+	if responses := <-otherResponses; len(responses) > 0 {
 		return responses[0].value, nil
 	}
 	if errors.Is(err, errPending) {
@@ -70,14 +59,29 @@ func runSearch[T any](ctx context.Context, inspector *Inspector, call func(conte
 	return value, cmp.Or(inspector.checkInterruption(ctx), err)
 }
 
-// searchStoredBlocks is runRead for a query by transfer id. A node that has pruned the transfer's block
-// returns ErrNotFound too, so that error is confirmed at the nodes that hold every block.
-func searchStoredBlocks[T any](ctx context.Context, inspector *Inspector, call func(context.Context, *node) (T, error)) (T, error) {
-	value, err := runRead(ctx, inspector, call)
-	if !errors.Is(err, ErrNotFound) || len(inspector.nodes.nodes) <= confirmationCount {
-		return value, err
+// searchOtherNodes calls every node that is no key of searchedNodes, and returns the first successful response, if any.
+func searchOtherNodes[T any](
+	ctx context.Context, inspector *Inspector, searchedNodes *sync.Map, call func(context.Context, *node) (T, error),
+) []queryResponse[T] {
+	policy := collectPolicy[T]{isSufficient: func(responses []queryResponse[T]) bool { return len(responses) > 0 }}
+	for _, member := range inspector.nodes.nodes {
+		if _, isSearched := searchedNodes.Load(member); isSearched {
+			policy.excluded = append(policy.excluded, member)
+		} else {
+			policy.expectedCount++
+		}
 	}
-	firstErr := err
+	if policy.expectedCount == 0 {
+		return nil
+	}
+	responses, _ := collectResponses(ctx, inspector, policy, call)
+	return responses
+}
+
+// searchCompleteNodes confirms firstErr, an ErrNotFound, at the nodes that hold every block.
+func searchCompleteNodes[T any](ctx context.Context, inspector *Inspector, firstErr error, call func(context.Context, *node) (T, error)) (T, error) {
+	var value T
+	err := firstErr
 	if errors.Is(firstErr, errPending) {
 		// An unresponsive archive must not block the look-up of a pending transfer.
 		var cancel context.CancelFunc

@@ -51,7 +51,7 @@ func TestThreeNegativeResponsesDoNotHideAFinalTransfer(t *testing.T) {
 	ledger := buildChain(t, 1)
 	signed := signTransfer(ledger, 0, 0, 1)
 	for name, others := range map[string][]api.Backend{
-		"lagging archives":        slices.Repeat([]api.Backend{notFoundBackend{ledger}}, confirmationCount+maxAdditionalSearchCount-1),
+		"lagging archives":        slices.Repeat([]api.Backend{notFoundBackend{ledger}}, 100),
 		"pending at pruned nodes": slices.Repeat([]api.Backend{pendingPrunedBackend{prunedBackend{ledger}}}, 30),
 	} {
 		client, _ := startClient(t, ledger, Config{}, append([]api.Backend{nil}, others...)...)
@@ -79,4 +79,36 @@ func TestUnresponsiveArchiveDoesNotBlockAPendingResult(t *testing.T) {
 	result, err := client.LookupTransfer(t.Context(), Hash{1}, 0)
 	expectNoError(t, err)
 	expectResult(t, result, StatusUnknown, ReasonPending)
+}
+
+// blockedStatusBackend responds to GetStatus only after a call of LookupTransfer.
+type blockedStatusBackend struct {
+	prunedBackend
+	unblocked     <-chan struct{}
+	unblockStatus func()
+}
+
+func (b blockedStatusBackend) GetStatus() api.NodeStatus {
+	<-b.unblocked
+	return b.prunedBackend.GetStatus()
+}
+
+func (b blockedStatusBackend) LookupTransfer(context.Context, Hash, Percent, bool) (api.Result, error) {
+	b.unblockStatus()
+	return api.Result{}, api.ErrNotFound
+}
+
+func TestSearchOfOtherNodesDoesNotWaitForTheirRetention(t *testing.T) {
+	t.Parallel()
+	ledger := buildChain(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	statusContext, unblockStatus := context.WithCancel(t.Context())
+	defer unblockStatus()
+	client, _ := startClient(t, ledger, Config{}, blockedStatusBackend{prunedBackend{ledger}, statusContext.Done(), unblockStatus}, nil, nil, nil)
+	client.stragglerTimeout = time.Hour
+	findNode(client, 0).pauseRequests(time.Hour) // That node is called last.
+	if _, err := client.LookupTransfer(ctx, Hash{1}, 0); !errors.Is(err, ErrNotFound) || ctx.Err() != nil {
+		t.Errorf("the error is %v, expected ErrNotFound before the deadline", err)
+	}
 }
