@@ -116,8 +116,10 @@ func (p *payment) checkNonceChain(record *nonceRecord) error {
 	case p.nonceChainID != nil && *p.nonceChainID != p.chainID:
 		return fmt.Errorf("--nonce-chain-id is not the current chain %s; %s", p.chainID, describeLookup(*p.nonceChainID))
 	case p.nonceChainID == nil && p.predecessorChainID != client.Hash{} && !record.hasPayment(p.transfer):
-		return fmt.Errorf("the genesis is an export, which may include this payment. If it was first attempted before the export, %s. "+
-			"Otherwise keep --nonce and add --nonce-chain-id %s", describeLookup(p.predecessorChainID), p.chainID)
+		return fmt.Errorf("the genesis is an export, which may include this payment. If it was first attempted on chain %s, %s. "+
+			"If on an earlier chain, pass that chain's id as --nonce-chain-id to get the transfer id. "+
+			"If it is a payment of the current chain, keep --nonce and add --nonce-chain-id %s",
+			p.predecessorChainID, describeLookup(p.predecessorChainID), p.chainID)
 	}
 	return nil
 }

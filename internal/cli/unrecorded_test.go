@@ -119,6 +119,20 @@ func TestUnrecordedPaymentIsNotRepeatedAfterAnExport(t *testing.T) {
 	f.expectPaidTotal(20)
 }
 
+func TestRetryAfterTwoExportsIsReferredToItsFirstChain(t *testing.T) {
+	f, exported := newFixture(t), rpctest.NewChain(t, "exported")
+	predecessorChainID := strings.Repeat("01", 32)
+	exported.Genesis = fmt.Appendf(nil, `{"predecessor_chain_id":%q,%s`, predecessorChainID, exported.Genesis[1:])
+	for _, expected := range []string{"first attempted on chain " + predecessorChainID, "on an earlier chain, pass that chain's id as --nonce-chain-id"} {
+		if err := f.payOnChain(exported); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v, expected %q in it", err, expected)
+		}
+	}
+	if err := f.payOnChain(exported, "--nonce-chain-id", f.ledger.Network.ChainID.String()); err == nil || !strings.Contains(err.Error(), f.computeID(0)) {
+		t.Errorf("the error is %v, expected the id on the first chain", err)
+	}
+}
+
 func TestKnownIssueGenesisWithoutAPredecessorRepeatsAnUnrecordedPayment(t *testing.T) {
 	f := newFixture(t)
 	testutil.RequireNoError(t, f.payOnChain(f.ledger, "--nonce-file", f.keyPath+".lost"))
