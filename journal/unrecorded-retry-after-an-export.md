@@ -7,4 +7,5 @@
 - **Rejected.** Requiring that flag on every chain breaks every script with `--nonce`. Exporting the nonces changes the accounts file, the ledger and the proofs. A chain id that covers the field breaks other verifiers, and existing chains could not add it.
 - **Cost.** After an export, scripts that choose nonces need the flag, and earlier versions need a genesis without the field.
 - **Tests.** `TestUnrecordedPaymentIsNotRepeatedAfterAnExport`, `TestExportFromHaltedNetworkLaunchesNewGenesis`.
-- **Remains.** A genesis without the field looks like a first chain (`TestKnownIssueGenesisWithoutAPredecessorRepeatsAnUnrecordedPayment`). `transfer.js` reads no genesis, so it pays again if its state is lost and the retry has the new `CHAIN_ID`.
+- **Remains.** A genesis without the field looks like a first chain (`TestKnownIssueGenesisWithoutAPredecessorRepeatsAnUnrecordedPayment`).
+- **The same mistake.** `transfer.js` paid again if its state was lost and the retry had the new `CHAIN_ID`. It now reads the genesis before an unrecorded `NONCE`, and takes `NONCE_CHAIN_ID` (`transfer.test.js`). That costs one call, and nothing is sent if it fails.

@@ -1,5 +1,5 @@
 // Signs a transfer and submits it over the JSON API, with no dependencies.
-// Usage: node transfer.js NODE_URL CHAIN_ID KEY_FILE RECIPIENT AMOUNT [NONCE]
+// Usage: node transfer.js NODE_URL CHAIN_ID KEY_FILE RECIPIENT AMOUNT [NONCE [NONCE_CHAIN_ID]]
 //
 // Without NONCE, each run is a new payment. The file KEY_FILE.pending blocks further ones until it is
 // decided, because they would get its nonce. Until then, repeat the run with the printed nonce: that never pays twice.
@@ -8,6 +8,7 @@
 // Equal payments with one nonce are one transfer, which belongs to the signature in the block. If that is not
 // the recorded one, the result is unknown with nonce_conflict: another program paid, or an attempt that was not recorded.
 // A run with NONCE sends nothing if that payment may have been made on another chain, whose export may include it.
+// On a chain from an export, a payment that the state lacks needs NONCE_CHAIN_ID, the chain for which NONCE was chosen.
 //
 // This program trusts the node's response. For a node that you do not operate,
 // check the printed id with `bulrush lookup ID --node URL --chain-id CHAIN_ID`.
@@ -214,6 +215,19 @@ async function readNonce(nodeUrl, address) {
 }
 
 /**
+ * @param {string} nodeUrl
+ * @returns {Promise<string | undefined>} the chain whose export has the genesis accounts
+ */
+async function readPredecessorChainId(nodeUrl) {
+  try {
+    const response = await callMethod(nodeUrl, "GetGenesis", {});
+    return JSON.parse(/** @type {{genesis: string}} */ (response).genesis).predecessor_chain_id;
+  } catch (error) {
+    throw new Error(`nothing was sent: cannot read the genesis: ${error}. Repeat this run with the same NONCE.`, { cause: error });
+  }
+}
+
+/**
  * The state is a set of files, NONCE.ID for a sent transfer, NONCE.consumed and those in final, so concurrent runs lose no update.
  * @param {string} stateDirectory
  * @returns {number} the nonce after the highest consumed one
@@ -318,9 +332,9 @@ function readKeyFile(keyPath) {
  * @returns {Promise<boolean>} whether the transfer is final and applied
  */
 async function runTransfer(parameters) {
-  const [nodeUrl, chainId, keyPath, recipient, amountText, nonceText] = parameters;
-  if (!nodeUrl || !chainId || !keyPath || !recipient || !amountText || parameters.length > 6) {
-    throw new Error("usage: node transfer.js NODE_URL CHAIN_ID KEY_FILE RECIPIENT AMOUNT [NONCE]");
+  const [nodeUrl, chainId, keyPath, recipient, amountText, nonceText, nonceChainId] = parameters;
+  if (!nodeUrl || !chainId || !keyPath || !recipient || !amountText || parameters.length > 7) {
+    throw new Error("usage: node transfer.js NODE_URL CHAIN_ID KEY_FILE RECIPIENT AMOUNT [NONCE [NONCE_CHAIN_ID]]");
   }
   const amount = parseInteger("AMOUNT", amountText);
   const key = readKeyFile(keyPath);
@@ -343,6 +357,14 @@ async function runTransfer(parameters) {
   const mayBeAccepted = existsSync(sentPath) || Number(transfer.nonce) < getRecordedNonce(stateDirectory);
   if (nonceText !== undefined) {
     checkOtherChains(stateRoot, chainId, pendingPath, key, transfer);
+    const isRecorded = existsSync(sentPath) || findFinalPayment(stateDirectory, transfer.nonce)?.id === id;
+    const firstChainId = nonceChainId ?? (isRecorded ? chainId : await readPredecessorChainId(nodeUrl) ?? chainId);
+    if (!parseHash("NONCE_CHAIN_ID", firstChainId).equals(parseHash("CHAIN_ID", chainId))) {
+      const firstId = signTransfer(firstChainId, key, recipient, amount, BigInt(transfer.nonce)).id;
+      throw new Error(`nothing was sent: this payment may have been made on chain ${firstChainId}, as transfer ${firstId}. `
+        + "If it was first attempted there, look that id up at an archive of that chain, and make a new payment only if it was not applied. "
+        + "Otherwise pass the chain of its first attempt, an earlier one or the current one, as NONCE_CHAIN_ID.");
+    }
   }
   transfer.signature = selectSignature(key, { id, transfer }, { stateDirectory, sentPath, isRetry: nonceText !== undefined });
   if (process.platform !== "win32") syncDirectories(stateDirectory, dirname(stateRoot));

@@ -16,18 +16,23 @@ const FINAL = { status: "final", outcome: "applied", retryable: false };
 /**
  * Runs transfer.js against a mock node that reports the nonce 7.
  * @param {(attemptCount: number) => object | undefined} getResult the result of a Submit call; undefined closes its connection
- * @param {string[][]} extraArgumentsByRun nothing, NONCE, or AMOUNT and NONCE. Consecutive runs share the key file; the last one is returned
+ * @param {string[][]} extraArgumentsByRun nothing, NONCE, or the arguments from AMOUNT on. Consecutive runs share the key file; the last one is returned
  * @param {boolean} usesSymbolicLinks
  * @param {string[]} chainIdsByRun a missing element selects HASH
  * @param {Map<string, string>} orderedSignatures the first signature that the mock received for each nonce
+ * @param {object} genesis
  */
-async function runAgainstMock(getResult, extraArgumentsByRun = [[]], usesSymbolicLinks = false, chainIdsByRun = [], orderedSignatures = new Map()) {
+async function runAgainstMock(getResult, extraArgumentsByRun = [[]], usesSymbolicLinks = false, chainIdsByRun = [], orderedSignatures = new Map(), genesis = {}) {
   /** @type {string[]} */
   const submissions = [];
   const server = createServer(async (request, response) => {
     const body = await text(request);
     if (request.url?.endsWith("/GetAccount")) {
       response.end(JSON.stringify({ nonce: JSON.parse(body).wait_for_new_blocks ? "7" : "6" }));
+      return;
+    }
+    if (request.url?.endsWith("/GetGenesis")) {
+      response.end(JSON.stringify({ genesis: JSON.stringify(genesis) }));
       return;
     }
     if (request.url?.endsWith("/GetSignatures")) {
@@ -163,6 +168,13 @@ test("an equal payment of the new chain does not stand for one of the old chain"
   const { exitStatuses, submissions } = await runAgainstMock(getResult, [["7"], [], ["7"], []], false,
     [HASH, newChainId, newChainId, newChainId], orderedSignatures);
   assert.deepEqual([exitStatuses, submissions.length], [[0, 0, 1, 0], 3]);
+});
+
+test("on a chain from an export, an unrecorded payment with NONCE requires NONCE_CHAIN_ID", async () => {
+  const oldChainId = "02".repeat(32);
+  const { exitStatuses, submissions } = await runAgainstMock((attemptCount) => (attemptCount === 3 ? { status: "unknown" } : FINAL),
+    [["7"], ["7"], ["5000", "7", oldChainId], ["5000", "7", HASH], ["7"], [], ["8"]], false, [], new Map(), { predecessor_chain_id: oldChainId });
+  assert.deepEqual([exitStatuses, submissions.length], [[1, 1, 1, 0, 0, 1, 0], 4]);
 });
 
 test("a permanent refusal of a retry is unknown", async () => {
