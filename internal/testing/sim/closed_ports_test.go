@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
@@ -89,5 +90,34 @@ func TestEntriesBecomeFinalOverSparseLinks(t *testing.T) {
 			}
 			runChecked(t, scenario)
 		})
+	}
+}
+
+// The mesh reports the end of a stall as a new connection, but only at the end whose path was stalled.
+func TestStarKeepsItsBlockRateAfterStallsAtItsCenter(t *testing.T) {
+	t.Parallel()
+	const interval = 20 * time.Second
+	scenario := newDefaultTimingScenario(1, 5)
+	scenario.SubmitInterval = 0
+	var heights []chain.Height
+	scenario.script = func(r *run) {
+		r.runAt(3*time.Second, func() { r.cutLinksFor(4*interval, func(first, _ int) bool { return first != 0 }) })
+		r.runAt(2*interval, func() {
+			for _, leaf := range r.nodes[1:] {
+				if leaf.links[0].connectionID == 0 || leaf.links[1+leaf.id%4].connectionID != 0 {
+					t.Errorf("validator %d is no leaf of a star", leaf.id)
+				}
+				r.nodes[0].handleConnected(leaf.id)
+			}
+		})
+		for index := range time.Duration(4) {
+			r.runAt((index+1)*interval, func() { heights = append(heights, r.finalHeight) })
+		}
+	}
+	runChecked(t, scenario)
+	countBefore, countAfter := heights[1]-heights[0], heights[3]-heights[2]
+	t.Logf("%d blocks before the stalls and %d after them, in %s each", countBefore, countAfter, interval)
+	if countBefore == 0 || 4*countAfter < 3*countBefore {
+		t.Error("expected at least three quarters of the earlier block rate")
 	}
 }
