@@ -42,3 +42,6 @@ A second reader (a model) delayed each sync of real processes by 0.3 to 6 s. At 
 It accepted any error of the read, and now accepts only those of a stall. The runs also showed a [livelock](sole-leader-livelock.md).
 
 `TestCertificateIsRequestedFromTheHintedLeader` failed once on a busy machine before its checks began. Its first transfer can be final before the copy for the leader is written, and the leader then states no index. The test now resends it until the index is known.
+
+A second reader (a model) removed the code that each changed test covers. That test fails without the hint, and `TestPruningManySegmentsLeavesFewDescriptorsOpen` without the limit.
+`TestSlowBacklogDoesNotEndTheWaitForNewBlocks` passed without the wait for a confirmation, because its helper ignored `blockInterval`. It now uses it, and fails without that wait.

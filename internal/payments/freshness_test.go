@@ -108,7 +108,7 @@ func checkReadAfterPartition(t *testing.T, blockInterval time.Duration, needsCon
 			heights <- node.GetFinalHeight(chain.NetworkThreshold)
 		}()
 		for range backlogCount {
-			time.Sleep(10 * time.Millisecond)
+			time.Sleep(blockInterval)
 			node.finalizeEmptyBlocks(1)
 		}
 		node.ConfirmReads(node.GetPendingRead())
