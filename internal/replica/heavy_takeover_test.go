@@ -123,3 +123,33 @@ func TestPausedSoleQuorumSignsNothingUntilALaterStartIsRefuted(t *testing.T) {
 		t.Error("the signer is nil after the confirmation of validator 3")
 	}
 }
+
+// A higher count at a peer would be a later start than that of an original that returns.
+func TestRestartsOfAWaitingHeavyHomeKeepItsStartID(t *testing.T) {
+	for _, weight := range []chain.Weight{heavyWeight, soleQuorumWeight} {
+		f := openStoppedHome(t, (*memfs.FS).CopyFiles, weight)
+		f.registerAt(1, 2)
+		expectedID := f.ownStart.id
+		for range 2 {
+			testutil.RequireNoError(t, f.Close())
+			f = f.openWithWeight(f.config.FS.(*memfs.FS), weight)
+			if f.registerAt(1, 2); f.registerAt(1, 2) || f.ownStart.id != expectedID {
+				t.Fatalf("weight %d: the signer is %v with start id %+v, expected nil and %+v", weight, f.getSigner(), f.ownStart.id, expectedID)
+			}
+		}
+		if f.registerAt(3); !f.registerAt(1, 2, 3) {
+			t.Errorf("weight %d: the signer is nil after all registrations: %s", weight, f.reason)
+		}
+	}
+}
+
+func TestWaitingSoleQuorumAbstainsBesideItsOriginal(t *testing.T) {
+	f := openStoppedHome(t, (*memfs.FS).CopyFiles, soleQuorumWeight)
+	if f.registerAt(1, 2); !f.needsRegistrationsBeyondQuorum() {
+		t.Fatalf("the home does not wait for validator 3: %s", f.reason)
+	}
+	if isDisabled := f.startDuplicate(); !*isDisabled || f.firstEra != f.era+abstentionEras || f.registration != nil {
+		t.Errorf("isDisabled is %t, firstEra is %d and registration is %+v, expected true, %d and nil",
+			*isDisabled, f.firstEra, f.registration, f.era+abstentionEras)
+	}
+}

@@ -28,8 +28,10 @@ func (r *Replica) discardDisconnectedResponses() {
 }
 
 // isTakingOver reports whether a moved home is between the beginning of its registration and its first signature.
+// It is false if that registration cannot halt the original. A sole quorum can finalize blocks that no inventory shows.
 func (r *Replica) isTakingOver() bool {
-	return r.isMovedHome && r.registration != nil && r.ownStart.status != startCanceled && !r.hasSigned && !r.doOldPeersPreventHalt()
+	return r.isMovedHome && r.registration != nil && r.ownStart.status != startCanceled && !r.hasSigned &&
+		!r.doOldPeersPreventHalt() && !r.isSoleQuorumWithPeers()
 }
 
 // doOldPeersPreventHalt reports whether some peers register no starts, and the others lack the third that halts the original.

@@ -121,7 +121,7 @@ func (r *Replica) advanceRegistration() {
 	acceptingWeight, rejectingWeight := r.sumRegistrationWeights()
 	switch {
 	case r.err != nil:
-	case r.validators.IsQuorum(acceptingWeight) && r.ownStart.status == startCanceled:
+	case r.validators.IsQuorum(acceptingWeight) && r.ownStart.status == startCanceled && !r.mayOriginalHaveQuorum():
 		if r.ownStart.status, r.registration = startEnded, nil; r.pendingTakeover != nil {
 			r.resumeTakeover()
 		}
