@@ -45,6 +45,31 @@ func (r *Replica) describeMissingRegistrations() string {
 // hasUnrefutedTakeoverReport reports whether a peer of a sole quorum has reported a later start, and none has confirmed this one at or
 // after since. A takeover needs every peer, so one confirmation refutes the report. It has no proof, so it causes no halt.
 func (r *Replica) hasUnrefutedTakeoverReport(since time.Duration) bool {
-	return r.isSoleQuorumWithPeers() && r.isRegistered() && r.sumConfirmedWeights(since).upgraded == 0 &&
-		slices.ContainsFunc(r.listUnbannedPeers(), r.hasReportedLaterStart)
+	return r.hasTakeoverReport() && r.sumConfirmedWeights(since).upgraded == 0
+}
+
+func (r *Replica) hasTakeoverReport() bool {
+	return r.isSoleQuorumWithPeers() && r.isRegistered() && slices.ContainsFunc(r.listUnbannedPeers(), r.hasReportedLaterStart)
+}
+
+// getRefutationTime returns the time from which a confirmation of peer ends isTakeoverSuspected. A peer that returns
+// confirms the original just before it completes the registration of a waiting moved home, which gets time for that.
+func (r *Replica) getRefutationTime(peer chain.ValidatorIndex) time.Duration {
+	return max(r.unconfirmedPauseEndedAt, r.confirmations[peer].connectedAt+minTakeoverDuration)
+}
+
+// isTakeoverSuspected reports whether the report of a later start keeps a sole quorum from signing after a pause.
+func (r *Replica) isTakeoverSuspected() bool {
+	if r.unconfirmedPauseEndedAt == 0 || !r.hasTakeoverReport() {
+		return false
+	}
+	return !slices.ContainsFunc(r.listUnbannedPeers(), func(peer chain.ValidatorIndex) bool {
+		return !r.isOldPeer(peer) && r.hasRespondedSince(peer, r.getRefutationTime(peer)) && !r.hasReportedLaterStart(peer)
+	})
+}
+
+func (r *Replica) requestRefutations() {
+	for _, peer := range r.listUnbannedPeers() {
+		r.requestConfirmation(peer, r.getRefutationTime(peer))
+	}
 }

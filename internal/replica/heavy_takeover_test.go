@@ -153,3 +153,24 @@ func TestWaitingSoleQuorumAbstainsBesideItsOriginal(t *testing.T) {
 			*isDisabled, f.firstEra, f.registration, f.era+abstentionEras)
 	}
 }
+
+// The waiting moved home registers at the returning validator 3 directly after that confirmation.
+func TestFirstConfirmationOfAReturningPeerRefutesNoTakeover(t *testing.T) {
+	for _, isTakenOver := range []bool{false, true} {
+		f := newPausedSoleQuorumFixture(t)
+		registered := startID{count: f.ownStart.id.count + 1}
+		f.deliverProbeResponse(f.now, registered, 1, 2)
+		f.HandleConnected(f.now, 3)
+		f.deliverConfirmation(3)
+		if f.countUnitsSignedIn(minTakeoverDuration); f.getSigner() != nil {
+			t.Fatal("the validator may sign after the first confirmation of validator 3")
+		}
+		if !isTakenOver {
+			registered = f.ownStart.id
+		}
+		f.deliverProbeResponse(f.confirmations[3].requestedAt, registered, 3)
+		if f.countUnitsSignedIn(time.Minute); (f.getSigner() == nil) != isTakenOver {
+			t.Errorf("isTakenOver is %t, and the signer is %v", isTakenOver, f.getSigner())
+		}
+	}
+}

@@ -63,7 +63,7 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 			return StateNoQuorum, reason
 		}
 		return StateCatchingUp, reason
-	case r.unconfirmedPauseEndedAt != 0 && r.hasUnrefutedTakeoverReport(r.unconfirmedPauseEndedAt):
+	case r.isTakeoverSuspected():
 		return StateCatchingUp, "a peer reports a later start with this validator's key, and none has confirmed this one since a pause; " +
 			"restart the node only if no other home with the key has run"
 	case r.isBehind():

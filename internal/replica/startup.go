@@ -227,7 +227,11 @@ func (r *Replica) advanceStartup() {
 	r.advanceRegistration()
 	r.schedulePauseCheck()
 	r.advanceFences()
-	r.resumeSigning()
+	if r.isTakeoverSuspected() {
+		r.requestRefutations()
+	} else {
+		r.resumeSigning()
+	}
 	r.relayMissingRequests()
 	r.respondToRegistrations()
 }
