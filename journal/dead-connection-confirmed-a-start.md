@@ -8,7 +8,8 @@
 
 **Fix.** Such a connection from before the pause counts only if it outlasts the 3 s timeout.
 
-**Test.** `TestOldPeerConnectionFromBeforeAPauseCountsOnlyAfterTheTimeout`. On real processes, 0 of 4 runs gave evidence afterwards.
+**Test.** `TestOldPeerConnectionFromBeforeAPauseCountsOnlyAfterTheTimeout`. On real processes, 0 of 4 runs gave evidence afterwards, but that was chance:
+the case had only become a [race at the end of the partition](healed-partition-confirmed-a-start.md), with evidence in 2 of 5 later runs.
 
 **Cost.** Without an upgraded third, a validator waits 3 s after a pause or a slow registration.
 

@@ -12,4 +12,4 @@ Until then it postpones its reaction to the original's units. So the first and t
 **Tests.** `TestSecondMoveDuringATakeoverSignsWithAQuorum` and the three tests after it in `internal/replica/canceled_registration_test.go`. On real processes, the second copy abstained before the fix and voted after it.
 
 **Cost.** One more round trip. If the original ran during the takeover, and the resumed process ends again before any peer has registered the next count, the home abstains although the original has halted.
-A chain that needs the validator then takes `rebuild-signing-state`.
+A chain that needs the validator then [stalls](second-stop-during-a-takeover.md).

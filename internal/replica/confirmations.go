@@ -45,8 +45,6 @@ func (r *Replica) isOldPeer(peer chain.ValidatorIndex) bool {
 type confirmedWeights struct {
 	// upgraded has confirmed the start, and old is connected with a release that cannot.
 	upgraded, old chain.Weight
-	// unverifiedOld is the part of old whose connection predates an unconfirmed pause, and may be dead.
-	unverifiedOld chain.Weight
 	// isAwaitingPeer is set if another connected peer has not confirmed it.
 	isAwaitingPeer bool
 }
@@ -57,9 +55,6 @@ func (r *Replica) sumConfirmedWeights(since time.Duration) (sums confirmedWeight
 		case peer == r.self:
 		case r.isOldPeer(peer):
 			sums.old += weight
-			if r.confirmations[peer].connectedAt < r.unconfirmedPauseEndedAt {
-				sums.unverifiedOld += weight
-			}
 		case r.hasRespondedSince(peer, since) && !r.hasReportedLaterStart(peer):
 			sums.upgraded += weight
 		case r.isConnected(peer):
@@ -78,8 +73,11 @@ func (r *Replica) intersectsEveryQuorum(weight chain.Weight) bool {
 // registered a later one. Old peers, or the validator's own weight, can make a quorum without such a third. A timeout then replaces it.
 func (r *Replica) isStartConfirmed(since time.Duration) bool {
 	sums := r.sumConfirmedWeights(since)
-	hasQuorum := r.validators.IsQuorum(r.validators.Weights[r.self] + sums.upgraded + sums.old)
-	reachedWeight := sums.upgraded + sums.old - sums.unverifiedOld
+	reachedWeight := sums.upgraded
+	// After a pause, the connection to an old peer may be dead, or may precede that to a peer with a later start.
+	if r.unconfirmedPauseEndedAt == 0 {
+		reachedWeight += sums.old
+	}
 	switch {
 	case r.intersectsEveryQuorum(sums.upgraded):
 		return true
@@ -89,8 +87,13 @@ func (r *Replica) isStartConfirmed(since time.Duration) bool {
 	case r.hasUnrefutedTakeoverReport(since):
 		return false
 	default:
-		return (hasQuorum || r.intersectsEveryQuorum(sums.upgraded+sums.old)) && r.hasReached(since+missingConfirmationTimeout)
+		return r.hasWeightForTimeout(sums) && r.hasReached(max(since, r.weightMissingAt)+missingConfirmationTimeout)
 	}
+}
+
+// hasWeightForTimeout reports whether missingConfirmationTimeout can replace the confirmations that sums lacks.
+func (r *Replica) hasWeightForTimeout(sums confirmedWeights) bool {
+	return r.validators.IsQuorum(r.validators.Weights[r.self]+sums.upgraded+sums.old) || r.intersectsEveryQuorum(sums.upgraded+sums.old)
 }
 
 // isLaterStartRefuted reports whether a quorum, which includes a third of other validators, has confirmed the start at or after since.
@@ -112,7 +115,7 @@ func (r *Replica) requestConfirmation(peer chain.ValidatorIndex, since time.Dura
 		r.requestRegistration(peer)
 	default:
 		times.requestedAt = r.now
-		r.sendEncoded(peer, encodeRegistrationRequest(startID{token: uint64(r.now)}))
+		r.sendEncoded(peer, encodeProbe(r.now))
 	}
 }
 
@@ -137,4 +140,8 @@ func (r *Replica) requestConfirmationSeries(requiredSince time.Duration) {
 			requestedWeight += r.validators.Weights[peer]
 		}
 	}
+}
+
+func encodeProbe(requestedAt time.Duration) []byte {
+	return encodeRegistrationRequest(startID{token: uint64(requestedAt)})
 }

@@ -25,6 +25,8 @@ type pauseState struct {
 	pauseBackoffEndsAt time.Duration
 	// unconfirmedPauseEndedAt is the end of the last pause, or 0 once a third of the weight has confirmed the start since.
 	unconfirmedPauseEndedAt time.Duration
+	// weightMissingAt is the last time after an unconfirmed pause at which hasWeightForTimeout was false, or 0.
+	weightMissingAt time.Duration
 }
 
 // detectPause fences all peers after a pause, because a peer that has missed a takeover keeps its connection. It
@@ -68,9 +70,13 @@ func (r *Replica) recordPause(now time.Duration) {
 // resumeSigning returns the signer to the core once the start is confirmed after a pause. A fence cannot
 // withhold a header that was signed before that, because it can complete a certificate, which any client gets.
 func (r *Replica) resumeSigning() {
-	if r.unconfirmedPauseEndedAt != 0 && (!r.isRegistered() || r.isStartConfirmed(r.unconfirmedPauseEndedAt)) {
-		r.unconfirmedPauseEndedAt = 0
+	switch {
+	case r.unconfirmedPauseEndedAt == 0:
+	case !r.isRegistered() || r.isStartConfirmed(r.unconfirmedPauseEndedAt):
+		r.unconfirmedPauseEndedAt, r.weightMissingAt = 0, 0
 		r.core.SetSigner(r.getSigner())
+	case !r.hasWeightForTimeout(r.sumConfirmedWeights(r.unconfirmedPauseEndedAt)):
+		r.weightMissingAt = r.now
 	}
 }
 

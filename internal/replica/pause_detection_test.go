@@ -72,3 +72,28 @@ func TestOldPeerConnectionFromBeforeAPauseCountsOnlyAfterTheTimeout(t *testing.T
 		t.Error("the signer is nil although the connection has outlasted the timeout")
 	}
 }
+
+// Validator 1 is old, validator 2 has missed a takeover, and validator 3 needs time to report it.
+func TestConfirmationTimeoutBeginsAtTheEndOfAPartition(t *testing.T) {
+	for _, isNewConnection := range []bool{false, true} {
+		f := reconnectOldPeer(t)
+		host := f.config.Transport
+		f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
+		f.config.Transport = unreachablePeerHost{host, 1}
+		f.advanceTime(minPauseDuration)
+		f.deliverConfirmation(2)
+		f.countUnitsSignedIn(2 * missingConfirmationTimeout)
+		if f.config.Transport = host; isNewConnection {
+			f.HandleConnected(f.now, 1)
+		}
+		if f.countUnitsSignedIn(missingConfirmationTimeout - pauseCheckInterval); f.getSigner() != nil {
+			t.Errorf("isNewConnection is %t: the validator may sign before the timeout", isNewConnection)
+			continue
+		}
+		f.requireFence(1, true, "before the timeout")
+		f.requireFence(2, true, "before the timeout")
+		if f.advanceTime(pauseCheckInterval); f.getSigner() == nil {
+			t.Errorf("isNewConnection is %t: the signer is nil after the timeout", isNewConnection)
+		}
+	}
+}

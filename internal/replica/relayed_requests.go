@@ -48,6 +48,8 @@ type relayedMessage struct {
 	inner          []byte
 	// relay is the peer that has delivered the message. It is not encoded.
 	relay chain.ValidatorIndex
+	// returnRoute is the route of the response to a routedProbe, and otherwise nil. It is not encoded.
+	returnRoute []chain.ValidatorIndex
 }
 
 // relayRole selects one of a peer's budgets.
@@ -60,6 +62,9 @@ const (
 	// roleDeliveringRelay limits the signature checks, and roleRequester the responses.
 	roleDeliveringRelay
 	roleRequester
+	// rolePreviousHop and roleNextHop limit the routed probes that this node handles and sends.
+	rolePreviousHop
+	roleNextHop
 )
 
 type relayBudgetKey struct {
@@ -144,6 +149,7 @@ func (r *Replica) relayMissingRequests() {
 			return !r.hasRespondedSince(peer, r.confirmationsSince) || (r.lacksInventories && r.isStartMissingFromInventory(peer))
 		})
 	}
+	r.sendRoutedProbes()
 }
 
 // relayRequest sends request to a random subset of the peers for which isTarget is true, each through a random other peer.
@@ -164,24 +170,38 @@ func (r *Replica) relayRequest(request []byte, isTarget func(chain.ValidatorInde
 	if len(relays) == 0 {
 		return
 	}
-	r.random.Shuffle(len(targets), func(first, second int) { targets[first], targets[second] = targets[second], targets[first] })
-	for _, target := range targets[:min(len(targets), maxRelayedRequestCount)] {
+	for _, target := range r.sampleTargets(targets) {
 		if relay := relays[r.random.IntN(len(relays))]; relay != target {
 			r.sendRelayedMessage(&relayedMessage{relay: relay, target: target, nonce: r.nonce, requestedAt: r.now, inner: request})
 		}
 	}
 }
 
-func (r *Replica) sendRelayedMessage(message *relayedMessage) {
+// sampleTargets shuffles targets, and returns at most maxRelayedRequestCount of them.
+func (r *Replica) sampleTargets(targets []chain.ValidatorIndex) []chain.ValidatorIndex {
+	r.random.Shuffle(len(targets), func(first, second int) { targets[first], targets[second] = targets[second], targets[first] })
+	return targets[:min(len(targets), maxRelayedRequestCount)]
+}
+
+func (r *Replica) signRelayedMessage(message *relayedMessage) *relayedMessage {
 	message.source = r.self
 	message.signature = r.getRelaySigner().Sign(message.buildSigningMessage(r.config.Network.ChainID))
-	r.sendEncoded(message.relay, message.encodeMessage())
+	return message
+}
+
+func (r *Replica) sendRelayedMessage(message *relayedMessage) {
+	r.sendEncoded(message.relay, r.signRelayedMessage(message).encodeMessage())
 }
 
 func (r *Replica) sendRelayedResponse(request *relayedMessage, response []byte) {
-	r.sendRelayedMessage(&relayedMessage{
+	message := &relayedMessage{
 		relay: request.relay, target: request.source, nonce: request.nonce, requestedAt: request.requestedAt, inner: response,
-	})
+	}
+	if request.returnRoute != nil {
+		r.forwardRoutedProbe(routedProbe{isResponse: true, route: request.returnRoute, message: r.signRelayedMessage(message)})
+		return
+	}
+	r.sendRelayedMessage(message)
 }
 
 func (r *Replica) tryChargeRelayBudget(peer chain.ValidatorIndex, role relayRole) bool {
@@ -206,9 +226,16 @@ func (r *Replica) handleRelayedMessage(peer chain.ValidatorIndex, encoded []byte
 			r.tryChargeRelayBudget(message.target, roleForwardedTarget) {
 			r.sendEncoded(message.target, encoded)
 		}
-	case r.getRelaySigner() != nil && r.tryChargeRelayBudget(peer, roleDeliveringRelay) && r.config.Verifier.VerifyAll([]chain.SignatureCheck{{
+	default:
+		r.deliverRelayedMessage(peer, message)
+	}
+}
+
+// deliverRelayedMessage handles a message whose target is this validator, if its signature is valid.
+func (r *Replica) deliverRelayedMessage(peer chain.ValidatorIndex, message *relayedMessage) {
+	if r.getRelaySigner() != nil && r.tryChargeRelayBudget(peer, roleDeliveringRelay) && r.config.Verifier.VerifyAll([]chain.SignatureCheck{{
 		Key: &r.validators.Keys[message.source], Message: message.buildSigningMessage(r.config.Network.ChainID), Signature: &message.signature,
-	}}):
+	}}) {
 		message.relay = peer
 		r.handleVerifiedRelayedMessage(message)
 	}

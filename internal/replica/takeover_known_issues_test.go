@@ -80,3 +80,26 @@ func TestKnownIssueDiskImageOfAHeavyValidatorSignsBesideItsOriginal(t *testing.T
 		return nil
 	})
 }
+
+func TestKnownIssueResumedTakeoverThatStopsAgainAbstains(t *testing.T) {
+	f := newCanceledTakeoverFixture(t).restartWithRegistration(0)
+	canceledID := f.ownStart.id
+	f.startDuplicate()
+	f.deliverProbeResponse(0, canceledID, 1)
+	f.applyRegistrationResponse(1, canceledID, canceledID, f.now)
+	f.applyRegistrationResponse(2, canceledID, canceledID, f.now)
+	if f.advanceTime(0); f.ownStart.id.count != canceledID.count+1 {
+		t.Fatalf("start id is %+v, expected count %d", f.ownStart.id, canceledID.count+1)
+	}
+	testutil.RequireNoError(t, f.Close())
+	f = f.restartWithRegistration(0)
+	f.suspendSigning(f.era, "a peer holds a unit of the original")
+	f.deliverProbeResponse(0, canceledID, 1, 2, 3)
+	f.advanceTime(takeoverProbeTimeout)
+	testutil.ExpectFailure(t, "a takeover resumes only if a peer reports its last start id", func() error {
+		if f.firstEra == f.era+abstentionEras {
+			return errors.New("the home abstains, although its canceled start id has halted the original")
+		}
+		return nil
+	})
+}

@@ -32,3 +32,27 @@ func TestChainResumesAfterAllValidatorsBehindOneRelayPauseOrRestart(t *testing.T
 		}
 	}
 }
+
+// In a line of ten, four validators reach less than a third of the weight through one relay.
+func TestChainResumesAfterAllValidatorsOfALinePause(t *testing.T) {
+	t.Parallel()
+	const validatorCount, faultTime, end = 10, 20 * time.Second, 80 * time.Second
+	scenario := NewScenario(1, validatorCount)
+	scenario.Parameters.EraRounds, scenario.StopsAtHeal = 256, true
+	scenario.Faults = []Fault{{Kind: FaultPause, Nodes: listIndexes(0, validatorCount), Start: faultTime, Duration: 4 * time.Second}}
+	for index := 1; index < validatorCount-1; index++ {
+		scenario.Faults = append(scenario.Faults,
+			Fault{Kind: FaultPartition, Nodes: listIndexes(0, index), Bridges: []int{index}, Start: time.Second, Duration: end})
+	}
+	scenario.script = func(r *run) {
+		r.runAt(end, func() {
+			if r.lastFinalityTime < end/2 {
+				t.Errorf("the last block became final at %s, expected after %s", r.lastFinalityTime, end/2)
+			}
+		})
+	}
+	result := runChecked(t, scenario)
+	if requireFault(t, result, FaultPause); result.Traffic[replica.KindRoutedProbe].MessageCount == 0 {
+		t.Error("no validator sent a routed probe")
+	}
+}
