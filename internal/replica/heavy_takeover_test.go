@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -173,4 +174,23 @@ func TestFirstConfirmationOfAReturningPeerRefutesNoTakeover(t *testing.T) {
 			t.Errorf("isTakenOver is %t, and the signer is %v", isTakenOver, f.getSigner())
 		}
 	}
+}
+
+// Validator 3 confirms the original, and registers the moved home before it has a new unit of the original.
+func TestKnownIssueLastPeerReleasesBothHomesOfASoleQuorum(t *testing.T) {
+	original, moved := newPausedSoleQuorumFixture(t), openStoppedHome(t, (*memfs.FS).CopyFiles, soleQuorumWeight)
+	moved.registerAt(1, 2)
+	original.deliverProbeResponse(original.now, moved.ownStart.id, 1, 2)
+	original.HandleConnected(original.now, 3)
+	if original.countUnitsSignedIn(minTakeoverDuration); !original.isTakeoverSuspected() || moved.getSigner() != nil {
+		t.Fatal("expected both homes to wait for validator 3")
+	}
+	original.deliverConfirmation(3)
+	moved.registerAt(3)
+	testutil.ExpectFailure(t, "a confirmation does not keep a peer from registering a later start", func() error {
+		if original.getSigner() != nil && moved.getSigner() != nil {
+			return errors.New("both homes may sign after the return of validator 3")
+		}
+		return nil
+	})
 }
