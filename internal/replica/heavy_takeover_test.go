@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -190,6 +191,47 @@ func TestKnownIssueLastPeerReleasesBothHomesOfASoleQuorum(t *testing.T) {
 	testutil.ExpectFailure(t, "a confirmation does not keep a peer from registering a later start", func() error {
 		if original.getSigner() != nil && moved.getSigner() != nil {
 			return errors.New("both homes may sign after the return of validator 3")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueSecondMoveNeedsTwoConfirmations(t *testing.T) {
+	f := openStoppedHome(t, (*memfs.FS).CopyFiles, heavyWeight)
+	f.registerAt(1, 2)
+	testutil.RequireNoError(t, f.Close())
+	fileSystem := f.config.FS.(*memfs.FS).CopyFiles()
+	if f = f.openWithWeight(fileSystem, heavyWeight); f.registerAt(1, 2) || !f.needsRegistrationsBeyondQuorum() {
+		t.Fatalf("the home does not wait for validator 3: %s", f.reason)
+	}
+	testutil.RequireNoError(t, f.Close())
+	testutil.RequireNoError(t, ConfirmMove(fileSystem, signingDirectory))
+	testutil.ExpectFailure(t, "a canceled start is not bound to the moved files", func() error {
+		if !f.openWithWeight(fileSystem, heavyWeight).registerAt(1) {
+			return errors.New("the signer is nil after ConfirmMove")
+		}
+		return nil
+	})
+}
+
+// The moved home registers at validator 3 after the original has resumed signing, and then abstains.
+func TestKnownIssueSoleQuorumWithholdsUnitsFromAllPeers(t *testing.T) {
+	f := newPausedSoleQuorumFixture(t)
+	laterID := startID{count: f.ownStart.id.count + 1}
+	f.deliverProbeResponse(f.now, laterID, 1, 2)
+	f.countUnitsSignedIn(missingConfirmationTimeout)
+	if f.deliverConfirmation(3); f.getSigner() == nil || f.isUnconfirmed(3) {
+		t.Fatal("expected a signer and no fence after the confirmation of validator 3")
+	}
+	peers := []transport.PeerID{1, 2, 3}
+	for _, peer := range peers {
+		f.HandleConnected(f.now, peer)
+		f.deliverProbeResponse(f.now, laterID, peer)
+	}
+	f.countUnitsSignedIn(time.Minute)
+	testutil.ExpectFailure(t, "peers below a third of the weight can neither halt a start nor refute a later one", func() error {
+		if f.getSigner() != nil && len(slices.DeleteFunc(peers, f.isUnconfirmed)) == 0 {
+			return errors.New("the validator may sign, but sends its units to no peer")
 		}
 		return nil
 	})
