@@ -6,4 +6,6 @@
 
 **Cause.** A canceled start does not record the identity of its files, so the start after the confirmation counted as a new move.
 
-**Not fixed.** `TestKnownIssueSecondMoveNeedsTwoConfirmations` shows it. The fix that caused it stays, because it prevents a fork.
+**Fix.** A canceled takeover records it.
+
+**Test.** `TestOneConfirmationEndsTheWaitAfterASecondMove`.

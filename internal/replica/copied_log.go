@@ -87,13 +87,15 @@ func (r *Replica) createIdentityFile() error {
 
 // updateLogIdentity binds the start of this process, if it has begun one, to the current files.
 // An unverified copy stays unbound, so that a restart verifies it again.
+// So does a canceled start, unless its takeover record tells a restart of the move.
 func (r *Replica) updateLogIdentity() {
-	if r.registration == nil || r.isUnverifiedCopy || r.ownStart.status == startCanceled {
+	isCanceled := r.ownStart.status == startCanceled
+	if r.registration == nil || r.isUnverifiedCopy || (isCanceled && !r.hasUnfinishedTakeover()) {
 		return
 	}
 	identity, err := r.getLogIdentity()
 	// A moved identity file lacks its reserved blocks. Between two starts, a crash during its creation is harmless.
-	if errors.Is(err, fs.ErrNotExist) || (r.ownStart.status == startEnded && identity != r.ownStart.files) {
+	if errors.Is(err, fs.ErrNotExist) || ((r.ownStart.status == startEnded || isCanceled) && identity != r.ownStart.files) {
 		if err = r.createIdentityFile(); err == nil {
 			identity, err = r.getLogIdentity()
 		}

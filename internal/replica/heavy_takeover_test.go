@@ -196,7 +196,7 @@ func TestKnownIssueLastPeerReleasesBothHomesOfASoleQuorum(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSecondMoveNeedsTwoConfirmations(t *testing.T) {
+func TestOneConfirmationEndsTheWaitAfterASecondMove(t *testing.T) {
 	f := openStoppedHome(t, (*memfs.FS).CopyFiles, heavyWeight)
 	f.registerAt(1, 2)
 	testutil.RequireNoError(t, f.Close())
@@ -206,12 +206,9 @@ func TestKnownIssueSecondMoveNeedsTwoConfirmations(t *testing.T) {
 	}
 	testutil.RequireNoError(t, f.Close())
 	testutil.RequireNoError(t, ConfirmMove(fileSystem, signingDirectory))
-	testutil.ExpectFailure(t, "a canceled start is not bound to the moved files", func() error {
-		if !f.openWithWeight(fileSystem, heavyWeight).registerAt(1) {
-			return errors.New("the signer is nil after ConfirmMove")
-		}
-		return nil
-	})
+	if !f.openWithWeight(fileSystem, heavyWeight).registerAt(1) {
+		t.Error("the signer is nil after ConfirmMove")
+	}
 }
 
 // The moved home registers at validator 3 after the original has resumed signing, and then abstains.

@@ -162,6 +162,10 @@ func (r *Replica) beginRegistration() {
 		r.relayedRequestAt = r.now
 	}
 	if r.ownStart.status == startCanceled {
+		if r.hasUnfinishedTakeover() {
+			r.updateLogIdentity()
+			r.logStartStatus(startCanceled)
+		}
 		return
 	}
 	if r.updateLogIdentity(); r.isMovedHome {
