@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestProbeResponseWithAFutureTimeConfirmsNoLaterPause(t *testing.T) {
@@ -96,4 +98,34 @@ func TestConfirmationTimeoutBeginsAtTheEndOfAPartition(t *testing.T) {
 			t.Errorf("isNewConnection is %t: the signer is nil after the timeout", isNewConnection)
 		}
 	}
+}
+
+// Validators 1 and 2 run an earlier release, and validator 3 is silent.
+func TestKnownIssueConnectionResetsDelayAPausedValidator(t *testing.T) {
+	f := reconnectOldQuorum(t)
+	if f.getSigner() == nil {
+		t.Fatal("the signer is nil before the pause")
+	}
+	host := f.config.Transport
+	f.config.GetTime, f.pauseCheckedAt = func() time.Duration { return f.now }, f.now
+	if f.advanceTime(minPauseDuration); f.getSigner() != nil {
+		t.Fatal("the pause has not suspended signing")
+	}
+	for range 20 {
+		f.config.Transport = unreachablePeerHost{host, 1}
+		f.advanceTime(time.Millisecond)
+		f.config.Transport = host
+		f.HandleConnected(f.now, 1)
+		f.countUnitsSignedIn(missingConfirmationTimeout * 2 / 3)
+	}
+	canSignDuringResets := f.getSigner() != nil
+	if f.countUnitsSignedIn(missingConfirmationTimeout); f.getSigner() == nil {
+		t.Fatalf("the signer is nil over %s after the last reset", missingConfirmationTimeout)
+	}
+	testutil.ExpectFailure(t, "each reset restarts the timeout that replaces the confirmations of old peers", func() error {
+		if !canSignDuringResets {
+			return errors.New("the signer is nil until the resets end")
+		}
+		return nil
+	})
 }

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"os"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestFetchAfterFirstTimeoutRepairsPartialBundle(t *testing.T) {
@@ -128,4 +130,24 @@ func TestValidatorInCatchUpSharesItsTargetCheckpoint(t *testing.T) {
 		})
 	}
 	runChecked(t, scenario)
+}
+
+// Validators with 178 of 540 weight confirm on time, but count in no certificate or summit proof.
+func TestLongKnownIssueFalseAttestationsDelayTheResumption(t *testing.T) {
+	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
+		t.Skip("set BULRUSH_LONG_TESTS=1 to run it")
+	}
+	scenario := GenerateAttackScenario(94000064, 100)
+	scenario.StopsAtResumption = true
+	result := Run(scenario, Options{})
+	requireFault(t, result, "false_attestations")
+	testutil.ExpectFailure(t, "honest validators that skip rounds name different finalized blocks for over 10 rounds", func() error {
+		if result.Violation == nil {
+			return nil
+		}
+		if result.Violation.Check != CheckResumption {
+			t.Fatal(result.Violation)
+		}
+		return result.Violation
+	})
 }

@@ -1,0 +1,23 @@
+# False attestations delay a resumption beyond 10 rounds
+
+**Found by** a simulator campaign: `bulrush-sim run --suite attacks --validators 100 --until-resumed --first 94000064 --count 1`.
+It is not fixed, and was not tried on real processes. Commit f49b33a fails in the same way.
+
+**Symptom.** The first block is reported final 11 rounds and 6.8 s after the heal. The limit is 10 rounds.
+
+**Cause.** 35 validators with 178 of 540 weight run `false_attestations`. They count in each round's quorum and in summits, but in no certificate or summit proof.
+A node reports a block only with one of those, which takes 361 of the honest 362.
+Rounds do not wait for that weight, so up to 11 honest validators skip a given round, and never name the block that the others name in it.
+
+| finalized height | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8, the era's last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| honest weight that names it | 343 | 341 | 345 | 355 | 310 | 329 | 0 | 362 |
+
+Block 1 has a summit 0.4 s after the heal. All validators are only sure to name the same block at the end of an era, or at a multiple of 16.
+Without the four attackers' additional `withhold_relay` the run takes 7 rounds, and without the three attackers' `forged_shards` 5. Each is one run with another schedule.
+
+**Failed attempt.** With multiples of 4 instead of 16, the seed still takes 11 rounds.
+
+**Untried design.** While certificates lag, a leader could wait for a quorum that names one block. That changes the pacemaker, and lets the same attackers slow down every round.
+
+**Test.** `TestLongKnownIssueFalseAttestationsDelayTheResumption`.
