@@ -12,4 +12,4 @@ A sole quorum finalized alone, its peers saw a stall, and their inventories let 
 
 **Test.** `TestRestartsOfAWaitingHeavyHomeKeepItsStartID`. Both cases then passed on real processes, with both sets of weights.
 
-**Cost.** A restarted home that still waits abstains when it meets its original. If its last registration has just halted that original, neither signs.
+**Cost.** A restarted home that still waits abstains when it meets its original. If its last registration has just halted that original, [neither signs](restarted-waiting-home-halts-its-original.md).

@@ -103,3 +103,42 @@ func TestKnownIssueResumedTakeoverThatStopsAgainAbstains(t *testing.T) {
 		return nil
 	})
 }
+
+// The returning validator 3 confirms the original, accepts its unit, and then registers the moved home.
+func TestKnownIssueRestartedWaitingHomeHaltsItsOriginalAndAbstains(t *testing.T) {
+	runTakeover := func(isRestarted bool) error {
+		f := openStoppedHome(t, (*memfs.FS).CopyFiles, heavyWeight)
+		if f.registerAt(1, 2); isRestarted {
+			testutil.RequireNoError(t, f.Close())
+			f = f.openWithWeight(f.config.FS.(*memfs.FS), heavyWeight)
+			f.deliverProbeResponse(0, f.ownStart.id, 1)
+			f.registerAt(1, 2)
+		}
+		if f.advanceTime(takeoverProbeTimeout); !f.needsRegistrationsBeyondQuorum() {
+			t.Fatalf("isRestarted is %t, and the home does not wait for validator 3: %s", isRestarted, f.reason)
+		}
+		requestedID := f.ownStart.id
+		f.HandleConnected(f.now, 3)
+		f.suspendSigning(f.era, "validator 3 holds a unit of the original")
+		f.deliverRegistration(requestedID, 3)
+
+		original := newRegisteredFixture(t)
+		original.setOwnWeight(heavyWeight)
+		if original.deliverProbeResponse(original.now, requestedID, 1, 2, 3); original.getSigner() != nil {
+			t.Fatalf("the original may sign after all peers have reported start id %+v", requestedID)
+		}
+		for range 8 {
+			f.advanceTime(noQuorumDelay)
+			f.deliverRegistration(f.ownStart.id, 1, 2, 3)
+			f.deliverInventories(f.ownStart.id, 0, 1, 2, 3)
+		}
+		if f.getSigner() == nil {
+			return errors.New("neither home may sign, although every validator has responded")
+		}
+		return nil
+	}
+	testutil.RequireNoError(t, runTakeover(false))
+	testutil.ExpectFailure(t, "a home that waits under a canceled start id abstains for a unit of its original", func() error {
+		return runTakeover(true)
+	})
+}
