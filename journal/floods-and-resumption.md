@@ -12,6 +12,9 @@
 
 A later campaign, without `--until-resumed`, had 2 late seeds among 30: 91000016 (48 `request_flood`) and 91000007 (32 `packet_flood`, 37 `signature_flood`). Both share cores and have other attackers too; their cause was not traced.
 
+At commit 289ea0f, 3 of 30 seeds at 300 validators resumed later than 10 s: 94000005 (48 `signature_flood`), 94000011 (27 `packet_flood`) and 94000023 (98 `old_payload_requests`).
+Each has five nodes on a core. They were not traced further.
+
 It also occurs at 100 validators. In seed 94000287, 35 validators run `old_payload_requests` beside `twins` or `private_proposals`, and all nodes restart just before the heal.
 With the limit raised, it resumes after 12.4 s and 5 rounds, with 928,000 payload requests and the cores 89% busy. Commit f49b33a exceeds 10 s too.
 Without the flood it takes 7.3 s, and with a core for each validator 2.1 s, in one run each.
