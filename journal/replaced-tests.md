@@ -45,3 +45,6 @@ It accepted any error of the read, and now accepts only those of a stall. The ru
 
 A second reader (a model) removed the code that each changed test covers. That test fails without the hint, and `TestPruningManySegmentsLeavesFewDescriptorsOpen` without the limit.
 `TestSlowBacklogDoesNotEndTheWaitForNewBlocks` passed without the wait for a confirmation, because its helper ignored `blockInterval`. It now uses it, and fails without that wait.
+
+`TestPinnedAddressIgnoresAdvertisements` timed out once on a busy machine. It closes a listener whose port its meshes still dial, and all mesh tests had the same keys and chain id.
+A parallel test that reuses the port could so take a connection. That cause is inferred, not reproduced. Each test now has its own chain id, and the checks are unchanged.

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"net"
 	"sync"
@@ -40,7 +41,8 @@ func newFixture(t testing.TB, validatorCount int) *fixture {
 	}
 	validators, err := chain.NewValidatorSet(publicKeys, weights)
 	testutil.RequireNoError(t, err)
-	f.network = &chain.Network{ChainID: chain.Hash{1}, Validators: validators}
+	// All tests use the same keys, and a parallel one can reuse a closed port, so each has its own chain id.
+	f.network = &chain.Network{ChainID: sha256.Sum256([]byte(t.Name())), Validators: validators}
 	return f
 }
 
