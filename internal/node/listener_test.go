@@ -8,9 +8,12 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -68,24 +71,57 @@ func TestHTTPSocketLimitsItsUnsentBytes(t *testing.T) {
 	}
 }
 
+// startMetricsInBubble serves the metrics port in memory, with handler in place of the routes.
+// It returns connectionCount connections to it.
+func startMetricsInBubble(t *testing.T, connectionCount int, handler http.HandlerFunc) (connections []net.Conn) {
+	t.Helper()
+	listener, n := make(testutil.PipeListener), &node{logger: slog.New(slog.DiscardHandler), profiler: newStageProfiler(nil)}
+	n.addHTTPService("metrics", n.newMetricsServer(func(http.Handler) http.Handler { return handler }), listener)
+	var services errgroup.Group
+	for _, service := range n.services {
+		services.Go(func() error { return service(t.Context()) })
+	}
+	t.Cleanup(func() { testutil.RequireNoError(t, services.Wait()) })
+	for range connectionCount {
+		clientEnd, serverEnd := net.Pipe()
+		listener <- serverEnd
+		connections = append(connections, clientEnd)
+	}
+	return connections
+}
+
+func requireHealthyResponse(t *testing.T, connection net.Conn) {
+	t.Helper()
+	_, err := io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+	testutil.RequireNoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, response.Body.Close())
+	if response.StatusCode != http.StatusOK {
+		t.Fatalf("status is %s, expected 200", response.Status)
+	}
+}
+
 func TestMetricsListenerKeepsBusyConnections(t *testing.T) {
-	t.Parallel()
-	only := createNodes(t, 1)[0]
-	only.startNode(t)
-	address := only.settings.Metrics.ListenAddress
-	waitForResponse(t, http.DefaultClient, "http://"+address+"/readyz", http.StatusOK, "voting")
-	var connections []net.Conn
-	for range 8 {
-		connection, err := net.Dial("tcp", address)
-		testutil.RequireNoError(t, err)
-		defer connection.Close()
-		connections = append(connections, connection)
-	}
-	for _, connection := range slices.Repeat(connections, 100) {
-		_, err := io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
-		testutil.RequireNoError(t, err)
-		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, response.Body.Close())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		connections := startMetricsInBubble(t, 8, func(http.ResponseWriter, *http.Request) {})
+		for _, connection := range slices.Repeat(connections, 100) {
+			requireHealthyResponse(t, connection)
+		}
+	})
+}
+
+func TestPreemptedProbeDoesNotDelayTheNext(t *testing.T) {
+	const preemptionTime = time.Second
+	synctest.Test(t, func(t *testing.T) {
+		preemptOnce := sync.OnceFunc(func() { time.Sleep(preemptionTime) })
+		connections := startMetricsInBubble(t, 2, func(http.ResponseWriter, *http.Request) { preemptOnce() })
+		startTime := time.Now()
+		for _, connection := range connections {
+			requireHealthyResponse(t, connection)
+		}
+		if elapsed := time.Since(startTime); elapsed != preemptionTime {
+			t.Errorf("both probes took %s, expected only the preemption of %s", elapsed, preemptionTime)
+		}
+	})
 }

@@ -29,11 +29,11 @@ func startPipeServer(t *testing.T, config rpc.Config, certificates []tls.Certifi
 	if certificates != nil {
 		tlsConfig = &tls.Config{Certificates: certificates, SessionTicketsDisabled: true}
 	}
-	server, listener := handler.NewServer(handler, tlsConfig), make(pipeListener)
+	server, listener := handler.NewServer(handler, tlsConfig), make(testutil.PipeListener)
 	t.Cleanup(func() { _ = server.Close() })
 	go func() { _ = server.Serve(quota.Listener{Listener: listener, TLSConfig: tlsConfig}) }()
 	return func(host byte) net.Conn {
-		connection := listener.dialFrom(host)
+		connection := dialTLSFrom(listener, host)
 		t.Cleanup(func() { _ = connection.NetConn().Close() })
 		if tlsConfig == nil {
 			return connection.NetConn()
@@ -156,13 +156,13 @@ func TestKnownIssueConnectionFloodDelaysNewConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
 		testutil.RequireNoError(t, err)
-		server, listener := handler.NewServer(handler, nil), make(pipeListener, 4096)
+		server, listener := handler.NewServer(handler, nil), make(testutil.PipeListener, 4096)
 		defer server.Close()
 		go func() { _ = server.Serve(quota.Listener{Listener: listener}) }()
 		for range cap(listener) {
-			testutil.RequireNoError(t, listener.dialFrom(2).NetConn().Close())
+			testutil.RequireNoError(t, dialTLSFrom(listener, 2).NetConn().Close())
 		}
-		start, connection := time.Now(), listener.dialFrom(1).NetConn()
+		start, connection := time.Now(), dialTLSFrom(listener, 1).NetConn()
 		defer connection.Close()
 		_, err = io.WriteString(connection, "GET")
 		testutil.RequireNoError(t, err)

@@ -15,9 +15,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-// pipeListener is a first-in, first-out backlog of in-memory connections.
-type pipeListener chan net.Conn
-
 type addressedConnection struct {
 	net.Conn
 	address net.Addr
@@ -25,24 +22,9 @@ type addressedConnection struct {
 
 func (c addressedConnection) RemoteAddr() net.Addr { return c.address }
 
-func (l pipeListener) Addr() net.Addr { return new(net.TCPAddr) }
-
-func (l pipeListener) Close() error {
-	close(l)
-	return nil
-}
-
-func (l pipeListener) Accept() (net.Conn, error) {
-	connection, isOpen := <-l
-	if !isOpen {
-		return nil, net.ErrClosed
-	}
-	return connection, nil
-}
-
-func (l pipeListener) dialFrom(host byte) *tls.Conn {
+func dialTLSFrom(listener testutil.PipeListener, host byte) *tls.Conn {
 	clientEnd, serverEnd := net.Pipe()
-	l <- addressedConnection{serverEnd, &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
+	listener <- addressedConnection{serverEnd, &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
 	return tls.Client(clientEnd, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}})
 }
 
@@ -55,10 +37,10 @@ func TestConnectionBurstDoesNotDelayAnotherAddress(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		server := handler.NewServer(handler, &tls.Config{Certificates: certificateSource.TLS.Certificates, SessionTicketsDisabled: true})
 		defer server.Close()
-		listener := make(pipeListener, 4096)
+		listener := make(testutil.PipeListener, 4096)
 		go func() { _ = server.Serve(quota.Listener{Listener: listener, TLSConfig: server.TLSConfig}) }()
 		for index := range 4000 {
-			connection := listener.dialFrom(2)
+			connection := dialTLSFrom(listener, 2)
 			defer connection.NetConn().Close()
 			if index < 3600 {
 				testutil.RequireNoError(t, connection.Close())
@@ -69,7 +51,7 @@ func TestConnectionBurstDoesNotDelayAnotherAddress(t *testing.T) {
 		// An address shares the usage counter of the burst with a probability of 1 in 4,096, so the first of two counts.
 		start, results := time.Now(), make(chan error, 2)
 		for _, host := range []byte{1, 3} {
-			connection := listener.dialFrom(host)
+			connection := dialTLSFrom(listener, host)
 			defer connection.NetConn().Close()
 			go func() { results <- connection.Handshake() }()
 		}
@@ -86,10 +68,10 @@ func TestIdleConnectionIsClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
 		testutil.RequireNoError(t, err)
-		server, listener := handler.NewServer(handler, nil), make(pipeListener)
+		server, listener := handler.NewServer(handler, nil), make(testutil.PipeListener)
 		defer server.Close()
 		go func() { _ = server.Serve(listener) }()
-		connection := listener.dialFrom(1).NetConn()
+		connection := dialTLSFrom(listener, 1).NetConn()
 		time.Sleep(time.Minute)
 		start := time.Now()
 		_, err = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: node\r\n\r\n")

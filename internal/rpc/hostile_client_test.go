@@ -75,7 +75,7 @@ func TestConnectionThatClosesWithAnOpenCallIsFreed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
 		testutil.RequireNoError(t, err)
-		server, listener := handler.NewServer(handler, nil), make(pipeListener)
+		server, listener := handler.NewServer(handler, nil), make(testutil.PipeListener)
 		defer server.Close()
 		go func() { _ = server.Serve(listener) }()
 		clientEnd, serverEnd := net.Pipe()

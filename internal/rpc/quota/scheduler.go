@@ -69,6 +69,7 @@ type classQueue struct {
 	freeSlotCount int
 	waiting       []*Task
 	refillTimer   *time.Timer
+	stepCostLimit time.Duration
 	// virtualTime is the highest usage at which a client has started a step.
 	virtualTime time.Duration
 	// credit is how far the usage of a client can be below virtualTime now.
@@ -92,8 +93,13 @@ func NewScheduler(cpuPercent, processorCount int) *Scheduler {
 		}
 		queue := &classQueue{
 			credit:        maxClientCredit,
+			stepCostLimit: maxStepCost,
 			bucket:        tokenbucket.New(rate, burst),
 			freeSlotCount: min(max(1, int(limits.slotsPerProcessor*float64(processorCount))), limits.maxSlotCount),
+		}
+		if class == ClassStatus {
+			// These steps are short unless they are preempted, and a deficit would delay the health probes.
+			queue.stepCostLimit = min(maxStepCost, time.Duration(burst)*time.Microsecond)
 		}
 		queue.refillTimer = time.AfterFunc(time.Hour, func() {
 			s.mutex.Lock()

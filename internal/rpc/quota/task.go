@@ -62,7 +62,7 @@ func (t *Task) EndStep() {
 	}
 	t.isRunning = false
 	now := t.scheduler.getTime()
-	t.scheduler.chargeTask(t, now, min(now-t.stepStartTime, maxStepCost), 1)
+	t.scheduler.chargeTask(t, now, min(now-t.stepStartTime, t.scheduler.queues[t.class].stepCostLimit), 1)
 }
 
 // ChargeTime charges work outside a step, such as that of the HTTP server and the kernel, and reports whether it did.
