@@ -117,7 +117,7 @@ func (c *Client) recordPoll(polled marker) {
 	}
 	c.lastPoll = polled
 	if first := c.firstPoll; polled.learnedAt > first.learnedAt+maxRateSpan {
-		c.firstPoll = &marker{(first.height + polled.height) / 2, (first.learnedAt + polled.learnedAt) / 2}
+		c.firstPoll = &marker{height: (first.height + polled.height) / 2, learnedAt: (first.learnedAt + polled.learnedAt) / 2}
 	}
 }
 

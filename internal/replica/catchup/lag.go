@@ -28,6 +28,8 @@ const (
 type marker struct {
 	height    chain.Height
 	learnedAt time.Duration
+	// lowestLag is peerLagState.lowestLag as of the poll of learnedAt. It is 0 in a claim.
+	lowestLag time.Duration
 }
 
 // peerState holds a peer's unverified claims.

@@ -29,8 +29,8 @@ const maxServiceStatementAge = 10 * time.Second
 type peerLagState struct {
 	// lowestLag is the least lag of any peer at lowestLagAt.
 	lowestLag, lowestLagAt time.Duration
-	// peerLag is the greater of lowestLag and computeConfirmedLag at the last response to a poll.
-	peerLag time.Duration
+	// confirmedLag is computeConfirmedLag at the last response to a poll, and peerLag the greater of it and lowestLag.
+	confirmedLag, peerLag time.Duration
 	// lastPolledPeer sent that response. It is noPeer at first.
 	lastPolledPeer transport.PeerID
 	// lastStatedLag is the last statement above maxLiveLag.
@@ -64,7 +64,8 @@ func (c *Client) recordPeerLag(peer transport.PeerID, sentAt, statedLag time.Dur
 		c.lagBackoffUntil, c.lastStatedLag = c.now+laggingPeerBackoff, statedLag
 	}
 	c.lowestLag, c.lowestLagAt = min(c.lowestLag+sentAt-c.lowestLagAt, statedLag), sentAt
-	c.peerLag, c.lastPolledPeer = max(c.lowestLag, c.computeConfirmedLag()), peer
+	c.confirmedLag = c.computeConfirmedLag()
+	c.peerLag, c.lastPolledPeer = max(c.lowestLag, c.confirmedLag), peer
 	c.updateHasLaggingPeers()
 }
 
@@ -128,17 +129,19 @@ func (c *Client) isInLagBackoff(peer transport.PeerID) bool {
 
 // updateHasLaggingPeers also runs between two polls, whose responses a lagging peer's link delays.
 func (c *Client) updateHasLaggingPeers() {
-	if c.peerLag <= maxLiveLag {
-		c.hasLaggingPeers = false
+	if c.peerLag <= maxLiveLag || c.reached == nil {
+		c.hasLaggingPeers = c.peerLag > maxLiveLag
 		return
 	}
 	maxLag := maxCurrentLag
 	if c.hasLaggingPeers {
 		maxLag -= maxLiveLag
 	}
-	c.hasLaggingPeers = c.reached == nil || c.now >= c.reached.learnedAt-c.peerLag+maxLag
+	// c.lowestLag can include time after reached.learnedAt, which must not count twice.
+	currentAt := c.reached.learnedAt - max(c.reached.lowestLag, c.confirmedLag)
+	c.hasLaggingPeers = c.now >= currentAt+maxLag
 	if !c.hasLaggingPeers {
-		c.scheduleAdvance(c.reached.learnedAt - c.peerLag + maxCurrentLag)
+		c.scheduleAdvance(currentAt + maxCurrentLag)
 	}
 }
 

@@ -88,6 +88,32 @@ func TestLagBehindLaggingPeersGrowsBetweenPolls(t *testing.T) {
 	}
 }
 
+// The blocks stop at 5 s. The only response after that states LagNoQuorum, as in a short pause of a third of the weight.
+func TestTimeBetweenPollsCountsOnceTowardsTheLag(t *testing.T) {
+	live := newLiveChain(t, 100, 100, 100*time.Millisecond, true)
+	live.runToHeight(50)
+	hasStatedLag := false
+	for peer := range live.behaviors {
+		live.behaviors[peer] = func(key request, sent *response) time.Duration {
+			if key.query != queryCommits || live.now < 6*time.Second || hasStatedLag {
+				return time.Minute
+			}
+			sent.content, hasStatedLag = encodeLag(LagNoQuorum), true
+			return 0
+		}
+	}
+	for live.source.GetHeight() < 100 {
+		live.runToHeight(live.source.GetHeight() + 1)
+		age := live.now - live.client.reached.learnedAt
+		if expected := age >= maxCurrentLag; live.client.HasLaggingPeers() != expected {
+			t.Fatalf("HasLaggingPeers is %t for a state that was current %s ago", !expected, age)
+		}
+	}
+	if !live.client.HasPeersWithoutQuorum() {
+		t.Error("HasPeersWithoutQuorum is false 5s after the last block")
+	}
+}
+
 func FuzzDecodeLag(f *testing.F) {
 	f.Add(encodeLag(LagNoQuorum))
 	f.Fuzz(func(t *testing.T, content []byte) {

@@ -122,6 +122,7 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 	}
 	c.lastPollSentAt = sentAt
 	c.recordPeerLag(peer, sentAt, statedLag)
+	polled.lowestLag = c.lowestLag
 	c.roundTrip = min(cmp.Or(c.roundTrip, noDeadline), c.now-polled.learnedAt)
 	c.measureLinkQueue(c.now - polled.learnedAt)
 	if !c.window.isLinkCongested && received.last > c.getHeight() {
