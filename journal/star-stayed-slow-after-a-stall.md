@@ -8,10 +8,13 @@
 The mesh also reports the end of a stall as a new connection, but only at the end whose path was stalled. The center so discarded statements that nobody repeated, and stopped passing units on.
 Each round of a leaf then needed timeouts, which raised the delay estimate. Simulated connections open at both ends.
 
-**Reverted fix.** Commit 08de0bd stated a shortage again every 2 s, and its end to a peer that had been stalled. Real stars then recovered: 72 to 76 blocks in 20 s, against 11 to 20.
-With it, seed 7 at 1.65 Mbit/s of `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` failed. After a 2 s pause of three validators, the follower reported `catching_up`, because "the validators that this node follows are themselves behind".
-The commit may only have changed the timing of an older defect in that check. That was not established, and the check was not repaired, so the commit is reverted and the bug is open.
+**Fix.** A shortage is stated again every 2 s. A peer that was stalled when a shortage ended is now also told, where it could have polled for ever.
+The pause of live broadcasts is reset in the same way, but was already renewed.
 
-**Test.** `TestKnownIssueStarStaysSlowAfterStallsAtItsCenter` has 28 blocks in 20 s, and had 74 with the fix.
+**Tests.** `TestStarKeepsItsBlockRateAfterStallsAtItsCenter` has 28 blocks in 20 s without the fix and 74 with it. `TestEndOfAShortageIsStatedAfterAStall` also fails without it.
+
+**Cost.** Two bytes to each peer every 2 s during a shortage. After a stall, the center can be slow for those 2 s.
+
+**Revert.** The fix was reverted once, because a fault test failed with it. The cause was [an older defect](lag-counted-twice.md).
 
 **Wrong guess.** Idle rounds give the estimator no sample, so we suspected that the timeout fed itself. Traces of real processes showed the center's mode instead.

@@ -15,6 +15,9 @@ const (
 	kindLinkShortage = transport.FirstOptionalKind + 59
 	// linkShortageDelay is the time for which a validator lacks those links before it says so.
 	linkShortageDelay = 3 * time.Second
+	// shortageRepeatInterval is the time after which a shortage is stated again. The end of a stall
+	// counts as a new connection at one end only, which then discards the statement without the sender's knowledge.
+	shortageRepeatInterval = 2 * time.Second
 	// linkCheckInterval is the least time between two counts of the links.
 	linkCheckInterval = 100 * time.Millisecond
 )
@@ -26,14 +29,25 @@ type sparseLinkState struct {
 	// shortageAt is the time from which hasLinkShortage is due, or consensus.NoDeadline.
 	shortageAt      time.Duration
 	hasLinkShortage bool
+	// sentStatements is indexed by validator.
+	sentStatements []shortageStatement
 	// peerHasShortage is indexed by validator. It holds the last statement on the current connection.
 	peerHasShortage []bool
 	// hasSparseLinks is set if this validator, or connected ones with over a third of the weight, have a shortage.
 	hasSparseLinks bool
 }
 
+// shortageStatement is the last kindLinkShortage message to one peer.
+type shortageStatement struct {
+	hasShortage bool
+	sentAt      time.Duration
+}
+
 func newSparseLinkState(validatorCount int) sparseLinkState {
-	return sparseLinkState{shortageAt: consensus.NoDeadline, peerHasShortage: make([]bool, validatorCount)}
+	return sparseLinkState{
+		shortageAt: consensus.NoDeadline, peerHasShortage: make([]bool, validatorCount),
+		sentStatements: make([]shortageStatement, validatorCount),
+	}
 }
 
 func (r *Replica) updateSparseLinks() {
@@ -46,7 +60,6 @@ func (r *Replica) updateSparseLinks() {
 	} else {
 		r.shortageAt = min(r.shortageAt, r.now+linkShortageDelay)
 	}
-	hasChanged := r.hasLinkShortage != (r.now >= r.shortageAt)
 	r.hasLinkShortage = r.now >= r.shortageAt
 	var shortageWeight chain.Weight
 	for index, weight := range r.validators.Weights {
@@ -54,7 +67,7 @@ func (r *Replica) updateSparseLinks() {
 		if r.peerHasShortage[peer] && r.isConnected(peer) {
 			shortageWeight += weight
 		}
-		if hasChanged && r.isConnected(peer) {
+		if r.isShortageStatementDue(peer) && r.isConnected(peer) {
 			r.sendLinkShortage(peer)
 		}
 	}
@@ -64,11 +77,18 @@ func (r *Replica) updateSparseLinks() {
 	}
 }
 
+// isShortageStatementDue includes a peer that has missed a change while its connection was stalled.
+func (r *Replica) isShortageStatementDue(peer chain.ValidatorIndex) bool {
+	sent := r.sentStatements[peer]
+	return sent.hasShortage != r.hasLinkShortage || (sent.hasShortage && r.now >= sent.sentAt+shortageRepeatInterval)
+}
+
 func (r *Replica) sendLinkShortage(peer chain.ValidatorIndex) {
+	r.sentStatements[peer] = shortageStatement{hasShortage: r.hasLinkShortage, sentAt: r.now}
 	r.sendEncoded(peer, codec.AppendBool([]byte{kindLinkShortage}, r.hasLinkShortage))
 }
 
-// resetLinkShortage follows a new connection, on which neither end has stated a shortage.
+// resetLinkShortage follows a new connection, on which neither end has stated a shortage, or the end of a stall.
 func (r *Replica) resetLinkShortage(peer chain.ValidatorIndex) {
 	r.peerHasShortage[peer] = false
 	if r.hasLinkShortage {

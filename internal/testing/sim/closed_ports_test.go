@@ -7,7 +7,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The quorum needs validator 3, which has direct links to a quorum but none to validator 2.
@@ -95,7 +94,7 @@ func TestEntriesBecomeFinalOverSparseLinks(t *testing.T) {
 }
 
 // The mesh reports the end of a stall as a new connection, but only at the end whose path was stalled.
-func TestKnownIssueStarStaysSlowAfterStallsAtItsCenter(t *testing.T) {
+func TestStarKeepsItsBlockRateAfterStallsAtItsCenter(t *testing.T) {
 	t.Parallel()
 	const interval = 20 * time.Second
 	scenario := newDefaultTimingScenario(1, 5)
@@ -118,13 +117,7 @@ func TestKnownIssueStarStaysSlowAfterStallsAtItsCenter(t *testing.T) {
 	runChecked(t, scenario)
 	countBefore, countAfter := heights[1]-heights[0], heights[3]-heights[2]
 	t.Logf("%d blocks before the stalls and %d after them, in %s each", countBefore, countAfter, interval)
-	if countBefore == 0 {
-		t.Fatal("no block became final before the stalls")
+	if countBefore == 0 || 4*countAfter < 3*countBefore {
+		t.Error("expected at least three quarters of the earlier block rate")
 	}
-	testutil.ExpectFailure(t, "the center discards the shortage statements of its leaves", func() error {
-		if 4*countAfter < 3*countBefore {
-			return fmt.Errorf("%d blocks after the stalls, expected at least three quarters of %d", countAfter, countBefore)
-		}
-		return nil
-	})
 }
