@@ -45,8 +45,11 @@ func TestExportRefusesAHomeBelowAnImportedCertificate(t *testing.T) {
 	stopNode = only.startNode(t)
 	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
 	nodeClient := only.newClient(t, "http", nil)
-	_, _, err := nodeClient.GetProof(t.Context(), requireFinalTransfer(t, nodeClient, only.key).ID, 0)
-	testutil.RequireNoError(t, err)
+	id := requireFinalTransfer(t, nodeClient, only.key).ID
+	testutil.RequireNoError(t, waitForVerdict(func() error {
+		_, _, err := nodeClient.GetProof(t.Context(), id, 0)
+		return err
+	}))
 	stopNode()
 	certificate, err := os.ReadFile(filepath.Join(blocksDirectory, "certificate"))
 	testutil.RequireNoError(t, err)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
-	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -34,47 +33,26 @@ func (a blockingApplication) Execute(block *chain.Block, payload application.Pay
 	return a.Application.Execute(block, payload)
 }
 
-// stateRecordingProcess sets hasLeftVoting after each step that ends in another state.
-type stateRecordingProcess struct {
-	*replica.Replica
-	hasLeftVoting *atomic.Bool
-}
-
-func (p stateRecordingProcess) Advance(now time.Duration) (time.Duration, error) {
-	deadline, err := p.Replica.Advance(now)
-	if p.GetStatus().State != replica.StateVoting {
-		p.hasLeftVoting.Store(true)
-	}
-	return deadline, err
-}
-
 func TestNodeWithAHungDiskIsNotReady(t *testing.T) {
 	t.Parallel()
 	only, diskMutex := createNodes(t, 1)[0], new(sync.Mutex)
-	var isBlocked, hasLeftVoting atomic.Bool
+	var isBlocked atomic.Bool
 	only.hooks.WrapApplication = func(wrapped application.Application) application.Application {
 		return blockingApplication{wrapped, diskMutex, &isBlocked}
 	}
-	only.hooks.WrapProcess = func(wrapped transport.Process) transport.Process {
-		return stateRecordingProcess{wrapped.(*replica.Replica), &hasLeftVoting}
-	}
 	only.startNode(t)
-	// After a slow sync the replica itself reports no_quorum, and the node then keeps that reason.
-	testutil.WaitUntil(t, testTimeout, "the disk hangs in the state voting", func() bool {
-		hasLeftVoting.Store(false)
+	releaseDisk := func() {}
+	defer func() { releaseDisk() }()
+	// After a slow sync, the loop's last snapshot can have the state no_quorum, and the node then keeps that reason.
+	testutil.WaitUntil(t, testTimeout, "the reason names the disk", func() bool {
+		releaseDisk()
 		only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
 		diskMutex.Lock()
+		releaseDisk = sync.OnceFunc(diskMutex.Unlock)
 		testutil.WaitUntil(t, testTimeout, "an execution blocks", isBlocked.Load)
-		if !hasLeftVoting.Load() {
-			return true
-		}
-		diskMutex.Unlock()
-		testutil.WaitUntil(t, testTimeout, "the execution continues", func() bool { return !isBlocked.Load() })
-		return false
+		body := only.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "the consensus loop")
+		return strings.Contains(body, "check the disk")
 	})
-	releaseDisk := sync.OnceFunc(diskMutex.Unlock)
-	defer releaseDisk()
-	only.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "check the disk")
 	// The reason is catching_up only until the replica's finality timeout, which also expires during an execution.
 	if body := only.submitForgedTransfer(t); !strings.Contains(body, "catching_up") && !strings.Contains(body, "no_quorum") {
 		t.Errorf("the first response of the unready node is %s, expected the reason catching_up or no_quorum", body)
@@ -127,9 +105,7 @@ func TestValidatorWithOldMessagesIsNotReady(t *testing.T) {
 	}
 	nodes[0].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
 	requireFinalTransfer(t, nodes[0].newClient(t, "http", nil), nodes[0].key)
-	link.isSlow.Store(true)
-	nodes[0].waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "check its link")
-	nodes[0].waitForRefusal(t, "check its link")
+	nodes[0].delayUntilRefusal(t, link, "voting", "check its link")
 	nodes[1].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
 	link.isSlow.Store(false)
 	nodes[0].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")

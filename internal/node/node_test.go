@@ -99,18 +99,27 @@ func (n *testNode) startNode(t *testing.T) (stopNode func()) {
 	return stopNode
 }
 
+// getResponseBody returns an error unless the response from url has statusCode and contains expectedText.
+func getResponseBody(httpClient *http.Client, url string, statusCode int, expectedText string) (string, error) {
+	response, err := httpClient.Get(url)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != statusCode || !bytes.Contains(body, []byte(expectedText)) {
+		return "", fmt.Errorf("%s: %s", response.Status, body)
+	}
+	return string(body), err
+}
+
 // waitForResponse polls url until the response has statusCode and contains expectedText, and returns the body.
 func waitForResponse(t *testing.T, httpClient *http.Client, url string, statusCode int, expectedText string) string {
 	t.Helper()
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(50 * time.Millisecond) {
-		response, err := httpClient.Get(url)
+		body, err := getResponseBody(httpClient, url, statusCode, expectedText)
 		if err == nil {
-			body, _ := io.ReadAll(response.Body)
-			_ = response.Body.Close()
-			if response.StatusCode == statusCode && bytes.Contains(body, []byte(expectedText)) {
-				return string(body)
-			}
-			err = fmt.Errorf("%s: %s", response.Status, body)
+			return body
 		}
 		if time.Now().After(deadline) {
 			t.Fatalf("GET %s: expected status %d with %q, last result: %v", url, statusCode, expectedText, err)
@@ -139,8 +148,9 @@ func requireFinalTransfer(t *testing.T, nodeClient *client.Client, key *keys.Pri
 	testutil.WaitUntil(t, testTimeout, "the wallet has signed the transfer", func() bool {
 		result, err = nodeClient.NewWallet(key.ToEd25519()).Send(t.Context(), keys.Generate().GetPublicKey(), 5000, client.SubmitOptions{Timeout: testTimeout})
 		stallReasons := []client.Reason{client.ReasonCatchingUp, client.ReasonNoQuorum, client.ReasonTimeout}
+		// The timeout of the wait for the node's threshold has CodeUnavailable, and no reason that the client decodes.
 		isStalled := slices.Contains(stallReasons, client.GetFailureReason(err)) || errors.Is(err, context.DeadlineExceeded) ||
-			connect.CodeOf(err) == connect.CodeDeadlineExceeded
+			connect.CodeOf(err) == connect.CodeDeadlineExceeded || connect.CodeOf(err) == connect.CodeUnavailable
 		return !isStalled || !strings.HasPrefix(err.Error(), "read the nonce")
 	})
 	if err != nil || result.Status != client.StatusFinal || result.Outcome != client.Applied {

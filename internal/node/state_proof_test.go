@@ -104,7 +104,8 @@ func createArchiveWithManyAccounts(t *testing.T) *testNode {
 	return created
 }
 
-// waitForVerdict repeats verify until it succeeds or wraps ErrInvalid. On a slow machine, the node can delete a snapshot during a call.
+// waitForVerdict repeats verify until it succeeds or wraps ErrInvalid. On a slow machine,
+// the node can delete a snapshot during a call, and it refuses queries while a sync stalls its chain.
 func waitForVerdict(verify func() error) error {
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(50 * time.Millisecond) {
 		if err := verify(); err == nil || errors.Is(err, client.ErrInvalid) || time.Now().After(deadline) {
@@ -139,8 +140,11 @@ func TestClientProvesBalancesAndHistoriesOfARealLedger(t *testing.T) {
 			if expected.Height = account.Height; err != nil || account != expected {
 				t.Fatalf("the account is %+v with error %v, expected %+v", account, err, expected)
 			}
-			page, err := payerClient.ListAccountTransfers(t.Context(), client.HistoryRequest{Address: address, ToHeight: last.Height})
-			testutil.RequireNoError(t, err)
+			var page client.HistoryPage
+			testutil.RequireNoError(t, waitForVerdict(func() (err error) {
+				page, err = payerClient.ListAccountTransfers(t.Context(), client.HistoryRequest{Address: address, ToHeight: last.Height})
+				return err
+			}))
 			for omittedCount := range min(len(page.Entries), 1) + 1 {
 				totals := client.NewHistoryTotals(address)
 				totals.AddEntries(page.Entries[omittedCount:])

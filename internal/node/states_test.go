@@ -27,15 +27,26 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-// waitForRefusal waits until a submission gets the reason catching_up between two statuses with expectedReason.
-// A node that takes transfers would find its signature invalid.
-func (n *testNode) waitForRefusal(t *testing.T, expectedReason string) {
+// delayUntilRefusal slows link until a submission gets the reason catching_up between two statuses with expectedReason.
+// A node that takes transfers would find its signature invalid. link stretches a stall of the network fivefold,
+// and no_quorum then replaces expectedReason, so the delay restarts from zero after each maxFaultDuration.
+func (n *testNode) delayUntilRefusal(t *testing.T, link *laggingProcess, readyState, expectedReason string) {
 	t.Helper()
-	testutil.WaitUntil(t, testTimeout, "the node refuses transfers", func() bool {
-		n.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, expectedReason)
-		body := n.submitForgedTransfer(t)
-		n.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, expectedReason)
-		return strings.Contains(body, "catching_up")
+	const maxFaultDuration, maxFaultCount = 3 * maxCitationLag, 8
+	hasReason := func() bool {
+		_, err := getResponseBody(http.DefaultClient, "http://"+n.settings.Metrics.ListenAddress+"/readyz", http.StatusServiceUnavailable, expectedReason)
+		return err == nil
+	}
+	testutil.WaitUntil(t, maxFaultCount*maxFaultDuration, "the node refuses transfers with the reason "+expectedReason, func() bool {
+		link.isSlow.Store(false)
+		n.waitForMetricsPage(t, "/readyz", http.StatusOK, readyState)
+		link.isSlow.Store(true)
+		for start := time.Now(); time.Since(start) < maxFaultDuration; time.Sleep(50 * time.Millisecond) {
+			if hasReason() && strings.Contains(n.submitForgedTransfer(t), "catching_up") && hasReason() {
+				return true
+			}
+		}
+		return false
 	})
 }
 
@@ -71,9 +82,7 @@ func TestObserverOfAValidatorWithOldMessagesIsNotReady(t *testing.T) {
 	_, err = home.Create(observer.directory, home.CreateOptions{GenesisPath: filepath.Join(nodes[0].directory, genesis.FileName), Key: observer.key})
 	testutil.RequireNoError(t, err)
 	observer.startNode(t)
-	observer.waitForMetricsPage(t, "/readyz", http.StatusOK, "observing")
-	link.isSlow.Store(true)
-	observer.waitForRefusal(t, "themselves behind")
+	observer.delayUntilRefusal(t, link, "observing", "themselves behind")
 	link.isSlow.Store(false)
 	observer.waitForMetricsPage(t, "/readyz", http.StatusOK, "observing")
 }
