@@ -59,7 +59,6 @@ func TestRestartedPeerReplacesItsStaleConnection(t *testing.T) {
 		survivorConfig, oldConfig := f.buildConfig(1-restartedIndex), f.buildConfig(restartedIndex)
 		link := &faultyLink{}
 		survivorConfig.Dial, oldConfig.Dial = refuseDials, link.dialPeer
-		disableProbes := func(durations *timing) { durations.probeInterval = time.Hour }
 		survivor := f.startMesh(survivorConfig, disableProbes)
 		waitUntilConnected(t, survivor, f.startMesh(oldConfig, disableProbes))
 		link.isDropping.Store(true)
@@ -85,7 +84,9 @@ func TestPinnedAddressIgnoresAdvertisements(t *testing.T) {
 	configs[2].Listener = openListener(t)
 	moved := configs[2].Listener.Addr().String()
 	configs[2].Addresses[2].HostPort = moved
-	testutil.RequireNoError(t, f.listeners[2].Close())
+	for index := range configs {
+		configs[index].Dial = refuseDialsOf(f.addresses[2].HostPort)
+	}
 	meshes := []*Mesh{f.startMesh(configs[0]), f.startMesh(configs[1]), f.startMesh(configs[2])}
 	waitUntilConnected(t, meshes...)
 	if address := <-learned; address != moved || findPeerStats(meshes[0], 2).Address != f.addresses[2].HostPort {
@@ -98,12 +99,16 @@ func TestProbesDetectASilentPathAndRedialAfterItHeals(t *testing.T) {
 	link := &faultyLink{}
 	dialer, acceptor := startFaultyPair(t, link, func(durations *timing) {
 		durations.probeInterval, durations.urgentProbeInterval = time.Hour, 20*time.Millisecond
-		durations.unresponsiveAfter, durations.probeTimeout = 100*time.Millisecond, time.Second
+		durations.unresponsiveAfter, durations.probeTimeout = 100*time.Millisecond, time.Hour
 	})
 	dialer.SetUrgent(true)
 	testutil.WaitUntil(t, testTimeout, "several probes get a response", func() bool { return dialer.GetStats().ProbeCount >= 3 })
 	link.isDropping.Store(true)
 	testutil.WaitUntil(t, testTimeout, "the peer is unresponsive", func() bool { stats := findPeerStats(dialer, 1); return stats.IsConnected && !stats.IsResponsive })
+	// The timeout would end the unresponsive state, so it applies only from here on.
+	dialer.mutex.Lock()
+	dialer.timing.probeTimeout = time.Second
+	dialer.mutex.Unlock()
 	testutil.WaitUntil(t, testTimeout, "the probe times out", func() bool { return errors.Is(findPeerStats(dialer, 1).DisconnectError, errProbeTimeout) })
 	link.isDropping.Store(false)
 	waitUntilConnected(t, dialer, acceptor)
@@ -115,17 +120,14 @@ func TestPenaltyEndsAndBlockDoesNot(t *testing.T) {
 	meshes[1].Send(0, transport.LaneLive, []byte{1})
 	testutil.WaitUntil(t, testTimeout, "the message is queued", func() bool { return meshes[0].Live.GetStats().QueuedBytes == 1 })
 	// The penalty is the longest one, and the test shortens it once the peer has seen it.
-	penalized := meshes[0].peers[1]
-	meshes[0].mutex.Lock()
-	penalized.penalty = maxPenalty
-	meshes[0].mutex.Unlock()
+	setMaxPenalty(meshes[0], 1)
 	meshes[0].Penalize(1, errors.New("bad unit"))
 	if _, found := meshes[0].Live.Receive(); found || meshes[0].IsConnected(1) {
 		t.Fatal("a penalized peer kept its connection or its queued message")
 	}
 	testutil.WaitUntil(t, testTimeout, "the peer learns of its penalty", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalPenalized) })
 	meshes[0].mutex.Lock()
-	penalized.penalizedUntil -= maxPenalty - minPenalty
+	meshes[0].peers[1].penalizedUntil -= maxPenalty - minPenalty
 	meshes[0].mutex.Unlock()
 	waitUntilConnected(t, meshes...)
 
@@ -186,7 +188,7 @@ func TestSecondProcessWithTheSameKeyIsReported(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	original := f.startValidators()[0]
-	testutil.WaitUntil(t, testTimeout, "the dial of the node's own address is refused", func() bool { return original.GetStats().RejectedCount == 1 })
+	testutil.WaitUntil(t, testTimeout, "the dial of the node's own address is refused", func() bool { return original.GetStats().RejectedCount >= 1 })
 	if address := original.GetStats().DuplicateKeyAddress; address != "" {
 		t.Fatalf("a node reported itself, at %s", address)
 	}
@@ -209,10 +211,13 @@ func TestWrongKeyFailsTheHandshakeInBothDirections(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	impostor.Start()
 	defer impostor.Close()
+	// A refusal at the handshake rate replaces either error.
+	var hasDialFailed, hasInboundFailed bool
 	testutil.WaitUntil(t, testTimeout, "both directions have failed", func() bool {
 		stats := findPeerStats(honest, 1)
 		isKeyError := func(err error) bool { return err != nil && strings.Contains(err.Error(), "peer has key") }
-		return isKeyError(stats.DialError) && isKeyError(stats.InboundError)
+		hasDialFailed, hasInboundFailed = hasDialFailed || isKeyError(stats.DialError), hasInboundFailed || isKeyError(stats.InboundError)
+		return hasDialFailed && hasInboundFailed
 	})
 	if count := findPeerStats(honest, 1).ConnectCount; count != 0 {
 		t.Errorf("impostor was connected %d times", count)
@@ -224,7 +229,7 @@ func TestBadPreamblesAreRefusedBeforeTLS(t *testing.T) {
 	f := newFixture(t, 2)
 	config := f.buildConfig(0)
 	config.Dial = refuseDials
-	mesh := f.startMesh(config)
+	mesh := f.startMesh(config, func(durations *timing) { durations.pendingTimeout = testTimeout })
 	otherVersion := (&preamble{}).encodePreamble()
 	otherVersion[len(preambleMagic)] = 9
 	for expected, encoded := range map[refusal][]byte{
@@ -264,7 +269,7 @@ func TestConnectionFloodFromTheSameAddressDoesNotLockOutAValidator(t *testing.T)
 			_, _ = conn.Write((&preamble{versions: supportedVersions, chainID: f.network.ChainID, dialer: []uint16{1, observerIndex}[index/2%2]}).encodePreamble())
 		}
 	}
-	testutil.WaitUntil(t, testTimeout, "the flood is accepted", func() bool { return target.GetStats().AcceptedCount == floodCount })
+	testutil.WaitUntil(t, testTimeout, "the flood is accepted", func() bool { return target.GetStats().AcceptedCount >= floodCount })
 	waitUntilConnected(t, target, f.startMesh(f.buildConfig(1)))
 	if stats := target.GetStats(); stats.PendingCount > extraPendingCount+2 || stats.HandshakeCount > 2*observerHandshakeBurst {
 		t.Errorf("%d connections are pending after %d handshakes, expected both to be bounded", stats.PendingCount, stats.HandshakeCount)

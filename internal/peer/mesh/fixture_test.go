@@ -20,7 +20,7 @@ const testTimeout = 20 * time.Second
 
 var errFirewall = errors.New("dial refused by the test's firewall")
 
-// fixture is a validator set whose listeners are bound on loopback.
+// fixture is a validator set.
 type fixture struct {
 	t         testing.TB
 	network   *chain.Network
@@ -29,15 +29,25 @@ type fixture struct {
 	addresses []Address
 }
 
+// newFixture binds a listener on loopback for each validator.
 func newFixture(t testing.TB, validatorCount int) *fixture {
-	f := &fixture{t: t}
+	f := newUnboundFixture(t, validatorCount)
+	for index := range validatorCount {
+		f.listeners[index] = openListener(t)
+		f.addresses[index].HostPort = f.listeners[index].Addr().String()
+	}
+	return f
+}
+
+// newUnboundFixture is for meshes that never start. Their listeners would take the ports
+// that other tests have closed, and a dial of such a port would hang instead of failing.
+func newUnboundFixture(t testing.TB, validatorCount int) *fixture {
+	f := &fixture{t: t, listeners: make([]net.Listener, validatorCount), addresses: make([]Address, validatorCount)}
 	var publicKeys []chain.PublicKey
 	var weights []chain.Weight
 	for index := range validatorCount {
 		f.keys = append(f.keys, keys.FromSeed([32]byte{byte(index), byte(index >> 8)}))
 		publicKeys, weights = append(publicKeys, f.keys[index].GetPublicKey()), append(weights, 1)
-		f.listeners = append(f.listeners, openListener(t))
-		f.addresses = append(f.addresses, Address{HostPort: f.listeners[index].Addr().String()})
 	}
 	validators, err := chain.NewValidatorSet(publicKeys, weights)
 	testutil.RequireNoError(t, err)
@@ -106,6 +116,28 @@ func hasSingleConnection(local, remote *Mesh) bool {
 
 func refuseDials(context.Context, transport.PeerID, string) (net.Conn, error) {
 	return nil, errFirewall
+}
+
+// refuseDialsOf replaces a closed listener at refusedAddress, whose port any process could bind.
+func refuseDialsOf(refusedAddress string) DialFunc {
+	return func(ctx context.Context, id transport.PeerID, address string) (net.Conn, error) {
+		if address == refusedAddress {
+			return nil, errFirewall
+		}
+		return Dial(ctx, id, address)
+	}
+}
+
+// disableProbes also disables the probes that follow a slow connect, which ignore probeInterval.
+func disableProbes(durations *timing) {
+	durations.probeInterval, durations.probeRate.burstTime = time.Hour, -time.Hour
+}
+
+// setMaxPenalty makes the next penalty of the peer with id last for maxPenalty.
+func setMaxPenalty(mesh *Mesh, id transport.PeerID) {
+	mesh.mutex.Lock()
+	defer mesh.mutex.Unlock()
+	mesh.peers[id].penalty = maxPenalty
 }
 
 // receiveData returns the next message that is not a notification.
@@ -179,6 +211,6 @@ func startFaultyPair(t testing.TB, link *faultyLink, adjustments ...func(*timing
 	dialerConfig.Dial, acceptorConfig.Dial = link.dialPeer, refuseDials
 	dialer, acceptor = f.startMesh(dialerConfig, adjustments...), f.startMesh(acceptorConfig, adjustments...)
 	waitUntilConnected(t, dialer, acceptor)
-	testutil.WaitUntil(t, testTimeout, "the dial of the node's own address is refused", func() bool { return dialer.GetStats().RejectedCount == 1 })
+	testutil.WaitUntil(t, testTimeout, "the dial of the node's own address is refused", func() bool { return dialer.GetStats().RejectedCount >= 1 })
 	return dialer, acceptor
 }

@@ -35,7 +35,7 @@ func TestDroppedPacketsEndTheConnectionFromEitherEnd(t *testing.T) {
 	t.Parallel()
 	for senderIndex := range 2 {
 		for _, isDataDropped := range []bool{true, false} {
-			meshes := newFixture(t, 2).startValidators(shortenPathTimeout, func(durations *timing) { durations.probeInterval = time.Hour })
+			meshes := newFixture(t, 2).startValidators(shortenPathTimeout, disableProbes)
 			sender, receiver, receiverID := meshes[senderIndex], meshes[1-senderIndex], transport.PeerID(1-senderIndex)
 			link, reverse := sender.peers[receiverID].connection.Load(), receiver.peers[senderIndex].connection.Load()
 			// With an unacknowledged hello, the receiver could time out first.

@@ -10,7 +10,7 @@ import (
 
 func TestObserverWithoutAQuorumReplacesAValidatorWithinSeconds(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 13)
+	f := newUnboundFixture(t, 13)
 	for lacksQuorum, expectedCount := range map[bool]int{false: observerConnectionCount, true: observerConnectionCount - 1} {
 		observer, err := New(f.buildObserverConfig())
 		testutil.RequireNoError(t, err)
@@ -34,7 +34,7 @@ func TestObserverWithoutAQuorumReplacesAValidatorWithinSeconds(t *testing.T) {
 // The observer has replaced validator 0. It is connected to connectedCount others, and reaches no more.
 func TestObserverOutOfServiceRedialsAReplacedValidator(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 7)
+	f := newUnboundFixture(t, 7)
 	for _, testCase := range []struct {
 		isUrgent       bool
 		connectedCount int

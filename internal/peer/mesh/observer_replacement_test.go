@@ -10,7 +10,7 @@ import (
 
 func TestObserverReplacesPausedValidatorsWithinSeconds(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 40)
+	f := newUnboundFixture(t, 40)
 	for _, isAcknowledged := range []bool{true, false} {
 		for silentCount := range observerConnectionCount + 1 {
 			observer, err := New(f.buildObserverConfig())

@@ -16,12 +16,14 @@ type pacedMesh struct {
 }
 
 func newPacedMesh(t *testing.T, isUrgent bool) *pacedMesh {
-	config := newFixture(t, pacedValidatorCount).buildConfig(0)
+	config := newUnboundFixture(t, pacedValidatorCount).buildConfig(0)
 	config.MaxObservers = 0
 	mesh, err := New(config)
 	testutil.RequireNoError(t, err)
 	mesh.SetUrgent(isUrgent)
-	return &pacedMesh{Mesh: mesh, now: time.Second}
+	paced := &pacedMesh{Mesh: mesh, now: time.Second}
+	paced.setSeed(0)
+	return paced
 }
 
 // setSeed makes the order and the times of the dials reproducible.

@@ -58,7 +58,7 @@ func TestLanesKeepOrderAtEverySizeBoundary(t *testing.T) {
 func TestQueuedMessagesLeaveInOneWriteAndLiveOvertakesBulk(t *testing.T) {
 	t.Parallel()
 	link := &faultyLink{}
-	sender, receiver := startFaultyPair(t, link, func(durations *timing) { durations.probeInterval = time.Hour })
+	sender, receiver := startFaultyPair(t, link, disableProbes)
 	stallWrites := func(lane transport.Lane, message []byte) int64 {
 		link.writeGate.Lock()
 		writeCount := link.writeCount.Load()
@@ -123,10 +123,18 @@ func TestByteRatePausesAnObserverButNotRequestedResponses(t *testing.T) {
 	if stats := findPeerStats(observer, 0); stats.PausedTime != 0 || stats.BudgetUsage > 0.1 {
 		t.Errorf("requested responses were charged: %+v", stats)
 	}
+	// At its own rate, the limiter would refill during a slow read of the first message, and end the pause within 4 s.
+	limiter := validator.peers[1].budget.own.bytes
+	if limit := limiter.Limit(); limit != observerByteRate/2 {
+		t.Fatalf("the byte rate of the observer is %v, expected %d", limit, observerByteRate/2)
+	}
+	limiter.SetLimit(1)
 	observer.Send(0, transport.LaneLive, response[:len(response)-1024])
 	observer.Send(0, transport.LaneLive, response)
 	receiveData(t, validator.Live)
-	testutil.WaitUntil(t, testTimeout, "the byte rate pauses reading", func() bool { return findPeerStats(validator, 1).BudgetUsage == 1 })
+	testutil.WaitUntil(t, testTimeout, "the byte rate pauses reading", func() bool {
+		return findPeerStats(validator, 1).BudgetUsage == 1 && validator.peers[1].connection.Load().isPaused.Load()
+	})
 	if pooled := validator.GetStats().ReceivePoolBytes[transport.LaneLive]; pooled != 0 {
 		t.Errorf("%d bytes are allocated for a message that is over the budget", pooled)
 	}
@@ -135,7 +143,7 @@ func TestByteRatePausesAnObserverButNotRequestedResponses(t *testing.T) {
 func TestStalledLargeMessagesAreEvicted(t *testing.T) {
 	t.Parallel()
 	const stallerCount = liveMemoryCapacity / transport.MaxMessageSize
-	meshes := newFixture(t, stallerCount+2).startValidators(func(durations *timing) { durations.probeInterval = time.Hour })
+	meshes := newFixture(t, stallerCount+2).startValidators(disableProbes)
 	for _, staller := range meshes[2:] {
 		writeRawFrames(t, staller, 0, appendFrameHeader(nil, frameLive, transport.MaxMessageSize))
 	}
@@ -157,9 +165,8 @@ func TestSendQueuesAreBoundedAndShedTheLargestBacklog(t *testing.T) {
 	var meshes []*Mesh
 	for index := range f.keys {
 		config := f.buildConfig(index)
-		if config.Dial = Dial; index == 0 {
+		if config.Dial = refuseDialsOf(f.addresses[0].HostPort); index == 0 {
 			config.Dial, config.Listener = link.dialPeer, nil
-			testutil.RequireNoError(t, f.listeners[0].Close())
 		}
 		meshes = append(meshes, f.startMesh(config))
 	}
@@ -200,6 +207,8 @@ func TestMalformedFramesArePenalized(t *testing.T) {
 		"second hello":        hello{}.encodeFrame(),
 	} {
 		meshes := newFixture(t, 2).startValidators()
+		// After the penalty, a replaced connection could overwrite DisconnectError.
+		setMaxPenalty(meshes[0], 1)
 		writeRawFrames(t, meshes[1], 0, frames)
 		testutil.WaitUntil(t, testTimeout, name+" is penalized", func() bool { return errors.Is(findPeerStats(meshes[0], 1).DisconnectError, errProtocol) })
 		if stats := meshes[0].GetStats(); findPeerStats(meshes[0], 1).PenaltyCount != 1 || stats.ReceivePoolBytes != [laneCount]int{} {
@@ -210,7 +219,7 @@ func TestMalformedFramesArePenalized(t *testing.T) {
 
 func TestTinyTLSRecordsCannotBypassTheBudget(t *testing.T) {
 	t.Parallel()
-	meshes := newFixture(t, 2).startValidators(func(durations *timing) { durations.probeInterval = time.Hour })
+	meshes := newFixture(t, 2).startValidators(disableProbes)
 	link := meshes[1].peers[0].connection.Load()
 	meshes[1].outbox.discardConnection(link)
 	testutil.WaitUntil(t, testTimeout, "the outbox has released the socket", func() bool {
@@ -269,7 +278,7 @@ func TestLiveBacklogDoesNotStarveBulk(t *testing.T) {
 	t.Parallel()
 	const liveSize, liveCount = 30 << 10, 100
 	link := &faultyLink{}
-	sender, receiver := startFaultyPair(t, link, func(durations *timing) { durations.probeInterval = time.Hour })
+	sender, receiver := startFaultyPair(t, link, disableProbes)
 	link.writeGate.Lock()
 	for range liveCount {
 		sender.Send(1, transport.LaneLive, make([]byte, liveSize))
