@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,9 +35,31 @@ func sendRawRequest(t *testing.T, server *rpctest.Server, method, body string, c
 	connection, err := net.Dial("tcp", server.Listener.Addr().String())
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
+	writeRawRequest(connection, method, body, contentLength)
+	return connection
+}
+
+func writeRawRequest(connection net.Conn, method, body string, contentLength int) {
 	fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: node\r\nContent-Type: application/json\r\n", rpc.PathPrefix+method)
 	fmt.Fprintf(connection, "Content-Length: %d\r\n\r\n%s", contentLength, body)
-	return connection
+}
+
+// servePartialSubmission sends one of contentLength body bytes, and reads until the server closes the connection.
+// It needs a synctest bubble, because ioTimeout also limits the write of the response.
+func servePartialSubmission(t *testing.T, ledger *rpctest.Chain, ioTimeout time.Duration, contentLength int) (*rpc.Handler, string) {
+	t.Helper()
+	handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network, Limits: rpc.Limits{IOTimeout: ioTimeout}})
+	testutil.RequireNoError(t, err)
+	server, listener := handler.NewServer(handler, nil), make(testutil.PipeListener)
+	t.Cleanup(func() { _ = server.Close() })
+	go func() { _ = server.Serve(listener) }()
+	clientEnd, serverEnd := net.Pipe()
+	listener <- serverEnd
+	testutil.RequireNoError(t, clientEnd.SetDeadline(time.Now().Add(time.Minute)))
+	writeRawRequest(clientEnd, "Submit", "{", contentLength)
+	response, err := io.ReadAll(clientEnd)
+	testutil.RequireNoError(t, err)
+	return handler, string(response)
 }
 
 func waitForStats(t *testing.T, server *rpctest.Server, description string, condition func(rpc.Stats) bool) {
@@ -183,10 +206,11 @@ func TestResultMessageIsOneWrite(t *testing.T) {
 
 func TestBadBodiesGetShortErrors(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
-	server := ledger.StartServer(t, rpc.Config{Limits: rpc.Limits{IOTimeout: time.Second}})
 	for contentLength, expectedText := range map[int]string{100: "did not arrive within 1s", 13 << 20: "HTTP/1.1 413"} {
-		response, _ := io.ReadAll(sendRawRequest(t, server, "Submit", "{", contentLength))
-		expectContains(t, string(response), "resource_exhausted", expectedText)
+		synctest.Test(t, func(t *testing.T) {
+			_, response := servePartialSubmission(t, ledger, time.Second, contentLength)
+			expectContains(t, response, "resource_exhausted", expectedText)
+		})
 	}
 	response := postJSON(t, ledger.StartServer(t, rpc.Config{}), "Submit", `{"`+strings.Repeat("<", 1<<20)+`":1}`)
 	if len(response) > 4096 || !strings.Contains(response, "unknown field") {

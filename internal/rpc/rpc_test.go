@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -202,11 +203,11 @@ func TestLimits(t *testing.T) {
 		return stats.EvictedCount+stats.RefusedCount > 0 && stats.Usage <= 2
 	})
 
-	server = ledger.StartServer(t, rpc.Config{Limits: rpc.Limits{IOTimeout: 20 * time.Millisecond}})
-	sendPartialRequest(server)
-	testutil.WaitUntil(t, time.Minute, "the slow client is dropped", func() bool {
-		stats := server.Handler.GetStats()
-		return stats.SlowClientsDropped == 1 && stats.OpenCalls.Usage == 0 && stats.RequestBytes.Usage == 0
+	synctest.Test(t, func(t *testing.T) {
+		handler, _ := servePartialSubmission(t, ledger, 20*time.Millisecond, 100)
+		if stats := handler.GetStats(); stats.SlowClientsDropped != 1 || stats.OpenCalls.Usage != 0 || stats.RequestBytes.Usage != 0 {
+			t.Errorf("stats are %+v, expected one dropped client, no open call and no request bytes", stats)
+		}
 	})
 }
 
