@@ -86,7 +86,7 @@ func (r *orderReader) waitForEnd(ctx context.Context) {
 	if r.Plan.Placement.IsDistributed {
 		r.SleepUntil(ctx, r.Plan.Duration+r.Plan.Drain+accountReadTime)
 	}
-	statusContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	statusContext, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
 	status, err := r.node.client.GetStatus(statusContext)
 	if err != nil {

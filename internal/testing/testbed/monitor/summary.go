@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +24,9 @@ const (
 	validatorRankCount = 10
 	archiveRankCount   = 1000
 )
+
+// transientReasons are the responses of a correct node that is briefly behind, as on a busy machine.
+var transientReasons = []client.Reason{client.ReasonCatchingUp, client.ReasonNoQuorum, client.ReasonTimeout}
 
 // auditStep fills a part of the summary of node.
 type auditStep func(ctx context.Context, node *watchedNode, summary *record.NodeSummary) error
@@ -54,11 +59,25 @@ func (m *Monitor) auditNodes(ctx context.Context, nodes []*watchedNode, readStat
 	return summaries
 }
 
+// retryWhileUnavailable repeats read until ctx ends, while it times out or fails with one of transientReasons.
+func retryWhileUnavailable[T any](ctx context.Context, m *Monitor, read func() (T, error)) (T, error) {
+	for {
+		value, err := read()
+		if ctx.Err() != nil || (!os.IsTimeout(err) && !slices.Contains(transientReasons, client.GetFailureReason(err))) {
+			return value, err
+		}
+		if m.run.GetOffset() > m.run.Plan.Duration+m.run.Plan.Drain {
+			m.stopPollers() // Statuses during the retries would extend the drain.
+		}
+		time.Sleep(fastPollInterval)
+	}
+}
+
 func (m *Monitor) readCurrentState(ctx context.Context, node *watchedNode, summary *record.NodeSummary) error {
 	if err := m.readAccounts(ctx, node, summary); err != nil {
 		return err
 	}
-	values, err := m.recordMetrics(ctx, node)
+	values, err := retryWhileUnavailable(ctx, m, func() (map[string]float64, error) { return m.recordMetrics(ctx, node) })
 	if err != nil {
 		return fmt.Errorf("read metrics: %w", err)
 	}
@@ -99,7 +118,8 @@ func (m *Monitor) readAccounts(ctx context.Context, node *watchedNode, summary *
 	for position := range summary.Accounts {
 		reading := &summary.Accounts[position]
 		readers.Go(func() error {
-			account, err := node.client.GetAccount(ctx, m.run.Book.GetAddress(reading.Index))
+			address := m.run.Book.GetAddress(reading.Index)
+			account, err := retryWhileUnavailable(ctx, m, func() (client.Account, error) { return node.client.GetAccount(ctx, address) })
 			if err != nil {
 				return fmt.Errorf("read account %d: %w", reading.Index, err)
 			}
