@@ -48,6 +48,17 @@ func refuseAll(reason Reason) submitFunction {
 	return respondToAll(api.Result{Status: api.StatusRefused, Reason: api.Reason(reason)})
 }
 
+// newFallbackBackend returns an honest node that holds each submission until faulty has received one.
+// Otherwise a hedge could end the submission before its first copy arrives.
+func newFallbackBackend(faulty *faultyBackend) *faultyBackend {
+	return &faultyBackend{Chain: faulty.Chain, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+		for faulty.receivedCount.Load() == 0 && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		faulty.Chain.Submit(ctx, request, deliver)
+	}}
+}
+
 // startClient serves each backend, of which nil ones are honest, and returns a client of all.
 func startClient(t testing.TB, ledger *rpctest.Chain, config Config, backends ...api.Backend) (*Client, []*rpctest.Server) {
 	t.Helper()

@@ -9,11 +9,15 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
 
 func signTransfers(ledger *rpctest.Chain, senderIndex, count int) (transfers []Transfer) {
@@ -72,7 +76,7 @@ func TestFailoverFromFaultyEntryNode(t *testing.T) {
 			ledger := rpctest.NewChain(t, "test")
 			ledger.Order(ledger.SignTransfer(9, 0, 1))
 			faulty := &faultyBackend{Chain: ledger, submit: test.buildSubmit(ledger)}
-			client, _ := startClient(t, ledger, Config{}, faulty, nil, nil)
+			client, _ := startClient(t, ledger, Config{}, faulty, newFallbackBackend(faulty), newFallbackBackend(faulty))
 			preferFirstNode(client)
 			for _, result := range client.SubmitMany(t.Context(), signTransfers(ledger, 0, 20), SubmitOptions{}) {
 				expectResult(t, result, StatusFinal, "")
@@ -165,10 +169,12 @@ func TestRefusalsAndUnknownResults(t *testing.T) {
 	expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{}), StatusRefused, ReasonInvalidSignature)
 	expectResult(t, client.Submit(t.Context(), Transfer{Amount: MaxAmount + 1}, SubmitOptions{}), StatusRefused, ReasonInvalidTransfer)
 	expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{Threshold: 67}), StatusRefused, ReasonInvalidTransfer)
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 5, 1), SubmitOptions{Timeout: time.Second}),
+	// A transfer that is not written within its timeout is refused.
+	const timeout = 10 * time.Second
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 5, 1), SubmitOptions{Timeout: timeout}),
 		StatusUnknown, ReasonTimeout)
 	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 1, 0, 1),
-		SubmitOptions{Threshold: 50, Timeout: time.Second}), StatusUnknown, ReasonTimeout)
+		SubmitOptions{Threshold: 50, Timeout: timeout}), StatusUnknown, ReasonTimeout)
 	expectReleased(t, client)
 }
 
@@ -251,6 +257,17 @@ func (uncertifiedBackend) WaitForCommitChain(
 	return nil, ctx.Err()
 }
 
+// uncancelableService keeps a call of GetCommitChain open that a query cancels at its second hedge, after 0.9 s.
+type uncancelableService struct {
+	bulrushv1connect.BulrushServiceClient
+}
+
+func (s uncancelableService) GetCommitChain(
+	ctx context.Context, request *connect.Request[bulrushv1.GetCommitChainRequest],
+) (*connect.Response[bulrushv1.GetCommitChainResponse], error) {
+	return s.BulrushServiceClient.GetCommitChain(context.WithoutCancel(ctx), request)
+}
+
 func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	t.Parallel()
 	ledger, leaderIndex := rpctest.NewChain(t, "test"), new(ValidatorIndex(2))
@@ -261,6 +278,8 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	}
 	client, _ := startClient(t, ledger, config)
 	postponeHedges(client)
+	leaderService := uncancelableService{findNode(client, 0).getService()}
+	findNode(client, 0).getService = func() bulrushv1connect.BulrushServiceClient { return leaderService }
 	// The first transfer goes to every node, so the leader states its index, unless the result precedes the write of its copy.
 	client.submitter.fanOut = len(config.Nodes)
 	testutil.WaitUntil(t, time.Minute, "the client knows the leader's node", func() bool {
@@ -272,10 +291,9 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	client.submitter.mutex.Lock()
 	client.submitter.fanOut = 1
 	client.submitter.mutex.Unlock()
-	// Without the hint, a query reaches at most 7 of the 21 nodes within the timeout.
-	for senderIndex := 1; senderIndex <= 10; senderIndex++ {
-		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1),
-			SubmitOptions{Timeout: 9 * time.Second}), StatusFinal, "")
+	// Without the hint, a query reaches at most 8 of the 21 nodes within DefaultTimeout.
+	for senderIndex := 1; senderIndex <= 15; senderIndex++ {
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1), SubmitOptions{}), StatusFinal, "")
 	}
 }
 
@@ -309,7 +327,7 @@ func TestStaleNonceIsDecidedDespiteASilentNode(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	ledger.Order(ledger.SignTransfer(0, 0, 1))
 	silent := &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {}}
-	client, _ := startClient(t, ledger, Config{}, silent, nil, nil)
+	client, _ := startClient(t, ledger, Config{}, silent, newFallbackBackend(silent), newFallbackBackend(silent))
 	preferFirstNode(client)
 	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{}), StatusRefused,
 		ReasonStaleNonce)

@@ -92,7 +92,7 @@ func TestFixedCommandsAndFields(t *testing.T) {
 	f.expectJSON(true, final, f.buildTransferArguments(f.url, "--nonce", "0")...)
 	f.expectJSON(true, final, "lookup", f.computeID(0), "--node", f.url)
 	f.expectJSON(false, formatLine(`{"status":"refused","reason":"stale_nonce","outcome":"","height":0}`), f.buildTransferArguments(f.url, "--nonce", "0", "--amount", "3")...)
-	f.expectJSON(false, formatLine(`{"status":"unknown","reason":"timeout","id":%q}`, f.computeID(9)), f.buildTransferArguments(f.url, "--nonce", "9", "--timeout", "3s")...)
+	f.expectJSON(false, formatLine(`{"status":"unknown","reason":"timeout","id":%q}`, f.computeID(9)), f.buildTransferArguments(f.url, "--nonce", "9", "--timeout", defaultQueryTimeout.String())...)
 	f.expectJSON(false, formatLine(`{"status":"final","outcome":"insufficient_funds"}`), f.buildTransferArguments(f.url, "--amount", "9007199254740991")...)
 	f.expectJSON(true, formatLine(`{"balance":1000010,"nonce":0,"height":2}`), "account", f.payee, "--node", f.url)
 	f.expectJSON(true, formatLine(`{"state":"voting","era":0,"round":0,"finalized_height":2,"earliest_height":1}`), "status", "--node", f.url)
@@ -103,7 +103,7 @@ func TestFixedCommandsAndFields(t *testing.T) {
 	first := formatLine(`{"height":1,"hash":"%s","transfers":[{"id":%q,"outcome":"applied"}]}`, block.Commit.BlockID, f.computeID(0))
 	f.expectJSON(true, first, "blocks", "--node", f.url, "--from", "1", "--to", "1")
 	f.expectJSON(true, append(first, `{"height":2}`), "blocks", "--node", f.url)
-	f.expectJSON(false, formatLine(`{"height":2}`), "blocks", "--node", f.url, "--from", "2", "--to", "3", "--timeout", "3s")
+	f.expectJSON(false, formatLine(`{"height":2}`), "blocks", "--node", f.url, "--from", "2", "--to", "3", "--timeout", defaultQueryTimeout.String())
 	f.expectJSON(true, []string{`{"height":1,"amount":10,"nonce":0}`, `{"height":2,"nonce":1}`}, "history", f.payee, "--node", f.url)
 	f.expectJSON(true, formatLine(`{"status":"final","amount":5000}`), "faucet", f.payee, "--node", f.url)
 }

@@ -79,16 +79,16 @@ func TestFalseHeightDoesNotExhaustTheDefaultTimeout(t *testing.T) {
 	}
 }
 
-// slowPageBackend returns an empty history page of one block after 100 ms.
+// slowPageBackend returns an empty history page of one block after 300 ms.
 type slowPageBackend struct{ *rpctest.Chain }
 
 func (slowPageBackend) ListAccountTransfers(_ context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
-	time.Sleep(100 * time.Millisecond)
+	time.Sleep(300 * time.Millisecond)
 	return api.HistoryPage{Next: &api.Position{Height: request.From.Height + 1}}, nil
 }
 
 func TestAdvancingHistoryPageRestartsTheTimeout(t *testing.T) {
-	const timeout = 3 * time.Second
+	const timeout = defaultQueryTimeout
 	f := newFixture(t)
 	for nonce := range uint64(40) {
 		f.ledger.Order(f.ledger.SignTransfer(2, nonce, 1))
@@ -138,7 +138,7 @@ func TestFailedOutputDoesNotHideAPayment(t *testing.T) {
 
 func TestThresholdIsDecimal(t *testing.T) {
 	f := newFixture(t)
-	if _, err := f.runCommand(f.buildTransferArguments(f.url, "--threshold", "067", "--timeout", "1s")...); err == nil || !strings.Contains(err.Error(), "is 67") {
+	if _, err := f.runCommand(f.buildTransferArguments(f.url, "--threshold", "067", "--timeout", defaultQueryTimeout.String())...); err == nil || !strings.Contains(err.Error(), "is 67") {
 		t.Errorf("the error is %v, expected one for the threshold 67", err)
 	}
 }

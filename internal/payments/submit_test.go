@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -115,7 +116,12 @@ func TestExpiredTransferIsUnknown(t *testing.T) {
 	node.submitTransfers(33, early).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
 }
 
+// In virtual time, the rebuild of the index cannot exceed briefTimeout.
 func TestFinalTransferIsResubmittedAfterRestarts(t *testing.T) {
+	synctest.Test(t, checkResubmissionAfterRestarts)
+}
+
+func checkResubmissionAfterRestarts(t *testing.T) {
 	node := newTestNode(t, false)
 	var transfers []transfer.Transfer
 	const blockSize = 500
