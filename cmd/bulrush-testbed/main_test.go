@@ -82,6 +82,7 @@ func (f fixture) buildRunCommand(arguments ...string) *exec.Cmd {
 
 // requireSuccess runs a command that writes a report, and returns that report. It
 // accepts only the violations that say that this machine was too busy to keep the schedule.
+// Every transfer that was sent must be final.
 func (f fixture) requireSuccess(command *exec.Cmd) (result report.Report) {
 	output, commandError := command.CombinedOutput()
 	encoded, err := os.ReadFile(filepath.Join(f.directory, "out", "report.json"))
@@ -89,7 +90,8 @@ func (f fixture) requireSuccess(command *exec.Cmd) (result report.Report) {
 		err = json.Unmarshal(encoded, &result)
 	}
 	isBroken := slices.ContainsFunc(result.Violations, func(violation report.Violation) bool { return !strings.HasSuffix(violation.Rule, "_behind_schedule") })
-	if err != nil || isBroken || (commandError != nil) != (len(result.Violations) > 0) || result.Final == 0 || result.Final != result.Offered {
+	sentCount := result.Offered - result.Results["valid/unsent"]
+	if err != nil || isBroken || (commandError != nil) != (len(result.Violations) > 0) || result.Final == 0 || result.Final != sentCount {
 		f.Fatalf("%v: %v; read the report: %v\n%s", command.Args[1:], commandError, err, output)
 	}
 	return result
@@ -110,6 +112,19 @@ func (f fixture) countFaults() map[string]int {
 		}
 	}
 	return countByKind
+}
+
+// findLastResultOffset returns the time from the start of the run to the last result of a submission.
+func (f fixture) findLastResultOffset() (offset time.Duration) {
+	const submissionInterval = time.Second / 50 // The rate of commonScenarioText.
+	hosts, err := record.LoadAll(filepath.Join(f.directory, "out"))
+	testutil.RequireNoError(f, err)
+	for _, host := range hosts {
+		for _, submission := range host.Submissions {
+			offset = max(offset, time.Duration(submission.Index)*submissionInterval+submission.GetLatency())
+		}
+	}
+	return offset
 }
 
 func TestRunAppliesEveryLocalFault(t *testing.T) {
@@ -200,11 +215,11 @@ func (r *distributedRun) listHomes() (directories []string) {
 	return directories
 }
 
-// waitUntilReady reports whether every node is ready before startTime.
-func (r *distributedRun) waitUntilReady() bool {
+// waitUntilReady reports whether every node is ready before deadline.
+func (r *distributedRun) waitUntilReady(deadline time.Time) bool {
 	const nodeCount, portsPerNode, metricsPortOffset = 5, 3, 2
 	httpClient, readyCount := http.Client{Timeout: time.Second}, 0
-	for ; readyCount < nodeCount && time.Now().Before(r.startTime); time.Sleep(50 * time.Millisecond) {
+	for ; readyCount < nodeCount && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		response, err := httpClient.Get(fmt.Sprintf("http://127.0.0.1:%d/readyz", r.basePort+readyCount*portsPerNode+metricsPortOffset))
 		if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 			readyCount++
@@ -216,7 +231,7 @@ func (r *distributedRun) waitUntilReady() bool {
 func TestHostsResumeAfterAnExternalPowerLoss(t *testing.T) {
 	f := newFixture(t, `
 duration: 8s
-drain: 20s
+drain: 2m
 hosts: {validators_per_host: 2}
 groups: [{name: honest, count: 4}]
 faults: [{kind: power_loss, percent: 100, at: 1s, duration: 7s, external: true}]
@@ -225,7 +240,7 @@ faults: [{kind: power_loss, percent: 100, at: 1s, duration: 7s, external: true}]
 	// The hosts need their start time in advance, so a slow machine repeats the setup with a later one.
 	setupTimeout := 8 * time.Second
 	run := f.startDistributedRun(setupTimeout)
-	for !run.waitUntilReady() {
+	for !run.waitUntilReady(run.startTime) {
 		for _, command := range run.commands {
 			_, _ = command.Process.Signal(syscall.SIGTERM), command.Wait()
 		}
@@ -254,12 +269,21 @@ faults: [{kind: power_loss, percent: 100, at: 1s, duration: 7s, external: true}]
 			run.startHost(index)
 		}
 	}
+	if !run.waitUntilReady(time.Now().Add(maxSetupTimeout)) {
+		t.Errorf("the restarted nodes were not ready within %s", maxSetupTimeout)
+	}
+	readyOffset := time.Since(run.startTime)
 	for index, command := range run.commands {
 		if err := command.Wait(); err != nil {
 			t.Errorf("host %d: %v", index, err)
 		}
 	}
 	f.requireSuccess(f.buildCommand("check", "out"))
+	// The limit excludes the start of the processes, which has a low priority and takes long on a busy machine.
+	const maxRecoveryTime = 20 * time.Second
+	if recoveryTime := f.findLastResultOffset() - readyOffset; recoveryTime > maxRecoveryTime {
+		t.Errorf("the last transfer was final %s after the nodes were ready, expected at most %s", recoveryTime, maxRecoveryTime)
+	}
 	if count := f.countFaults()["power_loss"]; count != 5 {
 		t.Errorf("%d nodes recorded the power loss, expected 5", count)
 	}

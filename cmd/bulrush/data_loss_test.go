@@ -93,7 +93,7 @@ func TestArchiveServesItsBlocksAfterItsNetworkHasEnded(t *testing.T) {
 		w.waitForOutput(paid.ID, "history %s --to %d --node %s", payee, paid.Height, url)
 		w.waitForOutput("", "proof %s --out proof.json --node %s", paid.ID, url)
 		w.waitForOutput("applied", "verify proof.json")
-		w.requireFailure("catching_up", "lookup %s --node %s --timeout 1s --genesis first/genesis.json", payee, url)
+		w.requireFailure("catching_up", "lookup %s --node %s --genesis first/genesis.json", payee, url)
 		w.killProcess(process)
 	}
 }

@@ -121,7 +121,7 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 		testutil.RequireNoError(t, os.RemoveAll(w.getPath(getHome("first", index))))
 	}
 	w.waitForStatus(w.getURL(0), "no_quorum", 0)
-	w.requireFailure("no_quorum", "transfer --node %s --key payee.key --to %s --amount 1 --nonce 0 --timeout 3s", w.getURL(0), payer)
+	w.requireFailure("no_quorum", "transfer --node %s --key payee.key --to %s --amount 1 --nonce 0", w.getURL(0), payer)
 	w.requireFailure("in use by another process", "export --home first-0 --out export-0.csv")
 	w.stopProcess(processes[0])
 	w.killProcess(processes[1])

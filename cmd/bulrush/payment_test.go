@@ -28,7 +28,7 @@ func TestTransferCommandReportsWhatWasPaid(t *testing.T) {
 	var commands sync.WaitGroup
 	for _, node := range nodes {
 		commands.Go(func() {
-			if _, err := w.tryCommand(format, node.APIURL, keyFile, recipient, 4242); err != nil {
+			if _, err := w.tryUntilAvailable(format, node.APIURL, keyFile, recipient, 4242); err != nil {
 				t.Error(err)
 			}
 		})
@@ -36,7 +36,7 @@ func TestTransferCommandReportsWhatWasPaid(t *testing.T) {
 	commands.Wait()
 	w.waitForBalance(nodes[0].APIURL, recipient, 4*4242)
 
-	_, err := w.tryCommand(format, nodes[0].APIURL, keyFile, recipient, uint64(client.MaxAmount))
+	_, err := w.tryUntilAvailable(format, nodes[0].APIURL, keyFile, recipient, uint64(client.MaxAmount))
 	if exit, found := errors.AsType[*exec.ExitError](err); !found || exit.ExitCode() != 3 {
 		t.Errorf("the error of an overdraft is %v, expected exit status 3", err)
 	}

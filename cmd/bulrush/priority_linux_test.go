@@ -34,7 +34,8 @@ func TestPriorityIsLoweredOnlyIfItCanBeRestored(t *testing.T) {
 	if controller.NoteCaughtUp(); !isLowered || !hasNice(t, original) {
 		t.Fatalf("all threads were lowered: %t; all were restored: %t", isLowered, hasNice(t, original))
 	}
-	newPriorityController(10 * time.Millisecond)
+	// NoteCaughtUp waits for the timer's call, which would otherwise reset the nice values of the next test.
+	defer newPriorityController(10 * time.Millisecond).NoteCaughtUp()
 	for deadline := time.Now().Add(10 * time.Second); !hasNice(t, original); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the priority was not restored at the timeout")

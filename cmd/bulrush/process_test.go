@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -104,9 +105,32 @@ func (w *workspace) tryCommand(format string, arguments ...any) (string, error) 
 	return strings.TrimSpace(string(output)), err
 }
 
+var (
+	unavailablePattern = regexp.MustCompile(`node is unavailable: (catching_up|no_quorum|timeout)|status \w+, reason no_quorum`)
+	retryNoncePattern  = regexp.MustCompile(`repeat the command with (--nonce \d+)`)
+)
+
+// tryUntilAvailable is tryCommand for a network that has a quorum. A correct node is unavailable after any
+// stall of 2 s, as on a busy machine. Only then the command is repeated, with the nonce that its error names.
+func (w *workspace) tryUntilAvailable(format string, arguments ...any) (output string, err error) {
+	w.t.Helper()
+	commandLine, nonceFlag := fmt.Sprintf(format, arguments...), ""
+	waitUntil(w.t, func() error {
+		output, err = w.tryCommand("%s %s", commandLine, nonceFlag)
+		if !unavailablePattern.MatchString(fmt.Sprint(err)) {
+			return nil
+		}
+		if match := retryNoncePattern.FindStringSubmatch(err.Error()); match != nil {
+			nonceFlag = match[1]
+		}
+		return err
+	})
+	return output, err
+}
+
 func (w *workspace) runCommand(format string, arguments ...any) string {
 	w.t.Helper()
-	output, err := w.tryCommand(format, arguments...)
+	output, err := w.tryUntilAvailable(format, arguments...)
 	testutil.RequireNoError(w.t, err)
 	return output
 }
@@ -202,8 +226,9 @@ func (w *workspace) waitForBalance(url string, address any, expectedBalance uint
 
 func (w *workspace) requireTransfer(url, keyFile string, recipient any, amount uint64) commandOutput {
 	w.t.Helper()
-	result, err := w.tryJSONCommand("transfer --node %s --key %s --to %s --amount %d --timeout %s", url, keyFile, recipient, amount, testTimeout)
-	if err != nil || result.Status != "final" || result.Outcome != "applied" {
+	output := w.runCommand("transfer --node %s --key %s --to %s --amount %d --timeout %s --json", url, keyFile, recipient, amount, testTimeout)
+	var result commandOutput
+	if err := json.Unmarshal([]byte(output), &result); err != nil || result.Status != "final" || result.Outcome != "applied" {
 		w.t.Fatalf("transfer has result %+v and error %v", result, err)
 	}
 	return result

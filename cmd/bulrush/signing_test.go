@@ -55,7 +55,7 @@ func TestRebuiltSigningStateResumesTheSameChain(t *testing.T) {
 	processes, _, payee := w.launchFundedNetwork()
 	w.requireTransfer(w.getURL(0), "payer.key", payee, 5000)
 	w.waitForStatus(w.getURL(0), "voting", 1)
-	const rebuild = "rebuild-signing-state --response-timeout 5s --home "
+	const rebuild = "rebuild-signing-state --home "
 	for _, index := range []int{2, 3} {
 		w.replaceDisk(processes[index], index)
 	}
@@ -96,6 +96,8 @@ func (w *workspace) requireNoEvidence(index int) {
 
 func TestTruncatedLogIsDetectedWithoutPeersAndLowersTheMargin(t *testing.T) {
 	w := newWorkspace(t)
+	// The margin is 0 for at least one era of idle rounds, which is then 10 s.
+	w.eraRounds = 40
 	processes, _, payee := w.launchFundedNetwork()
 	w.requireTransfer(w.getURL(3), "payer.key", payee, 5000)
 	for _, process := range processes {
