@@ -25,6 +25,7 @@ type peerConfirmation struct {
 	connectedAt, requestedAt time.Duration
 	// respondedAt is the time of the latest request that has a response.
 	respondedAt time.Duration
+	report      startReport
 }
 
 // hasRespondedSince reports whether peer has responded to a registration request that was sent at or after since.

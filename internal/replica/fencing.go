@@ -134,7 +134,7 @@ func (r *Replica) advanceFences() {
 	r.deadline = min(r.deadline, r.fenceCheckAt)
 	var requiredSince time.Duration
 	r.lacksConfirmations = false
-	isConfirmedSince := map[time.Duration]bool{}
+	isConfirmedSince, areStartsAbandoned := map[time.Duration]bool{}, r.areLaterStartsAbandoned()
 	for _, peer := range slices.Sorted(maps.Keys(r.fences)) {
 		fence := r.fences[peer]
 		if !r.isConnected(peer) {
@@ -145,6 +145,9 @@ func (r *Replica) advanceFences() {
 			isConfirmedSince[fence.thirdSince] = r.isStartConfirmed(fence.thirdSince)
 		}
 		switch {
+		case areStartsAbandoned && r.hasRespondedSince(peer, max(fence.beganAt, fence.thirdSince)) &&
+			r.now >= fence.thirdSince+missingConfirmationTimeout:
+			r.endFence(peer)
 		case !isConfirmedSince[fence.thirdSince]:
 			r.lacksConfirmations, requiredSince = true, max(requiredSince, fence.thirdSince)
 		case r.isOldPeer(peer) || fence.beganAt == 0:

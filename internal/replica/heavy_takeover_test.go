@@ -211,7 +211,7 @@ func TestOneConfirmationEndsTheWaitAfterASecondMove(t *testing.T) {
 	}
 }
 
-// The moved home registers at validator 3 after the original has resumed signing, and then abstains.
+// The moved home registers at validator 3 after the original has resumed signing, but before any peer has cited a new unit.
 func TestKnownIssueSoleQuorumWithholdsUnitsFromAllPeers(t *testing.T) {
 	f := newPausedSoleQuorumFixture(t)
 	laterID := startID{count: f.ownStart.id.count + 1}

@@ -226,6 +226,7 @@ func (r *Replica) advanceStartup() {
 	r.verifyCopiedLog()
 	r.advanceRegistration()
 	r.schedulePauseCheck()
+	r.trackStartReports()
 	r.advanceFences()
 	if r.isTakeoverSuspected() {
 		r.requestRefutations()
