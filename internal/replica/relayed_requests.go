@@ -37,6 +37,8 @@ const (
 
 	// Each budget of a peer has totalRelayRate messages a second divided by the validator count, and at least minRelayRate.
 	totalRelayRate, minRelayRate, relayBurst = 2400, 8, 32
+	// A sender of at most reservedRelayRate messages a second may overdraw a shared budget, up to maxRelayDeficit for all senders.
+	reservedRelayRate, maxRelayDeficit = 3, 32
 )
 
 // relayedMessage is a decoded message of KindRelayedMessage.
@@ -70,6 +72,9 @@ const (
 type relayBudgetKey struct {
 	peer chain.ValidatorIndex
 	role relayRole
+	// With isReserve, the key selects the reserve of sender in that budget.
+	isReserve bool
+	sender    chain.ValidatorIndex
 }
 
 type relayedRequestState struct {
@@ -198,18 +203,42 @@ func (r *Replica) sendRelayedResponse(request *relayedMessage, response []byte) 
 		relay: request.relay, target: request.source, nonce: request.nonce, requestedAt: request.requestedAt, inner: response,
 	}
 	if request.returnRoute != nil {
-		r.forwardRoutedProbe(routedProbe{isResponse: true, route: request.returnRoute, message: r.signRelayedMessage(message)})
+		r.forwardRoutedProbe(r.self, routedProbe{isResponse: true, route: request.returnRoute, message: r.signRelayedMessage(message)})
 		return
 	}
 	r.sendRelayedMessage(message)
 }
 
-func (r *Replica) tryChargeRelayBudget(peer chain.ValidatorIndex, role relayRole) bool {
-	key := relayBudgetKey{peer, role}
+func (r *Replica) getRelayBudget(key relayBudgetKey) *tokenbucket.Bucket {
 	if r.relayedMessageBudgets[key] == nil {
-		r.relayedMessageBudgets[key] = new(tokenbucket.New(int64(max(minRelayRate, totalRelayRate/r.validators.Len())), relayBurst))
+		rate, burst := int64(max(minRelayRate, totalRelayRate/r.validators.Len())), int64(relayBurst)
+		if key.isReserve {
+			rate, burst = reservedRelayRate, reservedRelayRate
+		} else if key.role == roleDeliveringRelay || key.role == rolePreviousHop {
+			burst += maxRelayDeficit
+		}
+		r.relayedMessageBudgets[key] = new(tokenbucket.New(rate, burst))
 	}
-	return r.relayedMessageBudgets[key].TryTakeTokens(r.now, 1)
+	return r.relayedMessageBudgets[key]
+}
+
+func (r *Replica) tryChargeRelayBudget(peer chain.ValidatorIndex, role relayRole) bool {
+	return r.getRelayBudget(relayBudgetKey{peer: peer, role: role}).TryTakeTokens(r.now, 1)
+}
+
+// tryChargeSharedRelayBudget charges a budget of peer that other senders can exhaust. A reserve
+// is charged from half of relayBurst down, so a flood has used its own when the budget is exhausted.
+func (r *Replica) tryChargeSharedRelayBudget(peer chain.ValidatorIndex, role relayRole, sender chain.ValidatorIndex) bool {
+	budget := r.getRelayBudget(relayBudgetKey{peer: peer, role: role})
+	tokenCount := budget.CountTokens(r.now)
+	if tokenCount <= relayBurst/2 &&
+		r.getRelayBudget(relayBudgetKey{peer: peer, role: role, isReserve: true, sender: sender}).TryTakeTokens(r.now, 1) {
+		tokenCount += maxRelayDeficit
+	}
+	if tokenCount > 0 {
+		budget.TakeTokens(r.now, 1)
+	}
+	return tokenCount > 0
 }
 
 // handleRelayedMessage forwards or handles a message. A relay checks no signature, so a wrong one is not its fault.
@@ -223,7 +252,7 @@ func (r *Replica) handleRelayedMessage(peer chain.ValidatorIndex, encoded []byte
 			chain.ErrInvalid, message.source, message.target))
 	case message.target != r.self:
 		if r.isConnected(message.target) && r.tryChargeRelayBudget(peer, roleForwardedSource) &&
-			r.tryChargeRelayBudget(message.target, roleForwardedTarget) {
+			r.tryChargeSharedRelayBudget(message.target, roleForwardedTarget, peer) {
 			r.sendEncoded(message.target, encoded)
 		}
 	default:
@@ -246,7 +275,7 @@ func (r *Replica) handleVerifiedRelayedMessage(message *relayedMessage) {
 	isFresh := message.nonce == r.nonce && message.requestedAt <= r.now && message.requestedAt >= r.now-maxRelayedResponseAge
 	switch kind := message.inner[0]; {
 	case kind == wire.KindStartupQuery || kind == kindRegistrationRequest || kind == kindInventoryRequest:
-		if r.tryChargeRelayBudget(message.source, roleRequester) {
+		if r.tryChargeSharedRelayBudget(message.source, roleRequester, message.relay) {
 			r.handleRelayedRequest(message)
 		}
 	case !isFresh:

@@ -70,7 +70,7 @@ func (r *Replica) sendRoutedProbes() {
 	})
 	for _, target := range r.sampleTargets(targets) {
 		message := &relayedMessage{target: target, nonce: r.nonce, requestedAt: r.now, inner: encodeProbe(r.now)}
-		r.forwardRoutedProbe(routedProbe{message: r.signRelayedMessage(message)})
+		r.forwardRoutedProbe(r.self, routedProbe{message: r.signRelayedMessage(message)})
 	}
 }
 
@@ -94,12 +94,12 @@ func (r *Replica) handleRoutedProbe(peer chain.ValidatorIndex, encoded []byte) {
 	case message.target == r.self:
 		r.deliverRelayedMessage(peer, message)
 	case len(probe.route) <= maxRouteLength && (isResponderAdjacent || r.hasLinkShortage):
-		r.forwardRoutedProbe(probe)
+		r.forwardRoutedProbe(peer, probe)
 	}
 }
 
-// forwardRoutedProbe drops probe if it has no next hop.
-func (r *Replica) forwardRoutedProbe(probe routedProbe) {
+// forwardRoutedProbe drops probe if it has no next hop. sender is the previous hop, or this validator.
+func (r *Replica) forwardRoutedProbe(sender chain.ValidatorIndex, probe routedProbe) {
 	nextHop := probe.message.target
 	switch lastIndex := len(probe.route) - 1; {
 	case probe.isResponse && lastIndex < 0:
@@ -115,7 +115,7 @@ func (r *Replica) forwardRoutedProbe(probe routedProbe) {
 		}
 		nextHop = candidates[r.random.IntN(len(candidates))]
 	}
-	if nextHop != r.self && r.isConnected(nextHop) && r.tryChargeRelayBudget(nextHop, roleNextHop) {
+	if nextHop != r.self && r.isConnected(nextHop) && r.tryChargeSharedRelayBudget(nextHop, roleNextHop, sender) {
 		r.sendEncoded(nextHop, probe.encodeMessage())
 	}
 }
