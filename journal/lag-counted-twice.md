@@ -12,3 +12,5 @@ The follower subtracted that from the time of the last poll whose height it had 
 **Test.** `TestTimeBetweenPollsCountsOnceTowardsTheLag` fails at an age of 2.5 s without the fix. It also requires the report at 4 s. The case was not reproduced on real processes.
 
 **Cost.** While only one peer states a lag, a follower can serve for the whole 4 s that are documented.
+
+**Other seeds.** At dbfd68c, the fault test also failed in 2 of about 350 cases, with seeds 117 and 143 at 1.5 Mbit/s. In the second, no peer stated a lag, and the follower was itself late. Neither cause was repaired.

@@ -16,5 +16,6 @@ The pause of live broadcasts is reset in the same way, but was already renewed.
 **Cost.** Two bytes to each peer every 2 s during a shortage. After a stall, the center can be slow for those 2 s.
 
 **Revert.** The fix was reverted once, because a fault test failed with it. The cause was [an older defect](lag-counted-twice.md).
+On real processes and an overloaded machine, five of six stars then reached 64 to 74 blocks in 20 s. One had 23 and 9, for an unknown reason. A star without faults varied from 28 to 72 there.
 
 **Wrong guess.** Idle rounds give the estimator no sample, so we suspected that the timeout fed itself. Traces of real processes showed the center's mode instead.
