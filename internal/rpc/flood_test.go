@@ -1,7 +1,6 @@
 package rpc_test
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -96,8 +95,7 @@ func TestServedCallsDoNotUseTheReadBudget(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	synctest.Test(t, func(t *testing.T) {
 		connection := startPipeServer(t, rpc.Config{Backend: ledger, Network: ledger.Network}, nil)(1)
-		httpClient := newHTTP2Client(t)
-		httpClient.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return connection, nil }
+		httpClient := newSingleConnectionClient(t, connection, true)
 		start := time.Now()
 		for range 2000 {
 			response, err := httpClient.Post("http://node"+rpc.PathPrefix+"Submit", "application/json", strings.NewReader("{}"))

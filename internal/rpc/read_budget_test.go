@@ -44,15 +44,19 @@ func (c bufferedConnection) forwardWrites(ctx context.Context) {
 	}
 }
 
+// newSingleConnectionClient bypasses the pool of http.Transport, which may dial a second time and then close socket as redundant.
 func newSingleConnectionClient(t *testing.T, socket net.Conn, isHTTP2 bool) *http.Client {
 	connection := bufferedConnection{socket, make(chan []byte, 1<<15)}
 	go connection.forwardWrites(t.Context())
-	httpClient := &http.Client{Transport: &http.Transport{}}
+	transport := &http.Transport{}
 	if isHTTP2 {
-		httpClient = newHTTP2Client(t)
+		transport = newHTTP2Client(t).Transport.(*http.Transport)
 	}
-	httpClient.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return connection, nil }
-	return httpClient
+	transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return connection, nil }
+	clientConnection, err := transport.NewClientConn(t.Context(), "http", "node:80")
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = clientConnection.Close() })
+	return &http.Client{Transport: clientConnection}
 }
 
 // postWithTimeout returns the status code, or 0 after a timeout or a reset.
