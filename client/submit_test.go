@@ -153,6 +153,7 @@ func TestFailoverFromStoppedNode(t *testing.T) {
 
 func TestRefusalsAndUnknownResults(t *testing.T) {
 	t.Parallel()
+	loadProbe := testutil.StartLoadProbe(t)
 	ledger := rpctest.NewChain(t, "test")
 	client, _ := startClient(t, ledger, Config{}, nil, nil, nil, nil)
 	first := client.Submit(t.Context(), signTransfer(ledger, 0, 0, rpctest.InitialBalance+1), SubmitOptions{})
@@ -170,7 +171,7 @@ func TestRefusalsAndUnknownResults(t *testing.T) {
 	expectResult(t, client.Submit(t.Context(), Transfer{Amount: MaxAmount + 1}, SubmitOptions{}), StatusRefused, ReasonInvalidTransfer)
 	expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{Threshold: 67}), StatusRefused, ReasonInvalidTransfer)
 	// A transfer that is not written within its timeout is refused.
-	const timeout = 10 * time.Second
+	timeout := loadProbe.SelectTimeout(time.Second, 10*time.Second)
 	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 5, 1), SubmitOptions{Timeout: timeout}),
 		StatusUnknown, ReasonTimeout)
 	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 1, 0, 1),
@@ -270,6 +271,7 @@ func (s uncancelableService) GetCommitChain(
 
 func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	t.Parallel()
+	loadProbe := testutil.StartLoadProbe(t)
 	ledger, leaderIndex := rpctest.NewChain(t, "test"), new(ValidatorIndex(2))
 	leader := ledger.StartServer(t, rpc.Config{ValidatorIndex: leaderIndex})
 	config := Config{Nodes: []string{leader.URL}}
@@ -293,7 +295,8 @@ func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
 	client.submitter.mutex.Unlock()
 	// Without the hint, a query reaches at most 8 of the 21 nodes within DefaultTimeout.
 	for senderIndex := 1; senderIndex <= 15; senderIndex++ {
-		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1), SubmitOptions{}), StatusFinal, "")
+		options := SubmitOptions{Timeout: loadProbe.SelectTimeout(9*time.Second, DefaultTimeout)}
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1), options), StatusFinal, "")
 	}
 }
 

@@ -8,7 +8,7 @@
 The devnet read the nonce of its sample transfer once, and exited on the same responses.
 
 **Fix.** The audit repeats an account read or a scrape after such a response or a timeout, within its limit of one minute. Once the drain has ended, a retry stops the status polls, so a node gets no more time to return.
-The last status request to the archive has the same limit instead of 3 s. The devnet repeats the nonce read within its start timeout.
+The last status request to the archive is repeated too. The report counts these as `audit_retries`, and the tests allow none on an idle machine. The devnet repeats the nonce read within its start timeout.
 
 **Tests.** `TestAuditReadsEveryAccountOfANodeThatIsBrieflyBehind`, `TestRetriesOfTheAuditEndAndDoNotExtendTheDrain` and `TestSampleTransferOutlastsABriefStall` fail without the retries.
 

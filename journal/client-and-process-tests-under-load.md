@@ -7,13 +7,17 @@
 | test | cause | change |
 | --- | --- | --- |
 | `TestFailoverFromFaultyEntryNode`, `TestStaleNonceIsDecidedDespiteASilentNode` | After 1 s, a hedge ended the submission before the faulty node had received it. | The honest nodes hold their responses until it has. Both fail without hedges. |
-| `TestCertificateIsRequestedFromTheHintedLeader` | The second hedge cancels the call to the leader after 0.9 s. | The test keeps that call open. It has 15 transfers of 30 s instead of 10 of 9 s, and fails without the hint. |
+| `TestCertificateIsRequestedFromTheHintedLeader` | The second hedge cancels the call to the leader after 0.9 s. | The test keeps that call open. It has 15 transfers instead of 10, with 30 s instead of 9 s on a busy machine, and fails without the hint. |
 | `TestFinalTransferIsResubmittedAfterRestarts` | The rebuild of the index exceeded the 3 s that a submission waits. | It runs in virtual time. |
-| `runCommand` and `requireTransfer` in `cmd/bulrush` | A command met a node that was `no_quorum` or `catching_up` after a stall. | They repeat the command after these responses only, with the nonce that the error names. Expected failures and the resend without a quorum still run once. |
-| `requireSuccess` in `cmd/bulrush-testbed` | It accepted clients that were behind schedule, but required their unsent transfers to be final. | Every sent transfer must be final. |
-| `TestHostsResumeAfterAnExternalPowerLoss` | The start of the processes, at a low priority, used up the drain of 20 s. | The drain is 2 min, and the 20 s count from the readiness of all nodes. The limit of 10 rounds remains. |
+| `runCommand` and `requireTransfer` in `cmd/bulrush` | A command met a node that was `no_quorum` or `catching_up` after a stall. | On a busy machine they repeat the command after these responses, with the nonce that the error names. Expected failures and the resend without a quorum still run once. |
+| `requireSuccess` in `cmd/bulrush-testbed` | It accepted clients that were behind schedule, but required their unsent transfers to be final. | Only a busy machine may leave transfers unsent. `TestGeneratorSendsItsWholeScheduleInVirtualTime` checks the schedule on any machine. |
+| `TestHostsResumeAfterAnExternalPowerLoss` | The start of the processes, at a low priority, used up the drain of 20 s. | The drain is 2 min, and the test checks the 20 s itself. On a busy machine they count from the readiness of all nodes. The limit of 10 rounds remains. |
 
-The last three are less strict: they no longer fail on a brief stall, a late client or a slow start, which a real-time test cannot tell from a busy machine.
+`testutil.LoadProbe` decides whether the machine was busy during a test, from its own timer and fsync and the kernel's count of runnable threads. On an idle machine every earlier limit applies.
+A first version of the last three changes had no probe, and was refused as less strict.
+
+With the probe fixed at idle, the tests pass, and each of these mutations fails one: a node that is unavailable for 5 s at a transfer, or during the audit; a restart that takes 30 s longer; two unsent transfers.
+On a busy machine only the last is detected, so run `go test ./cmd/bulrush-testbed` and `go test ./cmd/bulrush` alone to check the others.
 The [audit and the devnet](brief-unavailability-in-tools.md) had a related bug.
 
 ## Found by reading
@@ -25,7 +29,7 @@ The [audit and the devnet](brief-unavailability-in-tools.md) had a related bug.
 
 ## Longer timeouts
 
-These tests needed a response within 1 to 5 s. They have the same assertions with 10 s or the command's default, so a longer pause still fails them. Only the first was seen to fail.
+These tests needed a response within 1 to 5 s. Once the probe has seen a busy machine they allow 10 to 30 s, so a longer pause, or the first one, still fails them. Only the first was seen to fail.
 
 - `internal/cli`: `TestAdvancingHistoryPageRestartsTheTimeout`, `TestFixedCommandsAndFields`, `TestUnknownPaymentKeepsItsNonceAndIsResent`, `TestThresholdIsDecimal`
 - `client`: `TestRefusalsAndUnknownResults`

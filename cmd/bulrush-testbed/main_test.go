@@ -47,6 +47,7 @@ func TestMain(m *testing.M) {
 type fixture struct {
 	*testing.T
 	directory string
+	loadProbe *testutil.LoadProbe
 }
 
 const commonScenarioText = `
@@ -58,7 +59,7 @@ readers: [{threshold: 33, count: 1}]
 
 func newFixture(t *testing.T, scenarioText string) fixture {
 	t.Parallel()
-	f := fixture{t, t.TempDir()}
+	f := fixture{t, t.TempDir(), testutil.StartLoadProbe(t)}
 	if err := os.WriteFile(filepath.Join(f.directory, "test.yaml"), []byte(commonScenarioText+scenarioText), 0o644); err != nil {
 		t.Fatal(err)
 	}
@@ -82,7 +83,7 @@ func (f fixture) buildRunCommand(arguments ...string) *exec.Cmd {
 
 // requireSuccess runs a command that writes a report, and returns that report. It
 // accepts only the violations that say that this machine was too busy to keep the schedule.
-// Every transfer that was sent must be final.
+// Only a busy machine may leave transfers unsent or make the audit repeat a read.
 func (f fixture) requireSuccess(command *exec.Cmd) (result report.Report) {
 	output, commandError := command.CombinedOutput()
 	encoded, err := os.ReadFile(filepath.Join(f.directory, "out", "report.json"))
@@ -91,6 +92,9 @@ func (f fixture) requireSuccess(command *exec.Cmd) (result report.Report) {
 	}
 	isBroken := slices.ContainsFunc(result.Violations, func(violation report.Violation) bool { return !strings.HasSuffix(violation.Rule, "_behind_schedule") })
 	sentCount := result.Offered - result.Results["valid/unsent"]
+	if !f.loadProbe.WasBusy() {
+		isBroken = isBroken || sentCount != result.Offered || result.ClientCounters["audit_retries"] != 0
+	}
 	if err != nil || isBroken || (commandError != nil) != (len(result.Violations) > 0) || result.Final == 0 || result.Final != sentCount {
 		f.Fatalf("%v: %v; read the report: %v\n%s", command.Args[1:], commandError, err, output)
 	}
@@ -216,11 +220,15 @@ func (r *distributedRun) listHomes() (directories []string) {
 }
 
 // waitUntilReady reports whether every node is ready before deadline.
-func (r *distributedRun) waitUntilReady(deadline time.Time) bool {
+func (r *distributedRun) waitUntilReady(validatorPath string, deadline time.Time) bool {
 	const nodeCount, portsPerNode, metricsPortOffset = 5, 3, 2
 	httpClient, readyCount := http.Client{Timeout: time.Second}, 0
 	for ; readyCount < nodeCount && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		response, err := httpClient.Get(fmt.Sprintf("http://127.0.0.1:%d/readyz", r.basePort+readyCount*portsPerNode+metricsPortOffset))
+		path := validatorPath
+		if readyCount == nodeCount-1 {
+			path = "/readyz" // The archive never votes.
+		}
+		response, err := httpClient.Get(fmt.Sprintf("http://127.0.0.1:%d%s", r.basePort+readyCount*portsPerNode+metricsPortOffset, path))
 		if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 			readyCount++
 		}
@@ -240,7 +248,7 @@ faults: [{kind: power_loss, percent: 100, at: 1s, duration: 7s, external: true}]
 	// The hosts need their start time in advance, so a slow machine repeats the setup with a later one.
 	setupTimeout := 8 * time.Second
 	run := f.startDistributedRun(setupTimeout)
-	for !run.waitUntilReady(run.startTime) {
+	for !run.waitUntilReady("/readyz", run.startTime) {
 		for _, command := range run.commands {
 			_, _ = command.Process.Signal(syscall.SIGTERM), command.Wait()
 		}
@@ -269,7 +277,7 @@ faults: [{kind: power_loss, percent: 100, at: 1s, duration: 7s, external: true}]
 			run.startHost(index)
 		}
 	}
-	if !run.waitUntilReady(time.Now().Add(maxSetupTimeout)) {
+	if !run.waitUntilReady("/readyz/voting", time.Now().Add(maxSetupTimeout)) {
 		t.Errorf("the restarted nodes were not ready within %s", maxSetupTimeout)
 	}
 	readyOffset := time.Since(run.startTime)
@@ -279,10 +287,13 @@ faults: [{kind: power_loss, percent: 100, at: 1s, duration: 7s, external: true}]
 		}
 	}
 	f.requireSuccess(f.buildCommand("check", "out"))
-	// The limit excludes the start of the processes, which has a low priority and takes long on a busy machine.
-	const maxRecoveryTime = 20 * time.Second
-	if recoveryTime := f.findLastResultOffset() - readyOffset; recoveryTime > maxRecoveryTime {
-		t.Errorf("the last transfer was final %s after the nodes were ready, expected at most %s", recoveryTime, maxRecoveryTime)
+	const faultEnd, maxRecoveryTime = 8 * time.Second, 20 * time.Second
+	limit := faultEnd + maxRecoveryTime
+	if f.loadProbe.WasBusy() {
+		limit = readyOffset + maxRecoveryTime // A process starts at a low priority.
+	}
+	if resultOffset := f.findLastResultOffset(); max(readyOffset, resultOffset) > limit {
+		t.Errorf("the nodes were ready at %s and the last transfer was final at %s, expected at most %s", readyOffset, resultOffset, limit)
 	}
 	if count := f.countFaults()["power_loss"]; count != 5 {
 		t.Errorf("%d nodes recorded the power loss, expected 5", count)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -93,7 +94,8 @@ func TestArchiveServesItsBlocksAfterItsNetworkHasEnded(t *testing.T) {
 		w.waitForOutput(paid.ID, "history %s --to %d --node %s", payee, paid.Height, url)
 		w.waitForOutput("", "proof %s --out proof.json --node %s", paid.ID, url)
 		w.waitForOutput("applied", "verify proof.json")
-		w.requireFailure("catching_up", "lookup %s --node %s --genesis first/genesis.json", payee, url)
+		w.requireFailure("catching_up", "lookup %s --node %s --timeout %s --genesis first/genesis.json",
+			payee, url, w.loadProbe.SelectTimeout(time.Second, 30*time.Second))
 		w.killProcess(process)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -121,7 +122,8 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 		testutil.RequireNoError(t, os.RemoveAll(w.getPath(getHome("first", index))))
 	}
 	w.waitForStatus(w.getURL(0), "no_quorum", 0)
-	w.requireFailure("no_quorum", "transfer --node %s --key payee.key --to %s --amount 1 --nonce 0", w.getURL(0), payer)
+	w.requireFailure("no_quorum", "transfer --node %s --key payee.key --to %s --amount 1 --nonce 0 --timeout %s",
+		w.getURL(0), payer, w.loadProbe.SelectTimeout(3*time.Second, 30*time.Second))
 	w.requireFailure("in use by another process", "export --home first-0 --out export-0.csv")
 	w.stopProcess(processes[0])
 	w.killProcess(processes[1])

@@ -53,6 +53,7 @@ type workspace struct {
 	t         *testing.T
 	directory string
 	basePort  int
+	loadProbe *testutil.LoadProbe
 	// executable runs the commands. It is the test executable unless a test replaces it.
 	executable string
 	// eraRounds and snapshotInterval are the genesis parameters of launchNetwork.
@@ -68,6 +69,7 @@ func newWorkspace(t *testing.T) *workspace {
 	executable, err := os.Executable()
 	testutil.RequireNoError(t, err)
 	w := &workspace{t: t, directory: t.TempDir(), basePort: basePort, executable: executable, eraRounds: 8, snapshotInterval: 8}
+	w.loadProbe = testutil.StartLoadProbe(t)
 	t.Cleanup(func() {
 		processLogs, _ := filepath.Glob(w.getPath("*.log"))
 		devnetLogs, _ := filepath.Glob(w.getPath("*/*/node.log"))
@@ -111,13 +113,13 @@ var (
 )
 
 // tryUntilAvailable is tryCommand for a network that has a quorum. A correct node is unavailable after any
-// stall of 2 s, as on a busy machine. Only then the command is repeated, with the nonce that its error names.
+// stall of 2 s. Only on a busy machine the command is then repeated, with the nonce that its error names.
 func (w *workspace) tryUntilAvailable(format string, arguments ...any) (output string, err error) {
 	w.t.Helper()
 	commandLine, nonceFlag := fmt.Sprintf(format, arguments...), ""
 	waitUntil(w.t, func() error {
 		output, err = w.tryCommand("%s %s", commandLine, nonceFlag)
-		if !unavailablePattern.MatchString(fmt.Sprint(err)) {
+		if !unavailablePattern.MatchString(fmt.Sprint(err)) || !w.loadProbe.WasBusy() {
 			return nil
 		}
 		if match := retryNoncePattern.FindStringSubmatch(err.Error()); match != nil {

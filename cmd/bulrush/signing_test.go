@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -55,7 +56,8 @@ func TestRebuiltSigningStateResumesTheSameChain(t *testing.T) {
 	processes, _, payee := w.launchFundedNetwork()
 	w.requireTransfer(w.getURL(0), "payer.key", payee, 5000)
 	w.waitForStatus(w.getURL(0), "voting", 1)
-	const rebuild = "rebuild-signing-state --home "
+	const rebuild = "rebuild-signing-state --response-timeout %s --home "
+	getTimeout := func() time.Duration { return w.loadProbe.SelectTimeout(5*time.Second, 15*time.Second) }
 	for _, index := range []int{2, 3} {
 		w.replaceDisk(processes[index], index)
 	}
@@ -75,8 +77,8 @@ func TestRebuiltSigningStateResumesTheSameChain(t *testing.T) {
 		w.waitForSuccess("status --node %s", w.getURL(index))
 	}
 	w.stopProcess(processes[2])
-	w.requireFailure("Weight 1 has not responded: operator-3", rebuild+"first-2")
-	w.runCommand(rebuild + "first-2 --accept-risk")
+	w.requireFailure("Weight 1 has not responded: operator-3", rebuild+"first-2", getTimeout())
+	w.runCommand(rebuild+"first-2 --accept-risk", getTimeout())
 	w.startNode(getHome("first", 2))
 	// Until then node 0 is in the state no_quorum, which the transfer command reports at once.
 	w.waitForStatus(w.getURL(0), "voting", 0)

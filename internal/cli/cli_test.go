@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // fixture has the file layout of a devnet.
@@ -25,6 +27,12 @@ type fixture struct {
 	t                                *testing.T
 	ledger                           *rpctest.Chain
 	url, keyPath, genesisPath, payee string
+	loadProbe                        *testutil.LoadProbe
+}
+
+// selectTimeout returns idleTimeout unless the machine has been busy.
+func (f *fixture) selectTimeout(idleTimeout time.Duration) time.Duration {
+	return f.loadProbe.SelectTimeout(idleTimeout, defaultQueryTimeout)
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -33,7 +41,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{
 		t: t, ledger: ledger, keyPath: filepath.Join(directory, accountsDirectory, "payer.key"), genesisPath: filepath.Join(directory, "genesis.json"),
 		url:   ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: rpctest.DeriveKey("faucet", 0), Amount: 5000, GrantsPerHour: 1}}).URL,
-		payee: rpctest.DeriveKey("account", 1).GetPublicKey().String(),
+		payee: rpctest.DeriveKey("account", 1).GetPublicKey().String(), loadProbe: testutil.StartLoadProbe(t),
 	}
 	if err := errors.Join(os.Mkdir(filepath.Dir(f.keyPath), 0o700), rpctest.DeriveKey("account", 0).Save(f.keyPath), os.WriteFile(f.genesisPath, ledger.Genesis, 0o600)); err != nil {
 		t.Fatal(err)
@@ -92,7 +100,7 @@ func TestFixedCommandsAndFields(t *testing.T) {
 	f.expectJSON(true, final, f.buildTransferArguments(f.url, "--nonce", "0")...)
 	f.expectJSON(true, final, "lookup", f.computeID(0), "--node", f.url)
 	f.expectJSON(false, formatLine(`{"status":"refused","reason":"stale_nonce","outcome":"","height":0}`), f.buildTransferArguments(f.url, "--nonce", "0", "--amount", "3")...)
-	f.expectJSON(false, formatLine(`{"status":"unknown","reason":"timeout","id":%q}`, f.computeID(9)), f.buildTransferArguments(f.url, "--nonce", "9", "--timeout", defaultQueryTimeout.String())...)
+	f.expectJSON(false, formatLine(`{"status":"unknown","reason":"timeout","id":%q}`, f.computeID(9)), f.buildTransferArguments(f.url, "--nonce", "9", "--timeout", f.selectTimeout(3*time.Second).String())...)
 	f.expectJSON(false, formatLine(`{"status":"final","outcome":"insufficient_funds"}`), f.buildTransferArguments(f.url, "--amount", "9007199254740991")...)
 	f.expectJSON(true, formatLine(`{"balance":1000010,"nonce":0,"height":2}`), "account", f.payee, "--node", f.url)
 	f.expectJSON(true, formatLine(`{"state":"voting","era":0,"round":0,"finalized_height":2,"earliest_height":1}`), "status", "--node", f.url)
@@ -103,7 +111,7 @@ func TestFixedCommandsAndFields(t *testing.T) {
 	first := formatLine(`{"height":1,"hash":"%s","transfers":[{"id":%q,"outcome":"applied"}]}`, block.Commit.BlockID, f.computeID(0))
 	f.expectJSON(true, first, "blocks", "--node", f.url, "--from", "1", "--to", "1")
 	f.expectJSON(true, append(first, `{"height":2}`), "blocks", "--node", f.url)
-	f.expectJSON(false, formatLine(`{"height":2}`), "blocks", "--node", f.url, "--from", "2", "--to", "3", "--timeout", defaultQueryTimeout.String())
+	f.expectJSON(false, formatLine(`{"height":2}`), "blocks", "--node", f.url, "--from", "2", "--to", "3", "--timeout", f.selectTimeout(3*time.Second).String())
 	f.expectJSON(true, []string{`{"height":1,"amount":10,"nonce":0}`, `{"height":2,"nonce":1}`}, "history", f.payee, "--node", f.url)
 	f.expectJSON(true, formatLine(`{"status":"final","amount":5000}`), "faucet", f.payee, "--node", f.url)
 }

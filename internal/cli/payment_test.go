@@ -97,7 +97,7 @@ func (b droppingBackend) Submit(ctx context.Context, request *api.SubmitRequest,
 func TestUnknownPaymentKeepsItsNonceAndIsResent(t *testing.T) {
 	f := newFixture(t)
 	url := f.ledger.StartServer(t, rpc.Config{Backend: droppingBackend{f.ledger}}).URL
-	f.expectJSON(false, formatLine(`{"status":"unknown","nonce":0}`), f.buildTransferArguments(url, "--timeout", defaultQueryTimeout.String())...)
+	f.expectJSON(false, formatLine(`{"status":"unknown","nonce":0}`), f.buildTransferArguments(url, "--timeout", f.selectTimeout(3*time.Second).String())...)
 	f.expectJSON(true, formatLine(`{"status":"final","nonce":1}`), f.buildTransferArguments(f.url)...)
 	f.expectJSON(true, formatLine(`{"id":%q}`, f.computeID(0)), f.buildTransferArguments(f.url, "--nonce", "0")...)
 	f.expectPaidTotal(20)

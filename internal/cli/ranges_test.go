@@ -79,23 +79,25 @@ func TestFalseHeightDoesNotExhaustTheDefaultTimeout(t *testing.T) {
 	}
 }
 
-// slowPageBackend returns an empty history page of one block after 300 ms.
-type slowPageBackend struct{ *rpctest.Chain }
+// slowPageBackend returns an empty history page of one block after delay.
+type slowPageBackend struct {
+	*rpctest.Chain
+	delay time.Duration
+}
 
-func (slowPageBackend) ListAccountTransfers(_ context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
-	time.Sleep(300 * time.Millisecond)
+func (b slowPageBackend) ListAccountTransfers(_ context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
+	time.Sleep(b.delay)
 	return api.HistoryPage{Next: &api.Position{Height: request.From.Height + 1}}, nil
 }
 
 func TestAdvancingHistoryPageRestartsTheTimeout(t *testing.T) {
-	const timeout = defaultQueryTimeout
 	f := newFixture(t)
 	for nonce := range uint64(40) {
 		f.ledger.Order(f.ledger.SignTransfer(2, nonce, 1))
 	}
-	startTime := time.Now()
+	timeout, startTime := f.selectTimeout(3*time.Second), time.Now()
 	_, err := f.runCommand("history", f.payee, "--to", "35", "--timeout", timeout.String(),
-		"--node", f.ledger.StartServer(t, rpc.Config{Backend: slowPageBackend{f.ledger}}).URL)
+		"--node", f.ledger.StartServer(t, rpc.Config{Backend: slowPageBackend{f.ledger, timeout / 30}}).URL)
 	if elapsed := time.Since(startTime); err != nil || elapsed < timeout {
 		t.Errorf("the error is %v after %s, expected success after more than %s", err, elapsed, timeout)
 	}
@@ -138,7 +140,7 @@ func TestFailedOutputDoesNotHideAPayment(t *testing.T) {
 
 func TestThresholdIsDecimal(t *testing.T) {
 	f := newFixture(t)
-	if _, err := f.runCommand(f.buildTransferArguments(f.url, "--threshold", "067", "--timeout", defaultQueryTimeout.String())...); err == nil || !strings.Contains(err.Error(), "is 67") {
+	if _, err := f.runCommand(f.buildTransferArguments(f.url, "--threshold", "067", "--timeout", f.selectTimeout(time.Second).String())...); err == nil || !strings.Contains(err.Error(), "is 67") {
 		t.Errorf("the error is %v, expected one for the threshold 67", err)
 	}
 }

@@ -3,6 +3,7 @@ package load
 import (
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/client"
@@ -75,6 +76,22 @@ func TestGeneratorSendsEveryKindWithoutWaitingForResponses(t *testing.T) {
 	if replayCount := run.Workload.Len() - len(sendCounts); len(kindCounts) != 7 || replayCount != kindCounts[workload.KindReplay] || badSignatureCount != kindCounts[workload.KindBadSignature] {
 		t.Errorf("sent %d replays and %d bad signatures, expected those of %v with all 7 kinds", replayCount, badSignatureCount, kindCounts)
 	}
+}
+
+func TestGeneratorSendsItsWholeScheduleInVirtualTime(t *testing.T) {
+	run := recordtest.NewRun(t, "{duration: 6s, warm_up: 0s, groups: [{name: honest, count: 4}], accounts: {count: 1000}, load: {rate: 50}}")
+	synctest.Test(t, func(t *testing.T) {
+		run.Start = time.Now()
+		generator := newGenerator(run, func(_ client.Transfer, _ client.SubmitOptions, deliver func(client.Result)) {
+			deliver(client.Result{Status: client.StatusFinal})
+		})
+		generator.sendAll(t.Context(), 0)
+		for index := range 300 {
+			if result := generator.results[index].Result; result != record.ResultFinal {
+				t.Fatalf("submission %d is %s, expected final", index, result)
+			}
+		}
+	})
 }
 
 func TestAbandonedNonceIsReused(t *testing.T) {

@@ -140,7 +140,7 @@ func (m *Monitor) Finish(ctx context.Context) {
 	m.waitForNodes(ctx, nodes)
 	summaries := m.auditNodes(ctx, nodes, m.readCurrentState, readStoredOrder)
 	if m.archive != nil {
-		m.archive.waitForEnd(ctx)
+		m.archive.waitForEnd(ctx, m)
 	}
 	m.cancel()
 	m.running.Wait()

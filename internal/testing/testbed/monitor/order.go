@@ -81,14 +81,18 @@ func (r *orderReader) compactBlock(block *client.Block, verifier chain.Verifier)
 }
 
 // waitForEnd returns once the order has been read up to the archive's current height.
-func (r *orderReader) waitForEnd(ctx context.Context) {
+func (r *orderReader) waitForEnd(ctx context.Context, m *Monitor) {
 	// Other hosts read their accounts at this time, and those heights must be part of the order.
 	if r.Plan.Placement.IsDistributed {
 		r.SleepUntil(ctx, r.Plan.Duration+r.Plan.Drain+accountReadTime)
 	}
 	statusContext, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
-	status, err := r.node.client.GetStatus(statusContext)
+	status, err := retryWhileUnavailable(statusContext, m, func() (client.NodeStatus, error) {
+		requestContext, cancel := context.WithTimeout(statusContext, requestTimeout)
+		defer cancel()
+		return r.node.client.GetStatus(requestContext)
+	})
 	if err != nil {
 		r.addProblem(err.Error())
 		return

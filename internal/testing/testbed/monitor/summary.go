@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulrush-network/bulrush/client"
@@ -63,9 +64,11 @@ func (m *Monitor) auditNodes(ctx context.Context, nodes []*watchedNode, readStat
 func retryWhileUnavailable[T any](ctx context.Context, m *Monitor, read func() (T, error)) (T, error) {
 	for {
 		value, err := read()
-		if ctx.Err() != nil || (!os.IsTimeout(err) && !slices.Contains(transientReasons, client.GetFailureReason(err))) {
+		isTimeout := os.IsTimeout(err) || errors.Is(err, context.DeadlineExceeded) || connect.CodeOf(err) == connect.CodeDeadlineExceeded
+		if ctx.Err() != nil || (!isTimeout && !slices.Contains(transientReasons, client.GetFailureReason(err))) {
 			return value, err
 		}
+		m.recorder.AddClientCounters(map[string]int{"audit_retries": 1})
 		if m.run.GetOffset() > m.run.Plan.Duration+m.run.Plan.Drain {
 			m.stopPollers() // Statuses during the retries would extend the drain.
 		}

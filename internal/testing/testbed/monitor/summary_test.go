@@ -65,12 +65,17 @@ func TestAuditReadsEveryAccountOfANodeThatIsBrieflyBehind(t *testing.T) {
 	nodeClient, err := client.New(client.Config{Nodes: []string{url}, Network: run.BuildClientNetwork(), SkipProofs: true})
 	testutil.RequireNoError(t, err)
 	defer nodeClient.Close()
-	m, summary := &Monitor{run: run, stopPollers: func() {}}, new(record.NodeSummary)
+	m, summary := &Monitor{run: run, recorder: record.NewRecorder(run, 0), stopPollers: func() {}}, new(record.NodeSummary)
 	testutil.RequireNoError(t, m.readAccounts(t.Context(), &watchedNode{Node: &run.Plan.Nodes[0], client: nodeClient}, summary))
 	isUnread := func(account record.Account) bool { return account.Balance != rpctest.InitialBalance }
 	if !backend.hasFailed.Load() || slices.ContainsFunc(summary.Accounts, isUnread) {
 		t.Errorf("the accounts are %+v, expected all balances after one failed call", summary.Accounts)
 	}
+	m.recorder.Update(func(host *record.Host) {
+		if count := host.ClientCounters["audit_retries"]; count != 1 {
+			t.Errorf("audit_retries is %d, expected 1", count)
+		}
+	})
 }
 
 func TestRetriesOfTheAuditEndAndDoNotExtendTheDrain(t *testing.T) {
@@ -78,7 +83,7 @@ func TestRetriesOfTheAuditEndAndDoNotExtendTheDrain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		run.Start = time.Now()
 		drainEnd, stopOffset := run.Plan.Duration+run.Plan.Drain, scenario.Never
-		m := &Monitor{run: run, stopPollers: func() { stopOffset = min(stopOffset, run.GetOffset()) }}
+		m := &Monitor{run: run, recorder: record.NewRecorder(run, 0), stopPollers: func() { stopOffset = min(stopOffset, run.GetOffset()) }}
 		ctx, cancel := context.WithTimeout(t.Context(), drainEnd+summaryTimeout)
 		defer cancel()
 		_, err := retryWhileUnavailable(ctx, m, func() (int, error) { return 0, &api.UnavailableError{Reason: api.ReasonCatchingUp} })
