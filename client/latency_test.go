@@ -39,6 +39,8 @@ type latencyScenario struct {
 	configureNode, injectFault func(index int, node *modelNode)
 	// stallTime stops the rounds at modelFaultTime. After faultDuration, if it is set, every node is honest again.
 	stallTime, faultDuration time.Duration
+	// maxP90 limits the mean of runCount runs, since the client chooses its nodes at random. 0 selects 1.
+	runCount int
 
 	// Every transfer must become final. A zero limit does not apply.
 	maxP90, maxP99                             time.Duration
@@ -196,8 +198,8 @@ func listLatencyScenarios() []latencyScenario {
 			minUsedNodeCount: 12},
 		{name: "hostile mix", configureNode: configureHostileMix, maxP99: 250 * millisecond, maxCopiesPerTransfer: 1.02},
 		{name: "busiest nodes slow down", injectFault: slowDownBusiest, maxP90: 220 * millisecond},
-		{name: "8 sites", configureNode: configureSites, configureModel: lengthenRounds, maxP90: 900 * millisecond,
-			minUsedNodeCount: 12},
+		{name: "8 sites", configureNode: configureSites, configureModel: lengthenRounds, maxP90: 865 * millisecond,
+			minUsedNodeCount: 12, runCount: 4},
 		{name: "90 nodes go silent", injectFault: setBehavior(90, behaviorSilent), maxP99: 750 * millisecond},
 		{name: "90 nodes are killed", injectFault: setBehavior(90, behaviorKilled), maxP99: 750 * millisecond},
 		{name: "90 nodes lose the quorum", injectFault: setBehavior(90, behaviorNoQuorum), maxP99: 750 * millisecond},
@@ -231,18 +233,31 @@ func TestLatency(t *testing.T) {
 	for _, scenario := range listLatencyScenarios() {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
-			var report latencyReport
-			synctest.Test(t, func(t *testing.T) { report = scenario.runLoad(t) })
-			p90, p99 := report.getPercentile(90), report.getPercentile(99)
-			t.Logf("%s: p50 %s, p90 %s, p99 %s, max %s, %.3f copies per transfer, %d nodes, %.0f messages/s", scenario.name,
-				report.getPercentile(50), p90, p99, report.getPercentile(100), report.copiesPerTransfer, report.usedNodeCount,
-				report.messagesPerSecond)
-			if p90 > cmp.Or(scenario.maxP90, p90) || p99 > cmp.Or(scenario.maxP99, p99) ||
-				report.usedNodeCount < scenario.minUsedNodeCount ||
-				report.copiesPerTransfer > cmp.Or(scenario.maxCopiesPerTransfer, math.Inf(1)) ||
-				report.messagesPerSecond > cmp.Or(scenario.maxMessagesPerSecond, math.Inf(1)) {
-				t.Errorf("the run exceeds a limit of %+v", scenario)
+			runCount := cmp.Or(scenario.runCount, 1)
+			var meanP90 time.Duration
+			for range runCount {
+				meanP90 += checkRun(t, &scenario) / time.Duration(runCount)
+			}
+			if meanP90 > cmp.Or(scenario.maxP90, meanP90) {
+				t.Errorf("the mean p90 of %d runs is %s, expected at most %s", runCount, meanP90, scenario.maxP90)
 			}
 		})
 	}
+}
+
+// checkRun applies every limit but maxP90 to one run, and returns its p90.
+func checkRun(t *testing.T, scenario *latencyScenario) time.Duration {
+	var report latencyReport
+	synctest.Test(t, func(t *testing.T) { report = scenario.runLoad(t) })
+	p90, p99 := report.getPercentile(90), report.getPercentile(99)
+	t.Logf("%s: p50 %s, p90 %s, p99 %s, max %s, %.3f copies per transfer, %d nodes, %.0f messages/s", scenario.name,
+		report.getPercentile(50), p90, p99, report.getPercentile(100), report.copiesPerTransfer, report.usedNodeCount,
+		report.messagesPerSecond)
+	if p99 > cmp.Or(scenario.maxP99, p99) ||
+		report.usedNodeCount < scenario.minUsedNodeCount ||
+		report.copiesPerTransfer > cmp.Or(scenario.maxCopiesPerTransfer, math.Inf(1)) ||
+		report.messagesPerSecond > cmp.Or(scenario.maxMessagesPerSecond, math.Inf(1)) {
+		t.Errorf("the run exceeds a limit of %+v", scenario)
+	}
+	return p90
 }
