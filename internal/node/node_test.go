@@ -148,9 +148,9 @@ func requireFinalTransfer(t *testing.T, nodeClient *client.Client, key *keys.Pri
 	testutil.WaitUntil(t, testTimeout, "the wallet has signed the transfer", func() bool {
 		result, err = nodeClient.NewWallet(key.ToEd25519()).Send(t.Context(), keys.Generate().GetPublicKey(), 5000, client.SubmitOptions{Timeout: testTimeout})
 		stallReasons := []client.Reason{client.ReasonCatchingUp, client.ReasonNoQuorum, client.ReasonTimeout}
-		// The timeout of the wait for the node's threshold has CodeUnavailable, and no reason that the client decodes.
+		// The timeout of the wait for the node's threshold has no reason that the client decodes.
 		isStalled := slices.Contains(stallReasons, client.GetFailureReason(err)) || errors.Is(err, context.DeadlineExceeded) ||
-			connect.CodeOf(err) == connect.CodeDeadlineExceeded || connect.CodeOf(err) == connect.CodeUnavailable
+			connect.CodeOf(err) == connect.CodeDeadlineExceeded || strings.Contains(fmt.Sprint(err), "node is unavailable: timeout")
 		return !isStalled || !strings.HasPrefix(err.Error(), "read the nonce")
 	})
 	if err != nil || result.Status != client.StatusFinal || result.Outcome != client.Applied {

@@ -29,24 +29,29 @@ import (
 
 // delayUntilRefusal slows link until a submission gets the reason catching_up between two statuses with expectedReason.
 // A node that takes transfers would find its signature invalid. link stretches a stall of the network fivefold,
-// and no_quorum then replaces expectedReason, so the delay restarts from zero after each maxFaultDuration.
+// and its reason then replaces expectedReason. So if the node has another reason after restartAge, the delay restarts from zero.
 func (n *testNode) delayUntilRefusal(t *testing.T, link *laggingProcess, readyState, expectedReason string) {
 	t.Helper()
-	const maxFaultDuration, maxFaultCount = 3 * maxCitationLag, 8
-	hasReason := func() bool {
-		_, err := getResponseBody(http.DefaultClient, "http://"+n.settings.Metrics.ListenAddress+"/readyz", http.StatusServiceUnavailable, expectedReason)
-		return err == nil
+	const restartAge = 3 * maxCitationLag
+	// getReason returns "" for a ready node.
+	getReason := func() string {
+		body, _ := getResponseBody(http.DefaultClient, "http://"+n.settings.Metrics.ListenAddress+"/readyz", http.StatusServiceUnavailable, "")
+		return body
 	}
-	testutil.WaitUntil(t, maxFaultCount*maxFaultDuration, "the node refuses transfers with the reason "+expectedReason, func() bool {
+	testutil.WaitUntil(t, testTimeout, "the node refuses transfers with the reason "+expectedReason, func() (isRefused bool) {
 		link.isSlow.Store(false)
 		n.waitForMetricsPage(t, "/readyz", http.StatusOK, readyState)
 		link.isSlow.Store(true)
-		for start := time.Now(); time.Since(start) < maxFaultDuration; time.Sleep(50 * time.Millisecond) {
-			if hasReason() && strings.Contains(n.submitForgedTransfer(t), "catching_up") && hasReason() {
-				return true
+		start := time.Now()
+		testutil.WaitUntil(t, testTimeout, "the node refuses transfers or has another reason than "+expectedReason, func() bool {
+			time.Sleep(50 * time.Millisecond)
+			if reason := getReason(); !strings.Contains(reason, expectedReason) {
+				return reason != "" && time.Since(start) > restartAge
 			}
-		}
-		return false
+			isRefused = strings.Contains(n.submitForgedTransfer(t), "catching_up") && strings.Contains(getReason(), expectedReason)
+			return isRefused
+		})
+		return isRefused
 	})
 }
 
