@@ -8,4 +8,4 @@
 - **Cost.** After an export, scripts that choose nonces need the flag, and earlier versions need a genesis without the field.
 - **Tests.** `TestUnrecordedPaymentIsNotRepeatedAfterAnExport`, `TestExportFromHaltedNetworkLaunchesNewGenesis`.
 - **Remains.** A genesis without the field looks like a first chain (`TestKnownIssueGenesisWithoutAPredecessorRepeatsAnUnrecordedPayment`).
-- **The same mistake.** `transfer.js` paid again if its state was lost and the retry had the new `CHAIN_ID`. It now reads the genesis before an unrecorded `NONCE`, and takes `NONCE_CHAIN_ID` (`transfer.test.js`). That costs one call, and nothing is sent if it fails.
+- **The same mistake.** `transfer.js` paid again if its state was lost and the retry had the new `CHAIN_ID`. It now reads the genesis before an unrecorded `NONCE`, and takes `NONCE_CHAIN_ID` (`transfer.test.js`). That costs one call, and nothing is sent if it fails. If its node's genesis lacks the field, it too pays again unless it gets `NONCE_CHAIN_ID`, as one run on real processes showed.
