@@ -105,7 +105,8 @@ func checkKnownHeight(opened *home.Home, store *blockstore.Store) error {
 	}
 	if importedHeight := store.GetUnmergedImportHeight(); executedHeight < importedHeight {
 		return fmt.Errorf("`import` in %s has blocks up to height %d, which may be final, but the proven blocks end at height %d; "+
-			"copy all block files of their source and its `certificate` into it, or export from that source. "+
+			"export from their source, whose last blocks may have no certificate. "+
+			"Copying again helps only if `import` lacks a block file or the `certificate` of that source. "+
 			"To omit those blocks instead, move `import` out of that directory",
 			opened.GetPath(home.BlocksDirectory), importedHeight, executedHeight)
 	}
