@@ -255,6 +255,12 @@ func (p *payment) payWithGivenNonce(ctx context.Context) error {
 	}
 	p.submitPreceding(ctx, preceding)
 	result := p.submitTransfer(ctx, originKey)
+	if result.Status == client.StatusRefused && result.Reason == client.ReasonUnknownSender {
+		// The nodes may lack the block that funded the sender. readNonce waits for every block that was final before it.
+		if _, err := p.readNonce(ctx); err == nil && getRemainingTime(ctx) > 2*retryDelay {
+			result = p.submitTransfer(ctx, originKey)
+		}
+	}
 	p.recordResult(&result, true)
 	return p.reportResult(result)
 }
