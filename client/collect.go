@@ -22,6 +22,9 @@ type collectPolicy[T any] struct {
 	excluded []*node
 	// isSufficient, if set, ends the query before expectedCount responses.
 	isSufficient func([]queryResponse[T]) bool
+	// callsEveryNode is for a method that few nodes support. The nodes that remain stragglerTimeout after
+	// the first response are then called at once, and the last call has stragglerTimeout too.
+	callsEveryNode bool
 }
 
 // collectResponses returns the first policy.expectedCount successful responses to call, for a statement that has no proof.
@@ -56,6 +59,8 @@ func collectResponses[T any](
 	isComplete := func() bool {
 		return len(collected) >= policy.expectedCount || (policy.isSufficient != nil && policy.isSufficient(collected))
 	}
+	var callRemainingSignal <-chan time.Time
+	var stragglerTimer *time.Timer
 	for openCount > 0 && ctx.Err() == nil && !isComplete() {
 		select {
 		case response := <-responses:
@@ -63,12 +68,20 @@ func collectResponses[T any](
 			if response.err != nil {
 				failures.addError(inspector.nodes.recordQueryError(response.source, response.err))
 				startCall()
-			} else if collected = append(collected, response); len(collected) == 1 {
-				defer time.AfterFunc(inspector.stragglerTimeout, func() { cancel(nil) }).Stop()
+			} else if collected = append(collected, response); len(collected) == 1 && policy.callsEveryNode {
+				callRemainingSignal = time.After(inspector.stragglerTimeout)
 			}
 		case <-hedgeTicker.C:
 			startCall()
+		case <-callRemainingSignal:
+			for len(remaining) > 0 {
+				startCall()
+			}
 		case <-ctx.Done():
+		}
+		if stragglerTimer == nil && len(collected) > 0 && (!policy.callsEveryNode || len(remaining) == 0) {
+			stragglerTimer = time.AfterFunc(inspector.stragglerTimeout, func() { cancel(nil) })
+			defer stragglerTimer.Stop()
 		}
 	}
 	if len(collected) == 0 {

@@ -66,7 +66,7 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 	var excluded []*node
 	var verificationErr error
 	for len(excluded) < len(c.nodes.nodes) {
-		policy := collectPolicy[*historyResponse]{expectedCount: confirmationCount, excluded: excluded}
+		policy := collectPolicy[*historyResponse]{expectedCount: confirmationCount, excluded: excluded, callsEveryNode: true}
 		responses, err := collectResponses(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (*historyResponse, error) {
 			return c.readHistoryPage(ctx, target, request)
 		})
