@@ -1,8 +1,12 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // refuseEqualPayments brings nonces to maxSkippedCount skipped nonces.
@@ -49,4 +53,37 @@ func TestNoncesSkippedAfterAFalseReportBlockNoPayment(t *testing.T) {
 	expectNoError(t, err)
 	expectResult(t, result, StatusFinal, "")
 	expectReceivedAmount(t, ledger, recipient, 5)
+}
+
+func TestGapFillersDoNotExhaustMaxInFlight(t *testing.T) {
+	t.Parallel()
+	ledger, recipient := buildChain(t, 1), GenerateKey().GetPublicKey()
+	client, _ := startClient(t, ledger, Config{MaxInFlight: 1}, nil)
+	wallet := client.NewWallet(GenerateKey())
+	wallet.nonces.setReportedNonce(0)
+	refuseEqualPayments(t, wallet.nonces, recipient)
+	result, err := wallet.Send(t.Context(), recipient, 3, SubmitOptions{Timeout: time.Hour})
+	expectNoError(t, err)
+	expectResult(t, result, StatusFinal, "")
+	expectReceivedAmount(t, ledger, recipient, 3)
+}
+
+func TestPaymentsAtMaxInFlightDoNotExcludeTheirGapFillers(t *testing.T) {
+	t.Parallel()
+	ledger, recipient := buildChain(t, 1), GenerateKey().GetPublicKey()
+	client, _ := startClient(t, ledger, Config{MaxInFlight: 1}, &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {}})
+	wallet := client.NewWallet(GenerateKey())
+	wallet.nonces.setReportedNonce(0)
+	refused, err := wallet.Sign(t.Context(), recipient, 7)
+	expectNoError(t, err)
+	waiting, err := wallet.Sign(t.Context(), recipient, 7)
+	expectNoError(t, err)
+	go wallet.Submit(t.Context(), waiting, SubmitOptions{Timeout: time.Hour})
+	testutil.WaitUntil(t, 5*time.Minute, "the payment is in flight", func() bool { return client.GetStats().InFlightCount == 1 })
+	expectResult(t, wallet.Submit(t.Context(), refused, SubmitOptions{}), StatusRefused, ReasonOverloaded)
+	// This equal payment skips the refused nonce.
+	_, err = wallet.Sign(t.Context(), recipient, 7)
+	expectNoError(t, err)
+	testutil.WaitUntil(t, 2*time.Minute, "the filler is in flight", func() bool { return client.GetStats().InFlightCount == 2 })
+	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{}), StatusRefused, ReasonOverloaded)
 }

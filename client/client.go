@@ -38,6 +38,7 @@ type Config struct {
 	// RetryDelay is the first delay after repeated refusals. It doubles up to 8 times that value. The default is 250 ms.
 	RetryDelay time.Duration
 	// MaxInFlight limits the transfers without a result; further ones are refused as overloaded. The default is 262144.
+	// The gap fillers of a Wallet do not count.
 	MaxInFlight int
 }
 

@@ -31,7 +31,9 @@ func (c *Client) buildRefusal(signed Transfer, reason Reason, err error) Result 
 // SubmitAsync submits signed without blocking and calls deliver exactly once,
 // from any goroutine and possibly before it returns. deliver must not block.
 func (c *Client) SubmitAsync(signed Transfer, options SubmitOptions, deliver func(Result)) {
-	c.startSubmission(signed, options, deliver)
+	if prepared := c.prepareSubmission(signed, options, deliver); prepared != nil {
+		c.submitter.startSubmissions(prepared)
+	}
 }
 
 // Submit submits signed and waits for its result.
@@ -72,15 +74,6 @@ func (c *Client) SubmitMany(ctx context.Context, transfers []Transfer, options S
 	defer context.AfterFunc(ctx, func() { c.submitter.abandonSubmissions(ReasonCanceled, started...) })()
 	open.Wait()
 	return results
-}
-
-// startSubmission returns nil if the arguments are invalid.
-func (c *Client) startSubmission(signed Transfer, options SubmitOptions, deliver func(Result)) *submission {
-	prepared := c.prepareSubmission(signed, options, deliver)
-	if prepared != nil {
-		c.submitter.startSubmissions(prepared)
-	}
-	return prepared
 }
 
 // prepareSubmission delivers a refusal and returns nil if the arguments are invalid.

@@ -18,6 +18,8 @@ type submission struct {
 	deadline    time.Time
 	maxRefusals int
 	deliver     func(Result)
+	// isFiller is set for a gap filler of a Wallet, and bypassesLimit if a transfer that maxInFlight has admitted waits for it.
+	isFiller, bypassesLimit bool
 
 	// route is nil once the submission has a result.
 	route        *route
@@ -84,6 +86,8 @@ type submitter struct {
 
 	mutex  sync.Mutex
 	routes map[routeKey]*route
+	// fillerCount is the part of stats.InFlightCount that maxInFlight ignores, so that fillers cannot exclude the payment that waits for them.
+	fillerCount int
 	// lateRoutes wait for a hedge and retryRoutes for the retry budget, oldest
 	// first. While hasQueueTimer is set, a timer examines them.
 	lateRoutes, retryRoutes  []*route
@@ -144,7 +148,7 @@ func (s *submitter) startSubmissions(submissions ...*submission) {
 }
 
 func (s *submitter) startSubmission(started *submission) {
-	if s.isClosed || s.stats.InFlightCount >= s.maxInFlight {
+	if s.isClosed || (!started.bypassesLimit && s.stats.InFlightCount-s.fillerCount >= s.maxInFlight) {
 		reason := ReasonOverloaded
 		if s.isClosed {
 			reason = ReasonCanceled
@@ -154,6 +158,9 @@ func (s *submitter) startSubmission(started *submission) {
 		return
 	}
 	s.stats.InFlightCount++
+	if started.isFiller {
+		s.fillerCount++
+	}
 	s.hedgeBudget.addTokens(time.Now(), hedgeRatio)
 	started.timeoutTimer = time.AfterFunc(getTimerDelay(started.deadline), func() { s.abandonSubmissions(ReasonTimeout, started) })
 	s.joinRoute(started)
@@ -211,6 +218,9 @@ func (s *submitter) finishSubmission(finished *submission, result Result) {
 	}
 	s.trimRoute(s.leaveRoute(finished))
 	s.stats.InFlightCount--
+	if finished.isFiller {
+		s.fillerCount--
+	}
 	result.ID, result.Transfer, result.SendCount = finished.id, finished.transfer, finished.sendCount
 	if result.Status != StatusFinal {
 		result.Err = finished.lastErr

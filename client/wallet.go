@@ -193,7 +193,7 @@ func (w *Wallet) recordResult(result Result) {
 // waitForResult submits signed, and keeps the lower nonces in flight until it has a result.
 func (w *Wallet) waitForResult(ctx context.Context, signed Transfer, options SubmitOptions) Result {
 	// A filler that outlived this call could needlessly take the nonce of a payment that is about to be retried.
-	fillers := w.submitPreceding(&signed)
+	fillers := w.submitPreceding(&signed, false)
 	defer func() { w.client.submitter.abandonSubmissions(ReasonCanceled, fillers...) }()
 	results := make(chan Result, 1)
 	go func() { results <- w.client.Submit(ctx, signed, options) }()
@@ -204,13 +204,14 @@ func (w *Wallet) waitForResult(ctx context.Context, signed Transfer, options Sub
 		case result := <-results:
 			return result
 		case <-ticker.C:
-			fillers = append(fillers, w.submitPreceding(&signed)...)
+			fillers = append(fillers, w.submitPreceding(&signed, true)...)
 		}
 	}
 }
 
 // submitPreceding submits the unresolved transfers and the gap fillers that signed waits for, and returns the latter.
-func (w *Wallet) submitPreceding(signed *Transfer) (startedFillers []*submission) {
+// isInFlight tells that signed is already submitted.
+func (w *Wallet) submitPreceding(signed *Transfer, isInFlight bool) (startedFillers []*submission) {
 	preceding, fillers := w.nonces.takePreceding(signed)
 	for _, filler := range fillers {
 		if _, err := filler.SignWith(w.client.network.ChainID, w.signer); err != nil {
@@ -224,10 +225,15 @@ func (w *Wallet) submitPreceding(signed *Transfer) (startedFillers []*submission
 		if w.ownership != nil {
 			w.ownership.recordTransfer(earlier)
 		}
-		started := w.client.startSubmission(earlier, SubmitOptions{}, w.recordResult)
-		if earlier.Recipient == earlier.Sender && earlier.Amount == fillerAmount {
-			startedFillers = append(startedFillers, started)
+		prepared := w.client.prepareSubmission(earlier, SubmitOptions{}, w.recordResult)
+		if prepared == nil {
+			continue
 		}
+		if prepared.isFiller = earlier.Recipient == earlier.Sender && earlier.Amount == fillerAmount; prepared.isFiller {
+			prepared.bypassesLimit = isInFlight
+			startedFillers = append(startedFillers, prepared)
+		}
+		w.client.submitter.startSubmissions(prepared)
 	}
 	return startedFillers
 }
