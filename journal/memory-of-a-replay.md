@@ -1,6 +1,6 @@
-# A restart on saturated cores exceeds 256 MiB
+# A restart on saturated cores exceeded 256 MiB
 
-**Found by** the testbed, in `burst --duration 90s` with 300 validators on one saturated 32-core machine, at commit d773973. **It is still open.**
+**Found by** the testbed, in `burst --duration 90s` with 300 validators on one saturated 32-core machine, at commit d773973.
 
 **Measured in that run.** A validator of the crash loop restarted at 47.4 s and had opened its stores at about 53 s.
 It had 121 MiB resident at 49.2 s, 266 MiB at 53.6 s, 200 MiB at 55.5 s and 102 MiB at 57.3 s, before it executed any new block.
@@ -24,7 +24,19 @@ On saturated cores its threads wait, so one collection lasts for much of the rep
 Probably the runtime's CPU limiter has disabled the assists that would slow the replay: it was enabled in most runs of a synthetic allocator on such cores, but we did not read it in a node.
 That the 266 MiB had this cause is inferred from their timing and their decline.
 
-**No fix was attempted**, for lack of time. The replay and the indexer could reuse their buffers, or wait for a collection after a fixed number of bytes.
+**Fix.** Before the replay executes a block, and before an index reads one that is not among the latest, the node compares its heap with 96 MiB and with 1.5 times the live heap.
+Above both, it waits for a collection. Reused buffers would have lowered the allocations, but not bounded them.
 
-**Test.** `TestKnownIssueReplayAllocatesBeyondTheMemoryTarget` is an expected failure. A replay of 300,000 transfers allocates about 170 MiB, and only 120 MiB lie between the soft limit of 136 MiB and the target.
-It counts allocations; it neither delays the collector nor measures resident memory. A fix that waits for collections would need another test.
+**Rerun.** We started 20 copies of a killed home with 604,000 transfers on two cores with `GOMAXPROCS=32`, twice per cell, on a busy machine. The run with 300 validators was not repeated.
+
+| peak resident memory | before | after |
+| --- | --- | --- |
+| as killed | 125 to 155 MiB | 120 to 144 MiB |
+| without `data/index` | 134 to 214 MiB | 124 to 148 MiB |
+
+The first run of each cell "after" lacked the mutex that stops all indexes during the collection.
+
+**Cost.** Two runtime metrics are read per block. The 20 copies took 11 to 20 s to open, against 9 to 18 s before, under varying load of the machine.
+
+**Test.** `TestReplayLimitsTheHeapWithoutAutomaticCollections` disables the collector and samples the heap at each read of a block.
+With the fix, execution and indexing peak at about 75 and 65 MiB, and without it at 203 and 299 MiB. It replaces an expected failure that counted all allocations, which this fix does not lower.

@@ -239,7 +239,7 @@ func (n *node) openReplica(ctx context.Context) error {
 		Network: network, Ledger: n.ledger, Verifier: verifier, FS: storage.OSFS{}, Directory: n.home.GetPath(home.IndexDirectory),
 		DiskCap: int64(settings.Storage.DiskCap), Archive: settings.Storage.Archive, Threshold: threshold, Logger: n.logger,
 		OnPending: func() { sendSignal(n.pendingSignal) }, GetSourceHash: n.mesh.GetSourceHash,
-		OnPendingRead: func() { sendSignal(n.pendingSignal) },
+		OnPendingRead: func() { sendSignal(n.pendingSignal) }, ReplayHeapLimit: defaultHeapGoal,
 	})
 	n.pauses.DataBackend = n.payments
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())

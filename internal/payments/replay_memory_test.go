@@ -1,22 +1,57 @@
 package payments
 
 import (
-	"fmt"
+	"path/filepath"
 	"runtime"
+	"runtime/debug"
+	"sync"
 	"testing"
 
+	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
-// On saturated cores, one garbage collection can last for much of a replay, and what is allocated
-// meanwhile stays resident. The test counts allocated bytes, so it needs no such collection.
-func TestKnownIssueReplayAllocatesBeyondTheMemoryTarget(t *testing.T) {
+// heapSamplingFS measures the heap at each Open, which precedes every read of a block.
+type heapSamplingFS struct {
+	storage.FS
+	mutex       sync.Mutex
+	peakBytes   uint64
+	sampleCount int
+}
+
+func readHeapBytes() uint64 {
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
+}
+
+func (f *heapSamplingFS) Open(path string) (storage.File, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.peakBytes = max(f.peakBytes, readHeapBytes())
+	f.sampleCount++
+	return f.FS.Open(path)
+}
+
+func (f *heapSamplingFS) takeSamples() (peakBytes uint64, sampleCount int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	peakBytes, sampleCount = f.peakBytes, f.sampleCount
+	f.peakBytes, f.sampleCount = 0, 0
+	return peakBytes, sampleCount
+}
+
+// On saturated cores, one garbage collection can last for much of a replay. The test disables the automatic ones instead.
+func TestReplayLimitsTheHeapWithoutAutomaticCollections(t *testing.T) {
 	const (
 		blockCount = 100
-		// maxAllocatedBytes is the target of 256 MiB minus the runtime's soft limit on a shared core.
-		maxAllocatedBytes = (256 - 136) << 20
+		heapLimit  = 16 << 20
+		// slackBytes covers one block per goroutine, and what the replay adds to the live heap.
+		slackBytes = 64 << 20
 	)
 	node, transfers := newTestNode(t, false), make([]transfer.Transfer, testAccounts)
 	for nonce := range uint64(blockCount) {
@@ -26,17 +61,33 @@ func TestKnownIssueReplayAllocatesBeyondTheMemoryTarget(t *testing.T) {
 		node.appendTransfers(transfers...)
 	}
 	node.closeNode()
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	node.openNode()
-	runtime.ReadMemStats(&after)
-	if height := node.store.GetLastCommit().Height; height != blockCount {
-		t.Fatalf("the replay ended at height %d, expected %d", height, blockCount)
-	}
-	testutil.ExpectFailure(t, "only the garbage collector limits the memory of a replay", func() error {
-		if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > maxAllocatedBytes {
-			return fmt.Errorf("replaying %d transfers allocated %d MiB, expected at most %d MiB", blockCount*testAccounts, allocatedBytes>>20, maxAllocatedBytes>>20)
+	config, fileSystem := node.config, &heapSamplingFS{FS: node.fileSystem}
+	config.Ledger = pooltest.OpenLedger(t, node.network, config.Verifier, testAccounts)
+	config.Directory, config.ReplayHeapLimit = filepath.Join(indexDirectory, "rebuilt"), heapLimit
+	node.Service = New(config)
+
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	checkHeapPeak := func(phase string, runPhase func()) {
+		runtime.GC()
+		liveBytes := readHeapBytes()
+		runPhase()
+		peakBytes, sampleCount := fileSystem.takeSamples()
+		t.Logf("%s: the heap grew from %d to %d MiB", phase, liveBytes>>20, peakBytes>>20)
+		if maxBytes := liveBytes + liveBytes/2 + slackBytes; peakBytes > maxBytes || sampleCount < blockCount/2 {
+			t.Errorf("%s: the peak of %d samples is %d MiB, expected at least %d samples and at most %d MiB", phase, sampleCount, peakBytes>>20, blockCount/2, maxBytes>>20)
 		}
-		return nil
+	}
+	var store *blockstore.Store
+	checkHeapPeak("execution", func() {
+		var err error
+		store, err = executor.OpenStore(node.GetApplication(), blockstore.Config{FS: fileSystem, Directory: "/blocks", Network: node.network, DiskCap: 1 << 30})
+		node.checkError(err)
 	})
+	checkHeapPeak("indexing", func() {
+		node.checkError(node.Start(store))
+		node.forEachIndex(func(index *blockindex.Index) { node.checkError(index.WaitUntilCovered(t.Context(), 1, blockCount)) })
+	})
+	if height := store.GetLastCommit().Height; height != blockCount {
+		t.Errorf("the replay ended at height %d, expected %d", height, blockCount)
+	}
 }

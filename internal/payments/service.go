@@ -55,6 +55,8 @@ type Config struct {
 	DiskCap   int64
 	// Archive adds the index of each account's transfers.
 	Archive bool
+	// ReplayHeapLimit is the heap size in bytes above which executing or indexing stored blocks waits for a garbage collection. 0 disables that.
+	ReplayHeapLimit uint64
 	// Threshold is the threshold that account reads and account histories wait for.
 	Threshold chain.Percent
 	// OnPending, if set, is called from any goroutine when the pool becomes non-empty. It must not block.
@@ -94,6 +96,8 @@ type Service struct {
 	acceptedWarning sync.Once
 	// recentBlocks is filled by the loop and loadedBlocks by queries, so a scan does not evict new blocks.
 	recentBlocks, loadedBlocks blockCache
+	// replayHeapMutex blocks all indexers during a collection of limitReplayHeap, which would count their allocations as live.
+	replayHeapMutex sync.Mutex
 
 	store                                   *blockstore.Store
 	transferIndex, nonceIndex, accountIndex *blockindex.Index
@@ -209,10 +213,16 @@ func (s *Service) openIndex(name string, visitKeys func(chain.Height, func(*bloc
 	if s.config.Archive || s.config.DiskCap <= 0 {
 		maxSegmentBytes = archiveSegmentBytes
 	}
+	visitKeysWithHeapLimit := func(height chain.Height, visit func(*blockindex.Key)) error {
+		if s.recentBlocks.getBlock(height) == nil {
+			s.limitReplayHeap()
+		}
+		return visitKeys(height, visit)
+	}
 	return blockindex.Open(blockindex.Config{
 		FS: s.config.FS, Directory: filepath.Join(s.config.Directory, name), ChainID: s.config.Network.ChainID,
 		// An unanchored block may be replaced.
-		ListRanges: s.store.ListAnchoredRanges, VisitKeys: visitKeys, MayBeReplaced: s.store.OverlapsReplacedBlocks,
+		ListRanges: s.store.ListAnchoredRanges, VisitKeys: visitKeysWithHeapLimit, MayBeReplaced: s.store.OverlapsReplacedBlocks,
 		MaxSegmentBytes: maxSegmentBytes, KeepsPruned: s.config.Archive, Logger: s.config.Logger,
 	})
 }
@@ -264,6 +274,9 @@ type paymentApplication struct {
 
 // Execute implements application.Executor.
 func (a *paymentApplication) Execute(block *chain.Block, payload application.Payload) (chain.Commit, []byte, error) {
+	if isReplay := a.service.store == nil; isReplay {
+		a.service.limitReplayHeap()
+	}
 	commit, outcomes, err := a.Executor.Execute(block, payload)
 	if err != nil {
 		return commit, nil, err
