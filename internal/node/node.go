@@ -226,6 +226,9 @@ func (n *node) openReplica(ctx context.Context) error {
 	network, settings, verifier := n.home.Network, &n.home.Config, sigverify.New(n.home.Network.Validators.Keys...)
 	threshold := chain.Percent(settings.Consensus.ThresholdPercent)
 	peerTransport := n.hooks.WrapTransport.wrapComponent(n.mesh)
+	if err := n.home.SyncFiles(); err != nil {
+		return err
+	}
 	if err := n.home.RemoveDiscardMarker(); err != nil {
 		return err
 	}
