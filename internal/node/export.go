@@ -70,7 +70,7 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 // only the write-ahead log holds after a crash. The replica is never advanced, so it signs nothing.
 // It fails if the log or the store shows a final block that the node can no longer execute.
 func recoverFinalBlocks(state *chainState) error {
-	store, err := state.openStore(state.ledger, blockstore.Config{Logger: newLogger(os.Stderr, state.home.Config.Log)})
+	store, err := state.openStore(state.ledger, blockstore.Config{Logger: newLogger(os.Stderr, state.home.Config.Log), PostponesUpgrade: true})
 	if err != nil {
 		return err
 	}

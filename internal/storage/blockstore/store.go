@@ -98,6 +98,9 @@ type Config struct {
 	MigrationBytes int64
 	// HasFirstReleaseLog is set if the write-ahead log shows no start of a later release than the first, which repaired no segment.
 	HasFirstReleaseLog bool
+	// PostponesUpgrade is set if an earlier release may still run on the store afterwards. Unless
+	// a block is appended after FinishRecovery, the next Open then verifies that release's segments again.
+	PostponesUpgrade bool
 	// CheckCanceled may be nil. Its error ends the verification of an earlier release's segments, or a merge, between two files.
 	CheckCanceled func() error
 }
@@ -147,7 +150,7 @@ type Store struct {
 	upgrade *upgradeState
 	// unanchoredHeight is the height of the last executed block that the upgrade found unanchored, or 0.
 	unanchoredHeight chain.Height
-	// awaitsAnchor is set from a finishUpgrade at unanchoredHeight until the next Append.
+	// awaitsAnchor is set from a finishUpgrade at unanchoredHeight, or with PostponesUpgrade, until the next Append.
 	awaitsAnchor bool
 	// replaySource is set from the first block that the replay finds in no segment until FinishRecovery.
 	replaySource *unprovenSet

@@ -335,7 +335,7 @@ func (s *Store) finishUpgrade() error {
 		}
 	}
 	s.upgrade = nil
-	if s.awaitsAnchor = s.unanchoredHeight != 0 && s.unanchoredHeight == s.lastCommit.Height; s.awaitsAnchor {
+	if s.awaitsAnchor = s.config.PostponesUpgrade || (s.unanchoredHeight != 0 && s.unanchoredHeight == s.lastCommit.Height); s.awaitsAnchor {
 		return nil
 	}
 	return s.markVerified()
