@@ -74,8 +74,13 @@ func DecodeError(err error) error {
 	case connect.CodeFailedPrecondition:
 		return &remoteError{message: coded.Message(), cause: api.ErrUnsupported}
 	case connect.CodeUnavailable:
-		if reason, found := strings.CutPrefix(coded.Message(), new(api.UnavailableError).Error()); found && reasonPattern.MatchString(reason) {
-			return &api.UnavailableError{Reason: api.Reason(reason)}
+		text, hasPrefix := strings.CutPrefix(coded.Message(), new(api.UnavailableError).Error())
+		if reason, _, hasDetail := strings.Cut(text, ": "); hasPrefix && reasonPattern.MatchString(reason) {
+			unavailable := &api.UnavailableError{Reason: api.Reason(reason)}
+			if hasDetail {
+				return &remoteError{message: err.Error(), cause: errors.Join(unavailable, err)}
+			}
+			return unavailable
 		}
 		fallthrough
 	case connect.CodeOutOfRange:

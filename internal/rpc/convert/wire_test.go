@@ -2,10 +2,12 @@ package convert_test
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -107,5 +109,15 @@ func TestErrorsSurviveEncoding(t *testing.T) {
 		if received := convert.DecodeError(convert.EncodeError(sent)); !reflect.DeepEqual(received, sent) {
 			t.Errorf("received %#v, expected %#v", received, sent)
 		}
+	}
+}
+
+func TestUnavailableReasonSurvivesADetail(t *testing.T) {
+	sent := fmt.Errorf("%w: height 5 has not reached the threshold", &api.UnavailableError{Reason: api.ReasonTimeout})
+	encoded := connect.NewError(connect.CodeUnavailable, errors.New(sent.Error()))
+	received := convert.DecodeError(encoded)
+	unavailable, found := errors.AsType[*api.UnavailableError](received)
+	if !found || unavailable.Reason != api.ReasonTimeout || received.Error() != encoded.Error() {
+		t.Errorf("received %#v, expected the reason %s and the message %q", received, api.ReasonTimeout, encoded)
 	}
 }
