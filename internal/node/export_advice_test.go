@@ -13,8 +13,8 @@ import (
 
 func TestExportAdviceWorksAfterACompleteImportOfUncertifiedBlocks(t *testing.T) {
 	t.Parallel()
-	const blockCount = 3
-	only, sourceDirectory := createUncertifiedHome(t, blockCount), t.TempDir()
+	const segmentCount, blockCount = 3, 48
+	only, sourceDirectory := createUncertifiedHome(t, segmentCount), t.TempDir()
 	expectExportHeight := func(expected chain.Height) {
 		t.Helper()
 		if summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv")); err != nil || summary.Height != expected {
