@@ -207,12 +207,13 @@ func (a *nonceAllocator) hasUnsubmittedTransfer(firstNonce uint64) bool {
 	return false
 }
 
-// cancelReservation frees the nonce of a transfer that the signer failed to sign.
+// cancelReservation frees the nonce of a transfer that the signer failed to sign. No caller can resend that transfer, so the nonce counts as skipped.
 func (a *nonceAllocator) cancelReservation(unsigned *Transfer) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.findHolder(unsigned) != nil {
 		a.freeNonce(unsigned.Nonce)
+		a.skipped[unsigned.Nonce] = true
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -86,4 +87,22 @@ func TestPaymentsAtMaxInFlightDoNotExcludeTheirGapFillers(t *testing.T) {
 	expectNoError(t, err)
 	testutil.WaitUntil(t, 2*time.Minute, "the filler is in flight", func() bool { return client.GetStats().InFlightCount == 2 })
 	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{}), StatusRefused, ReasonOverloaded)
+}
+
+func TestNonceOfAFailedSignatureGetsAFiller(t *testing.T) {
+	t.Parallel()
+	for _, hasLaterPayment := range []bool{false, true} {
+		nonces, failed, waiting := newNonceAllocator(), Transfer{Amount: 5}, Transfer{Amount: 6}
+		nonces.assignNonce(&failed)
+		nonces.assignNonce(&waiting)
+		nonces.cancelReservation(&failed)
+		expected := []Transfer{buildFiller(failed.Sender, failed.Nonce)}
+		if hasLaterPayment {
+			nonces.assignNonce(&Transfer{Amount: 7})
+			expected = nil
+		}
+		if _, fillers := nonces.takePreceding(&waiting); !slices.Equal(fillers, expected) {
+			t.Errorf("with hasLaterPayment %t, the fillers are %+v, expected %+v", hasLaterPayment, fillers, expected)
+		}
+	}
 }
