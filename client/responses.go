@@ -106,6 +106,7 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	}
 	if failed.reason == ReasonNoncePruned {
 		current.prunedCount++
+		s.requestRetentions()
 	}
 	if shared := current.route; current.transfer.Nonce < shared.nextNonce {
 		s.isolateSubmission(current)

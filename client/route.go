@@ -222,6 +222,30 @@ func (s *submitter) changeEntry(current *route, aliveAt time.Time) {
 	} else if slices.Contains(current.failedNodes, current.entry) {
 		current.entry = s.entries.selectEntry(now, aliveAt, current.failedNodes)
 	}
+	if current.submissions[0].prunedCount > 0 {
+		if complete := s.findUntriedCompleteNode(current, now); complete != nil {
+			current.entry = complete
+		}
+	}
+}
+
+// requestRetentions updates the retentionRecords in the background, if maxPrunedCount attempts cannot cover all nodes.
+func (s *submitter) requestRetentions() {
+	if len(s.client.nodes.nodes) > maxPrunedCount && time.Since(s.retentionRequestTime) > retentionInterval {
+		s.retentionRequestTime = time.Now()
+		go s.client.findCompleteNodes(s.client.lifetime)
+	}
+}
+
+// findUntriedCompleteNode returns a usable node that states that it holds every block and that current has not used recently, or nil.
+func (s *submitter) findUntriedCompleteNode(current *route, now time.Time) *node {
+	for _, candidate := range s.client.nodes.nodes {
+		if record := candidate.retention.Load(); record != nil && record.holdsAllBlocks && !candidate.isAvoided(now) &&
+			!slices.Contains(current.recentNodes, candidate) && !slices.Contains(current.failedNodes, candidate) {
+			return candidate
+		}
+	}
+	return nil
 }
 
 // fitsWindow reports whether the window lets next be sent. The transfers in flight cannot become final before lower

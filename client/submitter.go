@@ -88,6 +88,8 @@ type submitter struct {
 	routes map[routeKey]*route
 	// fillerCount is the part of stats.InFlightCount that maxInFlight ignores, so that fillers cannot exclude the payment that waits for them.
 	fillerCount int
+	// retentionRequestTime is the time of the last queries of requestRetentions.
+	retentionRequestTime time.Time
 	// lateRoutes wait for a hedge and retryRoutes for the retry budget, oldest
 	// first. While hasQueueTimer is set, a timer examines them.
 	lateRoutes, retryRoutes  []*route
