@@ -12,5 +12,7 @@ CI's log does not prove that this closed the connection: the test also needed it
 **Tests.** `TestPreemptedProbeDoesNotDelayTheNext` shows a delay of 7 s without the fix, and none with it.
 `TestMetricsListenerKeepsBusyConnections` sends the same 800 requests in simulated time, so that neither timeout depends on the machine, and now checks each status too.
 It still fails with the stream count [that it was written for](api-memory.md).
+A first version had an empty handler. A second reader (a model) showed that it missed two mutations of the real route, so it now uses that route.
+CI's failure itself did not recur in 14 runs of the old test with a starved core or frequent pauses.
 
 **Cost.** A status step that really computes for longer than that burst is undercharged.
