@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -63,10 +65,65 @@ func TestReservesOfManySendersAreLimitedTogether(t *testing.T) {
 		t.Errorf("%d messages were accepted, expected %d", acceptedCount, expected)
 	}
 	for index := range acceptedCount + 1 {
-		for _, role := range []relayRole{roleDeliveringRelay, rolePreviousHop} {
+		for _, role := range []relayRole{roleDeliveringRelay, rolePreviousHop, roleForwardedSource} {
 			if isAccepted := f.tryChargeRelayBudget(1, role); isAccepted != (index < acceptedCount) {
 				t.Fatalf("role %d: isAccepted is %t for message %d, and a relay sends %d", role, isAccepted, index, acceptedCount)
 			}
 		}
 	}
+}
+
+// The colluders send as much as the relay accepts, directly before each message of validator 1.
+// The shares of 99 colluders last for 300 s, in which all senders get equal parts.
+func TestColludingSendersDoNotExcludeAnotherPeerFromARelayBudget(t *testing.T) {
+	const validatorCount, target = 300, 2
+	blocks := blockstoretest.NewChain(t, validatorCount, 20, 1)
+	for _, colluderCount := range []chain.ValidatorIndex{3, 10, 99} {
+		config, host := newConfig(t, blocks, 20)
+		relay, forwardedCount := openReplica(t, config), 0
+		deliverProbeFrom := func(sender chain.ValidatorIndex) (isForwarded bool) {
+			clear(host.sent)
+			testutil.RequireNoError(t, relay.HandleMessage(relay.now, transport.PeerID(sender), newRoutedProbe(sender, target, 0).encodeMessage()))
+			if isForwarded = host.sent[KindRoutedProbe] != nil; isForwarded {
+				forwardedCount++
+			}
+			return isForwarded
+		}
+		for second := range 400 {
+			relay.now += time.Second
+			for index := range colluderCount {
+				for isForwarded := true; isForwarded; {
+					isForwarded = deliverProbeFrom(target + 1 + index)
+				}
+			}
+			if second >= 390 && !deliverProbeFrom(1) {
+				t.Errorf("%d colluders: the probe of validator 1 was dropped in second %d", colluderCount, second)
+			}
+			if maxCount := relayBurst + maxRelayDeficit + second*minRelayRate; forwardedCount > maxCount {
+				t.Fatalf("%d probes were forwarded until second %d, expected at most %d", forwardedCount, second, maxCount)
+			}
+		}
+	}
+}
+
+// Validator 1 forwards another validator's flood, and then a probe of validator 3.
+func TestKnownIssueProbeSharesItsBudgetWithAForwardedFlood(t *testing.T) {
+	f := newStartupFixture(t, true)
+	sent := f.config.Transport.(*testHost).sent
+	deliverProbe := func(previousHop transport.PeerID, probe routedProbe) (isForwarded bool) {
+		clear(sent)
+		testutil.RequireNoError(t, f.HandleMessage(f.now, previousHop, probe.encodeMessage()))
+		return sent[KindRoutedProbe] != nil
+	}
+	for index := range relayBurst {
+		if !deliverProbe(1, newRoutedProbe(0, 2, 1)) {
+			t.Fatalf("probe %d of the flood was dropped", index)
+		}
+	}
+	testutil.ExpectFailure(t, "a relay verifies no source, so it has one reserve for each previous hop", func() error {
+		if !deliverProbe(1, newRoutedProbe(3, 2, 1)) {
+			return errors.New("the first probe of validator 3 was dropped")
+		}
+		return nil
+	})
 }

@@ -39,6 +39,8 @@ const (
 	totalRelayRate, minRelayRate, relayBurst = 2400, 8, 32
 	// A sender of at most reservedRelayRate messages a second may overdraw a shared budget, up to maxRelayDeficit for all senders.
 	reservedRelayRate, maxRelayDeficit = 3, 32
+	// The last relayShareBurst messages of that deficit also charge the sender's equal share of the budget's rate.
+	relayShareBurst = 16
 )
 
 // relayedMessage is a decoded message of KindRelayedMessage.
@@ -72,9 +74,9 @@ const (
 type relayBudgetKey struct {
 	peer chain.ValidatorIndex
 	role relayRole
-	// With isReserve, the key selects the reserve of sender in that budget.
-	isReserve bool
-	sender    chain.ValidatorIndex
+	// With isReserve or isShare, the key selects the reserve or the share of sender in that budget.
+	isReserve, isShare bool
+	sender             chain.ValidatorIndex
 }
 
 type relayedRequestState struct {
@@ -212,9 +214,13 @@ func (r *Replica) sendRelayedResponse(request *relayedMessage, response []byte) 
 func (r *Replica) getRelayBudget(key relayBudgetKey) *tokenbucket.Bucket {
 	if r.relayedMessageBudgets[key] == nil {
 		rate, burst := int64(max(minRelayRate, totalRelayRate/r.validators.Len())), int64(relayBurst)
-		if key.isReserve {
+		switch {
+		case key.isReserve:
 			rate, burst = reservedRelayRate, reservedRelayRate
-		} else if key.role == roleDeliveringRelay || key.role == rolePreviousHop {
+		case key.isShare:
+			burst = relayShareBurst * int64(r.validators.Len())
+		// These budgets cover all that an overdrawn one lets pass, or the responses to it.
+		case key.role == roleDeliveringRelay || key.role == rolePreviousHop || key.role == roleForwardedSource:
 			burst += maxRelayDeficit
 		}
 		r.relayedMessageBudgets[key] = new(tokenbucket.New(rate, burst))
@@ -231,14 +237,25 @@ func (r *Replica) tryChargeRelayBudget(peer chain.ValidatorIndex, role relayRole
 func (r *Replica) tryChargeSharedRelayBudget(peer chain.ValidatorIndex, role relayRole, sender chain.ValidatorIndex) bool {
 	budget := r.getRelayBudget(relayBudgetKey{peer: peer, role: role})
 	tokenCount := budget.CountTokens(r.now)
-	if tokenCount <= relayBurst/2 &&
-		r.getRelayBudget(relayBudgetKey{peer: peer, role: role, isReserve: true, sender: sender}).TryTakeTokens(r.now, 1) {
-		tokenCount += maxRelayDeficit
-	}
-	if tokenCount > 0 {
+	hasReserve := tokenCount <= relayBurst/2 &&
+		r.getRelayBudget(relayBudgetKey{peer: peer, role: role, isReserve: true, sender: sender}).TryTakeTokens(r.now, 1)
+	isAccepted := tokenCount > 0 ||
+		(hasReserve && r.tryChargeRelayShare(relayBudgetKey{peer: peer, role: role, isShare: true, sender: sender}, -tokenCount))
+	if isAccepted {
 		budget.TakeTokens(r.now, 1)
 	}
-	return tokenCount > 0
+	return isAccepted
+}
+
+// tryChargeRelayShare reports whether a sender may raise deficit. Its limit falls as it uses its share, at a token per validator
+// for each message. All shares together refill no faster than the budget, so colluding senders cannot hold the deficit at the limit.
+func (r *Replica) tryChargeRelayShare(key relayBudgetKey, deficit int64) bool {
+	excess, cost := deficit-(maxRelayDeficit-relayShareBurst), int64(r.validators.Len())
+	if excess < 0 {
+		return true
+	}
+	share := r.getRelayBudget(key)
+	return share.CountTokens(r.now)/cost > excess && share.TryTakeTokens(r.now, cost)
 }
 
 // handleRelayedMessage forwards or handles a message. A relay checks no signature, so a wrong one is not its fault.
