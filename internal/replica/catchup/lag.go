@@ -61,6 +61,7 @@ type lagState struct {
 	// lastPollSentAt is the time of the latest attempt with a response.
 	lastPollSentAt time.Duration
 	// promptPoll is the latest attempt whose response waited in no queue, from a peer with the next block.
+	// It can also be a range (recordPromptRange).
 	promptPoll sentPoll
 	// markers holds the results of recent polls that the store has not reached, oldest first.
 	markers []marker

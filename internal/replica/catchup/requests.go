@@ -221,6 +221,7 @@ func (c *Client) recordSuccess(key request, peer transport.PeerID, size int) {
 			sentAt -= c.selectRequester(key).GetTimeout()
 		}
 		c.window.recordResponse(c.now, sentAt, size, c.requestedBytes)
+		c.recordPromptRange(sentPoll{key, peer, sentAt}, size)
 		// After many small ranges, a large one would time out in transit, and its retry would double the queue.
 		minTimeout := min(rangeTimeoutFactor*c.window.fullResponseTime, maxBackoff)
 		if c.isLinkNarrow() {

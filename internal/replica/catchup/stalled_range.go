@@ -11,7 +11,7 @@ const minStalledRangeAge = time.Second
 
 // repeatStalledRange sends the request for the next block to a second peer. On a narrow link its timeout is so long
 // that one paused peer would take the node beyond maxCurrentLag. A duplicate is expensive there, so it requires that
-// half of that lag has passed, and that the range is older than a typical one and a later poll has overtaken it.
+// half of that lag has passed, and that the range is older than a typical one and a later request has overtaken it.
 func (c *Client) repeatStalledRange() {
 	if !c.isLinkNarrow() || !c.IsRecent() {
 		return
@@ -27,6 +27,16 @@ func (c *Client) repeatStalledRange() {
 		}
 		open.repeatPeer, open.isRepeated = c.promptPoll.peer, true
 		c.sendRequest(open.repeatPeer, key)
+	}
+}
+
+// recordPromptRange counts a range of size bytes as a prompt poll if it waited in no queue, since polls can go to paused peers too.
+func (c *Client) recordPromptRange(sent sentPoll, size int) {
+	if sent.query != queryBlocks || sent.sentAt <= c.promptPoll.sentAt || c.window.peakRate == 0 {
+		return
+	}
+	if transferTime := time.Duration(float64(size) / c.window.peakRate * float64(time.Second)); !c.isDelayed(c.now - sent.sentAt - transferTime) {
+		c.promptPoll = sent
 	}
 }
 
