@@ -203,6 +203,69 @@ func TestEarlierReleasesExemptOnlyWithOverAThird(t *testing.T) {
 	}
 }
 
+// The observer has replaced one peer of an earlier release. Each further replacement connects the next validator.
+func TestObserverWithUpgradedPeersSearchesWhileAnExemptionIsPossible(t *testing.T) {
+	for name, each := range map[string]struct {
+		upgradedCount, expectedReplacementCount int
+		lag                                     time.Duration
+	}{
+		"a third is upgraded":       {upgradedCount: 20, expectedReplacementCount: 36},
+		"over a third is upgraded":  {upgradedCount: 21},
+		"two-thirds have no quorum": {upgradedCount: 40, expectedReplacementCount: 36, lag: time.Hour},
+	} {
+		f, replacementCount := newFixture(t, 60), 0
+		for index := range f.lacksSupport {
+			f.lacksSupport[index], f.lags[index] = index >= each.upgradedCount, each.lag
+		}
+		f.connectPeers(0, 1, 2, 59)
+		f.connectPeers(0, 1, 2, 3)
+		f.monitor.config.ReplacePeer = func(peer transport.PeerID) {
+			if peer != f.observerPeers[3] {
+				t.Fatalf("%s: peer %d was replaced, expected the last of %v", name, peer, f.observerPeers)
+			}
+			replacementCount++
+		}
+		for f.now < MaxAge {
+			f.runFor(stepDuration)
+			if next := transport.PeerID(3 + replacementCount); next != f.observerPeers[3] {
+				f.connectPeers(0, 1, 2, next)
+			}
+		}
+		if f.isFresh != (each.lag == 0) || replacementCount != each.expectedReplacementCount {
+			t.Errorf("%s: isFresh is %t after %d replacements, expected %t after %d",
+				name, f.isFresh, replacementCount, each.lag == 0, each.expectedReplacementCount)
+		}
+	}
+}
+
+func TestSearchKeepsAnUpgradedPeerThatConnectsAgain(t *testing.T) {
+	f := newFixture(t, 12)
+	for index := range f.lacksSupport {
+		f.lacksSupport[index] = index > 3
+	}
+	for _, peer := range []transport.PeerID{3, 4, 3} {
+		f.connectPeers(0, 1, 2, peer)
+	}
+	f.monitor.config.ReplacePeer = func(peer transport.PeerID) { t.Fatalf("peer %d was replaced", peer) }
+	f.runFor(MaxAge)
+}
+
+func TestKnownIssueObserverOfTheFirstUpgradedValidatorsWaitsForARotation(t *testing.T) {
+	f, replacementCount := newFixture(t, 12), 0
+	for index := range f.lacksSupport {
+		f.lacksSupport[index] = index > 3
+	}
+	f.connectPeers(0, 1, 2, 3)
+	f.monitor.config.ReplacePeer = func(transport.PeerID) { replacementCount++ }
+	f.runFor(MaxAge)
+	testutil.ExpectFailure(t, "the search for an exemption starts at the first peer of an earlier release", func() error {
+		if !f.isFresh && replacementCount == 0 {
+			return errors.New("the observer is not fresh and has replaced no peer")
+		}
+		return nil
+	})
+}
+
 // Validators 0 to 4 run an earlier release. The observer holds no block.
 func TestKnownIssueObserverOfEarlierVersionsIsExemptFromFreshness(t *testing.T) {
 	f := newFixture(t, 12)

@@ -13,7 +13,7 @@ const (
 	// renewalAge is the age of the state from which a Monitor sends a request per interval. The
 	// time until MaxAge covers three peers in a row that withhold the statements.
 	renewalAge = 3 * time.Second
-	// replacementInterval is the least time between two replacements of a peer of an earlier release.
+	// replacementInterval is the least time between two replacements of a peer.
 	replacementInterval = 100 * time.Millisecond
 )
 
@@ -35,12 +35,21 @@ type Monitor struct {
 	// lacksSupport is indexed by validator, and unsupportedWeight is the weight of its set elements.
 	lacksSupport      []bool
 	unsupportedWeight chain.Weight
+	// hasSupport is indexed by validator. Neither it nor lacksSupport is set for an unknown release.
+	hasSupport []bool
+	// newestPeer is the validator that connected last.
+	newestPeer transport.PeerID
+	// connectionCounts is indexed by validator. A second connection shows that the observer has tried all that it reaches.
+	connectionCounts []int
 }
 
 // NewMonitor returns a Monitor whose state has expired.
 func NewMonitor(config Config) *Monitor {
 	count := config.Network.Validators.Len()
-	return &Monitor{requester: newRequester(config), lacksSupport: make([]bool, count)}
+	return &Monitor{
+		requester: newRequester(config), lacksSupport: make([]bool, count), hasSupport: make([]bool, count),
+		connectionCounts: make([]int, count),
+	}
 }
 
 // RecordCurrent records that the node was current at currentAt by other means, such as its own votes.
@@ -52,6 +61,8 @@ func (m *Monitor) RecordCurrent(currentAt time.Duration) {
 func (m *Monitor) HandleConnected(peer transport.PeerID) {
 	if int(peer) < len(m.lacksSupport) && m.config.isConnected(peer) {
 		m.recordSupport(chain.ValidatorIndex(peer), m.config.lacksSupport(peer))
+		m.newestPeer = peer
+		m.connectionCounts[peer]++
 	}
 }
 
@@ -63,7 +74,7 @@ func (m *Monitor) recordSupport(validator chain.ValidatorIndex, lacksSupport boo
 	default:
 		m.unsupportedWeight -= weight
 	}
-	m.lacksSupport[validator] = lacksSupport
+	m.lacksSupport[validator], m.hasSupport[validator] = lacksSupport, !lacksSupport
 }
 
 // HandleMessage takes a KindResponse. An error is the fault of peer. An invalid signature may be that of its signer.
@@ -132,7 +143,7 @@ func (m *Monitor) computeExpiryTime(height chain.Height) time.Duration {
 	return 0
 }
 
-// replaceUnsupportedPeers makes an observer find either a supporting peer or the weight for its exemption.
+// replaceUnsupportedPeers makes an observer find either enough statements or the weight for its exemption.
 // It returns the time of its next call.
 func (m *Monitor) replaceUnsupportedPeers(now time.Duration) time.Duration {
 	if m.unsupportedWeight == 0 || m.config.ReplacePeer == nil {
@@ -145,11 +156,29 @@ func (m *Monitor) replaceUnsupportedPeers(now time.Duration) time.Duration {
 	if now < m.replaceAt {
 		return m.replaceAt
 	}
+	hasUnsupportedPeer := false
 	for index, lacksSupport := range m.lacksSupport {
 		if peer := transport.PeerID(index); lacksSupport && m.config.isConnected(peer) {
+			hasUnsupportedPeer = true
 			m.config.ReplacePeer(peer)
 		}
 	}
+	// The supporting validators may have at most a third of the weight, so one connection continues the search.
+	if !hasUnsupportedPeer && m.connectionCounts[m.newestPeer] == 1 && m.isExemptionPossible() {
+		m.config.ReplacePeer(m.newestPeer)
+	}
 	m.replaceAt = now + replacementInterval
 	return m.replaceAt
+}
+
+// isExemptionPossible reports whether the validators of an earlier or unknown release have over a third of the weight.
+func (m *Monitor) isExemptionPossible() bool {
+	validators := m.config.Network.Validators
+	var weight chain.Weight
+	for index, hasSupport := range m.hasSupport {
+		if !hasSupport {
+			weight += validators.Weights[index]
+		}
+	}
+	return validators.ExceedsOneThird(weight)
 }
