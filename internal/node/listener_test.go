@@ -71,12 +71,18 @@ func TestHTTPSocketLimitsItsUnsentBytes(t *testing.T) {
 	}
 }
 
-// startMetricsInBubble serves the metrics port in memory, with handler in place of the routes.
+// startMetricsInBubble serves the metrics port in memory, with handler in place of the routes unless it is nil.
 // It returns connectionCount connections to it.
 func startMetricsInBubble(t *testing.T, connectionCount int, handler http.HandlerFunc) (connections []net.Conn) {
 	t.Helper()
 	listener, n := make(testutil.PipeListener), &node{logger: slog.New(slog.DiscardHandler), profiler: newStageProfiler(nil)}
-	n.addHTTPService("metrics", n.newMetricsServer(func(http.Handler) http.Handler { return handler }), listener)
+	n.inspector.latest = &snapshot{time: time.Now()}
+	n.addHTTPService("metrics", n.newMetricsServer(func(routes http.Handler) http.Handler {
+		if handler == nil {
+			return routes
+		}
+		return handler
+	}), listener)
 	var services errgroup.Group
 	for _, service := range n.services {
 		services.Go(func() error { return service(t.Context()) })
@@ -104,7 +110,7 @@ func requireHealthyResponse(t *testing.T, connection net.Conn) {
 
 func TestMetricsListenerKeepsBusyConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		connections := startMetricsInBubble(t, 8, func(http.ResponseWriter, *http.Request) {})
+		connections := startMetricsInBubble(t, 8, nil)
 		for _, connection := range slices.Repeat(connections, 100) {
 			requireHealthyResponse(t, connection)
 		}
