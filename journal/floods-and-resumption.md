@@ -13,7 +13,13 @@
 A later campaign, without `--until-resumed`, had 2 late seeds among 30: 91000016 (48 `request_flood`) and 91000007 (32 `packet_flood`, 37 `signature_flood`). Both share cores and have other attackers too; their cause was not traced.
 
 At commit 289ea0f, 3 of 30 seeds at 300 validators resumed later than 10 s: 94000005 (48 `signature_flood`), 94000011 (27 `packet_flood`) and 94000023 (98 `old_payload_requests`).
-Each has five nodes on a core. They were not traced further.
+Each has five nodes on a core. A later run of that commit split their CPU time by second and by purpose:
+
+| seed | finding |
+| --- | --- |
+| 94000011 | The flood's packets take 39 to 49% of the cores during the start, and over 90% from the eighth second on. Without that flood the seed resumes within 6 s. |
+| 94000023 | Packets to the attackers fill the cores. In four seconds, steps begin that need ten for them, and 112 of 202 honest nodes never finish their start. That resembles seed 8300007. |
+| 94000005 | After the start the cores average 31 to 79%, and 5 rounds pass without a final block. Its cause is still unknown. |
 
 It also occurs at 100 validators. In seed 94000287, 35 validators run `old_payload_requests` beside `twins` or `private_proposals`, and all nodes restart just before the heal.
 With the limit raised, it resumes after 12.4 s and 5 rounds, with 928,000 payload requests and the cores 89% busy. Commit f49b33a exceeds 10 s too.
