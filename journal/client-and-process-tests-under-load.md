@@ -9,6 +9,7 @@
 | `TestFailoverFromFaultyEntryNode`, `TestStaleNonceIsDecidedDespiteASilentNode` | After 1 s, a hedge ended the submission before the faulty node had received it. | The honest nodes hold their responses until it has. Both fail without hedges. |
 | `TestCertificateIsRequestedFromTheHintedLeader` | The second hedge cancels the call to the leader after 0.9 s. | The test keeps that call open. It has 15 transfers instead of 10, with 30 s instead of 9 s on a busy machine, and fails without the hint. |
 | `TestLatency/8_sites` | The client chooses its nodes at random. In 399 runs the p90 had a median of 815 ms and exceeded its limit of 900 ms once. | The mean of four runs must be at most 865 ms. |
+| `TestAdvancingHistoryPageRestartsTheTimeout` | One page took over 3 s. | The timeout is 10 s, and a page still takes a thirtieth of it. |
 | `TestFinalTransferIsResubmittedAfterRestarts` | The rebuild of the index exceeded the 3 s that a submission waits. | It runs in virtual time. |
 | `runCommand` and `requireTransfer` in `cmd/bulrush` | A command met a node that was `no_quorum` or `catching_up` after a stall. | On a busy machine they repeat the command after these responses, with the nonce that the error names. Expected failures and the resend without a quorum still run once. |
 | `requireSuccess` in `cmd/bulrush-testbed` | It accepted clients that were behind schedule, but required their unsent transfers to be final. | Only a busy machine may leave transfers unsent. `TestGeneratorSendsItsWholeScheduleInVirtualTime` checks the schedule on any machine. |
@@ -30,8 +31,8 @@ The [audit and the devnet](brief-unavailability-in-tools.md) had a related bug.
 
 ## Longer timeouts
 
-These tests needed a response within 1 to 5 s. Once the probe has seen a busy machine they allow 10 to 30 s, so a longer pause, or the first one, still fails them. Only the first was seen to fail.
+These tests needed a response within 1 to 5 s. Once the probe has seen a busy machine they allow 10 to 30 s, so a longer pause, or the first one, still fails them. None was seen to fail.
 
-- `internal/cli`: `TestAdvancingHistoryPageRestartsTheTimeout`, `TestFixedCommandsAndFields`, `TestUnknownPaymentKeepsItsNonceAndIsResent`, `TestThresholdIsDecimal`
+- `internal/cli`: `TestFixedCommandsAndFields`, `TestUnknownPaymentKeepsItsNonceAndIsResent`, `TestThresholdIsDecimal`
 - `client`: `TestRefusalsAndUnknownResults`
 - `cmd/bulrush`: `TestArchiveServesItsBlocksAfterItsNetworkHasEnded`, `TestExportFromHaltedNetworkLaunchesNewGenesis`, `TestRebuiltSigningStateResumesTheSameChain`

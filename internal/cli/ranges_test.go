@@ -95,7 +95,7 @@ func TestAdvancingHistoryPageRestartsTheTimeout(t *testing.T) {
 	for nonce := range uint64(40) {
 		f.ledger.Order(f.ledger.SignTransfer(2, nonce, 1))
 	}
-	timeout, startTime := f.selectTimeout(3*time.Second), time.Now()
+	timeout, startTime := defaultQueryTimeout, time.Now()
 	_, err := f.runCommand("history", f.payee, "--to", "35", "--timeout", timeout.String(),
 		"--node", f.ledger.StartServer(t, rpc.Config{Backend: slowPageBackend{f.ledger, timeout / 30}}).URL)
 	if elapsed := time.Since(startTime); err != nil || elapsed < timeout {

@@ -41,7 +41,11 @@ func StartLoadProbe(tb testing.TB) *LoadProbe {
 			_ = file.Sync()
 		}
 	})
-	tb.Cleanup(sampler.Wait)
+	tb.Cleanup(func() {
+		if sampler.Wait(); probe.wasBusy.Load() {
+			tb.Logf("the machine counted as busy from %s on", probe.lastSampleTime.Load().Format(time.TimeOnly))
+		}
+	})
 	return probe
 }
 
