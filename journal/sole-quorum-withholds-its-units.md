@@ -13,7 +13,7 @@ The original then reports `voting`, and its peers `no_quorum`, until it restarts
 Once a peer has cited a unit from that sequence on, it holds one half of any evidence that the copy could cause. Reports of that exact start id then withhold no units.
 No condition for a signature has changed, so the fix can cause no fork, and the safety argument is unaffected.
 
-**Tests.** `TestPeersOfASoleQuorumVoteAfterAnAbandonedTakeover` fails without the fix. `internal/replica/abandoned_takeover_test.go` covers its limits. On real processes the peers voted again in 3 of 3 runs, once the copy was stopped. A running copy still keeps the original from its peers.
+**Tests.** `TestPeersOfASoleQuorumVoteAfterAnAbandonedTakeover` fails without the fix. `internal/replica/abandoned_takeover_test.go` covers its limits. On real processes the peers voted again in 3 of 3 runs, once the copy was stopped. A running copy still kept the original from its peers, which was [fixed later](abstaining-copy-kept-the-connections.md).
 
 **Cost.** If the copy has signed after all, the chain has already forked, and the original's units can now reveal the evidence sooner.
 

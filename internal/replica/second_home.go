@@ -50,7 +50,9 @@ func (r *Replica) scheduleDisconnection() {
 	if r.provingHeader != nil {
 		isSuspected = isHigherHeader(r.foreignHeader, r.provingHeader)
 	}
-	if !isSuspected || !r.intersectsEveryQuorum(respondedWeight) {
+	// The peers of a sole quorum have less than a third. While it abstains, only another process can extend the chain.
+	isAbstainingSoleQuorum := r.isSoleQuorumWithPeers() && r.era < r.firstEra && respondedWeight != 0
+	if !isSuspected || (!r.intersectsEveryQuorum(respondedWeight) && !isAbstainingSoleQuorum) {
 		r.disconnectAt = 0
 		return
 	}

@@ -154,3 +154,21 @@ func TestForgedHeaderInARepeatedResponseCausesNoDisconnection(t *testing.T) {
 		t.Error("the connections are disabled")
 	}
 }
+
+func TestAbstainingCopyOfASoleQuorumDisconnects(t *testing.T) {
+	f := newStartupFixture(t, true)
+	f.setOwnWeight(soleQuorumWeight)
+	isDisabled, reported := f.trackDisconnection(), f.signOwnHeader()
+	f.deliverResponses(reported, 1, 2, 3)
+	window := f.config.Network.Parameters.Window
+	for _, distance := range []uint32{window, window + 1} {
+		f.handleUnknownOwnUnit(&chain.Header{Body: reported.Body, Sequence: reported.Sequence + distance})
+		f.advanceTime(0)
+		if f.advanceTime(lateResponseTimeout); *isDisabled != (distance > window) || !f.isAbstaining() {
+			t.Fatalf("isDisabled is %t and isAbstaining is %t at distance %d with a window of %d", *isDisabled, f.isAbstaining(), distance, window)
+		}
+	}
+	if f.advanceTime(minSecondHomeDisconnection); *isDisabled || f.getSigner() != nil {
+		t.Errorf("isDisabled is %t and the signer is %v after the timeout, expected false and nil", *isDisabled, f.getSigner())
+	}
+}
