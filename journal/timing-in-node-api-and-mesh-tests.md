@@ -16,7 +16,8 @@ That build found most of the failures. No product code changed.
 | `TestSendQueuesAreBoundedAndShedTheLargestBacklog` | Its dials did not end in 20 s. They went to a closed port, which one of thousands of idle listeners of parallel tests had probably taken. | The dial function refuses that address, also in `TestPinnedAddressIgnoresAdvertisements`. Large meshes that never start bind no ports. |
 
 A first version restarted the delay after every 30 s. It passed without the state override, which the original test detected
-in half of its runs, so the restart now needs another reason.
+in half of its runs, so the restart now needs another reason. The two tests still need about 15 s without a long stall:
+with pauses of up to 6 s every few seconds, four starts of the delay once did not suffice, so they allow eight.
 
 ## Found by reading
 

@@ -32,13 +32,13 @@ import (
 // and its reason then replaces expectedReason. So if the node has another reason after restartAge, the delay restarts from zero.
 func (n *testNode) delayUntilRefusal(t *testing.T, link *laggingProcess, readyState, expectedReason string) {
 	t.Helper()
-	const restartAge = 3 * maxCitationLag
+	const restartAge, maxStartCount = 3 * maxCitationLag, 8
 	// getReason returns "" for a ready node.
 	getReason := func() string {
 		body, _ := getResponseBody(http.DefaultClient, "http://"+n.settings.Metrics.ListenAddress+"/readyz", http.StatusServiceUnavailable, "")
 		return body
 	}
-	testutil.WaitUntil(t, testTimeout, "the node refuses transfers with the reason "+expectedReason, func() (isRefused bool) {
+	testutil.WaitUntil(t, maxStartCount*restartAge, "the node refuses transfers with the reason "+expectedReason, func() (isRefused bool) {
 		link.isSlow.Store(false)
 		n.waitForMetricsPage(t, "/readyz", http.StatusOK, readyState)
 		link.isSlow.Store(true)
