@@ -10,6 +10,8 @@ const (
 	// fillerAmount is not 0, because pools and blocks take only 16 such transfers of a sender.
 	fillerAmount    = 1
 	maxSkippedCount = 256
+	// unsignedBatchSize limits the signatures for takeUnsignedNonces, which delay the result of a payment.
+	unsignedBatchSize = 4
 )
 
 // buildFiller returns an unsigned transfer that consumes nonce and changes no balance.
@@ -35,6 +37,8 @@ type nonceAllocator struct {
 	// skipped holds the free nonces that a payment did not take, because it would have had the id of a released one.
 	// skipNoncesAtLimit adds others, which get a filler only while they are not reserved.
 	skipped map[uint64]bool
+	// unsignedNonces holds the nonces of failed signatures, which no caller can resend, until a payment takes them.
+	unsignedNonces map[uint64]bool
 	// unresolved are the transfers whose last result was unknown and that are not being resent.
 	unresolved []Transfer
 }
@@ -59,7 +63,9 @@ type reservation struct {
 }
 
 func newNonceAllocator() *nonceAllocator {
-	return &nonceAllocator{reserved: map[uint64]*reservation{}, released: map[uint64]map[paymentFields]bool{}, skipped: map[uint64]bool{}}
+	return &nonceAllocator{
+		reserved: map[uint64]*reservation{}, released: map[uint64]map[paymentFields]bool{}, skipped: map[uint64]bool{}, unsignedNonces: map[uint64]bool{},
+	}
 }
 
 func (a *nonceAllocator) needsRead() bool {
@@ -113,6 +119,7 @@ func (a *nonceAllocator) assignNonce(unsigned *Transfer) {
 			a.skipped[nonce] = true
 		default:
 			a.reserved[nonce] = &reservation{paymentFields: fields, isNew: true}
+			delete(a.unsignedNonces, nonce)
 			return
 		}
 	}
@@ -171,6 +178,21 @@ func (a *nonceAllocator) takePreceding(signed *Transfer) (preceding, fillers []T
 	return preceding, fillers
 }
 
+// takeUnsignedNonces reserves the lowest unsignedBatchSize of the unsignedNonces that signed waits for, and returns their unsigned fillers.
+func (a *nonceAllocator) takeUnsignedNonces(signed *Transfer) (fillers []Transfer) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, nonce := range slices.Sorted(maps.Keys(a.unsignedNonces)) {
+		if nonce < max(a.provedNonce, a.reportedNonce) {
+			delete(a.unsignedNonces, nonce)
+		} else if nonce < signed.Nonce && a.reserved[nonce] == nil && len(fillers) < unsignedBatchSize {
+			filler := buildFiller(signed.Sender, nonce)
+			a.reserved[nonce], fillers = &reservation{paymentFields: getPaymentFields(&filler)}, append(fillers, filler)
+		}
+	}
+	return fillers
+}
+
 // skipNoncesAtLimit returns the highest skipped nonce if maxSkippedCount or more precede the first nonce that no transfer had.
 // It then marks every lower nonce as skipped, because no new payment can take one that is or becomes free.
 func (a *nonceAllocator) skipNoncesAtLimit() (highestNonce uint64, isAtLimit bool) {
@@ -207,13 +229,13 @@ func (a *nonceAllocator) hasUnsubmittedTransfer(firstNonce uint64) bool {
 	return false
 }
 
-// cancelReservation frees the nonce of a transfer that the signer failed to sign. No caller can resend that transfer, so the nonce counts as skipped.
+// cancelReservation frees the nonce of a transfer that the signer failed to sign.
 func (a *nonceAllocator) cancelReservation(unsigned *Transfer) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.findHolder(unsigned) != nil {
 		a.freeNonce(unsigned.Nonce)
-		a.skipped[unsigned.Nonce] = true
+		a.unsignedNonces[unsigned.Nonce] = true
 	}
 }
 

@@ -101,8 +101,22 @@ func TestNonceOfAFailedSignatureGetsAFiller(t *testing.T) {
 			nonces.assignNonce(&Transfer{Amount: 7})
 			expected = nil
 		}
-		if _, fillers := nonces.takePreceding(&waiting); !slices.Equal(fillers, expected) {
+		if fillers := nonces.takeUnsignedNonces(&waiting); !slices.Equal(fillers, expected) {
 			t.Errorf("with hasLaterPayment %t, the fillers are %+v, expected %+v", hasLaterPayment, fillers, expected)
 		}
+	}
+}
+
+func TestFailedSignaturesDoNotCountTowardTheSkipLimit(t *testing.T) {
+	t.Parallel()
+	nonces, failed := newNonceAllocator(), make([]Transfer, 2*maxSkippedCount)
+	for index := range failed {
+		nonces.assignNonce(&failed[index])
+	}
+	for index := range failed {
+		nonces.cancelReservation(&failed[index])
+	}
+	if _, isAtLimit := nonces.skipNoncesAtLimit(); isAtLimit {
+		t.Errorf("%d failed signatures reach the limit of skipped nonces", len(failed))
 	}
 }

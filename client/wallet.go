@@ -213,6 +213,9 @@ func (w *Wallet) waitForResult(ctx context.Context, signed Transfer, options Sub
 // isInFlight tells that signed is already submitted.
 func (w *Wallet) submitPreceding(signed *Transfer, isInFlight bool) (startedFillers []*submission) {
 	preceding, fillers := w.nonces.takePreceding(signed)
+	if isInFlight {
+		fillers = append(fillers, w.nonces.takeUnsignedNonces(signed)...)
+	}
 	for _, filler := range fillers {
 		if _, err := filler.SignWith(w.client.network.ChainID, w.signer); err != nil {
 			w.nonces.cancelReservation(&filler) // The next call tries again.
