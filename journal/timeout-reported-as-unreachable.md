@@ -4,4 +4,5 @@
 - **Symptom.** An account read failed because its height had not reached the node's threshold, and `GetFailureReason` gave `unreachable`.
 - **Cause.** The client parsed a reason only if no detail followed it.
 - **Fix.** It parses the reason before the detail, and keeps the message. There is no cost.
-- **Test.** `TestUnavailableReasonSurvivesADetail`.
+- **First attempt.** It could hide a `Pruned` detail, as a follow-up tester (a model) found by reading.
+- **Tests.** `TestUnavailableReasonSurvivesADetail`, `TestPrunedDetailTakesPrecedenceOverAnUnavailableReason`.

@@ -75,7 +75,7 @@ func DecodeError(err error) error {
 		return &remoteError{message: coded.Message(), cause: api.ErrUnsupported}
 	case connect.CodeUnavailable:
 		text, hasPrefix := strings.CutPrefix(coded.Message(), new(api.UnavailableError).Error())
-		if reason, _, hasDetail := strings.Cut(text, ": "); hasPrefix && reasonPattern.MatchString(reason) {
+		if reason, _, hasDetail := strings.Cut(text, ": "); hasPrefix && reasonPattern.MatchString(reason) && len(coded.Details()) == 0 {
 			unavailable := &api.UnavailableError{Reason: api.Reason(reason)}
 			if hasDetail {
 				return &remoteError{message: err.Error(), cause: errors.Join(unavailable, err)}

@@ -121,3 +121,11 @@ func TestUnavailableReasonSurvivesADetail(t *testing.T) {
 		t.Errorf("received %#v, expected the reason %s and the message %q", received, api.ReasonTimeout, encoded)
 	}
 }
+
+func TestPrunedDetailTakesPrecedenceOverAnUnavailableReason(t *testing.T) {
+	pruned := &api.PrunedError{EarliestHeight: 5}
+	sent := fmt.Errorf("%w: %w", &api.UnavailableError{Reason: api.ReasonCatchingUp}, pruned)
+	if received := convert.DecodeError(convert.EncodeError(sent)); !reflect.DeepEqual(received, pruned) {
+		t.Errorf("received %#v, expected %#v", received, pruned)
+	}
+}
