@@ -53,7 +53,7 @@ func collectResponses[T any](
 	for range policy.expectedCount {
 		startCall()
 	}
-	hedgeTicker := time.NewTicker(queryHedgeDelay)
+	hedgeTicker := time.NewTicker(cmp.Or(inspector.hedgeDelayOverride, queryHedgeDelay))
 	defer hedgeTicker.Stop()
 	var collected []queryResponse[T]
 	isComplete := func() bool {

@@ -33,6 +33,8 @@ type Inspector struct {
 	endLifetime context.CancelFunc
 	// stragglerTimeout applies to collectResponses.
 	stragglerTimeout time.Duration
+	// hedgeDelayOverride, unless it is 0, replaces the hedge delay of every query. Only tests set it.
+	hedgeDelayOverride time.Duration
 	// proofReader is the Client that includes the Inspector, if that checks proofs.
 	proofReader *Client
 }

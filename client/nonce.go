@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,7 @@ func (i *Inspector) sampleNonce(ctx context.Context, address Address, minHeight 
 		}
 	}
 	startCalls(initialSampleSize)
-	hedgeTimer := time.NewTimer(nonceHedgeDelay)
+	hedgeTimer := time.NewTimer(cmp.Or(i.hedgeDelayOverride, nonceHedgeDelay))
 	defer hedgeTimer.Stop()
 	var nonces []uint64
 	var queryErr error
@@ -112,7 +113,7 @@ func (i *Inspector) sampleNonce(ctx context.Context, address Address, minHeight 
 			nonces = append(nonces, response.value.Nonce)
 			slices.Sort(nonces)
 			if len(nonces) < requiredCount {
-				hedgeTimer.Reset(queryHedgeDelay)
+				hedgeTimer.Reset(cmp.Or(i.hedgeDelayOverride, queryHedgeDelay))
 			} else {
 				// A lying node can respond at once, while an honest one takes two rounds.
 				hedgeTimer.Reset(i.stragglerTimeout)

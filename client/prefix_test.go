@@ -45,7 +45,7 @@ func (b *largeBlockBackend) ReadPayload(ctx context.Context, height Height, thre
 func startLargeBlockClient(t *testing.T, nodeCount int) (*Client, *largeBlockBackend) {
 	backend := &largeBlockBackend{Chain: rpctest.NewChain(t, "test")}
 	client, _ := startClient(t, backend.Chain, Config{}, []api.Backend{backend, backend, backend}[:nodeCount]...)
-	client.stragglerTimeout = time.Hour
+	client.stragglerTimeout, client.hedgeDelayOverride = time.Hour, time.Hour
 	postponeHedges(client)
 	return client, backend
 }

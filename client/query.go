@@ -87,7 +87,7 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 	for range policy.initialCount - 1 {
 		startCall(nil)
 	}
-	hedgeDelay := cmp.Or(policy.hedgeDelay, queryHedgeDelay)
+	hedgeDelay := cmp.Or(inspector.hedgeDelayOverride, policy.hedgeDelay, queryHedgeDelay)
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	var zero T

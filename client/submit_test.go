@@ -184,6 +184,7 @@ func TestRetriesBackOffAndEndAtTheirLimit(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	overloaded := &faultyBackend{Chain: ledger, submit: refuseAll(ReasonOverloaded)}
 	client, _ := startClient(t, ledger, Config{RetryDelay: 20 * time.Millisecond}, overloaded, overloaded)
+	postponeHedges(client)
 	start := time.Now()
 	result := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 6})
 	expectResult(t, result, StatusRefused, ReasonOverloaded)
