@@ -60,7 +60,7 @@ func (s *Store) FinishRecovery() error {
 	}
 	s.observer = s.config.Observer
 	s.logGaps()
-	return nil
+	return s.finishPostponedUpgrade()
 }
 
 // hasFile reports whether the store's directory contains name.

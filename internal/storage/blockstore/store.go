@@ -99,7 +99,7 @@ type Config struct {
 	// HasFirstReleaseLog is set if the write-ahead log shows no start of a later release than the first, which repaired no segment.
 	HasFirstReleaseLog bool
 	// PostponesUpgrade is set if an earlier release may still run on the store afterwards. Unless
-	// a block is appended after FinishRecovery, the next Open then verifies that release's segments again.
+	// it gets a segment of version 2 or a block, the next Open then verifies that release's segments again.
 	PostponesUpgrade bool
 	// CheckCanceled may be nil. Its error ends the verification of an earlier release's segments, or a merge, between two files.
 	CheckCanceled func() error

@@ -341,6 +341,30 @@ func (s *Store) finishUpgrade() error {
 	return s.markVerified()
 }
 
+// finishPostponedUpgrade calls markVerified despite PostponesUpgrade if a segment has version 2, which the second release refuses.
+// The repair or merge that wrote it may have removed the frames that anchor its blocks.
+func (s *Store) finishPostponedUpgrade() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if !s.config.PostponesUpgrade || !s.awaitsAnchor || s.unanchoredHeight == s.lastCommit.Height {
+		return nil
+	}
+	for _, stored := range s.segments {
+		probe := new(segment)
+		file, err := s.openSegmentPath(s.getPath(stored.getName()), probe)
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			return err
+		}
+		if probe.marker != nil {
+			return s.markVerified()
+		}
+	}
+	return nil
+}
+
 // markVerified durably ends the upgrade. A later verification would find no anchor for some blocks that this release has reported.
 func (s *Store) markVerified() error {
 	s.awaitsAnchor = false
