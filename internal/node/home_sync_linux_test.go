@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -24,7 +25,7 @@ func TestStartSyncsTheFilesOfACopiedHome(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer unix.Close(descriptor)
 	fileNames := map[string]string{
-		".": "copied-home", home.DataDirectory: "copied-data", home.SigningDirectory: "copied-signing",
+		".": "unrelated", "keys": "copied-faucet", home.DataDirectory: "copied-data", home.SigningDirectory: "copied-signing",
 		home.BlocksDirectory: "copied-blocks", home.LedgerDirectory: "copied-ledger", home.IndexDirectory + "/transfers": "copied-index",
 	}
 	for directory, fileName := range fileNames {
@@ -32,14 +33,17 @@ func TestStartSyncsTheFilesOfACopiedHome(t *testing.T) {
 		_, err := unix.InotifyAddWatch(descriptor, getPath(directory), unix.IN_OPEN)
 		testutil.RequireNoError(t, err)
 	}
-	stopNode := only.startNode(t)
-	stopNode()
+	only.settings.API.FaucetKeyFile = "keys/copied-faucet"
+	// A canceled start ends in the ledger, before it reads the faucet's key.
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	testutil.RequireNoError(t, only.runNode(ctx, t.Output()))
 	events := make([]byte, 1<<20)
 	size, err := unix.Read(descriptor, events)
 	testutil.RequireNoError(t, err)
 	for directory, fileName := range fileNames {
-		if !strings.Contains(string(events[:size]), fileName) {
-			t.Errorf("the start did not open %s in %s", fileName, directory)
+		if isOpened, expected := strings.Contains(string(events[:size]), fileName), directory != "."; isOpened != expected {
+			t.Errorf("isOpened is %t for %s in %s, expected %t", isOpened, fileName, directory, expected)
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 )
 
 const (
@@ -16,10 +18,14 @@ const (
 	dataDepth = 3
 )
 
-// SyncFiles makes the files of the home and of its data directories durable. Those of a recent copy may be in the page cache only.
+// SyncFiles makes the files that the node uses durable. Those of a recent copy may be in the page cache only.
 func (h *Home) SyncFiles() error {
 	paths := map[string]bool{}
-	addPaths(paths, h.GetPath("."), 1)
+	api := &h.Config.API
+	for _, name := range []string{".", ConfigFile, KeyFile, genesis.FileName, genesis.AccountsFileName, recoveryMarker,
+		api.TLSCertificateFile, api.TLSKeyFile, api.FaucetKeyFile} {
+		addPaths(paths, h.GetPath(name), 0)
+	}
 	addPaths(paths, h.GetPath(DataDirectory), dataDepth)
 	var syncs errgroup.Group
 	syncs.SetLimit(maxConcurrentSyncs)
