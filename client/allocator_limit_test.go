@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -119,4 +120,23 @@ func TestFailedSignaturesDoNotCountTowardTheSkipLimit(t *testing.T) {
 	if _, isAtLimit := nonces.skipNoncesAtLimit(); isAtLimit {
 		t.Errorf("%d failed signatures reach the limit of skipped nonces", len(failed))
 	}
+}
+
+func TestKnownIssueWalletResendsExhaustMaxInFlight(t *testing.T) {
+	t.Parallel()
+	ledger, recipient := buildChain(t, 1), GenerateKey().GetPublicKey()
+	client, _ := startClient(t, ledger, Config{MaxInFlight: 1}, &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {}})
+	wallet := client.NewWallet(GenerateKey())
+	wallet.nonces.setReportedNonce(0)
+	abandoned, err := wallet.Sign(t.Context(), recipient, 7)
+	expectNoError(t, err)
+	next, err := wallet.Sign(t.Context(), recipient, 8)
+	expectNoError(t, err)
+	wallet.nonces.recordResult(&Result{Status: StatusUnknown, Reason: ReasonTimeout, Transfer: abandoned})
+	testutil.ExpectFailure(t, "the resends of a wallet count toward MaxInFlight", func() error {
+		if result := wallet.Submit(t.Context(), next, SubmitOptions{}); result.Reason == ReasonOverloaded {
+			return errors.New("the caller's only open payment is refused as overloaded")
+		}
+		return nil
+	})
 }

@@ -8,3 +8,9 @@
 - **Unchanged.** Payments of the burst itself can end as `unknown`, as one behind a refused nonce does if no later payment takes that nonce. We did not trace each.
 - **Cost.** `InFlightCount` can exceed `MaxInFlight` by the number of fillers.
 - **Tests.** `TestGapFillersDoNotExhaustMaxInFlight`, `TestPaymentsAtMaxInFlightDoNotExcludeTheirGapFillers`.
+
+## Resends: still open
+
+A follow-up tester of the clients (a model) ran external signers with a `MaxInFlight` of 8, abandoned payments and node faults. Afterwards, 7 of 24 wallets refused every payment as `overloaded` for the 40 to 100 s of the test, before this fix as well as after it.
+By reading, the wallet's resends fill the limit while they wait behind a free nonce. No fix was attempted, for lack of time: an exemption would remove the bound on transfers in flight during an outage.
+`TestKnownIssueWalletResendsExhaustMaxInFlight` shows that a resend excludes a payment, but not that this lasts on a healthy network.
