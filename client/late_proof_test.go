@@ -84,11 +84,25 @@ func (b *blockedAccountBackend) ListAccountTransfers(ctx context.Context, reques
 	return api.HistoryPage{}, err
 }
 
+// dependentAccountBackend responds to GetAccount only after blocked has received a call.
+// Otherwise stragglerTimeout could cancel that call before it arrives.
+type dependentAccountBackend struct {
+	staleBackend
+	blocked *blockedAccountBackend
+}
+
+func (b dependentAccountBackend) GetAccount(ctx context.Context, address Address) (api.Account, error) {
+	for b.blocked.callCount.Load() == 0 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	return b.staleBackend.GetAccount(ctx, address)
+}
+
 func TestUnresponsiveNodeDoesNotExhaustTheAccountDeadline(t *testing.T) {
 	t.Parallel()
 	ledger := buildChain(t, 3)
 	blocked := &blockedAccountBackend{Chain: ledger}
-	client, _ := startClient(t, ledger, Config{}, staleBackend{ledger}, blocked)
+	client, _ := startClient(t, ledger, Config{}, dependentAccountBackend{staleBackend{ledger}, blocked}, blocked)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	if account, err := client.GetAccount(ctx, signTransfer(ledger, 0, 0, 1).Sender); err != nil || account.Height != 3 || blocked.callCount.Load() == 0 {

@@ -106,6 +106,7 @@ type submitter struct {
 	claimGroups map[claimKey]*claimGroup
 	// prefetchedHeights holds, by threshold, the highest height whose proof was requested ahead.
 	prefetchedHeights [MaxThreshold + 1]Height
+	prefetchTimeout   time.Duration
 	// validatorNodes holds, by validator index, the node that says it is that validator.
 	validatorNodes []*node
 	hedging        hedgePolicy
@@ -119,7 +120,7 @@ func newSubmitter(client *Client, config Config) *submitter {
 		client: client, fanOut: config.FanOut, retryDelay: config.RetryDelay, maxInFlight: config.MaxInFlight,
 		hedgeBudget: newCopyBudget(), retryBudget: newCopyBudget(), entries: entrySelector{nodes: client.nodes},
 		routes: map[routeKey]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{}, hedging: newHedgePolicy(),
-		validatorNodes: make([]*node, client.network.Validators.Len()),
+		validatorNodes: make([]*node, client.network.Validators.Len()), prefetchTimeout: defaultPrefetchTimeout,
 	}
 }
 

@@ -18,8 +18,8 @@ const (
 	maxInlineProofTransfers = 16
 )
 
-// prefetchTimeout ends the request for a block that has not become final.
-const prefetchTimeout = 2 * time.Second
+// defaultPrefetchTimeout ends the request for a block that has not become final.
+const defaultPrefetchTimeout = 2 * time.Second
 
 func (s *submitter) usesInlineProofs() bool {
 	isLight := len(s.streams) <= maxInlineProofStreams || s.stats.InFlightCount <= maxInlineProofTransfers
@@ -66,7 +66,7 @@ func (s *submitter) prefetchNextProof(proved claimKey, claimant, leader *node) {
 	}
 	s.prefetchedHeights[key.threshold] = key.height
 	go func() {
-		ctx, cancel := context.WithTimeout(s.client.lifetime, prefetchTimeout)
+		ctx, cancel := context.WithTimeout(s.client.lifetime, s.prefetchTimeout)
 		defer cancel()
 		commit, err := s.client.proveCommit(ctx, key.height, key.threshold, claimant, leader)
 		s.mutex.Lock()

@@ -79,6 +79,7 @@ func TestBusyClientRequestsTheNextProofAhead(t *testing.T) {
 	backend := &summitBackend{Chain: rpctest.NewChain(t, "test")}
 	backends := []api.Backend{backend, backend, backend, backend, backend}
 	client, _ := startClient(t, backend.Chain, Config{FanOut: len(backends)}, backends...)
+	client.submitter.prefetchTimeout = time.Hour
 	// These stay in flight, because nonce 0 is missing.
 	for nonce := range uint64(maxInlineProofTransfers + 1) {
 		client.SubmitAsync(signTransfer(backend.Chain, 1, nonce+1, 1), SubmitOptions{}, func(Result) {})

@@ -48,3 +48,14 @@ A second reader (a model) removed the code that each changed test covers. That t
 
 `TestPinnedAddressIgnoresAdvertisements` timed out once on a busy machine. It closes a listener whose port its meshes still dial, and all mesh tests had the same keys and chain id.
 A parallel test that reuses the port could so take a connection. That cause is inferred, not reproduced. Each test now has its own chain id, and the checks are unchanged.
+
+`TestPaymentsOfOneBlockShareItsPayload` failed once under the race detector: a payload query outlasted `queryHedgeDelay`, so a second node served it too.
+Builds in which the client's timers of up to 2 s fire after 2 ms or less reproduced that, and showed four more real-time tests that depend on a timer. All assertions are unchanged.
+
+| test | timer | repair |
+| --- | --- | --- |
+| `TestPaymentsOfOneBlockShareItsPayload` | query hedge | It sets `hedgeDelayOverride`. |
+| `TestRetriesBackOffAndEndAtTheirLimit` | submission hedge | It calls `postponeHedges`. |
+| `TestBusyClientRequestsTheNextProofAhead` | prefetch timeout | It sets `prefetchTimeout`. |
+| `TestUnresponsiveNodeDoesNotExhaustTheAccountDeadline` | straggler timeout | The stale node responds only after the blocked node has a call. |
+| `TestFalseHeightDoesNotExhaustTheDefaultTimeout` | straggler timeout | The honest node reports new blocks only after the lying node has a proof request. |

@@ -60,6 +60,20 @@ func (b *falseHeightBackend) WaitForCommitChain(ctx context.Context, height clie
 	return b.Chain.WaitForCommitChain(ctx, height, threshold, acceptsSummit)
 }
 
+// dependentHeightBackend is an honest node that reports new blocks only after faulty has received a proof request.
+// Otherwise the client's straggler timeout could cancel the calls of faulty before that request.
+type dependentHeightBackend struct {
+	*rpctest.Chain
+	faulty *falseHeightBackend
+}
+
+func (b dependentHeightBackend) WaitForNewBlocks(ctx context.Context) error {
+	for !b.faulty.hasProofRequest.Load() && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	return b.Chain.WaitForNewBlocks(ctx)
+}
+
 func TestFalseHeightDoesNotExhaustTheDefaultTimeout(t *testing.T) {
 	f := newFixture(t)
 	f.ledger.Order(f.ledger.SignTransfer(0, 0, 10))
@@ -68,7 +82,8 @@ func TestFalseHeightDoesNotExhaustTheDefaultTimeout(t *testing.T) {
 			t.Parallel()
 			backend := &falseHeightBackend{Chain: f.ledger}
 			url := f.ledger.StartServer(t, rpc.Config{Backend: backend}).URL
-			output, err := f.runCommand(append(command, "--json", "--node", url+","+f.url)...)
+			honestURL := f.ledger.StartServer(t, rpc.Config{Backend: dependentHeightBackend{f.ledger, backend}}).URL
+			output, err := f.runCommand(append(command, "--json", "--node", url+","+honestURL)...)
 			if err != nil || !strings.Contains(output, `"height":1,`) {
 				t.Errorf("the command printed %q with error %v, expected height 1", output, err)
 			}
