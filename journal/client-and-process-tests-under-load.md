@@ -19,7 +19,7 @@
 A first version of the last three changes had no probe, and was refused as less strict.
 
 With the probe fixed at idle, the tests pass, and each of these mutations fails one: a node that is unavailable for 5 s at a transfer, or during the audit; a restart that takes 30 s longer; two unsent transfers.
-On a busy machine only the last is detected, so run `go test ./cmd/bulrush-testbed` and `go test ./cmd/bulrush` alone to check the others.
+On a busy machine only the last is detected. A second reader (a model) noted that `go test ./...` itself makes the machine busy, so `.ci/run` runs `cmd/bulrush` and `cmd/bulrush-testbed` before the other packages.
 The [audit and the devnet](brief-unavailability-in-tools.md) had a related bug.
 
 ## Found by reading
