@@ -21,6 +21,8 @@ Each has five nodes on a core. A later run of that commit split their CPU time b
 | 94000023 | Packets to the attackers fill the cores. In four seconds, steps begin that need ten for them, and 112 of 202 honest nodes never finish their start. That resembles seed 8300007. |
 | 94000005 | After the start the cores average 31 to 79%, and 5 rounds pass without a final block. Its cause is still unknown. |
 
+At commit 2692b57, seeds 95000007 (`old_payload_requests`) and 95000018 (`shard_flood`) were late too, with five nodes on a core. They were not traced.
+
 It also occurs at 100 validators. In seed 94000287, 35 validators run `old_payload_requests` beside `twins` or `private_proposals`, and all nodes restart just before the heal.
 With the limit raised, it resumes after 12.4 s and 5 rounds, with 928,000 payload requests and the cores 89% busy. Commit f49b33a exceeds 10 s too.
 Without the flood it takes 7.3 s, and with a core for each validator 2.1 s, in one run each.
