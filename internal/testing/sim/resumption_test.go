@@ -151,3 +151,32 @@ func TestLongKnownIssueFalseAttestationsDelayTheResumption(t *testing.T) {
 		return result.Violation
 	})
 }
+
+// A leader sends each validator its own fork of a proposal. The bandwidth is 2 MiB/s at 300 validators,
+// scaled by the square of validatorCount.
+func TestLongKnownIssuePrivateProposalsDelayTheResumption(t *testing.T) {
+	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
+		t.Skip("set BULRUSH_LONG_TESTS=1 to run it")
+	}
+	const validatorCount, attackerCount = 60, 19
+	scenario := newDefaultTimingScenario(1, validatorCount)
+	for index := range scenario.Nodes {
+		scenario.Nodes[index].Bandwidth = (2 << 20) * validatorCount * validatorCount / (300 * 300)
+	}
+	// Without attackers, this bandwidth meets MaxResumeTime.
+	runChecked(t, scenario)
+	for index := range attackerCount {
+		scenario.AddAttacker(index, Attack{Behaviors: []string{"private_proposals"}, ForksPerRound: validatorCount})
+	}
+	result := Run(scenario, Options{})
+	requireFault(t, result, "private_proposals")
+	testutil.ExpectFailure(t, "private proposals on low-bandwidth uplinks delay the resumption beyond 10 s", func() error {
+		if result.Violation == nil {
+			return nil
+		}
+		if result.Violation.Check != CheckResumption {
+			t.Fatal(result.Violation)
+		}
+		return result.Violation
+	})
+}

@@ -1,0 +1,28 @@
+# Private proposals on narrow uplinks delay a resumption beyond 10 s
+
+**Found by** a simulator campaign: `bulrush-sim run --suite attacks --validators 300 --until-resumed --first 95000013 --count 1`.
+It is not fixed. No fix was attempted, because no time remained to test a consensus change. It was not tried on real processes.
+
+**Symptom.** The first block is final 6 rounds and 10.95 s after the heal. The limit is 10 s.
+The scenario has 98 attackers, 94 uplinks of 2 MiB/s, five honest validators per core and no scheduled fault. The heal is at 0.45 s, so the wait includes most of the start-up.
+
+**Cause.** One leader's forks make the next leaders request tip endorsements, and those leaders have narrow uplinks.
+
+| virtual time | event |
+| --- | --- |
+| 3.9 s | After the start-up on shared cores, round 1 is proposed. That takes as long while the attackers are inactive. |
+| 4.1 s | The leader of round 2 runs `private_proposals`: each target gets its own fork. |
+| 4 to 8 s | The first three leaders of round 3 are honest and have 2 MiB/s. The first passes 34 MB of tip requests to its transport, which is 16 s of its uplink, and never proposes. The other two pass 5 MB each. |
+| 8.2 to 9.1 s | Four backup leaders propose for round 3. The earliest is hostile and forks again. |
+| 10.1 s, 11.1 s | Rounds 4 and 5 are proposed. |
+| 11.4 s | Block 1 is final. |
+
+With those 94 uplinks at 13 MiB/s, the seed resumes after 4.4 s. That is one run with another schedule.
+
+**Not established.** Why the first leader needs seven times the tip requests of the others; repeated collections after tip conflicts are a guess.
+How often this occurs, how long the delay can get, and whether it exceeds 10 s without a start-up.
+
+**Test.** `TestLongKnownIssuePrivateProposalsDelayTheResumption` has 60 validators with uplinks of 82 KiB/s and no CPU costs.
+It resumes after 5.3 s without attackers, and exceeds 10 s if a leader runs `private_proposals`.
+The trigger is the same, but the bottleneck may differ: it has 2.9 MB of unit responses and only 0.3 MB of tip requests.
+With the same scaling of the bandwidth, 100 validators take 8.9 s with attackers and 1.6 s without, and 40 exceed the limit in both cases.
