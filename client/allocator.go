@@ -10,7 +10,7 @@ const (
 	// fillerAmount is not 0, because pools and blocks take only 16 such transfers of a sender.
 	fillerAmount    = 1
 	maxSkippedCount = 256
-	// unsignedBatchSize limits the signatures for takeUnsignedNonces, which delay the result of a payment.
+	// unsignedBatchSize limits the fillers of takeUnsignedNonces, which are signed serially before any is submitted.
 	unsignedBatchSize = 4
 )
 
@@ -38,6 +38,7 @@ type nonceAllocator struct {
 	// skipNoncesAtLimit adds others, which get a filler only while they are not reserved.
 	skipped map[uint64]bool
 	// unsignedNonces holds the nonces of failed signatures, which no caller can resend, until a payment takes them.
+	// The value is false while a filler for the nonce is being signed.
 	unsignedNonces map[uint64]bool
 	// unresolved are the transfers whose last result was unknown and that are not being resent.
 	unresolved []Transfer
@@ -178,19 +179,44 @@ func (a *nonceAllocator) takePreceding(signed *Transfer) (preceding, fillers []T
 	return preceding, fillers
 }
 
-// takeUnsignedNonces reserves the lowest unsignedBatchSize of the unsignedNonces that signed waits for, and returns their unsigned fillers.
+// takeUnsignedNonces claims the lowest unsignedBatchSize of the unsignedNonces that signed waits for, and returns their unsigned fillers.
+// It reserves no nonce, so a payment can take one while the signer blocks. The caller must call releaseUnsignedNonces.
 func (a *nonceAllocator) takeUnsignedNonces(signed *Transfer) (fillers []Transfer) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, nonce := range slices.Sorted(maps.Keys(a.unsignedNonces)) {
 		if nonce < max(a.provedNonce, a.reportedNonce) {
 			delete(a.unsignedNonces, nonce)
-		} else if nonce < signed.Nonce && a.reserved[nonce] == nil && len(fillers) < unsignedBatchSize {
-			filler := buildFiller(signed.Sender, nonce)
-			a.reserved[nonce], fillers = &reservation{paymentFields: getPaymentFields(&filler)}, append(fillers, filler)
+		} else if nonce < signed.Nonce && a.unsignedNonces[nonce] && a.reserved[nonce] == nil && len(fillers) < unsignedBatchSize {
+			a.unsignedNonces[nonce], fillers = false, append(fillers, buildFiller(signed.Sender, nonce))
 		}
 	}
 	return fillers
+}
+
+// releaseUnsignedNonces ends the claims of takeUnsignedNonces on the nonces of fillers.
+func (a *nonceAllocator) releaseUnsignedNonces(fillers []Transfer) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, filler := range fillers {
+		if _, isUnsigned := a.unsignedNonces[filler.Nonce]; isUnsigned {
+			a.unsignedNonces[filler.Nonce] = true
+		}
+	}
+}
+
+// reserveFillers reserves the nonces of fillers that are still free and in unsignedNonces, and returns those fillers.
+func (a *nonceAllocator) reserveFillers(fillers []Transfer) (reservedFillers []Transfer) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, filler := range fillers {
+		_, isUnsigned := a.unsignedNonces[filler.Nonce]
+		if isUnsigned && a.reserved[filler.Nonce] == nil && filler.Nonce >= max(a.provedNonce, a.reportedNonce) {
+			a.reserved[filler.Nonce] = &reservation{paymentFields: getPaymentFields(&filler)}
+			reservedFillers = append(reservedFillers, filler)
+		}
+	}
+	return reservedFillers
 }
 
 // skipNoncesAtLimit returns the highest skipped nonce if maxSkippedCount or more precede the first nonce that no transfer had.

@@ -199,23 +199,50 @@ func (w *Wallet) waitForResult(ctx context.Context, signed Transfer, options Sub
 	go func() { results <- w.client.Submit(ctx, signed, options) }()
 	ticker := time.NewTicker(resendInterval)
 	defer ticker.Stop()
+	signContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var signedFillers <-chan []Transfer // It is nil unless a batch is being signed.
 	for {
 		select {
 		case result := <-results:
 			return result
 		case <-ticker.C:
 			fillers = append(fillers, w.submitPreceding(&signed, true)...)
+			if signedFillers == nil {
+				signedFillers = w.startSigningFillers(signContext, &signed)
+			}
+		case batch := <-signedFillers:
+			signedFillers = nil
+			fillers = append(fillers, w.startTransfers(w.nonces.reserveFillers(batch), true)...)
 		}
 	}
+}
+
+// startSigningFillers signs the fillers of takeUnsignedNonces on another goroutine, because the signer can block.
+// The channel receives those signed before the first error or the end of ctx. It is nil if signed needs no such filler.
+func (w *Wallet) startSigningFillers(ctx context.Context, signed *Transfer) <-chan []Transfer {
+	fillers := w.nonces.takeUnsignedNonces(signed)
+	if len(fillers) == 0 {
+		return nil
+	}
+	signedFillers := make(chan []Transfer, 1)
+	go func() {
+		signedCount := 0
+		for ; signedCount < len(fillers) && ctx.Err() == nil; signedCount++ {
+			if _, err := fillers[signedCount].SignWith(w.client.network.ChainID, w.signer); err != nil {
+				break
+			}
+		}
+		w.nonces.releaseUnsignedNonces(fillers)
+		signedFillers <- fillers[:signedCount]
+	}()
+	return signedFillers
 }
 
 // submitPreceding submits the unresolved transfers and the gap fillers that signed waits for, and returns the latter.
 // isInFlight tells that signed is already submitted.
 func (w *Wallet) submitPreceding(signed *Transfer, isInFlight bool) (startedFillers []*submission) {
 	preceding, fillers := w.nonces.takePreceding(signed)
-	if isInFlight {
-		fillers = append(fillers, w.nonces.takeUnsignedNonces(signed)...)
-	}
 	for _, filler := range fillers {
 		if _, err := filler.SignWith(w.client.network.ChainID, w.signer); err != nil {
 			w.nonces.cancelReservation(&filler) // The next call tries again.
@@ -223,6 +250,11 @@ func (w *Wallet) submitPreceding(signed *Transfer, isInFlight bool) (startedFill
 			preceding = append(preceding, filler)
 		}
 	}
+	return w.startTransfers(preceding, isInFlight)
+}
+
+// startTransfers submits preceding in nonce order without waiting for results, and returns the submissions of its fillers.
+func (w *Wallet) startTransfers(preceding []Transfer, isInFlight bool) (startedFillers []*submission) {
 	slices.SortFunc(preceding, func(a, b Transfer) int { return cmp.Compare(a.Nonce, b.Nonce) })
 	for _, earlier := range preceding {
 		if w.ownership != nil {
