@@ -9,3 +9,4 @@
 - **Cost.** Each export of such a home, and its first start, read all block files.
 - **Remains, by reading.** A process that is killed between that record and its first write in a new format leaves the same state. A rollback is not supported.
 - **Test.** `TestExportLeavesTheVerificationOfAnUpgradeOpen`.
+- **Still open.** A follow-up tester (a model) confirmed the effect of the killed export on real processes, in 4 of 5 runs (`TestKnownIssueKilledExportWithholdsProvenBlocks`). Ending the verification before the merge would widen the other window, whose files `TestKnownIssueKilledUpgradeEndsTheVerificationOfVersion1Files` shows. The later repair has no test: in the one attempt, the recovery itself repaired the segment, and no block was withheld.
