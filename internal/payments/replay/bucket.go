@@ -1,0 +1,141 @@
+package replay
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+)
+
+const (
+	// pageCapacity bounds the ids that one search reads and one insertion moves, whichever ids senders choose.
+	pageCapacity = 64
+	// A full page moves ids to a neighbor with minFreeCount free slots, and otherwise splits.
+	minFreeCount = 4
+)
+
+// bucket holds the ids that expire in one second.
+type bucket struct {
+	expiresAt uint64
+	pages     []page
+}
+
+// page holds consecutive ids in memory that the garbage collector does not scan.
+type page struct {
+	// prefix is the prefix of ids[0], so that the search for a page reads no ids.
+	prefix   uint64
+	ids      []chain.Hash
+	isShared bool
+}
+
+func getPrefix(id *chain.Hash) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+func isLess(a, b *chain.Hash) bool {
+	if prefixA, prefixB := getPrefix(a), getPrefix(b); prefixA != prefixB {
+		return prefixA < prefixB
+	}
+	return bytes.Compare(a[:], b[:]) < 0
+}
+
+func newBucket(key *transfer.Key) bucket {
+	return bucket{expiresAt: key.ExpiresAt, pages: []page{{prefix: getPrefix(&key.ID), ids: []chain.Hash{key.ID}}}}
+}
+
+// setIDs replaces the ids of p, of which there is at least one.
+func (p *page) setIDs(ids []chain.Hash) { p.ids, p.prefix = ids, getPrefix(&ids[0]) }
+
+// makeWritable gives p unshared memory for at least count ids.
+func (p *page) makeWritable(count int) {
+	if p.isShared || cap(p.ids) < count {
+		p.ids, p.isShared = append(make([]chain.Hash, 0, min(2*count, pageCapacity)), p.ids...), false
+	}
+}
+
+// findPage returns the index of the last page that starts at or below id, or 0.
+func (b *bucket) findPage(id *chain.Hash) int {
+	prefix, low := getPrefix(id), 0
+	for count := len(b.pages); count > 1; {
+		half := count / 2
+		p := &b.pages[low+half]
+		// The borrow replaces a branch that the processor would mispredict half of the time.
+		_, isBelow := bits.Sub64(prefix, p.prefix, 0)
+		if p.prefix == prefix && isLess(id, &p.ids[0]) {
+			isBelow = 1
+		}
+		low, count = low+half&int(isBelow-1), count-half
+	}
+	return low
+}
+
+// findID returns the position of id, or the position for inserting it.
+func (b *bucket) findID(id *chain.Hash) (pageIndex, index int, found bool) {
+	pageIndex = b.findPage(id)
+	p, endPrefix := &b.pages[pageIndex], uint64(math.MaxUint64)
+	if pageIndex+1 < len(b.pages) {
+		endPrefix = b.pages[pageIndex+1].prefix
+	}
+	// Ids are usually uniform, so an interpolation misses by a few.
+	if prefix := getPrefix(id); prefix > p.prefix {
+		index = min(int(float64(prefix-p.prefix)/float64(endPrefix-p.prefix)*float64(len(p.ids))), len(p.ids))
+	}
+	for index > 0 && !isLess(&p.ids[index-1], id) {
+		index--
+	}
+	for index < len(p.ids) && isLess(&p.ids[index], id) {
+		index++
+	}
+	return pageIndex, index, index < len(p.ids) && p.ids[index] == *id
+}
+
+func (b *bucket) insertID(id *chain.Hash) {
+	pageIndex, index, _ := b.findID(id)
+	for len(b.pages[pageIndex].ids) == pageCapacity {
+		b.freePageSlots(pageIndex)
+		pageIndex, index, _ = b.findID(id)
+	}
+	p := &b.pages[pageIndex]
+	p.makeWritable(len(p.ids) + 1)
+	p.setIDs(slices.Insert(p.ids, index, *id))
+}
+
+// freePageSlots moves ids out of the full page at index.
+func (b *bucket) freePageSlots(index int) {
+	hasFreeSlots := func(index int) bool {
+		return index >= 0 && index < len(b.pages) && len(b.pages[index].ids) <= pageCapacity-minFreeCount
+	}
+	if hasFreeSlots(index - 1) {
+		index--
+	} else if !hasFreeSlots(index + 1) {
+		b.pages = slices.Insert(b.pages, index+1, page{})
+	}
+	balancePages(&b.pages[index], &b.pages[index+1])
+}
+
+// balancePages divides the ids of two neighbors equally.
+func balancePages(left, right *page) {
+	var buffer [2 * pageCapacity]chain.Hash
+	ids := append(append(buffer[:0], left.ids...), right.ids...)
+	left.makeWritable(pageCapacity)
+	right.makeWritable(pageCapacity)
+	left.setIDs(append(left.ids[:0], ids[:len(ids)/2]...))
+	right.setIDs(append(right.ids[:0], ids[len(ids)/2:]...))
+}
+
+// removeFirst removes at most maxCount of the lowest ids, and returns their number.
+func (b *bucket) removeFirst(maxCount int) (count int) {
+	for len(b.pages) > 0 {
+		first := &b.pages[0]
+		if remainingCount := maxCount - count; remainingCount < len(first.ids) {
+			first.setIDs(first.ids[remainingCount:])
+			return maxCount
+		}
+		count += len(first.ids)
+		*first = page{}
+		b.pages = b.pages[1:]
+	}
+	return count
+}

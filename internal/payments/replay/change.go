@@ -1,0 +1,124 @@
+package replay
+
+import (
+	"math"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+)
+
+// Change is the effect of one block on the set. Until Set.ApplyChange, only the changes of the
+// block's descendants see it.
+type Change struct {
+	base *Set
+	// ancestors are the changes between base and this one.
+	ancestors []*Change
+	// startCount is the number of ids before the block.
+	startCount int
+
+	added    []transfer.Key
+	addedIDs map[chain.Hash]struct{}
+	// minExpiresAt is the earliest expiry in added.
+	minExpiresAt uint64
+	sealedCount  int
+}
+
+// Reset makes c the empty change of a block that follows base and ancestors. It reuses the memory of c.
+// Until CollectExpired has returned, base and ancestors must not change.
+func (c *Change) Reset(base *Set, ancestors []*Change) {
+	if c.addedIDs == nil {
+		c.addedIDs = map[chain.Hash]struct{}{}
+	}
+	c.base, c.ancestors, c.startCount = base, ancestors, base.count
+	for _, ancestor := range ancestors {
+		c.startCount += len(ancestor.added) - ancestor.sealedCount
+	}
+	c.DiscardKeys()
+}
+
+// DiscardKeys reverts every AddKey since Reset.
+func (c *Change) DiscardKeys() {
+	clear(c.addedIDs)
+	c.added, c.minExpiresAt, c.sealedCount = c.added[:0], math.MaxUint64, 0
+}
+
+// GetSetSize returns the number of ids, with those that the block has added so far.
+func (c *Change) GetSetSize() int { return c.startCount + len(c.added) }
+
+// Contains reports whether this or an earlier block ordered key, which must not have expired.
+func (c *Change) Contains(key transfer.Key) bool {
+	hasAdded := func(change *Change) bool {
+		_, found := change.addedIDs[key.ID]
+		return found
+	}
+	return hasAdded(c) || slices.ContainsFunc(c.ancestors, hasAdded) || c.base.Contains(key)
+}
+
+// AddKey adds a key that has not expired and for which Contains is false.
+func (c *Change) AddKey(key transfer.Key) {
+	c.added, c.addedIDs[key.ID] = append(c.added, key), struct{}{}
+	c.minExpiresAt = min(c.minExpiresAt, key.ExpiresAt)
+}
+
+// CollectExpired completes the change. expired starts where the parent's seal ended, and ends below
+// every key that the block added. The result is the longest first part of expired with at most maxCount
+// keys, which the change removes from the set.
+func (c *Change) CollectExpired(expired transfer.KeyRange, maxCount int) transfer.Segment {
+	var speculated []transfer.Key
+	for _, ancestor := range c.ancestors {
+		if ancestor.minExpiresAt >= expired.End.ExpiresAt {
+			continue
+		}
+		for _, key := range ancestor.added {
+			if expired.Contains(key) {
+				speculated = append(speculated, key)
+			}
+		}
+	}
+	// One more key than maxCount is the end of a shortened range.
+	keys := c.base.listRange(expired, maxCount+1)
+	if len(speculated) > 0 {
+		keys = append(keys, speculated...)
+		slices.SortFunc(keys, transfer.CompareKeys)
+	}
+	if len(keys) > maxCount {
+		keys, expired.End = keys[:maxCount], keys[maxCount]
+	}
+	c.sealedCount, c.base, c.ancestors = len(keys), nil, nil
+	return transfer.Segment{KeyRange: expired, Keys: keys}
+}
+
+// listRange returns the first maxCount keys of keyRange, whose End has the id zero.
+func (s *Set) listRange(keyRange transfer.KeyRange, maxCount int) []transfer.Key {
+	var runs []run
+	count := 0
+	bucketIndex, _ := s.findBucket(keyRange.Start.ExpiresAt)
+	for _, b := range s.buckets[bucketIndex:] {
+		if b.expiresAt >= keyRange.End.ExpiresAt || count == maxCount {
+			break
+		}
+		pageIndex, index := 0, 0
+		if b.expiresAt == keyRange.Start.ExpiresAt {
+			pageIndex, index, _ = b.findID(&keyRange.Start.ID)
+		}
+		for ; pageIndex < len(b.pages) && count < maxCount; pageIndex, index = pageIndex+1, 0 {
+			ids := b.pages[pageIndex].ids[index:]
+			ids = ids[:min(len(ids), maxCount-count)]
+			runs, count = append(runs, run{expiresAt: b.expiresAt, ids: ids}), count+len(ids)
+		}
+	}
+	keys := make([]transfer.Key, 0, count)
+	for _, r := range runs {
+		for _, id := range r.ids {
+			keys = append(keys, transfer.Key{ExpiresAt: r.expiresAt, ID: id})
+		}
+	}
+	return keys
+}
+
+// run is consecutive ids of one bucket.
+type run struct {
+	expiresAt uint64
+	ids       []chain.Hash
+}
