@@ -218,7 +218,7 @@ func (c *Client) verifyHeader(block *api.Block) (*chain.Block, error) {
 		return nil, fmt.Errorf("%w: the block at height %d has no header: %w", ErrInvalid, block.Commit.Height, errNodeOutdated)
 	}
 	reader := codec.NewReader(block.Header)
-	header := chain.ReadBlock(reader, c.network)
+	header := chain.ReadBlockHeader(reader, c.network)
 	if err := reader.Finish(); err != nil {
 		return nil, markMalformed(err)
 	}

@@ -33,6 +33,12 @@ type Commit struct {
 	SnapshotHeight Height
 	// SnapshotRoot is the hash of that snapshot.
 	SnapshotRoot Hash
+	// IsExtended is set from rules version 2 on. Otherwise the following fields are zero.
+	IsExtended bool
+	// Time is that of the block.
+	Time Timestamp
+	// NextValidatorsHash identifies the validator set that orders the next block.
+	NextValidatorsHash Hash
 }
 
 // ComputeHash returns the hash that validators sign and that the next commit names as Previous.

@@ -49,6 +49,12 @@ type Parameters struct {
 	SnapshotInterval Height `json:"snapshot_interval"`
 	// Rules is the rules version of era 0.
 	Rules RulesVersion `json:"rules_version,omitempty"`
+	// TransferFee is charged for each ordered transfer, whatever its outcome.
+	TransferFee uint64 `json:"transfer_fee,omitempty"`
+	// ExpiryWindowSeconds is the length of the period before its expiry in which a transfer can execute. Zero means 60.
+	ExpiryWindowSeconds uint32 `json:"expiry_window_seconds,omitempty"`
+	// ReplayCapacity limits the ordered transfers that have not expired. Zero means 4,194,304.
+	ReplayCapacity uint32 `json:"replay_capacity,omitempty"`
 }
 
 // LoadGenesis reads a genesis.json.

@@ -26,6 +26,8 @@ type (
 	Weight = types.Weight
 	// Percent is a finality threshold, 1 to MaxThreshold. In an argument, 0 selects DefaultThreshold.
 	Percent = types.Percent
+	// Timestamp is a block time, in milliseconds since the Unix epoch.
+	Timestamp = types.Timestamp
 	// RulesVersion numbers the rule sets of the protocol.
 	RulesVersion = types.RulesVersion
 )

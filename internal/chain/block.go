@@ -49,7 +49,18 @@ type Block struct {
 	// Complaints are in ascending order. Blocks have them from RulesVersion1 on.
 	Complaints []Complaint
 
-	// ID covers the fields above. Seal sets it.
+	// The following fields exist from RulesVersion2 on.
+
+	// Time is at least that of the parent.
+	Time Timestamp
+	// LeaseRequests are in ascending order of validator.
+	LeaseRequests []*LeaseRequest
+	// NextLeases has one entry per validator in the last block of an era. It is empty otherwise, and after ReadBlockHeader.
+	NextLeases []Lease
+	// NextLeasesHash stands for NextLeases in the header, which keeps summit proofs small. Seal sets it.
+	NextLeasesHash Hash
+
+	// ID is the hash of the header. Seal sets it.
 	ID Hash
 }
 
@@ -85,12 +96,22 @@ func (b *Block) encodeFlags() uint64 {
 
 // Seal sets b.ID and returns b.
 func (b *Block) Seal() *Block {
-	b.ID = HashParts(DomainBlock, b.Append(nil))
+	if len(b.NextLeases) != 0 {
+		b.NextLeasesHash = HashLeases(b.NextLeases)
+	}
+	b.ID = HashParts(DomainBlock, b.AppendHeader(nil))
 	return b
 }
 
-// Append appends the canonical encoding.
+func (b *Block) hasNextLeases() bool { return b.Rules >= RulesVersion2 && b.IsLastOfEra() }
+
+// Append appends the canonical encoding: the header and NextLeases.
 func (b *Block) Append(buffer []byte) []byte {
+	return appendLeases(b.AppendHeader(buffer), b.NextLeases)
+}
+
+// AppendHeader appends the bytes that ID hashes.
+func (b *Block) AppendHeader(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(b.Era))
 	buffer = append(buffer, b.EraID[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(b.Height))
@@ -110,11 +131,44 @@ func (b *Block) Append(buffer []byte) []byte {
 	if b.Rules >= RulesVersion1 {
 		buffer = appendComplaints(buffer, b.Complaints)
 	}
+	if b.Rules >= RulesVersion2 {
+		buffer = codec.AppendCount(binary.BigEndian.AppendUint64(buffer, uint64(b.Time)), len(b.LeaseRequests))
+		for _, request := range b.LeaseRequests {
+			buffer = request.Append(buffer)
+		}
+	}
+	if b.hasNextLeases() {
+		buffer = append(buffer, b.NextLeasesHash[:]...)
+	}
 	return buffer
 }
 
-// ReadBlock reads and seals one block. It does not check the signatures of its evidence.
+// AppendSignatureChecks appends the checks of the block's evidence and lease requests.
+func (b *Block) AppendSignatureChecks(checks []SignatureCheck, network *Network) []SignatureCheck {
+	for _, evidence := range b.Evidence {
+		checks = evidence.AppendSignatureChecks(checks, network.Validators)
+	}
+	for _, request := range b.LeaseRequests {
+		checks = append(checks, request.GetSignatureCheck(network))
+	}
+	return checks
+}
+
+// ReadBlock reads and seals one block. It checks no signatures.
 func ReadBlock(reader *codec.Reader, network *Network) *Block {
+	block := ReadBlockHeader(reader, network)
+	if block.hasNextLeases() {
+		block.NextLeases = readLeases(reader, network.Validators.Len())
+		if hash := HashLeases(block.NextLeases); hash != block.NextLeasesHash {
+			reader.Failf("leases of block %d have the hash %s, expected %s", block.Height, hash, block.NextLeasesHash)
+		}
+	}
+	return block
+}
+
+// ReadBlockHeader reads and seals the output of AppendHeader. It accepts the activation of
+// a rules version that this build lacks, so that an outdated node can finish its last era.
+func ReadBlockHeader(reader *codec.Reader, network *Network) *Block {
 	block := &Block{
 		Era: Era(reader.ReadUint64()), EraID: ReadHash(reader), Height: Height(reader.ReadUint64()), Parent: ReadHash(reader),
 		Round: Round(reader.ReadUint32()), Proposer: network.Validators.ReadIndex(reader),
@@ -130,8 +184,8 @@ func ReadBlock(reader *codec.Reader, network *Network) *Block {
 	isLastOfEra := flags&flagLastOfEra != 0
 	block.Rules = RulesVersion(flags >> flagBitCount)
 	block.ActivatesNextRules = flags&flagActivatesNextRules != 0
-	if block.GetNextRules() > LatestRulesVersion {
-		reader.Failf("block needs rules version %d, but this build implements up to %d", block.GetNextRules(), LatestRulesVersion)
+	if block.Rules > LatestRulesVersion {
+		reader.Failf("block needs rules version %d, but this build implements up to %d", block.Rules, LatestRulesVersion)
 	}
 	if block.ActivatesNextRules && !isLastOfEra {
 		reader.Failf("block at height %d activates new rules but is not the last of its era", block.Height)
@@ -144,6 +198,12 @@ func ReadBlock(reader *codec.Reader, network *Network) *Block {
 	}
 	if block.Rules >= RulesVersion1 {
 		block.Complaints = readComplaints(reader)
+	}
+	if block.Rules >= RulesVersion2 {
+		block.Time, block.LeaseRequests = readTimestamp(reader), readLeaseRequests(reader, network)
+	}
+	if block.hasNextLeases() {
+		block.NextLeasesHash = ReadHash(reader)
 	}
 	return block.Seal()
 }

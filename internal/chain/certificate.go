@@ -102,7 +102,9 @@ type EraStart struct {
 	// Commit belongs to the era's genesis block: the last block of the previous era.
 	Commit    Commit
 	Standings []Standing
-	Rules     RulesVersion
+	// Leases has one entry per validator. All are wildcards up to the first era of RulesVersion2.
+	Leases []Lease
+	Rules  RulesVersion
 	// Block is the last block of the previous era, or nil in era 0.
 	Block *Block
 }
@@ -115,6 +117,11 @@ func (n *Network) GetEraStart(checkpoint *Checkpoint) *EraStart {
 			Era: checkpoint.Block.Era + 1, Commit: checkpoint.Certificate.Commit,
 			Standings: checkpoint.Block.NextStandings, Rules: checkpoint.Block.GetNextRules(), Block: checkpoint.Block,
 		}
+	}
+	if start.Block != nil && start.Block.hasNextLeases() {
+		start.Leases = start.Block.NextLeases
+	} else {
+		start.Leases = make([]Lease, n.Validators.Len())
 	}
 	start.ID = n.ComputeEraID(start.Era, start.Commit.BlockID, start.Commit.ComputeHash())
 	return start

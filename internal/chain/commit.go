@@ -6,8 +6,14 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
 
-// CommitSize is the size of an encoded Commit.
-const CommitSize = 8 + 3*32 + 4 + 8 + 32
+const (
+	// MinCommitSize is the size of an encoded Commit of rules versions 0 and 1.
+	MinCommitSize = 8 + 3*32 + 4 + 8 + 32
+	// MaxCommitSize is the size of an encoded Commit from rules version 2 on.
+	MaxCommitSize = MinCommitSize + 8 + 32
+	// extendedFlag is set in the encoded outcome count of a commit with IsExtended.
+	extendedFlag = 1 << 31
+)
 
 // Commit is the result of executing one block. Commits form a hash chain, so
 // the commit hash in a unit covers every earlier block and outcome.
@@ -23,6 +29,25 @@ type Commit struct {
 	// committed. Both are zero until the first one is.
 	SnapshotHeight Height
 	SnapshotRoot   Hash
+
+	// IsExtended is set from RulesVersion2 on. Otherwise the following fields are zero and not encoded.
+	IsExtended bool
+	// Time is that of the block.
+	Time Timestamp
+	// NextValidatorsHash is ValidatorSet.Hash of the set that orders the next block.
+	NextValidatorsHash Hash
+}
+
+// BeginCommit returns the commit of block without the results of its execution, and with the snapshot of parent.
+func (n *Network) BeginCommit(parent *Commit, block *Block) Commit {
+	commit := Commit{
+		Height: block.Height, BlockID: block.ID, Previous: parent.ComputeHash(),
+		SnapshotHeight: parent.SnapshotHeight, SnapshotRoot: parent.SnapshotRoot,
+	}
+	if block.Rules >= RulesVersion2 {
+		commit.IsExtended, commit.Time, commit.NextValidatorsHash = true, block.Time, n.Validators.Hash
+	}
+	return commit
 }
 
 // GetGenesisCommit returns the commit at height 0.
@@ -30,7 +55,7 @@ func (n *Network) GetGenesisCommit() Commit { return Commit{BlockID: n.ChainID} 
 
 // ComputeHash returns the commit hash.
 func (c *Commit) ComputeHash() Hash {
-	return HashParts(DomainCommit, c.Append(make([]byte, 0, CommitSize)))
+	return HashParts(DomainCommit, c.Append(make([]byte, 0, MaxCommitSize)))
 }
 
 // Append appends the canonical encoding.
@@ -39,16 +64,29 @@ func (c *Commit) Append(buffer []byte) []byte {
 	buffer = append(buffer, c.BlockID[:]...)
 	buffer = append(buffer, c.Previous[:]...)
 	buffer = append(buffer, c.OutcomeRoot[:]...)
-	buffer = binary.BigEndian.AppendUint32(buffer, c.OutcomeCount)
+	countAndFlag := c.OutcomeCount
+	if c.IsExtended {
+		countAndFlag |= extendedFlag
+	}
+	buffer = binary.BigEndian.AppendUint32(buffer, countAndFlag)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(c.SnapshotHeight))
-	return append(buffer, c.SnapshotRoot[:]...)
+	buffer = append(buffer, c.SnapshotRoot[:]...)
+	if !c.IsExtended {
+		return buffer
+	}
+	return append(binary.BigEndian.AppendUint64(buffer, uint64(c.Time)), c.NextValidatorsHash[:]...)
 }
 
 // ReadCommit reads one commit.
 func ReadCommit(reader *codec.Reader) Commit {
-	return Commit{
+	commit := Commit{
 		Height: Height(reader.ReadUint64()), BlockID: ReadHash(reader), Previous: ReadHash(reader),
 		OutcomeRoot: ReadHash(reader), OutcomeCount: reader.ReadUint32(),
 		SnapshotHeight: Height(reader.ReadUint64()), SnapshotRoot: ReadHash(reader),
 	}
+	if commit.OutcomeCount&extendedFlag != 0 {
+		commit.OutcomeCount &^= extendedFlag
+		commit.IsExtended, commit.Time, commit.NextValidatorsHash = true, readTimestamp(reader), ReadHash(reader)
+	}
+	return commit
 }

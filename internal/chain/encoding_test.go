@@ -68,8 +68,8 @@ func TestEncodingsMatchGoldenVectorsAndRoundTrip(t *testing.T) {
 			}
 		}
 	}
-	if size := len(headerFormat.sample.(*chain.Header).Body.Append(nil)); size != chain.HeaderBodySize || len(new(chain.Commit).Append(nil)) != chain.CommitSize {
-		t.Error("HeaderBodySize or CommitSize differs from the encoded size")
+	if size := len(headerFormat.sample.(*chain.Header).Body.Append(nil)); size != chain.HeaderBodySize || len(new(chain.Commit).Append(nil)) != chain.MinCommitSize {
+		t.Error("HeaderBodySize or MinCommitSize differs from the encoded size")
 	}
 }
 

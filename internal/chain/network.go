@@ -1,6 +1,9 @@
 package chain
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // NetworkThreshold is the threshold that drives the finalized field of units
 // and era changes. Every quorum certificate reaches it.
@@ -22,6 +25,27 @@ type Parameters struct {
 	SnapshotInterval Height `json:"snapshot_interval"`
 	// Rules is the rules version of era 0.
 	Rules RulesVersion `json:"rules_version,omitempty"`
+	// TransferFee goes to the treasury for each ordered transfer, from RulesVersion2 on.
+	TransferFee uint64 `json:"transfer_fee,omitempty"`
+	// ExpiryWindowSeconds and ReplayCapacity are zero in a genesis of an earlier release. Use their getters.
+	ExpiryWindowSeconds uint32 `json:"expiry_window_seconds,omitempty"`
+	ReplayCapacity      uint32 `json:"replay_capacity,omitempty"`
+}
+
+const (
+	defaultExpiryWindowSeconds = 60
+	// defaultReplayCapacity covers 65,000 transfers a second that all have the longest expiry.
+	defaultReplayCapacity = 1 << 22
+)
+
+// GetExpiryWindowSeconds returns the length of the period in which a transfer can execute. It ends at the transfer's expiry.
+func (p Parameters) GetExpiryWindowSeconds() uint64 {
+	return uint64(cmp.Or(p.ExpiryWindowSeconds, defaultExpiryWindowSeconds))
+}
+
+// GetReplayCapacity returns the greatest number of transfer ids in the replay set.
+func (p Parameters) GetReplayCapacity() int {
+	return int(cmp.Or(p.ReplayCapacity, defaultReplayCapacity))
 }
 
 // MaxPayloadLimit is the highest value of Parameters.MaxPayloadBytes.
@@ -32,6 +56,7 @@ func GetDefaultParameters() Parameters {
 	return Parameters{
 		EraRounds: 256, Window: 6, MaxPayloadBytes: 640 << 10, MinimumBalance: 1000, SnapshotInterval: 1024,
 		Rules: LatestRulesVersion, LockMinimumBalance: true,
+		TransferFee: 1, ExpiryWindowSeconds: defaultExpiryWindowSeconds, ReplayCapacity: defaultReplayCapacity,
 	}
 }
 
@@ -47,6 +72,9 @@ func (p Parameters) Validate() error {
 		{"minimum_balance", p.MinimumBalance, 1, 1 << 53},
 		{"snapshot_interval", uint64(p.SnapshotInterval), 4, 1 << 20},
 		{"rules_version", uint64(p.Rules), 0, uint64(LatestRulesVersion)},
+		{"transfer_fee", p.TransferFee, 0, 1 << 32},
+		{"expiry_window_seconds", p.GetExpiryWindowSeconds(), 2, 3600},
+		{"replay_capacity", uint64(p.GetReplayCapacity()), 16, 1 << 28},
 	} {
 		if field.value < field.minimum || field.value > field.maximum {
 			return fmt.Errorf("parameter %s is %d, expected %d to %d", field.name, field.value, field.minimum, field.maximum)

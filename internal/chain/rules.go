@@ -12,7 +12,9 @@ const (
 	RulesVersion0 RulesVersion = iota
 	// RulesVersion1 differs as docs/protocol.md lists under "Rules versions".
 	RulesVersion1
+	// RulesVersion2 adds block time, signing leases, and transfers that expire instead of having nonces.
+	RulesVersion2
 
 	// LatestRulesVersion is the highest version that this build implements.
-	LatestRulesVersion = RulesVersion1
+	LatestRulesVersion = RulesVersion2
 )

@@ -23,7 +23,7 @@ type SummitProof struct {
 	Confirmations []*Header
 }
 
-// EraEnd is the last block of an era and its commit hash. Both determine the next era's id.
+// EraEnd is the header of an era's last block and its commit hash. Both determine the next era's id.
 type EraEnd struct {
 	Block      *Block
 	CommitHash Hash
@@ -178,7 +178,7 @@ func (p *SummitProof) isBanned(validator ValidatorIndex) bool {
 func (p *SummitProof) Append(buffer []byte) []byte {
 	buffer = codec.AppendBool(p.Commit.Append(buffer), p.PreviousEra != nil)
 	if end := p.PreviousEra; end != nil {
-		buffer = append(end.Block.Append(buffer), end.CommitHash[:]...)
+		buffer = append(end.Block.AppendHeader(buffer), end.CommitHash[:]...)
 	}
 	buffer = codec.AppendPrefixed(buffer, p.Attestation.Append(nil))
 	return AppendHeaders(p.Proposal.Append(buffer), p.Confirmations)
@@ -188,7 +188,7 @@ func (p *SummitProof) Append(buffer []byte) []byte {
 func ReadSummitProof(reader *codec.Reader, network *Network) *SummitProof {
 	proof := &SummitProof{Commit: ReadCommit(reader)}
 	if reader.ReadBool() {
-		proof.PreviousEra = &EraEnd{Block: ReadBlock(reader, network), CommitHash: ReadHash(reader)}
+		proof.PreviousEra = &EraEnd{Block: ReadBlockHeader(reader, network), CommitHash: ReadHash(reader)}
 	}
 	attestation, err := DecodeAttestation(reader.ReadPrefixed(MaxAttestationSize), network.Validators)
 	if err != nil {

@@ -30,6 +30,8 @@ type (
 	Height = types.Height
 	// Percent is a finality threshold as a percentage of the total weight.
 	Percent = types.Percent
+	// Timestamp is a block time, in milliseconds since the Unix epoch.
+	Timestamp = types.Timestamp
 )
 
 // MaxThreshold is the highest finality threshold. The lowest is 1.
@@ -61,6 +63,10 @@ const (
 	DomainRegistration
 	DomainSnapshot
 	DomainConfirmation
+	DomainPaymentID
+	DomainLeaseRequest
+	DomainLeases
+	DomainValidatorSet
 )
 
 // The domains of package freshness.
@@ -86,4 +92,12 @@ func HashParts(domain Domain, parts ...[]byte) Hash {
 func ReadHash(reader *codec.Reader) (hash Hash) {
 	reader.ReadInto(hash[:])
 	return hash
+}
+
+func readTimestamp(reader *codec.Reader) Timestamp {
+	timestamp := Timestamp(reader.ReadUint64())
+	if timestamp > types.MaxTimestamp {
+		reader.Failf("block time is %d, expected at most %d", timestamp, types.MaxTimestamp)
+	}
+	return timestamp
 }

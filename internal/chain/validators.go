@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -18,7 +19,9 @@ type ValidatorSet struct {
 	Keys        []PublicKey
 	Weights     []Weight
 	TotalWeight Weight
-	indexByKey  map[PublicKey]ValidatorIndex
+	// Hash covers the keys and weights in order.
+	Hash       Hash
+	indexByKey map[PublicKey]ValidatorIndex
 }
 
 // NewValidatorSet rejects an empty or oversized set, duplicate keys and zero weights.
@@ -27,6 +30,7 @@ func NewValidatorSet(keys []PublicKey, weights []Weight) (*ValidatorSet, error) 
 		return nil, fmt.Errorf("validator set has %d keys and %d weights, expected 1 to %d of each", len(keys), len(weights), MaxValidators)
 	}
 	set := &ValidatorSet{Keys: keys, Weights: weights, indexByKey: make(map[PublicKey]ValidatorIndex, len(keys))}
+	var encoded []byte
 	for index, key := range keys {
 		if first, found := set.indexByKey[key]; found {
 			return nil, fmt.Errorf("validators %d and %d have the same key %s", first, index, key)
@@ -36,7 +40,9 @@ func NewValidatorSet(keys []PublicKey, weights []Weight) (*ValidatorSet, error) 
 		}
 		set.indexByKey[key] = ValidatorIndex(index)
 		set.TotalWeight += weights[index]
+		encoded = binary.BigEndian.AppendUint64(append(encoded, key[:]...), uint64(weights[index]))
 	}
+	set.Hash = HashParts(DomainValidatorSet, encoded)
 	return set, nil
 }
 

@@ -24,12 +24,17 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
-// Host holds the two facts that the core reads from its caller. Its methods change nothing.
+// Host holds the facts that the core reads from its caller. Its methods change nothing.
 type Host interface {
 	// HasPending reports whether entries wait for a block.
 	HasPending() bool
 	// IsConnected reports whether a message to validator can be delivered now.
 	IsConnected(validator chain.ValidatorIndex) bool
+	// GetWallTime returns the local clock, which may be wrong and may move back.
+	GetWallTime() chain.Timestamp
+	// ListLeaseRequests returns the pending requests, whose signatures are checked, oldest first.
+	// The core skips those that are outdated or ordered.
+	ListLeaseRequests() []*chain.LeaseRequest
 }
 
 // Config describes one core. The pointers to mutable state outlive the era.

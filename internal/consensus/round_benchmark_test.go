@@ -32,8 +32,10 @@ const (
 // benchmarkHost has pending entries and every connection.
 type benchmarkHost struct{}
 
-func (benchmarkHost) HasPending() bool                      { return true }
-func (benchmarkHost) IsConnected(chain.ValidatorIndex) bool { return true }
+func (benchmarkHost) GetWallTime() chain.Timestamp             { return 0 }
+func (benchmarkHost) ListLeaseRequests() []*chain.LeaseRequest { return nil }
+func (benchmarkHost) HasPending() bool                         { return true }
+func (benchmarkHost) IsConnected(chain.ValidatorIndex) bool    { return true }
 
 // advanceUntilUnblocked completes every task without an application, and returns the last Output.
 func advanceUntilUnblocked(core *Core, now time.Duration) Output {

@@ -33,8 +33,14 @@ func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit
 			PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload)), Evidence: c.selectBlockEvidence(parent),
 			Rules: start.Rules, Complaints: c.limitComplaints(parent, round, c.listComplaints(round)),
 		}
+		if start.Rules >= chain.RulesVersion2 {
+			block.Time = c.config.Host.GetWallTime()
+		}
 		if round >= c.config.Network.Parameters.EraRounds {
 			block.NextStandings = c.graph.ComputeNextStandings(parent, block)
+			if start.Rules >= chain.RulesVersion2 {
+				block.NextLeases = start.Leases
+			}
 			block.ActivatesNextRules = start.Rules < chain.LatestRulesVersion
 		}
 		draft.Block = block.Seal()

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
@@ -20,6 +21,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/wal"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // chainState is a home's ledger and block store. The ledger is never durable ahead of the store.
@@ -100,6 +102,7 @@ func (s *chainState) buildReplicaConfig(store *blockstore.Store, replicated appl
 		FS: storage.OSFS{}, Directory: s.home.GetPath(home.SigningDirectory), Store: store, Application: replicated, Transport: peers,
 		UplinkBytesPerSecond: s.home.Config.Peers.UplinkMbit * 1_000_000 / 8,
 		Threshold:            chain.Percent(settings.ThresholdPercent), Timing: settings.GetTiming(), Seed: rand.Uint64(), Logger: logger,
+		GetWallTime: func() chain.Timestamp { return types.NewTimestamp(time.Now()) },
 	}
 }
 

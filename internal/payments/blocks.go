@@ -41,7 +41,7 @@ type orderedBlock struct {
 }
 
 func buildHeader(block *chain.Block, commit chain.Commit) api.Block {
-	return api.Block{Commit: commit, Era: block.Era, Round: block.Round, Proposer: block.Proposer, Header: block.Append(nil)}
+	return api.Block{Commit: commit, Era: block.Era, Round: block.Round, Proposer: block.Proposer, Header: block.AppendHeader(nil)}
 }
 
 func newOrderedBlock(block *chain.Block, commit chain.Commit) *orderedBlock {

@@ -50,7 +50,7 @@ func checkHistoryEndsAtDamage(t *testing.T) {
 		defer close(release)
 		const path = "/blocks/0000000000000001.active"
 		content, readErr := storage.ReadFile(node.fileSystem, path)
-		content[bytes.Index(content, record.Append(nil))+chain.CommitSize] ^= 1
+		content[bytes.Index(content, record.Append(nil))+chain.MinCommitSize] ^= 1
 		node.checkError(errors.Join(readErr, storage.WriteFile(node.fileSystem, path, content)))
 	})}
 	page, err := node.ListAccountTransfers(ctx, api.HistoryRequest{Address: pooltest.GetAddress(1), Limit: api.MaxHistoryLimit})

@@ -84,6 +84,8 @@ type Config struct {
 	CloseConnection func(transport.PeerID) bool
 	// SetConnectionsDisabled disconnects and refuses all validators, or allows them again. It may be nil.
 	SetConnectionsDisabled func(isDisabled bool)
+	// GetWallTime returns the local clock, for block times.
+	GetWallTime func() chain.Timestamp
 	// GetTime returns the current time on the clock of Advance. If it is nil, the replica detects no pause.
 	GetTime func() time.Duration
 }

@@ -48,7 +48,8 @@ func newConfig(t testing.TB, blocks *blockstoretest.Chain, height chain.Height) 
 	testutil.RequireNoError(t, node.Open())
 	testutil.RequireNoError(t, node.AppendUntil(height))
 	return Config{
-		Network: blocks.Network, PublicKey: signer.PublicKey, Signer: signer, Verifier: testkit.Verifier{}, FS: node.FS, Directory: signingDirectory,
+		GetWallTime: func() chain.Timestamp { return testkit.StartTime },
+		Network:     blocks.Network, PublicKey: signer.PublicKey, Signer: signer, Verifier: testkit.Verifier{}, FS: node.FS, Directory: signingDirectory,
 		Store: node.Store, Application: node.App, Transport: host, Listener: host,
 		Threshold: chain.NetworkThreshold, Timing: consensus.GetDefaultTiming(), Logger: slog.New(slog.DiscardHandler),
 	}, host

@@ -211,7 +211,9 @@ func (d *Document) computeChainID() chain.Hash {
 	}
 	// An optional parameter is hashed with its index in this list, and only if it is not zero,
 	// so appending one leaves the chain id of every existing genesis unchanged.
-	for index, value := range []uint64{uint64(parameters.Rules), lockFlag} {
+	for index, value := range []uint64{
+		uint64(parameters.Rules), lockFlag, parameters.TransferFee, uint64(parameters.ExpiryWindowSeconds), uint64(parameters.ReplayCapacity),
+	} {
 		if value != 0 {
 			content = binary.BigEndian.AppendUint64(append(content, byte(index)), value)
 		}

@@ -75,10 +75,7 @@ func (l *Ledger) pushResult(block *chain.Block, payload *Payload) error {
 	}
 	l.spareResult = nil
 	parent := l.getParentCommit(len(l.speculated))
-	commit := chain.Commit{
-		Height: block.Height, BlockID: block.ID, Previous: parent.ComputeHash(),
-		SnapshotHeight: parent.SnapshotHeight, SnapshotRoot: parent.SnapshotRoot,
-	}
+	commit := l.config.Network.BeginCommit(&parent, block)
 	if height, isDue := l.getDueSnapshot(block.Height); isDue {
 		commit.SnapshotHeight = height
 		commit.SnapshotRoot, _ = l.findSnapshotRoot(height)

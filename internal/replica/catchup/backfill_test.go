@@ -26,7 +26,7 @@ func damageBlock(t *testing.T, node *blockstoretest.Node, height chain.Height) {
 	path := filepath.Join(blockstoretest.Directory, "0000000000000001.active")
 	content, err := storage.ReadFile(node.FS, path)
 	testutil.RequireNoError(t, err)
-	content[bytes.Index(content, node.Chain.Records[height].Append(nil))+chain.CommitSize] ^= 1
+	content[bytes.Index(content, node.Chain.Records[height].Append(nil))+chain.MinCommitSize] ^= 1
 	testutil.RequireNoError(t, errors.Join(storage.WriteFile(node.FS, path, content), node.Open()))
 	if node.Store.HasBlock(height) {
 		t.Fatalf("block %d is intact", height)
@@ -185,7 +185,7 @@ func TestShortRunAfterLongDamageInAFileWithoutAMarkerIsExecutedWithoutARestart(t
 		node, path := openNode(t, blockstoretest.Node{Chain: blocks}, lastHeight), filepath.Join(blockstoretest.Directory, "0000000000000001.active")
 		content, err := storage.ReadFile(node.FS, path)
 		testutil.RequireNoError(t, err)
-		clear(content[:bytes.Index(content, blocks.Records[firstIntactHeight-1].Append(nil))+chain.CommitSize])
+		clear(content[:bytes.Index(content, blocks.Records[firstIntactHeight-1].Append(nil))+chain.MinCommitSize])
 		testutil.RequireNoError(t, errors.Join(storage.WriteFile(node.FS, path, content), node.Store.Close()))
 		node.App = testkit.NewApplication(blocks.Network)
 		node.Store, err = executor.OpenStore(laterAccountsExecutor{node.App}, blockstore.Config{

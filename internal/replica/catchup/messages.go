@@ -118,7 +118,7 @@ type response struct {
 }
 
 func (r *response) encodeMessage() []byte {
-	size := 128 + len(r.content) + len(r.commits)*chain.CommitSize
+	size := 128 + len(r.content) + len(r.commits)*chain.MaxCommitSize
 	for _, record := range r.records {
 		size += getRecordSize(record)
 	}
@@ -157,10 +157,10 @@ func decodeResponse(network *chain.Network, encoded []byte) (*response, error) {
 	if reader.ReadBool() {
 		decoded.certificate = chain.ReadCertificate(reader, network)
 	}
-	for range reader.ReadCount(maxCommitCount, chain.CommitSize) {
+	for range reader.ReadCount(maxCommitCount, chain.MinCommitSize) {
 		decoded.commits = append(decoded.commits, chain.ReadCommit(reader))
 	}
-	for range reader.ReadCount(maxRecordCount, chain.CommitSize) {
+	for range reader.ReadCount(maxRecordCount, chain.MinCommitSize) {
 		decoded.records = append(decoded.records, blockstore.ReadRecord(reader, network))
 	}
 	decoded.content = reader.ReadPrefixed(transport.MaxMessageSize)

@@ -91,7 +91,7 @@ func (c *CommitChain) EncodeSignatures() (certificate, summit []byte) {
 		return nil, c.Summit.Append(nil)
 	}
 	const typicalHeaderSize = chain.MinHeaderFieldsSize + 4
-	size := chain.CommitSize + 4*chain.HeaderBodySize + len(c.Certificate.Headers)*typicalHeaderSize
+	size := chain.MaxCommitSize + 4*chain.HeaderBodySize + len(c.Certificate.Headers)*typicalHeaderSize
 	return c.Certificate.Append(make([]byte, 0, size)), nil
 }
 

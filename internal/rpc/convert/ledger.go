@@ -147,7 +147,7 @@ func DecodeBlock(message *bulrushv1.Block) (*api.Block, error) {
 }
 
 func encodeCommit(commit *chain.Commit) []byte {
-	return commit.Append(make([]byte, 0, chain.CommitSize))
+	return commit.Append(make([]byte, 0, chain.MaxCommitSize))
 }
 
 // EncodeCommitChain encodes commitChain.

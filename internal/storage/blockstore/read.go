@@ -237,7 +237,8 @@ func (s *Store) readCommits(view *segmentView, first, last chain.Height) ([]chai
 	commits := make([]chain.Commit, last-first+1)
 	commits[last-first] = record.Commit
 	for height := last - 1; height >= first; height-- {
-		encoded, err := readExactly(view, view.blocks[height-view.first].offset+frameHeaderSize, chain.CommitSize)
+		block := view.blocks[height-view.first]
+		encoded, err := readExactly(view, block.offset+frameHeaderSize, min(int(block.size), chain.MaxCommitSize))
 		if err != nil {
 			return nil, err
 		}

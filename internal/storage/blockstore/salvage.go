@@ -30,7 +30,7 @@ type decodedFrame struct {
 
 // decodeFrame reports whether a frame that matches its checksum and hashes starts at offset.
 func (s *Store) decodeFrame(content []byte, offset int64) (decoded decodedFrame, isIntact bool) {
-	if offset+frameHeaderSize+chain.CommitSize > int64(len(content)) {
+	if offset+frameHeaderSize+chain.MinCommitSize > int64(len(content)) {
 		return decoded, false
 	}
 	decoded.frame = decodeFrameHeader(content[offset:], offset)
@@ -139,7 +139,7 @@ func (p provenCommits) extendChain(commit *chain.Commit) bool {
 
 // extendThroughDamage calls extendChain for the commits that are intact within damaged frames.
 func (p provenCommits) extendThroughDamage(damaged []byte) {
-	for offset := len(damaged) - chain.CommitSize; offset >= 0; offset-- {
+	for offset := len(damaged) - chain.MinCommitSize; offset >= 0; offset-- {
 		if height := chain.Height(binary.BigEndian.Uint64(damaged[offset:])); height != 0 && p[height] != (chain.Hash{}) {
 			p.extendChain(new(chain.ReadCommit(codec.NewReader(damaged[offset:]))))
 		}
@@ -269,7 +269,7 @@ func (s *Store) listCertifiedCommits() (provenCommits, error) {
 		proven.addCommit(&checkpoint.Certificate.Commit)
 	}
 	_, body, certificateErr := s.readSingleFrame(certificateFileName)
-	if len(body) >= chain.CommitSize {
+	if len(body) >= chain.MinCommitSize {
 		proven.addCommit(new(chain.ReadCommit(codec.NewReader(body))))
 	}
 	return proven, errors.Join(checkpointErr, certificateErr)

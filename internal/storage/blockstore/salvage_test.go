@@ -69,7 +69,7 @@ func buildForgedFrames(t testing.TB, blocks *blockstoretest.Chain) []byte {
 	return slices.Concat(
 		encodeBlockFrame(&changed), encodeBlockFrame(fork.Records[embeddingHeight]), encodeBlockFrame(fork.Records[embeddingHeight+1]),
 		encodeFrame(embeddingHeight+1, certificate.GetThreshold(blocks.Network.Validators), certificate.Append(nil)),
-		encodeFrame(1<<40, 66, append(binary.BigEndian.AppendUint64(nil, 1<<40), make([]byte, chain.CommitSize)...)),
+		encodeFrame(1<<40, 66, append(binary.BigEndian.AppendUint64(nil, 1<<40), make([]byte, chain.MinCommitSize)...)),
 	)
 }
 
@@ -167,7 +167,7 @@ func TestFramesInAPayloadAreNeverAdopted(t *testing.T) {
 				for offset := start; offset < start+len(embedding); offset += 7 {
 					damaged := slices.Clone(content)
 					damaged[offset] ^= 1 << (offset % 8)
-					if commitOffset := offset - start - frameHeaderSize; 0 <= commitOffset && commitOffset < chain.CommitSize {
+					if commitOffset := offset - start - frameHeaderSize; 0 <= commitOffset && commitOffset < chain.MinCommitSize {
 						checkBrokenChain(t, damaged, blockstoretest.EraLength-1)
 					} else {
 						checkCount(t, damaged, blockstoretest.EraLength-1)
@@ -250,7 +250,7 @@ func TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
 	content := encodeSegment(t, blocks, 1)
 	t.Run("certificate", func(t *testing.T) {
-		forged := encodeFrame(1<<40, 66, append(binary.BigEndian.AppendUint64(nil, 1<<40), make([]byte, chain.CommitSize)...))
+		forged := encodeFrame(1<<40, 66, append(binary.BigEndian.AppendUint64(nil, 1<<40), make([]byte, chain.MinCommitSize)...))
 		node := openSegmentFile(t, blocks, firstSealedName, slices.Concat(content[:fileHeaderSize], forged, content[fileHeaderSize:]))
 		if count := countAuthenticBlocks(t, node); count != blockstoretest.EraLength {
 			t.Errorf("%d blocks are left, expected all", count)

@@ -120,7 +120,7 @@ func (s *Store) verifyVersion1Segments() error {
 			return err
 		}
 	}
-	for ; len(content) >= chain.CommitSize; content = content[chain.CommitSize:] {
+	for ; len(content) >= chain.MinCommitSize; content = content[chain.MinCommitSize:] {
 		s.upgrade.addAppendedCommit(chain.ReadCommit(codec.NewReader(content)))
 	}
 	executed := provenCommits{}
@@ -145,7 +145,7 @@ func (s *Store) verifyVersion1Segments() error {
 	}
 	if len(content) == 0 {
 		// A zero commit matches no block, and distinguishes the file from that of the third release.
-		content = make([]byte, chain.CommitSize)
+		content = make([]byte, chain.MinCommitSize)
 	}
 	return storage.WriteFile(s.config.FS, s.getPath(verifyingFileName), content)
 }

@@ -144,6 +144,10 @@ func advanceWithoutPayloads(core *consensus.Core, now time.Duration) (outputs []
 // twinHost always has entries to order.
 type twinHost struct{ transport transport.Transport }
 
+func (twinHost) GetWallTime() chain.Timestamp { return 0 }
+
+func (twinHost) ListLeaseRequests() []*chain.LeaseRequest { return nil }
+
 func (twinHost) HasPending() bool { return true }
 
 func (h twinHost) IsConnected(validator chain.ValidatorIndex) bool {

@@ -158,6 +158,7 @@ func (n *node) openComponents() (err error) {
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n}, Reads: n.reads,
 		UplinkBytesPerSecond: int(n.spec.Bandwidth), LacksRegistration: func(transport.PeerID) bool { return false },
+		GetWallTime:     func() chain.Timestamp { return testkit.StartTime.Add(n.run.clock.now) },
 		CloseConnection: n.closeConnectionTo, GetTime: n.getLocalTime, Worker: n.getWorker(), GetConnectionKey: func(transport.PeerID) []byte { return network.ChainID[:] },
 	}, 0)
 	if err != nil {

@@ -184,7 +184,7 @@ func (a *Application) Execute(block *chain.Block, payload application.Payload) (
 			a.isExecuted[entry], a.executed = true, append(a.executed, entry)
 		}
 	}
-	commit := buildCommit(parent, block, outcomes)
+	commit := buildCommit(a.network, parent, block, outcomes)
 	if a.isSnapshotHeight(parent.Height) {
 		commit.SnapshotHeight, commit.SnapshotRoot = parent.Height, snapshotRoot
 	}

@@ -66,3 +66,6 @@ func SignSummitProof[Key chain.Signer](network *chain.Network, proof *chain.Summ
 	}
 	return proof
 }
+
+// StartTime is the wall time at which a test in virtual time starts.
+const StartTime chain.Timestamp = 1_800_000_000_000

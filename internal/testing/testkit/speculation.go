@@ -43,7 +43,7 @@ func (a *Application) Speculate(block *chain.Block, payload application.Payload)
 			isApplied[entry], result.applied = true, append(result.applied, entry)
 		}
 	}
-	result.commit = buildCommit(parent, block, outcomes)
+	result.commit = buildCommit(a.network, parent, block, outcomes)
 	if a.isSnapshotHeight(parent.Height) {
 		state := appendEntries(parent.Append(nil), a.executed)
 		for _, ancestor := range a.speculated[:depth] {
@@ -68,15 +68,13 @@ func (a *Application) isSnapshotHeight(height chain.Height) bool {
 }
 
 // buildCommit returns the commit of block with the snapshot fields of parent.
-func buildCommit(parent chain.Commit, block *chain.Block, outcomes []byte) chain.Commit {
+func buildCommit(network *chain.Network, parent chain.Commit, block *chain.Block, outcomes []byte) chain.Commit {
 	// As in the ledger, a block that drops every entry has no outcomes.
 	var outcomeCount uint32
 	if slices.Contains(outcomes, 1) {
 		outcomeCount = uint32(len(outcomes))
 	}
-	return chain.Commit{
-		Height: block.Height, BlockID: block.ID, Previous: parent.ComputeHash(),
-		OutcomeRoot: computeOutcomeRoot(block.ID, outcomes), OutcomeCount: outcomeCount,
-		SnapshotHeight: parent.SnapshotHeight, SnapshotRoot: parent.SnapshotRoot,
-	}
+	commit := network.BeginCommit(&parent, block)
+	commit.OutcomeRoot, commit.OutcomeCount = computeOutcomeRoot(block.ID, outcomes), outcomeCount
+	return commit
 }

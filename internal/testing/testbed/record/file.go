@@ -75,7 +75,7 @@ func Decode(encoded []byte) (*Host, error) {
 		reader.Failf("JSON fields: %v", err)
 	}
 	host.Submissions = readTable(reader, submissionColumns)
-	for range reader.ReadCount(math.MaxInt32, chain.CommitSize) {
+	for range reader.ReadCount(math.MaxInt32, chain.MinCommitSize) {
 		host.Order = append(host.Order, readBlock(reader))
 	}
 	if err := reader.Finish(); err != nil {
