@@ -134,7 +134,7 @@ DATA highIndexes<>+56(SB)/4, $0x0000000f
 DATA highIndexes<>+60(SB)/4, $0x0000001f
 GLOBL highIndexes<>(SB), RODATA|NOPTR, $64
 
-// func hashLanes(digests *[16][32]byte, messages *[16][128]byte, blockCount int)
+// func hashLanes(digests *[16][32]byte, messages *[16][192]byte, blockCount int)
 // Requires: AVX, AVX512BW, AVX512F
 TEXT ·hashLanes(SB), $0-24
 	MOVQ         digests+0(FP), AX
@@ -160,35 +160,35 @@ nextBlock:
 	VMOVDQU32   Z7, 448(AX)
 	VMOVDQU32   (CX), Z8
 	VPSHUFB     byteSwap<>+0(SB), Z8, Z8
-	VMOVDQU32   128(CX), Z9
+	VMOVDQU32   192(CX), Z9
 	VPSHUFB     byteSwap<>+0(SB), Z9, Z9
-	VMOVDQU32   256(CX), Z10
+	VMOVDQU32   384(CX), Z10
 	VPSHUFB     byteSwap<>+0(SB), Z10, Z10
-	VMOVDQU32   384(CX), Z11
+	VMOVDQU32   576(CX), Z11
 	VPSHUFB     byteSwap<>+0(SB), Z11, Z11
-	VMOVDQU32   512(CX), Z12
+	VMOVDQU32   768(CX), Z12
 	VPSHUFB     byteSwap<>+0(SB), Z12, Z12
-	VMOVDQU32   640(CX), Z13
+	VMOVDQU32   960(CX), Z13
 	VPSHUFB     byteSwap<>+0(SB), Z13, Z13
-	VMOVDQU32   768(CX), Z14
+	VMOVDQU32   1152(CX), Z14
 	VPSHUFB     byteSwap<>+0(SB), Z14, Z14
-	VMOVDQU32   896(CX), Z15
+	VMOVDQU32   1344(CX), Z15
 	VPSHUFB     byteSwap<>+0(SB), Z15, Z15
-	VMOVDQU32   1024(CX), Z16
+	VMOVDQU32   1536(CX), Z16
 	VPSHUFB     byteSwap<>+0(SB), Z16, Z16
-	VMOVDQU32   1152(CX), Z17
+	VMOVDQU32   1728(CX), Z17
 	VPSHUFB     byteSwap<>+0(SB), Z17, Z17
-	VMOVDQU32   1280(CX), Z18
+	VMOVDQU32   1920(CX), Z18
 	VPSHUFB     byteSwap<>+0(SB), Z18, Z18
-	VMOVDQU32   1408(CX), Z19
+	VMOVDQU32   2112(CX), Z19
 	VPSHUFB     byteSwap<>+0(SB), Z19, Z19
-	VMOVDQU32   1536(CX), Z20
+	VMOVDQU32   2304(CX), Z20
 	VPSHUFB     byteSwap<>+0(SB), Z20, Z20
-	VMOVDQU32   1664(CX), Z21
+	VMOVDQU32   2496(CX), Z21
 	VPSHUFB     byteSwap<>+0(SB), Z21, Z21
-	VMOVDQU32   1792(CX), Z22
+	VMOVDQU32   2688(CX), Z22
 	VPSHUFB     byteSwap<>+0(SB), Z22, Z22
-	VMOVDQU32   1920(CX), Z23
+	VMOVDQU32   2880(CX), Z23
 	VPSHUFB     byteSwap<>+0(SB), Z23, Z23
 	VMOVDQU32   lowIndexes<>+0(SB), Z24
 	VPERMI2D    Z16, Z8, Z24

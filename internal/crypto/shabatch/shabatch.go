@@ -18,12 +18,12 @@ const (
 	minLaneCount = 4
 	// paddingSize is the smallest padding: the byte 0x80 and the 64-bit length.
 	paddingSize = 1 + 8
-	// MaxMessageSize is the longest message that fits in two blocks.
-	MaxMessageSize = 2*sha256.BlockSize - paddingSize
+	// MaxMessageSize is the longest message that fits in three blocks.
+	MaxMessageSize = 3*sha256.BlockSize - paddingSize
 )
 
 type lanes struct {
-	messages [laneCount][2 * sha256.BlockSize]byte
+	messages [laneCount][3 * sha256.BlockSize]byte
 	digests  [laneCount][sha256.Size]byte
 }
 

@@ -5,53 +5,87 @@ package transfer
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/crypto/shabatch"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 const (
-	// MaxAmount limits amounts, balances and the total supply, so that each is an exact JSON number.
+	// MaxAmount limits amounts, fees, balances and the total supply, so that each is an exact JSON number.
 	MaxAmount = 1<<53 - 1
 	// MaxNonce limits nonces for the same reason.
 	MaxNonce = 1<<53 - 1
+	// MaxExpiry limits ExpiresAt to the range of block times.
+	MaxExpiry = uint64(types.MaxTimestamp) / 1000
 	// Size is the size of an encoded Transfer.
 	Size = signedFieldsSize + len(chain.Signature{})
 	// SigningMessageSize is the size of the message that the sender signs.
 	SigningMessageSize = 1 + len(chain.Hash{})
 
-	signedFieldsSize = 2*len(chain.PublicKey{}) + 8 + 8
-	idPreimageSize   = 1 + len(chain.Hash{}) + signedFieldsSize
+	signedFieldsSize    = 2*len(chain.PublicKey{}) + 4*8 + 1 + types.MaxReferenceSize
+	idPreimageSize      = 1 + len(chain.Hash{}) + signedFieldsSize
+	nonceIDPreimageSize = 1 + len(chain.Hash{}) + 2*len(chain.PublicKey{}) + 2*8
 )
 
-// Transfer moves Amount from Sender to Recipient. A sender's first Nonce is 0.
+// Transfer moves Amount from Sender to Recipient, at most once and only before ExpiresAt.
 type Transfer struct {
 	Sender    chain.PublicKey
 	Recipient chain.PublicKey
 	Amount    uint64
+	// PaymentID is random, so that equal payments have different ids.
+	PaymentID uint64
+	// ExpiresAt is the first second, since the Unix epoch, in which no block can execute the transfer.
+	ExpiresAt uint64
+	// MaxFee is the highest fee that the sender accepts.
+	MaxFee uint64
+	// Nonce is set only in a transfer of a block of rules version 0 or 1. See HasNonce.
 	Nonce     uint64
 	Signature chain.Signature
+	Reference types.Reference
 }
 
 // SigningMessage is the storage for chain.BuildSigningMessage(chain.DomainTransferSignature, id).
 type SigningMessage [SigningMessageSize]byte
 
-// ComputeID returns the SHA-256 digest of the byte chain.DomainTransferID, chainID,
-// Sender, Recipient, Amount and Nonce. It does not cover the signature.
+// HasNonce reports whether the transfer has the format of rules versions 0 and 1, which signs only Sender,
+// Recipient, Amount and Nonce. Such transfers exist in stored blocks and proofs, and cannot be submitted.
+func (t *Transfer) HasNonce() bool { return t.ExpiresAt == 0 }
+
+// IsExpired reports whether no block at or after blockTime can execute the transfer.
+func (t *Transfer) IsExpired(blockTime chain.Timestamp) bool {
+	return blockTime.ToSeconds() >= t.ExpiresAt
+}
+
+// IsEarly reports whether the transfer's window of windowSeconds begins after blockTime.
+func (t *Transfer) IsEarly(blockTime chain.Timestamp, windowSeconds uint64) bool {
+	return blockTime.ToSeconds()+windowSeconds < t.ExpiresAt
+}
+
+// ComputeID returns the SHA-256 digest of the byte chain.DomainPaymentID, chainID
+// and the encoding without its signature.
 func (t *Transfer) ComputeID(chainID chain.Hash) chain.Hash {
 	var preimage [idPreimageSize]byte
-	t.fillIDPreimage(preimage[:], &chainID)
-	return sha256.Sum256(preimage[:])
+	return sha256.Sum256(t.appendIDPreimage(preimage[:0], &chainID))
 }
 
-// ComputeIDs sets ids[i] to the id of getTransfer(i). It is faster than ComputeID in a loop.
+// ComputeIDs sets ids[i] to the id of getTransfer(i). HasNonce must be the same for all. It is faster than ComputeID in a loop.
 func ComputeIDs(ids []chain.Hash, chainID chain.Hash, getTransfer func(index int) *Transfer) {
-	shabatch.HashMessages(ids, idPreimageSize, func(index int, preimage []byte) { getTransfer(index).fillIDPreimage(preimage, &chainID) })
+	size := idPreimageSize
+	if len(ids) != 0 && getTransfer(0).HasNonce() {
+		size = nonceIDPreimageSize
+	}
+	shabatch.HashMessages(ids, size, func(index int, preimage []byte) { getTransfer(index).appendIDPreimage(preimage[:0], &chainID) })
 }
 
-func (t *Transfer) fillIDPreimage(preimage []byte, chainID *chain.Hash) {
-	t.appendSignedFields(append(append(preimage[:0], chain.DomainTransferID), chainID[:]...))
+func (t *Transfer) appendIDPreimage(buffer []byte, chainID *chain.Hash) []byte {
+	if t.HasNonce() {
+		buffer = t.appendPayment(append(append(buffer, chain.DomainTransferID), chainID[:]...))
+		return binary.BigEndian.AppendUint64(buffer, t.Nonce)
+	}
+	return t.appendSignedFields(append(append(buffer, chain.DomainPaymentID), chainID[:]...))
 }
 
 // Sign sets Signature and returns the id. The signer must hold the key of Sender.
@@ -73,28 +107,48 @@ func (t *Transfer) FillSignatureCheck(id chain.Hash, message *SigningMessage) ch
 	return chain.SignatureCheck{Key: &t.Sender, Message: message[:], Signature: &t.Signature}
 }
 
-// IsInRange reports whether Amount and Nonce are within MaxAmount and MaxNonce.
-// A transfer that is out of range cannot enter a block.
-func (t *Transfer) IsInRange() bool { return t.Amount <= MaxAmount && t.Nonce <= MaxNonce }
+// IsInRange reports whether every number is within its limit. A transfer that is out of range cannot enter a block.
+func (t *Transfer) IsInRange() bool {
+	return t.Amount <= MaxAmount && t.MaxFee <= MaxAmount && t.ExpiresAt <= MaxExpiry && t.Nonce <= MaxNonce
+}
 
-// Append appends the canonical encoding: Sender, Recipient, Amount, Nonce and Signature.
+// Append appends the canonical encoding of a transfer without a nonce: Sender, Recipient, Amount, PaymentID,
+// ExpiresAt, MaxFee, the size of Reference in one byte, Reference padded with zeros, and Signature.
 func (t *Transfer) Append(buffer []byte) []byte {
 	return append(t.appendSignedFields(buffer), t.Signature[:]...)
 }
 
-func (t *Transfer) appendSignedFields(buffer []byte) []byte {
-	buffer = append(append(buffer, t.Sender[:]...), t.Recipient[:]...)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, t.Amount), t.Nonce)
+func (t *Transfer) appendPayment(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(append(buffer, t.Sender[:]...), t.Recipient[:]...), t.Amount)
 }
 
-// Read reads one transfer. The reader fails unless the transfer is in range.
+var referencePadding [types.MaxReferenceSize]byte
+
+func (t *Transfer) appendSignedFields(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(t.appendPayment(buffer), t.PaymentID)
+	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, t.ExpiresAt), t.MaxFee)
+	buffer, _ = t.Reference.AppendText(append(buffer, byte(t.Reference.Len())))
+	return append(buffer, referencePadding[t.Reference.Len():]...)
+}
+
+// Read reads the output of Append. The reader fails unless the transfer is in range and has an expiry.
 func Read(reader *codec.Reader) (t Transfer) {
 	reader.ReadInto(t.Sender[:])
 	reader.ReadInto(t.Recipient[:])
-	t.Amount, t.Nonce = reader.ReadUint64(), reader.ReadUint64()
+	t.Amount, t.PaymentID, t.ExpiresAt, t.MaxFee = reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint64()
+	size, padded := int(reader.ReadUint8()), reader.ReadBytes(types.MaxReferenceSize)
 	reader.ReadInto(t.Signature[:])
-	if !t.IsInRange() {
-		reader.Failf("transfer has amount %d and nonce %d, expected at most %d for each", t.Amount, t.Nonce, uint64(MaxAmount))
+	switch {
+	case reader.Err() != nil:
+	case size > len(padded) || !slices.Equal(padded[size:], referencePadding[size:]):
+		reader.Failf("transfer has a reference of %d bytes, expected at most %d and zeros after it", size, len(padded))
+	case t.HasNonce() || !t.IsInRange():
+		reader.Failf("transfer has amount %d, max_fee %d and expires_at %d, expected at most %d for the first two and 1 to %d for the last",
+			t.Amount, t.MaxFee, t.ExpiresAt, uint64(MaxAmount), MaxExpiry)
+	default:
+		if err := t.Reference.UnmarshalText(padded[:size]); err != nil {
+			reader.Failf("%v", err)
+		}
 	}
 	return t
 }

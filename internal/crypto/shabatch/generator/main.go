@@ -111,7 +111,7 @@ func main() {
 	lowIndexes := declareVector("lowIndexes", func(index int) int { return index/2 + 16*(index%2) })
 	highIndexes := declareVector("highIndexes", func(index int) int { return 8 + index/2 + 16*(index%2) })
 
-	build.TEXT("hashLanes", 0, "func(digests *[16][32]byte, messages *[16][128]byte, blockCount int)")
+	build.TEXT("hashLanes", 0, "func(digests *[16][32]byte, messages *[16][192]byte, blockCount int)")
 	digests := operand.Mem{Base: build.Load(build.Param("digests"), build.GP64())}
 	messages := operand.Mem{Base: build.Load(build.Param("messages"), build.GP64())}
 	blockCount := build.Load(build.Param("blockCount"), build.GP64())
@@ -128,7 +128,7 @@ func main() {
 	}
 	for lane := range schedule {
 		schedule[lane] = build.ZMM()
-		build.VMOVDQU32(messages.Offset(128*lane), schedule[lane])
+		build.VMOVDQU32(messages.Offset(192*lane), schedule[lane])
 		build.VPSHUFB(byteSwap, schedule[lane], schedule[lane])
 	}
 	emitRounds(state, interleaveRows(schedule, 4, lowIndexes, highIndexes), roundConstants)
