@@ -57,7 +57,7 @@ func (l *Ledger) GetAccount(address chain.PublicKey) (state AccountState, _ erro
 			return err
 		}
 		found, err := table.getRecord(index)
-		state.Balance, state.Spendable, state.Nonce = found.balance, l.getSpendable(index, found.balance), found.nonce
+		state.Balance, state.Spendable, state.Nonce = found.balance, l.getSpendable(index, found.balance), found.counter
 		return err
 	})
 	if err != nil {
@@ -113,7 +113,7 @@ func (l *Ledger) findBatchAccounts(found []TransferAccounts, transfers []*transf
 			if err != nil {
 				return err
 			}
-			accounts.SenderNonce = sender.nonce
+			accounts.SenderNonce = sender.counter
 			accounts.SenderSpendable = l.getSpendable(accounts.SenderIndex, sender.balance)
 		}
 	}

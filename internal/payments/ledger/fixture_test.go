@@ -100,10 +100,10 @@ type accountModel map[chain.PublicKey]record
 
 func (m accountModel) applyTransfer(t transfer.Transfer) transfer.Outcome {
 	sender, senderExists := m[t.Sender]
-	if !senderExists || t.Nonce != sender.nonce {
+	if !senderExists || t.Nonce != sender.counter {
 		return Dropped
 	}
-	m[t.Sender] = record{sender.balance, sender.nonce + 1}
+	m[t.Sender] = record{sender.balance, sender.counter + 1}
 	_, recipientExists := m[t.Recipient]
 	switch {
 	case t.Amount > sender.balance:
@@ -113,8 +113,8 @@ func (m accountModel) applyTransfer(t transfer.Transfer) transfer.Outcome {
 	case !recipientExists && len(m) == int(getTestLimits().maxAccounts):
 		return transfer.AccountLimitReached
 	}
-	m[t.Sender] = record{sender.balance - t.Amount, sender.nonce + 1}
-	m[t.Recipient] = record{m[t.Recipient].balance + t.Amount, m[t.Recipient].nonce}
+	m[t.Sender] = record{sender.balance - t.Amount, sender.counter + 1}
+	m[t.Recipient] = record{m[t.Recipient].balance + t.Amount, m[t.Recipient].counter}
 	return transfer.Applied
 }
 
@@ -125,7 +125,7 @@ func (m accountModel) generateTransfer(random *rand.Rand) transfer.Transfer {
 	}
 	account := m[getTestAddress(sender)]
 	amounts := []uint64{0, 999, 1000, 1000, 3000, account.balance / 2, account.balance, account.balance + 1, transfer.MaxAmount}
-	nonces := []uint64{account.nonce, account.nonce, account.nonce, account.nonce, account.nonce + 1, account.nonce / 2}
+	nonces := []uint64{account.counter, account.counter, account.counter, account.counter, account.counter + 1, account.counter / 2}
 	return newSignedTransfer(sender, recipient, amounts[random.IntN(len(amounts))], nonces[random.IntN(len(nonces))])
 }
 
@@ -219,7 +219,7 @@ func (c testChain) checkState(tb testing.TB, l *Ledger) {
 		address := getTestAddress(number)
 		account, exists := expected.accounts[address]
 		index := AccountIndex(slices.Index(addresses, address))
-		expectedState := AccountState{exists, index, account.balance, account.balance, account.nonce, commit.Height}
+		expectedState := AccountState{exists, index, account.balance, account.balance, account.counter, commit.Height}
 		if state, err := l.GetAccount(address); err != nil || state != expectedState {
 			tb.Fatalf("account %d is %+v with error %v, expected %+v", number, state, err, expectedState)
 		}

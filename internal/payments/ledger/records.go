@@ -8,18 +8,12 @@ import (
 )
 
 const (
-	recordSize = 8 + 8
 	// A partition covers 1<<partitionBits consecutive accounts.
 	partitionBits = 15
 	partitionSize = 1 << partitionBits
 	// minPartitionSlots is the lowest initial size of a partition.
 	minPartitionSlots = 64
 )
-
-// record is the mutable part of an account.
-type record struct {
-	balance, nonce uint64
-}
 
 // recordMap maps account indexes to records. Unlike a Go map, it lets a caller
 // prefetch a slot, and it lists the records of one index range without a full scan.

@@ -198,9 +198,9 @@ func (s *redoState) redoEntry(entry *Entry, outcome transfer.Outcome) error {
 		return nil
 	}
 	if outcome != transfer.Applied {
-		return s.addToSum(entry.SenderIndex, record{nonce: 1})
+		return s.addToSum(entry.SenderIndex, record{counter: 1})
 	}
-	return errors.Join(s.addToSum(entry.SenderIndex, record{balance: -entry.Amount, nonce: 1}),
+	return errors.Join(s.addToSum(entry.SenderIndex, record{balance: -entry.Amount, counter: 1}),
 		s.addToSum(entry.RecipientIndex, record{balance: entry.Amount}))
 }
 
@@ -211,10 +211,6 @@ func (s *redoState) addToSum(index AccountIndex, addend record) error {
 	sum, _ := s.sums.getRecord(index)
 	s.sums.setRecord(index, addRecords(sum, addend))
 	return nil
-}
-
-func addRecords(a, b record) record {
-	return record{balance: (a.balance + b.balance) & valueMask, nonce: (a.nonce + b.nonce) & valueMask}
 }
 
 // writeSums adds the sums to the held chunks and resets them.

@@ -51,7 +51,7 @@ func (v *blockView) applyEntry(entry *Entry) transfer.Outcome {
 		return Dropped
 	}
 	sender := v.getRecord(senderIndex)
-	if entry.Nonce != sender.nonce {
+	if entry.Nonce != sender.counter {
 		return Dropped
 	}
 	recipientIndex := v.resolveAccount(entry.RecipientIndex, &entry.Recipient)
@@ -75,7 +75,7 @@ func (v *blockView) applyEntry(entry *Entry) transfer.Outcome {
 		v.changes.setRecord(recipientIndex, recipient)
 		sender.balance -= entry.Amount
 	}
-	sender.nonce++
+	sender.counter++
 	v.changes.setRecord(senderIndex, sender)
 	return outcome
 }

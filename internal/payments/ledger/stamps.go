@@ -29,12 +29,12 @@ func (l *limits) getStamp(height chain.Height) changeStamp {
 
 func (r record) encodeRecord(destination []byte, stamp changeStamp) {
 	binary.BigEndian.PutUint64(destination, r.balance|uint64(stamp>>halfStampBits)<<valueBits)
-	binary.BigEndian.PutUint64(destination[8:], r.nonce|uint64(stamp)<<valueBits)
+	binary.BigEndian.PutUint64(destination[8:], r.counter|uint64(stamp)<<valueBits)
 }
 
 func decodeRecord(encoded []byte) record {
 	balance, nonce := binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])
-	return record{balance: balance & valueMask, nonce: nonce & valueMask}
+	return record{balance: balance & valueMask, counter: nonce & valueMask}
 }
 
 func decodeStamp(encoded []byte) changeStamp {
@@ -82,7 +82,7 @@ func encodeDifference(stored []byte, after, last changeStamp) []byte {
 			continue
 		}
 		changed := decodeRecord(encoded)
-		for _, value := range [...]uint64{skippedCount, changed.balance, changed.nonce} {
+		for _, value := range [...]uint64{skippedCount, changed.balance, changed.counter} {
 			difference = binary.AppendUvarint(difference, value)
 		}
 		skippedCount = 0
@@ -98,7 +98,7 @@ func visitDifference(difference []byte, recordCount int, visitRecord func(positi
 		if position == recordCount {
 			break
 		}
-		visitRecord(position, record{balance: reader.ReadUvarint(valueMask), nonce: reader.ReadUvarint(valueMask)})
+		visitRecord(position, record{balance: reader.ReadUvarint(valueMask), counter: reader.ReadUvarint(valueMask)})
 	}
 	return reader.Finish()
 }
