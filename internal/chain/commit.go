@@ -10,7 +10,7 @@ const (
 	// MinCommitSize is the size of an encoded Commit of rules versions 0 and 1.
 	MinCommitSize = 8 + 3*32 + 4 + 8 + 32
 	// MaxCommitSize is the size of an encoded Commit from rules version 2 on.
-	MaxCommitSize = MinCommitSize + 8 + 32
+	MaxCommitSize = MinCommitSize + 2*8 + 4*32
 	// extendedFlag is set in the encoded outcome count of a commit with IsExtended.
 	extendedFlag = 1 << 31
 )
@@ -36,6 +36,13 @@ type Commit struct {
 	Time Timestamp
 	// NextValidatorsHash is ValidatorSet.Hash of the set that orders the next block.
 	NextValidatorsHash Hash
+	// StateRoot covers every account after the block. Package accountproof defines it.
+	StateRoot Hash
+	// SealEndTime, in Unix seconds, and SealEndID are the first transfer key that is not sealed.
+	SealEndTime uint64
+	SealEndID   Hash
+	// SealRoot covers the range of expired transfers that the block seals.
+	SealRoot Hash
 }
 
 // BeginCommit returns the commit of block without the results of its execution, and with the snapshot of parent.
@@ -74,7 +81,10 @@ func (c *Commit) Append(buffer []byte) []byte {
 	if !c.IsExtended {
 		return buffer
 	}
-	return append(binary.BigEndian.AppendUint64(buffer, uint64(c.Time)), c.NextValidatorsHash[:]...)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(c.Time))
+	buffer = append(append(buffer, c.NextValidatorsHash[:]...), c.StateRoot[:]...)
+	buffer = binary.BigEndian.AppendUint64(buffer, c.SealEndTime)
+	return append(append(buffer, c.SealEndID[:]...), c.SealRoot[:]...)
 }
 
 // ReadCommit reads one commit.
@@ -87,6 +97,8 @@ func ReadCommit(reader *codec.Reader) Commit {
 	if commit.OutcomeCount&extendedFlag != 0 {
 		commit.OutcomeCount &^= extendedFlag
 		commit.IsExtended, commit.Time, commit.NextValidatorsHash = true, readTimestamp(reader), ReadHash(reader)
+		commit.StateRoot = ReadHash(reader)
+		commit.SealEndTime, commit.SealEndID, commit.SealRoot = reader.ReadUint64(), ReadHash(reader), ReadHash(reader)
 	}
 	return commit
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
 )
 
 const (
@@ -43,13 +44,16 @@ type accountTable struct {
 	accountCount AccountIndex
 	// checkpointAccountCount is accountCount after the last block that ended an era.
 	checkpointAccountCount AccountIndex
+	replaySet              *replay.Set
+	// recent is nil before the first block of rules version 2.
+	recent *recentChanges
 }
 
 func newAccountTable(state *storedState) accountTable {
 	m := state.manifest
 	return accountTable{
 		layout: state.layout, overlays: []*overlay{newOverlay(m.accountCount)}, height: m.commit.Height,
-		accountCount: m.accountCount, checkpointAccountCount: m.checkpointAccountCount,
+		accountCount: m.accountCount, checkpointAccountCount: m.checkpointAccountCount, replaySet: replay.NewSet(),
 	}
 }
 
