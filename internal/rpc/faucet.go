@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/netip"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,7 +18,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
-	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -30,7 +31,7 @@ const (
 // FaucetConfig configures a faucet. In any hour it makes at most one grant to
 // each recipient and ten for each client address. The limits start afresh when the node restarts.
 type FaucetConfig struct {
-	// Key owns the funds. Nothing else may sign with it, or grants will be refused for their nonces.
+	// Key owns the funds.
 	Key *keys.PrivateKey
 	// Amount is the size of one grant, at least the network's minimum balance.
 	Amount uint64
@@ -38,13 +39,14 @@ type FaucetConfig struct {
 	GrantsPerHour int
 }
 
-// faucet makes one grant at a time, so the account's nonce is always the next one to use.
 type faucet struct {
 	config FaucetConfig
-	// lock is a mutex whose acquisition a context can cancel. It guards the fields below.
-	lock chan struct{}
+
+	mutex sync.Mutex
 	// grants holds the grants of the last faucetWindow, at most config.GrantsPerHour.
 	grants map[chain.PublicKey]grant
+	// openCount is the number of grants whose calls wait for a result.
+	openCount uint64
 }
 
 type grant struct {
@@ -61,13 +63,16 @@ func newFaucet(config FaucetConfig, network *chain.Network) (*faucet, error) {
 	case config.GrantsPerHour < 1 || config.GrantsPerHour > maxFaucetGrantsPerHour:
 		return nil, fmt.Errorf("the faucet allows %d grants per hour, expected 1 to %d", config.GrantsPerHour, maxFaucetGrantsPerHour)
 	}
-	return &faucet{config: config, lock: make(chan struct{}, 1), grants: map[chain.PublicKey]grant{}}, nil
+	return &faucet{config: config, grants: map[chain.PublicKey]grant{}}, nil
 }
 
-func (f *faucet) checkLimits(now time.Time, recipient chain.PublicKey, client netip.Prefix) error {
+// beginGrant counts a grant if the limits allow it, and if spendable covers its cost and that of the open ones.
+func (f *faucet) beginGrant(now time.Time, recipient chain.PublicKey, client netip.Prefix, spendable, cost uint64) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	maps.DeleteFunc(f.grants, func(_ chain.PublicKey, earlier grant) bool { return now.Sub(earlier.time) >= faucetWindow })
 	if earlier, found := f.grants[recipient]; found {
-		return newExhaustedError("address %s already received a grant; retry in %s", recipient, earlier.time.Add(faucetWindow).Sub(now).Round(time.Second))
+		return newExhaustedError("this address already received a grant; retry in %s", earlier.time.Add(faucetWindow).Sub(now).Round(time.Second))
 	}
 	clientGrantCount := 0
 	for _, earlier := range f.grants {
@@ -81,19 +86,43 @@ func (f *faucet) checkLimits(now time.Time, recipient chain.PublicKey, client ne
 	if len(f.grants) >= f.config.GrantsPerHour {
 		return newExhaustedError("the faucet has reached its limit of %d grants per hour", f.config.GrantsPerHour)
 	}
+	if spendable/cost <= f.openCount {
+		return newExhaustedError("the faucet's spendable balance %d is below %d per open grant, with its fee", spendable, cost)
+	}
+	f.grants[recipient] = grant{time: now, client: client}
+	f.openCount++
 	return nil
+}
+
+// endGrant keeps the grant in the limits unless it certainly moves no funds.
+func (f *faucet) endGrant(recipient chain.PublicKey, mayBeApplied bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.openCount--
+	if !mayBeApplied {
+		delete(f.grants, recipient)
+	}
 }
 
 func (s *service) RequestFunds(ctx context.Context, request *connect.Request[bulrushv1.RequestFundsRequest]) (*connect.Response[bulrushv1.RequestFundsResponse], error) {
 	if s.faucet == nil {
 		return nil, convert.EncodeError(fmt.Errorf("the faucet needs api.faucet_key_file: %w", api.ErrUnsupported))
 	}
-	var recipient chain.PublicKey
-	if err := checkArguments(convert.ParseField(&recipient, request.Msg.GetAddress(), "address")); err != nil {
-		return nil, err
+	recipient, isHex, err := convert.ParseAddress(s.network.ChainID, request.Msg.GetAddress(), "address")
+	if err == nil {
+		err = sigverify.ValidatePublicKey(recipient)
 	}
-	if err := checkArguments(sigverify.ValidatePublicKey(recipient)); err != nil {
-		return nil, err
+	if err != nil {
+		return nil, checkArguments(err)
+	}
+	if isHex {
+		account, err := s.backend.GetAccount(ctx, recipient)
+		if err != nil {
+			return nil, convert.EncodeError(err)
+		}
+		if !account.Exists {
+			return nil, checkArguments(errors.New("address: a hex address has no checksum and must have an account; use the Bech32m form"))
+		}
 	}
 	response, err := s.grantFunds(ctx, recipient)
 	if err != nil {
@@ -104,33 +133,30 @@ func (s *service) RequestFunds(ctx context.Context, request *connect.Request[bul
 
 func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*bulrushv1.RequestFundsResponse, error) {
 	f, current := s.faucet, getCall(ctx)
-	current.task.EndStep()
-	select {
-	case f.lock <- struct{}{}:
-		defer func() { <-f.lock }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if err := current.task.BeginStep(); err != nil {
-		return nil, err
-	}
-	now := time.Now()
-	if err := f.checkLimits(now, recipient, current.client); err != nil {
-		return nil, err
-	}
 	account, err := s.backend.GetAccount(ctx, f.config.Key.GetPublicKey())
 	if err != nil {
 		return nil, err
 	}
-	if spendable := account.Balance - account.LockedBalance; spendable < f.config.Amount {
-		return nil, newExhaustedError("the faucet's spendable balance %d is below the grant amount %d", spendable, f.config.Amount)
+	latest, err := s.waitForTimedCertificate(ctx)
+	if err != nil {
+		return nil, err
 	}
-	signed := transfer.Transfer{Sender: f.config.Key.GetPublicKey(), Recipient: recipient, Amount: f.config.Amount, Nonce: account.Nonce}
+	signed := transfer.Transfer{
+		Sender: f.config.Key.GetPublicKey(), Recipient: recipient, Amount: f.config.Amount, MaxFee: s.network.Parameters.TransferFee,
+		PaymentID: rand.Uint64(), ExpiresAt: s.getDefaultExpiry(latest.GetSignedCommit()),
+	}
+	if err := f.beginGrant(time.Now(), recipient, current.client, account.Balance-account.LockedBalance, signed.Amount+signed.MaxFee); err != nil {
+		return nil, err
+	}
 	signed.Sign(s.network.ChainID, f.config.Key)
-	// The wait outlasts a client that disconnects, or the next grant would reuse the nonce.
-	results, err := s.submitAndWait(quota.WithTask(current.handler.lifetime, current.task), &api.SubmitRequest{
+	results, err := s.submitAndWait(ctx, &api.SubmitRequest{
 		Transfers: []transfer.Transfer{signed}, Threshold: chain.NetworkThreshold, Timeout: api.DefaultTimeout, WithInclusion: true,
 	})
+	mayBeApplied := err != nil || results[0].Status == api.StatusUnknown || results[0].Outcome == transfer.Applied
+	f.endGrant(recipient, mayBeApplied)
+	if mayBeApplied {
+		s.counters.faucetGrants.Add(1)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +164,5 @@ func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*b
 		// Any other node would accept the signed transfer, so it leaves this one only as a counted grant.
 		return nil, &api.UnavailableError{Reason: results[0].Reason}
 	}
-	f.grants[recipient] = grant{time: now, client: current.client}
-	s.counters.faucetGrants.Add(1)
 	return &bulrushv1.RequestFundsResponse{Transfer: convert.EncodeTransfer(&signed), Result: convert.EncodeResult(&results[0])}, nil
 }

@@ -133,6 +133,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		quota.GetConnection(request.Context()).Close()
 		panic(http.ErrAbortHandler)
 	}
+	setIntermediaryHeaders(writer.Header(), request)
 	target := classifyPath(request.URL.Path)
 	current := h.newCall(writer, request, target.class)
 	defer current.finishCall()

@@ -70,8 +70,8 @@ func (s *service) GetProof(ctx context.Context, request *connect.Request[bulrush
 }
 
 func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulrushv1.GetAccountRequest]) (*connect.Response[bulrushv1.GetAccountResponse], error) {
-	var address chain.PublicKey
-	if err := checkArguments(convert.ParseField(&address, request.Msg.GetAddress(), "address")); err != nil {
+	address, _, err := convert.ParseAddress(s.network.ChainID, request.Msg.GetAddress(), "address")
+	if err := checkArguments(err); err != nil {
 		return nil, err
 	}
 	if request.Msg.GetWaitForNewBlocks() {

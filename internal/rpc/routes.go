@@ -27,7 +27,7 @@ func classifyPath(path string) route {
 	switch path {
 	case bulrushv1connect.BulrushServiceSubmitStreamProcedure:
 		return route{class: quota.ClassPayment, hasRequestStream: true}
-	case bulrushv1connect.BulrushServiceSubmitProcedure:
+	case bulrushv1connect.BulrushServiceSubmitProcedure, bulrushv1connect.BulrushServiceSubmitBatchProcedure:
 		return route{class: quota.ClassPayment}
 	case bulrushv1connect.BulrushServiceGetStatusProcedure, "/" + grpchealth.HealthV1ServiceName + "/Check",
 		"/healthz", "/readyz", "/readyz/voting":
@@ -35,7 +35,8 @@ func classifyPath(path string) route {
 	case bulrushv1connect.BulrushServiceGetAccountProcedure, bulrushv1connect.BulrushServiceGetCommitChainProcedure,
 		bulrushv1connect.BulrushServiceLookupTransferProcedure, bulrushv1connect.BulrushServiceGetProofProcedure,
 		bulrushv1connect.BulrushServiceGetGenesisProcedure, bulrushv1connect.BulrushServiceRequestFundsProcedure,
-		bulrushv1connect.BulrushServiceListPeersProcedure, bulrushv1connect.BulrushServiceGetSignaturesProcedure, "/", "/transfer":
+		bulrushv1connect.BulrushServiceListPeersProcedure, bulrushv1connect.BulrushServiceGetExpiryProofsProcedure,
+		bulrushv1connect.BulrushServiceGetTransferParametersProcedure, "/", "/transfer":
 		return route{class: quota.ClassQuery}
 	case "/" + grpcreflect.ReflectV1ServiceName + "/ServerReflectionInfo",
 		"/" + grpcreflect.ReflectV1AlphaServiceName + "/ServerReflectionInfo":
@@ -55,6 +56,7 @@ func newRoutes(methods *service, config *Config) http.Handler {
 	reflector := grpcreflect.NewStaticReflector(bulrushv1connect.BulrushServiceName, grpchealth.HealthV1ServiceName)
 	routes := http.NewServeMux()
 	routes.Handle(bulrushv1connect.NewBulrushServiceHandler(methods, options))
+	routes.HandleFunc(http.MethodOptions+" "+PathPrefix, servePreflight)
 	routes.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	routes.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	if config.IsReady != nil {

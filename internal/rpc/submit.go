@@ -53,11 +53,12 @@ func buildSubmitRequest(ctx context.Context, options submitOptions, transfers []
 }
 
 func (s *service) Submit(ctx context.Context, request *connect.Request[bulrushv1.SubmitRequest]) (*connect.Response[bulrushv1.SubmitResponse], error) {
-	transfers, err := convert.DecodeList(request.Msg.GetTransfers(), "transfers", convert.DecodeTransfer)
+	transfers, hasHexRecipient, err := convert.DecodeSubmittedTransfers(request.Msg.GetTransfers(), s.network.ChainID)
 	submitRequest, err := buildSubmitRequest(ctx, request.Msg, transfers, err)
 	if err != nil {
 		return nil, err
 	}
+	submitRequest.HasHexRecipient = hasHexRecipient
 	results, err := s.submitAndWait(ctx, submitRequest)
 	if err != nil {
 		return nil, err
@@ -101,8 +102,10 @@ type resultQueue struct {
 	// inFlight holds one unit per transfer from its receipt until its result is written.
 	inFlight       *semaphore.Weighted
 	undecidedCount atomic.Int64
-	wake           chan struct{}
-	proofs         streamProofs
+	// isProbed is set from a request without transfers until its response is written.
+	isProbed atomic.Bool
+	wake     chan struct{}
+	proofs   streamProofs
 
 	mutex          sync.Mutex
 	results        []taggedResult
@@ -128,6 +131,10 @@ func (q *resultQueue) pushResults(firstTag uint64, results []api.Result) {
 	}
 	q.call.handler.counters.queuedResults.Add(int64(len(results)))
 	q.addUnwrittenBytes(computeQueuedBytes(q.results[len(q.results)-len(results):]))
+	q.wakeWriter()
+}
+
+func (q *resultQueue) wakeWriter() {
 	select {
 	case q.wake <- struct{}{}:
 	default:
@@ -136,12 +143,7 @@ func (q *resultQueue) pushResults(firstTag uint64, results []api.Result) {
 
 func computeQueuedBytes(results []taggedResult) (size int64) {
 	for index := range results {
-		result := &results[index].result
-		if result.Conflict != nil {
-			size += 2 * queuedResultBytes
-			result = &result.Conflict.Result
-		}
-		size += queuedResultBytes + int64(len(result.Inclusion.Path)*len(chain.Hash{}))
+		size += queuedResultBytes + int64(len(results[index].result.Inclusion.Path)*len(chain.Hash{}))
 	}
 	return size
 }
@@ -178,7 +180,8 @@ func (q *resultQueue) takeAll(isLast bool) []taggedResult {
 	return results
 }
 
-type submitStream = connect.BidiStream[bulrushv1.SubmitStreamRequest, bulrushv1.SubmitStreamResponse]
+// resultSender writes one message of a submission stream.
+type resultSender func(*bulrushv1.SubmitStreamResponse) error
 
 func encodeIndex(index *chain.ValidatorIndex) *uint32 {
 	if index == nil {
@@ -188,7 +191,7 @@ func encodeIndex(index *chain.ValidatorIndex) *uint32 {
 }
 
 // writeResults runs until ctx is done or a write fails.
-func (s *service) writeResults(ctx context.Context, q *resultQueue, stream *submitStream) {
+func (s *service) writeResults(ctx context.Context, q *resultQueue, send resultSender) {
 	defer q.lease.Release()
 	defer q.takeAll(true)
 	defer q.call.writerTask.EndStep()
@@ -197,6 +200,11 @@ func (s *service) writeResults(ctx context.Context, q *resultQueue, stream *subm
 		case <-q.wake:
 		case <-ctx.Done():
 			return
+		}
+		if q.isProbed.Swap(false) {
+			if q.call.writerTask.BeginStep() != nil || send(&bulrushv1.SubmitStreamResponse{ValidatorIndex: encodeIndex(s.validatorIndex)}) != nil {
+				return
+			}
 		}
 		for batch := range slices.Chunk(q.takeAll(false), convert.MaxResultsPerMessage) {
 			if q.call.writerTask.BeginStep() != nil {
@@ -210,7 +218,7 @@ func (s *service) writeResults(ctx context.Context, q *resultQueue, stream *subm
 			if s.findLeader != nil {
 				message.LeaderIndex = encodeIndex(s.findLeader())
 			}
-			if stream.Send(message) != nil {
+			if send(message) != nil {
 				return
 			}
 			q.releaseWritten(batch)
@@ -218,7 +226,24 @@ func (s *service) writeResults(ctx context.Context, q *resultQueue, stream *subm
 	}
 }
 
-func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error {
+func (s *service) SubmitStream(ctx context.Context, stream *connect.BidiStream[bulrushv1.SubmitStreamRequest, bulrushv1.SubmitStreamResponse]) error {
+	return s.serveSubmissions(ctx, stream.Receive, stream.Send)
+}
+
+func (s *service) SubmitBatch(
+	ctx context.Context, request *connect.Request[bulrushv1.SubmitStreamRequest], stream *connect.ServerStream[bulrushv1.SubmitStreamResponse],
+) error {
+	unread := request.Msg
+	return s.serveSubmissions(ctx, func() (message *bulrushv1.SubmitStreamRequest, _ error) {
+		if message, unread = unread, nil; message == nil {
+			return nil, io.EOF
+		}
+		return message, nil
+	}, stream.Send)
+}
+
+// serveSubmissions submits each request until receive returns io.EOF, and ends with the last result.
+func (s *service) serveSubmissions(ctx context.Context, receive func() (*bulrushv1.SubmitStreamRequest, error), send resultSender) error {
 	current := getCall(ctx)
 	current.joinsWrites = true
 	current.writerTask = current.handler.scheduler.NewTask(ctx, current.client, current.class)
@@ -231,17 +256,21 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 	defer current.cancel(nil)
 	defer current.task.EndStep()
 	writer.Go(func() {
-		s.writeResults(ctx, queue, stream)
+		s.writeResults(ctx, queue, send)
 		current.cancel(nil)
 	})
 	for {
-		message, err := stream.Receive()
+		message, err := receive()
 		if errors.Is(err, io.EOF) {
-			// The client has sent everything; the stream ends with its last result.
 			return queue.acquireWindow(ctx, maxInFlightPerStream)
 		}
 		if err != nil {
 			return err
+		}
+		if len(message.GetTransfers()) == 0 {
+			queue.isProbed.Store(true)
+			queue.wakeWriter()
+			continue
 		}
 		transfers, err := convert.DecodePackedTransfers(message.GetTransfers())
 		request, err := buildSubmitRequest(ctx, message, transfers, err)

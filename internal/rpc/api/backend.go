@@ -7,6 +7,7 @@ import (
 	"context"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
 // Backend is everything that the client API needs from a node. All methods are
@@ -34,7 +35,7 @@ const (
 type DataBackend interface {
 	// Submit checks and admits the request's transfers and returns without waiting
 	// for finality. It passes exactly one Result per transfer to deliver, as soon
-	// as it is known and in as few calls as possible: refusals at once, final
+	// as it is known and in as few calls as possible: refusals at once, final and expired
 	// results once per block, unknown at the timeout. Once ctx is done the remaining
 	// results may be omitted, but admitted transfers stay in the pool.
 	//
@@ -45,6 +46,9 @@ type DataBackend interface {
 	// an unknown result with ReasonPending if it is in the pool or not yet final at
 	// threshold, and otherwise ErrNotFound. It does not wait.
 	LookupTransfer(ctx context.Context, id chain.Hash, threshold chain.Percent, withInclusion bool) (Result, error)
+	// ReadExpiryProofs waits until blocks that are final at threshold have sealed all keys, and
+	// returns one proof for each. It returns a *PrunedError if the node does not hold one of the seals.
+	ReadExpiryProofs(ctx context.Context, keys []transfer.Key, threshold chain.Percent) ([]ExpiryProof, error)
 	// GetAccount returns the account at the latest reportable height. An address
 	// that has no account yields a zero balance and nonce, not an error.
 	GetAccount(ctx context.Context, address chain.PublicKey) (Account, error)
@@ -73,8 +77,6 @@ type DataBackend interface {
 	ReadBlock(ctx context.Context, height chain.Height, threshold chain.Percent, withTransfers bool) (*Block, error)
 	// ReadBlockHeader is ReadBlock without Block.Entries. It does not decode the payload.
 	ReadBlockHeader(ctx context.Context, height chain.Height, threshold chain.Percent) (*Block, error)
-	// ReadPayload returns the encoded payload of the block at height, with the errors of ReadBlock.
-	ReadPayload(ctx context.Context, height chain.Height, threshold chain.Percent) ([]byte, error)
 	// WaitForCommitChain waits for the nearest certificate at or above height with
 	// at least threshold and returns it with the commits from height up to it.
 	// Height 0 selects the latest such certificate, with no further commits. It

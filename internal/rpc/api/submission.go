@@ -11,6 +11,8 @@ import (
 const (
 	// MaxSubmitCount limits the transfers in one request.
 	MaxSubmitCount = 4096
+	// MaxExpiryQueryCount limits the transfers in one request for expiry proofs.
+	MaxExpiryQueryCount = 256
 	// DefaultTimeout applies to a request that states no timeout.
 	DefaultTimeout = 30 * time.Second
 	// MaxTimeout limits the timeout of a request.
@@ -23,10 +25,11 @@ type Status string
 const (
 	// StatusFinal means that the transfer is saved, with its position and outcome.
 	StatusFinal Status = "final"
-	// StatusRefused means that the node did not accept the transfer.
+	// StatusExpired means that the transfer was not ordered before its expiry, and never will be.
+	StatusExpired Status = "expired"
+	// StatusRefused means that the node did not accept the transfer in this attempt. Another attempt may have succeeded.
 	StatusRefused Status = "refused"
-	// StatusUnknown means that the transfer was accepted but is not final yet.
-	// Resending the same bytes is safe.
+	// StatusUnknown means that this attempt ended without a result. Resending the same bytes is safe.
 	StatusUnknown Status = "unknown"
 )
 
@@ -41,22 +44,27 @@ const (
 	ReasonInvalidTransfer Reason = "invalid_transfer"
 	// ReasonInvalidRecipient reports a recipient without an account whose address no key can have.
 	ReasonInvalidRecipient Reason = "invalid_recipient"
-	// ReasonStaleNonce reports that another transfer, Result.Conflict, consumed the nonce.
-	ReasonStaleNonce Reason = "stale_nonce"
+	// ReasonFeeTooLow reports a MaxFee below the network's fee.
+	ReasonFeeTooLow Reason = "fee_too_low"
 )
 
 // Reasons of a refusal after which a retry can succeed.
 const (
 	// ReasonUnknownSender reports a sender that has no account.
 	ReasonUnknownSender Reason = "unknown_sender"
-	// ReasonNonceTooHigh reports a nonce beyond the window that the node holds.
-	ReasonNonceTooHigh Reason = "nonce_too_high"
-	// ReasonNonceConflict reports another pending transfer with the same sender and nonce.
-	ReasonNonceConflict Reason = "nonce_conflict"
+	// ReasonUnknownRecipient reports a recipient that was given without a checksum and has no account.
+	ReasonUnknownRecipient Reason = "unknown_recipient"
+	// ReasonNotYetValid reports an expiry that is more than the window ahead of the node's block time.
+	ReasonNotYetValid Reason = "not_yet_valid"
+	// ReasonInsufficientFunds reports a sender that cannot pay the fee beside its pending transfers,
+	// or the amount on a network without a fee. No block would order the transfer.
+	ReasonInsufficientFunds Reason = "insufficient_funds"
 	// ReasonUncoveredLimit reports too many pending transfers that the sender's balance does not cover.
 	ReasonUncoveredLimit Reason = "uncovered_limit"
 	// ReasonOverloaded reports a full pool or an exceeded rate limit.
 	ReasonOverloaded Reason = "overloaded"
+	// ReasonUpgrading reports that the chain has no block of rules version 2 yet.
+	ReasonUpgrading Reason = "upgrading"
 	// ReasonNoQuorum reports that the node reaches too little weight to finalize.
 	ReasonNoQuorum Reason = "no_quorum"
 	// ReasonCatchingUp reports that the node is behind the network.
@@ -71,14 +79,13 @@ const (
 	ReasonTimeout Reason = "timeout"
 	// ReasonPending reports, in a look-up, a transfer that is not final yet.
 	ReasonPending Reason = "pending"
-	// ReasonNoncePruned reports that this transfer or another one consumed the nonce,
-	// in a block that the node does not hold.
-	ReasonNoncePruned Reason = "nonce_pruned"
+	// ReasonPruned reports that the transfer is final or expired, and that the node lacks the data for its result.
+	ReasonPruned Reason = "pruned"
 )
 
 // IsRetryable reports whether resending a transfer that was refused for this reason can succeed.
 func (r Reason) IsRetryable() bool {
-	return r != ReasonInvalidSignature && r != ReasonInvalidTransfer && r != ReasonInvalidRecipient && r != ReasonStaleNonce
+	return r != ReasonInvalidSignature && r != ReasonInvalidTransfer && r != ReasonInvalidRecipient && r != ReasonFeeTooLow
 }
 
 // BuildConnectionID combines the hash of a client's address, in the upper half, with a connection's serial number.
@@ -93,8 +100,10 @@ func GetClientHash(connectionID uint64) uint64 { return connectionID >> 32 }
 type SubmitRequest struct {
 	// Transfers belongs to the backend after the call.
 	Transfers []transfer.Transfer
-	Threshold chain.Percent
-	Timeout   time.Duration
+	// HasHexRecipient is nil, or has one value per transfer. Such a recipient must have an account.
+	HasHexRecipient []bool
+	Threshold       chain.Percent
+	Timeout         time.Duration
 	// WithInclusion requests Result.Inclusion. A result never waits for a certificate.
 	WithInclusion bool
 	// ConnectionID is equal for requests of one client connection, which share a quota.
@@ -108,12 +117,14 @@ type Result struct {
 	ID           chain.Hash
 	Status       Status
 
-	// Reason is set unless Status is StatusFinal.
+	// Reason is set if Status is StatusRefused or StatusUnknown.
 	Reason Reason
 	// RetryAfter is the suggested delay before a retry at this node, or 0.
 	RetryAfter time.Duration
-	// Conflict is set in a refusal with ReasonStaleNonce.
-	Conflict *Conflict
+
+	// Conflict and SignaturePrefix are not sent to clients.
+	Conflict        *Conflict
+	SignaturePrefix uint64
 
 	// The remaining fields are set if Status is StatusFinal.
 	Outcome transfer.Outcome
@@ -122,17 +133,11 @@ type Result struct {
 	Index uint32
 	// Threshold is the threshold that the block had reached, at least the requested one.
 	Threshold chain.Percent
-	// SignaturePrefix is the result of GetSignaturePrefix for the transfer in the block.
-	SignaturePrefix uint64
+	// Time is that of the block, and Fee what the sender has paid. Both are 0 before rules version 2.
+	Time chain.Timestamp
+	Fee  uint64
 	// Inclusion is set on request.
 	Inclusion Inclusion
-}
-
-// Conflict is the final transfer that consumed the nonce of a refused one.
-type Conflict struct {
-	Transfer transfer.Transfer
-	// Result is the final result of Transfer.
-	Result Result
 }
 
 // Inclusion links an outcome to the commit of its block.
@@ -141,4 +146,11 @@ type Inclusion struct {
 	Commit *chain.Commit
 	// Path is the Merkle path from the outcome's leaf to Commit.OutcomeRoot.
 	Path []chain.Hash
+}
+
+// ExpiryProof links a transfer to the seal in the commit at Height.
+type ExpiryProof struct {
+	Height chain.Height
+	// Absence is nil if the transfer was ordered.
+	Absence *transfer.Absence
 }

@@ -5,14 +5,11 @@ package convert
 
 import (
 	"encoding"
-	"encoding/hex"
 	"errors"
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
-	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
@@ -44,43 +41,6 @@ func DecodeList[Message, Value any](messages []Message, name string, decode func
 		}
 	}
 	return values, nil
-}
-
-// EncodeTransfer returns nil for a nil transfer.
-func EncodeTransfer(signed *transfer.Transfer) *bulrushv1.Transfer {
-	if signed == nil {
-		return nil
-	}
-	return &bulrushv1.Transfer{
-		Sender: signed.Sender.String(), Recipient: signed.Recipient.String(), Amount: signed.Amount, Nonce: signed.Nonce,
-		Signature: hex.EncodeToString(signed.Signature[:]),
-	}
-}
-
-// DecodeTransfer does not check the signature.
-func DecodeTransfer(message *bulrushv1.Transfer) (transfer.Transfer, error) {
-	signed := transfer.Transfer{Amount: message.GetAmount(), Nonce: message.GetNonce()}
-	if !signed.IsInRange() {
-		return signed, fmt.Errorf("amount is %d and nonce is %d, expected at most %d for each", signed.Amount, signed.Nonce, uint64(transfer.MaxAmount))
-	}
-	err := errors.Join(
-		ParseField(&signed.Sender, message.GetSender(), "sender"),
-		ParseField(&signed.Recipient, message.GetRecipient(), "recipient"),
-		ParseField(&signed.Signature, message.GetSignature(), "signature"))
-	return signed, err
-}
-
-// DecodePackedTransfers parses concatenated canonical encodings.
-func DecodePackedTransfers(packed []byte) ([]transfer.Transfer, error) {
-	if len(packed)%transfer.Size != 0 {
-		return nil, fmt.Errorf("transfers has %d bytes, expected a multiple of %d", len(packed), transfer.Size)
-	}
-	reader := codec.NewReader(packed)
-	transfers := make([]transfer.Transfer, len(packed)/transfer.Size)
-	for index := range transfers {
-		transfers[index] = transfer.Read(reader)
-	}
-	return transfers, reader.Finish()
 }
 
 func encodeEntry(entry *api.Entry) *bulrushv1.Entry {

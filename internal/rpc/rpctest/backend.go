@@ -60,19 +60,23 @@ func (c *Chain) WatchTransfers(ctx context.Context, request *api.SubmitRequest, 
 	for index, signed := range request.Transfers {
 		open[index] = signed.ComputeID(c.Network.ChainID)
 	}
-	deliverDecided := func(isExpired bool) bool {
+	deliverDecided := func(isTimedOut bool) bool {
 		var results []api.Result
 		for index, id := range open {
-			account, _ := c.GetAccount(ctx, request.Transfers[index].Sender)
+			signed := &request.Transfers[index]
+			isSealed := c.findSeal(transfer.Key{ExpiresAt: signed.ExpiresAt, ID: id}) != nil
 			result, err := c.LookupTransfer(ctx, id, request.Threshold, request.WithInclusion)
 			switch {
 			case result.Status == api.StatusFinal:
-			case err != nil && request.Transfers[index].Nonce < account.Nonce:
-				result = api.Result{ID: id, Status: api.StatusRefused, Reason: api.ReasonStaleNonce}
-				result.Conflict = c.FindConflict(request.Transfers[index])
-			case !c.hasValidSignature(request.Transfers[index]):
+			case !c.hasValidSignature(*signed):
 				result = api.Result{ID: id, Status: api.StatusRefused, Reason: api.ReasonInvalidSignature}
-			case isExpired:
+			case err != nil && isSealed:
+				result = api.Result{ID: id, Status: api.StatusExpired}
+			case signed.MaxFee < c.Network.Parameters.TransferFee:
+				result = api.Result{ID: id, Status: api.StatusRefused, Reason: api.ReasonFeeTooLow}
+			case signed.IsEarly(c.GetTime(), c.Network.Parameters.GetExpiryWindowSeconds()):
+				result = api.Result{ID: id, Status: api.StatusRefused, Reason: api.ReasonNotYetValid}
+			case isTimedOut:
 				result = api.Result{ID: id, Status: api.StatusUnknown, Reason: api.ReasonTimeout}
 			default:
 				continue
@@ -95,19 +99,6 @@ func (c *Chain) WatchTransfers(ctx context.Context, request *api.SubmitRequest, 
 	}()
 }
 
-// FindConflict returns the ordered transfer with the sender and nonce of signed, or nil.
-func (c *Chain) FindConflict(signed transfer.Transfer) *api.Conflict {
-	for _, block := range c.listBlocks() {
-		for _, entry := range block.Entries {
-			if entry.Transfer.Sender == signed.Sender && entry.Transfer.Nonce == signed.Nonce {
-				result, _ := c.LookupTransfer(context.Background(), entry.ID, Threshold, true)
-				return &api.Conflict{Transfer: *entry.Transfer, Result: result}
-			}
-		}
-	}
-	return nil
-}
-
 // LookupTransfer implements api.Backend.
 func (c *Chain) LookupTransfer(_ context.Context, id chain.Hash, threshold chain.Percent, withInclusion bool) (api.Result, error) {
 	c.mutex.Lock()
@@ -121,60 +112,15 @@ func (c *Chain) LookupTransfer(_ context.Context, id chain.Hash, threshold chain
 	}
 	block := c.blocks[position.Height-1]
 	result := api.Result{ID: id, Status: api.StatusFinal, Outcome: block.Entries[position.Index].Outcome, Height: position.Height, Index: position.Index, Threshold: Threshold}
-	result.SignaturePrefix = block.Entries[position.Index].Transfer.GetSignaturePrefix()
+	result.Time, result.Fee = block.Commit.Time, c.Network.Parameters.TransferFee
 	if withInclusion {
 		result.Inclusion = api.Inclusion{Commit: &block.Commit, Path: block.tree.GetPath(int(position.Index))}
 	}
 	return result, nil
 }
 
-// GetAccount implements api.Backend.
-func (c *Chain) GetAccount(_ context.Context, address chain.PublicKey) (api.Account, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	account := *c.getAccount(address)
-	account.Height = chain.Height(len(c.blocks))
-	return account, nil
-}
-
-// LocateAccount implements api.Backend. The chain has no snapshots.
-func (c *Chain) LocateAccount(context.Context, chain.Height, chain.PublicKey) (api.AccountLocation, error) {
-	return api.AccountLocation{}, api.ErrNotFound
-}
-
-// ReadSnapshotChunk implements api.Backend.
-func (c *Chain) ReadSnapshotChunk(context.Context, chain.Height, uint32) ([]byte, error) {
-	return nil, api.ErrNotFound
-}
-
-// ReadGenesisChunk implements api.Backend.
-func (c *Chain) ReadGenesisChunk(index uint32) ([]byte, error) {
-	if int(index) >= len(c.genesisChunks) {
-		return nil, api.ErrNotFound
-	}
-	return slices.Clone(c.genesisChunks[index]), nil
-}
-
 // WaitForNewBlocks implements api.Backend. The chain is always current.
 func (c *Chain) WaitForNewBlocks(context.Context) error { return nil }
-
-// ListAccountTransfers implements api.Backend.
-func (c *Chain) ListAccountTransfers(_ context.Context, request api.HistoryRequest) (page api.HistoryPage, _ error) {
-	for _, block := range c.listBlocks() {
-		for index, entry := range block.Entries {
-			position := api.Position{Height: block.Commit.Height, Index: uint32(index)}
-			if position.IsBefore(request.From) || (entry.Transfer.Sender != request.Address && entry.Transfer.Recipient != request.Address) {
-				continue
-			}
-			if len(page.Entries) == request.Limit {
-				page.Next = &position
-				return page, nil
-			}
-			page.Entries = append(page.Entries, api.HistoryEntry{Entry: entry, Position: position})
-		}
-	}
-	return page, nil
-}
 
 // GetFinalHeight implements api.Backend.
 func (c *Chain) GetFinalHeight(threshold chain.Percent) chain.Height {
@@ -219,12 +165,31 @@ func (c *Chain) ReadBlockHeader(ctx context.Context, height chain.Height, thresh
 	return block, err
 }
 
-// ReadPayload implements api.Backend.
-func (c *Chain) ReadPayload(_ context.Context, height chain.Height, threshold chain.Percent) ([]byte, error) {
-	if height > c.GetFinalHeight(threshold) {
-		return nil, api.ErrNotFound
+// ReadExpiryProofs implements api.Backend.
+func (c *Chain) ReadExpiryProofs(ctx context.Context, keys []transfer.Key, threshold chain.Percent) ([]api.ExpiryProof, error) {
+	proofs := make([]api.ExpiryProof, len(keys))
+	for index, key := range keys {
+		if err := c.waitUntil(ctx, func() bool { return c.findSeal(key) != nil && threshold <= Threshold }); err != nil {
+			return nil, err
+		}
+		sealing := c.findSeal(key)
+		proofs[index].Height = sealing.Commit.Height
+		proofs[index].Absence, _ = sealing.seal.ProveAbsence(key)
 	}
-	return c.listBlocks()[height-1].payload, nil
+	return proofs, nil
+}
+
+// findSeal returns the block that has sealed key, or nil.
+func (c *Chain) findSeal(key transfer.Key) *storedBlock {
+	for _, block := range slices.Backward(c.listBlocks()) {
+		if transfer.CompareKeys(key, block.seal.End) >= 0 {
+			break
+		}
+		if block.seal.Contains(key) {
+			return block
+		}
+	}
+	return nil
 }
 
 // WaitForCommitChain implements api.Backend. It uses the next block's certificate if that block exists.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
@@ -17,6 +18,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 const (
@@ -26,16 +28,21 @@ const (
 	Threshold chain.Percent = 41
 	// InitialBalance is the balance of every address before its first transfer.
 	InitialBalance = 1_000_000
+	// WindowSeconds is the expiry window. It is so long that only AdvanceTime makes a transfer expire.
+	WindowSeconds = 3600
 	// genesisAccountCount is the number of indexes of DeriveKey("account", index) whose InitialBalance has a proof.
 	genesisAccountCount = 16
 )
 
-// Chain orders a transfer as soon as it has the sender's lower nonces. It is safe for concurrent use.
+// Chain orders each transfer at once, and has blocks only for transfers and AdvanceTime. Its clock is that
+// of the process plus an offset. It is safe for concurrent use.
 type Chain struct {
 	Network *chain.Network
 	// Genesis is the contents of the genesis file.
 	Genesis       []byte
 	validatorKeys []*keys.PrivateKey
+	// defaultExpiry is the expiry of SignTransfer.
+	defaultExpiry uint64
 	// genesisChunks is the only chunk of the genesis accounts.
 	genesisChunks [][]byte
 
@@ -44,13 +51,18 @@ type Chain struct {
 	changed   chan struct{}
 	blocks    []*storedBlock
 	accounts  map[chain.PublicKey]*api.Account
-	pending   map[chain.PublicKey]map[uint64]transfer.Transfer
 	positions map[chain.Hash]api.Position
+	// unsealedKeys holds the ordered transfers that no block has sealed.
+	unsealedKeys []transfer.Key
+	clockOffset  time.Duration
+	isStalled    bool
+	// pending holds the transfers that arrived during a stall.
+	pending []transfer.Transfer
 }
 
 type storedBlock struct {
 	api.Block
-	payload        []byte
+	seal           *transfer.Seal
 	tree           *transfer.Tree
 	getCertificate func() *chain.Certificate
 }
@@ -67,7 +79,7 @@ func NewChain(tb testing.TB, name string) *Chain { return NewChainWithFillers(tb
 func NewChainWithFillers(tb testing.TB, name string, fillerCount int) *Chain {
 	c := &Chain{
 		changed: make(chan struct{}), accounts: map[chain.PublicKey]*api.Account{},
-		pending: map[chain.PublicKey]map[uint64]transfer.Transfer{}, positions: map[chain.Hash]api.Position{},
+		positions: map[chain.Hash]api.Position{}, defaultExpiry: uint64(time.Now().Unix()) + WindowSeconds/2,
 	}
 	var validators []genesis.Validator
 	for index := range ValidatorCount {
@@ -90,9 +102,11 @@ func NewChainWithFillers(tb testing.TB, name string, fillerCount int) *Chain {
 		}
 		c.genesisChunks = append(c.genesisChunks, records)
 	}
+	parameters := chain.GetDefaultParameters()
+	parameters.ExpiryWindowSeconds = WindowSeconds
 	summary, err := genesis.SummarizeAccounts(genesis.StreamAccounts(accounts))
 	if err == nil {
-		c.Genesis, err = json.Marshal(genesis.New(name, chain.GetDefaultParameters(), validators, summary))
+		c.Genesis, err = json.Marshal(genesis.New(name, parameters, validators, summary))
 	}
 	if err == nil {
 		c.Network, err = genesis.Parse(c.Genesis)
@@ -103,10 +117,14 @@ func NewChainWithFillers(tb testing.TB, name string, fillerCount int) *Chain {
 	return c
 }
 
-// SignTransfer returns a transfer from DeriveKey("account", senderIndex) to the account with the next index.
-func (c *Chain) SignTransfer(senderIndex int, nonce, amount uint64) transfer.Transfer {
+// SignTransfer returns a transfer from DeriveKey("account", senderIndex) to the account
+// with the next index. It expires half a window after the creation of the chain.
+func (c *Chain) SignTransfer(senderIndex int, paymentID, amount uint64) transfer.Transfer {
 	key := DeriveKey("account", senderIndex)
-	signed := transfer.Transfer{Sender: key.GetPublicKey(), Recipient: DeriveKey("account", senderIndex+1).GetPublicKey(), Amount: amount, Nonce: nonce}
+	signed := transfer.Transfer{
+		Sender: key.GetPublicKey(), Recipient: DeriveKey("account", senderIndex+1).GetPublicKey(), Amount: amount,
+		PaymentID: paymentID, ExpiresAt: c.defaultExpiry, MaxFee: c.Network.Parameters.TransferFee,
+	}
 	signed.Sign(c.Network.ChainID, key)
 	return signed
 }
@@ -119,66 +137,108 @@ func (c *Chain) getAccount(address chain.PublicKey) *api.Account {
 	return c.accounts[address]
 }
 
-// Order appends one block with the transfers that have become executable, if there are any.
+// GetTime returns the time that the next block would have.
+func (c *Chain) GetTime() chain.Timestamp {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getNextTime()
+}
+
+// getNextTime requires the mutex.
+func (c *Chain) getNextTime() chain.Timestamp {
+	return max(c.getLastCommit().Time, types.NewTimestamp(time.Now().Add(c.clockOffset)))
+}
+
+// getLastCommit requires the mutex.
+func (c *Chain) getLastCommit() chain.Commit {
+	if len(c.blocks) == 0 {
+		return c.Network.GetGenesisCommit()
+	}
+	return c.blocks[len(c.blocks)-1].Commit
+}
+
+// AdvanceTime moves the clock forward, and appends an empty block unless the chain is stalled.
+func (c *Chain) AdvanceTime(duration time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.clockOffset += duration
+	if !c.isStalled {
+		c.appendBlock(c.getNextTime(), nil)
+	}
+}
+
+// SetStalled stops the blocks, or resumes them with one that has the pending transfers that have not expired.
+func (c *Chain) SetStalled(isStalled bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isStalled = isStalled; !isStalled {
+		now := c.getNextTime()
+		c.appendBlock(now, c.executePending(now))
+	}
+}
+
+// Order appends one block with the transfers that can execute, if there are any. A stalled chain keeps them pending.
 func (c *Chain) Order(transfers ...transfer.Transfer) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var entries []api.Entry
-	var dropped []transfer.Transfer
-	for _, offered := range transfers {
-		sender := c.getAccount(offered.Sender)
-		if c.pending[offered.Sender] == nil {
-			c.pending[offered.Sender] = map[uint64]transfer.Transfer{}
-		}
-		queue := c.pending[offered.Sender]
-		if offered.Nonce >= sender.Nonce {
-			queue[offered.Nonce] = offered
-		} else {
-			dropped = append(dropped, offered)
-		}
-		for next, found := queue[sender.Nonce]; found; next, found = queue[sender.Nonce] {
-			delete(queue, sender.Nonce)
-			sender.Nonce++
-			entry := api.Entry{ID: next.ComputeID(c.Network.ChainID), Outcome: transfer.InsufficientFunds, Transfer: new(next)}
-			if next.Amount <= sender.Balance {
-				entry.Outcome, sender.Balance = transfer.Applied, sender.Balance-next.Amount
-				c.getAccount(next.Recipient).Balance += next.Amount
-			}
-			entries = append(entries, entry)
-		}
+	if c.pending = append(c.pending, transfers...); c.isStalled {
+		return
 	}
-	if len(entries) > 0 {
-		c.appendBlock(entries, dropped)
+	now := c.getNextTime()
+	if entries := c.executePending(now); len(entries) > 0 {
+		c.appendBlock(now, entries)
 	}
 }
 
-// EncodePayload returns a payload without account indexes.
-func EncodePayload(transfers ...transfer.Transfer) []byte {
-	payload := binary.BigEndian.AppendUint16([]byte{transfer.PayloadVersion}, uint16(len(transfers)))
-	for _, signed := range transfers {
-		payload = append(append(payload, 0), signed.Sender[:]...)
-		payload = append(append(payload, 0), signed.Recipient[:]...)
-		payload = append(binary.AppendUvarint(binary.AppendUvarint(payload, signed.Amount), signed.Nonce), signed.Signature[:]...)
+// executePending returns the entries of the next block. It requires the mutex.
+func (c *Chain) executePending(now chain.Timestamp) (entries []api.Entry) {
+	fee := c.Network.Parameters.TransferFee
+	for _, offered := range c.pending {
+		id, sender := offered.ComputeID(c.Network.ChainID), c.getAccount(offered.Sender)
+		if _, isOrdered := c.positions[id]; isOrdered || offered.IsExpired(now) || offered.IsEarly(now, WindowSeconds) || min(offered.MaxFee, sender.Balance) < fee {
+			continue
+		}
+		c.positions[id] = api.Position{Height: chain.Height(len(c.blocks) + 1), Index: uint32(len(entries))}
+		c.unsealedKeys = append(c.unsealedKeys, transfer.Key{ExpiresAt: offered.ExpiresAt, ID: id})
+		entry := api.Entry{ID: id, Outcome: transfer.InsufficientFunds, Transfer: new(offered)}
+		if sender.Balance -= fee; offered.Amount <= sender.Balance {
+			entry.Outcome, sender.Balance = transfer.Applied, sender.Balance-offered.Amount
+			c.getAccount(offered.Recipient).Balance += offered.Amount
+		}
+		entries = append(entries, entry)
 	}
-	return payload
+	c.pending = nil
+	return entries
 }
 
-func (c *Chain) appendBlock(entries []api.Entry, dropped []transfer.Transfer) {
-	previous := c.Network.GetGenesisCommit()
-	if len(c.blocks) > 0 {
-		previous = c.blocks[len(c.blocks)-1].Commit
-	}
-	height, leaves := previous.Height+1, make([]chain.Hash, len(entries))
-	var ordered []transfer.Transfer
+// sealExpired returns the seal of the block after previous. It requires the mutex.
+func (c *Chain) sealExpired(previous *chain.Commit, now chain.Timestamp) *transfer.Seal {
+	var sealed transfer.Segment
+	sealed.Start, sealed.End = transfer.Key{ExpiresAt: previous.SealEndTime}, transfer.Key{ExpiresAt: now.ToSeconds() + 1}
+	c.unsealedKeys = slices.DeleteFunc(c.unsealedKeys, func(key transfer.Key) bool {
+		isSealed := sealed.Contains(key)
+		if isSealed {
+			sealed.Keys = append(sealed.Keys, key)
+		}
+		return isSealed
+	})
+	slices.SortFunc(sealed.Keys, transfer.CompareKeys)
+	return transfer.BuildSeal(c.Network.ChainID, sealed)
+}
+
+// appendBlock requires the mutex.
+func (c *Chain) appendBlock(now chain.Timestamp, entries []api.Entry) {
+	previous, leaves := c.getLastCommit(), make([]chain.Hash, len(entries))
 	for index, entry := range entries {
-		ordered = append(ordered, *entry.Transfer)
-		leaves[index], c.positions[entry.ID] = transfer.HashLeaf(entry.ID, entry.Outcome), api.Position{Height: height, Index: uint32(index)}
+		leaves[index] = transfer.HashLeaf(entry.ID, entry.Outcome)
 	}
-	tree, payload := transfer.BuildTree(leaves), EncodePayload(append(ordered, dropped...)...)
-	header := (&chain.Block{Height: height, Parent: previous.BlockID, PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload))}).Seal()
-	commit := chain.Commit{Height: height, BlockID: header.ID, Previous: previous.ComputeHash(), OutcomeRoot: tree.GetRoot(), OutcomeCount: uint32(len(entries))}
+	tree, seal := transfer.BuildTree(leaves), c.sealExpired(&previous, now)
+	header := (&chain.Block{Rules: chain.LatestRulesVersion, Height: previous.Height + 1, Parent: previous.BlockID, Time: now}).Seal()
+	commit := c.Network.BeginCommit(&previous, header)
+	commit.OutcomeRoot, commit.OutcomeCount = tree.GetRoot(), uint32(len(entries))
+	commit.SealEndTime, commit.SealRoot = seal.End.ExpiresAt, seal.GetRoot()
 	c.blocks = append(c.blocks, &storedBlock{
-		Block: api.Block{Commit: commit, Header: header.Append(nil), Threshold: Threshold, Entries: entries}, tree: tree, payload: payload,
+		Block: api.Block{Commit: commit, Header: header.AppendHeader(nil), Threshold: Threshold, Entries: entries}, tree: tree, seal: seal,
 		getCertificate: sync.OnceValue(func() *chain.Certificate { return c.Certify(commit, ValidatorCount-1) }),
 	})
 	close(c.changed)

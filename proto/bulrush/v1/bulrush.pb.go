@@ -4,9 +4,10 @@
 // 	protoc        (unknown)
 // source: bulrush/v1/bulrush.proto
 
-// The client API of a Bulrush node. Hashes, ids, addresses and signatures are
-// hex strings. Fields of type bytes hold canonical binary encodings. Thresholds
-// are percentages of the total weight, 1 to 66; 0 in a request selects 33.
+// The client API of a Bulrush node. Hashes, ids and signatures are hex strings. An address is Bech32m
+// or a hex public key in a request, and hex in a response. Fields of type bytes hold canonical binary
+// encodings. Thresholds are percentages of the total weight, 1 to 66; 0 in a request selects 33.
+// Block times are milliseconds since the Unix epoch, and 0 for a block from before rules version 2.
 
 package bulrushv1
 
@@ -26,12 +27,22 @@ const (
 )
 
 type Transfer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        string                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Recipient     string                 `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	Amount        uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
-	Nonce         uint64                 `protobuf:"varint,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Signature     string                 `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sender string                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	// A submission with a hex recipient is refused unless that account exists.
+	Recipient string `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Amount    uint64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Present only in a transfer from before rules version 2, which has none of the fields 6 to 9 and cannot be submitted.
+	Nonce     *uint64 `protobuf:"varint,4,opt,name=nonce,proto3,oneof" json:"nonce,omitempty"`
+	Signature string  `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	// 64 random bits, which give equal payments different ids.
+	PaymentId uint64 `protobuf:"varint,6,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
+	// The first second since the Unix epoch in which no block can execute the transfer.
+	ExpiresAt uint64 `protobuf:"varint,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// Up to 32 bytes of text for the recipient.
+	Reference string `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The highest fee that the sender accepts.
+	MaxFee        uint64 `protobuf:"varint,9,opt,name=max_fee,json=maxFee,proto3" json:"max_fee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,8 +99,8 @@ func (x *Transfer) GetAmount() uint64 {
 }
 
 func (x *Transfer) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
+	if x != nil && x.Nonce != nil {
+		return *x.Nonce
 	}
 	return 0
 }
@@ -101,32 +112,211 @@ func (x *Transfer) GetSignature() string {
 	return ""
 }
 
+func (x *Transfer) GetPaymentId() uint64 {
+	if x != nil {
+		return x.PaymentId
+	}
+	return 0
+}
+
+func (x *Transfer) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *Transfer) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Transfer) GetMaxFee() uint64 {
+	if x != nil {
+		return x.MaxFee
+	}
+	return 0
+}
+
+type GetTransferParametersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Requests commit_chain.
+	WithProof     bool `protobuf:"varint,1,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTransferParametersRequest) Reset() {
+	*x = GetTransferParametersRequest{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTransferParametersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTransferParametersRequest) ProtoMessage() {}
+
+func (x *GetTransferParametersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTransferParametersRequest.ProtoReflect.Descriptor instead.
+func (*GetTransferParametersRequest) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetTransferParametersRequest) GetWithProof() bool {
+	if x != nil {
+		return x.WithProof
+	}
+	return false
+}
+
+type GetTransferParametersResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ChainId string                 `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// The height and the time of the node's latest certified block.
+	Height      uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	BlockTimeMs uint64 `protobuf:"varint,3,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
+	// The recommended expiry of a new transfer: that time plus half of the window.
+	ExpiresAt uint64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	Fee       uint64 `protobuf:"varint,5,opt,name=fee,proto3" json:"fee,omitempty"`
+	// The length of the period in which a transfer can execute. It ends at expires_at.
+	ExpiryWindowSeconds uint64 `protobuf:"varint,6,opt,name=expiry_window_seconds,json=expiryWindowSeconds,proto3" json:"expiry_window_seconds,omitempty"`
+	// The human-readable part of this network's Bech32m addresses.
+	AddressPrefix string `protobuf:"bytes,7,opt,name=address_prefix,json=addressPrefix,proto3" json:"address_prefix,omitempty"`
+	// The certificate of that block.
+	CommitChain   *CommitChain `protobuf:"bytes,8,opt,name=commit_chain,json=commitChain,proto3" json:"commit_chain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTransferParametersResponse) Reset() {
+	*x = GetTransferParametersResponse{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTransferParametersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTransferParametersResponse) ProtoMessage() {}
+
+func (x *GetTransferParametersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTransferParametersResponse.ProtoReflect.Descriptor instead.
+func (*GetTransferParametersResponse) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetTransferParametersResponse) GetChainId() string {
+	if x != nil {
+		return x.ChainId
+	}
+	return ""
+}
+
+func (x *GetTransferParametersResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetTransferParametersResponse) GetBlockTimeMs() uint64 {
+	if x != nil {
+		return x.BlockTimeMs
+	}
+	return 0
+}
+
+func (x *GetTransferParametersResponse) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *GetTransferParametersResponse) GetFee() uint64 {
+	if x != nil {
+		return x.Fee
+	}
+	return 0
+}
+
+func (x *GetTransferParametersResponse) GetExpiryWindowSeconds() uint64 {
+	if x != nil {
+		return x.ExpiryWindowSeconds
+	}
+	return 0
+}
+
+func (x *GetTransferParametersResponse) GetAddressPrefix() string {
+	if x != nil {
+		return x.AddressPrefix
+	}
+	return ""
+}
+
+func (x *GetTransferParametersResponse) GetCommitChain() *CommitChain {
+	if x != nil {
+		return x.CommitChain
+	}
+	return nil
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// final, refused or unknown.
+	// final, expired, refused or unknown. The last two describe one attempt, not the payment.
 	Status string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	// Set unless the status is final.
+	// Set if the status is refused or unknown.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Whether sending the same transfer again can succeed.
 	Retryable    bool   `protobuf:"varint,4,opt,name=retryable,proto3" json:"retryable,omitempty"`
 	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	// Set in a refusal with stale_nonce: the other, final transfer with the same sender and nonce.
-	Conflict *PositionedEntry `protobuf:"bytes,11,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// The remaining fields are set if the status is final.
 	Outcome          string `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Height           uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
 	Index            uint32 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	ThresholdPercent uint32 `protobuf:"varint,9,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
 	// The Merkle path to the outcome root of the block's commit, if with_path was set.
-	Path          []string `protobuf:"bytes,10,rep,name=path,proto3" json:"path,omitempty"`
+	Path        []string `protobuf:"bytes,10,rep,name=path,proto3" json:"path,omitempty"`
+	BlockTimeMs uint64   `protobuf:"varint,12,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
+	// The fee that the sender has paid, with any outcome.
+	Fee           uint64 `protobuf:"varint,13,opt,name=fee,proto3" json:"fee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[1]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +328,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[1]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +341,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{1}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Result) GetId() string {
@@ -189,13 +379,6 @@ func (x *Result) GetRetryAfterMs() uint32 {
 	return 0
 }
 
-func (x *Result) GetConflict() *PositionedEntry {
-	if x != nil {
-		return x.Conflict
-	}
-	return nil
-}
-
 func (x *Result) GetOutcome() string {
 	if x != nil {
 		return x.Outcome
@@ -231,6 +414,20 @@ func (x *Result) GetPath() []string {
 	return nil
 }
 
+func (x *Result) GetBlockTimeMs() uint64 {
+	if x != nil {
+		return x.BlockTimeMs
+	}
+	return 0
+}
+
+func (x *Result) GetFee() uint64 {
+	if x != nil {
+		return x.Fee
+	}
+	return 0
+}
+
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 4096 transfers.
@@ -245,7 +442,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[2]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +454,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[2]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +467,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{2}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubmitRequest) GetTransfers() []*Transfer {
@@ -311,7 +508,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[3]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +520,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[3]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +533,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{3}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SubmitResponse) GetResults() []*Result {
@@ -348,7 +545,8 @@ func (x *SubmitResponse) GetResults() []*Result {
 
 type SubmitStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 4096 concatenated transfers of 144 bytes each.
+	// Up to 4096 concatenated transfers in their canonical encoding. The sender must have checked each recipient.
+	// A request without transfers gets an empty response at once, which shows that the stream works.
 	Transfers []byte `protobuf:"bytes,1,opt,name=transfers,proto3" json:"transfers,omitempty"`
 	// The result of transfer i of this batch has the tag first_tag + i.
 	FirstTag         uint64 `protobuf:"varint,2,opt,name=first_tag,json=firstTag,proto3" json:"first_tag,omitempty"`
@@ -363,7 +561,7 @@ type SubmitStreamRequest struct {
 
 func (x *SubmitStreamRequest) Reset() {
 	*x = SubmitStreamRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[4]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +573,7 @@ func (x *SubmitStreamRequest) String() string {
 func (*SubmitStreamRequest) ProtoMessage() {}
 
 func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[4]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +586,7 @@ func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamRequest.ProtoReflect.Descriptor instead.
 func (*SubmitStreamRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{4}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitStreamRequest) GetTransfers() []byte {
@@ -446,17 +644,16 @@ type TaggedResult struct {
 	Index            uint32 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
 	ThresholdPercent uint32 `protobuf:"varint,8,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
 	// Concatenated hashes of 32 bytes each.
-	Path     []byte           `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
-	Conflict *PositionedEntry `protobuf:"bytes,10,opt,name=conflict,proto3" json:"conflict,omitempty"`
-	// The first 8 bytes, big-endian, of the signature in the block. Two signatures can be valid for one id.
-	SignaturePrefix uint64 `protobuf:"fixed64,11,opt,name=signature_prefix,json=signaturePrefix,proto3" json:"signature_prefix,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Path          []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
+	BlockTimeMs   uint64 `protobuf:"varint,12,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
+	Fee           uint64 `protobuf:"varint,13,opt,name=fee,proto3" json:"fee,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaggedResult) Reset() {
 	*x = TaggedResult{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[5]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +665,7 @@ func (x *TaggedResult) String() string {
 func (*TaggedResult) ProtoMessage() {}
 
 func (x *TaggedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[5]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +678,7 @@ func (x *TaggedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaggedResult.ProtoReflect.Descriptor instead.
 func (*TaggedResult) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{5}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TaggedResult) GetTag() uint64 {
@@ -547,16 +744,16 @@ func (x *TaggedResult) GetPath() []byte {
 	return nil
 }
 
-func (x *TaggedResult) GetConflict() *PositionedEntry {
+func (x *TaggedResult) GetBlockTimeMs() uint64 {
 	if x != nil {
-		return x.Conflict
+		return x.BlockTimeMs
 	}
-	return nil
+	return 0
 }
 
-func (x *TaggedResult) GetSignaturePrefix() uint64 {
+func (x *TaggedResult) GetFee() uint64 {
 	if x != nil {
-		return x.SignaturePrefix
+		return x.Fee
 	}
 	return 0
 }
@@ -577,7 +774,7 @@ type SubmitStreamResponse struct {
 
 func (x *SubmitStreamResponse) Reset() {
 	*x = SubmitStreamResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[6]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +786,7 @@ func (x *SubmitStreamResponse) String() string {
 func (*SubmitStreamResponse) ProtoMessage() {}
 
 func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[6]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +799,7 @@ func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamResponse.ProtoReflect.Descriptor instead.
 func (*SubmitStreamResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{6}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmitStreamResponse) GetResults() []*TaggedResult {
@@ -644,7 +841,7 @@ type LookupTransferRequest struct {
 
 func (x *LookupTransferRequest) Reset() {
 	*x = LookupTransferRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[7]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +853,7 @@ func (x *LookupTransferRequest) String() string {
 func (*LookupTransferRequest) ProtoMessage() {}
 
 func (x *LookupTransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[7]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +866,7 @@ func (x *LookupTransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupTransferRequest.ProtoReflect.Descriptor instead.
 func (*LookupTransferRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{7}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LookupTransferRequest) GetId() string {
@@ -702,7 +899,7 @@ type LookupTransferResponse struct {
 
 func (x *LookupTransferResponse) Reset() {
 	*x = LookupTransferResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[8]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +911,7 @@ func (x *LookupTransferResponse) String() string {
 func (*LookupTransferResponse) ProtoMessage() {}
 
 func (x *LookupTransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[8]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +924,7 @@ func (x *LookupTransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupTransferResponse.ProtoReflect.Descriptor instead.
 func (*LookupTransferResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{8}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LookupTransferResponse) GetResult() *Result {
@@ -749,7 +946,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[9]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +958,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[9]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +971,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{9}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Entry) GetId() string {
@@ -811,7 +1008,7 @@ type PositionedEntry struct {
 
 func (x *PositionedEntry) Reset() {
 	*x = PositionedEntry{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[10]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1020,7 @@ func (x *PositionedEntry) String() string {
 func (*PositionedEntry) ProtoMessage() {}
 
 func (x *PositionedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[10]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1033,7 @@ func (x *PositionedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionedEntry.ProtoReflect.Descriptor instead.
 func (*PositionedEntry) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{10}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PositionedEntry) GetEntry() *Entry {
@@ -880,7 +1077,7 @@ type CommitChain struct {
 
 func (x *CommitChain) Reset() {
 	*x = CommitChain{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[11]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1089,7 @@ func (x *CommitChain) String() string {
 func (*CommitChain) ProtoMessage() {}
 
 func (x *CommitChain) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[11]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1102,7 @@ func (x *CommitChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitChain.ProtoReflect.Descriptor instead.
 func (*CommitChain) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{11}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitChain) GetCommits() [][]byte {
@@ -942,7 +1139,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[12]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1151,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[12]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1164,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{12}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetProofRequest) GetId() string {
@@ -1009,7 +1206,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[13]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1218,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[13]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1231,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{13}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetProofResponse) GetEntry() *PositionedEntry {
@@ -1051,6 +1248,220 @@ func (x *GetProofResponse) GetCommitChain() *CommitChain {
 	return nil
 }
 
+type ExpiryQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	ExpiresAt     uint64                 `protobuf:"varint,2,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryQuery) Reset() {
+	*x = ExpiryQuery{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryQuery) ProtoMessage() {}
+
+func (x *ExpiryQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryQuery.ProtoReflect.Descriptor instead.
+func (*ExpiryQuery) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ExpiryQuery) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ExpiryQuery) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+type GetExpiryProofsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 256 transfers.
+	Transfers []*ExpiryQuery `protobuf:"bytes,1,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	// Thresholds below 33 count as 33.
+	ThresholdPercent uint32 `protobuf:"varint,2,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
+	// The time to wait until final blocks have sealed every transfer.
+	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetExpiryProofsRequest) Reset() {
+	*x = GetExpiryProofsRequest{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetExpiryProofsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetExpiryProofsRequest) ProtoMessage() {}
+
+func (x *GetExpiryProofsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetExpiryProofsRequest.ProtoReflect.Descriptor instead.
+func (*GetExpiryProofsRequest) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetExpiryProofsRequest) GetTransfers() []*ExpiryQuery {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
+func (x *GetExpiryProofsRequest) GetThresholdPercent() uint32 {
+	if x != nil {
+		return x.ThresholdPercent
+	}
+	return 0
+}
+
+func (x *GetExpiryProofsRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type ExpiryProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The block that has sealed the transfer. GetCommitChain proves its commit.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Leads to the seal root of that commit. It is empty if the transfer was ordered.
+	Absence       []byte `protobuf:"bytes,2,opt,name=absence,proto3" json:"absence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryProof) Reset() {
+	*x = ExpiryProof{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryProof) ProtoMessage() {}
+
+func (x *ExpiryProof) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryProof.ProtoReflect.Descriptor instead.
+func (*ExpiryProof) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ExpiryProof) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ExpiryProof) GetAbsence() []byte {
+	if x != nil {
+		return x.Absence
+	}
+	return nil
+}
+
+type GetExpiryProofsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request.
+	Proofs        []*ExpiryProof `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetExpiryProofsResponse) Reset() {
+	*x = GetExpiryProofsResponse{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetExpiryProofsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetExpiryProofsResponse) ProtoMessage() {}
+
+func (x *GetExpiryProofsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetExpiryProofsResponse.ProtoReflect.Descriptor instead.
+func (*GetExpiryProofsResponse) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GetExpiryProofsResponse) GetProofs() []*ExpiryProof {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
 type GetAccountRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1063,7 +1474,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[14]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1486,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[14]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1499,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{14}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetAccountRequest) GetAddress() string {
@@ -1120,7 +1531,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[15]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1543,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[15]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1556,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{15}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetAccountResponse) GetExists() bool {
@@ -1193,7 +1604,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[16]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1616,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[16]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1629,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{16}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Position) GetHeight() uint64 {
@@ -1248,7 +1659,7 @@ type ListAccountTransfersRequest struct {
 
 func (x *ListAccountTransfersRequest) Reset() {
 	*x = ListAccountTransfersRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[17]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1671,7 @@ func (x *ListAccountTransfersRequest) String() string {
 func (*ListAccountTransfersRequest) ProtoMessage() {}
 
 func (x *ListAccountTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[17]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1684,7 @@ func (x *ListAccountTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountTransfersRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{17}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListAccountTransfersRequest) GetAddress() string {
@@ -1319,7 +1730,7 @@ type ListAccountTransfersResponse struct {
 
 func (x *ListAccountTransfersResponse) Reset() {
 	*x = ListAccountTransfersResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[18]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1742,7 @@ func (x *ListAccountTransfersResponse) String() string {
 func (*ListAccountTransfersResponse) ProtoMessage() {}
 
 func (x *ListAccountTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[18]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1755,7 @@ func (x *ListAccountTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{18}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListAccountTransfersResponse) GetEntries() []*PositionedEntry {
@@ -1393,7 +1804,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[19]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1816,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[19]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1829,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{19}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -1500,7 +1911,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[20]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1923,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[20]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1936,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{20}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BlockRange) GetFromHeight() uint64 {
@@ -1576,7 +1987,7 @@ type ReadBlocksRequest struct {
 
 func (x *ReadBlocksRequest) Reset() {
 	*x = ReadBlocksRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[21]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1999,7 @@ func (x *ReadBlocksRequest) String() string {
 func (*ReadBlocksRequest) ProtoMessage() {}
 
 func (x *ReadBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[21]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +2012,7 @@ func (x *ReadBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ReadBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{21}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadBlocksRequest) GetRange() *BlockRange {
@@ -1640,7 +2051,7 @@ type ReadBlocksResponse struct {
 
 func (x *ReadBlocksResponse) Reset() {
 	*x = ReadBlocksResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +2063,7 @@ func (x *ReadBlocksResponse) String() string {
 func (*ReadBlocksResponse) ProtoMessage() {}
 
 func (x *ReadBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +2076,7 @@ func (x *ReadBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ReadBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{22}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadBlocksResponse) GetBlocks() []*Block {
@@ -1698,7 +2109,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +2121,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +2134,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{23}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamBlocksRequest) GetRange() *BlockRange {
@@ -1742,7 +2153,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +2165,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +2178,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{24}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StreamBlocksResponse) GetBlock() *Block {
@@ -1791,7 +2202,7 @@ type GetCommitChainRequest struct {
 
 func (x *GetCommitChainRequest) Reset() {
 	*x = GetCommitChainRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2214,7 @@ func (x *GetCommitChainRequest) String() string {
 func (*GetCommitChainRequest) ProtoMessage() {}
 
 func (x *GetCommitChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2227,7 @@ func (x *GetCommitChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitChainRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitChainRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{25}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetCommitChainRequest) GetHeight() uint64 {
@@ -1856,7 +2267,7 @@ type GetCommitChainResponse struct {
 
 func (x *GetCommitChainResponse) Reset() {
 	*x = GetCommitChainResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2279,7 @@ func (x *GetCommitChainResponse) String() string {
 func (*GetCommitChainResponse) ProtoMessage() {}
 
 func (x *GetCommitChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2292,7 @@ func (x *GetCommitChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitChainResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitChainResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{26}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetCommitChainResponse) GetCommitChain() *CommitChain {
@@ -1902,7 +2313,7 @@ type StreamCommitChainsRequest struct {
 
 func (x *StreamCommitChainsRequest) Reset() {
 	*x = StreamCommitChainsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2325,7 @@ func (x *StreamCommitChainsRequest) String() string {
 func (*StreamCommitChainsRequest) ProtoMessage() {}
 
 func (x *StreamCommitChainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2338,7 @@ func (x *StreamCommitChainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommitChainsRequest.ProtoReflect.Descriptor instead.
 func (*StreamCommitChainsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{27}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StreamCommitChainsRequest) GetFromHeight() uint64 {
@@ -1953,7 +2364,7 @@ type StreamCommitChainsResponse struct {
 
 func (x *StreamCommitChainsResponse) Reset() {
 	*x = StreamCommitChainsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2376,7 @@ func (x *StreamCommitChainsResponse) String() string {
 func (*StreamCommitChainsResponse) ProtoMessage() {}
 
 func (x *StreamCommitChainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2389,7 @@ func (x *StreamCommitChainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommitChainsResponse.ProtoReflect.Descriptor instead.
 func (*StreamCommitChainsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{28}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamCommitChainsResponse) GetCommitChain() *CommitChain {
@@ -1998,7 +2409,7 @@ type Pruned struct {
 
 func (x *Pruned) Reset() {
 	*x = Pruned{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2421,7 @@ func (x *Pruned) String() string {
 func (*Pruned) ProtoMessage() {}
 
 func (x *Pruned) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2434,7 @@ func (x *Pruned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pruned.ProtoReflect.Descriptor instead.
 func (*Pruned) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{29}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Pruned) GetEarliestHeight() uint64 {
@@ -2041,7 +2452,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2464,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2477,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{30}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{36}
 }
 
 type CatchUpProgress struct {
@@ -2082,7 +2493,7 @@ type CatchUpProgress struct {
 
 func (x *CatchUpProgress) Reset() {
 	*x = CatchUpProgress{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2505,7 @@ func (x *CatchUpProgress) String() string {
 func (*CatchUpProgress) ProtoMessage() {}
 
 func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2518,7 @@ func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpProgress.ProtoReflect.Descriptor instead.
 func (*CatchUpProgress) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{31}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CatchUpProgress) GetPhase() string {
@@ -2178,7 +2589,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2601,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2614,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{32}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetStatusResponse) GetState() string {
@@ -2361,7 +2772,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2784,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2797,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{33}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{39}
 }
 
 type Peer struct {
@@ -2415,7 +2826,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2838,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2851,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{34}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Peer) GetPublicKey() string {
@@ -2550,7 +2961,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2973,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2986,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{35}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListPeersResponse) GetPeers() []*Peer {
@@ -2593,7 +3004,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +3016,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +3029,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{36}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{42}
 }
 
 type Evidence struct {
@@ -2635,7 +3046,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +3058,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +3071,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{37}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Evidence) GetValidator() string {
@@ -2700,7 +3111,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +3123,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +3136,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{38}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -2743,7 +3154,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +3166,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +3179,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{39}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
 }
 
 type GetGenesisResponse struct {
@@ -2782,7 +3193,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +3205,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +3218,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{40}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetGenesisResponse) GetChainId() string {
@@ -2833,7 +3244,7 @@ type RequestFundsRequest struct {
 
 func (x *RequestFundsRequest) Reset() {
 	*x = RequestFundsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +3256,7 @@ func (x *RequestFundsRequest) String() string {
 func (*RequestFundsRequest) ProtoMessage() {}
 
 func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +3269,7 @@ func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsRequest.ProtoReflect.Descriptor instead.
 func (*RequestFundsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{41}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RequestFundsRequest) GetAddress() string {
@@ -2878,7 +3289,7 @@ type RequestFundsResponse struct {
 
 func (x *RequestFundsResponse) Reset() {
 	*x = RequestFundsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +3301,7 @@ func (x *RequestFundsResponse) String() string {
 func (*RequestFundsResponse) ProtoMessage() {}
 
 func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +3314,7 @@ func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsResponse.ProtoReflect.Descriptor instead.
 func (*RequestFundsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{42}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RequestFundsResponse) GetTransfer() *Transfer {
@@ -2931,7 +3342,7 @@ type ReadRecordsRequest struct {
 
 func (x *ReadRecordsRequest) Reset() {
 	*x = ReadRecordsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3354,7 @@ func (x *ReadRecordsRequest) String() string {
 func (*ReadRecordsRequest) ProtoMessage() {}
 
 func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3367,7 @@ func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReadRecordsRequest) GetLastHeight() uint64 {
@@ -2985,7 +3396,7 @@ type ReadRecordsResponse struct {
 
 func (x *ReadRecordsResponse) Reset() {
 	*x = ReadRecordsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3408,7 @@ func (x *ReadRecordsResponse) String() string {
 func (*ReadRecordsResponse) ProtoMessage() {}
 
 func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3421,7 @@ func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReadRecordsResponse) GetRecords() [][]byte {
@@ -3027,132 +3438,6 @@ func (x *ReadRecordsResponse) GetCertificate() []byte {
 	return nil
 }
 
-type GetSignaturesRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// The time to wait until the block is final at any threshold.
-	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	// If set, the response has only the signature_prefix of this transfer.
-	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetSignaturesRequest) Reset() {
-	*x = GetSignaturesRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetSignaturesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetSignaturesRequest) ProtoMessage() {}
-
-func (x *GetSignaturesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetSignaturesRequest.ProtoReflect.Descriptor instead.
-func (*GetSignaturesRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
-}
-
-func (x *GetSignaturesRequest) GetHeight() uint64 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *GetSignaturesRequest) GetWaitMs() uint32 {
-	if x != nil {
-		return x.WaitMs
-	}
-	return 0
-}
-
-func (x *GetSignaturesRequest) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-// The response is empty if the block is not final within wait_ms.
-type GetSignaturesResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The commit and the header, without entries.
-	Block *Block `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	// The payload that the header's hash covers.
-	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
-	// The first 8 bytes of the executed transfer's signature, big-endian. It has no proof.
-	SignaturePrefix uint64 `protobuf:"fixed64,3,opt,name=signature_prefix,json=signaturePrefix,proto3" json:"signature_prefix,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *GetSignaturesResponse) Reset() {
-	*x = GetSignaturesResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetSignaturesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetSignaturesResponse) ProtoMessage() {}
-
-func (x *GetSignaturesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetSignaturesResponse.ProtoReflect.Descriptor instead.
-func (*GetSignaturesResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
-}
-
-func (x *GetSignaturesResponse) GetBlock() *Block {
-	if x != nil {
-		return x.Block
-	}
-	return nil
-}
-
-func (x *GetSignaturesResponse) GetPayload() []byte {
-	if x != nil {
-		return x.Payload
-	}
-	return nil
-}
-
-func (x *GetSignaturesResponse) GetSignaturePrefix() uint64 {
-	if x != nil {
-		return x.SignaturePrefix
-	}
-	return 0
-}
-
 type ReadStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The snapshot_height of a recent commit. 0 selects the genesis accounts, which have no manifest.
@@ -3166,7 +3451,7 @@ type ReadStateRequest struct {
 
 func (x *ReadStateRequest) Reset() {
 	*x = ReadStateRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3463,7 @@ func (x *ReadStateRequest) String() string {
 func (*ReadStateRequest) ProtoMessage() {}
 
 func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3476,7 @@ func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStateRequest.ProtoReflect.Descriptor instead.
 func (*ReadStateRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReadStateRequest) GetSnapshotHeight() uint64 {
@@ -3229,7 +3514,7 @@ type ReadStateResponse struct {
 
 func (x *ReadStateResponse) Reset() {
 	*x = ReadStateResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3526,7 @@ func (x *ReadStateResponse) String() string {
 func (*ReadStateResponse) ProtoMessage() {}
 
 func (x *ReadStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3539,7 @@ func (x *ReadStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStateResponse.ProtoReflect.Descriptor instead.
 func (*ReadStateResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReadStateResponse) GetManifest() []byte {
@@ -3283,26 +3568,47 @@ var File_bulrush_v1_bulrush_proto protoreflect.FileDescriptor
 const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\n" +
 	"\x18bulrush/v1/bulrush.proto\x12\n" +
-	"bulrush.v1\"\x8c\x01\n" +
+	"bulrush.v1\"\x90\x02\n" +
 	"\bTransfer\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x1c\n" +
 	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\tR\tsignature\"\xce\x02\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x19\n" +
+	"\x05nonce\x18\x04 \x01(\x04H\x00R\x05nonce\x88\x01\x01\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\tR\tsignature\x12\x1d\n" +
+	"\n" +
+	"payment_id\x18\x06 \x01(\x04R\tpaymentId\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\a \x01(\x04R\texpiresAt\x12\x1c\n" +
+	"\treference\x18\b \x01(\tR\treference\x12\x17\n" +
+	"\amax_fee\x18\t \x01(\x04R\x06maxFeeB\b\n" +
+	"\x06_nonce\"=\n" +
+	"\x1cGetTransferParametersRequest\x12\x1d\n" +
+	"\n" +
+	"with_proof\x18\x01 \x01(\bR\twithProof\"\xbe\x02\n" +
+	"\x1dGetTransferParametersResponse\x12\x19\n" +
+	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\"\n" +
+	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x04 \x01(\x04R\texpiresAt\x12\x10\n" +
+	"\x03fee\x18\x05 \x01(\x04R\x03fee\x122\n" +
+	"\x15expiry_window_seconds\x18\x06 \x01(\x04R\x13expiryWindowSeconds\x12%\n" +
+	"\x0eaddress_prefix\x18\a \x01(\tR\raddressPrefix\x12:\n" +
+	"\fcommit_chain\x18\b \x01(\v2\x17.bulrush.v1.CommitChainR\vcommitChain\"\xdb\x02\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1c\n" +
 	"\tretryable\x18\x04 \x01(\bR\tretryable\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x127\n" +
-	"\bconflict\x18\v \x01(\v2\x1b.bulrush.v1.PositionedEntryR\bconflict\x12\x18\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12\x18\n" +
 	"\aoutcome\x18\x06 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\b \x01(\rR\x05index\x12+\n" +
 	"\x11threshold_percent\x18\t \x01(\rR\x10thresholdPercent\x12\x12\n" +
 	"\x04path\x18\n" +
-	" \x03(\tR\x04path\"\xac\x01\n" +
+	" \x03(\tR\x04path\x12\"\n" +
+	"\rblock_time_ms\x18\f \x01(\x04R\vblockTimeMs\x12\x10\n" +
+	"\x03fee\x18\r \x01(\x04R\x03feeJ\x04\b\v\x10\fR\bconflict\"\xac\x01\n" +
 	"\rSubmitRequest\x122\n" +
 	"\ttransfers\x18\x01 \x03(\v2\x14.bulrush.v1.TransferR\ttransfers\x12+\n" +
 	"\x11threshold_percent\x18\x02 \x01(\rR\x10thresholdPercent\x12\x1d\n" +
@@ -3318,7 +3624,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\twith_path\x18\x05 \x01(\bR\bwithPath\x12,\n" +
-	"\x12with_summit_proofs\x18\x06 \x01(\bR\x10withSummitProofs\"\xe3\x02\n" +
+	"\x12with_summit_proofs\x18\x06 \x01(\bR\x10withSummitProofs\"\xdd\x02\n" +
 	"\fTaggedResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x16\n" +
@@ -3328,10 +3634,10 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x06height\x18\x06 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\a \x01(\rR\x05index\x12+\n" +
 	"\x11threshold_percent\x18\b \x01(\rR\x10thresholdPercent\x12\x12\n" +
-	"\x04path\x18\t \x01(\fR\x04path\x127\n" +
-	"\bconflict\x18\n" +
-	" \x01(\v2\x1b.bulrush.v1.PositionedEntryR\bconflict\x12)\n" +
-	"\x10signature_prefix\x18\v \x01(\x06R\x0fsignaturePrefix\"\x83\x02\n" +
+	"\x04path\x18\t \x01(\fR\x04path\x12\"\n" +
+	"\rblock_time_ms\x18\f \x01(\x04R\vblockTimeMs\x12\x10\n" +
+	"\x03fee\x18\r \x01(\x04R\x03feeJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\fR\bconflictR\x10signature_prefix\"\x83\x02\n" +
 	"\x14SubmitStreamResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.bulrush.v1.TaggedResultR\aresults\x12,\n" +
 	"\x0fvalidator_index\x18\x02 \x01(\rH\x00R\x0evalidatorIndex\x88\x01\x01\x12&\n" +
@@ -3366,7 +3672,21 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x13accept_summit_proof\x18\x04 \x01(\bR\x11acceptSummitProof\"\x81\x01\n" +
 	"\x10GetProofResponse\x121\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1b.bulrush.v1.PositionedEntryR\x05entry\x12:\n" +
-	"\fcommit_chain\x18\x02 \x01(\v2\x17.bulrush.v1.CommitChainR\vcommitChain\"\\\n" +
+	"\fcommit_chain\x18\x02 \x01(\v2\x17.bulrush.v1.CommitChainR\vcommitChain\"<\n" +
+	"\vExpiryQuery\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x02 \x01(\x04R\texpiresAt\"\x9b\x01\n" +
+	"\x16GetExpiryProofsRequest\x125\n" +
+	"\ttransfers\x18\x01 \x03(\v2\x17.bulrush.v1.ExpiryQueryR\ttransfers\x12+\n" +
+	"\x11threshold_percent\x18\x02 \x01(\rR\x10thresholdPercent\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"?\n" +
+	"\vExpiryProof\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
+	"\aabsence\x18\x02 \x01(\fR\aabsence\"J\n" +
+	"\x17GetExpiryProofsResponse\x12/\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x17.bulrush.v1.ExpiryProofR\x06proofs\"\\\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
 	"\x13wait_for_new_blocks\x18\x02 \x01(\bR\x10waitForNewBlocks\"\x93\x01\n" +
@@ -3513,15 +3833,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\"Q\n" +
 	"\x13ReadRecordsResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"W\n" +
-	"\x14GetSignaturesRequest\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\x85\x01\n" +
-	"\x15GetSignaturesResponse\x12'\n" +
-	"\x05block\x18\x01 \x01(\v2\x11.bulrush.v1.BlockR\x05block\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\x12)\n" +
-	"\x10signature_prefix\x18\x03 \x01(\x06R\x0fsignaturePrefix\"v\n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"v\n" +
 	"\x10ReadStateRequest\x12'\n" +
 	"\x0fsnapshot_height\x18\x01 \x01(\x04R\x0esnapshotHeight\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -3531,18 +3843,20 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12(\n" +
 	"\raccount_index\x18\x02 \x01(\rH\x00R\faccountIndex\x88\x01\x01\x12\x14\n" +
 	"\x05chunk\x18\x03 \x01(\fR\x05chunkB\x10\n" +
-	"\x0e_account_index2\xd9\v\n" +
-	"\x0eBulrushService\x12?\n" +
+	"\x0e_account_index2\xa1\r\n" +
+	"\x0eBulrushService\x12l\n" +
+	"\x15GetTransferParameters\x12(.bulrush.v1.GetTransferParametersRequest\x1a).bulrush.v1.GetTransferParametersResponse\x12?\n" +
 	"\x06Submit\x12\x19.bulrush.v1.SubmitRequest\x1a\x1a.bulrush.v1.SubmitResponse\x12U\n" +
-	"\fSubmitStream\x12\x1f.bulrush.v1.SubmitStreamRequest\x1a .bulrush.v1.SubmitStreamResponse(\x010\x01\x12W\n" +
+	"\fSubmitStream\x12\x1f.bulrush.v1.SubmitStreamRequest\x1a .bulrush.v1.SubmitStreamResponse(\x010\x01\x12R\n" +
+	"\vSubmitBatch\x12\x1f.bulrush.v1.SubmitStreamRequest\x1a .bulrush.v1.SubmitStreamResponse0\x01\x12W\n" +
 	"\x0eLookupTransfer\x12!.bulrush.v1.LookupTransferRequest\x1a\".bulrush.v1.LookupTransferResponse\x12E\n" +
-	"\bGetProof\x12\x1b.bulrush.v1.GetProofRequest\x1a\x1c.bulrush.v1.GetProofResponse\x12K\n" +
+	"\bGetProof\x12\x1b.bulrush.v1.GetProofRequest\x1a\x1c.bulrush.v1.GetProofResponse\x12Z\n" +
+	"\x0fGetExpiryProofs\x12\".bulrush.v1.GetExpiryProofsRequest\x1a#.bulrush.v1.GetExpiryProofsResponse\x12K\n" +
 	"\n" +
 	"GetAccount\x12\x1d.bulrush.v1.GetAccountRequest\x1a\x1e.bulrush.v1.GetAccountResponse\x12i\n" +
 	"\x14ListAccountTransfers\x12'.bulrush.v1.ListAccountTransfersRequest\x1a(.bulrush.v1.ListAccountTransfersResponse\x12K\n" +
 	"\n" +
-	"ReadBlocks\x12\x1d.bulrush.v1.ReadBlocksRequest\x1a\x1e.bulrush.v1.ReadBlocksResponse\x12T\n" +
-	"\rGetSignatures\x12 .bulrush.v1.GetSignaturesRequest\x1a!.bulrush.v1.GetSignaturesResponse\x12H\n" +
+	"ReadBlocks\x12\x1d.bulrush.v1.ReadBlocksRequest\x1a\x1e.bulrush.v1.ReadBlocksResponse\x12H\n" +
 	"\tReadState\x12\x1c.bulrush.v1.ReadStateRequest\x1a\x1d.bulrush.v1.ReadStateResponse\x12S\n" +
 	"\fStreamBlocks\x12\x1f.bulrush.v1.StreamBlocksRequest\x1a .bulrush.v1.StreamBlocksResponse0\x01\x12N\n" +
 	"\vReadRecords\x12\x1e.bulrush.v1.ReadRecordsRequest\x1a\x1f.bulrush.v1.ReadRecordsResponse\x12W\n" +
@@ -3567,124 +3881,132 @@ func file_bulrush_v1_bulrush_proto_rawDescGZIP() []byte {
 	return file_bulrush_v1_bulrush_proto_rawDescData
 }
 
-var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_bulrush_v1_bulrush_proto_goTypes = []any{
-	(*Transfer)(nil),                     // 0: bulrush.v1.Transfer
-	(*Result)(nil),                       // 1: bulrush.v1.Result
-	(*SubmitRequest)(nil),                // 2: bulrush.v1.SubmitRequest
-	(*SubmitResponse)(nil),               // 3: bulrush.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),          // 4: bulrush.v1.SubmitStreamRequest
-	(*TaggedResult)(nil),                 // 5: bulrush.v1.TaggedResult
-	(*SubmitStreamResponse)(nil),         // 6: bulrush.v1.SubmitStreamResponse
-	(*LookupTransferRequest)(nil),        // 7: bulrush.v1.LookupTransferRequest
-	(*LookupTransferResponse)(nil),       // 8: bulrush.v1.LookupTransferResponse
-	(*Entry)(nil),                        // 9: bulrush.v1.Entry
-	(*PositionedEntry)(nil),              // 10: bulrush.v1.PositionedEntry
-	(*CommitChain)(nil),                  // 11: bulrush.v1.CommitChain
-	(*GetProofRequest)(nil),              // 12: bulrush.v1.GetProofRequest
-	(*GetProofResponse)(nil),             // 13: bulrush.v1.GetProofResponse
-	(*GetAccountRequest)(nil),            // 14: bulrush.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),           // 15: bulrush.v1.GetAccountResponse
-	(*Position)(nil),                     // 16: bulrush.v1.Position
-	(*ListAccountTransfersRequest)(nil),  // 17: bulrush.v1.ListAccountTransfersRequest
-	(*ListAccountTransfersResponse)(nil), // 18: bulrush.v1.ListAccountTransfersResponse
-	(*Block)(nil),                        // 19: bulrush.v1.Block
-	(*BlockRange)(nil),                   // 20: bulrush.v1.BlockRange
-	(*ReadBlocksRequest)(nil),            // 21: bulrush.v1.ReadBlocksRequest
-	(*ReadBlocksResponse)(nil),           // 22: bulrush.v1.ReadBlocksResponse
-	(*StreamBlocksRequest)(nil),          // 23: bulrush.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),         // 24: bulrush.v1.StreamBlocksResponse
-	(*GetCommitChainRequest)(nil),        // 25: bulrush.v1.GetCommitChainRequest
-	(*GetCommitChainResponse)(nil),       // 26: bulrush.v1.GetCommitChainResponse
-	(*StreamCommitChainsRequest)(nil),    // 27: bulrush.v1.StreamCommitChainsRequest
-	(*StreamCommitChainsResponse)(nil),   // 28: bulrush.v1.StreamCommitChainsResponse
-	(*Pruned)(nil),                       // 29: bulrush.v1.Pruned
-	(*GetStatusRequest)(nil),             // 30: bulrush.v1.GetStatusRequest
-	(*CatchUpProgress)(nil),              // 31: bulrush.v1.CatchUpProgress
-	(*GetStatusResponse)(nil),            // 32: bulrush.v1.GetStatusResponse
-	(*ListPeersRequest)(nil),             // 33: bulrush.v1.ListPeersRequest
-	(*Peer)(nil),                         // 34: bulrush.v1.Peer
-	(*ListPeersResponse)(nil),            // 35: bulrush.v1.ListPeersResponse
-	(*ListEvidenceRequest)(nil),          // 36: bulrush.v1.ListEvidenceRequest
-	(*Evidence)(nil),                     // 37: bulrush.v1.Evidence
-	(*ListEvidenceResponse)(nil),         // 38: bulrush.v1.ListEvidenceResponse
-	(*GetGenesisRequest)(nil),            // 39: bulrush.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),           // 40: bulrush.v1.GetGenesisResponse
-	(*RequestFundsRequest)(nil),          // 41: bulrush.v1.RequestFundsRequest
-	(*RequestFundsResponse)(nil),         // 42: bulrush.v1.RequestFundsResponse
-	(*ReadRecordsRequest)(nil),           // 43: bulrush.v1.ReadRecordsRequest
-	(*ReadRecordsResponse)(nil),          // 44: bulrush.v1.ReadRecordsResponse
-	(*GetSignaturesRequest)(nil),         // 45: bulrush.v1.GetSignaturesRequest
-	(*GetSignaturesResponse)(nil),        // 46: bulrush.v1.GetSignaturesResponse
-	(*ReadStateRequest)(nil),             // 47: bulrush.v1.ReadStateRequest
-	(*ReadStateResponse)(nil),            // 48: bulrush.v1.ReadStateResponse
+	(*Transfer)(nil),                      // 0: bulrush.v1.Transfer
+	(*GetTransferParametersRequest)(nil),  // 1: bulrush.v1.GetTransferParametersRequest
+	(*GetTransferParametersResponse)(nil), // 2: bulrush.v1.GetTransferParametersResponse
+	(*Result)(nil),                        // 3: bulrush.v1.Result
+	(*SubmitRequest)(nil),                 // 4: bulrush.v1.SubmitRequest
+	(*SubmitResponse)(nil),                // 5: bulrush.v1.SubmitResponse
+	(*SubmitStreamRequest)(nil),           // 6: bulrush.v1.SubmitStreamRequest
+	(*TaggedResult)(nil),                  // 7: bulrush.v1.TaggedResult
+	(*SubmitStreamResponse)(nil),          // 8: bulrush.v1.SubmitStreamResponse
+	(*LookupTransferRequest)(nil),         // 9: bulrush.v1.LookupTransferRequest
+	(*LookupTransferResponse)(nil),        // 10: bulrush.v1.LookupTransferResponse
+	(*Entry)(nil),                         // 11: bulrush.v1.Entry
+	(*PositionedEntry)(nil),               // 12: bulrush.v1.PositionedEntry
+	(*CommitChain)(nil),                   // 13: bulrush.v1.CommitChain
+	(*GetProofRequest)(nil),               // 14: bulrush.v1.GetProofRequest
+	(*GetProofResponse)(nil),              // 15: bulrush.v1.GetProofResponse
+	(*ExpiryQuery)(nil),                   // 16: bulrush.v1.ExpiryQuery
+	(*GetExpiryProofsRequest)(nil),        // 17: bulrush.v1.GetExpiryProofsRequest
+	(*ExpiryProof)(nil),                   // 18: bulrush.v1.ExpiryProof
+	(*GetExpiryProofsResponse)(nil),       // 19: bulrush.v1.GetExpiryProofsResponse
+	(*GetAccountRequest)(nil),             // 20: bulrush.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),            // 21: bulrush.v1.GetAccountResponse
+	(*Position)(nil),                      // 22: bulrush.v1.Position
+	(*ListAccountTransfersRequest)(nil),   // 23: bulrush.v1.ListAccountTransfersRequest
+	(*ListAccountTransfersResponse)(nil),  // 24: bulrush.v1.ListAccountTransfersResponse
+	(*Block)(nil),                         // 25: bulrush.v1.Block
+	(*BlockRange)(nil),                    // 26: bulrush.v1.BlockRange
+	(*ReadBlocksRequest)(nil),             // 27: bulrush.v1.ReadBlocksRequest
+	(*ReadBlocksResponse)(nil),            // 28: bulrush.v1.ReadBlocksResponse
+	(*StreamBlocksRequest)(nil),           // 29: bulrush.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),          // 30: bulrush.v1.StreamBlocksResponse
+	(*GetCommitChainRequest)(nil),         // 31: bulrush.v1.GetCommitChainRequest
+	(*GetCommitChainResponse)(nil),        // 32: bulrush.v1.GetCommitChainResponse
+	(*StreamCommitChainsRequest)(nil),     // 33: bulrush.v1.StreamCommitChainsRequest
+	(*StreamCommitChainsResponse)(nil),    // 34: bulrush.v1.StreamCommitChainsResponse
+	(*Pruned)(nil),                        // 35: bulrush.v1.Pruned
+	(*GetStatusRequest)(nil),              // 36: bulrush.v1.GetStatusRequest
+	(*CatchUpProgress)(nil),               // 37: bulrush.v1.CatchUpProgress
+	(*GetStatusResponse)(nil),             // 38: bulrush.v1.GetStatusResponse
+	(*ListPeersRequest)(nil),              // 39: bulrush.v1.ListPeersRequest
+	(*Peer)(nil),                          // 40: bulrush.v1.Peer
+	(*ListPeersResponse)(nil),             // 41: bulrush.v1.ListPeersResponse
+	(*ListEvidenceRequest)(nil),           // 42: bulrush.v1.ListEvidenceRequest
+	(*Evidence)(nil),                      // 43: bulrush.v1.Evidence
+	(*ListEvidenceResponse)(nil),          // 44: bulrush.v1.ListEvidenceResponse
+	(*GetGenesisRequest)(nil),             // 45: bulrush.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),            // 46: bulrush.v1.GetGenesisResponse
+	(*RequestFundsRequest)(nil),           // 47: bulrush.v1.RequestFundsRequest
+	(*RequestFundsResponse)(nil),          // 48: bulrush.v1.RequestFundsResponse
+	(*ReadRecordsRequest)(nil),            // 49: bulrush.v1.ReadRecordsRequest
+	(*ReadRecordsResponse)(nil),           // 50: bulrush.v1.ReadRecordsResponse
+	(*ReadStateRequest)(nil),              // 51: bulrush.v1.ReadStateRequest
+	(*ReadStateResponse)(nil),             // 52: bulrush.v1.ReadStateResponse
 }
 var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
-	10, // 0: bulrush.v1.Result.conflict:type_name -> bulrush.v1.PositionedEntry
+	13, // 0: bulrush.v1.GetTransferParametersResponse.commit_chain:type_name -> bulrush.v1.CommitChain
 	0,  // 1: bulrush.v1.SubmitRequest.transfers:type_name -> bulrush.v1.Transfer
-	1,  // 2: bulrush.v1.SubmitResponse.results:type_name -> bulrush.v1.Result
-	10, // 3: bulrush.v1.TaggedResult.conflict:type_name -> bulrush.v1.PositionedEntry
-	5,  // 4: bulrush.v1.SubmitStreamResponse.results:type_name -> bulrush.v1.TaggedResult
-	11, // 5: bulrush.v1.SubmitStreamResponse.commit_chains:type_name -> bulrush.v1.CommitChain
-	1,  // 6: bulrush.v1.LookupTransferResponse.result:type_name -> bulrush.v1.Result
-	0,  // 7: bulrush.v1.Entry.transfer:type_name -> bulrush.v1.Transfer
-	9,  // 8: bulrush.v1.PositionedEntry.entry:type_name -> bulrush.v1.Entry
-	10, // 9: bulrush.v1.GetProofResponse.entry:type_name -> bulrush.v1.PositionedEntry
-	11, // 10: bulrush.v1.GetProofResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	16, // 11: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
-	10, // 12: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
-	16, // 13: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
-	9,  // 14: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
-	20, // 15: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	19, // 16: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
-	20, // 17: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	19, // 18: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
-	11, // 19: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	11, // 20: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	31, // 21: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
-	34, // 22: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
-	37, // 23: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
-	0,  // 24: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
-	1,  // 25: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
-	19, // 26: bulrush.v1.GetSignaturesResponse.block:type_name -> bulrush.v1.Block
-	2,  // 27: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
-	4,  // 28: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
-	7,  // 29: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
-	12, // 30: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
-	14, // 31: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
-	17, // 32: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
-	21, // 33: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
-	45, // 34: bulrush.v1.BulrushService.GetSignatures:input_type -> bulrush.v1.GetSignaturesRequest
-	47, // 35: bulrush.v1.BulrushService.ReadState:input_type -> bulrush.v1.ReadStateRequest
-	23, // 36: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	43, // 37: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
-	25, // 38: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	27, // 39: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	30, // 40: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	33, // 41: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	36, // 42: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	39, // 43: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	41, // 44: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	3,  // 45: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	6,  // 46: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	8,  // 47: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	13, // 48: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	15, // 49: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	18, // 50: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	22, // 51: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	46, // 52: bulrush.v1.BulrushService.GetSignatures:output_type -> bulrush.v1.GetSignaturesResponse
-	48, // 53: bulrush.v1.BulrushService.ReadState:output_type -> bulrush.v1.ReadStateResponse
-	24, // 54: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	44, // 55: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
-	26, // 56: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	28, // 57: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	32, // 58: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	35, // 59: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	38, // 60: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	40, // 61: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	42, // 62: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	45, // [45:63] is the sub-list for method output_type
-	27, // [27:45] is the sub-list for method input_type
+	3,  // 2: bulrush.v1.SubmitResponse.results:type_name -> bulrush.v1.Result
+	7,  // 3: bulrush.v1.SubmitStreamResponse.results:type_name -> bulrush.v1.TaggedResult
+	13, // 4: bulrush.v1.SubmitStreamResponse.commit_chains:type_name -> bulrush.v1.CommitChain
+	3,  // 5: bulrush.v1.LookupTransferResponse.result:type_name -> bulrush.v1.Result
+	0,  // 6: bulrush.v1.Entry.transfer:type_name -> bulrush.v1.Transfer
+	11, // 7: bulrush.v1.PositionedEntry.entry:type_name -> bulrush.v1.Entry
+	12, // 8: bulrush.v1.GetProofResponse.entry:type_name -> bulrush.v1.PositionedEntry
+	13, // 9: bulrush.v1.GetProofResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	16, // 10: bulrush.v1.GetExpiryProofsRequest.transfers:type_name -> bulrush.v1.ExpiryQuery
+	18, // 11: bulrush.v1.GetExpiryProofsResponse.proofs:type_name -> bulrush.v1.ExpiryProof
+	22, // 12: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
+	12, // 13: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
+	22, // 14: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
+	11, // 15: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
+	26, // 16: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	25, // 17: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
+	26, // 18: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	25, // 19: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
+	13, // 20: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	13, // 21: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	37, // 22: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
+	40, // 23: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
+	43, // 24: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
+	0,  // 25: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
+	3,  // 26: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
+	1,  // 27: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
+	4,  // 28: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
+	6,  // 29: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
+	6,  // 30: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
+	9,  // 31: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
+	14, // 32: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
+	17, // 33: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
+	20, // 34: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
+	23, // 35: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
+	27, // 36: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
+	51, // 37: bulrush.v1.BulrushService.ReadState:input_type -> bulrush.v1.ReadStateRequest
+	29, // 38: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
+	49, // 39: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
+	31, // 40: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	33, // 41: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	36, // 42: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	39, // 43: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	42, // 44: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	45, // 45: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	47, // 46: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	2,  // 47: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
+	5,  // 48: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	8,  // 49: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	8,  // 50: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
+	10, // 51: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	15, // 52: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	19, // 53: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
+	21, // 54: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	24, // 55: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	28, // 56: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	52, // 57: bulrush.v1.BulrushService.ReadState:output_type -> bulrush.v1.ReadStateResponse
+	30, // 58: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	50, // 59: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
+	32, // 60: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	34, // 61: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	38, // 62: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	41, // 63: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	44, // 64: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	46, // 65: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	48, // 66: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	47, // [47:67] is the sub-list for method output_type
+	27, // [27:47] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -3695,15 +4017,16 @@ func file_bulrush_v1_bulrush_proto_init() {
 	if File_bulrush_v1_bulrush_proto != nil {
 		return
 	}
-	file_bulrush_v1_bulrush_proto_msgTypes[6].OneofWrappers = []any{}
-	file_bulrush_v1_bulrush_proto_msgTypes[48].OneofWrappers = []any{}
+	file_bulrush_v1_bulrush_proto_msgTypes[0].OneofWrappers = []any{}
+	file_bulrush_v1_bulrush_proto_msgTypes[8].OneofWrappers = []any{}
+	file_bulrush_v1_bulrush_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulrush_v1_bulrush_proto_rawDesc), len(file_bulrush_v1_bulrush_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,9 +2,10 @@
 //
 // Source: bulrush/v1/bulrush.proto
 
-// The client API of a Bulrush node. Hashes, ids, addresses and signatures are
-// hex strings. Fields of type bytes hold canonical binary encodings. Thresholds
-// are percentages of the total weight, 1 to 66; 0 in a request selects 33.
+// The client API of a Bulrush node. Hashes, ids and signatures are hex strings. An address is Bech32m
+// or a hex public key in a request, and hex in a response. Fields of type bytes hold canonical binary
+// encodings. Thresholds are percentages of the total weight, 1 to 66; 0 in a request selects 33.
+// Block times are milliseconds since the Unix epoch, and 0 for a block from before rules version 2.
 package bulrushv1connect
 
 import (
@@ -36,16 +37,25 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
+	// BulrushServiceGetTransferParametersProcedure is the fully-qualified name of the BulrushService's
+	// GetTransferParameters RPC.
+	BulrushServiceGetTransferParametersProcedure = "/bulrush.v1.BulrushService/GetTransferParameters"
 	// BulrushServiceSubmitProcedure is the fully-qualified name of the BulrushService's Submit RPC.
 	BulrushServiceSubmitProcedure = "/bulrush.v1.BulrushService/Submit"
 	// BulrushServiceSubmitStreamProcedure is the fully-qualified name of the BulrushService's
 	// SubmitStream RPC.
 	BulrushServiceSubmitStreamProcedure = "/bulrush.v1.BulrushService/SubmitStream"
+	// BulrushServiceSubmitBatchProcedure is the fully-qualified name of the BulrushService's
+	// SubmitBatch RPC.
+	BulrushServiceSubmitBatchProcedure = "/bulrush.v1.BulrushService/SubmitBatch"
 	// BulrushServiceLookupTransferProcedure is the fully-qualified name of the BulrushService's
 	// LookupTransfer RPC.
 	BulrushServiceLookupTransferProcedure = "/bulrush.v1.BulrushService/LookupTransfer"
 	// BulrushServiceGetProofProcedure is the fully-qualified name of the BulrushService's GetProof RPC.
 	BulrushServiceGetProofProcedure = "/bulrush.v1.BulrushService/GetProof"
+	// BulrushServiceGetExpiryProofsProcedure is the fully-qualified name of the BulrushService's
+	// GetExpiryProofs RPC.
+	BulrushServiceGetExpiryProofsProcedure = "/bulrush.v1.BulrushService/GetExpiryProofs"
 	// BulrushServiceGetAccountProcedure is the fully-qualified name of the BulrushService's GetAccount
 	// RPC.
 	BulrushServiceGetAccountProcedure = "/bulrush.v1.BulrushService/GetAccount"
@@ -55,9 +65,6 @@ const (
 	// BulrushServiceReadBlocksProcedure is the fully-qualified name of the BulrushService's ReadBlocks
 	// RPC.
 	BulrushServiceReadBlocksProcedure = "/bulrush.v1.BulrushService/ReadBlocks"
-	// BulrushServiceGetSignaturesProcedure is the fully-qualified name of the BulrushService's
-	// GetSignatures RPC.
-	BulrushServiceGetSignaturesProcedure = "/bulrush.v1.BulrushService/GetSignatures"
 	// BulrushServiceReadStateProcedure is the fully-qualified name of the BulrushService's ReadState
 	// RPC.
 	BulrushServiceReadStateProcedure = "/bulrush.v1.BulrushService/ReadState"
@@ -92,22 +99,26 @@ const (
 
 // BulrushServiceClient is a client for the bulrush.v1.BulrushService service.
 type BulrushServiceClient interface {
+	// Returns what a sender needs to sign a transfer: a recent certified block time and the fee.
+	GetTransferParameters(context.Context, *connect.Request[v1.GetTransferParametersRequest]) (*connect.Response[v1.GetTransferParametersResponse], error)
 	// Submits transfers and waits until each has a result.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// Submits batches over one stream and returns each result as soon as it is known.
 	SubmitStream(context.Context) *connect.BidiStreamForClient[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
+	// SubmitStream with exactly one request message. It works over HTTP/1.1, and so through any reverse proxy.
+	SubmitBatch(context.Context, *connect.Request[v1.SubmitStreamRequest]) (*connect.ServerStreamForClient[v1.SubmitStreamResponse], error)
 	// Finds a transfer by id without waiting.
 	LookupTransfer(context.Context, *connect.Request[v1.LookupTransferRequest]) (*connect.Response[v1.LookupTransferResponse], error)
 	// Returns a proof of a final transfer, once a certificate covers its block.
 	GetProof(context.Context, *connect.Request[v1.GetProofRequest]) (*connect.Response[v1.GetProofResponse], error)
-	// Returns a balance and the next nonce.
+	// Returns proofs that transfers have expired without being ordered.
+	GetExpiryProofs(context.Context, *connect.Request[v1.GetExpiryProofsRequest]) (*connect.Response[v1.GetExpiryProofsResponse], error)
+	// Returns the balance of an account.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// Lists the transfers of an account, oldest first. Archive nodes only.
 	ListAccountTransfers(context.Context, *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error)
 	// Returns one page of finalized blocks.
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
-	// GetSignatures tells which of several transfers with one id a block holds.
-	GetSignatures(context.Context, *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error)
 	// Returns a part of a ledger snapshot or of the genesis accounts, from which a client proves a balance.
 	ReadState(context.Context, *connect.Request[v1.ReadStateRequest]) (*connect.Response[v1.ReadStateResponse], error)
 	// Streams finalized blocks in order.
@@ -141,6 +152,12 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 	baseURL = strings.TrimRight(baseURL, "/")
 	bulrushServiceMethods := v1.File_bulrush_v1_bulrush_proto.Services().ByName("BulrushService").Methods()
 	return &bulrushServiceClient{
+		getTransferParameters: connect.NewClient[v1.GetTransferParametersRequest, v1.GetTransferParametersResponse](
+			httpClient,
+			baseURL+BulrushServiceGetTransferParametersProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("GetTransferParameters")),
+			connect.WithClientOptions(opts...),
+		),
 		submit: connect.NewClient[v1.SubmitRequest, v1.SubmitResponse](
 			httpClient,
 			baseURL+BulrushServiceSubmitProcedure,
@@ -153,6 +170,12 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(bulrushServiceMethods.ByName("SubmitStream")),
 			connect.WithClientOptions(opts...),
 		),
+		submitBatch: connect.NewClient[v1.SubmitStreamRequest, v1.SubmitStreamResponse](
+			httpClient,
+			baseURL+BulrushServiceSubmitBatchProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("SubmitBatch")),
+			connect.WithClientOptions(opts...),
+		),
 		lookupTransfer: connect.NewClient[v1.LookupTransferRequest, v1.LookupTransferResponse](
 			httpClient,
 			baseURL+BulrushServiceLookupTransferProcedure,
@@ -163,6 +186,12 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+BulrushServiceGetProofProcedure,
 			connect.WithSchema(bulrushServiceMethods.ByName("GetProof")),
+			connect.WithClientOptions(opts...),
+		),
+		getExpiryProofs: connect.NewClient[v1.GetExpiryProofsRequest, v1.GetExpiryProofsResponse](
+			httpClient,
+			baseURL+BulrushServiceGetExpiryProofsProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("GetExpiryProofs")),
 			connect.WithClientOptions(opts...),
 		),
 		getAccount: connect.NewClient[v1.GetAccountRequest, v1.GetAccountResponse](
@@ -181,12 +210,6 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+BulrushServiceReadBlocksProcedure,
 			connect.WithSchema(bulrushServiceMethods.ByName("ReadBlocks")),
-			connect.WithClientOptions(opts...),
-		),
-		getSignatures: connect.NewClient[v1.GetSignaturesRequest, v1.GetSignaturesResponse](
-			httpClient,
-			baseURL+BulrushServiceGetSignaturesProcedure,
-			connect.WithSchema(bulrushServiceMethods.ByName("GetSignatures")),
 			connect.WithClientOptions(opts...),
 		),
 		readState: connect.NewClient[v1.ReadStateRequest, v1.ReadStateResponse](
@@ -254,24 +277,31 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // bulrushServiceClient implements BulrushServiceClient.
 type bulrushServiceClient struct {
-	submit               *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	submitStream         *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
-	lookupTransfer       *connect.Client[v1.LookupTransferRequest, v1.LookupTransferResponse]
-	getProof             *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
-	getAccount           *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
-	listAccountTransfers *connect.Client[v1.ListAccountTransfersRequest, v1.ListAccountTransfersResponse]
-	readBlocks           *connect.Client[v1.ReadBlocksRequest, v1.ReadBlocksResponse]
-	getSignatures        *connect.Client[v1.GetSignaturesRequest, v1.GetSignaturesResponse]
-	readState            *connect.Client[v1.ReadStateRequest, v1.ReadStateResponse]
-	streamBlocks         *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
-	readRecords          *connect.Client[v1.ReadRecordsRequest, v1.ReadRecordsResponse]
-	getCommitChain       *connect.Client[v1.GetCommitChainRequest, v1.GetCommitChainResponse]
-	streamCommitChains   *connect.Client[v1.StreamCommitChainsRequest, v1.StreamCommitChainsResponse]
-	getStatus            *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	listPeers            *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
-	listEvidence         *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
-	getGenesis           *connect.Client[v1.GetGenesisRequest, v1.GetGenesisResponse]
-	requestFunds         *connect.Client[v1.RequestFundsRequest, v1.RequestFundsResponse]
+	getTransferParameters *connect.Client[v1.GetTransferParametersRequest, v1.GetTransferParametersResponse]
+	submit                *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	submitStream          *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
+	submitBatch           *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
+	lookupTransfer        *connect.Client[v1.LookupTransferRequest, v1.LookupTransferResponse]
+	getProof              *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
+	getExpiryProofs       *connect.Client[v1.GetExpiryProofsRequest, v1.GetExpiryProofsResponse]
+	getAccount            *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
+	listAccountTransfers  *connect.Client[v1.ListAccountTransfersRequest, v1.ListAccountTransfersResponse]
+	readBlocks            *connect.Client[v1.ReadBlocksRequest, v1.ReadBlocksResponse]
+	readState             *connect.Client[v1.ReadStateRequest, v1.ReadStateResponse]
+	streamBlocks          *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
+	readRecords           *connect.Client[v1.ReadRecordsRequest, v1.ReadRecordsResponse]
+	getCommitChain        *connect.Client[v1.GetCommitChainRequest, v1.GetCommitChainResponse]
+	streamCommitChains    *connect.Client[v1.StreamCommitChainsRequest, v1.StreamCommitChainsResponse]
+	getStatus             *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	listPeers             *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
+	listEvidence          *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
+	getGenesis            *connect.Client[v1.GetGenesisRequest, v1.GetGenesisResponse]
+	requestFunds          *connect.Client[v1.RequestFundsRequest, v1.RequestFundsResponse]
+}
+
+// GetTransferParameters calls bulrush.v1.BulrushService.GetTransferParameters.
+func (c *bulrushServiceClient) GetTransferParameters(ctx context.Context, req *connect.Request[v1.GetTransferParametersRequest]) (*connect.Response[v1.GetTransferParametersResponse], error) {
+	return c.getTransferParameters.CallUnary(ctx, req)
 }
 
 // Submit calls bulrush.v1.BulrushService.Submit.
@@ -284,6 +314,11 @@ func (c *bulrushServiceClient) SubmitStream(ctx context.Context) *connect.BidiSt
 	return c.submitStream.CallBidiStream(ctx)
 }
 
+// SubmitBatch calls bulrush.v1.BulrushService.SubmitBatch.
+func (c *bulrushServiceClient) SubmitBatch(ctx context.Context, req *connect.Request[v1.SubmitStreamRequest]) (*connect.ServerStreamForClient[v1.SubmitStreamResponse], error) {
+	return c.submitBatch.CallServerStream(ctx, req)
+}
+
 // LookupTransfer calls bulrush.v1.BulrushService.LookupTransfer.
 func (c *bulrushServiceClient) LookupTransfer(ctx context.Context, req *connect.Request[v1.LookupTransferRequest]) (*connect.Response[v1.LookupTransferResponse], error) {
 	return c.lookupTransfer.CallUnary(ctx, req)
@@ -292,6 +327,11 @@ func (c *bulrushServiceClient) LookupTransfer(ctx context.Context, req *connect.
 // GetProof calls bulrush.v1.BulrushService.GetProof.
 func (c *bulrushServiceClient) GetProof(ctx context.Context, req *connect.Request[v1.GetProofRequest]) (*connect.Response[v1.GetProofResponse], error) {
 	return c.getProof.CallUnary(ctx, req)
+}
+
+// GetExpiryProofs calls bulrush.v1.BulrushService.GetExpiryProofs.
+func (c *bulrushServiceClient) GetExpiryProofs(ctx context.Context, req *connect.Request[v1.GetExpiryProofsRequest]) (*connect.Response[v1.GetExpiryProofsResponse], error) {
+	return c.getExpiryProofs.CallUnary(ctx, req)
 }
 
 // GetAccount calls bulrush.v1.BulrushService.GetAccount.
@@ -307,11 +347,6 @@ func (c *bulrushServiceClient) ListAccountTransfers(ctx context.Context, req *co
 // ReadBlocks calls bulrush.v1.BulrushService.ReadBlocks.
 func (c *bulrushServiceClient) ReadBlocks(ctx context.Context, req *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error) {
 	return c.readBlocks.CallUnary(ctx, req)
-}
-
-// GetSignatures calls bulrush.v1.BulrushService.GetSignatures.
-func (c *bulrushServiceClient) GetSignatures(ctx context.Context, req *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error) {
-	return c.getSignatures.CallUnary(ctx, req)
 }
 
 // ReadState calls bulrush.v1.BulrushService.ReadState.
@@ -366,22 +401,26 @@ func (c *bulrushServiceClient) RequestFunds(ctx context.Context, req *connect.Re
 
 // BulrushServiceHandler is an implementation of the bulrush.v1.BulrushService service.
 type BulrushServiceHandler interface {
+	// Returns what a sender needs to sign a transfer: a recent certified block time and the fee.
+	GetTransferParameters(context.Context, *connect.Request[v1.GetTransferParametersRequest]) (*connect.Response[v1.GetTransferParametersResponse], error)
 	// Submits transfers and waits until each has a result.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// Submits batches over one stream and returns each result as soon as it is known.
 	SubmitStream(context.Context, *connect.BidiStream[v1.SubmitStreamRequest, v1.SubmitStreamResponse]) error
+	// SubmitStream with exactly one request message. It works over HTTP/1.1, and so through any reverse proxy.
+	SubmitBatch(context.Context, *connect.Request[v1.SubmitStreamRequest], *connect.ServerStream[v1.SubmitStreamResponse]) error
 	// Finds a transfer by id without waiting.
 	LookupTransfer(context.Context, *connect.Request[v1.LookupTransferRequest]) (*connect.Response[v1.LookupTransferResponse], error)
 	// Returns a proof of a final transfer, once a certificate covers its block.
 	GetProof(context.Context, *connect.Request[v1.GetProofRequest]) (*connect.Response[v1.GetProofResponse], error)
-	// Returns a balance and the next nonce.
+	// Returns proofs that transfers have expired without being ordered.
+	GetExpiryProofs(context.Context, *connect.Request[v1.GetExpiryProofsRequest]) (*connect.Response[v1.GetExpiryProofsResponse], error)
+	// Returns the balance of an account.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// Lists the transfers of an account, oldest first. Archive nodes only.
 	ListAccountTransfers(context.Context, *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error)
 	// Returns one page of finalized blocks.
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
-	// GetSignatures tells which of several transfers with one id a block holds.
-	GetSignatures(context.Context, *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error)
 	// Returns a part of a ledger snapshot or of the genesis accounts, from which a client proves a balance.
 	ReadState(context.Context, *connect.Request[v1.ReadStateRequest]) (*connect.Response[v1.ReadStateResponse], error)
 	// Streams finalized blocks in order.
@@ -411,6 +450,12 @@ type BulrushServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	bulrushServiceMethods := v1.File_bulrush_v1_bulrush_proto.Services().ByName("BulrushService").Methods()
+	bulrushServiceGetTransferParametersHandler := connect.NewUnaryHandler(
+		BulrushServiceGetTransferParametersProcedure,
+		svc.GetTransferParameters,
+		connect.WithSchema(bulrushServiceMethods.ByName("GetTransferParameters")),
+		connect.WithHandlerOptions(opts...),
+	)
 	bulrushServiceSubmitHandler := connect.NewUnaryHandler(
 		BulrushServiceSubmitProcedure,
 		svc.Submit,
@@ -423,6 +468,12 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		connect.WithSchema(bulrushServiceMethods.ByName("SubmitStream")),
 		connect.WithHandlerOptions(opts...),
 	)
+	bulrushServiceSubmitBatchHandler := connect.NewServerStreamHandler(
+		BulrushServiceSubmitBatchProcedure,
+		svc.SubmitBatch,
+		connect.WithSchema(bulrushServiceMethods.ByName("SubmitBatch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	bulrushServiceLookupTransferHandler := connect.NewUnaryHandler(
 		BulrushServiceLookupTransferProcedure,
 		svc.LookupTransfer,
@@ -433,6 +484,12 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		BulrushServiceGetProofProcedure,
 		svc.GetProof,
 		connect.WithSchema(bulrushServiceMethods.ByName("GetProof")),
+		connect.WithHandlerOptions(opts...),
+	)
+	bulrushServiceGetExpiryProofsHandler := connect.NewUnaryHandler(
+		BulrushServiceGetExpiryProofsProcedure,
+		svc.GetExpiryProofs,
+		connect.WithSchema(bulrushServiceMethods.ByName("GetExpiryProofs")),
 		connect.WithHandlerOptions(opts...),
 	)
 	bulrushServiceGetAccountHandler := connect.NewUnaryHandler(
@@ -451,12 +508,6 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		BulrushServiceReadBlocksProcedure,
 		svc.ReadBlocks,
 		connect.WithSchema(bulrushServiceMethods.ByName("ReadBlocks")),
-		connect.WithHandlerOptions(opts...),
-	)
-	bulrushServiceGetSignaturesHandler := connect.NewUnaryHandler(
-		BulrushServiceGetSignaturesProcedure,
-		svc.GetSignatures,
-		connect.WithSchema(bulrushServiceMethods.ByName("GetSignatures")),
 		connect.WithHandlerOptions(opts...),
 	)
 	bulrushServiceReadStateHandler := connect.NewUnaryHandler(
@@ -521,22 +572,26 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 	)
 	return "/bulrush.v1.BulrushService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
+		case BulrushServiceGetTransferParametersProcedure:
+			bulrushServiceGetTransferParametersHandler.ServeHTTP(w, r)
 		case BulrushServiceSubmitProcedure:
 			bulrushServiceSubmitHandler.ServeHTTP(w, r)
 		case BulrushServiceSubmitStreamProcedure:
 			bulrushServiceSubmitStreamHandler.ServeHTTP(w, r)
+		case BulrushServiceSubmitBatchProcedure:
+			bulrushServiceSubmitBatchHandler.ServeHTTP(w, r)
 		case BulrushServiceLookupTransferProcedure:
 			bulrushServiceLookupTransferHandler.ServeHTTP(w, r)
 		case BulrushServiceGetProofProcedure:
 			bulrushServiceGetProofHandler.ServeHTTP(w, r)
+		case BulrushServiceGetExpiryProofsProcedure:
+			bulrushServiceGetExpiryProofsHandler.ServeHTTP(w, r)
 		case BulrushServiceGetAccountProcedure:
 			bulrushServiceGetAccountHandler.ServeHTTP(w, r)
 		case BulrushServiceListAccountTransfersProcedure:
 			bulrushServiceListAccountTransfersHandler.ServeHTTP(w, r)
 		case BulrushServiceReadBlocksProcedure:
 			bulrushServiceReadBlocksHandler.ServeHTTP(w, r)
-		case BulrushServiceGetSignaturesProcedure:
-			bulrushServiceGetSignaturesHandler.ServeHTTP(w, r)
 		case BulrushServiceReadStateProcedure:
 			bulrushServiceReadStateHandler.ServeHTTP(w, r)
 		case BulrushServiceStreamBlocksProcedure:
@@ -566,6 +621,10 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 // UnimplementedBulrushServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedBulrushServiceHandler struct{}
 
+func (UnimplementedBulrushServiceHandler) GetTransferParameters(context.Context, *connect.Request[v1.GetTransferParametersRequest]) (*connect.Response[v1.GetTransferParametersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.GetTransferParameters is not implemented"))
+}
+
 func (UnimplementedBulrushServiceHandler) Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.Submit is not implemented"))
 }
@@ -574,12 +633,20 @@ func (UnimplementedBulrushServiceHandler) SubmitStream(context.Context, *connect
 	return connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.SubmitStream is not implemented"))
 }
 
+func (UnimplementedBulrushServiceHandler) SubmitBatch(context.Context, *connect.Request[v1.SubmitStreamRequest], *connect.ServerStream[v1.SubmitStreamResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.SubmitBatch is not implemented"))
+}
+
 func (UnimplementedBulrushServiceHandler) LookupTransfer(context.Context, *connect.Request[v1.LookupTransferRequest]) (*connect.Response[v1.LookupTransferResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.LookupTransfer is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) GetProof(context.Context, *connect.Request[v1.GetProofRequest]) (*connect.Response[v1.GetProofResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.GetProof is not implemented"))
+}
+
+func (UnimplementedBulrushServiceHandler) GetExpiryProofs(context.Context, *connect.Request[v1.GetExpiryProofsRequest]) (*connect.Response[v1.GetExpiryProofsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.GetExpiryProofs is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error) {
@@ -592,10 +659,6 @@ func (UnimplementedBulrushServiceHandler) ListAccountTransfers(context.Context, 
 
 func (UnimplementedBulrushServiceHandler) ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.ReadBlocks is not implemented"))
-}
-
-func (UnimplementedBulrushServiceHandler) GetSignatures(context.Context, *connect.Request[v1.GetSignaturesRequest]) (*connect.Response[v1.GetSignaturesResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.GetSignatures is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) ReadState(context.Context, *connect.Request[v1.ReadStateRequest]) (*connect.Response[v1.ReadStateResponse], error) {
