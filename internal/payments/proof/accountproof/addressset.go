@@ -1,0 +1,116 @@
+package accountproof
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/crypto/shabatch"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+)
+
+const (
+	// The number of buckets doubles when they hold bucketLoad addresses on average, up to 1<<maxBucketBits.
+	bucketLoad    = 128
+	maxBucketBits = 16
+)
+
+// Bucket is the addresses whose key, the first 16 bits of their SHA-256 digest, is from FirstKey to LastKey.
+type Bucket struct{ FirstKey, LastKey uint16 }
+
+// ComputeKeys returns the key of each address in addresses, which is their concatenation.
+func ComputeKeys(addresses []byte) []uint16 {
+	digests := make([]chain.Hash, len(addresses)/addressSize)
+	shabatch.HashMessages(digests, addressSize, func(index int, message []byte) { copy(message, addresses[index*addressSize:]) })
+	keys := make([]uint16, len(digests))
+	for index := range digests {
+		keys[index] = binary.BigEndian.Uint16(digests[index][:])
+	}
+	return keys
+}
+
+// Contains reports whether address belongs to b.
+func (b Bucket) Contains(address chain.PublicKey) bool {
+	key := ComputeKeys(address[:])[0]
+	return b.FirstKey <= key && key <= b.LastKey
+}
+
+// getKeyShift returns the number of key bits that do not select the bucket.
+func getKeyShift(accountCount uint32) int {
+	return maxBucketBits - min(maxBucketBits, bits.Len32(accountCount/bucketLoad))
+}
+
+// AddressSet covers the addresses of a state by their keys, so that one bucket shows the absence of
+// an address. Each bucket is a hash chain in index order, so a new account costs two hashes and no read.
+type AddressSet struct {
+	accountCount uint32
+	keyShift     int
+	// heads has the end of each bucket's chain, which starts at zero.
+	heads []chain.Hash
+}
+
+// NewAddressSet returns a set to which the addresses from GetAccountCount up to accountCount must be added.
+// It starts as a copy of earlier, which may be nil, if that has the right buckets.
+func NewAddressSet(earlier *AddressSet, accountCount uint32) *AddressSet {
+	keyShift := getKeyShift(accountCount)
+	if earlier != nil && earlier.keyShift == keyShift && earlier.accountCount <= accountCount {
+		return &AddressSet{accountCount: earlier.accountCount, keyShift: keyShift, heads: slices.Clone(earlier.heads)}
+	}
+	return &AddressSet{keyShift: keyShift, heads: make([]chain.Hash, 1<<(maxBucketBits-keyShift))}
+}
+
+// GetAccountCount returns the number of addresses in s.
+func (s *AddressSet) GetAccountCount() uint32 { return s.accountCount }
+
+// AddAddresses adds the concatenated addresses of the next accounts.
+func (s *AddressSet) AddAddresses(addresses []byte) {
+	for index, key := range ComputeKeys(addresses) {
+		extendChain(&s.heads[key>>s.keyShift], addresses[index*addressSize:])
+		s.accountCount++
+	}
+}
+
+func extendChain(head *chain.Hash, address []byte) {
+	var preimage [hashSize + addressSize]byte
+	copy(preimage[copy(preimage[:], head[:]):], address)
+	*head = sha256.Sum256(preimage[:])
+}
+
+// ComputeRoot returns the Merkle root of the buckets.
+func (s *AddressSet) ComputeRoot() chain.Hash { return transfer.ReduceToRoot(slices.Clone(s.heads)) }
+
+// proveAbsence appends the addresses in the bucket of address, and the path of that bucket.
+func (w *proofWriter) proveAbsence(source Source, address chain.PublicKey) {
+	set, err := source.GetAddressSet()
+	if err != nil {
+		w.recordError(err)
+		return
+	}
+	key, keyMask := ComputeKeys(address[:])[0], uint16(1<<set.keyShift-1)
+	members, err := source.ListAddresses(Bucket{FirstKey: key &^ keyMask, LastKey: key | keyMask})
+	w.recordError(err)
+	w.encoded = codec.AppendCount(w.encoded, len(members))
+	for _, member := range members {
+		w.encoded = append(w.encoded, member[:]...)
+	}
+	w.appendPath(transfer.BuildTree(set.heads).GetPath(int(key >> set.keyShift)))
+}
+
+// verifyAbsence reads what proveAbsence appended.
+func (r proofReader) verifyAbsence(s *Summary, address chain.PublicKey) {
+	var head chain.Hash
+	for member := range slices.Chunk(r.ReadBytes(r.ReadCount(MaxSize, addressSize)*addressSize), addressSize) {
+		if chain.PublicKey(member) == address {
+			r.Failf("the address is reported as absent, but its bucket lists it")
+		}
+		extendChain(&head, member)
+	}
+	keyShift := getKeyShift(s.AccountCount)
+	bucketIndex := uint32(ComputeKeys(address[:])[0] >> keyShift)
+	if !transfer.VerifyPath(s.AddressSetRoot, head, bucketIndex, 1<<(maxBucketBits-keyShift), r.readPath()) {
+		r.Failf("the addresses of bucket %d are not those of the state at height %d", bucketIndex, s.Height)
+	}
+}

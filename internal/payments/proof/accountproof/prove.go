@@ -1,0 +1,103 @@
+package accountproof
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+)
+
+// ErrChangesUnknown reports that a proof needs a level of which only the roots are known.
+var ErrChangesUnknown = errors.New("the changes since the committed snapshot are not all known")
+
+// Source reads the accounts of one state.
+type Source interface {
+	FindAccount(address chain.PublicKey) (index uint32, exists bool, err error)
+	ReadChunk(index int) ([]byte, error)
+	GetAddressSet() (*AddressSet, error)
+	// ListAddresses returns the addresses of bucket in index order.
+	ListAddresses(bucket Bucket) ([]chain.PublicKey, error)
+}
+
+// State is a stored state from which proofs are built.
+type State struct {
+	Summary
+	ChunkHashes []chain.Hash
+	Source      Source
+}
+
+// ProveCurrent returns the proof of address after changes, whose base is s. The commit with the state root of changes verifies it.
+func (s *State) ProveCurrent(changes *Changes, address chain.PublicKey) ([]byte, error) {
+	return s.proveAccount(changes.AppendRoots([]byte{kindCurrent}), changes.levels[:], address)
+}
+
+// ProveActivation returns the proof of address in s, which is the activation state. The commit with the state root of changes verifies it.
+func (s *State) ProveActivation(changes *Changes, address chain.PublicKey) ([]byte, error) {
+	return s.proveAccount(changes.AppendRoots([]byte{kindActivation}), nil, address)
+}
+
+// ProveSnapshot returns the proof of address in s. Any commit that names s as its snapshot verifies it.
+func (s *State) ProveSnapshot(address chain.PublicKey) ([]byte, error) {
+	return s.proveAccount([]byte{kindSnapshot}, nil, address)
+}
+
+// proofWriter builds a proof, and keeps its first error.
+type proofWriter struct {
+	encoded []byte
+	err     error
+}
+
+func (w *proofWriter) recordError(err error) { w.err = cmp.Or(w.err, err) }
+
+func (w *proofWriter) appendPath(path []chain.Hash) {
+	w.encoded = codec.AppendCount(w.encoded, len(path))
+	for _, hash := range path {
+		w.encoded = append(w.encoded, hash[:]...)
+	}
+}
+
+func (s *State) proveAccount(header []byte, levels []level, address chain.PublicKey) ([]byte, error) {
+	w := &proofWriter{encoded: s.appendSummary(header)}
+	if index, exists := w.proveIndex(s, levels, address); exists {
+		w.proveRecord(s, levels, index)
+	}
+	if len(w.encoded) > MaxSize {
+		w.recordError(fmt.Errorf("the proof has %d bytes, expected at most %d", len(w.encoded), MaxSize))
+	}
+	if w.err != nil {
+		return nil, w.err
+	}
+	return w.encoded, nil
+}
+
+func (w *proofWriter) proveIndex(base *State, levels []level, address chain.PublicKey) (index uint32, exists bool) {
+	index, isInBase, err := base.Source.FindAccount(address)
+	if err != nil {
+		w.recordError(err)
+		return 0, false
+	}
+	if w.encoded = codec.AppendBool(w.encoded, isInBase); isInBase {
+		w.encoded = binary.BigEndian.AppendUint32(w.encoded, index)
+		w.proveItem(base, base.locateAddress(index))
+		return index, true
+	}
+	for depth := range levels {
+		if value := w.proveKey(createdFormat, &levels[depth].created, address[:]); value != nil {
+			return binary.BigEndian.Uint32(value), true
+		}
+	}
+	w.proveAbsence(base.Source, address)
+	return 0, false
+}
+
+func (w *proofWriter) proveRecord(base *State, levels []level, index uint32) {
+	for depth := range levels {
+		if w.proveKey(changedFormat, &levels[depth].changed, binary.BigEndian.AppendUint32(nil, index)) != nil {
+			return
+		}
+	}
+	w.proveItem(base, base.locateRecord(index))
+}
