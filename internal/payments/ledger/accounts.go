@@ -40,11 +40,14 @@ type AccountState struct {
 	// Index is NoAccount unless Exists.
 	Index   AccountIndex
 	Balance uint64
-	// Spendable is Balance without the part that Parameters.LockMinimumBalance locks.
+	// Spendable is Balance without the part that Parameters.LockMinimumBalance locks. It is 0 for the treasury.
 	Spendable uint64
-	// Nonce is the nonce of the account's next transfer.
-	Nonce  uint64
-	Height chain.Height
+	// Nonce is the nonce of the account's next transfer under rules versions 0 and 1. It is 0 once EntryCount is not.
+	Nonce uint64
+	// EntryCount is the number of history entries under rules version 2.
+	EntryCount uint64
+	Height     chain.Height
+	Time       chain.Timestamp
 }
 
 // GetAccount returns the state of address after the last executed block. An error is ErrClosed or
@@ -52,12 +55,15 @@ type AccountState struct {
 func (l *Ledger) GetAccount(address chain.PublicKey) (state AccountState, _ error) {
 	err := l.readTable(func(table *accountTable) error {
 		index, err := table.findAccount(&address)
-		state = AccountState{Exists: index != NoAccount, Index: index, Height: table.height}
+		state = AccountState{Exists: index != NoAccount, Index: index, Height: table.height, Time: l.lastCommit.Load().Time}
 		if err != nil || !state.Exists {
 			return err
 		}
 		found, err := table.getRecord(index)
-		state.Balance, state.Spendable, state.Nonce = found.balance, l.getSpendable(index, found.balance), found.counter
+		state.Balance, state.Spendable = found.balance, l.getSpendable(&address, index, found.balance)
+		if state.EntryCount = found.getEntryCount(); state.EntryCount == 0 {
+			state.Nonce = found.counter
+		}
 		return err
 	})
 	if err != nil {
@@ -114,7 +120,7 @@ func (l *Ledger) findBatchAccounts(found []TransferAccounts, transfers []*transf
 				return err
 			}
 			accounts.SenderNonce = sender.counter
-			accounts.SenderSpendable = l.getSpendable(accounts.SenderIndex, sender.balance)
+			accounts.SenderSpendable = l.getSpendable(&transfers[position].Sender, accounts.SenderIndex, sender.balance)
 		}
 	}
 	return nil

@@ -15,16 +15,16 @@ type PayloadBuilder struct {
 	// checkpointAccountCount is the first index that the payload may not use.
 	checkpointAccountCount AccountIndex
 	payload                Payload
+	bodies                 transfer.CompactCodec
 }
 
 // NewPayloadBuilder returns a builder for a payload of at most maxBytes and at
 // most Parameters.MaxPayloadBytes. It reserves memory for expectedCount transfers.
 func (l *Ledger) NewPayloadBuilder(maxBytes, expectedCount int) *PayloadBuilder {
-	const typicalEntrySize = 80
+	const typicalEntrySize = 88
 	maxBytes = max(0, min(maxBytes, int(l.config.Network.Parameters.MaxPayloadBytes)))
 	expectedCount = min(expectedCount, maxBytes/minEntrySize)
 	encoded := make([]byte, payloadHeaderSize, payloadHeaderSize+expectedCount*typicalEntrySize+MaxEntrySize)
-	encoded[0] = payloadVersion
 	l.tableLock.RLock()
 	defer l.tableLock.RUnlock()
 	return &PayloadBuilder{
@@ -34,22 +34,25 @@ func (l *Ledger) NewPayloadBuilder(maxBytes, expectedCount int) *PayloadBuilder 
 }
 
 // Add appends the transfer with the given id. It returns false, and changes
-// nothing, if the transfer does not fit or is out of range.
+// nothing, if the transfer does not fit or is not valid. The first transfer decides the
+// payload's version, and HasNonce must be the same for all.
 func (b *PayloadBuilder) Add(t *transfer.Transfer, id chain.Hash) bool {
 	return b.AddWithAccounts(t, id, b.ledger.FindAccounts([]*transfer.Transfer{t})[0])
 }
 
 // AddWithAccounts is Add without the look-ups, for accounts from Ledger.FindAccounts.
 func (b *PayloadBuilder) AddWithAccounts(t *transfer.Transfer, id chain.Hash, accounts TransferAccounts) bool {
-	if !t.IsInRange() {
+	isValid := t.IsExecutable() || (t.HasNonce() && t.IsInRange())
+	if !isValid || (b.Len() > 0 && t.HasNonce() != b.payload.entries[0].HasNonce()) {
 		return false
 	}
 	entry := Entry{Transfer: *t, ID: id, SenderIndex: b.restrictIndex(accounts.SenderIndex), RecipientIndex: b.restrictIndex(accounts.RecipientIndex)}
-	encoded := appendEntry(b.payload.encoded, &entry)
+	bodies := b.bodies
+	encoded := appendEntry(b.payload.encoded, &entry, &bodies)
 	if len(encoded) > b.maxBytes {
 		return false
 	}
-	b.payload = Payload{encoded: encoded, entries: append(b.payload.entries, entry)}
+	b.payload, b.bodies = Payload{encoded: encoded, entries: append(b.payload.entries, entry)}, bodies
 	return true
 }
 
@@ -77,14 +80,21 @@ func (b *PayloadBuilder) Build() *Payload {
 	if b.Len() == 0 {
 		return &Payload{}
 	}
+	b.payload.encoded[0] = payloadVersion
+	if b.payload.entries[0].HasNonce() {
+		b.payload.encoded[0] = noncePayloadVersion
+	}
 	// chain.MaxPayloadLimit / minEntrySize fits in 16 bits.
 	binary.BigEndian.PutUint16(b.payload.encoded[1:], uint16(b.Len()))
 	b.payload.signatures = signaturesValid
 	return &b.payload
 }
 
-func appendEntry(buffer []byte, entry *Entry) []byte {
+func appendEntry(buffer []byte, entry *Entry, bodies *transfer.CompactCodec) []byte {
 	buffer = appendAccount(appendAccount(buffer, entry.SenderIndex, &entry.Sender), entry.RecipientIndex, &entry.Recipient)
+	if !entry.HasNonce() {
+		return bodies.AppendBody(buffer, &entry.Transfer)
+	}
 	return append(binary.AppendUvarint(binary.AppendUvarint(buffer, entry.Amount), entry.Nonce), entry.Signature[:]...)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
 )
 
 const filterBitsPerSlot = 4
@@ -23,10 +24,10 @@ type changeSet struct {
 	newIndexes   map[chain.PublicKey]AccountIndex
 }
 
-// resetChanges empties the set and makes room for the accounts of entryCount transfers.
+// resetChanges empties the set and makes room for the accounts of entryCount transfers and the treasury.
 func (c *changeSet) resetChanges(entryCount int) {
 	// The table is at most half full.
-	slotCount := 4*entryCount + 1
+	slotCount := 4*entryCount + 2
 	filterSize := slotCount*filterBitsPerSlot/8 + 1
 	*c = changeSet{
 		hasher: newIndexHasher(), slots: slices.Grow(c.slots[:0], slotCount)[:slotCount],
@@ -89,6 +90,10 @@ type blockView struct {
 	rules     chain.RulesVersion
 	ancestors []*blockResult
 	changes   *changeSet
+	replay    *replay.Change
+	time      chain.Timestamp
+	// treasuryIndex is set from rules version 2 on. It is NoAccount if the account table was full at the activation.
+	treasuryIndex AccountIndex
 	// readError is set by a failed read, and invalidates changes.
 	readError error
 }
@@ -99,6 +104,12 @@ func (v *blockView) getAccountCount() AccountIndex {
 		createdCount += len(ancestor.changes.newAddresses)
 	}
 	return v.ledger.table.accountCount + AccountIndex(createdCount)
+}
+
+func (v *blockView) createAccount(address *chain.PublicKey) AccountIndex {
+	index := v.getAccountCount()
+	v.changes.createAccount(address, index)
+	return index
 }
 
 // resolveAccount returns index, or the index of address if index is NoAccount.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
@@ -15,6 +16,8 @@ type blockResult struct {
 	outcomes    []byte
 	tree        transfer.Tree
 	changes     changeSet
+	replay      replay.Change
+	recent      *recentChanges
 	isLastOfEra bool
 }
 
@@ -80,7 +83,8 @@ func (l *Ledger) applyResult(result *blockResult) {
 	l.tableLock.Lock()
 	defer l.tableLock.Unlock()
 	l.table.applyChanges(&result.changes, len(result.outcomes))
-	l.table.height = result.commit.Height
+	l.table.replaySet.ApplyChange(&result.replay)
+	l.table.height, l.table.recent = result.commit.Height, result.recent
 	if result.isLastOfEra {
 		l.table.checkpointAccountCount = l.table.accountCount
 		l.checkpointSnapshotHeight = result.commit.SnapshotHeight

@@ -15,17 +15,22 @@ import (
 // A payload without entries is the empty string. Any other is:
 //
 //	version (1 byte), entry count (2 bytes), entries
-//	entry:   sender, recipient, amount (varint), nonce (varint), signature (64 bytes)
+//	entry:   sender, recipient, body
 //	account: varint 0 and the 32-byte address, or varint index+1
+//
+// Version 2 has the bodies of transfer.CompactCodec. In version 1, which rules versions 0 and 1
+// use, a body is the amount (varint), the nonce (varint) and the signature.
 //
 // An index is valid only if its account existed at the last checkpoint, which
 // all validators of an era have executed. The address form is always valid.
 const (
-	payloadVersion    = transfer.PayloadVersion
-	payloadHeaderSize = 1 + 2
-	minEntrySize      = 4 + len(chain.Signature{})
+	noncePayloadVersion = 1
+	payloadVersion      = 2
+	payloadHeaderSize   = 1 + 2
+	// minEntrySize is the smallest entry of either version.
+	minEntrySize = 4 + len(chain.Signature{})
 	// MaxEntrySize is the largest encoded size of one transfer in a payload.
-	MaxEntrySize = 2*(1+addressSize) + 2*8 + len(chain.Signature{})
+	MaxEntrySize = 2*(1+addressSize) + transfer.MaxBodySize
 )
 
 // Entry is one transfer of a payload.
@@ -146,8 +151,8 @@ func parseEntries(encoded []byte) ([]Entry, error) {
 	}
 	reader := codec.NewReader(encoded)
 	version, count := reader.ReadUint8(), int(reader.ReadUint16())
-	if version != payloadVersion {
-		reader.Failf("version is %d, expected %d", version, payloadVersion)
+	if version != noncePayloadVersion && version != payloadVersion {
+		reader.Failf("version is %d, expected %d or %d", version, noncePayloadVersion, payloadVersion)
 	}
 	if count == 0 || count*minEntrySize > reader.Len() {
 		reader.Failf("entry count is %d, expected 1 to %d for %d bytes", count, reader.Len()/minEntrySize, len(encoded))
@@ -155,14 +160,26 @@ func parseEntries(encoded []byte) ([]Entry, error) {
 	}
 	// The loop and decodePayload overwrite every field.
 	entries := allocateEntries(count)
+	var bodies transfer.CompactCodec
 	for index := 0; index < count && reader.Err() == nil; index++ {
 		entry := &entries[index]
 		entry.SenderIndex = readAccount(reader, &entry.Sender)
 		entry.RecipientIndex = readAccount(reader, &entry.Recipient)
-		entry.Amount, entry.Nonce = reader.ReadUvarint(transfer.MaxAmount), reader.ReadUvarint(transfer.MaxNonce)
-		reader.ReadInto(entry.Signature[:])
+		if version == payloadVersion {
+			bodies.ReadBody(reader, &entry.Transfer)
+		} else {
+			readNonceBody(reader, &entry.Transfer)
+		}
 	}
 	return entries, reader.Finish()
+}
+
+func readNonceBody(reader *codec.Reader, t *transfer.Transfer) {
+	*t = transfer.Transfer{
+		Sender: t.Sender, Recipient: t.Recipient,
+		Amount: reader.ReadUvarint(transfer.MaxAmount), Nonce: reader.ReadUvarint(transfer.MaxNonce),
+	}
+	reader.ReadInto(t.Signature[:])
 }
 
 func readAccount(reader *codec.Reader, address *chain.PublicKey) AccountIndex {

@@ -8,32 +8,62 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
-// Dropped is the outcome byte of an entry that did not enter the finalized order, because its
-// sender has no account or is a small-order key, or because its nonce is not the next one.
+// Dropped is the outcome byte of an entry that did not enter the finalized order. It changed
+// nothing, so a later block can order the same transfer.
 const Dropped = 0
+
+// baseSealLimit plus the number of transfers that a block orders limits the keys that it seals.
+// So the work of a block is bounded, and the expired keys of any load are sealed in the end.
+const baseSealLimit = 16384
 
 // getSpendable returns the part of balance that the account at index may send. A locked account
 // was created with at least the minimum balance and never falls below it.
-func (l *Ledger) getSpendable(index AccountIndex, balance uint64) uint64 {
+func (l *Ledger) getSpendable(address *chain.PublicKey, index AccountIndex, balance uint64) uint64 {
 	parameters := &l.config.Network.Parameters
-	if parameters.LockMinimumBalance && uint64(index) >= l.config.GenesisCount {
+	switch {
+	case *address == transfer.TreasuryAddress:
+		return 0
+	case parameters.LockMinimumBalance && uint64(index) >= l.config.GenesisCount:
 		return balance - min(balance, parameters.MinimumBalance)
 	}
 	return balance
 }
 
-// applyEntries executes the entries of a block into v.changes and returns their outcomes.
+// applyEntries replaces v.changes and v.replay by the effects of a block with entries, and returns their outcomes.
+// No balance overflows, because the supply is constant and at most transfer.MaxAmount.
 func (v *blockView) applyEntries(entries []Entry) ([]byte, error) {
 	v.changes.resetChanges(len(entries))
+	v.replay.DiscardKeys()
+	if v.rules < chain.RulesVersion2 {
+		return v.applyEach(entries, v.applyNonceEntry)
+	}
+	if err := v.readState(v.openTreasury); err != nil {
+		return nil, err
+	}
+	outcomes, err := v.applyEach(entries, v.applyEntry)
+	if err != nil {
+		return nil, err
+	}
+	return outcomes, v.readState(func() { v.creditFees(outcomes) })
+}
+
+// readState calls read with the table's read lock.
+func (v *blockView) readState(read func()) error {
+	return v.ledger.readTable(func(*accountTable) error {
+		read()
+		return v.readError
+	})
+}
+
+func (v *blockView) applyEach(entries []Entry, applyEntry func(*Entry) transfer.Outcome) ([]byte, error) {
 	outcomes := make([]byte, 0, len(entries))
 	for batch := range slices.Chunk(entries, readBatchSize) {
-		err := v.ledger.readTable(func(table *accountTable) error {
+		err := v.readState(func() {
 			var buffer indexBatch
-			table.prefetchRecords(buffer.listAccounts(batch))
+			v.ledger.table.prefetchRecords(buffer.listAccounts(batch))
 			for index := range batch {
-				outcomes = append(outcomes, byte(v.applyEntry(&batch[index])))
+				outcomes = append(outcomes, byte(applyEntry(&batch[index])))
 			}
-			return v.readError
 		})
 		if err != nil {
 			return nil, err
@@ -42,34 +72,95 @@ func (v *blockView) applyEntries(entries []Entry) ([]byte, error) {
 	return outcomes, nil
 }
 
-// applyEntry executes one entry. No balance overflows, because the supply is constant and at most
-// transfer.MaxAmount.
+// openTreasury sets v.treasuryIndex. The first block of rules version 2 creates the account.
+func (v *blockView) openTreasury() {
+	v.treasuryIndex = v.resolveAccount(NoAccount, &transfer.TreasuryAddress)
+	if v.treasuryIndex == NoAccount && v.getAccountCount() < v.ledger.limits.maxAccounts {
+		v.treasuryIndex = v.createAccount(&transfer.TreasuryAddress)
+	}
+}
+
+// creditFees gives the treasury the fees of the block as one history entry.
+func (v *blockView) creditFees(outcomes []byte) {
+	var fees uint64
+	for _, outcome := range outcomes {
+		if outcome != Dropped {
+			fees += v.ledger.config.Network.Parameters.TransferFee
+		}
+	}
+	if fees != 0 {
+		v.creditAccount(v.treasuryIndex, fees)
+	}
+}
+
+func (v *blockView) creditAccount(index AccountIndex, amount uint64) {
+	credited := v.getRecord(index)
+	credited.balance += amount
+	credited.addEntry()
+	v.changes.setRecord(index, credited)
+}
+
+// isOrderable reports whether the block's time, the fee and the replay set permit entry.
+func (v *blockView) isOrderable(entry *Entry) bool {
+	parameters := &v.ledger.config.Network.Parameters
+	isInWindow := !entry.IsExpired(v.time) && !entry.IsEarly(v.time, parameters.GetExpiryWindowSeconds())
+	isFeePayable := entry.MaxFee >= parameters.TransferFee && (parameters.TransferFee == 0 || v.treasuryIndex != NoAccount)
+	return isInWindow && isFeePayable &&
+		v.replay.GetSetSize() < parameters.GetReplayCapacity() && !v.replay.Contains(entry.GetKey(entry.ID))
+}
+
+// applyEntry executes one entry under rules version 2. An entry with a nonce counts as expired.
 func (v *blockView) applyEntry(entry *Entry) transfer.Outcome {
-	l := v.ledger
 	senderIndex := v.resolveAccount(entry.SenderIndex, &entry.Sender)
-	if senderIndex == NoAccount || v.rules >= chain.RulesVersion1 && sigverify.IsSmallOrder(entry.Sender) {
+	if senderIndex == NoAccount || sigverify.IsSmallOrder(entry.Sender) || !v.isOrderable(entry) {
+		return Dropped
+	}
+	sender, fee := v.getRecord(senderIndex), v.ledger.config.Network.Parameters.TransferFee
+	spendable := v.ledger.getSpendable(&entry.Sender, senderIndex, sender.balance)
+	// An unfunded transfer must pay for its slot in the replay set.
+	if spendable < fee || (fee == 0 && spendable < entry.Amount) {
+		return Dropped
+	}
+	outcome, recipientIndex := v.decideOutcome(entry, spendable-fee)
+	if outcome == transfer.Applied && recipientIndex != senderIndex {
+		v.creditAccount(recipientIndex, entry.Amount)
+		sender.balance -= entry.Amount
+	}
+	sender.balance -= fee
+	sender.addEntry()
+	v.changes.setRecord(senderIndex, sender)
+	v.replay.AddKey(entry.GetKey(entry.ID))
+	return outcome
+}
+
+// decideOutcome returns the outcome of an ordered entry. For transfer.Applied it also returns the
+// recipient's account, which it creates if necessary.
+func (v *blockView) decideOutcome(entry *Entry, spendable uint64) (transfer.Outcome, AccountIndex) {
+	switch recipientIndex := v.resolveAccount(entry.RecipientIndex, &entry.Recipient); {
+	case entry.Amount > spendable:
+		return transfer.InsufficientFunds, NoAccount
+	case recipientIndex != NoAccount:
+		return transfer.Applied, recipientIndex
+	case entry.Amount < v.ledger.config.Network.Parameters.MinimumBalance:
+		return transfer.BelowMinimumBalance, NoAccount
+	case v.getAccountCount() == v.ledger.limits.maxAccounts:
+		return transfer.AccountLimitReached, NoAccount
+	}
+	return transfer.Applied, v.createAccount(&entry.Recipient)
+}
+
+// applyNonceEntry executes one entry under rules version 0 or 1.
+func (v *blockView) applyNonceEntry(entry *Entry) transfer.Outcome {
+	senderIndex := v.resolveAccount(entry.SenderIndex, &entry.Sender)
+	if !entry.HasNonce() || senderIndex == NoAccount || v.rules >= chain.RulesVersion1 && sigverify.IsSmallOrder(entry.Sender) {
 		return Dropped
 	}
 	sender := v.getRecord(senderIndex)
 	if entry.Nonce != sender.counter {
 		return Dropped
 	}
-	recipientIndex := v.resolveAccount(entry.RecipientIndex, &entry.Recipient)
-
-	outcome := transfer.Applied
-	switch {
-	case entry.Amount > l.getSpendable(senderIndex, sender.balance):
-		outcome = transfer.InsufficientFunds
-	case recipientIndex == senderIndex:
-	case recipientIndex == NoAccount && entry.Amount < l.config.Network.Parameters.MinimumBalance:
-		outcome = transfer.BelowMinimumBalance
-	case recipientIndex == NoAccount && v.getAccountCount() == l.limits.maxAccounts:
-		outcome = transfer.AccountLimitReached
-	default:
-		if recipientIndex == NoAccount {
-			recipientIndex = v.getAccountCount()
-			v.changes.createAccount(&entry.Recipient, recipientIndex)
-		}
+	outcome, recipientIndex := v.decideOutcome(entry, v.ledger.getSpendable(&entry.Sender, senderIndex, sender.balance))
+	if outcome == transfer.Applied && recipientIndex != senderIndex {
 		recipient := v.getRecord(recipientIndex)
 		recipient.balance += entry.Amount
 		v.changes.setRecord(recipientIndex, recipient)

@@ -71,8 +71,8 @@ func (v *blockView) applyPayload(payload *Payload) ([]byte, error) {
 	}
 	v.ledger.checkSignatures(payload)
 	if payload.IsVoid() {
-		v.changes.resetChanges(0)
 		clear(outcomes)
+		_, err = v.applyEntries(nil)
 	}
-	return outcomes, nil
+	return outcomes, err
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
@@ -30,7 +31,10 @@ func (l *Ledger) Speculate(block *chain.Block, payload application.Payload) (_ c
 	if l.isSpeculated(block, depth) {
 		return l.speculated[depth].commit, true, nil
 	}
-	if block.Parent != l.getParentCommit(depth).BlockID {
+	parent := l.getParentCommit(depth)
+	// The first state root needs the executed state of its parent.
+	isActivationAhead := depth > 0 && block.Rules >= chain.RulesVersion2 && !parent.IsExtended
+	if block.Parent != parent.BlockID || isActivationAhead {
 		return chain.Commit{}, false, nil
 	}
 	if height, isDue := l.getDueSnapshot(block.Height); isDue {
@@ -80,12 +84,26 @@ func (l *Ledger) pushResult(block *chain.Block, payload *Payload) error {
 		commit.SnapshotHeight = height
 		commit.SnapshotRoot, _ = l.findSnapshotRoot(height)
 	}
-	view := blockView{ledger: l, rules: block.Rules, ancestors: l.speculated, changes: &result.changes}
+	ancestorChanges := make([]*replay.Change, len(l.speculated))
+	for depth, ancestor := range l.speculated {
+		ancestorChanges[depth] = &ancestor.replay
+	}
+	// Only this goroutine changes the replay set, so it reads it without the lock.
+	result.replay.Reset(l.table.replaySet, ancestorChanges)
+	view := blockView{
+		ledger: l, rules: block.Rules, time: block.Time, ancestors: l.speculated, changes: &result.changes, replay: &result.replay,
+	}
 	outcomes, err := view.applyPayload(payload)
 	if err != nil {
 		return err
 	}
 	commit.OutcomeCount, commit.OutcomeRoot = l.buildOutcomeTree(&result.tree, payload.entries, outcomes)
+	if block.Rules >= chain.RulesVersion2 {
+		result.replay.SealExpired(l.config.Network.ChainID, &parent, &commit, baseSealLimit+int(commit.OutcomeCount))
+	}
+	if result.recent, err = l.computeStateRoot(&commit, &result.changes); err != nil {
+		return err
+	}
 	result.commit, result.outcomes, result.isLastOfEra = commit, outcomes, block.IsLastOfEra()
 	l.speculated = append(l.speculated, result)
 	return nil

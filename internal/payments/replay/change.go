@@ -21,18 +21,22 @@ type Change struct {
 	addedIDs map[chain.Hash]struct{}
 	// minExpiresAt is the earliest expiry in added.
 	minExpiresAt uint64
-	sealedCount  int
+	// seal is nil if the block seals no range.
+	seal *BlockSeal
 }
 
 // Reset makes c the empty change of a block that follows base and ancestors. It reuses the memory of c.
-// Until CollectExpired has returned, base and ancestors must not change.
+// Until SealExpired has returned, base and ancestors must not change.
 func (c *Change) Reset(base *Set, ancestors []*Change) {
 	if c.addedIDs == nil {
 		c.addedIDs = map[chain.Hash]struct{}{}
 	}
 	c.base, c.ancestors, c.startCount = base, ancestors, base.count
 	for _, ancestor := range ancestors {
-		c.startCount += len(ancestor.added) - ancestor.sealedCount
+		c.startCount += len(ancestor.added)
+		if ancestor.seal != nil {
+			c.startCount -= len(ancestor.seal.Keys)
+		}
 	}
 	c.DiscardKeys()
 }
@@ -40,7 +44,7 @@ func (c *Change) Reset(base *Set, ancestors []*Change) {
 // DiscardKeys reverts every AddKey since Reset.
 func (c *Change) DiscardKeys() {
 	clear(c.addedIDs)
-	c.added, c.minExpiresAt, c.sealedCount = c.added[:0], math.MaxUint64, 0
+	c.added, c.minExpiresAt, c.seal = c.added[:0], math.MaxUint64, nil
 }
 
 // GetSetSize returns the number of ids, with those that the block has added so far.
@@ -61,10 +65,21 @@ func (c *Change) AddKey(key transfer.Key) {
 	c.minExpiresAt = min(c.minExpiresAt, key.ExpiresAt)
 }
 
-// CollectExpired completes the change. expired starts where the parent's seal ended, and ends below
-// every key that the block added. The result is the longest first part of expired with at most maxCount
-// keys, which the change removes from the set.
-func (c *Change) CollectExpired(expired transfer.KeyRange, maxCount int) transfer.Segment {
+// SealExpired completes the change, and sets the seal fields of commit, which follows parent. The block seals the
+// expired keys from the parent's seal on, but at most maxCount. No key that it added may have expired.
+func (c *Change) SealExpired(chainID chain.Hash, parent, commit *chain.Commit, maxCount int) {
+	end := transfer.GetSealEnd(parent)
+	if firstLiveKey := (transfer.Key{ExpiresAt: commit.Time.ToSeconds() + 1}); transfer.CompareKeys(end, firstLiveKey) < 0 {
+		content := c.collectExpired(transfer.KeyRange{Start: end, End: firstLiveKey}, maxCount)
+		c.seal = &BlockSeal{Seal: transfer.BuildSeal(chainID, content), Height: commit.Height}
+		end, commit.SealRoot = content.End, c.seal.GetRoot()
+	}
+	commit.SealEndTime, commit.SealEndID = end.ExpiresAt, end.ID
+	c.base, c.ancestors = nil, nil
+}
+
+// collectExpired returns the longest first part of expired that has at most maxCount keys.
+func (c *Change) collectExpired(expired transfer.KeyRange, maxCount int) transfer.Segment {
 	var speculated []transfer.Key
 	for _, ancestor := range c.ancestors {
 		if ancestor.minExpiresAt >= expired.End.ExpiresAt {
@@ -85,7 +100,6 @@ func (c *Change) CollectExpired(expired transfer.KeyRange, maxCount int) transfe
 	if len(keys) > maxCount {
 		keys, expired.End = keys[:maxCount], keys[maxCount]
 	}
-	c.sealedCount, c.base, c.ancestors = len(keys), nil, nil
 	return transfer.Segment{KeyRange: expired, Keys: keys}
 }
 

@@ -22,6 +22,8 @@ import (
 type Set struct {
 	buckets []bucket
 	count   int
+	// recentSeals is a cache. It is not consensus state.
+	recentSeals sealCache
 }
 
 // NewSet returns an empty set.
@@ -63,7 +65,10 @@ func (s *Set) ApplyChange(change *Change) {
 	for index := range change.added {
 		s.insertKey(&change.added[index])
 	}
-	s.removeFirst(change.sealedCount)
+	if change.seal != nil {
+		s.removeFirst(len(change.seal.Keys))
+		s.recentSeals.addSeal(change.seal)
+	}
 }
 
 // insertKey adds a key that the set does not contain.

@@ -109,14 +109,19 @@ func (r *modelRun) speculateBlock() {
 	slices.SortFunc(next.keys, transfer.CompareKeys)
 	next.sealEnd = transfer.Key{ExpiresAt: next.second}
 	maxCount := 1 + r.random.IntN(400)
-	sealed := change.CollectExpired(transfer.KeyRange{Start: parent.sealEnd, End: next.sealEnd}, maxCount)
+	commit := chain.Commit{Time: chain.Timestamp(next.second*1000 - 1 - r.random.Uint64N(1000))}
+	change.SealExpired(chain.Hash{}, &chain.Commit{SealEndTime: parent.sealEnd.ExpiresAt, SealEndID: parent.sealEnd.ID}, &commit, maxCount)
 	count, _ := slices.BinarySearchFunc(next.keys, next.sealEnd, transfer.CompareKeys)
 	if count > maxCount {
 		count, next.sealEnd = maxCount, next.keys[maxCount]
 		r.shortenedCount++
 	}
-	if sealed.Start != parent.sealEnd || sealed.End != next.sealEnd || !slices.Equal(sealed.Keys, next.keys[:count]) {
-		r.Fatalf("sealed %d keys up to %v, expected %d up to %v", len(sealed.Keys), sealed.End, count, next.sealEnd)
+	var expectedRoot chain.Hash
+	if sealed := (transfer.KeyRange{Start: parent.sealEnd, End: next.sealEnd}); sealed.Start != sealed.End {
+		expectedRoot = transfer.BuildSeal(chain.Hash{}, transfer.Segment{KeyRange: sealed, Keys: next.keys[:count]}).GetRoot()
+	}
+	if end := transfer.GetSealEnd(&commit); end != next.sealEnd || commit.SealRoot != expectedRoot {
+		r.Fatalf("the seal has end %v and root %s, expected %v and %s", end, commit.SealRoot, next.sealEnd, expectedRoot)
 	}
 	next.keys = next.keys[count:]
 	r.changes, r.states = append(r.changes, change), append(r.states, next)
@@ -240,19 +245,20 @@ func BenchmarkSteadyState(b *testing.B) {
 		b.Run(fmt.Sprintf("rate=%d/expiries=%d", load.rate, load.offsetCount), func(b *testing.B) {
 			emptyHeap := getLiveHeap()
 			random, set, change := rand.New(rand.NewPCG(5, 6)), NewSet(), new(Change)
-			var sealEnd transfer.Key
+			var parent chain.Commit
 			height, blockSize := 0, load.rate/20
 			executeBlock := func() {
 				height++
 				change.Reset(set, nil)
 				for range blockSize {
-					key := transfer.Key{ExpiresAt: uint64(height/20 + load.firstOffset + random.IntN(load.offsetCount)), ID: generateUniformID(random, 0)}
+					key := transfer.Key{ExpiresAt: uint64(height/20 + 1 + load.firstOffset + random.IntN(load.offsetCount)), ID: generateUniformID(random, 0)}
 					if !change.Contains(key) {
 						change.AddKey(key)
 					}
 				}
-				expired := change.CollectExpired(transfer.KeyRange{Start: sealEnd, End: transfer.Key{ExpiresAt: uint64(height / 20)}}, 16384)
-				sealEnd = transfer.BuildSeal(chain.Hash{}, expired).End
+				commit := chain.Commit{Time: chain.Timestamp(50 * height)}
+				change.SealExpired(chain.Hash{}, &parent, &commit, 16384)
+				parent = commit
 				set.ApplyChange(change)
 			}
 			for height < 20*60 {

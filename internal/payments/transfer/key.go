@@ -37,6 +37,11 @@ func ReadKey(reader *codec.Reader) Key {
 	return Key{ExpiresAt: reader.ReadUint64(), ID: chain.ReadHash(reader)}
 }
 
+// GetSealEnd returns the lowest key that no block up to commit has sealed.
+func GetSealEnd(commit *chain.Commit) Key {
+	return Key{ExpiresAt: commit.SealEndTime, ID: commit.SealEndID}
+}
+
 // KeyRange is the keys from Start up to End, without End.
 type KeyRange struct {
 	Start, End Key

@@ -6,14 +6,14 @@ import (
 )
 
 // Outcome is the result of a transfer that entered the finalized order. Every
-// outcome consumes the sender's nonce; only Applied moves funds.
+// outcome costs the sender the fee; only Applied moves the amount.
 type Outcome uint8
 
 // The values are part of the stored and hashed formats. Zero is not an outcome.
 const (
 	// Applied means that the amount moved.
 	Applied Outcome = iota + 1
-	// InsufficientFunds means that the amount exceeds the sender's balance.
+	// InsufficientFunds means that the amount exceeds the sender's spendable balance after the fee.
 	InsufficientFunds
 	// BelowMinimumBalance means that the recipient has no account and the amount is too small to create one.
 	BelowMinimumBalance

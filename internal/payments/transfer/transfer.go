@@ -112,6 +112,12 @@ func (t *Transfer) IsInRange() bool {
 	return t.Amount <= MaxAmount && t.MaxFee <= MaxAmount && t.ExpiresAt <= MaxExpiry && t.Nonce <= MaxNonce
 }
 
+// IsExecutable reports whether the transfer can enter a block of rules version 2: it is in range, and has an expiry and an amount.
+func (t *Transfer) IsExecutable() bool { return t.IsInRange() && !t.HasNonce() && t.Amount != 0 }
+
+// GetKey returns the key of the transfer with the given id.
+func (t *Transfer) GetKey(id chain.Hash) Key { return Key{ExpiresAt: t.ExpiresAt, ID: id} }
+
 // Append appends the canonical encoding of a transfer without a nonce: Sender, Recipient, Amount, PaymentID,
 // ExpiresAt, MaxFee, the size of Reference in one byte, Reference padded with zeros, and Signature.
 func (t *Transfer) Append(buffer []byte) []byte {

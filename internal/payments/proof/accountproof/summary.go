@@ -42,7 +42,9 @@ func ComputeChunkRoot(chunkHashes []chain.Hash) chain.Hash {
 }
 
 // ComputeHash returns the root of the state. For a snapshot it is chain.Commit.SnapshotRoot.
-func (s *Summary) ComputeHash() chain.Hash { return chain.HashParts(summaryPrefix, s.appendSummary(nil)) }
+func (s *Summary) ComputeHash() chain.Hash {
+	return chain.HashParts(summaryPrefix, s.appendSummary(nil))
+}
 
 func (s *Summary) appendSummary(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(s.Height)), uint64(s.Time))

@@ -1,0 +1,52 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+)
+
+// ReplayState describes the replay set after the block at Height.
+type ReplayState struct {
+	Height chain.Height
+	Time   chain.Timestamp
+	// FreeCount is the number of transfers that the next block can order.
+	FreeCount int
+}
+
+// GetReplayState returns the state after the last executed block. A closed ledger has no free capacity.
+func (l *Ledger) GetReplayState() ReplayState {
+	_, state := l.LookupKeys(nil)
+	return state
+}
+
+// LookupKeys returns the status of each transfer after the block at state.Height. A closed
+// ledger has forgotten every transfer.
+func (l *Ledger) LookupKeys(keys []transfer.Key) (statuses []replay.Status, state ReplayState) {
+	statuses = slices.Repeat([]replay.Status{replay.Forgotten}, len(keys))
+	l.tableLock.RLock()
+	defer l.tableLock.RUnlock()
+	commit := l.lastCommit.Load()
+	state = ReplayState{Height: commit.Height, Time: commit.Time}
+	if l.table.isClosed() {
+		return statuses, state
+	}
+	state.FreeCount = l.config.Network.Parameters.GetReplayCapacity() - l.table.replaySet.Len()
+	sealEnd := transfer.GetSealEnd(commit)
+	for index, key := range keys {
+		statuses[index] = l.table.replaySet.GetStatus(key, sealEnd)
+	}
+	return statuses, state
+}
+
+// FindRecentSeal returns the seal that covers key, or nil unless one of the latest executed blocks has it.
+func (l *Ledger) FindRecentSeal(key transfer.Key) *replay.BlockSeal {
+	l.tableLock.RLock()
+	defer l.tableLock.RUnlock()
+	if l.table.isClosed() {
+		return nil
+	}
+	return l.table.replaySet.FindSeal(key)
+}

@@ -1,0 +1,43 @@
+package proof
+
+import (
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+// Expiry shows that a transfer was never ordered, and never will be.
+type Expiry struct {
+	// Transfer needs no signature. Its fields bind the id to the expiry.
+	Transfer transfer.Transfer
+	Absence  *transfer.Absence
+	// Chain starts with the commit whose seal covers the transfer.
+	Chain api.CommitChain
+}
+
+// Verify checks every link and returns the threshold that the proof reaches,
+// which is at least minimumThreshold. Errors wrap chain.ErrInvalid.
+func (e *Expiry) Verify(network *chain.Network, verifier chain.Verifier, minimumThreshold chain.Percent) (chain.Percent, error) {
+	if e.Chain.Certificate == nil && e.Chain.Summit == nil {
+		return 0, fmt.Errorf("%w: proof has no certificate and no summit proof", chain.ErrInvalid)
+	}
+	if err := VerifyExpiry(network.ChainID, GetFirstCommit(&e.Chain), &e.Transfer, e.Absence); err != nil {
+		return 0, err
+	}
+	return VerifyCommitChain(network, verifier, &e.Chain, minimumThreshold)
+}
+
+// VerifyExpiry checks that commit, which the caller has proved final, seals expired as never ordered.
+// Errors wrap chain.ErrInvalid.
+func VerifyExpiry(chainID chain.Hash, commit *chain.Commit, expired *transfer.Transfer, absence *transfer.Absence) error {
+	switch {
+	case absence == nil:
+		return fmt.Errorf("%w: the expiry has no absence proof", chain.ErrInvalid)
+	case expired.HasNonce():
+		// Seals list only transfers without nonces, so every other one is absent.
+		return fmt.Errorf("%w: a transfer with a nonce has no expiry", chain.ErrInvalid)
+	}
+	return absence.Verify(chainID, commit.SealRoot, expired.GetKey(expired.ComputeID(chainID)))
+}
