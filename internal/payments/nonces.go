@@ -116,8 +116,3 @@ func (c *consumerSearch) findByNonce(offered *transfer.Transfer, id chain.Hash, 
 	}
 	return api.Result{}, nil
 }
-
-// ReadExpiryProofs implements api.DataBackend.
-func (s *Service) ReadExpiryProofs(context.Context, []transfer.Key, chain.Percent) ([]api.ExpiryProof, error) {
-	return nil, api.ErrUnsupported
-}

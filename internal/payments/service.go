@@ -22,6 +22,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
+	"github.com/bulrush-network/bulrush/internal/payments/expiry"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/payments/notify"
@@ -101,6 +102,7 @@ type Service struct {
 
 	store                                   *blockstore.Store
 	transferIndex, nonceIndex, accountIndex *blockindex.Index
+	expiryProver                            *expiry.Prover
 	// unindexedSize is the cache size of the blocks since the last notifyIndexes.
 	unindexedSize atomic.Int64
 	// storeChanged is broadcast when the store's last commit has risen.
@@ -182,7 +184,7 @@ func (s *Service) GetApplication() application.Application { return s.applicatio
 
 // Start opens the indexes over store and starts the background goroutines.
 func (s *Service) Start(store *blockstore.Store) (err error) {
-	s.store = store
+	s.store, s.expiryProver = store, expiry.NewProver(s.config.Network, s.config.Ledger, store)
 	if s.transferIndex, err = s.openIndex("transfers", s.visitIDs); err != nil {
 		return err
 	}

@@ -131,10 +131,18 @@ func (l *Ledger) decodePayload(encoded []byte, requireCheckpoint bool) (*Payload
 	if err != nil {
 		return nil, fmt.Errorf("%w payload: %w", chain.ErrInvalid, err)
 	}
+	if err := l.identifyEntries(entries, requireCheckpoint); err != nil {
+		return nil, err
+	}
+	return &Payload{encoded: encoded, entries: entries}, nil
+}
+
+// identifyEntries sets the addresses and the id of each parsed entry.
+func (l *Ledger) identifyEntries(entries []Entry, requireCheckpoint bool) error {
 	for batch := range slices.Chunk(entries, readBatchSize) {
 		err := l.readTable(func(table *accountTable) error { return table.resolveAddresses(batch, requireCheckpoint) })
 		if err != nil {
-			return nil, err
+			return err
 		}
 		var ids [readBatchSize]chain.Hash
 		transfer.ComputeIDs(ids[:len(batch)], l.config.Network.ChainID, func(index int) *transfer.Transfer { return &batch[index].Transfer })
@@ -142,7 +150,7 @@ func (l *Ledger) decodePayload(encoded []byte, requireCheckpoint bool) (*Payload
 			batch[index].ID = ids[index]
 		}
 	}
-	return &Payload{encoded: encoded, entries: entries}, nil
+	return nil
 }
 
 func parseEntries(encoded []byte) ([]Entry, error) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -49,4 +50,33 @@ func (l *Ledger) FindRecentSeal(key transfer.Key) *replay.BlockSeal {
 		return nil
 	}
 	return l.table.replaySet.FindSeal(key)
+}
+
+// AppendOrderedKeys appends the keys in keyRange that an executed block has ordered, from its stored
+// payload and outcomes. It computes only the ids of the entries that expire in keyRange.
+func (l *Ledger) AppendOrderedKeys(keys []transfer.Key, keyRange transfer.KeyRange, encodedPayload, outcomes []byte) ([]transfer.Key, error) {
+	entries, err := parseEntries(encodedPayload)
+	if err != nil {
+		return nil, fmt.Errorf("%w payload: %w", chain.ErrInvalid, err)
+	}
+	payload := Payload{entries: entries}
+	defer payload.Release()
+	if err := payload.checkOutcomes(outcomes); err != nil {
+		return nil, err
+	}
+	selected := entries[:0]
+	for index, outcome := range outcomes {
+		if expiresAt := entries[index].ExpiresAt; outcome != Dropped && expiresAt >= keyRange.Start.ExpiresAt && expiresAt <= keyRange.End.ExpiresAt {
+			selected = append(selected, entries[index])
+		}
+	}
+	if err := l.identifyEntries(selected, false); err != nil {
+		return nil, err
+	}
+	for index := range selected {
+		if key := selected[index].GetKey(selected[index].ID); keyRange.Contains(key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
 }
