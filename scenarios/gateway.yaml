@@ -1,4 +1,4 @@
-description: The hostile mix. Clients use one validator, with Poisson arrivals and a payroll of 20,000 consecutive nonces.
+description: The hostile mix. Clients use one validator, with Poisson arrivals and a payroll of 20,000 payments from one account.
 duration: 2m
 groups:
   - {name: honest, count: 250}

@@ -14,7 +14,7 @@ clients:
     replays_percent: 1
     double_spends_percent: 1
     overdrafts_percent: 1
-    nonce_gaps_percent: 0.2
+    mistimed_percent: 0.2
     bad_signatures_percent: 1
     new_accounts_percent: 1
 faults:

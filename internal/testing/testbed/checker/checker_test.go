@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/report"
@@ -136,7 +137,8 @@ var tamperings = []struct {
 	{"final at another index", "P1 final_result_differs", func(f *fixture) { getValid(f).Position++ }},
 	{"final with another outcome", "P1 final_result_differs", func(f *fixture) { getValid(f).Outcome = transfer.InsufficientFunds }},
 	{"order truncated", "P1 final_beyond_archive", func(f *fixture) { f.Order = f.Order[:len(f.Order)-2] }},
-	{"both sides of a double spend final", "P1 final_transfer_lost", func(f *fixture) { f.findSubmission(workload.KindDoubleSpend).Result = record.ResultFinal }},
+	{"expired transfer reported final", "P1 final_transfer_lost", func(f *fixture) { f.findSubmission(workload.KindMistimed).Result = record.ResultFinal }},
+	{"time moves back", "P3 time_decreased", func(f *fixture) { f.Order[3].Commit.Time -= 1000; f.sealOrder() }},
 	{"bad signature reported final", "P1 final_transfer_lost", func(f *fixture) { f.findSubmission(workload.KindBadSignature).Result = record.ResultFinal }},
 	{"node with another block", "P2 conflicting_blocks", func(f *fixture) { f.Nodes[2].Digests.Encoded[80] ^= 1 }},
 	{"reader with another block", "P2 conflicting_blocks", func(f *fixture) { f.Readers[len(f.Readers)-1].Digests.Encoded[80] ^= 1 }},
@@ -196,20 +198,24 @@ var tamperings = []struct {
 	{"ordered but never reported", "P11 final_transfer_unreported", func(f *fixture) { getValid(f).Result = record.ResultUnfinished }},
 	{"ordered but refused", "P11 final_transfer_unreported", func(f *fixture) { getValid(f).Result = record.ResultAbandoned }},
 	{"valid transfer refused as invalid", "P11 valid_transfer_refused", func(f *fixture) { getValid(f).Result = record.ResultInvalid }},
-	{"unused nonce refused as stale", "P11 unused_nonce_refused", func(f *fixture) { f.findSubmission(workload.KindNonceGap).Result = record.ResultStaleNonce }},
+	{"ordered but proved expired", "P11 expired_transfer_ordered", func(f *fixture) { getValid(f).Result = record.ResultExpired }},
+	{"ordered before it was signed again", "P11 expired_transfer_ordered", func(f *fixture) { getValid(f).ResignCount++; getValid(f).ExpiresAt += 30 }},
 	{"transfer ordered twice", "P11 duplicate_transfer", func(f *fixture) { f.appendEntry(*f.getEntry(getValid(f))) }},
-	{"double spend ordered", "P11 wrong_nonce", func(f *fixture) { appendApplied(f, workload.KindDoubleSpend) }},
-	{"nonce gap ordered", "P11 wrong_nonce", func(f *fixture) { appendApplied(f, workload.KindNonceGap) }},
+	{"double spend applied", "P11 wrong_outcome", func(f *fixture) { markApplied(f, workload.KindDoubleSpend) }},
+	{"expired transfer ordered", "P11 outside_window", func(f *fixture) { appendApplied(f, workload.KindMistimed) }},
+	{"early transfer ordered", "P11 outside_window", func(f *fixture) {
+		f.findSubmission(workload.KindMistimed).ExpiresAt = uint32(f.Order[len(f.Order)-1].Commit.Time.ToSeconds() + 61)
+		appendApplied(f, workload.KindMistimed)
+	}},
 	{"bad signature ordered", "P11 forged_transfer", func(f *fixture) { appendApplied(f, workload.KindBadSignature) }},
 	{"stored signature invalid", "P11 forged_transfer", func(f *fixture) { f.getEntry(getValid(f)).HasBadSignature = true }},
 	{"unknown transfer ordered", "P11 forged_transfer", func(f *fixture) { f.appendEntry(record.Entry{Foreign: &transfer.Transfer{Amount: 1}}) }},
-	{"overdraft applied", "P11 wrong_outcome", func(f *fixture) {
-		sent := f.findSubmission(workload.KindOverdraft)
-		sent.Outcome, f.getEntry(sent).Outcome = transfer.Applied, transfer.Applied
-		f.sealOrder()
-	}},
+	{"overdraft applied", "P11 wrong_outcome", func(f *fixture) { markApplied(f, workload.KindOverdraft) }},
 	{"balance off by one", "P11 wrong_balance", func(f *fixture) { f.Nodes[4].Accounts[0].Balance++ }},
-	{"nonce off by one", "P11 wrong_balance", func(f *fixture) { f.Nodes[4].Accounts[0].Nonce++ }},
+	{"history count off by one", "P11 wrong_balance", func(f *fixture) { f.Nodes[4].Accounts[0].HistoryCount++ }},
+	{"fees missing from the treasury", "P11 wrong_balance", func(f *fixture) {
+		f.Nodes[4].Accounts = append(f.Nodes[4].Accounts, record.Account{Index: workload.TreasuryAccount, Height: chain.Height(len(f.Order))})
+	}},
 	{"memory at the cap", "limit memory_cap", func(f *fixture) { f.Usage[0].RSSBytes = 256 * mebibyte }},
 	{"honest process exits", "crash unexpected_exit", func(f *fixture) { f.Events = append(f.Events, record.Event{Kind: record.EventUnexpectedExit, Node: 1}) }},
 	{"node halts", "crash node_halted", func(f *fixture) { f.Statuses[0].State = record.StateHalted }},
@@ -229,9 +235,15 @@ var tamperings = []struct {
 	{"reader out of range", "invalid_run malformed_record", func(f *fixture) { f.Readers[0].Index = -1 }},
 }
 
+func markApplied(f *fixture, kind workload.Kind) {
+	sent := f.findSubmission(kind)
+	sent.Outcome, f.getEntry(sent).Outcome = transfer.Applied, transfer.Applied
+	f.sealOrder()
+}
+
 func appendApplied(f *fixture, kind workload.Kind) {
 	sent := f.findSubmission(kind)
-	f.appendEntry(record.Entry{Index: sent.Index, Nonce: sent.Nonce, Outcome: transfer.Applied})
+	f.appendEntry(record.Entry{Index: sent.Index, ExpiresAt: sent.ExpiresAt, Outcome: transfer.Applied})
 }
 
 func TestTamperedRecordFails(t *testing.T) {

@@ -185,7 +185,7 @@ func (c *checker) measureFirstResult(at time.Duration) report.Millis {
 		if report.ToMillis(offset) >= first {
 			break
 		}
-		if sent := c.getDecidingSubmission(index); sent != nil && sent.Result == record.ResultFinal {
+		if sent := c.findMeasuredSubmission(index); sent != nil && sent.Result == record.ResultFinal {
 			first = min(first, report.ToMillis(offset+sent.GetLatency()))
 		}
 	}
@@ -218,10 +218,24 @@ func (c *checker) findBaseline(interval scenario.Interval, at time.Duration) (ba
 	return baseline
 }
 
+// getEraLength returns the round of the last block of era, which has ended. Lease requests can end it before EraRounds.
+func (c *checker) getEraLength(era chain.Era) chain.Round {
+	next := sort.Search(len(c.order), func(index int) bool { return c.order[index].Era > era })
+	if next == 0 || next == len(c.order) {
+		return c.Network.Parameters.EraRounds
+	}
+	return min(c.order[next-1].Round, c.Network.Parameters.EraRounds)
+}
+
 func (c *checker) countRounds(from, to record.Status) int {
-	count := (int(to.Era)-int(from.Era))*int(c.Network.Parameters.EraRounds) + int(to.Round) - int(from.Round)
-	if to.Era > from.Era {
-		// An era can run past EraRounds, so the rounds of the new era count in full.
+	count := int(to.Round) - int(from.Round)
+	for era := from.Era; era < to.Era; era++ {
+		count += int(c.getEraLength(era))
+	}
+	if to.Era < from.Era {
+		return 0
+	} else if to.Era > from.Era {
+		// An era can run past its last block, so the rounds of the new era count in full.
 		return max(count, int(to.Round))
 	}
 	return max(count, 0)

@@ -9,6 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record/recordtest"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
 
 const fixtureScenario = `
@@ -22,7 +23,7 @@ groups:
 accounts: {count: 1000}
 load: {rate: 10}
 clients:
-  misbehavior: {replays_percent: 3, double_spends_percent: 3, overdrafts_percent: 3, nonce_gaps_percent: 3, bad_signatures_percent: 3, new_accounts_percent: 3}
+  misbehavior: {replays_percent: 3, double_spends_percent: 3, overdrafts_percent: 3, mistimed_percent: 3, bad_signatures_percent: 3, new_accounts_percent: 3}
 faults:
   - {kind: kill, group: restarting, at: 5s, duration: 5s}
   - {kind: partition, sides: [50, 50], at: 30s, duration: 40s}
@@ -43,20 +44,20 @@ const (
 type fixture struct {
 	*record.Run
 	*record.Host
-	balances map[int]uint64
-	nonces   map[int]uint32
+	balances      map[int]uint64
+	historyCounts map[int]uint64
 }
 
 func newFixture(t *testing.T) *fixture {
 	run := recordtest.NewRun(t, fixtureScenario)
-	f := &fixture{Run: run, Host: &record.Host{ChainID: run.Network.ChainID}, balances: map[int]uint64{}, nonces: map[int]uint32{}}
+	f := &fixture{Run: run, Host: &record.Host{ChainID: run.Network.ChainID}, balances: map[int]uint64{}, historyCounts: map[int]uint64{}}
 	for account, balance := range run.Workload.ListBalances() {
 		f.balances[account] = balance
 	}
 	var blockTimes []int64
 	for at := -run.Plan.WarmUp + blockInterval; at <= run.Plan.Duration; at += blockInterval {
 		if at <= partitionStart || at > partitionEnd {
-			f.Order, blockTimes = append(f.Order, record.Block{}), append(blockTimes, at.Milliseconds())
+			f.Order, blockTimes = append(f.Order, record.Block{Commit: chain.Commit{Time: testkit.StartTime.Add(at)}}), append(blockTimes, at.Milliseconds())
 			for len(f.Submissions) < run.Workload.Len() && run.Workload.GetTime(len(f.Submissions)) < at {
 				f.addSubmission(at)
 			}
@@ -74,7 +75,7 @@ func newFixture(t *testing.T) *fixture {
 	for index := range run.Plan.Nodes {
 		f.Nodes = append(f.Nodes, record.NodeSummary{
 			Node: index, Digests: digests(), Evidence: []record.Evidence{{Validator: bomberNode}},
-			Accounts: []record.Account{{Index: busiest, Height: chain.Height(len(f.Order)), Balance: f.balances[busiest], Nonce: uint64(f.nonces[busiest])}},
+			Accounts: []record.Account{{Index: busiest, Height: chain.Height(len(f.Order)), Balance: f.balances[busiest], HistoryCount: f.historyCounts[busiest]}},
 		})
 	}
 	for index, planned := range run.Plan.ReaderList {
@@ -93,21 +94,21 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) addSubmission(at time.Duration) {
 	index := len(f.Submissions)
 	submission := f.Workload.GetSubmission(index)
-	sent := record.Submission{Nonce: f.nonces[submission.Sender]}
+	sent := record.Submission{ExpiresAt: uint32(testkit.StartTime.Add(at + 30*time.Second).ToSeconds())}
 	switch submission.Kind {
 	case workload.KindReplay:
 		sent = f.Submissions[submission.Original]
-	case workload.KindDoubleSpend:
-		sent.Nonce, sent.Result = f.Submissions[submission.Original].Nonce, record.ResultStaleNonce
-	case workload.KindNonceGap:
-		sent.Nonce, sent.Result = uint32(submission.GapNonce), record.ResultUnfinished
+	case workload.KindMistimed:
+		sent.ExpiresAt, sent.Result = sent.ExpiresAt-30, record.ResultExpired
 	case workload.KindBadSignature:
 		sent.Result = record.ResultInvalid
 	default:
 		block := &f.Order[len(f.Order)-1]
 		sent.Result, sent.Threshold, sent.Height, sent.Position = record.ResultFinal, chain.NetworkThreshold, uint32(len(f.Order)), uint32(len(block.Entries))
+		f.balances[submission.Sender] -= f.Network.Parameters.TransferFee
+		f.historyCounts[submission.Sender]++
 		switch {
-		case submission.Kind == workload.KindOverdraft:
+		case submission.Amount > f.balances[submission.Sender]:
 			sent.Outcome = transfer.InsufficientFunds
 		case submission.Amount < f.Network.Parameters.MinimumBalance:
 			sent.Outcome = transfer.BelowMinimumBalance
@@ -115,9 +116,11 @@ func (f *fixture) addSubmission(at time.Duration) {
 			sent.Outcome = transfer.Applied
 			f.balances[submission.Sender] -= submission.Amount
 			f.balances[submission.Recipient] += submission.Amount
+			if submission.Recipient != submission.Sender {
+				f.historyCounts[submission.Recipient]++
+			}
 		}
-		f.nonces[submission.Sender]++
-		block.Entries = append(block.Entries, record.Entry{Index: uint32(index), Nonce: sent.Nonce, Outcome: sent.Outcome})
+		block.Entries = append(block.Entries, record.Entry{Index: uint32(index), ExpiresAt: sent.ExpiresAt, Outcome: sent.Outcome})
 	}
 	sent.Index, sent.EndMillis = uint32(index), uint32((at - f.Workload.GetTime(index)).Milliseconds())
 	f.Submissions = append(f.Submissions, sent)
@@ -151,21 +154,21 @@ func (f *fixture) sealOrder() {
 		block := &f.Order[index]
 		var leaves []chain.Hash
 		for _, entry := range block.Entries {
-			unsigned := f.Book.BuildTransfer(f.Workload.GetSubmission(int(entry.Index)), uint64(entry.Nonce))
+			unsigned := f.Book.BuildTransfer(f.Workload.GetSubmission(int(entry.Index)), entry.ExpiresAt)
 			if entry.Foreign != nil {
 				unsigned = *entry.Foreign
 			}
 			leaves = append(leaves, transfer.HashLeaf(unsigned.ComputeID(f.ChainID), entry.Outcome))
 		}
-		block.Commit = chain.Commit{Height: previous.Height + 1, Previous: previous.ComputeHash(), OutcomeCount: uint32(len(leaves)), OutcomeRoot: transfer.ReduceToRoot(leaves)}
+		block.Commit = chain.Commit{IsExtended: true, Time: block.Commit.Time, Height: previous.Height + 1, Previous: previous.ComputeHash(), OutcomeCount: uint32(len(leaves)), OutcomeRoot: transfer.ReduceToRoot(leaves)}
 		previous = block.Commit
 	}
 }
 
-// findSubmission returns the last uncontested submission of kind.
+// findSubmission returns the last submission of kind.
 func (f *fixture) findSubmission(kind workload.Kind) *record.Submission {
 	index := len(f.Submissions) - 1
-	for f.Workload.GetKind(index) != kind || f.Workload.IsContested(index) {
+	for f.Workload.GetKind(index) != kind {
 		index--
 	}
 	return &f.Submissions[index]
@@ -176,7 +179,7 @@ func (f *fixture) getEntry(sent *record.Submission) *record.Entry {
 }
 
 func (f *fixture) appendEntry(entry record.Entry) {
-	f.Order = append(f.Order, record.Block{Entries: []record.Entry{entry}})
+	f.Order = append(f.Order, record.Block{Commit: f.Order[len(f.Order)-1].Commit, Entries: []record.Entry{entry}})
 	f.sealOrder()
 }
 

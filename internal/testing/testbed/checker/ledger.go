@@ -1,41 +1,74 @@
 package checker
 
 import (
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
 )
 
-// ledger is the checker's own model of the accounts, by workload account index.
+type account struct{ balance, historyCount uint64 }
+
+// ledger is the checker's own model of the accounts, by workload account index. Every debit is
+// another account's credit, so nodes that agree with it keep the supply constant.
 type ledger struct {
-	balances, nonces []uint64
-	// createdBalances holds the accounts that transfers created. They never send.
-	createdBalances map[int]uint64
-	minimumBalance  uint64
+	funded []account
+	// created holds the treasury and the accounts that transfers created. They never send.
+	created    map[int]*account
+	parameters chain.Parameters
 }
 
-func newLedger(balances []uint64, minimumBalance uint64) *ledger {
-	return &ledger{balances: balances, nonces: make([]uint64, len(balances)), createdBalances: map[int]uint64{}, minimumBalance: minimumBalance}
+func newLedger(balances []uint64, parameters chain.Parameters) *ledger {
+	l := &ledger{funded: make([]account, len(balances)), created: map[int]*account{workload.TreasuryAccount: {}}, parameters: parameters}
+	for index, balance := range balances {
+		l.funded[index].balance = balance
+	}
+	return l
 }
 
-// executeTransfer consumes the sender's nonce and returns the outcome that the rules require.
-func (l *ledger) executeTransfer(sender, recipient int, amount uint64) transfer.Outcome {
-	l.nonces[sender]++
-	if amount > l.balances[sender] {
+// findAccount returns nil for an address without an account.
+func (l *ledger) findAccount(index int) *account {
+	if index >= 0 && index < len(l.funded) {
+		return &l.funded[index]
+	}
+	return l.created[index]
+}
+
+// executeTransfer returns the outcome that the rules require, or 0 if the sender cannot pay the fee.
+func (l *ledger) executeTransfer(senderIndex, recipientIndex int, amount uint64) transfer.Outcome {
+	sender, recipient, fee := l.findAccount(senderIndex), l.findAccount(recipientIndex), l.parameters.TransferFee
+	if sender.balance < fee {
+		return 0
+	}
+	sender.balance -= fee
+	sender.historyCount++
+	l.created[workload.TreasuryAccount].balance += fee
+	switch {
+	case amount > sender.balance:
 		return transfer.InsufficientFunds
-	}
-	if recipient < len(l.balances) {
-		l.balances[recipient] += amount
-	} else if _, exists := l.createdBalances[recipient]; exists || amount >= l.minimumBalance {
-		l.createdBalances[recipient] += amount
-	} else {
+	case recipient == nil && amount < l.parameters.MinimumBalance:
 		return transfer.BelowMinimumBalance
+	case recipient == nil:
+		recipient = new(account)
+		l.created[recipientIndex] = recipient
 	}
-	l.balances[sender] -= amount
+	if recipient != sender {
+		sender.balance -= amount
+		recipient.balance += amount
+		recipient.historyCount++
+	}
 	return transfer.Applied
 }
 
-func (l *ledger) getAccount(account int) (balance, nonce uint64) {
-	if account < 0 || account >= len(l.balances) {
-		return l.createdBalances[account], 0
+// finishBlock counts the treasury's entry for the fees of a block of entryCount transfers.
+func (l *ledger) finishBlock(entryCount int) {
+	if entryCount != 0 && l.parameters.TransferFee != 0 {
+		l.created[workload.TreasuryAccount].historyCount++
 	}
-	return l.balances[account], l.nonces[account]
+}
+
+func (l *ledger) getAccount(index int) account {
+	if found := l.findAccount(index); found != nil {
+		return *found
+	}
+	return account{}
 }

@@ -30,7 +30,7 @@ type measurements struct {
 func (c *checker) measureRun() {
 	m := &measurements{checker: c, blockTimes: c.listBlockTimes()}
 	for index := range c.submissions {
-		if sent := c.getDecidingSubmission(index); sent != nil && sent.Result == record.ResultFinal {
+		if sent := c.findMeasuredSubmission(index); sent != nil && sent.Result == record.ResultFinal {
 			m.finalTimes = append(m.finalTimes, c.Workload.GetTime(index)+sent.GetLatency())
 		}
 	}
@@ -78,14 +78,10 @@ func (c *checker) measureRun() {
 	c.listFaultPeriods()
 }
 
-// getDecidingSubmission returns the submission whose result counts for index, or nil if
-// index is not a valid transfer. Of a transfer and its double spend, the final one counts.
-func (c *checker) getDecidingSubmission(index int) *record.Submission {
-	if !c.Workload.GetKind(index).TakesNonce() {
+// findMeasuredSubmission returns the record of submission index, or nil unless it must be ordered.
+func (c *checker) findMeasuredSubmission(index int) *record.Submission {
+	if !c.Workload.GetKind(index).MustBeOrdered() {
 		return nil
-	}
-	if c.Workload.IsContested(index) && c.submissions[index+1].Result == record.ResultFinal {
-		return &c.submissions[index+1]
 	}
 	return &c.submissions[index]
 }
@@ -121,7 +117,7 @@ func selectTimes(times []time.Duration, from, to time.Duration) []time.Duration 
 func (m *measurements) measurePeriod(from, to time.Duration) (load report.Load) {
 	var latencies, refusalLatencies []report.Millis
 	for index, end := m.Workload.FindIndex(from), m.Workload.FindIndex(to); index < end; index++ {
-		sent := m.getDecidingSubmission(index)
+		sent := m.findMeasuredSubmission(index)
 		if sent == nil {
 			continue
 		}

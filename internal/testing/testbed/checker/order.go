@@ -9,8 +9,8 @@ import (
 
 // placement locates a submission in the order. Its height is 0 if the order does not have it.
 type placement struct {
-	height, position, nonce uint32
-	outcome                 transfer.Outcome
+	height, position, expiresAt uint32
+	outcome                     transfer.Outcome
 }
 
 type accountReading struct {
@@ -21,7 +21,7 @@ type accountReading struct {
 // replayOrder verifies the archive's hash chain and outcome roots, executes
 // every entry, and compares the accounts that nodes reported at each height.
 func (c *checker) replayOrder() {
-	c.ledger = newLedger(c.Workload.ListBalances(), c.Network.Parameters.MinimumBalance)
+	c.ledger = newLedger(c.Workload.ListBalances(), c.Network.Parameters)
 	c.placements = make([]placement, c.Workload.Len())
 	c.wallet.payment, c.wallet.exists = c.Workload.FindWalletPayment()
 	readings := map[chain.Height][]accountReading{}
@@ -45,6 +45,9 @@ func (c *checker) replayOrder() {
 		if block.Commit.Height != height || block.Commit.Previous != previous.ComputeHash() {
 			c.addViolation("P3", "broken_chain", "block %d of the archive has height %d and does not extend the block before it", height, block.Commit.Height)
 		}
+		if block.Commit.Time < previous.Time {
+			c.addViolation("P3", "time_decreased", "block %d has the time %d, expected at least %d", height, block.Commit.Time, previous.Time)
+		}
 		leaves = leaves[:0]
 		for position := range block.Entries {
 			entry := &block.Entries[position]
@@ -53,6 +56,7 @@ func (c *checker) replayOrder() {
 		if len(leaves) != int(block.Commit.OutcomeCount) || transfer.ReduceToRoot(leaves) != block.Commit.OutcomeRoot {
 			c.addViolation("P3", "wrong_outcome_root", "the %d entries at height %d do not match the commit", len(leaves), height)
 		}
+		c.ledger.finishBlock(len(leaves))
 		c.compareAccounts(readings[height])
 		previous = block.Commit
 		c.digests = append(c.digests, record.ComputeDigest(&previous))
@@ -78,22 +82,24 @@ func (c *checker) replayEntry(entry *record.Entry, height chain.Height, position
 		return entry.Foreign.ComputeID(c.Network.ChainID)
 	}
 	submission := c.Workload.GetSubmission(index)
-	if sent := &c.submissions[index]; submission.Kind == workload.KindBadSignature || sent.Result == record.ResultUnsent || sent.Nonce != entry.Nonce {
-		c.addViolation("P11", "forged_transfer", "entry %d at height %d is submission %d with nonce %d, which no client signed", position, height, index, entry.Nonce)
+	if sent := &c.submissions[index]; sent.ResignCount != 0 && entry.ExpiresAt < sent.ExpiresAt {
+		c.addViolation("P11", "expired_transfer_ordered", "entry %d at height %d is submission %d with the expiry %d, which its client saw proved", position, height, index, entry.ExpiresAt)
+	} else if submission.Kind == workload.KindBadSignature || sent.Result == record.ResultUnsent || sent.ExpiresAt != entry.ExpiresAt {
+		c.addViolation("P11", "forged_transfer", "entry %d at height %d is submission %d with the expiry %d, which no client signed", position, height, index, entry.ExpiresAt)
 	}
 	if earlier := c.placements[index]; earlier.height != 0 {
 		c.addViolation("P11", "duplicate_transfer", "submission %d is at heights %d and %d", index, earlier.height, height)
 	} else {
-		c.placements[index] = placement{height: uint32(height), position: uint32(position), nonce: entry.Nonce, outcome: entry.Outcome}
+		c.placements[index] = placement{height: uint32(height), position: uint32(position), expiresAt: entry.ExpiresAt, outcome: entry.Outcome}
 	}
-	c.executeEntry(submission, uint64(entry.Nonce), entry.Outcome, height, position)
-	unsigned := c.Book.BuildTransfer(submission, uint64(entry.Nonce))
+	c.executeEntry(submission, uint64(entry.ExpiresAt), entry.Outcome, height, position)
+	unsigned := c.Book.BuildTransfer(submission, entry.ExpiresAt)
 	return unsigned.ComputeID(c.Network.ChainID)
 }
 
-func (c *checker) executeEntry(submission workload.Submission, nonce uint64, outcome transfer.Outcome, height chain.Height, position int) {
-	if nextNonce := c.ledger.nonces[submission.Sender]; nonce != nextNonce {
-		c.addViolation("P11", "wrong_nonce", "entry %d at height %d has nonce %d, expected %d", position, height, nonce, nextNonce)
+func (c *checker) executeEntry(submission workload.Submission, expiresAt uint64, outcome transfer.Outcome, height chain.Height, position int) {
+	if second := c.order[height-1].Commit.Time.ToSeconds(); second >= expiresAt || second+c.Network.Parameters.GetExpiryWindowSeconds() < expiresAt {
+		c.addViolation("P11", "outside_window", "entry %d at height %d expires at %d, but its block is of the second %d", position, height, expiresAt, second)
 	}
 	if expected := c.ledger.executeTransfer(submission.Sender, submission.Recipient, submission.Amount); outcome != expected {
 		c.addViolation("P11", "wrong_outcome", "entry %d at height %d has outcome %s, expected %s", position, height, outcome, expected)
@@ -103,9 +109,9 @@ func (c *checker) executeEntry(submission workload.Submission, nonce uint64, out
 func (c *checker) compareAccounts(readings []accountReading) {
 	for _, reading := range readings {
 		c.report.CheckedAccountCount++
-		if balance, nonce := c.ledger.getAccount(reading.Index); reading.Balance != balance || reading.Nonce != nonce {
-			c.addViolation("P11", "wrong_balance", "%s has balance %d and nonce %d for account %d at height %d, expected %d and %d",
-				reading.nodeName, reading.Balance, reading.Nonce, reading.Index, reading.Height, balance, nonce)
+		if expected := c.ledger.getAccount(reading.Index); expected != (account{reading.Balance, reading.HistoryCount}) {
+			c.addViolation("P11", "wrong_balance", "%s has balance %d and history count %d for account %d at height %d, expected %d and %d",
+				reading.nodeName, reading.Balance, reading.HistoryCount, reading.Index, reading.Height, expected.balance, expected.historyCount)
 		}
 	}
 }

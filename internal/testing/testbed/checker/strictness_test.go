@@ -47,9 +47,10 @@ func (f *fixture) replaceKillByWipe() { f.Plan.Outages[0].Fault.Kind = scenario.
 // addWalletPayment orders one payment, and gives the wallet client one result for each of results.
 func (f *fixture) addWalletPayment(results ...record.Result) {
 	payment, _ := f.Workload.FindWalletPayment()
-	f.appendEntry(record.Entry{Outcome: transfer.Applied, Foreign: new(f.Book.BuildTransfer(payment, 0))})
+	expiresAt := uint32(f.Order[len(f.Order)-1].Commit.Time.ToSeconds() + 1)
+	f.appendEntry(record.Entry{Outcome: transfer.Applied, Foreign: new(f.Book.BuildTransfer(payment, expiresAt))})
 	for _, result := range results {
-		f.WalletPayments = append(f.WalletPayments, record.Submission{Result: result, Outcome: transfer.Applied, Height: uint32(len(f.Order))})
+		f.WalletPayments = append(f.WalletPayments, record.Submission{ExpiresAt: expiresAt, Result: result, Outcome: transfer.Applied, Height: uint32(len(f.Order))})
 	}
 }
 
@@ -124,11 +125,11 @@ var strictnessCases = []struct {
 	{"unmarked read after a wipe", "height_retracted", func(f *fixture) { f.replaceKillByWipe(); f.addRead(10100, 33, 1) }},
 	{"wrong balance during the run", "wrong_balance", func(f *fixture) { f.addRead(20100, 33, 42).Account = &record.Account{Height: 42} }},
 	{"final transfer denied after a kill", "transfer_retracted", func(f *fixture) { f.Denials = []record.Denial{{At: catchUpEnd, Node: restartingNode}} }},
-	{"wallet payment reported once", "", func(f *fixture) { f.addWalletPayment(record.ResultFinal, record.ResultStaleNonce) }},
+	{"wallet payment reported once", "", func(f *fixture) { f.addWalletPayment(record.ResultFinal, record.ResultExpired) }},
 	{"wallet payment without a result", "", func(f *fixture) { f.addWalletPayment(record.ResultUnfinished) }},
 	{"two wallet payments with one transfer", "wrong_payment_total", func(f *fixture) { f.addWalletPayment(record.ResultFinal, record.ResultFinal) }},
-	{"refused wallet payment arrives", "wrong_payment_total", func(f *fixture) { f.addWalletPayment(record.ResultStaleNonce) }},
-	{"replay of a final transfer is stale", "final_transfer_refused", func(f *fixture) { f.findSubmission(workload.KindReplay).Result = record.ResultStaleNonce }},
+	{"expired wallet payment arrives", "wrong_payment_total", func(f *fixture) { f.addWalletPayment(record.ResultExpired) }},
+	{"replay of a final transfer is expired", "expired_transfer_ordered", func(f *fixture) { f.findSubmission(workload.KindReplay).Result = record.ResultExpired }},
 	{"abandoned transfer is ordered", "refused_transfer_ordered", func(f *fixture) {
 		f.Plan.Clients.OnRefusal, getValid(f).Result = scenario.RefusalAbandon, record.ResultAbandoned
 	}},

@@ -56,7 +56,7 @@ func (c *checker) checkFinalResult(index int, submission workload.Submission) {
 		c.addViolation("P1", "final_beyond_archive", "submission %d was reported final at height %d, but the archive ends at %d", index, sent.Height, len(c.order))
 	case placed.height == 0:
 		c.addViolation("P1", "final_transfer_lost", "submission %d was reported final at height %d, but the order does not have it", index, sent.Height)
-	case placed != placement{height: sent.Height, position: sent.Position, nonce: sent.Nonce, outcome: sent.Outcome}:
+	case placed != placement{height: sent.Height, position: sent.Position, expiresAt: sent.ExpiresAt, outcome: sent.Outcome}:
 		c.addViolation("P1", "final_result_differs", "submission %d was reported %s at height %d, index %d, but the order has it %s at height %d, index %d",
 			index, sent.Outcome, sent.Height, sent.Position, placed.outcome, placed.height, placed.position)
 	}
@@ -64,32 +64,28 @@ func (c *checker) checkFinalResult(index int, submission workload.Submission) {
 
 func (c *checker) checkOtherResult(index int, submission workload.Submission) {
 	sent, placed := &c.submissions[index], c.placements[index]
-	nextNonce := c.ledger.nonces[submission.Sender]
-	isNonceUsed := uint64(sent.Nonce) < nextNonce
+	if submission.Kind == workload.KindReplay {
+		placed = c.placements[submission.Original]
+	}
+	isOrdered := placed.height != 0 && placed.expiresAt == sent.ExpiresAt
 	mayAbandon := c.Plan.Clients.OnRefusal == scenario.RefusalAbandon
 	addViolation := func(rule string) {
-		c.addViolation("P11", rule, "submission %d (%s, account %d, nonce %d, scheduled at %v) ended %s after %v; its height in the order is %d and the sender's next nonce is %d",
-			index, submission.Kind, submission.Sender, sent.Nonce, c.Workload.GetTime(index).Round(time.Millisecond), sent.Result, sent.GetLatency(), placed.height, nextNonce)
+		c.addViolation("P11", rule, "submission %d (%s, account %d, expiry %d, scheduled at %v) ended %s after %v; its height in the order is %d",
+			index, submission.Kind, submission.Sender, sent.ExpiresAt, c.Workload.GetTime(index).Round(time.Millisecond), sent.Result, sent.GetLatency(), placed.height)
 	}
 	switch {
-	case submission.Kind == workload.KindBadSignature:
+	case sent.Result == record.ResultExpired && isOrdered:
+		addViolation("expired_transfer_ordered")
+	case submission.Kind == workload.KindBadSignature || submission.Kind == workload.KindMistimed:
 		// A hostile or unavailable entry node may give any response but final.
 	case sent.Result == record.ResultInvalid:
 		addViolation("valid_transfer_refused")
-	case sent.Result == record.ResultStaleNonce && !isNonceUsed:
-		addViolation("unused_nonce_refused")
-	case submission.Kind == workload.KindReplay && sent.Result == record.ResultStaleNonce && c.placements[submission.Original].height != 0:
-		addViolation("final_transfer_refused")
-	case sent.Result == record.ResultAbandoned && mayAbandon && placed.height != 0:
+	case submission.Kind == workload.KindReplay:
+	case sent.Result == record.ResultAbandoned && mayAbandon && isOrdered:
 		addViolation("refused_transfer_ordered")
-	case submission.Kind == workload.KindReplay || submission.Kind == workload.KindNonceGap:
-	case sent.Result == record.ResultAbandoned && (mayAbandon || submission.Kind == workload.KindDoubleSpend):
-	case placed.height != 0:
+	case sent.Result == record.ResultAbandoned && mayAbandon:
+	case isOrdered:
 		addViolation("final_transfer_unreported")
-	case isNonceUsed:
-		// Another transfer took the nonce, and replayEntry has checked that a client signed it.
-	case mayAbandon && uint64(sent.Nonce) > nextNonce:
-		// The transfer waits for a nonce that its client abandoned.
 	default:
 		addViolation("transfer_not_finalized")
 	}

@@ -20,12 +20,12 @@ func (c *checker) replayWalletPayment(entry *record.Entry, height chain.Height, 
 	if !c.wallet.exists {
 		return false
 	}
-	expected := c.Book.BuildTransfer(c.wallet.payment, entry.Foreign.Nonce)
-	if expected.Signature = entry.Foreign.Signature; expected != *entry.Foreign {
+	expected := c.Book.BuildTransfer(c.wallet.payment, uint32(entry.Foreign.ExpiresAt))
+	if expected.PaymentID, expected.Signature = entry.Foreign.PaymentID, entry.Foreign.Signature; expected != *entry.Foreign {
 		return false
 	}
-	c.executeEntry(c.wallet.payment, expected.Nonce, entry.Outcome, height, position)
-	c.wallet.ordered = append(c.wallet.ordered, placement{uint32(height), uint32(position), uint32(expected.Nonce), entry.Outcome})
+	c.executeEntry(c.wallet.payment, expected.ExpiresAt, entry.Outcome, height, position)
+	c.wallet.ordered = append(c.wallet.ordered, placement{uint32(height), uint32(position), uint32(expected.ExpiresAt), entry.Outcome})
 	return true
 }
 
@@ -41,7 +41,7 @@ func (c *checker) checkWalletPayments() {
 	}
 	isReported := map[placement]bool{}
 	for index, sent := range c.wallet.results {
-		placed := placement{sent.Height, sent.Position, sent.Nonce, sent.Outcome}
+		placed := placement{sent.Height, sent.Position, sent.ExpiresAt, sent.Outcome}
 		switch {
 		case sent.Result == record.ResultUnfinished:
 			unknownCount++

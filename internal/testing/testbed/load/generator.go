@@ -1,7 +1,7 @@
 package load
 
 import (
-	"slices"
+	"math"
 	"sync"
 	"time"
 
@@ -13,8 +13,12 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
 )
 
-// irregularTimeout ends the submissions that need not become final.
-const irregularTimeout = 5 * time.Second
+const (
+	// irregularTimeout ends the submissions that need not become final.
+	irregularTimeout = 5 * time.Second
+	// earlyLead is the time from the end of the run to the expiry of a transfer that is not valid yet.
+	earlyLead = 24 * time.Hour
+)
 
 // submitFunction has the contract of client.Client.SubmitAsync.
 type submitFunction func(client.Transfer, client.SubmitOptions, func(client.Result))
@@ -22,25 +26,25 @@ type submitFunction func(client.Transfer, client.SubmitOptions, func(client.Resu
 // generator is the state that the signers share.
 type generator struct {
 	*record.Run
-	submit  submitFunction
-	pending sync.WaitGroup
-	// results is indexed like the workload, and nextNonces by account. An element
-	// belongs to the signer of its sender; the result fields pass to the callback.
-	results    []record.Submission
-	nextNonces []uint32
+	submit submitFunction
+	// getBlockTime returns a recent certified block time without waiting.
+	getBlockTime func() time.Time
+	pending      sync.WaitGroup
+	// results and firstExpiries are indexed like the workload. An element belongs
+	// to the signer of its sender; that of results passes to the callback.
+	results       []record.Submission
+	firstExpiries []uint32
 
 	// lock guards the remaining fields.
-	lock sync.Mutex
-	// abandonedNonces has each sender's reusable nonces in descending order.
-	abandonedNonces map[int][]uint32
-	reasonCounts    map[string]int
-	highestHeight   chain.Height
+	lock          sync.Mutex
+	reasonCounts  map[string]int
+	highestHeight chain.Height
 }
 
-func newGenerator(run *record.Run, submit submitFunction) *generator {
+func newGenerator(run *record.Run, submit submitFunction, getBlockTime func() time.Time) *generator {
 	return &generator{
-		Run: run, submit: submit, results: make([]record.Submission, run.Workload.Len()), nextNonces: make([]uint32, run.Workload.AccountCount),
-		abandonedNonces: map[int][]uint32{}, reasonCounts: map[string]int{},
+		Run: run, submit: submit, getBlockTime: getBlockTime, reasonCounts: map[string]int{},
+		results: make([]record.Submission, run.Workload.Len()), firstExpiries: make([]uint32, run.Workload.Len()),
 	}
 }
 
@@ -48,65 +52,50 @@ func newGenerator(run *record.Run, submit submitFunction) *generator {
 func (g *generator) sendBatches(batches <-chan []scheduledSubmission) {
 	for batch := range batches {
 		for _, submission := range batch {
-			if g.GetOffset() < g.Plan.Duration+workload.SendGrace {
-				g.sendSubmission(submission)
+			if g.GetOffset() >= g.Plan.Duration+workload.SendGrace {
+				continue
 			}
+			expiresAt := g.chooseExpiry(submission.Submission, g.getBlockTime())
+			g.firstExpiries[submission.index] = expiresAt
+			g.pending.Add(1)
+			g.sendTransfer(submission, expiresAt)
 		}
 	}
 }
 
-func (g *generator) sendSubmission(submission scheduledSubmission) {
+func (g *generator) chooseExpiry(submission workload.Submission, blockTime time.Time) uint32 {
+	switch {
+	case submission.Kind == workload.KindReplay:
+		return g.firstExpiries[submission.Original]
+	case submission.Kind != workload.KindMistimed:
+		return uint32(blockTime.Unix()) + uint32(g.Network.Parameters.GetExpiryWindowSeconds()/2)
+	case submission.IsEarly:
+		return uint32(g.Start.Add(g.Plan.Duration + earlyLead).Unix())
+	}
+	return uint32(blockTime.Unix())
+}
+
+func (g *generator) sendTransfer(submission scheduledSubmission, expiresAt uint32) {
 	result := &g.results[submission.index]
-	result.Index, result.Nonce = uint32(submission.index), g.chooseNonce(submission.Submission)
-	signed := g.Book.BuildTransfer(submission.Submission, uint64(result.Nonce))
+	result.Index, result.ExpiresAt = uint32(submission.index), expiresAt
+	signed := g.Book.BuildTransfer(submission.Submission, expiresAt)
 	signed.Sign(g.Network.ChainID, g.Book.GetSigner(submission.Sender))
 	now := g.GetOffset()
 	options := client.SubmitOptions{Timeout: max(g.Plan.Duration+g.Plan.Drain-now, time.Millisecond)}
 	if g.Plan.Clients.OnRefusal == scenario.RefusalAbandon {
 		options.MaxRefusals = 1
 	}
-	switch submission.Kind {
-	case workload.KindBadSignature:
+	if submission.Kind == workload.KindBadSignature {
 		signed.Signature[submission.index%len(signed.Signature)] ^= 1
-		fallthrough
-	case workload.KindNonceGap, workload.KindReplay:
+	}
+	if !submission.Kind.MustBeOrdered() {
 		options.Timeout, options.MaxRefusals = min(options.Timeout, irregularTimeout), 1
 	}
-	result.SendMillis = g.getElapsedMillis(submission.index, now)
-	g.pending.Add(1)
-	index, sender, takesNonce := submission.index, submission.Sender, submission.Kind.TakesNonce()
-	g.submit(client.Transfer(signed), options, func(response client.Result) { g.recordResponse(index, sender, takesNonce, &response) })
-}
-
-func (g *generator) chooseNonce(submission workload.Submission) uint32 {
-	switch submission.Kind {
-	case workload.KindReplay, workload.KindDoubleSpend:
-		return g.results[submission.Original].Nonce
-	case workload.KindNonceGap:
-		return uint32(submission.GapNonce)
-	case workload.KindBadSignature:
-		return g.nextNonces[submission.Sender]
+	if result.ResignCount == 0 {
+		result.SendMillis = g.getElapsedMillis(submission.index, now)
 	}
-	if nonce, exists := g.takeAbandonedNonce(submission.Sender); exists {
-		return nonce
-	}
-	g.nextNonces[submission.Sender]++
-	return g.nextNonces[submission.Sender] - 1
-}
-
-func (g *generator) takeAbandonedNonce(sender int) (nonce uint32, exists bool) {
-	g.lock.Lock()
-	defer g.lock.Unlock()
-	nonces := g.abandonedNonces[sender]
-	switch len(nonces) {
-	case 0:
-		return 0, false
-	case 1:
-		delete(g.abandonedNonces, sender)
-	default:
-		g.abandonedNonces[sender] = nonces[:len(nonces)-1]
-	}
-	return nonces[len(nonces)-1], true
+	index := submission.index
+	g.submit(client.Transfer(signed), options, func(response client.Result) { g.handleResponse(index, &response) })
 }
 
 // getElapsedMillis returns the time from the scheduled time of submission index to now, rounded up.
@@ -114,33 +103,42 @@ func (g *generator) getElapsedMillis(index int, now time.Duration) uint32 {
 	return uint32(max(0, now-g.Workload.GetTime(index)+time.Millisecond-1).Milliseconds())
 }
 
-func (g *generator) recordResponse(index, sender int, takesNonce bool, response *client.Result) {
-	defer g.pending.Done()
+// handleResponse signs an expired payment again, and records any other result.
+func (g *generator) handleResponse(index int, response *client.Result) {
 	result := &g.results[index]
+	if response.Status == client.StatusExpired && g.Workload.GetKind(index).MustBeOrdered() && result.ResignCount < math.MaxUint8 {
+		result.ResignCount++
+		submission, blockTime := g.Workload.GetSubmission(index), g.getBlockTime()
+		if response.Time.After(blockTime) {
+			blockTime = response.Time
+		}
+		// The client's callbacks must not wait for a signature.
+		go g.sendTransfer(scheduledSubmission{submission, index}, g.chooseExpiry(submission, blockTime))
+		return
+	}
+	defer g.pending.Done()
 	result.EndMillis, result.Result = g.getElapsedMillis(index, g.GetOffset()), classifyResponse(response)
 	g.lock.Lock()
 	defer g.lock.Unlock()
-	if result.Result == record.ResultFinal {
-		result.Outcome, result.Threshold, result.Height, result.Position = transfer.Outcome(response.Outcome), response.Threshold, uint32(response.Height), response.Index
-		g.highestHeight = max(g.highestHeight, response.Height)
+	if result.ResignCount != 0 {
+		g.reasonCounts["signed_again"] += int(result.ResignCount)
+	}
+	if result.Result != record.ResultFinal {
+		g.reasonCounts[string(response.Status)+"_"+string(response.Reason)]++
 		return
 	}
-	g.reasonCounts[string(response.Status)+"_"+string(response.Reason)]++
-	if result.Result == record.ResultAbandoned && takesNonce && g.Plan.Clients.OnRefusal == scenario.RefusalAbandon {
-		nonces := g.abandonedNonces[sender]
-		position, _ := slices.BinarySearchFunc(nonces, result.Nonce, func(element, target uint32) int { return int(target) - int(element) })
-		g.abandonedNonces[sender] = slices.Insert(nonces, position, result.Nonce)
-	}
+	result.Outcome, result.Threshold, result.Height, result.Position = transfer.Outcome(response.Outcome), response.Threshold, uint32(response.Height), response.Index
+	g.highestHeight = max(g.highestHeight, response.Height)
 }
 
 func classifyResponse(response *client.Result) record.Result {
 	switch {
 	case response.Status == client.StatusFinal:
 		return record.ResultFinal
+	case response.Status == client.StatusExpired:
+		return record.ResultExpired
 	case response.Status != client.StatusRefused:
 		return record.ResultUnfinished
-	case response.Reason == client.ReasonStaleNonce:
-		return record.ResultStaleNonce
 	case response.Reason.IsRetryable():
 		return record.ResultAbandoned
 	default:

@@ -40,6 +40,10 @@ func Run(ctx context.Context, run *record.Run, clientIndex int, recorder *record
 	defer cancel()
 	closeSubmitter := sync.OnceFunc(submitter.closeClients)
 	defer closeSubmitter()
+	clock, err := startBlockClock(runContext, run, submitter.timeSource)
+	if err != nil {
+		return err
+	}
 	readers, err := startReaders(runContext, run, clientIndex, recorder)
 	if err != nil {
 		return err
@@ -50,7 +54,7 @@ func Run(ctx context.Context, run *record.Run, clientIndex int, recorder *record
 	if clientIndex == 0 {
 		wallet.Go(func() error { return sendWalletPayments(walletContext, run, recorder) })
 	}
-	generator := newGenerator(run, submitter.submitTransfer)
+	generator := newGenerator(run, submitter.submitTransfer, clock.getTime)
 	generator.sendAll(runContext, clientIndex)
 	defer context.AfterFunc(runContext, closeSubmitter)()
 	generator.pending.Wait()

@@ -13,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record/recordtest"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // The scenario has 1,000 submissions in its first 100 s and none in the hour after them.
@@ -24,6 +25,10 @@ accounts: {count: 1000}
 load: {rate: 10, changes: [{at: 100s, rate: 0}]}
 `
 
+var blockTime = time.Unix(1_700_000_000, 0)
+
+func getBlockTime() time.Time { return blockTime }
+
 // newOverdueRun returns a run whose submissions are all due, so that the test does not wait.
 func newOverdueRun(t *testing.T, clientSettings string) *record.Run {
 	run := recordtest.NewRun(t, scenarioPrefix+"clients: "+clientSettings)
@@ -32,7 +37,7 @@ func newOverdueRun(t *testing.T, clientSettings string) *record.Run {
 }
 
 func TestGeneratorSendsEveryKindWithoutWaitingForResponses(t *testing.T) {
-	run := newOverdueRun(t, "{misbehavior: {replays_percent: 5, double_spends_percent: 5, overdrafts_percent: 5, nonce_gaps_percent: 5, bad_signatures_percent: 5, new_accounts_percent: 5}}")
+	run := newOverdueRun(t, "{misbehavior: {replays_percent: 5, double_spends_percent: 5, overdrafts_percent: 5, mistimed_percent: 5, bad_signatures_percent: 5, new_accounts_percent: 5}}")
 	var lock sync.Mutex
 	var callbacks []func(client.Result)
 	sendCounts := map[client.Transfer]int{}
@@ -41,7 +46,7 @@ func TestGeneratorSendsEveryKindWithoutWaitingForResponses(t *testing.T) {
 		defer lock.Unlock()
 		callbacks = append(callbacks, deliver)
 		sendCounts[signed]++
-	})
+	}, getBlockTime)
 	generator.sendAll(t.Context(), 0)
 	if len(callbacks) != run.Workload.Len() {
 		t.Fatalf("sent %d transfers before the first response, expected %d", len(callbacks), run.Workload.Len())
@@ -49,22 +54,14 @@ func TestGeneratorSendsEveryKindWithoutWaitingForResponses(t *testing.T) {
 	for _, deliver := range callbacks {
 		deliver(client.Result{Status: client.StatusFinal, Height: 7})
 	}
-	kindCounts, nextNonces := map[workload.Kind]int{}, map[int]uint32{}
+	kindCounts := map[workload.Kind]int{}
 	for index, result := range generator.results {
 		submission := run.Workload.GetSubmission(index)
 		kindCounts[submission.Kind]++
-		expectedNonce := nextNonces[submission.Sender]
-		switch submission.Kind {
-		case workload.KindReplay, workload.KindDoubleSpend:
-			expectedNonce = generator.results[submission.Original].Nonce
-		case workload.KindNonceGap:
-			expectedNonce = uint32(submission.GapNonce)
-		}
-		if submission.Kind.TakesNonce() {
-			nextNonces[submission.Sender]++
-		}
-		if result.Nonce != expectedNonce || result.Height != 7 || result.GetLatency() < 100*time.Second-run.Workload.GetTime(index) {
-			t.Fatalf("submission %d (%s) has result %+v, expected nonce %d, height 7 and a latency from its scheduled time", index, submission.Kind, result, expectedNonce)
+		built, now := run.Book.BuildTransfer(submission, result.ExpiresAt), types.NewTimestamp(blockTime)
+		isMistimed := built.IsExpired(now) || built.IsEarly(now, run.Network.Parameters.GetExpiryWindowSeconds())
+		if isMistimed != (submission.Kind == workload.KindMistimed) || result.Height != 7 || result.GetLatency() < 100*time.Second-run.Workload.GetTime(index) {
+			t.Fatalf("submission %d (%s) has result %+v, expected an expiry that suits its kind, height 7 and a latency from its scheduled time", index, submission.Kind, result)
 		}
 	}
 	badSignatureCount, verifier := 0, sigverify.New()
@@ -84,7 +81,7 @@ func TestGeneratorSendsItsWholeScheduleInVirtualTime(t *testing.T) {
 		run.Start = time.Now()
 		generator := newGenerator(run, func(_ client.Transfer, _ client.SubmitOptions, deliver func(client.Result)) {
 			deliver(client.Result{Status: client.StatusFinal})
-		})
+		}, getBlockTime)
 		generator.sendAll(t.Context(), 0)
 		for index := range 300 {
 			if result := generator.results[index].Result; result != record.ResultFinal {
@@ -94,26 +91,39 @@ func TestGeneratorSendsItsWholeScheduleInVirtualTime(t *testing.T) {
 	})
 }
 
-func TestAbandonedNonceIsReused(t *testing.T) {
+func TestRefusedTransferIsAbandoned(t *testing.T) {
 	run := newOverdueRun(t, "{on_refusal: abandon}")
-	var lock sync.Mutex
-	nextNonces := map[chain.PublicKey]uint64{}
 	generator := newGenerator(run, func(signed client.Transfer, options client.SubmitOptions, deliver func(client.Result)) {
-		lock.Lock()
-		defer lock.Unlock()
-		if signed.Nonce != nextNonces[signed.Sender] || options.MaxRefusals != 1 {
-			t.Errorf("nonce is %d and MaxRefusals is %d, expected %d and 1", signed.Nonce, options.MaxRefusals, nextNonces[signed.Sender])
+		if options.MaxRefusals != 1 {
+			t.Errorf("MaxRefusals is %d, expected 1", options.MaxRefusals)
 		}
 		if signed.Amount%2 == 0 {
 			deliver(client.Result{Status: client.StatusRefused, Reason: client.ReasonOverloaded})
 			return
 		}
-		nextNonces[signed.Sender]++
 		deliver(client.Result{Status: client.StatusFinal})
-	})
+	}, getBlockTime)
 	generator.sendAll(t.Context(), 0)
 	if count := generator.reasonCounts["refused_overloaded"]; count != 500 {
 		t.Errorf("counted %d refusals, expected 500", count)
+	}
+}
+
+func TestExpiredPaymentIsSignedAgainFromTheTimeOfItsProof(t *testing.T) {
+	run, proofTime := newOverdueRun(t, "{}"), blockTime.Add(100*time.Second)
+	generator := newGenerator(run, func(signed client.Transfer, _ client.SubmitOptions, deliver func(client.Result)) {
+		if int64(signed.ExpiresAt) <= proofTime.Unix() {
+			deliver(client.Result{Status: client.StatusExpired, Time: proofTime})
+			return
+		}
+		deliver(client.Result{Status: client.StatusFinal})
+	}, getBlockTime)
+	generator.sendAll(t.Context(), 0)
+	generator.pending.Wait()
+	for index, result := range generator.results {
+		if result.Result != record.ResultFinal || result.ResignCount != 1 || int64(result.ExpiresAt) != proofTime.Unix()+30 {
+			t.Fatalf("submission %d has result %+v, expected final after one further signature", index, result)
+		}
 	}
 }
 
@@ -124,7 +134,7 @@ func TestClientHostsPartitionTheWorkload(t *testing.T) {
 	for clientIndex := range run.Plan.ClientCount {
 		generator := newGenerator(run, func(_ client.Transfer, _ client.SubmitOptions, deliver func(client.Result)) {
 			deliver(client.Result{Status: client.StatusUnknown})
-		})
+		}, getBlockTime)
 		generator.sendAll(t.Context(), clientIndex)
 		for index, result := range generator.results {
 			if result.Result == record.ResultUnfinished {

@@ -15,7 +15,9 @@ import (
 type submitter struct {
 	settings scenario.Clients
 	// clients has one client of all validators for scenario.EntryFailover, and otherwise one per entry node.
-	clients     []*client.Client
+	clients []*client.Client
+	// timeSource is a client of all validators.
+	timeSource  *client.Client
 	isClosed    atomic.Bool
 	resentCount atomic.Int64
 }
@@ -44,7 +46,13 @@ func newSubmitter(run *record.Run, clientIndex int) (*submitter, error) {
 		}
 		s.clients = append(s.clients, created)
 	}
-	return s, nil
+	if s.settings.Entry == scenario.EntryFailover {
+		s.timeSource = s.clients[0]
+		return s, nil
+	}
+	var err error
+	s.timeSource, err = client.New(client.Config{Nodes: validatorURLs, Network: run.BuildClientNetwork()})
+	return s, err
 }
 
 // submitTransfer is a submitFunction.
@@ -57,7 +65,7 @@ func (s *submitter) submitTransfer(signed client.Transfer, options client.Submit
 	attempt := client.SubmitOptions{Timeout: min(options.Timeout, s.settings.ResendTimeout), MaxRefusals: 1}
 	s.clients[rand.N(len(s.clients))].SubmitAsync(signed, attempt, func(result client.Result) {
 		isRefused := result.Status == client.StatusRefused
-		isDecided := result.Status == client.StatusFinal || (isRefused && (!result.Reason.IsRetryable() || options.MaxRefusals > 0))
+		isDecided := result.IsTerminal() || (isRefused && (!result.Reason.IsRetryable() || options.MaxRefusals > 0))
 		remainingTime := time.Until(deadline) - s.settings.RetryDelay
 		if isDecided || remainingTime <= 0 || s.isClosed.Load() {
 			deliver(result)
@@ -72,6 +80,7 @@ func (s *submitter) submitTransfer(signed client.Transfer, options client.Submit
 
 func (s *submitter) closeClients() {
 	s.isClosed.Store(true)
+	s.timeSource.Close()
 	for _, opened := range s.clients {
 		opened.Close()
 	}

@@ -12,7 +12,7 @@ import (
 const walletPaymentInterval = 100 * time.Millisecond
 
 // sendWalletPayments repeats one payment until the end of the load or of ctx. Each comes from a new wallet, as from
-// a new process, so an outdated nonce would give two payments one id, and both the result of the first.
+// a new process, so wallets that derived the id from the payment would give two of them the result of the first.
 func sendWalletPayments(ctx context.Context, run *record.Run, recorder *record.Recorder) error {
 	payment, exists := run.Workload.FindWalletPayment()
 	if !exists {
@@ -32,7 +32,7 @@ func sendWalletPayments(ctx context.Context, run *record.Run, recorder *record.R
 		}
 		recorder.Update(func(host *record.Host) {
 			host.WalletPayments = append(host.WalletPayments, record.Submission{
-				Nonce: uint32(result.Transfer.Nonce), Result: classifyResponse(&result), Outcome: transfer.Outcome(result.Outcome),
+				ExpiresAt: uint32(result.Transfer.ExpiresAt), Result: classifyResponse(&result), Outcome: transfer.Outcome(result.Outcome),
 				Threshold: result.Threshold, Height: uint32(result.Height), Position: result.Index,
 			})
 		})

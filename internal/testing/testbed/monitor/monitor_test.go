@@ -33,9 +33,9 @@ func TestCompactBlockExposesAlteredTransfers(t *testing.T) {
 	}
 	block.Entries[2].Transfer.Signature[40] ^= 1
 	expected := []record.Entry{
-		{Index: 10, Nonce: 4, Outcome: transfer.Applied},
+		{Index: 10, ExpiresAt: 4, Outcome: transfer.Applied},
 		{Outcome: transfer.Applied, Foreign: (*transfer.Transfer)(block.Entries[1].Transfer)},
-		{Index: 12, Nonce: 4, Outcome: transfer.Applied, HasBadSignature: true},
+		{Index: 12, ExpiresAt: 4, Outcome: transfer.Applied, HasBadSignature: true},
 	}
 	if entries := reader.compactBlock(block, sigverify.New()).Entries; !reflect.DeepEqual(entries, expected) {
 		t.Errorf("entries are %+v, expected %+v", entries, expected)

@@ -66,11 +66,11 @@ func (r *orderReader) compactBlock(block *client.Block, verifier chain.Verifier)
 		}
 		checks[position] = []chain.SignatureCheck{signed.GetSignatureCheck(id)}
 		compact.Entries[position] = record.Entry{Outcome: transfer.Outcome(entry.Outcome), Foreign: signed}
-		if index, isInRange := r.Workload.GuessIndex(signed.Amount, signed.Recipient); isInRange && signed.Nonce <= math.MaxUint32 {
-			expected := r.Book.BuildTransfer(r.Workload.GetSubmission(index), signed.Nonce)
+		if index, isInRange := r.Workload.GuessIndex(signed.PaymentID); isInRange && signed.ExpiresAt <= math.MaxUint32 {
+			expected := r.Book.BuildTransfer(r.Workload.GetSubmission(index), uint32(signed.ExpiresAt))
 			expected.Signature = signed.Signature
 			if expected == *signed {
-				compact.Entries[position] = record.Entry{Index: uint32(index), Nonce: uint32(signed.Nonce), Outcome: transfer.Outcome(entry.Outcome)}
+				compact.Entries[position] = record.Entry{Index: uint32(index), ExpiresAt: uint32(signed.ExpiresAt), Outcome: transfer.Outcome(entry.Outcome)}
 			}
 		}
 	}

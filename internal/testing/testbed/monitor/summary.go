@@ -14,6 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
 )
 
 const (
@@ -116,8 +117,11 @@ func (m *Monitor) readAccounts(ctx context.Context, node *watchedNode, summary *
 	for rank := range min(rankCount, m.run.Workload.AccountCount) {
 		summary.Accounts = append(summary.Accounts, record.Account{Index: m.run.Workload.GetSenderAccount(rank)}, record.Account{Index: m.run.Workload.GetPayeeAccount(rank)})
 	}
+	if rankCount != 0 {
+		summary.Accounts = append(summary.Accounts, record.Account{Index: workload.TreasuryAccount})
+	}
 	var readers errgroup.Group
-	readers.SetLimit(2 * validatorRankCount)
+	readers.SetLimit(1 + 2*validatorRankCount)
 	for position := range summary.Accounts {
 		reading := &summary.Accounts[position]
 		readers.Go(func() error {
@@ -126,7 +130,7 @@ func (m *Monitor) readAccounts(ctx context.Context, node *watchedNode, summary *
 			if err != nil {
 				return fmt.Errorf("read account %d: %w", reading.Index, err)
 			}
-			reading.Height, reading.Balance, reading.Nonce = account.Height, account.Balance, account.Nonce
+			reading.Height, reading.Balance, reading.HistoryCount = account.Height, account.Balance, account.HistoryCount
 			return nil
 		})
 	}

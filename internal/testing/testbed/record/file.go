@@ -17,7 +17,7 @@ import (
 
 // A record file is the gzip stream of fileMagic, the JSON fields of Host, the submissions and the order.
 const (
-	fileMagic      = "bulrush record 1\n"
+	fileMagic      = "bulrush record 2\n"
 	fileExtension  = ".record"
 	maxDecodedSize = 2 << 30
 )

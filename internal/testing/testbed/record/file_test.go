@@ -20,13 +20,13 @@ func newSampleHost() Host {
 		Statuses: []Status{{At: 7, Node: 1, State: StateVoting, Era: 2, Round: 3, Height: 4}},
 		Nodes:    []NodeSummary{{Node: 1, Evidence: []Evidence{{Validator: 2, Era: 1}}}},
 		Submissions: []Submission{
-			{Index: math.MaxUint32, Nonce: math.MaxUint32, SendMillis: 1 << 31, Result: ResultAbandoned},
+			{Index: math.MaxUint32, ExpiresAt: math.MaxUint32, ResignCount: 3, SendMillis: 1 << 31, Result: ResultAbandoned},
 			{Index: 1, EndMillis: 420, Result: ResultFinal, Outcome: transfer.Applied, Threshold: 33, Height: 9, Position: 300},
 		},
 		Order: []Block{{Commit: chain.Commit{Height: 1}}, {Commit: chain.Commit{Height: 2}, Era: 1, Round: 2, Proposer: 299, Entries: []Entry{
-			{Index: 9, Nonce: 2, Outcome: transfer.Applied},
+			{Index: 9, ExpiresAt: 2, Outcome: transfer.Applied},
 			{Index: 4, Outcome: transfer.InsufficientFunds, HasBadSignature: true},
-			{Outcome: transfer.Applied, Foreign: &transfer.Transfer{Amount: 5, Nonce: 6}},
+			{Outcome: transfer.Applied, Foreign: &transfer.Transfer{Amount: 5, ExpiresAt: 6}},
 		}}},
 	}
 	host.Nodes[0].Digests.Append(&host.Order[1].Commit)

@@ -39,7 +39,7 @@ func (r *Run) SleepUntil(ctx context.Context, at time.Duration) bool {
 	}
 }
 
-// LosesData reports whether a validator returns from outage without its signing state, and so abstains for some eras.
+// LosesData reports whether a validator returns from outage without its signing state, and so needs a new lease.
 func LosesData(outage scenario.Outage) bool {
 	return outage.Fault.Kind == scenario.FaultWipe || outage.Fault.Kind == scenario.FaultRestoreDisk
 }
@@ -182,9 +182,9 @@ type Evidence struct {
 
 // Account is the state of one workload account as a node reported it.
 type Account struct {
-	Index          int
-	Height         chain.Height
-	Balance, Nonce uint64
+	Index                 int
+	Height                chain.Height
+	Balance, HistoryCount uint64
 }
 
 // Reader is what one entry of Plan.ReaderList received.

@@ -21,9 +21,9 @@ const (
 	ResultUnfinished
 	// ResultFinal means that a node reported the transfer final.
 	ResultFinal
-	// ResultStaleNonce is a refusal with api.ReasonStaleNonce.
-	ResultStaleNonce
-	// ResultInvalid is any other refusal that a retry cannot change.
+	// ResultExpired means that the client checked a proof of expiry, and did not sign again.
+	ResultExpired
+	// ResultInvalid is a refusal that a retry cannot change.
 	ResultInvalid
 	// ResultAbandoned is a retryable refusal after which the client stopped resending.
 	ResultAbandoned
@@ -31,13 +31,15 @@ const (
 )
 
 func (r Result) String() string {
-	return [...]string{"unsent", "unfinished", "final", "stale_nonce", "invalid", "abandoned"}[r]
+	return [...]string{"unsent", "unfinished", "final", "expired", "invalid", "abandoned"}[r]
 }
 
 // Submission is what a client sent and received. The workload gives the remaining fields of the transfer.
 type Submission struct {
 	Index uint32
-	Nonce uint32
+	// ExpiresAt is that of the last transfer. The ResignCount earlier ones expired with a proof.
+	ExpiresAt   uint32
+	ResignCount uint8
 	// SendMillis and EndMillis run from the scheduled time to the first attempt and to the result.
 	SendMillis, EndMillis uint32
 	Result                Result
@@ -63,9 +65,9 @@ type Block struct {
 
 // Entry is one transfer of the order.
 type Entry struct {
-	// Index and Nonce identify a submission of the workload, unless Foreign is set.
-	Index, Nonce uint32
-	Outcome      transfer.Outcome
+	// Index and ExpiresAt identify a submission of the workload, unless Foreign is set.
+	Index, ExpiresAt uint32
+	Outcome          transfer.Outcome
 	// HasBadSignature is set if the stored signature does not verify.
 	HasBadSignature bool
 	// Foreign is a transfer that no client of the run scheduled.
@@ -92,7 +94,8 @@ const maxUint32 uint32 = math.MaxUint32
 
 var submissionColumns = []column[Submission]{
 	newColumn(maxUint32, true, func(s *Submission) *uint32 { return &s.Index }),
-	newColumn(maxUint32, false, func(s *Submission) *uint32 { return &s.Nonce }),
+	newColumn(maxUint32, true, func(s *Submission) *uint32 { return &s.ExpiresAt }),
+	newColumn(math.MaxUint8, false, func(s *Submission) *uint8 { return &s.ResignCount }),
 	newColumn(maxUint32, true, func(s *Submission) *uint32 { return &s.SendMillis }),
 	newColumn(maxUint32, true, func(s *Submission) *uint32 { return &s.EndMillis }),
 	newColumn(resultCount-1, false, func(s *Submission) *Result { return &s.Result }),
@@ -104,7 +107,7 @@ var submissionColumns = []column[Submission]{
 
 var entryColumns = []column[Entry]{
 	newColumn(maxUint32, true, func(e *Entry) *uint32 { return &e.Index }),
-	newColumn(maxUint32, false, func(e *Entry) *uint32 { return &e.Nonce }),
+	newColumn(maxUint32, true, func(e *Entry) *uint32 { return &e.ExpiresAt }),
 	newColumn(math.MaxUint8, false, func(e *Entry) *transfer.Outcome { return &e.Outcome }),
 }
 

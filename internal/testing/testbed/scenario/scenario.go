@@ -108,7 +108,7 @@ type Load struct {
 type RateChange struct {
 	At   time.Duration `yaml:"at"`
 	Rate int           `yaml:"rate"`
-	// PayrollPercent is the share of these submissions that one sender makes, with consecutive nonces.
+	// PayrollPercent is the share of these submissions that one sender makes.
 	PayrollPercent int `yaml:"payroll_percent"`
 }
 
@@ -116,7 +116,7 @@ type RateChange struct {
 const (
 	// RefusalRetry resends a refused transfer until it is final.
 	RefusalRetry = "retry"
-	// RefusalAbandon drops a refused transfer and reuses its nonce.
+	// RefusalAbandon drops a refused transfer.
 	RefusalAbandon = "abandon"
 )
 
@@ -146,10 +146,11 @@ type Clients struct {
 
 // Misbehavior gives the percentage of scheduled submissions of each irregular kind.
 type Misbehavior struct {
-	Replays       float64 `yaml:"replays_percent"`
-	DoubleSpends  float64 `yaml:"double_spends_percent"`
-	Overdrafts    float64 `yaml:"overdrafts_percent"`
-	NonceGaps     float64 `yaml:"nonce_gaps_percent"`
+	Replays      float64 `yaml:"replays_percent"`
+	DoubleSpends float64 `yaml:"double_spends_percent"`
+	Overdrafts   float64 `yaml:"overdrafts_percent"`
+	// Mistimed transfers have expired or are not valid yet, half of them each.
+	Mistimed      float64 `yaml:"mistimed_percent"`
 	BadSignatures float64 `yaml:"bad_signatures_percent"`
 	// NewAccounts pay an address that has no account, half of them less than the minimum balance.
 	NewAccounts float64 `yaml:"new_accounts_percent"`
@@ -157,7 +158,7 @@ type Misbehavior struct {
 
 // ListPercentages returns the fields in their order of declaration.
 func (m Misbehavior) ListPercentages() []float64 {
-	return []float64{m.Replays, m.DoubleSpends, m.Overdrafts, m.NonceGaps, m.BadSignatures, m.NewAccounts}
+	return []float64{m.Replays, m.DoubleSpends, m.Overdrafts, m.Mistimed, m.BadSignatures, m.NewAccounts}
 }
 
 // ReaderGroup is a number of clients that each follow one node's order at Threshold.
@@ -290,7 +291,8 @@ func Parse(encoded []byte) (*Scenario, error) {
 	if err := decoder.Decode(scenario); errors.Is(err, io.EOF) {
 		return nil, errors.New("the file is empty, expected at least duration, groups and load")
 	} else if err != nil {
-		return nil, errors.New(unknownFieldPattern.ReplaceAllString(err.Error(), `unknown key "$1"`))
+		message := unknownFieldPattern.ReplaceAllString(err.Error(), `unknown key "$1"`)
+		return nil, errors.New(strings.ReplaceAll(message, `"nonce_gaps_percent"`, `"nonce_gaps_percent", which mistimed_percent replaces`))
 	}
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
 		return nil, errors.New("the file has content after its first YAML document")

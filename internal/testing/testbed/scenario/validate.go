@@ -158,8 +158,6 @@ func (s *Scenario) validateClients(v *validation) {
 	for _, percentage := range s.Clients.Misbehavior.ListPercentages() {
 		requireRange(v, "a percentage in clients.misbehavior", percentage, 0, 10)
 	}
-	v.requireCondition(s.Clients.OnRefusal != RefusalAbandon || s.Clients.Misbehavior.Replays+s.Clients.Misbehavior.DoubleSpends == 0,
-		"clients.on_refusal is %s, which reuses nonces, so replays_percent and double_spends_percent must be 0", RefusalAbandon)
 	for index, readers := range s.Readers {
 		requireRange(v, fmt.Sprintf("readers[%d].threshold", index), readers.Threshold, 1, chain.MaxThreshold)
 		requireRange(v, fmt.Sprintf("readers[%d].count", index), readers.Count, 1, 64)

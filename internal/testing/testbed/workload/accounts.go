@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -15,6 +17,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 const (
@@ -26,6 +29,9 @@ const (
 	// the longest run and keeps the supply below overdraftAmount.
 	topBalance = 1 << 47
 )
+
+// TreasuryAccount is the account index of the treasury.
+const TreasuryAccount = -1
 
 // Accounts derives the funded accounts, which depend only on the seed and their count.
 type Accounts struct {
@@ -57,10 +63,12 @@ func DeriveNodeKey(seed uint64, nodeIndex int) *keys.PrivateKey {
 func (a Accounts) ListBalances() []uint64 {
 	balances := make([]uint64, a.AccountCount)
 	for rank := range balances {
-		balances[a.GetSenderAccount(rank)] = topBalance / uint64(rank+1)
+		balances[a.GetSenderAccount(rank)] = getGenesisBalance(rank)
 	}
 	return balances
 }
+
+func getGenesisBalance(senderRank int) uint64 { return topBalance / uint64(senderRank+1) }
 
 // AccountsFile is a genesis accounts file in the cache.
 type AccountsFile struct {
@@ -121,6 +129,9 @@ func LoadAddressBook(workload *Workload, file AccountsFile) (*AddressBook, error
 
 // GetAddress returns the address of a Submission's Sender or Recipient.
 func (b *AddressBook) GetAddress(account int) chain.PublicKey {
+	if account == TreasuryAccount {
+		return transfer.TreasuryAddress
+	}
 	if account >= len(b.addresses) {
 		return b.workload.GetNewAddress(account - len(b.addresses))
 	}
@@ -143,6 +154,14 @@ func (b *AddressBook) GetSigner(account int) chain.Signer {
 }
 
 // BuildTransfer returns the unsigned transfer of submission.
-func (b *AddressBook) BuildTransfer(submission Submission, nonce uint64) transfer.Transfer {
-	return transfer.Transfer{Sender: b.GetAddress(submission.Sender), Recipient: b.GetAddress(submission.Recipient), Amount: submission.Amount, Nonce: nonce}
+func (b *AddressBook) BuildTransfer(submission Submission, expiresAt uint32) transfer.Transfer {
+	built := transfer.Transfer{
+		Sender: b.GetAddress(submission.Sender), Recipient: b.GetAddress(submission.Recipient), Amount: submission.Amount,
+		PaymentID: submission.PaymentID, ExpiresAt: uint64(expiresAt), MaxFee: b.workload.fee,
+	}
+	if submission.HasReference {
+		// Sixteen hex digits are a valid reference.
+		built.Reference, _ = types.NewReference(hex.EncodeToString(binary.BigEndian.AppendUint64(nil, mixBits(submission.PaymentID))))
+	}
+	return built
 }

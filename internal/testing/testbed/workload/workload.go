@@ -1,7 +1,7 @@
 // Package workload derives a run's keys, accounts and submissions from the
-// scenario and its seed. Every field of submission i but the nonce is a function
+// scenario and its seed. Every field of submission i but the expiry is a function
 // of (seed, i), so each client host computes its own share, and records hold
-// indexes in place of transfers. The amount encodes i, which lets a reader of
+// indexes in place of transfers. The payment id encodes i, which lets a reader of
 // the finalized order map an entry back to its submission.
 package workload
 
@@ -23,36 +23,40 @@ type Kind uint8
 
 // The irregular kinds follow the order of scenario.Misbehavior.ListPercentages.
 const (
-	// KindValid takes the sender's next nonce.
+	// KindValid is a payment that its sender can afford.
 	KindValid Kind = iota
 	// KindReplay resends the bytes of the submission Original.
 	KindReplay
-	// KindDoubleSpend is another transfer with the sender and nonce of Original, the preceding submission.
+	// KindDoubleSpend is valid, but spends over half of the balance of a sender that does so repeatedly.
 	KindDoubleSpend
 	// KindOverdraft is valid but exceeds the total supply.
 	KindOverdraft
-	// KindNonceGap has a nonce above 0 from a sender that never uses nonce 0.
-	KindNonceGap
-	// KindBadSignature has the sender's next nonce, which it does not take, and a corrupted signature.
+	// KindMistimed has expired before it is sent, or has a window that begins after the run.
+	KindMistimed
+	// KindBadSignature has a corrupted signature.
 	KindBadSignature
 	// KindNewAccount is valid and pays an address that has no account.
 	KindNewAccount
 )
 
 func (k Kind) String() string {
-	return [...]string{"valid", "replay", "double_spend", "overdraft", "nonce_gap", "bad_signature", "new_account"}[k]
+	return [...]string{"valid", "replay", "double_spend", "overdraft", "mistimed", "bad_signature", "new_account"}[k]
 }
 
 // SendGrace is the time after the scenario's duration in which a late submission is still attempted.
 const SendGrace = time.Second
 
-// TakesNonce reports whether a submission of this kind is a valid transfer with a nonce of its own.
-func (k Kind) TakesNonce() bool { return k == KindValid || k == KindOverdraft || k == KindNewAccount }
+// MustBeOrdered reports whether a submission of this kind is a valid transfer with an id of its own.
+func (k Kind) MustBeOrdered() bool {
+	return k != KindReplay && k != KindMistimed && k != KindBadSignature
+}
 
 const (
 	overdraftAmount = 1 << 52
-	// Nonce gaps come from the least active hundredth of the senders, which send nothing else.
-	gapSenderDivisor = 100
+	// Double spends come from the least active hundredth of the senders, which send nothing else.
+	doubleSpenderDivisor = 100
+	// Submissions whose indexes differ only in the lowest doubleSpendShift bits share that sender.
+	doubleSpendShift = 9
 	maxReplayLag     = 1 << 16
 	// smallAmountCount is the number of distinct amounts below the minimum balance.
 	smallAmountCount = 500
@@ -76,10 +80,13 @@ type Submission struct {
 	// count denotes the new address of the submission Recipient minus that count.
 	Sender, Recipient int
 	Amount            uint64
-	// Original is the index of the submission that a replay or double spend refers to.
+	PaymentID         uint64
+	// HasReference is set in half of the submissions.
+	HasReference bool
+	// Original is the index of the submission that a replay repeats.
 	Original int
-	// GapNonce is the nonce of KindNonceGap.
-	GapNonce uint64
+	// IsEarly selects the kind of KindMistimed.
+	IsEarly bool
 }
 
 // Workload is the schedule of a run. It is safe for concurrent use.
@@ -88,6 +95,7 @@ type Workload struct {
 	segments        []scenario.RateSegment
 	senders, payees *zipfSampler
 	minimumBalance  uint64
+	fee             uint64
 	// kindLimits holds the cumulative probabilities of the irregular kinds, in units of 2^-32.
 	kindLimits []uint64
 	// arrivalTimes has the scheduled time of each submission. It is nil if they are evenly spaced.
@@ -100,9 +108,10 @@ func New(source *scenario.Scenario) *Workload {
 	workload := &Workload{
 		Accounts:       Accounts{Seed: source.Seed, AccountCount: count},
 		segments:       source.ListRateSegments(),
-		senders:        newZipfSampler(count-count/gapSenderDivisor, source.Accounts.Skew),
+		senders:        newZipfSampler(count-count/doubleSpenderDivisor, source.Accounts.Skew),
 		payees:         newZipfSampler(count, source.Accounts.Skew),
 		minimumBalance: source.GetChainParameters().MinimumBalance,
+		fee:            source.GetChainParameters().TransferFee,
 	}
 	limit := uint64(0)
 	for _, percentage := range source.Clients.Misbehavior.ListPercentages() {
@@ -155,6 +164,7 @@ func (w *Workload) GetSubmission(index int) Submission {
 		Sender:    w.GetSenderAccount(w.senders.drawRank(w.drawRandom(index, streamSender))),
 		Recipient: w.GetPayeeAccount(w.payees.drawRank(w.drawRandom(index, streamRecipient))),
 		Amount:    w.minimumBalance + uint64(index),
+		PaymentID: w.getPaymentIDMask() ^ uint64(index), HasReference: w.drawRandom(index, streamKind)&1 == 0,
 	}
 	variant := w.drawRandom(index, streamVariant)
 	switch submission.Kind {
@@ -162,18 +172,17 @@ func (w *Workload) GetSubmission(index int) Submission {
 		if int(variant%100) < w.findSegment(index).PayrollPercent {
 			submission.Sender = w.GetSenderAccount(payrollRank)
 		}
-	case KindReplay, KindDoubleSpend:
-		submission.Original = w.drawOriginal(index, submission.Kind)
-		original := w.GetSubmission(submission.Original)
-		submission.Sender = original.Sender
-		if submission.Kind == KindReplay {
-			submission.Recipient, submission.Amount = original.Recipient, original.Amount
-		}
+	case KindReplay:
+		original := w.drawOriginal(index)
+		submission = w.GetSubmission(original)
+		submission.Kind, submission.Original = KindReplay, original
+	case KindDoubleSpend:
+		rank := w.AccountCount - 1 - index>>doubleSpendShift%(w.AccountCount/doubleSpenderDivisor)
+		submission.Sender, submission.Amount = w.GetSenderAccount(rank), getGenesisBalance(rank)/5*3
 	case KindOverdraft:
 		submission.Amount += overdraftAmount
-	case KindNonceGap:
-		submission.Sender = w.GetSenderAccount(w.AccountCount - 1 - int(variant%uint64(w.AccountCount/gapSenderDivisor)))
-		submission.GapNonce = 1 << (variant >> 60)
+	case KindMistimed:
+		submission.IsEarly = variant&1 == 0
 	case KindNewAccount:
 		submission.Recipient = w.AccountCount + index
 		if variant&1 == 0 {
@@ -186,26 +195,18 @@ func (w *Workload) GetSubmission(index int) Submission {
 // GetKind returns the kind of submission index.
 func (w *Workload) GetKind(index int) Kind {
 	kind := w.drawKind(index)
-	if kind == KindReplay || kind == KindDoubleSpend {
-		if original := w.drawOriginal(index, kind); original < 0 || w.drawKind(original) != KindValid {
+	if kind == KindReplay {
+		if original := w.drawOriginal(index); original < 0 || w.drawKind(original) != KindValid {
 			return KindValid
 		}
 	}
 	return kind
 }
 
-func (w *Workload) drawOriginal(index int, kind Kind) int {
-	if kind == KindDoubleSpend {
-		return index - 1
-	}
+func (w *Workload) drawOriginal(index int) int {
 	// The lag is log-uniform, so replays reach both pending and final transfers.
 	variant := w.drawRandom(index, streamVariant)
 	return index - 1 - int(variant%maxReplayLag)>>(variant>>60)
-}
-
-// IsContested reports whether the next submission is a double spend of submission index.
-func (w *Workload) IsContested(index int) bool {
-	return index+1 < w.Len() && w.drawKind(index+1) == KindDoubleSpend && w.drawKind(index) == KindValid
 }
 
 // GetClientIndex returns which of clientCount clients sends submission.
@@ -213,21 +214,19 @@ func GetClientIndex(submission Submission, clientCount int) int {
 	return int(mixBits(uint64(submission.Sender)) % uint64(clientCount))
 }
 
-// GuessIndex returns the only submission that can have amount and recipient. The
-// caller must compare the remaining fields.
-func (w *Workload) GuessIndex(amount uint64, recipient chain.PublicKey) (int, bool) {
-	index := amount%overdraftAmount - w.minimumBalance
-	if amount < w.minimumBalance {
-		index = binary.BigEndian.Uint64(recipient[:])
-	}
+// getPaymentIDMask has its top bit set, so that every payment id has the size of a random one.
+func (w *Workload) getPaymentIDMask() uint64 { return mixBits(w.Seed) | 1<<63 }
+
+// GuessIndex returns the only submission that can have paymentID. The caller must compare the remaining fields.
+func (w *Workload) GuessIndex(paymentID uint64) (int, bool) {
+	index := paymentID ^ w.getPaymentIDMask()
 	return int(index), index < uint64(w.Len())
 }
 
 // GetNewAddress returns the recipient of submission index if it is of KindNewAccount.
-// The address begins with index, and is a point of the curve, because nodes refuse any other.
+// The address is a point of the curve, because nodes refuse any other.
 func (w *Workload) GetNewAddress(index int) chain.PublicKey {
 	address := deriveSeed(w.Seed, "new address", index)
-	binary.BigEndian.PutUint64(address[:], uint64(index))
 	for sigverify.ValidatePublicKey(address) != nil {
 		address[8]++
 	}

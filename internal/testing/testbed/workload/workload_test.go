@@ -15,7 +15,7 @@ warm_up: 2s
 groups: [{name: honest, count: 4}]
 accounts: {count: 100000}
 load: {rate: 1000, changes: [{at: 5s, rate: 0}, {at: 10s, rate: 10000}]}
-clients: {misbehavior: {replays_percent: 1, double_spends_percent: 1, overdrafts_percent: 1, nonce_gaps_percent: 1, bad_signatures_percent: 1, new_accounts_percent: 1}}
+clients: {misbehavior: {replays_percent: 1, double_spends_percent: 1, overdrafts_percent: 1, mistimed_percent: 1, bad_signatures_percent: 1, new_accounts_percent: 1}}
 `))
 	if err != nil {
 		t.Fatal(err)
@@ -42,7 +42,7 @@ func TestGuessIndexInvertsEverySubmission(t *testing.T) {
 		if submission.Kind == KindReplay {
 			expected = submission.Original
 		}
-		if actual, isInRange := workload.GuessIndex(submission.Amount, workload.GetNewAddress(index)); !isInRange || actual != expected {
+		if actual, isInRange := workload.GuessIndex(submission.PaymentID); !isInRange || actual != expected {
 			t.Fatalf("submission %d (%s) maps to %d, expected %d", index, submission.Kind, actual, expected)
 		}
 	}
