@@ -9,8 +9,11 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
-// maxHeadSize covers a head, and the version and checksum of its layout.
-const maxHeadSize = 512
+const (
+	// maxHeadSize covers a head without the hashes of the replay set, and the version and checksum of its layout.
+	maxHeadSize   = 1024
+	secondsPerDay = 24 * 60 * 60
+)
 
 // catalog lists the stored states and decides which are obsolete. It keeps:
 //
@@ -18,8 +21,14 @@ const maxHeadSize = 512
 //   - the two newest snapshots, one of which is the committed one;
 //   - the snapshot before those, if a peer read it since the previous snapshot was written;
 //   - the snapshot that the last checkpoint names.
+//
+// For proofs alone, it also keeps:
+//
+//   - the activation state, which is the last one before rules version 2;
+//   - on an archive node, the first snapshot of each UTC day of block time.
 type catalog struct {
 	snapshotInterval chain.Height
+	isArchive        bool
 
 	lock sync.Mutex
 	// states is ordered by height.
@@ -55,35 +64,61 @@ func (c *catalog) addState(newest *storedState) {
 	c.updateFileBytes()
 }
 
+// listStates returns the states in ascending order.
+func (c *catalog) listStates() []*storedState {
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	states := make([]*storedState, len(c.states))
+	for position, entry := range c.states {
+		states[position] = entry.storedState
+	}
+	return states
+}
+
+// isNeededForRecovery reports whether a restart or a peer may continue from entry.
+func (c *catalog) isNeededForRecovery(entry *catalogEntry) bool {
+	newest, height := c.states[len(c.states)-1], entry.getHeight()
+	age := newest.getHeight()/c.snapshotInterval - height/c.snapshotInterval
+	isBeingRead := age == 2 && entry.lastReadHeight >= height+c.snapshotInterval
+	return entry == newest || c.isSnapshotHeight(height) && (age < 2 || isBeingRead || height == newest.manifest.checkpointSnapshotHeight)
+}
+
 // removeObsolete removes and returns the states that are no longer kept.
 func (c *catalog) removeObsolete() (obsolete []*storedState) {
 	c.lock.Lock()
 	defer c.lock.Unlock()
-	newest := c.states[len(c.states)-1]
-	c.states = slices.DeleteFunc(c.states, func(entry *catalogEntry) bool {
-		height := entry.getHeight()
-		age := newest.getHeight()/c.snapshotInterval - height/c.snapshotInterval
-		isBeingRead := age == 2 && entry.lastReadHeight >= height+c.snapshotInterval
-		isNeeded := age < 2 || isBeingRead || height == newest.manifest.checkpointSnapshotHeight
-		if entry == newest || c.isSnapshotHeight(height) && isNeeded {
-			return false
+	var kept []*catalogEntry
+	var nextDay uint64
+	roots := c.states[len(c.states)-1].manifest.roots
+	for _, entry := range c.states {
+		commit := &entry.manifest.commit
+		day := commit.Time.ToSeconds() / secondsPerDay
+		isFirstOfDay := commit.IsExtended && c.isSnapshotHeight(commit.Height) && day >= nextDay
+		if isFirstOfDay {
+			nextDay = day + 1
 		}
-		obsolete = append(obsolete, entry.storedState)
-		return true
-	})
+		isActivation := roots != nil && commit.Height == roots.ActivationHeight
+		if c.isNeededForRecovery(entry) || isActivation || c.isArchive && isFirstOfDay {
+			kept = append(kept, entry)
+		} else {
+			obsolete = append(obsolete, entry.storedState)
+		}
+	}
+	c.states = kept
 	c.updateFileBytes()
 	return obsolete
 }
 
 func (c *catalog) updateFileBytes() {
 	sizeByID := map[uint64]int{}
+	c.fileBytes = 0
 	for _, entry := range c.states {
+		c.fileBytes += int64(maxHeadSize + len(entry.manifest.replayHashes)*hashSize)
 		sizeByID[entry.layout.id] = entry.layout.fileSize
-		for _, f := range entry.layout.listDataFiles() {
+		for _, f := range entry.listDataFiles() {
 			sizeByID[f.id] = f.size
 		}
 	}
-	c.fileBytes = int64(len(c.states) * maxHeadSize)
 	for _, size := range sizeByID {
 		c.fileBytes += int64(size)
 	}
@@ -97,20 +132,17 @@ func (c *catalog) getFileBytes() int64 {
 
 // listFileNames returns the names of the heads, layouts and data files of all states.
 func (c *catalog) listFileNames() map[string]bool {
-	c.lock.Lock()
-	states := slices.Clone(c.states)
-	c.lock.Unlock()
 	names := map[string]bool{}
-	for _, entry := range states {
+	for _, entry := range c.listStates() {
 		names[entry.getHeadName()], names[entry.layout.getName()] = true, true
-		for _, f := range entry.layout.listDataFiles() {
+		for _, f := range entry.listDataFiles() {
 			names[f.getName()] = true
 		}
 	}
 	return names
 }
 
-// getRetainedHeight returns the height of the oldest state. Until a
+// getRetainedHeight returns the height of the oldest state that is needed for recovery. Until a
 // checkpoint names a snapshot it is 0, because peers then need every block.
 func (c *catalog) getRetainedHeight() chain.Height {
 	c.lock.Lock()
@@ -118,20 +150,33 @@ func (c *catalog) getRetainedHeight() chain.Height {
 	if c.states[len(c.states)-1].manifest.checkpointSnapshotHeight == 0 {
 		return 0
 	}
-	return c.states[0].getHeight()
+	return c.states[slices.IndexFunc(c.states, c.isNeededForRecovery)].getHeight()
 }
 
-// findSnapshot returns the snapshot at height.
-func (c *catalog) findSnapshot(height chain.Height, isPeerRead bool) (*storedState, error) {
+// findState returns the state at height.
+func (c *catalog) findState(height chain.Height) (*storedState, error) {
 	c.lock.Lock()
 	defer c.lock.Unlock()
-	for _, entry := range c.states {
-		if entry.getHeight() == height && c.isSnapshotHeight(height) {
-			if isPeerRead {
-				entry.lastReadHeight = c.states[len(c.states)-1].getHeight()
-			}
-			return entry.storedState, nil
-		}
+	if entry := c.findEntry(height); entry != nil {
+		return entry.storedState, nil
 	}
 	return nil, fmt.Errorf("%w: height %d", application.ErrSnapshotUnavailable, height)
+}
+
+// recordPeerRead notes that a peer reads the state at height.
+func (c *catalog) recordPeerRead(height chain.Height) {
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	if entry := c.findEntry(height); entry != nil {
+		entry.lastReadHeight = c.states[len(c.states)-1].getHeight()
+	}
+}
+
+func (c *catalog) findEntry(height chain.Height) *catalogEntry {
+	for _, entry := range c.states {
+		if entry.getHeight() == height {
+			return entry
+		}
+	}
+	return nil
 }

@@ -47,7 +47,7 @@ func (s *store) classifyDamage(err error) error {
 	if !isMismatch || !s.catalog.listFileNames()[mismatch.FileName] {
 		return err
 	}
-	if slices.ContainsFunc(s.catalog.getNewest().layout.listDataFiles(), func(f *dataFile) bool { return f.getName() == mismatch.FileName }) {
+	if slices.ContainsFunc(s.catalog.getNewest().listDataFiles(), func(f *dataFile) bool { return f.getName() == mismatch.FileName }) {
 		return err
 	}
 	return &supersededFileError{err, s.getPath(mismatch.FileName)}

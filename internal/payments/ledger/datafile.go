@@ -10,21 +10,29 @@ import (
 // recordsPerBlock is the number of records of a base that share a checksum.
 const recordsPerBlock = 8
 
-// dataFile is an immutable mapped file: a base, a delta or an index run.
+// dataFile is an immutable mapped file: a base, a delta, an index run or an attachment.
 type dataFile struct {
 	prefix string
 	id     uint64
-	// count is the number of records or entries. capacity is statefile.RunFormat.Capacity.
+	// count is the number of records or entries, or the size of an attachment. capacity is statefile.RunFormat.Capacity.
 	count, capacity int
 
 	mapping storage.Mapping
 	size    int
-	// array is set for a base, and run for the others.
+	// run is set for a delta and an index run, and array for the others.
 	array statefile.Array
 	run   statefile.Run
 }
 
 func (f *dataFile) getName() string { return formatIDName(f.prefix, f.id) }
+
+// getArraySize returns the size of the content of a file that is an array.
+func (f *dataFile) getArraySize() (size int, isArray bool) {
+	if f.prefix == baseFilePrefix {
+		return f.count * recordSize, true
+	}
+	return f.count, f.prefix == replayFilePrefix || f.prefix == changesFilePrefix
+}
 
 // getMergeWeight returns count times a factor from 2/3 to 4/3 that follows from the random id, so
 // that files of equal size, on one node or on several, are merged in different flushes.
@@ -53,8 +61,9 @@ func (s *store) mapDataFile(f *dataFile) error {
 	}
 	defer file.Close()
 	f.size = runFormat.GetStoredSize(f.count)
-	if f.prefix == baseFilePrefix {
-		f.size = getBaseFormat(f.id).GetStoredSize(f.count * recordSize)
+	arraySize, isArray := f.getArraySize()
+	if isArray {
+		f.size = getBaseFormat(f.id).GetStoredSize(arraySize)
 	}
 	if err := checkFileSize(file, name, f.size); err != nil {
 		return err
@@ -63,14 +72,26 @@ func (s *store) mapDataFile(f *dataFile) error {
 	if err != nil {
 		return err
 	}
-	if f.prefix == baseFilePrefix {
-		f.array = statefile.NewArray(getBaseFormat(f.id), name, f.mapping, f.count*recordSize)
+	if isArray {
+		f.array = statefile.NewArray(getBaseFormat(f.id), name, f.mapping, arraySize)
 	} else {
 		f.run = statefile.NewRun(runFormat, name, f.mapping, f.count)
 	}
 	s.mappingLock.Lock()
 	defer s.mappingLock.Unlock()
 	s.mappedFiles[name] = f
+	return nil
+}
+
+// mapSharedFiles maps those of files that no other state has mapped.
+func (s *store) mapSharedFiles(files []*dataFile) error {
+	for _, f := range files {
+		if mapped := s.mappedFiles[f.getName()]; mapped != nil {
+			*f = *mapped
+		} else if err := s.mapDataFile(f); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

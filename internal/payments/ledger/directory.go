@@ -25,11 +25,15 @@ const (
 	baseFilePrefix    = "base-"
 	deltaFilePrefix   = "delta-"
 	indexFilePrefix   = "index-"
+	replayFilePrefix  = "replay-"
+	changesFilePrefix = "changes-"
 	restoreFilePrefix = "restore-"
 
-	// storeVersion is the version of a head, and of every file that it refers to.
+	// storeVersion is the version of a layout, and of the head of a state before rules version 2.
 	storeVersion = 2
-	checksumSize = 4
+	// extendedStoreVersion is the version of a later head, which also lists attachments.
+	extendedStoreVersion = 3
+	checksumSize         = 4
 )
 
 func formatHeightName(prefix string, height chain.Height) string {
@@ -125,8 +129,8 @@ func computeMetadataChecksum(name string, content []byte) uint32 {
 
 // writeMetadata atomically writes a small file with a version and a checksum. It makes that file
 // and every other directory entry durable.
-func (d *directory) writeMetadata(name string, body []byte) error {
-	content := append([]byte{storeVersion}, body...)
+func (d *directory) writeMetadata(name string, version byte, body []byte) error {
+	content := append([]byte{version}, body...)
 	content = binary.BigEndian.AppendUint32(content, computeMetadataChecksum(name, content))
 	d.writtenBytes.Add(int64(len(content)))
 	return storage.WriteFile(d.fileSystem, d.getPath(name), content)
@@ -142,8 +146,8 @@ func (d *directory) readMetadata(name string) ([]byte, error) {
 	if end < 1 || computeMetadataChecksum(name, content[:end]) != binary.BigEndian.Uint32(content[end:]) {
 		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrCorrupt, name)
 	}
-	if content[0] != storeVersion {
-		return nil, fmt.Errorf("%s has version %d, but this build reads version %d", name, content[0], storeVersion)
+	if content[0] < storeVersion || content[0] > extendedStoreVersion {
+		return nil, fmt.Errorf("%s has version %d, but this build reads versions %d to %d", name, content[0], storeVersion, extendedStoreVersion)
 	}
 	return content[1:end], nil
 }

@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
 )
 
 // A flush makes the state at one height durable:
@@ -15,7 +17,8 @@ import (
 //     the next block, when the block store already holds the block at that height.
 //  2. A goroutine waits for the previous flush. At a snapshot height, it hashes the chunks that
 //     changed since the last snapshot. From then on the snapshot has a root and is served.
-//  3. It writes the overlay's addresses and records, calls Config.BeforeFlush and writes the head.
+//  3. It writes the overlay's addresses and records and the attachments, calls Config.BeforeFlush
+//     and writes the head.
 //  4. It replaces the table's layout and the frozen overlay by the new layout, and then removes
 //     the obsolete files.
 //
@@ -25,7 +28,10 @@ import (
 //   - Only the oldest unfinished flush removes files, so it may read the newest state without a lock.
 type flush struct {
 	overlay *overlay
-	// manifest receives its chunk hashes from the flush.
+	// recent is nil before rules version 2.
+	recent    *recentChanges
+	replaySet *replay.Snapshot
+	// manifest receives its hashes from the flush.
 	manifest *manifest
 	pacer    *pacer
 	// blockCount is the number of blocks over which the work is spread.
@@ -45,6 +51,11 @@ const (
 )
 
 func (f *flush) getHeight() chain.Height { return f.manifest.commit.Height }
+
+func (f *flush) readReplaySet(chunk []byte, offset int) error {
+	_, err := io.ReadFull(io.NewSectionReader(f.replaySet, int64(offset), int64(len(chunk))), chunk)
+	return err
+}
 
 // scheduleFlushes runs before each block. It paces the flushes and starts one when it is due.
 func (l *Ledger) scheduleFlushes() error {
@@ -100,7 +111,7 @@ func (l *Ledger) startFlush() error {
 		if err := l.detectDamage(func() error { return l.runFlush(f) }); err != nil {
 			f.err = fmt.Errorf("flush the ledger at height %d: %w", commit.Height, err)
 		}
-		f.overlay = nil
+		f.overlay, f.recent = nil, nil
 	}()
 	if l.config.IsSynchronous {
 		return l.waitForFlushes(commit.Height)
@@ -117,11 +128,13 @@ func (l *Ledger) freezeOverlay(commit chain.Commit) *flush {
 	}
 	l.tableLock.Lock()
 	defer l.tableLock.Unlock()
-	f.overlay = l.table.getActiveOverlay()
-	f.manifest = &manifest{
-		geometry: l.limits.getGeometry(l.table.accountCount), chainID: l.store.chainID, commit: commit,
-		checkpointAccountCount: l.table.checkpointAccountCount, checkpointSnapshotHeight: l.checkpointSnapshotHeight,
+	f.overlay, f.recent, f.replaySet = l.table.getActiveOverlay(), l.table.recent, l.table.replaySet.Freeze()
+	m := l.store.newManifest(commit, l.table.accountCount)
+	m.checkpointAccountCount, m.checkpointSnapshotHeight = l.table.checkpointAccountCount, l.checkpointSnapshotHeight
+	if commit.IsExtended {
+		m.roots, m.replaySize = f.recent.OmitEntries(), int(f.replaySet.GetSize())
 	}
+	f.manifest = m
 	l.table.overlays = append(l.table.overlays, newOverlay(l.table.accountCount))
 	return f
 }
@@ -167,16 +180,21 @@ func (l *Ledger) Flush() error {
 
 func (l *Ledger) runFlush(f *flush) error {
 	update := l.store.planLayoutUpdate(f.overlay, f.getHeight())
-	f.pacer.totalCost = update.cost
-	if err := update.hashStaleChunks(f.pacer); err != nil {
-		return err
-	}
+	f.pacer.totalCost = update.cost + getLevelBytes(f.recent) + f.manifest.replaySize
 	f.manifest.chunkHashes = update.next.chunkHashes
 	if l.store.catalog.isSnapshotHeight(f.getHeight()) {
-		l.unwrittenSnapshot.Store(&snapshotView{f.manifest, update.view.readChunk})
+		f.pacer.totalCost += f.manifest.replaySize
+		if err := l.hashSnapshot(f, update); err != nil {
+			return err
+		}
+		l.unwrittenSnapshot.Store(&stateView{f.manifest, update.view.readChunk, f.readReplaySet})
 		close(f.hashed)
 	}
 	if err := update.writeDataFiles(f.pacer); err != nil {
+		return err
+	}
+	attached, err := l.store.writeAttachments(f.recent, f.replaySet, f.pacer)
+	if err != nil {
 		return err
 	}
 	if l.config.BeforeFlush != nil {
@@ -184,7 +202,7 @@ func (l *Ledger) runFlush(f *flush) error {
 			return err
 		}
 	}
-	if _, err := l.store.publishState(f.manifest, update.next); err != nil {
+	if _, err := l.store.publishState(f.manifest, update.next, attached); err != nil {
 		return err
 	}
 	l.unwrittenSnapshot.Store(nil)
@@ -192,5 +210,6 @@ func (l *Ledger) runFlush(f *flush) error {
 	l.table.layout, l.table.overlays = update.next, slices.Delete(l.table.overlays, 0, 1)
 	l.tableLock.Unlock()
 	l.flushCount.Add(1)
+	l.addressSets.removeUnused(l.store.catalog.listStates())
 	return l.store.removeObsoleteStates()
 }

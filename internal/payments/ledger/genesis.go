@@ -46,10 +46,9 @@ func (s *store) createGenesisState(config *Config) error {
 		return err
 	}
 	y.chunkHashes = slices.Concat(writer.addressHashes, writer.recordHashes)
-	_, err := s.publishState(&manifest{
-		geometry: y.geometry, chainID: s.chainID, commit: config.Network.GetGenesisCommit(),
-		checkpointAccountCount: y.accountCount, chunkHashes: y.chunkHashes,
-	}, y)
+	m := s.newManifest(config.Network.GetGenesisCommit(), y.accountCount)
+	m.checkpointAccountCount, m.chunkHashes = y.accountCount, y.chunkHashes
+	_, err := s.publishState(m, y, attachments{})
 	return err
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/storage"
@@ -47,6 +48,8 @@ type Config struct {
 	// OnDamagedSnapshot, if set, makes Open remove a damaged state below the newest one instead of
 	// failing, and learns the cause. Such a state only serves peers.
 	OnDamagedSnapshot func(cause error)
+	// IsArchive keeps the first snapshot of each day, for ProveAccountAt.
+	IsArchive bool
 	// IsSynchronous makes Execute wait for each flush that it starts, so that a simulation is
 	// deterministic. A node must not set it.
 	IsSynchronous bool
@@ -98,9 +101,15 @@ type Ledger struct {
 	// damage is the first ErrCorrupt.
 	damage atomic.Pointer[error]
 	// unwrittenSnapshot is the snapshot that the running flush has hashed, or nil.
-	unwrittenSnapshot atomic.Pointer[snapshotView]
+	unwrittenSnapshot atomic.Pointer[stateView]
 	// spareChunk, if not nil, is memory for the next chunk that a peer requests.
 	spareChunk atomic.Pointer[[]byte]
+
+	addressSets addressSetCache
+	addressKeys addressKeyCache
+	// activationLock guards activation, which caches the result of getActivationManifest.
+	activationLock sync.Mutex
+	activation     *manifest
 
 	// tableLock guards table, and keeps the files of its layout mapped.
 	tableLock sync.RWMutex
@@ -138,12 +147,12 @@ func openLedger(config Config, limits limits) (*Ledger, error) {
 		config.FS = storage.OSFS{}
 	}
 	l := &Ledger{config: config, limits: limits, store: newStore(&config, limits)}
+	l.addressSets.sets = map[AccountIndex]*cachedAddressSet{}
 	if err := l.detectDamage(l.recoverStore); err != nil {
 		l.store.closeStore()
 		return nil, fmt.Errorf("open ledger %s: %w", config.Directory, err)
 	}
 	l.flushContext, l.cancelFlushes = context.WithCancel(context.Background())
-	l.resetState(l.store.catalog.getNewest())
 	go l.store.warmPageCache(l.table.layout)
 	return l, nil
 }
@@ -156,19 +165,26 @@ func (l *Ledger) recoverStore() error {
 		return err
 	}
 	if l.store.catalog.getNewest() == nil {
-		return l.store.createGenesisState(&l.config)
+		if err := l.store.createGenesisState(&l.config); err != nil {
+			return err
+		}
 	}
-	return nil
+	return l.resetState(l.store.catalog.getNewest())
 }
 
 // resetState makes state the whole state. No flush may be in progress.
-func (l *Ledger) resetState(state *storedState) {
+func (l *Ledger) resetState(state *storedState) error {
+	table, err := loadAccountTable(state)
+	if err != nil {
+		return err
+	}
 	l.tableLock.Lock()
-	l.table = newAccountTable(state)
+	l.table = table
 	l.lastCommit.Store(&state.manifest.commit)
 	l.tableLock.Unlock()
 	l.checkpointSnapshotHeight = state.manifest.checkpointSnapshotHeight
 	l.discardSpeculation(0)
+	return nil
 }
 
 // Close abandons the flushes in progress and unmaps the files. It writes
@@ -202,9 +218,12 @@ func (l *Ledger) GetDiskUsage() int64 { return l.GetStateBytes() + l.store.resto
 // GetStateBytes is GetDiskUsage without the space that a restore has reserved.
 func (l *Ledger) GetStateBytes() int64 {
 	l.tableLock.RLock()
-	accountCount := l.table.accountCount
+	accountCount, attachedBytes := l.table.accountCount, getLevelBytes(l.table.recent)
+	if !l.table.isClosed() {
+		attachedBytes += int(replay.GetMaxSize(l.table.replaySet.Len()))
+	}
 	l.tableLock.RUnlock()
-	return l.store.getDiskUsage(accountCount)
+	return l.store.getDiskUsage(accountCount) + l.store.getAttachmentsSize(attachedBytes)
 }
 
 // Stats describes the store at one moment.

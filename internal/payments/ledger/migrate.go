@@ -126,7 +126,7 @@ func (s *store) migrateState(height chain.Height) error {
 			return err
 		}
 	}
-	_, err = staged.publishState()
+	_, err = staged.publishState(attachments{})
 	return err
 }
 

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -18,6 +20,8 @@ type restorer struct {
 	baseHeight       chain.Height
 	isReleased       bool
 	hasRolledForward bool
+	// replayChunks holds the received chunks of the replay set by their hashes. A restart fetches them again.
+	replayChunks map[chain.Hash][]byte
 	// redo is nil unless blocks must be applied to the record chunks.
 	redo *redoState
 }
@@ -34,7 +38,7 @@ func (l *Ledger) BeginRestore(height chain.Height, root chain.Hash, encodedManif
 	if err != nil {
 		return nil, fmt.Errorf("%w snapshot: %w", chain.ErrInvalid, err)
 	}
-	r := &restorer{stagedState: l.store.newStagedState(), ledger: l, baseHeight: l.GetLastCommit().Height}
+	r := &restorer{stagedState: l.store.newStagedState(), ledger: l, baseHeight: l.GetLastCommit().Height, replayChunks: map[chain.Hash][]byte{}}
 	l.store.isRestoring.Store(true)
 	err = r.runStep(func() error {
 		if err := l.flushBeforeRestore(height); err != nil {
@@ -83,14 +87,23 @@ func (r *restorer) ListMissingChunks() []int {
 			indexes = append(indexes, index)
 		}
 	}
+	// These come last, because a change of snapshot replaces them.
+	for index, hash := range r.manifest.replayHashes {
+		if r.redo == nil && r.replayChunks[hash] == nil {
+			indexes = append(indexes, len(r.statuses)+index)
+		}
+	}
 	return indexes
 }
 
 // WriteChunk takes a whole chunk, or a difference, which is shorter.
 func (r *restorer) WriteChunk(index int, content []byte) error {
 	return r.runStep(func() error {
-		if index < 0 || index >= len(r.statuses) {
-			return fmt.Errorf("%w snapshot chunk: index is %d, expected 0 to %d", chain.ErrInvalid, index, len(r.statuses)-1)
+		if count := len(r.statuses) + len(r.manifest.replayHashes); index < 0 || index >= count {
+			return fmt.Errorf("%w snapshot chunk: index is %d, expected 0 to %d", chain.ErrInvalid, index, count-1)
+		}
+		if index >= len(r.statuses) {
+			return r.addReplayChunk(index, content)
 		}
 		location := r.manifest.locateChunk(index)
 		if r.redo != nil && !location.isAddresses {
@@ -102,8 +115,7 @@ func (r *restorer) WriteChunk(index int, content []byte) error {
 		}
 		switch {
 		case !r.matchesManifest(index, chunk):
-			return fmt.Errorf("%w snapshot chunk: the %d bytes at index %d do not match the manifest",
-				chain.ErrInvalid, len(content), index)
+			return newChunkMismatchError(index, content)
 		case r.statuses[index] != chunkMissing:
 			return nil
 		case len(content) < len(chunk) && r.isPatchSize(len(content)):
@@ -113,6 +125,40 @@ func (r *restorer) WriteChunk(index int, content []byte) error {
 			return r.addChunk(index, chunk)
 		}
 	})
+}
+
+func newChunkMismatchError(index int, content []byte) error {
+	return fmt.Errorf("%w snapshot chunk: the %d bytes at index %d do not match the manifest", chain.ErrInvalid, len(content), index)
+}
+
+func (r *restorer) addReplayChunk(index int, content []byte) error {
+	hash := r.manifest.replayHashes[index-len(r.statuses)]
+	if hashChunk(content) != hash {
+		return newChunkMismatchError(index, content)
+	}
+	r.replayChunks[hash] = slices.Clone(content)
+	return nil
+}
+
+// installState stores the restored state and makes it that of the ledger.
+func (r *restorer) installState() error {
+	var chunks []io.Reader
+	for _, hash := range r.manifest.replayHashes {
+		chunks = append(chunks, bytes.NewReader(r.replayChunks[hash]))
+	}
+	replaySet, err := r.store.writeAttachment(replayFilePrefix, io.MultiReader(chunks...), r.manifest.replaySize, nil)
+	if err != nil {
+		return err
+	}
+	state, err := r.publishState(attachments{replaySet: replaySet})
+	if err != nil {
+		return err
+	}
+	r.Abort()
+	if err := r.ledger.resetState(state); err != nil {
+		return err
+	}
+	return r.store.removeObsoleteStates()
 }
 
 func (r *restorer) expandChunk(content []byte, location chunkRange) ([]byte, error) {
@@ -142,13 +188,7 @@ func (r *restorer) Finish() error {
 		if err := l.flushBeforeRestore(r.manifest.commit.Height); err != nil {
 			return err
 		}
-		var state *storedState
-		state, l.failure = r.publishState()
-		if l.failure == nil {
-			r.Abort()
-			l.resetState(state)
-			l.failure = l.store.removeObsoleteStates()
-		}
+		l.failure = r.installState()
 		return l.failure
 	})
 }
@@ -156,7 +196,7 @@ func (r *restorer) Finish() error {
 // Abort keeps the chunks until the next flush, so a BeginRestore before then resumes.
 func (r *restorer) Abort() {
 	if !r.isReleased {
-		r.isReleased = true
+		r.isReleased, r.replayChunks = true, nil
 		r.closeFiles()
 		_ = r.releaseRedo() // The next Open removes what is left.
 		r.store.isRestoring.Store(false)

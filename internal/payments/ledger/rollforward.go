@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -55,6 +56,7 @@ func (r *restorer) RollForward(height chain.Height, root chain.Hash, encodedMani
 		if err := r.setManifest(later); err != nil {
 			return err
 		}
+		maps.DeleteFunc(r.replayChunks, func(hash chain.Hash, _ []byte) bool { return !slices.Contains(later.replayHashes, hash) })
 		heldChunks, err := r.carryOverChunks(earlier, earlierStatuses)
 		if err != nil {
 			return err

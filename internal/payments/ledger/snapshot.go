@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -19,31 +20,54 @@ func (l *Ledger) getDueSnapshot(height chain.Height) (snapshotHeight chain.Heigh
 	return height - delay, height > delay && l.store.catalog.isSnapshotHeight(height-delay)
 }
 
-// snapshotView is a snapshot that is stored, or hashed and being written.
-type snapshotView struct {
+// stateView is a state that is stored, or a snapshot that is hashed and being written.
+type stateView struct {
 	manifest  *manifest
 	readChunk chunkFiller
+	// readReplaySet fills chunk with the encoded replay set at offset.
+	readReplaySet func(chunk []byte, offset int) error
 }
 
-func (l *Ledger) findSnapshot(height chain.Height, isPeerRead bool) (*snapshotView, error) {
+func (l *Ledger) findState(height chain.Height) (*stateView, error) {
 	// A flush adds its state to the catalog before it clears unwrittenSnapshot.
 	if unwritten := l.unwrittenSnapshot.Load(); unwritten != nil && unwritten.manifest.commit.Height == height {
 		return unwritten, nil
 	}
-	state, err := l.store.catalog.findSnapshot(height, isPeerRead)
+	state, err := l.store.catalog.findState(height)
 	if err != nil {
 		return nil, err
 	}
-	return &snapshotView{state.manifest, state.layout.readChunk}, nil
+	readReplaySet := func(chunk []byte, offset int) error {
+		return state.attachments.replaySet.array.ReadRange(chunk, offset)
+	}
+	return &stateView{state.manifest, state.layout.readChunk, readReplaySet}, nil
+}
+
+// readState calls read, which may use the files of the state at height.
+func (l *Ledger) readState(height chain.Height, read func(state *stateView) error) error {
+	return l.store.readCatalog(func() error {
+		state, err := l.findState(height)
+		if err != nil {
+			return err
+		}
+		return l.detectDamage(func() error { return read(state) })
+	})
+}
+
+// newChunkReader returns a filler for the state at height that holds no lock between its calls.
+func (l *Ledger) newChunkReader(height chain.Height) chunkFiller {
+	return func(chunk []byte, location chunkRange) error {
+		return l.readState(height, func(state *stateView) error { return state.readChunk(chunk, location) })
+	}
 }
 
 // findSnapshotRoot returns the root of the snapshot at height, if it has been computed.
 func (l *Ledger) findSnapshotRoot(height chain.Height) (chain.Hash, bool) {
-	snapshot, err := l.findSnapshot(height, false)
+	snapshot, err := l.findState(height)
 	if err != nil {
 		return chain.Hash{}, false
 	}
-	return hashManifest(snapshot.manifest.encodeManifest()), true
+	return snapshot.manifest.computeRoot(), true
 }
 
 // waitForSnapshotRoot waits for the hashing of the snapshot at height, but not for its writes.
@@ -64,13 +88,26 @@ func (l *Ledger) waitForSnapshotRoot(height chain.Height) error {
 	return l.recordDamage(fmt.Errorf("%w: %s is missing", ErrCorrupt, formatHeightName(headFilePrefix, height)))
 }
 
-// ReadSnapshotManifest returns the manifest of the snapshot at height.
-func (l *Ledger) ReadSnapshotManifest(height chain.Height) ([]byte, error) {
-	snapshot, err := l.findSnapshot(height, true)
+// findServedManifest returns the manifest of the snapshot at height, which a peer requests.
+func (l *Ledger) findServedManifest(height chain.Height) (*manifest, error) {
+	if !l.store.catalog.isSnapshotHeight(height) {
+		return nil, fmt.Errorf("%w: height %d", application.ErrSnapshotUnavailable, height)
+	}
+	l.store.catalog.recordPeerRead(height)
+	snapshot, err := l.findState(height)
 	if err != nil {
 		return nil, err
 	}
-	return snapshot.manifest.encodeManifest(), nil
+	return snapshot.manifest, nil
+}
+
+// ReadSnapshotManifest returns the manifest of the snapshot at height.
+func (l *Ledger) ReadSnapshotManifest(height chain.Height) ([]byte, error) {
+	m, err := l.findServedManifest(height)
+	if err != nil {
+		return nil, err
+	}
+	return m.encodeManifest(), nil
 }
 
 // ReadSnapshotChunk returns one chunk of the snapshot at height, for a restorer that has the state
@@ -78,11 +115,22 @@ func (l *Ledger) ReadSnapshotManifest(height chain.Height) ([]byte, error) {
 // whole chunk is shorter. An index out of range wraps application.ErrSnapshotUnavailable; a
 // damaged chunk wraps ErrCorrupt.
 func (l *Ledger) ReadSnapshotChunk(height chain.Height, index int, baseHeight chain.Height) ([]byte, error) {
-	chunk, location, err := l.readStoredChunk(height, index)
-	if err != nil || location.isAddresses {
-		return chunk, err
+	m, err := l.findServedManifest(height)
+	if err != nil {
+		return nil, err
 	}
-	if baseHeight < height {
+	if count := m.getChunkCount() + len(m.replayHashes); index < 0 || index >= count {
+		return nil, fmt.Errorf("%w: chunk %d of %d at height %d", application.ErrSnapshotUnavailable, index, count, height)
+	}
+	if index >= m.getChunkCount() {
+		return l.readReplayChunk(m, index-m.getChunkCount())
+	}
+	location := m.locateChunk(index)
+	chunk := l.allocateChunk(location.size)
+	if err := l.newChunkReader(height)(chunk, location); err != nil {
+		return nil, err
+	}
+	if !location.isAddresses && baseHeight < height {
 		completeStamp := changeStamp(baseHeight / l.limits.stampBlocks)
 		if difference := encodeDifference(chunk, completeStamp, l.limits.getStamp(height)); len(difference) < len(chunk) {
 			l.spareChunk.Store(&chunk)
@@ -93,24 +141,73 @@ func (l *Ledger) ReadSnapshotChunk(height chain.Height, index int, baseHeight ch
 	return chunk, nil
 }
 
-func (l *Ledger) readStoredChunk(height chain.Height, index int) (chunk []byte, location chunkRange, _ error) {
-	err := l.store.readCatalog(func() error {
-		snapshot, err := l.findSnapshot(height, true)
-		if err != nil {
+func (l *Ledger) readReplayChunk(m *manifest, index int) ([]byte, error) {
+	offset, size := m.locateReplayChunk(index)
+	chunk := l.allocateChunk(size)
+	if err := l.readState(m.commit.Height, func(state *stateView) error { return state.readReplaySet(chunk, offset) }); err != nil {
+		return nil, err
+	}
+	return chunk, nil
+}
+
+func (l *Ledger) allocateChunk(size int) (chunk []byte) {
+	if spare := l.spareChunk.Swap(nil); spare != nil {
+		chunk = *spare
+	}
+	return slices.Grow(chunk[:0], size)[:size]
+}
+
+// hashStaleChunks replaces each staleHash in hashes, which belong to the chunks of g.
+func (g geometry) hashStaleChunks(hashes []chain.Hash, readChunk chunkFiller) error {
+	if !slices.Contains(hashes, staleHash) {
+		return nil
+	}
+	buffer := g.newChunkBuffer()
+	for index := range hashes {
+		if hashes[index] != staleHash {
+			continue
+		}
+		location := g.locateChunk(index)
+		if err := readChunk(buffer[:location.size], location); err != nil {
 			return err
 		}
-		if count := snapshot.manifest.getChunkCount(); index < 0 || index >= count {
-			return fmt.Errorf("%w: chunk %d of %d at height %d", application.ErrSnapshotUnavailable, index, count, height)
+		clearStamps(buffer[:location.size], location)
+		hashes[index] = hashChunk(buffer[:location.size])
+	}
+	return nil
+}
+
+// hashSnapshot completes the manifest of f, which is at a snapshot height.
+func (l *Ledger) hashSnapshot(f *flush, update *layoutUpdate) (err error) {
+	m := f.manifest
+	if m.commit.IsExtended {
+		if m.addressSetRoot, err = l.computeAddressSetRoot(f, update.view.readChunk); err != nil {
+			return err
 		}
-		if spare := l.spareChunk.Swap(nil); spare != nil {
-			chunk = *spare
+	}
+	buffer := make([]byte, min(m.chunkSize, m.replaySize))
+	for index := range m.countChunks(m.replaySize) {
+		offset, size := m.locateReplayChunk(index)
+		if err := cmp.Or(f.pacer.waitForBudget(size), f.readReplaySet(buffer[:size], offset)); err != nil {
+			return err
 		}
-		location = snapshot.manifest.locateChunk(index)
-		chunk = slices.Grow(chunk[:0], location.size)[:location.size]
-		return l.detectDamage(func() error { return snapshot.readChunk(chunk, location) })
+		m.replayHashes = append(m.replayHashes, hashChunk(buffer[:size]))
+	}
+	return m.hashStaleChunks(update.next.chunkHashes, f.pacer.paceChunks(update.view.readChunk))
+}
+
+// computeAddressSetRoot is not paced, because it rarely reads more than the new addresses.
+func (l *Ledger) computeAddressSetRoot(f *flush, readChunk chunkFiller) (chain.Hash, error) {
+	for _, state := range l.store.catalog.listStates() {
+		if stored := state.manifest; stored.accountCount == f.manifest.accountCount && stored.addressSetRoot != (chain.Hash{}) {
+			return stored.addressSetRoot, nil
+		}
+	}
+	set, err := l.addressSets.getSet(f.manifest.geometry, func(chunk []byte, location chunkRange) error {
+		return cmp.Or(l.flushContext.Err(), readChunk(chunk, location))
 	})
 	if err != nil {
-		return nil, location, err
+		return chain.Hash{}, err
 	}
-	return chunk, location, nil
+	return set.ComputeRoot(), nil
 }

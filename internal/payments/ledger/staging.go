@@ -65,7 +65,7 @@ func (g *stagedState) setManifest(m *manifest) error {
 		return g.newPrefixError()
 	}
 	addressBytes := s.getAddressFormat().GetStoredSize(m.getAddressBytes() - local.getAddressBytes())
-	s.restoreBytes.Store(s.getRewriteSize(m.accountCount) + int64(addressBytes))
+	s.restoreBytes.Store(s.getRewriteSize(m.accountCount) + int64(addressBytes) + s.getAttachmentsSize(m.replaySize))
 	for index, expected := range m.chunkHashes {
 		location := m.locateChunk(index)
 		localIndex, found := local.findChunk(location)
@@ -218,7 +218,7 @@ func (g *stagedState) adoptStagedChunks() error {
 
 // publishState makes the staged state the newest one. No chunk may be missing, and no flush may be
 // running. Shards without a staged chunk and the index of the local addresses keep their files.
-func (g *stagedState) publishState() (*storedState, error) {
+func (g *stagedState) publishState(attached attachments) (*storedState, error) {
 	s, local := g.store, g.store.getNewestLayout()
 	next := local.deriveLayout(g.manifest.accountCount)
 	next.chunkHashes = g.manifest.chunkHashes
@@ -251,7 +251,7 @@ func (g *stagedState) publishState() (*storedState, error) {
 		}
 		next.shards[shardIndex] = shard{base: base}
 	}
-	return s.publishState(g.manifest, next)
+	return s.publishState(g.manifest, next, attached)
 }
 
 // completeRestoreFile copies the local chunks of a shard to its restore file, and syncs it.

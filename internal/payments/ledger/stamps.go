@@ -10,7 +10,7 @@ import (
 )
 
 // changeStamp numbers a period of limits.stampBlocks blocks, modulo 2^22. A stored record
-// has the stamp of its last change, or a later one, in the bits that its balance and nonce do not
+// has the stamp of its last change, or a later one, in the bits that its balance and counter do not
 // use. That lets a node send a peer only the records that changed after the peer's height. Stamps
 // differ between nodes, and are cleared before a chunk is hashed.
 type changeStamp uint64
@@ -57,8 +57,8 @@ func clearStamps(chunk []byte, location chunkRange) {
 }
 
 // stampChanges overwrites the records of stored that differ from those of chunk, which is later.
-// An equal record has not changed in between: each payment from it raises its nonce, and without
-// one its balance only rises.
+// An equal record has not changed in between: each change raises its counter, except that before
+// rules version 2 a payment to it only raises its balance.
 func stampChanges(stored, chunk []byte, stamp changeStamp) {
 	for offset := 0; offset < len(chunk); offset += recordSize {
 		if later := decodeRecord(chunk[offset:]); later != decodeRecord(stored[offset:]) {
@@ -69,10 +69,11 @@ func stampChanges(stored, chunk []byte, stamp changeStamp) {
 
 // encodeDifference lists the records of stored whose stamp is above after and at most last:
 //
-//	for each record: the number of records skipped, balance, nonce
+//	for each record: the number of records skipped, balance, counter
 //	at the end:      the number of records that remain
 //
-// All are varints. A stamp that wrapped around can only add a record to the list.
+// All are varints, and a counter is rotated so that its flag is the lowest bit. A stamp that wrapped
+// around can only add a record to the list.
 func encodeDifference(stored []byte, after, last changeStamp) []byte {
 	var difference []byte
 	var skippedCount uint64
@@ -82,12 +83,17 @@ func encodeDifference(stored []byte, after, last changeStamp) []byte {
 			continue
 		}
 		changed := decodeRecord(encoded)
-		for _, value := range [...]uint64{skippedCount, changed.balance, changed.counter} {
+		for _, value := range [...]uint64{skippedCount, changed.balance, rotateValue(changed.counter, 1)} {
 			difference = binary.AppendUvarint(difference, value)
 		}
 		skippedCount = 0
 	}
 	return binary.AppendUvarint(difference, skippedCount)
+}
+
+// rotateValue rotates the valueBits bits of value to the left.
+func rotateValue(value uint64, distance int) uint64 {
+	return (value<<distance | value>>(valueBits-distance)) & valueMask
 }
 
 // visitDifference decodes the difference of a chunk with recordCount records.
@@ -98,7 +104,7 @@ func visitDifference(difference []byte, recordCount int, visitRecord func(positi
 		if position == recordCount {
 			break
 		}
-		visitRecord(position, record{balance: reader.ReadUvarint(valueMask), counter: reader.ReadUvarint(valueMask)})
+		visitRecord(position, record{balance: reader.ReadUvarint(valueMask), counter: rotateValue(reader.ReadUvarint(valueMask), valueBits-1)})
 	}
 	return reader.Finish()
 }

@@ -1,11 +1,75 @@
 package ledger
 
-import "github.com/bulrush-network/bulrush/internal/chain"
+import (
+	"slices"
 
-// recentChanges holds the changes that the state root covers.
-type recentChanges struct{}
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
+)
 
-// computeStateRoot sets commit.StateRoot for the block that follows the speculated ones.
+// recentChanges holds the changes that a state root covers.
+type recentChanges = accountproof.Changes
+
+// computeStateRoot sets commit.StateRoot for the block that follows the speculated ones. The snapshot of commit
+// must be set. Before the first block of rules version 2, no block may be speculated.
 func (l *Ledger) computeStateRoot(commit *chain.Commit, changes *changeSet) (*recentChanges, error) {
-	return nil, nil
+	if !commit.IsExtended {
+		return nil, nil
+	}
+	parent, err := l.getParentChanges()
+	if err != nil {
+		return nil, err
+	}
+	block := accountproof.BlockChanges{
+		ChangeCount: len(changes.indexes), NewAddresses: changes.newAddresses,
+		GetChange: func(position int) (index uint32, balance, counter uint64) {
+			return uint32(changes.indexes[position]), changes.records[position].balance, changes.records[position].counter
+		},
+	}
+	if len(changes.newAddresses) > 0 {
+		block.FirstNewIndex = uint32(changes.newIndexes[changes.newAddresses[0]])
+	}
+	recent := parent.AddBlock(commit, l.store.catalog.snapshotInterval, &block)
+	commit.StateRoot = recent.ComputeStateRoot()
+	return recent, nil
+}
+
+func (l *Ledger) getParentChanges() (*recentChanges, error) {
+	if count := len(l.speculated); count > 0 {
+		return l.speculated[count-1].recent, nil
+	}
+	// Only this goroutine writes the field.
+	if l.table.recent != nil {
+		return l.table.recent, nil
+	}
+	// The executed state is the activation state. The catalog keeps it, because it is the only one with all nonces.
+	if err := l.Flush(); err != nil {
+		return nil, err
+	}
+	activation, err := l.getActivationManifest(l.store.catalog.getNewest().manifest)
+	if err != nil {
+		return nil, err
+	}
+	summary := activation.computeSummary()
+	return accountproof.NewChanges(&summary), nil
+}
+
+// getActivationManifest returns stored, the manifest of the activation state, with all that its summary needs.
+func (l *Ledger) getActivationManifest(stored *manifest) (*manifest, error) {
+	l.activationLock.Lock()
+	defer l.activationLock.Unlock()
+	if l.activation != nil && l.activation.commit == stored.commit {
+		return l.activation, nil
+	}
+	m, readChunk := *stored, l.newChunkReader(stored.commit.Height)
+	m.chunkHashes = slices.Clone(m.chunkHashes)
+	if err := m.hashStaleChunks(m.chunkHashes, readChunk); err != nil {
+		return nil, err
+	}
+	set, err := l.addressSets.getSet(m.geometry, readChunk)
+	if err != nil {
+		return nil, err
+	}
+	m.addressSetRoot, l.activation = set.ComputeRoot(), &m
+	return &m, nil
 }

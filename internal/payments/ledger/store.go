@@ -13,20 +13,35 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
 // storedState is the durable state at one height.
 type storedState struct {
-	manifest *manifest
-	layout   *layout
+	manifest    *manifest
+	layout      *layout
+	attachments attachments
+}
+
+func (s *storedState) listDataFiles() []*dataFile {
+	return append(s.layout.listDataFiles(), s.attachments.listFiles()...)
+}
+
+// encodeHead returns the version and the body of the state's head.
+func (s *storedState) encodeHead() (version byte, body []byte) {
+	body = binary.BigEndian.AppendUint64(s.manifest.encodeHeader(), s.layout.id)
+	if !s.manifest.commit.IsExtended {
+		return storeVersion, body
+	}
+	return extendedStoreVersion, s.attachments.appendAttachments(body)
 }
 
 func (s *storedState) getHeight() chain.Height { return s.manifest.commit.Height }
 
 func (s *storedState) getHeadName() string { return formatHeightName(headFilePrefix, s.getHeight()) }
 
-// store owns the files. A state is a head, which names a layout, which names data files.
+// store owns the files. A state is a head, which names attachments and a layout, which names data files.
 //
 // Invariants:
 //
@@ -36,9 +51,10 @@ func (s *storedState) getHeadName() string { return formatHeightName(headFilePre
 //  4. One goroutine at a time adds and removes states.
 type store struct {
 	directory
-	limits  limits
-	chainID chain.Hash
-	catalog catalog
+	limits       limits
+	chainID      chain.Hash
+	genesisCount AccountIndex
+	catalog      catalog
 
 	addressFile    storage.File
 	addressMapping storage.Mapping
@@ -59,8 +75,9 @@ type store struct {
 func newStore(config *Config, limits limits) *store {
 	return &store{
 		directory: directory{fileSystem: config.FS, path: config.Directory},
-		catalog:   catalog{snapshotInterval: config.Network.Parameters.SnapshotInterval},
-		limits:    limits, chainID: config.Network.ChainID, mappedFiles: map[string]*dataFile{},
+		catalog:   catalog{snapshotInterval: config.Network.Parameters.SnapshotInterval, isArchive: config.IsArchive},
+		limits:    limits, chainID: config.Network.ChainID, genesisCount: AccountIndex(config.GenesisCount),
+		mappedFiles: map[string]*dataFile{},
 	}
 }
 
@@ -132,6 +149,10 @@ func (s *store) loadState(headName string, height chain.Height) error {
 	}
 	reader := codec.NewReader(head)
 	m, layoutID := s.readManifestHeader(reader, height), reader.ReadUint64()
+	var attached attachments
+	if m.commit.IsExtended {
+		attached = readAttachments(reader)
+	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrCorrupt, headName, err)
 	}
@@ -139,8 +160,11 @@ func (s *store) loadState(headName string, height chain.Height) error {
 	if err != nil {
 		return err
 	}
+	if err := s.mapSharedFiles(attached.listFiles()); err != nil {
+		return err
+	}
 	m.chunkHashes = y.chunkHashes
-	s.catalog.addState(&storedState{m, y})
+	s.catalog.addState(&storedState{m, y, attached})
 	return nil
 }
 
@@ -155,12 +179,8 @@ func (s *store) loadLayout(id uint64, g geometry) (*layout, error) {
 		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, err)
 	}
 	y.id, y.fileSize = id, len(encoded)
-	for _, f := range y.listDataFiles() {
-		if mapped := s.mappedFiles[f.getName()]; mapped != nil {
-			*f = *mapped
-		} else if err := s.mapDataFile(f); err != nil {
-			return nil, err
-		}
+	if err := s.mapSharedFiles(y.listDataFiles()); err != nil {
+		return nil, err
 	}
 	return y, s.attachAddresses(y)
 }
@@ -192,18 +212,19 @@ func (s *store) getNewestLayout() *layout {
 	return &layout{geometry: s.limits.getGeometry(0), hashSeed: seed, hasher: newAddressHasher(seed)}
 }
 
-// publishState makes m the newest durable state. The data files and addresses of y must be
-// synced. The rename of the head is the commit point.
-func (s *store) publishState(m *manifest, y *layout) (*storedState, error) {
+// publishState makes m the newest durable state. The attachments, and the data files and addresses
+// of y, must be synced. The rename of the head is the commit point.
+func (s *store) publishState(m *manifest, y *layout, attached attachments) (*storedState, error) {
 	if y.fileSize == 0 {
 		encoded := y.encodeLayout()
 		y.id, y.fileSize = s.fileSystem.GenerateSalt(), len(encoded)
-		if err := s.writeMetadata(y.getName(), encoded); err != nil {
+		if err := s.writeMetadata(y.getName(), storeVersion, encoded); err != nil {
 			return nil, err
 		}
 	}
-	state := &storedState{m, y}
-	if err := s.writeMetadata(state.getHeadName(), binary.BigEndian.AppendUint64(m.encodeHeader(), y.id)); err != nil {
+	state := &storedState{m, y, attached}
+	version, head := state.encodeHead()
+	if err := s.writeMetadata(state.getHeadName(), version, head); err != nil {
 		return nil, err
 	}
 	s.catalog.addState(state)
@@ -235,7 +256,7 @@ func (s *store) removeObsoleteStates() error {
 	// isKept also marks the files that have been removed, because obsolete states share files.
 	isKept := s.catalog.listFileNames()
 	for _, state := range obsolete {
-		unused := slices.DeleteFunc(state.layout.listDataFiles(), func(f *dataFile) bool { return isKept[f.getName()] })
+		unused := slices.DeleteFunc(state.listDataFiles(), func(f *dataFile) bool { return isKept[f.getName()] })
 		for _, f := range unused {
 			isKept[f.getName()] = true
 		}
@@ -253,7 +274,7 @@ func (s *store) removeObsoleteStates() error {
 // removeUnusedFiles removes what an interrupted flush or removal left behind.
 func (s *store) removeUnusedFiles() error {
 	isUsed := s.catalog.listFileNames()
-	prefixes := []string{headFilePrefix, layoutFilePrefix, baseFilePrefix, deltaFilePrefix, indexFilePrefix}
+	prefixes := []string{headFilePrefix, layoutFilePrefix, baseFilePrefix, deltaFilePrefix, indexFilePrefix, replayFilePrefix, changesFilePrefix}
 	return s.removeMatching(func(name string) bool {
 		hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
 		return !isUsed[name] && slices.ContainsFunc(prefixes, hasPrefix)
@@ -279,6 +300,12 @@ func (s *store) getRewriteSize(accountCount AccountIndex) int64 {
 	baseSize := getBaseFormat(0).GetStoredSize(int(accountCount) * recordSize)
 	return int64(baseSize + indexFormat.GetStoredSize(int(accountCount)) +
 		2*hashSize*s.limits.getGeometry(accountCount).getChunkCount() + maxHeadSize)
+}
+
+// getAttachmentsSize returns an upper bound on what attachments with contentSize bytes add to a state.
+func (s *store) getAttachmentsSize(contentSize int) int64 {
+	const maxPadding = (1 + accountproof.LevelCount) * recordsPerBlock * recordSize
+	return int64(getBaseFormat(0).GetStoredSize(contentSize+maxPadding) + (contentSize/s.limits.chunkSize+1)*hashSize)
 }
 
 // getDiskUsage returns an upper bound on the size of the files after the next flush, without those of a restore.

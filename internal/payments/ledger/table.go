@@ -49,12 +49,18 @@ type accountTable struct {
 	recent *recentChanges
 }
 
-func newAccountTable(state *storedState) accountTable {
+// loadAccountTable reads the attachments of state, but none of its accounts.
+func loadAccountTable(state *storedState) (t accountTable, err error) {
 	m := state.manifest
-	return accountTable{
+	t = accountTable{
 		layout: state.layout, overlays: []*overlay{newOverlay(m.accountCount)}, height: m.commit.Height,
-		accountCount: m.accountCount, checkpointAccountCount: m.checkpointAccountCount, replaySet: replay.NewSet(),
+		accountCount: m.accountCount, checkpointAccountCount: m.checkpointAccountCount,
 	}
+	if t.replaySet, err = state.loadReplaySet(); err != nil {
+		return t, err
+	}
+	t.recent, err = state.loadRecentChanges()
+	return t, err
 }
 
 func (t *accountTable) isClosed() bool { return t.layout == nil }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
 )
@@ -36,9 +38,7 @@ type layoutUpdate struct {
 	store *store
 	view  mergedView
 	// next is view.layout if there is nothing to hash or write.
-	next *layout
-	// staleChunks lists the chunks of next to hash.
-	staleChunks  []int
+	next         *layout
 	shardUpdates []shardUpdate
 	cost         int
 }
@@ -62,30 +62,13 @@ func (s *store) planLayoutUpdate(changes *overlay, height chain.Height) *layoutU
 			next.chunkHashes[index] = previous.chunkHashes[previousIndex]
 		}
 		if isSnapshot && next.chunkHashes[index] == staleHash {
-			u.staleChunks = append(u.staleChunks, index)
 			u.cost += location.size
 		}
 	}
-	if len(u.staleChunks) == 0 && len(u.shardUpdates) == 0 {
+	if hasStaleChunks := isSnapshot && slices.Contains(next.chunkHashes, staleHash); !hasStaleChunks && len(u.shardUpdates) == 0 {
 		u.next = previous
 	}
 	return u
-}
-
-func (u *layoutUpdate) hashStaleChunks(pacer *pacer) error {
-	if len(u.staleChunks) == 0 {
-		return nil
-	}
-	buffer, readChunk := u.next.newChunkBuffer(), pacer.paceChunks(u.view.readChunk)
-	for _, index := range u.staleChunks {
-		location := u.next.locateChunk(index)
-		if err := readChunk(buffer[:location.size], location); err != nil {
-			return err
-		}
-		clearStamps(buffer[:location.size], location)
-		u.next.chunkHashes[index] = hashChunk(buffer[:location.size])
-	}
-	return nil
 }
 
 // writeDataFiles writes and syncs everything that u.next refers to.

@@ -32,11 +32,8 @@ func ComputeKeys(addresses []byte) []uint16 {
 	return keys
 }
 
-// Contains reports whether address belongs to b.
-func (b Bucket) Contains(address chain.PublicKey) bool {
-	key := ComputeKeys(address[:])[0]
-	return b.FirstKey <= key && key <= b.LastKey
-}
+// Contains reports whether the addresses with key belong to b.
+func (b Bucket) Contains(key uint16) bool { return b.FirstKey <= key && key <= b.LastKey }
 
 // getKeyShift returns the number of key bits that do not select the bucket.
 func getKeyShift(accountCount uint32) int {

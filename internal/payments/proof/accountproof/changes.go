@@ -44,25 +44,25 @@ func NewChanges(activation *Summary) *Changes {
 
 // BlockChanges describes the effect of one block.
 type BlockChanges struct {
-	// Indexes lists each changed or created account once, in any order.
-	Indexes []uint32
-	// GetRecord returns the record of the account at Indexes[position].
-	GetRecord func(position int) (balance, counter uint64)
+	// GetChange returns each changed or created account at one position below ChangeCount.
+	ChangeCount int
+	GetChange   func(position int) (index uint32, balance, counter uint64)
 	// NewAddresses are those of the created accounts, from FirstNewIndex on.
 	NewAddresses  []chain.PublicKey
 	FirstNewIndex uint32
 }
 
 func (b *BlockChanges) encodeChanged() []byte {
-	order := make([]uint64, len(b.Indexes))
-	for position, index := range b.Indexes {
+	order := make([]uint64, b.ChangeCount)
+	for position := range order {
+		index, _, _ := b.GetChange(position)
 		order[position] = uint64(index)<<32 | uint64(position)
 	}
 	slices.Sort(order)
 	entries := make([]byte, 0, len(order)*changedFormat.entrySize)
 	for _, item := range order {
-		balance, counter := b.GetRecord(int(uint32(item)))
-		entries = binary.BigEndian.AppendUint32(entries, uint32(item>>32))
+		index, balance, counter := b.GetChange(int(uint32(item)))
+		entries = binary.BigEndian.AppendUint32(entries, index)
 		entries = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(entries, balance), counter)
 	}
 	return entries

@@ -27,7 +27,7 @@ func (a *Account) getCounter() uint64 {
 }
 
 // NewState returns the state of accounts, which are in index order. Its ComputeHash is a snapshot root, and
-// accountproof.NewChanges makes it the activation state.
+// accountproof.NewChanges makes it the activation state. The caller may first change its GenesisCount.
 func NewState(height chain.Height, time chain.Timestamp, accounts []Account) *accountproof.State {
 	source := &memorySource{set: accountproof.NewAddressSet(nil, uint32(len(accounts)))}
 	var records []byte
@@ -42,7 +42,7 @@ func NewState(height chain.Height, time chain.Timestamp, accounts []Account) *ac
 		state.ChunkHashes = append(state.ChunkHashes, blake3.Sum256(chunk))
 	}
 	state.Summary = accountproof.Summary{
-		Height: height, Time: time, AccountCount: uint32(len(accounts)), ChunkSize: chunkSize,
+		Height: height, Time: time, AccountCount: uint32(len(accounts)), GenesisCount: uint32(len(accounts)), ChunkSize: chunkSize,
 		ChunkRoot: accountproof.ComputeChunkRoot(state.ChunkHashes), AddressSetRoot: source.set.ComputeRoot(),
 	}
 	return state
@@ -51,17 +51,19 @@ func NewState(height chain.Height, time chain.Timestamp, accounts []Account) *ac
 // ComputeChanges returns the block that turns before into after, for Changes.AddBlock.
 func ComputeChanges(before, after []Account) *accountproof.BlockChanges {
 	block := &accountproof.BlockChanges{FirstNewIndex: uint32(len(before))}
+	var indexes []uint32
 	for index, account := range after {
 		if index >= len(before) {
 			block.NewAddresses = append(block.NewAddresses, account.Address)
 		} else if account == before[index] {
 			continue
 		}
-		block.Indexes = append(block.Indexes, uint32(index))
+		indexes = append(indexes, uint32(index))
 	}
-	block.GetRecord = func(position int) (balance, counter uint64) {
-		account := &after[block.Indexes[position]]
-		return account.Balance, account.getCounter()
+	block.ChangeCount = len(indexes)
+	block.GetChange = func(position int) (index uint32, balance, counter uint64) {
+		account := &after[indexes[position]]
+		return indexes[position], account.Balance, account.getCounter()
 	}
 	return block
 }
@@ -91,7 +93,7 @@ func (s *memorySource) GetAddressSet() (*accountproof.AddressSet, error) { retur
 
 func (s *memorySource) ListAddresses(bucket accountproof.Bucket) (addresses []chain.PublicKey, _ error) {
 	for index, key := range accountproof.ComputeKeys(s.addresses) {
-		if bucket.FirstKey <= key && key <= bucket.LastKey {
+		if bucket.Contains(key) {
 			addresses = append(addresses, s.getAddress(uint32(index)))
 		}
 	}

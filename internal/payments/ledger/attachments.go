@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// attachments are the files with the parts of a state that the ledger holds in memory. A file is nil
+// if its part is empty, as all are before rules version 2.
+type attachments struct {
+	replaySet *dataFile
+	// levels holds the levels of the recent changes: the size of the created entries as 8 bytes, those
+	// entries, and the changed ones.
+	levels [accountproof.LevelCount]*dataFile
+}
+
+const levelHeaderSize = 8
+
+func (a *attachments) listFiles() []*dataFile {
+	return slices.DeleteFunc(append([]*dataFile{a.replaySet}, a.levels[:]...), func(f *dataFile) bool { return f == nil })
+}
+
+func (a *attachments) appendAttachments(encoded []byte) []byte {
+	for _, f := range append([]*dataFile{a.replaySet}, a.levels[:]...) {
+		if encoded = codec.AppendBool(encoded, f != nil); f != nil {
+			encoded = binary.AppendUvarint(binary.BigEndian.AppendUint64(encoded, f.id), uint64(f.count))
+		}
+	}
+	return encoded
+}
+
+// readAttachments returns files that are not mapped.
+func readAttachments(reader *codec.Reader) (a attachments) {
+	readFile := func(prefix string) *dataFile {
+		if !reader.ReadBool() {
+			return nil
+		}
+		return &dataFile{prefix: prefix, id: reader.ReadUint64(), count: int(reader.ReadUvarint(math.MaxInt))}
+	}
+	a.replaySet = readFile(replayFilePrefix)
+	for depth := range a.levels {
+		a.levels[depth] = readFile(changesFilePrefix)
+	}
+	return a
+}
+
+// getLevelBytes returns the size of the entries of recent, which may be nil.
+func getLevelBytes(recent *recentChanges) (size int) {
+	for depth := 0; recent != nil && depth < accountproof.LevelCount; depth++ {
+		created, changed := recent.GetEntries(depth)
+		size += levelHeaderSize + len(created) + len(changed)
+	}
+	return size
+}
+
+// writeAttachments writes the files of the next state. It shares the unchanged levels of the newest one.
+func (s *store) writeAttachments(recent *recentChanges, replaySet *replay.Snapshot, pacer *pacer) (a attachments, err error) {
+	if recent == nil {
+		return a, nil
+	}
+	previous := s.catalog.getNewest()
+	for depth := range a.levels {
+		created, changed := recent.GetEntries(depth)
+		if roots := previous.manifest.roots; roots != nil && recent.HasEqualLevel(roots, depth) {
+			a.levels[depth] = previous.attachments.levels[depth]
+		} else if size := len(created) + len(changed); size > 0 {
+			header := binary.BigEndian.AppendUint64(nil, uint64(len(created)))
+			content := io.MultiReader(bytes.NewReader(header), bytes.NewReader(created), bytes.NewReader(changed))
+			if a.levels[depth], err = s.writeAttachment(changesFilePrefix, content, levelHeaderSize+size, pacer); err != nil {
+				return a, err
+			}
+		}
+	}
+	size := replaySet.GetSize()
+	a.replaySet, err = s.writeAttachment(replayFilePrefix, io.NewSectionReader(replaySet, 0, size), int(size), pacer)
+	return a, err
+}
+
+// writeAttachment writes the size bytes of content, or returns nil if size is 0.
+func (s *store) writeAttachment(prefix string, content io.Reader, size int, pacer *pacer) (*dataFile, error) {
+	if size == 0 {
+		return nil, nil
+	}
+	f := &dataFile{prefix: prefix, count: size}
+	return f, s.writeDataFile(f, func(file storage.File) error {
+		writer, buffer := statefile.NewArrayWriter(file, getBaseFormat(f.id), 0, size), make([]byte, min(size, s.limits.chunkSize))
+		for offset := 0; offset < size; offset += len(buffer) {
+			part := buffer[:min(len(buffer), size-offset)]
+			if err := pacer.waitForBudget(len(part)); err != nil {
+				return err
+			}
+			if _, err := io.ReadFull(content, part); err != nil {
+				return err
+			}
+			if err := writer.AppendContent(part); err != nil {
+				return err
+			}
+		}
+		return writer.Flush()
+	})
+}
+
+// attachmentReader reads a mapped attachment in order.
+type attachmentReader struct {
+	file   *dataFile
+	offset int
+	buffer [512 * recordsPerBlock * recordSize]byte
+	unread []byte
+}
+
+func (r *attachmentReader) Read(destination []byte) (int, error) {
+	if len(r.unread) == 0 {
+		if r.offset == r.file.count {
+			return 0, io.EOF
+		}
+		part := r.buffer[:min(len(r.buffer), r.file.count-r.offset)]
+		if err := r.file.array.ReadRange(part, r.offset); err != nil {
+			return 0, err
+		}
+		r.unread, r.offset = part, r.offset+len(part)
+	}
+	size := copy(destination, r.unread)
+	r.unread = r.unread[size:]
+	return size, nil
+}
+
+func (s *storedState) loadReplaySet() (*replay.Set, error) {
+	f := s.attachments.replaySet
+	if f == nil {
+		return replay.NewSet(), nil
+	}
+	set, err := replay.ReadSet(&attachmentReader{file: f})
+	if errors.Is(err, codec.ErrMalformed) {
+		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, f.getName(), err)
+	}
+	return set, err
+}
+
+// loadRecentChanges returns nil for a state before rules version 2. A restored level has no file.
+func (s *storedState) loadRecentChanges() (*recentChanges, error) {
+	recent := s.manifest.roots
+	for depth, f := range s.attachments.levels {
+		if f == nil {
+			continue
+		}
+		content := make([]byte, f.count)
+		if err := f.array.ReadRange(content, 0); err != nil {
+			return nil, err
+		}
+		reader := codec.NewReader(content)
+		created := reader.ReadBytes(int(min(reader.ReadUint64(), uint64(f.count))))
+		var err error
+		if recent, err = recent.AttachEntries(depth, created, reader.ReadBytes(reader.Len())); err != nil {
+			return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, f.getName(), err)
+		}
+	}
+	return recent, nil
+}
