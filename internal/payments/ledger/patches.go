@@ -42,6 +42,10 @@ func (g *stagedState) writePatches(local, next *layout, shardIndex int) (err err
 			continue
 		}
 		first, end := next.locateChunk(index).getAccountRange()
+		// A difference need not list a new account whose record is zero, as that of the treasury can be.
+		for account := max(first, local.accountCount); account < end; account++ {
+			changes.records.setRecord(account, record{})
+		}
 		err := visitDifference(g.patches[index], int(end-first), func(position int, changed record) {
 			changes.records.setRecord(first+AccountIndex(position), changed)
 		})

@@ -14,8 +14,8 @@ import (
 
 // redoState brings the record chunks of one snapshot to the height of a later one.
 //
-// With its certified outcome, a transfer adds known amounts to two records and
-// reads no other, so any subset of the chunks can be updated. The sums commute
+// With its certified outcome, a transfer adds known amounts to its accounts and the treasury,
+// and reads no other record, so any subset of the chunks can be updated. The sums commute
 // modulo 2^53, so blocks are applied downward, each proven by its successor's commit.
 // A chunk counts as present only once it matches the later manifest.
 type redoState struct {
@@ -122,10 +122,8 @@ func (r *restorer) ApplyBlock(commit *chain.Commit, payload, outcomes []byte) er
 		if err != nil {
 			return err
 		}
-		for index := range entries {
-			if err := redo.redoEntry(&entries[index], transfer.Outcome(outcomes[index])); err != nil {
-				return err
-			}
+		if err := r.redoBlock(commit, entries, outcomes); err != nil {
+			return err
 		}
 		redo.height, redo.commitHash, redo.blockCount = redo.height-1, commit.Previous, redo.blockCount-1
 		if redo.blockCount == 0 || redo.sums.count >= r.store.limits.overlayWeight {
@@ -194,16 +192,34 @@ func (r *restorer) resolveAccount(index *AccountIndex, address *chain.PublicKey)
 	return err
 }
 
-// redoEntry adds the effect of blockView.applyEntry to the sums.
-func (s *redoState) redoEntry(entry *Entry, outcome transfer.Outcome) error {
-	if outcome == Dropped {
-		return nil
+// redoBlock adds the effect of blockView.applyEntries to the sums.
+func (r *restorer) redoBlock(commit *chain.Commit, entries []Entry, outcomes []byte) error {
+	// charge is added to the sender of each ordered entry, and credit to each account that receives funds.
+	charge, credit, fee := record{counter: 1}, record{}, uint64(0)
+	if commit.IsExtended {
+		fee = r.ledger.config.Network.Parameters.TransferFee
+		credit.addEntry()
+		charge = record{balance: -fee, counter: credit.counter}
 	}
-	if outcome != transfer.Applied {
-		return s.addToSum(entry.SenderIndex, record{counter: 1})
+	var err error
+	for index, outcome := range outcomes {
+		entry := &entries[index]
+		if outcome != Dropped {
+			err = cmp.Or(err, r.redo.addToSum(entry.SenderIndex, charge))
+		}
+		if transfer.Outcome(outcome) == transfer.Applied && entry.RecipientIndex != entry.SenderIndex {
+			credit.balance = entry.Amount
+			err = cmp.Or(err, r.redo.addToSum(entry.SenderIndex, record{balance: -entry.Amount}), r.redo.addToSum(entry.RecipientIndex, credit))
+		}
 	}
-	return errors.Join(s.addToSum(entry.SenderIndex, record{balance: -entry.Amount, counter: 1}),
-		s.addToSum(entry.RecipientIndex, record{balance: entry.Amount}))
+	if credit.balance = fee * uint64(commit.OutcomeCount); credit.balance == 0 || err != nil {
+		return err
+	}
+	treasuryIndex, treasuryAddress := NoAccount, transfer.TreasuryAddress
+	if err := r.resolveAccount(&treasuryIndex, &treasuryAddress); err != nil {
+		return err
+	}
+	return r.redo.addToSum(treasuryIndex, credit)
 }
 
 func (s *redoState) addToSum(index AccountIndex, addend record) error {
