@@ -105,8 +105,9 @@ func FuzzPayload(f *testing.F) {
 			return
 		}
 		reencoded := slices.Clone(encoded[:min(len(encoded), payloadHeaderSize)])
+		var bodies transfer.CompactCodec
 		for _, entry := range decoded.(*Payload).GetEntries() {
-			reencoded = appendEntry(reencoded, &entry)
+			reencoded = appendEntry(reencoded, &entry, &bodies)
 		}
 		if !slices.Equal(reencoded, encoded) {
 			t.Fatalf("payload %x encodes as %x", encoded, reencoded)

@@ -66,7 +66,8 @@ func (l *Ledger) AppendOrderedKeys(keys []transfer.Key, keyRange transfer.KeyRan
 	}
 	selected := entries[:0]
 	for index, outcome := range outcomes {
-		if expiresAt := entries[index].ExpiresAt; outcome != Dropped && expiresAt >= keyRange.Start.ExpiresAt && expiresAt <= keyRange.End.ExpiresAt {
+		lowestKey := transfer.Key{ExpiresAt: entries[index].ExpiresAt}
+		if outcome != Dropped && (lowestKey.ExpiresAt == keyRange.Start.ExpiresAt || keyRange.Contains(lowestKey)) {
 			selected = append(selected, entries[index])
 		}
 	}

@@ -21,24 +21,39 @@ func (s standardSigner) Sign(message []byte) chain.Signature {
 }
 
 func TestEncodingAndIDLayout(t *testing.T) {
-	chainID, encoded := chain.Hash{9}, Transfer{chain.PublicKey{1}, chain.PublicKey{2}, 0x0304, 5, chain.Signature{6}}
+	chainID := chain.Hash{9}
+	signed := Transfer{
+		Sender: chain.PublicKey{1}, Recipient: chain.PublicKey{2}, Amount: 0x0304, PaymentID: 5, ExpiresAt: 6, MaxFee: 7,
+		Reference: buildReference("A"), Signature: chain.Signature{8},
+	}
 	padding := strings.Repeat("00", 31)
-	expected := "01" + padding + "02" + padding + "0000000000000304" + "0000000000000005" + "06" + padding + "00" + padding
-	if actual := hex.EncodeToString(encoded.Append(nil)); actual != expected {
+	expected := "01" + padding + "02" + padding + "0000000000000304" + "0000000000000005" + "0000000000000006" + "0000000000000007" +
+		"01" + "41" + padding + "08" + padding + "00" + padding
+	encoded := signed.Append(nil)
+	if actual := hex.EncodeToString(encoded); actual != expected {
 		t.Fatalf("encoding is %s, expected %s", actual, expected)
 	}
-	expectedID := chain.Hash(sha256.Sum256(slices.Concat([]byte{chain.DomainTransferID}, chainID[:], encoded.Append(nil)[:80])))
-	if id := encoded.ComputeID(chainID); id != expectedID {
-		t.Fatalf("id is %s, expected %s", id, expectedID)
+	withNonce := Transfer{Sender: signed.Sender, Recipient: signed.Recipient, Amount: signed.Amount, Nonce: 5}
+	for identified, preimage := range map[Transfer][]byte{
+		signed:    slices.Concat([]byte{chain.DomainPaymentID}, chainID[:], encoded[:129]),
+		withNonce: slices.Concat([]byte{chain.DomainTransferID}, chainID[:], encoded[:80]),
+	} {
+		ids := make([]chain.Hash, 20)
+		ComputeIDs(ids, chainID, func(int) *Transfer { return &identified })
+		for _, id := range append(ids, identified.ComputeID(chainID)) {
+			if expectedID := chain.Hash(sha256.Sum256(preimage)); id != expectedID {
+				t.Fatalf("id is %s, expected %s", id, expectedID)
+			}
+		}
 	}
-	if count := testing.AllocsPerRun(10, func() { encoded.ComputeID(chainID) }); count != 0 {
+	if count := testing.AllocsPerRun(10, func() { signed.ComputeID(chainID) }); count != 0 {
 		t.Fatalf("ComputeID allocates %v times, expected 0", count)
 	}
 }
 
 func TestSignatureCoversChainAndEveryByte(t *testing.T) {
 	key, chainID := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), chain.Hash{9}
-	signed := Transfer{Sender: chain.PublicKey(key.Public().(ed25519.PublicKey)), Amount: 7}
+	signed := Transfer{Sender: chain.PublicKey(key.Public().(ed25519.PublicKey)), Amount: 7, ExpiresAt: 100, Reference: buildReference("rent")}
 	signed.Sign(chainID, standardSigner(key))
 	isValid := func(checked Transfer, chainID chain.Hash) bool {
 		check := checked.GetSignatureCheck(checked.ComputeID(chainID))
@@ -50,7 +65,8 @@ func TestSignatureCoversChainAndEveryByte(t *testing.T) {
 	for offset := range Size {
 		changed := signed.Append(nil)
 		changed[offset] ^= 1
-		if isValid(Read(codec.NewReader(changed)), chainID) {
+		reader := codec.NewReader(changed)
+		if decoded := Read(reader); reader.Finish() == nil && isValid(decoded, chainID) {
 			t.Errorf("the signature is valid after a change at offset %d", offset)
 		}
 	}
@@ -74,7 +90,7 @@ func TestOutcomeNames(t *testing.T) {
 }
 
 func FuzzRead(f *testing.F) {
-	for _, seed := range []Transfer{{}, {Amount: MaxAmount, Nonce: MaxNonce}, {Amount: MaxAmount + 1}, {Nonce: MaxNonce + 1}} {
+	for _, seed := range []Transfer{{}, compactSamples[0].Transfer, {Amount: MaxAmount + 1, ExpiresAt: 1}, {ExpiresAt: MaxExpiry + 1}} {
 		f.Add(seed.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
