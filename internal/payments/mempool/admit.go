@@ -2,11 +2,11 @@ package mempool
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -21,205 +21,143 @@ const (
 	verdictUndecided Verdict = iota
 	// VerdictQueued means that the pool holds the transfer, from this call or an earlier one.
 	VerdictQueued
-	// VerdictConsumed means that the ledger consumed the nonce, with this transfer or another one.
-	VerdictConsumed
+	// VerdictOrdered means that a block up to Decision.Height has ordered the transfer.
+	VerdictOrdered
+	// VerdictExpired means that the transfer is signed for this chain, and that no block orders it.
+	VerdictExpired
+	// VerdictForgotten is one of the last two, for an expiry that the ledger no longer has the ids of.
+	VerdictForgotten
 	// VerdictRefused means that the pool does not hold the transfer.
 	VerdictRefused
-	// VerdictUnknown is VerdictRefused for a transfer that may be or become final:
-	// the pool held it before, or the ledger is damaged.
-	VerdictUnknown
 )
 
 // Decision is the response for one transfer.
 type Decision struct {
 	ID      chain.Hash
 	Verdict Verdict
-	// IsFirstSubmission is set at the first call of OnQueued for a queued transfer. A peer may have forwarded it before.
-	IsFirstSubmission bool
-	// IsAnnounced is set if BeforeInsertion has received ID.
-	IsAnnounced bool
 	// Reason is set in a refusal.
 	Reason api.Reason
-	// Account is the sender's state that the verdict is based on.
-	Account ledger.AccountState
-	// hasInvalidSignature is set if a check failed after the refusal for another Reason.
-	hasInvalidSignature bool
+	// Height is that of the last executed block that the verdict is based on.
+	Height chain.Height
 }
 
 // Submission is a batch of transfers from one connection.
 type Submission struct {
-	Transfers    []transfer.Transfer
-	ConnectionID uint64
+	Transfers []transfer.Transfer
+	// HasHexRecipient is as in api.SubmitRequest.
+	HasHexRecipient []bool
+	ConnectionID    uint64
 	// RefusalReason, if set, refuses every transfer that would be a new entry.
 	RefusalReason api.Reason
-	// isForwarded is set for the batch of a peer, which repeats each transfer for as long as it holds it.
-	isForwarded bool
-	// BeforeInsertion, if set, receives the ids of verified transfers before the pool can forward them, without the pool's lock.
-	// It receives one id per sender and nonce in a call. The pool may still refuse them.
-	BeforeInsertion func(ids []chain.Hash)
 	// OnQueued, if set, is called once for each transfer with VerdictQueued. It runs
 	// under the pool's lock, so it precedes the transfer's Removal.
 	OnQueued func(index int, id chain.Hash)
 }
 
-// Admit checks the transfers, queues those that pass and returns one decision
-// for each. Every check that can refuse a transfer runs before its signature
-// check. It is safe for concurrent use.
+// Admit checks the transfers, queues those that pass and returns one decision for each. A transfer that the
+// pool would refuse in its present state costs no signature check. It is safe for concurrent use.
 func (p *Pool) Admit(submission Submission) []Decision {
-	return p.admitSubmission(&submission, p.config.Budget.Run)
-}
-
-func (p *Pool) admitSubmission(submission *Submission, runCharged func(connectionID uint64, itemCount int, work func()) bool) []Decision {
 	decisions := make([]Decision, len(submission.Transfers))
-	for offers := range slices.Chunk(orderOffers(submission.Transfers, decisions), admissionChunkSize) {
-		chunk := admission{pool: p, Submission: submission, offers: offers}
-		var ids [admissionChunkSize]chain.Hash
-		transfer.ComputeIDs(ids[:len(offers)], p.config.Network.ChainID, func(index int) *transfer.Transfer {
-			return offers[index].Transfer
-		})
-		for index := range offers {
-			offers[index].ID = ids[index]
-		}
-		chunk.readAccounts()
+	chunkSize := min(len(decisions), admissionChunkSize)
+	chunk := admission{
+		Submission: &submission, pool: p,
+		transfers: make([]*transfer.Transfer, 0, chunkSize), keys: make([]transfer.Key, 0, chunkSize),
+	}
+	for chunk.firstIndex = 0; chunk.firstIndex < len(decisions); chunk.firstIndex += chunkSize {
+		chunk.beginChunk(decisions[chunk.firstIndex:min(chunk.firstIndex+chunkSize, len(decisions))])
 		if undecidedCount := chunk.decideAll(); undecidedCount > 0 {
-			chunk.isVerified = runCharged(submission.ConnectionID, undecidedCount, chunk.verifyTransfers)
-			if !chunk.isVerified {
-				chunk.closedReason = api.ReasonOverloaded
-			} else if submission.BeforeInsertion != nil {
-				chunk.announceInsertions()
+			if !p.config.Budget.Run(submission.ConnectionID, undecidedCount, chunk.verifyTransfers) {
+				chunk.refuseUndecided(api.ReasonOverloaded)
+				continue
 			}
 			chunk.decideAll()
-		}
-		if len(chunk.gapRefusals) > 0 {
-			runCharged(submission.ConnectionID, len(chunk.gapRefusals), chunk.recordSignedRefusals)
 		}
 	}
 	return decisions
 }
 
-// offer is one transfer of a submission.
-type offer struct {
-	*transfer.Transfer
-	*Decision
-	// index is the index in Submission.Transfers.
-	index int
-	// previous is the sender's preceding offer, or nil.
-	previous *offer
-	plan     *senderPlan
-}
-
-// senderPlan is what a sender's queue will be once the offers that await their signature check are inserted.
-type senderPlan struct {
-	isCurrent         bool
-	countByClass      [classCount]int
-	firstMissingNonce uint64
-	coverage
-	overdraftCount int
-}
-
-// orderOffers returns the offers in the order of the submission, except that the nonces of each sender ascend.
-func orderOffers(transfers []transfer.Transfer, decisions []Decision) []offer {
-	offers, plans := make([]offer, len(transfers)), make([]senderPlan, len(transfers))
-	lastOffers := make(map[chain.PublicKey]*offer, len(transfers))
-	isOrdered := true
-	for index := range transfers {
-		current := &offers[index]
-		*current = offer{&transfers[index], &decisions[index], index, lastOffers[transfers[index].Sender], &plans[index]}
-		if current.previous != nil {
-			current.plan = current.previous.plan
-			isOrdered = isOrdered && current.previous.Nonce <= current.Nonce
-		}
-		lastOffers[current.Sender] = current
-	}
-	if isOrdered {
-		return offers
-	}
-	for _, last := range lastOffers {
-		var indexes []int
-		for current := last; current != nil; current = current.previous {
-			indexes = append(indexes, current.index)
-		}
-		slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(transfers[b].Nonce, transfers[a].Nonce) })
-		for _, index := range indexes {
-			last.Transfer, last.Decision, last.index = &transfers[index], &decisions[index], index
-			last = last.previous
-		}
-	}
-	return offers
-}
-
-// admission is one chunk of a submission. decideAll runs twice: before the
-// signature check it only refuses, and afterwards it also inserts.
+// admission decides one chunk of a submission at a time. decideAll runs twice: before
+// the signature check it only refuses, and afterwards it also inserts.
 type admission struct {
 	*Submission
-	pool   *Pool
-	offers []offer
-	// accountHeight is at most the height of every offer's account.
-	accountHeight chain.Height
-	closedReason  api.Reason
-	isVerified    bool
-	// plannedCounts counts the offers that passed the first run and are not inserted yet.
-	plannedCounts [classCount]int
-	// spareQueue stands for a sender without a queue, so that a refusal allocates nothing.
-	spareQueue *senderQueue
-	// gapRefusals holds the refused offers whose nonces queued transfers wait for.
-	gapRefusals []*offer
+	pool *Pool
+	// firstIndex is the index of the chunk in Submission.Transfers.
+	firstIndex int
+	isVerified bool
+	// These have one element per transfer of the chunk.
+	decisions []Decision
+	transfers []*transfer.Transfer
+	keys      []transfer.Key
+	statuses  []replay.Status
+	accounts  []ledger.TransferAccounts
+	// state belongs to statuses. The accounts are at least as recent.
+	state ledger.ReplayState
+	// ledgerReason is set if the ledger can take no transfer.
+	ledgerReason api.Reason
+	// plannedCount counts the transfers that passed the first run.
+	plannedCount int
+	// These are the buffers of verifyTransfers.
+	checks   []chain.SignatureCheck
+	messages []transfer.SigningMessage
+	groups   [][]chain.SignatureCheck
 }
 
-func (a *admission) readAccounts() {
-	a.accountHeight = a.pool.config.Ledger.GetLastCommit().Height
-	for _, offered := range a.offers {
-		if offered.Verdict != verdictUndecided {
-			continue
+func (a *admission) beginChunk(decisions []Decision) {
+	a.decisions, a.transfers, a.keys, a.isVerified = decisions, a.transfers[:0], a.keys[:0], false
+	for index := range decisions {
+		a.transfers = append(a.transfers, &a.Transfers[a.firstIndex+index])
+	}
+	var ids [admissionChunkSize]chain.Hash
+	transfer.ComputeIDs(ids[:len(decisions)], a.pool.config.Network.ChainID, func(index int) *transfer.Transfer { return a.transfers[index] })
+	for index, offered := range a.transfers {
+		decisions[index].ID, a.keys = ids[index], append(a.keys, offered.GetKey(ids[index]))
+	}
+	a.readLedger()
+}
+
+func (a *admission) readLedger() {
+	config := &a.pool.config
+	a.statuses, a.state = config.Ledger.LookupKeys(a.keys)
+	a.accounts, a.ledgerReason = config.Ledger.FindAccounts(a.transfers), ""
+	if a.state.Time == 0 && config.Network.Parameters.Rules < chain.RulesVersion2 {
+		a.ledgerReason = api.ReasonUpgrading
+	}
+	// FindAccounts reports a failure as a lack of accounts.
+	if a.accounts[0].SenderIndex == ledger.NoAccount {
+		if _, err := config.Ledger.GetAccount(a.transfers[0].Sender); err != nil {
+			a.ledgerReason = api.ReasonHalted
 		}
-		account, err := a.pool.config.Ledger.GetAccount(offered.Sender)
-		if err != nil {
-			a.closedReason = api.ReasonHalted
-		}
-		offered.Account = account
 	}
 }
 
-// announceInsertions calls BeforeInsertion with the first verified offer of each sender and nonce.
-func (a *admission) announceInsertions() {
-	ids := make([]chain.Hash, 0, len(a.offers))
-	lastNonces := make(map[*senderPlan]uint64)
-	for _, offered := range a.offers {
-		lastNonce, hasLastNonce := lastNonces[offered.plan]
-		if offered.Verdict == verdictUndecided && offered.Reason == "" && (!hasLastNonce || lastNonce != offered.Nonce) {
-			ids, offered.IsAnnounced, lastNonces[offered.plan] = append(ids, offered.ID), true, offered.Nonce
+func (a *admission) refuseUndecided(reason api.Reason) {
+	for index := range a.decisions {
+		if decision := &a.decisions[index]; decision.Verdict == verdictUndecided {
+			decision.Verdict, decision.Reason = VerdictRefused, reason
 		}
 	}
-	a.BeforeInsertion(ids)
 }
 
 // decideAll decides every transfer that it can and returns the number of the others.
 func (a *admission) decideAll() (undecidedCount int) {
 	pool := a.pool
-	// An entry that is inserted on the basis of an older account would miss its Removal.
-	for pool.mutex.Lock(); pool.executedHeight > a.accountHeight; pool.mutex.Lock() {
+	// An entry that is inserted on the basis of an older state would miss its Removal.
+	for pool.mutex.Lock(); pool.executedHeight > a.state.Height && a.ledgerReason != api.ReasonHalted; pool.mutex.Lock() {
 		pool.mutex.Unlock()
-		a.readAccounts()
+		a.readLedger()
 	}
-	a.plannedCounts = [classCount]int{}
-	for _, offered := range a.offers {
-		offered.plan.isCurrent = false
-	}
-	for index := range a.offers {
-		offered := &a.offers[index]
-		if offered.Verdict != verdictUndecided {
+	a.plannedCount = 0
+	for index := range a.decisions {
+		decision := &a.decisions[index]
+		if decision.Verdict != verdictUndecided {
 			continue
 		}
-		offered.Verdict, offered.Reason = a.decideAdmission(offered)
-		switch {
-		case offered.Verdict == verdictUndecided:
+		decision.Verdict, decision.Reason = a.decideTransfer(index)
+		decision.Height = a.state.Height
+		if decision.Verdict == verdictUndecided {
 			undecidedCount++
-		case offered.Verdict == VerdictQueued && a.OnQueued != nil:
-			offered.IsFirstSubmission = !pool.ids[offered.ID]
-			pool.ids[offered.ID] = true
-			a.OnQueued(offered.index, offered.ID)
-		case offered.Verdict == VerdictRefused && (pool.hasExpired(offered.ID) || (offered.Reason.IsRetryable() && pool.hasDeletedPendingIDs())):
-			offered.Verdict = VerdictUnknown
+		} else if decision.Verdict == VerdictQueued && a.OnQueued != nil {
+			a.OnQueued(a.firstIndex+index, decision.ID)
 		}
 	}
 	if pool.unlockAndPublishCount() && pool.config.OnPending != nil {
@@ -228,209 +166,103 @@ func (a *admission) decideAll() (undecidedCount int) {
 	return undecidedCount
 }
 
-// decideAdmission requires the pool's lock.
-func (a *admission) decideAdmission(offered *offer) (Verdict, api.Reason) {
-	account := &offered.Account
-	if _, isQueued := a.pool.ids[offered.ID]; isQueued {
-		return VerdictQueued, ""
-	}
+// decideTransfer requires the pool's lock.
+func (a *admission) decideTransfer(index int) (Verdict, api.Reason) {
+	pool, offered, id := a.pool, a.transfers[index], a.keys[index].ID
 	switch {
-	case !offered.IsInRange():
+	case pool.entries[id] != nil:
+		return VerdictQueued, ""
+	case offered.HasNonce() || !offered.IsInRange() || offered.Amount == 0:
 		return VerdictRefused, api.ReasonInvalidTransfer
-	case offered.Nonce < account.Nonce:
-		return VerdictConsumed, ""
-	case a.closedReason == api.ReasonHalted:
-		return VerdictUnknown, a.closedReason
-	case offered.Reason != "":
-		return VerdictRefused, offered.Reason
+	case a.statuses[index] == replay.Ordered:
+		return VerdictOrdered, ""
 	case sigverify.IsSmallOrder(offered.Sender):
 		return VerdictRefused, api.ReasonInvalidSignature
-	case a.RefusalReason != "":
-		return VerdictRefused, a.RefusalReason
-	case a.closedReason != "":
-		return VerdictRefused, a.closedReason
-	case !account.Exists:
-		return VerdictRefused, api.ReasonUnknownSender
+	case offered.IsExpired(a.state.Time):
+		return a.decideExpired(index), ""
 	}
-	queue, plan := a.findQueue(offered), offered.plan
-	position, isTaken := queue.findNonce(offered.Nonce)
-	if isTaken {
-		return VerdictRefused, api.ReasonNonceConflict
-	}
-	if a.isVerified || !plan.isCurrent {
-		*plan = senderPlan{true, queue.countByClass, max(queue.getFirstMissingNonce(), account.Nonce), queue.coverage, queue.overdraftCount}
-	}
-	// The pool takes at most one offer per nonce, and the plan has counted it. The second run decides which.
-	if previous := offered.previous; previous != nil && previous.Verdict == verdictUndecided && previous.Nonce == offered.Nonce {
-		return verdictUndecided, ""
-	}
-	class, isReady := classEarly, offered.Nonce <= plan.firstMissingNonce
-	if plan.overdraftCount > 0 || (queue.isParked && !isReady) {
-		class = classParked
-	} else if isReady {
-		class = classReady
-	}
-	countedAmount := offered.getCountedAmount(position == len(queue.entries))
-	if reason := cmp.Or(offered.findInheritedRefusal(queue), a.findExceededLimit(offered, class, countedAmount)); reason != "" {
-		if offered.Nonce == plan.firstMissingNonce && position < len(queue.entries) {
-			a.gapRefusals = append(a.gapRefusals, offered)
-		}
+	if reason := cmp.Or(a.RefusalReason, a.ledgerReason, a.checkFields(index)); reason != "" {
 		return VerdictRefused, reason
 	}
-	if countedAmount != offered.Amount {
-		plan.overdraftCount++
+	owner := pool.senders[offered.Sender]
+	var held sender
+	if owner != nil {
+		held = *owner
 	}
-	if a.isVerified {
-		if isReady {
-			a.pool.resumeQueue(queue)
-		}
-		queue.overdraftCount = plan.overdraftCount
-		a.pool.insertEntry(queue, position, &entry{
-			Transfer: *offered.Transfer, id: offered.ID, connectionID: a.ConnectionID, class: class, isForwarded: a.isForwarded,
-			countedAmount: countedAmount, isCovered: queue.addTransfer(countedAmount, account.Spendable),
-		})
-		return VerdictQueued, ""
-	}
-	a.plannedCounts[class]++
-	plan.countByClass[class]++
-	plan.addTransfer(countedAmount, account.Spendable)
-	if offered.Nonce == plan.firstMissingNonce {
-		plan.firstMissingNonce++
-	}
-	return verdictUndecided, ""
-}
-
-// recordSignedRefusals records the gapRefusals with a valid signature. A recorded
-// refusal expires the sender's later transfers, so nobody else may cause one.
-// A refusal that is already recorded needs no check.
-func (a *admission) recordSignedRefusals() {
-	for _, refused := range a.gapRefusals {
-		a.pool.mutex.Lock()
-		current := a.pool.senders[refused.Sender]
-		needsRecord := current != nil && current.refusedNonce != refused.Nonce
-		a.pool.mutex.Unlock()
-		if !needsRecord {
-			continue
-		}
-		if !a.pool.config.Verifier.VerifyAll([]chain.SignatureCheck{refused.GetSignatureCheck(refused.ID)}) {
-			refused.hasInvalidSignature = true
-			continue
-		}
-		a.pool.mutex.Lock()
-		if queue := a.pool.senders[refused.Sender]; queue != nil {
-			queue.recordRefusal(refused.Nonce)
-		}
-		a.pool.mutex.Unlock()
-	}
-}
-
-// getCountedAmount returns 0 for an overdraft, which exceeds what the lower nonces leave.
-func (o *offer) getCountedAmount(hasHighestNonce bool) uint64 {
-	if o.Amount > o.Account.Spendable || (hasHighestNonce && !o.plan.isCovered(o.Amount, o.Account.Spendable)) {
-		return 0
-	}
-	return o.Amount
-}
-
-// findQueue returns the sender's queue, or an empty one that the pool does not hold yet.
-func (a *admission) findQueue(offered *offer) *senderQueue {
-	if queue := a.pool.senders[offered.Sender]; queue != nil {
-		return queue
-	}
-	if a.spareQueue == nil || len(a.spareQueue.entries) > 0 {
-		a.spareQueue = new(senderQueue)
-	}
-	nonce := offered.Account.Nonce
-	*a.spareQueue = senderQueue{
-		sender: offered.Sender, ledgerNonce: nonce, expectedNonce: nonce, progressRound: a.pool.round,
-		refusedNonce: noNonce, unfundedNonce: noNonce,
-	}
-	return a.spareQueue
-}
-
-// findInheritedRefusal returns a reason if the offer would wait for a nonce that the same submission was refused.
-func (o *offer) findInheritedRefusal(queue *senderQueue) api.Reason {
-	previous := o.previous
-	if previous == nil || previous.Reason == "" {
-		return ""
-	}
-	_, isQueued := queue.findNonce(previous.Nonce)
+	isOverdraft, reason := pool.checkFunds(&held.reservation, offered.Amount, a.accounts[index].SenderSpendable)
 	switch {
-	case isQueued || previous.Nonce < o.plan.firstMissingNonce:
-		return ""
-	case previous.Reason.IsRetryable():
-		return previous.Reason
-	case previous.Nonce < o.Nonce:
-		return api.ReasonNonceTooHigh
+	case reason != "":
+		return VerdictRefused, reason
+	case !a.hasSpace(held.entryCount):
+		return VerdictRefused, api.ReasonOverloaded
+	case !a.isVerified:
+		a.plannedCount++
+		return verdictUndecided, ""
+	}
+	pool.insertEntry(&entry{
+		Transfer: *offered, id: id, sender: owner, connectionID: a.ConnectionID, height: pool.executedHeight, isOverdraft: isOverdraft,
+	})
+	return VerdictQueued, ""
+}
+
+// decideExpired waits for the signature check, because an expiry permits signing the payment
+// again: a transfer that was signed for another chain may have been applied there.
+func (a *admission) decideExpired(index int) Verdict {
+	switch {
+	case !a.isVerified:
+		return verdictUndecided
+	case a.statuses[index] == replay.Forgotten:
+		return VerdictForgotten
 	default:
-		return "" // The offer replaces an invalid transfer.
+		return VerdictExpired
 	}
 }
 
-func (a *admission) findExceededLimit(offered *offer, class class, countedAmount uint64) api.Reason {
+// checkFields returns the reason why no block could order the transfer with any balance, or "".
+func (a *admission) checkFields(index int) api.Reason {
+	offered, accounts := a.transfers[index], &a.accounts[index]
 	switch {
-	case offered.Nonce-offered.Account.Nonce >= NonceWindow:
-		return api.ReasonNonceTooHigh
-	// Uncovered transfers with higher nonces must not keep out the nonces that they wait for.
-	case !offered.plan.canAdd(countedAmount, offered.Account.Spendable) && offered.Nonce-offered.Account.Nonce >= MaxUncoveredCount:
-		return api.ReasonUncoveredLimit
-	// Without space for a ready transfer, the pool would refuse the nonce that an early one waits for.
-	case !a.hasSpace(offered.plan, class) || !a.hasSpace(offered.plan, classReady) || !a.hasUnfundedSpace(offered.plan):
-		return api.ReasonOverloaded
+	case offered.MaxFee < a.pool.fee:
+		return api.ReasonFeeTooLow
+	case offered.IsEarly(a.state.Time, a.pool.clock.windowSeconds):
+		return api.ReasonNotYetValid
+	case accounts.SenderIndex == ledger.NoAccount:
+		return api.ReasonUnknownSender
+	case accounts.RecipientIndex == ledger.NoAccount && a.HasHexRecipient != nil && a.HasHexRecipient[a.firstIndex+index]:
+		return api.ReasonUnknownRecipient
 	default:
 		return ""
 	}
 }
 
-// hasSpace reports whether the connection and the sender are below their share of a class.
-func (a *admission) hasSpace(plan *senderPlan, class class) bool {
-	quota, plannedCount := &a.pool.quotas[class], a.plannedCounts[class]
-	heldCount := max(quota.countByConnection[a.ConnectionID]+plannedCount, plan.countByClass[class])
-	return heldCount < shareFactor*(a.pool.congestion.getCapacity(class)-quota.count-plannedCount)
+// hasSpace reports whether the connection and a sender with senderCount entries are below their share of the capacity.
+func (a *admission) hasSpace(senderCount int) bool {
+	pool := a.pool
+	freeCount := pool.congestion.getCapacity() - (len(pool.queue) - pool.overdraftCount) - a.plannedCount
+	return max(pool.countByConnection[a.ConnectionID]+a.plannedCount, senderCount) < shareFactor*freeCount
 }
 
-func (p *Pool) insertEntry(queue *senderQueue, position int, inserted *entry) {
-	if len(queue.entries) == 0 {
-		p.senders[queue.sender], p.queues = queue, append(p.queues, queue)
-	}
-	inserted.sequence, inserted.round, inserted.height = p.nextSequence, p.round, p.executedHeight
-	p.nextSequence++
-	queue.entries = slices.Insert(queue.entries, position, inserted)
-	p.ids[inserted.id] = false
-	p.chargeEntry(queue, inserted, +1)
-	p.stats.AcceptedTotal++
-}
-
-// verifyTransfers sets the Reason of each undecided transfer with an invalid recipient or signature.
+// verifyTransfers refuses each undecided transfer with an invalid recipient or signature.
 func (a *admission) verifyTransfers() {
-	checks := make([]chain.SignatureCheck, 0, len(a.offers))
-	messages := make([]transfer.SigningMessage, len(a.offers))
-	groups := make([][]chain.SignatureCheck, 0, len(a.offers))
-	checked := make([]*Decision, 0, len(a.offers))
-	for index, offered := range a.offers {
-		if offered.Verdict != verdictUndecided {
-			continue
+	if size := cap(a.transfers); a.checks == nil {
+		a.checks, a.messages = make([]chain.SignatureCheck, size), make([]transfer.SigningMessage, size)
+		a.groups = make([][]chain.SignatureCheck, size)
+	}
+	var checked [admissionChunkSize]*Decision
+	count := 0
+	for index, offered := range a.transfers {
+		switch decision := &a.decisions[index]; {
+		case decision.Verdict != verdictUndecided:
+		case a.accounts[index].RecipientIndex == ledger.NoAccount && !offered.IsExpired(a.state.Time) && sigverify.ValidatePublicKey(offered.Recipient) != nil:
+			decision.Verdict, decision.Reason = VerdictRefused, api.ReasonInvalidRecipient
+		default:
+			a.checks[count] = offered.FillSignatureCheck(decision.ID, &a.messages[count])
+			a.groups[count], checked[count] = a.checks[count:count+1], decision
+			count++
 		}
-		offered.Reason = a.checkRecipient(offered.Recipient)
-		if offered.Reason == "" {
-			checks = append(checks, offered.FillSignatureCheck(offered.ID, &messages[index]))
-			groups, checked = append(groups, checks[len(checks)-1:]), append(checked, offered.Decision)
-		}
 	}
-	for _, invalid := range sigverify.FindInvalid(a.pool.config.Verifier, groups) {
-		checked[invalid].Reason = api.ReasonInvalidSignature
+	for _, invalid := range sigverify.FindInvalid(a.pool.config.Verifier, a.groups[:count]) {
+		checked[invalid].Verdict, checked[invalid].Reason = VerdictRefused, api.ReasonInvalidSignature
 	}
-}
-
-// checkRecipient returns the reason for refusing a payment to recipient, or "".
-func (a *admission) checkRecipient(recipient chain.PublicKey) api.Reason {
-	account, err := a.pool.config.Ledger.GetAccount(recipient)
-	switch {
-	case err != nil:
-		return api.ReasonHalted
-	case !account.Exists && sigverify.ValidatePublicKey(recipient) != nil:
-		return api.ReasonInvalidRecipient
-	default:
-		return ""
-	}
+	a.isVerified = true
 }

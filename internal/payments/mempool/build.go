@@ -1,86 +1,80 @@
 package mempool
 
 import (
-	"math"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
-const (
-	// minPassSize is the number of candidates that a pass requests for a nearly full payload.
-	minPassSize = 128
-	// noNonce is the next nonce of a sender that cannot spend. Every nonce is stale for it.
-	noNonce = math.MaxUint64
-)
+// minPassSize is the number of candidates that a pass requests for a nearly full payload.
+const minPassSize = 128
 
 // candidate is one transfer of one source.
 type candidate struct {
 	transfer.Transfer
 	source   *source
-	sender   *senderState
+	sender   *senderFunds
 	id       chain.Hash
 	accounts ledger.TransferAccounts
-	// priority is the position in the order of reading.
-	priority int
-	// alternative is the next candidate with the same sender and nonce, from another source.
-	alternative *candidate
+	// original is the first candidate with the same id. The id does not cover the signature.
+	original *candidate
 	// sourceIndex is the position in the source.
 	sourceIndex int32
 	isVerified  bool
+	// state is set in an original, and applies to all candidates with its id.
+	state idState
 }
 
-// senderProgress describes a sender's transfers in the payload.
-type senderProgress struct {
-	nextNonce uint64
-	coverage
-}
+type idState uint8
 
-type senderState struct {
-	// firstNonce and spendable are the sender's next nonce and least balance after the ledger and the unexecuted blocks.
-	firstNonce, spendable uint64
-	// selected is added, followed by the selection that awaits its signature check.
-	added, selected senderProgress
+const (
+	idAvailable idState = iota
+	// idUnusable means that execution would drop the transfer with any balance.
+	idUnusable
+	// idSelected means that a candidate awaits its signature check.
+	idSelected
+	idAdded
+)
+
+type senderFunds struct {
+	// spendable is the least balance after the unexecuted blocks.
+	spendable uint64
+	// selected is added, plus the selection that awaits its signature check.
+	added, selected reservation
 	// passIndex is the pass that first read the sender.
 	passIndex int
-	// firstOffer is the first candidate with firstNonce. Most senders have no other, and need no map entry.
-	firstOffer     *candidate
-	hasLaterOffers bool
-}
-
-type nonceKey struct {
-	sender *senderState
-	nonce  uint64
 }
 
 // blockAssembly builds one payload in passes, until it is full or no source can be read:
 //
 //  1. Read as many candidates as the payload has space for.
-//  2. Select each candidate that has its sender's next nonce, and then the earlier
-//     candidates that continue it. Duplicates, stale nonces and gaps cost no signature check.
+//  2. Select one candidate of each usable id that its sender's funds cover. The others cost no signature check.
 //  3. Verify the selection. If sources fail, repeat step 2 without them, so a
-//     forgery takes neither the nonce nor the space of a real transfer.
-//  4. Add the selection to the payload, and credit each source that offered one of its nonces.
+//     forgery takes neither the id, the funds nor the space of a real transfer.
+//  4. Add the selection to the payload, and credit the sources.
+//
+// A last pass adds overdrafts. One that applies after all can then take no other transfer's funds.
 type blockAssembly struct {
-	config     *Config
+	pool       *Pool
 	unexecuted []application.Payload
 	builder    *ledger.PayloadBuilder
-	senders    map[chain.PublicKey]*senderState
-	// offers holds the first candidate of each sender and nonce above firstNonce.
-	offers               map[nonceKey]*candidate
+	verifier   candidateVerifier
+	senders    map[chain.PublicKey]*senderFunds
+	originals  map[chain.Hash]*candidate
+	// uncovered holds the usable candidates that no pass has added.
+	uncovered []*candidate
+	// freeIDCount is what the unexecuted blocks and the payload leave of the replay set's capacity.
+	freeIDCount          int
 	passIndex, readCount int
 }
 
 // BuildPayload implements application.Pool. It empties the inbox.
-func (p *Pool) BuildPayload(
-	unexecuted []application.Payload, maxBytes int,
-) (application.Payload, []transport.PeerID) {
+func (p *Pool) BuildPayload(unexecuted []application.Payload, maxBytes int) (application.Payload, []transport.PeerID) {
 	local, _ := p.collectEntries(unexecuted, false)
-	// Only the loop writes payloadLimit, so the loop reads it without the lock.
 	payloadLimit := min(p.congestion.payloadLimit, maxBytes)
 	offeredCount := len(local) + int(p.inbox.count.Load())
 	sources := p.takeSources(local)
@@ -90,28 +84,27 @@ func (p *Pool) BuildPayload(
 }
 
 // assemblePayload runs the passes of a blockAssembly. offeredCount sizes its buffers.
-func (p *Pool) assemblePayload(
-	reader *sourceReader, unexecuted []application.Payload, offeredCount, payloadLimit int,
-) *blockAssembly {
-	blockCapacity := payloadLimit / typicalEntryBytes
-	verifier := candidateVerifier{verifier: p.config.Verifier, batchSize: initialBatchSize}
+func (p *Pool) assemblePayload(reader *sourceReader, unexecuted []application.Payload, offeredCount, payloadLimit int) *blockAssembly {
+	expectedCount := min(offeredCount, payloadLimit/typicalEntryBytes)
 	assembly := blockAssembly{
-		config: &p.config, unexecuted: unexecuted, builder: p.config.Ledger.NewPayloadBuilder(payloadLimit, offeredCount),
-		senders: make(map[chain.PublicKey]*senderState, min(offeredCount, blockCapacity)),
-		offers:  make(map[nonceKey]*candidate, min(offeredCount, blockCapacity)/2),
+		pool: p, unexecuted: unexecuted, builder: p.config.Ledger.NewPayloadBuilder(payloadLimit, offeredCount),
+		verifier: candidateVerifier{verifier: p.config.Verifier, batchSize: initialBatchSize},
+		senders:  make(map[chain.PublicKey]*senderFunds, expectedCount), originals: make(map[chain.Hash]*candidate, expectedCount),
+		freeIDCount: p.config.Ledger.GetReplayState().FreeCount,
 	}
-	for hasSpace := true; hasSpace; assembly.passIndex++ {
-		candidates := reader.readCandidates(max(minPassSize, (payloadLimit-assembly.builder.GetSize())/typicalEntryBytes))
+	for _, payload := range unexecuted {
+		assembly.freeIDCount -= len(payload.(*ledger.Payload).GetEntries())
+	}
+	for hasSpace := assembly.freeIDCount > 0; hasSpace; assembly.passIndex++ {
+		candidates := reader.readCandidates(max(minPassSize, min(assembly.freeIDCount, (payloadLimit-assembly.builder.GetSize())/typicalEntryBytes)))
 		if len(candidates) == 0 {
+			assembly.addCandidates(assembly.uncovered, true)
 			break
 		}
-		assembly.resolveSenders(candidates)
-		assembly.recordOffers(candidates)
-		selected := assembly.selectCandidates(candidates)
-		for !verifier.verifyCandidates(selected) {
-			selected = assembly.selectCandidates(candidates)
-		}
-		hasSpace = assembly.addSelection(selected)
+		assembly.readCount += len(candidates)
+		assembly.resolveCandidates(candidates)
+		hasSpace = assembly.addCandidates(candidates, false)
+		assembly.creditSources(candidates)
 	}
 	p.inbox.readTotal.Add(uint64(assembly.readCount))
 	return &assembly
@@ -125,147 +118,114 @@ func (p *Pool) takeSources(local []*entry) (sources []*source) {
 	}
 	for offset := range p.inbox.forwarders {
 		peer := (uint64(p.executedHeight) + uint64(offset)) % uint64(len(p.inbox.forwarders))
-		if len(p.inbox.forwarders[peer].batch) > 0 {
+		if p.inbox.forwarders[peer].batch.count > 0 {
 			sources = append(sources, p.inbox.newSource(int(peer)))
-			p.inbox.replaceBatch(&p.inbox.forwarders[peer], nil)
+			p.inbox.replaceBatch(&p.inbox.forwarders[peer], packedBatch{})
 		}
 	}
 	return sources
 }
 
-// resolveSenders sets the accounts and the sender of each candidate.
-func (a *blockAssembly) resolveSenders(candidates []candidate) {
-	transfers := make([]*transfer.Transfer, len(candidates))
-	for index := range candidates {
-		transfers[index] = &candidates[index].Transfer
+// resolveCandidates sets the id, accounts, sender and original of each candidate, and the state of each new id.
+func (a *blockAssembly) resolveCandidates(candidates []*candidate) {
+	pool := a.pool
+	transfers, ids, keys := make([]*transfer.Transfer, len(candidates)), make([]chain.Hash, len(candidates)), make([]transfer.Key, len(candidates))
+	for index, offered := range candidates {
+		transfers[index] = &offered.Transfer
 	}
-	var filter senderFilter
-	created := make([]senderState, 0, len(candidates))
-	for index, accounts := range a.config.Ledger.FindAccounts(transfers) {
-		offered := &candidates[index]
-		offered.accounts, offered.sender = accounts, a.senders[offered.Sender]
-		if offered.sender != nil {
-			continue
-		}
-		sender := senderState{firstNonce: accounts.SenderNonce, spendable: accounts.SenderSpendable, passIndex: a.passIndex}
-		if accounts.SenderIndex == ledger.NoAccount || sigverify.IsSmallOrder(offered.Sender) {
-			sender.firstNonce = noNonce
-		}
-		created = append(created, sender)
-		offered.sender = &created[len(created)-1]
-		a.senders[offered.Sender] = offered.sender
-		filter.addSender(&offered.Sender)
+	transfer.ComputeIDs(ids, pool.config.Network.ChainID, func(index int) *transfer.Transfer { return transfers[index] })
+	for index, offered := range candidates {
+		offered.id, keys[index] = ids[index], offered.GetKey(ids[index])
 	}
-	visitUnexecuted(a.unexecuted, &filter, func(ordered *transfer.Transfer) {
-		sender := a.senders[ordered.Sender]
-		if sender != nil && sender.passIndex == a.passIndex && sender.firstNonce == ordered.Nonce {
-			sender.firstNonce++
-			sender.spendable -= min(ordered.Amount, sender.spendable)
+	statuses, _ := pool.config.Ledger.LookupKeys(keys)
+	blockTime := pool.clock.predictTime(len(a.unexecuted))
+	var newIDs, newSenders prefixFilter
+	created := make([]senderFunds, 0, len(candidates))
+	for index, accounts := range pool.config.Ledger.FindAccounts(transfers) {
+		offered := candidates[index]
+		offered.accounts, offered.sender, offered.original = accounts, a.senders[offered.Sender], a.originals[offered.id]
+		if offered.sender == nil {
+			created = append(created, senderFunds{spendable: accounts.SenderSpendable, passIndex: a.passIndex})
+			offered.sender = &created[len(created)-1]
+			a.senders[offered.Sender] = offered.sender
+			newSenders.addKey(offered.Sender[:])
 		}
-	})
-	for index := range created {
-		created[index].added.nextNonce = created[index].firstNonce
-	}
-}
-
-func (a *blockAssembly) getOffer(sender *senderState, nonce uint64) *candidate {
-	switch {
-	case nonce == sender.firstNonce:
-		return sender.firstOffer
-	case sender.hasLaterOffers:
-		return a.offers[nonceKey{sender, nonce}]
-	default:
-		return nil
-	}
-}
-
-func (a *blockAssembly) setOffer(offered *candidate) {
-	if offered.Nonce == offered.sender.firstNonce {
-		offered.sender.firstOffer = offered
-	} else {
-		a.offers[nonceKey{offered.sender, offered.Nonce}], offered.sender.hasLaterOffers = offered, true
-	}
-}
-
-// recordOffers indexes the candidates by sender and nonce. A source's repetitions of a nonce are ignored.
-func (a *blockAssembly) recordOffers(candidates []candidate) {
-	for index := range candidates {
-		offered := &candidates[index]
-		offered.priority = a.readCount
-		a.readCount++
-		if offered.Nonce < offered.sender.firstNonce {
-			continue
-		}
-		last := a.getOffer(offered.sender, offered.Nonce)
-		if last == nil {
-			a.setOffer(offered)
-			continue
-		}
-		for last.source != offered.source && last.alternative != nil {
-			last = last.alternative
-		}
-		if last.source == offered.source {
-			continue
-		}
-		last.alternative = offered
-		if offered.Nonce < offered.sender.added.nextNonce {
-			offered.source.usableCount++
-		}
-	}
-}
-
-// findNextOffer returns the candidate that continues the sender's selection, if its priority is at most maxPriority.
-func (a *blockAssembly) findNextOffer(sender *senderState, maxPriority int) *candidate {
-	offered := a.getOffer(sender, sender.selected.nextNonce)
-	for ; offered != nil && offered.priority <= maxPriority; offered = offered.alternative {
-		if !offered.source.isInvalid && sender.selected.canAdd(offered.Amount, sender.spendable) {
-			return offered
-		}
-	}
-	return nil
-}
-
-// selectCandidates returns the transfers that the candidates of one pass make executable, with their ids.
-func (a *blockAssembly) selectCandidates(candidates []candidate) []*candidate {
-	for index := range candidates {
-		sender := candidates[index].sender
-		sender.selected = sender.added
-	}
-	selected, unhashed := make([]*candidate, 0, len(candidates)), make([]*candidate, 0, len(candidates))
-	for index := range candidates {
-		sender, priority := candidates[index].sender, candidates[index].priority
-		if candidates[index].Nonce != sender.selected.nextNonce {
-			continue
-		}
-		for next := a.findNextOffer(sender, priority); next != nil; next = a.findNextOffer(sender, priority) {
-			sender.selected.nextNonce++
-			sender.selected.addTransfer(next.Amount, sender.spendable)
-			selected = append(selected, next)
-			if next.id == (chain.Hash{}) {
-				unhashed = append(unhashed, next)
+		if offered.original == nil {
+			offered.original, a.originals[offered.id] = offered, offered
+			newIDs.addKey(offered.id[:])
+			if statuses[index] != replay.Unordered || !a.isExecutable(offered, blockTime) {
+				offered.state = idUnusable
 			}
 		}
 	}
-	ids := make([]chain.Hash, len(unhashed))
-	transfer.ComputeIDs(ids, a.config.Network.ChainID, func(index int) *transfer.Transfer {
-		return &unhashed[index].Transfer
+	visitUnexecuted(a.unexecuted, func(ordered *ledger.Entry) {
+		if newIDs.mayContain(ordered.ID[:]) && a.originals[ordered.ID] != nil {
+			a.originals[ordered.ID].state = idUnusable
+		}
+		if !newSenders.mayContain(ordered.Sender[:]) {
+			return
+		}
+		// An overdraft takes everything, since an incoming payment may let it apply.
+		if funds := a.senders[ordered.Sender]; funds != nil && funds.passIndex == a.passIndex {
+			funds.spendable -= min(ordered.Amount+pool.fee, funds.spendable)
+		}
 	})
-	for index, hashed := range unhashed {
-		hashed.id = ids[index]
-	}
-	return selected
 }
 
-// addSelection reports whether all of selected fit into the payload.
-func (a *blockAssembly) addSelection(selected []*candidate) bool {
+// isExecutable reports whether a block with a time from the last executed one up to latestTime can order the transfer.
+func (a *blockAssembly) isExecutable(offered *candidate, latestTime chain.Timestamp) bool {
+	clock := &a.pool.clock
+	return offered.accounts.SenderIndex != ledger.NoAccount && offered.Amount != 0 && offered.MaxFee >= a.pool.fee &&
+		!offered.IsExpired(latestTime) && !offered.IsEarly(clock.executedTime, clock.windowSeconds) && !sigverify.IsSmallOrder(offered.Sender)
+}
+
+// addCandidates selects, verifies and adds candidates, and reports whether the payload has space left.
+func (a *blockAssembly) addCandidates(candidates []*candidate, areOverdrafts bool) (hasSpace bool) {
+	selected := a.selectCandidates(candidates, areOverdrafts)
+	for !a.verifier.verifyCandidates(selected) {
+		for _, reverted := range selected {
+			reverted.original.state, reverted.sender.selected = idAvailable, reverted.sender.added
+		}
+		selected = a.selectCandidates(candidates, areOverdrafts)
+	}
 	for _, added := range selected {
 		if !a.builder.AddWithAccounts(&added.Transfer, added.id, added.accounts) {
 			return false
 		}
-		added.sender.added = added.sender.selected
-		for offered := a.getOffer(added.sender, added.Nonce); offered != nil; offered = offered.alternative {
+		added.original.state, added.sender.added = idAdded, added.sender.selected
+		a.freeIDCount--
+	}
+	return a.freeIDCount > 0
+}
+
+func (a *blockAssembly) selectCandidates(candidates []*candidate, areOverdrafts bool) []*candidate {
+	selected, fee := make([]*candidate, 0, len(candidates)), a.pool.fee
+	for _, offered := range candidates {
+		if offered.original.state != idAvailable || offered.source.isInvalid || len(selected) == a.freeIDCount {
+			continue
+		}
+		funds := offered.sender
+		if areOverdrafts && funds.selected.checkOverdraft(fee, funds.spendable) == "" || !areOverdrafts && funds.selected.covers(offered.Amount+fee, funds.spendable) {
+			funds.selected.addTransfer(offered.Amount, fee, areOverdrafts)
+			selected, offered.original.state = append(selected, offered), idSelected
+		}
+	}
+	return selected
+}
+
+// creditSources counts a candidate as usable if the payload has its id, or if pending transfers have taken
+// its funds. A client can give every honest forwarder those. A source's repetitions of its own ids do not count.
+func (a *blockAssembly) creditSources(candidates []*candidate) {
+	for _, offered := range candidates {
+		original := offered.original
+		if original != offered && original.source == offered.source {
+			continue
+		}
+		if original.state == idAvailable {
+			a.uncovered = append(a.uncovered, offered)
+		}
+		if original.state == idAdded || original.state == idAvailable && offered.Amount+a.pool.fee <= offered.accounts.SenderSpendable {
 			offered.source.usableCount++
 		}
 	}
-	return true
 }

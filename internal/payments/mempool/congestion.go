@@ -9,9 +9,11 @@ import (
 
 const (
 	// typicalEntryBytes is the payload size of a transfer between existing accounts.
-	typicalEntryBytes = 80
+	typicalEntryBytes = 82
 	// maxForwardLimit keeps a batch inside one peer message.
 	maxForwardLimit = 8192
+	// maxOmittedCount limits the backlog that a batch states.
+	maxOmittedCount = maxForwardLimit + maxForwardLimit/2
 	// historyBlocks is the number of recent blocks that set the forward limit.
 	historyBlocks = 4
 	// capacityRounds is the number of full batches that the pool holds, including
@@ -57,7 +59,7 @@ func newCongestion(network *chain.Network) congestion {
 	return c
 }
 
-func pushHistory(history *[historyBlocks]int, value int) {
+func pushHistory[Value any](history *[historyBlocks]Value, value Value) {
 	copy(history[:], history[1:])
 	history[historyBlocks-1] = value
 }
@@ -68,9 +70,6 @@ func (c *congestion) recordBlock(payloadSize, removedCount int) {
 	pushHistory(&c.removedCounts, removedCount)
 	c.window.recordBlock()
 }
-
-// isIdle reports whether all recent blocks are empty.
-func (c *congestion) isIdle() bool { return c.payloadSizes == [historyBlocks]int{} }
 
 func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	sizes := c.payloadSizes
@@ -101,7 +100,7 @@ func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	c.forwardLimit = min(maxForwardLimit, blockCapacity, share+(share+1)/2+int(float64(blockCapacity)*free*free*free*free))
 }
 
-// getBatchLimit returns the limit on the ready transfers in a batch, of backlogCount that no block has. A pool
+// getBatchLimit returns the limit on the transfers in a batch, of backlogCount that no block has. A pool
 // that filled while blocks had space forwards more than forwardLimit, and so gets a larger part of the next blocks.
 func (c *congestion) getBatchLimit(backlogCount int) int {
 	if c.window.timeoutCount > maxSilentLeaders {
@@ -111,14 +110,5 @@ func (c *congestion) getBatchLimit(backlogCount int) int {
 		maxForwardLimit))
 }
 
-// getCapacity returns the limit on the transfers of a class.
-func (c *congestion) getCapacity(limited class) int {
-	switch limited {
-	case classReady:
-		return max(c.minCapacity, capacityRounds*c.forwardLimit)
-	case classEarly:
-		return max(c.minCapacity, capacityRounds*c.forwardLimit/2)
-	default:
-		return max(minCapacity, min(c.window.maxBytes/typicalEntryBytes, maxForwardLimit))
-	}
-}
+// getCapacity returns the limit on the queued transfers that are no overdrafts.
+func (c *congestion) getCapacity() int { return max(c.minCapacity, capacityRounds*c.forwardLimit) }

@@ -1,11 +1,10 @@
 package mempool
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -36,9 +35,7 @@ type inbox struct {
 }
 
 type forwarder struct {
-	batch packedBatch
-	// omittedCount is the number of ready transfers that the forwarder claims to hold beyond batch.
-	omittedCount   int
+	batch          packedBatch
 	receivedHeight chain.Height
 	// resumeTurn is the first turn for which its batches are taken.
 	resumeTurn uint64
@@ -52,8 +49,8 @@ type forwarder struct {
 func (i *inbox) newSource(peer int) *source {
 	held := &i.forwarders[peer]
 	return &source{
-		peer: transport.PeerID(peer), batch: held.batch, transferCount: held.batch.Len(),
-		weight: held.batch.Len() + held.omittedCount, isVerified: held.isVerified, isInvalid: held.isInvalid,
+		peer: transport.PeerID(peer), reader: *codec.NewReader(held.batch.transfers), transferCount: held.batch.count,
+		weight: held.batch.count + held.batch.omittedCount, isVerified: held.isVerified, isInvalid: held.isInvalid,
 	}
 }
 
@@ -62,7 +59,7 @@ func (i *inbox) initializeInbox(validatorCount, capacity int) {
 }
 
 func (i *inbox) replaceBatch(source *forwarder, batch packedBatch) {
-	i.count.Add(int64(batch.Len() - source.batch.Len()))
+	i.count.Add(int64(batch.count - source.batch.count))
 	source.batch, source.isVerified, source.isInvalid = batch, nil, false
 }
 
@@ -70,16 +67,16 @@ func (i *inbox) replaceBatch(source *forwarder, batch packedBatch) {
 // forwarder can displace only those that sent more than it keeps.
 func (i *inbox) storeBatch(source *forwarder, batch packedBatch, height chain.Height) {
 	source.receivedHeight = height
-	i.unpreparedCount = min(i.unpreparedCount+batch.Len(), int(i.capacity))
+	i.unpreparedCount = min(i.unpreparedCount+batch.count, int(i.capacity))
 	i.replaceBatch(source, batch)
 	for i.count.Load() > i.capacity {
 		longest := source
 		for index := range i.forwarders {
-			if len(i.forwarders[index].batch) > len(longest.batch) {
+			if i.forwarders[index].batch.count > longest.batch.count {
 				longest = &i.forwarders[index]
 			}
 		}
-		i.replaceBatch(longest, slices.Clone(longest.batch[:longest.batch.Len()/2*transfer.Size]))
+		i.replaceBatch(longest, longest.batch.copyFirstHalf())
 	}
 }
 
@@ -88,7 +85,7 @@ func (i *inbox) expireBatches(height chain.Height) {
 	for index := range i.forwarders {
 		i.forwarders[index].wasPrepared = false
 		if source := &i.forwarders[index]; height >= source.receivedHeight+BatchLifetimeBlocks {
-			i.replaceBatch(source, nil)
+			i.replaceBatch(source, packedBatch{})
 		}
 	}
 }
@@ -117,19 +114,17 @@ func (p *Pool) HandleForward(peer transport.PeerID, encoded []byte) error {
 	if p.inbox.turn < source.resumeTurn {
 		return nil
 	}
-	batch, omittedCount, err := unwrapBatch(encoded)
+	batch, err := unwrapBatch(encoded)
 	if err != nil {
 		return err
 	}
-	source.omittedCount = omittedCount
-	// Only the loop writes executedHeight, so the loop reads it without the lock.
 	p.inbox.storeBatch(source, batch, p.executedHeight)
 	return nil
 }
 
 // AdmitForward implements application.Pool.
 func (p *Pool) AdmitForward(peer transport.PeerID, encoded []byte) error {
-	batch, _, err := unwrapBatch(encoded)
+	batch, err := unwrapBatch(encoded)
 	if err != nil {
 		return err
 	}

@@ -1,47 +1,54 @@
 package mempool
 
-import (
-	"cmp"
-	"slices"
+import "slices"
+
+const (
+	turnPeriod = 8
+	// positionBits holds any position in a pool.
+	positionBits = 20
 )
 
-const turnPeriod = 8
-
-// appendInterleaved appends up to limit entries from the starts of runs. One entry in
-// turnPeriod is from the next run in turn, so a few transfers can pass a busy sender's backlog.
-// The rest are from the oldest round, so the others cannot starve that sender.
-func appendInterleaved(entries []*entry, runs [][]*entry, limit int) []*entry {
-	slices.SortFunc(runs, func(a, b []*entry) int { return cmp.Compare(a[0].sequence, b[0].sequence) })
-	type position struct {
-		round            uint64
-		runIndex, offset int
+// interleaveSenders returns up to limit of waiting, which is in the order of admission. One entry in turnPeriod
+// is from the next sender in turn, so a few transfers can pass a busy sender's backlog. The rest are from the
+// oldest height, at which senders alternate, so the others cannot starve that sender. It requires the pool's lock.
+func interleaveSenders(waiting []*entry, limit int) []*entry {
+	if limit == 0 {
+		return nil
 	}
-	var byAge []position
-	turns, takenCounts := make([]int, len(runs)), make([]int, len(runs))
-	for runIndex, run := range runs {
-		turns[runIndex] = runIndex
-		for offset := range min(len(run), limit) {
-			byAge = append(byAge, position{run[offset].round, runIndex, offset})
-		}
-	}
-	slices.SortFunc(byAge, func(a, b position) int {
-		return cmp.Or(cmp.Compare(a.round, b.round), a.offset-b.offset, a.runIndex-b.runIndex)
-	})
-	for count := range min(len(byAge), limit) {
-		var runIndex int
-		if count%turnPeriod == 0 {
-			for takenCounts[turns[0]] == len(runs[turns[0]]) {
-				turns = turns[1:]
-			}
-			runIndex, turns = turns[0], append(turns[1:], turns[0])
+	// turns holds one index per sender, and nextIndexes links the indexes of one sender. Its last link is 0.
+	turns, nextIndexes := make([]int32, 0, len(waiting)+limit/turnPeriod+1), make([]int32, len(waiting))
+	byAge := make([]uint64, len(waiting))
+	for index, queued := range waiting {
+		owner := queued.sender
+		if owner.waitingCount == 0 {
+			turns = append(turns, int32(index))
 		} else {
-			for byAge[0].offset < takenCounts[byAge[0].runIndex] {
-				byAge = byAge[1:]
-			}
-			runIndex = byAge[0].runIndex
+			nextIndexes[owner.lastIndex] = int32(index)
 		}
-		entries = append(entries, runs[runIndex][takenCounts[runIndex]])
-		takenCounts[runIndex]++
+		byAge[index] = (uint64(queued.height-waiting[0].height)<<positionBits|uint64(owner.waitingCount))<<positionBits | uint64(index)
+		owner.lastIndex, owner.waitingCount = int32(index), owner.waitingCount+1
 	}
-	return entries
+	for _, index := range turns {
+		waiting[index].sender.waitingCount = 0
+	}
+	slices.Sort(byAge)
+	selected, isTaken := make([]*entry, 0, min(len(waiting), limit)), make([]bool, len(waiting))
+	for len(selected) < cap(selected) {
+		var index int32
+		if len(selected)%turnPeriod == 0 {
+			index, turns = turns[0], turns[1:]
+			for isTaken[index] && nextIndexes[index] != 0 {
+				index = nextIndexes[index]
+			}
+			if nextIndexes[index] != 0 {
+				turns = append(turns, nextIndexes[index])
+			}
+		} else {
+			index, byAge = int32(byAge[0]&(1<<positionBits-1)), byAge[1:]
+		}
+		if !isTaken[index] {
+			selected, isTaken[index] = append(selected, waiting[index]), true
+		}
+	}
+	return selected
 }

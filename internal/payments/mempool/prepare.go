@@ -17,8 +17,8 @@ func (p *Pool) PreparePayload(unexecuted []application.Payload) {
 	var sources []*source
 	for peer := range p.inbox.forwarders {
 		prepared := &p.inbox.forwarders[peer]
-		if len(prepared.batch) != 0 && prepared.isVerified == nil && !prepared.wasPrepared {
-			prepared.isVerified, prepared.wasPrepared = make([]bool, prepared.batch.Len()), true
+		if prepared.batch.count != 0 && prepared.isVerified == nil && !prepared.wasPrepared {
+			prepared.isVerified, prepared.wasPrepared = make([]bool, prepared.batch.count), true
 			sources = append(sources, p.inbox.newSource(peer))
 		}
 	}

@@ -24,30 +24,33 @@ const (
 // source is this node's pool or the batch of one validator.
 type source struct {
 	peer transport.PeerID
-	// Either local or batch holds the source's transferCount transfers.
+	// Either local or reader holds the source's transferCount transfers.
 	local         []*entry
-	batch         packedBatch
+	reader        codec.Reader
+	compact       transfer.CompactCodec
 	transferCount int
-	// isVerified, unless nil, marks the transfers of batch whose signatures are valid.
+	// isVerified, unless nil, marks the transfers of reader whose signatures are valid.
 	isVerified []bool
 	// weight is the size of the backlog that the transfers are the start of.
 	weight int
-	// The first readCount transfers were read. usableCount of them have a sender and nonce that the block has.
+	// The first readCount transfers were read. creditSources has counted usableCount of them.
 	readCount, readLimit, usableCount int
 	isInvalid                         bool
 }
 
-// readCandidate decodes the source's next transfer.
-func (s *source) readCandidate() candidate {
+// readCandidate decodes the source's next transfer, and reports whether that succeeded.
+func (s *source) readCandidate(read *candidate) bool {
 	index := s.readCount
 	s.readCount++
+	read.source = s
 	if s.local != nil {
-		return candidate{Transfer: s.local[index].Transfer, source: s, isVerified: true}
+		read.Transfer, read.isVerified = s.local[index].Transfer, true
+		return true
 	}
-	read := candidate{Transfer: transfer.Read(codec.NewReader(s.batch[index*transfer.Size:])), source: s}
+	s.compact.ReadTransfer(&s.reader, &read.Transfer)
 	read.sourceIndex, read.isVerified = int32(index), s.isVerified != nil && s.isVerified[index]
-	s.isInvalid = s.isInvalid || !read.IsInRange()
-	return read
+	s.isInvalid = s.isInvalid || s.reader.Err() != nil || read.HasNonce() || !read.IsInRange()
+	return !s.isInvalid
 }
 
 // sourceReader reads the sources in order of priority. Step 0 of that order is each
@@ -87,7 +90,7 @@ func (r *sourceReader) countUnread(counted *source, step int) int {
 
 // readCandidates reads the next steps that together hold at least count transfers. A source that
 // reaches its read limit in this call keeps its part of count, since its limit may rise before the next.
-func (r *sourceReader) readCandidates(count int) []candidate {
+func (r *sourceReader) readCandidates(count int) []*candidate {
 	var readable []*source
 	for _, limited := range r.sources {
 		for 2*limited.readLimit <= r.initialReadLimit+readsPerUsable*limited.usableCount {
@@ -111,13 +114,20 @@ func (r *sourceReader) readCandidates(count int) []candidate {
 	for _, counted := range readable {
 		totalCount += countReadable(counted, lastStep)
 	}
-	candidates := make([]candidate, 0, totalCount)
-	for step := 0; len(candidates) < totalCount; step++ {
+	unused, candidates := make([]candidate, totalCount), make([]*candidate, 0, totalCount)
+	for step := 0; len(unused) > 0; step++ {
 		for _, offering := range readable {
 			for range countReadable(offering, step) {
-				candidates = append(candidates, offering.readCandidate())
+				if offering.readCandidate(&unused[0]) {
+					candidates = append(candidates, &unused[0])
+				}
+				unused = unused[1:]
 			}
 		}
+	}
+	if len(candidates) == 0 && totalCount > 0 {
+		// Every source that was read is invalid now, and the others may have transfers in later steps.
+		return r.readCandidates(count)
 	}
 	return candidates
 }

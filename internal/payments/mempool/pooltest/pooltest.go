@@ -48,9 +48,18 @@ func GetAddress(account int) chain.PublicKey {
 
 var chainID = chain.Hash{'t', 'e', 's', 't'}
 
+const (
+	// StartTime is the time of the first block of NewBlock, whose clock then stands still.
+	StartTime chain.Timestamp = 1_800_000_000_000
+	// Expiry is that of NewTransfer: the latest that a block at StartTime can order.
+	Expiry = uint64(StartTime)/1000 + 60
+	// Fee is that of NewNetwork.
+	Fee = 1
+)
+
 // NewTransfer returns a transfer that Verifier accepts in a network from NewNetwork.
-func NewTransfer(sender, recipient int, amount, nonce uint64) transfer.Transfer {
-	return SignTransfer(transfer.Transfer{Sender: GetAddress(sender), Recipient: GetAddress(recipient), Amount: amount, Nonce: nonce})
+func NewTransfer(sender, recipient int, amount, paymentID uint64) transfer.Transfer {
+	return SignTransfer(transfer.Transfer{Sender: GetAddress(sender), Recipient: GetAddress(recipient), Amount: amount, PaymentID: paymentID, ExpiresAt: Expiry, MaxFee: Fee})
 }
 
 // SignTransfer is NewTransfer for any addresses.
@@ -59,16 +68,16 @@ func SignTransfer(signed transfer.Transfer) transfer.Transfer {
 	return signed
 }
 
-// NewSequence returns count transfers of sender with consecutive nonces.
-func NewSequence(sender int, firstNonce uint64, count int) []transfer.Transfer {
+// NewSequence returns count transfers of sender with consecutive payment ids.
+func NewSequence(sender int, firstPaymentID uint64, count int) []transfer.Transfer {
 	transfers := make([]transfer.Transfer, count)
 	for index := range transfers {
-		transfers[index] = NewTransfer(sender, 0, 1, firstNonce+uint64(index))
+		transfers[index] = NewTransfer(sender, 0, 1, firstPaymentID+uint64(index))
 	}
 	return transfers
 }
 
-// NewFirstTransfers returns the transfer with nonce 0 of count consecutive senders.
+// NewFirstTransfers returns one transfer of each of count consecutive senders.
 func NewFirstTransfers(firstSender, count int) []transfer.Transfer {
 	transfers := make([]transfer.Transfer, count)
 	for index := range transfers {
@@ -135,10 +144,15 @@ func BuildPayload(tb testing.TB, executor *ledger.Ledger, transfers ...transfer.
 	return builder.Build()
 }
 
-// NewBlock returns the block after parent that carries payload.
+// NewBlock returns the block after parent that carries payload. It has the time of parent, or StartTime.
 func NewBlock(parent chain.Commit, payload []byte) *chain.Block {
+	return NewBlockAt(parent, payload, max(parent.Time, StartTime))
+}
+
+// NewBlockAt is NewBlock with any time.
+func NewBlockAt(parent chain.Commit, payload []byte, blockTime chain.Timestamp) *chain.Block {
 	return (&chain.Block{
-		Rules:  chain.LatestRulesVersion,
+		Rules: chain.LatestRulesVersion, Time: blockTime,
 		Height: parent.Height + 1, Parent: parent.BlockID, Round: chain.Round(parent.Height + 1),
 		PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload)),
 	}).Seal()

@@ -14,28 +14,26 @@ import (
 // Traffic generates valid transfers whose senders and recipients approximate a Zipf
 // distribution with exponent 1, scattered over the account table.
 type Traffic struct {
-	random *rand.Rand
-	nonces []uint32
+	random       *rand.Rand
+	accountCount int
 }
 
 // NewTraffic returns the same traffic for every call with accountCount.
 func NewTraffic(accountCount int) *Traffic {
-	return &Traffic{random: rand.New(rand.NewPCG(1, 1)), nonces: make([]uint32, accountCount)}
+	return &Traffic{random: rand.New(rand.NewPCG(1, 1)), accountCount: accountCount}
 }
 
 func (t *Traffic) drawAccount() int {
 	const scatterPrime = 2654435761
-	rank := int(math.Pow(float64(len(t.nonces)+1), t.random.Float64())) - 1
-	return rank * scatterPrime % len(t.nonces)
+	rank := int(math.Pow(float64(t.accountCount+1), t.random.Float64())) - 1
+	return rank * scatterPrime % t.accountCount
 }
 
 // GenerateTransfers returns the next count transfers.
 func (t *Traffic) GenerateTransfers(count int) []transfer.Transfer {
 	transfers := make([]transfer.Transfer, count)
 	for index := range transfers {
-		sender := t.drawAccount()
-		transfers[index] = NewTransfer(sender, t.drawAccount(), 1+t.random.Uint64N(200), uint64(t.nonces[sender]))
-		t.nonces[sender]++
+		transfers[index] = NewTransfer(t.drawAccount(), t.drawAccount(), 1+t.random.Uint64N(20), t.random.Uint64())
 	}
 	return transfers
 }
