@@ -113,21 +113,21 @@ func (n *node) collectMesh(w *metricWriter) {
 func (n *node) collectPayments(w *metricWriter) {
 	stats := n.payments.GetStats()
 	pool := &stats.Pool
-	for class, count := range map[string]int{"ready": pool.ReadyCount, "early": pool.EarlyCount, "parked": pool.ParkedCount, "forwarded_here": pool.InboxCount} {
+	for class, count := range map[string]int{"ready": pool.QueuedCount, "forwarded_here": pool.InboxCount} {
 		writeMetric(w, "pool_transfers", "Transfers in the pool.", count, "class", class)
 	}
 	writeMetric(w, "pool_capacity", "Current limit on ready transfers.", pool.Capacity)
 	writeMetric(w, "pool_forward_limit", "Current limit on the ready transfers in one forwarded batch.", pool.ForwardLimit)
 	writeMetric(w, "pool_payload_limit_bytes", "Current limit on the size of an own payload.", pool.PayloadLimit)
 	for event, count := range map[string]uint64{
-		"accepted": pool.AcceptedTotal, "superseded": pool.SupersededTotal, "expired": pool.ExpiredTotal,
+		"accepted": pool.AcceptedTotal, "unfunded": pool.UnfundedTotal, "expired": pool.ExpiredTotal,
 		"forwarded": pool.ForwardedTotal, "invalid_batch": pool.InvalidBatchesTotal, "candidate": pool.CandidatesTotal,
 	} {
 		writeMetric(w, "pool_events_total", "Events in the pool.", count, "event", event)
 	}
 	writeMetric(w, "waiting_submissions", "Submitted transfers whose clients wait for a result.", stats.WaiterCount)
 	writeMetric(w, "cached_transfers", "Transfers in the block caches.", stats.CachedTransfers)
-	for status, count := range map[string]uint64{"final": stats.FinalTotal, "unknown": stats.UnknownTotal} {
+	for status, count := range map[string]uint64{"final": stats.FinalTotal, "expired": stats.ExpiredTotal, "unknown": stats.UnknownTotal} {
 		writeMetric(w, "submission_results_total", "Results of the submissions that the node took.", count, "status", status)
 	}
 	// An alert on the rate of a series needs a sample from before the first refusal.
@@ -136,7 +136,7 @@ func (n *node) collectPayments(w *metricWriter) {
 	for reason, count := range refusalCounts {
 		writeMetric(w, "submission_refusals_total", "Refused submissions.", count, "reason", string(reason))
 	}
-	for name, index := range map[string]blockindex.Stats{"transfers": stats.TransferIndex, "nonces": stats.NonceIndex, "accounts": stats.AccountIndex} {
+	for name, index := range map[string]blockindex.Stats{"transfers": stats.TransferIndex, "accounts": stats.AccountIndex} {
 		writeMetric(w, "index_memory_entries", "Index entries that are not written yet.", index.TableEntries, "index", name)
 		writeMetric(w, "index_disk_bytes", "Size of the index files.", index.DiskBytes, "index", name)
 		writeMetric(w, "index_errors_total", "Failed reads and writes of index files.", index.ErrorCount, "index", name)

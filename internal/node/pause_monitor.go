@@ -20,7 +20,9 @@ const (
 )
 
 // stateDependentReasons are the refusals that a node with a later state of the sender's account may not give.
-var stateDependentReasons = []api.Reason{api.ReasonUnknownSender, api.ReasonNonceTooHigh, api.ReasonNonceConflict, api.ReasonUncoveredLimit}
+var stateDependentReasons = []api.Reason{
+	api.ReasonUnknownSender, api.ReasonUnknownRecipient, api.ReasonInsufficientFunds, api.ReasonUncoveredLimit, api.ReasonNotYetValid,
+}
 
 // pauseMonitor marks the reads of DataBackend as stale after a pause of the process, when an API call
 // can run before the replica has noticed that its state is old. It is safe for concurrent use.

@@ -150,7 +150,7 @@ func (n *node) buildStatus() (api.NodeStatus, replica.State) {
 		ReachableWeight: reach.reachableWeight, QuorumWeight: getQuorumWeight(validators), TotalWeight: validators.TotalWeight, MissingValidators: reach.missing,
 	}
 	pool := n.payments.GetStats().Pool
-	status.PendingCount = pool.ReadyCount + pool.EarlyCount + pool.ParkedCount
+	status.PendingCount = pool.QueuedCount
 	if current.status.IsCatchUpActive && current.status.State == replica.StateCatchingUp {
 		progress := &current.status.CatchUp
 		status.CatchUp = &api.CatchUpProgress{

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// cacheCapacity limits a blockCache, in transfers. One costs 73 bytes, and 64 more with the Merkle tree.
+	// cacheCapacity limits a blockCache, in transfers. One costs 33 bytes, and 64 more with the Merkle tree.
 	cacheCapacity = 32768
 	// blockOverhead is the size of an empty block in a blockCache, in transfers.
 	blockOverhead = 64
@@ -29,9 +29,8 @@ type orderedBlock struct {
 	header   api.Block
 	ids      []chain.Hash
 	outcomes []transfer.Outcome
-	// nonceKeys has the result of computeNonceKey for each transfer.
-	nonceKeys         []blockindex.Key
-	signaturePrefixes []uint64
+	// fee is what each sender has paid.
+	fee uint64
 
 	treeOnce sync.Once
 	// tree comes from the ledger if this node had pending transfers, and is otherwise built on demand.
@@ -44,27 +43,28 @@ func buildHeader(block *chain.Block, commit chain.Commit) api.Block {
 	return api.Block{Commit: commit, Era: block.Era, Round: block.Round, Proposer: block.Proposer, Header: block.AppendHeader(nil)}
 }
 
-func newOrderedBlock(block *chain.Block, commit chain.Commit) *orderedBlock {
-	return &orderedBlock{
+func (s *Service) newOrderedBlock(block *chain.Block, commit chain.Commit) *orderedBlock {
+	ordered := &orderedBlock{
 		header: buildHeader(block, commit),
 		ids:    make([]chain.Hash, 0, commit.OutcomeCount), outcomes: make([]transfer.Outcome, 0, commit.OutcomeCount),
-		nonceKeys: make([]blockindex.Key, 0, commit.OutcomeCount), signaturePrefixes: make([]uint64, 0, commit.OutcomeCount),
 	}
+	if block.Rules >= chain.RulesVersion2 {
+		ordered.fee = s.config.Network.Parameters.TransferFee
+	}
+	return ordered
 }
 
 // addEntry appends a payload entry unless execution dropped it.
-func (b *orderedBlock) addEntry(id chain.Hash, signed *transfer.Transfer, outcome byte) {
+func (b *orderedBlock) addEntry(id chain.Hash, outcome byte) {
 	if outcome != ledger.Dropped {
 		b.ids, b.outcomes = append(b.ids, id), append(b.outcomes, transfer.Outcome(outcome))
-		b.nonceKeys = append(b.nonceKeys, computeNonceKey(signed))
-		b.signaturePrefixes = append(b.signaturePrefixes, signed.GetSignaturePrefix())
 	}
 }
 
 // buildResult returns the final result of the entry at index, without its threshold.
 func (b *orderedBlock) buildResult(index uint32, withInclusion bool) api.Result {
 	result := api.Result{ID: b.ids[index], Status: api.StatusFinal, Outcome: b.outcomes[index], Height: b.header.Commit.Height, Index: index}
-	result.SignaturePrefix = b.signaturePrefixes[index]
+	result.Time, result.Fee = b.header.Commit.Time, b.fee
 	if withInclusion {
 		b.treeOnce.Do(func() {
 			b.commit = new(b.header.Commit)
@@ -176,9 +176,9 @@ func (s *Service) loadBlock(height chain.Height) (*orderedBlock, error) {
 }
 
 func (s *Service) cacheBlock(record *blockstore.Record, transfers []ledger.OrderedTransfer) *orderedBlock {
-	block := newOrderedBlock(record.Block, record.Commit)
+	block := s.newOrderedBlock(record.Block, record.Commit)
 	for index := range transfers {
-		block.addEntry(transfers[index].ID, &transfers[index].Transfer, byte(transfers[index].Outcome))
+		block.addEntry(transfers[index].ID, byte(transfers[index].Outcome))
 	}
 	s.loadedBlocks.putBlock(block)
 	return block

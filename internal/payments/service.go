@@ -73,16 +73,15 @@ type Config struct {
 // Stats describes a Service. Fields that end in Total only grow.
 type Stats struct {
 	Pool mempool.Stats
-	// TransferIndex maps ids to blocks, and NonceIndex pairs of sender and nonce.
-	// AccountIndex is zero unless the node is an archive.
-	TransferIndex, NonceIndex, AccountIndex blockindex.Stats
+	// TransferIndex maps ids to blocks. AccountIndex is zero unless the node is an archive.
+	TransferIndex, AccountIndex blockindex.Stats
 	// WaiterCount is the number of submitted transfers whose clients wait for a result.
 	WaiterCount int
 	// CachedTransfers is the size of the block caches.
 	CachedTransfers int
-	// FinalTotal, UnknownTotal and RefusedTotals count the delivered results.
-	FinalTotal, UnknownTotal uint64
-	RefusedTotals            map[api.Reason]uint64
+	// FinalTotal, ExpiredTotal, UnknownTotal and RefusedTotals count the delivered results.
+	FinalTotal, ExpiredTotal, UnknownTotal uint64
+	RefusedTotals                          map[api.Reason]uint64
 }
 
 // Service is the payments side of a node. Use it in this order: New, executor.OpenStore
@@ -92,17 +91,14 @@ type Service struct {
 	pool        *mempool.Pool
 	application application.Application
 	waiters     *waiterSet
-	acceptedIDs *acceptedIDs
-	// acceptedWarning limits the log to the first failed write of acceptedIDs.
-	acceptedWarning sync.Once
 	// recentBlocks is filled by the loop and loadedBlocks by queries, so a scan does not evict new blocks.
 	recentBlocks, loadedBlocks blockCache
 	// replayHeapMutex blocks all indexers during a collection of limitReplayHeap, which would count their allocations as live.
 	replayHeapMutex sync.Mutex
 
-	store                                   *blockstore.Store
-	transferIndex, nonceIndex, accountIndex *blockindex.Index
-	expiryProver                            *expiry.Prover
+	store                       *blockstore.Store
+	transferIndex, accountIndex *blockindex.Index
+	expiryProver                *expiry.Prover
 	// unindexedSize is the cache size of the blocks since the last notifyIndexes.
 	unindexedSize atomic.Int64
 	// storeChanged is broadcast when the store's last commit has risen.
@@ -130,8 +126,6 @@ type report struct {
 	// lostHeight is the height at which the node caught up after a loss of data, or 0. It may have reported
 	// the blocks up to it at any threshold, but has regained only the network threshold for certain.
 	lostHeight chain.Height
-	// caughtUpHeight is the final height at which continuity became ContinuityVerified.
-	caughtUpHeight chain.Height
 	// riseTime and backlogEndTime are set by recordRise.
 	riseTime, backlogEndTime time.Time
 	// confirmedReadSequence is the highest argument of ConfirmReads.
@@ -188,7 +182,7 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 	if s.transferIndex, err = s.openIndex("transfers", s.visitIDs); err != nil {
 		return err
 	}
-	if s.nonceIndex, err = s.openIndex("nonces", s.visitNonces); err != nil {
+	if err := s.removeNonceFiles(); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	if s.config.Archive {
@@ -202,11 +196,21 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 	if err := store.ClearReplacedRanges(); err != nil {
 		return errors.Join(err, s.Close())
 	}
-	if s.acceptedIDs, err = openAcceptedIDs(s.config.FS, s.config.Directory); err != nil {
-		return errors.Join(err, s.Close())
-	}
-	s.logAcceptedError(s.acceptedIDs.loadState(store.GetLastCommit().Height > 0))
 	s.waiters.startDispatcher()
+	return nil
+}
+
+// removeNonceFiles deletes what releases with nonces kept beside the indexes, which would stay outside the disk cap.
+func (s *Service) removeNonceFiles() error {
+	fileSystem, directory := s.config.FS, s.config.Directory
+	for _, err := range [...]error{
+		storage.RemoveFiles(fileSystem, filepath.Join(directory, "nonces")),
+		fileSystem.Remove(filepath.Join(directory, "accepted")), fileSystem.Remove(filepath.Join(directory, "accepted-state")),
+	} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -230,7 +234,7 @@ func (s *Service) openIndex(name string, visitKeys func(chain.Height, func(*bloc
 }
 
 func (s *Service) forEachIndex(visit func(index *blockindex.Index)) {
-	for _, index := range [...]*blockindex.Index{s.transferIndex, s.nonceIndex, s.accountIndex} {
+	for _, index := range [...]*blockindex.Index{s.transferIndex, s.accountIndex} {
 		if index != nil {
 			visit(index)
 		}
@@ -242,9 +246,6 @@ func (s *Service) forEachIndex(visit func(index *blockindex.Index)) {
 func (s *Service) Close() (err error) {
 	s.OnState(replica.StateHalted)
 	s.waiters.stopDispatcher()
-	if s.acceptedIDs != nil {
-		err = s.acceptedIDs.Close()
-	}
 	s.forEachIndex(func(index *blockindex.Index) { err = errors.Join(err, index.Close()) })
 	return err
 }
@@ -252,14 +253,13 @@ func (s *Service) Close() (err error) {
 // GetDiskUsage returns the size of the indexes, for blockstore.Config.ReservedBytes. It does not block.
 func (s *Service) GetDiskUsage() (size int64) {
 	s.forEachIndex(func(index *blockindex.Index) { size += index.GetStats().DiskBytes })
-	return size + maxAcceptedBytes
+	return size
 }
 
 // GetStats returns the current Stats. It is safe for concurrent use after Start.
 func (s *Service) GetStats() Stats {
 	stats := s.waiters.getStats()
 	stats.Pool, stats.TransferIndex = s.pool.GetStats(), s.transferIndex.GetStats()
-	stats.NonceIndex = s.nonceIndex.GetStats()
 	stats.CachedTransfers = s.recentBlocks.getSize() + s.loadedBlocks.getSize()
 	if s.accountIndex != nil {
 		stats.AccountIndex = s.accountIndex.GetStats()
@@ -284,15 +284,15 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 		return commit, nil, err
 	}
 	executed := payload.(*ledger.Payload)
-	ordered := newOrderedBlock(block, commit)
+	ordered := a.service.newOrderedBlock(block, commit)
 	for index, entries := 0, executed.GetEntries(); index < len(entries); index++ {
-		ordered.addEntry(entries[index].ID, &entries[index].Transfer, outcomes[index])
+		ordered.addEntry(entries[index].ID, outcomes[index])
 	}
 	if a.service.pool.HasPending() {
 		ordered.tree = a.service.config.Ledger.TakeOutcomeTree()
 	}
 	a.service.recentBlocks.putBlock(ordered)
-	a.service.waiters.queueRemovals(ordered, a.service.pool.RemoveExecuted(block.Height, executed, outcomes))
+	a.service.waiters.queueRemovals(commit.Height, ordered, a.service.pool.RemoveExecuted(&commit, executed, outcomes))
 	return commit, outcomes, nil
 }
 
@@ -317,7 +317,7 @@ func (s *Service) notifyIndexes() {
 // OnRestore implements blockstore.Observer.
 func (s *Service) OnRestore(commit chain.Commit) {
 	s.storeChanged.Broadcast()
-	s.waiters.queueRemovals(nil, s.pool.RemoveRestored(commit.Height))
+	s.waiters.queueRemovals(commit.Height, nil, s.pool.RemoveRestored(&commit))
 	s.notifyIndexes()
 }
 
@@ -341,10 +341,6 @@ func (s *Service) OnFinality(heights *chain.FinalHeights) {
 		}
 	})
 	s.waiters.notifyFinality()
-	current := s.report.Load()
-	if current.continuity == replica.ContinuityVerified && current.heights[chain.NetworkThreshold] >= current.caughtUpHeight+forwardLifetimeBlocks {
-		s.logAcceptedError(s.acceptedIDs.expireIDs(current.heights[chain.NetworkThreshold]))
-	}
 }
 
 // SetLostHeight gives the height at which an earlier process caught up after a loss of data.
@@ -354,15 +350,9 @@ func (s *Service) SetLostHeight(height chain.Height) {
 
 // OnContinuity implements a part of replica.Listener.
 func (s *Service) OnContinuity(continuity replica.Continuity) {
-	if continuity.IsLost() {
-		s.logAcceptedError(s.acceptedIDs.markIDsLost())
-	}
 	s.updateReport(func(next *report) {
 		if next.continuity.IsLost() {
 			next.lostHeight = max(next.lostHeight, next.heights[chain.NetworkThreshold])
-		}
-		if next.continuity != replica.ContinuityVerified {
-			next.caughtUpHeight = next.heights[chain.NetworkThreshold]
 		}
 		next.continuity = continuity
 	})

@@ -60,8 +60,13 @@ type pendingResult struct {
 	threshold chain.Percent
 }
 
-// removalEvent holds the removals that one block caused. block is nil after a snapshot.
+func (p *pendingResult) isDue(heights *chain.FinalHeights) bool {
+	return heights[p.threshold] >= p.height
+}
+
+// removalEvent holds the removals that the block at height caused. block is nil after a snapshot.
 type removalEvent struct {
+	height   chain.Height
 	block    *orderedBlock
 	removals []mempool.Removal
 }
@@ -255,6 +260,8 @@ func (w *waiterSet) deliverResults(owner *submission, results []api.Result) {
 		switch results[index].Status {
 		case api.StatusFinal:
 			w.stats.FinalTotal++
+		case api.StatusExpired:
+			w.stats.ExpiredTotal++
 		case api.StatusUnknown:
 			w.stats.UnknownTotal++
 		default:
@@ -265,10 +272,10 @@ func (w *waiterSet) deliverResults(owner *submission, results []api.Result) {
 	owner.deliver(results)
 }
 
-func (w *waiterSet) queueRemovals(block *orderedBlock, removals []mempool.Removal) {
+func (w *waiterSet) queueRemovals(height chain.Height, block *orderedBlock, removals []mempool.Removal) {
 	if len(removals) > 0 {
 		w.queueMutex.Lock()
-		w.queuedEvents = append(w.queuedEvents, removalEvent{block, removals})
+		w.queuedEvents = append(w.queuedEvents, removalEvent{height, block, removals})
 		w.queueMutex.Unlock()
 		w.wakeDispatcher()
 	}
@@ -312,7 +319,9 @@ func (w *waiterSet) runDispatcher() {
 		for _, event := range events {
 			for _, removal := range event.removals {
 				for removed := w.popWaiter(removal.ID); removed != nil; removed = w.popWaiter(removal.ID) {
-					pendingResults = append(pendingResults, newRemovalResult(removed, event.block, removal))
+					pending := event.buildResult(removed.submission, removal)
+					pending.waiter = removed
+					pendingResults = append(pendingResults, pending)
 				}
 			}
 		}
@@ -333,30 +342,28 @@ func (w *waiterSet) popWaiter(id chain.Hash) *waiter {
 	return popped
 }
 
-func newRemovalResult(removed *waiter, block *orderedBlock, removal mempool.Removal) pendingResult {
+// buildResult returns a pending result without its waiter.
+func (e *removalEvent) buildResult(owner *submission, removal mempool.Removal) pendingResult {
 	switch removal.Cause {
 	case mempool.CauseExecuted:
-		return newFinalResult(removed, block.buildResult(removal.Index, removed.submission.withInclusion))
-	case mempool.CauseSuperseded:
-		final := block.buildResult(removal.Index, removed.submission.withInclusion)
-		return newStaleResult(removed, &api.Conflict{Transfer: *removal.Conflict, Result: final})
+		return newFinalResult(owner, e.block.buildResult(removal.Index, owner.withInclusion))
 	case mempool.CauseExpired:
-		return pendingResult{waiter: removed, result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonNonceTooHigh}}
+		return newExpiredResult(owner, e.height)
+	case mempool.CauseUnfunded:
+		return pendingResult{result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonInsufficientFunds, RetryAfter: retryDelay}}
 	default:
-		return pendingResult{waiter: removed, result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonNoncePruned}}
+		// A resend finds out whether the transfer has expired.
+		return pendingResult{result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonPruned}}
 	}
 }
 
-func newFinalResult(pending *waiter, result api.Result) pendingResult {
-	return pendingResult{waiter: pending, result: result, height: result.Height, threshold: pending.submission.threshold}
+func newFinalResult(owner *submission, result api.Result) pendingResult {
+	return pendingResult{result: result, height: result.Height, threshold: owner.threshold}
 }
 
-// newStaleResult refuses a transfer once the conflicting one is final at the submission's threshold.
-func newStaleResult(pending *waiter, conflict *api.Conflict) pendingResult {
-	return pendingResult{
-		waiter: pending, result: api.Result{Status: api.StatusRefused, Reason: api.ReasonStaleNonce, Conflict: conflict},
-		height: conflict.Result.Height, threshold: pending.submission.threshold,
-	}
+// newExpiredResult waits for at least the network threshold, because an expiry permits signing the payment again.
+func newExpiredResult(owner *submission, height chain.Height) pendingResult {
+	return pendingResult{result: api.Result{Status: api.StatusExpired}, height: height, threshold: max(owner.threshold, chain.NetworkThreshold)}
 }
 
 // countExcessResults returns, by client, the withheld results beyond a max-min fair share of maxPendingResults.
@@ -366,7 +373,7 @@ func countExcessResults(pendingResults []pendingResult, heights *chain.FinalHeig
 	}
 	counts := map[uint64]int{}
 	for index := range pendingResults {
-		if pending := &pendingResults[index]; heights[pending.threshold] < pending.height {
+		if pending := &pendingResults[index]; !pending.isDue(heights) {
 			counts[pending.waiter.submission.clientHash]++
 		}
 	}
@@ -390,7 +397,7 @@ func (w *waiterSet) deliverPendingResults(pendingResults []pendingResult) []pend
 		pending := &pendingResults[index]
 		result := &pending.result
 		switch {
-		case heights[pending.threshold] >= pending.height:
+		case pending.isDue(heights):
 			if result.Status == api.StatusFinal {
 				result.Threshold = heights.GetThreshold(pending.height)
 			}

@@ -172,7 +172,7 @@ func (a *admission) decideTransfer(index int) (Verdict, api.Reason) {
 	switch {
 	case pool.entries[id] != nil:
 		return VerdictQueued, ""
-	case offered.HasNonce() || !offered.IsInRange() || offered.Amount == 0:
+	case !offered.IsExecutable():
 		return VerdictRefused, api.ReasonInvalidTransfer
 	case a.statuses[index] == replay.Ordered:
 		return VerdictOrdered, ""

@@ -175,7 +175,7 @@ func (a *blockAssembly) resolveCandidates(candidates []*candidate) {
 // isExecutable reports whether a block with a time from the last executed one up to latestTime can order the transfer.
 func (a *blockAssembly) isExecutable(offered *candidate, latestTime chain.Timestamp) bool {
 	clock := &a.pool.clock
-	return offered.accounts.SenderIndex != ledger.NoAccount && offered.Amount != 0 && offered.MaxFee >= a.pool.fee &&
+	return offered.accounts.SenderIndex != ledger.NoAccount && offered.MaxFee >= a.pool.fee &&
 		!offered.IsExpired(latestTime) && !offered.IsEarly(clock.executedTime, clock.windowSeconds) && !sigverify.IsSmallOrder(offered.Sender)
 }
 

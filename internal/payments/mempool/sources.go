@@ -49,7 +49,7 @@ func (s *source) readCandidate(read *candidate) bool {
 	}
 	s.compact.ReadTransfer(&s.reader, &read.Transfer)
 	read.sourceIndex, read.isVerified = int32(index), s.isVerified != nil && s.isVerified[index]
-	s.isInvalid = s.isInvalid || s.reader.Err() != nil || read.HasNonce() || !read.IsInRange()
+	s.isInvalid = s.isInvalid || s.reader.Err() != nil
 	return !s.isInvalid
 }
 

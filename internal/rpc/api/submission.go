@@ -122,10 +122,6 @@ type Result struct {
 	// RetryAfter is the suggested delay before a retry at this node, or 0.
 	RetryAfter time.Duration
 
-	// Conflict and SignaturePrefix are not sent to clients.
-	Conflict        *Conflict
-	SignaturePrefix uint64
-
 	// The remaining fields are set if Status is StatusFinal.
 	Outcome transfer.Outcome
 	Height  chain.Height
