@@ -266,3 +266,10 @@ func (n *node) getAccount(ctx context.Context, request *bulrushv1.GetAccountRequ
 	decoded := convert.DecodeAccount(response.Msg)
 	return accountReport{Account: Account{Exists: decoded.Exists, Balance: decoded.Balance, Nonce: decoded.Nonce, Height: decoded.Height}, isCurrent: response.Msg.GetIsCurrent()}, nil
 }
+
+var errNodeBehind = errors.New("the node is behind")
+
+// GetActivationNonce returns the nonce that the account had when rules version 2 began.
+func (c *Client) GetActivationNonce(context.Context, Address) (uint64, error) {
+	return 0, ErrUnsupported
+}

@@ -114,7 +114,7 @@ func (c *Client) waitForPage(
 func (c *Client) isPermanentReadError(err error) bool {
 	_, isPruned := errors.AsType[*PrunedError](err)
 	// A single node that sends invalid data has no replacement.
-	return isPruned || c.lifetime.Err() != nil || errors.Is(err, errAllNodesOutdated) || (errors.Is(err, ErrInvalid) && len(c.nodes.nodes) == 1)
+	return isPruned || c.lifetime.Err() != nil || (errors.Is(err, ErrInvalid) && len(c.nodes.nodes) == 1)
 }
 
 // queryPage runs one query for a page. A download extends its timeout, and the
@@ -215,7 +215,7 @@ func (c *Client) verifyPage(ctx context.Context, source *node, blocks BlockRange
 // verifyHeader checks the era, round and proposer of a block whose commit is proved.
 func (c *Client) verifyHeader(block *api.Block) (*chain.Block, error) {
 	if len(block.Header) == 0 {
-		return nil, fmt.Errorf("%w: the block at height %d has no header: %w", ErrInvalid, block.Commit.Height, errNodeOutdated)
+		return nil, fmt.Errorf("%w: the block at height %d has no header", ErrInvalid, block.Commit.Height)
 	}
 	reader := codec.NewReader(block.Header)
 	header := chain.ReadBlockHeader(reader, c.network)

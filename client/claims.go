@@ -22,8 +22,8 @@ type claimGroup struct {
 	claimant, leader *node
 }
 
-// handleClaim verifies claim, the final result of the attempt's transfer or of one that conflicts
-// with it. Sooner or later it calls acceptClaim or handleFailure, unless the attempt is closed.
+// handleClaim verifies claim, the final result of the attempt's transfer. Sooner or
+// later it calls acceptClaim or handleFailure, unless the attempt is closed.
 func (s *submitter) handleClaim(claiming *attempt, claim *api.Result, leader *node) {
 	claiming.claim = claim
 	key := claimKey{claim.Height, claiming.submission.threshold}
@@ -86,7 +86,7 @@ func (s *submitter) completeClaimGroup(group *claimGroup, proved *provedCommit, 
 }
 
 func (s *submitter) verifyClaim(claiming *attempt, proved *provedCommit) {
-	if err := proved.verifyResult(claiming.claim); err != nil {
+	if err := proved.verifyResult(s.client.network, claiming.claim); err != nil {
 		s.client.nodes.recordInvalidResponse(claiming.target)
 		s.handleFailure(claiming, failure{status: StatusUnknown, reason: ReasonInvalidProof, err: err})
 		return

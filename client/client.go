@@ -3,9 +3,10 @@
 // A Client submits transfers and reads finalized data through any number of
 // nodes, none of which it trusts: it reports a transfer or block as final only
 // after it has verified a proof against the genesis. It resends and fails over
-// by itself, which is safe because a transfer is ordered at most once.
+// by itself, which is safe because a transfer is ordered at most once, until
+// it has a proof that the transfer is final or expired.
 //
-// The result of GetNonce, retryable refusals and node status have no proof.
+// Retryable refusals and node status have no proof.
 package client
 
 import (
@@ -38,7 +39,6 @@ type Config struct {
 	// RetryDelay is the first delay after repeated refusals. It doubles up to 8 times that value. The default is 250 ms.
 	RetryDelay time.Duration
 	// MaxInFlight limits the transfers without a result; further ones are refused as overloaded. The default is 262144.
-	// The gap fillers of a Wallet do not count.
 	MaxInFlight int
 }
 
@@ -50,7 +50,7 @@ type Client struct {
 	verifier   chain.Verifier
 	skipProofs bool
 	commits    *commitCache
-	payloads   payloadCache
+	chainClock chainClock
 	accounts   accountCache
 	replayed   *replayCache
 	scans      addressScanCache
@@ -76,6 +76,7 @@ func New(config Config) (*Client, error) {
 	if !config.SkipProofs {
 		inspector.proofReader = client
 	}
+	client.chainClock.window = client.getExpiryWindow()
 	client.submitter = newSubmitter(client, config)
 	return client, nil
 }

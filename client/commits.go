@@ -179,12 +179,18 @@ func (c *Client) cacheCommitChain(commitChain *api.CommitChain, threshold Percen
 		c.commits.addCommit(&commitChain.Commits[index], reached)
 	}
 	c.commits.addCommit(commitChain.GetSignedCommit(), reached)
+	if reached >= DefaultThreshold {
+		c.chainClock.observeCommit(commitChain.GetSignedCommit().Time)
+	}
 	return &provedCommit{commit: *proof.GetFirstCommit(commitChain), threshold: reached}, nil
 }
 
-// verifyResult checks a final result against the proved commit of its height and sets its threshold to the proved one.
-func (p *provedCommit) verifyResult(result *api.Result) error {
-	result.Threshold = p.threshold
+// verifyResult checks a final result against the proved commit of its height, and replaces the fields that follow from that.
+func (p *provedCommit) verifyResult(network *chain.Network, result *api.Result) error {
+	result.Threshold, result.Time, result.Fee = p.threshold, p.commit.Time, 0
+	if p.commit.IsExtended {
+		result.Fee = network.Parameters.TransferFee
+	}
 	return proof.VerifyInclusion(&p.commit, result.ID, result.Outcome,
 		api.Position{Height: result.Height, Index: result.Index}, result.Inclusion.Path)
 }
@@ -198,5 +204,5 @@ func (c *Client) proveResult(ctx context.Context, result *api.Result, threshold 
 	if err != nil {
 		return err
 	}
-	return proved.verifyResult(result)
+	return proved.verifyResult(c.network, result)
 }

@@ -20,13 +20,6 @@ var (
 	ErrInvalid = chain.ErrInvalid
 )
 
-var (
-	// errNodeOutdated reports a response without a field that the client needs and that earlier versions do not send.
-	errNodeOutdated = errors.New("the node needs an upgrade")
-	// errAllNodesOutdated wraps errNodeOutdated once every node of a query has returned it.
-	errAllNodesOutdated = errors.New("every node runs an earlier version")
-)
-
 // PrunedError reports a read below a node's retention, or in a gap of its blocks.
 type PrunedError struct {
 	// EarliestHeight is the first height after the missing blocks.
@@ -52,6 +45,9 @@ func GetFailureReason(err error) Reason {
 	}
 	if connect.CodeOf(err) == connect.CodeResourceExhausted {
 		return ReasonOverloaded
+	}
+	if errors.Is(err, ErrInvalid) {
+		return ReasonInvalidProof
 	}
 	return ReasonUnreachable
 }

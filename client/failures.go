@@ -16,7 +16,7 @@ type queryFailures struct {
 	needsConfirmation bool
 	nodeCount         int
 
-	notFoundCount, outdatedCount int
+	notFoundCount int
 	// partialCount counts the nodes with a partialSearchError, which notFoundCount omits.
 	partialCount int
 	// lackingCount counts the nodes that a retry cannot make serve the data.
@@ -36,9 +36,6 @@ func (f *queryFailures) addError(err error) {
 	if isPruned && (f.pruned == nil || pruned.EarliestHeight < f.earliestHeight) {
 		f.pruned, f.earliestHeight = err, pruned.EarliestHeight
 	}
-	if errors.Is(err, errNodeOutdated) {
-		f.outdatedCount++
-	}
 	switch _, isPartial := errors.AsType[partialSearchError](err); {
 	case isPartial:
 		f.partialCount++
@@ -55,8 +52,6 @@ func (f *queryFailures) addError(err error) {
 // confirmationCount nodes, or all if there are fewer, and a *PrunedError takes all nodes.
 func (f *queryFailures) getError() error {
 	switch err := f.mostInformative; {
-	case f.outdatedCount > 0 && f.outdatedCount == f.nodeCount:
-		return fmt.Errorf("%w: %w", errAllNodesOutdated, err)
 	case !f.needsConfirmation || errors.Is(err, errPending):
 		return err
 	case f.pruned != nil && f.lackingCount == f.nodeCount:
@@ -78,7 +73,7 @@ func rankError(err error) int {
 		return 0
 	case errors.Is(err, errNoNewBlock), errors.Is(err, errPending):
 		return 4
-	case isPruned, errors.Is(err, ErrNotFound), errors.Is(err, errSnapshotMissing):
+	case isPruned, errors.Is(err, ErrNotFound):
 		return 3
 	case errors.Is(err, ErrInvalid):
 		return 2

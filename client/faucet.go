@@ -13,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // faucetProbeTimeout limits the status query that precedes a request for funds.
@@ -78,7 +79,7 @@ func (c *Client) requestGrant(ctx context.Context, target *node, recipient Addre
 			return faucetGrant{}, err
 		}
 	}
-	response, err := target.getService().RequestFunds(ctx, connect.NewRequest(&bulrushv1.RequestFundsRequest{Address: recipient.String()}))
+	response, err := target.getService().RequestFunds(ctx, connect.NewRequest(&bulrushv1.RequestFundsRequest{Address: types.FormatAddress(c.network.ChainID, recipient)}))
 	if err != nil && len(c.nodes.nodes) > 1 && !excludesGrant(err) && ctx.Err() == nil {
 		// The faucet may have paid before the failure, so no other one must be called.
 		result := buildResult(StatusUnknown, ReasonUnreachable, target)
@@ -93,6 +94,9 @@ func (c *Client) requestGrant(ctx context.Context, target *node, recipient Addre
 	}
 	if claim.Status == api.StatusRefused && !claim.Reason.IsRetryable() {
 		claim.Status = api.StatusUnknown // Only a submission verifies such a refusal.
+	}
+	if claim.Status == api.StatusExpired {
+		claim.Status, claim.Reason = api.StatusUnknown, api.ReasonTimeout // The expiry has no proof.
 	}
 	if claim.Status != api.StatusFinal {
 		return faucetGrant{response.Msg.GetTransfer().GetAmount(), exportResult(&claim, target)}, nil

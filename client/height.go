@@ -19,7 +19,7 @@ func (c *Client) GetFinalHeight(ctx context.Context, threshold Percent) (Height,
 	if err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, nonceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var highest Height
@@ -41,13 +41,13 @@ func (c *Client) GetFinalHeight(ctx context.Context, threshold Percent) (Height,
 		}
 		return err
 	}
-	responses, err := collectResponses(ctx, c.Inspector, collectPolicy[struct{}]{expectedCount: initialSampleSize}, func(ctx context.Context, target *node) (struct{}, error) {
+	responses, err := collectResponses(ctx, c.Inspector, collectPolicy[struct{}]{expectedCount: 8}, func(ctx context.Context, target *node) (struct{}, error) {
 		// The height of a node whose wait fails or outlasts the query counts too, or in a stall one lying node would decide.
 		_ = recordHeight(ctx, target, c.stragglerTimeout)
 		if _, err := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true}); err != nil {
 			return struct{}{}, err
 		}
-		return struct{}{}, recordHeight(ctx, target, nonceTimeout)
+		return struct{}{}, recordHeight(ctx, target, DefaultTimeout)
 	})
 	if err != nil {
 		return 0, fmt.Errorf("find the latest block that is final at %d%%: %w", threshold, err)

@@ -197,7 +197,7 @@ func (c *Client) verifyHistoryEntries(ctx context.Context, source *node, entries
 			for _, entry := range blockEntries {
 				result := api.Result{ID: entry.ID, Status: api.StatusFinal, Outcome: entry.Outcome, Height: height,
 					Index: entry.Index, Inclusion: api.Inclusion{Path: entry.Path}}
-				if err := proved.verifyResult(&result); err != nil {
+				if err := proved.verifyResult(c.network, &result); err != nil {
 					return err
 				}
 			}

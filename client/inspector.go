@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -14,20 +13,10 @@ import (
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
-const (
-	dialTimeout = 5 * time.Second
-	// A connection is closed if it is silent for pingAfterIdle and then for pingTimeout after a ping.
-	pingAfterIdle = 5 * time.Second
-	pingTimeout   = 5 * time.Second
-	// maxFrameBytes lets a node send results and their proof in one write.
-	maxFrameBytes = 64 << 10
-	idleTimeout   = 90 * time.Second
-)
-
 // Inspector makes the queries that have no proof and so need no genesis. A Client includes an Inspector.
 type Inspector struct {
 	nodes       *nodeSet
-	transport   *http.Transport
+	transport   *protocolTransport
 	readNode    atomic.Pointer[node]
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -41,16 +30,7 @@ type Inspector struct {
 
 // NewInspector uses only config.Nodes and config.TLSConfig.
 func NewInspector(config Config) (*Inspector, error) {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	transport := &http.Transport{
-		Protocols: protocols, TLSClientConfig: config.TLSConfig.Clone(), DisableCompression: true,
-		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: dialTimeout, IdleConnTimeout: idleTimeout,
-		// Without this limit, each concurrent first call would dial its own connection.
-		MaxConnsPerHost: 4,
-		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingAfterIdle, PingTimeout: pingTimeout, MaxReadFrameSize: maxFrameBytes},
-	}
+	transport := newProtocolTransport(config.TLSConfig)
 	// A node must not be able to direct the client to another host.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	nodes, err := newNodeSet(config.Nodes, &http.Client{Transport: messageTransport{transport},
@@ -66,9 +46,9 @@ func NewInspector(config Config) (*Inspector, error) {
 // Close ends the open calls and closes the connections.
 func (i *Inspector) Close() {
 	i.endLifetime()
-	i.transport.CloseIdleConnections()
+	i.transport.closeIdleConnections()
 	// Canceled calls release their connections asynchronously.
-	time.AfterFunc(time.Second, i.transport.CloseIdleConnections)
+	time.AfterFunc(time.Second, i.transport.closeIdleConnections)
 }
 
 // runRead is runQuery with the default policy.

@@ -11,15 +11,12 @@ const (
 	stallHedgesPerDelay = 16
 )
 
-// getHedgeTime returns when the route's lowest nonce is late. A route or a node with recent
+// getHedgeTime returns when the route's oldest submission is late. A route or a node with recent
 // results has a backlog, which copies would only lengthen; that postpones the hedge.
 func (s *submitter) getHedgeTime(current *route) time.Time {
 	first := current.submissions[0]
 	delay := s.hedging.getDelay(first.hedgeCount, first.threshold)
 	start := first.sentAt
-	if current.gapFilledAt.After(start) {
-		start = current.gapFilledAt
-	}
 	progressOffset := max(current.progressAt.Sub(start), first.entry.progressAt.Sub(start), 0)
 	return start.Add(min(max(delay, progressOffset+delay/2), maxPostponedDelays*delay))
 }
@@ -52,8 +49,7 @@ func (s *submitter) hedgeLateRoutes() {
 				}
 				s.stallHedgeAt = now
 			}
-			isBehindGap := current.nextNonce > 0 && first.transfer.Nonce > current.nextNonce
-			s.hedgeRoute(current, isNodeSuspected && !isBehindGap, now)
+			s.hedgeRoute(current, isNodeSuspected, now)
 		}
 		current.isLate, s.lateRoutes[0], s.lateRoutes = false, nil, s.lateRoutes[1:]
 		if len(current.submissions) > 0 {
@@ -105,14 +101,14 @@ func (s *submitter) hedgeRoute(current *route, isNodeSuspected bool, now time.Ti
 
 // canJudgeNode reports whether the submission should take no longer than others.
 func (s *submission) canJudgeNode() bool {
-	return !s.followsGap && s.route.key.isolated == nil && s.threshold <= DefaultThreshold
+	return !s.wasRefusedAlone && s.threshold <= DefaultThreshold
 }
 
 // recordProgress updates the route, the policies and the node's record for the attempt that brought a final result.
 func (s *submitter) recordProgress(successful *attempt) {
 	now, finished, target := time.Now(), successful.submission, successful.target
 	current, height := finished.route, successful.claim.Height
-	current.nextNonce = max(current.nextNonce, finished.transfer.Nonce+1)
+	current.finalSequence = max(current.finalSequence, finished.sequence)
 	s.recordSuccess(finished, now)
 	isLatestCopy := !successful.startedAt.Before(finished.sentAt)
 	if suspect := finished.suspect; suspect != nil && now.Sub(finished.sentAt) < 2*s.hedging.delay {

@@ -39,6 +39,13 @@ type Commit struct {
 	Time Timestamp
 	// NextValidatorsHash identifies the validator set that orders the next block.
 	NextValidatorsHash Hash
+	// StateRoot covers every account after the block. Package accountproof defines it.
+	StateRoot Hash
+	// SealEndTime, in Unix seconds, and SealEndID are the first transfer key that is not sealed.
+	SealEndTime uint64
+	SealEndID   Hash
+	// SealRoot covers the range of expired transfers that the block seals.
+	SealRoot Hash
 }
 
 // ComputeHash returns the hash that validators sign and that the next commit names as Previous.

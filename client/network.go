@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
@@ -57,6 +58,11 @@ type Parameters struct {
 	ReplayCapacity uint32 `json:"replay_capacity,omitempty"`
 }
 
+// GetExpiryWindow returns the length of the period before its expiry in which a transfer can execute.
+func (p Parameters) GetExpiryWindow() time.Duration {
+	return time.Duration(chain.Parameters(p).GetExpiryWindowSeconds()) * time.Second
+}
+
 // LoadGenesis reads a genesis.json.
 func LoadGenesis(path string) (*Network, error) { return exportNetwork(genesis.Load(path)) }
 
@@ -83,5 +89,5 @@ func importNetwork(network *Network) (*chain.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &chain.Network{ChainID: network.ChainID, Validators: set, Parameters: chain.Parameters(network.Parameters)}, nil
+	return &chain.Network{ChainID: network.ChainID, Validators: set, Parameters: chain.Parameters(network.Parameters), PredecessorChainID: network.PredecessorChainID}, nil
 }

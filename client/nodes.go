@@ -41,6 +41,8 @@ type node struct {
 	getService func() bulrushv1connect.BulrushServiceClient
 	entryRecord
 	retention atomic.Pointer[retentionRecord]
+	// expiryCalls holds one element per open GetExpiryProofs call of the submitter.
+	expiryCalls chan struct{}
 
 	mutex        sync.Mutex
 	faultCount   int
@@ -127,7 +129,7 @@ func newNodeSet(urls []string, httpClient connect.HTTPClient) (*nodeSet, error) 
 		if slices.ContainsFunc(set.nodes, func(other *node) bool { return other.url == name }) {
 			continue
 		}
-		set.nodes = append(set.nodes, &node{url: name, index: index, getService: sync.OnceValue(func() bulrushv1connect.BulrushServiceClient {
+		set.nodes = append(set.nodes, &node{url: name, index: index, expiryCalls: make(chan struct{}, maxExpiryCallCount), getService: sync.OnceValue(func() bulrushv1connect.BulrushServiceClient {
 			return bulrushv1connect.NewBulrushServiceClient(httpClient, baseURL, connect.WithCodec(convert.ResponseCodec{}),
 				connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		})})
@@ -188,12 +190,4 @@ func (s *nodeSet) countAvoided() (count int) {
 		}
 	}
 	return count
-}
-
-// findNodeByURL returns nil if no node has url.
-func (s *nodeSet) findNodeByURL(url string) *node {
-	if index := slices.IndexFunc(s.nodes, func(member *node) bool { return member.url == url }); index >= 0 {
-		return s.nodes[index]
-	}
-	return nil
 }

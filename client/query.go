@@ -126,7 +126,7 @@ func (s *nodeSet) recordQueryError(source *node, err error) error {
 	switch {
 	case errors.Is(err, errNoCertificate):
 		return err
-	case errors.Is(err, ErrInvalid) && !errors.Is(err, errNodeOutdated):
+	case errors.Is(err, ErrInvalid):
 		s.recordInvalidResponse(source)
 	case connect.CodeOf(err) == connect.CodeUnavailable:
 		source.recordFault(unreachableAvoidance)

@@ -8,12 +8,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
-const (
-	// maxRetryAfter limits the retry hint of a node.
-	maxRetryAfter = 2 * time.Second
-	// maxPrunedCount is the number of nonce_pruned responses that end the search for a node with the block.
-	maxPrunedCount = 8
-)
+// maxRetryAfter limits the retry hint of a node.
+const maxRetryAfter = 2 * time.Second
 
 // failure is the end of an attempt that brought no proof.
 type failure struct {
@@ -21,6 +17,18 @@ type failure struct {
 	reason     Reason
 	retryAfter time.Duration
 	err        error
+}
+
+func (f *failure) lacksCapacity() bool { return f.reason == ReasonOverloaded }
+
+// concernsOneTransfer reports whether the node may accept the sender's other transfers.
+func (f *failure) concernsOneTransfer() bool {
+	switch f.reason {
+	case ReasonNotYetValid, ReasonInsufficientFunds, ReasonUncoveredLimit, ReasonUnknownRecipient, ReasonPruned:
+		return true
+	default:
+		return false
+	}
 }
 
 func (s *submitter) handleResponse(responded *attempt, response *api.Result, leader *node) {
@@ -31,26 +39,13 @@ func (s *submitter) handleResponse(responded *attempt, response *api.Result, lea
 		s.handleClaim(responded, response, leader)
 		return
 	}
+	if response.Status == api.StatusExpired {
+		s.handleExpiryClaim(responded)
+		return
+	}
 	failed := failure{status: Status(response.Status), reason: Reason(response.Reason), retryAfter: response.RetryAfter}
 	switch failed.reason {
-	case ReasonStaleNonce:
-		if s.findDefect(current) == ReasonInvalidSignature {
-			// The transfer may be paid on another chain, so the caller must not sign it again.
-			s.finishSubmission(current, buildResult(StatusRefused, ReasonInvalidSignature, target))
-			return
-		}
-		if conflict := response.Conflict; conflict != nil {
-			// The id binds the proof to this sender and nonce, whatever the node states.
-			conflict.Transfer.Sender, conflict.Transfer.Nonce = current.transfer.Sender, current.transfer.Nonce
-			conflict.Result.ID = conflict.Transfer.ComputeID(s.client.network.ChainID)
-			responded.isConflictMarker = isMarker((*Transfer)(&conflict.Transfer))
-			s.handleClaim(responded, &conflict.Result, leader)
-			return
-		}
-		s.client.nodes.recordInvalidResponse(target)
-		failed.status, failed.reason = StatusUnknown, ReasonInvalidProof
-		failed.err = fmt.Errorf("%w response: stale_nonce without the conflicting transfer", ErrInvalid)
-	case ReasonInvalidSignature, ReasonInvalidTransfer, ReasonInvalidRecipient:
+	case ReasonInvalidSignature, ReasonInvalidTransfer, ReasonInvalidRecipient, ReasonFeeTooLow:
 		if reason := s.findDefect(current); reason != "" {
 			status := StatusRefused
 			// An invalid recipient may have an account from the genesis, so another node may have taken the transfer.
@@ -81,6 +76,8 @@ func (s *submitter) findDefect(checked *submission) Reason {
 	switch {
 	case ValidateAddress(signed.Sender) != nil, !s.client.hasValidSignature(signed, checked.id):
 		return ReasonInvalidSignature
+	case signed.MaxFee < s.client.network.Parameters.TransferFee:
+		return ReasonFeeTooLow
 	case ValidateAddress(signed.Recipient) != nil:
 		return ReasonInvalidRecipient
 	default:
@@ -101,23 +98,17 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	}
 	current.mayBeAccepted = current.mayBeAccepted || failed.status != StatusRefused
 	current.refusalCount++
-	if len(current.failedNodes) < maxPrunedCount && !slices.Contains(current.failedNodes, target) {
-		current.failedNodes = append(current.failedNodes, target)
+	if failed.reason == ReasonPruned && !slices.Contains(current.prunedNodes, target) {
+		current.prunedNodes = append(current.prunedNodes, target)
 	}
-	if failed.reason == ReasonNoncePruned {
-		current.prunedCount++
-		s.requestRetentions()
-	}
-	if shared := current.route; current.transfer.Nonce < shared.nextNonce {
-		s.isolateSubmission(current)
-	} else if (current.prunedCount > 0 || failed.reason == ReasonNonceConflict) && shared.isolatedCount < maxIsolatedCount {
-		shared.isolatedCount++
+	if failed.concernsOneTransfer() {
+		current.wasRefusedAlone, current.suspect = true, nil
 		s.isolateSubmission(current)
 	}
 	isLimitReached := current.maxRefusals > 0 && current.refusalCount >= current.maxRefusals && len(current.attempts) == 0
 	switch {
-	case current.prunedCount > 0 && isLimitReached, min(current.prunedCount, len(current.failedNodes)) >= min(maxPrunedCount, len(s.client.nodes.nodes)):
-		s.finishSubmission(current, buildResult(StatusUnknown, ReasonNoncePruned, nil))
+	case len(current.prunedNodes) > 0 && isLimitReached, len(current.prunedNodes) == len(s.client.nodes.nodes):
+		s.finishSubmission(current, buildResult(StatusUnknown, ReasonPruned, nil))
 	case isLimitReached && (!current.mayBeAccepted || (failed.status == StatusUnknown && failed.reason == ReasonInvalidProof)):
 		s.finishSubmission(current, buildResult(failed.status, failed.reason, target))
 	case failed.lacksCapacity() && len(current.attempts) > 0:
@@ -129,13 +120,14 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 
 // acceptClaim ends a submission with the verified claim of one of its attempts.
 func (s *submitter) acceptClaim(claiming *attempt) {
-	current := claiming.submission
-	if claiming.claim.ID != current.id {
-		result := buildResult(StatusRefused, ReasonStaleNonce, claiming.target)
-		result.ConflictID, result.isConflictMarker = claiming.claim.ID, claiming.isConflictMarker
-		s.finishSubmission(current, result)
-		return
-	}
 	s.recordProgress(claiming)
-	s.finishSubmission(current, exportResult(claiming.claim, claiming.target))
+	s.finishAttempt(claiming, exportResult(claiming.claim, claiming.target))
+}
+
+// finishAttempt ends a submission with the terminal result of one of its attempts.
+func (s *submitter) finishAttempt(deciding *attempt, result Result) {
+	if len(deciding.submission.prunedNodes) > 0 {
+		s.archive = deciding.target
+	}
+	s.finishSubmission(deciding.submission, result)
 }

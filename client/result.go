@@ -1,6 +1,10 @@
 package client
 
-import "github.com/bulrush-network/bulrush/internal/rpc/api"
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
 
 // Status is the way in which a submission ended.
 type Status string
@@ -8,14 +12,15 @@ type Status string
 const (
 	// StatusFinal means that the transfer is saved, with a proved position and outcome.
 	StatusFinal Status = "final"
-	// StatusRefused means that the transfer can never be applied, or, if its
-	// Reason is retryable, that every node that received it in this call refused it.
+	// StatusExpired means, with a proof, that the transfer was not ordered and never will be.
+	StatusExpired Status = "expired"
+	// StatusRefused means that every node that received the transfer in this call refused it. It can still become final.
 	StatusRefused Status = "refused"
 	// StatusUnknown means that the transfer may be final already or become final later.
 	StatusUnknown Status = "unknown"
 )
 
-// Reason explains a status other than StatusFinal.
+// Reason explains StatusRefused and StatusUnknown.
 type Reason string
 
 // Reasons that a retry cannot change.
@@ -26,21 +31,24 @@ const (
 	ReasonInvalidTransfer Reason = "invalid_transfer"
 	// ReasonInvalidRecipient reports a recipient without an account that fails ValidateAddress.
 	ReasonInvalidRecipient Reason = "invalid_recipient"
-	// ReasonStaleNonce reports, with a verified proof, that another transfer consumed the nonce.
-	ReasonStaleNonce Reason = "stale_nonce"
+	// ReasonFeeTooLow reports a MaxFee below the fee of the network.
+	ReasonFeeTooLow Reason = "fee_too_low"
 )
 
 // Reasons after which resending the same transfer can bring a final result.
 const (
 	// ReasonUnknownSender reports a sender that has no account.
 	ReasonUnknownSender Reason = "unknown_sender"
-	// ReasonNonceTooHigh reports that the node does not hold the transfer while lower nonces are missing.
-	ReasonNonceTooHigh Reason = "nonce_too_high"
-	// ReasonNonceConflict reports another pending transfer with the same sender and nonce.
-	ReasonNonceConflict Reason = "nonce_conflict"
-	// ReasonNoncePruned reports that this transfer or another one consumed the
-	// nonce, in a block that the nodes do not hold. An archive node tells which.
-	ReasonNoncePruned Reason = "nonce_pruned"
+	// ReasonUnknownRecipient reports a recipient that was given without a checksum and has no account.
+	ReasonUnknownRecipient Reason = "unknown_recipient"
+	// ReasonNotYetValid reports a transfer whose window has not begun.
+	ReasonNotYetValid Reason = "not_yet_valid"
+	// ReasonInsufficientFunds reports a sender that cannot pay the fee or, on a network without one, the amount.
+	ReasonInsufficientFunds Reason = "insufficient_funds"
+	// ReasonPruned reports that the transfer is final or expired, and that the nodes have deleted its result. An archive node has it.
+	ReasonPruned Reason = "pruned"
+	// ReasonUpgrading reports that the chain has no block of rules version 2 yet.
+	ReasonUpgrading Reason = "upgrading"
 	// ReasonUncoveredLimit reports too many pending transfers that the sender's balance does not cover.
 	ReasonUncoveredLimit Reason = "uncovered_limit"
 	// ReasonOverloaded reports a full pool or an exceeded limit.
@@ -57,7 +65,7 @@ const (
 	ReasonPending Reason = "pending"
 	// ReasonUnreachable reports that the connection to the node failed.
 	ReasonUnreachable Reason = "unreachable"
-	// ReasonInvalidProof reports a response of final or stale_nonce whose proof does not verify,
+	// ReasonInvalidProof reports a response of final or expired whose proof does not verify,
 	// or a refusal whose reason the client has disproved.
 	ReasonInvalidProof Reason = "invalid_proof"
 	// ReasonCanceled reports that the context ended or the client was closed.
@@ -69,31 +77,31 @@ func (r Reason) IsRetryable() bool { return api.Reason(r).IsRetryable() }
 
 // Result is the end of a submission or the response to a look-up.
 //
-// After any status, resending the same transfer is safe. Signing the payment again
-// with another nonce is safe only after StatusRefused with ReasonStaleNonce, or after
-// StatusFinal with an Outcome other than Applied: a hostile node can keep a transfer that it refused.
+// After any status, resending the same transfer is safe. Signing the payment again is safe only after StatusExpired,
+// or after StatusFinal with an Outcome other than Applied: a hostile node can keep a transfer that it refused.
 type Result struct {
 	// ID is the transfer's id.
 	ID Hash
 	// Status is the way in which the submission ended.
 	Status Status
-	// Reason is set unless Status is StatusFinal.
+	// Reason is set unless the result is terminal.
 	Reason Reason
 	// Err details the last connection failure, invalid response or invalid argument, if any.
 	Err error
 	// Transfer is the submitted transfer, for a resend. It is zero in the result of a look-up.
 	Transfer Transfer
-	// ConflictID is the id of the transfer that consumed the nonce, if Reason is ReasonStaleNonce.
-	// It equals ID if VerifyOrigin found another signature for that id.
-	ConflictID Hash
 
 	// Outcome is the effect of a final transfer.
 	Outcome Outcome
-	// Height is the block of a final transfer.
+	// Fee is what the sender has paid for a final transfer, whatever its outcome.
+	Fee uint64
+	// Height is the block of a final transfer, or the one that proves an expiry.
 	Height Height
+	// Time is the time of that block. It is zero before rules version 2.
+	Time time.Time
 	// Index is the position of a final transfer in its block.
 	Index uint32
-	// Threshold is the threshold that the proof of a final transfer reaches.
+	// Threshold is the threshold that the proof of a terminal result reaches.
 	Threshold Percent
 
 	// Node is the URL of the node that gave the deciding response, or empty.
@@ -102,11 +110,17 @@ type Result struct {
 	NodeIndex int
 	// SendCount is the number of copies sent.
 	SendCount int
+}
 
-	// signaturePrefix is that of the transfer in the block, as the node states it, or 0.
-	signaturePrefix uint64
-	// isConflictMarker is set if the transfer of ConflictID is another one, which passes isMarker.
-	isConflictMarker bool
+// IsTerminal reports whether the status is StatusFinal or StatusExpired, which never change.
+func (r Result) IsTerminal() bool { return r.Status == StatusFinal || r.Status == StatusExpired }
+
+// exportTime returns the zero time for a block that has none.
+func exportTime(blockTime Timestamp) time.Time {
+	if blockTime == 0 {
+		return time.Time{}
+	}
+	return blockTime.ToTime()
 }
 
 // buildResult returns a result without an id. source may be nil.
@@ -124,7 +138,7 @@ func exportResult(response *api.Result, source *node) Result {
 	if result.Status == StatusFinal {
 		result.Reason, result.Outcome = "", Outcome(response.Outcome)
 		result.Height, result.Index, result.Threshold = response.Height, response.Index, response.Threshold
-		result.signaturePrefix = response.SignaturePrefix
+		result.Time, result.Fee = exportTime(response.Time), response.Fee
 	}
 	return result
 }

@@ -21,24 +21,17 @@ const (
 	recoveredWindow   = 256
 )
 
-// retryState is a route's pending retry. The zero value means that there is none.
+// retryState is a route's pending retry, for which all of its unsent submissions wait. The zero value means that there is none.
 type retryState struct {
 	dueAt time.Time
-	// nonce is the lowest nonce that failed. It and all higher ones wait for the retry.
-	nonce uint64
 	// isFree is set if the retry replaces lost copies. It adds no load, so it needs no budget.
 	isFree bool
 	// lacksCapacity is set if a limit of the node was reached. A final result on the route ends that wait.
 	lacksCapacity bool
 }
 
-func (r *retryState) isPending() bool               { return !r.dueAt.IsZero() }
-func (r *retryState) isDue(now time.Time) bool      { return r.isPending() && !now.Before(r.dueAt) }
-func (r *retryState) blocksNonce(nonce uint64) bool { return r.isPending() && nonce >= r.nonce }
-
-func (f *failure) lacksCapacity() bool {
-	return f.reason == ReasonOverloaded || f.reason == ReasonUncoveredLimit
-}
+func (r *retryState) isPending() bool          { return !r.dueAt.IsZero() }
+func (r *retryState) isDue(now time.Time) bool { return r.isPending() && !now.Before(r.dueAt) }
 
 func (s *submitter) isOverloaded() bool { return s.overloadLevel > overloadedFraction }
 
@@ -49,11 +42,11 @@ func (s *submitter) recordOverload(target *node) {
 	target.recordSample(s.knownHeight, entryTimes{s.hedging.delay, s.hedging.delay / 3}, s.hedging.median)
 }
 
-// recordSuccess opens the route's window and the retry budget after a final result.
+// recordSuccess opens the route's window and the retry budget after a final or expired result.
 func (s *submitter) recordSuccess(finished *submission, now time.Time) {
 	s.overloadLevel -= s.overloadLevel / overloadSampleCount
 	current := finished.route
-	current.failureCount, current.isolatedCount, current.failedNodes = 0, 0, nil
+	current.failureCount, current.failedNodes = 0, nil
 	if current.retry.lacksCapacity {
 		current.retry = retryState{}
 	}
@@ -79,17 +72,14 @@ func (s *submitter) scheduleRetry(retried *submission, cause failure) {
 		current.addFailedNode(retried.entry)
 	}
 	if current.retry.isPending() {
-		current.retry.nonce = min(current.retry.nonce, retried.transfer.Nonce)
 		return
 	}
-	// A node that holds the lower nonces is worth waiting for.
-	isEntryWorking := !current.submissions[0].isWaiting && !retried.entry.isAvoided(now)
+	// A full node that holds older transfers of the route is worth waiting for.
+	isEntryWorking := cause.lacksCapacity() && !current.submissions[0].isWaiting && !retried.entry.isAvoided(now)
 	immediateCount := min(immediateRetryCount, len(s.client.nodes.nodes)-1)
-	isImmediate := current.failureCount < immediateCount && cause.reason != ReasonNonceConflict && !isEntryWorking
-	current.retry = retryState{
-		dueAt: now, nonce: retried.transfer.Nonce, isFree: isImmediate && !cause.lacksCapacity(),
-		lacksCapacity: cause.lacksCapacity(),
-	}
+	// Each node that has pruned the result earns an immediate retry, because only one node may be an archive.
+	isImmediate := current.failureCount < immediateCount+len(retried.prunedNodes) && !isEntryWorking
+	current.retry = retryState{dueAt: now, isFree: isImmediate && !cause.lacksCapacity(), lacksCapacity: cause.lacksCapacity()}
 	if cause.lacksCapacity() {
 		isImmediate = isImmediate && s.retryBudget.hasSurplus(now) && !s.isOverloaded()
 		// A submission with a refusal limit must reach the nodes, or it would end only at its timeout.
@@ -141,10 +131,10 @@ func (s *submitter) retryQueuedRoutes() {
 
 func (s *submitter) retryRoute(current *route) {
 	now, first := time.Now(), current.submissions[0]
-	current.retry = retryState{}
-	if first.isWaiting || current.entry.isAvoided(now) {
+	if first.isWaiting || !current.retry.lacksCapacity || current.entry.isAvoided(now) {
 		first.suspect = nil
 		s.changeEntry(current, now.Add(-s.hedging.delay/2))
 	}
+	current.retry = retryState{}
 	s.sendWaiting(current)
 }

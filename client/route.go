@@ -3,24 +3,20 @@ package client
 import (
 	"container/heap"
 	"slices"
-	"sort"
 	"time"
 )
 
 const (
 	// maxRecentNodes is the number of earlier entry nodes that a route does not return to.
 	maxRecentNodes = 8
-	// The limits of a route's window. maxWindow is below the number of nonces that a node holds for a sender.
+	// The limits of a route's window. maxWindow is below the number of open transfers that a node allows a stream.
 	minWindow     = 16
 	initialWindow = 4096
-	maxWindow     = 16000
+	maxWindow     = 28000
 	// While the window limits a route, each final result raises it by fastWindowGrowth,
 	// or by slowWindowGrowth once a node has refused the route for lack of capacity.
 	fastWindowGrowth = 2
 	slowWindowGrowth = 0.5
-	// maxIsolatedCount limits the submissions that unproved refusals take off a route between two final results.
-	// Isolated submissions are resent in random order and without a window.
-	maxIsolatedCount = 4
 	// queueInterval is the time between two examinations of the routes that wait for a hedge or a retry.
 	queueInterval = 10 * time.Millisecond
 )
@@ -31,8 +27,8 @@ type routeKey struct {
 	isolated *submission
 }
 
-// route holds the open submissions of one sender. Each waits for all lower nonces, so
-// they share one entry node, the lowest decides whether they are late, and they are sent in order.
+// route holds the open submissions of one sender. They share one entry node, which reserves their fees,
+// one window and one timer. The oldest decides whether they are late.
 type route struct {
 	key routeKey
 	// entry receives the next copies. The route has used it since enteredAt.
@@ -45,23 +41,17 @@ type route struct {
 	// failedNodes are the entry nodes that the route has left since its last final result, from the first whose
 	// failure was not a lack of capacity.
 	failedNodes []*node
-	// submissions ascend by nonce. The first is open and on this route; later ones may have left it.
+	// submissions are in the order of their start. The first is open and on this route; later ones may have left it.
 	submissions []*submission
 	// waiting holds the submissions that await a first send or a resend, and some that have left the route.
-	waiting nonceHeap
+	waiting submissionHeap
 	// inFlightCount counts the open submissions that do not wait. window limits it.
 	inFlightCount        int
 	window, windowGrowth float64
-	// nextNonce follows the highest nonce that has become final on this route.
-	nextNonce uint64
-	// highestSentNonce is the highest nonce that the route has sent.
-	highestSentNonce uint64
-	// isolatedCount counts toward maxIsolatedCount.
-	isolatedCount int
+	// finalSequence is the highest sequence of a submission that has become final on this route.
+	finalSequence uint64
 	// progressAt is the time of the last final result, or zero.
 	progressAt time.Time
-	// gapFilledAt is the last time that a missing nonce arrived. Higher nonces could not be ordered before it.
-	gapFilledAt time.Time
 
 	retry retryState
 	// failureCount counts the retries since the last final result.
@@ -72,15 +62,15 @@ type route struct {
 	isLate, isRetryQueued bool
 }
 
-// nonceHeap implements heap.Interface with the lowest nonce first.
-type nonceHeap []*submission
+// submissionHeap implements heap.Interface with the oldest submission first.
+type submissionHeap []*submission
 
-func (h nonceHeap) Len() int           { return len(h) }
-func (h nonceHeap) Less(i, j int) bool { return h[i].transfer.Nonce < h[j].transfer.Nonce }
-func (h nonceHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *nonceHeap) Push(pushed any)   { *h = append(*h, pushed.(*submission)) }
+func (h submissionHeap) Len() int           { return len(h) }
+func (h submissionHeap) Less(i, j int) bool { return h[i].sequence < h[j].sequence }
+func (h submissionHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *submissionHeap) Push(pushed any)   { *h = append(*h, pushed.(*submission)) }
 
-func (h *nonceHeap) Pop() any {
+func (h *submissionHeap) Pop() any {
 	last := (*h)[len(*h)-1]
 	*h = slices.Delete(*h, len(*h)-1, len(*h))
 	return last
@@ -94,19 +84,7 @@ func (s *submitter) createRoute(key routeKey, entry *node) *route {
 
 // addSubmission puts added on the route in its current state.
 func (r *route) addSubmission(added *submission) {
-	index := sort.Search(len(r.submissions), func(index int) bool {
-		return r.submissions[index].transfer.Nonce > added.transfer.Nonce
-	})
-	if index < len(r.submissions) {
-		// The next submission has waited for this nonce, not for its node.
-		r.submissions[index].suspect, r.submissions[index].followsGap = nil, true
-		isRepeated := index > 0 && r.submissions[index-1].route == r &&
-			r.submissions[index-1].transfer.Nonce == added.transfer.Nonce
-		if added.transfer.Nonce >= r.nextNonce && !isRepeated {
-			r.gapFilledAt = time.Now()
-		}
-	}
-	added.route, r.submissions = r, slices.Insert(r.submissions, index, added)
+	added.route, r.submissions = r, append(r.submissions, added)
 	if added.isWaiting {
 		heap.Push(&r.waiting, added)
 	} else {
@@ -141,7 +119,8 @@ func (s *submitter) joinRoute(joining *submission) {
 	} else {
 		s.reviewEntry(current, now)
 	}
-	joining.isWaiting = true
+	s.lastSequence++
+	joining.sequence, joining.isWaiting = s.lastSequence, true
 	current.addSubmission(joining)
 	s.sendWaiting(current)
 	s.scheduleRoute(current)
@@ -171,22 +150,23 @@ func (s *submitter) trimRoute(current *route) {
 	s.scheduleRoute(current)
 }
 
-// isolateSubmission gives a submission whose nonce is used or contested a route of
-// its own, so that its refusals and delays do not move the sender's other transfers.
+// isolateSubmission gives a submission a route of its own, so that its refusals and delays do not hold up
+// the sender's other transfers. Those leave its node too, which may be the cause.
 func (s *submitter) isolateSubmission(isolated *submission) {
 	if isolated.route.key.isolated != nil {
 		return
 	}
 	shared := s.leaveRoute(isolated)
-	own := s.createRoute(routeKey{isolated: isolated}, shared.entry)
-	isolated.suspect = nil
+	own := s.createRoute(routeKey{isolated: isolated}, isolated.entry)
+	if shared.entry == isolated.entry {
+		s.changeEntry(shared, time.Time{})
+	}
 	own.addSubmission(isolated)
 	s.trimRoute(shared)
 	s.trimRoute(own)
 }
 
-// reviewEntry moves a sender that always has transfers in flight to a better node. That needs no
-// copies: the old node forwards the lower nonces, the new one the higher, and the leader joins them.
+// reviewEntry moves a sender that always has transfers in flight to a better node. That needs no copies.
 func (s *submitter) reviewEntry(current *route, now time.Time) {
 	entry, age := current.entry, now.Sub(current.enteredAt)
 	switch {
@@ -206,9 +186,6 @@ func (s *submitter) changeEntry(current *route, aliveAt time.Time) {
 	now, nodeCount := time.Now(), len(s.client.nodes.nodes)
 	// Half of the nodes stay eligible, so that a route need not go to an avoided node.
 	maxCount := min(maxRecentNodes, nodeCount/2)
-	if current.submissions[0].prunedCount > 0 {
-		maxCount = min(maxRecentNodes, nodeCount-1) // Only one node may be an archive.
-	}
 	if len(current.failedNodes) > 0 {
 		current.addFailedNode(current.entry) // A silent or full node must not get every further try.
 	}
@@ -222,52 +199,24 @@ func (s *submitter) changeEntry(current *route, aliveAt time.Time) {
 	} else if slices.Contains(current.failedNodes, current.entry) {
 		current.entry = s.entries.selectEntry(now, aliveAt, current.failedNodes)
 	}
-	if current.submissions[0].prunedCount > 0 {
-		if complete := s.findUntriedCompleteNode(current, now); complete != nil {
-			current.entry = complete
-		}
+	if prunedNodes := current.submissions[0].prunedNodes; len(prunedNodes) > 0 && s.archive != nil &&
+		!slices.Contains(current.failedNodes, s.archive) && !slices.Contains(prunedNodes, s.archive) {
+		current.entry = s.archive
 	}
 }
 
-// requestRetentions updates the retentionRecords in the background, if maxPrunedCount attempts cannot cover all nodes.
-func (s *submitter) requestRetentions() {
-	if len(s.client.nodes.nodes) > maxPrunedCount && time.Since(s.retentionRequestTime) > retentionInterval {
-		s.retentionRequestTime = time.Now()
-		go s.client.findCompleteNodes(s.client.lifetime)
-	}
-}
-
-// findUntriedCompleteNode returns a usable node that states that it holds every block and that current has not used recently, or nil.
-func (s *submitter) findUntriedCompleteNode(current *route, now time.Time) *node {
-	for _, candidate := range s.client.nodes.nodes {
-		if record := candidate.retention.Load(); record != nil && record.holdsAllBlocks && !candidate.isAvoided(now) &&
-			!slices.Contains(current.recentNodes, candidate) && !slices.Contains(current.failedNodes, candidate) {
-			return candidate
-		}
-	}
-	return nil
-}
-
-// fitsWindow reports whether the window lets next be sent. The transfers in flight cannot become final before lower
-// nonces, so it exempts the lowest one, and a window's worth of those below a sent one.
-func (r *route) fitsWindow(next *submission) bool {
-	first, nonce := r.submissions[0], next.transfer.Nonce
-	fillsGap := nonce < r.highestSentNonce && float64(nonce-first.transfer.Nonce) < r.window
-	return float64(r.inFlightCount+1) <= r.window || next == first || fillsGap
-}
-
-// sendWaiting sends the lowest waiting nonces, as far as the window and a pending retry allow.
+// sendWaiting sends the oldest waiting submissions, as far as the window and a pending retry allow.
 func (s *submitter) sendWaiting(current *route) {
 	for len(current.waiting) > 0 {
 		next := current.waiting[0]
 		if next.route == current {
-			if !current.fitsWindow(next) || current.retry.blocksNonce(next.transfer.Nonce) {
+			if float64(current.inFlightCount+1) > current.window || current.retry.isPending() {
 				return
 			}
 			if next.sendCount > 0 {
 				s.stats.ResentCount++
 			}
-			next.isWaiting, current.highestSentNonce = false, max(current.highestSentNonce, next.transfer.Nonce)
+			next.isWaiting = false
 			current.inFlightCount++
 			s.sendToEntry(next)
 		}
@@ -306,13 +255,13 @@ func (s *submitter) handleRouteTimer(current *route) {
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
 	current.timerAt = time.Time{}
-	for len(current.submissions) > 0 && current.key.isolated == nil && current.submissions[0].transfer.Nonce < current.nextNonce {
+	now := time.Now()
+	for s.isHedgeDue(current, now) && current.submissions[0].sequence < current.finalSequence {
 		s.isolateSubmission(current.submissions[0])
 	}
 	if len(current.submissions) == 0 {
 		return
 	}
-	now := time.Now()
 	switch {
 	case !current.retry.isDue(now):
 	case current.retry.isFree:

@@ -33,7 +33,7 @@ type baseState struct {
 func readState(ctx context.Context, target *node, request *bulrushv1.ReadStateRequest) (*bulrushv1.ReadStateResponse, error) {
 	response, err := target.getService().ReadState(ctx, connect.NewRequest(request))
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, fmt.Errorf("%w: %w", errNodeOutdated, err)
+		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
 	} else if connect.CodeOf(err) == connect.CodeNotFound {
 		// A caller must not mistake ErrNotFound for a missing account.
 		return nil, fmt.Errorf("%w: %s", errSnapshotMissing, err.Error())

@@ -1,10 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"net/http/httptrace"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,31 +28,41 @@ const (
 	maxBatchCount          = 1024
 	// streamIdleTimeout closes a stream that has nothing to send or receive.
 	streamIdleTimeout = time.Minute
+	// maxBatchCallCount limits the open SubmitBatch calls to one node. Over HTTP/1.1, each takes a connection.
+	maxBatchCallCount = 32
+	// A node has pingTimeout to respond on a new SubmitStream call. After a failure, the next call follows duplexRetryDelay.
+	duplexRetryDelay = 30 * time.Second
 )
 
 var errStreamEnded = errors.New("the node ended the submission stream")
 
 type bidiStream = connect.BidiStreamForClient[bulrushv1.SubmitStreamRequest, bulrushv1.SubmitStreamResponse]
 
-// submitStream carries every attempt for one node. The submitter's mutex guards the fields after wake.
+// submitStream carries every attempt for one node. Each batch is a SubmitBatch call, until the node has responded on
+// a SubmitStream call. That never happens behind a proxy that speaks HTTP/1.1 on either side, or that buffers requests.
+// The first failure of a call with transfers ends all calls. The submitter's mutex guards the fields from queue on.
 type submitStream struct {
 	target *node
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 	wake   chan struct{}
+	// duplexCall is nil until the node has responded on it.
+	duplexCall atomic.Pointer[bidiStream]
+	// batchCallCount is the number of open SubmitBatch calls.
+	batchCallCount atomic.Int32
+	// isConnected is set once a call with transfers has a connection. Until then the node has received none.
+	isConnected atomic.Bool
 
 	// queue holds the unwritten attempts in order, and closed ones that are skipped.
 	queue       []*attempt
 	queuedCount int
 	written     map[uint64]*attempt
 	nextTag     uint64
-	// isEstablished is set once a message has left. Until then the node has received no transfer.
-	isEstablished bool
 }
 
 func (s *submitter) enqueueAttempt(queued *attempt) {
 	stream := s.streams[queued.target]
 	if stream == nil {
-		ctx, cancel := context.WithCancel(s.client.lifetime)
+		ctx, cancel := context.WithCancelCause(s.client.lifetime)
 		stream = &submitStream{target: queued.target, cancel: cancel, wake: make(chan struct{}, 1), written: map[uint64]*attempt{}}
 		s.streams[queued.target] = stream
 		go s.runStream(ctx, stream)
@@ -73,20 +87,17 @@ func (a *attempt) detachFromStream() {
 	a.stream = nil
 }
 
-// runStream runs one call until it fails or is idle, and then fails the attempts that it holds.
+// runStream sends batches until a call fails or the stream is idle, and then fails the attempts that it holds.
 func (s *submitter) runStream(ctx context.Context, stream *submitStream) {
-	call := stream.target.getService().SubmitStream(ctx)
-	writerDone := make(chan struct{})
-	go func() {
-		defer close(writerDone)
-		s.writeBatches(ctx, stream, call)
-		_ = call.CloseRequest() // Receive reports the error.
-	}()
-	err := s.readResponses(stream, call)
-	stream.cancel()
-	_ = call.CloseRequest()
-	<-writerDone
-	_ = call.CloseResponse()
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		for s.runDuplexCall(ctx, stream); waitForDuration(ctx, duplexRetryDelay) == nil; {
+			s.runDuplexCall(ctx, stream)
+		}
+	})
+	s.writeBatches(ctx, stream, &calls)
+	calls.Wait()
+	err := context.Cause(ctx)
 
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
@@ -107,41 +118,118 @@ func (s *submitter) runStream(ctx context.Context, stream *submitStream) {
 			continue
 		}
 		failed := failure{status: StatusRefused, reason: ReasonUnreachable, err: err}
-		if open.isWritten && stream.isEstablished {
+		if open.isWritten && stream.isConnected.Load() {
 			failed.status = StatusUnknown
 		}
 		s.handleFailure(open, failed)
 	}
 }
 
-func (s *submitter) writeBatches(ctx context.Context, stream *submitStream, call *bidiStream) {
+// runDuplexCall opens a SubmitStream call with an empty request. If the node responds, the call carries all later batches.
+func (s *submitter) runDuplexCall(ctx context.Context, stream *submitStream) {
+	ctx, cancel := context.WithCancel(ctx)
+	call := stream.target.getService().SubmitStream(ctx)
+	defer func() {
+		cancel()
+		_, _ = call.CloseRequest(), call.CloseResponse() // Receive has reported the error.
+	}()
+	context.AfterFunc(ctx, func() { _ = call.CloseRequest() })
+	pingTimer := time.AfterFunc(pingTimeout, cancel)
+	_ = call.Send(new(bulrushv1.SubmitStreamRequest))
+	if _, err := call.Receive(); !pingTimer.Stop() || err != nil {
+		return
+	}
+	stream.duplexCall.Store(call)
+	for {
+		message, err := call.Receive()
+		if errors.Is(err, io.EOF) {
+			err = errStreamEnded
+		} else if err == nil {
+			err = s.handleMessage(stream, message)
+		}
+		if err != nil {
+			stream.cancel(err)
+			return
+		}
+	}
+}
+
+// runBatchCall returns nil if each transfer of message has had a response or is no longer awaited.
+func (s *submitter) runBatchCall(ctx context.Context, stream *submitStream, message *bulrushv1.SubmitStreamRequest) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { stream.isConnected.Store(true) }})
+	call, err := stream.target.getService().SubmitBatch(ctx, connect.NewRequest(message))
+	if err != nil {
+		return err
+	}
+	defer func() {
+		cancel()
+		_ = call.Close()
+	}()
+	for call.Receive() {
+		if err := s.handleMessage(stream, call.Msg()); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range uint64(len(message.GetTransfers()) / transfer.Size) {
+		if stream.written[message.GetFirstTag()+index] != nil {
+			return cmp.Or(call.Err(), errStreamEnded)
+		}
+	}
+	return nil
+}
+
+// writeBatches returns once ctx has ended. It adds its goroutines to calls.
+func (s *submitter) writeBatches(ctx context.Context, stream *submitStream, calls *sync.WaitGroup) {
 	idleTimer := time.NewTimer(streamIdleTimeout)
 	defer idleTimer.Stop()
-	for isFirst := true; ; {
+	for ctx.Err() == nil {
 		select {
 		case <-stream.wake:
 		case <-idleTimer.C:
-			if s.retireStream(stream) {
-				return
-			}
+			s.retireStream(stream)
 		case <-ctx.Done():
-			return
 		}
-		for message := s.takeBatch(stream); message != nil; message = s.takeBatch(stream) {
-			if call.Send(message) != nil {
-				return
-			}
-			if isFirst {
-				s.mutex.Lock()
-				stream.isEstablished, isFirst = true, false
-				s.unlockAndDeliverResults()
-			}
-			if len(message.GetTransfers()) < maxBatchCount*transfer.Size {
-				time.Sleep(s.getBatchInterval())
+		for count := s.writeBatch(ctx, stream, calls); count > 0; count = s.writeBatch(ctx, stream, calls) {
+			if count < maxBatchCount {
+				_ = waitForDuration(ctx, s.getBatchInterval()) // The next writeBatch checks ctx.
 			}
 		}
 		idleTimer.Reset(streamIdleTimeout)
 	}
+}
+
+// writeBatch returns the number of transfers that it has sent. That is 0 if none is queued or the stream has ended.
+func (s *submitter) writeBatch(ctx context.Context, stream *submitStream, calls *sync.WaitGroup) int {
+	// Waiting here, not in a call, lets the next batch grow.
+	for stream.duplexCall.Load() == nil && stream.batchCallCount.Load() == maxBatchCallCount && ctx.Err() == nil {
+		_ = waitForDuration(ctx, s.getBatchInterval())
+	}
+	if ctx.Err() != nil {
+		return 0
+	}
+	message := s.takeBatch(stream)
+	if message == nil {
+		return 0
+	}
+	if call := stream.duplexCall.Load(); call != nil {
+		stream.isConnected.Store(true)
+		if err := call.Send(message); err != nil && !errors.Is(err, io.EOF) {
+			stream.cancel(err) // After io.EOF, Receive reports the cause.
+		}
+	} else {
+		stream.batchCallCount.Add(1)
+		calls.Go(func() {
+			if err := s.runBatchCall(ctx, stream, message); err != nil {
+				stream.cancel(err)
+			}
+			stream.batchCallCount.Add(-1)
+		})
+	}
+	return len(message.GetTransfers()) / transfer.Size
 }
 
 func (s *submitter) getBatchInterval() time.Duration {
@@ -150,16 +238,14 @@ func (s *submitter) getBatchInterval() time.Duration {
 	return min(max(s.hedging.delay/batchIntervalsPerHedge, minBatchInterval), maxBatchInterval)
 }
 
-// retireStream ends the stream and returns true if it holds no attempt.
-func (s *submitter) retireStream(stream *submitStream) bool {
+// retireStream ends the stream if it holds no attempt.
+func (s *submitter) retireStream(stream *submitStream) {
 	s.mutex.Lock()
-	defer s.unlockAndDeliverResults()
-	if stream.queuedCount > 0 || len(stream.written) > 0 {
-		return false
+	defer s.mutex.Unlock()
+	if stream.queuedCount == 0 && len(stream.written) == 0 {
+		delete(s.streams, stream.target)
+		stream.cancel(nil)
 	}
-	delete(s.streams, stream.target)
-	stream.cancel()
-	return true
 }
 
 // takeBatch moves queued attempts of one threshold into a message. It returns nil if there are none.
@@ -210,29 +296,22 @@ func (s *submitter) applyHints(source *node, message *bulrushv1.SubmitStreamResp
 	return nil
 }
 
-// readResponses returns the cause of the stream's end.
-func (s *submitter) readResponses(stream *submitStream, call *bidiStream) error {
-	for {
-		message, err := call.Receive()
-		if errors.Is(err, io.EOF) {
-			return errStreamEnded
-		} else if err != nil {
-			return err
-		}
-		responses, err := convert.DecodeList(message.GetResults(), "results", convert.DecodeTaggedResult)
-		if err != nil {
-			return markMalformed(err)
-		}
-		if err := s.cacheInlineProofs(stream, message); err != nil {
-			return err
-		}
-		s.mutex.Lock()
-		leader := s.applyHints(stream.target, message)
-		for index, result := range message.GetResults() {
-			if responded := stream.written[result.GetTag()]; responded != nil {
-				s.handleResponse(responded, &responses[index], leader)
-			}
-		}
-		s.unlockAndDeliverResults()
+// handleMessage returns an error for an invalid message.
+func (s *submitter) handleMessage(stream *submitStream, message *bulrushv1.SubmitStreamResponse) error {
+	responses, err := convert.DecodeList(message.GetResults(), "results", convert.DecodeTaggedResult)
+	if err != nil {
+		return markMalformed(err)
 	}
+	if err := s.cacheInlineProofs(stream, message); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.unlockAndDeliverResults()
+	leader := s.applyHints(stream.target, message)
+	for index, result := range message.GetResults() {
+		if responded := stream.written[result.GetTag()]; responded != nil {
+			s.handleResponse(responded, &responses[index], leader)
+		}
+	}
+	return nil
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +13,8 @@ import (
 type SubmitOptions struct {
 	// Threshold is the lowest threshold that the proof must reach.
 	Threshold Percent
-	// Timeout is the time until the result is StatusUnknown or the last refusal. The default is DefaultTimeout.
+	// Timeout is the time until the result is StatusUnknown or the last refusal. By default, the client
+	// waits until DefaultTimeout after the end of the transfer's window.
 	Timeout time.Duration
 	// MaxRefusals ends a submission that no node has accepted after this many retryable
 	// refusals or failed connections. By default the client retries until Timeout.
@@ -46,14 +46,7 @@ func (c *Client) SubmitMany(ctx context.Context, transfers []Transfer, options S
 	results, started := make([]Result, len(transfers)), make([]*submission, 0, len(transfers))
 	var open sync.WaitGroup
 	open.Add(len(transfers))
-	// A sender's lowest nonces must fill its window.
-	indexes := make([]int, len(transfers))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(transfers[a].Nonce, transfers[b].Nonce) })
-	for _, index := range indexes {
-		signed := transfers[index]
+	for index, signed := range transfers {
 		if ctx.Err() != nil {
 			results[index] = c.buildRefusal(signed, ReasonCanceled, nil)
 			open.Done()
@@ -80,9 +73,7 @@ func (c *Client) SubmitMany(ctx context.Context, transfers []Transfer, options S
 func (c *Client) prepareSubmission(signed Transfer, options SubmitOptions, deliver func(Result)) *submission {
 	id := signed.ComputeID(c.network.ChainID)
 	threshold, err := resolveThreshold(options.Threshold)
-	if !signed.IsInRange() {
-		err = errors.Join(err, fmt.Errorf("amount is %d and nonce is %d, expected at most %d for each", signed.Amount, signed.Nonce, uint64(MaxAmount)))
-	}
+	err = errors.Join(err, signed.validateFields())
 	if options.Timeout < 0 || options.MaxRefusals < 0 {
 		err = errors.Join(err, fmt.Errorf("timeout is %s and refusal limit is %d, expected no negative value", options.Timeout, options.MaxRefusals))
 	}
@@ -92,6 +83,15 @@ func (c *Client) prepareSubmission(signed Transfer, options SubmitOptions, deliv
 	}
 	return &submission{
 		transfer: signed, id: id, threshold: threshold, maxRefusals: options.MaxRefusals, deliver: deliver,
-		deadline: time.Now().Add(cmp.Or(options.Timeout, DefaultTimeout)),
+		deadline: c.computeDeadline(&signed, options.Timeout),
 	}
+}
+
+// computeDeadline allows at least one window by default, because the local clock may be wrong.
+func (c *Client) computeDeadline(signed *Transfer, timeout time.Duration) time.Time {
+	now := time.Now()
+	if timeout > 0 {
+		return now.Add(timeout)
+	}
+	return now.Add(max(signed.GetExpiryTime().Sub(now), c.getExpiryWindow())).Add(DefaultTimeout)
 }

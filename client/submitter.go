@@ -18,11 +18,11 @@ type submission struct {
 	deadline    time.Time
 	maxRefusals int
 	deliver     func(Result)
-	// isFiller is set for a gap filler of a Wallet, and bypassesLimit if a transfer that maxInFlight has admitted waits for it.
-	isFiller, bypassesLimit bool
 
 	// route is nil once the submission has a result.
-	route        *route
+	route *route
+	// sequence numbers the submissions in the order of their start, from 1.
+	sequence     uint64
 	timeoutTimer *time.Timer
 	// attempts are the copies that await a response or a certificate, at most one per node.
 	attempts []*attempt
@@ -35,12 +35,12 @@ type submission struct {
 	mayBeAccepted bool
 	// isWaiting is set until the first send, and from the failure of the entry node's copy until the next.
 	isWaiting bool
-	// isDependent is set if, at the last send, the transfer or a lower nonce was in flight at another node.
+	// isDependent is set if, at the last send, the transfer was in flight at another node.
 	isDependent bool
-	// prunedCount counts the responses with ReasonNoncePruned.
-	prunedCount int
-	// failedNodes holds the first maxPrunedCount distinct nodes at which an attempt has failed.
-	failedNodes []*node
+	// wasRefusedAlone is set after a refusal that concerned no other transfer of the sender.
+	wasRefusedAlone bool
+	// prunedNodes have responded with ReasonPruned.
+	prunedNodes []*node
 	// lastReason is that of the last refusal or failure, from lastNode.
 	lastReason Reason
 	lastNode   *node
@@ -48,8 +48,6 @@ type submission struct {
 	hedgeCount int
 	// suspect is the node that the last hedge left. It is at fault if the hedge brings a final result promptly.
 	suspect *node
-	// followsGap is set if a lower nonce of the sender was submitted later.
-	followsGap bool
 }
 
 // attempt is one copy of a transfer at one node.
@@ -67,8 +65,6 @@ type attempt struct {
 	claim    *api.Result
 	group    *claimGroup
 	isClosed bool
-	// isConflictMarker is set if claim is the result of another transfer, which passes isMarker.
-	isConflictMarker bool
 }
 
 type completion struct {
@@ -84,12 +80,11 @@ type submitter struct {
 	retryDelay  time.Duration
 	maxInFlight int
 
-	mutex  sync.Mutex
-	routes map[routeKey]*route
-	// fillerCount is the part of stats.InFlightCount that maxInFlight ignores, so that fillers cannot exclude the payment that waits for them.
-	fillerCount int
-	// retentionRequestTime is the time of the last queries of requestRetentions.
-	retentionRequestTime time.Time
+	mutex        sync.Mutex
+	routes       map[routeKey]*route
+	lastSequence uint64
+	// archive is the last node that had a result which another node had pruned, or nil.
+	archive *node
 	// lateRoutes wait for a hedge and retryRoutes for the retry budget, oldest
 	// first. While hasQueueTimer is set, a timer examines them.
 	lateRoutes, retryRoutes  []*route
@@ -104,6 +99,8 @@ type submitter struct {
 	knownHeight Height
 	streams     map[*node]*submitStream
 	claimGroups map[claimKey]*claimGroup
+	// expiryGroups holds the groups that can still grow.
+	expiryGroups map[expiryClaimKey]*expiryGroup
 	// prefetchedHeights holds, by threshold, the highest height whose proof was requested ahead.
 	prefetchedHeights [MaxThreshold + 1]Height
 	prefetchTimeout   time.Duration
@@ -120,6 +117,7 @@ func newSubmitter(client *Client, config Config) *submitter {
 		client: client, fanOut: config.FanOut, retryDelay: config.RetryDelay, maxInFlight: config.MaxInFlight,
 		hedgeBudget: newCopyBudget(), retryBudget: newCopyBudget(), entries: entrySelector{nodes: client.nodes},
 		routes: map[routeKey]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{}, hedging: newHedgePolicy(),
+		expiryGroups:   map[expiryClaimKey]*expiryGroup{},
 		validatorNodes: make([]*node, client.network.Validators.Len()), prefetchTimeout: defaultPrefetchTimeout,
 	}
 }
@@ -151,7 +149,7 @@ func (s *submitter) startSubmissions(submissions ...*submission) {
 }
 
 func (s *submitter) startSubmission(started *submission) {
-	if s.isClosed || (!started.bypassesLimit && s.stats.InFlightCount-s.fillerCount >= s.maxInFlight) {
+	if s.isClosed || s.stats.InFlightCount >= s.maxInFlight {
 		reason := ReasonOverloaded
 		if s.isClosed {
 			reason = ReasonCanceled
@@ -161,9 +159,6 @@ func (s *submitter) startSubmission(started *submission) {
 		return
 	}
 	s.stats.InFlightCount++
-	if started.isFiller {
-		s.fillerCount++
-	}
 	s.hedgeBudget.addTokens(time.Now(), hedgeRatio)
 	started.timeoutTimer = time.AfterFunc(getTimerDelay(started.deadline), func() { s.abandonSubmissions(ReasonTimeout, started) })
 	s.joinRoute(started)
@@ -188,7 +183,7 @@ func (s *submitter) sendCopy(sent *submission, target *node) {
 func (s *submitter) sendToEntry(sent *submission) {
 	current, isFirstSend := sent.route, sent.sendCount == 0
 	sent.entry, sent.sentAt = current.entry, time.Now()
-	sent.isDependent = len(sent.attempts) > 0 || current.submissions[0].entry != current.entry
+	sent.isDependent = len(sent.attempts) > 0
 	s.sendCopy(sent, current.entry)
 	if !isFirstSend || s.fanOut <= 1 {
 		return
@@ -221,11 +216,8 @@ func (s *submitter) finishSubmission(finished *submission, result Result) {
 	}
 	s.trimRoute(s.leaveRoute(finished))
 	s.stats.InFlightCount--
-	if finished.isFiller {
-		s.fillerCount--
-	}
 	result.ID, result.Transfer, result.SendCount = finished.id, finished.transfer, finished.sendCount
-	if result.Status != StatusFinal {
+	if !result.IsTerminal() {
 		result.Err = finished.lastErr
 	}
 	s.completions = append(s.completions, completion{finished.deliver, result})
@@ -239,8 +231,8 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 		if open == nil || open.route == nil {
 			continue
 		}
-		if open.prunedCount > 0 {
-			s.finishSubmission(open, buildResult(StatusUnknown, ReasonNoncePruned, nil))
+		if len(open.prunedNodes) > 0 && reason == ReasonTimeout {
+			s.finishSubmission(open, buildResult(StatusUnknown, ReasonPruned, nil))
 		} else if open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool {
 			return other.isWritten
 		}) {

@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
@@ -26,13 +26,16 @@ func (s *submitter) usesInlineProofs() bool {
 	return isLight && !s.client.skipProofs
 }
 
-// awaitsResults reports whether message responds to an open attempt of stream.
-func (s *submitter) awaitsResults(stream *submitStream, message *bulrushv1.SubmitStreamResponse) bool {
+// findAwaitedThreshold returns the highest threshold of the open attempts of stream that message responds to, or 0.
+func (s *submitter) findAwaitedThreshold(stream *submitStream, message *bulrushv1.SubmitStreamResponse) (threshold Percent) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.ContainsFunc(message.GetResults(), func(result *bulrushv1.TaggedResult) bool {
-		return stream.written[result.GetTag()] != nil
-	})
+	for _, result := range message.GetResults() {
+		if open := stream.written[result.GetTag()]; open != nil {
+			threshold = max(threshold, open.submission.threshold)
+		}
+	}
+	return threshold
 }
 
 // cacheInlineProofs verifies and caches the proofs in a message of a submission stream. A node can
@@ -42,13 +45,20 @@ func (s *submitter) cacheInlineProofs(stream *submitStream, message *bulrushv1.S
 	if count > convert.MaxProofsPerMessage {
 		return markMalformed(fmt.Errorf("%d commit chains, expected at most %d", count, convert.MaxProofsPerMessage))
 	}
-	if count == 0 || !s.awaitsResults(stream, message) {
+	if count == 0 {
+		return nil
+	}
+	threshold := s.findAwaitedThreshold(stream, message)
+	if threshold == 0 {
 		return nil
 	}
 	for _, encoded := range message.GetCommitChains() {
 		commitChain, err := convert.DecodeCommitChain(encoded, s.client.network)
 		if err != nil {
 			return markMalformed(err)
+		}
+		if s.client.commits.findCommit(proof.GetFirstCommit(commitChain).Height, threshold) != nil {
+			continue
 		}
 		if _, err := s.client.cacheCommitChain(commitChain, 1); err != nil {
 			return err

@@ -31,7 +31,7 @@ func (t messageTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	response, err := convert.ErrorLimitTransport{RoundTripper: t.RoundTripper}.RoundTrip(request)
 	switch onProgress, hasCallback := request.Context().Value(progressKey{}).(func()); {
 	case err != nil || response.StatusCode != http.StatusOK:
-	case isStream:
+	case isStream || strings.HasSuffix(request.URL.Path, bulrushv1connect.BulrushServiceSubmitBatchProcedure):
 		response.Body = &envelopeReader{ReadCloser: response.Body}
 	case hasCallback:
 		response.Body = &progressReader{ReadCloser: response.Body, onProgress: onProgress}

@@ -7,8 +7,8 @@ import (
 )
 
 type (
-	// Address is an account's Ed25519 public key, a [32]byte. String and
-	// MarshalText format it as hex, and UnmarshalText parses that.
+	// Address is an account's Ed25519 public key, a [32]byte. String and MarshalText format it as hex,
+	// which has no checksum. For people, use Network.FormatAddress and Client.ResolveRecipient.
 	Address = types.PublicKey
 	// Hash is a transfer id, a block hash or a chain id, a [32]byte with the text methods of Address.
 	Hash = types.Hash
@@ -28,6 +28,8 @@ type (
 	Percent = types.Percent
 	// Timestamp is a block time, in milliseconds since the Unix epoch.
 	Timestamp = types.Timestamp
+	// Reference is up to 32 bytes of UTF-8 text. String returns it, and UnmarshalText sets it.
+	Reference = types.Reference
 	// RulesVersion numbers the rule sets of the protocol.
 	RulesVersion = types.RulesVersion
 )
@@ -37,6 +39,6 @@ const (
 	DefaultThreshold Percent = 33
 	MaxThreshold     Percent = 66
 	DefaultTimeout           = 30 * time.Second
-	// MaxAmount limits amounts, balances and nonces, so that each is an exact JSON number.
+	// MaxAmount limits amounts, fees and balances, so that each is an exact JSON number.
 	MaxAmount = 1<<53 - 1
 )

@@ -33,27 +33,37 @@ func FormatAddress(chainID Hash, key PublicKey) string {
 	return encodeBech32m(DeriveAddressPrefix(chainID), regroupBits(key[:], 8, bitsPerBase32Char))
 }
 
-// ParseAddress is the inverse of FormatAddress. It also accepts upper case, and no white space.
+// FormatPortableAddress returns the address of key with the prefix "br", which every network accepts.
+// It is for a new key, whose network is not known.
+func FormatPortableAddress(key PublicKey) string {
+	return encodeBech32m(addressPrefixStart, regroupBits(key[:], 8, bitsPerBase32Char))
+}
+
+// ParseAddress is the inverse of FormatAddress and FormatPortableAddress. It also accepts upper case, and no white space.
 func ParseAddress(chainID Hash, text string) (PublicKey, error) {
 	expectedPrefix := DeriveAddressPrefix(chainID)
 	if err := validatePrintableASCII(text); err != nil {
 		return PublicKey{}, fmt.Errorf("invalid address: %w", err)
 	}
-	if len(text) != AddressLength {
+	if !hasAddressLength(text) {
 		return PublicKey{}, fmt.Errorf("invalid address: it has %d characters, expected %d that start with %s1", len(text), AddressLength, expectedPrefix)
 	}
 	prefix, symbols, err := decodeBech32m(text)
 	if err != nil {
 		return PublicKey{}, fmt.Errorf("invalid address: %w", err)
 	}
-	if prefix != expectedPrefix {
+	if prefix != expectedPrefix && prefix != addressPrefixStart {
 		return PublicKey{}, fmt.Errorf("%w: its prefix is %q, expected %q", ErrOtherNetwork, prefix, expectedPrefix)
 	}
 	decoded := regroupBits(symbols, bitsPerBase32Char, 8)
-	if decoded[len(PublicKey{})] != 0 {
-		return PublicKey{}, errors.New("invalid address: its padding bits are not 0")
+	if len(symbols) != addressSymbolCount || decoded[len(PublicKey{})] != 0 {
+		return PublicKey{}, errors.New("invalid address: its data is not a key of 32 bytes with zeros as padding")
 	}
 	return PublicKey(decoded), nil
+}
+
+func hasAddressLength(text string) bool {
+	return len(text) == AddressLength || len(text) == AddressLength-prefixSymbolCount
 }
 
 // ParseAddressOrHex is ParseAddress, but also accepts a public key of 64 hex digits.
@@ -64,7 +74,7 @@ func ParseAddressOrHex(chainID Hash, text string) (key PublicKey, isHex bool, er
 			return key, true, nil
 		}
 	}
-	if key, err = ParseAddress(chainID, text); err != nil && len(text) != AddressLength && validatePrintableASCII(text) == nil {
+	if key, err = ParseAddress(chainID, text); err != nil && !hasAddressLength(text) && validatePrintableASCII(text) == nil {
 		err = fmt.Errorf("%w, or 64 hex digits", err)
 	}
 	return key, false, err

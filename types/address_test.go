@@ -46,7 +46,7 @@ func TestBitGroupingMatchesBIP350(t *testing.T) {
 func TestEveryOneCharacterChangeIsRefused(t *testing.T) {
 	for seed := range byte(4) {
 		key := PublicKey(sha256.Sum256([]byte{seed}))
-		address := FormatAddress(testChainID, key)
+		address := []string{FormatAddress(testChainID, key), FormatPortableAddress(key)}[seed%2]
 		for _, text := range []string{address, strings.ToUpper(address)} {
 			if parsed, isHex, err := ParseAddressOrHex(testChainID, text); parsed != key || isHex || err != nil {
 				t.Fatalf("%s is parsed as %s, with isHex %t and error %v", text, parsed, isHex, err)
@@ -77,15 +77,16 @@ func TestAddressErrorsNameTheCause(t *testing.T) {
 	paddedSymbols := regroupBits(key[:], 8, 5)
 	paddedSymbols[len(paddedSymbols)-1] |= 1
 	for text, expected := range map[string]string{
-		"\ufeff" + address:                        "character 1 is a byte order mark (U+FEFF)",
-		"\ufeff" + key.String():                   "character 1 is a byte order mark (U+FEFF)",
-		address + "\r":                            "character 66 is a carriage return (U+000D)",
-		address[:9] + "\u0430" + address[10:]:     "character 10 is U+0430",
-		address[:9] + "\xff" + address[10:]:       "the byte 0xff",
-		address[:9] + "o" + address[10:]:          "character 10 is 'o'",
-		address[:9] + "l" + address[10:]:          "checksum",
-		key.String()[1:]:                          "63 characters, expected 65 that start with " + address[:7] + ", or 64 hex digits",
-		encodeBech32m(address[:6], paddedSymbols): "padding",
+		"\ufeff" + address:                            "character 1 is a byte order mark (U+FEFF)",
+		"\ufeff" + key.String():                       "character 1 is a byte order mark (U+FEFF)",
+		address + "\r":                                "character 66 is a carriage return (U+000D)",
+		address[:9] + "\u0430" + address[10:]:         "character 10 is U+0430",
+		address[:9] + "\xff" + address[10:]:           "the byte 0xff",
+		address[:9] + "o" + address[10:]:              "character 10 is 'o'",
+		address[:9] + "l" + address[10:]:              "checksum",
+		encodeBech32m(address[:6], paddedSymbols[4:]): "not a key of 32 bytes",
+		key.String()[1:]:                              "63 characters, expected 65 that start with " + address[:7] + ", or 64 hex digits",
+		encodeBech32m(address[:6], paddedSymbols):     "padding",
 	} {
 		if _, _, err := ParseAddressOrHex(testChainID, text); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the error for %q is %v, expected it to contain %q", text, err, expected)
@@ -111,7 +112,7 @@ func FuzzParseAddress(f *testing.F) {
 		if isHex {
 			canonical = key.String()
 		}
-		if err == nil && canonical != strings.ToLower(text) {
+		if err == nil && canonical != strings.ToLower(text) && FormatPortableAddress(key) != strings.ToLower(text) {
 			t.Errorf("%q was accepted as %s", text, canonical)
 		}
 	})

@@ -24,7 +24,7 @@ const defaultQueryTimeout = 10 * time.Second
 // NewClientCommands returns the wallet and query commands.
 func NewClientCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newTransferCommand(), newAccountCommand(), newLookupCommand(), newHistoryCommand(), newBlocksCommand(), newProofCommand(),
+		newTransferCommand(), newResolveCommand(), newAddressCommand(), newAccountCommand(), newLookupCommand(), newHistoryCommand(), newBlocksCommand(), newProofCommand(),
 		newVerifyCommand(), newFaucetCommand(), newStatusCommand(), newPeersCommand(), newEvidenceCommand(),
 	}
 }

@@ -16,7 +16,10 @@ const (
 		"3 if it is final with another outcome, and otherwise 1."
 )
 
-var errRejected = errors.New("the transfer is final, but moved no funds")
+var (
+	errRejected = errors.New("the transfer is final, but moved no funds")
+	errExpired  = errors.New("the transfer has expired and moved no funds, so the payment can be made again")
+)
 
 // GetExitStatus returns the exit status of a command that failed with err.
 func GetExitStatus(err error) int {

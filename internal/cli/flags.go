@@ -7,7 +7,7 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 )
 
-// decimalFlag is an amount, nonce or height. Unlike pflag's integers, it does not read 0100 as octal.
+// decimalFlag is an amount or height. Unlike pflag's integers, it does not read 0100 as octal.
 type decimalFlag struct{ value *uint64 }
 
 func (decimalFlag) Type() string { return "N" }

@@ -25,7 +25,7 @@ func sendSampleTransfer(ctx context.Context, options Options, manifest *Manifest
 	}
 	defer sampleClient.Close()
 	startTime := time.Now()
-	result, err := sendOnceAvailable(ctx, sampleClient.NewWallet(sender), recipient.GetPublicKey())
+	result, err := sampleClient.NewWallet(sender).Send(ctx, recipient.GetPublicKey(), sampleAmount, client.SubmitOptions{Timeout: startTimeout})
 	if err != nil {
 		return err
 	}
@@ -35,16 +35,4 @@ func sendSampleTransfer(ctx context.Context, options Options, manifest *Manifest
 	fmt.Fprintf(options.Output, "Sample transfer %s\n  is final after %s: %s at height %d, threshold %d%%, proof verified\n",
 		result.ID, time.Since(startTime).Round(time.Millisecond), result.Outcome, result.Height, result.Threshold)
 	return nil
-}
-
-// sendOnceAvailable repeats a Send that could not read its nonce, and so signed nothing. On a
-// busy machine, a node that was ready can be unavailable again.
-func sendOnceAvailable(ctx context.Context, wallet *client.Wallet, recipient client.Address) (client.Result, error) {
-	for {
-		result, err := wallet.Send(ctx, recipient, sampleAmount, client.SubmitOptions{Timeout: startTimeout})
-		if reason := client.GetFailureReason(err); ctx.Err() != nil || (reason != client.ReasonNoQuorum && reason != client.ReasonCatchingUp) {
-			return result, err
-		}
-		time.Sleep(pollingInterval)
-	}
 }

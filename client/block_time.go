@@ -1,0 +1,149 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
+
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+const (
+	// A certified time is used for the window divided by maxAgeDivisor.
+	maxAgeDivisor = 12
+	// A certified time agrees with the local clock if they differ by less than the window divided by toleranceDivisor.
+	toleranceDivisor  = 4
+	blockPollInterval = 200 * time.Millisecond
+)
+
+// ErrNoBlockTime is wrapped by the error for a payment that was not signed because no node proved a recent block time.
+var ErrNoBlockTime = errors.New("no recent block time")
+
+// clockReading is a certified block time and the estimate of the present that follows from it.
+type clockReading struct {
+	certified Timestamp
+	// estimated is the present at readAt.
+	estimated, readAt time.Time
+}
+
+// estimatePresent uses only the monotonic clock.
+func (r clockReading) estimatePresent() time.Time { return r.estimated.Add(time.Since(r.readAt)) }
+
+// chainClock holds the latest certified block time. The local clock only corrects for a short stall,
+// so a wrong one changes an expiry by at most the tolerance.
+type chainClock struct {
+	window  time.Duration
+	queries singleflight.Group
+
+	mutex   sync.Mutex
+	reading clockReading
+}
+
+func (c *chainClock) agreesWithLocalClock(blockTime Timestamp) bool {
+	return time.Since(blockTime.ToTime()).Abs() < c.window/toleranceDivisor
+}
+
+func (c *chainClock) getReading() (reading clockReading, isRecent bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.reading, time.Since(c.reading.readAt) < c.window/maxAgeDivisor
+}
+
+// recordTime takes a certified time that is known to be recent.
+func (c *chainClock) recordTime(certified Timestamp) clockReading {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, certified := time.Now(), max(certified, c.reading.certified)
+	c.reading = clockReading{certified: certified, estimated: certified.ToTime(), readAt: now}
+	if c.agreesWithLocalClock(certified) && now.After(c.reading.estimated) {
+		c.reading.estimated = now.Round(0)
+	}
+	return c.reading
+}
+
+// observeCommit takes the time of any certified commit, so that a busy client needs no query.
+func (c *chainClock) observeCommit(certified Timestamp) {
+	if c.agreesWithLocalClock(certified) {
+		c.recordTime(certified)
+	}
+}
+
+func (c *Client) getExpiryWindow() time.Duration {
+	return Parameters(c.network.Parameters).GetExpiryWindow()
+}
+
+// GetBlockTime returns the time of a recent certified block. Most calls need no query. If that time is far from the local
+// clock, as in a stall, it waits until the time advances, and returns the latest of three nodes. It fails after DefaultTimeout.
+func (c *Client) GetBlockTime(ctx context.Context) (time.Time, error) {
+	reading, err := c.readChainClock(ctx)
+	return exportTime(reading.certified), err
+}
+
+func (c *Client) readChainClock(ctx context.Context) (clockReading, error) {
+	if reading, isRecent := c.chainClock.getReading(); isRecent {
+		return reading, nil
+	}
+	// The query outlives ctx, because other payments may wait for it.
+	responses := c.chainClock.queries.DoChan("", func() (any, error) { return c.queryChainClock() })
+	select {
+	case response := <-responses:
+		reading, _ := response.Val.(clockReading)
+		return reading, response.Err
+	case <-ctx.Done():
+		return clockReading{}, fmt.Errorf("%w: %w", ErrNoBlockTime, context.Cause(ctx))
+	}
+}
+
+func (c *Client) queryChainClock() (clockReading, error) {
+	ctx, cancel := context.WithTimeout(c.lifetime, DefaultTimeout)
+	defer cancel()
+	policy := collectPolicy[Timestamp]{expectedCount: confirmationCount, isSufficient: func(responses []queryResponse[Timestamp]) bool {
+		return slices.ContainsFunc(responses, func(response queryResponse[Timestamp]) bool { return c.chainClock.agreesWithLocalClock(response.value) })
+	}}
+	responses, err := collectResponses(ctx, c.Inspector, policy, c.waitForRecentTime)
+	if len(responses) == 0 {
+		return clockReading{}, fmt.Errorf("%w: %w", ErrNoBlockTime, err)
+	}
+	var latest Timestamp
+	for _, response := range responses {
+		latest = max(latest, response.value)
+	}
+	return c.chainClock.recordTime(latest), nil
+}
+
+// waitForRecentTime polls target until its certified time agrees with the local clock or advances. After a stall,
+// blocks repeat the old time at first, and a transfer that was signed with that would expire unordered.
+func (c *Client) waitForRecentTime(ctx context.Context, target *node) (Timestamp, error) {
+	first, err := c.fetchBlockTime(ctx, target)
+	latest := first
+	for err == nil && latest <= first && !c.chainClock.agreesWithLocalClock(latest) {
+		// A node without a quorum fails this call with the reason.
+		_, err = target.getService().GetAccount(ctx, connect.NewRequest(&bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true}))
+		if err = cmp.Or(err, waitForDuration(ctx, blockPollInterval)); err == nil {
+			latest, err = c.fetchBlockTime(ctx, target)
+		}
+	}
+	return latest, err
+}
+
+func (c *Client) fetchBlockTime(ctx context.Context, target *node) (Timestamp, error) {
+	response, err := target.getService().GetTransferParameters(ctx, connect.NewRequest(&bulrushv1.GetTransferParametersRequest{WithProof: !c.skipProofs}))
+	if err != nil {
+		return 0, err
+	}
+	if c.skipProofs {
+		return Timestamp(response.Msg.GetBlockTimeMs()), nil
+	}
+	proved, err := c.verifyCommitChain(response.Msg.GetCommitChain(), Height(response.Msg.GetHeight()), DefaultThreshold)
+	if err != nil {
+		return 0, fmt.Errorf("the node may run another chain id than %s: %w", c.network.ChainID, err)
+	}
+	return proved.commit.Time, nil
+}
