@@ -19,7 +19,7 @@ func BenchmarkValidatePayload(b *testing.B) {
 	for index := range transfers {
 		key := keys.Generate()
 		accounts[index] = Account{Address: key.GetPublicKey(), Balance: genesisBalance}
-		transfers[index] = transfer.Transfer{Sender: key.GetPublicKey(), Recipient: accounts[0].Address, Amount: 1}
+		transfers[index] = transfer.Transfer{Sender: key.GetPublicKey(), Recipient: accounts[0].Address, Amount: 1, ExpiresAt: usualExpiry}
 		transfers[index].Sign(config.Network.ChainID, key)
 	}
 	config.Verifier, config.GenesisAccounts, config.GenesisCount = sigverify.New(), genesis.StreamAccounts(accounts), blockSize

@@ -2,19 +2,34 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 func TestValidatePayloadRejectsEveryChangeAndTruncation(t *testing.T) {
-	l := openNewLedger(t)
-	built := buildTestPayload(t, l, newSignedTransfer(0, 1, 300, 0), newSignedTransfer(50, 51, transfer.MaxAmount, transfer.MaxNonce))
+	h := newRulesHarness(t, setFee(0))
+	largest := h.signTransfer(50, 51, transfer.MaxAmount, transfer.MaxExpiry, func(t *transfer.Transfer) {
+		t.MaxFee = transfer.MaxAmount
+		t.Reference, _ = types.NewReference(strings.Repeat("x", types.MaxReferenceSize))
+	})
+	built := buildTestPayload(t, h.Ledger, h.signTransfer(0, 1, 1, 1), largest)
+	checkPayloadEncoding(t, h.Ledger, built, 2+transfer.MinBodySize+MaxEntrySize)
+
+	const maxNonceEntrySize = 146
+	built = buildTestPayload(t, h.Ledger, newSignedTransfer(0, 1, 300, 0), newSignedTransfer(50, 51, transfer.MaxAmount, transfer.MaxNonce))
+	checkPayloadEncoding(t, h.Ledger, built, minEntrySize+1+maxNonceEntrySize)
+}
+
+func checkPayloadEncoding(t *testing.T, l *Ledger, built *Payload, entriesSize int) {
+	t.Helper()
 	encoded := built.GetBytes()
-	if expected := payloadHeaderSize + minEntrySize + 1 + MaxEntrySize; len(encoded) != expected {
+	if expected := payloadHeaderSize + entriesSize; len(encoded) != expected {
 		t.Fatalf("payload has %d bytes, expected %d", len(encoded), expected)
 	}
 	validated, err := l.ValidatePayload(encoded)
@@ -78,8 +93,10 @@ func TestReleasedEntriesDoNotAffectLaterPayloads(t *testing.T) {
 func TestBuilderRespectsLimits(t *testing.T) {
 	l, signed := openNewLedger(t), newSignedTransfer(0, 1, 1, 0)
 	builder := l.NewPayloadBuilder(payloadHeaderSize+2*minEntrySize, 0)
-	if builder.Add(&transfer.Transfer{Amount: transfer.MaxAmount + 1}, chain.Hash{}) {
-		t.Fatal("the builder took an amount above MaxAmount")
+	for _, invalid := range []transfer.Transfer{{Amount: transfer.MaxAmount + 1}, {ExpiresAt: 1}, {Amount: 1, ExpiresAt: transfer.MaxExpiry + 1}} {
+		if l.NewPayloadBuilder(chain.MaxPayloadLimit, 0).Add(&invalid, chain.Hash{}) {
+			t.Fatalf("the builder took %+v", invalid)
+		}
 	}
 	for builder.Add(&signed, signed.ComputeID(l.config.Network.ChainID)) {
 	}
@@ -92,12 +109,29 @@ func TestBuilderRespectsLimits(t *testing.T) {
 	requireErrorIs(t, err, chain.ErrInvalid)
 }
 
+func TestRefusedTransferDoesNotAffectLaterEntries(t *testing.T) {
+	h := newRulesHarness(t, setFee(1))
+	builder := h.NewPayloadBuilder(payloadHeaderSize+2*(2+transfer.MinBodySize)+10, 0)
+	for index, signed := range []transfer.Transfer{
+		h.signTransfer(0, 1, 1, usualExpiry), h.signTransfer(50, 51, 1, usualExpiry+5), newSignedTransfer(0, 1, 1, 0), h.signTransfer(0, 1, 1, usualExpiry),
+	} {
+		if isAdded := builder.Add(&signed, h.getKey(signed).ID); isAdded != (index%3 == 0) {
+			t.Fatalf("Add returned %t for transfer %d", isAdded, index)
+		}
+	}
+	_, err := h.ValidatePayload(builder.Build().GetBytes())
+	testutil.RequireNoError(t, err)
+}
+
 // FuzzPayload checks that a decodable payload is canonical and that its execution conserves the supply.
 func FuzzPayload(f *testing.F) {
 	blocks, l := generateChain(f, 13, 10)
 	for _, executed := range blocks {
 		f.Add(executed.payload)
 	}
+	l.config.Verifier = acceptingVerifier{}
+	unsigned := transfer.Transfer{Sender: getTestAddress(0), Recipient: getTestAddress(70), Amount: 2000, ExpiresAt: transfer.MaxExpiry, MaxFee: 1}
+	f.Add(buildTestPayload(f, l, unsigned, unsigned).GetBytes())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := l.DecodePayload(encoded)
 		if err != nil {
@@ -112,7 +146,9 @@ func FuzzPayload(f *testing.F) {
 		if !slices.Equal(reencoded, encoded) {
 			t.Fatalf("payload %x encodes as %x", encoded, reencoded)
 		}
-		commit, outcomes, err := l.Execute(testkit.NewBlock(l.config.Network, l.GetLastCommit(), 0, encoded, false), decoded)
+		block := testkit.NewBlock(l.config.Network, l.GetLastCommit(), 0, encoded, false)
+		block.Rules, block.Time = chain.RulesVersion2, types.MaxTimestamp-1000
+		commit, outcomes, err := l.Execute(block.Seal(), decoded)
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, l.VerifyOutcomes(&commit, encoded, outcomes))
 		var supply uint64
