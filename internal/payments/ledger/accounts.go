@@ -75,8 +75,6 @@ func (l *Ledger) GetAccount(address chain.PublicKey) (state AccountState, _ erro
 // TransferAccounts holds the accounts of one transfer. An index is NoAccount for an address without one.
 type TransferAccounts struct {
 	SenderIndex, RecipientIndex AccountIndex
-	// SenderNonce is the nonce of the sender's next transfer.
-	SenderNonce uint64
 	// SenderSpendable is the sender's AccountState.Spendable.
 	SenderSpendable uint64
 }
@@ -119,7 +117,6 @@ func (l *Ledger) findBatchAccounts(found []TransferAccounts, transfers []*transf
 			if err != nil {
 				return err
 			}
-			accounts.SenderNonce = sender.counter
 			accounts.SenderSpendable = l.getSpendable(&transfers[position].Sender, accounts.SenderIndex, sender.balance)
 		}
 	}

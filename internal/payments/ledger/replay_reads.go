@@ -81,3 +81,12 @@ func (l *Ledger) AppendOrderedKeys(keys []transfer.Key, keyRange transfer.KeyRan
 	}
 	return keys, nil
 }
+
+// ListUnsealedKeys returns the replay set after the last executed block, in ascending order.
+func (l *Ledger) ListUnsealedKeys() (keys []transfer.Key, _ error) {
+	err := l.readTable(func(table *accountTable) error {
+		keys = slices.AppendSeq(make([]transfer.Key, 0, table.replaySet.Len()), table.replaySet.ListKeys())
+		return nil
+	})
+	return keys, err
+}
