@@ -53,7 +53,7 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	if len(data) == 0 {
 		return errors.New("the request body is empty, expected a JSON object such as {}")
 	}
-	if bytes.Count(data, []byte("{")) > maxRequestElements {
+	if countObjects(data) > maxRequestElements {
 		return errTooManyElements
 	}
 	if err := protojson.Unmarshal(data, message); err != nil {
@@ -61,6 +61,24 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 		return fmt.Errorf("%.300s", err.Error())
 	}
 	return nil
+}
+
+// countObjects returns the number of opening braces outside of strings. A reference can contain braces.
+func countObjects(data []byte) (count int) {
+	isInString := false
+	for index := 0; index < len(data); index++ {
+		switch data[index] {
+		case '\\':
+			index++
+		case '"':
+			isInString = !isInString
+		case '{':
+			if !isInString {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // binaryCodec rejects unknown fields, because a response that ignored one could be wrong for its caller.

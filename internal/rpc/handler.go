@@ -24,7 +24,7 @@ const (
 	// PathPrefix starts the path of every method.
 	PathPrefix = "/" + bulrushv1connect.BulrushServiceName + "/"
 	// MaxRequestBytes limits one request message. api.MaxSubmitCount transfers fit as indented JSON.
-	MaxRequestBytes = 2 << 20
+	MaxRequestBytes = 3 << 20
 
 	// maxBufferedBytes limits the request bytes that all calls together have received and not yet released.
 	maxBufferedBytes = 16 << 20

@@ -8,7 +8,7 @@ import (
 
 // NodeStatus describes a node's state and, if it is not finalizing, the cause.
 type NodeStatus struct {
-	// State is voting, observing, catching_up, no_quorum or halted.
+	// State is voting, observing, catching_up, no_quorum, upgrade_required or halted.
 	State string
 	// Reason is a sentence that says why the node is not finalizing or not voting, or empty.
 	Reason    string
@@ -21,6 +21,10 @@ type NodeStatus struct {
 	// IsVoting is set in the state voting, and in catching_up if only FinalizedHeight may be outdated.
 	IsVoting  bool
 	IsArchive bool
+	// SigningRole says what this process may sign with the validator's key. It is empty on an observer.
+	SigningRole string
+	// HasSecondProcess is set if another process runs with this validator's key.
+	HasSecondProcess bool
 
 	Era   chain.Era
 	Round chain.Round
@@ -28,6 +32,8 @@ type NodeStatus struct {
 	Threshold       chain.Percent
 	FinalizedHeight chain.Height
 	EarliestHeight  chain.Height
+	// FinalizedTime is the time of the block at FinalizedHeight.
+	FinalizedTime chain.Timestamp
 	// SinceLastFinal is the time since FinalizedHeight last grew, or since the node started.
 	SinceLastFinal time.Duration
 	PendingCount   int

@@ -14,6 +14,7 @@ func EncodeStatus(status api.NodeStatus) *bulrushv1.GetStatusResponse {
 	message := &bulrushv1.GetStatusResponse{
 		State: status.State, Reason: status.Reason, Version: status.Version, ChainId: status.ChainID.String(), PublicKey: status.PublicKey.String(),
 		IsValidator: status.IsValidator, ValidatorIndex: uint32(status.ValidatorIndex), IsArchive: status.IsArchive, IsVoting: status.IsVoting,
+		SigningRole: status.SigningRole, HasSecondProcess: status.HasSecondProcess, FinalizedTimeMs: uint64(status.FinalizedTime),
 		Era: uint64(status.Era), Round: uint32(status.Round), ThresholdPercent: uint32(status.Threshold),
 		FinalizedHeight: uint64(status.FinalizedHeight), EarliestHeight: uint64(status.EarliestHeight),
 		SinceLastFinalMs: uint64(max(status.SinceLastFinal.Milliseconds(), 0)), PendingCount: uint32(status.PendingCount),
@@ -34,6 +35,7 @@ func DecodeStatus(message *bulrushv1.GetStatusResponse) (api.NodeStatus, error) 
 	status := api.NodeStatus{
 		State: message.GetState(), Reason: message.GetReason(), Version: message.GetVersion(), IsVoting: message.GetIsVoting(),
 		IsValidator: message.GetIsValidator(), ValidatorIndex: chain.ValidatorIndex(message.GetValidatorIndex()), IsArchive: message.GetIsArchive(),
+		SigningRole: message.GetSigningRole(), HasSecondProcess: message.GetHasSecondProcess(), FinalizedTime: chain.Timestamp(message.GetFinalizedTimeMs()),
 		Era: chain.Era(message.GetEra()), Round: chain.Round(message.GetRound()), Threshold: decodePercent(message.GetThresholdPercent()),
 		FinalizedHeight: chain.Height(message.GetFinalizedHeight()), EarliestHeight: chain.Height(message.GetEarliestHeight()),
 		SinceLastFinal: time.Duration(message.GetSinceLastFinalMs()) * time.Millisecond, PendingCount: int(message.GetPendingCount()),

@@ -2558,7 +2558,7 @@ func (x *CatchUpProgress) GetTotalChunkCount() uint32 {
 
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// voting, observing, catching_up, no_quorum or halted.
+	// voting, observing, catching_up, no_quorum, upgrade_required or halted.
 	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// Why the node is not finalizing or not voting, or empty.
 	Reason            string   `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -2582,9 +2582,15 @@ type GetStatusResponse struct {
 	// Absent unless the node is catching up.
 	CatchUp *CatchUpProgress `protobuf:"bytes,20,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// Set in the state voting, and in catching_up if the validator signs units and only finalized_height may be outdated.
-	IsVoting      bool `protobuf:"varint,21,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsVoting bool `protobuf:"varint,21,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	// What this process may sign with the validator's key. It is empty on an observer.
+	SigningRole string `protobuf:"bytes,22,opt,name=signing_role,json=signingRole,proto3" json:"signing_role,omitempty"`
+	// Set if another process runs with this validator's key.
+	HasSecondProcess bool `protobuf:"varint,23,opt,name=has_second_process,json=hasSecondProcess,proto3" json:"has_second_process,omitempty"`
+	// The time of the block at finalized_height.
+	FinalizedTimeMs uint64 `protobuf:"varint,24,opt,name=finalized_time_ms,json=finalizedTimeMs,proto3" json:"finalized_time_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2762,6 +2768,27 @@ func (x *GetStatusResponse) GetIsVoting() bool {
 		return x.IsVoting
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetSigningRole() string {
+	if x != nil {
+		return x.SigningRole
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetHasSecondProcess() bool {
+	if x != nil {
+		return x.HasSecondProcess
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetFinalizedTimeMs() uint64 {
+	if x != nil {
+		return x.FinalizedTimeMs
+	}
+	return 0
 }
 
 type ListPeersRequest struct {
@@ -3762,7 +3789,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12#\n" +
 	"\rtarget_height\x18\x03 \x01(\x04R\ftargetHeight\x120\n" +
 	"\x14restored_chunk_count\x18\x04 \x01(\rR\x12restoredChunkCount\x12*\n" +
-	"\x11total_chunk_count\x18\x05 \x01(\rR\x0ftotalChunkCount\"\xf4\x05\n" +
+	"\x11total_chunk_count\x18\x05 \x01(\rR\x0ftotalChunkCount\"\xf1\x06\n" +
 	"\x11GetStatusResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -3787,7 +3814,10 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\ftotal_weight\x18\x12 \x01(\x04R\vtotalWeight\x12-\n" +
 	"\x12missing_validators\x18\x13 \x03(\rR\x11missingValidators\x126\n" +
 	"\bcatch_up\x18\x14 \x01(\v2\x1b.bulrush.v1.CatchUpProgressR\acatchUp\x12\x1b\n" +
-	"\tis_voting\x18\x15 \x01(\bR\bisVoting\"\x12\n" +
+	"\tis_voting\x18\x15 \x01(\bR\bisVoting\x12!\n" +
+	"\fsigning_role\x18\x16 \x01(\tR\vsigningRole\x12,\n" +
+	"\x12has_second_process\x18\x17 \x01(\bR\x10hasSecondProcess\x12*\n" +
+	"\x11finalized_time_ms\x18\x18 \x01(\x04R\x0ffinalizedTimeMs\"\x12\n" +
 	"\x10ListPeersRequest\"\xbb\x03\n" +
 	"\x04Peer\x12\x1d\n" +
 	"\n" +
