@@ -265,11 +265,11 @@ func BenchmarkSteadyState(b *testing.B) {
 				executeBlock()
 			}
 			b.ReportAllocs()
-			b.ResetTimer()
-			for range max(b.N/blockSize, 1) {
-				executeBlock()
+			for count := 0; b.Loop(); count++ {
+				if count%blockSize == 0 {
+					executeBlock()
+				}
 			}
-			b.StopTimer()
 			heapSize := float64(getLiveHeap() - emptyHeap)
 			b.ReportMetric(heapSize/float64(set.Len()), "live-B/id")
 			b.ReportMetric(heapSize/(1<<20), "live-MiB")
