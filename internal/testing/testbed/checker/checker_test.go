@@ -212,7 +212,7 @@ var tamperings = []struct {
 	{"unknown transfer ordered", "P11 forged_transfer", func(f *fixture) { f.appendEntry(record.Entry{Foreign: &transfer.Transfer{Amount: 1}}) }},
 	{"overdraft applied", "P11 wrong_outcome", func(f *fixture) { markApplied(f, workload.KindOverdraft) }},
 	{"balance off by one", "P11 wrong_balance", func(f *fixture) { f.Nodes[4].Accounts[0].Balance++ }},
-	{"history count off by one", "P11 wrong_balance", func(f *fixture) { f.Nodes[4].Accounts[0].HistoryCount++ }},
+	{"history count off by one", "P11 wrong_balance", func(f *fixture) { f.Nodes[4].Accounts[0].EntryCount++ }},
 	{"fees missing from the treasury", "P11 wrong_balance", func(f *fixture) {
 		f.Nodes[4].Accounts = append(f.Nodes[4].Accounts, record.Account{Index: workload.TreasuryAccount, Height: chain.Height(len(f.Order))})
 	}},

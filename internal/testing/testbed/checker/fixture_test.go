@@ -44,13 +44,13 @@ const (
 type fixture struct {
 	*record.Run
 	*record.Host
-	balances      map[int]uint64
-	historyCounts map[int]uint64
+	balances    map[int]uint64
+	entryCounts map[int]uint64
 }
 
 func newFixture(t *testing.T) *fixture {
 	run := recordtest.NewRun(t, fixtureScenario)
-	f := &fixture{Run: run, Host: &record.Host{ChainID: run.Network.ChainID}, balances: map[int]uint64{}, historyCounts: map[int]uint64{}}
+	f := &fixture{Run: run, Host: &record.Host{ChainID: run.Network.ChainID}, balances: map[int]uint64{}, entryCounts: map[int]uint64{}}
 	for account, balance := range run.Workload.ListBalances() {
 		f.balances[account] = balance
 	}
@@ -75,7 +75,7 @@ func newFixture(t *testing.T) *fixture {
 	for index := range run.Plan.Nodes {
 		f.Nodes = append(f.Nodes, record.NodeSummary{
 			Node: index, Digests: digests(), Evidence: []record.Evidence{{Validator: bomberNode}},
-			Accounts: []record.Account{{Index: busiest, Height: chain.Height(len(f.Order)), Balance: f.balances[busiest], HistoryCount: f.historyCounts[busiest]}},
+			Accounts: []record.Account{{Index: busiest, Height: chain.Height(len(f.Order)), Balance: f.balances[busiest], EntryCount: f.entryCounts[busiest]}},
 		})
 	}
 	for index, planned := range run.Plan.ReaderList {
@@ -106,7 +106,7 @@ func (f *fixture) addSubmission(at time.Duration) {
 		block := &f.Order[len(f.Order)-1]
 		sent.Result, sent.Threshold, sent.Height, sent.Position = record.ResultFinal, chain.NetworkThreshold, uint32(len(f.Order)), uint32(len(block.Entries))
 		f.balances[submission.Sender] -= f.Network.Parameters.TransferFee
-		f.historyCounts[submission.Sender]++
+		f.entryCounts[submission.Sender]++
 		switch {
 		case submission.Amount > f.balances[submission.Sender]:
 			sent.Outcome = transfer.InsufficientFunds
@@ -117,7 +117,7 @@ func (f *fixture) addSubmission(at time.Duration) {
 			f.balances[submission.Sender] -= submission.Amount
 			f.balances[submission.Recipient] += submission.Amount
 			if submission.Recipient != submission.Sender {
-				f.historyCounts[submission.Recipient]++
+				f.entryCounts[submission.Recipient]++
 			}
 		}
 		block.Entries = append(block.Entries, record.Entry{Index: uint32(index), ExpiresAt: sent.ExpiresAt, Outcome: sent.Outcome})

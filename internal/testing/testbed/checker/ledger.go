@@ -6,7 +6,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
 )
 
-type account struct{ balance, historyCount uint64 }
+type account struct{ balance, entryCount uint64 }
 
 // ledger is the checker's own model of the accounts, by workload account index. Every debit is
 // another account's credit, so nodes that agree with it keep the supply constant.
@@ -40,7 +40,7 @@ func (l *ledger) executeTransfer(senderIndex, recipientIndex int, amount uint64)
 		return 0
 	}
 	sender.balance -= fee
-	sender.historyCount++
+	sender.entryCount++
 	l.created[workload.TreasuryAccount].balance += fee
 	switch {
 	case amount > sender.balance:
@@ -54,15 +54,15 @@ func (l *ledger) executeTransfer(senderIndex, recipientIndex int, amount uint64)
 	if recipient != sender {
 		sender.balance -= amount
 		recipient.balance += amount
-		recipient.historyCount++
+		recipient.entryCount++
 	}
 	return transfer.Applied
 }
 
-// finishBlock counts the treasury's entry for the fees of a block of entryCount transfers.
-func (l *ledger) finishBlock(entryCount int) {
-	if entryCount != 0 && l.parameters.TransferFee != 0 {
-		l.created[workload.TreasuryAccount].historyCount++
+// finishBlock counts the treasury's entry for the fees of a block of transferCount transfers.
+func (l *ledger) finishBlock(transferCount int) {
+	if transferCount != 0 && l.parameters.TransferFee != 0 {
+		l.created[workload.TreasuryAccount].entryCount++
 	}
 }
 

@@ -109,9 +109,9 @@ func (c *checker) executeEntry(submission workload.Submission, expiresAt uint64,
 func (c *checker) compareAccounts(readings []accountReading) {
 	for _, reading := range readings {
 		c.report.CheckedAccountCount++
-		if expected := c.ledger.getAccount(reading.Index); expected != (account{reading.Balance, reading.HistoryCount}) {
+		if expected := c.ledger.getAccount(reading.Index); expected != (account{reading.Balance, reading.EntryCount}) {
 			c.addViolation("P11", "wrong_balance", "%s has balance %d and history count %d for account %d at height %d, expected %d and %d",
-				reading.nodeName, reading.Balance, reading.HistoryCount, reading.Index, reading.Height, expected.balance, expected.historyCount)
+				reading.nodeName, reading.Balance, reading.EntryCount, reading.Index, reading.Height, expected.balance, expected.entryCount)
 		}
 	}
 }

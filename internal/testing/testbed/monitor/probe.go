@@ -111,7 +111,7 @@ func (p *prober) readAccount(ctx context.Context) {
 	start, index := p.getTime(), p.Workload.GetPayeeAccount(0)
 	response, err := callUnary(ctx, p.service.GetAccount, &bulrushv1.GetAccountRequest{Address: p.Book.GetAddress(index).String()})
 	if err == nil {
-		account := &record.Account{Index: index, Height: chain.Height(response.GetHeight()), Balance: response.GetBalance(), HistoryCount: response.GetHistoryCount()}
+		account := &record.Account{Index: index, Height: chain.Height(response.GetHeight()), Balance: response.GetBalance(), EntryCount: response.GetEntryCount()}
 		p.addRead(record.Read{Start: start, Call: "GetAccount", Threshold: p.node.Group.Threshold, Height: account.Height, Account: account})
 	}
 }

@@ -130,7 +130,7 @@ func (m *Monitor) readAccounts(ctx context.Context, node *watchedNode, summary *
 			if err != nil {
 				return fmt.Errorf("read account %d: %w", reading.Index, err)
 			}
-			reading.Height, reading.Balance, reading.HistoryCount = account.Height, account.Balance, account.HistoryCount
+			reading.Height, reading.Balance, reading.EntryCount = account.Height, account.Balance, account.EntryCount
 			return nil
 		})
 	}

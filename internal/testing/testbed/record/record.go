@@ -182,9 +182,9 @@ type Evidence struct {
 
 // Account is the state of one workload account as a node reported it.
 type Account struct {
-	Index                 int
-	Height                chain.Height
-	Balance, HistoryCount uint64
+	Index               int
+	Height              chain.Height
+	Balance, EntryCount uint64
 }
 
 // Reader is what one entry of Plan.ReaderList received.
