@@ -23,9 +23,9 @@ func TestForgeriesNeverDelayARealTransfer(t *testing.T) {
 		peers := random.Perm(len(c.pools))
 		c.forwardBatch(leader, peers[hostileCount], encodeTransfers(real...))
 		for index, peer := range peers[:hostileCount] {
-			// The forgeries take the real nonces, with or without the real id, or the space of the block.
+			// The forgeries take the funds or the ids of the real transfers, or the space of the block.
 			batch := [][]transfer.Transfer{
-				{pooltest.NewTransfer(1, 2, 7, 0)}, slices.Clone(real[random.IntN(len(real)):]),
+				{pooltest.NewTransfer(1, 2, pooltest.InitialBalance-pooltest.Fee, 0)}, slices.Clone(real[random.IntN(len(real)):]),
 				pooltest.NewSequence(2+index, 0, 800),
 			}[leader%3]
 			for position := range batch {
@@ -60,17 +60,20 @@ func buildUnusableBatches(batchSize int, buildUnusable func(number int) transfer
 	return batches
 }
 
-func buildGapTransfer(number int) transfer.Transfer {
-	return transfer.Transfer{Sender: pooltest.GetAddress(honestCount + number), Nonce: 7}
+func buildEarlyTransfer(number int) transfer.Transfer {
+	return transfer.Transfer{Sender: pooltest.GetAddress(honestCount + number), Amount: 1, MaxFee: pooltest.Fee, ExpiresAt: pooltest.Expiry + 1}
 }
 
 func TestLeaderReadsLittleOfAnUnusableBatch(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, honestCount+hostileCount), 33_000)
 	for name, buildUnusable := range map[string]func(int) transfer.Transfer{
-		"nonce gaps":      buildGapTransfer,
+		"not yet valid":   buildEarlyTransfer,
+		"expired":         func(number int) transfer.Transfer { return setExpiry(buildEarlyTransfer(number), 1) },
 		"unknown senders": func(number int) transfer.Transfer { return pooltest.NewTransfer(50_000+number, 0, 1, 0) },
 		"repetitions":     func(int) transfer.Transfer { return pooltest.NewTransfer(0, 0, 1, 0) },
-		"uncovered":       func(number int) transfer.Transfer { return pooltest.NewTransfer(999, 0, 0, uint64(number)) },
+		"overdrafts": func(number int) transfer.Transfer {
+			return pooltest.NewTransfer(999, 0, pooltest.InitialBalance, uint64(number))
+		},
 	} {
 		for peer, batch := range buildUnusableBatches(800, buildUnusable) {
 			c.forwardBatch(0, peer, batch)
@@ -79,17 +82,17 @@ func TestLeaderReadsLittleOfAnUnusableBatch(t *testing.T) {
 		payload, _ := c.buildPayload(0)
 		readCount, limit := int(c.pools[0].GetStats().CandidatesTotal-before), 2*honestCount+(hostileCount+1)*minReadLimit
 		if count := len(payload.GetEntries()); readCount > limit || count < 2*honestCount ||
-			count > 2*honestCount+MaxUncoveredCount {
+			count > 2*honestCount+MaxOverdraftCount {
 			t.Errorf("%s: the leader read %d transfers for a block of %d, expected at most %d", name, readCount, count, limit)
 		}
 	}
 }
 
-// BenchmarkUnusableForwards times a leader's turn while 40 forwarders send transfers behind nonce gaps.
+// BenchmarkUnusableForwards times a leader's turn while 40 forwarders send transfers that are not yet valid.
 func BenchmarkUnusableForwards(b *testing.B) {
 	c := newCluster(b, pooltest.NewNetwork(b, honestCount+hostileCount), 200_000)
 	for _, batchSize := range []int{0, 800} {
-		batches := buildUnusableBatches(batchSize, buildGapTransfer)
+		batches := buildUnusableBatches(batchSize, buildEarlyTransfer)
 		b.Run(fmt.Sprint("size=", batchSize), func(b *testing.B) {
 			for b.Loop() {
 				for peer, batch := range batches {
@@ -101,13 +104,13 @@ func BenchmarkUnusableForwards(b *testing.B) {
 	}
 }
 
-// A client can fill the start of every honest batch with transfers that lose to a variant from another node.
+// A client can fill the start of every honest batch with transfers whose funds a transfer from another node takes.
 func TestDoubleSpendsDoNotLimitAnHonestForwarder(t *testing.T) {
 	const nodeCount, spenderCount = 100, 2 * minReadLimit
 	c := newCluster(t, pooltest.NewNetwork(t, nodeCount), spenderCount+nodeCount)
 	for node := range nodeCount {
 		for sender := range spenderCount {
-			c.submitQueued(node, pooltest.NewTransfer(sender, 0, uint64(1+node), 0))
+			c.submitQueued(node, pooltest.NewTransfer(sender, 0, pooltest.InitialBalance-pooltest.Fee, uint64(node)))
 		}
 		c.submitQueued(node, pooltest.NewTransfer(spenderCount+node, 0, 1, 0))
 	}
@@ -121,7 +124,7 @@ func TestFalseBacklogTakesNoMoreThanALargeOne(t *testing.T) {
 	network := pooltest.NewNetwork(t, 4)
 	network.Parameters.MaxPayloadBytes = blockCapacity * typicalEntryBytes
 	c := newCluster(t, network, 4)
-	for peer, omittedCount := range map[int]int{1: maxBatchCount, 2: maxBatchCount,
+	for peer, omittedCount := range map[int]int{1: maxOmittedCount, 2: maxOmittedCount,
 		3: maxWeightBlocks*blockCapacity/3 - batchSize} {
 		var entries []*entry
 		for _, signed := range pooltest.NewSequence(peer, 0, batchSize) {
@@ -138,50 +141,10 @@ func TestFalseBacklogTakesNoMoreThanALargeOne(t *testing.T) {
 	}
 }
 
-func TestEmptyAccountHasFewTransfersInABlock(t *testing.T) {
-	for _, amount := range []uint64{0, 1} {
-		c := newCluster(t, pooltest.NewNetwork(t, 30), 10)
-		c.executeBlock(pooltest.BuildPayload(t, c.ledger, pooltest.NewTransfer(1, 2, pooltest.InitialBalance, 0)))
-		for node := range c.pools {
-			var transfers []transfer.Transfer
-			for offset := range 100 {
-				transfers = append(transfers, pooltest.NewTransfer(1, 0, amount, uint64(1+node*MaxUncoveredCount+offset)))
-			}
-			decisions := c.submitTransfers(node, 1, transfers...)
-			checkRefused(t, decisions[len(decisions)-1], api.ReasonUncoveredLimit)
-			if count := countQueued(decisions); count != MaxUncoveredCount {
-				t.Fatalf("node %d queued %d transfers of %d, expected %d", node, count, amount, MaxUncoveredCount)
-			}
-		}
-		for range c.pools {
-			payload := c.proposeHonestly()
-			if count := len(payload.GetEntries()); count != MaxUncoveredCount {
-				t.Fatalf("a block has %d transfers of %d, expected %d", count, amount, MaxUncoveredCount)
-			}
-			c.appendBlock(payload)
-		}
-	}
-}
-
-func TestCoverageCountsTheQueuedAmounts(t *testing.T) {
-	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
-	var transfers []transfer.Transfer
-	for nonce := range uint64(4 + 2*MaxUncoveredCount) {
-		transfers = append(transfers, pooltest.NewTransfer(1, 2, pooltest.InitialBalance/4, nonce))
-	}
-	for _, expected := range []int{4 + MaxUncoveredCount, MaxUncoveredCount} {
-		if count := countQueued(c.submitTransfers(0, 1, transfers...)); count != expected {
-			t.Fatalf("%d transfers were queued, expected %d", count, expected)
-		}
-		c.runRounds(pipelineDepth + 1)
-	}
-	c.checkEmpty()
-}
-
 func TestAddressesWithoutAKeyAreRefused(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
 	buildPayment := func(sender, recipient chain.PublicKey) transfer.Transfer {
-		return pooltest.SignTransfer(transfer.Transfer{Sender: sender, Recipient: recipient, Amount: 5000})
+		return pooltest.SignTransfer(transfer.Transfer{Sender: sender, Recipient: recipient, Amount: 5000, MaxFee: pooltest.Fee, ExpiresAt: pooltest.Expiry})
 	}
 	owner, smallOrder, offCurve := pooltest.GetAddress(1), chain.PublicKey{}, chain.PublicKey{2}
 	checkRefused(t, c.submitTransfers(0, 1, buildPayment(owner, smallOrder))[0], api.ReasonInvalidRecipient)

@@ -25,11 +25,12 @@ func BenchmarkEntryNode(b *testing.B) {
 	for index := range outcomes {
 		outcomes[index] = 1
 	}
+	commit := c.ledger.GetLastCommit()
 	for b.Loop() {
 		c.submitQueued(0, transfers...)
 		c.pools[0].CollectForward(nil)
 		c.pools[0].CollectForward([]application.Payload{payload, &ledger.Payload{}})
-		c.pools[0].RemoveExecuted(0, payload, outcomes)
+		c.pools[0].RemoveExecuted(&commit, payload, outcomes)
 	}
 	reportPerTransfer(b)
 }

@@ -40,6 +40,12 @@ const (
 	idAdded
 )
 
+// duplicateKey names an id of one source that another source offered first.
+type duplicateKey struct {
+	original *candidate
+	source   *source
+}
+
 type senderFunds struct {
 	// spendable is the least balance after the unexecuted blocks.
 	spendable uint64
@@ -59,12 +65,13 @@ type senderFunds struct {
 //
 // A last pass adds overdrafts. One that applies after all can then take no other transfer's funds.
 type blockAssembly struct {
-	pool       *Pool
-	unexecuted []application.Payload
-	builder    *ledger.PayloadBuilder
-	verifier   candidateVerifier
-	senders    map[chain.PublicKey]*senderFunds
-	originals  map[chain.Hash]*candidate
+	pool         *Pool
+	unexecuted   []application.Payload
+	builder      *ledger.PayloadBuilder
+	verifier     candidateVerifier
+	senders      map[chain.PublicKey]*senderFunds
+	originals    map[chain.Hash]*candidate
+	isDuplicated map[duplicateKey]bool
 	// uncovered holds the usable candidates that no pass has added.
 	uncovered []*candidate
 	// freeIDCount is what the unexecuted blocks and the payload leave of the replay set's capacity.
@@ -90,7 +97,7 @@ func (p *Pool) assemblePayload(reader *sourceReader, unexecuted []application.Pa
 		pool: p, unexecuted: unexecuted, builder: p.config.Ledger.NewPayloadBuilder(payloadLimit, offeredCount),
 		verifier: candidateVerifier{verifier: p.config.Verifier, batchSize: initialBatchSize},
 		senders:  make(map[chain.PublicKey]*senderFunds, expectedCount), originals: make(map[chain.Hash]*candidate, expectedCount),
-		freeIDCount: p.config.Ledger.GetReplayState().FreeCount,
+		isDuplicated: map[duplicateKey]bool{}, freeIDCount: p.config.Ledger.GetReplayState().FreeCount,
 	}
 	for _, payload := range unexecuted {
 		assembly.freeIDCount -= len(payload.(*ledger.Payload).GetEntries())
@@ -214,12 +221,16 @@ func (a *blockAssembly) selectCandidates(candidates []*candidate, areOverdrafts 
 }
 
 // creditSources counts a candidate as usable if the payload has its id, or if pending transfers have taken
-// its funds. A client can give every honest forwarder those. A source's repetitions of its own ids do not count.
+// its funds. A client can give every honest forwarder those. A source's repetitions of an id do not count.
 func (a *blockAssembly) creditSources(candidates []*candidate) {
 	for _, offered := range candidates {
 		original := offered.original
-		if original != offered && original.source == offered.source {
-			continue
+		if original != offered {
+			key := duplicateKey{original, offered.source}
+			if original.source == offered.source || a.isDuplicated[key] {
+				continue
+			}
+			a.isDuplicated[key] = true
 		}
 		if original.state == idAvailable {
 			a.uncovered = append(a.uncovered, offered)

@@ -13,6 +13,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 func listTransfers(payload *ledger.Payload) (transfers []transfer.Transfer) {
@@ -30,8 +32,8 @@ func TestHotSenderFitsInOneBlock(t *testing.T) {
 			c.submitQueued(index*7%entryNodeCount, submitted)
 		}
 		c.verifier.BatchCount.Store(0)
-		if included := listTransfers(c.proposeHonestly()); !slices.Equal(included, transfers) {
-			t.Errorf("with %d entry nodes the block has %d transfers, expected all 1000 in order", entryNodeCount, len(included))
+		if included := listTransfers(c.proposeHonestly()); len(included) != len(transfers) {
+			t.Errorf("with %d entry nodes the block has %d transfers, expected all 1000", entryNodeCount, len(included))
 		}
 		if count := c.verifier.BatchCount.Load(); count != 1 {
 			t.Errorf("the leader verified %d batches, expected 1", count)
@@ -42,13 +44,17 @@ func TestHotSenderFitsInOneBlock(t *testing.T) {
 func TestOnlySelectedTransfersAreVerified(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 8), 10)
 	sequence := pooltest.NewSequence(1, 0, 10)
-	// Execution will take nonces 0 and 1 from this block and drop the others.
-	c.appendBlock(pooltest.BuildPayload(t, c.ledger, sequence[2], sequence[0], sequence[0], sequence[3], sequence[1]))
+	c.executeBlock(pooltest.BuildPayload(t, c.ledger, sequence[0]))
+	c.appendBlock(pooltest.BuildPayload(t, c.ledger, sequence[1]))
+	unusable := []transfer.Transfer{
+		pooltest.NewTransfer(99, 0, 1, 0), setExpiry(sequence[9], pooltest.Expiry+1), setExpiry(sequence[9], pooltest.StartTime.ToSeconds()),
+		changeTransfer(sequence[9], func(changed *transfer.Transfer) { changed.MaxFee = 0 }),
+	}
 	for peer := 1; peer < 8; peer++ {
-		c.forwardBatch(0, peer, encodeTransfers(append(sequence[:6:6], sequence[9], pooltest.NewTransfer(99, 0, 1, 0))...))
+		c.forwardBatch(0, peer, encodeTransfers(slices.Concat(sequence[:6], unusable)...))
 	}
 	if payload, _ := c.buildPayload(0); !slices.Equal(listTransfers(payload), sequence[2:6]) {
-		t.Errorf("the block has %v, expected nonces 2 to 5", listTransfers(payload))
+		t.Errorf("the block has %v, expected payment ids 2 to 5", listTransfers(payload))
 	}
 	if count := c.verifier.CheckCount.Load(); count != 4 {
 		t.Errorf("%d signatures were checked, expected 4", count)
@@ -116,12 +122,21 @@ func TestBlockSpaceIsSharedAmongForwardersAndSenders(t *testing.T) {
 	for _, included := range c.proposeHonestly().GetEntries() {
 		countBySender[included.Sender]++
 	}
-	// A block holds 117 transfers. Each of the 3 forwarders has 17 reserved; the rest follows
+	// A block holds 118 transfers. Each of the 3 forwarders has 17 reserved; the rest follows
 	// the backlogs: 156 that the inbox kept, and 300.
 	for sender, expected := range map[int]int{1: 44, 2: 34, 3: 34, 4: 5} {
 		if count := countBySender[pooltest.GetAddress(sender)]; count < expected-1 || count > expected+1 {
 			t.Errorf("sender %d has %d transfers in the block, expected about %d", sender, count, expected)
 		}
+	}
+}
+
+func TestMalformedBatchHidesNoOtherBatch(t *testing.T) {
+	c, valid := newCluster(t, pooltest.NewNetwork(t, 4), 10), pooltest.NewSequence(1, 0, 3)
+	c.forwardBatch(0, 1, encodeTransfers(newEqualTransfers(2, 0, 0, 5000)...))
+	c.forwardBatch(0, 2, encodeTransfers(valid...))
+	if payload, invalid := c.buildPayload(0); !slices.Equal(listTransfers(payload), valid) || !slices.Equal(invalid, []transport.PeerID{1}) {
+		t.Errorf("the block has %d transfers and the invalid forwarders are %v, expected 3 and [1]", len(payload.GetEntries()), invalid)
 	}
 }
 
@@ -151,32 +166,36 @@ func TestObserverBatchIsASubmission(t *testing.T) {
 
 func TestBatchGoldenVector(t *testing.T) {
 	encoded := encodeTransfers(pooltest.NewSequence(1, 7, 2)...)
-	const expected = "3311a21b8129c4c4a1909dcc4b661b961f68379b9ddfefd29430ae2a2089143a"
+	const expected = "33cd296ebe0688cc6636ddca919ad408a53c8bb824895a4a01dc18e490358aef"
 	if digest := sha256.Sum256(encoded); hex.EncodeToString(digest[:]) != expected ||
-		!bytes.HasPrefix(encoded, []byte{2, 0, 2}) {
-		t.Errorf("the batch starts with %x and has the digest %x, expected 020002 and %s", encoded[:3], digest, expected)
+		!bytes.HasPrefix(encoded, []byte{3, 0, 2}) {
+		t.Errorf("the batch starts with %x and has the digest %x, expected 030002 and %s", encoded[:3], digest, expected)
 	}
-	if size := len(encodeBatch(slices.Repeat([]*entry{{}}, maxBatchCount), 1<<20)); size != MaxForwardBytes ||
-		size > transport.MaxMessageSize/2 {
+	largest := make([]*entry, maxForwardLimit)
+	for index := range largest {
+		largest[index] = &entry{Transfer: transfer.Transfer{Amount: transfer.MaxAmount, ExpiresAt: transfer.MaxExpiry >> (index % 2), MaxFee: transfer.MaxAmount - uint64(index)}}
+		testutil.RequireNoError(t, largest[index].Reference.UnmarshalText(make([]byte, types.MaxReferenceSize)))
+	}
+	if size := len(encodeBatch(largest, 1<<20)); size != MaxForwardBytes || size > transport.MaxMessageSize/2 {
 		t.Errorf("the largest batch has %d bytes, expected %d", size, MaxForwardBytes)
 	}
 }
 
 func FuzzHandleForward(f *testing.F) {
 	valid := encodeTransfers(pooltest.NewTransfer(1, 2, 3, 0), pooltest.Forge(pooltest.NewTransfer(1, 2, 3, 1)))
-	for _, seed := range [][]byte{nil, valid, valid[:len(valid)-1], {1, 0}, {2, 9, 0}, {2, 0, 0xff, 0xff, 0x7f},
+	for _, seed := range [][]byte{nil, valid, valid[:len(valid)-1], {1, 0}, {3, 9, 0}, {3, 0, 0xff, 0xff, 0x7f},
 		encodeTransfers(pooltest.NewSequence(3, 0, 2)...)} {
 		f.Add(seed)
 	}
 	c := newCluster(f, pooltest.NewNetwork(f, 4), 10)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		c.tb, c.pools[0] = t, New(c.pools[0].config)
-		batch, omittedCount, err := unwrapBatch(encoded)
+		batch, err := unwrapBatch(encoded)
 		if handleErr := c.pools[0].HandleForward(1, encoded); (handleErr == nil) != (err == nil) || (err != nil && !errors.Is(handleErr, chain.ErrInvalid)) {
 			t.Fatalf("HandleForward returned %v and unwrapBatch %v", handleErr, err)
 		}
 		transfers, decodeErr := batch.decodeTransfers()
-		if err == nil && decodeErr == nil && omittedCount == 0 && len(encoded) > 0 &&
+		if err == nil && decodeErr == nil && batch.omittedCount == 0 && len(encoded) > 0 &&
 			!bytes.Equal(encodeTransfers(transfers...), encoded) {
 			t.Fatal("the batch has a second encoding")
 		}
@@ -192,7 +211,7 @@ func TestFloodingForwardersLeaveTheReservedShare(t *testing.T) {
 	for peer := range validatorCount {
 		count := 3 * blockCapacity / validatorCount / 2
 		if peer < flooderCount {
-			count = maxBatchCount
+			count = maxForwardLimit
 		}
 		c.forwardBatch(0, peer, encodeTransfers(pooltest.NewSequence(peer, 0, count)...))
 	}

@@ -18,25 +18,31 @@ const pipelineDepth = 2
 
 // cluster runs the pools of all validators over one ledger, in pipelined rounds.
 type cluster struct {
-	tb         testing.TB
-	network    *chain.Network
-	verifier   *pooltest.Verifier
-	ledger     *ledger.Ledger
-	pools      []*Pool
-	round      int
+	tb       testing.TB
+	network  *chain.Network
+	verifier *pooltest.Verifier
+	ledger   *ledger.Ledger
+	pools    []*Pool
+	round    int
+	// blockTime is the time of the next executed block.
+	blockTime  chain.Timestamp
 	unexecuted []application.Payload
 	// ordered is the finalized order, and removals[i] what pool i reported.
 	ordered  []ledger.OrderedTransfer
 	removals []map[chain.Hash]Removal
+	// droppedCount is the number of entries that execution dropped.
+	droppedCount int
 	// forwardedCount is the number of transfers that the last leader was sent.
 	forwardedCount int
 }
 
 func newUnlimitedBudget() *Budget { return NewBudget(func() time.Time { return time.Unix(0, 0) }) }
 
+// newCluster executes one empty block, which gives the chain a time.
 func newCluster(tb testing.TB, network *chain.Network, accountCount int) *cluster {
-	c := &cluster{tb: tb, network: network, verifier: new(pooltest.Verifier)}
+	c := &cluster{tb: tb, network: network, verifier: new(pooltest.Verifier), blockTime: pooltest.StartTime}
 	c.ledger = pooltest.OpenLedger(tb, network, c.verifier, accountCount)
+	c.executeBlock(&ledger.Payload{})
 	for range network.Validators.Len() {
 		c.pools = append(c.pools, New(Config{Network: network, Ledger: c.ledger, Verifier: c.verifier, Budget: newUnlimitedBudget()}))
 		c.removals = append(c.removals, map[chain.Hash]Removal{})
@@ -110,7 +116,8 @@ func (c *cluster) proposeHonestly() *ledger.Payload {
 			continue
 		}
 		if encoded := pool.CollectForward(c.unexecuted); encoded != nil {
-			c.forwardedCount += len(encoded) / transfer.Size
+			batch, _ := unwrapBatch(encoded)
+			c.forwardedCount += batch.count
 			c.forwardBatch(leader, node, encoded)
 		}
 	}
@@ -138,7 +145,7 @@ func (c *cluster) appendBlock(payload *ledger.Payload) {
 
 func (c *cluster) executeBlock(payload *ledger.Payload) {
 	c.tb.Helper()
-	commit, outcomes, err := c.ledger.Execute(pooltest.NewBlock(c.ledger.GetLastCommit(), payload.GetBytes()), payload)
+	commit, outcomes, err := c.ledger.Execute(pooltest.NewBlockAt(c.ledger.GetLastCommit(), payload.GetBytes(), c.blockTime), payload)
 	if err != nil {
 		c.tb.Fatal(err)
 	}
@@ -146,9 +153,9 @@ func (c *cluster) executeBlock(payload *ledger.Payload) {
 	if err != nil {
 		c.tb.Fatal(err)
 	}
-	c.ordered = append(c.ordered, ordered...)
+	c.ordered, c.droppedCount = append(c.ordered, ordered...), c.droppedCount+len(outcomes)-len(ordered)
 	for node, pool := range c.pools {
-		for _, removal := range pool.RemoveExecuted(commit.Height, payload, outcomes) {
+		for _, removal := range pool.RemoveExecuted(&commit, payload, outcomes) {
 			if removal.Cause == CauseExecuted && ordered[removal.Index].ID != removal.ID {
 				c.tb.Fatalf("node %d reports transfer %s at index %d, which holds %s", node, removal.ID, removal.Index, ordered[removal.Index].ID)
 			}
@@ -168,12 +175,33 @@ func (c *cluster) runRounds(count int) {
 func (c *cluster) checkEmpty() {
 	c.tb.Helper()
 	for node, pool := range c.pools {
-		size := len(pool.ids) + len(pool.senders) + len(pool.queues)
-		for _, quota := range pool.quotas {
-			size += quota.count + len(quota.countByConnection)
-		}
+		size := len(pool.entries) + len(pool.senders) + len(pool.queue) + len(pool.countByConnection) + pool.overdraftCount
 		if size != 0 || pool.HasPending() {
 			c.tb.Fatalf("pool %d is not empty: %+v", node, pool.GetStats())
 		}
 	}
+}
+
+// spendBalance executes a transfer that leaves remaining to an account with its initial balance.
+func (c *cluster) spendBalance(sender int, remaining uint64) {
+	c.tb.Helper()
+	c.executeBlock(pooltest.BuildPayload(c.tb, c.ledger, pooltest.NewTransfer(sender, 0, pooltest.InitialBalance-pooltest.Fee-remaining, 1<<40)))
+}
+
+// newEqualTransfers returns count transfers of amount with consecutive payment ids.
+func newEqualTransfers(sender int, amount, firstPaymentID uint64, count int) (transfers []transfer.Transfer) {
+	for index := range uint64(count) {
+		transfers = append(transfers, pooltest.NewTransfer(sender, 0, amount, firstPaymentID+index))
+	}
+	return transfers
+}
+
+// changeTransfer returns signed after change, with a valid signature.
+func changeTransfer(signed transfer.Transfer, change func(*transfer.Transfer)) transfer.Transfer {
+	change(&signed)
+	return pooltest.SignTransfer(signed)
+}
+
+func setExpiry(signed transfer.Transfer, expiresAt uint64) transfer.Transfer {
+	return changeTransfer(signed, func(changed *transfer.Transfer) { changed.ExpiresAt = expiresAt })
 }

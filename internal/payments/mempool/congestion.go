@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// typicalEntryBytes is the payload size of a transfer between existing accounts.
-	typicalEntryBytes = 82
+	// typicalEntryBytes is the payload size of a transfer between existing accounts, plus a tenth for references and new addresses.
+	typicalEntryBytes = 90
 	// maxForwardLimit keeps a batch inside one peer message.
 	maxForwardLimit = 8192
 	// maxOmittedCount limits the backlog that a batch states.

@@ -15,7 +15,7 @@ func TestNodeWithoutRecentShareAdmitsTheFreeSpaceOfABlock(t *testing.T) {
 			limits.recordBlock(int(network.Parameters.MaxPayloadBytes)*fillPercent/100, 0)
 		}
 		limits.updateLimits(nil)
-		if capacity := limits.getCapacity(classReady); (capacity >= 2000) != expected {
+		if capacity := limits.getCapacity(); (capacity >= 2000) != expected {
 			t.Errorf("blocks are %d%% full and the capacity is %d", fillPercent, capacity)
 		}
 	}

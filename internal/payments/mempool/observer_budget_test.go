@@ -5,33 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
-
-func TestObserverGetsNoFreeSignatureChecksForAMissingNonce(t *testing.T) {
-	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
-	for nonce := range uint64(MaxUncoveredCount) {
-		c.submitQueued(0, pooltest.NewTransfer(1, 0, 0, 1+nonce))
-	}
-	missing := pooltest.NewTransfer(1, 0, 0, 0)
-	for name, batch := range map[string][]byte{"forgery": encodeTransfers(pooltest.Forge(missing)), "copies": encodeTransfers(missing, missing)} {
-		if err := c.pools[0].HandleForward(4, batch); !errors.Is(err, chain.ErrInvalid) {
-			t.Errorf("%s: error %v, expected %v", name, err, chain.ErrInvalid)
-		}
-	}
-	initialCount := c.verifier.CheckCount.Load()
-	for range 10 {
-		if err := c.pools[0].HandleForward(4, encodeTransfers(missing)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if count := c.verifier.CheckCount.Load() - initialCount; count != 1 {
-		t.Errorf("%d checks for a repeated refusal, expected 1", count)
-	}
-}
 
 func TestObserversOfOneHostHaveOneShareOfTheBudget(t *testing.T) {
 	const exhaustedHost, otherHost = 100, 101

@@ -29,25 +29,22 @@ func TestForgedObserverBatchIsRejectedAfterFewChecks(t *testing.T) {
 	}
 }
 
-func TestObserverForwardsOnlyTheUnfundedTransfersThatABlockCanTake(t *testing.T) {
+func TestObserverForwardsOverdraftsLast(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), 3)
-	c.submitQueued(0, pooltest.NewSequence(1, 0, 500)...)
-	c.executeBlock(pooltest.BuildPayload(t, c.ledger, pooltest.NewTransfer(1, 0, pooltest.InitialBalance, 0)))
-	_, ids := c.pools[0].CollectSelected(1<<20, func(chain.Hash) bool { return true })
-	if len(ids) != MaxUncoveredCount || ids[0] != pooltest.GetID(pooltest.NewSequence(1, 0, 2)[1]) {
-		t.Errorf("the batch has %d transfers, expected the next %d", len(ids), MaxUncoveredCount)
+	overdraft, covered := pooltest.NewTransfer(1, 0, pooltest.InitialBalance, 0), pooltest.NewTransfer(1, 0, 1, 0)
+	c.submitQueued(0, overdraft, covered)
+	expected := []chain.Hash{pooltest.GetID(covered), pooltest.GetID(overdraft)}
+	if _, ids := c.pools[0].CollectSelected(1<<20, func(chain.Hash) bool { return true }); !slices.Equal(ids, expected) {
+		t.Errorf("the batch has %v, expected %v", ids, expected)
 	}
 }
 
-func TestUncoveredTransfersBehindAGapLeaveSpaceForTheNextNonces(t *testing.T) {
+func TestRefusedTransfersOfAnObserverCostNoSignatureCheck(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), 3)
-	var transfers []transfer.Transfer
-	for nonce := range uint64(2*MaxUncoveredCount + 1) {
-		transfers = append(transfers, pooltest.NewTransfer(1, 0, 0, nonce))
-	}
-	c.submitQueued(0, transfers[MaxUncoveredCount+1:]...)
-	c.submitQueued(0, transfers[:MaxUncoveredCount]...)
-	if decisions := c.pools[0].Admit(Submission{Transfers: transfers[MaxUncoveredCount:][:1]}); decisions[0].Verdict != VerdictRefused {
-		t.Errorf("nonce %d has verdict %d, expected a refusal", MaxUncoveredCount, decisions[0].Verdict)
+	c.submitQueued(0, newEqualTransfers(1, pooltest.InitialBalance, 0, MaxOverdraftCount)...)
+	c.verifier.CheckCount.Store(0)
+	c.forwardBatch(0, 4, encodeTransfers(newEqualTransfers(1, pooltest.InitialBalance, 0, 100)...))
+	if count := c.verifier.CheckCount.Load(); count != 0 || c.pools[0].GetStats().QueuedCount != MaxOverdraftCount {
+		t.Errorf("%d signatures were checked and the stats are %+v, expected no check and no new entry", count, c.pools[0].GetStats())
 	}
 }

@@ -10,21 +10,20 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 )
 
-// runOverload starts m's load on an idle network. A client abandons a refused transfer and reuses its nonce. It
+// runOverload starts m's load on an idle network. A client abandons a refused transfer. It
 // returns the sorted delays of the accepted transfers, of which a pending one counts with its age, and the throughput.
 func (m burstModel) runOverload(tb testing.TB) (delays []time.Duration, orderedPerSecond float64) {
 	network := pooltest.NewNetwork(tb, m.validatorCount)
 	network.Parameters.MaxPayloadBytes = uint32(m.blockCapacity * typicalEntryBytes)
 	c, traffic := newCluster(tb, network, m.accountCount), pooltest.NewTraffic(m.accountCount)
-	arrivalByID, nextNonces, arrivedCount := map[chain.Hash]time.Duration{}, map[chain.PublicKey]uint64{}, 0
+	arrivalByID, arrivedCount := map[chain.Hash]time.Duration{}, 0
 	delays = m.runRounds(c.noteLeaderTimeout, func(now time.Duration) (arrivals []time.Duration) {
 		for ; m.getArrivalTime(arrivedCount) < now; arrivedCount++ {
 			offered := traffic.GenerateTransfers(1)[0]
-			offered.Amount, offered.Nonce = 1, nextNonces[offered.Sender]
+			offered.Amount = 1
 			decision := c.submitTransfers(m.getEntryNode(offered.Sender), 1, pooltest.SignTransfer(offered))[0]
 			if decision.Verdict == VerdictQueued {
 				arrivalByID[decision.ID] = m.getArrivalTime(arrivedCount)
-				nextNonces[offered.Sender]++
 			}
 		}
 		payload := c.proposeHonestly()

@@ -3,6 +3,7 @@ package mempool
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -12,15 +13,14 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
-// TestExactlyOnceUnderHostileLeaders compares the pools with a model that only
-// knows which transfers were queued where: for each sender, the order must hold
-// one of them per nonce up to the first nonce that nobody submitted.
+// TestExactlyOnceUnderHostileLeaders checks that each accepted transfer is ordered at most once,
+// and leaves every pool that took it with a cause that agrees with the order.
 func TestExactlyOnceUnderHostileLeaders(t *testing.T) {
 	totals := map[string]int{}
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runHostileNetwork(t, rand.New(rand.NewPCG(seed, 1)), totals) })
 	}
-	for _, event := range []string{"censored", "orphaned", "shuffled", "superseded", "behind gap", "executed"} {
+	for _, event := range []string{"censored", "orphaned", "shuffled", "unfunded", "expired", "executed"} {
 		if totals[event] == 0 {
 			t.Errorf("no transfer was %s", event)
 		}
@@ -31,6 +31,7 @@ func runHostileNetwork(t *testing.T, random *rand.Rand, totals map[string]int) {
 	const senderCount = 6
 	network := pooltest.NewNetwork(t, 1+random.IntN(7))
 	network.Parameters.MaxPayloadBytes = uint32(1024 + random.IntN(4096))
+	network.Parameters.TransferFee = random.Uint64N(2)
 	c := newCluster(t, network, senderCount)
 	type acceptance struct {
 		node int
@@ -38,19 +39,13 @@ func runHostileNetwork(t *testing.T, random *rand.Rand, totals map[string]int) {
 	}
 	var accepted []acceptance
 	var signed []transfer.Transfer
-	var nextNonces [senderCount]uint64
 	for range 60 {
+		c.blockTime += chain.Timestamp(random.IntN(400))
 		for range random.IntN(12) {
-			sender := random.IntN(senderCount)
-			submitted := pooltest.NewTransfer(sender, random.IntN(senderCount+2), random.Uint64N(pooltest.InitialBalance/4), nextNonces[sender])
-			switch choice := random.IntN(20); {
-			case choice < 2 && len(signed) > 0: // Replay.
+			submitted := pooltest.NewTransfer(random.IntN(senderCount), random.IntN(senderCount), 1+random.Uint64N(pooltest.InitialBalance>>random.IntN(8)), random.Uint64())
+			submitted = setExpiry(submitted, c.blockTime.ToSeconds()+random.Uint64N(20))
+			if random.IntN(10) == 0 && len(signed) > 0 {
 				submitted = signed[random.IntN(len(signed))]
-			case choice < 4: // The next transfer of this sender is a double spend.
-			case choice < 6: // Early nonce.
-				submitted = pooltest.NewTransfer(sender, 0, 1, nextNonces[sender]+1+random.Uint64N(5))
-			default:
-				nextNonces[sender]++
 			}
 			signed = append(signed, submitted)
 			if node := random.IntN(len(c.pools)); countQueued(c.submitTransfers(node, random.Uint64N(3), submitted)) == 1 {
@@ -78,35 +73,32 @@ func runHostileNetwork(t *testing.T, random *rand.Rand, totals map[string]int) {
 		}
 		c.appendBlock(payload)
 	}
-	c.runRounds(100)
+	for range 100 {
+		c.blockTime += 250
+		c.runRounds(1)
+	}
 
-	isOrdered, orderedCounts := map[chain.Hash]bool{}, map[chain.PublicKey]uint64{}
+	isOrdered := map[chain.Hash]bool{}
 	for _, ordered := range c.ordered {
-		if isOrdered[ordered.ID] || ordered.Nonce != orderedCounts[ordered.Sender] {
-			t.Fatalf("transfer %s is repeated or out of order", ordered.ID)
+		if isOrdered[ordered.ID] {
+			t.Fatalf("transfer %s is repeated", ordered.ID)
 		}
 		isOrdered[ordered.ID] = true
-		orderedCounts[ordered.Sender]++
 	}
 	for _, queued := range accepted {
 		id := pooltest.GetID(queued.Transfer)
-		removal, isRemoved := c.removals[queued.node][id]
-		switch nextNonce := orderedCounts[queued.Sender]; {
-		case isOrdered[id] && isRemoved && removal.Cause == CauseExecuted:
+		switch removal, isRemoved := c.removals[queued.node][id]; {
+		case isRemoved && removal.Cause == CauseExecuted && isOrdered[id]:
 			totals["executed"]++
-		case !isOrdered[id] && queued.Nonce < nextNonce && isRemoved && removal.Cause == CauseSuperseded:
-			totals["superseded"]++
-		case queued.Nonce > nextNonce && !isRemoved:
-			totals["behind gap"]++
+		case isRemoved && removal.Cause == CauseExpired && !isOrdered[id]:
+			totals["expired"]++
+		case isRemoved && removal.Cause == CauseUnfunded:
+			totals["unfunded"]++
 		default:
-			t.Fatalf("nonce %d on node %d: ordered %t, next nonce %d, removed %t with cause %d", queued.Nonce, queued.node, isOrdered[id], nextNonce, isRemoved, removal.Cause)
+			t.Fatalf("transfer %s on node %d: ordered %t, removed %t with cause %d", id, queued.node, isOrdered[id], isRemoved, removal.Cause)
 		}
 	}
-	for node, pool := range c.pools {
-		if pool.HasPending() {
-			t.Errorf("pool %d is pending although nothing can be ordered: %+v", node, pool.GetStats())
-		}
-	}
+	c.checkEmpty()
 }
 
 func TestTransferInAnUnexecutedBlockIsNotForwarded(t *testing.T) {
@@ -116,92 +108,111 @@ func TestTransferInAnUnexecutedBlockIsNotForwarded(t *testing.T) {
 	if encoded := c.pools[0].CollectForward(c.unexecuted); encoded != nil || !c.pools[0].HasPending() {
 		t.Errorf("the batch has %d bytes, expected none while the transfers stay pending", len(encoded))
 	}
-	if batch, _, _ := unwrapBatch(c.pools[0].CollectForward(nil)); batch.Len() != 3 {
-		t.Errorf("the batch has %d transfers after the block was orphaned, expected 3", batch.Len())
+	if batch, _ := unwrapBatch(c.pools[0].CollectForward(nil)); batch.count != 3 {
+		t.Errorf("the batch has %d transfers after the block was orphaned, expected 3", batch.count)
 	}
 }
 
-func TestParkedSenderResumesThroughAnotherNode(t *testing.T) {
-	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
-	transfers := pooltest.NewSequence(1, 0, 10)
-	c.submitQueued(0, transfers[1:]...)
-	c.runRounds(ParkRounds + BatchLifetimeBlocks)
-	if c.pools[0].HasPending() || c.forwardedCount != 0 || c.pools[0].GetStats().ParkedCount != 9 {
-		t.Fatalf("the sender is not parked: %+v", c.pools[0].GetStats())
+func TestOneSenderHasManyPayoutsInFlightThroughSeveralNodes(t *testing.T) {
+	const payoutCount, nodeCount = 50_000, 8
+	c := newCluster(t, pooltest.NewNetwork(t, nodeCount), 10)
+	for node := range nodeCount {
+		// The payouts and their fees take the whole balance.
+		c.submitQueued(node, newEqualTransfers(1, pooltest.InitialBalance/payoutCount-pooltest.Fee, uint64(node*payoutCount), payoutCount/nodeCount)...)
 	}
-	c.submitQueued(2, transfers[0])
-	if c.runRounds(pipelineDepth + 2); len(c.ordered) != len(transfers) {
-		t.Errorf("%d transfers were ordered, expected %d", len(c.ordered), len(transfers))
-	}
+	c.runRounds(16)
 	c.checkEmpty()
+	if account, err := c.ledger.GetAccount(pooltest.GetAddress(1)); len(c.ordered) != payoutCount || c.droppedCount != 0 || account.Balance != 0 || err != nil {
+		t.Errorf("%d transfers were ordered and %d dropped, and the balance is %d with error %v", len(c.ordered), c.droppedCount, account.Balance, err)
+	}
 }
 
-func TestOnlyTransfersBehindAGapExpire(t *testing.T) {
-	c := newCluster(t, pooltest.NewNetwork(t, 2), 10)
-	ready, early := pooltest.NewTransfer(1, 0, 1, 0), pooltest.NewTransfer(1, 0, 1, 2)
-	c.submitQueued(0, ready, early)
+func TestTransferExpiresAtItsSecondAndNotBefore(t *testing.T) {
+	c, queued := newCluster(t, pooltest.NewNetwork(t, 2), 10), pooltest.NewTransfer(1, 0, 1, 0)
+	c.submitQueued(0, queued)
 	// Neither rounds without blocks (a partition) nor blocks without rounds (catch-up) age a transfer.
-	for range 2 * ExpiryRounds {
+	c.blockTime = chain.Timestamp(pooltest.Expiry*1000 - 1)
+	for range 1024 {
 		c.pools[0].CollectForward(nil)
 	}
-	for range 2 * ExpiryRounds {
+	for range 1024 {
 		c.executeBlock(&ledger.Payload{})
 	}
 	if len(c.removals[0]) != 0 {
 		t.Fatalf("removals are %v, expected none", c.removals[0])
 	}
-	for range ExpiryRounds + 20 {
-		c.pools[0].CollectForward(nil)
-		c.executeBlock(&ledger.Payload{})
-	}
-	if len(c.removals[0]) != 1 || c.removals[0][pooltest.GetID(early)].Cause != CauseExpired {
-		t.Fatalf("removals are %v, expected only the expiry of the early transfer", c.removals[0])
-	}
-	resubmitted := c.pools[0].Admit(Submission{Transfers: []transfer.Transfer{early}, RefusalReason: api.ReasonNoQuorum})
-	if resubmitted[0].Verdict != VerdictUnknown {
-		t.Errorf("the resubmission has verdict %d, expected %d", resubmitted[0].Verdict, VerdictUnknown)
-	}
-	c.runRounds(pipelineDepth + 1)
-	c.checkEmpty()
-}
-
-func TestParkedTransferExpiresWithoutForwarding(t *testing.T) {
-	c := newCluster(t, pooltest.NewNetwork(t, 2), 10)
-	c.submitQueued(0, pooltest.NewTransfer(1, 0, 1, 1))
-	c.runRounds(ParkRounds + pipelineDepth + 1)
-	for range ExpiryRounds {
-		c.executeBlock(&ledger.Payload{})
+	// The transfer is in the first block after its expiry, as after a stall.
+	payload := c.proposeHonestly()
+	c.blockTime++
+	c.executeBlock(payload)
+	if removal := c.removals[0][pooltest.GetID(queued)]; removal.Cause != CauseExpired || c.droppedCount != 1 {
+		t.Fatalf("the removal is %+v and %d entries were dropped, expected an expiry and 1", removal, c.droppedCount)
 	}
 	c.checkEmpty()
+	resubmitted := c.pools[0].Admit(Submission{Transfers: []transfer.Transfer{queued, pooltest.Forge(queued)}, RefusalReason: api.ReasonNoQuorum})
+	if checkRefused(t, resubmitted[1], api.ReasonInvalidSignature); resubmitted[0].Verdict != VerdictExpired {
+		t.Errorf("the resubmission has verdict %d, expected %d", resubmitted[0].Verdict, VerdictExpired)
+	}
 }
 
-func TestParkedTransfersAreBounded(t *testing.T) {
-	network := pooltest.NewNetwork(t, 2)
-	network.Parameters.MaxPayloadBytes = 1 << 10
+func TestTransfersAboutToExpireTakeNoBlockSpace(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 10)
+	for round := range uint64(100) {
+		c.blockTime += 300
+		for lifetime := range uint64(5) {
+			offered := setExpiry(pooltest.NewTransfer(1, 0, 1, round), c.blockTime.ToSeconds()+lifetime)
+			c.submitTransfers(0, 1, offered)
+			c.forwardBatch((c.round+1)%len(c.pools), 3, encodeTransfers(offered))
+		}
+		if c.runRounds(1); round == 2*historyBlocks {
+			c.droppedCount = 0 // The pools have measured the block interval.
+		}
+	}
+	if expiredCount := c.pools[0].GetStats().ExpiredTotal; c.droppedCount != 0 || len(c.ordered) < 200 || expiredCount == 0 {
+		t.Errorf("%d transfers were dropped, %d ordered and %d expired, expected 0, at least 200 and some", c.droppedCount, len(c.ordered), expiredCount)
+	}
+}
+
+func TestFullReplaySetDefersTransfers(t *testing.T) {
+	const capacity = 100
+	network := pooltest.NewNetwork(t, 4)
+	network.Parameters.ReplayCapacity = capacity
 	c := newCluster(t, network, 10)
-	for sender := range 10 {
-		c.submitQueued(0, pooltest.NewSequence(sender, 1, 30)...)
-		c.submitTransfers(0, uint64(10+sender), pooltest.NewSequence(sender, 31, 150)...)
-		c.runRounds(ParkRounds + pipelineDepth + 2)
+	for _, early := range pooltest.NewSequence(1, 0, capacity-10) {
+		c.submitQueued(0, setExpiry(early, pooltest.Expiry-30))
 	}
-	if stats := c.pools[0].GetStats(); stats.ParkedCount > minCapacity || stats.ExpiredTotal < 1000 {
-		t.Errorf("stats are %+v, expected at most %d parked transfers and the rest expired", stats, minCapacity)
+	c.runRounds(1)
+	c.submitQueued(1, pooltest.NewSequence(2, 0, 50)...)
+	if c.runRounds(10); len(c.ordered) != capacity || c.droppedCount != 0 {
+		t.Fatalf("%d transfers were ordered and %d dropped, expected %d and 0", len(c.ordered), c.droppedCount, capacity)
+	}
+	c.blockTime += 30_000
+	c.runRounds(10)
+	if c.checkEmpty(); len(c.ordered) != capacity+40 {
+		t.Errorf("%d transfers were ordered after the first ones expired, expected %d", len(c.ordered), capacity+40)
 	}
 }
 
-func TestSnapshotRemovesConsumedTransfers(t *testing.T) {
+func TestSnapshotRemovesSettledTransfers(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 1), 10)
-	transfers := pooltest.NewSequence(1, 0, 3)
-	c.submitQueued(0, transfers...)
+	ordered, expired := pooltest.NewTransfer(1, 0, 1, 0), setExpiry(pooltest.NewTransfer(1, 0, 1, 1), pooltest.Expiry-30)
+	unfunded, waiting := pooltest.NewTransfer(2, 0, 1, 0), pooltest.NewTransfer(1, 0, 1, 2)
+	c.submitQueued(0, ordered, expired, unfunded, waiting)
 	pools := c.pools
-	c.pools = nil
-	c.executeBlock(pooltest.BuildPayload(t, c.ledger, transfers[:2]...))
+	c.pools, c.blockTime = nil, c.blockTime+30_000
+	c.executeBlock(pooltest.BuildPayload(t, c.ledger, ordered))
+	c.spendBalance(2, 0)
 	c.pools = pools
-	if removals := c.pools[0].RemoveRestored(1); len(removals) != 2 || removals[1] != (Removal{ID: pooltest.GetID(transfers[1]), Cause: CauseRestored}) {
-		t.Fatalf("removals are %v, expected the first two transfers", removals)
+	expected := []Removal{
+		{ID: pooltest.GetID(ordered), Cause: CauseRestored}, {ID: pooltest.GetID(expired), Cause: CauseExpired}, {ID: pooltest.GetID(unfunded), Cause: CauseUnfunded},
+	}
+	if removals := c.pools[0].RemoveRestored(new(c.ledger.GetLastCommit())); !slices.Equal(removals, expected) {
+		t.Fatalf("removals are %v, expected %v", removals, expected)
 	}
 	c.runRounds(pipelineDepth + 1)
-	c.checkEmpty()
+	if c.checkEmpty(); c.ordered[len(c.ordered)-1].Transfer != waiting {
+		t.Error("the remaining transfer was not ordered")
+	}
 }
 
 // TestOverload offers three blocks per round, through every node or a few.
@@ -213,15 +224,13 @@ func TestOverload(t *testing.T) {
 			network.Parameters.MaxPayloadBytes = blockCount * typicalEntryBytes
 			const senderCount = 3 * blockCount
 			c := newCluster(t, network, senderCount)
-			var nextNonces [senderCount]uint64
 			acceptedRounds := map[chain.Hash]int{}
 			longestWait, mostForwarded, smallestBlock := 0, 0, blockCount*typicalEntryBytes
 			for round := range roundCount {
 				for sender := range senderCount {
-					submitted := pooltest.NewTransfer(sender, 0, 1, nextNonces[sender])
+					submitted := pooltest.NewTransfer(sender, 0, 1, uint64(round))
 					if decision := c.submitTransfers(sender%shape.entryNodeCount, 1, submitted)[0]; decision.Verdict == VerdictQueued {
 						acceptedRounds[decision.ID] = round
-						nextNonces[sender]++
 					}
 				}
 				payload := c.proposeHonestly()

@@ -9,7 +9,7 @@ import (
 // saturatedCluster is a cluster whose pools always have more transfers than they can forward.
 type saturatedCluster struct {
 	*cluster
-	nextNonces [4]uint64
+	nextPaymentIDs [4]uint64
 }
 
 func newSaturatedCluster(t *testing.T) *saturatedCluster {
@@ -19,8 +19,8 @@ func newSaturatedCluster(t *testing.T) *saturatedCluster {
 // runRound returns the size of the round's payload, which times out if it exceeds capacityBytes.
 func (c *saturatedCluster) runRound(capacityBytes int) int {
 	for node, pool := range c.pools {
-		count := min(3000, max(0, pool.GetStats().Capacity*3/4-pool.GetStats().ReadyCount))
-		c.nextNonces[node] += uint64(countQueued(c.submitTransfers(node, 1, pooltest.NewSequence(node, c.nextNonces[node], count)...)))
+		count := min(3000, max(0, pool.GetStats().Capacity*3/4-pool.GetStats().QueuedCount))
+		c.nextPaymentIDs[node] += uint64(countQueued(c.submitTransfers(node, 1, pooltest.NewSequence(node, c.nextPaymentIDs[node], count)...)))
 	}
 	payload := c.proposeHonestly()
 	if len(payload.GetBytes()) > capacityBytes {
