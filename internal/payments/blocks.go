@@ -194,12 +194,3 @@ func (s *Service) visitIDs(height chain.Height, visit func(*blockindex.Key)) err
 	}
 	return nil
 }
-
-func (s *Service) visitAddresses(height chain.Height, visit func(*blockindex.Key)) error {
-	_, transfers, err := s.readTransfers(height)
-	for index := range transfers {
-		visit((*blockindex.Key)(&transfers[index].Sender))
-		visit((*blockindex.Key)(&transfers[index].Recipient))
-	}
-	return err
-}

@@ -8,22 +8,26 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 // maxScannedTransfers ends a page of history early, which bounds its cost and keeps its blocks in the cache.
 const maxScannedTransfers = cacheCapacity / 2
 
+var errNoArchive = fmt.Errorf("account history needs storage.archive = true: %w", api.ErrUnsupported)
+
 // ListAccountTransfers implements api.DataBackend. A page ends before a gap, at the last reported block of a node
 // that is not current, and before transfers that stay below the node's threshold. Its Next is then set, and the
 // request for that page fails.
 func (s *Service) ListAccountTransfers(ctx context.Context, request api.HistoryRequest) (api.HistoryPage, error) {
 	if s.accountIndex == nil {
-		return api.HistoryPage{}, fmt.Errorf("account history needs storage.archive = true: %w", api.ErrUnsupported)
+		return api.HistoryPage{}, errNoArchive
 	}
 	current := s.report.Load()
 	page, err := s.readFinalHistory(ctx, request, current, s.config.Threshold)
-	if err != nil || page.Next != nil || s.config.Threshold <= chain.NetworkThreshold {
+	if err != nil || page.Next != nil || request.ToHeight != 0 || s.config.Threshold <= chain.NetworkThreshold {
 		return page, err
 	}
 	// Clients may have been told that later transfers are final.
@@ -54,6 +58,9 @@ func (s *Service) ListAccountTransfers(ctx context.Context, request api.HistoryR
 func (s *Service) readFinalHistory(ctx context.Context, request api.HistoryRequest, current *report, threshold chain.Percent) (api.HistoryPage, error) {
 	unavailable := current.checkReadable()
 	from, finalHeight := max(request.From.Height, 1), current.heights[threshold]
+	if request.ToHeight != 0 && request.ToHeight <= finalHeight {
+		finalHeight, unavailable = request.ToHeight, nil
+	}
 	if from > finalHeight {
 		return api.HistoryPage{}, unavailable
 	}
@@ -101,25 +108,54 @@ func (s *Service) readHistoryPage(ctx context.Context, request api.HistoryReques
 			s.cacheBlock(record, transfers)
 		}
 		scannedCount += len(transfers) + blockOverhead
-		if !fillPage(&page, &request, height, transfers) {
+		if !s.fillPage(&page, &request, &record.Commit, transfers) {
 			break
 		}
 	}
 	return page, nil
 }
 
-// fillPage appends the matching transfers of one block. It sets page.Next and returns false if one does not fit.
-func fillPage(page *api.HistoryPage, request *api.HistoryRequest, height chain.Height, transfers []ledger.OrderedTransfer) bool {
+// fillPage appends the account's entries of one block. It sets page.Next and returns false if one does not fit.
+func (s *Service) fillPage(page *api.HistoryPage, request *api.HistoryRequest, commit *chain.Commit, transfers []ledger.OrderedTransfer) bool {
+	addEntry := func(entry api.HistoryEntry) bool {
+		switch {
+		case entry.IsBefore(request.From):
+		case len(page.Entries) == request.Limit:
+			page.Next = new(entry.Position)
+		default:
+			page.Entries = append(page.Entries, entry)
+		}
+		return page.Next == nil
+	}
 	for index := range transfers {
-		ordered, position := &transfers[index], api.Position{Height: height, Index: uint32(index)}
-		if (ordered.Sender != request.Address && ordered.Recipient != request.Address) || (height == request.From.Height && position.Index < request.From.Index) {
+		entry := api.Entry{ID: transfers[index].ID, Outcome: transfers[index].Outcome, Transfer: &transfers[index].Transfer}
+		if !proof.IsInHistory(&entry, request.Address) {
 			continue
 		}
-		if len(page.Entries) == request.Limit {
-			page.Next = new(position)
+		entry.Transfer = new(*entry.Transfer) // The page must not keep the whole block in memory.
+		if !addEntry(api.HistoryEntry{Entry: entry, Position: api.Position{Height: commit.Height, Index: uint32(index)}, Time: commit.Time}) {
 			return false
 		}
-		page.Entries = append(page.Entries, api.HistoryEntry{Entry: api.Entry{ID: ordered.ID, Outcome: ordered.Outcome, Transfer: new(ordered.Transfer)}, Position: position})
 	}
-	return true
+	fees, hasFees := proof.BuildFeeEntry(s.config.Network, commit)
+	return !hasFees || request.Address != transfer.TreasuryAddress || addEntry(fees)
+}
+
+// visitAddresses passes each address whose history has an entry at height to visit.
+func (s *Service) visitAddresses(height chain.Height, visit func(*blockindex.Key)) error {
+	record, transfers, err := s.readTransfers(height)
+	if err != nil {
+		return err
+	}
+	for index := range transfers {
+		ordered := &transfers[index]
+		visit((*blockindex.Key)(&ordered.Sender))
+		if proof.IsInHistory(&api.Entry{Outcome: ordered.Outcome, Transfer: &ordered.Transfer}, ordered.Recipient) {
+			visit((*blockindex.Key)(&ordered.Recipient))
+		}
+	}
+	if _, hasFees := proof.BuildFeeEntry(s.config.Network, &record.Commit); hasFees {
+		visit((*blockindex.Key)(&transfer.TreasuryAddress))
+	}
+	return nil
 }

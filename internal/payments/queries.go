@@ -94,6 +94,9 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 	result, err := s.findTransfer(id, executedHeight, withInclusion)
 	if result.Status != api.StatusFinal {
 		notFound := fmt.Errorf("transfer %s: %w; the heights searched are %s", id, api.ErrNotFound, searched)
+		if gaps := s.store.ListGaps(); len(gaps) > 0 {
+			notFound = &api.PartialSearchError{Err: notFound, EarliestHeight: gaps[len(gaps)-1].Last + 1}
+		}
 		if s.report.Load().refusalReason == api.ReasonNoQuorum {
 			// Other nodes may have finalized later blocks.
 			notFound = &api.UnavailableError{Reason: api.ReasonNoQuorum}
@@ -109,36 +112,6 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 		return pending, unavailable
 	}
 	return result, nil
-}
-
-// GetAccount implements api.DataBackend. It reads the executed state and waits
-// until that height is final at the node's threshold.
-func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.Account, error) {
-	if err := s.report.Load().checkReadable(); err != nil {
-		return api.Account{}, err
-	}
-	state, err := s.config.Ledger.GetAccount(address)
-	if err != nil {
-		return api.Account{}, &api.UnavailableError{Reason: api.ReasonHalted}
-	}
-	if err := s.waitForOwnThreshold(ctx, state.Height); err != nil {
-		return api.Account{}, err
-	}
-	return api.Account{Exists: state.Exists, Balance: state.Balance, LockedBalance: state.Balance - state.Spendable, Nonce: state.Nonce, Height: state.Height}, nil
-}
-
-// waitForOwnThreshold waits for at most briefTimeout until height is final at the node's threshold.
-func (s *Service) waitForOwnThreshold(ctx context.Context, height chain.Height) error {
-	err := waitWithTimeout(ctx, errThresholdNotReached, func(ctx context.Context) error {
-		return s.WaitUntilFinal(ctx, height, s.config.Threshold)
-	})
-	switch {
-	case !errors.Is(err, errThresholdNotReached):
-		return err
-	case s.report.Load().refusalReason == api.ReasonNoQuorum:
-		return &api.UnavailableError{Reason: api.ReasonNoQuorum}
-	}
-	return fmt.Errorf("%w: height %d has not reached the node's threshold of %d%%", err, height, s.config.Threshold)
 }
 
 // ReadBlockHeader implements api.DataBackend.

@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
@@ -19,16 +18,22 @@ func (s *service) ListAccountTransfers(
 	ctx context.Context, request *connect.Request[bulrushv1.ListAccountTransfersRequest],
 ) (*connect.Response[bulrushv1.ListAccountTransfersResponse], error) {
 	query := api.HistoryRequest{
-		From:  convert.DecodePosition(request.Msg.GetFrom()),
+		From: convert.DecodePosition(request.Msg.GetFrom()), ToHeight: chain.Height(request.Msg.GetToHeight()),
 		Limit: cmp.Or(int(request.Msg.GetLimit()), api.DefaultHistoryLimit),
 	}
 	var limitErr error
 	if query.Limit > api.MaxHistoryLimit {
 		limitErr = fmt.Errorf("limit is %d, expected at most %d", query.Limit, api.MaxHistoryLimit)
 	}
-	addressErr := convert.ParseField(&query.Address, request.Msg.GetAddress(), "address")
+	var addressErr error
+	query.Address, _, addressErr = convert.ParseAddress(s.network.ChainID, request.Msg.GetAddress(), "address")
 	if err := checkArguments(limitErr, addressErr); err != nil {
 		return nil, err
+	}
+	if query.ToHeight != 0 {
+		if err := s.waitForHeight(ctx, query.ToHeight); err != nil {
+			return nil, err
+		}
 	}
 	response, err := s.readHistoryPage(ctx, query, request.Msg.GetWithPath())
 	if err != nil {
@@ -43,7 +48,7 @@ func (s *service) readHistoryPage(
 	ctx context.Context, query api.HistoryRequest, withPath bool,
 ) (*bulrushv1.ListAccountTransfersResponse, error) {
 	// Final heights never fall, so the page covers at least this one.
-	finalHeight := s.backend.GetFinalHeight(s.backend.GetStatus().Threshold)
+	finalHeight := cmp.Or(query.ToHeight, s.backend.GetFinalHeight(s.backend.GetStatus().Threshold))
 	page, err := s.backend.ListAccountTransfers(ctx, query)
 	if err != nil {
 		return nil, err
@@ -54,17 +59,17 @@ func (s *service) readHistoryPage(
 	}
 	response := &bulrushv1.ListAccountTransfersResponse{Next: convert.EncodePosition(page.Next), FinalHeight: uint64(finalHeight)}
 	var tree transfer.Tree
-	for index, entry := range page.Entries {
-		if withPath && (index == 0 || entry.Height != page.Entries[index-1].Height) {
-			if err := s.rebuildTree(ctx, &tree, entry.Height); err != nil {
-				return nil, err
+	var treeHeight chain.Height
+	for _, entry := range page.Entries {
+		if withPath && entry.Transfer != nil {
+			if entry.Height != treeHeight {
+				if err := s.rebuildTree(ctx, &tree, entry.Height); err != nil {
+					return nil, err
+				}
 			}
+			treeHeight, entry.Path = entry.Height, tree.GetPath(int(entry.Index))
 		}
-		entryProof := proof.Proof{Entry: entry.Entry, Position: entry.Position}
-		if withPath {
-			entryProof.Path = tree.GetPath(int(entry.Index))
-		}
-		response.Entries = append(response.Entries, convert.EncodePositionedEntry(&entryProof))
+		response.Entries = append(response.Entries, convert.EncodeHistoryEntry(&entry, s.network))
 	}
 	return response, nil
 }

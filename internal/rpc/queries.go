@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
@@ -64,28 +63,13 @@ func (s *service) GetProof(ctx context.Context, request *connect.Request[bulrush
 		return nil, convert.EncodeError(
 			fmt.Errorf("transfer %s has index %d in a block of %d entries", id, result.Index, len(block.Entries)))
 	}
-	entry := block.Entries[result.Index]
-	entryProof := proof.Proof{Entry: entry, Position: api.Position{Height: result.Height, Index: result.Index}, Path: result.Inclusion.Path}
-	return connect.NewResponse(&bulrushv1.GetProofResponse{Entry: convert.EncodePositionedEntry(&entryProof), CommitChain: convert.EncodeCommitChain(commitChain)}), nil
-}
-
-func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulrushv1.GetAccountRequest]) (*connect.Response[bulrushv1.GetAccountResponse], error) {
-	address, _, err := convert.ParseAddress(s.network.ChainID, request.Msg.GetAddress(), "address")
-	if err := checkArguments(err); err != nil {
-		return nil, err
+	entry := api.HistoryEntry{
+		Entry: block.Entries[result.Index], Position: api.Position{Height: result.Height, Index: result.Index},
+		Time: block.Commit.Time, Path: result.Inclusion.Path,
 	}
-	if request.Msg.GetWaitForNewBlocks() {
-		if err := s.backend.WaitForNewBlocks(ctx); err != nil {
-			return nil, convert.EncodeError(err)
-		}
-	}
-	account, err := s.backend.GetAccount(ctx, address)
-	if err != nil {
-		return nil, convert.EncodeError(err)
-	}
-	response := convert.EncodeAccount(account)
-	response.IsCurrent = request.Msg.GetWaitForNewBlocks() || s.isCurrent(chain.NetworkThreshold)
-	return connect.NewResponse(response), nil
+	return connect.NewResponse(&bulrushv1.GetProofResponse{
+		Entry: convert.EncodeHistoryEntry(&entry, s.network), CommitChain: convert.EncodeCommitChain(commitChain),
+	}), nil
 }
 
 func (s *service) waitForCommitChain(

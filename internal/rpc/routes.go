@@ -32,7 +32,8 @@ func classifyPath(path string) route {
 	case bulrushv1connect.BulrushServiceGetStatusProcedure, "/" + grpchealth.HealthV1ServiceName + "/Check",
 		"/healthz", "/readyz", "/readyz/voting":
 		return route{class: quota.ClassStatus}
-	case bulrushv1connect.BulrushServiceGetAccountProcedure, bulrushv1connect.BulrushServiceGetCommitChainProcedure,
+	case bulrushv1connect.BulrushServiceGetAccountProcedure, bulrushv1connect.BulrushServiceGetAccountProofsProcedure,
+		bulrushv1connect.BulrushServiceGetCommitChainProcedure,
 		bulrushv1connect.BulrushServiceLookupTransferProcedure, bulrushv1connect.BulrushServiceGetProofProcedure,
 		bulrushv1connect.BulrushServiceGetGenesisProcedure, bulrushv1connect.BulrushServiceRequestFundsProcedure,
 		bulrushv1connect.BulrushServiceListPeersProcedure, bulrushv1connect.BulrushServiceGetExpiryProofsProcedure,

@@ -194,7 +194,7 @@ func readAccountsFile(path string, expected AccountsSummary, yield func(Account,
 		if _, err := io.ReadFull(reader, record); err != nil {
 			return err
 		}
-		account := decodeAccount(record)
+		account := Account{Address: chain.PublicKey(record), Balance: binary.BigEndian.Uint64(record[32:])}
 		if err := builder.addRecord(record, account.Balance); err != nil {
 			return err
 		}

@@ -3,36 +3,48 @@ package proof
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+	"github.com/bulrush-network/bulrush/types"
+)
+
+// A proof file has one of these versions, by what it holds.
+const (
+	certificateFileVersion = iota + 1
+	summitFileVersion
+	// ExpiryFileVersion is that of the proof of an expired transfer.
+	ExpiryFileVersion
+	// BalanceFileVersion is that of the proof of an account's state.
+	BalanceFileVersion
 )
 
 const (
-	// A proof file has one of these versions, by what it holds.
-	certificateFileVersion = 1
-	summitFileVersion      = 2
 	// MaxFileCommits limits the commit chain of a proof file, which can join several responses.
 	MaxFileCommits = 400_000
 	// MaxFileSize limits a proof file. The longest commit chain and the largest certificate fit.
-	MaxFileSize = 128 << 20
+	MaxFileSize = 256 << 20
 )
 
+type fileHeader struct {
+	Version int        `json:"version"`
+	ChainID chain.Hash `json:"chain_id"`
+}
+
 type proofFile struct {
-	Version     int              `json:"version"`
-	ChainID     chain.Hash       `json:"chain_id"`
-	ID          chain.Hash       `json:"id"`
-	Transfer    *transferFields  `json:"transfer,omitempty"`
-	Outcome     transfer.Outcome `json:"outcome"`
-	Height      chain.Height     `json:"height"`
-	Index       uint32           `json:"index"`
-	Path        []chain.Hash     `json:"path"`
-	Commits     []HexBytes       `json:"commits"`
-	Certificate HexBytes         `json:"certificate,omitempty"`
-	SummitProof HexBytes         `json:"summit_proof,omitempty"`
+	fileHeader
+	ID       chain.Hash       `json:"id"`
+	Transfer *transferFields  `json:"transfer,omitempty"`
+	Outcome  transfer.Outcome `json:"outcome"`
+	Height   chain.Height     `json:"height"`
+	Index    uint32           `json:"index"`
+	Path     []chain.Hash     `json:"path"`
+	chainFields
 }
 
 func (f *proofFile) getExpectedVersion() int {
@@ -42,69 +54,147 @@ func (f *proofFile) getExpectedVersion() int {
 	return certificateFileVersion
 }
 
-// transferFields are the fields that the id covers. The signature is not among them.
+type chainFields struct {
+	Commits     []HexBytes `json:"commits"`
+	Certificate HexBytes   `json:"certificate,omitempty"`
+	SummitProof HexBytes   `json:"summit_proof,omitempty"`
+}
+
+func buildChainFields(commitChain *api.CommitChain) chainFields {
+	fields := chainFields{Commits: make([]HexBytes, len(commitChain.Commits))}
+	fields.Certificate, fields.SummitProof = commitChain.EncodeSignatures()
+	for index := range commitChain.Commits {
+		fields.Commits[index] = commitChain.Commits[index].Append(nil)
+	}
+	return fields
+}
+
+func (f *chainFields) decodeChain(network *chain.Network) (*api.CommitChain, error) {
+	return DecodeCommitChain(f.Commits, f.Certificate, f.SummitProof, network)
+}
+
+// transferFields are the fields that the id covers: either Nonce or all later ones. The signature is not among them.
 type transferFields struct {
 	Sender    chain.PublicKey `json:"sender"`
 	Recipient chain.PublicKey `json:"recipient"`
 	Amount    uint64          `json:"amount"`
-	Nonce     uint64          `json:"nonce"`
+	Nonce     *uint64         `json:"nonce,omitempty"`
+	// PaymentID is a string, because it can exceed 2^53.
+	PaymentID *uint64          `json:"payment_id,omitempty,string"`
+	ExpiresAt uint64           `json:"expires_at,omitempty"`
+	MaxFee    *uint64          `json:"max_fee,omitempty"`
+	Reference *types.Reference `json:"reference,omitempty"`
+}
+
+// buildTransferFields returns nil for nil.
+func buildTransferFields(signed *transfer.Transfer) *transferFields {
+	if signed == nil {
+		return nil
+	}
+	fields := &transferFields{Sender: signed.Sender, Recipient: signed.Recipient, Amount: signed.Amount, ExpiresAt: signed.ExpiresAt}
+	if signed.HasNonce() {
+		fields.Nonce = &signed.Nonce
+	} else {
+		fields.PaymentID, fields.MaxFee, fields.Reference = &signed.PaymentID, &signed.MaxFee, &signed.Reference
+	}
+	return fields
+}
+
+// decodeTransfer returns nil for nil.
+func (f *transferFields) decodeTransfer() (*transfer.Transfer, error) {
+	if f == nil {
+		return nil, nil
+	}
+	signed := &transfer.Transfer{Sender: f.Sender, Recipient: f.Recipient, Amount: f.Amount, ExpiresAt: f.ExpiresAt}
+	switch isPresent := []bool{f.PaymentID != nil, f.ExpiresAt != 0, f.MaxFee != nil, f.Reference != nil}; {
+	case f.Nonce != nil && !slices.Contains(isPresent, true):
+		signed.Nonce = *f.Nonce
+	case f.Nonce == nil && !slices.Contains(isPresent, false):
+		signed.PaymentID, signed.MaxFee, signed.Reference = *f.PaymentID, *f.MaxFee, *f.Reference
+	default:
+		return nil, errors.New("transfer must have either nonce, or payment_id, expires_at, max_fee and reference")
+	}
+	return signed, nil
+}
+
+func encodeFile(file any) ([]byte, error) {
+	contents, err := json.MarshalIndent(file, "", "  ")
+	if len(contents) >= MaxFileSize {
+		return nil, fmt.Errorf("the proof has %d bytes, and a proof file holds at most %d", len(contents), MaxFileSize)
+	}
+	return append(contents, '\n'), err
+}
+
+func trimByteOrderMark(contents []byte) []byte { return bytes.TrimPrefix(contents, []byte("\ufeff")) }
+
+func parseHeader(contents []byte) (header fileHeader, _ error) {
+	if len(contents) > MaxFileSize {
+		return header, fmt.Errorf("proof file exceeds the limit of %d bytes", MaxFileSize)
+	}
+	if err := json.Unmarshal(trimByteOrderMark(contents), &header); err != nil {
+		return header, fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
+	}
+	return header, nil
+}
+
+// GetFileVersion returns the version that a proof file states, or 0.
+func GetFileVersion(contents []byte) int {
+	header, _ := parseHeader(contents) // The decoder of the file reports the error.
+	return header.Version
+}
+
+// IsFile reports whether contents have the layout of a proof file of any chain.
+func IsFile(contents []byte) bool {
+	var signatures struct {
+		chainFields
+		CommitChains []chainFields `json:"commit_chains"`
+	}
+	return json.Unmarshal(trimByteOrderMark(contents), &signatures) == nil && GetFileVersion(contents) != 0 &&
+		len(signatures.Certificate)+len(signatures.SummitProof)+len(signatures.CommitChains) > 0
+}
+
+// decodeFile parses a proof file of network that has one of versions.
+func decodeFile(contents []byte, file any, network *chain.Network, versions ...int) error {
+	switch header, err := parseHeader(contents); {
+	case err != nil:
+		return err
+	case !slices.Contains(versions, header.Version):
+		return fmt.Errorf("proof file has version %d, expected one of %v", header.Version, versions)
+	case header.ChainID != network.ChainID:
+		return fmt.Errorf("proof file is for chain id %s, but the genesis has chain id %s", header.ChainID, network.ChainID)
+	}
+	if err := fileio.DecodeJSON(trimByteOrderMark(contents), file); err != nil {
+		return fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
+	}
+	return nil
 }
 
 // EncodeFile returns the contents of a proof file.
 func (p *Proof) EncodeFile(chainID chain.Hash) ([]byte, error) {
 	file := proofFile{
-		ChainID: chainID, ID: p.ID, Outcome: p.Outcome, Height: p.Height, Index: p.Index,
-		Path: append([]chain.Hash{}, p.Path...), Commits: make([]HexBytes, len(p.Chain.Commits)),
+		ID: p.ID, Transfer: buildTransferFields(p.Transfer), Outcome: p.Outcome, Height: p.Height, Index: p.Index,
+		Path: append([]chain.Hash{}, p.Path...), chainFields: buildChainFields(&p.Chain),
 	}
-	file.Certificate, file.SummitProof = p.Chain.EncodeSignatures()
-	file.Version = file.getExpectedVersion()
-	if p.Transfer != nil {
-		file.Transfer = &transferFields{Sender: p.Transfer.Sender, Recipient: p.Transfer.Recipient, Amount: p.Transfer.Amount, Nonce: p.Transfer.Nonce}
-	}
-	for index := range p.Chain.Commits {
-		file.Commits[index] = p.Chain.Commits[index].Append(nil)
-	}
-	contents, err := json.MarshalIndent(&file, "", "  ")
-	return append(contents, '\n'), err
+	file.fileHeader = fileHeader{file.getExpectedVersion(), chainID}
+	return encodeFile(&file)
 }
 
-func parseFile(contents []byte) (file proofFile, err error) {
-	if len(contents) > MaxFileSize {
-		return file, fmt.Errorf("proof file exceeds the limit of %d bytes", MaxFileSize)
-	}
-	if err := fileio.DecodeJSON(bytes.TrimPrefix(contents, []byte("\ufeff")), &file); err != nil {
-		return file, fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
-	}
-	return file, nil
-}
-
-// IsFile reports whether contents have the layout of a proof file of any chain.
-func IsFile(contents []byte) bool {
-	file, err := parseFile(contents)
-	return err == nil && len(file.Certificate)+len(file.SummitProof) > 0
-}
-
-// DecodeFile parses a proof file of network. The caller must Verify the proof.
+// DecodeFile parses the proof file of a final transfer of network. The caller must Verify the proof.
 func DecodeFile(contents []byte, network *chain.Network) (*Proof, error) {
-	file, err := parseFile(contents)
-	switch {
-	case err != nil:
+	var file proofFile
+	if err := decodeFile(contents, &file, network, certificateFileVersion, summitFileVersion); err != nil {
 		return nil, err
-	case file.Version != file.getExpectedVersion():
+	}
+	if file.Version != file.getExpectedVersion() {
 		return nil, fmt.Errorf("proof file has version %d, expected %d", file.Version, file.getExpectedVersion())
-	case file.ChainID != network.ChainID:
-		return nil, fmt.Errorf("proof file is for chain id %s, but the genesis has chain id %s", file.ChainID, network.ChainID)
 	}
-	commitChain, err := DecodeCommitChain(file.Commits, file.Certificate, file.SummitProof, network)
-	if err != nil {
+	commitChain, chainErr := file.decodeChain(network)
+	signed, transferErr := file.Transfer.decodeTransfer()
+	if err := errors.Join(chainErr, transferErr); err != nil {
 		return nil, err
 	}
-	decoded := &Proof{
-		Entry: api.Entry{ID: file.ID, Outcome: file.Outcome}, Position: api.Position{Height: file.Height, Index: file.Index},
+	return &Proof{
+		Entry: api.Entry{ID: file.ID, Outcome: file.Outcome, Transfer: signed}, Position: api.Position{Height: file.Height, Index: file.Index},
 		Path: file.Path, Chain: *commitChain,
-	}
-	if fields := file.Transfer; fields != nil {
-		decoded.Transfer = &transfer.Transfer{Sender: fields.Sender, Recipient: fields.Recipient, Amount: fields.Amount, Nonce: fields.Nonce}
-	}
-	return decoded, nil
+	}, nil
 }

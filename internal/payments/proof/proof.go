@@ -31,7 +31,7 @@ type Proof struct {
 // Verify checks every link and returns the threshold that the proof reaches,
 // which is at least minimumThreshold. Errors wrap chain.ErrInvalid.
 func (p *Proof) Verify(network *chain.Network, verifier chain.Verifier, minimumThreshold chain.Percent) (chain.Percent, error) {
-	if err := verifyEntry(network.ChainID, &p.Entry); err != nil {
+	if err := VerifyEntry(network.ChainID, &p.Entry); err != nil {
 		return 0, err
 	}
 	if p.Chain.Certificate == nil && p.Chain.Summit == nil {
@@ -100,7 +100,7 @@ func VerifyEntries(chainID chain.Hash, block *api.Block) error {
 	leaves := make([]chain.Hash, len(block.Entries))
 	for index := range block.Entries {
 		entry := &block.Entries[index]
-		if err := verifyEntry(chainID, entry); err != nil {
+		if err := VerifyEntry(chainID, entry); err != nil {
 			return err
 		}
 		leaves[index] = transfer.HashLeaf(entry.ID, entry.Outcome)
@@ -111,8 +111,17 @@ func VerifyEntries(chainID chain.Hash, block *api.Block) error {
 	return nil
 }
 
-func verifyEntry(chainID chain.Hash, entry *api.Entry) error {
-	if entry.Transfer != nil && entry.Transfer.ComputeID(chainID) != entry.ID {
+// VerifyEntry checks that the id of entry covers every field of its transfer, if it has one, but the signature.
+func VerifyEntry(chainID chain.Hash, entry *api.Entry) error {
+	signed := entry.Transfer
+	if signed == nil {
+		return nil
+	}
+	hasUncoveredField := signed.Nonce != 0
+	if signed.HasNonce() {
+		hasUncoveredField = signed.PaymentID != 0 || signed.MaxFee != 0 || signed.Reference.Len() != 0
+	}
+	if hasUncoveredField || signed.ComputeID(chainID) != entry.ID {
 		return fmt.Errorf("%w: the transfer's fields do not hash to the id %s", chain.ErrInvalid, entry.ID)
 	}
 	return nil

@@ -50,12 +50,13 @@ type DataBackend interface {
 	// returns one proof for each. It returns a *PrunedError if the node does not hold one of the seals.
 	ReadExpiryProofs(ctx context.Context, keys []transfer.Key, threshold chain.Percent) ([]ExpiryProof, error)
 	// GetAccount returns the account at the latest reportable height. An address
-	// that has no account yields a zero balance and nonce, not an error.
+	// that has no account yields a zero balance, not an error.
 	GetAccount(ctx context.Context, address chain.PublicKey) (Account, error)
-	// LocateAccount returns the manifest of the snapshot at height, or ErrNotFound, and the index of address.
-	LocateAccount(ctx context.Context, height chain.Height, address chain.PublicKey) (AccountLocation, error)
-	// ReadSnapshotChunk returns a chunk of the snapshot at height, or ErrNotFound.
-	ReadSnapshotChunk(ctx context.Context, height chain.Height, index uint32) ([]byte, error)
+	// ProveAccount is GetAccount with a proof. Its CommitHeight is the height of the state.
+	ProveAccount(ctx context.Context, address chain.PublicKey) (AccountProof, error)
+	// ProveEnclosingStates proves address in the nearest provable states at or below and at or above
+	// height, which must be final. earlier is zero if there is none. Heights above 0 take an archive.
+	ProveEnclosingStates(ctx context.Context, address chain.PublicKey, height chain.Height) (earlier, later AccountProof, err error)
 	// WaitForNewBlocks returns once the node has shown that it follows the chain, by finalizing
 	// further blocks. A node that cannot finalize returns an *UnavailableError.
 	WaitForNewBlocks(ctx context.Context) error
@@ -102,6 +103,4 @@ type NodeBackend interface {
 	ListEvidence() []*chain.Evidence
 	// GetGenesis returns the contents of the genesis file. The caller must not modify them.
 	GetGenesis() []byte
-	// ReadGenesisChunk returns a chunk of the genesis accounts, as genesis.ReadAccountChunk does, or ErrNotFound.
-	ReadGenesisChunk(index uint32) ([]byte, error)
 }

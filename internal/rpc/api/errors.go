@@ -25,6 +25,19 @@ func (e *PrunedError) Error() string {
 	return fmt.Sprintf("pruned: after the missing blocks, the earliest height on this node is %d", e.EarliestHeight)
 }
 
+// PartialSearchError is the ErrNotFound of a node that lacks some blocks.
+type PartialSearchError struct {
+	Err error
+	// EarliestHeight is the height from which the node holds every block.
+	EarliestHeight chain.Height
+}
+
+// Error returns the message of Err.
+func (e *PartialSearchError) Error() string { return e.Err.Error() }
+
+// Unwrap returns Err, which wraps ErrNotFound.
+func (e *PartialSearchError) Unwrap() error { return e.Err }
+
 // UnavailableError reports that the node cannot respond in its current state.
 type UnavailableError struct {
 	// Reason is ReasonCatchingUp, ReasonHalted or another retryable reason.

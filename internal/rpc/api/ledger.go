@@ -19,18 +19,19 @@ const (
 type Account struct {
 	Exists  bool
 	Balance uint64
-	// LockedBalance is the part of Balance that cannot be sent. It is not sent to clients.
+	// LockedBalance is the part of Balance that cannot be sent.
 	LockedBalance uint64
-	// Nonce is the nonce of the account's next transfer.
-	Nonce  uint64
-	Height chain.Height
+	// EntryCount is the number of history entries since the activation of rules version 2.
+	EntryCount uint64
+	Height     chain.Height
+	Time       chain.Timestamp
 }
 
-// AccountLocation tells which chunks of a snapshot hold an account.
-type AccountLocation struct {
-	Manifest []byte
-	// Index is nil if the address has no account. An account that is newer than the snapshot has an index beyond it.
-	Index *uint32
+// AccountProof is an encoded proof of package accountproof.
+type AccountProof struct {
+	Encoded []byte
+	// CommitHeight is that of the commit that the proof leads to.
+	CommitHeight chain.Height
 }
 
 // Entry is one transfer in the finalized order.
@@ -111,12 +112,19 @@ type HistoryRequest struct {
 	Address chain.PublicKey
 	From    Position
 	Limit   int
+	// ToHeight, unless it is 0, is the last height. It must be final at the node's threshold.
+	ToHeight chain.Height
 }
 
-// HistoryEntry is an entry, with its Transfer, and its position.
+// HistoryEntry is an entry with its Transfer, or else the CollectedFees of a block.
 type HistoryEntry struct {
 	Entry
 	Position
+	// Time is that of the block.
+	Time          chain.Timestamp
+	CollectedFees uint64
+	// Path is the Merkle path of Entry. A Backend does not set it.
+	Path []chain.Hash
 }
 
 // HistoryPage is a part of an account's history.

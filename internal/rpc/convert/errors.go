@@ -30,10 +30,10 @@ func EncodeError(err error) error {
 		if _, isUnavailable := errors.AsType[*api.UnavailableError](err); isUnavailable {
 			coded = connect.NewError(connect.CodeUnavailable, err)
 		}
-		if detail, err := connect.NewErrorDetail(&bulrushv1.Pruned{EarliestHeight: uint64(pruned.EarliestHeight)}); err == nil {
-			coded.AddDetail(detail)
-		}
-		return coded
+		return addPrunedDetail(coded, pruned.EarliestHeight)
+	}
+	if partial, found := errors.AsType[*api.PartialSearchError](err); found {
+		return addPrunedDetail(connect.NewError(connect.CodeNotFound, err), partial.EarliestHeight)
 	}
 	code := connect.CodeInternal
 	switch _, isUnavailable := errors.AsType[*api.UnavailableError](err); {
@@ -53,6 +53,23 @@ func EncodeError(err error) error {
 	return connect.NewError(code, err)
 }
 
+func addPrunedDetail(coded *connect.Error, earliestHeight chain.Height) *connect.Error {
+	if detail, err := connect.NewErrorDetail(&bulrushv1.Pruned{EarliestHeight: uint64(earliestHeight)}); err == nil {
+		coded.AddDetail(detail)
+	}
+	return coded
+}
+
+func findPrunedDetail(coded *connect.Error) (earliestHeight chain.Height, found bool) {
+	for _, detail := range coded.Details() {
+		value, _ := detail.Value() // A detail that does not parse is not a Pruned message.
+		if pruned, isPruned := value.(*bulrushv1.Pruned); isPruned {
+			return chain.Height(pruned.GetEarliestHeight()), true
+		}
+	}
+	return 0, false
+}
+
 // remoteError has a node's message and wraps the error of package api that its code stands for.
 type remoteError struct {
 	message string
@@ -70,7 +87,11 @@ func DecodeError(err error) error {
 	}
 	switch coded.Code() {
 	case connect.CodeNotFound:
-		return &remoteError{message: coded.Message(), cause: api.ErrNotFound}
+		notFound := &remoteError{message: coded.Message(), cause: api.ErrNotFound}
+		if earliestHeight, found := findPrunedDetail(coded); found {
+			return &api.PartialSearchError{Err: notFound, EarliestHeight: earliestHeight}
+		}
+		return notFound
 	case connect.CodeFailedPrecondition:
 		return &remoteError{message: coded.Message(), cause: api.ErrUnsupported}
 	case connect.CodeUnavailable:
@@ -84,11 +105,8 @@ func DecodeError(err error) error {
 		}
 		fallthrough
 	case connect.CodeOutOfRange:
-		for _, detail := range coded.Details() {
-			value, _ := detail.Value() // A detail that does not parse is not a Pruned message.
-			if pruned, isPruned := value.(*bulrushv1.Pruned); isPruned {
-				return &api.PrunedError{EarliestHeight: chain.Height(pruned.GetEarliestHeight())}
-			}
+		if earliestHeight, found := findPrunedDetail(coded); found {
+			return &api.PrunedError{EarliestHeight: earliestHeight}
 		}
 	}
 	return err

@@ -59,19 +59,28 @@ func decodeEntry(message *bulrushv1.Entry) (entry api.Entry, err error) {
 	return entry, err
 }
 
-// EncodePositionedEntry encodes everything in entryProof but its commit chain.
-func EncodePositionedEntry(entryProof *proof.Proof) *bulrushv1.PositionedEntry {
-	return &bulrushv1.PositionedEntry{
-		Entry: encodeEntry(&entryProof.Entry), Height: uint64(entryProof.Height), Index: entryProof.Index, Path: encodePath(entryProof.Path),
+// EncodeHistoryEntry encodes an entry of network.
+func EncodeHistoryEntry(entry *api.HistoryEntry, network *chain.Network) *bulrushv1.PositionedEntry {
+	message := &bulrushv1.PositionedEntry{
+		Height: uint64(entry.Height), Index: entry.Index, Path: encodePath(entry.Path), BlockTimeMs: uint64(entry.Time), CollectedFees: entry.CollectedFees,
 	}
+	if entry.CollectedFees == 0 {
+		message.Entry, message.Fee = encodeEntry(&entry.Entry), proof.GetTransferFee(network, entry.Transfer)
+	}
+	return message
 }
 
-// DecodePositionedEntry returns a proof without its commit chain.
-func DecodePositionedEntry(message *bulrushv1.PositionedEntry) (proof.Proof, error) {
-	entry, entryErr := decodeEntry(message.GetEntry())
-	path, pathErr := decodePath(message.GetPath())
-	position := api.Position{Height: chain.Height(message.GetHeight()), Index: message.GetIndex()}
-	return proof.Proof{Entry: entry, Position: position, Path: path}, errors.Join(entryErr, pathErr)
+// DecodeHistoryEntry is the inverse of EncodeHistoryEntry.
+func DecodeHistoryEntry(message *bulrushv1.PositionedEntry) (entry api.HistoryEntry, err error) {
+	entry.Position = api.Position{Height: chain.Height(message.GetHeight()), Index: message.GetIndex()}
+	entry.Time, entry.CollectedFees = chain.Timestamp(message.GetBlockTimeMs()), message.GetCollectedFees()
+	if entry.CollectedFees != 0 {
+		return entry, nil
+	}
+	if entry.Entry, err = decodeEntry(message.GetEntry()); err == nil {
+		entry.Path, err = decodePath(message.GetPath())
+	}
+	return entry, err
 }
 
 // EncodePosition returns nil for a nil position.
@@ -87,12 +96,13 @@ func DecodePosition(message *bulrushv1.Position) api.Position {
 	return api.Position{Height: chain.Height(message.GetHeight()), Index: message.GetIndex()}
 }
 
-// EncodeBlock encodes block.
-func EncodeBlock(block *api.Block) *bulrushv1.Block {
+// EncodeBlock encodes a block of network.
+func EncodeBlock(block *api.Block, network *chain.Network) *bulrushv1.Block {
 	return &bulrushv1.Block{
 		Height: uint64(block.Commit.Height), Hash: block.Commit.BlockID.String(), Era: uint64(block.Era), Round: uint32(block.Round),
 		Proposer: uint32(block.Proposer), ThresholdPercent: uint32(block.Threshold), Commit: encodeCommit(&block.Commit),
 		Entries: EncodeList(block.Entries, encodeEntry), Header: block.Header,
+		BlockTimeMs: uint64(block.Commit.Time), Fee: proof.GetFee(network, &block.Commit),
 	}
 }
 
@@ -127,12 +137,18 @@ func DecodeCommitChain(message *bulrushv1.CommitChain, network *chain.Network) (
 
 // EncodeAccount encodes account.
 func EncodeAccount(account api.Account) *bulrushv1.GetAccountResponse {
-	return &bulrushv1.GetAccountResponse{Exists: account.Exists, Balance: account.Balance, Nonce: account.Nonce, Height: uint64(account.Height)}
+	return &bulrushv1.GetAccountResponse{
+		Exists: account.Exists, Balance: account.Balance, SpendableBalance: account.Balance - account.LockedBalance,
+		EntryCount: account.EntryCount, Height: uint64(account.Height), BlockTimeMs: uint64(account.Time),
+	}
 }
 
-// DecodeAccount is the inverse of EncodeAccount.
-func DecodeAccount(message *bulrushv1.GetAccountResponse) api.Account {
-	return api.Account{Exists: message.GetExists(), Balance: message.GetBalance(), Nonce: message.GetNonce(), Height: chain.Height(message.GetHeight())}
+// EncodeAccountProof returns nil for the zero value.
+func EncodeAccountProof(accountProof api.AccountProof) *bulrushv1.AccountProof {
+	if accountProof.Encoded == nil {
+		return nil
+	}
+	return &bulrushv1.AccountProof{CommitHeight: uint64(accountProof.CommitHeight), Proof: accountProof.Encoded}
 }
 
 func decodePercent(percent uint32) chain.Percent {

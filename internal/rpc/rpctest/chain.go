@@ -4,7 +4,6 @@ package rpctest
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -43,8 +42,6 @@ type Chain struct {
 	validatorKeys []*keys.PrivateKey
 	// defaultExpiry is the expiry of SignTransfer.
 	defaultExpiry uint64
-	// genesisChunks is the only chunk of the genesis accounts.
-	genesisChunks [][]byte
 
 	mutex sync.Mutex
 	// changed is closed and replaced with each new block.
@@ -52,6 +49,7 @@ type Chain struct {
 	blocks    []*storedBlock
 	accounts  map[chain.PublicKey]*api.Account
 	positions map[chain.Hash]api.Position
+	state     provableState
 	// unsealedKeys holds the ordered transfers that no block has sealed.
 	unsealedKeys []transfer.Key
 	clockOffset  time.Duration
@@ -73,10 +71,11 @@ func DeriveKey(label string, index int) *keys.PrivateKey {
 }
 
 // NewChain returns a chain without blocks. Chains with different names have different validators.
-func NewChain(tb testing.TB, name string) *Chain { return NewChainWithFillers(tb, name, 0) }
+func NewChain(tb testing.TB, name string) *Chain {
+	return newChain(tb, name, chain.GetDefaultParameters())
+}
 
-// NewChainWithFillers is NewChain with fillerCount more genesis accounts, which have no keys.
-func NewChainWithFillers(tb testing.TB, name string, fillerCount int) *Chain {
+func newChain(tb testing.TB, name string, parameters chain.Parameters) *Chain {
 	c := &Chain{
 		changed: make(chan struct{}), accounts: map[chain.PublicKey]*api.Account{},
 		positions: map[chain.Hash]api.Position{}, defaultExpiry: uint64(time.Now().Unix()) + WindowSeconds/2,
@@ -90,19 +89,7 @@ func NewChainWithFillers(tb testing.TB, name string, fillerCount int) *Chain {
 	for index := range genesisAccountCount {
 		accounts = append(accounts, genesis.Account{Address: DeriveKey("account", index).GetPublicKey(), Balance: InitialBalance})
 	}
-	for index := range fillerCount {
-		filler := genesis.Account{Address: accounts[0].Address, Balance: InitialBalance}
-		binary.BigEndian.PutUint64(filler.Address[:], uint64(index))
-		accounts = append(accounts, filler)
-	}
-	for chunk := range slices.Chunk(accounts, genesis.ChunkAccountCount) {
-		var records []byte
-		for _, account := range chunk {
-			records = binary.BigEndian.AppendUint64(append(records, account.Address[:]...), account.Balance)
-		}
-		c.genesisChunks = append(c.genesisChunks, records)
-	}
-	parameters := chain.GetDefaultParameters()
+	c.state.addGenesisAccounts(accounts)
 	parameters.ExpiryWindowSeconds = WindowSeconds
 	summary, err := genesis.SummarizeAccounts(genesis.StreamAccounts(accounts))
 	if err == nil {
@@ -237,6 +224,12 @@ func (c *Chain) appendBlock(now chain.Timestamp, entries []api.Entry) {
 	commit := c.Network.BeginCommit(&previous, header)
 	commit.OutcomeRoot, commit.OutcomeCount = tree.GetRoot(), uint32(len(entries))
 	commit.SealEndTime, commit.SealRoot = seal.End.ExpiresAt, seal.GetRoot()
+	commit.StateRoot = c.addBlockToState(&commit, entries)
+	c.storeBlock(header, commit, entries, tree, seal)
+}
+
+// storeBlock requires the mutex.
+func (c *Chain) storeBlock(header *chain.Block, commit chain.Commit, entries []api.Entry, tree *transfer.Tree, seal *transfer.Seal) {
 	c.blocks = append(c.blocks, &storedBlock{
 		Block: api.Block{Commit: commit, Header: header.AppendHeader(nil), Threshold: Threshold, Entries: entries}, tree: tree, seal: seal,
 		getCertificate: sync.OnceValue(func() *chain.Certificate { return c.Certify(commit, ValidatorCount-1) }),

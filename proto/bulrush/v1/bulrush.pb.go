@@ -997,11 +997,16 @@ func (x *Entry) GetTransfer() *Transfer {
 
 // An entry with its position in the finalized order.
 type PositionedEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Path          []string               `protobuf:"bytes,4,rep,name=path,proto3" json:"path,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Entry       *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Height      uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Index       uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Path        []string               `protobuf:"bytes,4,rep,name=path,proto3" json:"path,omitempty"`
+	BlockTimeMs uint64                 `protobuf:"varint,5,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
+	// The fee that the sender has paid.
+	Fee uint64 `protobuf:"varint,6,opt,name=fee,proto3" json:"fee,omitempty"`
+	// Set, instead of entry, for the fees of a block in the treasury's history. index is then the number of the block's transfers.
+	CollectedFees uint64 `protobuf:"varint,7,opt,name=collected_fees,json=collectedFees,proto3" json:"collected_fees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1067,27 @@ func (x *PositionedEntry) GetPath() []string {
 		return x.Path
 	}
 	return nil
+}
+
+func (x *PositionedEntry) GetBlockTimeMs() uint64 {
+	if x != nil {
+		return x.BlockTimeMs
+	}
+	return 0
+}
+
+func (x *PositionedEntry) GetFee() uint64 {
+	if x != nil {
+		return x.Fee
+	}
+	return 0
+}
+
+func (x *PositionedEntry) GetCollectedFees() uint64 {
+	if x != nil {
+		return x.CollectedFees
+	}
+	return 0
 }
 
 type CommitChain struct {
@@ -1465,11 +1491,12 @@ func (x *GetExpiryProofsResponse) GetProofs() []*ExpiryProof {
 type GetAccountRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// Delays the read until the node's final height has risen twice. Set it to choose the nonce of a new payment:
-	// a node that is a round behind or cut off would return the nonce of the previous one.
+	// Delays the read until the node has every transfer that was final before the call.
 	WaitForNewBlocks bool `protobuf:"varint,2,opt,name=wait_for_new_blocks,json=waitForNewBlocks,proto3" json:"wait_for_new_blocks,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Requests proof.
+	WithProof     bool `protobuf:"varint,3,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAccountRequest) Reset() {
@@ -1516,15 +1543,28 @@ func (x *GetAccountRequest) GetWaitForNewBlocks() bool {
 	return false
 }
 
+func (x *GetAccountRequest) GetWithProof() bool {
+	if x != nil {
+		return x.WithProof
+	}
+	return false
+}
+
 type GetAccountResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Exists  bool                   `protobuf:"varint,1,opt,name=exists,proto3" json:"exists,omitempty"`
 	Balance uint64                 `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`
-	// The nonce of the account's next transfer.
-	Nonce  uint64 `protobuf:"varint,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The last block that the state reflects.
 	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// Set unless the node is catching up, halted or without a quorum. It is always set after wait_for_new_blocks.
-	IsCurrent     bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	IsCurrent bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// The part of balance that can pay amounts and fees.
+	SpendableBalance uint64 `protobuf:"varint,6,opt,name=spendable_balance,json=spendableBalance,proto3" json:"spendable_balance,omitempty"`
+	// The length of the account's history since the activation of rules version 2.
+	EntryCount  uint64 `protobuf:"varint,7,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	BlockTimeMs uint64 `protobuf:"varint,8,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
+	// Leads from the account to the state root of the commit at height.
+	Proof         []byte `protobuf:"bytes,9,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1573,13 +1613,6 @@ func (x *GetAccountResponse) GetBalance() uint64 {
 	return 0
 }
 
-func (x *GetAccountResponse) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
 func (x *GetAccountResponse) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
@@ -1594,6 +1627,194 @@ func (x *GetAccountResponse) GetIsCurrent() bool {
 	return false
 }
 
+func (x *GetAccountResponse) GetSpendableBalance() uint64 {
+	if x != nil {
+		return x.SpendableBalance
+	}
+	return 0
+}
+
+func (x *GetAccountResponse) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *GetAccountResponse) GetBlockTimeMs() uint64 {
+	if x != nil {
+		return x.BlockTimeMs
+	}
+	return 0
+}
+
+func (x *GetAccountResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+type GetAccountProofsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The call waits until this height is final. 0 selects the state at the activation of rules version 2, which has the last nonce.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccountProofsRequest) Reset() {
+	*x = GetAccountProofsRequest{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccountProofsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccountProofsRequest) ProtoMessage() {}
+
+func (x *GetAccountProofsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccountProofsRequest.ProtoReflect.Descriptor instead.
+func (*GetAccountProofsRequest) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetAccountProofsRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *GetAccountProofsRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type AccountProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The commit that the proof leads to. The state can be that of a lower height.
+	CommitHeight  uint64 `protobuf:"varint,1,opt,name=commit_height,json=commitHeight,proto3" json:"commit_height,omitempty"`
+	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountProof) Reset() {
+	*x = AccountProof{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountProof) ProtoMessage() {}
+
+func (x *AccountProof) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountProof.ProtoReflect.Descriptor instead.
+func (*AccountProof) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AccountProof) GetCommitHeight() uint64 {
+	if x != nil {
+		return x.CommitHeight
+	}
+	return 0
+}
+
+func (x *AccountProof) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+type GetAccountProofsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last provable state at or below the height, if there is one.
+	Earlier *AccountProof `protobuf:"bytes,1,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// The first provable state at or above the height.
+	Later         *AccountProof `protobuf:"bytes,2,opt,name=later,proto3" json:"later,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccountProofsResponse) Reset() {
+	*x = GetAccountProofsResponse{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccountProofsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccountProofsResponse) ProtoMessage() {}
+
+func (x *GetAccountProofsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccountProofsResponse.ProtoReflect.Descriptor instead.
+func (*GetAccountProofsResponse) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GetAccountProofsResponse) GetEarlier() *AccountProof {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+func (x *GetAccountProofsResponse) GetLater() *AccountProof {
+	if x != nil {
+		return x.Later
+	}
+	return nil
+}
+
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -1604,7 +1825,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1837,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1850,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{22}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Position) GetHeight() uint64 {
@@ -1651,15 +1872,17 @@ type ListAccountTransfersRequest struct {
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	From    *Position              `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// At most 1000; 0 selects 100.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	WithPath      bool   `protobuf:"varint,4,opt,name=with_path,json=withPath,proto3" json:"with_path,omitempty"`
+	Limit    uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	WithPath bool   `protobuf:"varint,4,opt,name=with_path,json=withPath,proto3" json:"with_path,omitempty"`
+	// Unless it is 0, the call waits until this height is final, and the last page ends with it.
+	ToHeight      uint64 `protobuf:"varint,5,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAccountTransfersRequest) Reset() {
 	*x = ListAccountTransfersRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1894,7 @@ func (x *ListAccountTransfersRequest) String() string {
 func (*ListAccountTransfersRequest) ProtoMessage() {}
 
 func (x *ListAccountTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1907,7 @@ func (x *ListAccountTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountTransfersRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{23}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListAccountTransfersRequest) GetAddress() string {
@@ -1715,6 +1938,13 @@ func (x *ListAccountTransfersRequest) GetWithPath() bool {
 	return false
 }
 
+func (x *ListAccountTransfersRequest) GetToHeight() uint64 {
+	if x != nil {
+		return x.ToHeight
+	}
+	return 0
+}
+
 type ListAccountTransfersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*PositionedEntry     `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -1730,7 +1960,7 @@ type ListAccountTransfersResponse struct {
 
 func (x *ListAccountTransfersResponse) Reset() {
 	*x = ListAccountTransfersResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1972,7 @@ func (x *ListAccountTransfersResponse) String() string {
 func (*ListAccountTransfersResponse) ProtoMessage() {}
 
 func (x *ListAccountTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1985,7 @@ func (x *ListAccountTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{24}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAccountTransfersResponse) GetEntries() []*PositionedEntry {
@@ -1797,14 +2027,17 @@ type Block struct {
 	Commit           []byte                 `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
 	Entries          []*Entry               `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The canonical block header, whose hash proves era, round and proposer.
-	Header        []byte `protobuf:"bytes,9,opt,name=header,proto3" json:"header,omitempty"`
+	Header      []byte `protobuf:"bytes,9,opt,name=header,proto3" json:"header,omitempty"`
+	BlockTimeMs uint64 `protobuf:"varint,10,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
+	// The fee that the sender of each transfer has paid.
+	Fee           uint64 `protobuf:"varint,11,opt,name=fee,proto3" json:"fee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +2049,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2062,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{25}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -1895,6 +2128,20 @@ func (x *Block) GetHeader() []byte {
 	return nil
 }
 
+func (x *Block) GetBlockTimeMs() uint64 {
+	if x != nil {
+		return x.BlockTimeMs
+	}
+	return 0
+}
+
+func (x *Block) GetFee() uint64 {
+	if x != nil {
+		return x.Fee
+	}
+	return 0
+}
+
 type BlockRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 selects 1, the first block.
@@ -1911,7 +2158,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2170,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2183,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{26}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BlockRange) GetFromHeight() uint64 {
@@ -1987,7 +2234,7 @@ type ReadBlocksRequest struct {
 
 func (x *ReadBlocksRequest) Reset() {
 	*x = ReadBlocksRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2246,7 @@ func (x *ReadBlocksRequest) String() string {
 func (*ReadBlocksRequest) ProtoMessage() {}
 
 func (x *ReadBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2259,7 @@ func (x *ReadBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ReadBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{27}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadBlocksRequest) GetRange() *BlockRange {
@@ -2051,7 +2298,7 @@ type ReadBlocksResponse struct {
 
 func (x *ReadBlocksResponse) Reset() {
 	*x = ReadBlocksResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2310,7 @@ func (x *ReadBlocksResponse) String() string {
 func (*ReadBlocksResponse) ProtoMessage() {}
 
 func (x *ReadBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2323,7 @@ func (x *ReadBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ReadBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{28}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadBlocksResponse) GetBlocks() []*Block {
@@ -2109,7 +2356,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2368,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2381,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{29}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StreamBlocksRequest) GetRange() *BlockRange {
@@ -2153,7 +2400,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2412,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2425,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{30}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StreamBlocksResponse) GetBlock() *Block {
@@ -2202,7 +2449,7 @@ type GetCommitChainRequest struct {
 
 func (x *GetCommitChainRequest) Reset() {
 	*x = GetCommitChainRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2461,7 @@ func (x *GetCommitChainRequest) String() string {
 func (*GetCommitChainRequest) ProtoMessage() {}
 
 func (x *GetCommitChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2474,7 @@ func (x *GetCommitChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitChainRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitChainRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{31}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetCommitChainRequest) GetHeight() uint64 {
@@ -2267,7 +2514,7 @@ type GetCommitChainResponse struct {
 
 func (x *GetCommitChainResponse) Reset() {
 	*x = GetCommitChainResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2526,7 @@ func (x *GetCommitChainResponse) String() string {
 func (*GetCommitChainResponse) ProtoMessage() {}
 
 func (x *GetCommitChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2539,7 @@ func (x *GetCommitChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitChainResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitChainResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{32}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetCommitChainResponse) GetCommitChain() *CommitChain {
@@ -2313,7 +2560,7 @@ type StreamCommitChainsRequest struct {
 
 func (x *StreamCommitChainsRequest) Reset() {
 	*x = StreamCommitChainsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2572,7 @@ func (x *StreamCommitChainsRequest) String() string {
 func (*StreamCommitChainsRequest) ProtoMessage() {}
 
 func (x *StreamCommitChainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2585,7 @@ func (x *StreamCommitChainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommitChainsRequest.ProtoReflect.Descriptor instead.
 func (*StreamCommitChainsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{33}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StreamCommitChainsRequest) GetFromHeight() uint64 {
@@ -2364,7 +2611,7 @@ type StreamCommitChainsResponse struct {
 
 func (x *StreamCommitChainsResponse) Reset() {
 	*x = StreamCommitChainsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2623,7 @@ func (x *StreamCommitChainsResponse) String() string {
 func (*StreamCommitChainsResponse) ProtoMessage() {}
 
 func (x *StreamCommitChainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2636,7 @@ func (x *StreamCommitChainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommitChainsResponse.ProtoReflect.Descriptor instead.
 func (*StreamCommitChainsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{34}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamCommitChainsResponse) GetCommitChain() *CommitChain {
@@ -2399,7 +2646,7 @@ func (x *StreamCommitChainsResponse) GetCommitChain() *CommitChain {
 	return nil
 }
 
-// The detail of an out_of_range error.
+// The detail of an out_of_range error, and of not_found from a node that lacks blocks.
 type Pruned struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	EarliestHeight uint64                 `protobuf:"varint,1,opt,name=earliest_height,json=earliestHeight,proto3" json:"earliest_height,omitempty"`
@@ -2409,7 +2656,7 @@ type Pruned struct {
 
 func (x *Pruned) Reset() {
 	*x = Pruned{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2668,7 @@ func (x *Pruned) String() string {
 func (*Pruned) ProtoMessage() {}
 
 func (x *Pruned) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2681,7 @@ func (x *Pruned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pruned.ProtoReflect.Descriptor instead.
 func (*Pruned) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{35}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Pruned) GetEarliestHeight() uint64 {
@@ -2452,7 +2699,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2711,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2724,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{36}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{39}
 }
 
 type CatchUpProgress struct {
@@ -2493,7 +2740,7 @@ type CatchUpProgress struct {
 
 func (x *CatchUpProgress) Reset() {
 	*x = CatchUpProgress{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2752,7 @@ func (x *CatchUpProgress) String() string {
 func (*CatchUpProgress) ProtoMessage() {}
 
 func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2765,7 @@ func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpProgress.ProtoReflect.Descriptor instead.
 func (*CatchUpProgress) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{37}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CatchUpProgress) GetPhase() string {
@@ -2595,7 +2842,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2854,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2867,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{38}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetStatusResponse) GetState() string {
@@ -2799,7 +3046,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +3058,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +3071,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{39}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{42}
 }
 
 type Peer struct {
@@ -2853,7 +3100,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3112,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3125,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{40}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Peer) GetPublicKey() string {
@@ -2988,7 +3235,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3247,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3260,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{41}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListPeersResponse) GetPeers() []*Peer {
@@ -3031,7 +3278,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3290,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3303,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{42}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
 }
 
 type Evidence struct {
@@ -3073,7 +3320,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3332,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3345,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Evidence) GetValidator() string {
@@ -3138,7 +3385,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3397,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3410,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -3181,7 +3428,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3440,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3453,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
 }
 
 type GetGenesisResponse struct {
@@ -3220,7 +3467,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3479,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3492,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetGenesisResponse) GetChainId() string {
@@ -3271,7 +3518,7 @@ type RequestFundsRequest struct {
 
 func (x *RequestFundsRequest) Reset() {
 	*x = RequestFundsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3530,7 @@ func (x *RequestFundsRequest) String() string {
 func (*RequestFundsRequest) ProtoMessage() {}
 
 func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3543,7 @@ func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsRequest.ProtoReflect.Descriptor instead.
 func (*RequestFundsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RequestFundsRequest) GetAddress() string {
@@ -3316,7 +3563,7 @@ type RequestFundsResponse struct {
 
 func (x *RequestFundsResponse) Reset() {
 	*x = RequestFundsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3575,7 @@ func (x *RequestFundsResponse) String() string {
 func (*RequestFundsResponse) ProtoMessage() {}
 
 func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3588,7 @@ func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsResponse.ProtoReflect.Descriptor instead.
 func (*RequestFundsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RequestFundsResponse) GetTransfer() *Transfer {
@@ -3369,7 +3616,7 @@ type ReadRecordsRequest struct {
 
 func (x *ReadRecordsRequest) Reset() {
 	*x = ReadRecordsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3628,7 @@ func (x *ReadRecordsRequest) String() string {
 func (*ReadRecordsRequest) ProtoMessage() {}
 
 func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3641,7 @@ func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{49}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReadRecordsRequest) GetLastHeight() uint64 {
@@ -3423,7 +3670,7 @@ type ReadRecordsResponse struct {
 
 func (x *ReadRecordsResponse) Reset() {
 	*x = ReadRecordsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3682,7 @@ func (x *ReadRecordsResponse) String() string {
 func (*ReadRecordsResponse) ProtoMessage() {}
 
 func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3695,7 @@ func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{50}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReadRecordsResponse) GetRecords() [][]byte {
@@ -3461,131 +3708,6 @@ func (x *ReadRecordsResponse) GetRecords() [][]byte {
 func (x *ReadRecordsResponse) GetCertificate() []byte {
 	if x != nil {
 		return x.Certificate
-	}
-	return nil
-}
-
-type ReadStateRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The snapshot_height of a recent commit. 0 selects the genesis accounts, which have no manifest.
-	SnapshotHeight uint64 `protobuf:"varint,1,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
-	// If set, the response has manifest and account_index instead of chunk.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	ChunkIndex    uint32 `protobuf:"varint,3,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadStateRequest) Reset() {
-	*x = ReadStateRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadStateRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadStateRequest) ProtoMessage() {}
-
-func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadStateRequest.ProtoReflect.Descriptor instead.
-func (*ReadStateRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{51}
-}
-
-func (x *ReadStateRequest) GetSnapshotHeight() uint64 {
-	if x != nil {
-		return x.SnapshotHeight
-	}
-	return 0
-}
-
-func (x *ReadStateRequest) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *ReadStateRequest) GetChunkIndex() uint32 {
-	if x != nil {
-		return x.ChunkIndex
-	}
-	return 0
-}
-
-type ReadStateResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its hash is the commit's snapshot_root.
-	Manifest []byte `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// The position of the address in the account table, unless it has no account.
-	AccountIndex *uint32 `protobuf:"varint,2,opt,name=account_index,json=accountIndex,proto3,oneof" json:"account_index,omitempty"`
-	// Up to 512 KiB of the snapshot, or up to 8192 records of the genesis accounts file.
-	Chunk         []byte `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadStateResponse) Reset() {
-	*x = ReadStateResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadStateResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadStateResponse) ProtoMessage() {}
-
-func (x *ReadStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadStateResponse.ProtoReflect.Descriptor instead.
-func (*ReadStateResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{52}
-}
-
-func (x *ReadStateResponse) GetManifest() []byte {
-	if x != nil {
-		return x.Manifest
-	}
-	return nil
-}
-
-func (x *ReadStateResponse) GetAccountIndex() uint32 {
-	if x != nil && x.AccountIndex != nil {
-		return *x.AccountIndex
-	}
-	return 0
-}
-
-func (x *ReadStateResponse) GetChunk() []byte {
-	if x != nil {
-		return x.Chunk
 	}
 	return nil
 }
@@ -3681,12 +3803,15 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x120\n" +
-	"\btransfer\x18\x03 \x01(\v2\x14.bulrush.v1.TransferR\btransfer\"|\n" +
+	"\btransfer\x18\x03 \x01(\v2\x14.bulrush.v1.TransferR\btransfer\"\xd9\x01\n" +
 	"\x0fPositionedEntry\x12'\n" +
 	"\x05entry\x18\x01 \x01(\v2\x11.bulrush.v1.EntryR\x05entry\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x12\n" +
-	"\x04path\x18\x04 \x03(\tR\x04path\"l\n" +
+	"\x04path\x18\x04 \x03(\tR\x04path\x12\"\n" +
+	"\rblock_time_ms\x18\x05 \x01(\x04R\vblockTimeMs\x12\x10\n" +
+	"\x03fee\x18\x06 \x01(\x04R\x03fee\x12%\n" +
+	"\x0ecollected_fees\x18\a \x01(\x04R\rcollectedFees\"l\n" +
 	"\vCommitChain\x12\x18\n" +
 	"\acommits\x18\x01 \x03(\fR\acommits\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12!\n" +
@@ -3713,30 +3838,46 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\aabsence\x18\x02 \x01(\fR\aabsence\"J\n" +
 	"\x17GetExpiryProofsResponse\x12/\n" +
-	"\x06proofs\x18\x01 \x03(\v2\x17.bulrush.v1.ExpiryProofR\x06proofs\"\\\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x17.bulrush.v1.ExpiryProofR\x06proofs\"{\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
-	"\x13wait_for_new_blocks\x18\x02 \x01(\bR\x10waitForNewBlocks\"\x93\x01\n" +
+	"\x13wait_for_new_blocks\x18\x02 \x01(\bR\x10waitForNewBlocks\x12\x1d\n" +
+	"\n" +
+	"with_proof\x18\x03 \x01(\bR\twithProof\"\x92\x02\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
-	"\abalance\x18\x02 \x01(\x04R\abalance\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\x12\x16\n" +
+	"\abalance\x18\x02 \x01(\x04R\abalance\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x05 \x01(\bR\tisCurrent\"8\n" +
+	"is_current\x18\x05 \x01(\bR\tisCurrent\x12+\n" +
+	"\x11spendable_balance\x18\x06 \x01(\x04R\x10spendableBalance\x12\x1f\n" +
+	"\ventry_count\x18\a \x01(\x04R\n" +
+	"entryCount\x12\"\n" +
+	"\rblock_time_ms\x18\b \x01(\x04R\vblockTimeMs\x12\x14\n" +
+	"\x05proof\x18\t \x01(\fR\x05proofJ\x04\b\x03\x10\x04R\x05nonce\"K\n" +
+	"\x17GetAccountProofsRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"I\n" +
+	"\fAccountProof\x12#\n" +
+	"\rcommit_height\x18\x01 \x01(\x04R\fcommitHeight\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"~\n" +
+	"\x18GetAccountProofsResponse\x122\n" +
+	"\aearlier\x18\x01 \x01(\v2\x18.bulrush.v1.AccountProofR\aearlier\x12.\n" +
+	"\x05later\x18\x02 \x01(\v2\x18.bulrush.v1.AccountProofR\x05later\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\x94\x01\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xb1\x01\n" +
 	"\x1bListAccountTransfersRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12(\n" +
 	"\x04from\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
-	"\twith_path\x18\x04 \x01(\bR\bwithPath\"\xbd\x01\n" +
+	"\twith_path\x18\x04 \x01(\bR\bwithPath\x12\x1b\n" +
+	"\tto_height\x18\x05 \x01(\x04R\btoHeight\"\xbd\x01\n" +
 	"\x1cListAccountTransfersResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.bulrush.v1.PositionedEntryR\aentries\x12(\n" +
 	"\x04next\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04next\x12!\n" +
 	"\ffinal_height\x18\x03 \x01(\x04R\vfinalHeight\x12\x19\n" +
-	"\bis_stale\x18\x04 \x01(\bR\aisStale\"\x81\x02\n" +
+	"\bis_stale\x18\x04 \x01(\bR\aisStale\"\xb7\x02\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x10\n" +
@@ -3746,7 +3887,10 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x11threshold_percent\x18\x06 \x01(\rR\x10thresholdPercent\x12\x16\n" +
 	"\x06commit\x18\a \x01(\fR\x06commit\x12+\n" +
 	"\aentries\x18\b \x03(\v2\x11.bulrush.v1.EntryR\aentries\x12\x16\n" +
-	"\x06header\x18\t \x01(\fR\x06header\"\xc1\x01\n" +
+	"\x06header\x18\t \x01(\fR\x06header\x12\"\n" +
+	"\rblock_time_ms\x18\n" +
+	" \x01(\x04R\vblockTimeMs\x12\x10\n" +
+	"\x03fee\x18\v \x01(\x04R\x03fee\"\xc1\x01\n" +
 	"\n" +
 	"BlockRange\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
@@ -3863,17 +4007,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\"Q\n" +
 	"\x13ReadRecordsResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"v\n" +
-	"\x10ReadStateRequest\x12'\n" +
-	"\x0fsnapshot_height\x18\x01 \x01(\x04R\x0esnapshotHeight\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
-	"\vchunk_index\x18\x03 \x01(\rR\n" +
-	"chunkIndex\"\x81\x01\n" +
-	"\x11ReadStateResponse\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12(\n" +
-	"\raccount_index\x18\x02 \x01(\rH\x00R\faccountIndex\x88\x01\x01\x12\x14\n" +
-	"\x05chunk\x18\x03 \x01(\fR\x05chunkB\x10\n" +
-	"\x0e_account_index2\xa1\r\n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\xb6\r\n" +
 	"\x0eBulrushService\x12l\n" +
 	"\x15GetTransferParameters\x12(.bulrush.v1.GetTransferParametersRequest\x1a).bulrush.v1.GetTransferParametersResponse\x12?\n" +
 	"\x06Submit\x12\x19.bulrush.v1.SubmitRequest\x1a\x1a.bulrush.v1.SubmitResponse\x12U\n" +
@@ -3883,11 +4017,11 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\bGetProof\x12\x1b.bulrush.v1.GetProofRequest\x1a\x1c.bulrush.v1.GetProofResponse\x12Z\n" +
 	"\x0fGetExpiryProofs\x12\".bulrush.v1.GetExpiryProofsRequest\x1a#.bulrush.v1.GetExpiryProofsResponse\x12K\n" +
 	"\n" +
-	"GetAccount\x12\x1d.bulrush.v1.GetAccountRequest\x1a\x1e.bulrush.v1.GetAccountResponse\x12i\n" +
+	"GetAccount\x12\x1d.bulrush.v1.GetAccountRequest\x1a\x1e.bulrush.v1.GetAccountResponse\x12]\n" +
+	"\x10GetAccountProofs\x12#.bulrush.v1.GetAccountProofsRequest\x1a$.bulrush.v1.GetAccountProofsResponse\x12i\n" +
 	"\x14ListAccountTransfers\x12'.bulrush.v1.ListAccountTransfersRequest\x1a(.bulrush.v1.ListAccountTransfersResponse\x12K\n" +
 	"\n" +
-	"ReadBlocks\x12\x1d.bulrush.v1.ReadBlocksRequest\x1a\x1e.bulrush.v1.ReadBlocksResponse\x12H\n" +
-	"\tReadState\x12\x1c.bulrush.v1.ReadStateRequest\x1a\x1d.bulrush.v1.ReadStateResponse\x12S\n" +
+	"ReadBlocks\x12\x1d.bulrush.v1.ReadBlocksRequest\x1a\x1e.bulrush.v1.ReadBlocksResponse\x12S\n" +
 	"\fStreamBlocks\x12\x1f.bulrush.v1.StreamBlocksRequest\x1a .bulrush.v1.StreamBlocksResponse0\x01\x12N\n" +
 	"\vReadRecords\x12\x1e.bulrush.v1.ReadRecordsRequest\x1a\x1f.bulrush.v1.ReadRecordsResponse\x12W\n" +
 	"\x0eGetCommitChain\x12!.bulrush.v1.GetCommitChainRequest\x1a\".bulrush.v1.GetCommitChainResponse\x12e\n" +
@@ -3911,7 +4045,7 @@ func file_bulrush_v1_bulrush_proto_rawDescGZIP() []byte {
 	return file_bulrush_v1_bulrush_proto_rawDescData
 }
 
-var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*Transfer)(nil),                      // 0: bulrush.v1.Transfer
 	(*GetTransferParametersRequest)(nil),  // 1: bulrush.v1.GetTransferParametersRequest
@@ -3935,37 +4069,38 @@ var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*GetExpiryProofsResponse)(nil),       // 19: bulrush.v1.GetExpiryProofsResponse
 	(*GetAccountRequest)(nil),             // 20: bulrush.v1.GetAccountRequest
 	(*GetAccountResponse)(nil),            // 21: bulrush.v1.GetAccountResponse
-	(*Position)(nil),                      // 22: bulrush.v1.Position
-	(*ListAccountTransfersRequest)(nil),   // 23: bulrush.v1.ListAccountTransfersRequest
-	(*ListAccountTransfersResponse)(nil),  // 24: bulrush.v1.ListAccountTransfersResponse
-	(*Block)(nil),                         // 25: bulrush.v1.Block
-	(*BlockRange)(nil),                    // 26: bulrush.v1.BlockRange
-	(*ReadBlocksRequest)(nil),             // 27: bulrush.v1.ReadBlocksRequest
-	(*ReadBlocksResponse)(nil),            // 28: bulrush.v1.ReadBlocksResponse
-	(*StreamBlocksRequest)(nil),           // 29: bulrush.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),          // 30: bulrush.v1.StreamBlocksResponse
-	(*GetCommitChainRequest)(nil),         // 31: bulrush.v1.GetCommitChainRequest
-	(*GetCommitChainResponse)(nil),        // 32: bulrush.v1.GetCommitChainResponse
-	(*StreamCommitChainsRequest)(nil),     // 33: bulrush.v1.StreamCommitChainsRequest
-	(*StreamCommitChainsResponse)(nil),    // 34: bulrush.v1.StreamCommitChainsResponse
-	(*Pruned)(nil),                        // 35: bulrush.v1.Pruned
-	(*GetStatusRequest)(nil),              // 36: bulrush.v1.GetStatusRequest
-	(*CatchUpProgress)(nil),               // 37: bulrush.v1.CatchUpProgress
-	(*GetStatusResponse)(nil),             // 38: bulrush.v1.GetStatusResponse
-	(*ListPeersRequest)(nil),              // 39: bulrush.v1.ListPeersRequest
-	(*Peer)(nil),                          // 40: bulrush.v1.Peer
-	(*ListPeersResponse)(nil),             // 41: bulrush.v1.ListPeersResponse
-	(*ListEvidenceRequest)(nil),           // 42: bulrush.v1.ListEvidenceRequest
-	(*Evidence)(nil),                      // 43: bulrush.v1.Evidence
-	(*ListEvidenceResponse)(nil),          // 44: bulrush.v1.ListEvidenceResponse
-	(*GetGenesisRequest)(nil),             // 45: bulrush.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),            // 46: bulrush.v1.GetGenesisResponse
-	(*RequestFundsRequest)(nil),           // 47: bulrush.v1.RequestFundsRequest
-	(*RequestFundsResponse)(nil),          // 48: bulrush.v1.RequestFundsResponse
-	(*ReadRecordsRequest)(nil),            // 49: bulrush.v1.ReadRecordsRequest
-	(*ReadRecordsResponse)(nil),           // 50: bulrush.v1.ReadRecordsResponse
-	(*ReadStateRequest)(nil),              // 51: bulrush.v1.ReadStateRequest
-	(*ReadStateResponse)(nil),             // 52: bulrush.v1.ReadStateResponse
+	(*GetAccountProofsRequest)(nil),       // 22: bulrush.v1.GetAccountProofsRequest
+	(*AccountProof)(nil),                  // 23: bulrush.v1.AccountProof
+	(*GetAccountProofsResponse)(nil),      // 24: bulrush.v1.GetAccountProofsResponse
+	(*Position)(nil),                      // 25: bulrush.v1.Position
+	(*ListAccountTransfersRequest)(nil),   // 26: bulrush.v1.ListAccountTransfersRequest
+	(*ListAccountTransfersResponse)(nil),  // 27: bulrush.v1.ListAccountTransfersResponse
+	(*Block)(nil),                         // 28: bulrush.v1.Block
+	(*BlockRange)(nil),                    // 29: bulrush.v1.BlockRange
+	(*ReadBlocksRequest)(nil),             // 30: bulrush.v1.ReadBlocksRequest
+	(*ReadBlocksResponse)(nil),            // 31: bulrush.v1.ReadBlocksResponse
+	(*StreamBlocksRequest)(nil),           // 32: bulrush.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),          // 33: bulrush.v1.StreamBlocksResponse
+	(*GetCommitChainRequest)(nil),         // 34: bulrush.v1.GetCommitChainRequest
+	(*GetCommitChainResponse)(nil),        // 35: bulrush.v1.GetCommitChainResponse
+	(*StreamCommitChainsRequest)(nil),     // 36: bulrush.v1.StreamCommitChainsRequest
+	(*StreamCommitChainsResponse)(nil),    // 37: bulrush.v1.StreamCommitChainsResponse
+	(*Pruned)(nil),                        // 38: bulrush.v1.Pruned
+	(*GetStatusRequest)(nil),              // 39: bulrush.v1.GetStatusRequest
+	(*CatchUpProgress)(nil),               // 40: bulrush.v1.CatchUpProgress
+	(*GetStatusResponse)(nil),             // 41: bulrush.v1.GetStatusResponse
+	(*ListPeersRequest)(nil),              // 42: bulrush.v1.ListPeersRequest
+	(*Peer)(nil),                          // 43: bulrush.v1.Peer
+	(*ListPeersResponse)(nil),             // 44: bulrush.v1.ListPeersResponse
+	(*ListEvidenceRequest)(nil),           // 45: bulrush.v1.ListEvidenceRequest
+	(*Evidence)(nil),                      // 46: bulrush.v1.Evidence
+	(*ListEvidenceResponse)(nil),          // 47: bulrush.v1.ListEvidenceResponse
+	(*GetGenesisRequest)(nil),             // 48: bulrush.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),            // 49: bulrush.v1.GetGenesisResponse
+	(*RequestFundsRequest)(nil),           // 50: bulrush.v1.RequestFundsRequest
+	(*RequestFundsResponse)(nil),          // 51: bulrush.v1.RequestFundsResponse
+	(*ReadRecordsRequest)(nil),            // 52: bulrush.v1.ReadRecordsRequest
+	(*ReadRecordsResponse)(nil),           // 53: bulrush.v1.ReadRecordsResponse
 }
 var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	13, // 0: bulrush.v1.GetTransferParametersResponse.commit_chain:type_name -> bulrush.v1.CommitChain
@@ -3980,66 +4115,68 @@ var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	13, // 9: bulrush.v1.GetProofResponse.commit_chain:type_name -> bulrush.v1.CommitChain
 	16, // 10: bulrush.v1.GetExpiryProofsRequest.transfers:type_name -> bulrush.v1.ExpiryQuery
 	18, // 11: bulrush.v1.GetExpiryProofsResponse.proofs:type_name -> bulrush.v1.ExpiryProof
-	22, // 12: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
-	12, // 13: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
-	22, // 14: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
-	11, // 15: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
-	26, // 16: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	25, // 17: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
-	26, // 18: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	25, // 19: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
-	13, // 20: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	13, // 21: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	37, // 22: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
-	40, // 23: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
-	43, // 24: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
-	0,  // 25: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
-	3,  // 26: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
-	1,  // 27: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
-	4,  // 28: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
-	6,  // 29: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
-	6,  // 30: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
-	9,  // 31: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
-	14, // 32: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
-	17, // 33: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
-	20, // 34: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
-	23, // 35: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
-	27, // 36: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
-	51, // 37: bulrush.v1.BulrushService.ReadState:input_type -> bulrush.v1.ReadStateRequest
-	29, // 38: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	49, // 39: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
-	31, // 40: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	33, // 41: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	36, // 42: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	39, // 43: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	42, // 44: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	45, // 45: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	47, // 46: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	2,  // 47: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
-	5,  // 48: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	8,  // 49: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	8,  // 50: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
-	10, // 51: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	15, // 52: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	19, // 53: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
-	21, // 54: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	24, // 55: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	28, // 56: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	52, // 57: bulrush.v1.BulrushService.ReadState:output_type -> bulrush.v1.ReadStateResponse
-	30, // 58: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	50, // 59: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
-	32, // 60: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	34, // 61: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	38, // 62: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	41, // 63: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	44, // 64: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	46, // 65: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	48, // 66: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	47, // [47:67] is the sub-list for method output_type
-	27, // [27:47] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 12: bulrush.v1.GetAccountProofsResponse.earlier:type_name -> bulrush.v1.AccountProof
+	23, // 13: bulrush.v1.GetAccountProofsResponse.later:type_name -> bulrush.v1.AccountProof
+	25, // 14: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
+	12, // 15: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
+	25, // 16: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
+	11, // 17: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
+	29, // 18: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	28, // 19: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
+	29, // 20: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	28, // 21: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
+	13, // 22: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	13, // 23: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	40, // 24: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
+	43, // 25: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
+	46, // 26: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
+	0,  // 27: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
+	3,  // 28: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
+	1,  // 29: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
+	4,  // 30: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
+	6,  // 31: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
+	6,  // 32: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
+	9,  // 33: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
+	14, // 34: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
+	17, // 35: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
+	20, // 36: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
+	22, // 37: bulrush.v1.BulrushService.GetAccountProofs:input_type -> bulrush.v1.GetAccountProofsRequest
+	26, // 38: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
+	30, // 39: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
+	32, // 40: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
+	52, // 41: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
+	34, // 42: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	36, // 43: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	39, // 44: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	42, // 45: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	45, // 46: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	48, // 47: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	50, // 48: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	2,  // 49: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
+	5,  // 50: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	8,  // 51: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	8,  // 52: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
+	10, // 53: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	15, // 54: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	19, // 55: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
+	21, // 56: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	24, // 57: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
+	27, // 58: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	31, // 59: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	33, // 60: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	53, // 61: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
+	35, // 62: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	37, // 63: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	41, // 64: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	44, // 65: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	47, // 66: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	49, // 67: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	51, // 68: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	49, // [49:69] is the sub-list for method output_type
+	29, // [29:49] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_bulrush_v1_bulrush_proto_init() }
@@ -4049,14 +4186,13 @@ func file_bulrush_v1_bulrush_proto_init() {
 	}
 	file_bulrush_v1_bulrush_proto_msgTypes[0].OneofWrappers = []any{}
 	file_bulrush_v1_bulrush_proto_msgTypes[8].OneofWrappers = []any{}
-	file_bulrush_v1_bulrush_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulrush_v1_bulrush_proto_rawDesc), len(file_bulrush_v1_bulrush_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -59,15 +59,15 @@ const (
 	// BulrushServiceGetAccountProcedure is the fully-qualified name of the BulrushService's GetAccount
 	// RPC.
 	BulrushServiceGetAccountProcedure = "/bulrush.v1.BulrushService/GetAccount"
+	// BulrushServiceGetAccountProofsProcedure is the fully-qualified name of the BulrushService's
+	// GetAccountProofs RPC.
+	BulrushServiceGetAccountProofsProcedure = "/bulrush.v1.BulrushService/GetAccountProofs"
 	// BulrushServiceListAccountTransfersProcedure is the fully-qualified name of the BulrushService's
 	// ListAccountTransfers RPC.
 	BulrushServiceListAccountTransfersProcedure = "/bulrush.v1.BulrushService/ListAccountTransfers"
 	// BulrushServiceReadBlocksProcedure is the fully-qualified name of the BulrushService's ReadBlocks
 	// RPC.
 	BulrushServiceReadBlocksProcedure = "/bulrush.v1.BulrushService/ReadBlocks"
-	// BulrushServiceReadStateProcedure is the fully-qualified name of the BulrushService's ReadState
-	// RPC.
-	BulrushServiceReadStateProcedure = "/bulrush.v1.BulrushService/ReadState"
 	// BulrushServiceStreamBlocksProcedure is the fully-qualified name of the BulrushService's
 	// StreamBlocks RPC.
 	BulrushServiceStreamBlocksProcedure = "/bulrush.v1.BulrushService/StreamBlocks"
@@ -115,12 +115,12 @@ type BulrushServiceClient interface {
 	GetExpiryProofs(context.Context, *connect.Request[v1.GetExpiryProofsRequest]) (*connect.Response[v1.GetExpiryProofsResponse], error)
 	// Returns the balance of an account.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
+	// Returns proofs of the states of an account that enclose a height. Archive nodes only, except for height 0.
+	GetAccountProofs(context.Context, *connect.Request[v1.GetAccountProofsRequest]) (*connect.Response[v1.GetAccountProofsResponse], error)
 	// Lists the transfers of an account, oldest first. Archive nodes only.
 	ListAccountTransfers(context.Context, *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error)
 	// Returns one page of finalized blocks.
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
-	// Returns a part of a ledger snapshot or of the genesis accounts, from which a client proves a balance.
-	ReadState(context.Context, *connect.Request[v1.ReadStateRequest]) (*connect.Response[v1.ReadStateResponse], error)
 	// Streams finalized blocks in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest]) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
 	// Returns stored blocks in their canonical encoding, to fill the gaps of another archive. Archive nodes only.
@@ -200,6 +200,12 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(bulrushServiceMethods.ByName("GetAccount")),
 			connect.WithClientOptions(opts...),
 		),
+		getAccountProofs: connect.NewClient[v1.GetAccountProofsRequest, v1.GetAccountProofsResponse](
+			httpClient,
+			baseURL+BulrushServiceGetAccountProofsProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("GetAccountProofs")),
+			connect.WithClientOptions(opts...),
+		),
 		listAccountTransfers: connect.NewClient[v1.ListAccountTransfersRequest, v1.ListAccountTransfersResponse](
 			httpClient,
 			baseURL+BulrushServiceListAccountTransfersProcedure,
@@ -210,12 +216,6 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+BulrushServiceReadBlocksProcedure,
 			connect.WithSchema(bulrushServiceMethods.ByName("ReadBlocks")),
-			connect.WithClientOptions(opts...),
-		),
-		readState: connect.NewClient[v1.ReadStateRequest, v1.ReadStateResponse](
-			httpClient,
-			baseURL+BulrushServiceReadStateProcedure,
-			connect.WithSchema(bulrushServiceMethods.ByName("ReadState")),
 			connect.WithClientOptions(opts...),
 		),
 		streamBlocks: connect.NewClient[v1.StreamBlocksRequest, v1.StreamBlocksResponse](
@@ -285,9 +285,9 @@ type bulrushServiceClient struct {
 	getProof              *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
 	getExpiryProofs       *connect.Client[v1.GetExpiryProofsRequest, v1.GetExpiryProofsResponse]
 	getAccount            *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
+	getAccountProofs      *connect.Client[v1.GetAccountProofsRequest, v1.GetAccountProofsResponse]
 	listAccountTransfers  *connect.Client[v1.ListAccountTransfersRequest, v1.ListAccountTransfersResponse]
 	readBlocks            *connect.Client[v1.ReadBlocksRequest, v1.ReadBlocksResponse]
-	readState             *connect.Client[v1.ReadStateRequest, v1.ReadStateResponse]
 	streamBlocks          *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
 	readRecords           *connect.Client[v1.ReadRecordsRequest, v1.ReadRecordsResponse]
 	getCommitChain        *connect.Client[v1.GetCommitChainRequest, v1.GetCommitChainResponse]
@@ -339,6 +339,11 @@ func (c *bulrushServiceClient) GetAccount(ctx context.Context, req *connect.Requ
 	return c.getAccount.CallUnary(ctx, req)
 }
 
+// GetAccountProofs calls bulrush.v1.BulrushService.GetAccountProofs.
+func (c *bulrushServiceClient) GetAccountProofs(ctx context.Context, req *connect.Request[v1.GetAccountProofsRequest]) (*connect.Response[v1.GetAccountProofsResponse], error) {
+	return c.getAccountProofs.CallUnary(ctx, req)
+}
+
 // ListAccountTransfers calls bulrush.v1.BulrushService.ListAccountTransfers.
 func (c *bulrushServiceClient) ListAccountTransfers(ctx context.Context, req *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error) {
 	return c.listAccountTransfers.CallUnary(ctx, req)
@@ -347,11 +352,6 @@ func (c *bulrushServiceClient) ListAccountTransfers(ctx context.Context, req *co
 // ReadBlocks calls bulrush.v1.BulrushService.ReadBlocks.
 func (c *bulrushServiceClient) ReadBlocks(ctx context.Context, req *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error) {
 	return c.readBlocks.CallUnary(ctx, req)
-}
-
-// ReadState calls bulrush.v1.BulrushService.ReadState.
-func (c *bulrushServiceClient) ReadState(ctx context.Context, req *connect.Request[v1.ReadStateRequest]) (*connect.Response[v1.ReadStateResponse], error) {
-	return c.readState.CallUnary(ctx, req)
 }
 
 // StreamBlocks calls bulrush.v1.BulrushService.StreamBlocks.
@@ -417,12 +417,12 @@ type BulrushServiceHandler interface {
 	GetExpiryProofs(context.Context, *connect.Request[v1.GetExpiryProofsRequest]) (*connect.Response[v1.GetExpiryProofsResponse], error)
 	// Returns the balance of an account.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
+	// Returns proofs of the states of an account that enclose a height. Archive nodes only, except for height 0.
+	GetAccountProofs(context.Context, *connect.Request[v1.GetAccountProofsRequest]) (*connect.Response[v1.GetAccountProofsResponse], error)
 	// Lists the transfers of an account, oldest first. Archive nodes only.
 	ListAccountTransfers(context.Context, *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error)
 	// Returns one page of finalized blocks.
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
-	// Returns a part of a ledger snapshot or of the genesis accounts, from which a client proves a balance.
-	ReadState(context.Context, *connect.Request[v1.ReadStateRequest]) (*connect.Response[v1.ReadStateResponse], error)
 	// Streams finalized blocks in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error
 	// Returns stored blocks in their canonical encoding, to fill the gaps of another archive. Archive nodes only.
@@ -498,6 +498,12 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		connect.WithSchema(bulrushServiceMethods.ByName("GetAccount")),
 		connect.WithHandlerOptions(opts...),
 	)
+	bulrushServiceGetAccountProofsHandler := connect.NewUnaryHandler(
+		BulrushServiceGetAccountProofsProcedure,
+		svc.GetAccountProofs,
+		connect.WithSchema(bulrushServiceMethods.ByName("GetAccountProofs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	bulrushServiceListAccountTransfersHandler := connect.NewUnaryHandler(
 		BulrushServiceListAccountTransfersProcedure,
 		svc.ListAccountTransfers,
@@ -508,12 +514,6 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		BulrushServiceReadBlocksProcedure,
 		svc.ReadBlocks,
 		connect.WithSchema(bulrushServiceMethods.ByName("ReadBlocks")),
-		connect.WithHandlerOptions(opts...),
-	)
-	bulrushServiceReadStateHandler := connect.NewUnaryHandler(
-		BulrushServiceReadStateProcedure,
-		svc.ReadState,
-		connect.WithSchema(bulrushServiceMethods.ByName("ReadState")),
 		connect.WithHandlerOptions(opts...),
 	)
 	bulrushServiceStreamBlocksHandler := connect.NewServerStreamHandler(
@@ -588,12 +588,12 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 			bulrushServiceGetExpiryProofsHandler.ServeHTTP(w, r)
 		case BulrushServiceGetAccountProcedure:
 			bulrushServiceGetAccountHandler.ServeHTTP(w, r)
+		case BulrushServiceGetAccountProofsProcedure:
+			bulrushServiceGetAccountProofsHandler.ServeHTTP(w, r)
 		case BulrushServiceListAccountTransfersProcedure:
 			bulrushServiceListAccountTransfersHandler.ServeHTTP(w, r)
 		case BulrushServiceReadBlocksProcedure:
 			bulrushServiceReadBlocksHandler.ServeHTTP(w, r)
-		case BulrushServiceReadStateProcedure:
-			bulrushServiceReadStateHandler.ServeHTTP(w, r)
 		case BulrushServiceStreamBlocksProcedure:
 			bulrushServiceStreamBlocksHandler.ServeHTTP(w, r)
 		case BulrushServiceReadRecordsProcedure:
@@ -653,16 +653,16 @@ func (UnimplementedBulrushServiceHandler) GetAccount(context.Context, *connect.R
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.GetAccount is not implemented"))
 }
 
+func (UnimplementedBulrushServiceHandler) GetAccountProofs(context.Context, *connect.Request[v1.GetAccountProofsRequest]) (*connect.Response[v1.GetAccountProofsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.GetAccountProofs is not implemented"))
+}
+
 func (UnimplementedBulrushServiceHandler) ListAccountTransfers(context.Context, *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.ListAccountTransfers is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.ReadBlocks is not implemented"))
-}
-
-func (UnimplementedBulrushServiceHandler) ReadState(context.Context, *connect.Request[v1.ReadStateRequest]) (*connect.Response[v1.ReadStateResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.ReadState is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error {

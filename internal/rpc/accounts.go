@@ -1,0 +1,83 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulrushv1.GetAccountRequest]) (*connect.Response[bulrushv1.GetAccountResponse], error) {
+	address, _, err := convert.ParseAddress(s.network.ChainID, request.Msg.GetAddress(), "address")
+	if err := checkArguments(err); err != nil {
+		return nil, err
+	}
+	if request.Msg.GetWaitForNewBlocks() {
+		if err := s.backend.WaitForNewBlocks(ctx); err != nil {
+			return nil, convert.EncodeError(err)
+		}
+	}
+	var account api.Account
+	var encodedProof []byte
+	if request.Msg.GetWithProof() {
+		account, encodedProof, err = s.proveAccount(ctx, address)
+	} else {
+		account, err = s.backend.GetAccount(ctx, address)
+	}
+	if err != nil {
+		return nil, convert.EncodeError(err)
+	}
+	response := convert.EncodeAccount(account)
+	response.Proof, response.IsCurrent = encodedProof, request.Msg.GetWaitForNewBlocks() || s.isCurrent(chain.NetworkThreshold)
+	return connect.NewResponse(response), nil
+}
+
+// proveAccount takes the state from the proof, so that both are of one height.
+func (s *service) proveAccount(ctx context.Context, address chain.PublicKey) (api.Account, []byte, error) {
+	accountProof, err := s.backend.ProveAccount(ctx, address)
+	if err != nil {
+		return api.Account{}, nil, err
+	}
+	block, err := s.backend.ReadBlockHeader(ctx, accountProof.CommitHeight, 1)
+	if err != nil {
+		return api.Account{}, nil, err
+	}
+	state, err := accountproof.Verify(&block.Commit, address, accountProof.Encoded)
+	return proof.SummarizeAccount(s.network, address, &state), accountProof.Encoded, err
+}
+
+func (s *service) GetAccountProofs(
+	ctx context.Context, request *connect.Request[bulrushv1.GetAccountProofsRequest],
+) (*connect.Response[bulrushv1.GetAccountProofsResponse], error) {
+	address, _, err := convert.ParseAddress(s.network.ChainID, request.Msg.GetAddress(), "address")
+	if err := checkArguments(err); err != nil {
+		return nil, err
+	}
+	height := chain.Height(request.Msg.GetHeight())
+	if err := s.waitForHeight(ctx, height); err != nil {
+		return nil, err
+	}
+	earlier, later, err := s.backend.ProveEnclosingStates(ctx, address, height)
+	if err != nil {
+		return nil, convert.EncodeError(err)
+	}
+	return connect.NewResponse(&bulrushv1.GetAccountProofsResponse{Earlier: convert.EncodeAccountProof(earlier), Later: convert.EncodeAccountProof(later)}), nil
+}
+
+// waitForHeight waits until height is final at the node's threshold. The client may have the height from another node.
+func (s *service) waitForHeight(ctx context.Context, height chain.Height) error {
+	ctx, cancel := context.WithTimeout(ctx, api.DefaultTimeout)
+	defer cancel()
+	threshold := s.backend.GetStatus().Threshold
+	if err := s.backend.WaitUntilFinal(ctx, height, threshold); err != nil {
+		return convert.EncodeError(fmt.Errorf("%w: height %d has not reached the node's threshold of %d%%", err, height, threshold))
+	}
+	return nil
+}
