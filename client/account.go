@@ -1,275 +1,130 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
-	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
-// maxReplayedBlockCount is the distance of two states above which GetAccount checks the later one against a snapshot.
-const maxReplayedBlockCount = 256
-
-var errStateDiffers = fmt.Errorf("%w: the proved blocks yield another state", ErrInvalid)
-
-// accountReport is one node's response to GetAccount.
-type accountReport struct {
-	Account
-	isCurrent bool
+// Account is the state of one address after a block.
+type Account struct {
+	// Exists is false for an address that has never received funds.
+	Exists bool
+	// Balance is the amount that the account holds.
+	Balance uint64
+	// SpendableBalance is the part of Balance that can pay amounts and fees. It omits a locked minimum balance.
+	SpendableBalance uint64
+	// EntryCount is the length of the account's history since the activation of rules version 2.
+	EntryCount uint64
+	// Height is the last block that the state reflects.
+	Height Height
+	// Time is that of the block.
+	Time time.Time
 }
 
-type accountResponse = queryResponse[accountReport]
+// provedState is a state of an account, with its verified proof.
+type provedState struct {
+	accountproof.Account
+	proof api.AccountProof
+}
 
-// GetAccount returns a balance and a next nonce that two nodes support: they report one state, or the proved blocks between
-// their states explain the difference. It ignores stale nodes if two others are current, or if one proves the blocks that lead
-// to its state. If only one node responds, the result is that node's word. To sign a payment, use GetNonce.
+func verifyState(commit *chain.Commit, address Address, encoded []byte) (provedState, error) {
+	account, err := accountproof.Verify(commit, address, encoded)
+	return provedState{account, api.AccountProof{CommitHeight: commit.Height, Encoded: encoded}}, markMalformed(err)
+}
+
+func exportAccount(network *chain.Network, account *accountproof.Account) Account {
+	return Account{
+		Exists: account.Exists, Balance: account.Balance, SpendableBalance: account.GetSpendableBalance(network),
+		EntryCount: account.EntryCount, Height: account.Height, Time: exportTime(account.Time),
+	}
+}
+
+// GetAccount returns a proved state that reflects every transfer that was final before the call, if one of up to
+// three nodes is honest and current. Together with ErrStale, it returns the latest state that has a proof.
+func (c *Client) GetAccount(ctx context.Context, address Address) (Account, error) {
+	latest, err := c.findLatestState(ctx, address)
+	if c.skipProofs {
+		return Account{
+			Exists: latest.GetExists(), Balance: latest.GetBalance(), SpendableBalance: latest.GetSpendableBalance(),
+			EntryCount: latest.GetEntryCount(), Height: Height(latest.GetHeight()), Time: exportTime(chain.Timestamp(latest.GetBlockTimeMs())),
+		}, err
+	}
+	return exportAccount(c.network, &latest.state.Account), err
+}
+
+func (c *Client) findLatestState(ctx context.Context, address Address) (latestReport, error) {
+	if c.skipProofs {
+		return c.findLatestReport(ctx, latestQuery{address: address, nodeCount: 1})
+	}
+	return c.findLatestReport(ctx, latestQuery{address: address, withProof: true, nodeCount: confirmationCount})
+}
+
+// GetAccount is Client.GetAccount with the genesis of FetchNetwork, so it trusts most of the responding nodes.
 func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, error) {
-	response, err := i.selectAccount(ctx, address)
-	return response.value.Account, err
-}
-
-// selectAccount returns a supported response, or that of the only responding node.
-func (i *Inspector) selectAccount(ctx context.Context, address Address) (accountResponse, error) {
-	responses, err := i.collectCurrentAccounts(ctx, address, haveEqualStates)
-	if haveEqualStates(responses) && len(i.nodes.nodes) > 2 {
-		if slices.SortFunc(responses, compareHeights); i.isStateUnchanged(ctx, address, responses[0], responses[1]) {
-			return responses[1], nil
-		}
-		responses, err = i.collectCurrentAccounts(ctx, address, nil)
-	}
+	exported, err := i.FetchNetwork(ctx, nil)
 	if err != nil {
-		return accountResponse{}, err
-	}
-	if len(responses) == 1 {
-		return responses[0], nil
-	}
-	slices.SortFunc(responses, compareHeights)
-	supported, err := i.findSupportedAccount(ctx, address, responses)
-	// The blocks between two equal states do not show at which of the heights the state is right.
-	if err != nil && haveEqualStates(responses) {
-		for index, response := range slices.Backward(responses) {
-			if i.verifyAccountWithGenesisOf(ctx, address, response, responses[1-index].source) == nil {
-				return response, nil
-			}
-		}
-	}
-	return supported, err
-}
-
-func (i *Inspector) collectCurrentAccounts(ctx context.Context, address Address, isSufficient func([]accountResponse) bool) ([]accountResponse, error) {
-	responses, err := i.collectAccounts(ctx, address, nil, isSufficient)
-	if err != nil {
-		return nil, err
-	}
-	hasStaleNode := slices.ContainsFunc(responses, isStaleReport)
-	if len(i.nodes.nodes) > 1 && (hasStaleNode || (len(responses) == 2 && !haveEqualStates(responses))) {
-		startTime := time.Now()
-		responses = i.refreshAccounts(ctx, address, responses, isSufficient)
-		// In a stall, a paused node delays refreshAccounts until ctx ends. That is no error if a current node had time to respond.
-		if err := i.checkInterruption(ctx); err != nil && time.Since(startTime) < 2*i.stragglerTimeout {
-			return nil, err
-		}
-	}
-	return responses, nil
-}
-
-// findSupportedAccount returns the later response of the first pair of sorted that passes verifyStateChange. That response
-// is right if either node is honest. The checks are concurrent, because a false height can delay one until its timeout.
-func (i *Inspector) findSupportedAccount(ctx context.Context, address Address, sorted []accountResponse) (accountResponse, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	pairCount := len(sorted) * (len(sorted) - 1) / 2
-	checked := make(chan accountResponse, pairCount)
-	for index, later := range sorted {
-		for _, earlier := range sorted[:index] {
-			go func() {
-				supported := later
-				if !i.isStateUnchanged(ctx, address, earlier, later) {
-					if err := i.verifyStateChange(ctx, address, earlier, later); err != nil {
-						supported = accountResponse{err: fmt.Errorf("node %s reports %+v, but node %s reports %+v: %w",
-							earlier.source.url, earlier.value.Account, later.source.url, later.value.Account, err)}
-					}
-				}
-				checked <- supported
-			}()
-		}
-	}
-	var pairErr error
-	for range pairCount {
-		response := <-checked
-		if response.err == nil {
-			return response, nil
-		}
-		pairErr = errors.Join(pairErr, response.err)
-	}
-	return accountResponse{}, pairErr
-}
-
-// isStateUnchanged reports whether the node of earlier has the state of later both at or below and at or above its height.
-// It then has it at that height too: each payment raises the nonce, and without one the balance only rises.
-func (i *Inspector) isStateUnchanged(ctx context.Context, address Address, earlier, later accountResponse) bool {
-	ctx, cancel := context.WithTimeout(ctx, i.stragglerTimeout)
-	defer cancel()
-	for callCount := 0; haveEqualStates([]accountResponse{earlier, later}); callCount++ {
-		if earlier.value.Height >= later.value.Height || callCount == 2 {
-			return earlier.value.Height >= later.value.Height
-		}
-		var err error
-		if earlier.value, err = earlier.source.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String(), WaitForNewBlocks: callCount > 0}); err != nil {
-			break
-		}
-	}
-	return false
-}
-
-func isStaleReport(response accountResponse) bool { return !response.value.isCurrent }
-
-func compareHeights(a, b accountResponse) int { return cmp.Compare(a.value.Height, b.value.Height) }
-
-// refreshAccounts returns the responses of the nodes that finalize further blocks, or previous if there is none, as in a stall.
-// If no second node supports a state, it returns two different ones.
-func (i *Inspector) refreshAccounts(ctx context.Context, address Address, previous []accountResponse, isSufficient func([]accountResponse) bool) []accountResponse {
-	lyingNodes := new(sync.Map)
-	fresh, _ := i.collectAccounts(ctx, address, lyingNodes, isSufficient) // The caller checks for an interruption.
-	if len(fresh) == 0 {
-		return previous
-	}
-	others := slices.DeleteFunc(slices.Clone(previous), func(response accountResponse) bool {
-		_, isLying := lyingNodes.Load(response.source)
-		return isLying || response.source == fresh[0].source
-	})
-	if len(fresh) > 1 || len(others) == 0 {
-		return fresh
-	}
-	// A lying node can claim to be the only current one, so its height needs a proof, and its state must follow from that of another node.
-	latest := slices.MaxFunc(others, compareHeights)
-	if !i.isProvedAhead(ctx, fresh[0], latest) {
-		return previous
-	}
-	isDisproved := true
-	for _, other := range others {
-		err := i.verifyStateChange(ctx, address, other, fresh[0])
-		if err == nil {
-			return []accountResponse{fresh[0]}
-		}
-		// An equal state may be right at the lower height.
-		if haveEqualStates([]accountResponse{other, fresh[0]}) {
-			return append(others, fresh[0])
-		}
-		isDisproved = isDisproved && errors.Is(err, errStateDiffers)
-	}
-	if isDisproved && haveEqualStates(others) {
-		return others
-	}
-	return []accountResponse{latest, fresh[0]}
-}
-
-func (i *Inspector) isProvedAhead(ctx context.Context, later, earlier accountResponse) bool {
-	if later.value.Height <= earlier.value.Height {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, i.stragglerTimeout)
-	defer cancel()
-	reader, err := i.buildProofReader(ctx, earlier.source)
-	if err == nil {
-		_, err = reader.proveCommit(ctx, later.value.Height, DefaultThreshold, later.source, nil)
-	}
-	return err == nil
-}
-
-// buildProofReader returns a client that cannot submit, and that checks proofs against the genesis of source.
-// Such a proof can only serve to support what another node reports. A Client's own genesis takes precedence.
-func (i *Inspector) buildProofReader(ctx context.Context, source *node) (*Client, error) {
-	if i.proofReader != nil {
-		return i.proofReader, nil
-	}
-	exported, err := (&Inspector{nodes: &nodeSet{nodes: []*node{source}}, lifetime: i.lifetime}).FetchNetwork(ctx, nil)
-	if err != nil {
-		return nil, err
+		return Account{}, err
 	}
 	network, err := importNetwork(exported)
-	return &Client{Inspector: i, network: network, verifier: sigverify.New(), commits: newCommitCache(),
-		replayed: newReplayCache()}, err
-}
-
-func (i *Inspector) verifyAccountWithGenesisOf(ctx context.Context, address Address, response accountResponse, genesisSource *node) error {
-	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
-	defer cancel()
-	reader, err := i.buildProofReader(ctx, genesisSource)
 	if err != nil {
-		return err
+		return Account{}, err
 	}
-	return reader.verifyAccount(ctx, address, response)
+	return (&Client{Inspector: i, network: network, verifier: sigverify.New(), commits: newCommitCache()}).GetAccount(ctx, address)
 }
 
-// verifyStateChange checks that the later state is right if the earlier one is.
-func (i *Inspector) verifyStateChange(ctx context.Context, address Address, earlier, later accountResponse) error {
-	switch blockCount := later.value.Height - earlier.value.Height; {
-	case blockCount == 0:
-		return fmt.Errorf("%w: two states have the height %d", ErrInvalid, later.value.Height)
-	case blockCount > maxReplayedBlockCount:
-		return i.verifyAccountWithGenesisOf(ctx, address, later, earlier.source)
-	}
-	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
-	defer cancel()
-	reader, err := i.buildProofReader(ctx, earlier.source)
-	if err != nil {
-		return err
-	}
-	expected, err := reader.replayBlocks(ctx, address, earlier.value.Account, later.value.Height)
-	if err == nil && expected != later.value.Account {
-		return fmt.Errorf("%w, %+v", errStateDiffers, expected)
-	}
-	return err
-}
-
-// collectAccounts waits for new blocks unless lyingNodes is nil, and adds each node to it that reports new blocks and the height 0.
-func (i *Inspector) collectAccounts(ctx context.Context, address Address, lyingNodes *sync.Map, isSufficient func([]accountResponse) bool) ([]accountResponse, error) {
-	waitsForNewBlocks := lyingNodes != nil
-	policy := collectPolicy[accountReport]{expectedCount: confirmationCount, isSufficient: isSufficient}
-	return collectResponses(ctx, i, policy, func(ctx context.Context, target *node) (accountReport, error) {
-		report, err := target.getAccount(ctx, &bulrushv1.GetAccountRequest{Address: address.String(), WaitForNewBlocks: waitsForNewBlocks})
-		if err == nil && waitsForNewBlocks && report.Height == 0 {
-			if report.isCurrent {
-				lyingNodes.Store(target, true)
-			}
-			err = fmt.Errorf("%w: its height is 0 after wait_for_new_blocks", errNodeBehind)
+// GetActivationNonce returns the proved number of transfers that address sent before the activation of rules version 2.
+func (c *Client) GetActivationNonce(ctx context.Context, address Address) (uint64, error) {
+	return runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (uint64, error) {
+		_, first, err := c.fetchEnclosingStates(ctx, target, address, 0)
+		if err == nil && !first.IsActivation {
+			err = fmt.Errorf("the state at the activation is %w", ErrUnsupported)
 		}
-		return report, err
+		return first.Nonce, err
 	})
 }
 
-// haveEqualStates reports whether there are two responses, which differ at most in their heights.
-func haveEqualStates(responses []accountResponse) bool {
-	if len(responses) != 2 {
-		return false
-	}
-	first, second := responses[0].value.Account, responses[1].value.Account
-	first.Height = second.Height
-	return first == second
+// findEnclosingStates returns the results of fetchEnclosingStates from an archive.
+func (c *Client) findEnclosingStates(ctx context.Context, address Address, height Height) (earlier, later provedState, err error) {
+	states, err := queryArchives(ctx, c, func(ctx context.Context, target *node) (states [2]provedState, err error) {
+		states[0], states[1], err = c.fetchEnclosingStates(ctx, target, address, height)
+		return states, err
+	})
+	return states[0], states[1], err
 }
 
-func (n *node) getAccount(ctx context.Context, request *bulrushv1.GetAccountRequest) (accountReport, error) {
-	response, err := n.getService().GetAccount(ctx, connect.NewRequest(request))
+// fetchEnclosingStates returns the nearest states at or below and at or above height that target can prove.
+// If it has no earlier one, that is zero, which has the right EntryCount for height 0.
+func (c *Client) fetchEnclosingStates(ctx context.Context, target *node, address Address, height Height) (earlier, later provedState, _ error) {
+	response, err := target.getService().GetAccountProofs(ctx, connect.NewRequest(&bulrushv1.GetAccountProofsRequest{
+		Address: address.String(), Height: uint64(height),
+	}))
 	if err != nil {
-		return accountReport{}, err
+		return earlier, later, err
 	}
-	decoded := convert.DecodeAccount(response.Msg)
-	return accountReport{Account: Account{Exists: decoded.Exists, Balance: decoded.Balance, Nonce: decoded.Nonce, Height: decoded.Height}, isCurrent: response.Msg.GetIsCurrent()}, nil
-}
-
-var errNodeBehind = errors.New("the node is behind")
-
-// GetActivationNonce returns the nonce that the account had when rules version 2 began.
-func (c *Client) GetActivationNonce(context.Context, Address) (uint64, error) {
-	return 0, ErrUnsupported
+	verifyMessage := func(message *bulrushv1.AccountProof) (provedState, error) {
+		proved, err := c.proveCommitWithRetries(ctx, max(Height(message.GetCommitHeight()), 1), DefaultThreshold, target)
+		if err != nil {
+			return provedState{}, err
+		}
+		return verifyState(&proved.commit, address, message.GetProof())
+	}
+	var earlierErr error
+	if message := response.Msg.GetEarlier(); message != nil {
+		earlier, earlierErr = verifyMessage(message)
+	}
+	later, err = verifyMessage(response.Msg.GetLater())
+	if err = errors.Join(earlierErr, err); err == nil && (earlier.Height > height || later.Height < height) {
+		err = fmt.Errorf("%w: the states at heights %d and %d do not enclose height %d", ErrInvalid, earlier.Height, later.Height, height)
+	}
+	return earlier, later, err
 }

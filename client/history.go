@@ -5,260 +5,222 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
-
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
-	"github.com/bulrush-network/bulrush/internal/rpc/convert"
-	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
-// historyResponse is one node's page, before the verification of its entries.
-type historyResponse struct {
-	entries     []proof.Proof
-	next        *Position
-	finalHeight Height
-	isStale     bool
-	source      *node
+// maxSegmentEntryCount is the length above which a range is split at a state that an archive can prove.
+const maxSegmentEntryCount = 1 << 16
+
+// errVisitStopped ends a historyReader whose consumer needs no further entry.
+var errVisitStopped = errors.New("the consumer of the history has stopped")
+
+// HistoryRange selects a part of an account's history.
+type HistoryRange struct {
+	// Address is the account.
+	Address Address
+	// From is the first height; 0 selects 1.
+	From Height
+	// To is the last height. 0 selects one that covers every transfer that was final before the call.
+	To Height
+	// Timeout is the longest time without progress; 0 selects DefaultTimeout.
+	Timeout time.Duration
 }
 
-// getEnd returns the first position that the page does not cover.
-func (r *historyResponse) getEnd() Position {
-	if r.next != nil {
-		return *r.next
-	}
-	return Position{Height: r.finalHeight + 1}
-}
-
-// truncateAfter makes a page that extends beyond toHeight the last one, and ends it at that height.
-func (r *historyResponse) truncateAfter(toHeight Height) {
-	if r.getEnd().Height > toHeight {
-		r.entries = slices.DeleteFunc(r.entries, func(entry proof.Proof) bool { return entry.Height > toHeight })
-		r.next, r.finalHeight = nil, toHeight
-	}
-}
-
-// omitsEntryOf reports whether other has an entry that the page covers but lacks.
-func (r *historyResponse) omitsEntryOf(other *historyResponse) bool {
-	for index, entry := range other.entries {
-		if index == len(r.entries) {
-			return Position(entry.Position).IsBefore(r.getEnd())
-		}
-		if own := r.entries[index].Position; own != entry.Position {
-			return entry.IsBefore(own)
+// StreamHistory yields the entries of an account in the finalized order, from archive nodes. An entry is yielded only once
+// it is proved at DefaultThreshold that none before it is omitted, added, reordered or changed. An error is the last element.
+// ErrStale follows the entries up to the latest block that has a proof.
+//
+// The cost is that of the account's entries between the two provable states that enclose the range.
+// Blocks from before the activation of rules version 2 have no entry counts, so each is downloaded.
+func (c *Client) StreamHistory(ctx context.Context, selected HistoryRange) iter.Seq2[HistoryEntry, error] {
+	return func(yield func(HistoryEntry, error) bool) {
+		_, err := c.visitHistory(ctx, selected, func(entry HistoryEntry) bool { return yield(entry, nil) })
+		if err != nil && !errors.Is(err, errVisitStopped) {
+			yield(HistoryEntry{}, err)
 		}
 	}
-	return false
 }
 
-// ListAccountTransfers returns a page of an account's transfers from the archive nodes, oldest first. Each entry
-// is proved at DefaultThreshold. A page has no proof that it omits none, so it compares those of up to three nodes.
-// A page covers only what two archives or the blocks confirm, unless the others are stale or do not respond.
-// VerifyEntryCount proves that the pages of a range omit nothing.
-func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryRequest) (HistoryPage, error) {
+// ListAccountTransfers returns a page of StreamHistory. A last page can come with ErrStale.
+// The client keeps the latest verified entries, so that the next page and a poller download only new ones.
+func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryRequest) (page HistoryPage, err error) {
 	if request.Limit < 0 || request.Limit > api.MaxHistoryLimit {
 		return HistoryPage{}, fmt.Errorf("history limit is %d, expected 0 to %d", request.Limit, api.MaxHistoryLimit)
 	}
-	var excluded []*node
-	var verificationErr error
-	for len(excluded) < len(c.nodes.nodes) {
-		policy := collectPolicy[*historyResponse]{expectedCount: confirmationCount, excluded: excluded, callsEveryNode: true}
-		responses, err := collectResponses(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (*historyResponse, error) {
-			return c.readHistoryPage(ctx, target, request)
-		})
+	selected := HistoryRange{Address: request.Address, From: request.From.Height, To: request.ToHeight}
+	page.FinalHeight, err = c.visitHistory(ctx, selected, func(entry HistoryEntry) bool {
+		if len(page.Entries) == cmp.Or(request.Limit, api.DefaultHistoryLimit) {
+			page.Next = &entry.Position
+		} else if !entry.IsBefore(request.From) {
+			page.Entries = append(page.Entries, entry)
+		}
+		return page.Next == nil
+	})
+	switch {
+	case errors.Is(err, errVisitStopped):
+		return page, nil
+	case err != nil && !errors.Is(err, ErrStale):
+		return HistoryPage{}, err
+	case request.ToHeight == 0 && page.FinalHeight < request.From.Height && request.From.Index != 0:
+		page.Next = &request.From
+	case request.ToHeight == 0:
+		// A poller that continues after FinalHeight must not get an entry twice from a node that is further behind.
+		page.FinalHeight = max(page.FinalHeight, max(request.From.Height, 1)-1)
+	}
+	return page, err
+}
+
+// historyReader is the state of one visitHistory.
+type historyReader struct {
+	HistoryRange
+	client *Client
+	visit  func(HistoryEntry) bool
+	// progressTimer cancels the reader's context after Timeout without progress.
+	progressTimer *time.Timer
+}
+
+// visitHistory calls visit for each entry of selected, until it returns false, and returns the range's last height.
+func (c *Client) visitHistory(ctx context.Context, selected HistoryRange, visit func(HistoryEntry) bool) (Height, error) {
+	selected.From, selected.Timeout = max(selected.From, 1), cmp.Or(selected.Timeout, DefaultTimeout)
+	timeoutErr := fmt.Errorf("no progress for %s: %w", selected.Timeout, context.DeadlineExceeded)
+	var end *accountproof.Account
+	var staleErr error
+	if selected.To == 0 {
+		latestContext, cancel := context.WithTimeoutCause(ctx, selected.Timeout, timeoutErr)
+		defer cancel()
+		var latest latestReport
+		if latest, staleErr = c.findLatestState(latestContext, selected.Address); latest.source == nil {
+			return 0, staleErr
+		}
+		selected.To, end = Height(latest.GetHeight()), &latest.state.Account
+	}
+	if selected.From > selected.To {
+		return selected.To, staleErr
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	reader := &historyReader{selected, c, visit, time.AfterFunc(selected.Timeout, func() { cancel(timeoutErr) })}
+	defer reader.progressTimer.Stop()
+	if err := reader.visitRange(ctx, end); err != nil {
+		return selected.To, fmt.Errorf("history from height %d to %d: %w", selected.From, selected.To, err)
+	}
+	return selected.To, staleErr
+}
+
+// visitRange visits the whole range. end is the state at To, or nil if that height may not be final yet.
+func (r *historyReader) visitRange(ctx context.Context, end *accountproof.Account) error {
+	if end == nil {
+		for _, err := range r.client.StreamBlocks(ctx, BlockRange{From: r.To, To: r.To, HeadersOnly: true}) {
+			if err != nil {
+				return fmt.Errorf("wait until block %d is final: %w", r.To, err)
+			}
+		}
+	}
+	start, err := r.advanceToCountedState(ctx)
+	switch {
+	case err != nil || r.From > r.To:
+		return err
+	case r.client.skipProofs:
+		end = &accountproof.Account{Height: r.To}
+	case end == nil:
+		_, later, err := r.client.findEnclosingStates(ctx, r.Address, r.To)
 		if err != nil {
-			return HistoryPage{}, cmp.Or(verificationErr, err)
+			return err
 		}
-		var pages []*historyResponse
-		if pages, verificationErr = c.verifyHistoryPages(ctx, responses); len(pages) > 0 {
-			complete := listCompletePages(pages)
-			page := c.selectHistoryPage(ctx, complete)
-			if longest := complete[len(complete)-1]; len(page.Entries) == 0 && len(longest.entries) > 0 {
-				return c.readUnconfirmedEntries(ctx, request, page, longest)
-			}
-			if len(complete) == 2 {
-				page = c.extendHistoryPage(ctx, request, page, complete[1])
-			}
-			return c.advanceToStart(ctx, request, page)
-		}
-		for _, response := range responses {
-			excluded = append(excluded, response.source)
-		}
+		end = &later.Account
 	}
-	return HistoryPage{}, verificationErr
+	return r.visitSegments(ctx, &start, end)
 }
 
-func (c *Client) readHistoryPage(ctx context.Context, target *node, request HistoryRequest) (*historyResponse, error) {
-	response, err := target.getService().ListAccountTransfers(ctx, connect.NewRequest(&bulrushv1.ListAccountTransfersRequest{
-		Address: request.Address.String(), From: convert.EncodePosition((*api.Position)(&request.From)), Limit: uint32(request.Limit), WithPath: !c.skipProofs,
-	}))
-	if err != nil {
-		return nil, err
+// advanceToCountedState visits the entries that are cached or have no count, and returns a state below the new From.
+func (r *historyReader) advanceToCountedState(ctx context.Context) (accountproof.Account, error) {
+	if cached := r.client.histories.findSegment(r.Address, r.From); cached != nil {
+		return cached.end, r.visitEntries(cached.entries, cached.end.Height)
 	}
-	page := &historyResponse{finalHeight: Height(min(response.Msg.GetFinalHeight(), MaxAmount)), isStale: response.Msg.GetIsStale(), source: target}
-	page.entries, err = convert.DecodeList(response.Msg.GetEntries(), "entries", convert.DecodePositionedEntry)
-	if count := len(page.entries); count > 0 {
-		page.finalHeight = max(page.finalHeight, page.entries[count-1].Height)
+	if r.client.skipProofs {
+		return accountproof.Account{Height: r.From - 1}, nil
 	}
-	if next := response.Msg.GetNext(); next != nil {
-		page.next = new(Position(convert.DecodePosition(next)))
+	if firstHeight := r.From; r.client.network.Parameters.Rules < chain.RulesVersion2 {
+		if err := r.visitUncountedBlocks(ctx); err != nil || r.From > firstHeight {
+			return accountproof.Account{Height: r.From - 1}, err
+		}
 	}
-	err = errors.Join(err, c.validateHistory(request, page.entries, page.next))
-	if request.ToHeight != 0 {
-		page.truncateAfter(request.ToHeight)
+	if r.From == 1 {
+		return accountproof.Account{}, nil
 	}
-	return page, markMalformed(err)
+	earlier, _, err := r.client.findEnclosingStates(ctx, r.Address, r.From-1)
+	return earlier.Account, err
 }
 
-// validateHistory checks that entries belong to the account and that entries and next ascend from request.From.
-func (c *Client) validateHistory(request HistoryRequest, entries []proof.Proof, next *Position) error {
-	if limit := cmp.Or(request.Limit, api.DefaultHistoryLimit); len(entries) > limit {
-		return fmt.Errorf("the page has %d entries, expected at most %d", len(entries), limit)
+// visitUncountedBlocks visits the blocks from before the activation of rules version 2.
+func (r *historyReader) visitUncountedBlocks(ctx context.Context) error {
+	if first, err := r.client.fetchProvedCommit(ctx, r.From); err != nil || first.IsExtended {
+		return err
 	}
-	lowest := request.From
-	for _, entry := range entries {
-		signed := entry.Transfer
-		if signed == nil || signed.ComputeID(c.network.ChainID) != entry.ID || (signed.Sender != request.Address && signed.Recipient != request.Address) {
-			return fmt.Errorf("history entry %s is not a transfer of account %s", entry.ID, request.Address)
+	for block, err := range r.client.StreamBlocks(ctx, BlockRange{From: r.From, To: r.To, WithTransfers: true}) {
+		if err != nil || block.Commit.IsExtended {
+			return err
 		}
-		if entry.Height == 0 || Position(entry.Position).IsBefore(lowest) {
-			return fmt.Errorf("history entry %s is repeated or out of order", entry.ID)
+		var entries []api.HistoryEntry
+		for index, exported := range block.Entries {
+			entry := api.Entry{ID: exported.ID, Outcome: transfer.Outcome(exported.Outcome), Transfer: (*transfer.Transfer)(exported.Transfer)}
+			if proof.IsInHistory(&entry, r.Address) {
+				entries = append(entries, api.HistoryEntry{Entry: entry, Position: api.Position{Height: block.Commit.Height, Index: uint32(index)}})
+			}
 		}
-		lowest = Position{Height: entry.Height, Index: entry.Index + 1}
-	}
-	if next != nil && (next.IsBefore(lowest) || (len(entries) == 0 && next.Height == request.From.Height)) {
-		return fmt.Errorf("the next page starts at height %d, index %d, which is not after this page", next.Height, next.Index)
+		if err := r.visitEntries(entries, block.Commit.Height); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// verifyHistoryPages returns the valid pages and the error of an invalid one. An entry at a false height
-// never gets a proof, so once a page is valid, the others are dropped after getHeightProofTimeout without a proof.
-func (c *Client) verifyHistoryPages(ctx context.Context, responses []queryResponse[*historyResponse]) (pages []*historyResponse, err error) {
-	verifyContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	verified, progress := make(chan queryResponse[*historyResponse], len(responses)), make(chan struct{})
-	for _, response := range responses {
-		go func() {
-			response.err = c.verifyHistoryEntries(verifyContext, response.source, response.value.entries, progress)
-			verified <- response
-		}()
-	}
-	for remainingCount := len(responses); remainingCount > 0; {
-		var expired <-chan time.Time
-		if len(pages) > 0 {
-			expired = time.After(c.getHeightProofTimeout())
-		}
-		select {
-		case <-progress:
-		case <-expired:
-			cancel()
-		case response := <-verified:
-			remainingCount--
-			if response.err == nil {
-				pages = append(pages, response.value)
-			} else {
-				err = c.nodes.recordQueryError(response.source, response.err)
-			}
-		}
-	}
-	if err != nil && ctx.Err() != nil {
-		return nil, err // The unverified page may have entries that the others omit.
-	}
-	return pages, err
-}
-
-// verifyHistoryEntries requests the proofs of several heights at once, and signals progress after each.
-func (c *Client) verifyHistoryEntries(ctx context.Context, source *node, entries []proof.Proof, progress chan<- struct{}) error {
-	if c.skipProofs {
+// visitSegments visits the part of the range that is between two states.
+func (r *historyReader) visitSegments(ctx context.Context, earlier, later *accountproof.Account) error {
+	if r.From > min(r.To, later.Height) {
 		return nil
 	}
-	const maxConcurrentProofs = 32
-	entriesByHeight := map[Height][]proof.Proof{}
-	signedEntries := make([]api.Entry, len(entries))
-	for index, entry := range entries {
-		entriesByHeight[entry.Height], signedEntries[index] = append(entriesByHeight[entry.Height], entry), entry.Entry
-	}
-	if err := c.verifySignatures(signedEntries); err != nil {
-		return err
-	}
-	proofs, ctx := errgroup.WithContext(ctx)
-	proofs.SetLimit(maxConcurrentProofs)
-	for height, blockEntries := range entriesByHeight {
-		proofs.Go(func() error {
-			proved, err := c.proveCommitWithRetries(ctx, height, DefaultThreshold, source)
-			if err != nil {
-				return err
-			}
-			for _, entry := range blockEntries {
-				result := api.Result{ID: entry.ID, Status: api.StatusFinal, Outcome: entry.Outcome, Height: height,
-					Index: entry.Index, Inclusion: api.Inclusion{Path: entry.Path}}
-				if err := proved.verifyResult(c.network, &result); err != nil {
+	if later.EntryCount > earlier.EntryCount+maxSegmentEntryCount {
+		below, above, err := r.client.findEnclosingStates(ctx, r.Address, earlier.Height+(later.Height-earlier.Height+1)/2)
+		if err != nil {
+			return err
+		}
+		for _, middle := range []*accountproof.Account{&below.Account, &above.Account} {
+			if earlier.Height < middle.Height && middle.Height < later.Height {
+				if err := r.visitSegments(ctx, earlier, middle); err != nil {
 					return err
 				}
+				return r.visitSegments(ctx, middle, later)
 			}
-			progress <- struct{}{}
-			return nil
-		})
+		}
 	}
-	return proofs.Wait()
+	reader := segmentReader{client: r.client, address: r.Address, earlier: earlier, later: later, onProgress: func() { r.progressTimer.Reset(r.Timeout) }}
+	entries, err := reader.readEntries(ctx)
+	if err != nil {
+		return err
+	}
+	r.client.histories.addSegment(r.Address, &historySegment{firstHeight: r.From, end: *later, entries: entries})
+	return r.visitEntries(entries, later.Height)
 }
 
-// listCompletePages returns the verified pages that omit no entry of another, in ascending order of their ends.
-func listCompletePages(pages []*historyResponse) []*historyResponse {
-	// One page always remains: where two pages first differ, only one has the earlier entry.
-	complete := slices.DeleteFunc(slices.Clone(pages), func(page *historyResponse) bool { return slices.ContainsFunc(pages, page.omitsEntryOf) })
-	slices.SortFunc(complete, func(a, b *historyResponse) int {
-		return cmp.Or(cmp.Compare(a.getEnd().Height, b.getEnd().Height), cmp.Compare(a.getEnd().Index, b.getEnd().Index))
-	})
-	return complete
-}
-
-// selectHistoryPage takes the shortest page of complete with entries, since a longer one may omit later entries.
-// The result ends no later than findConfirmedPage's.
-func (c *Client) selectHistoryPage(ctx context.Context, complete []*historyResponse) HistoryPage {
-	confirmed := c.findConfirmedPage(ctx, complete)
-	index := slices.IndexFunc(complete, func(page *historyResponse) bool { return len(page.entries) > 0 })
-	if index < 0 || confirmed.getEnd().IsBefore(complete[index].getEnd()) {
-		return HistoryPage{Next: confirmed.next, FinalHeight: confirmed.finalHeight}
+// visitEntries visits those of entries that are in the range, and moves From beyond lastHeight. The consumer's time does not count toward Timeout.
+func (r *historyReader) visitEntries(entries []api.HistoryEntry, lastHeight Height) error {
+	r.progressTimer.Stop()
+	defer r.progressTimer.Reset(r.Timeout)
+	index, _ := slices.BinarySearchFunc(entries, r.From, func(entry api.HistoryEntry, height Height) int { return cmp.Compare(entry.Height, height) })
+	for ; index < len(entries) && entries[index].Height <= r.To; index++ {
+		if !r.visit(exportHistoryEntry(r.client.network, &entries[index])) {
+			return errVisitStopped
+		}
 	}
-	selected := complete[index]
-	page := HistoryPage{Next: selected.next, FinalHeight: selected.finalHeight}
-	if slices.ContainsFunc(complete, func(other *historyResponse) bool {
-		return len(other.entries) > len(selected.entries) || (other.next != nil && !other.next.IsBefore(selected.getEnd()))
-	}) {
-		page.Next = new(selected.getEnd())
-	}
-	for _, entry := range selected.entries {
-		page.Entries = append(page.Entries, HistoryEntry{Entry: exportEntry(entry.Entry), Position: Position(entry.Position)})
-	}
-	return page
-}
-
-// findConfirmedPage returns the second longest of sorted, so that one node can neither skip heights nor, among
-// three, hold the reader back. It returns the longest if the others are stale and its last height has a proof.
-func (c *Client) findConfirmedPage(ctx context.Context, sorted []*historyResponse) *historyResponse {
-	longest, others := sorted[len(sorted)-1], sorted[:len(sorted)-1]
-	if len(others) == 0 {
-		return longest
-	}
-	second := others[len(others)-1]
-	if second.getEnd() == longest.getEnd() || slices.ContainsFunc(others, func(page *historyResponse) bool { return !page.isStale }) {
-		return second
-	}
-	if !c.hasProvedEnd(ctx, longest) {
-		return second
-	}
-	return longest
-}
-
-func (c *Client) hasProvedEnd(ctx context.Context, page *historyResponse) bool {
-	ctx, cancel := context.WithTimeout(ctx, c.stragglerTimeout)
-	defer cancel()
-	_, err := c.proveCommit(ctx, max(page.getEnd().Height, 2)-1, DefaultThreshold, page.source, nil)
-	return err == nil
+	r.From = lastHeight + 1
+	return nil
 }

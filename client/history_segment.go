@@ -1,0 +1,153 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+const (
+	// A stored certificate covers up to proofGroupLength heights, so each group of that length is proved in sequence.
+	proofGroupLength       = 32
+	maxOpenProofGroupCount = 16
+	// hedgeDelayPerEntry is the time per entry after which a further archive joins a download.
+	hedgeDelayPerEntry = 100 * time.Microsecond
+)
+
+// queryArchives returns the first successful response to a call that few nodes support.
+func queryArchives[T any](ctx context.Context, c *Client, call func(context.Context, *node) (T, error)) (value T, _ error) {
+	policy := collectPolicy[T]{expectedCount: confirmationCount, isSufficient: hasResponse[T], callsEveryNode: true}
+	responses, err := collectResponses(ctx, c.Inspector, policy, call)
+	if err != nil {
+		return value, err
+	}
+	return responses[0].value, nil
+}
+
+// segmentReader downloads the entries of address between two proved states. It takes all of them
+// from one URL, so that a wrong count shows which one is faulty.
+type segmentReader struct {
+	client         *Client
+	address        Address
+	earlier, later *accountproof.Account
+	keepsPaths     bool
+	onProgress     func()
+	// archiveCount counts the nodes that have served a first page and have further ones.
+	archiveCount atomic.Int64
+}
+
+func (r *segmentReader) readEntries(ctx context.Context) ([]api.HistoryEntry, error) {
+	if !r.client.skipProofs && r.earlier.EntryCount == r.later.EntryCount {
+		return nil, nil
+	}
+	return queryArchives(ctx, r.client, r.readFromNode)
+}
+
+// readFromNode verifies each page while it requests the next.
+func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.HistoryEntry, error) {
+	var pages [][]api.HistoryEntry
+	entryCount, expectedCount := uint64(0), r.later.EntryCount-r.earlier.EntryCount
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(2)
+	var err error
+	for from := (&api.Position{Height: r.earlier.Height + 1}); from != nil && err == nil; {
+		if len(pages) == 1 {
+			hedgeDelay := r.client.stragglerTimeout + time.Duration(expectedCount)*hedgeDelayPerEntry
+			_ = waitForDuration(ctx, time.Duration(r.archiveCount.Add(1)-1)*hedgeDelay) // The next call reports the end of ctx.
+		}
+		var page []api.HistoryEntry
+		page, from, err = r.fetchPage(ctx, target, *from)
+		if pages = append(pages, page); r.client.skipProofs {
+			r.onProgress()
+			continue
+		}
+		checks.Go(func() error { return r.verifyPage(ctx, target, page) })
+		if entryCount += uint64(len(page)); entryCount >= expectedCount {
+			break
+		}
+	}
+	if err := cmp.Or(checks.Wait(), err); err != nil {
+		return nil, err
+	}
+	entries := slices.Concat(pages...)
+	if r.client.skipProofs {
+		return entries, nil
+	}
+	return entries, proof.VerifyHistoryPositions(r.earlier, r.later, entries)
+}
+
+// fetchPage returns the entries that a count includes, or all if proofs are skipped, and the start of the next page.
+func (r *segmentReader) fetchPage(ctx context.Context, target *node, from api.Position) (entries []api.HistoryEntry, next *api.Position, _ error) {
+	response, err := target.getService().ListAccountTransfers(ctx, connect.NewRequest(&bulrushv1.ListAccountTransfersRequest{
+		Address: r.address.String(), From: convert.EncodePosition(&from), ToHeight: uint64(r.later.Height),
+		Limit: api.MaxHistoryLimit, WithPath: !r.client.skipProofs,
+	}))
+	if err != nil {
+		return nil, nil, err
+	}
+	if entries, err = convert.DecodeList(response.Msg.GetEntries(), "entries", convert.DecodeHistoryEntry); err != nil {
+		return nil, nil, markMalformed(err)
+	}
+	if response.Msg.GetNext() != nil {
+		next = new(convert.DecodePosition(response.Msg.GetNext()))
+	}
+	isOutside := func(entry api.HistoryEntry) bool { return entry.IsBefore(from) || entry.Height > r.later.Height }
+	if slices.ContainsFunc(entries, isOutside) || (next != nil && (isOutside(api.HistoryEntry{Position: *next}) || *next == from || (len(entries) == 0 && next.Height == from.Height))) {
+		return nil, nil, fmt.Errorf("%w: the history page from height %d, index %d leaves its range or does not advance", ErrInvalid, from.Height, from.Index)
+	}
+	return slices.DeleteFunc(entries, func(entry api.HistoryEntry) bool {
+		return !r.client.skipProofs && entry.Transfer != nil && entry.Transfer.HasNonce()
+	}), next, nil
+}
+
+func (r *segmentReader) verifyPage(ctx context.Context, source *node, page []api.HistoryEntry) error {
+	groups, signed := map[Height][]*api.HistoryEntry{}, make([]api.Entry, len(page))
+	for index := range page {
+		entry := &page[index]
+		groups[entry.Height/proofGroupLength], signed[index] = append(groups[entry.Height/proofGroupLength], entry), entry.Entry
+	}
+	if err := r.client.verifySignatures(signed); err != nil {
+		return err
+	}
+	proofs, ctx := errgroup.WithContext(ctx)
+	proofs.SetLimit(maxOpenProofGroupCount)
+	for _, group := range groups {
+		proofs.Go(func() error { return r.verifyGroup(ctx, source, group) })
+	}
+	if err := proofs.Wait(); err != nil {
+		return err
+	}
+	r.onProgress()
+	return nil
+}
+
+func (r *segmentReader) verifyGroup(ctx context.Context, source *node, group []*api.HistoryEntry) error {
+	var proved *provedCommit
+	for _, entry := range group {
+		if proved == nil || proved.commit.Height != entry.Height {
+			var err error
+			if proved, err = r.client.proveCommitWithRetries(ctx, entry.Height, DefaultThreshold, source); err != nil {
+				return err
+			}
+		}
+		if err := proof.VerifyHistoryEntry(r.client.network, &proved.commit, r.address, entry); err != nil {
+			return err
+		}
+		if !r.keepsPaths {
+			entry.Path = nil
+		}
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+)
+
+const (
+	defaultMaxBlockAge = time.Minute
+	// heightSampleSize is the number of nodes that report the final height. It also ends the search for a valid report.
+	heightSampleSize = 8
+)
+
+// ErrStale accompanies a proved result that may omit transfers which were final before the call.
+var ErrStale = errors.New("no responding node follows the chain")
+
+// latestQuery reads the end of the finalized order. A URL can lead to several nodes,
+// so the wait for the read index and the read itself are one call.
+type latestQuery struct {
+	address   Address
+	withProof bool
+	nodeCount int
+}
+
+// latestReport is one node's response to a latestQuery.
+type latestReport struct {
+	*bulrushv1.GetAccountResponse
+	source *node
+	// hasWaited is set if the node claims to have every transfer that was final before the call.
+	hasWaited bool
+	// commit is the proved commit at the reported height, and state the proved account if the query has withProof.
+	commit *chain.Commit
+	state  provedState
+	err    error
+}
+
+// GetFinalHeight returns a height that is final at threshold and covers every transfer that was final before the call,
+// if one of up to 8 nodes is honest and current. Together with ErrStale, it returns the highest height that has a proof.
+func (c *Client) GetFinalHeight(ctx context.Context, threshold Percent) (Height, error) {
+	threshold, err := resolveThreshold(threshold)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	latest, err := c.findLatestReport(ctx, latestQuery{nodeCount: heightSampleSize})
+	height := Height(latest.GetHeight())
+	if height != 0 && !c.skipProofs && threshold > DefaultThreshold {
+		if _, err := c.proveCommit(ctx, height, threshold, latest.source, nil); err != nil {
+			return 0, fmt.Errorf("wait until the latest block is final at %d%%: %w", threshold, err)
+		}
+	}
+	return height, err
+}
+
+// findLatestReport returns the highest report that has a proof. After an error other than ErrStale, the report is zero.
+func (c *Client) findLatestReport(ctx context.Context, query latestQuery) (latestReport, error) {
+	startTime := time.Now()
+	var excluded []*node
+	var proofErr error
+	for len(excluded) < min(len(c.nodes.nodes), heightSampleSize) {
+		reports, waitErr, err := c.collectReports(ctx, query, excluded)
+		if err != nil {
+			return latestReport{}, errors.Join(proofErr, err)
+		}
+		var latest latestReport
+		if latest, proofErr = c.proveHighestReport(ctx, query, reports); latest.source == nil {
+			for _, report := range reports {
+				if !slices.Contains(excluded, report.source) {
+					excluded = append(excluded, report.source)
+				}
+			}
+			continue
+		}
+		if !slices.ContainsFunc(reports, func(other latestReport) bool { return other.hasWaited && other.GetHeight() <= latest.GetHeight() }) {
+			return latest, fmt.Errorf("%w beyond height %d: %w", ErrStale, latest.GetHeight(), cmp.Or(waitErr, proofErr))
+		}
+		if !c.skipProofs && startTime.Sub(latest.commit.Time.ToTime()) > c.maxBlockAge {
+			return latest, fmt.Errorf("%w: block %d has the time %s, over %s before this machine's clock",
+				ErrStale, latest.GetHeight(), latest.commit.Time.ToTime().Format(time.RFC3339), c.maxBlockAge)
+		}
+		return latest, nil
+	}
+	return latestReport{}, proofErr
+}
+
+// collectReports returns the reports of nodes that have waited for the read index, or their failure as waitErr.
+// If those are too few, as in a stall, it adds the other nodes' reports without that wait, so that one lying node cannot decide.
+func (c *Client) collectReports(ctx context.Context, query latestQuery, excluded []*node) (reports []latestReport, waitErr, _ error) {
+	policy := collectPolicy[latestReport]{expectedCount: min(query.nodeCount, len(c.nodes.nodes)-len(excluded)), excluded: slices.Clone(excluded)}
+	addReports := func(ctx context.Context, waits bool) error {
+		responses, err := collectResponses(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (latestReport, error) {
+			response, err := target.getService().GetAccount(ctx, connect.NewRequest(&bulrushv1.GetAccountRequest{
+				Address: query.address.String(), WaitForNewBlocks: waits, WithProof: query.withProof,
+			}))
+			if err != nil {
+				return latestReport{}, err
+			}
+			return latestReport{GetAccountResponse: response.Msg, source: target, hasWaited: waits}, nil
+		})
+		for _, response := range responses {
+			reports, policy.excluded = append(reports, response.value), append(policy.excluded, response.source)
+		}
+		return err
+	}
+	// A third of the time remains for the reports without a wait.
+	waitContext, cancel := context.WithTimeout(ctx, getRemainingTime(ctx)*2/3)
+	defer cancel()
+	if waitErr = addReports(waitContext, true); waitErr != nil && len(reports) > 0 {
+		return nil, nil, waitErr
+	}
+	if len(reports) < min(policy.expectedCount, confirmationCount) {
+		timeout := c.getHeightProofTimeout()
+		if len(reports) > 0 {
+			timeout = c.stragglerTimeout
+		}
+		immediateContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		_ = addReports(immediateContext, false) // waitErr is the more informative error.
+	}
+	if len(reports) == 0 {
+		return nil, nil, waitErr
+	}
+	return reports, waitErr, c.checkInterruption(ctx)
+}
+
+// getRemainingTime returns the time until the deadline of ctx, and at most DefaultTimeout.
+func getRemainingTime(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return min(time.Until(deadline), DefaultTimeout)
+	}
+	return DefaultTimeout
+}
+
+// proveHighestReport returns the highest report that has a proof, if any, and the errors of the higher ones. A false height
+// never gets a proof, so it yields to a proved report after getHeightProofTimeout, or to three after stragglerTimeout.
+func (c *Client) proveHighestReport(ctx context.Context, query latestQuery, reports []latestReport) (highest latestReport, proofErr error) {
+	proofContext, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	checked := make(chan latestReport, len(reports))
+	for _, report := range reports {
+		go func() {
+			report.err = c.proveReport(proofContext, query, &report)
+			checked <- report
+		}()
+	}
+	open, provedCount := slices.Clone(reports), 0
+	for slices.ContainsFunc(open, func(other latestReport) bool { return provedCount == 0 || other.GetHeight() > highest.GetHeight() }) {
+		report := <-checked
+		open = slices.DeleteFunc(open, func(other latestReport) bool { return other.source == report.source })
+		if report.err != nil {
+			if errors.Is(report.err, errNoCertificate) {
+				report.source.pauseRequests(lateAvoidance)
+			}
+			proofErr = errors.Join(proofErr, c.nodes.recordQueryError(report.source, report.err))
+			if err := c.checkInterruption(ctx); err != nil {
+				return latestReport{}, errors.Join(err, proofErr)
+			}
+			continue
+		}
+		if provedCount++; provedCount == 1 || report.GetHeight() > highest.GetHeight() {
+			highest = report
+		}
+		if timeout, found := map[int]time.Duration{1: c.getHeightProofTimeout(), confirmationCount: c.stragglerTimeout}[provedCount]; found {
+			defer time.AfterFunc(timeout, cancel).Stop()
+		}
+	}
+	return highest, proofErr
+}
+
+// proveReport sets the commit and the state of report.
+func (c *Client) proveReport(ctx context.Context, query latestQuery, report *latestReport) (err error) {
+	height := Height(report.GetHeight())
+	if c.skipProofs || (height == 0 && !query.withProof) {
+		report.commit = new(c.network.GetGenesisCommit())
+		return nil
+	}
+	proved, err := c.proveCommitWithRetries(ctx, max(height, 1), DefaultThreshold, report.source)
+	if err != nil {
+		return err
+	}
+	if report.commit = &proved.commit; query.withProof {
+		report.state, err = verifyState(report.commit, query.address, report.GetProof())
+		if err == nil && report.state.Height != height {
+			err = fmt.Errorf("%w: the proof is of the state at height %d, expected %d", ErrInvalid, report.state.Height, height)
+		}
+	}
+	return err
+}

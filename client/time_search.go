@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/types"
+)
+
+// FindLastHeight returns the last block with a time of at most instant, or 0 if the first one is later. It waits until a later
+// block proves that. It fails for a future instant, and for one before the activation of rules version 2 on an upgraded chain.
+func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height, error) {
+	high, err := c.GetFinalHeight(ctx, DefaultThreshold)
+	if err != nil && !errors.Is(err, ErrStale) {
+		return 0, err
+	}
+	// The block at low is not later than instant, and the one at high is.
+	low, timestamp := new(c.network.GetGenesisCommit()), types.NewTimestamp(instant)
+	for block, err := range c.StreamBlocks(ctx, BlockRange{From: high, HeadersOnly: true}) {
+		if err != nil {
+			return 0, fmt.Errorf("wait for a block after %s: %w", instant.Format(time.RFC3339Nano), err)
+		}
+		if high = block.Commit.Height; block.Commit.Time > timestamp {
+			break
+		}
+		if instant.After(time.Now()) {
+			return 0, fmt.Errorf("the time %s is in the future", instant.Format(time.RFC3339Nano))
+		}
+	}
+	for low.Height+1 < high {
+		middle, err := c.fetchProvedCommit(ctx, low.Height+(high-low.Height)/2)
+		if err != nil {
+			return 0, err
+		}
+		if middle.Time > timestamp {
+			high = middle.Height
+		} else {
+			low = middle
+		}
+	}
+	if low.Height != 0 && !low.IsExtended {
+		return 0, fmt.Errorf("the time %s is before the activation of rules version 2; the blocks up to height %d have no time, so select them by height",
+			instant.Format(time.RFC3339Nano), low.Height)
+	}
+	return low.Height, nil
+}
+
+// fetchProvedCommit returns the commit at height, proved at DefaultThreshold.
+func (c *Client) fetchProvedCommit(ctx context.Context, height Height) (*chain.Commit, error) {
+	proved, err := c.proveCommit(ctx, height, DefaultThreshold, c.readNode.Load(), nil)
+	if err != nil {
+		return nil, err
+	}
+	return &proved.commit, nil
+}
+
+// exportTime returns the zero time for a block that has none.
+func exportTime(timestamp chain.Timestamp) time.Time {
+	if timestamp == 0 {
+		return time.Time{}
+	}
+	return timestamp.ToTime()
+}
