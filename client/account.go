@@ -10,6 +10,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
@@ -42,9 +43,10 @@ func verifyState(commit *chain.Commit, address Address, encoded []byte) (provedS
 	return provedState{account, api.AccountProof{CommitHeight: commit.Height, Encoded: encoded}}, markMalformed(err)
 }
 
-func exportAccount(network *chain.Network, account *accountproof.Account) Account {
+func exportAccount(network *chain.Network, address Address, state *accountproof.Account) Account {
+	account := proof.SummarizeAccount(network, address, state)
 	return Account{
-		Exists: account.Exists, Balance: account.Balance, SpendableBalance: account.GetSpendableBalance(network),
+		Exists: account.Exists, Balance: account.Balance, SpendableBalance: account.Balance - account.LockedBalance,
 		EntryCount: account.EntryCount, Height: account.Height, Time: exportTime(account.Time),
 	}
 }
@@ -59,7 +61,7 @@ func (c *Client) GetAccount(ctx context.Context, address Address) (Account, erro
 			EntryCount: latest.GetEntryCount(), Height: Height(latest.GetHeight()), Time: exportTime(chain.Timestamp(latest.GetBlockTimeMs())),
 		}, err
 	}
-	return exportAccount(c.network, &latest.state.Account), err
+	return exportAccount(c.network, address, &latest.state.Account), err
 }
 
 func (c *Client) findLatestState(ctx context.Context, address Address) (latestReport, error) {
@@ -87,7 +89,7 @@ func (c *Client) GetActivationNonce(ctx context.Context, address Address) (uint6
 	return runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (uint64, error) {
 		_, first, err := c.fetchEnclosingStates(ctx, target, address, 0)
 		if err == nil && !first.IsActivation {
-			err = fmt.Errorf("the state at the activation is %w", ErrUnsupported)
+			err = fmt.Errorf("%w: the state at height %d is not that of the activation", ErrInvalid, first.Height)
 		}
 		return first.Nonce, err
 	})

@@ -6,13 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
-	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/types"
 )
 
@@ -35,7 +32,7 @@ func (c *Client) ProveBalance(ctx context.Context, address Address, at time.Time
 		if latest.source == nil {
 			return nil, err
 		}
-		return &BalanceProof{exportAccount(c.network, &latest.state.Account), address, at, &proof.Balance{Address: address, State: latest.state.proof}}, err
+		return &BalanceProof{exportAccount(c.network, address, &latest.state.Account), address, at, &proof.Balance{Address: address, State: latest.state.proof}}, err
 	}
 	balance, err := c.withProofs().fetchPastBalance(ctx, address, at)
 	if err != nil {
@@ -51,7 +48,7 @@ func (c *Client) ProveBalance(ctx context.Context, address Address, at time.Time
 	if err != nil {
 		return nil, err
 	}
-	return &BalanceProof{exportAccount(c.network, &account), address, balance.Past.Time.ToTime(), balance}, nil
+	return &BalanceProof{exportAccount(c.network, address, &account), address, balance.Past.Time.ToTime(), balance}, nil
 }
 
 // withProofs returns a client for reads that ignores Config.SkipProofs.
@@ -91,15 +88,7 @@ func (c *Client) EncodeBalanceFile(ctx context.Context, balance *BalanceProof) (
 			continue
 		}
 		commitChain, err := runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (*api.CommitChain, error) {
-			response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{Height: uint64(height)}))
-			if err != nil {
-				return nil, err
-			}
-			commitChain, err := c.decodeCommitChain(response.Msg.GetCommitChain(), height)
-			if err == nil {
-				_, err = proof.VerifyCommitChain(c.network, c.verifier, commitChain, DefaultThreshold)
-			}
-			return commitChain, err
+			return c.fetchCommitChain(ctx, target, height, DefaultThreshold)
 		})
 		if err != nil {
 			return nil, fmt.Errorf("read the certificate for height %d: %w", height, err)
@@ -119,7 +108,7 @@ func VerifyBalanceFile(contents []byte, network *Network, threshold Percent) (*B
 	if err != nil {
 		return nil, 0, markMalformed(err)
 	}
-	verified := &BalanceProof{Account: exportAccount(trusted, &account), Address: balance.Address, verified: balance}
+	verified := &BalanceProof{Account: exportAccount(trusted, balance.Address, &account), Address: balance.Address, verified: balance}
 	if balance.Past != nil {
 		verified.At = balance.Past.Time.ToTime()
 	}

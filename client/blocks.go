@@ -78,7 +78,7 @@ func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[
 			}
 			last, remaining.From = new(*page[len(page)-1]), remaining.From+Height(len(page))
 			for _, block := range page {
-				if !yield(exportBlock(block), nil) {
+				if !yield(exportBlock(c.network, block), nil) {
 					return
 				}
 			}
@@ -199,7 +199,7 @@ func (c *Client) verifyPage(ctx context.Context, source *node, blocks BlockRange
 		if block.Commit.ComputeHash() != expectedHash {
 			return fmt.Errorf("%w: the block at height %d differs from the certified one", ErrInvalid, block.Commit.Height)
 		}
-		if _, err := c.verifyHeader(block); err != nil {
+		if err := c.verifyHeader(block); err != nil {
 			return err
 		}
 		if !blocks.HeadersOnly {
@@ -213,19 +213,16 @@ func (c *Client) verifyPage(ctx context.Context, source *node, blocks BlockRange
 }
 
 // verifyHeader checks the era, round and proposer of a block whose commit is proved.
-func (c *Client) verifyHeader(block *api.Block) (*chain.Block, error) {
-	if len(block.Header) == 0 {
-		return nil, fmt.Errorf("%w: the block at height %d has no header", ErrInvalid, block.Commit.Height)
-	}
+func (c *Client) verifyHeader(block *api.Block) error {
 	reader := codec.NewReader(block.Header)
 	header := chain.ReadBlockHeader(reader, c.network)
 	if err := reader.Finish(); err != nil {
-		return nil, markMalformed(err)
+		return markMalformed(err)
 	}
 	if header.ID != block.Commit.BlockID || header.Era != block.Era || header.Round != block.Round || header.Proposer != block.Proposer {
-		return nil, fmt.Errorf("%w: the header of the block at height %d differs from the certified one", ErrInvalid, block.Commit.Height)
+		return fmt.Errorf("%w: the header of the block at height %d differs from the certified one", ErrInvalid, block.Commit.Height)
 	}
-	return header, nil
+	return nil
 }
 
 // verifySignatures checks the signature of each entry that has a transfer. An id does not cover the signature.

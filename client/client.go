@@ -34,6 +34,8 @@ type Config struct {
 	TLSConfig *tls.Config
 	// SkipProofs accepts a node's responses without verification. Set it only if every node is trusted.
 	SkipProofs bool
+	// MaxBlockAge is the age of the latest block, by this machine's clock, above which a read gives ErrStale. The default is 1 minute.
+	MaxBlockAge time.Duration
 	// FanOut is the number of nodes that receive each transfer at once. The default is 1.
 	FanOut int
 	// RetryDelay is the first delay after repeated refusals. It doubles up to 8 times that value. The default is 250 ms.
@@ -51,9 +53,7 @@ type Client struct {
 	skipProofs bool
 	commits    *commitCache
 	chainClock chainClock
-	accounts   accountCache
-	replayed   *replayCache
-	scans      addressScanCache
+	histories  historyCache
 	submitter  *submitter
 }
 
@@ -72,10 +72,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{Inspector: inspector, network: network, verifier: sigverify.New(),
-		skipProofs: config.SkipProofs, commits: newCommitCache(), replayed: newReplayCache()}
-	if !config.SkipProofs {
-		inspector.proofReader = client
-	}
+		skipProofs: config.SkipProofs, commits: newCommitCache()}
 	client.chainClock.window = client.getExpiryWindow()
 	client.submitter = newSubmitter(client, config)
 	return client, nil

@@ -22,8 +22,7 @@ type collectPolicy[T any] struct {
 	excluded []*node
 	// isSufficient, if set, ends the query before expectedCount responses.
 	isSufficient func([]queryResponse[T]) bool
-	// callsEveryNode is for a method that few nodes support. The nodes that remain stragglerTimeout after
-	// the first response are then called at once, and the last call has stragglerTimeout too.
+	// callsEveryNode is for a method that few nodes support. The nodes that remain after stragglerTimeout are then called at once.
 	callsEveryNode bool
 }
 
@@ -60,6 +59,9 @@ func collectResponses[T any](
 		return len(collected) >= policy.expectedCount || (policy.isSufficient != nil && policy.isSufficient(collected))
 	}
 	var callRemainingSignal <-chan time.Time
+	if policy.callsEveryNode {
+		callRemainingSignal = time.After(inspector.stragglerTimeout)
+	}
 	var stragglerTimer *time.Timer
 	for openCount > 0 && ctx.Err() == nil && !isComplete() {
 		select {
@@ -68,8 +70,8 @@ func collectResponses[T any](
 			if response.err != nil {
 				failures.addError(inspector.nodes.recordQueryError(response.source, response.err))
 				startCall()
-			} else if collected = append(collected, response); len(collected) == 1 && policy.callsEveryNode {
-				callRemainingSignal = time.After(inspector.stragglerTimeout)
+			} else {
+				collected = append(collected, response)
 			}
 		case <-hedgeTicker.C:
 			startCall()
@@ -79,7 +81,7 @@ func collectResponses[T any](
 			}
 		case <-ctx.Done():
 		}
-		if stragglerTimer == nil && len(collected) > 0 && (!policy.callsEveryNode || len(remaining) == 0) {
+		if stragglerTimer == nil && len(collected) > 0 {
 			stragglerTimer = time.AfterFunc(inspector.stragglerTimeout, func() { cancel(nil) })
 			defer stragglerTimer.Stop()
 		}

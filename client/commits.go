@@ -187,10 +187,7 @@ func (c *Client) cacheCommitChain(commitChain *api.CommitChain, threshold Percen
 
 // verifyResult checks a final result against the proved commit of its height, and replaces the fields that follow from that.
 func (p *provedCommit) verifyResult(network *chain.Network, result *api.Result) error {
-	result.Threshold, result.Time, result.Fee = p.threshold, p.commit.Time, 0
-	if p.commit.IsExtended {
-		result.Fee = network.Parameters.TransferFee
-	}
+	result.Threshold, result.Time, result.Fee = p.threshold, p.commit.Time, proof.GetFee(network, &p.commit)
 	return proof.VerifyInclusion(&p.commit, result.ID, result.Outcome,
 		api.Position{Height: result.Height, Index: result.Index}, result.Inclusion.Path)
 }

@@ -106,7 +106,7 @@ func fetchAncestors(ctx context.Context, target *node, first Height, successor *
 	for next := first; next < successor.Height; next = first + Height(len(commits)) {
 		response, err := target.getService().ReadBlocks(ctx, connect.NewRequest(&bulrushv1.ReadBlocksRequest{
 			Range:           &bulrushv1.BlockRange{FromHeight: uint64(next), ToHeight: uint64(successor.Height - 1), ThresholdPercent: 1, HeadersOnly: true},
-			OmitFinalHeight: true,
+			OmitFinalHeight: true, WaitMs: convert.ToMilliseconds(blockWaitTime),
 		}))
 		if err == nil && len(response.Msg.GetBlocks()) == 0 {
 			err = errors.New("the page is empty")

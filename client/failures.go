@@ -17,8 +17,6 @@ type queryFailures struct {
 	nodeCount         int
 
 	notFoundCount int
-	// partialCount counts the nodes with a partialSearchError, which notFoundCount omits.
-	partialCount int
 	// lackingCount counts the nodes that a retry cannot make serve the data.
 	lackingCount int
 	// mostInformative has the highest rankError. lastTransient is the last error that lackingCount omits.
@@ -36,9 +34,7 @@ func (f *queryFailures) addError(err error) {
 	if isPruned && (f.pruned == nil || pruned.EarliestHeight < f.earliestHeight) {
 		f.pruned, f.earliestHeight = err, pruned.EarliestHeight
 	}
-	switch _, isPartial := errors.AsType[partialSearchError](err); {
-	case isPartial:
-		f.partialCount++
+	switch {
 	case errors.Is(err, ErrNotFound):
 		f.notFoundCount++
 	case isPruned, errors.Is(err, ErrUnsupported), errors.Is(err, ErrInvalid):
@@ -58,7 +54,7 @@ func (f *queryFailures) getError() error {
 		return f.pruned
 	case f.pruned != nil:
 		return errors.Join(fmt.Errorf("%w: %s", errPartlyPruned, f.pruned.Error()), f.lastTransient)
-	case errors.Is(err, ErrNotFound) && f.notFoundCount < min(confirmationCount, f.nodeCount-f.partialCount):
+	case errors.Is(err, ErrNotFound) && f.notFoundCount < min(confirmationCount, f.nodeCount):
 		return errors.Join(fmt.Errorf("%w: %s", errUnconfirmed, err.Error()), f.lastTransient)
 	default:
 		return err

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -61,14 +62,20 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 	entryCount, expectedCount := uint64(0), r.later.EntryCount-r.earlier.EntryCount
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(2)
-	var err error
+	var err, gapErr error
 	for from := (&api.Position{Height: r.earlier.Height + 1}); from != nil && err == nil; {
 		if len(pages) == 1 {
 			hedgeDelay := r.client.stragglerTimeout + time.Duration(expectedCount)*hedgeDelayPerEntry
 			_ = waitForDuration(ctx, time.Duration(r.archiveCount.Add(1)-1)*hedgeDelay) // The next call reports the end of ctx.
 		}
 		var page []api.HistoryEntry
-		page, from, err = r.fetchPage(ctx, target, *from)
+		start := *from
+		page, from, err = r.fetchPage(ctx, target, start)
+		// The count shows whether a gap of the archive hides an entry.
+		if pruned, isPruned := errors.AsType[*PrunedError](decodeError(err)); isPruned && !r.client.skipProofs &&
+			start.Height < pruned.EarliestHeight && pruned.EarliestHeight <= r.later.Height {
+			from, gapErr, err = &api.Position{Height: pruned.EarliestHeight}, err, nil
+		}
 		if pages = append(pages, page); r.client.skipProofs {
 			r.onProgress()
 			continue
@@ -84,6 +91,9 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 	entries := slices.Concat(pages...)
 	if r.client.skipProofs {
 		return entries, nil
+	}
+	if entryCount < expectedCount && gapErr != nil {
+		return nil, gapErr
 	}
 	return entries, proof.VerifyHistoryPositions(r.earlier, r.later, entries)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -24,12 +25,14 @@ type Inspector struct {
 	stragglerTimeout time.Duration
 	// hedgeDelayOverride, unless it is 0, replaces the hedge delay of every query. Only tests set it.
 	hedgeDelayOverride time.Duration
-	// proofReader is the Client that includes the Inspector, if that checks proofs.
-	proofReader *Client
+	maxBlockAge        time.Duration
 }
 
-// NewInspector uses only config.Nodes and config.TLSConfig.
+// NewInspector uses only config.Nodes, config.TLSConfig and config.MaxBlockAge.
 func NewInspector(config Config) (*Inspector, error) {
+	if config.MaxBlockAge < 0 {
+		return nil, fmt.Errorf("client configuration has MaxBlockAge %s, expected no negative value", config.MaxBlockAge)
+	}
 	transport := newProtocolTransport(config.TLSConfig)
 	// A node must not be able to direct the client to another host.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
@@ -38,7 +41,7 @@ func NewInspector(config Config) (*Inspector, error) {
 	if err != nil {
 		return nil, err
 	}
-	inspector := &Inspector{nodes: nodes, transport: transport, stragglerTimeout: defaultStragglerTimeout}
+	inspector := &Inspector{nodes: nodes, transport: transport, stragglerTimeout: defaultStragglerTimeout, maxBlockAge: cmp.Or(config.MaxBlockAge, defaultMaxBlockAge)}
 	inspector.lifetime, inspector.endLifetime = context.WithCancel(context.Background())
 	return inspector, nil
 }
@@ -83,10 +86,10 @@ func (i *Inspector) ListPeers(ctx context.Context) ([]Peer, error) {
 	})
 }
 
-// FetchNetwork downloads the genesis and checks that it hashes to chainID. A
-// nil chainID accepts any genesis, so the responding node must be trusted.
+// FetchNetwork downloads the genesis and checks that it hashes to chainID. A nil chainID
+// accepts the genesis that most of up to three responding nodes have, so those must be trusted.
 func (i *Inspector) FetchNetwork(ctx context.Context, chainID *Hash) (*Network, error) {
-	return runRead(ctx, i, func(ctx context.Context, target *node) (*Network, error) {
+	fetchGenesis := func(ctx context.Context, target *node) (*Network, error) {
 		response, err := target.getService().GetGenesis(ctx, connect.NewRequest(&bulrushv1.GetGenesisRequest{}))
 		if err != nil {
 			return nil, err
@@ -96,5 +99,23 @@ func (i *Inspector) FetchNetwork(ctx context.Context, chainID *Hash) (*Network, 
 			err = fmt.Errorf("the genesis has chain id %s, expected %s", network.ChainID, chainID)
 		}
 		return network, markMalformed(err)
-	})
+	}
+	if chainID != nil {
+		return runRead(ctx, i, fetchGenesis)
+	}
+	policy := collectPolicy[*Network]{expectedCount: confirmationCount, isSufficient: func(responses []queryResponse[*Network]) bool {
+		return len(responses) == 2 && responses[0].value.ChainID == responses[1].value.ChainID
+	}}
+	responses, err := collectResponses(ctx, i, policy, fetchGenesis)
+	if err != nil {
+		return nil, err
+	}
+	counts := map[Hash]int{}
+	for _, response := range responses {
+		if counts[response.value.ChainID]++; 2*counts[response.value.ChainID] > len(responses) {
+			return response.value, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: node %s has chain id %s, but node %s has %s", ErrInvalid,
+		responses[0].source.url, responses[0].value.ChainID, responses[1].source.url, responses[1].value.ChainID)
 }

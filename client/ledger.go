@@ -1,21 +1,12 @@
 package client
 
 import (
+	"time"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
-
-// Account is the state of one address.
-type Account struct {
-	// Exists is false for an address that has never received funds.
-	Exists bool
-	// Balance is the amount that the account holds.
-	Balance uint64
-	// Nonce is the nonce of the account's next transfer.
-	Nonce uint64
-	// Height is the last block that the state reflects.
-	Height Height
-}
 
 // Commit is the result of executing a block. Validators sign its hash.
 type Commit struct {
@@ -63,6 +54,10 @@ type Block struct {
 	Proposer ValidatorIndex
 	// Threshold is the threshold that the block has reached.
 	Threshold Percent
+	// Time is the block's time. It is zero before rules version 2.
+	Time time.Time
+	// Fee is what the sender of each transfer has paid.
+	Fee uint64
 	// Entries are the block's transfers, in order.
 	Entries []Entry
 }
@@ -96,14 +91,21 @@ type HistoryRequest struct {
 	From Position
 	// Limit is the highest number of entries, at most 1000; 0 selects 100.
 	Limit int
-	// ToHeight, unless it is 0, is the height at which the last page ends. Later entries need no proof.
+	// ToHeight, unless it is 0, is the height at which the last page ends.
 	ToHeight Height
 }
 
-// HistoryEntry is an Entry, with its Transfer, and its Position.
+// HistoryEntry is a transfer that the account sent, or one that paid it. Before rules version 2, any transfer to it is one too.
+// The treasury also has one per block with fees, whose Entry is zero and whose Index is the number of the block's transfers.
 type HistoryEntry struct {
 	Entry
 	Position
+	// Time is that of the block. It is zero before rules version 2.
+	Time time.Time
+	// Fee is what the sender has paid.
+	Fee uint64
+	// CollectedFees is the sum of a block's fees, in the treasury's entry for them.
+	CollectedFees uint64
 }
 
 // HistoryPage is a page of an account's transfers.
@@ -121,10 +123,18 @@ func exportEntry(entry api.Entry) Entry {
 	return Entry{ID: entry.ID, Outcome: Outcome(entry.Outcome), Transfer: (*Transfer)(entry.Transfer)}
 }
 
-func exportBlock(block *api.Block) *Block {
+func exportHistoryEntry(network *chain.Network, entry *api.HistoryEntry) HistoryEntry {
+	exported := HistoryEntry{exportEntry(entry.Entry), Position(entry.Position), exportTime(entry.Time), proof.GetTransferFee(network, entry.Transfer), entry.CollectedFees}
+	if entry.Transfer != nil {
+		exported.Transfer = new(*exported.Transfer) // The cache keeps the original.
+	}
+	return exported
+}
+
+func exportBlock(network *chain.Network, block *api.Block) *Block {
 	exported := &Block{
 		Commit: Commit(block.Commit), Era: block.Era, Round: block.Round, Proposer: block.Proposer,
-		Threshold: block.Threshold,
+		Threshold: block.Threshold, Time: exportTime(block.Commit.Time), Fee: proof.GetFee(network, &block.Commit),
 	}
 	if block.Entries != nil {
 		exported.Entries = make([]Entry, len(block.Entries))

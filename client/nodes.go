@@ -40,7 +40,6 @@ type node struct {
 	index      int
 	getService func() bulrushv1connect.BulrushServiceClient
 	entryRecord
-	retention atomic.Pointer[retentionRecord]
 	// expiryCalls holds one element per open GetExpiryProofs call of the submitter.
 	expiryCalls chan struct{}
 

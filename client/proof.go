@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -19,6 +20,10 @@ import (
 type Proof struct {
 	Entry
 	Position
+	// Time is that of the block. It is zero before rules version 2.
+	Time time.Time
+	// Fee is what the sender has paid.
+	Fee uint64
 
 	verified  *proof.Proof
 	threshold Percent
@@ -37,7 +42,8 @@ func verifyProof(received *proof.Proof, network *chain.Network, threshold Percen
 	if err != nil {
 		return nil, err
 	}
-	return &Proof{exportEntry(received.Entry), Position(received.Position), received, reached}, nil
+	commit := proof.GetFirstCommit(&received.Chain)
+	return &Proof{exportEntry(received.Entry), Position(received.Position), exportTime(commit.Time), proof.GetFee(network, commit), received, reached}, nil
 }
 
 // GetProof returns a verified proof of a final transfer and the threshold that it reaches.
@@ -71,7 +77,7 @@ func (c *Client) fetchProof(
 		if err != nil {
 			return nil, err
 		}
-		received, entryErr := convert.DecodePositionedEntry(response.Msg.GetEntry())
+		received, entryErr := convert.DecodeHistoryEntry(response.Msg.GetEntry())
 		commitChain, chainErr := convert.DecodeCommitChain(response.Msg.GetCommitChain(), c.network)
 		if err := errors.Join(entryErr, chainErr); err != nil {
 			return nil, markMalformed(err)
@@ -81,14 +87,14 @@ func (c *Client) fetchProof(
 				return nil, err
 			}
 		}
-		received.ID, received.Chain = id, *commitChain
+		received.ID = id
 		if received.Transfer == nil || (commitChain.Summit != nil && !acceptsSummit) {
 			return nil, fmt.Errorf("%w: the proof lacks its transfer, or is a summit proof that was not requested", ErrInvalid)
 		}
 		if err := c.verifySignatures([]api.Entry{received.Entry}); err != nil {
 			return nil, err
 		}
-		return verifyProof(&received, c.network, threshold)
+		return verifyProof(&proof.Proof{Entry: received.Entry, Position: received.Position, Path: received.Path, Chain: *commitChain}, c.network, threshold)
 	})
 	if err != nil {
 		return nil, 0, err
@@ -96,13 +102,12 @@ func (c *Client) fetchProof(
 	return verified, verified.threshold, nil
 }
 
-// VerifyProofFile checks the contents of a proof file without contacting a node.
+// VerifyProofFile checks the proof file of a final transfer without contacting a node.
 // It returns the proof and the threshold that it reaches, which is at least threshold.
 // A valid proof shows a payment only if its Outcome is Applied.
 func VerifyProofFile(contents []byte, network *Network, threshold Percent) (*Proof, Percent, error) {
-	threshold, thresholdErr := resolveThreshold(threshold)
-	trusted, networkErr := importNetwork(network)
-	if err := errors.Join(thresholdErr, networkErr); err != nil {
+	trusted, threshold, err := resolveFileArguments(network, threshold)
+	if err != nil {
 		return nil, 0, err
 	}
 	decoded, err := proof.DecodeFile(contents, trusted)
@@ -114,4 +119,27 @@ func VerifyProofFile(contents []byte, network *Network, threshold Percent) (*Pro
 		return nil, 0, err
 	}
 	return verified, verified.threshold, nil
+}
+
+func resolveFileArguments(network *Network, threshold Percent) (*chain.Network, Percent, error) {
+	threshold, thresholdErr := resolveThreshold(threshold)
+	trusted, networkErr := importNetwork(network)
+	return trusted, threshold, errors.Join(thresholdErr, networkErr)
+}
+
+// fetchCommitChain returns a verified chain from height to a certificate.
+func (c *Client) fetchCommitChain(ctx context.Context, target *node, height Height, threshold Percent) (*api.CommitChain, error) {
+	response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{
+		Height: uint64(height), ThresholdPercent: uint32(threshold),
+	}))
+	if isProofTooDistant(err) {
+		return c.fetchDistantChain(ctx, target, height, threshold, false)
+	} else if err != nil {
+		return nil, err
+	}
+	commitChain, err := c.decodeCommitChain(response.Msg.GetCommitChain(), height)
+	if err == nil {
+		_, err = proof.VerifyCommitChain(c.network, c.verifier, commitChain, threshold)
+	}
+	return commitChain, err
 }

@@ -56,11 +56,3 @@ func (c *Client) fetchProvedCommit(ctx context.Context, height Height) (*chain.C
 	}
 	return &proved.commit, nil
 }
-
-// exportTime returns the zero time for a block that has none.
-func exportTime(timestamp chain.Timestamp) time.Time {
-	if timestamp == 0 {
-		return time.Time{}
-	}
-	return timestamp.ToTime()
-}

@@ -13,47 +13,20 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 )
 
-// defaultRangeTimeout is the default --timeout of blocks and history. It must exceed the 12 s for which one false height delays a query.
+// defaultRangeTimeout is the default --timeout of account, blocks and history. It must exceed the 12 s for which one false height delays a query.
 const defaultRangeTimeout = 30 * time.Second
-
-type entryOutput struct {
-	ID      client.Hash    `json:"id"`
-	Outcome client.Outcome `json:"outcome"`
-	*transferOutput
-}
-
-type transferOutput struct {
-	Sender    client.Address `json:"sender"`
-	Recipient client.Address `json:"recipient"`
-	Amount    uint64         `json:"amount"`
-	Nonce     uint64         `json:"nonce"`
-}
-
-func buildEntryOutput(entry client.Entry) entryOutput {
-	output := entryOutput{ID: entry.ID, Outcome: entry.Outcome}
-	if signed := entry.Transfer; signed != nil {
-		output.transferOutput = &transferOutput{signed.Sender, signed.Recipient, signed.Amount, signed.Nonce}
-	}
-	return output
-}
-
-func (e entryOutput) String() string {
-	if e.transferOutput == nil {
-		return fmt.Sprintf("%s %s", e.ID, e.Outcome)
-	}
-	return fmt.Sprintf("%s %s: %d from %s to %s, nonce %d", e.ID, e.Outcome, e.Amount, e.Sender, e.Recipient, e.Nonce)
-}
 
 // blockOutput has only fields that are equal on every node.
 type blockOutput struct {
-	Height    client.Height `json:"height"`
-	Hash      client.Hash   `json:"hash"`
+	Height client.Height `json:"height"`
+	Hash   client.Hash   `json:"hash"`
+	blockFields
 	Transfers []entryOutput `json:"transfers"`
 }
 
 func (b blockOutput) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "block %d %s, %s\n", b.Height, b.Hash, formatCount(len(b.Transfers), "transfer"))
+	fmt.Fprintf(&text, "block %d %s%s, %s\n", b.Height, b.Hash, b.formatSuffix(), formatCount(len(b.Transfers), "transfer"))
 	for _, entry := range b.Transfers {
 		fmt.Fprintf(&text, "  %s\n", entry)
 	}
@@ -64,30 +37,31 @@ func newBlocksCommand() *cobra.Command {
 	command, current := newNodeCommand("blocks --node URL [--from H] [--to H]", "Print the finalized order, checked against certificates", defaultRangeTimeout)
 	current.addThresholdFlag()
 	current.addTrustFlags()
+	current.addBlockAgeFlag()
 	current.trust.isPinOptional = true
 	var blocks client.BlockRange
 	flags := command.Flags()
 	flags.Var(decimalFlag{(*uint64)(&blocks.From)}, "from", "the first height (default 1)")
 	flags.Var(decimalFlag{(*uint64)(&blocks.To)}, "to", "the last height; it must become final within --timeout (default: the latest final block)")
-	flags.BoolVar(&blocks.WithTransfers, "details", false, "also print each transfer's sender, recipient, amount and nonce")
+	flags.BoolVar(&blocks.WithTransfers, "details", false, "also print each transfer's sender, recipient, amount and reference")
 	isFollowing := flags.Bool("follow", false, "wait for new blocks without a timeout")
 	command.RunE = func(*cobra.Command, []string) error {
-		return current.runWithClient(func(ctx context.Context, connected *client.Client, _ *client.Network) error {
+		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
 			blocks.Threshold = current.getThreshold()
 			if blocks.To != 0 && blocks.From > blocks.To {
 				return fmt.Errorf("--from %d is above --to %d", blocks.From, blocks.To)
 			}
 			if *isFollowing {
-				return current.printBlocks(connected.StreamBlocks(command.Context(), blocks))
+				return current.printBlocks(network, connected.StreamBlocks(command.Context(), blocks))
 			}
-			return current.printFinalBlocks(ctx, connected, blocks)
+			return current.printFinalBlocks(ctx, connected, network, blocks)
 		})
 	}
 	return command
 }
 
 // printFinalBlocks succeeds only if it has printed the whole range, whose default end is the network's latest final block.
-func (i *invocation) printFinalBlocks(ctx context.Context, connected *client.Client, blocks client.BlockRange) error {
+func (i *invocation) printFinalBlocks(ctx context.Context, connected *client.Client, network *client.Network, blocks client.BlockRange) error {
 	var endErr error
 	if blocks.To == 0 {
 		if blocks.To, endErr = i.findLastHeight(ctx, connected); blocks.To < max(blocks.From, 1) {
@@ -106,7 +80,7 @@ func (i *invocation) printFinalBlocks(ctx context.Context, connected *client.Cli
 		cancel(fmt.Errorf("the next block up to %d was not final or not received within the --timeout of %s; pass --follow to wait", blocks.To, i.timeout))
 	})
 	defer timer.Stop()
-	return errors.Join(i.printBlocks(func(yield func(*client.Block, error) bool) {
+	return errors.Join(i.printBlocks(network, func(yield func(*client.Block, error) bool) {
 		for block, err := range connected.StreamBlocks(streamContext, blocks) {
 			if timer.Stop(); !yield(block, err) {
 				return
@@ -117,17 +91,21 @@ func (i *invocation) printFinalBlocks(ctx context.Context, connected *client.Cli
 }
 
 // findLastHeight returns the default of --to. If no node follows the chain, it returns
-// an error together with one node's final height, up to which the output is still of use.
+// an error together with a final height, up to which the output is still of use.
 func (i *invocation) findLastHeight(ctx context.Context, connected *client.Client) (client.Height, error) {
-	height, err := connected.GetFinalHeight(ctx, i.getThreshold())
+	// The stream waits for a higher --threshold, and prints each block that reaches it.
+	height, err := connected.GetFinalHeight(ctx, client.DefaultThreshold)
 	if err == nil {
 		return height, nil
 	}
-	// GetFinalHeight may have exhausted ctx.
-	ctx, cancel := context.WithTimeout(i.command.Context(), min(i.timeout, defaultQueryTimeout))
-	defer cancel()
-	status, _ := connected.GetStatus(ctx) // After a failure, the height is 0.
-	return status.FinalizedHeight, fmt.Errorf("blocks after height %d may be final; pass --to for a fixed range: %w", status.FinalizedHeight, err)
+	if !errors.Is(err, client.ErrStale) {
+		// A node that is catching up serves only its status and blocks. GetFinalHeight may have exhausted ctx.
+		ctx, cancel := context.WithTimeout(i.command.Context(), min(i.timeout, defaultQueryTimeout))
+		defer cancel()
+		status, _ := connected.GetStatus(ctx) // After a failure, the height is 0.
+		height = status.FinalizedHeight
+	}
+	return height, fmt.Errorf("blocks after height %d may be final; pass --to for a fixed range: %w", height, err)
 }
 
 // waitUntilFinal returns false if --timeout expires while height is not known to be final.
@@ -142,14 +120,15 @@ func (i *invocation) waitUntilFinal(ctx context.Context, connected *client.Clien
 	return true
 }
 
-func (i *invocation) printBlocks(blocks iter.Seq2[*client.Block, error]) error {
+func (i *invocation) printBlocks(network *client.Network, blocks iter.Seq2[*client.Block, error]) error {
 	for block, err := range blocks {
 		if err != nil {
 			return err
 		}
-		output := blockOutput{Height: block.Commit.Height, Hash: block.Commit.BlockID, Transfers: make([]entryOutput, len(block.Entries))}
+		output := blockOutput{Height: block.Commit.Height, Hash: block.Commit.BlockID, blockFields: blockFields{formatBlockTime(block.Time), block.Fee}}
+		output.Transfers = make([]entryOutput, len(block.Entries))
 		for index, entry := range block.Entries {
-			output.Transfers[index] = buildEntryOutput(entry)
+			output.Transfers[index] = buildEntryOutput(network, entry)
 		}
 		if err := i.printOutput(output, "%s", output); err != nil {
 			return err

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf16"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -31,13 +33,14 @@ func NewClientCommands() []*cobra.Command {
 
 // invocation holds the flags that the commands share, and writes a command's output.
 type invocation struct {
-	command   *cobra.Command
-	nodes     []string
-	caPath    string
-	timeout   time.Duration
-	isJSON    bool
-	threshold uint64
-	trust     trustFlags
+	command     *cobra.Command
+	nodes       []string
+	caPath      string
+	timeout     time.Duration
+	maxBlockAge time.Duration
+	isJSON      bool
+	threshold   uint64
+	trust       trustFlags
 }
 
 // newOfflineCommand returns a command with --json.
@@ -82,6 +85,10 @@ func (i *invocation) addThresholdFlag() {
 	i.command.Flags().Var(decimalFlag{&i.threshold}, "threshold", fmt.Sprintf("finality threshold in percent of the total weight, 1 to %d", client.MaxThreshold))
 }
 
+func (i *invocation) addBlockAgeFlag() {
+	i.command.Flags().DurationVar(&i.maxBlockAge, "max-block-age", time.Minute, "fail if the latest block is older than this, by this machine's clock")
+}
+
 func (i *invocation) getThreshold() client.Percent { return client.Percent(i.threshold) }
 
 func (i *invocation) validateThreshold() error {
@@ -93,7 +100,7 @@ func (i *invocation) validateThreshold() error {
 
 // buildConfig validates the shared flags.
 func (i *invocation) buildConfig() (client.Config, error) {
-	config := client.Config{Nodes: i.nodes}
+	config := client.Config{Nodes: i.nodes, MaxBlockAge: i.maxBlockAge}
 	if len(i.nodes) == 0 {
 		return config, errors.New("--node is required: the API URL of a node, such as http://127.0.0.1:PORT")
 	}
@@ -159,10 +166,29 @@ func (i *invocation) runWithClient(action func(context.Context, *client.Client, 
 // printOutput writes value as one line of JSON, or else the formatted text.
 func (i *invocation) printOutput(value any, format string, arguments ...any) error {
 	if i.isJSON {
-		return json.NewEncoder(i.command.OutOrStdout()).Encode(value)
+		encoded, err := json.Marshal(value)
+		if err == nil {
+			_, err = i.command.OutOrStdout().Write(append(escapeUnprintable(encoded), '\n'))
+		}
+		return err
 	}
 	_, err := fmt.Fprint(i.command.OutOrStdout(), stripControlCharacters(fmt.Sprintf(format, arguments...)))
 	return err
+}
+
+// escapeUnprintable escapes the characters that package json leaves in a string and that a terminal interprets, such as U+009B.
+func escapeUnprintable(encoded []byte) []byte {
+	escaped := make([]byte, 0, len(encoded)+1)
+	for _, character := range string(encoded) {
+		if unicode.IsPrint(character) || character == '\n' {
+			escaped = utf8.AppendRune(escaped, character)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, character) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, unit)
+		}
+	}
+	return escaped
 }
 
 // stripControlCharacters keeps a node's text from sending escape sequences to the terminal.

@@ -1,152 +1,172 @@
 package cli
 
 import (
-	"cmp"
 	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/bulrush-network/bulrush/client"
-	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/types"
 )
 
-// maxComparedBlockCount is the longest range that history reads despite --skip-blocks. The proof of an account reads as many.
-const maxComparedBlockCount = 1536
-
-type positionedOutput struct {
-	Height client.Height `json:"height"`
-	Index  uint32        `json:"index"`
-	entryOutput
-	ThresholdPercent client.Percent `json:"threshold_percent,omitempty"`
+// historyQuery holds the flags of the history command.
+type historyQuery struct {
+	*invocation
+	selected     client.HistoryRange
+	since, until time.Time
+	reference    string
+	isCSV        bool
 }
 
 func newHistoryCommand() *cobra.Command {
-	command, current := newNodeCommand("history ADDRESS --node URL", "List an account's transfers from an archive node, oldest first", defaultRangeTimeout, "ADDRESS")
+	command, current := newNodeCommand("history ADDRESS --node URL", "List an account's transfers from an archive node, oldest first, with a proof that none is missing", defaultRangeTimeout, "ADDRESS")
 	current.addTrustFlags()
-	request := client.HistoryRequest{Limit: api.MaxHistoryLimit}
-	var to uint64
-	var skipsBlocks bool
-	command.Flags().BoolVar(&skipsBlocks, "skip-blocks", false,
-		fmt.Sprintf("do not compare a range of over %d blocks with its blocks; an archive can then omit entries", maxComparedBlockCount))
-	command.Flags().Var(decimalFlag{(*uint64)(&request.From.Height)}, "from", "the first height (default 1)")
-	command.Flags().Var(decimalFlag{&to}, "to", "the last height, which an archive must reach within --timeout (default: the latest final block)")
+	current.addBlockAgeFlag()
+	query, flags := &historyQuery{invocation: current}, command.Flags()
+	flags.Var(decimalFlag{(*uint64)(&query.selected.From)}, "from", "the first height (default 1)")
+	flags.Var(decimalFlag{(*uint64)(&query.selected.To)}, "to", "the last height, which an archive must reach within --timeout (default: the latest final block)")
+	flags.Var(timeFlag{&query.since, false}, "since", "the first block time, or the first day in UTC")
+	flags.Var(timeFlag{&query.until, true}, "until", "the last block time, or the last day in UTC")
+	flags.StringVar(&query.reference, "reference", "", "list only the transfers with exactly this reference")
+	flags.BoolVar(&query.isCSV, "csv", false, "print CSV with a header row")
+	flags.Bool("skip-blocks", false, "")
+	flags.Lookup("skip-blocks").Hidden = true
+	command.MarkFlagsMutuallyExclusive("csv", "json")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		if err := parseHex(&request.Address, arguments[0], "ADDRESS"); err != nil {
+		if flags.Changed("skip-blocks") {
+			command.PrintErrln("warning: --skip-blocks has no effect; only blocks from before rules version 2 are read, and --from or --since omits them")
+		}
+		if err := query.validateFlags(); err != nil {
 			return err
 		}
-		if to != 0 && uint64(request.From.Height) > to {
-			return fmt.Errorf("--from %d is above --to %d", request.From.Height, to)
-		}
-		return current.runWithClient(func(ctx context.Context, connected *client.Client, _ *client.Network) error {
-			lastHeight, endErr := client.Height(to), error(nil)
-			if to == 0 {
-				lastHeight, endErr = current.findLastHeight(ctx, connected)
-			}
-			totals := client.NewHistoryTotals(request.Address)
-			entryCount, err := current.printHistory(connected, request, lastHeight, totals)
-			firstHeight := max(request.From.Height, 1)
-			if err = errors.Join(err, endErr); err != nil || lastHeight < firstHeight || !current.trust.isPinned() {
+		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) (err error) {
+			if query.selected.Address, err = parseAddressArgument(network, arguments[0]); err != nil {
 				return err
 			}
-			if !command.Flags().Changed("timeout") {
-				current.timeout = stateProofTimeout
-			}
-			checkContext, cancel := current.createTimeoutContext()
-			defer cancel()
-			isShortRange := lastHeight-firstHeight < maxComparedBlockCount
-			if !isShortRange && !skipsBlocks {
-				command.PrintErrf("reading %d blocks to verify that no entry is missing; --skip-blocks omits this check\n", lastHeight-firstHeight+1)
-			}
-			switch {
-			case isShortRange || !skipsBlocks:
-				err = connected.VerifyEntryCount(command.Context(), request.Address, firstHeight, lastHeight, entryCount, current.timeout)
-			case to == 0 && firstHeight == 1:
-				err = connected.VerifyHistoryTotals(checkContext, totals, lastHeight)
-			default:
-				command.PrintErrf("warning: each entry is proved, but not that none is missing, because the range has over %d blocks\n", maxComparedBlockCount)
-			}
-			if err != nil {
-				return fmt.Errorf("verify that the history is complete up to height %d: %w", lastHeight, err)
-			}
-			return nil
+			return query.printHistory(ctx, connected, network)
 		})
 	}
 	return command
 }
 
-// printHistory succeeds only if the pages cover every height up to to. It requests each page while it prints the one before.
-func (i *invocation) printHistory(connected *client.Client, request client.HistoryRequest, to client.Height, totals *client.HistoryTotals) (entryCount int, _ error) {
-	var printing errgroup.Group
-	var lagStartTime time.Time
-	request.ToHeight = to
-	for request.From.Height <= to {
-		entries, err := i.readNextEntries(connected, &request, to, totals, &lagStartTime)
-		if err != nil {
-			err = fmt.Errorf("history from height %d to %d: %w", max(request.From.Height, 1), to, err)
-		}
-		if err := cmp.Or(printing.Wait(), err); err != nil {
-			return 0, err
-		}
-		entryCount += len(entries)
-		printing.Go(func() error { return i.printHistoryEntries(entries, to) })
+func (q *historyQuery) validateFlags() error {
+	if _, err := types.NewReference(q.reference); err != nil {
+		return fmt.Errorf("--reference: %w", err)
 	}
-	return entryCount, printing.Wait()
+	if q.selected.To != 0 && q.selected.From > q.selected.To {
+		return fmt.Errorf("--from %d is above --to %d", q.selected.From, q.selected.To)
+	}
+	if !q.until.IsZero() && q.since.After(q.until) {
+		return fmt.Errorf("--since %s is after --until %s", formatBlockTime(q.since), formatBlockTime(q.until))
+	}
+	return nil
 }
 
-// readNextEntries advances request.From until a page has entries or a Next at a later height, or it has passed to, within one --timeout.
-// An empty last page does not end the call, or a growing chain would extend the wait for to indefinitely.
-// For the same reason, it fails at a last page that ends before to more than --timeout after the first, whose time is lagStartTime.
-func (i *invocation) readNextEntries(
-	connected *client.Client, request *client.HistoryRequest, to client.Height, totals *client.HistoryTotals, lagStartTime *time.Time,
-) ([]client.HistoryEntry, error) {
-	const pollInterval = 100 * time.Millisecond
-	ctx, cancel := i.createTimeoutContext()
-	defer cancel()
-	var lagErr error
-	for {
-		page, err := connected.ListAccountTransfers(ctx, *request)
+// narrowRange limits the heights to --since and --until. A time in the future limits none, so isSelected checks each entry too.
+func (q *historyQuery) narrowRange(ctx context.Context, connected *client.Client) (isEmpty bool, _ error) {
+	now := time.Now()
+	if !q.since.IsZero() {
+		before := q.since.Add(-time.Nanosecond)
+		if before.After(now) {
+			before = now
+		}
+		height, err := connected.FindLastHeight(ctx, before)
 		if err != nil {
-			return nil, errors.Join(lagErr, err)
+			return false, fmt.Errorf("--since: %w", err)
 		}
-		totals.AddEntries(page.Entries)
-		hasLaterPage := page.Next != nil && page.Next.Height > request.From.Height
-		if page.Next != nil {
-			request.From = *page.Next
-		} else if page.FinalHeight >= request.From.Height {
-			request.From = client.Position{Height: page.FinalHeight + 1}
-		}
-		lagErr = fmt.Errorf("an archive has no block above height %d", page.FinalHeight)
-		if page.FinalHeight == 0 {
-			lagErr = errors.New("an archive reports no final height; it may need an upgrade")
-		}
-		if page.Next == nil && request.From.Height <= to {
-			if *lagStartTime = cmp.Or(*lagStartTime, time.Now()); time.Since(*lagStartTime) > i.timeout {
-				return nil, fmt.Errorf("--timeout of %s expired: %w", i.timeout, lagErr)
-			}
-		}
-		if len(page.Entries) > 0 || hasLaterPage || request.From.Height > to {
-			return page.Entries, nil
-		}
-		if page.Next == nil {
-			time.Sleep(pollInterval)
-		}
+		q.selected.From = max(q.selected.From, height+1)
 	}
+	if q.until.IsZero() || q.until.After(now) {
+		return false, nil
+	}
+	height, err := connected.FindLastHeight(ctx, q.until)
+	if err != nil {
+		return false, fmt.Errorf("--until: %w", err)
+	}
+	if q.selected.To == 0 || height < q.selected.To {
+		q.selected.To = height
+	}
+	return height == 0, nil
 }
 
-func (i *invocation) printHistoryEntries(entries []client.HistoryEntry, to client.Height) error {
-	for _, entry := range entries {
-		if entry.Height > to {
-			break
+func (q *historyQuery) isSelected(entry *client.HistoryEntry) bool {
+	if entry.Time.Before(q.since) || (!q.until.IsZero() && entry.Time.After(q.until)) {
+		return false
+	}
+	return !q.command.Flags().Changed("reference") || (entry.Transfer != nil && entry.Transfer.Reference.String() == q.reference)
+}
+
+func (q *historyQuery) printHistory(ctx context.Context, connected *client.Client, network *client.Network) (err error) {
+	isEmpty, err := q.narrowRange(ctx, connected)
+	if err != nil {
+		return err
+	}
+	printEntry := func(output *positionedOutput) error { return q.printOutput(output, "%s\n", output) }
+	if q.isCSV {
+		// The writer keeps its first error.
+		writer := csv.NewWriter(q.command.OutOrStdout())
+		_ = writer.Write([]string{"time", "height", "index", "id", "outcome", "sender", "recipient", "amount", "fee", "reference"})
+		printEntry = func(output *positionedOutput) error {
+			return writer.Write(buildCSVRow(output, network.FormatAddress(q.selected.Address)))
 		}
-		output := positionedOutput{Height: entry.Height, Index: entry.Index, entryOutput: buildEntryOutput(entry.Entry)}
-		err := i.printOutput(output, "height %d, index %d: %s\n", entry.Height, entry.Index, output.entryOutput)
+		defer func() {
+			writer.Flush()
+			err = errors.Join(err, writer.Error())
+		}()
+	}
+	if isEmpty {
+		return nil
+	}
+	q.selected.Timeout = q.timeout
+	for entry, err := range connected.StreamHistory(q.command.Context(), q.selected) {
+		if err == nil && q.isSelected(&entry) {
+			err = printEntry(&positionedOutput{
+				Height: entry.Height, Index: entry.Index, blockFields: blockFields{formatBlockTime(entry.Time), entry.Fee},
+				entryOutput: buildEntryOutput(network, entry.Entry), CollectedFees: entry.CollectedFees,
+			})
+		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// buildCSVRow lists the fees of a block as a payment to account without an id or a sender.
+func buildCSVRow(output *positionedOutput, account string) []string {
+	id, outcome, payment := "", "collected_fees", &transferOutput{Recipient: account, Amount: output.CollectedFees}
+	if output.transferOutput != nil {
+		id, outcome, payment = output.ID.String(), output.Outcome.String(), output.transferOutput
+	}
+	return []string{
+		output.Time, fmt.Sprint(output.Height), fmt.Sprint(output.Index), id, outcome,
+		payment.Sender, payment.Recipient, fmt.Sprint(payment.Amount), fmt.Sprint(output.Fee), escapeCell(payment.Reference),
+	}
+}
+
+// escapeCell keeps text from acting as a formula in a spreadsheet or as a control sequence in a terminal. Backslashes and
+// unprintable characters get Go escapes. An apostrophe precedes a character that starts a formula at the start of the cell, and after a
+// semicolon, where spreadsheets of some locales split a row.
+func escapeCell(text string) string {
+	var escaped strings.Builder
+	isCellStart := true
+	for _, character := range text {
+		if isCellStart && strings.ContainsRune("=+-@'＝＋－＠", character) {
+			escaped.WriteByte('\'')
+		}
+		isCellStart = character == ';' || (isCellStart && (unicode.IsSpace(character) || character == '"'))
+		if character != '\\' && unicode.IsPrint(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
 }

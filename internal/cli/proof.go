@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,15 +16,44 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
-func (i *invocation) printProof(verified *client.Proof, threshold client.Percent) error {
-	output := positionedOutput{Height: verified.Height, Index: verified.Index, entryOutput: buildEntryOutput(verified.Entry), ThresholdPercent: threshold}
-	err := i.printOutput(output, "valid proof: final at %d%% at height %d, index %d\n%s\n",
-		threshold, verified.Height, verified.Index, output.entryOutput)
+const proofStatusHelp = ".\nThe exit status is 0 for a transfer that moved funds and for a balance, " +
+	"3 for a transfer that is final with another outcome or has expired, and otherwise 1."
+
+// provedExpiryError is errExpired with the exit status of errRejected, so that a script can tell it from an invalid proof.
+type provedExpiryError struct{ error }
+
+func (provedExpiryError) Unwrap() error { return errRejected }
+
+type proofOutput struct {
+	Status client.Status `json:"status"`
+	positionedOutput
+}
+
+func (i *invocation) printProof(network *client.Network, verified *client.Proof, threshold client.Percent) error {
+	output := proofOutput{client.StatusFinal, positionedOutput{
+		Height: verified.Height, Index: verified.Index, blockFields: blockFields{formatBlockTime(verified.Time), verified.Fee},
+		entryOutput: buildEntryOutput(network, verified.Entry), ThresholdPercent: threshold,
+	}}
+	err := i.printOutput(output, "valid proof: final at %d%% at height %d, index %d%s\n%s\n",
+		threshold, verified.Height, verified.Index, output.formatSuffix(), output.entryOutput)
 	return errors.Join(err, checkApplied(verified.Outcome))
 }
 
-// validateProofDestination returns an error if path exists and is neither an empty file nor a proof file.
-func validateProofDestination(path string) error {
+func (i *invocation) printExpiry(network *client.Network, verified *client.ExpiryProof, threshold client.Percent) error {
+	output := proofOutput{client.StatusExpired, positionedOutput{
+		Height: verified.Height, blockFields: blockFields{Time: formatBlockTime(verified.Time)}, ThresholdPercent: threshold,
+		entryOutput: buildEntryOutput(network, client.Entry{ID: verified.Transfer.ComputeID(network.ChainID), Transfer: &verified.Transfer}),
+	}}
+	err := i.printOutput(output, "valid proof: expired at %d%% at height %d, %s\n%s was never ordered: %s\n",
+		threshold, verified.Height, output.Time, output.ID, output.formatPayment())
+	return cmp.Or[error](err, provedExpiryError{errExpired})
+}
+
+// validateProofDestination returns an error if path, the value of --out, exists and is neither an empty file nor a proof file.
+func validateProofDestination(command *cobra.Command, path string) error {
+	if path == "" && command.Flags().Changed("out") {
+		return errors.New("--out is empty, expected a path")
+	}
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -38,52 +68,117 @@ func validateProofDestination(path string) error {
 	return fmt.Errorf("--out: %s exists and is not a proof file, so it is not replaced", path)
 }
 
+func writeProofFile(path string, contents []byte) error {
+	return fileio.WriteAtomically(path, func(writer io.Writer) error {
+		_, err := writer.Write(contents)
+		return err
+	})
+}
+
+// proofQuery holds the flags of the proof command.
+type proofQuery struct {
+	*invocation
+	outputPath, paymentPath string
+	prefersSummit           bool
+}
+
 func newProofCommand() *cobra.Command {
-	command, current := newNodeCommand("proof ID --node URL [--out FILE]", "Fetch a proof of a final transfer that `bulrush verify` checks offline", client.DefaultTimeout, "ID")
-	command.Long = command.Short + exitStatusHelp
+	command, current := newNodeCommand("proof ID|--payment-file FILE --node URL [--out FILE]",
+		"Fetch a proof of a final or expired transfer that `bulrush verify` checks offline", client.DefaultTimeout, "ID")
+	command.Long = command.Short + proofStatusHelp
 	current.addThresholdFlag()
 	current.addTrustFlags()
-	outputPath := command.Flags().String("out", "", "the proof file to write (default: standard output)")
-	prefersSummit := command.Flags().Bool("summit", false, "prefer a summit proof, which only the latest blocks have")
+	query, flags, validateID := &proofQuery{invocation: current}, command.Flags(), command.Args
+	flags.StringVar(&query.outputPath, "out", "", "the proof file to write (default: standard output)")
+	flags.StringVar(&query.paymentPath, "payment-file", "", "prove the transfer in this file instead of ID; only this can prove an expiry")
+	flags.BoolVar(&query.prefersSummit, "summit", false, "prefer a summit proof, which only the latest blocks have")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if query.paymentPath == "" {
+			return validateID(command, arguments)
+		}
+		if len(arguments) != 0 {
+			return errors.New("proof takes either ID or --payment-file")
+		}
+		return nil
+	}
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if err := validateProofDestination(command, query.outputPath); err != nil {
+			return err
+		}
+		if query.paymentPath != "" {
+			return current.runWithClient(query.proveStoredPayment)
+		}
 		var id client.Hash
 		if err := parseHex(&id, arguments[0], "ID"); err != nil {
 			return err
 		}
-		if err := validateProofDestination(*outputPath); err != nil {
-			return err
-		}
 		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
-			getProof := connected.GetProof
-			if *prefersSummit {
-				getProof = connected.GetSummitProof
-			}
-			verified, threshold, err := getProof(ctx, id, current.getThreshold())
-			if err != nil {
-				return err
-			}
-			writeProof := func(writer io.Writer) error {
-				contents, err := verified.EncodeFile(network.ChainID)
-				if err == nil {
-					_, err = writer.Write(contents)
-				}
-				return err
-			}
-			if *outputPath == "" {
-				return errors.Join(writeProof(command.OutOrStdout()), checkApplied(verified.Outcome))
-			}
-			if err := fileio.WriteAtomically(*outputPath, writeProof); err != nil {
-				return err
-			}
-			return current.printProof(verified, threshold)
+			return query.proveFinal(ctx, connected, network, id)
 		})
 	}
 	return command
 }
 
+func (q *proofQuery) proveFinal(ctx context.Context, connected *client.Client, network *client.Network, id client.Hash) error {
+	getProof := connected.GetProof
+	if q.prefersSummit {
+		getProof = connected.GetSummitProof
+	}
+	verified, threshold, err := getProof(ctx, id, q.getThreshold())
+	if err != nil {
+		return err
+	}
+	if err := q.writeProof(verified.EncodeFile(network.ChainID)); err != nil || q.outputPath == "" {
+		return cmp.Or(err, checkApplied(verified.Outcome))
+	}
+	return q.printProof(network, verified, threshold)
+}
+
+// proveStoredPayment does not send the transfer. If that is pending, it waits for its expiry.
+func (q *proofQuery) proveStoredPayment(ctx context.Context, connected *client.Client, network *client.Network) error {
+	record, err := client.NewFileStore(q.paymentPath).Load(ctx)
+	switch {
+	case err != nil:
+		return err
+	case record == client.PaymentRecord{}:
+		return fmt.Errorf("--payment-file: %s is missing or empty", q.paymentPath)
+	case record.ChainID != network.ChainID:
+		return fmt.Errorf("--payment-file: the transfer is for chain id %s, but the genesis has chain id %s", record.ChainID, network.ChainID)
+	}
+	q.threshold = max(q.threshold, uint64(record.Threshold))
+	id := record.Transfer.ComputeID(network.ChainID)
+	if result, _ := connected.LookupTransfer(ctx, id, q.getThreshold()); result.Status == client.StatusFinal {
+		return q.proveFinal(ctx, connected, network, id)
+	}
+	verified, threshold, expiryErr := connected.GetExpiryProof(ctx, record.Transfer, q.getThreshold())
+	if expiryErr != nil {
+		// The transfer may have become final meanwhile.
+		if err = q.proveFinal(ctx, connected, network, id); err != nil && !errors.Is(err, errRejected) {
+			err = errors.Join(fmt.Errorf("prove the expiry: %w", expiryErr), err)
+		}
+		return err
+	}
+	if err := q.writeProof(verified.EncodeFile(network.ChainID)); err != nil || q.outputPath == "" {
+		return cmp.Or[error](err, provedExpiryError{errExpired})
+	}
+	return q.printExpiry(network, verified, threshold)
+}
+
+// writeProof writes the result of an EncodeFile to --out or standard output.
+func (q *proofQuery) writeProof(contents []byte, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case q.outputPath != "":
+		return writeProofFile(q.outputPath, contents)
+	}
+	_, err = q.command.OutOrStdout().Write(escapeUnprintable(contents))
+	return err
+}
+
 func newVerifyCommand() *cobra.Command {
 	command, current := newOfflineCommand("verify FILE --genesis FILE", "Check a proof file against the genesis alone, without any node", "FILE")
-	command.Long = command.Short + exitStatusHelp
+	command.Long = command.Short + proofStatusHelp
 	current.addThresholdFlag()
 	current.addGenesisFlag()
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -102,11 +197,36 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		verified, threshold, err := client.VerifyProofFile(contents, network, current.getThreshold())
-		if err != nil {
-			return fmt.Errorf("%s: %w", arguments[0], err)
+		if err := current.verifyFile(contents, network); err != nil {
+			return sanitizedError{fmt.Errorf("%s: %w", arguments[0], err)}
 		}
-		return current.printProof(verified, threshold)
+		return nil
 	}
 	return command
+}
+
+// verifyFile checks and prints a proof of any kind.
+func (i *invocation) verifyFile(contents []byte, network *client.Network) error {
+	switch proof.GetFileVersion(contents) {
+	case proof.ExpiryFileVersion:
+		verified, threshold, err := client.VerifyExpiryFile(contents, network, i.getThreshold())
+		if err != nil {
+			return err
+		}
+		return i.printExpiry(network, verified, threshold)
+	case proof.BalanceFileVersion:
+		verified, threshold, err := client.VerifyBalanceFile(contents, network, i.getThreshold())
+		if err != nil {
+			return err
+		}
+		output := buildAccountOutput(network, verified)
+		output.IsProved, output.ThresholdPercent = true, threshold
+		return i.printOutput(output, "valid proof of a balance at %d%%\n%s", threshold, output)
+	default:
+		verified, threshold, err := client.VerifyProofFile(contents, network, i.getThreshold())
+		if err != nil {
+			return err
+		}
+		return i.printProof(network, verified, threshold)
+	}
 }

@@ -1,11 +1,14 @@
 package payments
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
@@ -43,11 +46,60 @@ func (s *Service) waitForOwnThreshold(ctx context.Context, height chain.Height) 
 }
 
 // ProveAccount implements api.DataBackend.
-func (s *Service) ProveAccount(context.Context, chain.PublicKey) (api.AccountProof, error) {
-	return api.AccountProof{}, errIndexIncomplete
+func (s *Service) ProveAccount(ctx context.Context, address chain.PublicKey) (api.AccountProof, error) {
+	if err := s.report.Load().checkReadable(); err != nil {
+		return api.AccountProof{}, err
+	}
+	accountProof, err := s.config.Ledger.ProveAccount(address)
+	if err != nil {
+		return api.AccountProof{}, s.translateLedgerError(err)
+	}
+	return api.AccountProof(accountProof), s.waitForOwnThreshold(ctx, accountProof.CommitHeight)
 }
 
 // ProveEnclosingStates implements api.DataBackend.
-func (s *Service) ProveEnclosingStates(context.Context, chain.PublicKey, chain.Height) (earlier, later api.AccountProof, err error) {
-	return earlier, later, errIndexIncomplete
+func (s *Service) ProveEnclosingStates(_ context.Context, address chain.PublicKey, height chain.Height) (earlier, later api.AccountProof, err error) {
+	// A second attempt follows if the ledger has deleted a snapshot since it was listed.
+	for range 2 {
+		states := s.config.Ledger.ListProvableStates()
+		switch {
+		case height != 0 && s.accountIndex == nil:
+			return earlier, later, errNoArchive
+		case height == 0 && len(states) > 0 && !states[0].IsActivation:
+			return earlier, later, fmt.Errorf("the state at the activation of rules version 2 is %w", api.ErrUnsupported)
+		}
+		if earlier, later, err = s.proveNearestStates(states, address, height); !errors.Is(err, ledger.ErrProofUnavailable) {
+			break
+		}
+	}
+	return earlier, later, s.translateLedgerError(err)
+}
+
+func (s *Service) proveNearestStates(states []ledger.ProvableState, address chain.PublicKey, height chain.Height) (_, _ api.AccountProof, err error) {
+	var earlier, later ledger.AccountProof
+	index, isExact := slices.BinarySearchFunc(states, height, func(state ledger.ProvableState, height chain.Height) int { return cmp.Compare(state.Height, height) })
+	if index < len(states) {
+		later, err = s.config.Ledger.ProveAccountAt(states[index].Height, address)
+	} else {
+		later, err = s.config.Ledger.ProveAccount(address)
+	}
+	if isExact {
+		earlier = later
+	} else if index > 0 && err == nil {
+		earlier, err = s.config.Ledger.ProveAccountAt(states[index-1].Height, address)
+	}
+	return api.AccountProof(earlier), api.AccountProof(later), err
+}
+
+// translateLedgerError turns the error of an account proof into an *api.UnavailableError. It returns nil for nil.
+func (s *Service) translateLedgerError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case !errors.Is(err, ledger.ErrProofUnavailable):
+		return &api.UnavailableError{Reason: api.ReasonHalted}
+	case !s.store.GetLastCommit().IsExtended:
+		return &api.UnavailableError{Reason: api.ReasonUpgrading}
+	}
+	return fmt.Errorf("%w: %w", &api.UnavailableError{Reason: api.ReasonCatchingUp}, err)
 }

@@ -16,17 +16,9 @@ const Dropped = 0
 // So the work of a block is bounded, and the expired keys of any load are sealed in the end.
 const baseSealLimit = 16384
 
-// getSpendable returns the part of balance that the account at index may send. A locked account
-// was created with at least the minimum balance and never falls below it.
+// getSpendable returns the part of balance that the account at index may send.
 func (l *Ledger) getSpendable(address *chain.PublicKey, index AccountIndex, balance uint64) uint64 {
-	parameters := &l.config.Network.Parameters
-	switch {
-	case *address == transfer.TreasuryAddress:
-		return 0
-	case parameters.LockMinimumBalance && uint64(index) >= l.config.GenesisCount:
-		return balance - min(balance, parameters.MinimumBalance)
-	}
-	return balance
+	return transfer.ComputeSpendable(&l.config.Network.Parameters, address, uint64(index) < l.config.GenesisCount, balance)
 }
 
 // applyEntries replaces v.changes and v.replay by the effects of a block with entries, and returns their outcomes.

@@ -67,6 +67,7 @@ func (c *Chain) addBlockToState(commit *chain.Commit, entries []api.Entry) chain
 		c.accounts[transfer.TreasuryAddress] = &api.Account{Exists: true}
 	}
 	block := &accountproof.BlockChanges{FirstNewIndex: uint32(len(state.table))}
+	var indexes []uint32
 	addEntries := func(address chain.PublicKey, count uint64) {
 		if _, exists := state.indexes[address]; !exists {
 			state.indexes[address], block.NewAddresses = uint32(len(state.table)), append(block.NewAddresses, address)
@@ -74,7 +75,7 @@ func (c *Chain) addBlockToState(commit *chain.Commit, entries []api.Entry) chain
 		}
 		account, index := c.getAccount(address), state.indexes[address]
 		account.EntryCount += count
-		state.table[index].Balance, state.table[index].EntryCount, block.Indexes = account.Balance, account.EntryCount, append(block.Indexes, index)
+		state.table[index].Balance, state.table[index].EntryCount, indexes = account.Balance, account.EntryCount, append(indexes, index)
 	}
 	fees, _ := proof.BuildFeeEntry(c.Network, commit)
 	c.accounts[transfer.TreasuryAddress].Balance += fees.CollectedFees
@@ -84,11 +85,11 @@ func (c *Chain) addBlockToState(commit *chain.Commit, entries []api.Entry) chain
 			addEntries(entry.Transfer.Recipient, 1)
 		}
 	}
-	slices.Sort(block.Indexes)
-	block.Indexes = slices.Compact(block.Indexes)
-	block.GetRecord = func(position int) (balance, counter uint64) {
-		account := &state.table[block.Indexes[position]]
-		return account.Balance, accountproof.EntryCountFlag | account.EntryCount
+	slices.Sort(indexes)
+	indexes = slices.Compact(indexes)
+	block.ChangeCount, block.GetChange = len(indexes), func(position int) (index uint32, balance, counter uint64) {
+		account := &state.table[indexes[position]]
+		return indexes[position], account.Balance, accountproof.EntryCountFlag | account.EntryCount
 	}
 	state.latest = keptState{commit.Height, state.latest.changes.AddBlock(commit, c.Network.Parameters.SnapshotInterval, block)}
 	return state.latest.changes.ComputeStateRoot()

@@ -1,0 +1,43 @@
+package proof
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+)
+
+// expiryFile requires the transfer, because every id is absent at another expiry than its own.
+type expiryFile struct {
+	fileHeader
+	ID          chain.Hash      `json:"id"`
+	Transfer    *transferFields `json:"transfer"`
+	ExpiryProof HexBytes        `json:"expiry_proof"`
+	chainFields
+}
+
+// EncodeFile returns the contents of a proof file.
+func (e *Expiry) EncodeFile(chainID chain.Hash) ([]byte, error) {
+	return encodeFile(&expiryFile{
+		fileHeader{ExpiryFileVersion, chainID}, e.Transfer.ComputeID(chainID), buildTransferFields(&e.Transfer), e.Absence.Append(nil), buildChainFields(&e.Chain),
+	})
+}
+
+// DecodeExpiryFile parses the proof file of an expired transfer of network. The caller must Verify the proof.
+func DecodeExpiryFile(contents []byte, network *chain.Network) (*Expiry, error) {
+	var file expiryFile
+	if err := decodeFile(contents, &file, network, ExpiryFileVersion); err != nil {
+		return nil, err
+	}
+	commitChain, chainErr := file.decodeChain(network)
+	expired, transferErr := file.Transfer.decodeTransfer()
+	absence, absenceErr := transfer.DecodeAbsence(file.ExpiryProof)
+	if err := errors.Join(chainErr, transferErr, absenceErr); err != nil {
+		return nil, err
+	}
+	if expired == nil || expired.ComputeID(network.ChainID) != file.ID {
+		return nil, fmt.Errorf("%w: the transfer is missing, or its fields do not hash to the id %s", chain.ErrInvalid, file.ID)
+	}
+	return &Expiry{Transfer: *expired, Absence: absence, Chain: *commitChain}, nil
+}
