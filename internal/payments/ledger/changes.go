@@ -5,6 +5,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
 const filterBitsPerSlot = 4
@@ -92,6 +93,8 @@ type blockView struct {
 	changes   *changeSet
 	replay    *replay.Change
 	time      chain.Timestamp
+	// sealEnd is that of the parent.
+	sealEnd transfer.Key
 	// treasuryIndex is set from rules version 2 on. It is NoAccount if the account table was full at the activation.
 	treasuryIndex AccountIndex
 	// readError is set by a failed read, and invalidates changes.

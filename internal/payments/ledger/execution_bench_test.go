@@ -61,9 +61,13 @@ func (l *executionLoad) executeBlock(block *chain.Block, encoded []byte) {
 	payload.(*ledger.Payload).Release()
 }
 
-func getCPUTime(tb testing.TB) time.Duration {
-	var usage syscall.Rusage
+func getUsage(tb testing.TB) (usage syscall.Rusage) {
 	testutil.RequireNoError(tb, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage
+}
+
+func getCPUTime(tb testing.TB) time.Duration {
+	usage := getUsage(tb)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -95,7 +99,8 @@ func BenchmarkExecution(b *testing.B) {
 			b.ReportMetric(float64(cpuTime)/transferCount, "cpu-ns/transfer")
 			b.ReportMetric(float64(payloadSize)/transferCount, "B/transfer")
 			b.ReportMetric(longestTime.Seconds()*1000, "max-ms/block")
-			b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "live-MiB")
+			b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "heap-MiB")
+			b.ReportMetric(float64(getUsage(b).Maxrss)/(1<<10), "max-rss-MiB")
 		})
 	}
 }

@@ -97,8 +97,10 @@ func (v *blockView) isOrderable(entry *Entry) bool {
 	parameters := &v.ledger.config.Network.Parameters
 	isInWindow := !entry.IsExpired(v.time) && !entry.IsEarly(v.time, parameters.GetExpiryWindowSeconds())
 	isFeePayable := entry.MaxFee >= parameters.TransferFee && (parameters.TransferFee == 0 || v.treasuryIndex != NoAccount)
-	return isInWindow && isFeePayable &&
-		v.replay.GetSetSize() < parameters.GetReplayCapacity() && !v.replay.Contains(entry.GetKey(entry.ID))
+	// The window implies isUnsealed while block times do not fall. Executing at most once does not rely on that.
+	key := entry.GetKey(entry.ID)
+	isUnsealed := transfer.CompareKeys(key, v.sealEnd) >= 0
+	return isInWindow && isUnsealed && isFeePayable && v.replay.GetSetSize() < parameters.GetReplayCapacity() && !v.replay.Contains(key)
 }
 
 // applyEntry executes one entry under rules version 2. An entry with a nonce counts as expired.

@@ -111,6 +111,7 @@ func TestWindowIncludesItsFirstMillisecondAndExcludesTheExpiry(t *testing.T) {
 	// The first of these blocks removes the ids from the replay set.
 	for _, signed := range []transfer.Transfer{first, last, late} {
 		h.requireOutcome(expiresAt*1000, signed, Dropped)
+		h.requireOutcome(windowStart, signed, Dropped)
 	}
 	if freeCount := h.GetReplayState().FreeCount; freeCount != h.config.Network.Parameters.GetReplayCapacity() {
 		t.Fatalf("%d ids are free after the expiry, expected all", freeCount)

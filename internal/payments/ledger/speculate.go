@@ -5,6 +5,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
@@ -91,7 +92,8 @@ func (l *Ledger) pushResult(block *chain.Block, payload *Payload) error {
 	// Only this goroutine changes the replay set, so it reads it without the lock.
 	result.replay.Reset(l.table.replaySet, ancestorChanges)
 	view := blockView{
-		ledger: l, rules: block.Rules, time: block.Time, ancestors: l.speculated, changes: &result.changes, replay: &result.replay,
+		ledger: l, rules: block.Rules, time: block.Time, sealEnd: transfer.GetSealEnd(&parent),
+		ancestors: l.speculated, changes: &result.changes, replay: &result.replay,
 	}
 	outcomes, err := view.applyPayload(payload)
 	if err != nil {

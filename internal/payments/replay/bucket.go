@@ -20,16 +20,18 @@ const (
 
 // bucket holds the ids that expire in one second.
 type bucket struct {
+	arena     *arena
 	expiresAt uint64
 	pages     []page
 }
 
-// page holds consecutive ids in memory that the garbage collector does not scan.
+// page holds consecutive ids.
 type page struct {
 	// prefix is the prefix of ids[0], so that the search for a page reads no ids.
-	prefix   uint64
-	ids      []chain.Hash
-	isShared bool
+	prefix uint64
+	// ids is a part of slot.ids.
+	ids  []chain.Hash
+	slot *slot
 }
 
 func getPrefix(id *chain.Hash) uint64 { return binary.BigEndian.Uint64(id[:]) }
@@ -41,17 +43,27 @@ func isLess(a, b *chain.Hash) bool {
 	return bytes.Compare(a[:], b[:]) < 0
 }
 
-func newBucket(key *transfer.Key) bucket {
-	return bucket{expiresAt: key.ExpiresAt, pages: []page{{prefix: getPrefix(&key.ID), ids: []chain.Hash{key.ID}}}}
+func newBucket(memory *arena, key *transfer.Key) bucket {
+	first := memory.allocatePage()
+	first.setIDs(append(first.ids, key.ID))
+	return bucket{arena: memory, expiresAt: key.ExpiresAt, pages: []page{first}}
+}
+
+// allocatePage returns a page without ids.
+func (a *arena) allocatePage() page {
+	allocated := a.allocateSlot()
+	return page{ids: allocated.ids[:0], slot: allocated}
 }
 
 // setIDs replaces the ids of p, of which there is at least one.
 func (p *page) setIDs(ids []chain.Hash) { p.ids, p.prefix = ids, getPrefix(&ids[0]) }
 
-// makeWritable gives p unshared memory for at least count ids.
-func (p *page) makeWritable(count int) {
-	if p.isShared || cap(p.ids) < count {
-		p.ids, p.isShared = append(make([]chain.Hash, 0, min(2*count, pageCapacity)), p.ids...), false
+// makeWritable gives p an unshared slot that its ids start.
+func (p *page) makeWritable() {
+	if previous := p.slot; previous.referenceCount.Load() > 1 || cap(p.ids) < pageCapacity {
+		p.slot = previous.slab.arena.allocateSlot()
+		p.ids = append(p.slot.ids[:0], p.ids...)
+		previous.releaseReference()
 	}
 }
 
@@ -98,7 +110,7 @@ func (b *bucket) insertID(id *chain.Hash) {
 		pageIndex, index, _ = b.findID(id)
 	}
 	p := &b.pages[pageIndex]
-	p.makeWritable(len(p.ids) + 1)
+	p.makeWritable()
 	p.setIDs(slices.Insert(p.ids, index, *id))
 }
 
@@ -110,7 +122,7 @@ func (b *bucket) freePageSlots(index int) {
 	if hasFreeSlots(index - 1) {
 		index--
 	} else if !hasFreeSlots(index + 1) {
-		b.pages = slices.Insert(b.pages, index+1, page{})
+		b.pages = slices.Insert(b.pages, index+1, b.arena.allocatePage())
 	}
 	balancePages(&b.pages[index], &b.pages[index+1])
 }
@@ -119,8 +131,8 @@ func (b *bucket) freePageSlots(index int) {
 func balancePages(left, right *page) {
 	var buffer [2 * pageCapacity]chain.Hash
 	ids := append(append(buffer[:0], left.ids...), right.ids...)
-	left.makeWritable(pageCapacity)
-	right.makeWritable(pageCapacity)
+	left.makeWritable()
+	right.makeWritable()
 	left.setIDs(append(left.ids[:0], ids[:len(ids)/2]...))
 	right.setIDs(append(right.ids[:0], ids[len(ids)/2:]...))
 }
@@ -134,6 +146,7 @@ func (b *bucket) removeFirst(maxCount int) (count int) {
 			return maxCount
 		}
 		count += len(first.ids)
+		first.slot.releaseReference()
 		*first = page{}
 		b.pages = b.pages[1:]
 	}

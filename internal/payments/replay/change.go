@@ -2,6 +2,7 @@ package replay
 
 import (
 	"math"
+	"runtime"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -105,6 +106,7 @@ func (c *Change) collectExpired(expired transfer.KeyRange, maxCount int) transfe
 
 // listRange returns the first maxCount keys of keyRange, whose End has the id zero.
 func (s *Set) listRange(keyRange transfer.KeyRange, maxCount int) []transfer.Key {
+	defer runtime.KeepAlive(s)
 	var runs []run
 	count := 0
 	bucketIndex, _ := s.findBucket(keyRange.Start.ExpiresAt)

@@ -7,12 +7,13 @@
 //
 //  1. Buckets are sorted by expiry, and the ids of a bucket are sorted across its pages.
 //  2. No bucket and no page is empty.
-//  3. The ids of a shared page never change, because a Snapshot refers to them.
+//  3. The ids of a slot never change while a Snapshot refers to it.
 package replay
 
 import (
 	"cmp"
 	"iter"
+	"runtime"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -20,6 +21,7 @@ import (
 
 // Set is the replay set after one executed block. Methods that change nothing may run concurrently.
 type Set struct {
+	arena   *arena
 	buckets []bucket
 	count   int
 	// recentSeals is a cache. It is not consensus state.
@@ -27,7 +29,7 @@ type Set struct {
 }
 
 // NewSet returns an empty set.
-func NewSet() *Set { return new(Set) }
+func NewSet() *Set { return &Set{arena: new(arena)} }
 
 // Len returns the number of ids.
 func (s *Set) Len() int { return s.count }
@@ -38,6 +40,7 @@ func (s *Set) findBucket(expiresAt uint64) (index int, found bool) {
 
 // Contains reports whether the transfer with key was ordered and is not sealed.
 func (s *Set) Contains(key transfer.Key) bool {
+	defer runtime.KeepAlive(s)
 	index, found := s.findBucket(key.ExpiresAt)
 	if found {
 		_, _, found = s.buckets[index].findID(&key.ID)
@@ -48,6 +51,7 @@ func (s *Set) Contains(key transfer.Key) bool {
 // ListKeys yields the keys in ascending order.
 func (s *Set) ListKeys() iter.Seq[transfer.Key] {
 	return func(yield func(transfer.Key) bool) {
+		defer runtime.KeepAlive(s)
 		for _, b := range s.buckets {
 			for _, p := range b.pages {
 				for _, id := range p.ids {
@@ -62,6 +66,7 @@ func (s *Set) ListKeys() iter.Seq[transfer.Key] {
 
 // ApplyChange applies the change of the next block.
 func (s *Set) ApplyChange(change *Change) {
+	defer runtime.KeepAlive(s)
 	for index := range change.added {
 		s.insertKey(&change.added[index])
 	}
@@ -77,7 +82,7 @@ func (s *Set) insertKey(key *transfer.Key) {
 	if index, found := s.findBucket(key.ExpiresAt); found {
 		s.buckets[index].insertID(&key.ID)
 	} else {
-		s.buckets = slices.Insert(s.buckets, index, newBucket(key))
+		s.buckets = slices.Insert(s.buckets, index, newBucket(s.arena, key))
 	}
 }
 

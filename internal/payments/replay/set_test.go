@@ -11,10 +11,12 @@ import (
 	"slices"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // idGenerators has uniform ids, and the distributions that an interpolation handles worst.
@@ -152,6 +154,10 @@ func TestSetMatchesNaiveModel(t *testing.T) {
 					if r.set, err = ReadSet(bytes.NewReader(readSnapshot(t, r.set.Freeze()))); err != nil {
 						t.Fatal(err)
 					}
+				case action == 3:
+					// The cleanup of this snapshot runs during later changes.
+					r.set.Freeze()
+					runtime.GC()
 				case action < 12 && len(r.changes) > 0:
 					r.executeBlock()
 				default:
@@ -231,11 +237,42 @@ func FuzzReadSet(f *testing.F) {
 	})
 }
 
-func getLiveHeap() uint64 {
-	var stats runtime.MemStats
+func listSlabs(set *Set) map[*slab]bool {
+	slabs := map[*slab]bool{}
+	for _, b := range set.buckets {
+		for _, p := range b.pages {
+			slabs[p.slot.slab] = true
+		}
+	}
+	return slabs
+}
+
+func TestMemoryIsReleasedAfterTheSetAndItsLastSnapshot(t *testing.T) {
+	set := buildUniformSet(2, 10_000)
+	slabs, snapshot := listSlabs(set), set.Freeze()
+	countMapped := func() (count int) {
+		set.arena.mutex.Lock()
+		defer set.arena.mutex.Unlock()
+		for mapped := range slabs {
+			if len(mapped.free) < slabSlotCount {
+				count++
+			}
+		}
+		return count
+	}
+	expected := readSnapshot(t, snapshot)
+	set.removeFirst(set.Len())
 	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return stats.HeapAlloc
+	if count := countMapped(); count < 2 || count != len(slabs) || !bytes.Equal(readSnapshot(t, snapshot), expected) {
+		t.Fatalf("%d of %d slabs are mapped, expected all, and an unchanged snapshot", count, len(slabs))
+	}
+	testutil.WaitUntil(t, time.Minute, "the slabs are unmapped", func() bool {
+		runtime.GC()
+		return countMapped() == 0
+	})
+	if len(set.arena.available) != 0 {
+		t.Fatalf("%d unmapped slabs are available", len(set.arena.available))
+	}
 }
 
 // BenchmarkSteadyState checks, adds, seals and removes one id per iteration, in 20 blocks a second. The
@@ -243,7 +280,6 @@ func getLiveHeap() uint64 {
 func BenchmarkSteadyState(b *testing.B) {
 	for _, load := range []struct{ rate, firstOffset, offsetCount int }{{22_000, 30, 1}, {65_000, 30, 1}, {65_000, 0, 60}, {200_000, 30, 1}} {
 		b.Run(fmt.Sprintf("rate=%d/expiries=%d", load.rate, load.offsetCount), func(b *testing.B) {
-			emptyHeap := getLiveHeap()
 			random, set, change := rand.New(rand.NewPCG(5, 6)), NewSet(), new(Change)
 			var parent chain.Commit
 			height, blockSize := 0, load.rate/20
@@ -270,9 +306,9 @@ func BenchmarkSteadyState(b *testing.B) {
 					executeBlock()
 				}
 			}
-			heapSize := float64(getLiveHeap() - emptyHeap)
-			b.ReportMetric(heapSize/float64(set.Len()), "live-B/id")
-			b.ReportMetric(heapSize/(1<<20), "live-MiB")
+			mappedSize := float64(len(listSlabs(set)) * slabSlotCount * pageCapacity * idSize)
+			b.ReportMetric(mappedSize/float64(set.Len()), "mapped-B/id")
+			b.ReportMetric(mappedSize/(1<<20), "mapped-MiB")
 		})
 	}
 }

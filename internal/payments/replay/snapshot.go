@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sort"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -23,8 +24,8 @@ const (
 // GetMaxSize returns an upper bound on the encoded size of a set of capacity ids.
 func GetMaxSize(capacity int) int64 { return int64(capacity) * int64(bucketHeaderSize+idSize) }
 
-// Snapshot is the canonical encoding of a set at one height. It shares the set's memory, is immutable
-// and is safe for concurrent use.
+// Snapshot is the canonical encoding of a set at one height. It shares the set's memory until it is
+// unreachable. It is immutable and safe for concurrent use.
 type Snapshot struct {
 	parts []snapshotPart
 	size  int64
@@ -44,13 +45,15 @@ func (s *Set) Freeze() *Snapshot {
 		partCount += len(b.pages)
 	}
 	snapshot := &Snapshot{parts: make([]snapshotPart, 0, partCount)}
+	slots := make([]*slot, 0, partCount)
 	for _, b := range s.buckets {
 		header, count := new([bucketHeaderSize]byte), 0
 		snapshot.parts = append(snapshot.parts, snapshotPart{offset: snapshot.size, header: header})
 		snapshot.size += bucketHeaderSize
 		for index := range b.pages {
 			p := &b.pages[index]
-			p.isShared = true
+			p.slot.referenceCount.Add(1)
+			slots = append(slots, p.slot)
 			snapshot.parts = append(snapshot.parts, snapshotPart{offset: snapshot.size, ids: p.ids})
 			snapshot.size += int64(len(p.ids) * idSize)
 			count += len(p.ids)
@@ -58,7 +61,14 @@ func (s *Set) Freeze() *Snapshot {
 		binary.BigEndian.PutUint64(header[:], b.expiresAt)
 		binary.BigEndian.PutUint32(header[8:], uint32(count))
 	}
+	runtime.AddCleanup(snapshot, releaseSlots, slots)
 	return snapshot
+}
+
+func releaseSlots(slots []*slot) {
+	for _, released := range slots {
+		released.releaseReference()
+	}
 }
 
 // GetSize returns the size of the encoding, which is 0 for an empty set.
@@ -69,6 +79,7 @@ func (s *Snapshot) ReadAt(destination []byte, offset int64) (count int, _ error)
 	if offset < 0 || offset > s.size {
 		return 0, fmt.Errorf("offset is %d, expected 0 to %d", offset, s.size)
 	}
+	defer runtime.KeepAlive(s)
 	var buffer [pageCapacity * idSize]byte
 	index := max(0, sort.Search(len(s.parts), func(index int) bool { return s.parts[index].offset > offset })-1)
 	for ; count < len(destination) && index < len(s.parts); index++ {
@@ -109,25 +120,28 @@ func (s *Set) readBucket(reader io.Reader) error {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return err
 	}
-	b, count := bucket{expiresAt: binary.BigEndian.Uint64(header[:])}, int(binary.BigEndian.Uint32(header[8:]))
+	b, count := bucket{arena: s.arena, expiresAt: binary.BigEndian.Uint64(header[:])}, int(binary.BigEndian.Uint32(header[8:]))
 	if count == 0 || (len(s.buckets) > 0 && b.expiresAt <= s.buckets[len(s.buckets)-1].expiresAt) {
 		return fmt.Errorf("%w: the replay set has %d ids with expires_at %d, expected at least 1 and ascending times",
 			codec.ErrMalformed, count, b.expiresAt)
 	}
+	defer runtime.KeepAlive(&b)
 	var previous *chain.Hash
 	for ; count > 0; count -= pageCapacity {
-		ids := make([]chain.Hash, min(count, pageCapacity))
+		p := s.arena.allocatePage()
+		ids := p.ids[:min(count, pageCapacity)]
 		for index := range ids {
 			id := &ids[index]
 			if _, err := io.ReadFull(reader, id[:]); err != nil {
 				return err
 			}
 			if previous != nil && !isLess(previous, id) {
-				return fmt.Errorf("%w: the replay set has id %s after %s, expected ascending ids", codec.ErrMalformed, id, previous)
+				return fmt.Errorf("%w: the replay set has id %s after %s, expected ascending ids", codec.ErrMalformed, *id, *previous)
 			}
 			previous = id
 		}
-		b.pages = append(b.pages, page{prefix: getPrefix(&ids[0]), ids: ids})
+		p.setIDs(ids)
+		b.pages = append(b.pages, p)
 		s.count += len(ids)
 	}
 	s.buckets = append(s.buckets, b)
