@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"os"
 
 	"github.com/bulrush-network/bulrush/client"
 )
@@ -22,14 +23,22 @@ func ExampleWallet() {
 		log.Fatal(err)
 	}
 	defer connected.Close()
-	result, err := connected.NewWallet(key).Send(context.Background(), client.GenerateKey().GetPublicKey(), 5000, client.SubmitOptions{})
+	recipient, err := connected.ResolveRecipient(context.Background(), os.Args[1])
+	if err != nil {
+		log.Print(err)
+		return
+	}
+	// However often this program runs or is killed, the invoice is paid at most once.
+	payment := client.Payment{Recipient: recipient, Amount: 5000, Reference: "invoice 42"}
+	result, err := connected.NewWallet(key).SendStoredPayment(context.Background(), client.NewFileStore("invoice-42.json"), payment, client.SubmitOptions{})
 	fmt.Println(result.Status, result.Outcome, result.Height, err)
 }
 
 // This is the test vector of docs/api.md.
 func ExampleTransfer() {
 	key, chainID := client.DeriveKey([32]byte{1}), client.Hash{2}
-	signed := client.Transfer{Sender: key.GetPublicKey(), Recipient: client.Address{3}, Amount: 5000, Nonce: 7}
+	signed := client.Transfer{Sender: key.GetPublicKey(), Recipient: client.Address{3}, Amount: 5000, PaymentID: 7, ExpiresAt: 1800000000, MaxFee: 1}
+	_ = signed.Reference.UnmarshalText([]byte("invoice 42"))
 	id := signed.Sign(chainID, key)
 	fmt.Printf("%s\n%s\n%x\n", signed.Sender, id, signed.Signature[:])
 	// Output:

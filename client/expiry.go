@@ -135,6 +135,11 @@ func (c *Client) proveExpiries(ctx context.Context, target *node, transfers []*T
 		return nil, err
 	}
 	for index, received := range proofs {
+		if signed := transfers[index]; !c.hasValidSignature(signed, signed.ComputeID(c.network.ChainID)) {
+			// The transfer may be paid on another chain, so the caller must not sign it again.
+			results = append(results, buildResult(StatusRefused, ReasonInvalidSignature, target))
+			continue
+		}
 		if received.Absence == nil {
 			return results, errOrdered
 		}

@@ -112,6 +112,10 @@ func readPaymentFile(path string) (PaymentRecord, error) {
 	if err != nil || len(contents) == 0 {
 		return PaymentRecord{}, err
 	}
+	return decodePaymentFile(contents)
+}
+
+func decodePaymentFile(contents []byte) (PaymentRecord, error) {
 	var file paymentFile
 	if err := fileio.DecodeJSON(contents, &file); err != nil {
 		return PaymentRecord{}, fmt.Errorf("it is damaged or of another kind: %w", err)

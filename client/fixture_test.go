@@ -2,11 +2,10 @@ package client
 
 import (
 	"context"
-	"fmt"
-	"net/http"
-	"net/http/httptest"
+	"errors"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc"
@@ -48,53 +47,40 @@ func refuseAll(reason Reason) submitFunction {
 	return respondToAll(api.Result{Status: api.StatusRefused, Reason: api.Reason(reason)})
 }
 
-// newFallbackBackend returns an honest node that holds each submission until faulty has received one.
-// Otherwise a hedge could end the submission before its first copy arrives.
-func newFallbackBackend(faulty *faultyBackend) *faultyBackend {
-	return &faultyBackend{Chain: faulty.Chain, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
-		for faulty.receivedCount.Load() == 0 && ctx.Err() == nil {
-			time.Sleep(time.Millisecond)
-		}
-		faulty.Chain.Submit(ctx, request, deliver)
-	}}
-}
+func ignoreAll(context.Context, *api.SubmitRequest, func([]api.Result)) {}
 
-// startClient serves each backend, of which nil ones are honest, and returns a client of all.
-func startClient(t testing.TB, ledger *rpctest.Chain, config Config, backends ...api.Backend) (*Client, []*rpctest.Server) {
+// startClient serves each backend, of which nil ones are honest, and returns a client of those servers and of config.Nodes.
+func startClient(t testing.TB, ledger *rpctest.Chain, config Config, backends ...api.Backend) (*Client, []*testServer) {
 	t.Helper()
-	var servers []*rpctest.Server
+	var servers []*testServer
 	for _, backend := range backends {
-		servers = append(servers, ledger.StartServer(t, rpc.Config{Backend: backend}))
+		servers = append(servers, startServer(t, ledger, rpc.Config{Backend: backend}))
 		config.Nodes = append(config.Nodes, servers[len(servers)-1].URL)
 	}
 	config.Network = parseNetwork(t, ledger)
 	client, err := New(config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	expectNoError(t, err)
+	client.transport.dial = dialTestServer
 	t.Cleanup(client.Close)
 	return client, servers
 }
 
-// serveManyNodes returns a configuration with 300 URLs on two servers. 40 URLs use the backend hostile.
-func serveManyNodes(t *testing.T, ledger *rpctest.Chain, honest, hostile api.Backend) Config {
-	config := Config{Network: parseNetwork(t, ledger)}
-	for urlCount, backend := range map[int]api.Backend{260: honest, 40: hostile} {
-		handler, err := rpc.NewHandler(rpc.Config{Network: ledger.Network, Backend: backend,
-			Limits: rpc.Limits{RequestsPerSecond: 1_000_000}})
-		expectNoError(t, err)
-		routes := http.NewServeMux()
-		server := httptest.NewUnstartedServer(routes)
-		server.Config = handler.NewServer(routes, nil)
-		server.Start()
-		t.Cleanup((&rpctest.Server{Server: server, Handler: handler}).Stop)
-		for index := range urlCount {
-			prefix := fmt.Sprint("/node", index)
-			routes.Handle(prefix+"/", http.StripPrefix(prefix, handler))
-			config.Nodes = append(config.Nodes, server.URL+prefix)
-		}
+// runInVirtualTime runs test in a synctest bubble, in parallel with other tests.
+func runInVirtualTime(t *testing.T, test func(t *testing.T)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(2 * api.MaxTimeout) }) // Every goroutine of the bubble must end.
+		test(t)
+	})
+}
+
+// buildChain returns a chain whose blocks each have two transfers, of senders 0 and 1.
+func buildChain(t *testing.T, blockCount uint64) *rpctest.Chain {
+	ledger := rpctest.NewChain(t, "test")
+	for paymentID := range blockCount {
+		ledger.Order(ledger.SignTransfer(0, paymentID, 1), ledger.SignTransfer(1, paymentID, 1))
 	}
-	return config
+	return ledger
 }
 
 func parseNetwork(t testing.TB, ledger *rpctest.Chain) *Network {
@@ -103,8 +89,15 @@ func parseNetwork(t testing.TB, ledger *rpctest.Chain) *Network {
 	return network
 }
 
-func signTransfer(ledger *rpctest.Chain, senderIndex int, nonce, amount uint64) Transfer {
-	return Transfer(ledger.SignTransfer(senderIndex, nonce, amount))
+func signTransfer(ledger *rpctest.Chain, senderIndex int, paymentID, amount uint64) Transfer {
+	return Transfer(ledger.SignTransfer(senderIndex, paymentID, amount))
+}
+
+func signTransfers(ledger *rpctest.Chain, senderIndex, count int) (transfers []Transfer) {
+	for paymentID := range uint64(count) {
+		transfers = append(transfers, signTransfer(ledger, senderIndex, paymentID, 1))
+	}
+	return transfers
 }
 
 // preferFirstNode makes the next submission of every sender and the next read start at Config.Nodes[0].
@@ -145,6 +138,13 @@ func expectNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func expectInvalid(t *testing.T, description string, err error) {
+	t.Helper()
+	if !errors.Is(err, ErrInvalid) {
+		t.Errorf("%s: the error is %v, expected ErrInvalid", description, err)
 	}
 }
 

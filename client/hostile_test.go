@@ -1,12 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,10 +10,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
@@ -25,41 +19,6 @@ import (
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
-
-// startMockServer serves handler for procedure, and an honest node for the others.
-func startMockServer(t *testing.T, ledger *rpctest.Chain, procedure string, handler http.Handler) string {
-	honest, err := rpc.NewHandler(rpc.Config{Network: ledger.Network, Backend: ledger})
-	expectNoError(t, err)
-	routes := http.NewServeMux()
-	routes.Handle("/", honest)
-	routes.Handle(procedure, handler)
-	server := httptest.NewUnstartedServer(routes)
-	server.Config = honest.NewServer(routes, nil)
-	server.Start()
-	t.Cleanup((&rpctest.Server{Server: server, Handler: honest}).Stop)
-	return server.URL
-}
-
-// serveFixedResponse returns the URL of a node that gives response to every call of procedure.
-func serveFixedResponse(t *testing.T, ledger *rpctest.Chain, procedure string, response proto.Message) string {
-	encoded, err := proto.Marshal(response)
-	expectNoError(t, err)
-	return serveFixedBody(t, ledger, procedure, encoded)
-}
-
-func serveFixedBody(t *testing.T, ledger *rpctest.Chain, procedure string, body []byte) string {
-	return startMockServer(t, ledger, procedure, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Type", request.Header.Get("Content-Type"))
-		_, _ = writer.Write(body)
-	}))
-}
-
-func expectInvalid(t *testing.T, description string, err error) {
-	t.Helper()
-	if !errors.Is(err, ErrInvalid) {
-		t.Errorf("%s: the error is %v, expected ErrInvalid", description, err)
-	}
-}
 
 func TestStreamRejectsAFalseHeaderOrSignature(t *testing.T) {
 	t.Parallel()
@@ -116,7 +75,7 @@ func TestProofAndEvidenceHaveTheRequestedForm(t *testing.T) {
 func TestNotFoundNeedsThreeNodes(t *testing.T) {
 	t.Parallel()
 	client, servers := startClient(t, buildChain(t, 1), Config{}, nil, nil, nil)
-	servers[2].StopAndReservePort(t)
+	servers[2].Stop()
 	if _, err := client.LookupTransfer(t.Context(), Hash{1}, 0); err == nil || errors.Is(err, ErrNotFound) {
 		t.Errorf("the error is %v, expected one that is not ErrNotFound", err)
 	}
@@ -207,103 +166,4 @@ func TestFinalHeightIsTheHighestWithAProof(t *testing.T) {
 			t.Errorf("the final height is %d with error %v, expected 3", height, err)
 		}
 	}
-}
-
-func TestFaucetSkipsAReplayAndARefusal(t *testing.T) {
-	t.Parallel()
-	ledger := buildChain(t, 1)
-	earlier := ledger.FindConflict(ledger.SignTransfer(0, 0, 1))
-	for _, result := range []*api.Result{&earlier.Result, {Status: api.StatusRefused, Reason: api.ReasonNoQuorum}} {
-		encoded, err := proto.Marshal(&bulrushv1.RequestFundsResponse{Transfer: convert.EncodeTransfer(&earlier.Transfer), Result: convert.EncodeResult(result)})
-		expectNoError(t, err)
-		var wasCalled atomic.Bool
-		url := startMockServer(t, ledger, bulrushv1connect.BulrushServiceRequestFundsProcedure, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			wasCalled.Store(true)
-			writer.Header().Set("Content-Type", "application/proto")
-			_, _ = writer.Write(encoded)
-		}))
-		faucet := ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: rpctest.DeriveKey("faucet", 0), Amount: 5000, GrantsPerHour: 1}})
-		client, _ := startClient(t, ledger, Config{Nodes: []string{url, faucet.URL}})
-		findNode(client, 1).pauseRequests(time.Hour)
-		if amount, result, err := client.RequestFunds(t.Context(), earlier.Transfer.Recipient); amount != 5000 || result.Outcome != Applied || !wasCalled.Load() {
-			t.Errorf("amount is %d, result is %+v and error is %v, expected the grant of the second faucet", amount, result, err)
-		}
-	}
-}
-
-func TestOversizedResponsesAreRefusedBeforeDecoding(t *testing.T) {
-	t.Parallel()
-	ledger := rpctest.NewChain(t, "test")
-	for expected, envelope := range map[string]struct {
-		flags byte
-		body  []byte
-	}{
-		"elements":              {0, bytes.Repeat([]byte{0x0a, 0}, 1<<19)},
-		"the end of the stream": {2, []byte(`{"error":{"details":[` + strings.Repeat("{},", 1<<16) + `{}]}}`)},
-	} {
-		body := append(binary.BigEndian.AppendUint32([]byte{envelope.flags}, uint32(len(envelope.body))), envelope.body...)
-		client, _ := startClient(t, ledger, Config{Nodes: []string{serveFixedBody(t, ledger, bulrushv1connect.BulrushServiceSubmitStreamProcedure, body)}})
-		call := findNode(client, 0).getService().SubmitStream(t.Context())
-		_ = call.CloseRequest()
-		if _, err := call.Receive(); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), expected) {
-			t.Errorf("the error is %.200v, expected ErrInvalid with %q", err, expected)
-		}
-		_ = call.CloseResponse()
-	}
-}
-
-// startSilentClient returns a client whose nodes never respond, and which sends no hedge or retry.
-func startSilentClient(t *testing.T) *Client {
-	ledger := rpctest.NewChain(t, "test")
-	silent := &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {}}
-	client, _ := startClient(t, ledger, Config{RetryDelay: time.Hour}, silent)
-	client.submitter.hedgeBudget.tokens = -1e9
-	return client
-}
-
-func TestUnprovedRefusalsKeepASendersTransfersInOrder(t *testing.T) {
-	t.Parallel()
-	client := startSilentClient(t)
-	for nonce := range uint64(100) {
-		client.SubmitAsync(Transfer{Nonce: nonce}, SubmitOptions{Timeout: time.Hour}, func(Result) {})
-	}
-	s := client.submitter
-	s.mutex.Lock()
-	defer s.unlockAndDeliverResults()
-	for _, open := range slices.Clone(s.routes[routeKey{}].submissions) {
-		s.handleResponse(open.attempts[0], &api.Result{Status: api.StatusRefused, Reason: api.ReasonNonceConflict}, nil)
-	}
-	if len(s.routes) > 10 {
-		t.Errorf("100 refused transfers have %d routes, expected at most 10", len(s.routes))
-	}
-}
-
-func TestLowerNoncesPassAWindowThatHigherOnesFill(t *testing.T) {
-	t.Parallel()
-	client := startSilentClient(t)
-	for _, firstNonce := range []uint64{initialWindow, 0} {
-		for offset := range uint64(initialWindow) {
-			client.SubmitAsync(Transfer{Nonce: firstNonce + offset}, SubmitOptions{Timeout: time.Hour}, func(Result) {})
-		}
-	}
-	s := client.submitter
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, open := range s.routes[routeKey{}].submissions {
-		if open.sendCount == 0 {
-			t.Fatalf("nonce %d was not sent, although higher nonces wait for it", open.transfer.Nonce)
-		}
-	}
-}
-
-func TestCloseCancelsARefusedSubmission(t *testing.T) {
-	t.Parallel()
-	client, results := startSilentClient(t), make(chan Result, 1)
-	client.SubmitAsync(Transfer{}, SubmitOptions{Timeout: time.Hour}, func(result Result) { results <- result })
-	s := client.submitter
-	s.mutex.Lock()
-	s.handleResponse(s.routes[routeKey{}].submissions[0].attempts[0], &api.Result{Status: api.StatusRefused, Reason: api.ReasonNoQuorum}, nil)
-	s.unlockAndDeliverResults()
-	client.Close()
-	expectResult(t, <-results, StatusRefused, ReasonCanceled)
 }

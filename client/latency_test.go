@@ -15,7 +15,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
@@ -75,7 +74,7 @@ func countUsedNodes(nodes []*modelNode) (count int) {
 func (s *latencyScenario) startModel(ctx context.Context) (model *networkModel, nodes []*modelNode, urls []string) {
 	model = &networkModel{
 		roundTime: 50 * time.Millisecond, blockCapacity: 8192, poolCapacity: 8192, nodes: map[string]*modelNode{},
-		nextNonces: map[Address]uint64{}, finalNonces: map[Address]uint64{}, heights: map[transfer.Transfer]Height{},
+		heights: map[uint64]Height{},
 	}
 	if s.configureModel != nil {
 		s.configureModel(model)
@@ -120,13 +119,12 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 	}
 	var mutex sync.Mutex
 	var open sync.WaitGroup
-	random, nextNonces, start, copyCount := rand.New(rand.NewPCG(1, 1)), map[int]uint64{}, time.Now(), 0
+	random, start, copyCount := rand.New(rand.NewPCG(1, 1)), time.Now(), 0
 	for index := 0; time.Since(start) < modelWarmup+*modelDuration; index++ {
 		offset := (time.Duration(index) * time.Second / time.Duration(cmp.Or(s.rate, 3000))).Truncate(time.Millisecond)
 		time.Sleep(time.Until(start.Add(offset)))
 		sender := int(math.Pow(float64(1+cmp.Or(s.senderCount, 1_000_000)), random.Float64()))
-		signed := Transfer{Sender: Address{byte(sender), byte(sender >> 8), byte(sender >> 16)}, Nonce: nextNonces[sender]}
-		nextNonces[sender]++
+		signed := Transfer{Sender: Address{byte(sender), byte(sender >> 8), byte(sender >> 16)}, Amount: 1, PaymentID: uint64(index), ExpiresAt: 1}
 		open.Add(1)
 		client.SubmitAsync(signed, SubmitOptions{Timeout: 5 * time.Minute}, func(result Result) {
 			defer open.Done()

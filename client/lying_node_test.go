@@ -46,16 +46,6 @@ func TestOneHonestNodeOfTwoProvesHistoryTotals(t *testing.T) {
 	expectNoError(t, client.VerifyHistoryTotals(t.Context(), NewHistoryTotals(Address{1}), 3))
 }
 
-func TestProofResolvesATieOfNonces(t *testing.T) {
-	t.Parallel()
-	ledger := buildChain(t, 3)
-	client, _ := startClient(t, ledger, Config{}, newFalseNonceBackend(ledger, 7), nil)
-	client.stragglerTimeout = time.Hour
-	if nonce, err := client.GetNonce(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); nonce != 3 {
-		t.Errorf("the nonce is %d with error %v, expected 3", nonce, err)
-	}
-}
-
 func TestOneArchiveOfTwoCannotLowerTheEndOfAHistory(t *testing.T) {
 	t.Parallel()
 	ledger := buildChain(t, 3)

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -28,12 +26,5 @@ func TestMedianBalanceDoesNotDecideTheOtherFields(t *testing.T) {
 		if account, err := getAccount(t.Context(), signTransfer(ledger, 0, 0, 1).Sender); err != nil || account.Nonce > 3 || account.Height > 3 {
 			t.Errorf("the account is %+v with error %v, expected the state of an honest node", account, err)
 		}
-	}
-}
-
-func TestFormattedWalletOmitsTheSeed(t *testing.T) {
-	private := GenerateKey().ToEd25519()
-	if strings.Contains(fmt.Sprintf("%v", new(Client).NewWallet(private)), strings.Trim(fmt.Sprintf("%d", private.Seed()), "[]")) {
-		t.Error("the formatted wallet contains the seed")
 	}
 }

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"math"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
@@ -35,7 +38,7 @@ const (
 )
 
 // networkModel is a network of entry nodes in the virtual time of a synctest bubble. It
-// implements connect.HTTPClient without sockets, and orders each sender's nonces in sequence.
+// implements connect.HTTPClient without sockets, and identifies a transfer by its PaymentID.
 type networkModel struct {
 	// A round takes roundTime plus transferTime for each transfer of its block.
 	roundTime, transferTime time.Duration
@@ -48,10 +51,8 @@ type networkModel struct {
 	// messageCount counts the requests and the responses with final results.
 	messageCount int
 	pending      []*modelCopy
-	nextNonces   map[Address]uint64
-	// finalNonces is nextNonces after the final blocks only.
-	finalNonces map[Address]uint64
-	heights     map[transfer.Transfer]Height
+	// heights holds the block of each ordered transfer.
+	heights map[uint64]Height
 }
 
 type modelNode struct {
@@ -63,7 +64,7 @@ type modelNode struct {
 
 // modelCopy is a transfer that a node holds.
 type modelCopy struct {
-	transfer.Transfer
+	paymentID uint64
 	holder    *modelNode
 	arrivedAt time.Time
 	tag       uint64
@@ -76,14 +77,11 @@ type modelResponse struct {
 }
 
 func (m *networkModel) runRounds(ctx context.Context) {
-	var blocks [][]transfer.Transfer
 	for height := Height(1); ctx.Err() == nil; height++ {
 		m.mutex.Lock()
-		blocks = append(blocks, m.buildBlock(height))
-		duration := m.roundTime + time.Duration(len(blocks[len(blocks)-1]))*m.transferTime
-		if len(blocks) > modelFinalityRounds {
-			m.finalizeBlock(blocks[0])
-			blocks = blocks[1:]
+		duration := m.roundTime + time.Duration(m.buildBlock(height))*m.transferTime
+		if height > modelFinalityRounds {
+			m.finalizeBlock(height - modelFinalityRounds)
 		}
 		duration = max(duration, time.Until(m.stalledUntil))
 		m.mutex.Unlock()
@@ -91,33 +89,28 @@ func (m *networkModel) runRounds(ctx context.Context) {
 	}
 }
 
-func (m *networkModel) buildBlock(height Height) (block []transfer.Transfer) {
+func (m *networkModel) buildBlock(height Height) (transferCount int) {
 	now := time.Now()
-	for previousCount := -1; previousCount < len(block); {
-		previousCount = len(block)
-		for _, held := range m.pending {
-			isForwarded := held.holder.behavior == behaviorHonest && held.arrivedAt.Before(now)
-			if isForwarded && len(block) < m.blockCapacity && held.Nonce == m.nextNonces[held.Sender] {
-				m.nextNonces[held.Sender]++
-				m.heights[held.Transfer], block = height, append(block, held.Transfer)
-			}
+	for _, held := range m.pending {
+		isForwarded := held.holder.behavior == behaviorHonest && held.arrivedAt.Before(now)
+		if isForwarded && transferCount < m.blockCapacity && m.heights[held.paymentID] == 0 {
+			m.heights[held.paymentID] = height
+			transferCount++
 		}
 	}
-	return block
+	return transferCount
 }
 
-func (m *networkModel) finalizeBlock(block []transfer.Transfer) {
-	for _, final := range block {
-		m.finalNonces[final.Sender]++
-	}
+func (m *networkModel) finalizeBlock(finalHeight Height) {
 	responses := map[chan modelResponse]modelResponse{}
 	m.pending = slices.DeleteFunc(m.pending, func(held *modelCopy) bool {
-		if held.Nonce >= m.finalNonces[held.Sender] {
+		height := m.heights[held.paymentID]
+		if height == 0 || height > finalHeight {
 			return false
 		}
 		held.holder.heldCount--
 		if held.holder.behavior == behaviorHonest || held.holder.behavior == behaviorCensoring {
-			result := api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: m.heights[held.Transfer]}
+			result := api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: height}
 			results := append(responses[held.output].results, convert.EncodeTaggedResult(held.tag, &result))
 			responses[held.output] = modelResponse{time.Now().Add(held.holder.delay), results}
 		}
@@ -135,6 +128,9 @@ func (m *networkModel) admitTransfers(
 ) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if len(message.GetTransfers()) == 0 && holder.behavior != behaviorSilent && holder.behavior != behaviorKilled {
+		output <- modelResponse{dueAt: time.Now().Add(2 * holder.delay)}
+	}
 	transfers, _ := convert.DecodePackedTransfers(message.GetTransfers())
 	m.messageCount++
 	holder.receivedCount += len(transfers)
@@ -153,7 +149,7 @@ func (m *networkModel) admitTransfers(
 			refusal.Reason = api.ReasonOverloaded
 		default:
 			holder.heldCount++
-			m.pending = append(m.pending, &modelCopy{offered, holder, time.Now().Add(holder.delay), tag, output})
+			m.pending = append(m.pending, &modelCopy{offered.PaymentID, holder, time.Now().Add(holder.delay), tag, output})
 			continue
 		}
 		refusals.results = append(refusals.results, convert.EncodeTaggedResult(tag, &refusal))
@@ -178,17 +174,35 @@ func (m *networkModel) serveStream(ctx context.Context, holder *modelNode, strea
 			}
 		}
 	}()
-	for {
+	return sendResponses(ctx, output, math.MaxInt, stream.Send)
+}
+
+func (m *networkModel) serveBatch(ctx context.Context, holder *modelNode, message *bulrushv1.SubmitStreamRequest, send sendFunction) error {
+	transferCount := len(message.GetTransfers()) / transfer.Size
+	output := make(chan modelResponse, transferCount)
+	if !m.admitTransfers(holder, message, output) {
+		return connect.NewError(connect.CodeUnavailable, io.ErrClosedPipe)
+	}
+	return sendResponses(ctx, output, transferCount, send)
+}
+
+type sendFunction func(*bulrushv1.SubmitStreamResponse) error
+
+// sendResponses sends each element of output once it is due, until it has sent resultCount results.
+func sendResponses(ctx context.Context, output chan modelResponse, resultCount int, send sendFunction) error {
+	for resultCount > 0 {
 		select {
 		case <-ctx.Done():
 			return connect.NewError(connect.CodeUnavailable, io.ErrClosedPipe)
 		case response := <-output:
 			time.Sleep(time.Until(response.dueAt))
-			if err := stream.Send(&bulrushv1.SubmitStreamResponse{Results: response.results}); err != nil {
+			if err := send(&bulrushv1.SubmitStreamResponse{Results: response.results}); err != nil {
 				return err
 			}
+			resultCount -= len(response.results)
 		}
 	}
+	return nil
 }
 
 // pipeResponseWriter is an http.ResponseWriter and http.Flusher that discards the header.
@@ -198,14 +212,27 @@ func (pipeResponseWriter) Header() http.Header { return http.Header{} }
 func (pipeResponseWriter) WriteHeader(int)     {}
 func (pipeResponseWriter) Flush()              {}
 
-// Do implements connect.HTTPClient for SubmitStream.
+// Do implements connect.HTTPClient for SubmitStream and SubmitBatch.
 func (m *networkModel) Do(request *http.Request) (*http.Response, error) {
 	handler := connect.NewBidiStreamHandler(bulrushv1connect.BulrushServiceSubmitStreamProcedure,
 		func(ctx context.Context, stream *modelStream) error {
 			return m.serveStream(ctx, m.nodes[request.URL.Host], stream)
 		})
+	if request.URL.Path == bulrushv1connect.BulrushServiceSubmitBatchProcedure {
+		httptrace.ContextClientTrace(request.Context()).GotConn(httptrace.GotConnInfo{})
+		handler = connect.NewServerStreamHandler(request.URL.Path, func(
+			ctx context.Context, batch *connect.Request[bulrushv1.SubmitStreamRequest], stream *connect.ServerStream[bulrushv1.SubmitStreamResponse],
+		) error {
+			return m.serveBatch(ctx, m.nodes[request.URL.Host], batch.Msg, stream.Send)
+		})
+	}
 	reader, writer := io.Pipe()
+	context.AfterFunc(request.Context(), func() { _ = reader.CloseWithError(request.Context().Err()) })
 	received := request.Clone(request.Context())
+	if request.GetBody != nil {
+		body, _ := io.ReadAll(request.Body) // The caller reuses the buffer after Do.
+		received.Body = io.NopCloser(bytes.NewReader(body))
+	}
 	received.ProtoMajor = 2
 	go func() {
 		handler.ServeHTTP(pipeResponseWriter{writer}, received)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
-	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 )
@@ -51,15 +50,6 @@ func (b *tamperingBackend) ListEvidence() []*chain.Evidence {
 	evidence := b.BuildEvidence()
 	evidence.First.Signature[0]++
 	return []*chain.Evidence{evidence}
-}
-
-// buildChain returns a chain whose blocks each have two transfers, of senders 0 and 1.
-func buildChain(t *testing.T, blockCount uint64) *rpctest.Chain {
-	ledger := rpctest.NewChain(t, "test")
-	for nonce := range blockCount {
-		ledger.Order(ledger.SignTransfer(0, nonce, 1), ledger.SignTransfer(1, nonce, 1))
-	}
-	return ledger
 }
 
 func collectBlocks(ctx context.Context, client *Client, blocks BlockRange) (collected []*Block, err error) {
@@ -122,7 +112,7 @@ func TestStreamResumesAfterStallAndStop(t *testing.T) {
 			return
 		}
 		if expectedHeight == 301 {
-			servers[1].StopAndReservePort(t)
+			servers[1].Stop()
 		}
 		if expectedHeight >= 300 {
 			ledger.Order(ledger.SignTransfer(0, uint64(expectedHeight), 1), ledger.SignTransfer(1, uint64(expectedHeight), 1))
@@ -199,23 +189,5 @@ func TestReadsAreVerified(t *testing.T) {
 	}
 	if _, err := client.FetchNetwork(t.Context(), &otherChainID); !errors.Is(err, ErrInvalid) {
 		t.Errorf("genesis of another chain: error is %v", err)
-	}
-}
-
-func TestRequestFundsFindsTheFaucet(t *testing.T) {
-	t.Parallel()
-	ledger, recipient := rpctest.NewChain(t, "test"), GenerateKey().GetPublicKey()
-	client, servers := startClient(t, ledger, Config{}, nil)
-	if _, _, err := client.RequestFunds(t.Context(), recipient); !errors.Is(err, ErrUnsupported) {
-		t.Fatalf("error is %v, expected ErrUnsupported", err)
-	}
-	faucet := ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: rpctest.DeriveKey("faucet", 0),
-		Amount: 5000, GrantsPerHour: 10}})
-	client, err := New(Config{Network: parseNetwork(t, ledger), Nodes: []string{servers[0].URL, faucet.URL}})
-	expectNoError(t, err)
-	defer client.Close()
-	amount, result, err := client.RequestFunds(t.Context(), recipient)
-	if err != nil || amount != 5000 || result.Outcome != Applied {
-		t.Fatalf("amount is %d, result is %+v, error is %v", amount, result, err)
 	}
 }

@@ -23,7 +23,7 @@ func TestNodesThatPrunedAfterTheirStatusDoNotConfirmNotFound(t *testing.T) {
 		}
 		findNode(client, 0).pauseRequests(time.Hour) // The archive is called last.
 		if isArchiveStopped {
-			servers[0].StopAndReservePort(t)
+			servers[0].Stop()
 		}
 		result, err := client.LookupTransfer(t.Context(), signed.ComputeID(ledger.Network.ChainID), 0)
 		if errors.Is(err, ErrNotFound) || (result.Status == StatusFinal) == isArchiveStopped {

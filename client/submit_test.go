@@ -7,44 +7,52 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
-	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
-	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
 
-func signTransfers(ledger *rpctest.Chain, senderIndex, count int) (transfers []Transfer) {
-	for nonce := range uint64(count) {
-		transfers = append(transfers, signTransfer(ledger, senderIndex, nonce, 1))
+// submitAsync returns the channel of the result.
+func submitAsync(client *Client, signed Transfer, options SubmitOptions) <-chan Result {
+	results := make(chan Result, 1)
+	client.SubmitAsync(signed, options, func(result Result) { results <- result })
+	return results
+}
+
+// expectOrdered checks that each result is final, at the position that the chain has for it.
+func expectOrdered(t *testing.T, ledger *rpctest.Chain, results ...Result) {
+	t.Helper()
+	for _, result := range results {
+		stored, err := ledger.LookupTransfer(t.Context(), result.ID, 1, false)
+		if result.Status != StatusFinal || err != nil || stored.Height != result.Height || stored.Index != result.Index {
+			t.Errorf("result is %+v, but the chain has %+v, %v", result, stored, err)
+			return
+		}
 	}
-	return transfers
 }
 
 func TestOneSenderUsesOneNodeAndSharesCertificates(t *testing.T) {
-	t.Parallel()
-	ledger := rpctest.NewChain(t, "test")
-	client, servers := startClient(t, ledger, Config{}, nil, nil, nil)
-	postponeHedges(client)
-	transfers := signTransfers(ledger, 0, 1500)
-	results := client.SubmitMany(t.Context(), transfers, SubmitOptions{Timeout: 5 * time.Minute})
-	for index, result := range results {
-		expectResult(t, result, StatusFinal, "")
-		if result.ID != transfers[index].ComputeID(ledger.Network.ChainID) || result.Outcome != Applied || result.Threshold != rpctest.Threshold ||
-			result.SendCount != 1 || result.Node != servers[results[0].NodeIndex].URL {
-			t.Fatalf("result %d is %+v, and the first is %+v", index, result, results[0])
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		client, servers := startClient(t, ledger, Config{}, nil, nil, nil)
+		transfers := signTransfers(ledger, 0, 1500)
+		results := client.SubmitMany(t.Context(), transfers, SubmitOptions{})
+		for index, result := range results {
+			expectResult(t, result, StatusFinal, "")
+			if result.ID != transfers[index].ComputeID(ledger.Network.ChainID) || result.Outcome != Applied || result.Threshold != rpctest.Threshold ||
+				result.Fee != 1 || !result.Time.Equal(time.Now()) || result.SendCount != 1 || result.Node != servers[results[0].NodeIndex].URL {
+				t.Fatalf("result %d is %+v, and the first is %+v", index, result, results[0])
+			}
 		}
-	}
-	if count, height := client.GetStats().CertificateCount, ledger.GetFinalHeight(1); count == 0 || count > uint64(height) || height > 750 {
-		t.Fatalf("verified %d certificates for %d blocks, expected batches and at most one certificate per block", count, height)
-	}
-	expectReleased(t, client)
+		if count, height := client.GetStats().CertificateCount, ledger.GetFinalHeight(1); count == 0 || count > uint64(height) || height > 2 {
+			t.Fatalf("verified %d certificates for %d blocks, expected two batches and at most one certificate per block", count, height)
+		}
+		expectReleased(t, client)
+	})
 }
 
 func TestFailoverFromFaultyEntryNode(t *testing.T) {
@@ -53,311 +61,430 @@ func TestFailoverFromFaultyEntryNode(t *testing.T) {
 	futureClaim := falseClaim
 	futureClaim.Height = 1 << 40
 	for name, test := range map[string]struct {
-		buildSubmit func(*rpctest.Chain) submitFunction
-		isAvoided   bool
+		// submit is nil for a node that accepts transfers and drops them.
+		submit    submitFunction
+		isAvoided bool
 	}{
-		"drops transfers": {func(ledger *rpctest.Chain) submitFunction { return ledger.WatchTransfers }, true},
-		"never responds": {func(*rpctest.Chain) submitFunction {
-			return func(context.Context, *api.SubmitRequest, func([]api.Result)) {}
-		}, true},
-		"false final":             {func(*rpctest.Chain) submitFunction { return respondToAll(falseClaim) }, true},
-		"final at future height":  {func(*rpctest.Chain) submitFunction { return respondToAll(futureClaim) }, true},
-		"malformed response":      {func(*rpctest.Chain) submitFunction { return respondToAll(api.Result{Status: "done"}) }, true},
-		"false invalid_signature": {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonInvalidSignature) }, true},
-		"false stale_nonce":       {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonStaleNonce) }, true},
-		"overloaded":              {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonOverloaded) }, false},
-		"no quorum":               {func(*rpctest.Chain) submitFunction { return refuseAll(ReasonNoQuorum) }, false},
-		"unknown at once": {func(*rpctest.Chain) submitFunction {
-			return respondToAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonTimeout})
-		}, false},
+		"drops transfers":          {nil, true},
+		"never responds":           {ignoreAll, true},
+		"false final":              {respondToAll(falseClaim), true},
+		"final at future height":   {respondToAll(futureClaim), true},
+		"false expired":            {respondToAll(api.Result{Status: api.StatusExpired}), true},
+		"malformed response":       {respondToAll(api.Result{Status: "done"}), true},
+		"false invalid_signature":  {refuseAll(ReasonInvalidSignature), true},
+		"false invalid_recipient":  {refuseAll(ReasonInvalidRecipient), true},
+		"false fee_too_low":        {refuseAll(ReasonFeeTooLow), true},
+		"false not_yet_valid":      {refuseAll(ReasonNotYetValid), false},
+		"false insufficient_funds": {refuseAll(ReasonInsufficientFunds), false},
+		"false unknown_sender":     {refuseAll(ReasonUnknownSender), false},
+		"overloaded":               {refuseAll(ReasonOverloaded), false},
+		"no quorum":                {refuseAll(ReasonNoQuorum), false},
+		"unknown at once":          {respondToAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonTimeout}), false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			ledger := rpctest.NewChain(t, "test")
-			ledger.Order(ledger.SignTransfer(9, 0, 1))
-			faulty := &faultyBackend{Chain: ledger, submit: test.buildSubmit(ledger)}
-			client, _ := startClient(t, ledger, Config{}, faulty, newFallbackBackend(faulty), newFallbackBackend(faulty))
-			preferFirstNode(client)
-			for _, result := range client.SubmitMany(t.Context(), signTransfers(ledger, 0, 20), SubmitOptions{}) {
-				expectResult(t, result, StatusFinal, "")
-				if stored, err := ledger.LookupTransfer(t.Context(), result.ID, 1, false); err != nil || stored.Height != result.Height || stored.Index != result.Index {
-					t.Fatalf("result is %+v, but the chain has %+v, %v", result, stored, err)
+			runInVirtualTime(t, func(t *testing.T) {
+				ledger := rpctest.NewChain(t, "test")
+				ledger.Order(ledger.SignTransfer(9, 0, 1))
+				faulty := &faultyBackend{Chain: ledger, submit: test.submit}
+				if test.submit == nil {
+					faulty.submit = ledger.WatchTransfers
 				}
-			}
-			if faulty.receivedCount.Load() == 0 {
-				t.Fatal("the faulty node received no transfer")
-			}
-			if test.isAvoided && findNode(client, 0).getAvoidedUntil().IsZero() {
-				t.Fatal("the faulty node is not avoided")
-			}
-			expectReleased(t, client)
+				client, _ := startClient(t, ledger, Config{}, faulty, nil, nil)
+				preferFirstNode(client)
+				expectOrdered(t, ledger, client.SubmitMany(t.Context(), signTransfers(ledger, 0, 20), SubmitOptions{Timeout: 5 * time.Second})...)
+				if faulty.receivedCount.Load() == 0 {
+					t.Fatal("the faulty node received no transfer")
+				}
+				if test.isAvoided && findNode(client, 0).getAvoidedUntil().IsZero() {
+					t.Fatal("the faulty node is not avoided")
+				}
+				expectReleased(t, client)
+			})
 		})
 	}
 }
 
 func TestFalseFinalIsNeverBelieved(t *testing.T) {
 	t.Parallel()
-	for name, buildBackend := range map[string]func(*rpctest.Chain) api.Backend{
-		"wrong outcome": func(ledger *rpctest.Chain) api.Backend {
-			return &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
-				ledger.Submit(ctx, request, func(results []api.Result) {
-					results[0].Outcome = transfer.InsufficientFunds
-					deliver(results)
-				})
-			}}
+	for name, buildBackend := range map[string]func(*testing.T, *rpctest.Chain) api.Backend{
+		"wrong outcome": func(_ *testing.T, ledger *rpctest.Chain) api.Backend {
+			return changeResults(ledger, func(result *api.Result) { result.Outcome = transfer.InsufficientFunds })
 		},
-		"certificate of other validators": func(ledger *rpctest.Chain) api.Backend {
+		"certificate of other validators": func(t *testing.T, ledger *rpctest.Chain) api.Backend {
 			private := rpctest.NewChain(t, "private")
 			private.Network.ChainID = ledger.Network.ChainID
 			return private
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			ledger := rpctest.NewChain(t, "test")
-			client, _ := startClient(t, ledger, Config{}, buildBackend(ledger))
-			result := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 1})
-			expectResult(t, result, StatusUnknown, ReasonInvalidProof)
-			if !errors.Is(result.Err, ErrInvalid) || client.GetStats().InvalidAnswerCount == 0 {
-				t.Fatalf("error is %v and stats are %+v, expected an invalid response", result.Err, client.GetStats())
-			}
-			trusting, _ := startClient(t, ledger, Config{SkipProofs: true}, buildBackend(ledger))
-			expectResult(t, trusting.Submit(t.Context(), signTransfer(ledger, 1, 0, 1), SubmitOptions{}), StatusFinal, "")
+			runInVirtualTime(t, func(t *testing.T) {
+				ledger := rpctest.NewChain(t, "test")
+				client, _ := startClient(t, ledger, Config{}, buildBackend(t, ledger))
+				result := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 1})
+				expectResult(t, result, StatusUnknown, ReasonInvalidProof)
+				if !errors.Is(result.Err, ErrInvalid) || client.GetStats().InvalidAnswerCount == 0 {
+					t.Fatalf("error is %v and stats are %+v, expected an invalid response", result.Err, client.GetStats())
+				}
+				trusting, _ := startClient(t, ledger, Config{SkipProofs: true}, buildBackend(t, ledger))
+				expectResult(t, trusting.Submit(t.Context(), signTransfer(ledger, 1, 0, 1), SubmitOptions{}), StatusFinal, "")
+			})
 		})
 	}
+}
+
+// changeResults returns a node that orders transfers, and applies change to each result.
+func changeResults(ledger *rpctest.Chain, change func(*api.Result)) *faultyBackend {
+	return &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+		ledger.Submit(ctx, request, func(results []api.Result) {
+			for index := range results {
+				change(&results[index])
+			}
+			deliver(results)
+		})
+	}}
+}
+
+func TestNodeCannotFalsifyTheTimeOrTheFee(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		client, _ := startClient(t, ledger, Config{}, changeResults(ledger, func(result *api.Result) { result.Time, result.Fee = 1, 99 }))
+		if result := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{}); result.Fee != 1 || !result.Time.Equal(time.Now()) {
+			t.Errorf("result is %+v, expected the fee 1 and the time %s", result, time.Now())
+		}
+	})
 }
 
 func TestFailoverFromStoppedNode(t *testing.T) {
-	t.Parallel()
-	ledger := rpctest.NewChain(t, "test")
-	holding := &faultyBackend{Chain: ledger, submit: ledger.WatchTransfers}
-	client, servers := startClient(t, ledger, Config{}, holding, nil)
-	postponeHedges(client)
-	preferFirstNode(client)
-	results := make(chan Result, 1)
-	client.SubmitAsync(signTransfer(ledger, 0, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
-	testutil.WaitUntil(t, time.Minute, "the first node has the transfer", func() bool { return holding.receivedCount.Load() == 1 })
-	servers[0].StopAndReservePort(t)
-	expectResult(t, <-results, StatusFinal, "")
-	if stats := client.GetStats(); stats.ResentCount == 0 || stats.HedgedCount != 0 {
-		t.Fatalf("stats are %+v, expected a resend and no hedge", stats)
-	}
-	servers[1].StopAndReservePort(t)
-	testutil.WaitUntil(t, time.Minute, "the client has no stream", func() bool {
-		client.submitter.mutex.Lock()
-		defer client.submitter.mutex.Unlock()
-		return len(client.submitter.streams) == 0
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		holding := &faultyBackend{Chain: ledger, submit: ledger.WatchTransfers}
+		client, servers := startClient(t, ledger, Config{}, holding, nil)
+		preferFirstNode(client)
+		results := submitAsync(client, signTransfer(ledger, 0, 0, 1), SubmitOptions{})
+		synctest.Wait()
+		servers[0].Stop()
+		expectResult(t, <-results, StatusFinal, "")
+		if stats := client.GetStats(); stats.ResentCount == 0 || stats.HedgedCount != 0 || holding.receivedCount.Load() != 1 {
+			t.Fatalf("stats are %+v, expected a resend of the held transfer and no hedge", stats)
+		}
+		servers[1].Stop()
+		time.Sleep(time.Second)
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 1, 1), SubmitOptions{MaxRefusals: 2}), StatusRefused, ReasonUnreachable)
 	})
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 1, 1), SubmitOptions{MaxRefusals: 2}),
-		StatusRefused, ReasonUnreachable)
 }
 
 func TestRefusalsAndUnknownResults(t *testing.T) {
-	t.Parallel()
-	loadProbe := testutil.StartLoadProbe(t)
-	ledger := rpctest.NewChain(t, "test")
-	client, _ := startClient(t, ledger, Config{}, nil, nil, nil, nil)
-	first := client.Submit(t.Context(), signTransfer(ledger, 0, 0, rpctest.InitialBalance+1), SubmitOptions{})
-	replayed := client.Submit(t.Context(), signTransfer(ledger, 0, 0, rpctest.InitialBalance+1), SubmitOptions{})
-	if first.Outcome != InsufficientFunds || replayed.Outcome != first.Outcome || replayed.Height != first.Height {
-		t.Fatalf("first result is %+v and the replay's is %+v", first, replayed)
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		client, _ := startClient(t, ledger, Config{}, nil, nil, nil, nil)
+		first := client.Submit(t.Context(), signTransfer(ledger, 0, 0, rpctest.InitialBalance+1), SubmitOptions{})
+		replayed := client.Submit(t.Context(), first.Transfer, SubmitOptions{})
+		if first.Outcome != InsufficientFunds || replayed.Outcome != first.Outcome || replayed.Height != first.Height {
+			t.Fatalf("first result is %+v and the replay's is %+v", first, replayed)
+		}
+		forged, cheap := signTransfer(ledger, 0, 1, 1), signTransfer(ledger, 0, 2, 1)
+		forged.Amount++
+		expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{}), StatusRefused, ReasonInvalidSignature)
+		cheap.MaxFee = 0
+		cheap.Sign(ledger.Network.ChainID, getAccountKey(0))
+		expectResult(t, client.Submit(t.Context(), cheap, SubmitOptions{}), StatusRefused, ReasonFeeTooLow)
+		for _, invalid := range []Transfer{{Amount: MaxAmount + 1, ExpiresAt: 1}, {ExpiresAt: 1}, {Amount: 1}, {Amount: 1, ExpiresAt: 1, Nonce: 1}} {
+			expectResult(t, client.Submit(t.Context(), invalid, SubmitOptions{}), StatusRefused, ReasonInvalidTransfer)
+		}
+		expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{Threshold: 67}), StatusRefused, ReasonInvalidTransfer)
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 1, 0, 1), SubmitOptions{Threshold: 50, Timeout: time.Second}), StatusUnknown, ReasonTimeout)
+		ledger.SetStalled(true)
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 5, 1), SubmitOptions{Timeout: time.Second}), StatusUnknown, ReasonTimeout)
+		expectReleased(t, client)
+	})
+}
+
+func TestDisprovedRefusalIsNotPassedOn(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		for _, reason := range []Reason{ReasonInvalidSignature, ReasonInvalidTransfer, ReasonInvalidRecipient, ReasonFeeTooLow} {
+			client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: refuseAll(reason)})
+			expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 1}), StatusRefused, ReasonInvalidProof)
+		}
+	})
+}
+
+func TestInvalidRecipientIsCheckedByTheClient(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildChain(t, 1)
+		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: refuseAll(ReasonInvalidRecipient)})
+		for _, recipient := range []Address{{}, {2}} {
+			if _, err := client.NewWallet(getAccountKey(0)).Sign(t.Context(), recipient, 5000); err == nil {
+				t.Errorf("the wallet signed a payment to %s", recipient)
+			}
+			signed := signTransfer(ledger, 0, 1, 5000)
+			signed.Recipient = recipient
+			signed.Sign(ledger.Network.ChainID, getAccountKey(0))
+			expectResult(t, client.Submit(t.Context(), signed, SubmitOptions{}), StatusRefused, ReasonInvalidRecipient)
+		}
+	})
+}
+
+// playBehaviors returns a node that gives each submitted transfer the next of behaviors, and repeats the last.
+func playBehaviors(ledger *rpctest.Chain, behaviors ...submitFunction) *faultyBackend {
+	backend := &faultyBackend{Chain: ledger}
+	backend.submit = func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+		behaviors[min(int(backend.receivedCount.Load()), len(behaviors))-1](ctx, request, deliver)
 	}
-	stale := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{})
-	if expectResult(t, stale, StatusRefused, ReasonStaleNonce); stale.ConflictID != first.ID {
-		t.Fatalf("the conflicting transfer is %s, expected %s", stale.ConflictID, first.ID)
-	}
-	forged := signTransfer(ledger, 0, 1, 1)
-	forged.Amount++
-	expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{}), StatusRefused, ReasonInvalidSignature)
-	expectResult(t, client.Submit(t.Context(), Transfer{Amount: MaxAmount + 1}, SubmitOptions{}), StatusRefused, ReasonInvalidTransfer)
-	expectResult(t, client.Submit(t.Context(), forged, SubmitOptions{Threshold: 67}), StatusRefused, ReasonInvalidTransfer)
-	// A transfer that is not written within its timeout is refused.
-	timeout := loadProbe.SelectTimeout(time.Second, 10*time.Second)
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 5, 1), SubmitOptions{Timeout: timeout}),
-		StatusUnknown, ReasonTimeout)
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 1, 0, 1),
-		SubmitOptions{Threshold: 50, Timeout: timeout}), StatusUnknown, ReasonTimeout)
-	expectReleased(t, client)
+	return backend
+}
+
+func TestRefusalCannotHideAnAcceptance(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger, halted := rpctest.NewChain(t, "test"), respondToAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonHalted})
+		for index, reason := range []Reason{ReasonInvalidProof, ReasonInvalidSignature, ReasonCanceled, ReasonNoQuorum} {
+			signed, options := signTransfer(ledger, index, 0, 1), SubmitOptions{MaxRefusals: 2, Timeout: 10 * time.Second}
+			client, _ := startClient(t, ledger, Config{}, playBehaviors(ledger, halted, refuseAll(reason)))
+			expectResult(t, client.Submit(t.Context(), signed, options), StatusUnknown, ReasonTimeout)
+			client, _ = startClient(t, ledger, Config{}, playBehaviors(ledger, halted, refuseAll(reason), ledger.Submit))
+			expectResult(t, client.Submit(t.Context(), signed, options), StatusFinal, "")
+		}
+	})
+}
+
+func TestSubmissionTriesEveryNodeBeforeItRepeatsOne(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		refusing := &faultyBackend{Chain: ledger, submit: refuseAll(ReasonNoQuorum)}
+		client, _ := startClient(t, ledger, Config{}, nil, refusing, refusing, refusing, refusing)
+		findNode(client, 0).pauseRequests(maxAvoidance)
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 5}), StatusFinal, "")
+	})
 }
 
 func TestRetriesBackOffAndEndAtTheirLimit(t *testing.T) {
-	t.Parallel()
-	ledger := rpctest.NewChain(t, "test")
-	overloaded := &faultyBackend{Chain: ledger, submit: refuseAll(ReasonOverloaded)}
-	client, _ := startClient(t, ledger, Config{RetryDelay: 20 * time.Millisecond}, overloaded, overloaded)
-	postponeHedges(client)
-	start := time.Now()
-	result := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 6})
-	expectResult(t, result, StatusRefused, ReasonOverloaded)
-	if elapsed, minimum := time.Since(start), (20+40+80+160)*time.Millisecond; result.SendCount != 6 || elapsed < minimum {
-		t.Fatalf("sent %d copies in %s, expected 6 in at least %s", result.SendCount, elapsed, minimum)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		overloaded := &faultyBackend{Chain: ledger, submit: refuseAll(ReasonOverloaded)}
+		client, _ := startClient(t, ledger, Config{RetryDelay: 20 * time.Millisecond}, overloaded, overloaded)
+		start := time.Now()
+		result := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 6})
+		expectResult(t, result, StatusRefused, ReasonOverloaded)
+		if elapsed, minimum := time.Since(start), (20+40+80+160)*time.Millisecond; result.SendCount != 6 || elapsed < minimum {
+			t.Fatalf("sent %d copies in %s, expected 6 in at least %s", result.SendCount, elapsed, minimum)
+		}
+	})
 }
 
 func TestFanOutLimitCancellationAndClose(t *testing.T) {
-	t.Parallel()
-	ledger := rpctest.NewChain(t, "test")
-	dropping := &faultyBackend{Chain: ledger, submit: ledger.WatchTransfers}
-	client, _ := startClient(t, ledger, Config{FanOut: 2, MaxInFlight: 2}, dropping, dropping)
-	results := make(chan Result, 2)
-	ctx, cancel := context.WithCancel(t.Context())
-	go func() { results <- client.Submit(ctx, signTransfer(ledger, 0, 0, 1), SubmitOptions{}) }()
-	client.SubmitAsync(signTransfer(ledger, 1, 0, 1), SubmitOptions{}, func(result Result) { results <- result })
-	testutil.WaitUntil(t, time.Minute, "both nodes have both transfers", func() bool { return dropping.receivedCount.Load() == 4 })
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 2, 0, 1), SubmitOptions{}), StatusRefused,
-		ReasonOverloaded)
-	cancel()
-	expectResult(t, <-results, StatusUnknown, ReasonCanceled)
-	client.Close()
-	expectResult(t, <-results, StatusUnknown, ReasonCanceled)
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 2, 0, 1), SubmitOptions{}), StatusRefused,
-		ReasonCanceled)
-	expectReleased(t, client)
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		dropping := &faultyBackend{Chain: ledger, submit: ledger.WatchTransfers}
+		client, _ := startClient(t, ledger, Config{FanOut: 2, MaxInFlight: 2}, dropping, dropping)
+		canceled := make(chan Result, 1)
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { canceled <- client.Submit(ctx, signTransfer(ledger, 0, 0, 1), SubmitOptions{}) }()
+		closed := submitAsync(client, signTransfer(ledger, 1, 0, 1), SubmitOptions{})
+		time.Sleep(initialHedgeDelay / 2)
+		if count := dropping.receivedCount.Load(); count != 4 {
+			t.Errorf("the nodes received %d copies, expected 4", count)
+		}
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 2, 0, 1), SubmitOptions{}), StatusRefused, ReasonOverloaded)
+		cancel()
+		expectResult(t, <-canceled, StatusUnknown, ReasonCanceled)
+		client.Close()
+		expectResult(t, <-closed, StatusUnknown, ReasonCanceled)
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 2, 0, 1), SubmitOptions{}), StatusRefused, ReasonCanceled)
+		expectReleased(t, client)
+	})
+}
+
+func TestCloseCancelsARefusedSubmission(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: refuseAll(ReasonNoQuorum)})
+		results := submitAsync(client, signTransfer(ledger, 0, 0, 1), SubmitOptions{})
+		synctest.Wait()
+		client.Close()
+		expectResult(t, <-results, StatusRefused, ReasonCanceled)
+	})
 }
 
 func TestEveryTransferBecomesFinalAmongRandomFaults(t *testing.T) {
-	t.Parallel()
-	ledger := rpctest.NewChain(t, "test")
-	behaviors := []submitFunction{
-		ledger.Submit, ledger.Submit, ledger.Submit, ledger.WatchTransfers, refuseAll(ReasonOverloaded), refuseAll(ReasonNonceTooHigh),
-		respondToAll(api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 1}),
-	}
-	var mutex sync.Mutex
-	random := rand.New(rand.NewPCG(1, 1))
-	erratic := &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
-		mutex.Lock()
-		behavior := behaviors[random.IntN(len(behaviors))]
-		mutex.Unlock()
-		behavior(ctx, request, deliver)
-	}}
-	ledger.Order(ledger.SignTransfer(99, 0, 1))
-	client, servers := startClient(t, ledger, Config{RetryDelay: 10 * time.Millisecond}, nil, erratic, erratic, erratic, erratic, nil, nil)
-	var senders sync.WaitGroup
-	for senderIndex := range 40 {
-		senders.Go(func() {
-			for _, result := range client.SubmitMany(t.Context(), signTransfers(ledger, senderIndex, 10), SubmitOptions{Timeout: 2 * time.Minute}) {
-				if stored, err := ledger.LookupTransfer(t.Context(), result.ID, 1, false); result.Status != StatusFinal || err != nil || stored.Height != result.Height {
-					t.Errorf("result is %+v, but the chain has %+v, %v", result, stored, err)
-				}
-			}
-		})
-	}
-	servers[0].StopAndReservePort(t)
-	senders.Wait()
-	if stats := client.GetStats(); stats.ResentCount == 0 || erratic.receivedCount.Load() == 0 {
-		t.Fatalf("stats are %+v, expected faults to cause resends", stats)
-	}
-	expectReleased(t, client)
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		behaviors := []submitFunction{
+			ledger.Submit, ledger.Submit, ledger.Submit, ledger.WatchTransfers, refuseAll(ReasonOverloaded), refuseAll(ReasonNotYetValid),
+			respondToAll(api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 1}), respondToAll(api.Result{Status: api.StatusExpired}),
+		}
+		var mutex sync.Mutex
+		random := rand.New(rand.NewPCG(1, 1))
+		erratic := &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+			mutex.Lock()
+			behavior := behaviors[random.IntN(len(behaviors))]
+			mutex.Unlock()
+			behavior(ctx, request, deliver)
+		}}
+		ledger.Order(ledger.SignTransfer(99, 0, 1))
+		client, servers := startClient(t, ledger, Config{RetryDelay: 10 * time.Millisecond}, nil, erratic, erratic, erratic, erratic, nil, nil)
+		servers[0].Stop()
+		var senders sync.WaitGroup
+		for senderIndex := range 40 {
+			senders.Go(func() {
+				expectOrdered(t, ledger, client.SubmitMany(t.Context(), signTransfers(ledger, senderIndex, 10), SubmitOptions{Timeout: 2 * time.Minute})...)
+			})
+		}
+		senders.Wait()
+		if stats := client.GetStats(); stats.ResentCount == 0 || erratic.receivedCount.Load() == 0 {
+			t.Fatalf("stats are %+v, expected faults to cause resends", stats)
+		}
+		expectReleased(t, client)
+	})
 }
 
 // uncertifiedBackend never returns a certificate.
 type uncertifiedBackend struct{ *rpctest.Chain }
 
-func (uncertifiedBackend) WaitForCommitChain(
-	ctx context.Context, _ Height, _ Percent, _ bool,
-) (*api.CommitChain, error) {
+func (uncertifiedBackend) WaitForCommitChain(ctx context.Context, _ Height, _ Percent, _ bool) (*api.CommitChain, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
-// uncancelableService keeps a call of GetCommitChain open that a query cancels at its second hedge, after 0.9 s.
-type uncancelableService struct {
-	bulrushv1connect.BulrushServiceClient
-}
-
-func (s uncancelableService) GetCommitChain(
-	ctx context.Context, request *connect.Request[bulrushv1.GetCommitChainRequest],
-) (*connect.Response[bulrushv1.GetCommitChainResponse], error) {
-	return s.BulrushServiceClient.GetCommitChain(context.WithoutCancel(ctx), request)
-}
-
 func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
-	t.Parallel()
-	loadProbe := testutil.StartLoadProbe(t)
-	ledger, leaderIndex := rpctest.NewChain(t, "test"), new(ValidatorIndex(2))
-	leader := ledger.StartServer(t, rpc.Config{ValidatorIndex: leaderIndex})
-	config := Config{Nodes: []string{leader.URL}}
-	for range 20 {
-		config.Nodes = append(config.Nodes, ledger.StartServer(t, rpc.Config{Backend: uncertifiedBackend{ledger}, FindLeader: func() *ValidatorIndex { return leaderIndex }}).URL)
-	}
-	client, _ := startClient(t, ledger, config)
-	postponeHedges(client)
-	leaderService := uncancelableService{findNode(client, 0).getService()}
-	findNode(client, 0).getService = func() bulrushv1connect.BulrushServiceClient { return leaderService }
-	// The first transfer goes to every node, so the leader states its index, unless the result precedes the write of its copy.
-	client.submitter.fanOut = len(config.Nodes)
-	testutil.WaitUntil(t, time.Minute, "the client knows the leader's node", func() bool {
-		client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{Timeout: 5 * time.Second})
-		client.submitter.mutex.Lock()
-		defer client.submitter.mutex.Unlock()
-		return client.submitter.validatorNodes[*leaderIndex] == findNode(client, 0)
-	})
-	client.submitter.mutex.Lock()
-	client.submitter.fanOut = 1
-	client.submitter.mutex.Unlock()
-	// Without the hint, a query reaches at most 8 of the 21 nodes within DefaultTimeout.
-	for senderIndex := 1; senderIndex <= 15; senderIndex++ {
-		options := SubmitOptions{Timeout: loadProbe.SelectTimeout(9*time.Second, DefaultTimeout)}
-		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1), options), StatusFinal, "")
-	}
-}
-
-func TestIrregularSubmissionsDoNotMoveTheSender(t *testing.T) {
-	t.Parallel()
-	ledger := rpctest.NewChain(t, "test")
-	ledger.Order(ledger.SignTransfer(0, 0, 1))
-	entry := &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
-		for index, signed := range request.Transfers {
-			if signed.Amount == 2 {
-				deliver([]api.Result{{RequestIndex: index, Status: api.StatusRefused, Reason: api.ReasonNonceConflict}})
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger, leaderIndex := rpctest.NewChain(t, "test"), new(ValidatorIndex(2))
+		config := Config{Nodes: []string{startServer(t, ledger, rpc.Config{ValidatorIndex: leaderIndex}).URL}}
+		for range 20 {
+			follower := rpc.Config{Backend: uncertifiedBackend{ledger}, FindLeader: func() *ValidatorIndex { return leaderIndex }}
+			config.Nodes = append(config.Nodes, startServer(t, ledger, follower).URL)
+		}
+		client, _ := startClient(t, ledger, config)
+		// The leader states its index with the result of the first transfer.
+		preferFirstNode(client)
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{}), StatusFinal, "")
+		time.Sleep(lateAvoidance)
+		followerCount := 0
+		for senderIndex := 1; senderIndex <= 15; senderIndex++ {
+			time.Sleep(time.Second)
+			result := client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1), SubmitOptions{Timeout: certificateHedgeDelay / 2})
+			if expectResult(t, result, StatusFinal, ""); result.NodeIndex != 0 {
+				followerCount++
 			}
 		}
-	}}
-	client, _ := startClient(t, ledger, Config{}, entry, nil, nil, nil)
-	postponeHedges(client)
-	preferFirstNode(client)
-	results := make(chan Result, 1)
-	client.SubmitAsync(signTransfer(ledger, 0, 1, 1), SubmitOptions{}, func(result Result) { results <- result })
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{}), StatusRefused,
-		ReasonStaleNonce)
-	client.Close()
-	if result := <-results; result.SendCount != 1 || entry.receivedCount.Load() < 2 {
-		t.Fatalf("result is %+v and the entry node received %d transfers, expected one copy of the valid transfer", result, entry.receivedCount.Load())
-	}
-	expectReleased(t, client)
+		if followerCount == 0 {
+			t.Error("every transfer entered at the leader")
+		}
+	})
 }
 
-func TestStaleNonceIsDecidedDespiteASilentNode(t *testing.T) {
+// respondByAmount returns a node that applies special to the transfers of amount 2, and orders the others.
+func respondByAmount(ledger *rpctest.Chain, special submitFunction) *faultyBackend {
+	return &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+		for index, signed := range request.Transfers {
+			single, submit := *request, submitFunction(ledger.Submit)
+			if single.Transfers = request.Transfers[index : index+1]; signed.Amount == 2 {
+				submit = special
+			}
+			submit(ctx, &single, func(results []api.Result) {
+				results[0].RequestIndex = index
+				deliver(results)
+			})
+		}
+	}}
+}
+
+func TestRefusedRowsDoNotDelayAPayroll(t *testing.T) {
 	t.Parallel()
-	ledger := rpctest.NewChain(t, "test")
-	ledger.Order(ledger.SignTransfer(0, 0, 1))
-	silent := &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {}}
-	client, _ := startClient(t, ledger, Config{}, silent, newFallbackBackend(silent), newFallbackBackend(silent))
-	preferFirstNode(client)
-	expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 2), SubmitOptions{}), StatusRefused,
-		ReasonStaleNonce)
-	if silent.receivedCount.Load() == 0 {
-		t.Fatal("the silent node got no request")
+	for _, reason := range []Reason{ReasonNotYetValid, ReasonInsufficientFunds, ReasonUncoveredLimit, ReasonUnknownRecipient} {
+		t.Run(string(reason), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				ledger := rpctest.NewChain(t, "test")
+				backend := respondByAmount(ledger, refuseAll(reason))
+				client, _ := startClient(t, ledger, Config{}, backend, backend)
+				var refused []<-chan Result
+				for paymentID := range uint64(20) {
+					refused = append(refused, submitAsync(client, signTransfer(ledger, 0, paymentID, 2), SubmitOptions{Timeout: 10 * time.Second}))
+					time.Sleep(retryBackoffProbe)
+					result := client.Submit(t.Context(), signTransfer(ledger, 0, paymentID, 1), SubmitOptions{Timeout: retryBackoffProbe})
+					if expectResult(t, result, StatusFinal, ""); result.SendCount != 1 {
+						t.Errorf("a valid row was sent %d times, expected once", result.SendCount)
+					}
+				}
+				for _, results := range refused {
+					expectResult(t, <-results, StatusRefused, reason)
+				}
+				expectReleased(t, client)
+			})
+		})
 	}
+}
+
+// retryBackoffProbe outlasts the immediate retries of a transfer, and ends during its first backoff.
+const retryBackoffProbe = defaultRetryDelay / 2
+
+func TestCensoredTransferOfABusySenderIsHedgedAlone(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		client, _ := startClient(t, ledger, Config{}, respondByAmount(ledger, ignoreAll), nil)
+		preferFirstNode(client)
+		censored := submitAsync(client, signTransfer(ledger, 0, 0, 2), SubmitOptions{Timeout: (maxPostponedDelays + 1) * initialHedgeDelay})
+		for _, signed := range signTransfers(ledger, 0, 50) {
+			time.Sleep(100 * time.Millisecond)
+			expectResult(t, client.Submit(t.Context(), signed, SubmitOptions{}), StatusFinal, "")
+		}
+		if expectResult(t, <-censored, StatusFinal, ""); client.GetStats().HedgedCount != 1 {
+			t.Errorf("stats are %+v, expected one hedged copy", client.GetStats())
+		}
+	})
+}
+
+func TestPrunedResultIsUnknownUnlessAnArchiveDecides(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildChain(t, 2)
+		pruned := &faultyBackend{Chain: ledger, submit: respondToAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonPruned})}
+		client, _ := startClient(t, ledger, Config{}, pruned, pruned, pruned)
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{}), StatusUnknown, ReasonPruned)
+
+		slowArchive := &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+			time.AfterFunc(2*initialHedgeDelay, func() { ledger.Submit(ctx, request, deliver) })
+		}}
+		client, _ = startClient(t, ledger, Config{}, pruned, pruned, pruned, pruned, slowArchive)
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{}), StatusFinal, "")
+
+		client, _ = startClient(t, ledger, serveManyNodes(t, ledger, pruned, pruned), nil)
+		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{Timeout: time.Second}), StatusFinal, "")
+		result := client.Submit(t.Context(), signTransfer(ledger, 0, 1, 1), SubmitOptions{})
+		if expectResult(t, result, StatusFinal, ""); result.SendCount > 2 && client.submitter.archive != nil {
+			t.Errorf("the next transfer was sent %d times, expected the archive as its second node", result.SendCount)
+		}
+	})
 }
 
 func TestStalledRoutesShareOneTimer(t *testing.T) {
-	t.Parallel()
-	ledger := rpctest.NewChain(t, "test")
-	silent := &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {}}
-	client, _ := startClient(t, ledger, Config{}, silent, silent)
-	s := client.submitter
-	s.hedging.delay, s.hedgeBudget.tokens = time.Millisecond, -1e9
-	const routeCount = 200
-	for index := range routeCount {
-		client.SubmitAsync(Transfer{Sender: Address{byte(index)}}, SubmitOptions{Timeout: time.Hour}, func(Result) {})
-	}
-	testutil.WaitUntil(t, time.Minute, "every route is late and has no timer of its own", func() bool {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		silent := &faultyBackend{Chain: ledger, submit: ignoreAll}
+		client, _ := startClient(t, ledger, Config{}, silent, silent)
+		s := client.submitter
+		s.hedging.delay, s.hedgeBudget.tokens = time.Millisecond, -1e9
+		const routeCount = 200
+		for index := range routeCount {
+			client.SubmitAsync(Transfer{Sender: Address{byte(index)}, Amount: 1, ExpiresAt: 1}, SubmitOptions{Timeout: time.Hour}, func(Result) {})
+		}
+		time.Sleep(time.Second)
 		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return len(s.lateRoutes) == routeCount && !slices.ContainsFunc(s.lateRoutes, func(late *route) bool { return !late.timerAt.IsZero() })
+		if len(s.lateRoutes) != routeCount || slices.ContainsFunc(s.lateRoutes, func(late *route) bool { return !late.timerAt.IsZero() }) {
+			t.Errorf("%d routes are late, expected %d that have no timer of their own", len(s.lateRoutes), routeCount)
+		}
+		s.hedgeBudget = newCopyBudget()
+		s.mutex.Unlock()
+		if time.Sleep(10 * time.Second); silent.receivedCount.Load() != 2*routeCount {
+			t.Errorf("the nodes received %d copies, expected one hedge per route", silent.receivedCount.Load())
+		}
 	})
-	s.mutex.Lock()
-	s.hedgeBudget = newCopyBudget()
-	s.mutex.Unlock()
-	testutil.WaitUntil(t, time.Minute, "every route is hedged", func() bool { return silent.receivedCount.Load() == 2*routeCount })
+}
+
+func TestTimerDelayIsPositive(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, offset := range []time.Duration{-time.Second, 0} {
+			if delay := getTimerDelay(time.Now().Add(offset)); delay <= 0 {
+				t.Errorf("the delay for a deadline in %s is %s, expected a positive one", offset, delay)
+			}
+		}
+	})
 }

@@ -80,9 +80,11 @@ func TestBusyClientRequestsTheNextProofAhead(t *testing.T) {
 	backends := []api.Backend{backend, backend, backend, backend, backend}
 	client, _ := startClient(t, backend.Chain, Config{FanOut: len(backends)}, backends...)
 	client.submitter.prefetchTimeout = time.Hour
-	// These stay in flight, because nonce 0 is missing.
-	for nonce := range uint64(maxInlineProofTransfers + 1) {
-		client.SubmitAsync(signTransfer(backend.Chain, 1, nonce+1, 1), SubmitOptions{}, func(Result) {})
+	// These stay in flight, because their window has not begun.
+	for _, early := range signTransfers(backend.Chain, 1, maxInlineProofTransfers+1) {
+		early.ExpiresAt += 2 * rpctest.WindowSeconds
+		early.Sign(backend.Network.ChainID, getAccountKey(1))
+		client.SubmitAsync(early, SubmitOptions{}, func(Result) {})
 	}
 	expectResult(t, client.Submit(t.Context(), signTransfer(backend.Chain, 0, 0, 1), SubmitOptions{}), StatusFinal, "")
 	backend.Order(backend.SignTransfer(0, 1, 1))

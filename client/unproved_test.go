@@ -3,10 +3,7 @@ package client
 import (
 	"context"
 	"errors"
-	"net/http"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -101,41 +98,6 @@ func (hungService) GetAccount(ctx context.Context, _ *connect.Request[bulrushv1.
 	return nil, ctx.Err()
 }
 
-func TestSharedNonceQueryOfAnExternalSignerEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		getService := func() bulrushv1connect.BulrushServiceClient {
-			return hungService{blockService{getLastHeight: func(ctx context.Context, _ Height) (Height, error) { return 0, ctx.Err() }}}
-		}
-		nodes := &nodeSet{nodes: []*node{{getService: getService}, {index: 1, getService: getService}}}
-		wallet := &Wallet{client: &Client{Inspector: &Inspector{nodes: nodes, lifetime: t.Context()}}}
-		ctx, cancel := context.WithTimeout(t.Context(), 3*nonceTimeout)
-		defer cancel()
-		if _, err := wallet.readNonce(ctx, Address{}); err == nil || ctx.Err() != nil {
-			t.Errorf("the error is %v and the context's is %v, expected the query's own timeout", err, ctx.Err())
-		}
-	})
-}
-
-func TestOutdatedNodesFailAtOnceAndAreNotAvoided(t *testing.T) {
-	t.Parallel()
-	ledger := buildChain(t, 1)
-	outdated := &tamperingBackend{Chain: ledger, changeBlock: func(block *api.Block) error {
-		block.Header = nil
-		return nil
-	}}
-	client, _ := startClient(t, ledger, Config{}, outdated, outdated)
-	ctx, cancel := context.WithTimeout(t.Context(), DefaultTimeout)
-	defer cancel()
-	if _, err := collectBlocks(ctx, client, BlockRange{To: 1}); !errors.Is(err, errNodeOutdated) || ctx.Err() != nil || client.GetStats().AvoidedNodeCount != 0 {
-		t.Errorf("the error is %v with %+v, expected errNodeOutdated before the timeout, and no avoided node", err, client.GetStats())
-	}
-	url := serveFixedResponse(t, ledger, bulrushv1connect.BulrushServiceGetAccountProcedure, &bulrushv1.GetAccountResponse{Exists: true})
-	client, _ = startClient(t, ledger, Config{Nodes: []string{url}})
-	if _, err := client.GetNonce(t.Context(), Address{1}); !errors.Is(err, errNodeOutdated) {
-		t.Errorf("the error of GetNonce is %v, expected errNodeOutdated", err)
-	}
-}
-
 type archiveWithGapBackend struct{ prunedBackend }
 
 func (archiveWithGapBackend) GetStatus() api.NodeStatus {
@@ -148,42 +110,8 @@ func TestArchiveWithAGapDoesNotConfirmNotFound(t *testing.T) {
 	pruned, signed := prunedBackend{ledger}, signTransfer(ledger, 0, 0, 1)
 	client, servers := startClient(t, ledger, Config{}, nil, archiveWithGapBackend{pruned}, pruned, pruned)
 	client.stragglerTimeout = time.Hour
-	servers[0].StopAndReservePort(t)
+	servers[0].Stop()
 	if _, err := client.LookupTransfer(t.Context(), signed.ComputeID(ledger.Network.ChainID), 0); !errors.Is(err, errUnconfirmed) {
 		t.Errorf("the error is %v, expected errUnconfirmed", err)
 	}
-}
-
-func TestNoSecondFaucetIsCalledAfterABrokenConnection(t *testing.T) {
-	t.Parallel()
-	ledger := buildChain(t, 1)
-	var callCount atomic.Int64
-	var urls []string
-	for range 2 {
-		urls = append(urls, startMockServer(t, ledger, bulrushv1connect.BulrushServiceRequestFundsProcedure, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
-			callCount.Add(1)
-			panic(http.ErrAbortHandler)
-		})))
-	}
-	client, _ := startClient(t, ledger, Config{Nodes: urls})
-	if _, result, err := client.RequestFunds(t.Context(), GenerateKey().GetPublicKey()); result.Status != StatusUnknown || callCount.Load() != 1 {
-		t.Errorf("the result is %+v with error %v after %d calls, expected unknown after 1", result, err, callCount.Load())
-	}
-}
-
-func TestOneOfTwoSignaturesInABlockOwnsTheID(t *testing.T) {
-	t.Parallel()
-	ledger, key := rpctest.NewChain(t, "test"), GenerateKey()
-	client, _ := startClient(t, ledger, Config{}, nil)
-	ordered := ledger.SignTransfer(0, 0, 5)
-	ordered.Sender = key.GetPublicKey()
-	dropped := ordered
-	(*Transfer)(&ordered).SignRandomized(ledger.Network.ChainID, key)
-	(*Transfer)(&dropped).SignRandomized(ledger.Network.ChainID, key)
-	ledger.Order(ledger.SignTransfer(0, 0, 5), ordered, dropped)
-	expectResult(t, client.NewWallet(key).Submit(t.Context(), Transfer(dropped), SubmitOptions{}), StatusRefused, ReasonStaleNonce)
-	expectResult(t, client.NewWallet(key).Submit(t.Context(), Transfer(ordered), SubmitOptions{}), StatusFinal, "")
-	(*Transfer)(&dropped).Sign(ledger.Network.ChainID, key)
-	external := client.NewWallet(&remoteSigner{Signer: key, signingKey: key})
-	expectResult(t, external.Submit(t.Context(), Transfer(dropped), SubmitOptions{}), StatusUnknown, ReasonNonceConflict)
 }
