@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
@@ -64,36 +65,34 @@ func getLevelBytes(recent *recentChanges) (size int) {
 	return size
 }
 
-// writeAttachments writes the files of the next state. It shares the unchanged levels of the newest one.
-func (s *store) writeAttachments(recent *recentChanges, replaySet *replay.Snapshot, pacer *pacer) (a attachments, err error) {
-	if recent == nil {
-		return a, nil
-	}
+// writeLevels sets a.levels for the next state. It shares the unchanged levels of the newest one.
+func (s *store) writeLevels(a *attachments, recent *recentChanges, pacer *pacer) (err error) {
 	previous := s.catalog.getNewest()
-	for depth := range a.levels {
+	for depth := 0; recent != nil && depth < len(a.levels); depth++ {
 		created, changed := recent.GetEntries(depth)
 		if roots := previous.manifest.roots; roots != nil && recent.HasEqualLevel(roots, depth) {
 			a.levels[depth] = previous.attachments.levels[depth]
 		} else if size := len(created) + len(changed); size > 0 {
 			header := binary.BigEndian.AppendUint64(nil, uint64(len(created)))
 			content := io.MultiReader(bytes.NewReader(header), bytes.NewReader(created), bytes.NewReader(changed))
-			if a.levels[depth], err = s.writeAttachment(changesFilePrefix, content, levelHeaderSize+size, pacer); err != nil {
-				return a, err
+			if a.levels[depth], _, err = s.writeAttachment(changesFilePrefix, content, levelHeaderSize+size, false, pacer); err != nil {
+				return err
 			}
 		}
 	}
-	size := replaySet.GetSize()
-	a.replaySet, err = s.writeAttachment(replayFilePrefix, io.NewSectionReader(replaySet, 0, size), int(size), pacer)
-	return a, err
+	return nil
 }
 
-// writeAttachment writes the size bytes of content, or returns nil if size is 0.
-func (s *store) writeAttachment(prefix string, content io.Reader, size int, pacer *pacer) (*dataFile, error) {
+// writeAttachment writes the size bytes of content, or returns no file if size is 0. If isHashed is set, it
+// also returns the hash of each chunk.
+func (s *store) writeAttachment(
+	prefix string, content io.Reader, size int, isHashed bool, pacer *pacer,
+) (_ *dataFile, hashes []chain.Hash, _ error) {
 	if size == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	f := &dataFile{prefix: prefix, count: size}
-	return f, s.writeDataFile(f, func(file storage.File) error {
+	err := s.writeDataFile(f, func(file storage.File) error {
 		writer, buffer := statefile.NewArrayWriter(file, getBaseFormat(f.id), 0, size), make([]byte, min(size, s.limits.chunkSize))
 		for offset := 0; offset < size; offset += len(buffer) {
 			part := buffer[:min(len(buffer), size-offset)]
@@ -103,12 +102,16 @@ func (s *store) writeAttachment(prefix string, content io.Reader, size int, pace
 			if _, err := io.ReadFull(content, part); err != nil {
 				return err
 			}
+			if isHashed {
+				hashes = append(hashes, hashChunk(part))
+			}
 			if err := writer.AppendContent(part); err != nil {
 				return err
 			}
 		}
 		return writer.Flush()
 	})
+	return f, hashes, err
 }
 
 // attachmentReader reads a mapped attachment in order.

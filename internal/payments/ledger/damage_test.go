@@ -42,7 +42,7 @@ func (c testChain) readEveryAccount(t *testing.T, l *Ledger) error {
 			return err
 		}
 		expected, exists := c[state.Height].accounts[address]
-		if state.Exists != exists || (record{state.Balance, state.Nonce}) != expected {
+		if state.Exists != exists || !expected.matchesState(state) {
 			t.Fatalf("account %d is %+v, expected %+v", number, state, expected)
 		}
 	}

@@ -24,12 +24,12 @@ func TestFilesThatAreSetAsideStayUntilTheirHeightIsRebuilt(t *testing.T) {
 		if l = openTestLedger(t, config, getTestLimits()); l.GetLastCommit().Height != 0 {
 			t.Fatalf("height is %d, expected the genesis", l.GetLastCommit().Height)
 		}
-		testutil.RequireNoError(t, errors.Join(blocks.executeThrough(t, l, 10), l.Flush()))
+		testutil.RequireNoError(t, errors.Join(blocks.executeThrough(t, l, 11), l.Flush()))
 		if kept := listFiles(t, l, formatHeightName(damagedPrefix+headFilePrefix, 18)); len(kept) != 1 {
 			t.Fatalf("the files are %v, expected the damaged head of height 18", listFiles(t, l, ""))
 		}
 		kept, err := storage.ReadFile(config.FS, l.store.getPath(damagedPrefix+addressFileName))
-		if err != nil || !bytes.Equal(kept, addresses) || len(listFiles(t, l, formatHeightName(damagedPrefix+headFilePrefix, 10))) != 0 {
+		if err != nil || !bytes.Equal(kept, addresses) || len(listFiles(t, l, formatHeightName(damagedPrefix+headFilePrefix, 11))) != 0 {
 			t.Fatalf("the files are %v with error %v, expected only the first set, unchanged", listFiles(t, l, ""), err)
 		}
 	}

@@ -98,7 +98,7 @@ func TestReadersSeeWholeBlocksDuringFlushes(t *testing.T) {
 					return
 				}
 				executed := blocks[state.Height]
-				if expected := executed.accounts[address]; (record{state.Balance, state.Nonce}) != expected {
+				if expected := executed.accounts[address]; !expected.matchesState(state) {
 					t.Errorf("account is %+v, expected %+v", state, expected)
 				}
 				if _, err := l.DecodeOrdered(executed.payload, executed.outcomes); err != nil && !errors.Is(err, ErrClosed) {

@@ -15,9 +15,10 @@ import (
 //
 //  1. Execute freezes the active overlay and starts a new one. It does so before
 //     the next block, when the block store already holds the block at that height.
-//  2. A goroutine waits for the previous flush. At a snapshot height, it hashes the chunks that
-//     changed since the last snapshot. From then on the snapshot has a root and is served.
-//  3. It writes the overlay's addresses and records and the attachments, calls Config.BeforeFlush
+//  2. A goroutine waits for the previous flush. It writes the replay set first, because the frozen
+//     set holds the memory of every id that expires meanwhile. At a snapshot height, it then hashes
+//     the chunks that changed since the last snapshot. From then on the snapshot has a root and is served.
+//  3. It writes the overlay's addresses and records and the recent changes, calls Config.BeforeFlush
 //     and writes the head.
 //  4. It replaces the table's layout and the frozen overlay by the new layout, and then removes
 //     the obsolete files.
@@ -51,11 +52,6 @@ const (
 )
 
 func (f *flush) getHeight() chain.Height { return f.manifest.commit.Height }
-
-func (f *flush) readReplaySet(chunk []byte, offset int) error {
-	_, err := io.ReadFull(io.NewSectionReader(f.replaySet, int64(offset), int64(len(chunk))), chunk)
-	return err
-}
 
 // scheduleFlushes runs before each block. It paces the flushes and starts one when it is due.
 func (l *Ledger) scheduleFlushes() error {
@@ -111,7 +107,7 @@ func (l *Ledger) startFlush() error {
 		if err := l.detectDamage(func() error { return l.runFlush(f) }); err != nil {
 			f.err = fmt.Errorf("flush the ledger at height %d: %w", commit.Height, err)
 		}
-		f.overlay, f.recent = nil, nil
+		f.overlay, f.recent, f.replaySet = nil, nil, nil
 	}()
 	if l.config.IsSynchronous {
 		return l.waitForFlushes(commit.Height)
@@ -182,19 +178,24 @@ func (l *Ledger) runFlush(f *flush) error {
 	update := l.store.planLayoutUpdate(f.overlay, f.getHeight())
 	f.pacer.totalCost = update.cost + getLevelBytes(f.recent) + f.manifest.replaySize
 	f.manifest.chunkHashes = update.next.chunkHashes
-	if l.store.catalog.isSnapshotHeight(f.getHeight()) {
-		f.pacer.totalCost += f.manifest.replaySize
+	isSnapshot, content := l.store.catalog.isSnapshotHeight(f.getHeight()), io.NewSectionReader(f.replaySet, 0, int64(f.manifest.replaySize))
+	replaySet, replayHashes, err := l.store.writeAttachment(replayFilePrefix, content, f.manifest.replaySize, isSnapshot, f.pacer)
+	if err != nil {
+		return err
+	}
+	f.replaySet, f.manifest.replayHashes = nil, replayHashes
+	if isSnapshot {
 		if err := l.hashSnapshot(f, update); err != nil {
 			return err
 		}
-		l.unwrittenSnapshot.Store(&stateView{f.manifest, update.view.readChunk, f.readReplaySet})
+		l.unwrittenSnapshot.Store(&stateView{f.manifest, update.view.readChunk, replaySet})
 		close(f.hashed)
 	}
 	if err := update.writeDataFiles(f.pacer); err != nil {
 		return err
 	}
-	attached, err := l.store.writeAttachments(f.recent, f.replaySet, f.pacer)
-	if err != nil {
+	attached := attachments{replaySet: replaySet}
+	if err := l.store.writeLevels(&attached, f.recent, f.pacer); err != nil {
 		return err
 	}
 	if l.config.BeforeFlush != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
-	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -40,18 +39,18 @@ func executeUniformBlocks(t *testing.T, l *Ledger, blockCount, transferCount int
 	for range blockCount {
 		random := rand.New(rand.NewPCG(uint64(l.GetLastCommit().Height), 0))
 		drawAddress := func() chain.PublicKey { return getNumberedAddress(random.IntN(int(l.config.GenesisCount))) }
+		blockTime := startTime.Add(time.Duration(l.GetLastCommit().Height) * time.Second)
 		transfers := make([]transfer.Transfer, transferCount)
 		for index := range transfers {
-			sender := drawAddress()
-			state, err := l.GetAccount(sender)
-			if err != nil || !state.Exists {
-				t.Fatalf("genesis account %s is %+v with error %v", sender, state, err)
+			transfers[index] = transfer.Transfer{
+				Sender: drawAddress(), Recipient: drawAddress(), Amount: 1, PaymentID: random.Uint64(), ExpiresAt: blockTime.ToSeconds() + 1, MaxFee: 1,
 			}
-			transfers[index] = transfer.Transfer{Sender: sender, Recipient: drawAddress(), Amount: 1, Nonce: state.Nonce}
 		}
 		payload := buildTestPayload(t, l, transfers...)
-		_, _, err := l.Execute(testkit.NewBlock(l.config.Network, l.GetLastCommit(), 0, payload.GetBytes(), true), payload)
-		testutil.RequireNoError(t, err)
+		commit, _, err := l.Execute(newTimedBlock(l, payload, blockTime, true), payload)
+		if err != nil || int(commit.OutcomeCount) != transferCount {
+			t.Fatalf("%d transfers were ordered with error %v, expected %d", commit.OutcomeCount, err, transferCount)
+		}
 	}
 }
 
@@ -92,7 +91,7 @@ func TestRestoreFetchesOnlyTheChangedAccounts(t *testing.T) {
 	executeUniformBlocks(t, source, snapshotInterval*3/2, transferCount)
 	restorer := beginRestore(t, l, source)
 	startBytes := l.GetStats().FlushedBytes
-	missing, fetchedBytes := restorer.ListMissingChunks(), 0
+	missing, fetchedBytes := restorer.ListMissingChunks(), -restorer.manifest.replaySize
 	for _, index := range missing {
 		fetchedBytes += len(readChunk(t, source, index, baseHeight))
 	}
@@ -134,7 +133,7 @@ func TestFlushIsSpreadOverBlocksAndEndsBeforeItsRootIsDue(t *testing.T) {
 }
 
 func TestSnapshotRootDoesNotWaitForTheDisk(t *testing.T) {
-	blocks, _ := generateChain(t, 16, 2*snapshotInterval)
+	blocks, _ := generateSpecifiedChain(t, newTestConfig(), chainSpecification{seed: 16, lastHeight: 2 * snapshotInterval, blockInterval: time.Second})
 	config, limits, diskReleased := newTestConfig(), getTestLimits(), make(chan struct{})
 	limits.overlayWeight = 1000
 	config.BeforeFlush = func() error {

@@ -20,9 +20,8 @@ const (
 
 // manifest describes the state at one height. Unlike a layout, it is the same on every node.
 type manifest struct {
-	// Only accountCount is encoded. The rest of the geometry, and genesisCount, are constant.
+	// Only accountCount is encoded. The rest of the geometry is constant.
 	geometry
-	genesisCount             AccountIndex
 	chainID                  chain.Hash
 	commit                   chain.Commit
 	checkpointAccountCount   AccountIndex
@@ -40,7 +39,7 @@ type manifest struct {
 
 // newManifest returns a manifest without the fields that follow commit.
 func (s *store) newManifest(commit chain.Commit, accountCount AccountIndex) *manifest {
-	return &manifest{geometry: s.limits.getGeometry(accountCount), genesisCount: s.genesisCount, chainID: s.chainID, commit: commit}
+	return &manifest{geometry: s.limits.getGeometry(accountCount), chainID: s.chainID, commit: commit}
 }
 
 func hashChunk(chunk []byte) chain.Hash { return blake3.Sum256(chunk) }
@@ -65,7 +64,7 @@ func (m *manifest) computeRoot() chain.Hash {
 
 func (m *manifest) computeSummary() accountproof.Summary {
 	return accountproof.Summary{
-		Height: m.commit.Height, Time: m.commit.Time, AccountCount: uint32(m.accountCount), GenesisCount: uint32(m.genesisCount),
+		Height: m.commit.Height, Time: m.commit.Time, AccountCount: uint32(m.accountCount),
 		ChunkSize: uint32(m.chunkSize), ChunkRoot: accountproof.ComputeChunkRoot(m.chunkHashes), AddressSetRoot: m.addressSetRoot,
 		ManifestHash: hashManifest(m.encodeHeader()),
 	}
@@ -134,15 +133,20 @@ func (s *store) readManifestHeader(reader *codec.Reader, height chain.Height) *m
 	return m
 }
 
-// decodeManifest decodes the manifest of the store's chain at height, whose root must be root.
-func (s *store) decodeManifest(encoded []byte, root chain.Hash, height chain.Height) (*manifest, error) {
+func (s *store) parseManifest(encoded []byte, height chain.Height) (*manifest, error) {
 	if len(encoded) > maxManifestSize {
 		return nil, fmt.Errorf("manifest has %d bytes, expected at most %d", len(encoded), maxManifestSize)
 	}
 	reader := codec.NewReader(encoded)
 	m := s.readManifestHeader(reader, height)
 	m.chunkHashes = readHashes(reader, m.getChunkCount())
-	if err := reader.Finish(); err != nil {
+	return m, reader.Finish()
+}
+
+// decodeManifest decodes the manifest of the store's chain at height, whose root must be root.
+func (s *store) decodeManifest(encoded []byte, root chain.Hash, height chain.Height) (*manifest, error) {
+	m, err := s.parseManifest(encoded, height)
+	if err != nil {
 		return nil, err
 	}
 	if actual := m.computeRoot(); actual != root {

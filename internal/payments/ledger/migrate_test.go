@@ -48,7 +48,7 @@ func writeFiles(t *testing.T, config Config, files map[string][]byte) {
 }
 
 func TestFaultAtEveryMigrationOperation(t *testing.T) {
-	blocks, _ := generateChain(t, 15, 21)
+	blocks, _ := generateNonceChain(t, 15, 21)
 	files := buildVersion1Files(t, blocks)
 	openAndClose := func(config Config) error {
 		l, err := openLedger(config, getTestLimits())
@@ -70,7 +70,7 @@ func TestFaultAtEveryMigrationOperation(t *testing.T) {
 }
 
 func TestMigrationChecksWhatItCopies(t *testing.T) {
-	blocks, _ := generateChain(t, 15, 21)
+	blocks, _ := generateNonceChain(t, 15, 21)
 	oldestName := formatHeightName(version1StateFilePrefix, 8)
 	for _, name := range []string{oldestName, formatHeightName(version1StateFilePrefix, 18), version1AddressFileName} {
 		config, files := newTestConfig(), buildVersion1Files(t, blocks)
@@ -118,7 +118,7 @@ type fullFS struct{ storage.FS }
 func (fullFS) Create(string) (storage.File, error) { return nil, syscall.ENOSPC }
 
 func TestFindVersion1HeightIgnoresTheGuard(t *testing.T) {
-	blocks, _ := generateChain(t, 15, 21)
+	blocks, _ := generateNonceChain(t, 15, 21)
 	config, files := newTestConfig(), buildVersion1Files(t, blocks)
 	files[version1GuardName] = nil
 	writeFiles(t, config, files)

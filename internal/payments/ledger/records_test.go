@@ -108,7 +108,7 @@ func checkFindAccounts(t *testing.T, blocks testChain, l *Ledger) {
 	transfers = slices.Repeat(transfers, readBatchSize)
 	for position, found := range l.FindAccounts(transfers) {
 		sender := blocks[40].accounts[transfers[position].Sender]
-		expected := TransferAccounts{AccountIndex(position % accountCount), NoAccount, sender.counter, sender.balance}
+		expected := TransferAccounts{AccountIndex(position % accountCount), NoAccount, sender.balance}
 		if found != expected {
 			t.Fatalf("accounts of transfer %d are %+v, expected %+v", position, found, expected)
 		}

@@ -146,7 +146,7 @@ func (r *restorer) installState() error {
 	for _, hash := range r.manifest.replayHashes {
 		chunks = append(chunks, bytes.NewReader(r.replayChunks[hash]))
 	}
-	replaySet, err := r.store.writeAttachment(replayFilePrefix, io.MultiReader(chunks...), r.manifest.replaySize, nil)
+	replaySet, _, err := r.store.writeAttachment(replayFilePrefix, io.MultiReader(chunks...), r.manifest.replaySize, false, nil)
 	if err != nil {
 		return err
 	}

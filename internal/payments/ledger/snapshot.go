@@ -24,8 +24,7 @@ func (l *Ledger) getDueSnapshot(height chain.Height) (snapshotHeight chain.Heigh
 type stateView struct {
 	manifest  *manifest
 	readChunk chunkFiller
-	// readReplaySet fills chunk with the encoded replay set at offset.
-	readReplaySet func(chunk []byte, offset int) error
+	replaySet *dataFile
 }
 
 func (l *Ledger) findState(height chain.Height) (*stateView, error) {
@@ -37,10 +36,7 @@ func (l *Ledger) findState(height chain.Height) (*stateView, error) {
 	if err != nil {
 		return nil, err
 	}
-	readReplaySet := func(chunk []byte, offset int) error {
-		return state.attachments.replaySet.array.ReadRange(chunk, offset)
-	}
-	return &stateView{state.manifest, state.layout.readChunk, readReplaySet}, nil
+	return &stateView{state.manifest, state.layout.readChunk, state.attachments.replaySet}, nil
 }
 
 // readState calls read, which may use the files of the state at height.
@@ -70,7 +66,7 @@ func (l *Ledger) findSnapshotRoot(height chain.Height) (chain.Hash, bool) {
 	return snapshot.manifest.computeRoot(), true
 }
 
-// waitForSnapshotRoot waits for the hashing of the snapshot at height, but not for its writes.
+// waitForSnapshotRoot waits for the hashing of the snapshot at height, but not for the writes of its accounts.
 func (l *Ledger) waitForSnapshotRoot(height chain.Height) error {
 	for _, f := range l.flushes {
 		if f.getHeight() < height {
@@ -144,7 +140,7 @@ func (l *Ledger) ReadSnapshotChunk(height chain.Height, index int, baseHeight ch
 func (l *Ledger) readReplayChunk(m *manifest, index int) ([]byte, error) {
 	offset, size := m.locateReplayChunk(index)
 	chunk := l.allocateChunk(size)
-	if err := l.readState(m.commit.Height, func(state *stateView) error { return state.readReplaySet(chunk, offset) }); err != nil {
+	if err := l.readState(m.commit.Height, func(state *stateView) error { return state.replaySet.array.ReadRange(chunk, offset) }); err != nil {
 		return nil, err
 	}
 	return chunk, nil
@@ -184,14 +180,6 @@ func (l *Ledger) hashSnapshot(f *flush, update *layoutUpdate) (err error) {
 		if m.addressSetRoot, err = l.computeAddressSetRoot(f, update.view.readChunk); err != nil {
 			return err
 		}
-	}
-	buffer := make([]byte, min(m.chunkSize, m.replaySize))
-	for index := range m.countChunks(m.replaySize) {
-		offset, size := m.locateReplayChunk(index)
-		if err := cmp.Or(f.pacer.waitForBudget(size), f.readReplaySet(buffer[:size], offset)); err != nil {
-			return err
-		}
-		m.replayHashes = append(m.replayHashes, hashChunk(buffer[:size]))
 	}
 	return m.hashStaleChunks(update.next.chunkHashes, f.pacer.paceChunks(update.view.readChunk))
 }

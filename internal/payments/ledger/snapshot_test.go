@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -70,9 +71,8 @@ func requireSnapshot(tb testing.TB, l *Ledger, commit chain.Commit) {
 	testutil.RequireNoError(tb, err)
 	m, err := l.store.decodeManifest(encoded, commit.SnapshotRoot, commit.SnapshotHeight)
 	testutil.RequireNoError(tb, err)
-	for index, expected := range m.chunkHashes {
-		chunk, location, err := l.readStoredChunk(commit.SnapshotHeight, index)
-		if clearStamps(chunk, location); err != nil || hashChunk(chunk) != expected {
+	for index, expected := range slices.Concat(m.chunkHashes, m.replayHashes) {
+		if chunk, err := l.ReadSnapshotChunk(commit.SnapshotHeight, index, commit.SnapshotHeight); err != nil || hashChunk(chunk) != expected {
 			tb.Fatalf("chunk %d at height %d does not match its manifest: %v", index, commit.SnapshotHeight, err)
 		}
 	}
@@ -192,7 +192,7 @@ func TestCommittedSnapshotsAreServedAndOldFilesRemoved(t *testing.T) {
 
 // The commit hash covers the payload, outcome tree, record and manifest formats.
 func TestCommitGoldenVector(t *testing.T) {
-	_, l := generateChain(t, 12, 20)
+	_, l := generateNonceChain(t, 12, 20)
 	const expected = "34cbcef9098ebba9aba3072d238b1861ef395fb6b8c2803f700d8a0e0c7db2e7"
 	if commit := l.GetLastCommit(); commit.ComputeHash().String() != expected {
 		t.Fatalf("commit hash is %s, expected %s", commit.ComputeHash(), expected)
@@ -200,12 +200,25 @@ func TestCommitGoldenVector(t *testing.T) {
 }
 
 func FuzzDecodeManifest(f *testing.F) {
-	_, l := generateChain(f, 12, 12)
+	_, earlier := generateNonceChain(f, 12, 20)
+	_, l := generateChain(f, 12, 20)
+	f.Add(readManifest(f, earlier))
 	f.Add(readManifest(f, l))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		m, err := l.store.decodeManifest(encoded, hashManifest(encoded), 8)
-		if err == nil && !slices.Equal(m.encodeManifest(), encoded) {
+		if m, err := l.store.parseManifest(encoded, 16); err == nil && !slices.Equal(m.encodeManifest(), encoded) {
 			t.Fatalf("manifest %x encodes as %x", encoded, m.encodeManifest())
+		}
+	})
+}
+
+func FuzzReadAttachments(f *testing.F) {
+	_, l := generateChain(f, 12, 19)
+	testutil.RequireNoError(f, l.Flush())
+	f.Add(l.store.catalog.getNewest().attachments.appendAttachments(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		reader := codec.NewReader(encoded)
+		if decoded := readAttachments(reader); reader.Finish() == nil && !slices.Equal(decoded.appendAttachments(nil), encoded) {
+			t.Fatalf("attachments %x encode as %x", encoded, decoded.appendAttachments(nil))
 		}
 	})
 }

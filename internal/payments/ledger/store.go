@@ -51,10 +51,9 @@ func (s *storedState) getHeadName() string { return formatHeightName(headFilePre
 //  4. One goroutine at a time adds and removes states.
 type store struct {
 	directory
-	limits       limits
-	chainID      chain.Hash
-	genesisCount AccountIndex
-	catalog      catalog
+	limits  limits
+	chainID chain.Hash
+	catalog catalog
 
 	addressFile    storage.File
 	addressMapping storage.Mapping
@@ -76,8 +75,7 @@ func newStore(config *Config, limits limits) *store {
 	return &store{
 		directory: directory{fileSystem: config.FS, path: config.Directory},
 		catalog:   catalog{snapshotInterval: config.Network.Parameters.SnapshotInterval, isArchive: config.IsArchive},
-		limits:    limits, chainID: config.Network.ChainID, genesisCount: AccountIndex(config.GenesisCount),
-		mappedFiles: map[string]*dataFile{},
+		limits:    limits, chainID: config.Network.ChainID, mappedFiles: map[string]*dataFile{},
 	}
 }
 
@@ -219,6 +217,11 @@ func (s *store) publishState(m *manifest, y *layout, attached attachments) (*sto
 		encoded := y.encodeLayout()
 		y.id, y.fileSize = s.fileSystem.GenerateSalt(), len(encoded)
 		if err := s.writeMetadata(y.getName(), storeVersion, encoded); err != nil {
+			return nil, err
+		}
+	} else if len(attached.listFiles()) > 0 {
+		// No new layout has made the directory entries of the attachments durable.
+		if err := s.syncEntries(); err != nil {
 			return nil, err
 		}
 	}

@@ -27,8 +27,6 @@ type Summary struct {
 	// Time is that of the block at Height, or 0 before rules version 2.
 	Time         chain.Timestamp
 	AccountCount uint32
-	// GenesisCount is the number of accounts that the genesis lists, which are the first ones.
-	GenesisCount uint32
 	ChunkSize    uint32
 	// ChunkRoot is the result of ComputeChunkRoot.
 	ChunkRoot chain.Hash
@@ -50,15 +48,14 @@ func (s *Summary) ComputeHash() chain.Hash {
 
 func (s *Summary) appendSummary(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(s.Height)), uint64(s.Time))
-	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, s.AccountCount), s.GenesisCount)
-	buffer = binary.BigEndian.AppendUint32(buffer, s.ChunkSize)
+	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, s.AccountCount), s.ChunkSize)
 	return slices.Concat(buffer, s.ChunkRoot[:], s.AddressSetRoot[:], s.ManifestHash[:])
 }
 
 func readSummary(reader *codec.Reader) *Summary {
 	return &Summary{
 		Height: chain.Height(reader.ReadUint64()), Time: chain.Timestamp(reader.ReadUint64()),
-		AccountCount: reader.ReadUint32(), GenesisCount: reader.ReadUint32(), ChunkSize: reader.ReadUint32(),
+		AccountCount: reader.ReadUint32(), ChunkSize: reader.ReadUint32(),
 		ChunkRoot: chain.ReadHash(reader), AddressSetRoot: chain.ReadHash(reader), ManifestHash: chain.ReadHash(reader),
 	}
 }

@@ -32,8 +32,6 @@ type Account struct {
 	Exists  bool
 	Index   uint32
 	Balance uint64
-	// IsGenesisAccount is set for an account to which Parameters.LockMinimumBalance does not apply.
-	IsGenesisAccount bool
 	// EntryCount is the number of the account's history entries since the activation.
 	EntryCount uint64
 	// Nonce is the number of the account's ordered transfers before the activation. It is zero unless IsActivation is set.
@@ -105,7 +103,6 @@ func (r proofReader) verifyAccount(commit *chain.Commit, address chain.PublicKey
 	record := codec.NewReader(r.verifyRecord(base, levels, account.Index))
 	balance, counter := record.ReadUint64(), record.ReadUint64()
 	account.Balance, account.EntryCount = balance, GetEntryCount(counter)
-	account.IsGenesisAccount = account.Index < base.GenesisCount
 	if account.IsActivation {
 		account.Nonce = counter
 	}

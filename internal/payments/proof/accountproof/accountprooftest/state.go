@@ -27,7 +27,7 @@ func (a *Account) getCounter() uint64 {
 }
 
 // NewState returns the state of accounts, which are in index order. Its ComputeHash is a snapshot root, and
-// accountproof.NewChanges makes it the activation state. The caller may first change its GenesisCount.
+// accountproof.NewChanges makes it the activation state.
 func NewState(height chain.Height, time chain.Timestamp, accounts []Account) *accountproof.State {
 	source := &memorySource{set: accountproof.NewAddressSet(nil, uint32(len(accounts)))}
 	var records []byte
@@ -42,7 +42,7 @@ func NewState(height chain.Height, time chain.Timestamp, accounts []Account) *ac
 		state.ChunkHashes = append(state.ChunkHashes, blake3.Sum256(chunk))
 	}
 	state.Summary = accountproof.Summary{
-		Height: height, Time: time, AccountCount: uint32(len(accounts)), GenesisCount: uint32(len(accounts)), ChunkSize: chunkSize,
+		Height: height, Time: time, AccountCount: uint32(len(accounts)), ChunkSize: chunkSize,
 		ChunkRoot: accountproof.ComputeChunkRoot(state.ChunkHashes), AddressSetRoot: source.set.ComputeRoot(),
 	}
 	return state
