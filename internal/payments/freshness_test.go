@@ -44,7 +44,7 @@ func TestFreshReadNeedsNewFinalBlocks(t *testing.T) {
 }
 
 func TestResultHasTheSignaturePrefixOfTheBlock(t *testing.T) {
-	block := newOrderedBlock(new(chain.Block), chain.Commit{})
+	block := node.newOrderedBlock(new(chain.Block), chain.Commit{})
 	block.addEntry(chain.Hash{}, &transfer.Transfer{Signature: chain.Signature{7: 9}}, byte(transfer.Applied))
 	if prefix := block.buildResult(0, false).SignaturePrefix; prefix != 9 {
 		t.Errorf("the signature prefix is %d, expected 9", prefix)

@@ -32,21 +32,19 @@ type testNode struct {
 	network    *chain.Network
 	fileSystem *memfs.FS
 	isArchive  bool
-	mountID    string
 }
-
-// mountedFS adds a mount id to a memfs.FS.
-type mountedFS struct {
-	*memfs.FS
-	mountID string
-}
-
-func (m mountedFS) GetMountID(string) string { return m.mountID }
 
 func newTestNode(tb testing.TB, isArchive bool) *testNode {
-	node := &testNode{tb: tb, network: pooltest.NewNetwork(tb, 4), fileSystem: memfs.New(1), isArchive: isArchive, mountID: "first"}
+	node := &testNode{tb: tb, network: pooltest.NewNetwork(tb, 4), fileSystem: memfs.New(1), isArchive: isArchive}
 	node.openNode()
 	tb.Cleanup(func() { node.closeNode() })
+	return node
+}
+
+// newStartedNode returns a node with one empty block, whose time lets it take transfers.
+func newStartedNode(tb testing.TB) *testNode {
+	node := newTestNode(tb, false)
+	node.appendTransfers()
 	return node
 }
 
@@ -55,7 +53,7 @@ func (n *testNode) openNode() {
 	verifier := new(pooltest.Verifier)
 	n.Service = New(Config{
 		Network: n.network, Ledger: pooltest.OpenLedger(n.tb, n.network, verifier, testAccounts), Verifier: verifier,
-		FS: mountedFS{n.fileSystem, n.mountID}, Directory: indexDirectory, DiskCap: 1 << 20, Archive: n.isArchive,
+		FS: n.fileSystem, Directory: indexDirectory, DiskCap: 1 << 20, Archive: n.isArchive,
 	})
 	store, err := executor.OpenStore(n.GetApplication(), blockstore.Config{
 		FS: n.fileSystem, Directory: "/blocks", Network: n.network,
@@ -100,6 +98,13 @@ func (n *testNode) appendPayload(payload application.Payload) chain.Commit {
 // appendTransfers executes the block of another leader.
 func (n *testNode) appendTransfers(transfers ...transfer.Transfer) chain.Commit {
 	return n.appendPayload(pooltest.BuildPayload(n.tb, n.config.Ledger, transfers...))
+}
+
+// appendBlockAt executes an empty block whose time is the start of second.
+func (n *testNode) appendBlockAt(second uint64) {
+	block := pooltest.NewBlockAt(n.store.GetLastCommit(), nil, chain.Timestamp(1000*second))
+	_, err := executor.New(n.GetApplication(), n.store).ExecuteBlock(block, new(ledger.Payload), nil)
+	n.checkError(err)
 }
 
 // appendOwnBlock executes a block with the pool's transfers.

@@ -54,9 +54,9 @@ func TestReplayLimitsTheHeapWithoutAutomaticCollections(t *testing.T) {
 		slackBytes = 64 << 20
 	)
 	node, transfers := newTestNode(t, false), make([]transfer.Transfer, testAccounts)
-	for nonce := range uint64(blockCount) {
+	for paymentID := range uint64(blockCount) {
 		for sender := range transfers {
-			transfers[sender] = pooltest.NewTransfer(sender, (sender+1)%testAccounts, 1, nonce)
+			transfers[sender] = pooltest.NewTransfer(sender, (sender+1)%testAccounts, 1, paymentID)
 		}
 		node.appendTransfers(transfers...)
 	}

@@ -22,9 +22,9 @@ func (n *testNode) certifyLastBlock() {
 
 // appendPayments appends blocks that each hold one transfer from account 1.
 func (n *testNode) appendPayments(blockCount uint64) (sent []transfer.Transfer) {
-	for nonce := range blockCount {
-		sent = append(sent, pooltest.NewTransfer(1, 2, 5, nonce))
-		n.appendTransfers(sent[nonce])
+	for paymentID := range blockCount {
+		sent = append(sent, pooltest.NewTransfer(1, 2, 5, paymentID))
+		n.appendTransfers(sent[paymentID])
 	}
 	return sent
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -31,16 +30,17 @@ func checkInclusion(t *testing.T, result api.Result) {
 }
 
 func TestResultWaitsForItsThreshold(t *testing.T) {
-	node := newTestNode(t, false)
+	node := newStartedNode(t)
 	overdraft := pooltest.NewTransfer(1, 2, pooltest.InitialBalance+1, 0)
 	low, high := node.submitTransfers(33, overdraft), node.submitTransfers(50, overdraft)
 	// The first entry is dropped, so the index of the overdraft is 1.
-	node.appendTransfers(pooltest.NewTransfer(3, 0, 1, 7), pooltest.NewTransfer(3, 0, 1, 0), overdraft)
+	node.appendTransfers(pooltest.NewTransfer(testAccounts, 0, 1, 0), pooltest.NewTransfer(3, 0, 1, 0), overdraft)
 	node.expectWithheld(low)
 	node.reportFinal(40)
 	result := low.expectResult(api.StatusFinal, "")
-	if checkInclusion(t, result); result.Outcome != transfer.InsufficientFunds || result.Height != 1 || result.Index != 1 || result.Threshold != 40 {
-		t.Errorf("the result is %+v, expected insufficient_funds at height 1, index 1 and threshold 40", result)
+	if checkInclusion(t, result); result.Outcome != transfer.InsufficientFunds || result.Height != 2 || result.Index != 1 || result.Threshold != 40 ||
+		result.Time != pooltest.StartTime || result.Fee != pooltest.Fee {
+		t.Errorf("the result is %+v, expected insufficient_funds at height 2, index 1 and threshold 40, with the time and the fee", result)
 	}
 	late := node.submitTransfers(50, overdraft)
 	node.expectWithheld(high)
@@ -50,22 +50,33 @@ func TestResultWaitsForItsThreshold(t *testing.T) {
 	late.expectResult(api.StatusFinal, "")
 }
 
-func TestLoserOfADoubleSpendIsToldOnceTheWinnerIsFinal(t *testing.T) {
-	node := newTestNode(t, false)
-	loser, winner := pooltest.NewTransfer(1, 2, 5, 0), pooltest.NewTransfer(1, 3, 5, 0)
-	pending := node.submitTransfers(33, loser)
-	node.submitTransfers(33, winner).expectResult(api.StatusRefused, api.ReasonNonceConflict)
-	node.appendTransfers(winner)
-	resubmitted := node.submitTransfers(33, loser)
-	node.expectWithheld(pending)
-	node.expectWithheld(resubmitted)
+func TestEqualPaymentsOfTwoWorkersBothArrive(t *testing.T) {
+	node := newStartedNode(t)
+	first, second := node.submitTransfers(33, pooltest.NewTransfer(1, 2, 5000, 7)), node.submitTransfers(33, pooltest.NewTransfer(1, 2, 5000, 8))
+	node.appendOwnBlock()
 	node.reportFinal(33)
-	pending.expectResult(api.StatusRefused, api.ReasonStaleNonce)
-	resubmitted.expectResult(api.StatusRefused, api.ReasonStaleNonce)
+	firstResult, secondResult := first.expectResult(api.StatusFinal, ""), second.expectResult(api.StatusFinal, "")
+	account, err := node.config.Ledger.GetAccount(pooltest.GetAddress(2))
+	if node.checkError(err); firstResult.ID == secondResult.ID || account.Balance != pooltest.InitialBalance+10_000 {
+		t.Errorf("the ids are %s and %s and the balance is %d, expected two payments", firstResult.ID, secondResult.ID, account.Balance)
+	}
+}
+
+func TestLoserOfADoubleSpendIsUnknownUntilItExpires(t *testing.T) {
+	node := newStartedNode(t)
+	const amount = pooltest.InitialBalance - pooltest.Fee
+	loser, winner := pooltest.NewTransfer(1, 2, amount, 0), pooltest.NewTransfer(1, 3, amount, 0)
+	pending := node.submitTransfers(33, loser)
+	node.appendTransfers(winner)
+	pending.expectResult(api.StatusUnknown, api.ReasonInsufficientFunds)
+	node.submitTransfers(33, loser).expectResult(api.StatusRefused, api.ReasonInsufficientFunds)
+	node.appendBlockAt(pooltest.Expiry)
+	node.reportFinal(33)
+	node.submitTransfers(33, loser).expectResult(api.StatusExpired, "")
 }
 
 func TestTakenTransferIsNeverRefused(t *testing.T) {
-	node := newTestNode(t, false)
+	node := newStartedNode(t)
 	final, queued, fresh := pooltest.NewTransfer(1, 0, 1, 0), pooltest.NewTransfer(2, 0, 1, 0), pooltest.NewTransfer(3, 0, 1, 0)
 	node.appendTransfers(final)
 	node.reportFinal(33)
@@ -91,7 +102,7 @@ func TestTakenTransferIsNeverRefused(t *testing.T) {
 }
 
 func TestNodeWithADamagedLedgerDoesNotRefuseAPaidTransfer(t *testing.T) {
-	node := newTestNode(t, false)
+	node := newStartedNode(t)
 	paid := pooltest.NewTransfer(1, 0, 1, 0)
 	node.appendTransfers(paid)
 	node.reportFinal(33)
@@ -101,19 +112,8 @@ func TestNodeWithADamagedLedgerDoesNotRefuseAPaidTransfer(t *testing.T) {
 	if _, err := node.config.Ledger.GetAccount(pooltest.NewTransfer(2, 0, 1, 0).Sender); err == nil {
 		t.Fatal("the ledger has not detected the truncation")
 	}
-	node.submitTransfers(33, paid).expectResult(api.StatusUnknown, api.ReasonHalted)
-}
-
-func TestExpiredTransferIsUnknown(t *testing.T) {
-	node := newTestNode(t, false)
-	early := pooltest.NewTransfer(1, 0, 1, 1)
-	pending := node.submitTransfers(33, early)
-	for range mempool.ExpiryRounds + 20 {
-		node.appendOwnBlock()
-	}
-	pending.expectResult(api.StatusUnknown, api.ReasonNonceTooHigh)
-	node.OnState(replica.StateNoQuorum)
-	node.submitTransfers(33, early).expectResult(api.StatusUnknown, api.ReasonNoQuorum)
+	node.submitTransfers(33, paid).expectResult(api.StatusFinal, "")
+	node.submitTransfers(33, pooltest.NewTransfer(2, 0, 1, 0)).expectResult(api.StatusRefused, api.ReasonHalted)
 }
 
 // In virtual time, the rebuild of the index cannot exceed briefTimeout.
@@ -122,7 +122,7 @@ func TestFinalTransferIsResubmittedAfterRestarts(t *testing.T) {
 }
 
 func checkResubmissionAfterRestarts(t *testing.T) {
-	node := newTestNode(t, false)
+	node := newStartedNode(t)
 	var transfers []transfer.Transfer
 	const blockSize = 500
 	for block := range 100 {
@@ -139,7 +139,7 @@ func checkResubmissionAfterRestarts(t *testing.T) {
 		node.reportFinal(33)
 		for _, position := range []int{0, 777, len(transfers) - 1} {
 			result := node.submitTransfers(33, transfers[position]).expectResult(api.StatusFinal, "")
-			if checkInclusion(t, result); int(result.Height) != 1+position/blockSize || int(result.Index) != position%blockSize {
+			if checkInclusion(t, result); int(result.Height) != 2+position/blockSize || int(result.Index) != position%blockSize {
 				t.Errorf("transfer %d is at height %d and index %d", position, result.Height, result.Index)
 			}
 		}
@@ -150,13 +150,13 @@ func checkResubmissionAfterRestarts(t *testing.T) {
 }
 
 func TestCancellationAndCloseReleaseWaiters(t *testing.T) {
-	node := newTestNode(t, false)
+	node := newStartedNode(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	node.submitRequest(ctx, api.SubmitRequest{Transfers: pooltest.NewSequence(1, 0, 10), Threshold: 33, Timeout: time.Hour})
 	pending := node.submitTransfers(33, pooltest.NewTransfer(1, 0, 1, 0))
 	cancel()
 	testutil.WaitUntil(t, testTimeout, "one waiter is left", func() bool { return node.GetStats().WaiterCount == 1 })
-	if count := node.GetStats().Pool.ReadyCount; count != 10 {
+	if count := node.GetStats().Pool.QueuedCount; count != 10 {
 		t.Errorf("the pool holds %d transfers after the cancellation, expected 10", count)
 	}
 	node.restartNode()
@@ -164,7 +164,7 @@ func TestCancellationAndCloseReleaseWaiters(t *testing.T) {
 }
 
 func TestWaitersAreBounded(t *testing.T) {
-	node := newTestNode(t, false)
+	node := newStartedNode(t)
 	repeated := slices.Repeat(pooltest.NewSequence(0, 0, 1), maxRepeatedWaiters+1)
 	node.submitTransfers(66, repeated...).expectResult(api.StatusUnknown, api.ReasonOverloaded)
 	// The threshold 66 is never reached, and new transfers still get their results.
@@ -178,11 +178,13 @@ func TestWaitersAreBounded(t *testing.T) {
 	testutil.WaitUntil(t, testTimeout, "at most maxPendingResults waiters are left", func() bool { return node.GetStats().WaiterCount <= maxPendingResults })
 }
 
-// TestConcurrentClients races resubmissions, double spends and timeouts against
+// TestConcurrentClients races resubmissions, expiries and timeouts against
 // execution, and compares every result with the finalized order.
-func TestConcurrentClients(t *testing.T) {
+func TestConcurrentClients(t *testing.T) { synctest.Test(t, checkConcurrentClients) }
+
+func checkConcurrentClients(t *testing.T) {
 	const clientCount, requestCount, requestSize, senderCount = 8, 60, 16, 20
-	node := newTestNode(t, false)
+	node := newStartedNode(t)
 	var clients sync.WaitGroup
 	var results [clientCount][]api.Result
 	for client := range clientCount {
@@ -191,7 +193,9 @@ func TestConcurrentClients(t *testing.T) {
 			for request := range requestCount {
 				transfers := make([]transfer.Transfer, requestSize)
 				for index := range transfers {
-					transfers[index] = pooltest.NewTransfer(random.IntN(senderCount), 0, random.Uint64N(2), uint64(max(0, request/2-random.IntN(3))))
+					offered := pooltest.NewTransfer(random.IntN(senderCount), 0, 1, uint64(request/2))
+					offered.ExpiresAt = node.config.Ledger.GetLastCommit().Time.ToSeconds() + random.Uint64N(4)
+					transfers[index] = pooltest.SignTransfer(offered)
 				}
 				timeout := time.Duration(1+random.IntN(20_000)) * time.Microsecond
 				pending := node.submitRequest(t.Context(), api.SubmitRequest{Transfers: transfers, Threshold: 33, Timeout: timeout, ConnectionID: uint64(1 + client)})
@@ -212,10 +216,13 @@ func TestConcurrentClients(t *testing.T) {
 		cancel()
 	}()
 	positions := map[chain.Hash]api.Position{}
-	for height, isLast := chain.Height(1), false; !isLast; height++ {
+	for round, isLast := 0, false; !isLast; round++ {
 		isLast = errors.Is(ctx.Err(), context.Canceled)
 		for index, included := range node.appendOwnBlock().GetEntries() {
-			positions[included.ID] = api.Position{Height: height, Index: uint32(index)}
+			positions[included.ID] = api.Position{Height: node.store.GetLastCommit().Height, Index: uint32(index)}
+		}
+		if round%8 == 0 {
+			node.appendBlockAt(node.store.GetLastCommit().Time.ToSeconds() + 1)
 		}
 		time.Sleep(200 * time.Microsecond)
 		node.reportFinal(33)
@@ -223,13 +230,13 @@ func TestConcurrentClients(t *testing.T) {
 	for _, result := range slices.Concat(results[:]...) {
 		position, isOrdered := positions[result.ID]
 		if (result.Status == api.StatusFinal && position != api.Position{Height: result.Height, Index: result.Index}) ||
-			(result.Status == api.StatusRefused && result.Reason == api.ReasonStaleNonce && isOrdered) {
+			(result.Status == api.StatusExpired && isOrdered) {
 			t.Fatalf("the result %+v contradicts the position %v", result, position)
 		}
 	}
 	stats := node.GetStats()
-	if stats.FinalTotal == 0 || stats.RefusedTotals[api.ReasonStaleNonce] == 0 || stats.WaiterCount != 0 || len(node.waiters.byID)+len(node.waiters.submissions) != 0 {
-		t.Errorf("stats are %+v, expected final and stale results and no waiter", stats)
+	if stats.FinalTotal == 0 || stats.ExpiredTotal == 0 || stats.WaiterCount != 0 || len(node.waiters.byID)+len(node.waiters.submissions) != 0 {
+		t.Errorf("stats are %+v, expected final and expired results and no waiter", stats)
 	}
 }
 
@@ -237,13 +244,14 @@ func TestConcurrentClients(t *testing.T) {
 // indexes and reports every transfer with its Merkle path. Signature checks are nearly free.
 func BenchmarkSubmitToFinal(b *testing.B) {
 	const blockSize = 2000
-	node := newTestNode(b, false)
-	var nonce uint64
-	for ; b.Loop(); nonce++ {
+	node := newStartedNode(b)
+	b.ReportAllocs()
+	var paymentID uint64
+	for ; b.Loop(); paymentID++ {
 		b.StopTimer()
 		transfers := make([]transfer.Transfer, blockSize)
 		for sender := range transfers {
-			transfers[sender] = pooltest.NewTransfer(sender, sender+1, 1, nonce)
+			transfers[sender] = pooltest.NewTransfer(sender, sender+1, 1, paymentID)
 		}
 		done := make(chan int)
 		b.StartTimer()
@@ -259,5 +267,5 @@ func BenchmarkSubmitToFinal(b *testing.B) {
 			b.Fatalf("%d results were delivered, expected %d", count, blockSize)
 		}
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(nonce*blockSize), "ns/transfer")
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(paymentID*blockSize), "ns/transfer")
 }

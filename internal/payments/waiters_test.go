@@ -45,7 +45,7 @@ func TestPendingResultsAreEvictedFromTheLargestClient(t *testing.T) {
 	for client, resultCount := range []int{10, maxPendingResults} {
 		owner := &submission{clientHash: uint64(client), threshold: 50, deliver: func(results []api.Result) { evictedCounts[client] += len(results) }}
 		for range resultCount {
-			pendingResults = append(pendingResults, newFinalResult(set.addWaiter(owner, 0, chain.Hash{}, false), api.Result{Height: 1}))
+			pendingResults = append(pendingResults, pendingResult{waiter: set.addWaiter(owner, 0, chain.Hash{}, false), height: 1, threshold: 50})
 		}
 	}
 	if keptCount := len(set.deliverPendingResults(pendingResults)); keptCount != maxPendingResults || evictedCounts != [2]int{0, 10} {
@@ -55,7 +55,7 @@ func TestPendingResultsAreEvictedFromTheLargestClient(t *testing.T) {
 
 func TestRepeatedWaitersOfOtherClientsDoNotExcludeAResend(t *testing.T) {
 	const floodingCount = 20
-	node, signed := newTestNode(t, false), pooltest.NewSequence(0, 0, 1)
+	node, signed := newStartedNode(t), pooltest.NewSequence(0, 0, 1)
 	submitCopies := func(clientHash uint64, count int) *pendingResults {
 		return node.submitRequest(t.Context(), api.SubmitRequest{
 			Transfers: slices.Repeat(signed, count), Threshold: 33, Timeout: time.Hour, ConnectionID: clientHash << 32,
