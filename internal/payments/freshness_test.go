@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -41,14 +40,6 @@ func TestFreshReadNeedsNewFinalBlocks(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestResultHasTheSignaturePrefixOfTheBlock(t *testing.T) {
-	block := node.newOrderedBlock(new(chain.Block), chain.Commit{})
-	block.addEntry(chain.Hash{}, &transfer.Transfer{Signature: chain.Signature{7: 9}}, byte(transfer.Applied))
-	if prefix := block.buildResult(0, false).SignaturePrefix; prefix != 9 {
-		t.Errorf("the signature prefix is %d, expected 9", prefix)
-	}
 }
 
 func TestNodeWithoutAQuorumGivesNoNegativeLookup(t *testing.T) {

@@ -121,6 +121,13 @@ func (n *testNode) reportFinal(threshold chain.Percent) {
 	n.OnFinality(&heights)
 }
 
+func (n *testNode) finalizeEmptyBlocks(blockCount int) {
+	for range blockCount {
+		n.appendTransfers()
+		n.reportFinal(33)
+	}
+}
+
 // pendingResults collects the results of one submission.
 type pendingResults struct {
 	tb      testing.TB

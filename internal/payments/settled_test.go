@@ -103,7 +103,7 @@ func TestTransferOfAMissingBlockIsNeverCalledExpired(t *testing.T) {
 func TestStartRemovesTheFilesOfNonces(t *testing.T) {
 	node, names := newTestNode(t, false), []string{"accepted", "accepted-state", "nonces/segment"}
 	node.closeNode()
-	node.checkError(node.fileSystem.MkdirAll(filepath.Join(indexDirectory, "nonces")))
+	node.checkError(node.fileSystem.CreateDirectory(filepath.Join(indexDirectory, "nonces")))
 	for _, name := range names {
 		node.checkError(storage.WriteFile(node.fileSystem, filepath.Join(indexDirectory, name), []byte{1}))
 	}

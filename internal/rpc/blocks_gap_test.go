@@ -23,8 +23,8 @@ func (b backendWithGap) ReadBlock(ctx context.Context, height chain.Height, thre
 
 func TestPageOfBlocksEndsBeforeAGap(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
-	for nonce := range uint64(4) {
-		ledger.Order(ledger.SignTransfer(0, nonce, 5))
+	for paymentID := range uint64(4) {
+		ledger.Order(ledger.SignTransfer(0, paymentID, 5))
 	}
 	server := ledger.StartServer(t, rpc.Config{Backend: backendWithGap{ledger}})
 	if page := postJSON(t, server, "ReadBlocks", `{"range":{"from_height":1}}`); strings.Count(page, `"outcome":"applied"`) != 2 {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -16,10 +17,23 @@ func TestFaucetKeepsItsTotalInEveryHour(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	start := time.Now()
 	for index := range byte(grantsPerHour) {
-		testutil.RequireNoError(t, f.checkLimits(start, chain.PublicKey{1, index}, netip.Prefix{}))
-		f.grants[chain.PublicKey{1, index}] = grant{time: start}
+		testutil.RequireNoError(t, f.beginGrant(start, chain.PublicKey{1, index}, netip.Prefix{}, 100, 1))
 	}
-	err = f.checkLimits(start.Add(faucetWindow-time.Second), chain.PublicKey{}, netip.Prefix{})
+	err = f.beginGrant(start.Add(faucetWindow-time.Second), chain.PublicKey{}, netip.Prefix{}, 100, 1)
 	testutil.CheckErrorContains(t, err, "limit of 5 grants per hour")
-	testutil.RequireNoError(t, f.checkLimits(start.Add(faucetWindow), chain.PublicKey{}, netip.Prefix{}))
+	testutil.RequireNoError(t, f.beginGrant(start.Add(faucetWindow), chain.PublicKey{}, netip.Prefix{}, 100, 1))
+}
+
+func TestFaucetReservesOpenGrantsAndReleasesFailedOnes(t *testing.T) {
+	f, err := newFaucet(FaucetConfig{Key: keys.Generate(), Amount: 9, GrantsPerHour: 10}, new(chain.Network))
+	testutil.RequireNoError(t, err)
+	beginGrant := func(recipient byte) error {
+		return f.beginGrant(time.Now(), chain.PublicKey{recipient}, netip.Prefix{}, 29, 10)
+	}
+	testutil.RequireNoError(t, errors.Join(beginGrant(1), beginGrant(2)))
+	testutil.CheckErrorContains(t, beginGrant(3), "spendable balance 29")
+	f.endGrant(chain.PublicKey{1}, true)
+	f.endGrant(chain.PublicKey{2}, false)
+	testutil.CheckErrorContains(t, beginGrant(1), "already received")
+	testutil.RequireNoError(t, beginGrant(2))
 }

@@ -71,8 +71,8 @@ func TestIdleConnectionsAreEvictedAndStreamsSurvive(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	server := ledger.StartServer(t, rpc.Config{Limits: rpc.Limits{MaxConnections: 16}})
 	stream := newGRPCClient(t, server).SubmitStream(t.Context())
-	submitTransfer := func(nonce uint64) {
-		signed := ledger.SignTransfer(0, nonce, 1)
+	submitTransfer := func(paymentID uint64) {
+		signed := ledger.SignTransfer(0, paymentID, 1)
 		testutil.RequireNoError(t, stream.Send(&bulrushv1.SubmitStreamRequest{Transfers: signed.Append(nil)}))
 		_, err := stream.Receive()
 		testutil.RequireNoError(t, err)

@@ -25,6 +25,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // postJSON returns the response body without spaces between the tokens.
@@ -53,7 +54,8 @@ func expectContains(t *testing.T, text string, parts ...string) {
 }
 
 func formatTransfer(signed transfer.Transfer) string {
-	return fmt.Sprintf(`{"sender":"%s","recipient":"%s","amount":%d,"nonce":%d,"signature":"%x"}`, signed.Sender, signed.Recipient, signed.Amount, signed.Nonce, signed.Signature[:])
+	return fmt.Sprintf(`{"sender":"%s","recipient":"%s","amount":%d,"payment_id":"%d","expires_at":%d,"max_fee":%d,"reference":%q,"signature":"%x"}`,
+		signed.Sender, signed.Recipient, signed.Amount, signed.PaymentID, signed.ExpiresAt, signed.MaxFee, signed.Reference, signed.Signature[:])
 }
 
 func newGRPCClient(t *testing.T, server *rpctest.Server) bulrushv1connect.BulrushServiceClient {
@@ -65,9 +67,13 @@ func TestJSONSubmissionAndReads(t *testing.T) {
 	server, signed := ledger.StartServer(t, rpc.Config{}), ledger.SignTransfer(0, 0, 5)
 	forged := ledger.SignTransfer(1, 0, 5)
 	forged.Amount++
-	expectContains(t, postJSON(t, server, "Submit", fmt.Sprintf(`{"transfers":[%s,%s,%s],"timeout_ms":50}`, formatTransfer(signed), formatTransfer(forged), formatTransfer(ledger.SignTransfer(2, 4, 1)))),
-		`"status":"final"`, `"outcome":"applied","height":"1"`, `"reason":"invalid_signature","retryable":false`, `"status":"unknown","reason":"timeout","retryable":true`)
-	expectContains(t, postJSON(t, server, "GetAccount", fmt.Sprintf("\ufeff"+`{"address":"%s"}`, signed.Sender)), `"balance":"999995","nonce":"1"`)
+	expectContains(t, postJSON(t, server, "Submit", fmt.Sprintf(`{"transfers":[%s,%s]}`, formatTransfer(signed), formatTransfer(forged))),
+		`"status":"final"`, `"outcome":"applied","height":"1"`, `"block_time_ms":"1`, `"fee":"1"`, `"reason":"invalid_signature","retryable":false`)
+	ledger.SetStalled(true)
+	expectContains(t, postJSON(t, server, "Submit", fmt.Sprintf(`{"transfers":[%s],"timeout_ms":50}`, formatTransfer(ledger.SignTransfer(2, 4, 1)))),
+		`"status":"unknown","reason":"timeout","retryable":true`)
+	address := types.FormatAddress(ledger.Network.ChainID, signed.Sender)
+	expectContains(t, postJSON(t, server, "GetAccount", fmt.Sprintf("\ufeff"+`{"address":"%s"}`, address)), `"balance":"999994"`)
 	expectContains(t, postJSON(t, server, "ReadBlocks", `{"range":{"with_transfers":true}}`), `"final_height":"1"`, `"amount":"5"`)
 	expectContains(t, postJSON(t, server, "ReadBlocks", `{"range":{"from_height":2}}`), `"blocks":[]`)
 	expectContains(t, postJSON(t, server, "LookupTransfer", fmt.Sprintf(`{"id":"%s"}`, forged.ComputeID(ledger.Network.ChainID))), `"code":"not_found"`)
@@ -81,7 +87,14 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 		{"Submit", `{"transfers":[`, "invalid_argument", "unexpected EOF"},
 		{"Submit", `{}`, "invalid_argument", "has 0 transfers"},
 		{"Submit", `{"transfer":[]}`, "invalid_argument", "unknown field"},
-		{"Submit", `{"transfers":[` + valid + `,{"sender":"ab"}]}`, "invalid_argument", "transfers[1]: sender"},
+		{"Submit", `{"transfers":[` + valid + `,{"sender":"ab","expires_at":1}]}`, "invalid_argument", "sender: invalid address"},
+		{"Submit", `{"transfers":[` + valid + `,{"nonce":0}]}`, "invalid_argument", "transfers[1]: nonce was removed: sign a random payment_id, expires_at"},
+		{"Submit", `{"transfers":[{"amount":5}]}`, "invalid_argument", "expires_at is missing: sign a random payment_id"},
+		{"Submit", `{"transfers":[{"expires_at":1800000000000}]}`, "invalid_argument", "expected seconds"},
+		{"Submit", `{"transfers":[` + strings.Replace(valid, `"reference":"`, `"reference":"`+strings.Repeat("é", 17), 1) + `]}`, "invalid_argument", "reference has 34 bytes"},
+		{"GetExpiryProofs", `{}`, "invalid_argument", "has 0 transfers"},
+		{"GetExpiryProofs", `{"transfers":[{"id":"` + address + `"}]}`, "invalid_argument", "expires_at is 0"},
+		{"GetExpiryProofs", `{"transfers":[{"id":"` + address + `","expires_at":1}],"timeout_ms":1}`, "deadline_exceeded", "expiry proofs"},
 		{"Submit", `{"transfers":[` + strings.Replace(valid, `"amount":5`, `"amount":"9007199254740992"`, 1) + `]}`, "invalid_argument", "amount is 9007199254740992"},
 		{"Submit", `{"transfers":[` + strings.Replace(valid, `"amount":5`, `"amount":-5`, 1) + `]}`, "invalid_argument", "amount"},
 		{"Submit", `{"transfers":[` + valid + `],"threshold_percent":67}`, "invalid_argument", "threshold_percent is 67"},
@@ -114,7 +127,7 @@ func TestOversizedRequestsAreRefused(t *testing.T) {
 		expectContains(t, recorder.Body.String(), "resource_exhausted", fmt.Sprint(rpc.MaxRequestBytes))
 	}
 	for size, expected := range map[int]connect.Code{
-		0: connect.CodeInvalidArgument, transfer.Size + 1: connect.CodeInvalidArgument,
+		transfer.Size: connect.CodeInvalidArgument, transfer.Size + 1: connect.CodeInvalidArgument,
 		(api.MaxSubmitCount + 1) * transfer.Size: connect.CodeInvalidArgument, rpc.MaxRequestBytes + 1: connect.CodeResourceExhausted,
 	} {
 		stream := newGRPCClient(t, server).SubmitStream(t.Context())
@@ -130,12 +143,12 @@ func TestGRPCStreams(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	service := newGRPCClient(t, ledger.StartServer(t, rpc.Config{}))
 	submissions := service.SubmitStream(t.Context())
-	for nonce := range uint64(2) {
-		signed := ledger.SignTransfer(0, nonce, 1)
-		if err := submissions.Send(&bulrushv1.SubmitStreamRequest{Transfers: signed.Append(nil), FirstTag: 70 + nonce}); err != nil {
+	for index := range uint64(2) {
+		signed := ledger.SignTransfer(0, index, 1)
+		if err := submissions.Send(&bulrushv1.SubmitStreamRequest{Transfers: signed.Append(nil), FirstTag: 70 + index}); err != nil {
 			t.Fatal(err)
 		}
-		if message, err := submissions.Receive(); err != nil || message.GetResults()[0].GetTag() != 70+nonce || message.GetResults()[0].GetHeight() != nonce+1 {
+		if message, err := submissions.Receive(); err != nil || message.GetResults()[0].GetTag() != 70+index || message.GetResults()[0].GetHeight() != index+1 {
 			t.Fatalf("message is %v, error is %v", message, err)
 		}
 	}
@@ -172,7 +185,7 @@ func TestFullStreamRefusesInsteadOfBlocking(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	stream := newGRPCClient(t, ledger.StartServer(t, rpc.Config{Backend: silentBackend{ledger}})).SubmitStream(t.Context())
 	for tag := uint64(0); tag <= rpc.MaxUndecidedPerStream; tag += api.MaxSubmitCount {
-		if err := stream.Send(&bulrushv1.SubmitStreamRequest{Transfers: make([]byte, api.MaxSubmitCount*transfer.Size), FirstTag: tag}); err != nil {
+		if err := stream.Send(&bulrushv1.SubmitStreamRequest{Transfers: bytes.Repeat(new(ledger.SignTransfer(0, 0, 1)).Append(nil), api.MaxSubmitCount), FirstTag: tag}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -213,14 +226,15 @@ func TestLimits(t *testing.T) {
 
 func TestFaucetLimits(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
+	ledger.AdvanceTime(0)
 	requestFunds := func(server *rpctest.Server, index int) string {
-		return postJSON(t, server, "RequestFunds", fmt.Sprintf(`{"address":"%s"}`, rpctest.DeriveKey("newcomer", index).GetPublicKey()))
+		return postJSON(t, server, "RequestFunds", fmt.Sprintf(`{"address":"%s"}`, types.FormatAddress(ledger.Network.ChainID, rpctest.DeriveKey("newcomer", index).GetPublicKey())))
 	}
 	for _, test := range []struct {
 		amount                     uint64
 		grantsPerHour, grantsCount int
 		cause                      string
-	}{{1000, 100, 10, "this client has reached"}, {1000, 2, 2, "the faucet has reached"}, {400_000, 100, 2, "balance 200000"}} {
+	}{{1000, 100, 10, "this client has reached"}, {1000, 2, 2, "the faucet has reached"}, {400_000, 100, 2, "balance 199998"}} {
 		server := ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: keys.Generate(), Amount: test.amount, GrantsPerHour: test.grantsPerHour}})
 		for index := range test.grantsCount {
 			expectContains(t, requestFunds(server, index), `"outcome":"applied"`)
@@ -240,6 +254,7 @@ func FuzzRequest(f *testing.F) {
 	seeds := [][2]string{
 		{"Submit", `{"transfers":[` + formatTransfer(signed) + `]}`}, {"LookupTransfer", idRequest}, {"GetProof", idRequest}, {"GetAccount", addressRequest},
 		{"ListAccountTransfers", addressRequest}, {"ReadBlocks", `{"range":{"from_height":1,"to_height":"18446744073709551615"}}`}, {"GetCommitChain", `{"height":1}`},
+		{"GetExpiryProofs", `{"transfers":[` + strings.Replace(idRequest, "{", `{"expires_at":1,`, 1) + `]}`}, {"GetTransferParameters", `{"with_proof":true}`},
 	}
 	for index, seed := range seeds {
 		f.Add(uint8(index), true, []byte(seed[1]))

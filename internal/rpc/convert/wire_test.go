@@ -17,6 +17,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // fuzzMessage checks that each seed survives encoding, and that encoding is stable for any message that decodes.
@@ -48,18 +49,40 @@ func fuzzMessage[Message proto.Message, Value any](f *testing.F, encode func(*Va
 }
 
 var (
-	sampleTransfer = transfer.Transfer{Sender: chain.PublicKey{1}, Recipient: chain.PublicKey{2}, Amount: 3, Nonce: 4, Signature: chain.Signature{5}}
+	sampleTransfer = transfer.Transfer{Sender: chain.PublicKey{1}, Recipient: chain.PublicKey{2}, Amount: 3, PaymentID: 1 << 63, ExpiresAt: 4, MaxFee: 1, Signature: chain.Signature{5}}
 	sampleEntry    = api.Entry{ID: chain.Hash{6}, Outcome: transfer.Applied, Transfer: &sampleTransfer}
 	samplePath     = []chain.Hash{{7}, {8}}
-	sampleFinal    = api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 9, Index: 2, Threshold: 40, Inclusion: api.Inclusion{Path: samplePath}}
+	sampleFinal    = api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 9, Index: 2, Threshold: 40, Time: 5, Fee: 1, Inclusion: api.Inclusion{Path: samplePath}}
 )
 
 func FuzzDecodeTransfer(f *testing.F) {
-	fuzzMessage(f, convert.EncodeTransfer, convert.DecodeTransfer, sampleTransfer)
+	withReference := sampleTransfer
+	withReference.Reference, _ = types.NewReference("facture n° 7")
+	fuzzMessage(f, convert.EncodeTransfer, convert.DecodeTransfer, sampleTransfer, withReference, transfer.Transfer{Amount: 3, Nonce: 4}, transfer.Transfer{})
+}
+
+func FuzzDecodeSubmittedTransfers(f *testing.F) {
+	fuzzMessage(f, convert.EncodeTransfer, func(message *bulrushv1.Transfer) (transfer.Transfer, error) {
+		transfers, _, err := convert.DecodeSubmittedTransfers([]*bulrushv1.Transfer{message}, chain.Hash{})
+		if err != nil {
+			return transfer.Transfer{}, err
+		}
+		return transfers[0], nil
+	}, sampleTransfer)
+}
+
+func FuzzDecodeExpiryQuery(f *testing.F) {
+	fuzzMessage(f, convert.EncodeExpiryQuery, convert.DecodeExpiryQuery, transfer.Key{ExpiresAt: 1, ID: chain.Hash{2}})
+}
+
+func FuzzDecodeExpiryProof(f *testing.F) {
+	absence := &transfer.Absence{Segment: transfer.Segment{Keys: []transfer.Key{{ExpiresAt: 1}}}, Count: 3, Path: samplePath}
+	fuzzMessage(f, convert.EncodeExpiryProof, convert.DecodeExpiryProof, api.ExpiryProof{Height: 1}, api.ExpiryProof{Height: 2, Absence: absence})
 }
 
 func FuzzDecodeResult(f *testing.F) {
-	fuzzMessage(f, convert.EncodeResult, convert.DecodeResult, sampleFinal, api.Result{Status: api.StatusRefused, Reason: api.ReasonOverloaded, RetryAfter: time.Second})
+	fuzzMessage(f, convert.EncodeResult, convert.DecodeResult, sampleFinal, api.Result{Status: api.StatusRefused, Reason: api.ReasonOverloaded, RetryAfter: time.Second},
+		api.Result{Status: api.StatusExpired})
 }
 
 func FuzzDecodeTaggedResult(f *testing.F) {
