@@ -31,12 +31,12 @@ const (
 
 // benchmarkNetwork is a devnet of real processes and one funded key.
 type benchmarkNetwork struct {
-	executable string
-	manifest   devnet.Manifest
-	url        string
-	network    *client.Network
-	key        *client.Key
-	nextNonce  uint64
+	executable    string
+	manifest      devnet.Manifest
+	url           string
+	network       *client.Network
+	key           *client.Key
+	nextPaymentID uint64
 	// The blocks up to streamedHeight hold streamedCount transfers and the devnet's sample. finalID is among them.
 	streamedHeight uint64
 	finalID        client.Hash
@@ -77,11 +77,15 @@ func startBenchmarkNetwork(b *testing.B) *benchmarkNetwork {
 }
 
 func (n *benchmarkNetwork) signTransfers(count int) []client.Transfer {
-	transfers := make([]client.Transfer, count)
+	// The devnet has the clock of this host.
+	transfers, expiresAt := make([]client.Transfer, count), uint64(time.Now().Unix())+n.network.Parameters.GetExpiryWindowSeconds()/2
 	for index := range transfers {
-		transfers[index] = client.Transfer{Sender: n.key.GetPublicKey(), Recipient: n.manifest.Accounts[1].Address, Amount: 1, Nonce: n.nextNonce}
+		transfers[index] = client.Transfer{
+			Sender: n.key.GetPublicKey(), Recipient: n.manifest.Accounts[1].Address, Amount: 1,
+			PaymentID: n.nextPaymentID, ExpiresAt: expiresAt, MaxFee: n.network.Parameters.TransferFee,
+		}
 		transfers[index].Sign(n.network.ChainID, n.key)
-		n.nextNonce++
+		n.nextPaymentID++
 	}
 	return transfers
 }

@@ -31,6 +31,7 @@ func (overloadedBackend) Submit(_ context.Context, _ *api.SubmitRequest, deliver
 
 func TestRefusedGrantIsNotDisclosed(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
+	ledger.AdvanceTime(0)
 	server := ledger.StartServer(t, rpc.Config{
 		Backend: overloadedBackend{ledger}, Faucet: &rpc.FaucetConfig{Key: keys.Generate(), Amount: 1000, GrantsPerHour: 1},
 	})
@@ -110,6 +111,7 @@ func (lockedBackend) GetAccount(context.Context, chain.PublicKey) (api.Account, 
 
 func TestFaucetDoesNotGrantItsLockedBalance(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
+	ledger.AdvanceTime(0)
 	server := ledger.StartServer(t, rpc.Config{
 		Backend: lockedBackend{ledger}, Faucet: &rpc.FaucetConfig{Key: keys.Generate(), Amount: 1000, GrantsPerHour: 1},
 	})

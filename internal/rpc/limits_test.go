@@ -150,7 +150,7 @@ func TestUnreadSubmissionResultsAreBounded(t *testing.T) {
 		// The HTTP/2 transport does not notice a cancellation while it waits for flow control or request data.
 		context.AfterFunc(ctx, func() { _, _ = stream.CloseRequest(), stream.CloseResponse() })
 		go func() {
-			message := &bulrushv1.SubmitStreamRequest{Transfers: make([]byte, api.MaxSubmitCount*transfer.Size)}
+			message := &bulrushv1.SubmitStreamRequest{Transfers: packCopies(api.MaxSubmitCount)}
 			for stream.Send(message) == nil {
 				message.FirstTag += api.MaxSubmitCount
 			}
@@ -198,7 +198,7 @@ func TestResultMessageIsOneWrite(t *testing.T) {
 	defer server.Stop()
 	stream := newGRPCClient(t, server).SubmitStream(t.Context())
 	// The results have 25 KB, like a summit proof of 300 validators.
-	testutil.RequireNoError(t, stream.Send(&bulrushv1.SubmitStreamRequest{Transfers: make([]byte, 12*transfer.Size)}))
+	testutil.RequireNoError(t, stream.Send(&bulrushv1.SubmitStreamRequest{Transfers: packCopies(12)}))
 	if _, err := stream.Receive(); err != nil || writeCount.Load() != 1 {
 		t.Errorf("message took %d writes with error %v, expected 1", writeCount.Load(), err)
 	}

@@ -58,6 +58,11 @@ func formatTransfer(signed transfer.Transfer) string {
 		signed.Sender, signed.Recipient, signed.Amount, signed.PaymentID, signed.ExpiresAt, signed.MaxFee, signed.Reference, signed.Signature[:])
 }
 
+// packCopies returns count copies of an unsigned transfer, as in a stream request.
+func packCopies(count int) []byte {
+	return bytes.Repeat((&transfer.Transfer{Amount: 1, ExpiresAt: 1}).Append(nil), count)
+}
+
 func newGRPCClient(t *testing.T, server *rpctest.Server) bulrushv1connect.BulrushServiceClient {
 	return bulrushv1connect.NewBulrushServiceClient(newHTTP2Client(t), server.URL, connect.WithGRPC())
 }
@@ -127,11 +132,11 @@ func TestOversizedRequestsAreRefused(t *testing.T) {
 		expectContains(t, recorder.Body.String(), "resource_exhausted", fmt.Sprint(rpc.MaxRequestBytes))
 	}
 	for size, expected := range map[int]connect.Code{
-		transfer.Size: connect.CodeInvalidArgument, transfer.Size + 1: connect.CodeInvalidArgument,
+		transfer.Size - 1: connect.CodeInvalidArgument, transfer.Size + 1: connect.CodeInvalidArgument,
 		(api.MaxSubmitCount + 1) * transfer.Size: connect.CodeInvalidArgument, rpc.MaxRequestBytes + 1: connect.CodeResourceExhausted,
 	} {
 		stream := newGRPCClient(t, server).SubmitStream(t.Context())
-		_ = stream.Send(&bulrushv1.SubmitStreamRequest{Transfers: make([]byte, size)}) // Receive reports the error.
+		_ = stream.Send(&bulrushv1.SubmitStreamRequest{Transfers: packCopies(size/transfer.Size + 1)[:size]}) // Receive reports the error.
 		if _, err := stream.Receive(); connect.CodeOf(err) != expected {
 			t.Errorf("error for a message of %d bytes is %v, expected code %s", size, err, expected)
 		}
@@ -185,7 +190,7 @@ func TestFullStreamRefusesInsteadOfBlocking(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	stream := newGRPCClient(t, ledger.StartServer(t, rpc.Config{Backend: silentBackend{ledger}})).SubmitStream(t.Context())
 	for tag := uint64(0); tag <= rpc.MaxUndecidedPerStream; tag += api.MaxSubmitCount {
-		if err := stream.Send(&bulrushv1.SubmitStreamRequest{Transfers: bytes.Repeat(new(ledger.SignTransfer(0, 0, 1)).Append(nil), api.MaxSubmitCount), FirstTag: tag}); err != nil {
+		if err := stream.Send(&bulrushv1.SubmitStreamRequest{Transfers: packCopies(api.MaxSubmitCount), FirstTag: tag}); err != nil {
 			t.Fatal(err)
 		}
 	}

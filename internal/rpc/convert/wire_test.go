@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
@@ -89,12 +88,15 @@ func FuzzDecodeTaggedResult(f *testing.F) {
 	fuzzMessage(f, func(result *api.Result) *bulrushv1.TaggedResult { return convert.EncodeTaggedResult(1, result) }, convert.DecodeTaggedResult, sampleFinal)
 }
 
-func FuzzDecodePositionedEntry(f *testing.F) {
-	fuzzMessage(f, convert.EncodePositionedEntry, convert.DecodePositionedEntry, proof.Proof{Entry: sampleEntry, Position: api.Position{Height: 3, Index: 1}, Path: samplePath})
+func FuzzDecodeHistoryEntry(f *testing.F) {
+	encode := func(entry *api.HistoryEntry) *bulrushv1.PositionedEntry {
+		return convert.EncodeHistoryEntry(entry, new(chain.Network))
+	}
+	fuzzMessage(f, encode, convert.DecodeHistoryEntry, api.HistoryEntry{Entry: sampleEntry, Position: api.Position{Height: 3, Index: 1}, Path: samplePath})
 }
 
 func FuzzDecodeBlock(f *testing.F) {
-	fuzzMessage(f, func(block **api.Block) *bulrushv1.Block { return convert.EncodeBlock(*block) }, convert.DecodeBlock,
+	fuzzMessage(f, func(block **api.Block) *bulrushv1.Block { return convert.EncodeBlock(*block, new(chain.Network)) }, convert.DecodeBlock,
 		&api.Block{Commit: chain.Commit{Height: 3, OutcomeCount: 1}, Era: 1, Round: 2, Proposer: 3, Threshold: 40, Entries: []api.Entry{sampleEntry}})
 }
 

@@ -17,8 +17,10 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 const (
@@ -106,6 +108,9 @@ func (h *handler) getOverviewHTML(ctx context.Context) ([]byte, error) {
 type lookupPage struct {
 	ChainName, Query, Problem string
 	Result                    *api.Result
+	// Transfer and its two addresses are set if Result is final.
+	Transfer          *transfer.Transfer
+	Sender, Recipient string
 	// NodeThreshold is the threshold that the node itself requires.
 	NodeThreshold chain.Percent
 }
@@ -119,28 +124,39 @@ func (h *handler) serveLookup(writer http.ResponseWriter, request *http.Request)
 			return
 		}
 		page.NodeThreshold = status.Threshold
-		if page.Result, statusCode, err = h.lookUpTransfer(request.Context(), page.Query); err != nil {
+		if statusCode, err = h.lookUpTransfer(request.Context(), &page); err != nil {
 			page.Problem = err.Error()
+		} else if page.Transfer != nil {
+			page.Sender, page.Recipient = types.FormatAddress(status.ChainID, page.Transfer.Sender), types.FormatAddress(status.ChainID, page.Transfer.Recipient)
 		}
 	}
 	rendered, err := renderPage("lookup.html.tmpl", page)
 	writePage(writer, statusCode, rendered, err)
 }
 
-func (h *handler) lookUpTransfer(ctx context.Context, query string) (_ *api.Result, statusCode int, _ error) {
+// lookUpTransfer sets the Result and the Transfer of page.
+func (h *handler) lookUpTransfer(ctx context.Context, page *lookupPage) (statusCode int, _ error) {
 	var id chain.Hash
-	if err := id.UnmarshalText([]byte(query)); err != nil {
-		return nil, http.StatusBadRequest, err
+	if err := id.UnmarshalText([]byte(page.Query)); err != nil {
+		return http.StatusBadRequest, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
 	result, err := h.Backend.LookupTransfer(ctx, id, lowestThreshold, false)
 	if errors.Is(err, api.ErrNotFound) {
-		return nil, http.StatusNotFound, fmt.Errorf("%w. It may be in a later block, or in an earlier one that an archive node holds", err)
+		return http.StatusNotFound, fmt.Errorf("%w. It may be in a later block, or in an earlier one that an archive node holds", err)
 	} else if err != nil {
-		return nil, http.StatusServiceUnavailable, err
+		return http.StatusServiceUnavailable, err
 	}
-	return &result, http.StatusOK, nil
+	if result.Status == api.StatusFinal {
+		block, err := h.Backend.ReadBlock(ctx, result.Height, lowestThreshold, true)
+		if err != nil {
+			return http.StatusServiceUnavailable, err
+		}
+		page.Transfer = block.Entries[result.Index].Transfer
+	}
+	page.Result = &result
+	return http.StatusOK, nil
 }
 
 func renderPage(name string, data any) ([]byte, error) {
