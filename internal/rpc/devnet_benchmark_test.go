@@ -78,7 +78,7 @@ func startBenchmarkNetwork(b *testing.B) *benchmarkNetwork {
 
 func (n *benchmarkNetwork) signTransfers(count int) []client.Transfer {
 	// The devnet has the clock of this host.
-	transfers, expiresAt := make([]client.Transfer, count), uint64(time.Now().Unix())+n.network.Parameters.GetExpiryWindowSeconds()/2
+	transfers, expiresAt := make([]client.Transfer, count), uint64(time.Now().Add(n.network.Parameters.GetExpiryWindow()/2).Unix())
 	for index := range transfers {
 		transfers[index] = client.Transfer{
 			Sender: n.key.GetPublicKey(), Recipient: n.manifest.Accounts[1].Address, Amount: 1,

@@ -22,6 +22,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "directory that keeps the screenshots of TestBrowserRendersPages")
@@ -67,10 +68,15 @@ func (f *fakeNode) ReadBlockHeader(_ context.Context, height chain.Height, _ cha
 	return &api.Block{Commit: chain.Commit{Height: height}, Threshold: chain.Percent(11 * (41 - height))}, nil
 }
 
+func (f *fakeNode) ReadBlock(context.Context, chain.Height, chain.Percent, bool) (*api.Block, error) {
+	reference, err := types.NewReference("<script>\u202e\x1b")
+	return &api.Block{Entries: []api.Entry{{Transfer: &transfer.Transfer{Amount: 5000, Reference: reference}}}}, err
+}
+
 func (f *fakeNode) LookupTransfer(_ context.Context, id chain.Hash, threshold chain.Percent, _ bool) (api.Result, error) {
 	switch id {
 	case finalID:
-		return api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: 37, Threshold: 44}, nil
+		return api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Time: 1_800_000_000_001, Height: 37, Threshold: 44}, nil
 	case rejectedID:
 		return api.Result{Status: api.StatusFinal, Outcome: transfer.InsufficientFunds, Height: 37, Threshold: 44}, nil
 	case weakID, pendingID:
@@ -190,6 +196,9 @@ func TestLookupReportsEachResult(t *testing.T) {
 		expectedCode        int
 	}{
 		{" " + strings.ToUpper(finalID.String()) + "\n", "applied", http.StatusOK},
+		{finalID.String(), `>&#34;&lt;script&gt;\u202e\x1b&#34;<`, http.StatusOK},
+		{finalID.String(), "2027-01-15 08:00:00.001 UTC", http.StatusOK},
+		{finalID.String(), types.FormatAddress(chain.Hash{}, chain.PublicKey{}), http.StatusOK},
 		{pendingID.String(), ">pending<", http.StatusOK},
 		{rejectedID.String(), `class="rejected">insufficient_funds: no funds moved`, http.StatusOK},
 		{weakID.String(), "final at 20%, below this node's threshold of 33%", http.StatusOK},
