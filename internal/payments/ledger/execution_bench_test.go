@@ -3,10 +3,13 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -61,13 +64,17 @@ func (l *executionLoad) executeBlock(block *chain.Block, encoded []byte) {
 	payload.(*ledger.Payload).Release()
 }
 
-func getUsage(tb testing.TB) (usage syscall.Rusage) {
-	testutil.RequireNoError(tb, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return usage
+func readAnonymousKiB(tb testing.TB) (size int) {
+	status, readErr := os.ReadFile("/proc/self/status")
+	_, value, _ := strings.Cut(string(status), "RssAnon:")
+	_, parseErr := fmt.Sscan(value, &size)
+	testutil.RequireNoError(tb, errors.Join(readErr, parseErr))
+	return size
 }
 
 func getCPUTime(tb testing.TB) time.Duration {
-	usage := getUsage(tb)
+	var usage syscall.Rusage
+	testutil.RequireNoError(tb, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -83,13 +90,13 @@ func BenchmarkExecution(b *testing.B) {
 				load.executeBlock(load.buildBlock(blockSize))
 			}
 			var cpuTime, longestTime time.Duration
-			payloadSize := 0
+			payloadSize, maxAnonymousKiB := 0, 0
 			for b.Loop() {
 				block, encoded := load.buildBlock(blockSize)
 				start, startCPUTime := time.Now(), getCPUTime(b)
 				load.executeBlock(block, encoded)
 				cpuTime, longestTime = cpuTime+getCPUTime(b)-startCPUTime, max(longestTime, time.Since(start))
-				payloadSize += len(encoded)
+				payloadSize, maxAnonymousKiB = payloadSize+len(encoded), max(maxAnonymousKiB, readAnonymousKiB(b))
 			}
 			var memory runtime.MemStats
 			runtime.GC()
@@ -100,7 +107,7 @@ func BenchmarkExecution(b *testing.B) {
 			b.ReportMetric(float64(payloadSize)/transferCount, "B/transfer")
 			b.ReportMetric(longestTime.Seconds()*1000, "max-ms/block")
 			b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "heap-MiB")
-			b.ReportMetric(float64(getUsage(b).Maxrss)/(1<<10), "max-rss-MiB")
+			b.ReportMetric(float64(maxAnonymousKiB)/(1<<10), "max-anonymous-MiB")
 		})
 	}
 }
