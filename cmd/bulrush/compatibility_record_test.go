@@ -6,6 +6,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,7 +25,7 @@ import (
 )
 
 var (
-	recordedExecutable = flag.String("record-executable", "", "absolute path of the release that TestRecordHomes runs")
+	recordedExecutable = flag.String("record-executable", "", "absolute path of the release that TestRecordHomes runs, with its bulrush-testbed beside it")
 	recordingDirectory = flag.String("record-directory", "", "output directory of TestRecordHomes")
 )
 
@@ -42,6 +46,8 @@ func TestRecordHomes(t *testing.T) {
 			r.executable = *recordedExecutable
 			r.launchNodes()
 			r.banValidator()
+			r.leavePendingPayment(payerCount, false)
+			r.leavePendingPayment(payerCount+1, true)
 			if name == "pruned" {
 				r.writeIndexesAndPrune()
 			}
@@ -62,7 +68,7 @@ type recorder struct {
 
 func (r *recorder) launchNodes() {
 	accountList, registrations := "address,balance\n", ""
-	for index := range payerCount {
+	for index := range payerCount + 2 {
 		r.Payers = append(r.Payers, r.runCommand("keygen --out payer-%d.key", index))
 		accountList += fmt.Sprintf("%s,%d\n", r.Payers[index], initialBalance)
 	}
@@ -98,33 +104,16 @@ func (r *recorder) signalNodes(signal syscall.Signal, indexes ...int) {
 	}
 }
 
-// banValidator lets a validator sign units that its paused peers never read. An earlier copy of it then signs
-// other units with the same sequence numbers, and the original returns with its log.
+// banValidator runs one validator with the testbed of the recorded release, which makes it equivocate.
 func (r *recorder) banValidator() {
-	const copyIndex = observerIndex + 1
 	r.waitForStatus(r.getURL(bannedIndex), "voting", 1)
-	r.signalNodes(syscall.SIGSTOP, bannedIndex)
-	original, duplicate := getHome(recordedChain, bannedIndex), getHome(recordedChain, copyIndex)
-	r.initializeHome(recordedChain, copyIndex, "--recover --key "+original+"/node.key")
-	testutil.RequireNoError(r.t, os.CopyFS(r.getPath(duplicate+"/data"), os.DirFS(r.getPath(original+"/data"))))
-	r.writeFile(duplicate+"/config.toml", strings.Replace(r.readFile(duplicate+"/config.toml"),
-		`advertised_address = ""`, fmt.Sprintf("advertised_address = %q", r.getAddress(copyIndex, 0)), 1))
-	time.Sleep(time.Second)
-	r.signalNodes(syscall.SIGSTOP, resumedIndexes...)
-	r.signalNodes(syscall.SIGCONT, bannedIndex)
-	time.Sleep(2 * time.Second)
-	for _, process := range r.processes {
-		r.killProcess(process)
-	}
-	for _, index := range resumedIndexes {
-		r.processes[index] = r.startNode(getHome(recordedChain, index))
-	}
-	process := r.startNode(duplicate)
-	r.waitForStatus(r.getURL(copyIndex), "voting", 1)
-	time.Sleep(time.Second)
-	r.killProcess(process)
-	testutil.RequireNoError(r.t, os.RemoveAll(r.getPath(duplicate)))
-	r.processes[bannedIndex] = r.startNode(original)
+	r.stopProcess(r.processes[bannedIndex])
+	nodeHome := r.getPath(getHome(recordedChain, bannedIndex))
+	attacker := exec.Command(r.executable+"-testbed", "attack", "--home", nodeHome, "--behavior", "fork_bomb", "--option", "forks_per_round=2")
+	input, err := attacker.StdinPipe()
+	testutil.RequireNoError(r.t, errors.Join(err, attacker.Start()))
+	_, err = fmt.Fprintln(input, time.Now().UnixNano())
+	testutil.RequireNoError(r.t, err)
 	waitUntil(r.t, func() error {
 		r.Evidence = r.runCommand("evidence --node %s --json", r.getURL(observerIndex))
 		if r.Evidence == "" {
@@ -132,6 +121,47 @@ func (r *recorder) banValidator() {
 		}
 		return nil
 	})
+	r.killProcess(attacker)
+	r.processes[bannedIndex] = r.startNode(nodeHome)
+	r.waitForReason(bannedIndex, "halted", "banned: ")
+}
+
+// leavePendingPayment runs a transfer command of payer through a proxy that fails from its first
+// submission on, so that the command stores the payment as unresolved.
+func (r *recorder) leavePendingPayment(payer int, isExecuted bool) {
+	target, err := url.Parse(r.getURL(0))
+	testutil.RequireNoError(r.t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	proxy.Transport = &http.Transport{Protocols: protocols}
+	var hasFailed atomic.Bool
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Path, "/Submit") && !hasFailed.Swap(true) && isExecuted {
+			proxy.ServeHTTP(httptest.NewRecorder(), request)
+		}
+		if hasFailed.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	server.Config.Protocols = protocols
+	server.Start()
+	defer server.Close()
+	pending := pendingPayment{KeyFile: fmt.Sprintf("payer-%d.key", payer), Amount: 4321, IsExecuted: isExecuted}
+	r.requireTransfer(r.getURL(0), pending.KeyFile, r.Payee, 100)
+	if _, err := r.tryCommand("transfer --node %s --key %s --to %s --amount %d --timeout 3s", server.URL, pending.KeyFile, r.Payee, pending.Amount); err == nil {
+		r.t.Fatal("the transfer through the failing proxy succeeded")
+	}
+	if nonces := r.readFile(pending.KeyFile + ".nonces"); !strings.Contains(nonces, fmt.Sprint(pending.Amount)) {
+		r.t.Fatalf("the nonce file lacks the pending payment: %s", nonces)
+	}
+	expectedBalance := uint64(initialBalance - 100)
+	if isExecuted {
+		expectedBalance -= pending.Amount
+	}
+	r.waitForBalance(r.getURL(0), r.Payers[payer], expectedBalance)
+	r.PendingPayments = append(r.PendingPayments, pending)
 }
 
 // startTransfers pays from every payer until the returned function is called. Every fifth transfer is an overdraft.

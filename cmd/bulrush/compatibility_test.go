@@ -42,6 +42,15 @@ type recording struct {
 	// Blocks, History, Evidence and Proof are the JSON output of the commands. Blocks ends at
 	// LastHeight, History is the payee's, and Proof is the output of verify.
 	Blocks, History, Evidence, Proof string
+	// PendingPayments exist from 2bb55a1 on.
+	PendingPayments []pendingPayment
+}
+
+// pendingPayment pays the payee, has nonce 1, and is unresolved in the nonce file of KeyFile.
+type pendingPayment struct {
+	KeyFile    string
+	Amount     uint64
+	IsExecuted bool
 }
 
 // listedTransfer is a transfer in the output of blocks, history and verify.
