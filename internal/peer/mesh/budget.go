@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,24 +41,60 @@ func newRateLimits(byteRate, messageRate int) rateLimits {
 	return rateLimits{rate.NewLimiter(rate.Limit(byteRate), byteBurst), rate.NewLimiter(rate.Limit(messageRate), messageBurst)}
 }
 
+// sharedLimiter is a rate.Limiter for several readers. That type credits an interval twice
+// if a call passes an earlier time than the previous one, so this one never lets the time fall.
+type sharedLimiter struct {
+	mutex    sync.Mutex
+	limiter  *rate.Limiter
+	lastTime time.Time
+}
+
+func newSharedLimiter(limit rate.Limit, burst int) *sharedLimiter {
+	return &sharedLimiter{limiter: rate.NewLimiter(limit, burst)}
+}
+
+// advanceTime returns the latest time of any call. The caller holds l.mutex.
+func (l *sharedLimiter) advanceTime(now time.Time) time.Time {
+	if now.After(l.lastTime) {
+		l.lastTime = now
+	}
+	return l.lastTime
+}
+
+// tryTake takes count tokens if they are available.
+func (l *sharedLimiter) tryTake(now time.Time, count int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.limiter.AllowN(l.advanceTime(now), count)
+}
+
+// reserveTokens takes count tokens, and returns the time from now until they are available.
+func (l *sharedLimiter) reserveTokens(now time.Time, count int) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.limiter.ReserveN(l.advanceTime(now), count).DelayFrom(now)
+}
+
 type sharedBudgets struct {
-	reserve           *rate.Limiter
-	observers         rateLimits
-	observerSlotCount int
+	reserve, observerBytes, observerMessages *sharedLimiter
+	observerSlotCount                        int
 }
 
 func newSharedBudgets(observerSlotCount int) *sharedBudgets {
 	return &sharedBudgets{
-		reserve:   rate.NewLimiter(reserveByteRate, reserveByteBurst),
-		observers: newRateLimits(observerByteRate, observerMessageRate), observerSlotCount: observerSlotCount,
+		reserve: newSharedLimiter(reserveByteRate, reserveByteBurst), observerBytes: newSharedLimiter(observerByteRate, byteBurst),
+		observerMessages: newSharedLimiter(observerMessageRate, messageBurst), observerSlotCount: observerSlotCount,
 	}
 }
 
 // rateShare is one observer's access to a limiter of all observers.
-type rateShare struct{ guaranteed, shared *rate.Limiter }
+type rateShare struct {
+	guaranteed *rate.Limiter
+	shared     *sharedLimiter
+}
 
-func newRateShare(shared *rate.Limiter, slotCount, burst int) *rateShare {
-	return &rateShare{rate.NewLimiter(shared.Limit()/rate.Limit(slotCount), burst), shared}
+func newRateShare(shared *sharedLimiter, slotCount, burst int) *rateShare {
+	return &rateShare{rate.NewLimiter(shared.limiter.Limit()/rate.Limit(slotCount), burst), shared}
 }
 
 // takeTokens takes count tokens of the shared limiter, and waits only for those beyond the guaranteed rate.
@@ -66,11 +103,11 @@ func (s *rateShare) takeTokens(link *connection, count int) error {
 	for partSize := s.guaranteed.Burst() / 4; count > 0; count -= partSize {
 		now, part := time.Now(), min(count, partSize)
 		if s.guaranteed.AllowN(now, part) {
-			s.shared.ReserveN(now, part)
+			s.shared.reserveTokens(now, part)
 			continue
 		}
 		// Whichever limiter has the tokens first pays.
-		delay := s.shared.ReserveN(now, part).DelayFrom(now)
+		delay := s.shared.reserveTokens(now, part)
 		if s.guaranteed.TokensAt(now.Add(delay)) >= float64(part) {
 			delay = s.guaranteed.ReserveN(now, part).DelayFrom(now)
 		}
@@ -87,7 +124,7 @@ type peerBudget struct {
 	// byteShare and messageShare are nil for a validator.
 	byteShare, messageShare *rateShare
 	// reserve is nil for an observer.
-	reserve *rate.Limiter
+	reserve *sharedLimiter
 	// expectedBytes is the allowance for responses to this node's catch-up
 	// requests. They bypass the rates, so they never pause the live lane.
 	expectedBytes atomic.Int64
@@ -100,8 +137,8 @@ func newPeerBudget(validatorCount int, isValidator bool, shared *sharedBudgets) 
 	if !isValidator {
 		return &peerBudget{
 			own:          newRateLimits(observerByteRate/2, observerMessageRate/2),
-			byteShare:    newRateShare(shared.observers.bytes, shared.observerSlotCount, guaranteedByteBurst),
-			messageShare: newRateShare(shared.observers.messages, shared.observerSlotCount, guaranteedMessageBurst),
+			byteShare:    newRateShare(shared.observerBytes, shared.observerSlotCount, guaranteedByteBurst),
+			messageShare: newRateShare(shared.observerMessages, shared.observerSlotCount, guaranteedMessageBurst),
 		}
 	}
 	own := newRateLimits(max(totalByteRate/validatorCount, minByteRate), max(totalMessageRate/validatorCount, minMessageRate))
@@ -133,7 +170,7 @@ func (b *peerBudget) chargeFrame(link *connection, now time.Time, size int) erro
 		}
 		now = time.Now()
 	}
-	if !b.own.bytes.AllowN(now, size) && (b.reserve == nil || !b.reserve.AllowN(now, size)) {
+	if !b.own.bytes.AllowN(now, size) && (b.reserve == nil || !b.reserve.tryTake(now, size)) {
 		if err := link.pauseReading(func() error { return b.own.bytes.WaitN(link.ctx, size) }); err != nil {
 			return err
 		}

@@ -287,8 +287,8 @@ func TestHandshakeLayouts(t *testing.T) {
 	if encoded := hex.EncodeToString(sent.encodePreamble()); encoded != expectedPreamble {
 		t.Errorf("preamble is %s, expected %s", encoded, expectedPreamble)
 	}
-	const expectedHello = "0100000c" + "0000000000000005" + "03613a31"
-	if encoded := hex.EncodeToString(hello{generation: 5, address: "a:1"}.encodeFrame()); encoded != expectedHello {
+	const expectedHello = "0100002c" + "01000000000000000000000000000000" + "02000000000000000000000000000000" + "0000000000000005" + "03613a31"
+	if encoded := hex.EncodeToString(hello{identity: newIdentity(1, 2), session: 5, address: "a:1"}.encodeFrame()); encoded != expectedHello {
 		t.Errorf("hello is %s, expected %s", encoded, expectedHello)
 	}
 }

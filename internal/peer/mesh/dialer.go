@@ -101,6 +101,7 @@ func (m *Mesh) maintainPeers(now time.Duration, wasSuspended bool) time.Duration
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	checkTime := min(m.checkPaths(now), m.probeConnections(now, wasSuspended))
+	m.maintainStandbys()
 	dials, handshakeTime := m.scheduleHandshakes(now)
 	for _, target := range dials {
 		address, timeout := target.selectDialAddress(), m.timing.dialTimeout+2*m.networkDelay

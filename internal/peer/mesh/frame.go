@@ -20,6 +20,8 @@ const (
 	frameBulkStart
 	// frameBulkChunk has size 0 and is followed by the next chunk. Other frames may come between chunks.
 	frameBulkChunk
+	// frameRole has roleFlags in place of a size.
+	frameRole
 )
 
 const (

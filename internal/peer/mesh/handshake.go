@@ -18,9 +18,10 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-const maxHelloSize = 8 + 2 + genesis.MaxAddressLength
+const maxHelloSize = 32 + 8 + 2 + genesis.MaxAddressLength
 
 // buildTLSConfig returns the configuration of both ends. The certificate only
 // carries the key: its names, dates and signature are never checked, so the
@@ -90,7 +91,11 @@ func (m *Mesh) authenticateValidator(link *connection, target *peer) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.installConnection(target, link, received)
+	slot := m.selectSlot(target, link)
+	if slot == nil {
+		return errNoStandbySlot
+	}
+	return m.installConnection(slot, link, received)
 }
 
 // authenticateObserver runs the handshake and installs the connection in an observer slot. leasedSlot may be nil.
@@ -119,43 +124,43 @@ func (m *Mesh) authenticateObserver(link *connection, session uint64, leasedSlot
 	return m.installConnection(slot, link, received)
 }
 
-// hello is the first frame of the dialer and of the arbiter.
+// hello is the first frame in each direction.
 type hello struct {
-	// generation numbers the connections that an arbiter has taken.
-	generation uint64
+	identity transport.Identity
+	session  uint64
 	// address is where the sender accepts connections, or empty.
 	address string
+	// generation follows the arbiter's frame once it has taken the connection. It numbers those that it has taken.
+	generation uint64
 }
 
-// exchangeHellos does what precedes installConnection, which sends the arbiter's hello.
+// exchangeHellos does what precedes installConnection, which sends the arbiter's generation.
 func (m *Mesh) exchangeHellos(link *connection, isLocalArbiter bool) (hello, error) {
-	if link.isOutbound {
-		if isLocalArbiter {
-			return hello{}, nil
-		}
-		if err := m.writeHello(link, 0); err != nil {
-			return hello{}, err
-		}
-	}
-	received, err := readHello(link.tls)
-	if err != nil {
-		return hello{}, fmt.Errorf("read hello: %w", err)
-	}
-	return received, nil
-}
-
-// writeHello does not block, because the socket buffers it.
-func (m *Mesh) writeHello(link *connection, generation uint64) error {
-	sent := hello{generation: generation}
+	m.mutex.Lock()
+	link.localIdentity = m.identity
+	m.mutex.Unlock()
+	sent := hello{identity: link.localIdentity, session: m.session}
 	if !m.isObserver() {
 		sent.address = m.config.Addresses[m.selfIndex].HostPort
 	}
-	_, err := link.tls.Write(sent.encodeFrame())
-	return err
+	// The write does not block, because the socket buffers it until the next read.
+	if _, err := link.tls.Write(sent.encodeFrame()); err != nil {
+		return hello{}, err
+	}
+	received, err := readHello(link.tls)
+	if err == nil && !isLocalArbiter {
+		err = binary.Read(link.tls, binary.BigEndian, &received.generation)
+	}
+	if err != nil {
+		return hello{}, fmt.Errorf("read hello: %w", err)
+	}
+	link.remoteIdentity, link.remoteSession = received.identity, received.session
+	return received, nil
 }
 
 func (h hello) encodeFrame() []byte {
-	body := codec.AppendPrefixed(binary.BigEndian.AppendUint64(nil, h.generation), []byte(h.address))
+	body := binary.BigEndian.AppendUint64(slices.Concat(h.identity.HomeID[:], h.identity.Token[:]), h.session)
+	body = codec.AppendPrefixed(body, []byte(h.address))
 	return append(appendFrameHeader(nil, frameHello, len(body)), body...)
 }
 
@@ -172,6 +177,9 @@ func readHello(source io.Reader) (hello, error) {
 		return hello{}, err
 	}
 	reader := codec.NewReader(body)
-	received := hello{generation: reader.ReadUint64(), address: string(reader.ReadPrefixed(genesis.MaxAddressLength))}
+	var received hello
+	reader.ReadInto(received.identity.HomeID[:])
+	reader.ReadInto(received.identity.Token[:])
+	received.session, received.address = reader.ReadUint64(), string(reader.ReadPrefixed(genesis.MaxAddressLength))
 	return received, reader.Finish()
 }

@@ -8,7 +8,8 @@
 //  1. preamble.go, acceptor.go: a cleartext preamble names the chain and the
 //     dialer, so that a refusal costs no TLS handshake.
 //  2. handshake.go: TLS proves both keys, and one end of the pair decides
-//     whether the connection replaces the current one.
+//     whether the connection replaces the current one. A second process with
+//     a validator's key gets the slot of an observer instead (standby.go).
 //  3. outbox.go: Send queues a message, and Flush encrypts and writes without blocking.
 //  4. reader.go, inbox.go: one goroutine per connection reads within the
 //     peer's budget, and Receive takes the messages of all peers in turn.
@@ -101,7 +102,7 @@ type Mesh struct {
 	session   uint64
 	versions  versionRange
 	tlsConfig *tls.Config
-	// peers holds the validators and then the observer slots. It never changes.
+	// peers holds the validators, the observer slots, and then one standby slot per validator. It never changes.
 	peers []*peer
 
 	outbox        *outbox
@@ -120,6 +121,7 @@ type Mesh struct {
 
 	// mutex guards the fields below and those of peerState.
 	mutex         sync.Mutex
+	identity      transport.Identity
 	generation    uint64
 	nextRotation  time.Duration
 	lastRotation  time.Duration
@@ -131,6 +133,8 @@ type Mesh struct {
 	leaseQueue   leaseQueue
 	pacingState
 }
+
+var _ transport.Connections = (*Mesh)(nil)
 
 // New returns a Mesh that does nothing until Start.
 func New(config Config) (*Mesh, error) { return newMesh(config, supportedVersions) }
@@ -167,8 +171,9 @@ func newMesh(config Config, versions versionRange) (*Mesh, error) {
 	peerCount := validators.Len()
 	if index, found := validators.FindIndex(config.Key.GetPublicKey()); found {
 		m.selfIndex = uint16(index)
-		peerCount += config.MaxObservers
+		peerCount += config.MaxObservers + validators.Len()
 	} else {
+		m.config.MaxObservers = 0
 		// These intervals grow with the number of connections.
 		observerTiming := getDefaultTiming(observerConnectionCount)
 		m.timing.probeInterval, m.timing.urgentProbeInterval = observerTiming.probeInterval, observerTiming.urgentProbeInterval
@@ -232,21 +237,13 @@ func (m *Mesh) Flush() { m.outbox.flushConnections() }
 
 // IsConnected reports whether a connection to peer exists and its path is not stalled.
 func (m *Mesh) IsConnected(id transport.PeerID) bool {
-	target := m.findPeer(id)
-	if target == nil {
-		return false
-	}
-	link := target.connection.Load()
+	link := m.findConnection(id)
 	return link != nil && link.getPathState() == pathLive
 }
 
 // GetUnsentBytes returns the bytes for peer in the send queues and in the kernel's send buffer.
 func (m *Mesh) GetUnsentBytes(id transport.PeerID) int {
-	target := m.findPeer(id)
-	if target == nil {
-		return 0
-	}
-	link := target.connection.Load()
+	link := m.findConnection(id)
 	if link == nil {
 		return 0
 	}
@@ -328,6 +325,14 @@ func (m *Mesh) findPeer(id transport.PeerID) *peer {
 		return nil
 	}
 	return m.peers[id]
+}
+
+// findConnection returns nil if id has none.
+func (m *Mesh) findConnection(id transport.PeerID) *connection {
+	if target := m.findPeer(id); target != nil {
+		return target.connection.Load()
+	}
+	return nil
 }
 
 func (m *Mesh) isObserver() bool { return m.selfIndex == observerIndex }

@@ -48,7 +48,9 @@ func (m *Mesh) findObserverSlot(key chain.PublicKey, session uint64, source neti
 	return findExcessSlot(slices.DeleteFunc(slices.Clone(slots), func(slot *peer) bool { return now < slot.leaseEnd }), source)
 }
 
-func (m *Mesh) getObserverSlots() []*peer { return m.peers[m.config.Network.Validators.Len():] }
+func (m *Mesh) getObserverSlots() []*peer {
+	return m.peers[m.config.Network.Validators.Len():][:m.config.MaxObservers]
+}
 
 // isFree reports whether the observer slot has neither a connection nor a penalty.
 func (p *peer) isFree(now time.Duration) bool {

@@ -340,6 +340,9 @@ func (o *outbox) appendLiveFrames(batch []byte, link *connection) []byte {
 				batch = appendFrameHeader(batch, kind, 0)
 			}
 		}
+		if link.pendingControls&(1<<frameRole) != 0 {
+			batch = appendFrameHeader(batch, frameRole, int(link.sentRole.Load()))
+		}
 		link.pendingControls = 0
 	}
 	for live.messages.length > 0 && len(batch)+frameHeaderSize < maxBatchSize && !link.isBulkDue() {

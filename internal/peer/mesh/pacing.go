@@ -74,9 +74,10 @@ type handshakeQueues struct {
 func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 	queues := handshakeQueues{dialBudget: maxOutboundHandshakes, nextTime: now + m.timing.maxSleep}
 	// A random start spreads the first dials of many nodes, and selects an observer's validators.
-	start := m.dialRandom.IntN(len(m.peers))
-	for offset := range m.peers {
-		target := m.peers[(start+offset)%len(m.peers)]
+	validators := m.peers[:m.config.Network.Validators.Len()]
+	start := m.dialRandom.IntN(len(validators))
+	for offset := range validators {
+		target := validators[(start+offset)%len(validators)]
 		if target.isDialing && now < target.handshakeSlotExpiry {
 			queues.dialBudget--
 			queues.nextTime = min(queues.nextTime, target.handshakeSlotExpiry)
@@ -89,7 +90,7 @@ func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 		}
 		link := target.connection.Load()
 		needsDial := link == nil || link.getPathState() == pathDead
-		if !target.isValidator || uint16(target.id) == m.selfIndex || target.isBlocked || target.isDisabled || target.isDialing || !needsDial {
+		if uint16(target.id) == m.selfIndex || target.isBlocked || target.isDisabled || target.isDialing || !needsDial {
 			continue
 		}
 		switch dueTime := m.getDialTime(target); {
@@ -189,7 +190,7 @@ func takeCandidate(candidates *[]candidate) *peer {
 func (m *Mesh) recordConnection(target *peer, now time.Duration) {
 	if target.isUnreachable {
 		target.isUnreachable = false
-		m.retryCredit = min(m.retryCredit+retriesPerRecovery, len(m.peers))
+		m.retryCredit = min(m.retryCredit+retriesPerRecovery, m.config.Network.Validators.Len()+m.config.MaxObservers)
 		m.retryCreditExpiry = now + m.timing.retryCreditTime
 		sendSignal(m.maintenanceSignal)
 	}

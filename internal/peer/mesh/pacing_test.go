@@ -169,13 +169,13 @@ func TestProbesHaveOneRateAndReachEveryPeer(t *testing.T) {
 	const duration = 4*time.Minute + 15*time.Second
 	for _, isUrgent := range []bool{false, true} {
 		mesh := newPacedMesh(t, isUrgent)
-		for _, target := range mesh.peers[1:] {
+		for _, target := range mesh.peers[1:pacedValidatorCount] {
 			mesh.connectPeer(target)
 		}
 		probed := map[*peer]bool{}
 		for end := mesh.now + duration; mesh.now < end; {
 			mesh.now = max(mesh.probeConnections(mesh.now, false), mesh.now+mesh.timing.minSleep)
-			for _, target := range mesh.peers[1:] {
+			for _, target := range mesh.peers[1:pacedValidatorCount] {
 				if link := target.connection.Load(); link.probeSent != 0 {
 					probed[target] = true
 					link.lastReceived.Store(int64(mesh.now))
@@ -231,7 +231,7 @@ func TestRepeatedInboundHandshakesDoNotStarveAnotherPeer(t *testing.T) {
 	mesh := newPacedMesh(t, false)
 	mesh.networkDelay = maxNetworkDelay
 	hostilePeers, honestPeer := mesh.peers[1:100], mesh.peers[100]
-	for _, target := range mesh.peers[1:] {
+	for _, target := range mesh.peers[1:pacedValidatorCount] {
 		mesh.connectPeer(target)
 	}
 	start := mesh.now + time.Minute
@@ -279,13 +279,13 @@ func TestSilentValidatorsWithSlowProbesDoNotSetTheNetworkDelay(t *testing.T) {
 	t.Parallel()
 	const hostileCount, step = 40, 100 * time.Millisecond
 	mesh := newPacedMesh(t, false)
-	for _, target := range mesh.peers[1:] {
+	for _, target := range mesh.peers[1:pacedValidatorCount] {
 		mesh.connectPeer(target)
 	}
 	var congestedTime time.Duration
 	for ; mesh.now < 10*time.Minute; mesh.now += step {
 		mesh.probeConnections(mesh.now, false)
-		for index, target := range mesh.peers[1:] {
+		for index, target := range mesh.peers[1:pacedValidatorCount] {
 			link, roundTrip := target.connection.Load(), time.Millisecond
 			if index < hostileCount {
 				roundTrip = maxNetworkDelay

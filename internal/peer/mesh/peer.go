@@ -1,8 +1,10 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -28,7 +30,7 @@ var (
 	errLocalRefusal = errors.New("this node banned, penalized or disabled the peer during the dial")
 )
 
-// peer is a validator or an observer slot. Its budget outlives its connections.
+// peer is a validator, an observer slot or a standby slot. Its budget outlives its connections.
 type peer struct {
 	id          transport.PeerID
 	isValidator bool
@@ -54,6 +56,8 @@ type peer struct {
 type peerState struct {
 	key     chain.PublicKey
 	address Address
+	// leaseHolder is the process that the validator's signing lease names.
+	leaseHolder transport.Identity
 	// source is the IP address of the last connection.
 	source netip.Addr
 	// session identifies the observer's process. Its key has held the slot since assignedAt.
@@ -96,7 +100,8 @@ type peerState struct {
 func (m *Mesh) newPeer(id transport.PeerID) *peer {
 	validators := m.config.Network.Validators
 	created := &peer{id: id, isValidator: int(id) < validators.Len(), isLocalArbiter: true, jitter: rand.Float64()}
-	created.budget = newPeerBudget(validators.Len(), created.isValidator, m.sharedBudgets)
+	isStandbySlot := int(id) >= validators.Len()+m.config.MaxObservers
+	created.budget = newPeerBudget(validators.Len(), created.isValidator || isStandbySlot, m.sharedBudgets)
 	if created.isValidator {
 		created.key, created.address = validators.Keys[id], m.config.Addresses[id]
 		created.isLocalArbiter = !m.isObserver() && isArbiter(m.selfIndex, uint16(id))
@@ -120,6 +125,13 @@ type connection struct {
 	isOutbound bool
 	// version is the negotiated version of the peer protocol.
 	version uint8
+	// The hellos have named localIdentity, remoteIdentity and remoteSession.
+	localIdentity, remoteIdentity transport.Identity
+	remoteSession                 uint64
+	// standbyOf is the validator whose key the other end holds, if it has not got that validator's slot.
+	standbyOf *peer
+	// sentRole and receivedRole hold the roleFlags of the last frameRole in each direction.
+	sentRole, receivedRole atomic.Uint32
 	// cancel closes the socket and records the cause.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -175,8 +187,8 @@ func (c *connection) abortConnection(cause error) {
 //  1. The arbiter drops a connection that it dialed if it has one by then. It
 //     always takes one that the peer dialed, because the peer had none, so a
 //     restarted peer replaces its stale connection at once.
-//  2. It numbers each connection that it takes and sends that generation in its hello.
-//  3. The other end takes a connection only after that hello, and only if it
+//  2. It numbers each connection that it takes and sends that generation after its hello.
+//  3. The other end takes a connection only after that number, and only if it
 //     does not hold a later generation. A restarted arbiter starts from a random number.
 func (m *Mesh) installConnection(target *peer, link *connection, received hello) error {
 	now := m.getTime()
@@ -187,14 +199,17 @@ func (m *Mesh) installConnection(target *peer, link *connection, received hello)
 		}
 		return reason
 	}
+	if link.localIdentity != m.identity {
+		return errIdentityChanged
+	}
 	current := target.connection.Load()
-	if target.isLocalArbiter {
-		if current != nil && link.isOutbound {
+	if cmp.Or(link.standbyOf, target).isLocalArbiter {
+		if current != nil && link.isOutbound && current.remoteIdentity == link.remoteIdentity {
 			return errRedundant
 		}
 		m.generation++
 		received.generation = m.generation
-		if err := m.writeHello(link, m.generation); err != nil {
+		if _, err := link.tls.Write(binary.BigEndian.AppendUint64(nil, m.generation)); err != nil {
 			return err
 		}
 	} else if current != nil && current.generation-received.generation < generationWindow {
@@ -217,6 +232,10 @@ func (m *Mesh) installConnection(target *peer, link *connection, received hello)
 		target.dialError = nil
 	}
 	m.learnAddress(target, link, received.address)
+	if link.standbyOf != nil {
+		m.sendRole(link, roleIsStandby)
+		sendSignal(m.maintenanceSignal)
+	}
 	m.outbox.enqueueControl(link, 0)
 	m.Live.pushNotification(target.id)
 	m.config.Logger.Debug("peer connected", "peer", target.id, "outbound", link.isOutbound)

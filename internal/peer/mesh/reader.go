@@ -98,6 +98,9 @@ func (r *frameReader) readFrame() error {
 		return r.readBulkChunk()
 	case kind == frameBulkChunk && size == 0 && r.bulk.missingBytes != 0:
 		return r.readBulkChunk()
+	case kind == frameRole && roleFlags(size) < roleFlagsEnd:
+		r.mesh.handleRole(r.link, roleFlags(size))
+		return r.link.peer.budget.chargeFrame(r.link, now, frameHeaderSize)
 	case (kind == framePing || kind == framePong) && size == 0:
 		if kind == framePing {
 			r.mesh.outbox.enqueueControl(r.link, framePong)

@@ -34,7 +34,9 @@ type PeerStats struct {
 	ID          transport.PeerID
 	Key         chain.PublicKey
 	IsValidator bool
-	Address     string
+	// IsStandby is true for a second process with a validator's key.
+	IsStandby bool
+	Address   string
 
 	IsConnected, IsOutbound bool
 	// ProtocolVersion is that of the connection, or 0.
@@ -109,7 +111,7 @@ func (m *Mesh) ListPeers() []PeerStats {
 			isProbeOverdue := link.probeSent > time.Duration(link.lastReceived.Load()) && now-link.probeSent > m.timing.unresponsiveAfter
 			isPathStalled := link.getPathState() != pathLive
 			stats.IsConnected, stats.IsOutbound, stats.IsResponsive = true, link.isOutbound, !isProbeOverdue && !isPathStalled
-			stats.ProtocolVersion = int(link.version)
+			stats.ProtocolVersion, stats.IsStandby = int(link.version), link.standbyOf != nil
 			stats.SendQueueBytes = m.GetQueuedBytes(source.id, transport.LaneLive) + m.GetQueuedBytes(source.id, transport.LaneBulk)
 		}
 		listed = append(listed, stats)

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -9,11 +10,9 @@ import (
 const (
 	// ProtocolVersion is the highest version of the peer protocol that this build speaks.
 	// A connection uses the highest version that both ends speak.
-	ProtocolVersion = 7
+	ProtocolVersion = 8
 	// minProtocolVersion is the lowest one.
-	minProtocolVersion = 4
-	// lastSingleVersion is the last version whose refusals name no range.
-	lastSingleVersion = 3
+	minProtocolVersion = 8
 )
 
 // versionRange is an inclusive range of versions of the peer protocol.
@@ -48,15 +47,36 @@ func encodeRefusal(reason refusal, versions versionRange) []byte {
 	return []byte{byte(reason)}
 }
 
+// versionError is a refusalVersion with the versions that the peer speaks.
+type versionError struct{ peerVersions versionRange }
+
+func (e versionError) Error() string {
+	return fmt.Sprintf("%s: the peer speaks %s", refusalVersion, e.peerVersions)
+}
+
+func (versionError) Unwrap() error { return refusalVersion }
+
 // decodeRefusal returns an error that wraps the refusal at the start of encoded.
 func decodeRefusal(encoded []byte) error {
-	reason := refusal(encoded[0])
-	if reason != refusalVersion {
+	if reason := refusal(encoded[0]); reason != refusalVersion || len(encoded) < 3 {
 		return reason
 	}
-	versions := versionRange{lastSingleVersion, lastSingleVersion}
-	if len(encoded) >= 3 {
-		versions = versionRange{encoded[1], encoded[2]}
+	return versionError{versionRange{encoded[1], encoded[2]}}
+}
+
+// WeighIncompatiblePeers returns the weights of the unconnected validators that have refused the last dial because
+// they speak only older or only newer versions. Refusals are not authenticated, so this is for diagnostics only.
+func (m *Mesh) WeighIncompatiblePeers() (olderWeight, newerWeight chain.Weight) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index, weight := range m.config.Network.Validators.Weights {
+		switch mismatch, found := errors.AsType[versionError](m.peers[index].dialError); {
+		case !found || m.peers[index].connection.Load() != nil:
+		case mismatch.peerVersions.highest < m.versions.lowest:
+			olderWeight += weight
+		default:
+			newerWeight += weight
+		}
 	}
-	return fmt.Errorf("%w: the peer speaks %s", reason, versions)
+	return olderWeight, newerWeight
 }

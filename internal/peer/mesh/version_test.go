@@ -42,7 +42,21 @@ func TestMismatchNamesBothVersions(t *testing.T) {
 	if !strings.HasSuffix(err.Error(), expected) {
 		t.Errorf("error is %q, expected it to end in %q", err, expected)
 	}
-	if err := decodeRefusal([]byte{byte(refusalVersion)}); !strings.HasSuffix(err.Error(), "version 3") {
-		t.Errorf("a refusal without a range gives %q, expected version 3", err)
+	testutil.WaitUntil(t, testTimeout, "each end has weighed the other", func() bool {
+		_, newerWeight := meshes[0].WeighIncompatiblePeers()
+		olderWeight, _ := meshes[1].WeighIncompatiblePeers()
+		return newerWeight == 1 && olderWeight == 1
+	})
+}
+
+func TestPeersOfEarlierReleasesAreRefused(t *testing.T) {
+	t.Parallel()
+	meshes := startWithVersions(t, supportedVersions, versionRange{4, 7})
+	testutil.WaitUntil(t, testTimeout, "the earlier release is weighed", func() bool {
+		olderWeight, _ := meshes[0].WeighIncompatiblePeers()
+		return olderWeight == 1
+	})
+	if meshes[0].IsConnected(1) {
+		t.Error("a peer that speaks versions 4 to 7 is connected")
 	}
 }
