@@ -183,7 +183,7 @@ func (a chargedApplication) PrecheckPayload(encoded []byte) (application.Payload
 
 // chargeSpeculation charges the rest of the cost of a received block.
 func (a chargedApplication) chargeSpeculation(block *chain.Block) {
-	if block.Rules >= chain.RulesVersion1 && transport.PeerID(block.Proposer) != a.node.id && !a.IsSpeculated(block.ID) {
+	if block.Rules >= chain.RulesVersion1 && transport.PeerID(block.Proposer) != a.node.key && !a.IsSpeculated(block.ID) {
 		cost := scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, int(block.PayloadSize))
 		a.node.chargeCPU(cost * (100 - precheckPercent) / 100)
 	}

@@ -59,6 +59,16 @@ const (
 	FaultRestoreDisk FaultKind = "restore_disk"
 )
 
+// These faults start the machines of Scenario.AddSecondHome, beside their originals.
+const (
+	// FaultRunStandby starts a new home, which keeps running after the fault.
+	FaultRunStandby FaultKind = "run_standby"
+	// FaultRunCopy runs a copy of the original's files until the fault ends.
+	FaultRunCopy FaultKind = "run_copy"
+	// FaultRunImage runs an image of the original's disk until the fault ends.
+	FaultRunImage FaultKind = "run_image"
+)
+
 // Fault is active from Start for Duration. It is extended until it has taken
 // effect: a message was intercepted, or a running process was stopped.
 type Fault struct {
@@ -162,6 +172,8 @@ func (f *activeFault) applyFault() bool {
 		f.applyResets()
 	case FaultDelay:
 		f.applyDelay()
+	case FaultRunStandby, FaultRunCopy, FaultRunImage:
+		f.applySecondHomeFault()
 	default:
 		// A process fault needs running targets, and one disk fault at a time.
 		if slices.ContainsFunc(f.targets, func(target *node) bool {

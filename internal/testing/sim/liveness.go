@@ -218,11 +218,14 @@ func (r *run) findObstacle() string {
 	if r.heal.targetHeight == 0 {
 		r.heal.targetHeight = r.finalHeight
 	}
+	votesInLastEra := func(home *node) bool {
+		return home.isRunning() && home.state == replica.StateVoting && home.lastPublished.era >= lastEra
+	}
 	var equivocators []chain.ValidatorIndex
 	var survivors []*node
 	for _, subject := range r.nodes {
 		// A node whose own threshold the attackers reach may halt.
-		if subject.isHonest() && subject.state != replica.StateHalted {
+		if subject.isHonest() && (subject.isRunning() || subject.spec.SecondHomeOf == nil) && subject.state != replica.StateHalted {
 			survivors, equivocators = append(survivors, subject), append(equivocators, subject.evidence...)
 		}
 	}
@@ -231,7 +234,7 @@ func (r *run) findObstacle() string {
 		switch {
 		case subject.heights[chain.NetworkThreshold] < r.heal.targetHeight:
 			return fmt.Sprintf("node %d has not reached height %d", subject.id, r.heal.targetHeight)
-		case subject.isValidator() && (subject.state != replica.StateVoting || subject.lastPublished.era < lastEra):
+		case subject.isValidator() && !slices.ContainsFunc(subject.listHomes(), votesInLastEra):
 			return fmt.Sprintf("validator %d does not vote", subject.id)
 		case subject.spec.IsArchive && subject.store.GetEarliestHeight() > 1 && slices.ContainsFunc(survivors, (*node).servesAllBlocks):
 			return fmt.Sprintf("archive %d lacks the blocks below height %d", subject.id, subject.store.GetEarliestHeight())

@@ -25,8 +25,11 @@ type link struct {
 	connectionID uint32
 	// cutCount and dropCount are the active faults on outgoing messages. A cut
 	// holds them until it ends or the connection times out; a drop discards them.
-	cutCount, dropCount   uint8
-	hasIntercepted        bool
+	cutCount, dropCount uint8
+	hasIntercepted      bool
+	// identity is that of the remote process. isStandby is set if this end has not given it the validator connection.
+	identity              transport.Identity
+	isStandby             bool
 	isBlocked, isDialing  bool
 	refusedUntil, cutTime time.Duration
 	// readsFrom is the end of a pause in reading.
@@ -52,27 +55,23 @@ type endpoint struct{ *node }
 // Send implements transport.Transport.
 func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byte) {
 	run := e.run
-	if len(message) == 0 || len(message) > transport.MaxMessageSize || peer == e.id || int(peer) >= len(e.links) {
+	if len(message) == 0 || len(message) > transport.MaxMessageSize || peer == e.key || int(peer) >= 2*len(e.links) {
 		e.recordViolation(CheckPeerProtocol, "sent %d bytes to peer %d", len(message), peer)
 		return
 	}
 	e.inspectOutgoing(message)
-	outgoing := &e.links[peer]
-	if outgoing.connectionID == 0 || (run.dropsMessage != nil && run.dropsMessage(e.node, run.nodes[peer], message)) {
+	receiver, outgoing := e.findPeerNode(peer), e.findLink(peer)
+	if outgoing.connectionID == 0 || (run.dropsMessage != nil && run.dropsMessage(e.node, receiver, message)) {
 		return
 	}
 	traffic := &run.result.Traffic[message[0]]
 	traffic.MessageCount++
 	traffic.ByteCount += uint64(len(message))
-	e.chargeSend(peer, len(message))
+	e.chargeSend(receiver.id, len(message))
 	// Live messages wait only for live messages; bulk messages wait for both lanes.
 	start := max(e.getCompletionTime()+e.sendDelay, e.uplinkFreeAt[transport.LaneLive], e.uplinkFreeAt[lane])
 	e.uplinkFreeAt[lane] = start + time.Duration(int64(len(message)+framingBytes)*int64(time.Second)/e.spec.Bandwidth)
-	receiver := run.nodes[peer]
-	delay := e.spec.Latency + receiver.spec.Latency + run.drawDuration(run.scenario.Jitter)
-	if delays := run.scenario.SiteDelays; delays != nil {
-		delay += delays[e.spec.Site][receiver.spec.Site]
-	}
+	delay := e.getPropagationDelay(receiver) + run.drawDuration(run.scenario.Jitter)
 	if extra := e.extraDelay + receiver.extraDelay; extra > 0 {
 		delay += extra/2 + run.drawDuration(extra/2)
 		e.delayedCount++
@@ -89,11 +88,11 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	}
 }
 
-func (e endpoint) isQuorumAlone() bool { return e.run.network.Validators.IsQuorum(e.spec.Weight) }
+func (e endpoint) isQuorumAlone() bool { return e.run.network.Validators.IsQuorum(e.getWeight()) }
 
 // GetUnsentBytes implements transport.Transport. It counts the live lane only for a validator that is a quorum alone.
 func (e endpoint) GetUnsentBytes(peer transport.PeerID) (byteCount int) {
-	for _, sent := range e.links[peer].bulkMessages {
+	for _, sent := range e.findLink(peer).bulkMessages {
 		if sent.acknowledgedAt > e.run.now {
 			byteCount += sent.size
 		}
@@ -103,13 +102,13 @@ func (e endpoint) GetUnsentBytes(peer transport.PeerID) (byteCount int) {
 
 // IsConnected implements transport.Transport.
 func (e endpoint) IsConnected(peer transport.PeerID) bool {
-	return int(peer) < len(e.links) && e.links[peer].connectionID != 0
+	return e.findLink(peer).connectionID != 0
 }
 
 // PauseReading implements transport.Transport. The messages that arrive meanwhile are lost.
 func (e endpoint) PauseReading(peer transport.PeerID, duration time.Duration) {
-	e.links[peer].readsFrom = e.run.now + duration
-	if e.isHonest() && e.run.nodes[peer].isHonest() {
+	e.findLink(peer).readsFrom = e.run.now + duration
+	if e.isHonestPeer(peer) {
 		e.recordViolation(CheckHonestPeer, "paused reading from honest node %d", peer)
 	}
 }
@@ -118,11 +117,17 @@ func (e endpoint) PauseReading(peer transport.PeerID, duration time.Duration) {
 func (e endpoint) Penalize(peer transport.PeerID, cause error) {
 	e.run.result.PenaltyCount++
 	e.logger.Info("simulator: penalized peer", "peer", peer, "cause", cause)
-	if e.run.nodes[peer].isHonest() {
+	if e.isHonestPeer(peer) {
 		e.recordViolation(CheckHonestPeer, "penalized honest node %d: %v", peer, cause)
 	}
-	e.links[peer].refusedUntil = e.run.now + penaltyDuration
-	e.run.closeConnection(e.node, e.run.nodes[peer], 0)
+	if remote := e.findPeerNode(peer); remote != nil {
+		e.links[remote.id].refusedUntil = e.run.now + penaltyDuration
+		e.run.closeConnection(e.node, remote, 0)
+	}
+}
+
+func (e endpoint) isHonestPeer(peer transport.PeerID) bool {
+	return e.run.nodes[int(peer)%len(e.run.nodes)].isHonest()
 }
 
 // BanPeer implements transport.Transport.
@@ -130,8 +135,10 @@ func (e endpoint) BanPeer(peer transport.PeerID) {
 	if e.run.nodes[peer].isHonest() {
 		e.recordViolation(CheckHonestPeer, "blocked honest node %d", peer)
 	}
-	e.links[peer].isBlocked = true
-	e.run.closeConnection(e.node, e.run.nodes[peer], 0)
+	for _, home := range e.run.nodes[peer].listHomes() {
+		e.links[home.id].isBlocked = true
+		e.run.closeConnection(e.node, home, 0)
+	}
 }
 
 // deliverMessage applies the faults of the link at the time of arrival.
@@ -149,7 +156,7 @@ func (r *run) deliverMessage(delivery event) {
 		receiver.inbox = append(receiver.inbox, delivery)
 	default:
 		receiver.chargeReceipt(&delivery)
-		receiver.handleMessage(delivery.sender, delivery.message)
+		receiver.handleMessage(receiver.getPeerID(r.nodes[delivery.sender]), delivery.message)
 	}
 }
 
@@ -161,9 +168,11 @@ func (r *run) closeConnection(local, remote *node, detectionDelay time.Duration)
 	}
 	local.links[remote.id].connectionID = 0
 	r.scheduleDial(local, remote)
+	local.promoteStandbys()
 	r.scheduleAction(r.now+local.spec.Latency+remote.spec.Latency+detectionDelay, func() {
 		if remote.links[local.id].connectionID == id {
 			remote.links[local.id].connectionID = 0
+			remote.promoteStandbys()
 		}
 	})
 }
@@ -172,7 +181,7 @@ func (r *run) closeConnection(local, remote *node, detectionDelay time.Duration)
 // then. Each event that makes it possible again calls scheduleDial.
 func (r *run) scheduleDial(first, second *node) {
 	forward, backward := &first.links[second.id], &second.links[first.id]
-	if first == second || forward.isDialing || !first.isRunning() || !second.isRunning() {
+	if first.key == second.key || forward.isDialing || !first.isRunning() || !second.isRunning() {
 		return
 	}
 	forward.isDialing, backward.isDialing = true, true
@@ -185,12 +194,13 @@ func (r *run) scheduleDial(first, second *node) {
 		case forward.cutCount > 0 || backward.cutCount > 0 || forward.isBlocked || backward.isBlocked:
 		case r.now < max(forward.refusedUntil, backward.refusedUntil):
 			r.scheduleDial(first, second)
+		case (!first.isValidator() && !first.acceptsProcess(second)) || (!second.isValidator() && !second.acceptsProcess(first)):
 		default:
 			r.lastConnectionID++
-			forward.connectionID, backward.connectionID = r.lastConnectionID, r.lastConnectionID
-			forward.lastArrivals, backward.lastArrivals = [2]time.Duration{}, [2]time.Duration{}
-			first.handleConnected(second.id)
-			second.handleConnected(first.id)
+			first.installConnection(second, r.lastConnectionID)
+			second.installConnection(first, r.lastConnectionID)
+			first.handleConnected(first.getPeerID(second))
+			second.handleConnected(second.getPeerID(first))
 		}
 	})
 }
@@ -229,11 +239,14 @@ func (r *run) restoreLink(sender, receiver *node) {
 func (r *run) canHearQuorum(target *node) bool {
 	isReached := make([]bool, len(r.nodes))
 	isReached[target.id] = true
-	weight := target.spec.Weight
+	weight, isCounted := target.getWeight(), map[transport.PeerID]bool{target.key: true}
 	for queue := []*node{target}; len(queue) > 0 && !r.network.Validators.IsQuorum(weight); queue = slices.Delete(queue, 0, 1) {
 		for index, sender := range r.nodes {
 			if !isReached[index] && sender.isRunning() && sender.pauseCount == 0 && sender.links[queue[0].id].isOpen() {
-				isReached[index], weight, queue = true, weight+sender.spec.Weight, append(queue, sender)
+				isReached[index], queue = true, append(queue, sender)
+				if !isCounted[sender.key] {
+					isCounted[sender.key], weight = true, weight+sender.getWeight()
+				}
 			}
 		}
 	}

@@ -37,17 +37,20 @@ const (
 
 // node is one machine. Its disk and its links outlive its process.
 type node struct {
-	run    *run
-	id     transport.PeerID
-	spec   NodeSpec
-	signer *testkit.Signer
-	logger *slog.Logger
-	disk   *memfs.FS
+	run *run
+	// id is the machine's index. key differs from it only in a second home, where it is the validator's index.
+	id, key transport.PeerID
+	spec    NodeSpec
+	signer  *testkit.Signer
+	logger  *slog.Logger
+	disk    *memfs.FS
 
 	// processor is nil if the node computes for free.
 	processor *processor
 
-	links        []link
+	// links is indexed by machine.
+	links []link
+	connectionTable
 	uplinkFreeAt [2]time.Duration
 	// sendDelay is syncDelay during a step that signed, and zero otherwise.
 	sendDelay    time.Duration
@@ -85,9 +88,10 @@ type incarnation struct {
 	processRecord
 }
 
-func (n *node) isHonest() bool    { return n.spec.NewBehavior == nil }
-func (n *node) isValidator() bool { return n.spec.Weight > 0 }
-func (n *node) isRunning() bool   { return n.incarnation != nil }
+func (n *node) isHonest() bool          { return n.spec.NewBehavior == nil }
+func (n *node) isValidator() bool       { return int(n.key) < n.run.network.Validators.Len() }
+func (n *node) getWeight() chain.Weight { return n.run.nodes[n.key].spec.Weight }
+func (n *node) isRunning() bool         { return n.incarnation != nil }
 
 // honestProcess routes messages between the replica and the catch-up server as the node does.
 type honestProcess struct {
@@ -142,7 +146,7 @@ func (n *node) openComponents() (err error) {
 	var behavior Behavior = honestBehavior{}
 	if !n.isHonest() {
 		behavior = n.spec.NewBehavior(Environment{
-			Network: network, Index: chain.ValidatorIndex(n.id), Signer: n.signer, Verifier: testkit.Verifier{}, Seed: seed, Logger: n.logger,
+			Network: network, Index: chain.ValidatorIndex(n.key), Signer: n.signer, Verifier: testkit.Verifier{}, Seed: seed, Logger: n.logger,
 			node: n,
 		})
 	}
@@ -158,7 +162,7 @@ func (n *node) openComponents() (err error) {
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n}, Reads: n.reads,
 		UplinkBytesPerSecond: int(n.spec.Bandwidth), LacksRegistration: func(transport.PeerID) bool { return false },
-		GetWallTime:     func() chain.Timestamp { return testkit.StartTime.Add(n.run.clock.now) },
+		GetWallTime:     n.getWallTime,
 		CloseConnection: n.closeConnectionTo, GetTime: n.getLocalTime, Worker: n.getWorker(), GetConnectionKey: func(transport.PeerID) []byte { return network.ChainID[:] },
 	}, 0)
 	if err != nil {
@@ -207,6 +211,7 @@ func (n *node) stopProcess(isPowerLoss bool) {
 		n.reportedHeights = chain.FinalHeights{}
 	}
 	n.incarnation, n.inbox = nil, nil
+	clear(n.leaseHolders)
 	for index, peer := range n.run.nodes {
 		n.links[index].isBlocked, n.links[index].refusedUntil = false, 0
 		n.run.closeConnection(n, peer, detectionDelay)
@@ -222,6 +227,10 @@ func (n *node) handleError(err error) {
 	}
 	n.recordViolation(CheckFatalError, "%v", err)
 	n.stopProcess(false)
+}
+
+func (n *node) getWallTime() chain.Timestamp {
+	return testkit.StartTime.Add(n.run.now + n.spec.ClockError)
 }
 
 func (n *node) getLocalTime() time.Duration { return n.run.now - n.startTime }
@@ -314,7 +323,7 @@ func (n *node) resumeProcess() {
 	n.inbox = nil
 	for _, delivery := range inbox {
 		if n.isRunning() && n.links[delivery.sender].connectionID == delivery.id {
-			n.handleMessage(delivery.sender, delivery.message)
+			n.handleMessage(n.getPeerID(n.run.nodes[delivery.sender]), delivery.message)
 		}
 	}
 	for _, peer := range n.run.nodes {

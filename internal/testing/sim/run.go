@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -44,9 +45,11 @@ type run struct {
 	options  Options
 	network  *chain.Network
 	nodes    []*node
-	random   *rand.Rand
-	logger   *slog.Logger
-	result   *Result
+	// sharedKeyNodes lists the second homes and their originals.
+	sharedKeyNodes []*node
+	random         *rand.Rand
+	logger         *slog.Logger
+	result         *Result
 
 	// safeThreshold is the lowest threshold above the attackers' weight.
 	safeThreshold chain.Percent
@@ -100,13 +103,20 @@ func newRun(scenario *Scenario, options Options) *run {
 	var hostileWeight chain.Weight
 	for index, spec := range scenario.Nodes {
 		created.nodes = append(created.nodes, &node{
-			run: created, id: transport.PeerID(index), spec: spec, signer: testkit.NewSigner(index), logger: created.logger.With("node", index),
+			run: created, id: transport.PeerID(index), key: transport.PeerID(index), spec: spec, signer: testkit.NewSigner(index), logger: created.logger.With("node", index),
 			disk: memfs.New(created.random.Uint64()), links: make([]link, len(scenario.Nodes)),
 			nodeRecord: nodeRecord{publishedUnits: map[unitPosition]chain.Hash{}},
 		})
+		if spec.SecondHomeOf != nil {
+			created.nodes[index].shareKey(created.nodes[*spec.SecondHomeOf])
+		}
 		if spec.NewBehavior != nil {
 			hostileWeight += spec.Weight
 		}
+	}
+	for _, subject := range created.nodes {
+		subject.validatorNodes = slices.Clone(created.nodes[:network.Validators.Len()])
+		subject.leaseHolders = make([]transport.Identity, network.Validators.Len())
 	}
 	created.assignProcessors()
 	created.safeThreshold = network.Validators.ToPercent(hostileWeight) + 1

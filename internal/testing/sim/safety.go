@@ -81,7 +81,7 @@ func (s observedSigner) Sign(message []byte) chain.Signature {
 	s.sendDelay = syncDelay
 	if message[0] == chain.DomainUnitSignature && s.isHonest() {
 		graph := s.replica.GetCore().GetDAG()
-		position := unitPosition{graph.Start.Era, uint32(len(graph.GetChain(chain.ValidatorIndex(s.id))))}
+		position := unitPosition{graph.Start.Era, uint32(len(graph.GetChain(chain.ValidatorIndex(s.key))))}
 		s.unpublishedUnits = append(s.unpublishedUnits, signedUnit{position, chain.Hash(message[1:])})
 	}
 	return s.signer.Sign(message)
@@ -97,7 +97,7 @@ func (n *node) inspectOutgoing(message []byte) {
 	// A node relays the shards of other leaders while a job syncs its own unit.
 	if kind == wire.KindShard && n.worker.work != nil {
 		shard, err := broadcast.DecodeShard(n.run.network, message)
-		if err == nil && shard.Key.Leader != chain.ValidatorIndex(n.id) {
+		if err == nil && shard.Key.Leader != chain.ValidatorIndex(n.key) {
 			return
 		}
 	}

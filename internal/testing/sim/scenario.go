@@ -17,7 +17,7 @@ type Scenario struct {
 	Seed       uint64
 	Parameters chain.Parameters
 	Timing     consensus.Timing
-	// Nodes lists the validators by index, and then the observers.
+	// Nodes lists the validators by index, and then the observers and the second homes.
 	Nodes []NodeSpec
 	// Jitter is the greatest random delay that is added to a message.
 	Jitter time.Duration
@@ -54,9 +54,13 @@ type Burst struct {
 
 // NodeSpec describes one node.
 type NodeSpec struct {
-	// Weight is zero for an observer.
-	Weight    chain.Weight
-	Threshold chain.Percent
+	// Weight is zero for an observer and for a second home.
+	Weight chain.Weight
+	// SecondHomeOf is nil, or the validator whose key the node shares.
+	SecondHomeOf *int
+	// ClockError is added to the node's wall clock.
+	ClockError time.Duration
+	Threshold  chain.Percent
 	// Latency is the node's share of each one-way delay, and Bandwidth its outgoing bytes per second.
 	Latency   time.Duration
 	Bandwidth int64
@@ -128,6 +132,12 @@ func (s *Scenario) String() string {
 	for index, spec := range s.Nodes {
 		fmt.Fprintf(&text, "node %d: weight %d, threshold %d, latency %s, bandwidth %d, disk cap %d, attacker %t\n",
 			index, spec.Weight, spec.Threshold, spec.Latency, spec.Bandwidth, spec.DiskCap, spec.NewBehavior != nil)
+		if spec.SecondHomeOf != nil {
+			fmt.Fprintf(&text, "  second home of validator %d\n", *spec.SecondHomeOf)
+		}
+		if spec.ClockError != 0 {
+			fmt.Fprintf(&text, "  clock error: %s\n", spec.ClockError)
+		}
 		if spec.Attack != nil {
 			fmt.Fprintf(&text, "  attack: %+v\n", *spec.Attack)
 		}
