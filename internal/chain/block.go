@@ -25,7 +25,7 @@ type Standing struct {
 	Banned bool
 	// Strikes grows with each era in which the validator missed its turns.
 	Strikes uint8
-	// Suspension is the number of eras for which the validator does not lead.
+	// Suspension is the number of periods of era_rounds blocks for which the validator does not lead.
 	Suspension uint8
 }
 
@@ -101,6 +101,11 @@ func (b *Block) Seal() *Block {
 	}
 	b.ID = HashParts(DomainBlock, b.AppendHeader(nil))
 	return b
+}
+
+// EstimateMemory returns the approximate size of the decoded block in bytes.
+func (b *Block) EstimateMemory() int {
+	return 256 + 1024*len(b.Evidence) + 3*len(b.NextStandings) + 136*len(b.LeaseRequests) + 48*len(b.NextLeases)
 }
 
 func (b *Block) hasNextLeases() bool { return b.Rules >= RulesVersion2 && b.IsLastOfEra() }

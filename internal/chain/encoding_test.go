@@ -52,6 +52,8 @@ var (
 		newFormat("certificate", sampleCheckpoint.Certificate, chain.ReadCertificate),
 		newFormat("summit-proof", newSampleSummitProof(), chain.ReadSummitProof),
 		newFormat("checkpoint", sampleCheckpoint, chain.ReadCheckpoint),
+		newFormat("block-version2", newVersion2Block(), chain.ReadBlock),
+		newFormat("lease-request", newLeaseRequest(1), chain.ReadLeaseRequest),
 	}
 )
 

@@ -22,11 +22,13 @@ func TestLastBlockOfAnEraActivatesTheNextRules(t *testing.T) {
 		"activation":    {chain.Block{NextStandings: standings, ActivatesNextRules: true}, true, chain.RulesVersion1},
 		"later era":     {chain.Block{NextStandings: standings, Rules: chain.RulesVersion1}, true, chain.RulesVersion1},
 		"inside an era": {block: chain.Block{ActivatesNextRules: true}},
-		"unknown version": {
-			block: chain.Block{NextStandings: standings, Rules: chain.LatestRulesVersion, ActivatesNextRules: true},
+		"activation of an unknown version": {
+			chain.Block{NextStandings: standings, NextLeases: make([]chain.Lease, 1), Rules: chain.LatestRulesVersion, ActivatesNextRules: true},
+			true, chain.LatestRulesVersion + 1,
 		},
+		"unknown version": {block: chain.Block{Rules: chain.LatestRulesVersion + 1}},
 	} {
-		reader := codec.NewReader(test.block.Append(nil))
+		reader := codec.NewReader(test.block.Seal().Append(nil))
 		block := chain.ReadBlock(reader, network)
 		if err := reader.Finish(); (err == nil) != test.isValid {
 			t.Errorf("%s: decoding returned %v", name, err)

@@ -40,7 +40,7 @@ func (c *Core) rankLeaders(round chain.Round) []chain.ValidatorIndex {
 			skipped = append(skipped, leader)
 		case c.isTimely(leader, bundles):
 			preferred = append(preferred, leader)
-		case c.isAbsent(leader, bundles):
+		case c.isAbsent(leader, bundles) || isAwaitingLease(leader, bundles):
 			skipped = append(skipped, leader)
 		case lateCount == maxLateSkipCount && len(preferred) == 0:
 			preferred = append(preferred, leader)
@@ -96,6 +96,11 @@ func (c *Core) isAbsent(validator chain.ValidatorIndex, bundles []*dag.Unit) boo
 	})
 }
 
+// isAwaitingLease reports whether the chain of any of bundles has a lease request of validator.
+func isAwaitingLease(validator chain.ValidatorIndex, bundles []*dag.Unit) bool {
+	return slices.ContainsFunc(bundles, func(top *dag.Unit) bool { return top.Vote.Leases.FindRequest(validator) != nil })
+}
+
 // isActive reports whether validator has a recent unit in the base panorama.
 func (c *Core) isActive(validator chain.ValidatorIndex, round chain.Round) bool {
 	var unit *dag.Unit
@@ -141,10 +146,9 @@ func (c *Core) listNewCollectors() []chain.ValidatorIndex {
 func (c *Core) listEligibleProposals(round chain.Round, collectors []chain.ValidatorIndex) (eligible []*dag.Unit) {
 	for _, proposal := range c.proposals[round] {
 		if c.graph.IsFaulty(proposal.Creator) || (!proposal.Body.HasBlock && !proposal.Vote.IsLastOfEra()) ||
-			c.exceedsPayloadLimit(proposal) {
+			c.exceedsPayloadLimit(proposal) || c.isAheadOfClock(proposal) {
 			continue
 		}
-		// Earlier releases lack the complaint limit, so it yields to their confirmations.
 		if (slices.Contains(collectors, proposal.Creator) && !c.exceedsComplaintLimit(proposal)) ||
 			c.validators.ExceedsOneThird(c.sumCitingWeight(proposal)) {
 			eligible = append(eligible, proposal)

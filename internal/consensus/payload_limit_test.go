@@ -15,7 +15,8 @@ func TestProposalWithoutABlockKeepsToThePayloadLimit(t *testing.T) {
 		graph.Network.Parameters.EraRounds = 1
 		cited := builder.AddRound(0, 0, 1, 2, 3)
 		cited[2] = builder.Add(dagtest.Draft{Creator: 2, Round: 1, Phase: chain.PhaseProposal, Cited: cited, Modify: func(unit *dag.Candidate) {
-			unit.Block.PayloadSize, unit.Block.NextStandings = payloadSize, make([]chain.Standing, 4)
+			unit.Block.PayloadSize = payloadSize
+			graph.SetEraEnd(graph.Genesis, unit.Block)
 		}})
 		proposal := builder.Add(dagtest.Draft{
 			Creator: 1, Round: 1, Phase: chain.PhaseProposal, Cited: cited, Vote: cited[2].Vote,

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 )
@@ -130,9 +132,15 @@ func (c *Core) isQuorumAligned() bool {
 	return c.validators.IsQuorum(weight)
 }
 
-// hasNothingToOrder reports whether no entry is pending and every block with content is certified.
+// hasNothingToOrder reports whether no entry is pending, every block with content is certified, and nobody waits for the era's end.
 func (c *Core) hasNothingToOrder() bool {
-	return c.contentHeight <= c.certifiedHeight && !c.config.Host.HasPending()
+	return c.contentHeight <= c.certifiedHeight && !c.config.Host.HasPending() && !c.isEraEndAwaited()
+}
+
+// isEraEndAwaited reports whether the next era brings a lease, or the rules under which transfers are ordered.
+func (c *Core) isEraEndAwaited() bool {
+	tally := cmp.Or(c.head, c.graph.Genesis).Leases
+	return c.config.Start.Rules < chain.RulesVersion2 || !tally.IsEmpty() || len(tally.SelectRequests(c.config.Host.ListLeaseRequests())) != 0
 }
 
 // countAbsentIfSoleQuorum computes pacemaker.RoundStart.AbsentCount.

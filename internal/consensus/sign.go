@@ -20,29 +20,24 @@ func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit
 	}
 	var payload []byte
 	if !parent.IsLastOfEra() {
-		payload, ok = c.takeBuiltPayload(BuildRequest{Round: round, Parent: parent, MaxBytes: c.computePayloadLimit(parent)})
-		if !ok {
-			return nil
+		start := c.config.Start
+		// An era of earlier rules only has to end, so its blocks are empty.
+		if start.Rules >= chain.RulesVersion2 {
+			payload, ok = c.takeBuiltPayload(BuildRequest{Round: round, Parent: parent, MaxBytes: c.computePayloadLimit(parent)})
+			if !ok {
+				return nil
+			}
 		}
 		if c.omitsUnits(panorama) || c.pacemaker.IsQuorumStaggered() {
 			c.blamePredecessor()
 		}
-		start := c.config.Start
 		block := &chain.Block{
 			Era: start.Era, EraID: start.ID, Height: parent.Height + 1, Parent: parent.ID, Round: round, Proposer: c.config.Self,
 			PayloadHash: chain.HashPayload(payload), PayloadSize: uint32(len(payload)), Evidence: c.selectBlockEvidence(parent),
 			Rules: start.Rules, Complaints: c.limitComplaints(parent, round, c.listComplaints(round)),
+			Time: c.chooseBlockTime(parent), LeaseRequests: parent.Leases.SelectRequests(c.config.Host.ListLeaseRequests()),
 		}
-		if start.Rules >= chain.RulesVersion2 {
-			block.Time = c.config.Host.GetWallTime()
-		}
-		if round >= c.config.Network.Parameters.EraRounds {
-			block.NextStandings = c.graph.ComputeNextStandings(parent, block)
-			if start.Rules >= chain.RulesVersion2 {
-				block.NextLeases = start.Leases
-			}
-			block.ActivatesNextRules = start.Rules < chain.LatestRulesVersion
-		}
+		c.graph.SetEraEnd(parent, block)
 		draft.Block = block.Seal()
 		draft.Header.Body.HasBlock, draft.Header.Body.Vote = true, block.ID
 	}

@@ -189,9 +189,7 @@ func (c *Core) screenUnit(screened *Screened, unit *dag.Candidate) bool {
 		screened.checks = window.Signatures.AppendSignatureChecks(screened.checks, c.validators, digest)
 	}
 	if unit.Block != nil {
-		for _, evidence := range unit.Block.Evidence {
-			screened.checks = evidence.AppendSignatureChecks(screened.checks, c.validators)
-		}
+		screened.checks = unit.Block.AppendSignatureChecks(screened.checks, c.config.Network)
 	}
 	return true
 }

@@ -68,7 +68,7 @@ func (c *Core) ReduceBundle(leader chain.ValidatorIndex, bundle *wire.Proposal) 
 	bundle.Batch, bundle.Payload = bundle.Batch[len(bundle.Batch)-1:], nil
 }
 
-// CheckBundleCost returns an error if the headers and block evidence of bundle need more signature checks than
+// CheckBundleCost returns an error if the headers and blocks of bundle need more signature checks than
 // any honest message. It needs no DAG, so it applies to a bundle that the node cannot use yet.
 func (c *Core) CheckBundleCost(bundle *wire.Proposal) error {
 	checkCount, maxCost := 0, c.config.Peers.Work.GetMaxCost()
@@ -78,7 +78,7 @@ func (c *Core) CheckBundleCost(bundle *wire.Proposal) error {
 		}
 		checkCount++
 		if item.Unit.Block != nil {
-			checkCount += checksPerEvidence * len(item.Unit.Block.Evidence)
+			checkCount += checksPerEvidence*len(item.Unit.Block.Evidence) + len(item.Unit.Block.LeaseRequests)
 		}
 	}
 	if checkCount > maxCost {

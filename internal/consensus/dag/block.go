@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/leases"
 )
 
 // Block is a node of the era's block tree.
@@ -15,13 +16,20 @@ type Block struct {
 	// Parent and Header are nil in the era's genesis block.
 	Parent *Block
 	Header *chain.Block
+	// Time is that of Header, or of the last era's last block.
+	Time chain.Timestamp
+	// Leases has the requests of this block and its ancestors in the era.
+	Leases *leases.Tally
 
 	// jump is a skew-binary ancestor pointer, which makes GetAncestor logarithmic.
 	jump *Block
 }
 
 func newBlock(header *chain.Block, parent *Block, index int) *Block {
-	block := &Block{ID: header.ID, Index: index, Height: header.Height, Parent: parent, Header: header, jump: parent}
+	block := &Block{
+		ID: header.ID, Index: index, Height: header.Height, Parent: parent, Header: header, jump: parent,
+		Time: header.Time, Leases: parent.Leases.AddRequests(header.LeaseRequests),
+	}
 	if parent.Height-parent.jump.Height == parent.jump.Height-parent.jump.jump.Height {
 		block.jump = parent.jump.jump
 	}
@@ -64,16 +72,6 @@ func (b *Block) ListAbove(height chain.Height) []*Block {
 	}
 	slices.Reverse(blocks)
 	return blocks
-}
-
-// ComputeNextStandings returns the standings that header must carry as the
-// era's last block on top of parent.
-func (d *DAG) ComputeNextStandings(parent *Block, header *chain.Block) []chain.Standing {
-	var headers []*chain.Block
-	for _, block := range parent.ListAbove(0) {
-		headers = append(headers, block.Header)
-	}
-	return d.schedule.ComputeNextStandings(append(headers, header))
 }
 
 // blockSupport is the weight that votes for block or for a descendant that was already merged into it.

@@ -13,6 +13,7 @@ import (
 	"math/bits"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/leases"
 )
 
 // Unit is an accepted unit.
@@ -91,7 +92,7 @@ type DAG struct {
 // New returns the empty DAG of the era that begins at start.
 func New(network *chain.Network, start *chain.EraStart, schedule LeaderSchedule) *DAG {
 	count := network.Validators.Len()
-	genesis := &Block{ID: start.Commit.BlockID, Height: start.Commit.Height}
+	genesis := &Block{ID: start.Commit.BlockID, Height: start.Commit.Height, Time: start.Commit.Time, Leases: leases.NewTally(network, start)}
 	genesis.jump = genesis
 	graph := &DAG{
 		Network: network, Validators: network.Validators, Start: start, Genesis: genesis, schedule: schedule,

@@ -24,7 +24,7 @@ type Candidate struct {
 func (c *Candidate) GetSharedSize() int {
 	size := 256 + 4*len(c.Citations.Entries) + 34*len(c.Citations.IDs) + len(c.Attestation)
 	if c.Block != nil {
-		size += 256 + len(c.Block.Evidence)*1024 + len(c.Block.NextStandings)*3
+		size += c.Block.EstimateMemory()
 	}
 	return size
 }
@@ -230,14 +230,13 @@ func (d *DAG) checkBlock(block *chain.Block, body *chain.HeaderBody, panorama *P
 			return newRuleError("V0", "block has evidence against validator %d, which the proposal does not mark faulty", evidence.GetValidator())
 		}
 	}
-	var expected []chain.Standing
-	if block.Round >= d.Network.Parameters.EraRounds {
-		expected = d.ComputeNextStandings(parent, block)
+	if block.Time < parent.Time {
+		return newRuleError("V0", "block has the time %d, expected at least its parent's %d", block.Time, parent.Time)
 	}
-	if !slices.Equal(block.NextStandings, expected) {
-		return newRuleError("V0", "block of round %d has wrong standings for the next era", block.Round)
+	if err := parent.Leases.CheckRequests(block.LeaseRequests); err != nil {
+		return newRuleError("V0", "%v", err)
 	}
-	return nil
+	return d.checkEraEnd(parent, block)
 }
 
 // checkCreator checks the rules that tie a unit to its creator's chain.

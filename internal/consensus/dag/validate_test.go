@@ -190,7 +190,7 @@ func TestRuleV3NoBlockExtendsTheLastOfTheEra(t *testing.T) {
 	b.Graph.Network.Parameters.EraRounds = 1
 	first := b.AddRound(0, 0, 1)
 	requireRuleViolation(t, b, "V0", "last block without standings", b.Build(draft{Creator: 1, Round: 1, Phase: proposal, Cited: first}))
-	endEra := func(c *dag.Candidate) { c.Block.NextStandings = make([]chain.Standing, 2) }
+	endEra := func(c *dag.Candidate) { b.Graph.SetEraEnd(b.Graph.Genesis, c.Block) }
 	last := b.Add(draft{Creator: 1, Round: 1, Phase: proposal, Cited: first, Modify: endEra})
 	cited := units{b.Add(draft{Round: 1, Phase: confirmation, Cited: units{first[0], last}, Vote: last.Vote}), last}
 	requireRuleViolation(t, b, "V3", "block after the last", b.Build(draft{Creator: 1, Round: 2, Phase: proposal, Cited: cited, Modify: endEra}))
@@ -302,5 +302,35 @@ func TestWindowCertificateIsSentOncePerWindow(t *testing.T) {
 	}
 	if expected := []uint32{3, 6, 9}; !slices.Equal(sentSequences, expected) {
 		t.Fatalf("certificates were sent with sequences %v, expected %v", sentSequences, expected)
+	}
+}
+
+func TestRuleV0BlockTimeAndLeases(t *testing.T) {
+	b := dagtest.NewBuilder(t, 9, 1)
+	b.Graph.Network.Parameters.EraRounds = 2
+	request := &chain.LeaseRequest{Validator: 0, Home: chain.HomeID{1}, MaxRules: chain.LatestRulesVersion}
+	first := b.AddRound(0, 0, 1)
+	parent := b.Add(draft{Creator: 1, Round: 1, Phase: proposal, Cited: first, Modify: func(c *dag.Candidate) {
+		c.Block.Time, c.Block.LeaseRequests = 1000, []*chain.LeaseRequest{request}
+	}})
+	cited := units{b.Add(draft{Round: 1, Phase: confirmation, Cited: units{first[0], parent}, Vote: parent.Vote}), parent}
+	buildLast := func(modify func(*chain.Block)) draft {
+		return draft{Creator: 1, Round: 2, Phase: proposal, Cited: cited, Modify: func(c *dag.Candidate) {
+			c.Block.Time = 1000
+			b.Graph.SetEraEnd(parent.Vote, c.Block)
+			modify(c.Block)
+		}}
+	}
+	for name, modify := range map[string]func(*chain.Block){
+		"time before the parent's": func(block *chain.Block) { block.Time = 999 },
+		"repeated request":         func(block *chain.Block) { block.LeaseRequests = []*chain.LeaseRequest{request} },
+		"omitted grant":            func(block *chain.Block) { block.NextLeases[0] = chain.Lease{} },
+		"invented grant":           func(block *chain.Block) { block.NextLeases[1] = block.NextLeases[0] },
+		"unsupported activation":   func(block *chain.Block) { block.ActivatesNextRules = true },
+	} {
+		requireRuleViolation(t, b, "V0", name, b.Build(buildLast(modify)))
+	}
+	if lease := b.Add(buildLast(func(*chain.Block) {})).Vote.Header.NextLeases[0]; lease.Home != request.Home || lease.FirstEra != 1 {
+		t.Errorf("lease is %+v, expected that of the request from era 1 on", lease)
 	}
 }

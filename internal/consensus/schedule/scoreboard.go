@@ -156,19 +156,31 @@ func (b *Scoreboard) addStrikes(leader chain.ValidatorIndex, count uint8) {
 	}
 }
 
+// countSuspensionPeriods returns the number of periods of a suspension that end in the era of lastBlock.
+// From rules version 2 on, a period is era_rounds blocks, so that early era ends do not shorten suspensions.
+func (s *Schedule) countSuspensionPeriods(lastBlock *chain.Block) uint8 {
+	if s.start.Rules < chain.RulesVersion2 {
+		return 1
+	}
+	length := chain.Height(s.network.Parameters.EraRounds)
+	return uint8(lastBlock.Height/length - s.start.Commit.Height/length)
+}
+
 // updateStandings judges the remaining rounds and sets the strikes and suspensions of the next era
 // in standings, which has its bans. The validators with the most strikes are suspended first.
 func (b *Scoreboard) updateStandings(standings []chain.Standing) {
-	for b.nextRound < b.blocks[len(b.blocks)-1].Round {
+	lastBlock := b.blocks[len(b.blocks)-1]
+	for b.nextRound < lastBlock.Round {
 		b.judgeNextRound()
 	}
 	validators := b.schedule.network.Validators
 	var excludedWeight chain.Weight
 	var candidates []int
+	elapsedCount := b.schedule.countSuspensionPeriods(lastBlock)
 	for index := range standings {
 		standing := &standings[index]
 		standing.Strikes = b.strikes[index]
-		standing.Suspension -= min(standing.Suspension, 1)
+		standing.Suspension -= min(standing.Suspension, elapsedCount)
 		if b.hasOffended[index] && standing.Strikes >= demotionStrikes {
 			shift := min((standing.Strikes-demotionStrikes)/strikesPerDoubling, maxSuspensionShift)
 			standing.Suspension = minSuspensionEras << shift

@@ -36,7 +36,7 @@ func (c *scoredChain) advanceEra() {
 			leaders,
 			func(leader chain.ValidatorIndex) bool { return !board.IsDemoted(leader, round) },
 		)
-		block := &chain.Block{Round: round, Proposer: leaders[rank], Evidence: c.evidence}
+		block := &chain.Block{Height: c.start.Commit.Height + chain.Height(round), Round: round, Proposer: leaders[rank], Evidence: c.evidence}
 		for age := chain.Round(1); age <= chain.MaxComplaintAge && age+1 < round; age++ {
 			leader := blocks[round-age-1].Proposer
 			if c.complains(block.Proposer, leader, blocks[round-age-2].Proposer) {
@@ -51,6 +51,7 @@ func (c *scoredChain) advanceEra() {
 	c.start = &chain.EraStart{
 		Era:       c.start.Era + 1,
 		Rules:     c.start.Rules,
+		Commit:    chain.Commit{Height: blocks[len(blocks)-1].Height},
 		Standings: schedule.ComputeNextStandings(blocks),
 	}
 }
@@ -131,5 +132,20 @@ func TestWorstLeadersAreSuspendedFirstAndAtMostAThirdWithBans(t *testing.T) {
 	}
 	if count := countExcluded(scored.start.Standings[25:]); count < 4 {
 		t.Errorf("%d of the 5 worst leaders are suspended, expected at least 4", count)
+	}
+}
+
+func TestEarlyEraEndsDoNotShortenASuspension(t *testing.T) {
+	const blocksPerEra, suspension = 16, 8
+	scored := newScoredChain(30)
+	start := scored.start
+	start.Standings[5].Suspension = suspension
+	for start.Standings[5].Suspension > 0 {
+		last := &chain.Block{Height: start.Commit.Height + blocksPerEra, Round: blocksPerEra}
+		standings := New(scored.network, start).ComputeNextStandings([]*chain.Block{last})
+		start = &chain.EraStart{Era: start.Era + 1, Rules: start.Rules, Commit: chain.Commit{Height: last.Height}, Standings: standings}
+	}
+	if expected := suspension * chain.Height(scored.network.Parameters.EraRounds); start.Commit.Height != expected {
+		t.Errorf("suspension ended at height %d, expected %d", start.Commit.Height, expected)
 	}
 }

@@ -138,6 +138,7 @@ func (s *script) signProposal(creator chain.ValidatorIndex, round chain.Round, p
 	}
 	if round >= s.network.Parameters.EraRounds {
 		block.NextStandings = schedule.New(s.network, s.start).ComputeNextStandings([]*chain.Block{block})
+		block.NextLeases = s.start.Leases
 	}
 	unit := s.signView(creator, round, chain.PhaseProposal, block.Seal().ID, s.joinViews(parents))
 	unit.Block, unit.Header.Body.HasBlock = block, true
