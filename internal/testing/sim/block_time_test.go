@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+)
+
+const day = 24 * time.Hour
+
+// timeRecord has the extremes of the final blocks' times, relative to the true time at which each became final.
+type timeRecord struct {
+	maxLead, lastLead time.Duration
+	// maxProposedLead is the greatest lead of any proposed block.
+	maxProposedLead time.Duration
+}
+
+// recordBlockTimes sets the script of s.
+func (s *Scenario) recordBlockTimes() *timeRecord {
+	record := &timeRecord{maxLead: -2 * day, maxProposedLead: -2 * day}
+	s.script = func(r *run) {
+		getLead := func(blockTime chain.Timestamp) time.Duration { return blockTime.Sub(testkit.StartTime.Add(r.now)) }
+		var height chain.Height
+		r.dropsMessage = func(_, _ *node, message []byte) bool {
+			if proposal := r.decodeProposal(message); proposal != nil && proposal.GetUnit().Block != nil {
+				record.maxProposedLead = max(record.maxProposedLead, getLead(proposal.GetUnit().Block.Time))
+			}
+			for commit, found := r.commits[height+1]; found; commit, found = r.commits[height+1] {
+				height, record.lastLead = height+1, getLead(commit.Time)
+				record.maxLead = max(record.maxLead, record.lastLead)
+			}
+			return false
+		}
+	}
+	return record
+}
+
+func TestWrongClocksNeverStopFinality(t *testing.T) {
+	t.Parallel()
+	const validatorCount = 15
+	for _, wrongCount := range []int{2, 6, validatorCount} {
+		for _, clockError := range []time.Duration{-day, day} {
+			t.Run(fmt.Sprintf("%d clocks wrong by %s", wrongCount, clockError), func(t *testing.T) {
+				scenario := newLongEraScenario(validatorCount)
+				scenario.EraChanges = 3
+				for index := range wrongCount {
+					scenario.Nodes[index].ClockError = clockError
+				}
+				record := scenario.recordBlockTimes()
+				runChecked(t, scenario)
+				if clockError > 0 && record.maxProposedLead < day/2 {
+					t.Errorf("no leader proposed a time ahead by %s", clockError)
+				}
+				if 3*wrongCount < validatorCount && (record.maxLead > consensus.MaxClockLead || record.lastLead < -5*time.Second) {
+					t.Errorf("block times lead by up to %s and at last by %s, expected them to follow the true time", record.maxLead, record.lastLead)
+				}
+			})
+		}
+	}
+}
+
+// Honest witnesses and backup proposals cite the rejected proposal, which must not make it acceptable to a late validator.
+func TestHostileLeadersCannotAdvanceTheTime(t *testing.T) {
+	t.Parallel()
+	proposedCount := 0
+	for seed := range uint64(30) {
+		scenario := NewScenario(seed, 7)
+		for index := range 2 {
+			scenario.markByzantine(index)
+			scenario.Nodes[index].ClockError = day
+		}
+		scenario.Faults = []Fault{{Kind: FaultScramble, Nodes: listIndexes(0, 7), Duration: 20 * time.Second, Period: 300 * time.Millisecond}}
+		record := scenario.recordBlockTimes()
+		requireFault(t, runChecked(t, scenario), FaultScramble)
+		if record.maxLead > consensus.MaxClockLead {
+			t.Errorf("seed %d: a final block's time leads by %s", seed, record.maxLead)
+		}
+		if record.maxProposedLead > day/2 {
+			proposedCount++
+		}
+	}
+	if proposedCount < 10 {
+		t.Errorf("hostile leaders proposed a future time in %d runs, expected at least 10", proposedCount)
+	}
+}
+
+func TestTimeCatchesUpAfterAStall(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 4)
+	scenario.Faults = []Fault{{Kind: FaultPartition, Nodes: []int{0, 1}, Start: 2 * time.Second, Duration: 2 * time.Minute}}
+	record := scenario.recordBlockTimes()
+	requireFault(t, runChecked(t, scenario), FaultPartition)
+	if record.lastLead < -2*time.Second {
+		t.Errorf("the last block's time leads by %s, expected the true time", record.lastLead)
+	}
+}

@@ -1,0 +1,19 @@
+# Leases in blocks
+
+## Problem
+
+The chain must name one process per validator and era, cheaply enough that a restart costs a few rounds and hostile requests cost little.
+
+## Decisions
+
+| question | options | choice |
+| --- | --- | --- |
+| Where is the table? | In the last block's header: 35 bytes per validator, 10.5 KB at 300. A summit proof that takes ban credit carries that header, so under attack every client would download it with each proof, about half again as much. Or derived only: then a node that restores a snapshot has no source for it. | The block carries the table after its header, and the header has its hash. Proofs carry only the header. |
+| Are outdated or repeated requests valid? | Ignoring them would let a hostile leader make everyone check 64 signatures in each block. | Invalid. One chain has at most one request per validator and era. |
+| Who spends a credit? | The first requester alone, or all of them | All requesters that have one, unless over a sixth of the weight asks or the era ends at its usual round. With the first option, 40 validators would have 120 early ends; this way they have that many only if they ask one after another. |
+| Does a requester get strikes? | Exempting it in the scoreboard lets a silent leader avoid all strikes by one request per era. | No exemption. Validators move a requester that is not on time to the end of the leaders, so it has no turn to miss. |
+| What does an idle network do while a request waits? | Idle rounds make an era without credit last 64 s. | Rounds run at full speed, so it lasts 6.4 s in a small network. The same holds for an era of earlier rules. |
+| How long is a suspension? | In eras, 16-round eras would shorten it sixteenfold. | It counts multiples of `era_rounds` in the height, which needs no new state. Credits return the same way. |
+| Who decides on an activation? | Before version 2 the proposer did, and one upgraded validator could stall a network. | It is a function of the leases: five-sixths of the unbanned weight, and at least a quorum. A block that says otherwise is invalid. |
+
+A build decodes the activation of a version that it lacks. It can therefore finish its last era, and say why it stops.
