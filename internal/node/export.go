@@ -41,12 +41,13 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 	defer opened.Close()
 	// An export deletes no block.
 	opened.Config.Storage.DiskCap = 0
-	state, err := openState(context.Background(), opened, sigverify.New())
+	logger := newLogger(os.Stderr, opened.Config.Log)
+	state, err := openStateOrPrune(context.Background(), opened, sigverify.New(), logger)
 	if err != nil {
 		return summary, err
 	}
 	defer func() { err = errors.Join(err, state.Close()) }()
-	if err := recoverFinalBlocks(state); err != nil {
+	if err := recoverFinalBlocks(state, logger); err != nil {
 		return summary, err
 	}
 	accounts, err := genesis.SummarizeAccounts(state.ledger.StreamAccounts())
@@ -69,8 +70,8 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 // recoverFinalBlocks executes the stored blocks, and then the final blocks that
 // only the write-ahead log holds after a crash. The replica is never advanced, so it signs nothing.
 // It fails if the log or the store shows a final block that the node can no longer execute.
-func recoverFinalBlocks(state *chainState) error {
-	store, err := state.openStore(state.ledger, blockstore.Config{Logger: newLogger(os.Stderr, state.home.Config.Log), PostponesUpgrade: true})
+func recoverFinalBlocks(state *chainState, logger *slog.Logger) error {
+	store, err := state.openStore(state.ledger, blockstore.Config{Logger: logger})
 	if err != nil {
 		return err
 	}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -60,27 +60,32 @@ func createUncertifiedHome(t *testing.T, snapshotCount int) *testNode {
 	return only
 }
 
+// imitateThirdRelease makes the next migration distrust the segments.
+func (n *testNode) imitateThirdRelease(t *testing.T) {
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(n.getBlockFilePath("version1-verified"), nil, 0o600),
+		os.RemoveAll(filepath.Join(n.directory, home.DataDirectory, "format-version"))))
+}
+
 func TestExportRefusesALedgerAtAnUnanchoredBlockOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	only := createUncertifiedHome(t, 3)
 	testutil.RequireNoError(t, only.exportAccounts(t))
-	testutil.RequireNoError(t, os.WriteFile(only.getBlockFilePath("version1-verifying"), nil, 0o600))
+	only.imitateThirdRelease(t)
 	for range 2 {
 		testutil.CheckErrorContains(t, only.exportAccounts(t), "no certificate proves")
 	}
 }
 
-func TestCanceledStartDoesNotFinishTheUpgrade(t *testing.T) {
+func TestCanceledStartReadsNoFileThatTheMigrationSetAside(t *testing.T) {
 	t.Parallel()
-	only := createNodes(t, 1)[0]
-	testutil.RequireNoError(t, only.exportAccounts(t))
-	testutil.RequireNoError(t, errors.Join(os.WriteFile(only.getBlockFilePath("version1-verifying"), nil, 0o600),
-		os.WriteFile(only.getBlockFilePath("0000000000000001.active"), nil, 0o600)))
+	only := createUncertifiedHome(t, 3)
+	only.imitateThirdRelease(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	testutil.RequireNoError(t, only.runNode(ctx, t.Output()))
-	if _, err := os.Stat(only.getBlockFilePath("version1-anchored")); !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("Stat of version1-anchored returned %v, expected fs.ErrNotExist", err)
+	var log strings.Builder
+	testutil.RequireNoError(t, only.runNode(ctx, &log))
+	if paths, _ := filepath.Glob(only.getBlockFilePath("*.unproven")); len(paths) != 3 || strings.Contains(log.String(), "cannot verify yet") {
+		t.Errorf("the unproven files are %v, expected 3 and no merge in the log:\n%s", paths, &log)
 	}
 }
 

@@ -20,7 +20,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
-	"github.com/bulrush-network/bulrush/internal/storage/wal"
 	"github.com/bulrush-network/bulrush/types"
 )
 
@@ -29,6 +28,8 @@ type chainState struct {
 	home     *home.Home
 	verifier chain.Verifier
 	ledger   *ledger.Ledger
+	// logConversionBytes is the free space that the write-ahead log needs when it is opened.
+	logConversionBytes int64
 	// store is nil during the replay in openStore, whose blocks are durable already.
 	store atomic.Pointer[blockstore.Store]
 }
@@ -51,37 +52,33 @@ func openState(ctx context.Context, opened *home.Home, verifier chain.Verifier) 
 	return state, nil
 }
 
-// openStateOrPrune is openState. If the conversion of the first release's ledger finds the disk full, it prunes blocks and tries again.
+// openStateOrPrune migrates the home and calls openState. If either finds the disk full, it prunes blocks and tries again.
 func openStateOrPrune(ctx context.Context, opened *home.Home, verifier chain.Verifier, logger *slog.Logger) (*chainState, error) {
-	state, err := openState(ctx, opened, verifier)
-	if !storage.IsDiskFull(err) {
+	migration := opened.NewMigration(ctx, logger)
+	migrateAndOpen := func() (*chainState, error) {
+		if err := migration.Run(); err != nil {
+			return nil, err
+		}
+		state, err := openState(ctx, opened, verifier)
+		if err == nil {
+			state.logConversionBytes = migration.MeasureLogConversion()
+		}
 		return state, err
 	}
-	ledgerDirectory := opened.GetPath(home.LedgerDirectory)
-	// The conversion keeps each old file until its replacement is durable.
-	reservedBytes := 2 * (sumFileSizes(ledgerDirectory) + sumFileSizes(opened.GetPath(home.SigningDirectory)))
-	storeConfig := blockstore.Config{
-		Logger: logger, ReservedBytes: func() int64 { return reservedBytes }, UnopenedIndexBytes: sumFileSizes(opened.GetPath(home.IndexDirectory)),
-	}
-	completeStoreConfig(&storeConfig, opened, verifier)
-	if pruneErr := blockstore.PruneWithoutState(storeConfig, ledger.FindVersion1Height(storage.OSFS{}, ledgerDirectory)); pruneErr != nil {
+	state, err := migrateAndOpen()
+	if settings := opened.Config.Storage; !storage.IsDiskFull(err) || settings.Archive {
+		return state, err
+	} else if pruneErr := migration.FreeDiskSpace(int64(settings.DiskCap), verifier); pruneErr != nil {
 		return nil, errors.Join(err, pruneErr)
 	}
-	return openState(ctx, opened, verifier)
-}
-
-func completeStoreConfig(storeConfig *blockstore.Config, opened *home.Home, verifier chain.Verifier) {
-	storeConfig.FS, storeConfig.Directory, storeConfig.Network = storage.OSFS{}, opened.GetPath(home.BlocksDirectory), opened.Network
-	storeConfig.DiskCap, storeConfig.Archive = int64(opened.Config.Storage.DiskCap), opened.Config.Storage.Archive
-	storeConfig.Verifier, storeConfig.HasFirstReleaseLog = verifier, opened.HasFirstReleaseLog()
-	if directory := opened.GetPath(home.SigningDirectory); wal.HasSingleFileVersion(storage.OSFS{}, directory) {
-		storeConfig.MigrationBytes = 2 * sumFileSizes(directory)
-	}
+	return migrateAndOpen()
 }
 
 // openStore completes storeConfig from the home and replays the stored blocks into state.
 func (s *chainState) openStore(state application.Executor, storeConfig blockstore.Config) (*blockstore.Store, error) {
-	completeStoreConfig(&storeConfig, s.home, s.verifier)
+	storeConfig.FS, storeConfig.Directory, storeConfig.Network = storage.OSFS{}, s.home.GetPath(home.BlocksDirectory), s.home.Network
+	storeConfig.DiskCap, storeConfig.Archive = int64(s.home.Config.Storage.DiskCap), s.home.Config.Storage.Archive
+	storeConfig.Verifier, storeConfig.MigrationBytes = s.verifier, s.logConversionBytes
 	store, err := executor.OpenStore(state, storeConfig)
 	if errors.Is(err, ledger.ErrCorrupt) {
 		// The operator removes the directory that the error names, and the blocks are intact.

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"errors"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/migrate"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -26,7 +28,9 @@ func TestUnanchoredBlockIsNotReportedAtALoggedFinalHeight(t *testing.T) {
 	// An earlier release logged heights without their certificates.
 	observer.finalHeights.RaiseHeight(ledgerHeight, chain.NetworkThreshold)
 	observer.syncLog()
-	testutil.RequireNoError(t, errors.Join(node.Store.ContinueFrom(node.Store.GetLastCommit()), storage.WriteFile(node.FS, "blocks/version1-verifying", nil)))
+	testutil.RequireNoError(t, errors.Join(node.Store.ContinueFrom(node.Store.GetLastCommit()), storage.WriteFile(node.FS, "blocks/version1-verified", nil)))
+	migration := migrate.Home{FS: node.FS, DataDirectory: ".", Network: node.Chain.Network, Logger: slog.New(slog.DiscardHandler), CheckCanceled: t.Context().Err}
+	testutil.RequireNoError(t, migration.Run())
 
 	observer, host := startObserver(t, node)
 	if height := host.finalHeights[chain.NetworkThreshold]; node.GetHeight() != ledgerHeight || height != ledgerHeight-1 {

@@ -1,12 +1,14 @@
 package home
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -22,43 +24,27 @@ func downgradeLog(t *testing.T, directory string) {
 	testutil.RequireNoError(t, errors.Join(storage.RemoveFiles(storage.OSFS{}, directory), os.WriteFile(path, content[:len(content)-trailerSize], 0o600)))
 }
 
-func TestCommandsPreserveTheReleaseOfTheLog(t *testing.T) {
-	useHome := func(directory string, use func(*Home) error) error {
+// Only the log shows that no later release than the first has run, so the migration must precede its change.
+func TestCommandsMigrateTheHomeBeforeTheyChangeTheLog(t *testing.T) {
+	discardState := func(directory string) error {
 		opened, err := Open(directory)
 		if err != nil {
 			return err
 		}
-		return errors.Join(use(opened), opened.Close())
+		return errors.Join(opened.DiscardSigningState(), opened.Close())
 	}
-	discardState := func(directory string) error { return useHome(directory, (*Home).DiscardSigningState) }
-	removeLog := func(directory string) error { return os.RemoveAll(filepath.Join(directory, SigningDirectory)) }
-	for name, test := range map[string]struct {
-		runCommand               func(directory string) error
-		isFirstRelease, expected bool
-	}{
-		"confirm a move, first release":    {ConfirmMove, true, true},
-		"confirm a move, later release":    {ConfirmMove, false, false},
-		"discard the state, first release": {discardState, true, true},
-		"discard the state, later release": {discardState, false, false},
-		"lose the log":                     {removeLog, false, false},
-		"lose the log, discard the state":  {func(directory string) error { return errors.Join(removeLog(directory), discardState(directory)) }, false, false},
-		"discard the state, start": {func(directory string) error {
-			return errors.Join(discardState(directory), useHome(directory, (*Home).RemoveDiscardMarker))
-		}, false, false},
-	} {
+	for name, runCommand := range map[string]func(directory string) error{"confirm a move": ConfirmMove, "discard the state": discardState} {
 		t.Run(name, func(t *testing.T) {
 			directory, _ := createHome(t, false)
-			testutil.RequireNoError(t, os.Mkdir(filepath.Join(directory, BlocksDirectory), 0o700))
-			if test.isFirstRelease {
-				downgradeLog(t, filepath.Join(directory, SigningDirectory))
-			}
-			for range 2 {
-				testutil.RequireNoError(t, errors.Join(test.runCommand(directory), useHome(directory, func(opened *Home) error {
-					if actual := opened.HasFirstReleaseLog(); actual != test.expected {
-						t.Errorf("HasFirstReleaseLog is %t, expected %t", actual, test.expected)
-					}
-					return nil
-				})))
+			network, err := genesis.Load(filepath.Join(directory, genesis.FileName))
+			testutil.RequireNoError(t, errors.Join(err, os.Mkdir(filepath.Join(directory, BlocksDirectory), 0o700)))
+			downgradeLog(t, filepath.Join(directory, SigningDirectory))
+			// The migration sets an active segment without blocks aside, unless it is one of the first release.
+			path := filepath.Join(directory, BlocksDirectory, "0000000000000001.active")
+			testutil.RequireNoError(t, os.WriteFile(path, append([]byte("BRBLK\x01"), network.ChainID[:]...), 0o600))
+			testutil.RequireNoError(t, runCommand(directory))
+			if content, err := os.ReadFile(path); !bytes.HasPrefix(content, []byte("BRBLK\x02")) {
+				t.Errorf("the active segment has content %q and error %v, expected version 2", content, err)
 			}
 		})
 	}

@@ -7,6 +7,8 @@
 //	data/signing   write-ahead log, which is the signing state
 //	data/blocks, data/ledger, data/index, data/addresses.json
 //	data/archive   marks the data of an archive
+//	data/format-version, see package migrate
+//	retired-ID     marks a home that was exported, and no longer signs for that chain id
 //	recovered      marks a home whose key may have signed elsewhere
 //	lock           held by the one process that has the home open
 package home
@@ -110,7 +112,7 @@ func (h *Home) GetPath(path string) string {
 // DiscardSigningState deletes the signing state, as a restore from a backup requires.
 // It leaves a marker, which distinguishes this from a loss.
 func (h *Home) DiscardSigningState() error {
-	if err := h.recordFirstReleaseLog(); err != nil {
+	if err := h.migrateStartedHome(); err != nil {
 		return err
 	}
 	if err := os.Mkdir(h.GetPath(SigningDirectory), 0o700); errors.Is(err, fs.ErrNotExist) {

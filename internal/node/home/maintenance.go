@@ -39,7 +39,7 @@ func ConfirmMove(directory string) error {
 		return err
 	}
 	defer opened.Close()
-	if err := opened.recordFirstReleaseLog(); err != nil {
+	if err := opened.migrateStartedHome(); err != nil {
 		return err
 	}
 	return replica.ConfirmMove(storage.OSFS{}, opened.GetPath(SigningDirectory))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/storage"
-	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
 
 // Markers are empty files that record an operator's decision.
@@ -18,8 +17,8 @@ const (
 	recoveryMarker = "recovered"
 	// discardMarker exists from DiscardSigningState until the next start.
 	discardMarker = "data/signing-discarded"
-	// firstReleaseMarker exists if a command has converted or deleted a log of the first release.
-	firstReleaseMarker = "data/first-version-log"
+	// retiredMarkerPrefix and a chain id name the marker of RetireSigning. It is outside the data directory, which an operator may remove.
+	retiredMarkerPrefix = "retired-"
 )
 
 // accountIndexDirectory has files only in an archive. It identifies those of earlier releases, which have no marker.
@@ -77,16 +76,10 @@ func (h *Home) RemoveDiscardMarker() error {
 	return errors.Join(os.Remove(h.GetPath(discardMarker)), storage.OSFS{}.SyncDirectory(h.GetPath(DataDirectory)))
 }
 
-// HasFirstReleaseLog reports whether the log has or had the format of the first release. It is false for a lost log, whose format is unknown.
-func (h *Home) HasFirstReleaseLog() bool {
-	_, err := os.Stat(h.GetPath(firstReleaseMarker))
-	return err == nil || wal.HasSingleFileVersion(storage.OSFS{}, h.GetPath(SigningDirectory))
-}
+// RetireSigning durably records that the home must never sign for its chain again.
+func (h *Home) RetireSigning() error { return h.createMarker(h.getRetiredMarker()) }
 
-// recordFirstReleaseLog preserves the result of HasFirstReleaseLog. It precedes each change of the log that does not open the block store.
-func (h *Home) recordFirstReleaseLog() error {
-	if _, err := os.Stat(h.GetPath(BlocksDirectory)); errors.Is(err, fs.ErrNotExist) || !h.HasFirstReleaseLog() {
-		return nil
-	}
-	return h.createMarker(firstReleaseMarker)
-}
+// IsRetired reports whether RetireSigning has run for the home's chain.
+func (h *Home) IsRetired() bool { return h.hasMarker(h.getRetiredMarker()) }
+
+func (h *Home) getRetiredMarker() string { return retiredMarkerPrefix + h.Network.ChainID.String() }

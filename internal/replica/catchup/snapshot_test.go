@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
-	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -116,15 +114,12 @@ func TestRestoreOverAnAdoptedBlockPenalizesNoPeer(t *testing.T) {
 	}
 	node, nodeLedger := openLedgerNode(t, network)
 	appendTransfers(t, node, nodeLedger, rand.New(rand.NewPCG(2, 0)))
-	adopted, err := node.Store.ReadRecord(1)
-	testutil.RequireNoError(t, err)
-	// The block is in a sealed segment without a certificate, and the upgrade is incomplete.
+	// A migration has found no proof of that block.
 	config := blockstore.Config{FS: memfs.New(1), Directory: blockstoretest.Directory, Network: network}
-	store, err := executor.OpenStore(nodeLedger, config)
+	files, err := blockstore.OpenFiles(config)
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, errors.Join(store.Prepend([]*blockstore.Record{adopted}), store.Close(),
-		storage.WriteFile(config.FS, blockstoretest.Directory+"/version1-verifying", nil)))
-	node.Store, err = executor.OpenStore(unsignedLedger{nodeLedger}, config)
+	testutil.RequireNoError(t, files.DistrustState(1))
+	node.Store, err = executor.OpenStore(nodeLedger, config)
 	if testutil.RequireNoError(t, err); node.Store.GetAnchoredHeight() != 0 {
 		t.Fatal("the adopted block 1 is anchored")
 	}
@@ -136,11 +131,6 @@ func TestRestoreOverAnAdoptedBlockPenalizesNoPeer(t *testing.T) {
 		t.Errorf("height is %d with error %v and the penalized peers %v, expected %d and none", node.GetHeight(), err, f.penalized, lastHeight)
 	}
 }
-
-// unsignedLedger accepts the unsigned transfers of appendTransfers.
-type unsignedLedger struct{ *ledger.Ledger }
-
-func (unsignedLedger) VerifySignatures(*chain.Block, *chain.Commit, []byte) error { return nil }
 
 // The link needs 126 s for the snapshot. Peers keep one for at most 112 s, and no block below it.
 func TestSnapshotThatOutlastsItsRetentionIsRestored(t *testing.T) {

@@ -43,7 +43,7 @@ func (s *Store) SetCertificate(certificate *chain.Certificate) error {
 	if s.GetLatestCertificate() != certificate {
 		return nil
 	}
-	header := append(s.buffer[:0], encodeFileHeader(s.config.Network)...)
+	header := append(s.buffer[:0], encodeFileHeader(s.config.Network, unmarkedVersion)...)
 	s.buffer, _ = appendFrame(header, 0, certificate.Commit.Height, s.getThreshold(certificate), certificate.Append)
 	if _, err := s.certificateFile.WriteAt(s.buffer, 0); err != nil {
 		return fmt.Errorf("write to %s: %w", s.getPath(certificateFileName), err)
@@ -199,7 +199,6 @@ func (s *Store) readCertificate(file storage.File, location frame) (*chain.Certi
 	}
 	certificate, err := s.decodeCertificate(body, location)
 	if err != nil {
-		// The repair of an earlier release may have copied this frame from a payload.
 		return nil, fmt.Errorf("%w: certificate for height %d: %w", ErrDamaged, location.height, err)
 	}
 	return certificate, nil
@@ -230,7 +229,7 @@ func (s *Store) SaveCheckpoint(checkpoint *chain.Checkpoint) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	content, _ := appendFrame(encodeFileHeader(s.config.Network), 0, certified.Height, 0, checkpoint.Append)
+	content, _ := appendFrame(encodeFileHeader(s.config.Network, checkpointVersion), 0, certified.Height, 0, checkpoint.Append)
 	if err := storage.WriteFile(s.config.FS, s.getPath(checkpointFileName), content); err != nil {
 		return err
 	}
@@ -249,13 +248,16 @@ func (s *Store) SaveCheckpoint(checkpoint *chain.Checkpoint) error {
 // nil if the file is missing or damaged, because the log or a peer has a copy.
 func (s *Store) readSingleFrame(name string) (frame, []byte, error) {
 	content, err := storage.ReadFile(s.config.FS, s.getPath(name))
+	version := byte(unmarkedVersion)
 	if err == nil && name == checkpointFileName {
-		err = checkFileHeader(content, s.config.Network)
+		if err = checkFileHeader(content, s.config.Network); err == nil {
+			version = content[len(fileMagic)]
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
 		return frame{}, nil, fmt.Errorf("read %s: %w", s.getPath(name), err)
 	}
-	encoded, hasHeader := bytes.CutPrefix(content, encodeFileHeader(s.config.Network))
+	encoded, hasHeader := bytes.CutPrefix(content, encodeFileHeader(s.config.Network, version))
 	if !hasHeader || len(encoded) < frameHeaderSize {
 		return frame{}, nil, nil
 	}
@@ -343,8 +345,8 @@ func (s *Store) loadCertificates() (err error) {
 	if latest == nil {
 		certificates = append(certificates, s.findLastStoredCertificate())
 	} else if latest.Commit.Height < s.lastCommit.Height {
-		// A merge adds certificates only to sealed segments, where an earlier release may also have left an invalid one.
-		if stored := s.findLastStoredCertificate(); stored != nil && stored.Commit.Height > latest.Commit.Height && s.isValidCertificate(stored) {
+		// A merge adds certificates only to sealed segments.
+		if stored := s.findLastStoredCertificate(); stored != nil && stored.Commit.Height > latest.Commit.Height {
 			certificates = append(certificates, stored)
 		}
 	}

@@ -1,6 +1,7 @@
 package blockstore_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -18,34 +19,32 @@ import (
 func TestLowerCapFreesAFullDiskWithoutHolePunchingDespiteCrashes(t *testing.T) {
 	const lastHeight = 100
 	blocks := blockstoretest.NewChain(t, 4, lastHeight, 1000)
-	contents := [][]byte{encodeSegment(t, blocks, 1), readBlockFile(t, openNode(t, blockstoretest.Node{Chain: blocks}, lastHeight), firstActiveName)}
-	for versionIndex, content := range contents {
-		// The ledger is durable at height 16 or 80, so the compaction takes six steps or one.
-		for _, executedHeight := range []chain.Height{40, lastHeight} {
-			t.Run(fmt.Sprint("version ", versionIndex+1, ", executed height ", executedHeight), func(t *testing.T) {
-				for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
-					node := openNode(t, blockstoretest.Node{Chain: blocks, FS: memfs.New(uint64(crashIndex))}, executedHeight)
-					node.FS.Restart()
-					testutil.RequireNoError(t, storage.WriteFile(node.FS, filepath.Join(blockstoretest.Directory, firstActiveName), content))
-					node.FS.Crash()
-					node.DiskCap = smallDiskCap
-					node.FS.SetCapacity(node.FS.GetUsage())
-					node.FS.CrashAt(crashIndex)
-					if hasCrashed = node.Open() != nil; !hasCrashed && crashIndex == 1 {
-						t.Fatal("the crash had no effect")
-					}
-					node.FS.Crash()
-					testutil.RequireNoError(t, node.Open())
-					if node.RequireConsistent(t); node.GetHeight() != lastHeight || node.Store.HasBlock(1) || node.Store.GetRepairCount() != 0 {
-						t.Fatalf("crash index %d: stored heights are %s after %d repairs, expected only the last ones and no repair",
-							crashIndex, node.Store.ListRanges(), node.Store.GetRepairCount())
-					}
-					if usage := node.FS.GetUsage(); executedHeight == lastHeight && usage > node.DiskCap {
-						t.Fatalf("crash index %d: usage is %d bytes, and DiskCap is %d", crashIndex, usage, node.DiskCap)
-					}
+	content := readBlockFile(t, openNode(t, blockstoretest.Node{Chain: blocks}, lastHeight), firstActiveName)
+	// The ledger is durable at height 16 or 80, so the compaction takes six steps or one.
+	for _, executedHeight := range []chain.Height{40, lastHeight} {
+		t.Run(fmt.Sprint("executed height ", executedHeight), func(t *testing.T) {
+			for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
+				node := openNode(t, blockstoretest.Node{Chain: blocks, FS: memfs.New(uint64(crashIndex))}, executedHeight)
+				node.FS.Restart()
+				testutil.RequireNoError(t, storage.WriteFile(node.FS, filepath.Join(blockstoretest.Directory, firstActiveName), content))
+				node.FS.Crash()
+				node.DiskCap = smallDiskCap
+				node.FS.SetCapacity(node.FS.GetUsage())
+				node.FS.CrashAt(crashIndex)
+				if hasCrashed = node.Open() != nil; !hasCrashed && crashIndex == 1 {
+					t.Fatal("the crash had no effect")
 				}
-			})
-		}
+				node.FS.Crash()
+				testutil.RequireNoError(t, node.Open())
+				if node.RequireConsistent(t); node.GetHeight() != lastHeight || node.Store.HasBlock(1) || node.Store.GetRepairCount() != 0 {
+					t.Fatalf("crash index %d: stored heights are %s after %d repairs, expected only the last ones and no repair",
+						crashIndex, node.Store.ListRanges(), node.Store.GetRepairCount())
+				}
+				if usage := node.FS.GetUsage(); executedHeight == lastHeight && usage > node.DiskCap {
+					t.Fatalf("crash index %d: usage is %d bytes, and DiskCap is %d", crashIndex, usage, node.DiskCap)
+				}
+			}
+		})
 	}
 }
 
@@ -64,57 +63,32 @@ func (f holeFile) PunchHole(offset, length int64) error {
 	return err
 }
 
-// writeOnlySegment returns a file system with one active segment of version 1 and with freeBytes of free space.
+// writeOnlySegment returns a file system with one active segment and with freeBytes of free space.
 func writeOnlySegment(t *testing.T, blocks *blockstoretest.Chain, freeBytes int64) *memfs.FS {
 	fileSystem := memfs.New(1)
-	writeVersion1File(t, fileSystem, blocks, firstActiveName, encodeBlockFrames(blocks.Records[1:]...))
+	content := readBlockFile(t, openNode(t, blockstoretest.Node{Chain: blocks}, chain.Height(len(blocks.Records)-1)), firstActiveName)
+	testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory("blocks"), storage.WriteFile(fileSystem, "blocks/"+firstActiveName, content)))
 	fileSystem.SetCapacity(fileSystem.GetUsage() + freeBytes)
 	return fileSystem
 }
 
 func TestLowerCapFreesAFullDiskIfTheKeptBlocksExceedTheHole(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, 100, 1000)
-	store, err := executor.OpenStore(executeBlocks(t, blocks, 30), blockstore.Config{
+	store, err := executor.OpenStore(blockstoretest.ExecuteBlocks(t, blocks, 30), blockstore.Config{
 		FS: holeFS{writeOnlySegment(t, blocks, 0)}, Directory: "blocks", Network: blocks.Network, DiskCap: smallDiskCap,
 	})
 	testutil.RequireNoError(t, err)
-	requireStoredHeights(t, store, blocks, "31 to 100")
+	blockstoretest.RequireStoredHeights(t, store, blocks, "31 to 100")
 }
 
 func TestOpenFreesTheSpaceForAMigration(t *testing.T) {
 	const freeBytes = 20_000
 	blocks := blockstoretest.NewChain(t, 4, 100, 1000)
 	for migrationBytes, expected := range map[int64]string{0: "1 to 100", freeBytes: "91 to 100"} {
-		store, err := executor.OpenStore(executeBlocks(t, blocks, 90), blockstore.Config{
+		store, err := executor.OpenStore(blockstoretest.ExecuteBlocks(t, blocks, 90), blockstore.Config{
 			FS: writeOnlySegment(t, blocks, freeBytes), Directory: "blocks", Network: blocks.Network, DiskCap: smallDiskCap, MigrationBytes: migrationBytes,
 		})
 		testutil.RequireNoError(t, err)
-		requireStoredHeights(t, store, blocks, expected)
-	}
-}
-
-func TestPruneWithoutStateKeepsTheBlocksAboveTheStoredHeight(t *testing.T) {
-	blocks := blockstoretest.NewChain(t, 4, 100, 1000)
-	for name, test := range map[string]struct {
-		diskCap      int64
-		isArchive    bool
-		storedHeight chain.Height
-		expected     string
-	}{
-		"above the cap":    {smallDiskCap, false, 90, "91 to 100"},
-		"below the cap":    {1 << 30, false, 90, "1 to 100"},
-		"archive":          {smallDiskCap, true, 90, "1 to 100"},
-		"no stored height": {smallDiskCap, false, 0, "1 to 100"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			fileSystem := writeOnlySegment(t, blocks, 0)
-			testutil.RequireNoError(t, blockstore.PruneWithoutState(blockstore.Config{
-				FS: fileSystem, Directory: "blocks", Network: blocks.Network, DiskCap: test.diskCap, Archive: test.isArchive,
-			}, test.storedHeight))
-			fileSystem.SetCapacity(0)
-			store, err := openUpgradedStore(fileSystem, blocks, executeBlocks(t, blocks, 90))
-			testutil.RequireNoError(t, err)
-			requireStoredHeights(t, store, blocks, test.expected)
-		})
+		blockstoretest.RequireStoredHeights(t, store, blocks, expected)
 	}
 }

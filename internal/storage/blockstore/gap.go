@@ -41,11 +41,11 @@ func (s *Store) ListRanges() chain.HeightRanges {
 	return s.ranges.Clip(1, s.lastCommit.Height)
 }
 
-// ListGaps returns the heights of the executed blocks that are not stored.
+// ListGaps returns the heights up to GetAnchoredHeight whose blocks are not stored.
 func (s *Store) ListGaps() chain.HeightRanges {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.ranges.ListGaps(s.lastCommit.Height)
+	return s.ranges.ListGaps(s.findAnchoredHeight())
 }
 
 // GetGap returns the highest range of missing blocks. It is empty, with last < first, if there is none.
@@ -60,17 +60,9 @@ func (s *Store) GetGap() (first, last chain.Height) {
 // Prepend durably stores verified, ascending records of one gap, and certificates for some of them.
 // The error wraps ErrNoGap unless the last record is the top of the gap or has a certificate.
 // If the records contradict the block before them, it becomes unproven and the store fails, because only a start drops its index entries.
-// It also fails as described at invalidateReplacedIndex.
 func (s *Store) Prepend(records []*Record, certificates ...*chain.Certificate) error {
 	err := s.withholdContradictedTail(&records[0].Commit)
-	if err == nil || errors.Is(err, errContradicted) {
-		indexErr := s.invalidateReplacedIndex(records)
-		if indexErr != nil && !errors.Is(indexErr, errIndexOutdated) {
-			return s.recordFailure(indexErr)
-		}
-		err = errors.Join(err, indexErr)
-	}
-	if errors.Is(err, errContradicted) || errors.Is(err, errIndexOutdated) {
+	if errors.Is(err, errContradicted) {
 		return s.recordFailure(errors.Join(err, s.writeGapSegment(records, certificates)))
 	} else if err != nil {
 		return err
@@ -86,8 +78,8 @@ func (s *Store) withholdContradictedTail(successor *chain.Commit) error {
 	if tail == nil {
 		return err
 	}
-	err = fmt.Errorf("an earlier release stored a block %d that is %w; start the node again to replace it", tail.last, errContradicted)
-	if writeErr := s.withholdIndexedBlocks(chain.HeightRange{First: tail.first, Last: tail.last}); writeErr != nil {
+	err = fmt.Errorf("the stored block %d is %w; start the node again to replace it", tail.last, errContradicted)
+	if writeErr := s.excludeBlocks(tail); writeErr != nil {
 		return s.recordFailure(errors.Join(err, writeErr))
 	}
 	return err
@@ -172,12 +164,12 @@ func (s *Store) logGaps() {
 // WithholdUnprovenTail directly precedes the ContinueFrom of a restore. It moves the blocks above reportedHeight
 // and above the last certificate to an unproven file, because the gap separates them from every later certificate.
 func (s *Store) WithholdUnprovenTail(reportedHeight chain.Height) error {
-	last, anchoredHeight := s.GetLastCommit().Height, s.GetAnchoredHeight()
+	last := s.GetLastCommit().Height
 	// A store that has known later blocks may have reported all of these before it lost its log.
-	if anchoredHeight == last && s.GetKnownHeight() > last {
+	if s.GetKnownHeight() > last {
 		return nil
 	}
-	first := max(min(reportedHeight, anchoredHeight)+1, s.GetEarliestHeight())
+	first := max(reportedHeight+1, s.GetEarliestHeight())
 	for first <= last {
 		certificate, err := s.FindCertificate(first, 1)
 		if isMissing(err) || (err == nil && certificate.Commit.Height > last) {

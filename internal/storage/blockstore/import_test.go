@@ -84,8 +84,8 @@ func TestImportMergesACertificateOfABlockInAnotherFileAtTheFirstStart(t *testing
 	for _, name := range []string{"import/certificate", "import/0000000000000006.active"} {
 		fileSystem := memfs.New(1)
 		testutil.RequireNoError(t, fileSystem.CreateDirectory("blocks/import"))
-		writeVersion1File(t, fileSystem, blocks, "import/0000000000000001-0000000000000005.blocks", encodeBlockFrames(blocks.Records[1:6]...))
-		writeVersion1File(t, fileSystem, blocks, name, encodeCertificateFrame(blocks, 5))
+		blockstoretest.WriteVersion1File(t, fileSystem, blocks, "import/0000000000000001-0000000000000005.blocks", blockstoretest.EncodeBlockFrames(blocks.Records[1:6]...))
+		blockstoretest.WriteVersion1File(t, fileSystem, blocks, name, blockstoretest.EncodeCertificateFrame(blocks, 5))
 		if _, err := openStoreAtHeight(t, fileSystem, blocks, 9).FindCertificate(5, 1); err != nil {
 			t.Errorf("the certificate in %s is not merged: %v", name, err)
 		}
@@ -94,10 +94,10 @@ func TestImportMergesACertificateOfABlockInAnotherFileAtTheFirstStart(t *testing
 
 func TestImportedCertificateSupersedesTheCertificateFile(t *testing.T) {
 	blocks, fileSystem := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1), memfs.New(1)
-	writeBlocksBeforeAGap(t, fileSystem, blocks, nil)
+	blockstoretest.WriteBlocksBeforeAGap(t, fileSystem, blocks, nil)
 	store := openStoreAtHeight(t, fileSystem, blocks, 4)
 	testutil.RequireNoError(t, errors.Join(store.SetCertificate(blocks.BuildCertificate(4)), store.Close()))
-	importBlocks(t, fileSystem, blocks, 1)
+	blockstoretest.ImportBlocks(t, fileSystem, blocks, 1)
 	for _, ledgerHeight := range []int{4, 9} {
 		if height := openStoreAtHeight(t, fileSystem, blocks, ledgerHeight).GetLatestCertificate().Commit.Height; height != 9 {
 			t.Errorf("ledger height %d: the latest certificate has height %d, expected 9", ledgerHeight, height)

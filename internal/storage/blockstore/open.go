@@ -12,8 +12,7 @@ import (
 )
 
 func newStore(config Config) *Store {
-	s := &Store{config: config, segmentBytes: maxSegmentBytes, lastCommit: config.State.GetLastCommit()}
-	s.replayHeight = s.lastCommit.Height
+	s := &Store{config: config, segmentBytes: maxSegmentBytes}
 	if config.DiskCap > 0 && !config.Archive {
 		s.segmentBytes = min(max(config.DiskCap/segmentsPerDiskCap, minSegmentBytes), maxSegmentBytes)
 	}
@@ -24,12 +23,13 @@ func newStore(config Config) *Store {
 // stored blocks that follow it, and then calls FinishRecovery.
 func Open(config Config) (*Store, error) {
 	s := newStore(config)
+	s.lastCommit = config.State.GetLastCommit()
+	s.replayHeight = s.lastCommit.Height
 	if err := config.FS.CreateDirectory(config.Directory); err != nil {
 		return nil, err
 	}
 	for _, runStep := range []func() error{
-		s.finishCompactions, s.pruneBeforeWriting, s.finishInterruptedWrites, s.loadReplacedRanges, s.verifyVersion1Segments, s.loadSegments,
-		s.loadCertifiedHeight, s.storeReportedRanges, s.restoreReportedRanges, s.withholdReportedBlocks,
+		s.finishCompactions, s.pruneBeforeWriting, s.finishInterruptedWrites, s.loadUnprovenState, s.loadSegments, s.loadCertifiedHeight,
 	} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -40,9 +40,6 @@ func Open(config Config) (*Store, error) {
 
 // FinishRecovery completes Open, once the caller has appended the stored blocks again.
 func (s *Store) FinishRecovery() error {
-	if err := s.finishUpgrade(); err != nil {
-		return err
-	}
 	if err := s.sealDetachedSegment(); err != nil {
 		return err
 	}
@@ -60,13 +57,7 @@ func (s *Store) FinishRecovery() error {
 	}
 	s.observer = s.config.Observer
 	s.logGaps()
-	return s.finishPostponedUpgrade()
-}
-
-// hasFile reports whether the store's directory contains name.
-func (s *Store) hasFile(name string) (bool, error) {
-	names, err := s.config.FS.List(s.config.Directory)
-	return slices.Contains(names, name), err
+	return nil
 }
 
 // sealDetachedSegment seals the active segment unless the next block belongs in it.
@@ -121,11 +112,7 @@ func (s *Store) loadSegments() error {
 
 // openSegmentFile checks the header of the file of found, and sets its size and marker.
 func (s *Store) openSegmentFile(found *segment) (storage.File, error) {
-	return s.openSegmentPath(s.getPath(found.getName()), found)
-}
-
-func (s *Store) openSegmentPath(path string, found *segment) (storage.File, error) {
-	file, err := s.config.FS.Open(path)
+	file, err := s.config.FS.Open(s.getPath(found.getName()))
 	if err != nil {
 		return nil, err
 	}
@@ -135,6 +122,9 @@ func (s *Store) openSegmentPath(path string, found *segment) (storage.File, erro
 	}
 	if err == nil {
 		err = checkFileHeader(header, s.config.Network)
+	}
+	if err == nil && header[len(fileMagic)] == unmarkedVersion {
+		err = errUnmarked
 	}
 	if err == nil && !found.isSealed {
 		found.marker, err = readMarker(file, found.size)
@@ -153,7 +143,9 @@ func (s *Store) loadSegment(found *segment) error {
 			err = errors.Join(err, file.Close())
 		}
 	}
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, errUnmarked) {
+		return s.retainFile(found.getName())
+	} else if errors.Is(err, ErrDamaged) {
 		s.recordDamage(found.getName(), err)
 		salvaged, err := s.salvageSegment(found.getName(), nil)
 		s.segments = append(s.segments, salvaged...)
@@ -178,10 +170,6 @@ func (s *Store) loadSegment(found *segment) error {
 	if err := file.Truncate(found.size); err != nil {
 		return err
 	}
-	// Frames are appended only to a file with a marker.
-	if found.marker == nil {
-		return s.sealActiveSegment()
-	}
 	return s.Sync()
 }
 
@@ -191,8 +179,7 @@ func (s *Store) scanActiveSegment(file storage.File, found *segment) error {
 	if err != nil {
 		return err
 	}
-	// Without markers, a torn size field and a crafted checksum could have led the scan into a payload.
-	if intactSize < found.size || found.marker == nil {
+	if intactSize < found.size {
 		content, err := readExactly(file, 0, int(found.size))
 		if err != nil {
 			return err

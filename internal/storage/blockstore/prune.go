@@ -73,9 +73,6 @@ func (s *Store) pruneThrough(limit chain.Height, indexBytes int64) (isUnderCap b
 
 // isDiskFull reports whether the disk lacks the space for one segment and Config.MigrationBytes.
 func (s *Store) isDiskFull() (bool, error) {
-	if _, isUnopened := s.config.State.(unopenedState); isUnopened {
-		return true, nil
-	}
 	// Open deletes the file if this fails to.
 	path := s.getPath("free-space.tmp")
 	file, err := s.config.FS.Create(path)
@@ -93,14 +90,17 @@ func (s *Store) isDiskFull() (bool, error) {
 }
 
 // pruneBeforeWriting prunes at Open, before any step needs free space: the disk may be full, and the cap lowered since.
-func (s *Store) pruneBeforeWriting() error {
+func (s *Store) pruneBeforeWriting() error { return s.pruneUnloadedFiles(s.isDiskFull) }
+
+// pruneUnloadedFiles prunes files that it knows only by their names and sizes.
+func (s *Store) pruneUnloadedFiles(isDiskFull func() (bool, error)) error {
 	names, err := s.config.FS.List(s.config.Directory)
 	if err != nil || s.config.Archive {
 		return err
 	}
-	var listed []*segment
+	var listed, unproven []*segment
 	for _, name := range names {
-		found := parseSegmentName(name)
+		found := cmp.Or(parseSegmentName(name), parseUnprovenName(name))
 		if found == nil {
 			continue
 		}
@@ -112,7 +112,11 @@ func (s *Store) pruneBeforeWriting() error {
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return fmt.Errorf("load %s: %w", s.getPath(name), err)
 		}
-		listed = append(listed, found)
+		if found.unprovenName != "" {
+			unproven = append(unproven, found)
+		} else {
+			listed = append(listed, found)
+		}
 	}
 	limit := s.getPruneLimit()
 	_, body, err := s.readSingleFrame(checkpointFileName)
@@ -124,11 +128,12 @@ func (s *Store) pruneBeforeWriting() error {
 		limit = max(limit, min(s.config.State.GetRetainedHeight(), checkpoint.Certificate.Commit.SnapshotHeight))
 	}
 	s.setSegments(listed)
-	defer func() { s.segments, s.coveredSegments, s.ranges = nil, nil, nil }()
+	s.unprovenFiles = unproven
+	defer func() { s.segments, s.coveredSegments, s.unprovenFiles, s.ranges = nil, nil, nil, nil }()
 	if isUnderCap, err := s.pruneThrough(limit, s.config.UnopenedIndexBytes); isUnderCap || err != nil {
 		return err
 	}
-	if isFull, err := s.isDiskFull(); !isFull {
+	if isFull, err := isDiskFull(); !isFull {
 		return err
 	}
 	// A segment from the time of a higher cap can reach far above limit. A node that cannot start serves
@@ -179,9 +184,9 @@ func (s *Store) pruneSegmentStart(name string, limit chain.Height) error {
 		return err
 	}
 	header, _ := s.encodeSegmentHeader()
-	// verifyVersion1Segments has yet to check these frames, and finds them by their format version.
-	if findMarker(content) == nil && parseSegmentName(name).isSealed {
-		header = encodeFileHeader(s.config.Network)
+	// New markers would make the frames of a file without them authentic.
+	if findMarker(content) == nil {
+		header = encodeFileHeader(s.config.Network, unmarkedVersion)
 	}
 	_, err = s.replaceFile(name, header, content, frames[keptIndex:], len(frames) < intactCount)
 	return err

@@ -58,15 +58,3 @@ func TestOpenOnAFullDiskPrunesTheStartOfTheOnlySegment(t *testing.T) {
 		t.Errorf("stored heights are %s, expected 191 to 200", ranges)
 	}
 }
-
-func TestOpenOnAFullDiskPrunesTheStartOfASegmentOfVersion1(t *testing.T) {
-	blocks, directory := blockstoretest.NewChain(t, 4, 200, 1000), t.TempDir()
-	testutil.RequireNoError(t, storage.WriteFile(storage.OSFS{}, filepath.Join(directory, firstActiveName), encodeSegment(t, blocks, 1)))
-	store, err := executor.OpenStore(openNode(t, blockstoretest.Node{Chain: blocks}, 190).App,
-		blockstore.Config{FS: &fullFS{t: t}, Directory: directory, Network: blocks.Network, DiskCap: smallDiskCap})
-	testutil.RequireNoError(t, err)
-	defer store.Close()
-	if ranges := store.ListRanges().String(); ranges != "191 to 200" {
-		t.Errorf("stored heights are %s, expected 191 to 200", ranges)
-	}
-}

@@ -61,7 +61,6 @@ type segmentView struct {
 	first, last chain.Height
 	size        int64
 	path        string
-	indexDigest chain.Hash
 }
 
 // Reader reads a store and counts the work that the size of its results does not show. It belongs to one goroutine.
@@ -118,10 +117,6 @@ func (r *Reader) rebuildIndex(view *segmentView, target *segment) error {
 		return err
 	}
 	index, intactSize, err := scanFrames(view, view.size, view.first, marker, false)
-	// Without markers, only the checksums show that no damaged size has led the scan into a payload.
-	if err == nil && marker == nil && index.computeDigest() != view.indexDigest {
-		index, intactSize, err = scanFrames(view, view.size, view.first, nil, true)
-	}
 	if err != nil {
 		return err
 	}
@@ -129,12 +124,8 @@ func (r *Reader) rebuildIndex(view *segmentView, target *segment) error {
 		return fmt.Errorf("%w: invalid frame at offset %d", ErrDamaged, intactSize)
 	}
 	view.segmentIndex = *index
-	if marker == nil {
-		view.indexDigest = index.computeDigest()
-	}
 	r.store.mutex.Lock()
 	defer r.store.mutex.Unlock()
-	target.indexDigest = view.indexDigest
 	r.store.cacheIndex(target, index)
 	return nil
 }
@@ -150,7 +141,6 @@ func (s *Store) openSegment(height chain.Height) (view *segmentView, target *seg
 		return nil, nil, fmt.Errorf("%w: height is %d, and the stored heights are %s", ErrPruned, height, s.ranges)
 	}
 	view = &segmentView{first: target.first, last: target.last, size: target.size, path: s.getPath(target.getName())}
-	view.indexDigest = target.indexDigest
 	if target.index != nil {
 		view.segmentIndex = *target.index
 	}

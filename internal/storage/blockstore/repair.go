@@ -111,7 +111,6 @@ func (s *Store) splitDamagedFile(name string, excluded *exclusion) ([]*segment, 
 	if err != nil {
 		return nil, err
 	}
-	frames = slices.DeleteFunc(frames, s.isRejectedFrame)
 	hasUnproven := len(frames) < intactCount
 	if excluded != nil {
 		frames, hasUnproven = slices.DeleteFunc(frames, excluded.containsFrame), hasUnproven || excluded.isRetained

@@ -19,7 +19,7 @@ import (
 //  2. It directly follows the marker of its file, which is secret.
 //  3. The file has no marker, and signatures or the hash chain prove all of the frame's content.
 //
-// Cases 1 and 2 hold only for a file that this node wrote. See unproven.go and upgrade.go for the others.
+// Cases 1 and 2 hold only for a file that this node wrote. See unproven.go for the others.
 
 // decodedFrame has either a record or a certificate.
 type decodedFrame struct {
@@ -275,14 +275,16 @@ func (s *Store) listCertifiedCommits() (provenCommits, error) {
 	return proven, errors.Join(checkpointErr, certificateErr)
 }
 
-// listTrustedCommits adds to listCertifiedCommits the last executed commit, and
+// listTrustedCommits adds to listCertifiedCommits the last executed commit unless it is unproven, and
 // that at height last if a segment starts with its successor.
 func (s *Store) listTrustedCommits(last chain.Height) (provenCommits, error) {
 	trusted, err := s.listCertifiedCommits()
 	if err != nil {
 		return nil, err
 	}
-	trusted.addCommit(&s.lastCommit)
+	if s.GetAnchoredHeight() == s.lastCommit.Height {
+		trusted.addCommit(&s.lastCommit)
+	}
 	names, err := s.config.FS.List(s.config.Directory)
 	for _, name := range names {
 		if successor := parseSegmentName(name); successor == nil || last == 0 || successor.first != last+1 {

@@ -3,10 +3,8 @@ package blockstore_test
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -14,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
@@ -30,18 +27,7 @@ const (
 	embeddingHeight = 5
 	firstActiveName = "0000000000000001.active"
 	firstSealedName = "0000000000000001-000000000000000a.blocks"
-	verifiedName    = "version1-anchored"
 )
-
-func encodeFrame(height chain.Height, threshold chain.Percent, body []byte) []byte {
-	header := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(len(body))), uint64(height))
-	covered := slices.Concat(header, []byte{byte(threshold)}, body)
-	return append(binary.BigEndian.AppendUint32(nil, storage.UpdateChecksum(0, covered)), covered...)
-}
-
-func encodeBlockFrame(record *blockstore.Record) []byte {
-	return encodeFrame(record.Commit.Height, 0, record.Append(nil))
-}
 
 // newEmbeddingChain returns one era of blocks. The payload at embeddingHeight contains the result of buildFrames.
 func newEmbeddingChain(t testing.TB, buildFrames func(*blockstoretest.Chain) []byte) *blockstoretest.Chain {
@@ -67,9 +53,9 @@ func buildForgedFrames(t testing.TB, blocks *blockstoretest.Chain) []byte {
 	certificate := fork.BuildCertificate(embeddingHeight + 1)
 	certificate.Headers[0].Signature[0] ^= 1
 	return slices.Concat(
-		encodeBlockFrame(&changed), encodeBlockFrame(fork.Records[embeddingHeight]), encodeBlockFrame(fork.Records[embeddingHeight+1]),
-		encodeFrame(embeddingHeight+1, certificate.GetThreshold(blocks.Network.Validators), certificate.Append(nil)),
-		encodeFrame(1<<40, 66, append(binary.BigEndian.AppendUint64(nil, 1<<40), make([]byte, chain.MinCommitSize)...)),
+		blockstoretest.EncodeBlockFrames(&changed), blockstoretest.EncodeBlockFrames(fork.Records[embeddingHeight]), blockstoretest.EncodeBlockFrames(fork.Records[embeddingHeight+1]),
+		blockstoretest.EncodeFrame(embeddingHeight+1, certificate.GetThreshold(blocks.Network.Validators), certificate.Append(nil)),
+		blockstoretest.EncodeFrame(1<<40, 66, append(binary.BigEndian.AppendUint64(nil, 1<<40), make([]byte, chain.MinCommitSize)...)),
 	)
 }
 
@@ -83,20 +69,17 @@ func encodeSegment(t testing.TB, blocks *blockstoretest.Chain, version int) []by
 	}
 	content := append([]byte("BRBLK\x01"), blocks.Network.ChainID[:]...)
 	for _, record := range blocks.Records[1:] {
-		content = append(content, encodeBlockFrame(record)...)
+		content = append(content, blockstoretest.EncodeBlockFrames(record)...)
 	}
 	certificate := blocks.BuildCertificate(blockstoretest.EraLength)
-	return append(content, encodeFrame(blockstoretest.EraLength, certificate.GetThreshold(blocks.Network.Validators), certificate.Append(nil))...)
+	return append(content, blockstoretest.EncodeFrame(blockstoretest.EraLength, certificate.GetThreshold(blocks.Network.Validators), certificate.Append(nil))...)
 }
 
-func openSegmentFile(t testing.TB, blocks *blockstoretest.Chain, name string, content []byte, emptyFileNames ...string) *blockstoretest.Node {
+func openSegmentFile(t testing.TB, blocks *blockstoretest.Chain, name string, content []byte) *blockstoretest.Node {
 	t.Helper()
 	fileSystem := memfs.New(1)
 	testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory(blockstoretest.Directory),
 		storage.WriteFile(fileSystem, filepath.Join(blockstoretest.Directory, name), content)))
-	for _, emptyName := range emptyFileNames {
-		testutil.RequireNoError(t, storage.WriteFile(fileSystem, filepath.Join(blockstoretest.Directory, emptyName), nil))
-	}
 	return openNode(t, blockstoretest.Node{Chain: blocks, FS: fileSystem}, 0)
 }
 
@@ -121,7 +104,7 @@ func countAuthenticBlocks(t *testing.T, node *blockstoretest.Node) (count int) {
 
 func TestFramesInAPayloadAreNeverAdopted(t *testing.T) {
 	blocks := newEmbeddingChain(t, func(blocks *blockstoretest.Chain) []byte { return buildForgedFrames(t, blocks) })
-	embedding := encodeBlockFrame(blocks.Records[embeddingHeight])
+	embedding := blockstoretest.EncodeBlockFrames(blocks.Records[embeddingHeight])
 	for _, version := range []int{1, 2} {
 		content := encodeSegment(t, blocks, version)
 		start := bytes.Index(content, embedding)
@@ -132,35 +115,24 @@ func TestFramesInAPayloadAreNeverAdopted(t *testing.T) {
 					t.Fatalf("%d blocks are left, expected %d", count, expectedCount)
 				}
 			}
-			// checkBrokenChain is checkCount for damage to a commit. At the upgrade, no anchor then remains for the sealed blocks before it.
+			// checkBrokenChain is checkCount for damage to a commit. Without markers, nothing then proves the blocks before it.
 			checkBrokenChain := func(t *testing.T, damaged []byte, expectedCount int) {
 				t.Helper()
-				if version == 2 || name == firstActiveName {
+				if version == 2 {
 					checkCount(t, damaged, expectedCount)
 					return
-				}
-				if count := countAuthenticBlocks(t, openSegmentFile(t, blocks, name, damaged, verifiedName)); count != expectedCount {
-					t.Fatalf("%d blocks are left after the upgrade, expected %d", count, expectedCount)
 				}
 				checkCount(t, damaged, blockstoretest.EraLength-embeddingHeight)
 				node := openSegmentFile(t, blocks, name, damaged)
 				lostRecords := blocks.Records[embeddingHeight+1-(blockstoretest.EraLength-expectedCount) : embeddingHeight+1]
-				writeVersion1File(t, node.FS, blocks, "0000000000000004.unproven", encodeBlockFrames(lostRecords...))
+				blockstoretest.WriteVersion1File(t, node.FS, blocks, "0000000000000004.unproven", blockstoretest.EncodeBlockFrames(lostRecords...))
 				if testutil.RequireNoError(t, node.Open()); countAuthenticBlocks(t, node) != blockstoretest.EraLength {
 					t.Fatalf("stored heights are %s after the damaged blocks were supplied, expected all", node.Store.ListRanges())
 				}
 			}
 			t.Run(fmt.Sprintf("version %d, %s, torn", version, name), func(t *testing.T) {
 				for size := start; size < start+len(embedding); size += 7 {
-					if version == 2 || name == firstActiveName {
-						checkCount(t, content[:size], embeddingHeight-1)
-						continue
-					}
-					// At the upgrade, nothing distinguishes these blocks from adopted ones. After it, they are known to be authentic.
-					checkCount(t, content[:size], 0)
-					if count := countAuthenticBlocks(t, openSegmentFile(t, blocks, name, content[:size], verifiedName)); count != embeddingHeight-1 {
-						t.Fatalf("%d blocks are left after the upgrade, expected %d", count, embeddingHeight-1)
-					}
+					checkCount(t, content[:size], map[int]int{1: 0, 2: embeddingHeight - 1}[version])
 				}
 			})
 			t.Run(fmt.Sprintf("version %d, %s, changed bit", version, name), func(t *testing.T) {
@@ -188,7 +160,7 @@ func TestFramesInAPayloadAreNeverAdopted(t *testing.T) {
 
 // The index of a sealed segment is rebuilt from the sizes in its frame headers.
 func TestDamagedSizeDoesNotIndexAFrameInAPayload(t *testing.T) {
-	forged := encodeBlockFrame(blockstoretest.NewChain(t, 4, embeddingHeight+1, 1).Records[embeddingHeight+1])
+	forged := blockstoretest.EncodeBlockFrames(blockstoretest.NewChain(t, 4, embeddingHeight+1, 1).Records[embeddingHeight+1])
 	for _, version := range []int{1, 2} {
 		// A false certificate header follows the forged block. Its size leads back to the real block after that.
 		var blocks *blockstoretest.Chain
@@ -196,35 +168,23 @@ func TestDamagedSizeDoesNotIndexAFrameInAPayload(t *testing.T) {
 		skippedSize := 0
 		for range 2 {
 			blocks = newEmbeddingChain(t, func(*blockstoretest.Chain) []byte {
-				return slices.Concat(forged, encodeFrame(0, 1, make([]byte, skippedSize))[:frameHeaderSize])
+				return slices.Concat(forged, blockstoretest.EncodeFrame(0, 1, make([]byte, skippedSize))[:frameHeaderSize])
 			})
 			content = encodeSegment(t, blocks, version)
-			skippedSize = bytes.Index(content, encodeBlockFrame(blocks.Records[embeddingHeight+2])) -
+			skippedSize = bytes.Index(content, blockstoretest.EncodeBlockFrames(blocks.Records[embeddingHeight+2])) -
 				bytes.Index(content, forged) - len(forged) - frameHeaderSize
 		}
-		start := bytes.Index(content, encodeBlockFrame(blocks.Records[embeddingHeight]))
+		start := bytes.Index(content, blockstoretest.EncodeBlockFrames(blocks.Records[embeddingHeight]))
 		binary.BigEndian.PutUint32(content[start+4:], uint32(bytes.Index(content, forged)-start-frameHeaderSize))
 		fileSystem := memfs.New(1)
 		testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory("blocks"), storage.WriteFile(fileSystem, "blocks/"+firstSealedName, content)))
-		store, err := blockstore.Open(blockstore.Config{
-			FS: fileSystem, Directory: "blocks", Network: blocks.Network, State: testkit.NewApplication(blocks.Network), Verifier: testkit.Verifier{},
+		store, err := executor.OpenStore(testkit.NewApplication(blocks.Network), blockstore.Config{
+			FS: fileSystem, Directory: "blocks", Network: blocks.Network, Verifier: testkit.Verifier{},
 		})
 		testutil.RequireNoError(t, err)
 		if record, err := store.ReadRecord(embeddingHeight + 1); !reflect.DeepEqual(record, blocks.Records[embeddingHeight+1]) {
 			t.Errorf("version %d: block %d is wrong, with error %v", version, embeddingHeight+1, err)
 		}
-	}
-}
-
-func TestSegmentOfVersion1OpensWhole(t *testing.T) {
-	text, err := os.ReadFile("testdata/segment.hex")
-	testutil.RequireNoError(t, err)
-	content, err := hex.DecodeString(strings.ReplaceAll(string(text), "\n", ""))
-	testutil.RequireNoError(t, err)
-	node := openSegmentFile(t, blockstoretest.NewChain(t, 1, 12, 1), firstActiveName, content)
-	testutil.RequireNoError(t, errors.Join(node.AppendUncertified(), node.Open()))
-	if node.RequireConsistent(t); node.Store.ListRanges().String() != "1 to 11" || !bytes.Equal(readBlockFile(t, node, firstSealedName), content) {
-		t.Errorf("stored heights are %s, expected 1 to 11 with the first file unchanged", node.Store.ListRanges())
 	}
 }
 
@@ -250,7 +210,7 @@ func TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
 	content := encodeSegment(t, blocks, 1)
 	t.Run("certificate", func(t *testing.T) {
-		forged := encodeFrame(1<<40, 66, append(binary.BigEndian.AppendUint64(nil, 1<<40), make([]byte, chain.MinCommitSize)...))
+		forged := blockstoretest.EncodeFrame(1<<40, 66, append(binary.BigEndian.AppendUint64(nil, 1<<40), make([]byte, chain.MinCommitSize)...))
 		node := openSegmentFile(t, blocks, firstSealedName, slices.Concat(content[:fileHeaderSize], forged, content[fileHeaderSize:]))
 		if count := countAuthenticBlocks(t, node); count != blockstoretest.EraLength {
 			t.Errorf("%d blocks are left, expected all", count)
@@ -263,7 +223,7 @@ func TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted(t *testing.T) {
 	payload.AdoptCommit(new(chain.Commit))
 	commit, outcomes, err := testkit.NewApplication(blocks.Network).Execute(block.Seal(), payload)
 	testutil.RequireNoError(t, err)
-	forged := encodeBlockFrame(&blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes})
+	forged := blockstoretest.EncodeBlockFrames(&blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes})
 	node := openSegmentFile(t, blocks, "0000000000000001-0000000000000001.blocks", slices.Concat(content[:fileHeaderSize], forged))
 	if node.GetHeight() != 0 || node.Store.HasBlock(1) {
 		t.Error("the block without a proof was executed or is stored")
@@ -272,39 +232,30 @@ func TestFramesThatAnEarlierReleaseAdoptedAreNotTrusted(t *testing.T) {
 	if node.App.IsExecuted(testkit.ForgedPrefix) || node.Store.HasBlock(1) {
 		t.Error("the entry without a signature was executed or is stored")
 	}
-	// After the upgrade, a certificate exposes a block with valid signatures.
+	// In a file with markers, a certificate exposes a block with valid signatures.
 	payload = testkit.NewPayload("signed")
 	block = testkit.NewBlock(blocks.Network, blocks.Records[0].Commit, 0, payload.GetBytes(), false)
 	commit, outcomes, err = testkit.NewApplication(blocks.Network).Execute(block, payload)
 	testutil.RequireNoError(t, err)
-	forged = encodeBlockFrame(&blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes})
-	node = openSegmentFile(t, blocks, firstActiveName, slices.Concat(content[:fileHeaderSize], forged), verifiedName)
+	forged = blockstoretest.EncodeBlockFrames(&blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes})
+	header := encodeSegment(t, blocks, 2)[:fileHeaderSize+2*frameHeaderSize]
+	node = openSegmentFile(t, blocks, firstActiveName, slices.Concat(header, forged))
 	testutil.RequireNoError(t, node.Store.SetCertificate(blocks.BuildCertificate(1)))
 	testutil.CheckErrorContains(t, node.Open(), "but a quorum certified")
-}
-
-// growingState is like a ledger in which each block names an account that the previous one created.
-type growingState struct{ application.Executor }
-
-func (g growingState) VerifyOutcomes(commit *chain.Commit, payload, outcomes []byte) error {
-	if commit.Height > g.GetLastCommit().Height+1 {
-		return fmt.Errorf("%w account index", chain.ErrInvalid)
-	}
-	return g.Executor.VerifyOutcomes(commit, payload, outcomes)
 }
 
 func TestDamagedCertificateOfVersion1CostsNoBlockWithNewAccounts(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, blockstoretest.EraLength, 1)
 	content := encodeSegment(t, blocks, 1)
-	damaged := encodeFrame(2, 33, blocks.BuildCertificate(2).Append(nil))
+	damaged := blockstoretest.EncodeFrame(2, 33, blocks.BuildCertificate(2).Append(nil))
 	damaged[0] ^= 1
 	// The damage is long enough to have held the later blocks, so only their execution shows that they are no copies.
 	damaged = append(damaged, make([]byte, len(content))...)
-	content = slices.Insert(content, bytes.Index(content, encodeBlockFrame(blocks.Records[3])), damaged...)
+	content = slices.Insert(content, bytes.Index(content, blockstoretest.EncodeBlockFrames(blocks.Records[3])), damaged...)
 	fileSystem := memfs.New(1)
 	testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory("blocks"), storage.WriteFile(fileSystem, "blocks/"+firstActiveName, content)))
 	for range 2 {
-		store, err := executor.OpenStore(growingState{testkit.NewApplication(blocks.Network)},
+		store, err := executor.OpenStore(blockstoretest.GrowingState{Executor: testkit.NewApplication(blocks.Network)},
 			blockstore.Config{FS: fileSystem, Directory: "blocks", Network: blocks.Network, Verifier: testkit.Verifier{}})
 		testutil.RequireNoError(t, err)
 		for _, expected := range blocks.Records[1:] {
@@ -323,18 +274,18 @@ func TestDamagedBlockInAFileWithoutAMarkerCostsNoLaterBlock(t *testing.T) {
 		for _, record := range blocks.Records[1:] {
 			changed := *record
 			changed.Outcomes = bytes.Repeat([]byte{7}, 2000)
-			frames = append(frames, encodeBlockFrame(&changed)...)
+			frames = append(frames, blockstoretest.EncodeBlockFrames(&changed)...)
 		}
 		certificate := blocks.BuildCertificate(embeddingHeight - 1)
-		return append(frames, encodeFrame(embeddingHeight-1, certificate.GetThreshold(blocks.Network.Validators), certificate.Append(nil))...)
+		return append(frames, blockstoretest.EncodeFrame(embeddingHeight-1, certificate.GetThreshold(blocks.Network.Validators), certificate.Append(nil))...)
 	})
 	for blocks, lastDamaged := range map[*blockstoretest.Chain]chain.Height{plain: 1, embedding: embeddingHeight} {
 		for _, version := range []int{1, 2} {
 			content := encodeSegment(t, blocks, version)
-			clear(content[:bytes.Index(content, encodeBlockFrame(blocks.Records[lastDamaged]))+frameHeaderSize])
+			clear(content[:bytes.Index(content, blockstoretest.EncodeBlockFrames(blocks.Records[lastDamaged]))+frameHeaderSize])
 			fileSystem := memfs.New(1)
 			testutil.RequireNoError(t, errors.Join(fileSystem.CreateDirectory("blocks"), storage.WriteFile(fileSystem, "blocks/"+firstActiveName, content)))
-			store, err := executor.OpenStore(growingState{testkit.NewApplication(blocks.Network)},
+			store, err := executor.OpenStore(blockstoretest.GrowingState{Executor: testkit.NewApplication(blocks.Network)},
 				blockstore.Config{FS: fileSystem, Directory: "blocks", Network: blocks.Network, Verifier: testkit.Verifier{}})
 			testutil.RequireNoError(t, err)
 			for _, expected := range blocks.Records[1:] {

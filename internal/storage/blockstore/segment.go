@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/storage"
@@ -14,12 +13,14 @@ import (
 
 const (
 	fileMagic = "BRBLK"
-	// formatVersion is that of the files with one frame, and of the segments of earlier releases.
-	formatVersion = 1
+	// unmarkedVersion is that of the file with the latest certificate. A segment of that version is read only as an unproven file.
+	unmarkedVersion = 1
 	// A segment of markedVersion has a marker after its header and another before each frame. A marker is
 	// an empty frame with markerThreshold, whose height is a secret salt. So no payload can imitate it.
 	markedVersion   = 2
 	markerThreshold = 0xff
+	// checkpointVersion is that of the checkpoint file, and the highest one. Releases that predate it refuse the store.
+	checkpointVersion = 3
 	// A file header holds the magic, the version and the chain id.
 	fileHeaderSize = 5 + 1 + 32
 	// A frame header holds a checksum of all that follows it, the body size, a height and a threshold.
@@ -51,23 +52,13 @@ func (i *segmentIndex) addFrame(added frame) {
 	}
 }
 
-func (i *segmentIndex) computeDigest() chain.Hash {
-	var encoded []byte
-	for _, location := range slices.Concat(i.blocks, i.certificates) {
-		encoded = binary.BigEndian.AppendUint64(encoded, uint64(location.offset))
-	}
-	return chain.HashPayload(encoded)
-}
-
 // segment is one file of consecutive blocks. It is empty if last < first.
 type segment struct {
 	first, last chain.Height
 	size        int64
 	isSealed    bool
-	// marker is set in the active segment, unless an earlier release wrote it.
+	// marker is set in the active segment.
 	marker []byte
-	// indexDigest identifies the index that a scan with checksums has found in a file without a marker, or is zero.
-	indexDigest chain.Hash
 	// index is nil in a sealed segment that has not been read recently.
 	index *segmentIndex
 	// unprovenName is set only for an unproven file, whose blocks need not be consecutive.
@@ -100,16 +91,14 @@ func parseSegmentName(name string) *segment {
 	return parsed
 }
 
-func encodeFileHeader(network *chain.Network) []byte {
-	return append(append([]byte(fileMagic), formatVersion), network.ChainID[:]...)
+func encodeFileHeader(network *chain.Network, version byte) []byte {
+	return append(append([]byte(fileMagic), version), network.ChainID[:]...)
 }
 
 // encodeSegmentHeader returns the start of a new segment file, and its marker.
 func (s *Store) encodeSegmentHeader() (header, marker []byte) {
 	marker, _ = appendFrame(nil, 0, chain.Height(s.config.FS.GenerateSalt()), markerThreshold, func(buffer []byte) []byte { return buffer })
-	header = append(encodeFileHeader(s.config.Network), marker...)
-	header[len(fileMagic)] = markedVersion
-	return header, marker
+	return append(encodeFileHeader(s.config.Network, markedVersion), marker...), marker
 }
 
 // findMarker returns the first intact one of the two markers at the start of a file's content, or nil.
@@ -123,14 +112,17 @@ func findMarker(content []byte) []byte {
 	return nil
 }
 
-// readMarker returns the marker of a segment file, or nil for formatVersion.
+// errUnmarked reports a segment file of unmarkedVersion, which this store cannot have written.
+var errUnmarked = fmt.Errorf("%w: the segment has no markers", ErrDamaged)
+
+// readMarker returns the marker of a segment file.
 func readMarker(file io.ReaderAt, size int64) ([]byte, error) {
 	header, err := readExactly(file, 0, int(min(max(size, fileHeaderSize), fileHeaderSize+frameHeaderSize)))
 	if err != nil {
 		return nil, err
 	}
 	marker := findMarker(header)
-	if marker == nil && header[len(fileMagic)] != formatVersion {
+	if marker == nil {
 		return nil, fmt.Errorf("%w: invalid marker in the file header", ErrDamaged)
 	}
 	return marker, nil
@@ -148,9 +140,9 @@ func checkFileHeader(header []byte, network *chain.Network) error {
 		}
 	}
 	switch {
-	case version != formatVersion && version != markedVersion:
-		return fmt.Errorf("format version is %d, expected %d or %d; unless a later release wrote the file, "+
-			"it is damaged: move it out of its directory", version, formatVersion, markedVersion)
+	case version < unmarkedVersion || version > checkpointVersion:
+		return fmt.Errorf("format version is %d, expected %d to %d; unless a later release wrote the file, "+
+			"it is damaged: move it out of its directory", version, unmarkedVersion, checkpointVersion)
 	case equalByteCount < len(chainID)/2:
 		return fmt.Errorf("file belongs to chain %x, expected %s; move it out of its directory", chainID, network.ChainID)
 	case equalByteCount < len(chainID):

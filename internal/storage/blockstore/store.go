@@ -73,7 +73,6 @@ type State interface {
 	GetRetainedHeight() chain.Height
 	GetDiskUsage() int64
 	VerifyOutcomes(commit *chain.Commit, payload, outcomes []byte) error
-	VerifySignatures(block *chain.Block, commit *chain.Commit, payload []byte) error
 }
 
 // Config configures a Store.
@@ -96,12 +95,7 @@ type Config struct {
 	UnopenedIndexBytes int64
 	// MigrationBytes is the free space that the start needs after Open, to convert other files.
 	MigrationBytes int64
-	// HasFirstReleaseLog is set if the write-ahead log shows no start of a later release than the first, which repaired no segment.
-	HasFirstReleaseLog bool
-	// PostponesUpgrade is set if an earlier release may still run on the store afterwards. Unless
-	// it gets a segment of version 2 or a block, the next Open then verifies that release's segments again.
-	PostponesUpgrade bool
-	// CheckCanceled may be nil. Its error ends the verification of an earlier release's segments, or a merge, between two files.
+	// CheckCanceled may be nil. Its error ends a merge between two files.
 	CheckCanceled func() error
 }
 
@@ -134,24 +128,14 @@ type Store struct {
 	heaviestCertificates chain.CertificateTable
 	// loadedCertificateHeight is the highest height in the files of the checkpoint and the latest certificate at Open.
 	loadedCertificateHeight chain.Height
-	// indexedReportedRanges are those of reportedFileName below the ledger, and initialGaps is ListGaps. Only Open sets them.
-	indexedReportedRanges, initialGaps chain.HeightRanges
 	// replayHeight is the last commit's height at Open.
 	replayHeight chain.Height
 	// unprovenFiles are those that the last merge has left. They count toward the disk cap.
 	unprovenFiles []*segment
 	// hasUnlistedFile is set if an unproven file may be missing from unprovenFiles.
 	hasUnlistedFile bool
-	// replacedRanges is the content of replacedFileName, in no order.
-	replacedRanges chain.HeightRanges
 	// pendingSource serves ReadPendingRecord. Only the appending goroutine uses it.
 	pendingSource unprovenSet
-	// upgrade is set at the first start on the segments of an earlier release, until FinishRecovery.
-	upgrade *upgradeState
-	// unanchoredHeight is the height of the last executed block that the upgrade found unanchored, or 0.
-	unanchoredHeight chain.Height
-	// awaitsAnchor is set from a finishUpgrade at unanchoredHeight, or with PostponesUpgrade, until the next Append.
-	awaitsAnchor bool
 	// replaySource is set from the first block that the replay finds in no segment until FinishRecovery.
 	replaySource *unprovenSet
 	// certificateFile is nil before FinishRecovery.
@@ -167,7 +151,9 @@ type Store struct {
 	// ranges holds the heights of all segments.
 	ranges     chain.HeightRanges
 	lastCommit chain.Commit
-	checkpoint *chain.Checkpoint
+	// isLastCommitUnproven is set from an Open at or below the height in unprovenStateFileName until the last commit changes.
+	isLastCommitUnproven bool
+	checkpoint           *chain.Checkpoint
 	// recentCertificates holds the heaviest certificate of each recent height, ascending.
 	recentCertificates []*chain.Certificate
 }
@@ -209,10 +195,8 @@ func (s *Store) appendRecord(record *Record) error {
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.awaitsAnchor {
-		if err := s.markVerified(); err != nil {
-			return err
-		}
+	if err := s.trustState(); err != nil {
+		return err
 	}
 	if isStored {
 		s.mutex.Lock()
@@ -448,6 +432,7 @@ func (s *Store) ContinueFrom(commit chain.Commit) error {
 	s.mutex.Lock()
 	s.lastCommit, s.recentCertificates, s.storedCertificateHeight = commit, nil, commit.Height
 	s.mutex.Unlock()
+	err = errors.Join(err, s.trustState())
 	s.writeMutex.Unlock()
 	if err == nil {
 		// After a cancellation, the next start completes the merge.

@@ -32,7 +32,7 @@ type pendingRun struct {
 // isLinked reports whether the block at height is executed, and the store has the hash of its commit.
 func (s *Store) isLinked(height chain.Height) bool {
 	last := s.GetLastCommit().Height
-	return height <= last && (height+1 >= last || s.HasBlock(height) || s.HasBlock(height+1))
+	return height <= s.GetAnchoredHeight() && (height+1 >= last || s.HasBlock(height) || s.HasBlock(height+1))
 }
 
 func (s *Store) describeUnmergedBlocks(file *segment, loaded *unprovenContent) (unmerged unmergedBlocks) {

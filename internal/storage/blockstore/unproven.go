@@ -22,7 +22,7 @@ const (
 	// importDirectory is the subdirectory into which an operator copies the segments of another node.
 	// Nodes give equal names to different files, so a copy into the store's own directory can replace blocks.
 	importDirectory = "import"
-	// unprovenSuffix ends the names of the unproven files that a repair or an upgrade leaves.
+	// unprovenSuffix ends the names of the unproven files that a repair, a restore or a migration leaves.
 	unprovenSuffix = ".unproven"
 )
 
@@ -30,6 +30,17 @@ const (
 func formatUnprovenName(segmentName string, content []byte) string {
 	hash := chain.HashPayload(content)
 	return fmt.Sprintf("%s.%x%s", segmentName, hash[:16], unprovenSuffix)
+}
+
+// parseUnprovenName returns nil unless name is that of an unproven file that was a sealed segment.
+func parseUnprovenName(name string) *segment {
+	heights, _, _ := strings.Cut(name, ".")
+	parsed := parseSegmentName(heights + ".blocks")
+	if parsed == nil || !strings.HasSuffix(name, unprovenSuffix) {
+		return nil
+	}
+	parsed.unprovenName = name
+	return parsed
 }
 
 // retainFile makes the file name an unproven one.
@@ -54,8 +65,6 @@ type unprovenSet struct {
 	boundaries provenCommits
 	// records has the proven blocks of the file that readUnprovenRecord has read last.
 	records map[chain.Height]*Record
-	// recordsFile is that file.
-	recordsFile *segment
 }
 
 // unprovenContent is one unproven file in memory.
@@ -131,7 +140,7 @@ func (s *Store) readUnprovenFile(file *segment, boundaries provenCommits) (*unpr
 				continue
 			}
 			isRead[height] = true
-			if stored, err := s.readRepairedRecord(height); err == nil && !s.isUntrustedRecord(stored) {
+			if stored, err := s.readRepairedRecord(height); err == nil {
 				proven.addCommit(&stored.Commit)
 			} else if err != nil && !isMissing(err) {
 				return nil, err
@@ -166,9 +175,6 @@ func isMissing(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is
 func (s *Store) ReadNextRecord() (record *Record, certified *chain.Commit, err error) {
 	height := s.GetLastCommit().Height + 1
 	record, readErr := s.readRepairedRecord(height)
-	if readErr == nil {
-		readErr = s.checkReplayedRecord(record)
-	}
 	if !errors.Is(readErr, ErrNotFound) {
 		return record, nil, readErr
 	}
@@ -182,10 +188,7 @@ func (s *Store) ReadNextRecord() (record *Record, certified *chain.Commit, err e
 		return nil, nil, cmp.Or(err, readErr)
 	}
 	if last := s.GetLastCommit(); record.Commit.Previous != last.ComputeHash() {
-		return nil, nil, fmt.Errorf("the ledger has executed a block %d that is %w; %s", last.Height, errContradicted, LedgerRepair)
-	}
-	if err := s.invalidateIndexBeforeImport(s.replaySource.recordsFile); err != nil {
-		return nil, nil, err
+		return nil, nil, describeWrongState(last.Height)
 	}
 	return record, &record.Commit, nil
 }
@@ -200,32 +203,14 @@ func (s *Store) readUnprovenRecord(set *unprovenSet, height chain.Height) (*Reco
 		if err != nil {
 			return nil, err
 		}
-		set.records, set.recordsFile = map[chain.Height]*Record{}, file
+		set.records = map[chain.Height]*Record{}
 		for _, next := range loaded.proven {
 			if next.record != nil {
 				set.records[next.height] = next.record
 			}
 		}
 	}
-	record := set.records[height]
-	if record == nil {
-		return nil, nil
-	}
-	if err := s.verifyRetainedRecord(set.recordsFile, record); isInvalid(err) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return record, nil
-}
-
-// verifyRetainedRecord checks the signatures of record unless file is imported.
-// The upgrade may have rejected record, but kept a forged successor that proves it.
-func (s *Store) verifyRetainedRecord(file *segment, record *Record) error {
-	if !strings.HasSuffix(file.getName(), unprovenSuffix) {
-		return nil
-	}
-	return s.config.State.VerifySignatures(record.Block, &record.Commit, record.Payload)
+	return set.records[height], nil
 }
 
 // mergeUnprovenFiles copies to the segments what they lack and is proven now.
@@ -238,6 +223,8 @@ func (s *Store) mergeUnprovenFiles() error {
 		return err
 	}
 	s.pendingSource = unprovenSet{boundaries: set.boundaries}
+	// The file that proves another one is higher, and so is removed after it.
+	slices.Reverse(set.files)
 	remaining, err := s.mergeFiles(set.files, set.boundaries)
 	if err == nil {
 		// A certificate can precede the file of its block.
@@ -285,6 +272,9 @@ func (s *Store) mergeDetachedCertificates(files []*segment, boundaries provenCom
 func (s *Store) mergeAndRemoveFile(file *segment, boundaries provenCommits) (isRemoved bool, err error) {
 	path := s.getPath(file.getName())
 	isMerged, err := s.mergeUnprovenFile(file, boundaries)
+	if err == nil {
+		err = s.checkUnprovenState()
+	}
 	if err == nil && isMerged {
 		// The replay may have appended blocks of the file to the active segment.
 		if err = errors.Join(s.Sync(), s.config.FS.SyncDirectory(s.config.Directory)); err == nil {
@@ -315,23 +305,14 @@ func (s *Store) mergeUnprovenFile(file *segment, boundaries provenCommits) (isMe
 		if next.record == nil {
 			certificates = append(certificates, next)
 		} else if !s.HasBlock(next.height) {
-			if err := s.verifyRetainedRecord(file, next.record); err == nil {
-				if err := s.withholdContradictedTail(&next.record.Commit); err != nil {
-					return false, err
-				}
-				blocks = append(blocks, next)
-			} else if !isInvalid(err) {
+			if err := s.withholdContradictedTail(&next.record.Commit); err != nil {
 				return false, err
 			}
+			blocks = append(blocks, next)
 		}
-	}
-	if blocks, err = s.appendDeferredBlocks(blocks, loaded, boundaries); err != nil {
-		return false, err
 	}
 	if blocks, err = s.removeWrongOutcomes(blocks, nil); err == nil && len(blocks) != 0 {
-		if err = s.invalidateIndexBeforeImport(file); err == nil {
-			err = s.addBlocks(loaded.content, blocks)
-		}
+		err = s.addBlocks(loaded.content, blocks)
 	}
 	if err == nil {
 		err = s.addCertificates(loaded.content, certificates)

@@ -15,7 +15,7 @@ func TestUnprovenFileIsPruned(t *testing.T) {
 	const path = "blocks/0000000000000001.unproven"
 	foreignRecord := blockstoretest.NewChain(t, 4, 1, 1).Records[1]
 	node.FS.Restart()
-	testutil.RequireNoError(t, errors.Join(storage.WriteFile(node.FS, path, encodeBlockFrame(foreignRecord)), node.Open()))
+	testutil.RequireNoError(t, errors.Join(storage.WriteFile(node.FS, path, blockstoretest.EncodeBlockFrames(foreignRecord)), node.Open()))
 	_, err := storage.ReadFile(node.FS, path)
 	testutil.RequireNoError(t, errors.Join(err, node.AppendUntil(400)))
 	if _, err := storage.ReadFile(node.FS, path); !errors.Is(err, fs.ErrNotExist) {
