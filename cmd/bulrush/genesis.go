@@ -36,12 +36,19 @@ func newRegisterCommand() *cobra.Command {
 	name := addRequiredFlag(command, "name", "the validator's name")
 	address := addRequiredFlag(command, "address", "the host:port at which other validators reach this one")
 	weight := command.Flags().Uint64("weight", 1, "voting weight, as agreed with the coordinator")
+	exportPath := command.Flags().String("export", "", "your own export of the chain that this one replaces; the build then refuses an earlier one")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		key, err := keys.Load(*keyPath)
 		if err != nil {
 			return err
 		}
-		registration, err := genesis.SignRegistration(key, *chainName, genesis.Validator{Name: *name, Weight: chain.Weight(*weight), Address: *address})
+		var exported genesis.ExportedCommit
+		if command.Flags().Changed("export") {
+			if exported, err = readExportedCommit(*exportPath); err != nil {
+				return fmt.Errorf("--export: %w", err)
+			}
+		}
+		registration, err := genesis.SignRegistration(key, *chainName, genesis.Validator{Name: *name, Weight: chain.Weight(*weight), Address: *address}, exported)
 		if err != nil {
 			return err
 		}
@@ -52,12 +59,35 @@ func newRegisterCommand() *cobra.Command {
 	return command
 }
 
+func readExportedCommit(path string) (genesis.ExportedCommit, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return genesis.ExportedCommit{}, err
+	}
+	defer file.Close()
+	list, err := genesis.OpenAccountList(file)
+	if err != nil {
+		return genesis.ExportedCommit{}, err
+	}
+	if list.Export == nil {
+		return genesis.ExportedCommit{}, fmt.Errorf("%s is a plain list, expected a file from bulrush export", path)
+	}
+	return list.Export.GetCommit(), checkNoDraft(list.Export)
+}
+
+func checkNoDraft(export *genesis.Export) error {
+	if export.IsDraft {
+		return errors.New("the export is a draft, so its home can still sign later blocks; export again without --draft")
+	}
+	return nil
+}
+
 func newBuildCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "build --chain NAME --accounts FILE --out DIR REGISTRATION...", Short: "Build a genesis from registrations and an account list", Args: cobra.MinimumNArgs(1),
-		Long: "Writes DIR/genesis.json and DIR/accounts.bin. Validators are numbered in the order of the arguments.\n" +
+		Long: "Writes DIR/genesis.json and DIR/accounts.bin. Each build has another chain id. Validators are numbered in the order of the arguments.\n" +
 			"The account list is a CSV file with the columns address (hex) and balance (digits only),\n" +
-			"or a file from bulrush export, whose origin is printed and whose totals are checked.",
+			"or a file from bulrush export, whose totals are checked and which needs --commit-hash.",
 	}
 	chainName := addRequiredFlag(command, "chain", "the name of the new chain")
 	listPath := addRequiredFlag(command, "accounts", "the account list")
@@ -69,12 +99,17 @@ func newBuildCommand() *cobra.Command {
 	flags.Uint64Var(&parameters.MinimumBalance, "minimum-balance", parameters.MinimumBalance, "smallest amount that creates an account")
 	flags.BoolVar(&parameters.LockMinimumBalance, "lock-minimum-balance", parameters.LockMinimumBalance,
 		"keep the minimum balance in each account that a transfer creates")
-	commitHash := flags.String("commit-hash", "", "require an export with this commit hash, as the operators agreed")
+	commitHash := flags.String("commit-hash", "", "the commit hash of the highest export, as the operators agreed; required with an export")
+	allowsHeavyValidator := flags.Bool("allow-heavy-validator", false, "permit a third of the weight or more for one of four or more validators")
+	flags.Uint64Var(&parameters.TransferFee, "transfer-fee", parameters.TransferFee, "the fee of each transfer, which goes to the treasury")
+	flags.Uint32Var(&parameters.ExpiryWindowSeconds, "expiry-window-seconds", parameters.ExpiryWindowSeconds, "the period before its expiry in which a transfer can execute")
+	flags.Uint32Var(&parameters.ReplayCapacity, "replay-capacity", parameters.ReplayCapacity, "limit on the executed transfers that have not expired yet")
 	flags.Uint64Var((*uint64)(&parameters.SnapshotInterval), "snapshot-interval", uint64(parameters.SnapshotInterval), "blocks between ledger snapshots")
 	command.RunE = func(command *cobra.Command, registrationPaths []string) error {
-		validators, err := genesis.LoadRegistrations(*chainName, registrationPaths)
-		if err != nil {
-			return err
+		// In a genesis file, 0 stands for the default.
+		if parameters.ExpiryWindowSeconds == 0 || parameters.ReplayCapacity == 0 {
+			return fmt.Errorf("--expiry-window-seconds is %d and --replay-capacity is %d, expected positive values",
+				parameters.ExpiryWindowSeconds, parameters.ReplayCapacity)
 		}
 		listFile, err := os.Open(*listPath)
 		if err != nil {
@@ -82,12 +117,13 @@ func newBuildCommand() *cobra.Command {
 		}
 		defer listFile.Close()
 		list, err := genesis.OpenAccountList(listFile)
-		if err == nil && flags.Changed("commit-hash") {
-			err = checkCommitHash(list.Export, *commitHash)
+		if err == nil && (list.Export != nil || flags.Changed("commit-hash")) {
+			err = checkExport(list.Export, *commitHash)
 		}
-		if err == nil && list.Export != nil {
-			err = list.Export.CheckSuccessor(*chainName, parameters, validators)
+		if err != nil {
+			return err
 		}
+		validators, err := genesis.LoadRegistrations(*chainName, registrationPaths, list.Export)
 		if err != nil {
 			return err
 		}
@@ -95,9 +131,14 @@ func newBuildCommand() *cobra.Command {
 		path, output := filepath.Join(*directory, genesis.FileName), command.OutOrStdout()
 		document := genesis.New(*chainName, parameters, validators, genesis.AccountsSummary{})
 		if list.Export != nil {
-			document.PredecessorChainID = list.Export.ChainID
+			document.PredecessorChainID, document.PredecessorCommit = list.Export.ChainID, list.Export.GetCommit()
 		}
-		if _, err := genesis.BuildDocument(path, document, unowned.ScanAccounts(list.Accounts)); err != nil {
+		if heavy, isAvoidable, err := document.ListHeavyValidators(); err != nil {
+			return err
+		} else if len(heavy) != 0 && isAvoidable && !*allowsHeavyValidator {
+			return fmt.Errorf("%s; have it register again with a lower --weight, or pass --allow-heavy-validator", heavy[0])
+		}
+		if _, err := genesis.BuildDocument(path, document, genesis.RequireSupply(parameters, unowned.ScanAccounts(list.Accounts))); err != nil {
 			return err
 		}
 		if err := printGenesis(output, document); err != nil {
@@ -107,15 +148,22 @@ func newBuildCommand() *cobra.Command {
 			fmt.Fprintf(output, "warning: no key can spend from %d of the accounts, such as this one: %v\n",
 				unowned.Count, unowned.Example)
 		}
-		printAccountSource(output, list.Export, flags.Changed("commit-hash"))
+		printAccountSource(output, list.Export)
 		return nil
 	}
 	return command
 }
 
-func checkCommitHash(export *genesis.Export, expected string) error {
+func checkExport(export *genesis.Export, expected string) error {
 	if export == nil {
 		return errors.New("--commit-hash: the account list is a plain list, which states no commit hash")
+	}
+	if err := checkNoDraft(export); err != nil {
+		return err
+	}
+	if expected == "" {
+		return fmt.Errorf("an export needs --commit-hash: this one omits every transfer above height %d, "+
+			"so compare the heights of all operators' exports, and pass the commit hash of the highest", export.Height)
 	}
 	if !strings.EqualFold(export.CommitHash.String(), strings.TrimSpace(expected)) {
 		return fmt.Errorf("--commit-hash is %q, but the export is of chain %s at height %d with commit hash %s",
@@ -124,17 +172,13 @@ func checkCommitHash(export *genesis.Export, expected string) error {
 	return nil
 }
 
-func printAccountSource(output io.Writer, export *genesis.Export, isCommitHashChecked bool) {
+func printAccountSource(output io.Writer, export *genesis.Export) {
 	if export == nil {
 		fmt.Fprintln(output, "\nThe accounts come from a plain list, which states no origin or totals to check.")
 		return
 	}
 	fmt.Fprintln(output, "\nThe accounts come from a complete export:")
 	printExport(output, export)
-	if !isCommitHashChecked {
-		fmt.Fprintf(output, "warning: the export omits every transfer above height %d; compare that height "+
-			"with the other operators' exports, and pass the agreed --commit-hash\n", export.Height)
-	}
 }
 
 func printExport(output io.Writer, export *genesis.Export) {
@@ -145,15 +189,45 @@ func printExport(output io.Writer, export *genesis.Export) {
 
 func newValidateCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "validate FILE", Short: "Check a genesis.json and the accounts.bin beside it, and print a summary", Args: cobra.ExactArgs(1),
+		Use: "validate FILE", Short: "Check a genesis.json and the accounts.bin beside it, and print a summary with the parameters", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			document, _, err := genesis.Validate(arguments[0])
 			if err != nil {
 				return err
 			}
-			return printGenesis(command.OutOrStdout(), document)
+			if err := printGenesis(command.OutOrStdout(), document); err != nil {
+				return err
+			}
+			return genesis.CheckSupply(document.Parameters, document.Accounts.Supply)
 		},
 	}
+}
+
+// printParameters writes rows of two cells, and an empty line.
+func printParameters(table io.Writer, document *genesis.Document) {
+	if commit := document.PredecessorCommit; commit != (genesis.ExportedCommit{}) {
+		fmt.Fprintf(table, "predecessor\t%s\nexported height\t%d\nexported commit hash\t%s\n\n", document.PredecessorChainID, commit.Height, commit.Hash)
+	}
+	parameters := document.Parameters
+	windowSeconds, capacity := parameters.GetExpiryWindowSeconds(), uint64(parameters.GetReplayCapacity())
+	for _, row := range []struct {
+		name  string
+		value any
+	}{
+		{"rules_version", uint64(parameters.Rules)},
+		{"era_rounds", uint64(parameters.EraRounds)},
+		{"window", parameters.Window},
+		{"max_payload_bytes", parameters.MaxPayloadBytes},
+		{"snapshot_interval", uint64(parameters.SnapshotInterval)},
+		{"minimum_balance", parameters.MinimumBalance},
+		{"lock_minimum_balance", parameters.LockMinimumBalance},
+		{"transfer_fee", parameters.TransferFee},
+		{"expiry_window_seconds", windowSeconds},
+		{"replay_capacity", fmt.Sprintf("%d (%d transfers/s at the longest expiry)", capacity, capacity/windowSeconds)},
+	} {
+		fmt.Fprintf(table, "%s\t%v\n", row.name, row.value)
+	}
+	fmt.Fprintln(table)
 }
 
 func printGenesis(output io.Writer, document *genesis.Document) error {
@@ -161,9 +235,9 @@ func printGenesis(output io.Writer, document *genesis.Document) error {
 	if err != nil {
 		return err
 	}
-	set := network.Validators
 	fmt.Fprintf(output, "chain     %s\nchain id  %s\naccounts  %d\nsupply    %d\n\n", document.ChainName, network.ChainID, document.Accounts.Count, document.Accounts.Supply)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	printParameters(table, document)
 	fmt.Fprintln(table, "INDEX\tNAME\tWEIGHT\tADDRESS\tKEY")
 	for index, validator := range document.Validators {
 		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\n", index, validator.Name, validator.Weight, validator.Address, validator.Key)
@@ -171,11 +245,15 @@ func printGenesis(output io.Writer, document *genesis.Document) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
+	heavy, _, err := document.ListHeavyValidators()
+	if err != nil {
+		return err
+	}
+	for _, description := range heavy {
+		fmt.Fprintln(output, "warning:", description)
+	}
 	nameByAddress := map[string]string{}
 	for _, validator := range document.Validators {
-		if !set.IsQuorum(set.TotalWeight - validator.Weight) {
-			fmt.Fprintf(output, "warning: %s holds a third of the weight or more, so the network stops without it\n", validator.Name)
-		}
 		if otherName, found := nameByAddress[validator.Address]; found {
 			fmt.Fprintf(output, "warning: %s and %s have the same address %s\n", otherName, validator.Name, validator.Address)
 		}

@@ -43,7 +43,7 @@ func newInitCommand() *cobra.Command {
 	directory := addHomeFlag(command)
 	genesisPath := addRequiredFlag(command, "genesis", "the network's genesis.json, with accounts.bin beside it")
 	keyPath := command.Flags().String("key", "", "key file to copy into DIR (default DIR/node.key, or a new key)")
-	isRecovery := command.Flags().Bool("recover", false, "the key has run on this chain before and its home is lost: create no signing state")
+	isRecovery := command.Flags().Bool("recover", false, "the key has or had another home on this chain: this one signs only after the chain grants it the lease")
 	apiAddress := command.Flags().String("api-address", "", "sets api.listen_address (default "+config.GetDefault().API.ListenAddress+")")
 	metricsAddress := command.Flags().String("metrics-address", "", "sets metrics.listen_address (default "+config.GetDefault().Metrics.ListenAddress+")")
 	isArchive := command.Flags().Bool("archive", false, "sets storage.archive: keep and index every block")
@@ -177,17 +177,23 @@ func newRebuildCommand() *cobra.Command {
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "export --home DIR --out FILE", Short: "Write a stopped node's finalized balances as an account list for a new genesis", Args: cobra.NoArgs,
+		Use: "export --home DIR --out FILE [--draft]", Short: "Retire a stopped node and write its finalized balances as an account list for a new genesis", Args: cobra.NoArgs,
+		Long: "After an export, the home never signs for its chain again, so the chain cannot finalize payments that its successor lacks.\n" +
+			"The home can still start, follow the chain, serve reads and be exported again.",
 	}
 	directory := addHomeFlag(command)
 	path := addRequiredFlag(command, "out", "the CSV file to create")
+	isDraft := command.Flags().Bool("draft", false, "only list the balances: the home keeps signing, and genesis build refuses the file")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		summary, err := node.ExportAccounts(*directory, *path)
+		summary, err := node.ExportAccounts(*directory, *path, *isDraft)
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s.\n", *path)
 		printExport(command.OutOrStdout(), &summary)
+		if !*isDraft {
+			fmt.Fprintf(command.OutOrStdout(), "%s is retired: it never signs for this chain again.\n", *directory)
+		}
 		return nil
 	}
 	return command

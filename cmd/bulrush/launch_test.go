@@ -140,7 +140,8 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 		t.Errorf("exports differ:\n%s\n%s", exports[0], exports[1])
 	}
 
-	w.launchNetwork("second", "export-0.csv", 0, 1, 4, 5)
+	stated := regexp.MustCompile(`height=(\d+) commit_hash=(\w+)`).FindStringSubmatch(origin)
+	w.launchNetwork("second", "export-0.csv --commit-hash "+stated[2], 0, 1, 4, 5)
 	w.waitForBalance(w.getURL(4), payee, initialBalance-1)
 	w.requireFailure("the genesis is an export", "transfer --node %s --key payee.key --to %s --amount 1 --nonce 0 --nonce-file new.nonces", w.getURL(5), payer)
 	w.requireTransfer(w.getURL(5), "payee.key", payer, 40)
@@ -149,9 +150,9 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 	w.writeFile("third.json", w.runCommand("genesis register --key 0.key --chain third --name a --address %s", w.getAddress(0, 0)))
 	const build = "genesis build --chain third --out third third.json --accounts "
 	w.writeFile("cut.csv", string(exports[0][:len(exports[0])-2]))
-	w.requireFailure("export is truncated", build+"cut.csv")
+	w.requireFailure("export is truncated", build+"cut.csv --commit-hash %s", stated[2])
+	w.requireFailure("an export needs --commit-hash", build+"export-0.csv")
 	w.requireFailure("export is of chain first at height", build+"export-0.csv --commit-hash %064d", 1)
-	stated := regexp.MustCompile(`height=(\d+) commit_hash=(\w+)`).FindStringSubmatch(origin)
 	output := w.runCommand(build+"export-0.csv --commit-hash %s", stated[2])
 	if !strings.Contains(output, fmt.Sprintf("height       %s\ncommit hash  %s\n", stated[1], stated[2])) {
 		t.Errorf("the build does not print the origin %q:\n%s", origin, output)

@@ -26,8 +26,8 @@ import (
 
 // ExportAccounts writes the balances after the last executed block of a stopped
 // node to a new CSV file. It needs no peer, so it works on a halted network.
-// Nonces are not exported: a new genesis has a new chain id, which makes every old signature invalid.
-func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, err error) {
+// Unless isDraft is set, it retires the home before the file exists.
+func ExportAccounts(homeDirectory, outputPath string, isDraft bool) (summary genesis.Export, err error) {
 	if _, err := os.Stat(outputPath); !errors.Is(err, fs.ErrNotExist) {
 		return summary, errors.Join(err, fmt.Errorf("%s already exists", outputPath))
 	}
@@ -60,10 +60,13 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 	commit := state.ledger.GetLastCommit()
 	summary = genesis.Export{
 		ChainName: opened.Genesis.ChainName, ChainID: opened.Network.ChainID,
-		Height: commit.Height, CommitHash: commit.ComputeHash(), Accounts: accounts,
+		Height: commit.Height, CommitHash: commit.ComputeHash(), Accounts: accounts, IsDraft: isDraft,
 	}
 	return summary, fileio.WriteAtomically(outputPath, func(writer io.Writer) error {
-		return genesis.WriteExport(writer, &summary, state.ledger.StreamAccounts())
+		if err := genesis.WriteExport(writer, &summary, state.ledger.StreamAccounts()); err != nil || isDraft {
+			return err
+		}
+		return opened.RetireSigning()
 	})
 }
 

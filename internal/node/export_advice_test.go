@@ -17,7 +17,7 @@ func TestExportAdviceWorksAfterACompleteImportOfUncertifiedBlocks(t *testing.T) 
 	only, sourceDirectory := createUncertifiedHome(t, segmentCount), t.TempDir()
 	expectExportHeight := func(expected chain.Height) {
 		t.Helper()
-		if summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv")); err != nil || summary.Height != expected {
+		if summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true); err != nil || summary.Height != expected {
 			t.Errorf("the export has height %d and error %v, expected height %d", summary.Height, err, expected)
 		}
 	}

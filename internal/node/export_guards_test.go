@@ -27,7 +27,7 @@ import (
 const shortSnapshotInterval = 16
 
 func (n *testNode) exportAccounts(t *testing.T) error {
-	_, err := ExportAccounts(n.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	_, err := ExportAccounts(n.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 	return err
 }
 

@@ -31,7 +31,7 @@ func TestExportWithoutALogRefusesKnownLosses(t *testing.T) {
 	}
 	requireRefusal := func(expectedText string) {
 		t.Helper()
-		_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+		_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 		testutil.CheckErrorContains(t, err, expectedText)
 	}
 	flipBit(home.BlocksDirectory+"/0000000000000001.active", 150)
@@ -78,7 +78,7 @@ func TestExportRefusesAZeroedBatchFile(t *testing.T) {
 	clear(content)
 	testutil.RequireNoError(t, errors.Join(err, os.WriteFile(path, content, 0o600), os.RemoveAll(filepath.Join(only.directory, home.BlocksDirectory))))
 	for range 2 {
-		_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+		_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 		testutil.CheckErrorContains(t, err, "was overwritten")
 	}
 }
@@ -96,7 +96,7 @@ func TestExportRefusesEmptyDataDirectories(t *testing.T) {
 		path := filepath.Join(only.directory, name)
 		testutil.RequireNoError(t, errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)))
 	}
-	_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 	testutil.CheckErrorContains(t, err, "write-ahead log is missing", "discard-signing-state")
 }
 

@@ -51,7 +51,7 @@ func TestExportAcceptsARotatedLogOfAnEarlierRelease(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	exportWithZeroedPrefix := func(byteCount int) error {
 		testutil.RequireNoError(t, os.WriteFile(path, slices.Concat(make([]byte, byteCount), content[byteCount:]), 0o600))
-		_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+		_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 		return err
 	}
 	for _, byteCount := range []int{len(content), 4096} {

@@ -27,7 +27,7 @@ func TestExportIncludesBlocksThatOnlyTheLogHolds(t *testing.T) {
 		testutil.RequireNoError(t, os.RemoveAll(path))
 		testutil.RequireNoError(t, os.CopyFS(path, os.DirFS(filepath.Join(backup, name))))
 	}
-	summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 	if err != nil || summary.Height < result.Height || summary.Accounts.Count != 2 {
 		t.Errorf("export has height %d, %d accounts and error %v, expected the account created at height %d", summary.Height, summary.Accounts.Count, err, result.Height)
 	}
@@ -57,10 +57,10 @@ func TestExportRefusesAHomeBelowAnImportedCertificate(t *testing.T) {
 	testutil.RequireNoError(t, os.CopyFS(dataDirectory, os.DirFS(backup)))
 	testutil.RequireNoError(t, os.Mkdir(importDirectory, 0o700))
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(importDirectory, "certificate"), certificate, 0o600))
-	_, err = ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	_, err = ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 	testutil.CheckErrorContains(t, err, "shows that height")
 	testutil.RequireNoError(t, os.RemoveAll(importDirectory))
-	_, err = ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	_, err = ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 	testutil.RequireNoError(t, err)
 }
 
@@ -84,10 +84,10 @@ func TestExportRefusesAHomeBelowImportedBlocksWithoutACertificate(t *testing.T) 
 	testutil.RequireNoError(t, os.CopyFS(dataDirectory, os.DirFS(backup)))
 	testutil.RequireNoError(t, os.CopyFS(importDirectory, os.DirFS(sourceDirectory)))
 	// After 32 further blocks, the segment has a certificate that proves the transfer.
-	if summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv")); summary.Height < result.Height {
+	if summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true); summary.Height < result.Height {
 		testutil.CheckErrorContains(t, err, "has blocks up to height")
 	}
 	testutil.RequireNoError(t, os.RemoveAll(importDirectory))
-	_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	_, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 	testutil.RequireNoError(t, err)
 }

@@ -40,6 +40,6 @@ func TestExportRefusesTheLossOfBlocksBelowTheNodeThreshold(t *testing.T) {
 	stopObserver()
 	testutil.RequireNoError(t, errors.Join(
 		os.RemoveAll(filepath.Join(observer.directory, home.BlocksDirectory)), os.RemoveAll(filepath.Join(observer.directory, home.LedgerDirectory))))
-	_, err = ExportAccounts(observer.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	_, err = ExportAccounts(observer.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 	testutil.CheckErrorContains(t, err, "its accounts and blocks now end at height 0")
 }

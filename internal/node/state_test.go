@@ -30,7 +30,7 @@ func TestErrorOfADamagedLedgerDoesNotNameTheBlocksDirectory(t *testing.T) {
 	content[0] ^= 1
 	testutil.RequireNoError(t, os.WriteFile(paths[0], content, 0o600))
 
-	_, err = ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"))
+	_, err = ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 	testutil.CheckErrorContains(t, err, "remove the directory "+ledgerDirectory)
 	if !errors.Is(err, ledger.ErrCorrupt) || strings.Contains(err.Error(), home.BlocksDirectory) {
 		t.Errorf("error is %q, expected ErrCorrupt without %s", err, home.BlocksDirectory)

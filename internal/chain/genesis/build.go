@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,12 +18,12 @@ func GetAccountsPath(genesisPath string) string {
 }
 
 // Build writes a new genesis.json at path and its accounts file beside it. It
-// never replaces a genesis, and leaves no file after a failure.
+// never replaces a genesis, and leaves no file after a failure. Each call gives another chain id.
 func Build(path, chainName string, parameters chain.Parameters, validators []Validator, accounts AccountSequence) (*Document, error) {
 	return BuildDocument(path, New(chainName, parameters, validators, AccountsSummary{}), accounts)
 }
 
-// BuildDocument is Build for a document, whose Accounts it sets.
+// BuildDocument is Build for a document, whose Accounts and Salt it sets.
 func BuildDocument(path string, document *Document, accounts AccountSequence) (*Document, error) {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(err, fmt.Errorf("%s already exists", path))
@@ -35,6 +36,7 @@ func BuildDocument(path string, document *Document, accounts AccountSequence) (*
 	if err != nil {
 		return nil, err
 	}
+	_, _ = rand.Read(document.Salt[:]) // Read never returns an error.
 	accountsPath := GetAccountsPath(path)
 	if document.Accounts, err = WriteAccounts(accountsPath, accounts); err != nil {
 		return nil, err

@@ -22,14 +22,16 @@ func TestEveryAccountRowIsUsedOrNamedInAnError(t *testing.T) {
 		"address,balance,note\n$1,5,000,\n":          "line 2: 5,000 may be one balance",
 		"address,balance,note\n$1,6,000\n":           "line 2: 6,000 may be one balance",
 		"address,balance,note\n$1,5,\"\n$2,5,\"\n":   "line 2: a field has several lines",
-		"address,balance,note\r$1,5,a\r\n$2,5,b\n":   "line 1 has both the header and an address",
+		"address,balance\r$1,5\r\n#N/A,5\n":          "line 3 starts with #",
 		"address,balance,note$1,5,a\n$2,5,b\n":       "line 1 has both the header and an address",
 	} {
 		_, err := readListText(expandAddresses(text))
 		testutil.CheckErrorContains(t, err, expected)
 	}
-	accounts, err := readListText(expandAddresses("name,address,balance\n# the \"first\" group, 2026\na,$1,1000\n\"#2 fund\",$2,5\n"))
-	if err != nil || !slices.Equal(accounts, []Account{testAccounts[0], testAccounts[2]}) {
-		t.Errorf("accounts are %v with error %v", accounts, err)
+	text := expandAddresses("name,address,balance\n# the \"first\" group, 2026\na,$1,1000\n\"#2 fund\",$2,5\n")
+	for _, variant := range []string{text, strings.ReplaceAll(text, "\n", "\r"), strings.Replace(text, "\n", "\r", 2), strings.ReplaceAll(text, "\n", "\r\r\n")} {
+		if accounts, err := readListText(variant); err != nil || !slices.Equal(accounts, []Account{testAccounts[0], testAccounts[2]}) {
+			t.Errorf("%q has the accounts %v, with error %v", variant, accounts, err)
+		}
 	}
 }

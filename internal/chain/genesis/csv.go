@@ -53,8 +53,9 @@ type AccountList struct {
 // and balance, in any order and letter case. The separator is the comma,
 // semicolon, tab or bar that the header uses. Other columns, rows above the
 // header, empty rows and lines that start with # are ignored, unless they may be accounts.
+// A line ends with LF, CRLF or CR.
 func OpenAccountList(source io.Reader) (*AccountList, error) {
-	buffered := bufio.NewReaderSize(fileio.NewTextReader(source), maxPrefixSize)
+	buffered := bufio.NewReaderSize(&lineEndReader{source: fileio.NewTextReader(source)}, maxPrefixSize)
 	prefix, err := buffered.Peek(maxPrefixSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, wrapListError(err)
@@ -77,6 +78,26 @@ func OpenAccountList(source io.Reader) (*AccountList, error) {
 		accounts = export.checkAccounts(accounts)
 	}
 	return &AccountList{Export: export, Accounts: accounts}, nil
+}
+
+// lineEndReader converts CRLF and CR to LF. Spreadsheets on macOS can write CR, which encoding/csv does not accept.
+type lineEndReader struct {
+	source                io.Reader
+	followsCarriageReturn bool
+}
+
+func (r *lineEndReader) Read(buffer []byte) (int, error) {
+	readCount, err := r.source.Read(buffer)
+	converted := buffer[:0]
+	for _, character := range buffer[:readCount] {
+		if character == '\r' {
+			converted = append(converted, '\n')
+		} else if character != '\n' || !r.followsCarriageReturn {
+			converted = append(converted, character)
+		}
+		r.followsCarriageReturn = character == '\r'
+	}
+	return len(converted), err
 }
 
 func wrapListError(err error) error { return fmt.Errorf("account list: %w", err) }
@@ -122,7 +143,7 @@ func readAccountRows(buffered *bufio.Reader, layout accountListLayout, yield fun
 }
 
 func mayHideAccount(field string) bool {
-	return strings.ContainsAny(field, "\r\n") && addressPattern.MatchString(field)
+	return strings.Contains(field, "\n") && addressPattern.MatchString(field)
 }
 
 func newCSVReader(source io.Reader, separator rune) *csv.Reader {
@@ -159,15 +180,15 @@ func findLayout(prefix string) (accountListLayout, error) {
 				return layout, fmt.Errorf("line %d: the header has more than one %s or %s column", layout.headerLine, addressColumn, balanceColumn)
 			}
 			if addressPattern.MatchString(line) {
-				return layout, fmt.Errorf("line %d has both the header and an address; end each line with LF or CRLF", layout.headerLine)
+				return layout, fmt.Errorf("line %d has both the header and an address; a line end is missing", layout.headerLine)
 			}
 			return layout, nil
 		}
 		if addressPattern.MatchString(line) && strings.ContainsAny(line, ",;\t|") && !strings.Contains(line, exportMarker) {
-			return accountListLayout{}, fmt.Errorf("line %d has an address but no header row precedes it; start the file with the line %s,%s and end lines with LF or CRLF", lineIndex+1, addressColumn, balanceColumn)
+			return accountListLayout{}, fmt.Errorf("line %d has an address but no header row precedes it; start the file with the line %s,%s", lineIndex+1, addressColumn, balanceColumn)
 		}
 	}
-	return accountListLayout{}, fmt.Errorf("no header row has the columns %s and %s; expected CSV text with LF or CRLF line endings", addressColumn, balanceColumn)
+	return accountListLayout{}, fmt.Errorf("no header row has the columns %s and %s; expected CSV text", addressColumn, balanceColumn)
 }
 
 func (l accountListLayout) parseRow(row []string) (account Account, err error) {

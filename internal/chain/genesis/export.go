@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"regexp"
@@ -17,6 +18,7 @@ const (
 	exportLineFormat = "# bulrush export version=%d chain=%s chain_id=%x height=%d commit_hash=%x " +
 		"accounts=%d supply=%d accounts_sha256=%x"
 	exportChecksumSize = 4
+	draftField         = " draft"
 	// exportMarker identifies the origin line in any row, and after an edit of its beginning.
 	exportMarker = "accounts_sha256="
 )
@@ -30,11 +32,31 @@ type Export struct {
 	Height     chain.Height
 	CommitHash chain.Hash
 	Accounts   AccountsSummary
+	// IsDraft is set if the exported home may sign again, so that its chain can grow beyond Height.
+	IsDraft bool
+}
+
+// ExportedCommit identifies the last block of an export.
+type ExportedCommit struct {
+	Height chain.Height `json:"height"`
+	Hash   chain.Hash   `json:"hash"`
+}
+
+func (c ExportedCommit) appendEncoding(buffer []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(buffer, uint64(c.Height)), c.Hash[:]...)
+}
+
+// GetCommit returns the last commit of the export.
+func (e *Export) GetCommit() ExportedCommit {
+	return ExportedCommit{Height: e.Height, Hash: e.CommitHash}
 }
 
 func (e *Export) formatLine() string {
 	line := fmt.Sprintf(exportLineFormat, exportVersion, e.ChainName, e.ChainID[:], e.Height,
 		e.CommitHash[:], e.Accounts.Count, e.Accounts.Supply, e.Accounts.SHA256[:])
+	if e.IsDraft {
+		line += draftField
+	}
 	checksum := sha256.Sum256([]byte(line))
 	return fmt.Sprintf("%s checksum=%x", line, checksum[:exportChecksumSize])
 }
@@ -46,7 +68,7 @@ func findExport(prefix string) (*Export, error) {
 	if line == "" {
 		return nil, nil
 	}
-	var export Export
+	export := Export{IsDraft: strings.Contains(line, draftField+" ")}
 	var version int
 	var chainID, commitHash, accountsHash []byte
 	fieldCount, err := fmt.Sscanf(line, exportLineFormat, &version, &export.ChainName, &chainID,
@@ -83,17 +105,6 @@ func (e *Export) checkAccounts(accounts AccountSequence) AccountSequence {
 				actual.Count, actual.Supply, actual.SHA256, stated.Count, stated.Supply, stated.SHA256))
 		}
 	}
-}
-
-// CheckSuccessor rejects a genesis from e that would have the chain id of the exported chain, on
-// which the old transfers could be applied again.
-func (e *Export) CheckSuccessor(chainName string, parameters chain.Parameters, validators []Validator) error {
-	network, err := New(chainName, parameters, validators, e.Accounts).BuildNetwork()
-	if err == nil && network.ChainID == e.ChainID {
-		return fmt.Errorf("the new genesis would have the exported chain's id %s, so old transfers could "+
-			"be applied again; choose a chain name other than %s", e.ChainID, chainName)
-	}
-	return err
 }
 
 // WriteExport writes the account list that OpenAccountList reads as export.

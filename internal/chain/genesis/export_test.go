@@ -1,11 +1,17 @@
 package genesis
 
 import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -15,7 +21,7 @@ var exportedAccounts = append([]Account{{Balance: 77}}, testAccounts...)
 func writeTestExport(tb testing.TB) (*Export, string) {
 	summary, err := SummarizeAccounts(StreamAccounts(exportedAccounts))
 	testutil.RequireNoError(tb, err)
-	export := &Export{"old-chain", chain.Hash{1}, 4938, chain.Hash{2}, summary}
+	export := &Export{"old-chain", chain.Hash{1}, 4938, chain.Hash{2}, summary, false}
 	var text strings.Builder
 	testutil.RequireNoError(tb, WriteExport(&text, export, StreamAccounts(exportedAccounts)))
 	return export, text.String()
@@ -27,6 +33,7 @@ func TestExportCarriesItsOrigin(t *testing.T) {
 	for name, variant := range map[string]string{
 		"unchanged":   text,
 		"Windows":     "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"),
+		"macOS":       strings.ReplaceAll(text, "\n", "\r"),
 		"spreadsheet": `"` + firstLine + "\";\n" + strings.ReplaceAll(rows, ",", ";"),
 	} {
 		list, err := OpenAccountList(strings.NewReader(variant))
@@ -76,12 +83,42 @@ func TestPlainListRejectsSmallOrderAddress(t *testing.T) {
 	}
 }
 
-func TestSuccessorNeedsAnotherChainID(t *testing.T) {
-	_, document := buildTestGenesis(t)
-	export := Export{ChainID: document.computeChainID(), Accounts: document.Accounts}
-	err := export.CheckSuccessor(document.ChainName, testParameters, document.Validators)
-	testutil.CheckErrorContains(t, err, "choose a chain name")
-	testutil.RequireNoError(t, export.CheckSuccessor("other", testParameters, document.Validators))
+func TestEachBuildHasAnotherChainID(t *testing.T) {
+	_, first := buildTestGenesis(t)
+	if _, second := buildTestGenesis(t); first.computeChainID() == second.computeChainID() {
+		t.Errorf("both builds have chain id %s", first.computeChainID())
+	}
+}
+
+func TestDraftStaysADraft(t *testing.T) {
+	export, _ := writeTestExport(t)
+	export.IsDraft = true
+	if found, err := findExport(export.formatLine()); err != nil || *found != *export {
+		t.Errorf("read %+v with error %v, expected %+v", found, err, export)
+	}
+	_, err := findExport(strings.Replace(export.formatLine(), draftField, "", 1))
+	testutil.CheckErrorContains(t, err, "was edited")
+}
+
+func TestRegistrationRefusesAnEarlierOrContradictingExport(t *testing.T) {
+	export, _ := writeTestExport(t)
+	path := filepath.Join(t.TempDir(), "registration.json")
+	loadRegistration := func(own ExportedCommit, used *Export) error {
+		registration, err := SignRegistration(keys.FromSeed([32]byte{}), "test", listTestValidators()[0], own)
+		testutil.RequireNoError(t, errors.Join(err, fileio.WriteJSON(path, registration)))
+		_, err = LoadRegistrations("test", []string{path}, used)
+		return err
+	}
+	for _, own := range []ExportedCommit{{}, {export.Height - 1, chain.Hash{3}}, export.GetCommit()} {
+		testutil.RequireNoError(t, loadRegistration(own, export))
+	}
+	testutil.CheckErrorContains(t, loadRegistration(ExportedCommit{export.Height, chain.Hash{3}}, export), "but the export has")
+	testutil.CheckErrorContains(t, loadRegistration(export.GetCommit(), nil), "plain list")
+	testutil.CheckErrorContains(t, loadRegistration(ExportedCommit{export.Height + 1, chain.Hash{3}}, export), "height 4939", "outdated")
+	encoded, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	_, err = ParseRegistration(bytes.Replace(encoded, []byte(": 4939"), []byte(": 4937"), 1))
+	testutil.CheckErrorContains(t, err, "signature does not match")
 }
 
 func FuzzFindExport(f *testing.F) {

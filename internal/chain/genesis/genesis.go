@@ -53,7 +53,17 @@ type Document struct {
 	// PredecessorChainID is the chain whose export has the accounts, or zero. The chain id
 	// does not cover it, so it can be added to the genesis of a running chain.
 	PredecessorChainID chain.Hash `json:"predecessor_chain_id,omitzero"`
+	// PredecessorCommit is the last commit of that export.
+	PredecessorCommit ExportedCommit `json:"predecessor_commit,omitzero"`
+	// Salt is random, so that two builds never have the same chain id. It is zero in a genesis of an earlier release.
+	Salt chain.Hash `json:"salt,omitzero"`
 }
+
+// An optional field follows its tag in the preimage of the chain id, unless it is zero. Lower tags belong to the parameters.
+const (
+	saltTag = 0x40 + iota
+	predecessorCommitTag
+)
 
 // New returns a document of the current format version. BuildNetwork and Save validate it.
 func New(chainName string, parameters chain.Parameters, validators []Validator, accounts AccountsSummary) *Document {
@@ -217,6 +227,12 @@ func (d *Document) computeChainID() chain.Hash {
 		if value != 0 {
 			content = binary.BigEndian.AppendUint64(append(content, byte(index)), value)
 		}
+	}
+	if d.Salt != (chain.Hash{}) {
+		content = append(append(content, saltTag), d.Salt[:]...)
+	}
+	if d.PredecessorCommit != (ExportedCommit{}) {
+		content = d.PredecessorCommit.appendEncoding(append(content, predecessorCommitTag))
 	}
 	return chain.HashParts(chain.DomainGenesis, content)
 }

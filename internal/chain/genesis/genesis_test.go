@@ -57,23 +57,31 @@ func readListText(text string) ([]Account, error) {
 
 func TestChainIDCoversEverythingButAddresses(t *testing.T) {
 	path, original := buildTestGenesis(t)
+	// A genesis of an earlier release has no salt.
+	original.Salt = chain.Hash{}
+	if err := original.Save(path); err != nil {
+		t.Fatal(err)
+	}
 	_, network, err := Validate(path)
 	const expectedID = "712f5d99fb80d740af43233aa1c31b40560d97139f71e0cf3d40fa55f15194aa"
 	if err != nil || network.ChainID.String() != expectedID {
 		t.Fatalf("network is %v with error %v, expected chain id %s", network, err, expectedID)
 	}
 	for name, change := range map[string]func(*Document){
-		"address":    func(d *Document) { d.Validators[0].Address = "other:1" },
-		"chain name": func(d *Document) { d.ChainName = "other" },
-		"name":       func(d *Document) { d.Validators[0].Name = "other" },
-		"key":        func(d *Document) { d.Validators[0].Key = keys.Generate().GetPublicKey() },
-		"weight":     func(d *Document) { d.Validators[1].Weight++ },
-		"order":      func(d *Document) { slices.Reverse(d.Validators) },
-		"parameter":  func(d *Document) { d.Parameters.SnapshotInterval++ },
-		"lock":       func(d *Document) { d.Parameters.LockMinimumBalance = true },
-		"count":      func(d *Document) { d.Accounts.Count++ },
-		"supply":     func(d *Document) { d.Accounts.Supply++ },
-		"hash":       func(d *Document) { d.Accounts.SHA256[0]++ },
+		"address":         func(d *Document) { d.Validators[0].Address = "other:1" },
+		"chain name":      func(d *Document) { d.ChainName = "other" },
+		"name":            func(d *Document) { d.Validators[0].Name = "other" },
+		"key":             func(d *Document) { d.Validators[0].Key = keys.Generate().GetPublicKey() },
+		"weight":          func(d *Document) { d.Validators[1].Weight++ },
+		"order":           func(d *Document) { slices.Reverse(d.Validators) },
+		"parameter":       func(d *Document) { d.Parameters.SnapshotInterval++ },
+		"lock":            func(d *Document) { d.Parameters.LockMinimumBalance = true },
+		"count":           func(d *Document) { d.Accounts.Count++ },
+		"supply":          func(d *Document) { d.Accounts.Supply++ },
+		"salt":            func(d *Document) { d.Salt[31]++ },
+		"exported height": func(d *Document) { d.PredecessorCommit.Height++ },
+		"exported hash":   func(d *Document) { d.PredecessorCommit.Hash[0]++ },
+		"hash":            func(d *Document) { d.Accounts.SHA256[0]++ },
 	} {
 		document := New(original.ChainName, original.Parameters, listTestValidators(), original.Accounts)
 		change(document)
@@ -152,7 +160,7 @@ func TestFailedBuildLeavesNoFile(t *testing.T) {
 }
 
 func encodeTestRegistration(t testing.TB) []byte {
-	registration, signError := SignRegistration(keys.FromSeed([32]byte{}), "test", listTestValidators()[0])
+	registration, signError := SignRegistration(keys.FromSeed([32]byte{}), "test", listTestValidators()[0], ExportedCommit{})
 	encoded, err := json.Marshal(registration)
 	if err = errors.Join(signError, err); err != nil {
 		t.Fatal(err)
@@ -177,12 +185,12 @@ func TestRegistrationSignatureCoversEveryField(t *testing.T) {
 	if err := os.WriteFile(path, []byte(encoded), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if loaded, err := LoadRegistrations("test", []string{path}); err != nil || !slices.Equal(loaded, validators[:1]) {
+	if loaded, err := LoadRegistrations("test", []string{path}, nil); err != nil || !slices.Equal(loaded, validators[:1]) {
 		t.Errorf("loaded %v with error %v", loaded, err)
 	}
-	_, err := LoadRegistrations("other", []string{path})
+	_, err := LoadRegistrations("other", []string{path}, nil)
 	testutil.CheckErrorContains(t, err, `is for chain "test"`)
-	_, err = LoadRegistrations("test", []string{path, path})
+	_, err = LoadRegistrations("test", []string{path, path}, nil)
 	testutil.CheckErrorContains(t, err, "same key")
 }
 

@@ -15,16 +15,18 @@ import (
 // Registration is an operator's request to be a validator of a new chain. It
 // holds no secret. Its signature covers every field and proves possession of the key.
 type Registration struct {
-	FormatVersion int             `json:"format_version"`
-	ChainName     string          `json:"chain_name"`
-	Validator     Validator       `json:"validator"`
-	Signature     chain.Signature `json:"signature"`
+	FormatVersion int       `json:"format_version"`
+	ChainName     string    `json:"chain_name"`
+	Validator     Validator `json:"validator"`
+	// Export is the last commit of the operator's own export of the chain that the new one replaces, or zero.
+	Export    ExportedCommit  `json:"export,omitzero"`
+	Signature chain.Signature `json:"signature"`
 }
 
 // SignRegistration returns a valid registration of key. It ignores validator.Key.
-func SignRegistration(key *keys.PrivateKey, chainName string, validator Validator) (*Registration, error) {
+func SignRegistration(key *keys.PrivateKey, chainName string, validator Validator, export ExportedCommit) (*Registration, error) {
 	validator.Key = key.GetPublicKey()
-	registration := &Registration{FormatVersion: FormatVersion, ChainName: chainName, Validator: validator}
+	registration := &Registration{FormatVersion: FormatVersion, ChainName: chainName, Validator: validator, Export: export}
 	registration.Signature = key.Sign(registration.buildSigningMessage())
 	return registration, registration.verifyRegistration()
 }
@@ -39,7 +41,8 @@ func ParseRegistration(encoded []byte) (*Registration, error) {
 }
 
 // LoadRegistrations returns the validators that the files at paths register for chainName, in that order.
-func LoadRegistrations(chainName string, paths []string) ([]Validator, error) {
+// It fails if one names an export that is later than export, or contradicts it. export is nil for a plain account list.
+func LoadRegistrations(chainName string, paths []string, export *Export) ([]Validator, error) {
 	var validators []Validator
 	pathByKey := map[chain.PublicKey]string{}
 	for _, path := range paths {
@@ -54,6 +57,9 @@ func LoadRegistrations(chainName string, paths []string) ([]Validator, error) {
 		if registration.ChainName != chainName {
 			return nil, fmt.Errorf("registration %s is for chain %q, expected %q", path, registration.ChainName, chainName)
 		}
+		if err := registration.checkExport(export); err != nil {
+			return nil, fmt.Errorf("registration %s: %w", path, err)
+		}
 		if firstPath, found := pathByKey[registration.Validator.Key]; found {
 			return nil, fmt.Errorf("registrations %s and %s have the same key %s", firstPath, path, registration.Validator.Key)
 		}
@@ -63,9 +69,28 @@ func LoadRegistrations(chainName string, paths []string) ([]Validator, error) {
 	return validators, nil
 }
 
+func (r *Registration) checkExport(export *Export) error {
+	switch own := r.Export; {
+	case own == ExportedCommit{}:
+		return nil
+	case export == nil:
+		return fmt.Errorf("%s has exported height %d, but the account list is a plain list; use an export, or a registration without one",
+			r.Validator.Name, own.Height)
+	case own.Height > export.Height:
+		return fmt.Errorf("%s has exported height %d, so the export of height %d is outdated; use the highest export",
+			r.Validator.Name, own.Height, export.Height)
+	case own.Height == export.Height && own.Hash != export.CommitHash:
+		return fmt.Errorf("%s has exported height %d with commit hash %s, but the export has %s", r.Validator.Name, own.Height, own.Hash, export.CommitHash)
+	}
+	return nil
+}
+
 func (r *Registration) buildSigningMessage() []byte {
 	content := codec.AppendPrefixed(binary.BigEndian.AppendUint32(nil, FormatVersion), []byte(r.ChainName))
 	content = codec.AppendPrefixed(r.Validator.appendIdentity(content), []byte(r.Validator.Address))
+	if r.Export != (ExportedCommit{}) {
+		content = r.Export.appendEncoding(content)
+	}
 	return chain.BuildSigningMessage(chain.DomainRegistration, chain.HashParts(chain.DomainRegistration, content))
 }
 
