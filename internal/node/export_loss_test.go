@@ -55,7 +55,7 @@ func TestExportRefusesAMissingLogUntilItIsDiscarded(t *testing.T) {
 		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(only.directory, lostPath)))
 		outputPath := filepath.Join(t.TempDir(), "accounts.csv")
 		for range 2 {
-			_, err := ExportAccounts(only.directory, outputPath)
+			_, err := ExportAccounts(only.directory, outputPath, true)
 			testutil.CheckErrorContains(t, err, "write-ahead log is missing", "discard-signing-state")
 		}
 		opened, err := home.Open(only.directory)

@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -43,7 +42,9 @@ func LimitConnections(server *http.Server, pool *Pool, scheduler *Scheduler) {
 	// timer retains its buffers. So idleTimer enforces server.IdleTimeout, which must be positive.
 	idleTimeout := server.IdleTimeout
 	server.IdleTimeout = -1
-	server.ReadTimeout = cmp.Or(server.ReadTimeout, unlimitedReadTimeout)
+	if server.TLSConfig != nil {
+		adaptToListenerTLS(server)
+	}
 	// Otherwise net/http would respond to "OPTIONS *" outside the limits of the handler.
 	server.DisableGeneralOptionsHandler = true
 	unhandledStreams := NewPool(maxUnhandledStreams)
@@ -78,7 +79,7 @@ func LimitConnections(server *http.Server, pool *Pool, scheduler *Scheduler) {
 		switch connection := value.(*Connection); state {
 		case http.StateNew, http.StateIdle:
 			connection.idleTimer.Reset(idleTimeout)
-			connection.streams.addStreams(-MaxStreamsPerConnection, false)
+			connection.streams.dropServedStreams()
 		case http.StateActive:
 			connection.idleTimer.Stop()
 		case http.StateClosed, http.StateHijacked:

@@ -3,6 +3,8 @@ package quota
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -186,12 +188,17 @@ func (s *frameScanner) computeRecordCost(data []byte) time.Duration {
 	})
 }
 
-func parseFrameHeader(header []byte) (payloadBytes int, fixedCost, byteCost time.Duration) {
+func (s *httpScanner) parseFrameHeader(header []byte) (payloadBytes int, fixedCost, byteCost time.Duration) {
 	payloadBytes = int(header[0])<<16 | int(header[1])<<8 | int(header[2])
 	switch header[3] {
 	case frameTypeData:
 		return payloadBytes, frameCost, bodyByteCost
 	case frameTypeHeaders:
+		// A new stream has a higher id than all earlier ones, unlike a trailer (RFC 9113, section 5.1.1).
+		if streamID := binary.BigEndian.Uint32(header[5:]) & math.MaxInt32; streamID > s.lastStreamID {
+			s.lastStreamID = streamID
+			s.addStream()
+		}
 		return payloadBytes, frameCost + streamCost, parsedByteCost
 	}
 	return payloadBytes, frameCost, parsedByteCost
@@ -199,7 +206,10 @@ func parseFrameHeader(header []byte) (payloadBytes int, fixedCost, byteCost time
 
 // httpScanner computes the cost of the plaintext of a connection.
 type httpScanner struct {
-	meter         *readMeter
+	meter *readMeter
+	// addStream is called for each HTTP/2 stream that the client opens.
+	addStream     func()
+	lastStreamID  uint32
 	frames        frameScanner
 	prefaceLength int
 	isHTTP1       bool
@@ -219,7 +229,7 @@ func (s *httpScanner) computeReadCost(data []byte) time.Duration {
 	}
 	switch {
 	case !s.isHTTP1:
-		return cost + s.frames.scanData(data, frameHeaderBytes, parseFrameHeader)
+		return cost + s.frames.scanData(data, frameHeaderBytes, s.parseFrameHeader)
 	case s.meter.openCallCount.Load() > 0:
 		return cost + time.Duration(len(data))*bodyByteCost + time.Duration(bytes.Count(data, []byte{'\n'}))*lineCost
 	}

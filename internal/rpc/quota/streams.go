@@ -2,10 +2,10 @@ package quota
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
-	"time"
 )
 
 const (
@@ -14,20 +14,19 @@ const (
 	// A connection has freeStreamCount unhandled streams, and all share maxUnhandledStreams further ones.
 	freeStreamCount     = 2
 	maxUnhandledStreams = 1024
-	// unlimitedReadTimeout is a positive http.Server.ReadTimeout that never expires.
-	unlimitedReadTimeout = 100 * 365 * 24 * time.Hour
 )
 
 // streamCounter is a socket that counts its streams without a call. net/http responds to a
 // request with invalid headers by itself, and holds it until the client reads that response.
 //
-// net/http has no hook for a new stream. But with a ReadTimeout it clears the socket's read
-// deadline once for each, which TestRejectedStreamsAreBounded in package rpc depends on.
+// net/http has no hook for a new stream, so httpScanner reports each one that it finds in the received frames.
 type streamCounter struct {
 	net.Conn
 	// socket and plaintext are the layers below Conn. They are equal without TLS.
 	socket, plaintext net.Conn
-	meter             readMeter
+	// tlsState is set once the handshake is complete, before net/http gets any data.
+	tlsState *tls.ConnectionState
+	meter    readMeter
 	// LimitConnections sets ctx, connection and lease.
 	ctx        context.Context
 	connection *Connection
@@ -37,14 +36,6 @@ type streamCounter struct {
 	unhandledCount int64
 	// isStopped is set once the connection has closed or turned out to use HTTP/1.
 	isStopped bool
-}
-
-// SetReadDeadline implements net.Conn.
-func (s *streamCounter) SetReadDeadline(deadline time.Time) error {
-	if deadline.IsZero() {
-		s.addStreams(1, false)
-	}
-	return s.Conn.SetReadDeadline(deadline)
 }
 
 // Close implements net.Conn. It also ends a read that waits for the scheduler.
@@ -82,6 +73,10 @@ func (s *streamCounter) addStreams(count int64, isStopped bool) {
 		s.connection.Close()
 	}
 }
+
+// dropServedStreams follows the end of the connection's last open stream. net/http
+// reads one frame ahead, so the count may omit one stream that is about to open.
+func (s *streamCounter) dropServedStreams() { s.addStreams(-MaxStreamsPerConnection, false) }
 
 // NoteRequest records that a request has reached the server's handler.
 func (c *Connection) NoteRequest(isHTTP2 bool) {

@@ -3,6 +3,7 @@ package quota
 import (
 	"net"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +19,7 @@ func TestEarlierUnhandledStreamsDoNotCloseAnotherConnection(t *testing.T) {
 			counter := &streamCounter{Conn: socket, socket: socket}
 			server.ConnContext(t.Context(), counter)
 			for range streamCount {
-				_ = counter.SetReadDeadline(time.Time{})
+				counter.addStreams(1, false)
 			}
 			synctest.Wait()
 			return counter
@@ -42,4 +43,23 @@ func TestEarlierUnhandledStreamsDoNotCloseAnotherConnection(t *testing.T) {
 			t.Errorf("the oldest holder is open: %t, the idle connection: %t; expected only the latter", isOpen(first), isOpen(oldest))
 		}
 	})
+}
+
+func TestScannerCountsEachNewStreamOnce(t *testing.T) {
+	encodeFrame := func(frameType, streamID byte, payload ...byte) []byte {
+		return append([]byte{0, 0, byte(len(payload)), frameType, 0, 0, 0, 0, streamID}, payload...)
+	}
+	// The body imitates a new stream, and the second HEADERS frame of stream 1 is a trailer.
+	received := slices.Concat([]byte(http2Preface), encodeFrame(frameTypeHeaders, 1, 7), encodeFrame(frameTypeData, 1, encodeFrame(frameTypeHeaders, 9)...),
+		encodeFrame(frameTypeHeaders, 3), encodeFrame(frameTypeHeaders, 1, 7), encodeFrame(frameTypeHeaders, 5, 7))
+	for readSize := 1; readSize <= len(received); readSize++ {
+		streamCount := 0
+		scanner := &httpScanner{meter: new(readMeter), addStream: func() { streamCount++ }}
+		for data := range slices.Chunk(received, readSize) {
+			scanner.computeReadCost(data)
+		}
+		if streamCount != 3 {
+			t.Fatalf("reads of %d bytes gave %d streams, expected 3", readSize, streamCount)
+		}
+	}
 }
