@@ -24,6 +24,7 @@ func newStartCommand() *cobra.Command {
 	command := &cobra.Command{Use: "start --home DIR", Short: "Run a validator or an observer until it is interrupted", Args: cobra.NoArgs}
 	directory := addHomeFlag(command)
 	stopsOnInputClose := command.Flags().Bool(devnet.StopOnInputCloseFlag, false, "also stop when standard input closes, for a supervising process")
+	takesOver := command.Flags().Bool("take-over", false, "request the validator's signing lease even if another home holds it and is voting")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		// Neither a lost terminal nor a closed reader of the log may stop the node.
 		signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGTTOU)
@@ -36,7 +37,9 @@ func newStartCommand() *cobra.Command {
 				stop()
 			}()
 		}
-		return node.Run(ctx, node.Options{Home: *directory, LogOutput: command.ErrOrStderr(), RoleListener: newPriorityController(maxLowPriorityTime)})
+		return node.Run(ctx, node.Options{
+			Home: *directory, LogOutput: command.ErrOrStderr(), RoleListener: newPriorityController(maxLowPriorityTime), TakesOver: *takesOver,
+		})
 	}
 	return command
 }

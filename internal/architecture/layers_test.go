@@ -18,13 +18,14 @@ var allowedImports = map[string][]string{
 	"storage":       {"chain"},
 	"peer":          {"chain", "crypto"},
 	"consensus":     {"chain", "crypto", "peer/requester", "peer/tokenbucket", "peer/transport"},
+	"signing":       {"chain"},
 	"replica": {
-		"chain", "consensus", "storage", "peer/requester", "peer/scheduler", "peer/tokenbucket", "peer/transport",
+		"chain", "consensus", "signing", "storage", "peer/requester", "peer/scheduler", "peer/tokenbucket", "peer/transport",
 	},
 	"payments":       {"chain", "crypto", "storage", "peer/transport", "replica", "rpc/api", "rpc/quota"},
 	"rpc":            {"chain", "crypto", "proto", "peer/tokenbucket", "payments/proof", "payments/transfer"},
 	"rpc/statuspage": {"chain", "consensus", "rpc/api", "rpc/quota"},
-	"node":           {"chain", "crypto", "proto", "storage", "peer", "consensus", "replica", "payments", "rpc"},
+	"node":           {"chain", "crypto", "proto", "storage", "peer", "consensus", "signing", "replica", "payments", "rpc"},
 	"client": {
 		"types", "proto", "chain", "crypto", "payments/proof", "payments/transfer", "rpc/api", "rpc/convert",
 	},

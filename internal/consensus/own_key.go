@@ -14,9 +14,6 @@ func (c *Core) SetSigner(signer chain.Signer) { c.config.Signer = signer }
 // Halt makes the validator stop signing for good.
 func (c *Core) Halt(reason string) { c.haltCore(reason) }
 
-// IsOwnKeyFaulty reports whether the validator is banned or holds evidence against its key, recorded or not.
-func (c *Core) IsOwnKeyFaulty() bool { return c.isKnownEquivocator(c.config.Self) }
-
 // TakeRecords returns the records of all accepted units that no Output has had yet.
 func (c *Core) TakeRecords() [][]byte {
 	c.appendUnitRecords()

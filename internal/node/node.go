@@ -6,6 +6,7 @@ package node
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -46,6 +47,8 @@ type Options struct {
 	Hooks     Hooks
 	// RoleListener may be nil.
 	RoleListener RoleListener
+	// TakesOver makes a validator request the signing lease, whoever holds it.
+	TakesOver bool
 	// rebuild is set by RebuildSigningState.
 	rebuild *RebuildOptions
 }
@@ -82,6 +85,7 @@ type node struct {
 	home      *home.Home
 	hooks     Hooks
 	rebuild   *RebuildOptions
+	takesOver bool
 	logger    *slog.Logger
 	logQueue  *logQueue
 	startTime time.Time
@@ -143,7 +147,7 @@ func runUntilError(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	configureHeap(int64(opened.Config.Runtime.MemoryLimit))
-	n.roleListener, n.rebuild = options.RoleListener, options.rebuild
+	n.roleListener, n.rebuild, n.takesOver = options.RoleListener, options.rebuild, options.TakesOver
 	if err := n.openComponents(ctx); err != nil {
 		if errors.Is(err, ctx.Err()) {
 			return nil
@@ -267,21 +271,11 @@ func (n *node) openReplica(ctx context.Context) error {
 	n.mesh.SetUrgent(true)
 	replicaConfig := state.buildReplicaConfig(n.store, wrappedApplication, peerTransport, n.logger)
 	replicaConfig.Listener, replicaConfig.Profiler = &n.events, n.profiler
-	replicaConfig.MeasureRoundTrip = n.mesh.MeasureRoundTrip
-	replicaConfig.ReplacePeer = n.mesh.ReplacePeer
 	replicaConfig.LacksFreshness, replicaConfig.GetStatedLag = n.mesh.LacksFreshness, n.getLag
 	replicaConfig.LacksReadIndex, replicaConfig.Reads = n.mesh.LacksReadIndex, n.payments
 	replicaConfig.SetStaleVoter = n.events.setStaleVoter
-	replicaConfig.GetConnectionGeneration = n.mesh.GetConnectionGeneration
-	replicaConfig.GetConnectionKey = n.mesh.GetConnectionKey
-	replicaConfig.HasDuplicate = func() bool { return n.mesh.GetDuplicateKeyAddress() != "" }
-	replicaConfig.SetConnectionsDisabled = n.mesh.SetValidatorConnectionsDisabled
-	replicaConfig.CloseConnection = n.mesh.CloseConnection
-	replicaConfig.GetTime = n.getTime
-	replicaConfig.LacksRegistration = n.mesh.LacksRegistration
-	if n.rebuild != nil {
-		replicaConfig.Signer, replicaConfig.RelaySigner = nil, replicaConfig.Signer
-	}
+	replicaConfig.Connections, replicaConfig.TakesOver, replicaConfig.IsRebuilding = n.mesh, n.takesOver, n.rebuild != nil
+	cryptorand.Read(replicaConfig.Entropy[:])
 	observerWork := newObserverWorkQueue()
 	replicaConfig.QueueObserverWork, n.services = observerWork.queueWork, append(n.services, observerWork.runJobs)
 	n.worker = startWorker()

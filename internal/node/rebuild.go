@@ -112,7 +112,7 @@ func (p *rebuildProcess) createRebuilder() error {
 }
 
 func (p *rebuildProcess) beginFetching(now time.Duration) error {
-	if !p.node.replica.GetStartupReport().IsAbstaining {
+	if p.node.replica.OwnsLease() {
 		return errors.New("the signing state is intact, so there is nothing to rebuild")
 	}
 	p.printReport()
@@ -152,5 +152,5 @@ func (p *rebuildProcess) printReport() {
 		}
 	}
 	printMissing(report.Abstaining, "running without its signing state; it has listed the units that it holds")
-	printMissing(report.Silent, "unreachable, or an earlier release")
+	printMissing(report.Silent, "unreachable")
 }

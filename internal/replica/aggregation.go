@@ -37,7 +37,7 @@ type aggregationState struct {
 func newAggregationState(config *Config, self chain.ValidatorIndex) aggregationState {
 	validators := config.Network.Validators
 	return aggregationState{
-		sealer:     aggregation.NewSealer(validators, self, config.GetConnectionKey),
+		sealer:     aggregation.NewSealer(validators, self, config.Connections.GetConnectionKey),
 		aggregator: aggregation.NewAggregator(validators, aggregationGroupSize),
 	}
 }

@@ -76,7 +76,7 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	relays = relays[:shape.CountRelays()]
 	groups := r.topology.AssignReceivers(r.self, relays, shape, r.random)
 	key := r.buildBroadcastKey(r.self, proposal)
-	shards, err := broadcast.Encode(r.config.Network, r.config.Signer, key, encoded,
+	shards, err := broadcast.Encode(r.config.Network, r.signing.GetIdentitySigner(), key, encoded,
 		shape.DataShards, shape.TotalShards, relays, wire.KindShard, groups...)
 	if err != nil {
 		r.recordFailure(fmt.Errorf("encode the proposal of round %d: %w", key.Round, err))

@@ -24,11 +24,11 @@ const (
 	checkpointRepeatInterval = 2 * time.Second
 )
 
-// servedCheckpoint is the last checkpoint that was sent to a peer.
 // eraNoticeInterval is the least time between two notices that tell one peer that its era has ended. An honest
 // backlog arrives at once, and a notice for each of its messages would exhaust the budget of its sender.
 const eraNoticeInterval = 10 * time.Millisecond
 
+// servedCheckpoint is the last checkpoint that was sent to a peer.
 type servedCheckpoint struct {
 	era      chain.Era
 	repeatAt time.Duration
@@ -69,7 +69,7 @@ func getEraAfter(checkpoint *chain.Checkpoint) chain.Era {
 func (r *Replica) getStoreEra() chain.Era { return getEraAfter(r.config.Store.GetLatestCheckpoint()) }
 
 // getDurableCheckpoint returns the store's checkpoint, or the log's if the store
-// has lost it. A start-up response with a lower era could let its receiver sign twice.
+// has lost it.
 func (r *Replica) getDurableCheckpoint() *chain.Checkpoint {
 	if r.getStoreEra() < getEraAfter(r.checkpoint) {
 		return r.checkpoint
@@ -109,9 +109,14 @@ func (r *Replica) createCore(previous *consensus.Core) {
 	r.core = consensus.New(config)
 }
 
+// needsUpgrade reports whether the era of the log has rules that this build does not implement.
+func (r *Replica) needsUpgrade() bool {
+	return r.checkpoint != nil && r.checkpoint.Block.GetNextRules() > chain.LatestRulesVersion
+}
+
 // resumeCore starts the core once the start-up query and catch-up are complete.
 func (r *Replica) resumeCore() {
-	if r.err != nil || r.isRunning || !r.isStarted() || r.catchUp.IsActive() || r.isRegistrationAwaited() {
+	if r.err != nil || r.isRunning || !r.isStarted() || r.catchUp.IsActive() || r.needsUpgrade() {
 		return
 	}
 	if r.getStoreEra() < r.era {
@@ -169,7 +174,9 @@ func (r *Replica) finishEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	if r.rotateEra(checkpoint, isSynchronized); r.err == nil {
 		r.cancelCheckpointRequest()
-		r.beginCore(isSynchronized)
+		if !r.needsUpgrade() {
+			r.beginCore(isSynchronized)
+		}
 	}
 }
 
@@ -179,7 +186,7 @@ func (r *Replica) rotateEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	if isSynchronized {
 		previous = r.core
 	}
-	r.detectUnknownSignature(checkpoint)
+	r.checkSigners(checkpoint.Certificate)
 	graph := r.core.GetDAG()
 	for index := range r.highestHeaders {
 		validator := chain.ValidatorIndex(index)
@@ -194,14 +201,18 @@ func (r *Replica) rotateEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	r.noteHalt()
 	r.raiseCertified(checkpoint.Certificate)
 	r.checkpoint = checkpoint
+	start := r.config.Network.GetEraStart(checkpoint)
+	r.signing.EnterEra(r.now, start)
 	r.rewriteLog()
 	if r.err != nil {
 		return
 	}
 	r.counters.Eras++
 	r.config.Logger.Info("started era", "era", getEraAfter(checkpoint), "height", checkpoint.Block.Height,
-		"rules_version", r.config.Network.GetEraStart(checkpoint).Rules)
+		"rules_version", start.Rules)
 	r.createCore(previous)
+	r.announceLeases(start)
+	r.advanceSigning()
 }
 
 // admitEra reports whether the core takes a message of era now. It keeps a few
@@ -230,7 +241,7 @@ func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.K
 
 // notePeerEra schedules a checkpoint request if peer claims an era that is not proven.
 func (r *Replica) notePeerEra(peer chain.ValidatorIndex, era chain.Era) {
-	if era <= r.getProvenEra() || slices.Contains(r.peersAhead, peer) {
+	if era <= r.getProvenEra() || r.standby.isActive || slices.Contains(r.peersAhead, peer) {
 		return
 	}
 	// A running node normally completes the checkpoint itself, from a bundle that is in transit.

@@ -93,7 +93,7 @@ func (r *Replica) forwardPending() {
 		r.forgetEntries(func(*sentEntry) bool { return true })
 		return
 	case r.now < r.forwardAt:
-	case r.isValidator:
+	case !r.isFollower():
 		r.forwardAt = r.now + followerForwardInterval
 		r.forwardToValidator()
 	default:
@@ -106,7 +106,7 @@ func (r *Replica) forwardPending() {
 // listRecipients returns the connected validators in a random order.
 func (r *Replica) listRecipients() (peers []chain.ValidatorIndex) {
 	for index := range r.validators.Len() {
-		if peer := chain.ValidatorIndex(index); r.isConnected(peer) {
+		if peer := chain.ValidatorIndex(index); r.isReachable(peer) && (!r.isValidator || peer != r.self) {
 			peers = append(peers, peer)
 		}
 	}
@@ -161,7 +161,7 @@ func (r *Replica) forwardDueEntries() {
 // excludePeersOutOfService returns an observer's peers without those that are catching up or lack a
 // quorum, unless all do. If the result lacks the preferred validator, all sent entries become due.
 func (r *Replica) excludePeersOutOfService(peers []chain.ValidatorIndex) []chain.ValidatorIndex {
-	if r.isValidator {
+	if !r.isFollower() {
 		return peers
 	}
 	usablePeers := slices.DeleteFunc(slices.Clone(peers), func(peer chain.ValidatorIndex) bool {
@@ -271,7 +271,7 @@ func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
 			sent.repeatAt = r.now + sent.repeatDelay
 		}
 	}
-	if r.isValidator {
+	if !r.isFollower() {
 		r.sendEncoded(peer, append([]byte{kindRelayedEntries}, entries...))
 	} else {
 		r.sendMessage(peer, r.era, &wire.Forward{Entries: entries})
@@ -285,11 +285,9 @@ func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
 func (r *Replica) admitForwardedEntries(peer transport.PeerID, entries []byte) {
 	pool, peers := r.config.Application, r.config.Transport
 	// While the batch waits, its sender may be penalized, and another observer may take the slot.
-	isClosed := func() bool { return false }
-	if getGeneration := r.config.GetConnectionGeneration; getGeneration != nil {
-		generation := getGeneration(peer)
-		isClosed = func() bool { return getGeneration(peer) != generation }
-	}
+	connections := r.config.Connections
+	generation := connections.GetConnectionGeneration(peer)
+	isClosed := func() bool { return connections.GetConnectionGeneration(peer) != generation }
 	admitBatch := func() {
 		if isClosed() {
 			return

@@ -21,9 +21,12 @@ type freshnessState struct {
 
 func (r *Replica) initializeFreshness(self transport.PeerID) {
 	config := freshness.Config{
-		Network: r.config.Network, Self: self, Signer: r.config.Signer, Verifier: r.config.Verifier, Transport: r.config.Transport,
+		Network: r.config.Network, Self: self, Verifier: r.config.Verifier, Transport: r.config.Transport,
 		Seed: r.config.Seed, GetHeight: r.getLatestCertifiedHeight, GetLag: r.getStatedLag,
-		LacksSupport: r.config.LacksFreshness, ReplacePeer: r.config.ReplacePeer,
+		LacksSupport: r.config.LacksFreshness, ReplacePeer: r.config.Connections.ReplacePeer,
+	}
+	if r.isValidator && !r.config.IsRebuilding {
+		config.Signer = r.signing.GetIdentitySigner()
 	}
 	r.freshnessMonitor = freshness.NewMonitor(config)
 	if r.isValidator {

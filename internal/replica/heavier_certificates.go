@@ -105,7 +105,7 @@ func (r *Replica) requestHeavierCertificate(heights *chain.FinalHeights, interva
 	}
 	for range r.validators.Len() {
 		r.certificatePeer = (r.certificatePeer + 1) % chain.ValidatorIndex(r.validators.Len())
-		if r.isConnected(r.certificatePeer) && (!r.isValidator || r.certificatePeer != r.self) {
+		if r.isReachable(r.certificatePeer) && (!r.isValidator || r.certificatePeer != r.self) {
 			if r.awaitedCertificatePeers == nil {
 				r.awaitedCertificatePeers = map[transport.PeerID]bool{}
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/signing"
 )
 
 // noQuorumDelay is the time without a new round after which a node reports StateNoQuorum.
@@ -17,29 +18,12 @@ func (r *Replica) evaluateState() (State, string) {
 	}
 	state, reason := r.evaluateValidatorState()
 	switch {
-	case state != StateHalted && !r.isAbstaining() && r.needsRegistrationsBeyondQuorum():
-		if state == StateVoting {
-			state = StateObserving
-		}
-		return state, r.describeMissingRegistrations()
-	case state == StateVoting && !r.isAbstaining() && r.needsRegistration():
-		return StateObserving, r.describeRegistration()
-	case state == StateHalted || !r.isAbstaining():
+	case state == StateHalted || r.signing.MaySign():
 		return state, reason
-	case state == StateVoting:
-		return StateObserving, r.describeAbstention()
+	case state == StateVoting || state == StateObserving:
+		return StateObserving, r.signing.GetStatus().Reason
 	}
-	return state, reason + "; " + r.describeAbstention()
-}
-
-func (r *Replica) describeAbstention() string {
-	if r.lacksSigningState() {
-		return "the signing state is lost or rolled back, so the validator's own weight does not count"
-	}
-	if r.isUnverifiedCopy && r.era >= r.firstEra {
-		return r.describeCopiedLog()
-	}
-	return fmt.Sprintf("the signing state may lack units of this key, so the validator signs nothing before era %d", r.firstEra)
+	return state, reason + "; " + r.signing.GetStatus().Reason
 }
 
 // isBanned reports whether the node holds evidence against its own key, or a block that bans it.
@@ -52,20 +36,24 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 			"if other nodes list no evidence, only this home is affected: stop it and keep the other process with this key"
 	case r.haltReason != "":
 		return StateHalted, r.haltReason
-	case r.areConnectionsDisabled:
-		return StateCatchingUp, "another process runs with this validator's key, so this one has disconnected from all validators; stop one of them"
+	case r.config.IsRetired && r.isStarted() && !r.catchUp.IsActive():
+		return StateHalted, "retired: this home was exported for a new genesis, so it signs nothing more"
+	case r.needsUpgrade():
+		return StateHalted, fmt.Sprintf("upgrade_required: era %d has rules version %d, but this build implements up to %d",
+			r.era, r.checkpoint.Block.GetNextRules(), chain.LatestRulesVersion)
+	case r.standby.isActive:
+		return r.evaluateObserverState()
 	case r.catchUp.IsActive():
 		return StateCatchingUp, "fetching certified blocks or a snapshot"
 	case !r.isStarted():
 		reason := fmt.Sprintf("weight %d of %d has responded to the start-up query, and more than two-thirds must",
 			r.sumRespondedWeight(), r.validators.TotalWeight)
-		if r.startupPhase == awaitingQuorum && !r.lacksSigningState() && r.hasReached(r.startedAt+noQuorumDelay) {
+		if r.startup.phase == awaitingQuorum && !r.hasLostData && r.hasReached(r.startedAt+noQuorumDelay) {
 			return StateNoQuorum, reason
 		}
 		return StateCatchingUp, reason
-	case r.isTakeoverSuspected():
-		return StateCatchingUp, "a peer reports a later start with this validator's key, and none has confirmed this one since a pause; " +
-			"restart the node only if no other home with the key has run"
+	case r.isReadBarrierUnknown() && r.hasReached(r.startedAt+signing.StallTimeout):
+		return StateNoQuorum, "validators that have lost no data are no quorum among those that have responded to the start-up query"
 	case r.isBehind():
 		return StateCatchingUp, "fetching the units and payloads of the current era"
 	}
@@ -86,7 +74,7 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 func (r *Replica) GetStatus() Status {
 	status := Status{
 		State: r.state, Reason: r.reason, Era: max(r.era, r.getStoreEra()),
-		FirstEra: r.firstEra, IsCatchUpActive: r.catchUp.IsActive(), CatchUp: r.catchUp.GetProgress(), Counters: r.counters,
+		Lease: r.GetLeaseStatus(), IsCatchUpActive: r.catchUp.IsActive(), CatchUp: r.catchUp.GetProgress(), Counters: r.counters,
 	}
 	// Unlike the listener, the status gives the durable height during the start-up too.
 	status.FinalizedHeight = max(r.reportedHeights[r.config.Threshold], r.getDurableHeight(r.config.Threshold))
@@ -94,7 +82,7 @@ func (r *Replica) GetStatus() Status {
 		status.State = StateCatchingUp
 	}
 	status.LogBytes = r.GetLogBytes()
-	if r.core != nil {
+	if !r.isFollower() {
 		// During catch-up the core may belong to an earlier era, whose rounds say nothing of this one.
 		status.Status = r.core.GetStatus()
 		if r.era < status.Era {
@@ -104,7 +92,7 @@ func (r *Replica) GetStatus() Status {
 		status.Round = certificate.Headers[0].Body.Round
 	}
 	status.FaultyWeight = max(status.FaultyWeight, r.sumFaultyWeight())
-	if !r.isValidator {
+	if r.isFollower() {
 		for index, view := range r.GetValidatorViews(r.now) {
 			if view.IsActive {
 				status.ActiveWeight += r.validators.Weights[index]
@@ -123,16 +111,15 @@ func (r *Replica) GetValidatorViews(now time.Duration) []ValidatorView {
 	views := make([]ValidatorView, r.validators.Len())
 	for index := range views {
 		view := &views[index]
-		if r.core != nil {
+		if !r.isFollower() {
 			view.ValidatorView = r.core.GetValidatorView(chain.ValidatorIndex(index))
 		}
 		view.PeerTraffic, view.BudgetUsage = r.getTraffic(chain.ValidatorIndex(index)), r.getBudgetUsage(now, chain.ValidatorIndex(index))
 		view.PeakStoredForks = max(r.peakForks[index], view.StoredForks)
 	}
-	if r.core == nil {
+	if r.isFollower() {
 		r.describeFromCertificate(views)
-	}
-	if r.isValidator {
+	} else {
 		r.describeParticipation(now, views)
 	}
 	return views

@@ -16,7 +16,7 @@ import (
 // chain in the peer's DAG.
 //
 //	request:  kindInventoryRequest (1) nonce (8)
-//	response: kindInventoryResponse (1) nonce (8) era (8) hasSigningState (1) isStalled (1) start id (24)
+//	response: kindInventoryResponse (1) nonce (8) era (8) hasSigningState (1) isStalled (1)
 //	          unit count (uvarint) per validator
 const (
 	kindInventoryRequest  = transport.FirstOptionalKind + 32
@@ -35,8 +35,6 @@ type inventory struct {
 	// isStalled is set if the peer has received nothing new for noQuorumDelay. It has then discarded
 	// each unit of the requester that is not in its DAG.
 	isStalled bool
-	// registeredID is the requester's highest start id that the peer has registered.
-	registeredID startID
 	// unitCounts is indexed by validator. It is 0 for an equivocator.
 	unitCounts []uint32
 }
@@ -53,7 +51,7 @@ type inventoryState struct {
 func (i *inventory) encodeMessage() []byte {
 	encoded := binary.BigEndian.AppendUint64([]byte{kindInventoryResponse}, i.nonce)
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(i.era))
-	encoded = i.registeredID.appendEncoding(codec.AppendBool(codec.AppendBool(encoded, i.hasSigningState), i.isStalled))
+	encoded = codec.AppendBool(codec.AppendBool(encoded, i.hasSigningState), i.isStalled)
 	for _, count := range i.unitCounts {
 		encoded = binary.AppendUvarint(encoded, uint64(count))
 	}
@@ -63,7 +61,7 @@ func (i *inventory) encodeMessage() []byte {
 func readInventory(reader *codec.Reader, validatorCount int) *inventory {
 	decoded := &inventory{
 		nonce: reader.ReadUint64(), era: chain.Era(reader.ReadUint64()),
-		hasSigningState: reader.ReadBool(), isStalled: reader.ReadBool(), registeredID: readStartID(reader),
+		hasSigningState: reader.ReadBool(), isStalled: reader.ReadBool(),
 		unitCounts: make([]uint32, validatorCount),
 	}
 	for index := range decoded.unitCounts {
@@ -80,7 +78,7 @@ func (r *Replica) handleInventoryMessage(peer chain.ValidatorIndex, encoded []by
 				return r.buildInventory(peer, nonce).encodeMessage(), 0
 			})
 		}
-	} else if received := readInventory(reader, r.validators.Len()); reader.Finish() == nil && received.nonce == r.nonce {
+	} else if received := readInventory(reader, r.validators.Len()); reader.Finish() == nil && received.nonce == r.startup.nonce {
 		r.inventories[peer] = received
 		r.notePeerEra(peer, received.era)
 	}
@@ -94,11 +92,8 @@ func (r *Replica) handleInventoryMessage(peer chain.ValidatorIndex, encoded []by
 // node discards every buffer that can hold one, as a restart does.
 func (r *Replica) buildInventory(requester chain.ValidatorIndex, nonce uint64) *inventory {
 	built := &inventory{
-		nonce: nonce, era: r.getProvenEra(), hasSigningState: !r.isAbstaining(), isStalled: r.isDAGStalled(),
-		registeredID: r.peerStarts[requester], unitCounts: make([]uint32, r.validators.Len()),
-	}
-	if r.core == nil {
-		return built
+		nonce: nonce, era: r.getProvenEra(), hasSigningState: r.signing.OwnsLease(), isStalled: r.isDAGStalled(),
+		unitCounts: make([]uint32, r.validators.Len()),
 	}
 	if built.era == r.era {
 		built.unitCounts = r.core.CountUnitsByCreator()
@@ -123,7 +118,7 @@ func (r *Replica) isDAGStalled() bool {
 }
 
 func (r *Replica) encodeInventoryRequest() []byte {
-	return binary.BigEndian.AppendUint64([]byte{kindInventoryRequest}, r.nonce)
+	return binary.BigEndian.AppendUint64([]byte{kindInventoryRequest}, r.startup.nonce)
 }
 
 // requestInventories sends a request to each connected peer if that is due, and reports whether it was.

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
@@ -19,8 +21,6 @@ import (
 const (
 	// recordEra holds everything that outlives an era.
 	recordEra = 1
-	// recordFirstEra sets the first era in which the validator may sign. Only a rebuild lowers it.
-	recordFirstEra = 2
 	// recordPayload holds a validated payload.
 	recordPayload = 3
 	// recordHeights raises the final heights. It has a threshold and a height for each step of the table.
@@ -28,20 +28,20 @@ const (
 	// recordEvidence holds evidence that no core has recorded.
 	recordEvidence = 5
 
-	logVersion = 1
+	// An era record of version 1 also has the content of a recordFirstEra.
+	logVersion = 2
 )
 
-// signingState is the content of the era record.
+// logState is the log, and the content of its era record.
 //
 // Invariant: the validator's own latest unit in the log, or else
 // highestHeaders[self], is its high-water mark. It has sent nothing above it.
-type signingState struct {
-	// log is nil while the signing state is lost.
+type logState struct {
+	// log is nil from a loss of the log until the node has created another.
 	log *wal.Log
 	// checkpoint starts the log's era; it is nil in era 0.
 	checkpoint *chain.Checkpoint
 	era        chain.Era
-	firstEra   chain.Era
 	// highestHeaders has each validator's highest header of earlier eras, or nil.
 	highestHeaders []*chain.Header
 	// evidence has one record per equivocator, in the order of recording.
@@ -49,13 +49,8 @@ type signingState struct {
 	finalHeights chain.FinalHeights
 	// syncedHeights is the part of finalHeights that survives a crash.
 	syncedHeights chain.FinalHeights
-	// observerIdentity is the content of recordObserverIdentity, or zero.
-	observerIdentity logIdentity
-	// ownStart and peerStarts have records of their own. peerStarts has the highest registered id of each peer.
-	ownStart   ownStart
-	peerStarts map[chain.ValidatorIndex]startID
-	// takeover is the last recordTakeover, or zero.
-	takeover takeoverRecord
+	// logIdentity is the recorded identity of the files. It is zero from the detection of a copy until bindLog.
+	logIdentity logIdentity
 }
 
 // Initialize creates the signing state of a key that has never signed on this chain.
@@ -67,11 +62,12 @@ func Initialize(fileSystem storage.FS, directory string, network *chain.Network,
 	if len(names) != 0 {
 		return fmt.Errorf("signing state already exists in %s", directory)
 	}
-	return wal.CreateLog(fileSystem, directory, new(signingState).encodeEraRecord(network, publicKey))
+	return wal.CreateLog(fileSystem, directory, new(logState).encodeEraRecord(network, publicKey),
+		encodeHomeRecord(signing.NewFirstHome(), logIdentity{}))
 }
 
-// DiscardSigningState deletes the signing state, as a restore from a backup
-// requires. At its next start the validator signs nothing until the era after next.
+// DiscardSigningState deletes the signing state, as the restore of a disk image requires.
+// The home then signs nothing until the chain has granted it a new lease.
 func DiscardSigningState(fileSystem storage.FS, directory string) error {
 	if err := storage.RemoveFiles(fileSystem, directory); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -79,9 +75,9 @@ func DiscardSigningState(fileSystem storage.FS, directory string) error {
 	return nil
 }
 
-func (s *signingState) encodeEraRecord(network *chain.Network, publicKey chain.PublicKey) []byte {
+func (s *logState) encodeEraRecord(network *chain.Network, publicKey chain.PublicKey) []byte {
 	record := append(append([]byte{recordEra, logVersion}, network.ChainID[:]...), publicKey[:]...)
-	record = codec.AppendBool(binary.BigEndian.AppendUint64(record, uint64(s.firstEra)), s.checkpoint != nil)
+	record = codec.AppendBool(record, s.checkpoint != nil)
 	if s.checkpoint != nil {
 		record = s.checkpoint.Append(record)
 	}
@@ -98,18 +94,24 @@ func (s *signingState) encodeEraRecord(network *chain.Network, publicKey chain.P
 	return record
 }
 
-func (r *Replica) readEraRecord(reader *codec.Reader) error {
+func (r *Replica) readEraRecord(reader *codec.Reader, home *loggedHome) error {
 	network := r.config.Network
-	if version := reader.ReadUint8(); version != logVersion {
-		return fmt.Errorf("log has format version %d, expected %d", version, logVersion)
+	version := reader.ReadUint8()
+	if version < 1 || version > logVersion {
+		return fmt.Errorf("log has format version %d, expected 1 to %d", version, logVersion)
 	}
 	chainID, publicKey := chain.ReadHash(reader), chain.PublicKey(chain.ReadHash(reader))
 	if chainID != network.ChainID || publicKey != r.config.PublicKey {
 		return fmt.Errorf("signing state belongs to key %s on chain %s, expected key %s on chain %s", publicKey, chainID, r.config.PublicKey, network.ChainID)
 	}
-	r.firstEra = chain.Era(reader.ReadUint64())
+	if version == 1 {
+		home.starts.replayRecord(recordFirstEra, reader)
+	}
 	if reader.ReadBool() {
 		r.checkpoint = chain.ReadCheckpoint(reader, network)
+	}
+	if version == 1 && reader.Err() == nil {
+		home.Home = home.starts.convertToHome(getEraAfter(r.checkpoint))
 	}
 	for _, header := range chain.ReadHeaders(reader, network) {
 		r.highestHeaders[header.Creator] = header
@@ -137,11 +139,11 @@ func encodeHeightsRecord(heights *chain.FinalHeights) []byte {
 	return record
 }
 
-func (r *Replica) replayRecord(record []byte) error {
+func (r *Replica) replayRecord(record []byte, home *loggedHome) error {
 	reader := codec.NewReader(record)
 	switch kind := reader.ReadUint8(); {
 	case kind == recordEra && r.core == nil:
-		if err := r.readEraRecord(reader); err != nil {
+		if err := r.readEraRecord(reader, home); err != nil {
 			return err
 		}
 		r.createCore(nil)
@@ -150,14 +152,12 @@ func (r *Replica) replayRecord(record []byte) error {
 		reader.Failf("log has a record of kind %d before its era record", kind)
 	case kind >= consensus.FirstRecordKind:
 		return r.core.Replay(record)
-	case kind == recordFirstEra:
-		r.replayFirstEra(chain.Era(reader.ReadUint64()))
-	case kind == recordOwnStart:
-		r.ownStart = readOwnStart(reader)
-	case kind == recordTakeover:
-		r.takeover = takeoverRecord{readStartID(reader), readLogIdentity(reader)}
-	case kind == recordPeerStarts:
-		r.replayPeerStarts(reader)
+	case kind == recordRebuild:
+		r.core.RequireCitationOfDAG()
+	case home.replayRecord(kind, reader, r.era):
+		if home.starts.hasRebuilt {
+			r.core.RequireCitationOfDAG()
+		}
 	case kind == recordHeights:
 		for reader.Len() != 0 && reader.Err() == nil {
 			threshold := chain.Percent(reader.ReadUint8())
@@ -165,8 +165,6 @@ func (r *Replica) replayRecord(record []byte) error {
 		}
 	case kind == recordCertificate || kind == recordSummitProof:
 		r.replayProof(record, reader)
-	case kind == recordObserverIdentity:
-		r.observerIdentity = readLogIdentity(reader)
 	case kind == recordLostHeights:
 		r.replayLostHeights(reader)
 	case kind == recordEvidence:
@@ -180,49 +178,98 @@ func (r *Replica) replayRecord(record []byte) error {
 	return reader.Finish()
 }
 
-// openLog replays the log. If it is missing or damaged, the signing state is lost.
+// openLog replays the log, and derives the signing state from it.
 func (r *Replica) openLog() error {
-	r.signingState = signingState{highestHeaders: make([]*chain.Header, r.validators.Len())}
-	log, err := wal.OpenLog(r.config.FS, r.config.Directory, r.replayRecord)
-	if errors.Is(err, wal.ErrLogMissing) || errors.Is(err, wal.ErrLogDamaged) {
-		r.signingState, r.core = signingState{highestHeaders: make([]*chain.Header, r.validators.Len())}, nil
-		r.proofState = proofState{}
-		if r.isValidator {
-			r.config.Logger.Warn("signing state is lost; the validator signs nothing until the era after next", "cause", err)
-		}
-		return nil
-	}
+	home, err := r.replayLog()
 	if err != nil {
 		return fmt.Errorf("open the write-ahead log in %s: %w", r.config.Directory, err)
 	}
-	r.log, r.syncedHeights = log, r.finalHeights
+	if !r.isValidator {
+		r.core = nil
+		return nil
+	}
+	if r.log == nil {
+		r.checkpoint = r.config.Store.GetLatestCheckpoint()
+		r.createCore(nil)
+	}
+	r.openSigning(home, r.core.GetDAG().Start)
+	return nil
+}
+
+// replayLog returns the home of the log. A log that is missing, damaged or copied yields a home without an id.
+func (r *Replica) replayLog() (signing.Home, error) {
+	var home loggedHome
+	r.logState = logState{highestHeaders: make([]*chain.Header, r.validators.Len())}
+	log, err := wal.OpenLog(r.config.FS, r.config.Directory, func(record []byte) error { return r.replayRecord(record, &home) })
+	if errors.Is(err, wal.ErrLogMissing) || errors.Is(err, wal.ErrLogDamaged) {
+		r.logState, r.core = logState{highestHeaders: make([]*chain.Header, r.validators.Len())}, nil
+		r.proofState, r.hasLostHeights = proofState{}, true
+		if r.isValidator {
+			r.config.Logger.Warn("signing state is lost; the validator signs nothing until the chain has granted it a new lease", "cause", err)
+		}
+		return signing.Home{LacksUnits: true}, nil
+	} else if err != nil {
+		return signing.Home{}, err
+	}
+	r.log, r.syncedHeights, r.logIdentity = log, r.finalHeights, home.files
 	r.logBytes.Store(log.GetSize())
 	for _, evidence := range r.core.ListEvidence() {
 		if r.findEvidence(evidence.GetValidator()) == nil {
 			r.evidence = append(r.evidence, evidence)
 		}
 	}
-	if !r.isValidator {
-		r.core = nil
-		return r.detectRestoredLog(r.observerIdentity)
+	isCopy, err := r.getLogFiles().isCopyOf(home.files)
+	if isCopy = isCopy || (r.isValidator && home.files != logIdentity{} && log.WasOverwritten()); isCopy || home.hasMoved {
+		r.noteLostHeights()
 	}
-	return r.detectCopiedLog()
+	if !isCopy {
+		return home.Home, err
+	}
+	if r.logIdentity = (logIdentity{}); r.isValidator {
+		r.config.Logger.Warn("the signing state is a copy; the validator signs nothing until the chain has granted it a new lease")
+	}
+	return signing.Home{LacksUnits: home.LacksUnits}, nil
+}
+
+// bindLog creates the log of a validator that has none, and makes its home id durable.
+func (r *Replica) bindLog() {
+	if r.log == nil {
+		r.rewriteLog()
+	}
+	if r.err == nil {
+		identity, err := r.getLogFiles().bindIdentity(r.logIdentity)
+		r.logIdentity = identity
+		r.recordFailure(err)
+	}
+	r.advanceSigning()
+}
+
+// listIdentityRecords binds the log to its current files. A log that does not exist yet has none.
+func (r *Replica) listIdentityRecords() (records [][]byte, err error) {
+	if r.log != nil {
+		r.logIdentity, err = r.getLogFiles().bindIdentity(r.logIdentity)
+	}
+	if r.isValidator {
+		home := r.signing.GetHome()
+		if r.log == nil {
+			// An id without the identity of its files would be valid in every copy.
+			home.ID = chain.HomeID{}
+		}
+		return [][]byte{encodeHomeRecord(home, r.logIdentity)}, err
+	}
+	return [][]byte{r.logIdentity.appendEncoding([]byte{recordObserverIdentity})}, err
 }
 
 // rewriteLog durably replaces the log by an era record of the current state.
 func (r *Replica) rewriteLog() {
-	records := append([][]byte{r.encodeEraRecord(r.config.Network, r.config.PublicKey)}, r.listFinalityRecords()...)
-	records, err := r.appendObserverIdentity(records)
-	if err != nil {
-		r.recordFailure(fmt.Errorf("record the identity of the write-ahead log: %w", err))
-		return
-	}
-	r.updateLogIdentity()
-	records = append(records, r.encodeStartRecords()...)
-	if r.log != nil {
+	identityRecords, err := r.listIdentityRecords()
+	records := slices.Concat([][]byte{r.encodeEraRecord(r.config.Network, r.config.PublicKey)}, r.listFinalityRecords(), identityRecords)
+	if err == nil && r.log != nil {
 		err = r.log.Rotate(records...)
-	} else if err = wal.CreateLog(r.config.FS, r.config.Directory, records...); err == nil {
-		r.log, err = wal.OpenLog(r.config.FS, r.config.Directory, func([]byte) error { return nil })
+	} else if err == nil {
+		if err = wal.CreateLog(r.config.FS, r.config.Directory, records...); err == nil {
+			r.log, err = wal.OpenLog(r.config.FS, r.config.Directory, func([]byte) error { return nil })
+		}
 	}
 	if err != nil {
 		r.recordFailure(fmt.Errorf("write the era record: %w", err))
@@ -257,7 +304,6 @@ func (r *Replica) appendHeights() {
 
 func (r *Replica) completeSync(err error) {
 	r.counters.LogSyncs++
-	r.detectPause()
 	if err != nil {
 		r.recordFailure(fmt.Errorf("sync the write-ahead log: %w", err))
 		return

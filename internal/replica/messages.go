@@ -32,7 +32,6 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case len(encoded) == 0:
 		r.penalizePeer(peer, fmt.Errorf("%w: empty message", codec.ErrMalformed))
 	case r.deferEvent(deferredEvent{peer, encoded}):
-	case r.isFromSupersededProcess(peer, encoded[0]):
 	case encoded[0] == kindSubscription:
 		r.handleSubscription(peer, encoded)
 	case encoded[0] == kindBanRequest || encoded[0] == kindBanResponse:
@@ -49,18 +48,12 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleFreshnessMessage(peer, encoded)
 	case encoded[0] == KindRelayedMessage && r.isValidatorLink(peer):
 		r.handleRelayedMessage(chain.ValidatorIndex(peer), encoded)
-	case encoded[0] == KindRoutedProbe && r.isValidatorLink(peer):
-		r.handleRoutedProbe(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == kindLinkShortage && r.isValidatorLink(peer):
 		r.handleLinkShortage(peer, encoded)
 	case encoded[0] == kindDistances:
 		r.handleDistances(peer, encoded[1:])
 	case (encoded[0] == kindInventoryRequest || encoded[0] == kindInventoryResponse) && r.isValidatorLink(peer):
 		r.handleInventoryMessage(chain.ValidatorIndex(peer), encoded)
-	case encoded[0] == kindRegistrationRequest && r.isValidatorLink(peer):
-		r.handleRegistrationRequest(chain.ValidatorIndex(peer), codec.NewReader(encoded[1:]))
-	case encoded[0] == kindRegistrationResponse && r.isValidatorLink(peer):
-		r.handleRegistrationResponse(chain.ValidatorIndex(peer), codec.NewReader(encoded[1:]))
 	case encoded[0] >= transport.FirstOptionalKind:
 	case encoded[0] >= transport.FirstCatchUpResponseKind:
 		r.recordFailure(r.catchUp.HandleMessage(now, peer, encoded))
@@ -68,6 +61,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case int(peer) < r.validators.Len():
 		r.traffic[peer].ReceivedBytes += uint64(len(encoded))
 		r.handleValidatorMessage(chain.ValidatorIndex(peer), encoded)
+	case encoded[0] == wire.KindStartupQuery || encoded[0] == wire.KindLeaseRequest:
+		r.handleStandbyMessage(peer, encoded)
 	case encoded[0] == wire.KindForward:
 		if _, message := r.decodeMessage(peer, encoded); message != nil {
 			r.admitForwardedEntries(peer, message.(*wire.Forward).Entries)
@@ -119,7 +114,10 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 	switch message := message.(type) {
 	case nil:
 	case *wire.StartupQuery:
-		r.handleStartupQuery(peer, message)
+		r.serveStartupQuery(transport.PeerID(peer), peer, message)
+		r.notePeerEra(peer, era)
+	case *wire.LeaseRequest:
+		r.handleLeaseRequest(transport.PeerID(peer), peer, message)
 	case *wire.StartupResponse:
 		r.handleStartupResponse(peer, era, message)
 	case *wire.CheckpointRequest:
@@ -163,7 +161,7 @@ func (r *Replica) sendMessage(peer chain.ValidatorIndex, era chain.Era, message 
 }
 
 func (r *Replica) sendEncoded(peer chain.ValidatorIndex, encoded []byte) {
-	r.sendUnlessFenced(transport.PeerID(peer), transport.LaneLive, encoded)
+	r.config.Transport.Send(transport.PeerID(peer), transport.LaneLive, encoded)
 }
 
 // throttlePeer pauses the reading from peer, after a dropped message, if its work budget is exhausted.

@@ -32,7 +32,7 @@ type observedSignature struct {
 }
 
 func (r *Replica) recordSigners(certificate *chain.Certificate) {
-	if r.isValidator {
+	if !r.isFollower() {
 		return
 	}
 	if r.signatures == nil {
@@ -78,6 +78,10 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 		// The store keeps only some certificates, so the log holds the heights and the proof that a restart serves again.
 		r.syncLog()
 	}
+	r.recordFollowedCertificate(certificate)
+}
+
+func (r *Replica) recordFollowedCertificate(certificate *chain.Certificate) {
 	// A heavier certificate of the same block does not show that the chain grows.
 	if r.certificate == nil || certificate.Commit.Height > r.certificate.Commit.Height {
 		r.certifiedAt = r.now

@@ -69,10 +69,6 @@ type payloadState struct {
 	drainState
 }
 
-func (r *Replica) isConnected(validator chain.ValidatorIndex) bool {
-	return r.config.Transport.IsConnected(transport.PeerID(validator))
-}
-
 // releasePayloads drops the payloads up to height, apart from the bytes of the latest.
 func (r *Replica) releasePayloads(height chain.Height) {
 	for id, entry := range r.payloads {

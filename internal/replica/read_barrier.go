@@ -48,7 +48,7 @@ func (r *Replica) lacksLoggedBlocks() bool {
 }
 
 func (r *Replica) beginReadBarrier() {
-	r.hasLostData, r.loggedHeight = r.isAbstaining(), r.syncedHeights[chain.NetworkThreshold]
+	r.hasLostData, r.loggedHeight = r.hasLostHeights && !r.signing.GetHome().HasOverride, r.syncedHeights[chain.NetworkThreshold]
 	r.updateReadBarrier()
 	r.publishReadBarrier()
 }
@@ -58,12 +58,12 @@ func (r *Replica) updateReadBarrier() {
 		height chain.Height
 		weight chain.Weight
 	}
-	claims := make([]claim, 0, len(r.responses))
+	claims := make([]claim, 0, len(r.startup.responses))
 	if !r.hasLostData {
 		claims = append(claims, claim{r.loggedHeight, r.validators.Weights[r.self]})
 	}
-	for index, response := range r.responses {
-		if response == nil {
+	for index, response := range r.startup.responses {
+		if response == nil || response.HasLostData {
 			continue
 		}
 		height := response.FinalHeight
@@ -84,10 +84,15 @@ func (r *Replica) updateReadBarrier() {
 	}
 }
 
+// isReadBarrierUnknown reports whether a validator lacks the responses for its barrier.
+func (r *Replica) isReadBarrierUnknown() bool {
+	return r.startupHeight == math.MaxUint64 && !r.isStartupObsolete()
+}
+
 func (r *Replica) isBelowStartupHeight() bool {
 	isBelow := r.getDurableHeight(chain.NetworkThreshold) < r.startupHeight
 	switch {
-	case r.startupHeight == 0 || r.isStartupObsolete():
+	case r.startupHeight == 0 || r.isStartupObsolete() || r.isFollower():
 		return false
 	case r.hasLostData:
 		certificate := r.config.Store.GetLatestCertificate()

@@ -39,7 +39,7 @@ func (r *Replica) advanceCitationRead(finalHeight chain.Height) {
 	read, pendingSequence := &r.citationRead, r.config.Reads.GetPendingRead()
 	switch {
 	// Without hasSigned, units from before the read may exist above the highest known one.
-	case pendingSequence == 0 || !r.hasSigned || r.core == nil:
+	case pendingSequence == 0 || !r.isValidator || !r.signing.HasSigned():
 		*read = citationRead{}
 	case read.readSequence == 0:
 		if header := r.getHighestHeader(r.self); header != nil {

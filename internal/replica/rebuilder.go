@@ -10,7 +10,7 @@ import (
 )
 
 // ErrQuorumSigns is the refusal of a rebuild that the chain does not need.
-var ErrQuorumSigns = errors.New("a quorum is still signing units, so the chain needs no rebuild; start the node, which votes within two eras")
+var ErrQuorumSigns = errors.New("a quorum is still signing units, so the chain needs no rebuild; start the node, which then gets a new lease")
 
 // RebuilderConfig configures a Rebuilder.
 type RebuilderConfig struct {
@@ -47,7 +47,7 @@ func (b *Rebuilder) SendRequests() time.Duration {
 	if r.job != nil || !r.requestInventories() {
 		return r.deadline
 	}
-	if r.getRelaySigner() != nil && r.now >= r.startedAt+relayInterval {
+	if r.now >= r.startedAt+relayInterval {
 		r.relayRequest(r.encodeInventoryRequest(), func(peer chain.ValidatorIndex) bool { return !r.isConnected(peer) })
 	}
 	if !r.isRunning {
@@ -91,7 +91,7 @@ func (b *Rebuilder) CheckResponses() error {
 			remedy = fmt.Sprintf("start or upgrade %s and repeat the command; if their signing state is lost too, %s",
 				b.config.FormatNames(report.Silent), remedy)
 		}
-		if len(report.Abstaining) != 0 || b.replica.isUnverifiedCopy {
+		if len(report.Abstaining) != 0 || !b.replica.signing.GetHome().LacksUnits {
 			remedy = "run `bulrush confirm-moved-home` for each validator whose home was only moved; otherwise " + remedy
 		}
 		return fmt.Errorf("weight %d of %d has responded with its signing state, and more than a third must, "+
@@ -104,7 +104,7 @@ func (b *Rebuilder) CheckResponses() error {
 	return nil
 }
 
-// BeginFetch makes the replica fetch the era's units. If it refuses, it has written nothing.
+// BeginFetch makes the replica fetch the era's units.
 func (b *Rebuilder) BeginFetch() error {
 	if err := b.CheckResponses(); err != nil {
 		return err
@@ -132,7 +132,7 @@ func (b *Rebuilder) WriteSigningState() error {
 	}
 	for index, stated := range r.inventories {
 		// The peer has discarded the unit of its start-up response, unless the inventory includes it.
-		if response := r.responses[index]; response != nil && stated != nil && stated.isStalled &&
+		if response := r.startup.responses[index]; response != nil && stated != nil && stated.isStalled &&
 			!r.lacksUnitsOf(stated, r.self) {
 			response.Header = nil
 		}

@@ -73,7 +73,6 @@ func (r *Replica) ReportRecoveredState() error {
 		return r.err
 	}
 	r.hasRecoveredHeights, r.recoveredHeight = true, r.syncedHeights[1]
-	r.hasLostHeights = r.hasLostHeights || r.log == nil
 	store, stored := r.config.Store, []*chain.Certificate(nil)
 	if len(r.loggedProofs) == 0 {
 		stored = store.ListHeaviestCertificates()
@@ -91,7 +90,12 @@ func (r *Replica) ReportRecoveredState() error {
 	if r.log == nil {
 		r.recordFailure(store.StoreLatestCertificate())
 		r.markFinalitySynced()
-	} else if r.hasUnsyncedFinality() {
+	}
+	// The first sync hides that the batch file was overwritten, so it must record the new home id.
+	if r.err == nil && r.isValidator {
+		r.bindLog()
+	}
+	if r.err == nil && r.log != nil && r.hasUnsyncedFinality() {
 		r.syncLog()
 	}
 	if r.err == nil {
@@ -146,6 +150,13 @@ func (r *Replica) noteLostHeights() {
 	}
 }
 
+// noteLostData follows the proof that a validator's log is rolled back. The caller syncs the log.
+func (r *Replica) noteLostData() {
+	r.hasLostData = true
+	r.updateReadBarrier()
+	r.noteLostHeights()
+}
+
 // evaluateContinuity returns the Continuity of a node that is in state.
 func (r *Replica) evaluateContinuity(state State) Continuity {
 	// The listener must learn of a loss even if the node has caught up in the same step.
@@ -177,13 +188,13 @@ func (r *Replica) evaluateContinuity(state State) Continuity {
 
 // isCaughtUp reports whether a node in state has reached the height that the chain had at its start.
 func (r *Replica) isCaughtUp(state State) bool {
-	return state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight() && (r.isValidator || r.catchUp.GetProgress().IsCurrent)
+	return state != StateCatchingUp && r.isStarted() && !r.isBelowStartupHeight() && (!r.isFollower() || r.catchUp.GetProgress().IsCurrent)
 }
 
 // isOffline reports whether no validator has been connected for rollbackDetectionTimeout.
 func (r *Replica) isOffline() bool {
 	for index := range r.validators.Len() {
-		if peer := chain.ValidatorIndex(index); (!r.isValidator || peer != r.self) && r.isConnected(peer) {
+		if peer := chain.ValidatorIndex(index); (!r.isValidator || peer != r.self) && r.isReachable(peer) {
 			r.connectedAt = r.now
 			break
 		}
@@ -193,7 +204,7 @@ func (r *Replica) isOffline() bool {
 
 // reportCertifiedHeights makes the progress of catch-up reportable in a validator whose core does not run.
 func (r *Replica) reportCertifiedHeights() {
-	if r.err != nil || r.isRunning || r.log == nil {
+	if r.err != nil || r.isRunning {
 		return
 	}
 	// Otherwise the log of a validator that never rejoins would grow with each certificate.

@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// A validator that lacks responses to its start-up query, its registration or its inventory request repeats
+// A validator that lacks responses to its start-up query or its inventory request repeats
 // the request through a connected validator. The source signs each message, so the relay can only drop or delay it.
 //
 //	KindRelayedMessage (1) signature (64) source (2) target (2) nonce (8) request time (8) inner message
@@ -28,8 +27,6 @@ const (
 	relayInterval = time.Second
 	// maxRelayedRequestCount limits the requests of one kind in a series.
 	maxRelayedRequestCount = 32
-	// movedHomeRelayDuration is the time for which a moved home relays its registration to every missing peer.
-	movedHomeRelayDuration = 30 * time.Second
 	// maxRelayedResponseAge limits the time from a request to its response.
 	maxRelayedResponseAge = 10 * time.Second
 	// maxRelayedBaseBytes and binary.MaxVarintLen32 for each validator limit the size of an inner message.
@@ -52,8 +49,6 @@ type relayedMessage struct {
 	inner          []byte
 	// relay is the peer that has delivered the message. It is not encoded.
 	relay chain.ValidatorIndex
-	// returnRoute is the route of the response to a routedProbe, and otherwise nil. It is not encoded.
-	returnRoute []chain.ValidatorIndex
 }
 
 // relayRole selects one of a peer's budgets.
@@ -66,9 +61,6 @@ const (
 	// roleDeliveringRelay limits the signature checks, and roleRequester the responses.
 	roleDeliveringRelay
 	roleRequester
-	// rolePreviousHop and roleNextHop limit the routed probes that this node handles and sends.
-	rolePreviousHop
-	roleNextHop
 )
 
 type relayBudgetKey struct {
@@ -79,9 +71,14 @@ type relayBudgetKey struct {
 	sender             chain.ValidatorIndex
 }
 
-type relayedRequestState struct {
-	relayedRequestAt      time.Duration
-	relayedMessageBudgets map[relayBudgetKey]*tokenbucket.Bucket
+type relayState struct {
+	// queryAt is the time of the next series of relayed start-up queries.
+	queryAt time.Duration
+	budgets map[relayBudgetKey]*tokenbucket.Bucket
+}
+
+func newRelayState(now time.Duration) relayState {
+	return relayState{now + relayInterval, map[relayBudgetKey]*tokenbucket.Bucket{}}
 }
 
 func (m *relayedMessage) appendSignedFields(buffer []byte) []byte {
@@ -113,50 +110,15 @@ func decodeRelayedMessage(validators *chain.ValidatorSet, encoded []byte) (*rela
 	return decoded, reader.Finish()
 }
 
-// getRelaySigner returns nil if the process sends no relayed request or response.
-func (r *Replica) getRelaySigner() chain.Signer {
-	if r.config.Signer != nil {
-		return r.config.Signer
+// relayMissingQueries sends a series of relayed start-up queries once direct responses have stopped arriving.
+func (r *Replica) relayMissingQueries() {
+	if r.startup.phase != awaitingQuorum && !r.isReadBarrierUnknown() {
+		r.relay.queryAt = r.now + relayInterval
+	} else if r.isRepeatDue(r.relay.queryAt) {
+		r.relay.queryAt = r.now + relayInterval
+		r.deadline = min(r.deadline, r.relay.queryAt)
+		r.relayRequest(r.encodeStartupQuery(), r.isResponseMissing)
 	}
-	return r.config.RelaySigner
-}
-
-// relayMissingRequests sends a series of relayed requests once direct responses have stopped arriving.
-func (r *Replica) relayMissingRequests() {
-	lacksResponses := r.startupPhase == awaitingQuorum || (r.startupHeight == math.MaxUint64 && !r.isStartupObsolete())
-	// A moved home also registers beyond its quorum, so that the other peers close their connections to the original.
-	lacksRegistration := r.registration != nil &&
-		(!r.isRegistered() || (r.isMovedHome && r.now < r.registration.beganAt+movedHomeRelayDuration))
-	lastResponseAt := r.lastResponseAt
-	if r.registration != nil {
-		lastResponseAt = max(lastResponseAt, r.registration.lastResponseAt)
-	}
-	if r.getRelaySigner() == nil || (!lacksResponses && !lacksRegistration && !r.lacksInventories && !r.lacksConfirmations) {
-		r.relayedRequestAt = r.now + relayInterval
-		return
-	}
-	if !r.isRepeatDue(r.relayedRequestAt, lastResponseAt) {
-		return
-	}
-	r.relayedRequestAt = r.now + relayInterval
-	r.deadline = min(r.deadline, r.relayedRequestAt)
-	if lacksResponses {
-		r.relayRequest(wire.Encode(r.getStoreEra(), r.buildStartupQuery()), r.isResponseMissing)
-	}
-	if r.lacksInventories {
-		// The second series renews the inventories that it has, because the original may have reconnected.
-		for _, isMissing := range [...]bool{true, false} {
-			r.relayRequest(r.encodeInventoryRequest(), func(peer chain.ValidatorIndex) bool {
-				return !r.isConnected(peer) && r.mayHoldOwnUnit(peer) == isMissing
-			})
-		}
-	}
-	if lacksRegistration || r.lacksConfirmations {
-		r.relayRequest(encodeRegistrationRequest(r.ownStart.id), func(peer chain.ValidatorIndex) bool {
-			return !r.hasRespondedSince(peer, r.confirmationsSince) || (r.lacksInventories && r.isStartMissingFromInventory(peer))
-		})
-	}
-	r.sendRoutedProbes()
 }
 
 // relayRequest sends request to a random subset of the peers for which isTarget is true, each through a random other peer.
@@ -179,7 +141,7 @@ func (r *Replica) relayRequest(request []byte, isTarget func(chain.ValidatorInde
 	}
 	for _, target := range r.sampleTargets(targets) {
 		if relay := relays[r.random.IntN(len(relays))]; relay != target {
-			r.sendRelayedMessage(&relayedMessage{relay: relay, target: target, nonce: r.nonce, requestedAt: r.now, inner: request})
+			r.sendRelayedMessage(&relayedMessage{relay: relay, target: target, nonce: r.startup.nonce, requestedAt: r.now, inner: request})
 		}
 	}
 }
@@ -190,29 +152,20 @@ func (r *Replica) sampleTargets(targets []chain.ValidatorIndex) []chain.Validato
 	return targets[:min(len(targets), maxRelayedRequestCount)]
 }
 
-func (r *Replica) signRelayedMessage(message *relayedMessage) *relayedMessage {
-	message.source = r.self
-	message.signature = r.getRelaySigner().Sign(message.buildSigningMessage(r.config.Network.ChainID))
-	return message
-}
-
 func (r *Replica) sendRelayedMessage(message *relayedMessage) {
-	r.sendEncoded(message.relay, r.signRelayedMessage(message).encodeMessage())
+	message.source = r.self
+	message.signature = r.signing.GetIdentitySigner().Sign(message.buildSigningMessage(r.config.Network.ChainID))
+	r.sendEncoded(message.relay, message.encodeMessage())
 }
 
 func (r *Replica) sendRelayedResponse(request *relayedMessage, response []byte) {
-	message := &relayedMessage{
+	r.sendRelayedMessage(&relayedMessage{
 		relay: request.relay, target: request.source, nonce: request.nonce, requestedAt: request.requestedAt, inner: response,
-	}
-	if request.returnRoute != nil {
-		r.forwardRoutedProbe(r.self, routedProbe{isResponse: true, route: request.returnRoute, message: r.signRelayedMessage(message)})
-		return
-	}
-	r.sendRelayedMessage(message)
+	})
 }
 
 func (r *Replica) getRelayBudget(key relayBudgetKey) *tokenbucket.Bucket {
-	if r.relayedMessageBudgets[key] == nil {
+	if r.relay.budgets[key] == nil {
 		rate, burst := int64(max(minRelayRate, totalRelayRate/r.validators.Len())), int64(relayBurst)
 		switch {
 		case key.isReserve:
@@ -220,12 +173,12 @@ func (r *Replica) getRelayBudget(key relayBudgetKey) *tokenbucket.Bucket {
 		case key.isShare:
 			burst = relayShareBurst * int64(r.validators.Len())
 		// These budgets cover all that an overdrawn one lets pass, or the responses to it.
-		case key.role == roleDeliveringRelay || key.role == rolePreviousHop || key.role == roleForwardedSource:
+		case key.role == roleDeliveringRelay || key.role == roleForwardedSource:
 			burst += maxRelayDeficit
 		}
-		r.relayedMessageBudgets[key] = new(tokenbucket.New(rate, burst))
+		r.relay.budgets[key] = new(tokenbucket.New(rate, burst))
 	}
-	return r.relayedMessageBudgets[key]
+	return r.relay.budgets[key]
 }
 
 func (r *Replica) tryChargeRelayBudget(peer chain.ValidatorIndex, role relayRole) bool {
@@ -279,7 +232,7 @@ func (r *Replica) handleRelayedMessage(peer chain.ValidatorIndex, encoded []byte
 
 // deliverRelayedMessage handles a message whose target is this validator, if its signature is valid.
 func (r *Replica) deliverRelayedMessage(peer chain.ValidatorIndex, message *relayedMessage) {
-	if r.getRelaySigner() != nil && r.tryChargeRelayBudget(peer, roleDeliveringRelay) && r.config.Verifier.VerifyAll([]chain.SignatureCheck{{
+	if r.tryChargeRelayBudget(peer, roleDeliveringRelay) && r.config.Verifier.VerifyAll([]chain.SignatureCheck{{
 		Key: &r.validators.Keys[message.source], Message: message.buildSigningMessage(r.config.Network.ChainID), Signature: &message.signature,
 	}}) {
 		message.relay = peer
@@ -289,9 +242,9 @@ func (r *Replica) deliverRelayedMessage(peer chain.ValidatorIndex, message *rela
 
 // handleVerifiedRelayedMessage ignores an inner message of another kind.
 func (r *Replica) handleVerifiedRelayedMessage(message *relayedMessage) {
-	isFresh := message.nonce == r.nonce && message.requestedAt <= r.now && message.requestedAt >= r.now-maxRelayedResponseAge
+	isFresh := message.nonce == r.startup.nonce && message.requestedAt <= r.now && message.requestedAt >= r.now-maxRelayedResponseAge
 	switch kind := message.inner[0]; {
-	case kind == wire.KindStartupQuery || kind == kindRegistrationRequest || kind == kindInventoryRequest:
+	case kind == wire.KindStartupQuery || kind == kindInventoryRequest:
 		if r.tryChargeSharedRelayBudget(message.source, roleRequester, message.relay) {
 			r.handleRelayedRequest(message)
 		}
@@ -300,30 +253,16 @@ func (r *Replica) handleVerifiedRelayedMessage(message *relayedMessage) {
 		r.handleValidatorMessage(message.source, message.inner)
 	case kind == kindInventoryResponse:
 		r.handleInventoryMessage(message.source, message.inner)
-	case kind == kindRegistrationResponse:
-		reader := codec.NewReader(message.inner[1:])
-		if requested, registered := readStartID(reader), readStartID(reader); reader.Finish() == nil {
-			r.applyRegistrationResponse(message.source, requested, registered, message.requestedAt)
-		}
 	}
 }
 
 func (r *Replica) handleRelayedRequest(request *relayedMessage) {
-	reader := codec.NewReader(request.inner[1:])
-	switch request.inner[0] {
-	case kindRegistrationRequest:
-		if requested := readStartID(reader); reader.Finish() == nil {
-			r.registerPeerStart(request.source, requested, request)
-		}
-	case kindInventoryRequest:
+	if request.inner[0] == kindInventoryRequest {
+		reader := codec.NewReader(request.inner[1:])
 		if nonce := reader.ReadUint64(); reader.Finish() == nil {
-			r.sendRelayedResponse(request, r.buildRelayedInventory(request.source, nonce).encodeMessage())
+			r.sendRelayedResponse(request, r.buildInventory(request.source, nonce).encodeMessage())
 		}
-	default:
-		_, decoded, err := wire.Decode(r.config.Network, request.inner)
-		if query, isQuery := decoded.(*wire.StartupQuery); err == nil && isQuery && r.canRespondToStartupQuery() {
-			response := r.buildStartupResponse(request.source, query)
-			r.sendRelayedResponse(request, wire.Encode(getEraAfter(r.getDurableCheckpoint()), response))
-		}
+	} else if _, query, err := wire.Decode(r.config.Network, request.inner); err == nil {
+		r.sendRelayedResponse(request, r.encodeStartupResponse(request.source, query.(*wire.StartupQuery)))
 	}
 }

@@ -19,11 +19,11 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
-	"github.com/bulrush-network/bulrush/internal/replica/aggregation"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
+	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
@@ -33,19 +33,16 @@ type Config struct {
 	Network *chain.Network
 	// The node is an observer if PublicKey is not in the validator set.
 	PublicKey chain.PublicKey
-	// With a nil Signer, a validator signs nothing but relayed messages, and those only with a RelaySigner.
-	Signer, RelaySigner chain.Signer
-	Verifier            chain.Verifier
+	// Signer is the key of a validator. Only package signing uses it.
+	Signer   chain.Signer
+	Verifier chain.Verifier
 	// Directory on FS holds the write-ahead log, which is the signing state.
 	FS          storage.FS
 	Directory   string
 	Store       *blockstore.Store
 	Application application.Application
 	Transport   transport.Transport
-	// MeasureRoundTrip returns the round-trip time to a peer, if it is known, on any goroutine. It may be nil.
-	MeasureRoundTrip func(transport.PeerID) (time.Duration, bool)
-	// ReplacePeer makes an observer connect to another validator instead of this one. It may be nil.
-	ReplacePeer func(transport.PeerID)
+	Connections transport.Connections
 	// LacksFreshness reports whether a connected peer is of a release that signs no freshness statements. It may be nil.
 	LacksFreshness func(transport.PeerID) bool
 	// LacksReadIndex reports the same for read index statements. It may be nil.
@@ -57,17 +54,14 @@ type Config struct {
 	SetStaleVoter func(isStale bool)
 	// GetStatedLag returns the lag that a validator states to its followers. If it is nil, that is the result of GetLag.
 	GetStatedLag func() time.Duration
-	// GetConnectionGeneration returns a number that changes with the connection of a peer, on any goroutine. It may be nil.
-	GetConnectionGeneration func(transport.PeerID) uint64
-	// GetConnectionKey may be nil, in which case units never take aggregators.
-	GetConnectionKey aggregation.KeySource
 	// UplinkBytesPerSecond selects the code of a broadcast: a slow uplink takes more and smaller shards.
 	UplinkBytesPerSecond int
 	// Threshold is the node's own finality threshold.
 	Threshold chain.Percent
 	Timing    consensus.Timing
-	// Seed must differ between starts, because the start-up nonce derives from it.
+	// Seed must differ between starts. It yields the start-up nonce and, with Entropy, the lease's token.
 	Seed     uint64
+	Entropy  [32]byte
 	Logger   *slog.Logger
 	Listener Listener
 	// Profiler and Worker may be nil.
@@ -75,19 +69,14 @@ type Config struct {
 	Profiler Profiler
 	// QueueObserverWork runs work, which holds size bytes, on another goroutine or drops it. If it is nil, work runs at once.
 	QueueObserverWork func(size int, work func())
-	// HasDuplicate reports whether another process with the node's key is running. It may be nil.
-	HasDuplicate func() bool
-	// LacksRegistration reports whether a connected peer is of a release that registers no starts. Such a peer counts
-	// as accepting each one. If it is nil, the validator signs without a registration.
-	LacksRegistration func(transport.PeerID) bool
-	// CloseConnection resets the connection to a validator, even a stalled one, and reports whether there was one. It may be nil.
-	CloseConnection func(transport.PeerID) bool
-	// SetConnectionsDisabled disconnects and refuses all validators, or allows them again. It may be nil.
-	SetConnectionsDisabled func(isDisabled bool)
 	// GetWallTime returns the local clock, for block times.
 	GetWallTime func() chain.Timestamp
-	// GetTime returns the current time on the clock of Advance. If it is nil, the replica detects no pause.
-	GetTime func() time.Duration
+	// TakesOver makes a validator request the signing lease, whoever holds it.
+	TakesOver bool
+	// IsRebuilding keeps a validator from requesting or resuming the lease, as a Rebuilder needs.
+	IsRebuilding bool
+	// IsRetired does the same for a home that was exported for a new genesis.
+	IsRetired bool
 }
 
 // Replica is one node's deterministic state.
@@ -117,7 +106,7 @@ type Replica struct {
 	relayBudgets []tokenbucket.Bucket
 	relayScores  *broadcast.RelayScores
 
-	// core belongs to the era of the log. It is nil in an observer and while the signing state is lost.
+	// core belongs to the era of the log. It is nil in an observer.
 	core *consensus.Core
 	// isRunning is set from core.Begin until the era ends or catch-up starts.
 	isRunning bool
@@ -125,8 +114,18 @@ type Replica struct {
 	// lastProposalKey names the last proposal that arrived whole, whose further shards are of no use.
 	lastProposalKey broadcast.Key
 
-	signingState
-	startupState
+	// signing is nil in an observer.
+	signing       *signing.Machine
+	leaseRequests signing.RequestPool
+	startedAt     time.Duration
+	startup       startupQuery
+	standby       standbyMode
+	relay         relayState
+
+	logState
+	readBarrier
+	participationState
+	inventoryState
 	eraState
 	payloadState
 	jobState
@@ -147,7 +146,7 @@ type Replica struct {
 	aggregationState
 }
 
-// Open recovers a replica from its log. It signs nothing before a quorum has responded to its start-up query.
+// Open recovers a replica from its log, to which it writes nothing.
 func Open(config Config, now time.Duration) (*Replica, error) {
 	if config.Threshold < 1 || config.Threshold > chain.MaxThreshold {
 		return nil, fmt.Errorf("threshold is %d, expected 1 to %d", config.Threshold, chain.MaxThreshold)
@@ -157,13 +156,13 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	}
 	count := config.Network.Validators.Len()
 	r := &Replica{
-		config: config, validators: config.Network.Validators, now: now,
+		config: config, validators: config.Network.Validators, now: now, startedAt: now,
 		random: rand.New(rand.NewPCG(config.Seed, 0)), estimator: pacemaker.NewDelayEstimator(config.Timing.InitialDelay),
 		assembler: broadcast.NewAssembler(config.Network, config.Verifier),
 		traffic:   make([]PeerTraffic, count), peakForks: make([]int, count), relayBudgets: newRelayBudgets(config.Network),
 	}
 	r.scheduler = scheduler.New(r.validators.Weights, config.Transport)
-	r.scheduler.SetRoundTripFunc(config.MeasureRoundTrip)
+	r.scheduler.SetRoundTripFunc(config.Connections.MeasureRoundTrip)
 	r.peers = consensus.NewPeers(r.validators, r.isConnected, r.random)
 	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
 	r.relayScores, r.topologyState = broadcast.NewRelayScores(r.self, count), newTopologyState(count)
@@ -175,22 +174,23 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.catchUp = catchup.NewClient(catchup.ClientConfig{
 		Network: config.Network, Self: selfID, Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
 		Transport: config.Transport, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
-		FindHeldBlock: r.findHeldBlock, EstimateLiveBytes: r.estimateLiveBytes, ReplacePeer: config.ReplacePeer,
+		FindHeldBlock: r.findHeldBlock, EstimateLiveBytes: r.estimateLiveBytes, ReplacePeer: config.Connections.ReplacePeer,
 		GetReportedHeight: r.getMaxReportedHeight,
 	})
 	r.pausedUntil, r.checkpointRequests = make([]time.Duration, count), r.newCheckpointRequester()
 	r.banRequests = r.newBanRequester()
-	r.initializeFreshness(selfID)
+	r.notices, r.inventories, r.relay = make([]abstentionNotice, count), make([]*inventory, count), newRelayState(now)
 	r.sparseLinkState = newSparseLinkState(count)
 	r.futureMessages, r.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
 	if err := r.openLog(); err != nil {
 		return nil, err
 	}
+	r.initializeFreshness(selfID)
 	r.beginStartup()
 	r.restoreCheckpoint()
 	if !r.isValidator {
 		r.startCatchUp(r.checkpoint)
-	} else if r.core != nil && r.getStoreEra() == r.era {
+	} else if r.getStoreEra() == r.era {
 		r.recoverExecution()
 	}
 	if r.err != nil {
@@ -199,18 +199,12 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	return r, nil
 }
 
-// Close releases the log. A validator first records that it signs nothing more, so that its home can be moved.
+// Close releases the log.
 func (r *Replica) Close() error {
 	if r.log == nil {
 		return nil
 	}
-	var err error
-	if r.err == nil && r.isValidator && r.config.LacksRegistration != nil {
-		r.endRegistration()
-		r.cancelRegistration()
-		err = r.log.Sync()
-	}
-	return errors.Join(err, r.log.Close())
+	return r.log.Close()
 }
 
 // HandleConnected tells the replica that a connection to peer was established.
@@ -230,12 +224,8 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	r.sealer.ResetPeer(chain.ValidatorIndex(peer))
 	r.resetSubscription(chain.ValidatorIndex(peer))
 	r.resetLinkShortage(chain.ValidatorIndex(peer))
-	if r.needsCurrentResponses() {
-		r.responses[peer] = nil
-	}
+	r.standby.checkAt = now
 	r.queryPeer(chain.ValidatorIndex(peer))
-	r.requireConfirmation(chain.ValidatorIndex(peer))
-	r.requestRegistration(chain.ValidatorIndex(peer))
 	if r.isRunning {
 		r.core.HandleConnected(chain.ValidatorIndex(peer))
 	}
@@ -262,10 +252,14 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.fetchMissedCertificates()
 		r.sendLinkProbes()
 		r.updateSparseLinks()
-		r.relayPendingEntries()
 		r.deadline = min(r.deadline, r.freshnessCollector.Advance(now))
 		r.sendResponses()
-		r.advanceSubscription()
+		if r.standby.isActive {
+			r.followStream()
+		} else {
+			r.relayPendingEntries()
+			r.advanceSubscription()
+		}
 		r.trackProgress()
 	}
 	if r.err == nil {
@@ -289,6 +283,8 @@ func (r *Replica) advanceComponents() {
 	}
 	if r.err == nil && r.isValidator {
 		r.advanceStartup()
+		r.updateStandbyMode()
+		r.advanceSigning()
 		r.resumeCore()
 		r.reportCertifiedBlock()
 		r.reportCertifiedHeights()
@@ -311,9 +307,6 @@ func (r *Replica) advanceCore() bool {
 	} else {
 		r.handleInbox()
 	}
-	if r.isConfirmationAwaited() {
-		return false
-	}
 	begin := r.beginStage()
 	output := r.core.Advance(r.now)
 	r.endStage(StageConsensus, begin)
@@ -327,7 +320,7 @@ func (r *Replica) advanceCore() bool {
 		}
 	}
 	if output.UnknownOwnHeader != nil {
-		r.handleUnknownOwnUnit(output.UnknownOwnHeader)
+		r.handleForeignHeader(output.UnknownOwnHeader)
 	}
 	for _, record := range output.Records {
 		r.log.Append(record)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
@@ -10,6 +11,7 @@ type reportState struct {
 	state                 State
 	reason                string
 	haltReason            string
+	reportedRole          signing.State
 	reportedHeights       chain.FinalHeights
 	reportedEvidenceCount int
 	newCertificates       []*chain.Certificate

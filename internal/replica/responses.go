@@ -87,7 +87,7 @@ func (r *Replica) sendResponse(peer transport.PeerID, message []byte) {
 	if len(message) > maxLiveResponseBytes {
 		lane = transport.LaneBulk
 	}
-	if r.sendUnlessFenced(peer, lane, message) && int(peer) < len(r.traffic) {
+	if r.config.Transport.Send(peer, lane, message); int(peer) < len(r.traffic) {
 		r.traffic[peer].ServedBytes += uint64(len(message))
 	}
 }

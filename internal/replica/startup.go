@@ -8,8 +8,9 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
+	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/signing"
 )
 
 const (
@@ -19,9 +20,10 @@ const (
 	maxRepeatPostponement = 2 * time.Second
 	// remainingPeersTimeout limits the wait for further responses after those of a quorum.
 	remainingPeersTimeout = 2 * time.Second
-	// connectionTimeout ends that wait earlier if no response has arrived for this long, and every
-	// connected peer has responded. It does not apply to a moved home (minTakeoverDuration).
+	// connectionTimeout ends that wait earlier if the last response is this old, and every connected peer has responded.
 	connectionTimeout = 500 * time.Millisecond
+	// startupEraCount is the number of eras that may have begun before a start: the proven one and the next.
+	startupEraCount = 2
 )
 
 // startupPhase is the step of the start-up.
@@ -35,91 +37,74 @@ const (
 
 // At every start a validator queries its peers for its own highest header:
 //  1. A response counts once a checkpoint proves the era that it claims.
-//  2. The validator waits for the responses of a quorum. Its own weight counts only while its
-//     signing state is not known to be lost or rolled back.
+//  2. The validator waits for the responses of a quorum, which includes itself.
 //  3. It then waits a bounded time for the other peers, because its last unit went to only one.
-//  4. Without signing state, it abstains in the highest proven era and the next. A quorum has not
-//     left that era, so it cannot have signed in a later one.
-//  5. It keeps querying the other peers until two eras have passed, and handles every late response.
-type startupState struct {
-	startupPhase startupPhase
-	startedAt    time.Duration
-	nonce        uint64
-	// queryAt is the time of the next query. quorumAt is the start of awaitingRemainingPeers.
-	queryAt, quorumAt, lastResponseAt time.Duration
-	// responses holds each peer's response, or nil.
+//  4. It keeps querying the missing peers until it holds the lease or two eras have passed.
+//
+// The signing state machine repeats the query for as long as it needs reports.
+type startupQuery struct {
+	phase startupPhase
+	nonce uint64
+	// repeatAt is the time of the next query. quorumAt is the start of awaitingRemainingPeers.
+	repeatAt, quorumAt, lastResponseAt time.Duration
+	// responses holds each peer's first response, or nil. One with HasLostData gives way to the next.
 	responses []*startupResponse
-	// isRolledBack is set once a response has had a header that the log lacks.
-	isRolledBack bool
-	// startupEra is the proven era at startupComplete.
-	startupEra chain.Era
-	// hasSigned is set from this process's first signature until it abstains.
-	hasSigned bool
-	// registration is nil until the validator is free to sign, and during an abstention, except for the last step of verifyCopiedLog.
-	registration *registration
-	// pendingTakeover keeps the start-up from completing, unless it is nil.
-	pendingTakeover *pendingTakeover
-
-	readBarrier
-	participationState
-	inventoryState
-	registryState
-	copiedLogState
-	fencingState
-	pauseState
-	secondHomeState
-	relayedRequestState
+	// provenEra is the proven era at startupComplete.
+	provenEra chain.Era
+	// checkedHeaderID is the last header of a response whose signature was checked.
+	checkedHeaderID chain.Hash
 }
 
 type startupResponse struct {
 	*wire.StartupResponse
 	era chain.Era
-	// wasConnected is set if the responder was connected at the arrival.
-	wasConnected bool
 }
 
 func (r *Replica) beginStartup() {
-	r.startedAt, r.nonce, r.queryAt = r.now, r.random.Uint64(), r.now
-	r.responses = make([]*startupResponse, r.validators.Len())
-	r.notices = make([]abstentionNotice, r.validators.Len())
-	r.inventories, r.requestedIDs = make([]*inventory, r.validators.Len()), map[chain.ValidatorIndex]startID{}
-	r.fencingState, r.relayedRegistrations = newFencingState(r.validators.Len()), map[chain.ValidatorIndex]*relayedMessage{}
-	r.supersededConnections = map[chain.ValidatorIndex]bool{}
-	r.relayedRequestState = relayedRequestState{r.now + relayInterval, map[relayBudgetKey]*tokenbucket.Bucket{}}
+	r.startup = startupQuery{nonce: r.random.Uint64(), repeatAt: r.now, responses: make([]*startupResponse, r.validators.Len())}
 	if r.isValidator {
 		r.beginReadBarrier()
-		r.detectUnfinishedTakeover()
 	} else {
-		r.startupPhase = startupComplete
+		r.startup.phase = startupComplete
 	}
 }
 
-func (r *Replica) isStarted() bool { return r.startupPhase == startupComplete }
+func (r *Replica) isStarted() bool { return r.startup.phase == startupComplete }
 
-// lacksSigningState reports whether the log is not known to bound the eras in which the key has signed.
-func (r *Replica) lacksSigningState() bool {
-	return r.log == nil || (r.isRolledBack && !r.isStarted() && !r.isResumingTakeover())
-}
-
-// isStartupObsolete reports whether every era in which an earlier process can have signed has ended.
+// isStartupObsolete reports whether the current era began after the start of this process.
 func (r *Replica) isStartupObsolete() bool {
-	return r.isStarted() && !r.isUnverifiedCopy && r.era >= r.startupEra+abstentionEras
+	return r.isStarted() && (r.era >= r.startup.provenEra+startupEraCount || (r.isValidator && r.signing.GetState() == signing.StateHolder))
 }
 
-// isResponseMissing reports whether the validator still needs the response of peer.
+// isResponseMissing reports whether the validator still needs a response of peer.
 func (r *Replica) isResponseMissing(peer chain.ValidatorIndex) bool {
-	return peer != r.self && r.responses[peer] == nil && !r.isStartupObsolete()
+	response := r.startup.responses[peer]
+	return peer != r.self && (response == nil || (response.HasLostData && r.isStarted())) && !r.isStartupObsolete()
 }
 
+func (r *Replica) encodeStartupQuery() []byte {
+	return wire.Encode(r.getStoreEra(), &wire.StartupQuery{Nonce: r.startup.nonce, IsAbstaining: r.isAbstaining()})
+}
+
+// queryPeer follows a new connection.
 func (r *Replica) queryPeer(peer chain.ValidatorIndex) {
-	r.probeTakeover(peer)
-	if r.isResponseMissing(peer) || r.isAbstaining() {
-		r.sendMessage(peer, r.getStoreEra(), r.buildStartupQuery())
+	if r.isResponseMissing(peer) || !r.signing.MaySign() {
+		r.sendEncoded(peer, r.encodeStartupQuery())
 	}
 }
 
-func (r *Replica) buildStartupQuery() *wire.StartupQuery {
-	return &wire.StartupQuery{Nonce: r.nonce, IsAbstaining: r.isAbstaining()}
+// queryRandomPeers queries up to peerCount peers. If that means all, it uses relays for the unreachable ones.
+func (r *Replica) queryRandomPeers(peerCount int) {
+	if peerCount == 0 {
+		return
+	}
+	peers, query := r.listRecipients(), r.encodeStartupQuery()
+	for _, peer := range peers[:min(peerCount, len(peers))] {
+		r.sendEncoded(peer, query)
+	}
+	if peerCount >= r.validators.Len() && !r.isConnectedToQuorum() {
+		r.relayRequest(query, func(peer chain.ValidatorIndex) bool { return !r.isReachable(peer) })
+	}
 }
 
 // getHighestHeader returns the highest header of validator that this node has accepted, or nil.
@@ -134,67 +119,73 @@ func (r *Replica) getHighestHeader(validator chain.ValidatorIndex) *chain.Header
 
 // findHighestReceivedHeader is getHighestHeader, but includes a unit that is still pending.
 func (r *Replica) findHighestReceivedHeader(validator chain.ValidatorIndex) *chain.Header {
-	if r.core == nil {
-		return r.highestHeaders[validator]
-	}
 	return cmp.Or(r.core.FindHighestHeader(validator), r.highestHeaders[validator])
 }
 
-// handleStartupQuery responds at once, also during this node's own start-up.
-func (r *Replica) handleStartupQuery(peer chain.ValidatorIndex, query *wire.StartupQuery) {
-	r.recordNotice(peer, query.IsAbstaining)
-	if r.canRespondToStartupQuery() {
-		r.serveRequest(peer, func() wire.Message { return r.buildStartupResponse(peer, query) })
+// serveStartupQuery responds to a process of validator, also during this node's own start-up.
+func (r *Replica) serveStartupQuery(peer transport.PeerID, validator chain.ValidatorIndex, query *wire.StartupQuery) {
+	build := func(int) ([]byte, int) { return r.encodeStartupResponse(validator, query), 0 }
+	if peer == transport.PeerID(validator) {
+		r.recordNotice(validator, query.IsAbstaining)
+		r.enqueueResponse(validator, scheduler.ClassControl, build)
+	} else {
+		r.scheduler.EnqueueResponse(r.now, peer, scheduler.ClassControl, build)
 	}
 }
 
-// canRespondToStartupQuery is false after a loss of the signing state, until the node has
-// regained the era that it had, which its response must not understate.
-func (r *Replica) canRespondToStartupQuery() bool {
-	return !r.lacksSigningState() && getEraAfter(r.getDurableCheckpoint())+abstentionEras >= r.firstEra
-}
-
-func (r *Replica) buildStartupResponse(peer chain.ValidatorIndex, query *wire.StartupQuery) *wire.StartupResponse {
-	return &wire.StartupResponse{
-		Nonce: query.Nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold],
-		VoteHeight: r.core.FindHighestVote(), Header: r.findHighestReceivedHeader(peer),
-	}
+func (r *Replica) encodeStartupResponse(validator chain.ValidatorIndex, query *wire.StartupQuery) []byte {
+	report := r.signing.BuildReport(r.now, r.config.Timing.IdleRound)
+	return wire.Encode(getEraAfter(r.getDurableCheckpoint()), &wire.StartupResponse{
+		Nonce: query.Nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold], VoteHeight: r.core.FindHighestVote(),
+		HasLostData: r.hasLostData && !r.hasCaughtUp, HoldsLease: report.HoldsLease, IsStalled: report.IsStalled,
+		Header: r.findHighestReceivedHeader(validator),
+	})
 }
 
 func (r *Replica) handleStartupResponse(peer chain.ValidatorIndex, era chain.Era, response *wire.StartupResponse) {
-	if response.Nonce != r.nonce {
+	startup := &r.startup
+	if response.Nonce != startup.nonce || !r.checkOwnHeader(peer, response.Header) {
 		return
 	}
-	if r.responses[peer] != nil {
-		r.checkRepeatedResponse(peer, response.Header)
-		return
+	if !r.config.Connections.IsStandbyAt(transport.PeerID(peer)) {
+		r.signing.HandleReport(r.now, peer, signing.Report{Era: era, HoldsLease: response.HoldsLease, IsStalled: response.IsStalled})
 	}
-	if header := response.Header; header != nil && !r.isLogged(header) {
-		if !r.chargeWork(peer, 1) {
-			return
+	if held := startup.responses[peer]; held == nil || held.HasLostData {
+		if startup.responses[peer] = (&startupResponse{response, era}); held == nil {
+			startup.lastResponseAt = r.now
 		}
-		if header.Creator != r.self ||
-			!r.config.Verifier.VerifyAll([]chain.SignatureCheck{header.GetSignatureCheck(r.validators)}) {
-			r.penalizePeer(transport.PeerID(peer),
-				fmt.Errorf("%w: start-up response has a header that this validator did not sign", chain.ErrInvalid))
-			return
-		}
-		r.handleRollback(header)
+		r.updateReadBarrier()
 	}
-	r.responses[peer], r.lastResponseAt = &startupResponse{response, era, r.isConnected(peer)}, r.now
-	r.updateReadBarrier()
 	r.notePeerEra(peer, era)
+}
+
+// checkOwnHeader takes the header of a response, which may be nil, and reports whether that response counts.
+func (r *Replica) checkOwnHeader(peer chain.ValidatorIndex, header *chain.Header) bool {
+	if header == nil || header.ID == r.startup.checkedHeaderID || (header.Creator == r.self && r.isLogged(header)) {
+		return true
+	}
+	if !r.chargeWork(peer, 1) {
+		return false
+	}
+	if header.Creator != r.self || !r.config.Verifier.VerifyAll([]chain.SignatureCheck{header.GetSignatureCheck(r.validators)}) {
+		r.penalizePeer(transport.PeerID(peer),
+			fmt.Errorf("%w: start-up response has a header that this validator did not sign", chain.ErrInvalid))
+		return false
+	}
+	r.startup.checkedHeaderID = header.ID
+	r.handleForeignHeader(header)
+	return true
 }
 
 // hasProvenResponse reports whether peer has responded from an era that is proven.
 func (r *Replica) hasProvenResponse(peer chain.ValidatorIndex) bool {
-	return r.responses[peer] != nil && r.responses[peer].era <= r.getProvenEra()
+	response := r.startup.responses[peer]
+	return response != nil && response.era <= r.getProvenEra()
 }
 
 func (r *Replica) sumRespondedWeight() (weight chain.Weight) {
 	for index, validatorWeight := range r.validators.Weights {
-		validator := chain.ValidatorIndex(index)
-		if r.hasProvenResponse(validator) || (validator == r.self && !r.lacksSigningState()) {
+		if validator := chain.ValidatorIndex(index); validator == r.self || r.hasProvenResponse(validator) {
 			weight += validatorWeight
 		}
 	}
@@ -202,105 +193,68 @@ func (r *Replica) sumRespondedWeight() (weight chain.Weight) {
 }
 
 func (r *Replica) advanceStartup() {
-	r.detectPause()
-	r.expirePendingTakeover()
-	r.discardDisconnectedResponses()
-	switch {
-	case r.isStarted():
-	case !r.validators.IsQuorum(r.sumRespondedWeight()):
-		// The proof of a rollback removes the validator's own weight from a quorum.
-		r.startupPhase = awaitingQuorum
-	case r.startupPhase == awaitingQuorum:
-		r.startupPhase, r.quorumAt = awaitingRemainingPeers, r.now
+	startup := &r.startup
+	if startup.phase == awaitingQuorum && r.validators.IsQuorum(r.sumRespondedWeight()) {
+		startup.phase, startup.quorumAt = awaitingRemainingPeers, r.now
 	}
-	if r.startupPhase == awaitingRemainingPeers && r.pendingTakeover == nil && r.hasReached(r.getRemainingPeersDeadline()) {
+	if startup.phase == awaitingRemainingPeers && r.hasReached(r.getRemainingPeersDeadline()) {
 		r.finishStartup()
-	}
-	if r.log != nil && !r.hasSigned && r.hasDuplicate() {
-		r.handleDuplicate()
 	}
 	if !r.isStartupObsolete() {
 		r.repeatQueries()
+		r.relayMissingQueries()
 	}
-	r.updateValidatorConnections()
-	r.verifyCopiedLog()
-	r.advanceRegistration()
-	r.schedulePauseCheck()
-	r.trackStartReports()
-	r.advanceFences()
-	if r.isTakeoverSuspected() {
-		r.requestRefutations()
-	} else {
-		r.resumeSigning()
-	}
-	r.relayMissingRequests()
-	r.respondToRegistrations()
+}
+
+func (r *Replica) finishStartup() {
+	r.startup.phase, r.startup.provenEra = startupComplete, r.getProvenEra()
 }
 
 // getRemainingPeersDeadline returns the end of awaitingRemainingPeers.
 func (r *Replica) getRemainingPeersDeadline() time.Duration {
-	deadline, limit := r.quorumAt, r.quorumAt+remainingPeersTimeout
-	// Such an original signs without connections, so it must detect its pause. After a restart, only a response reveals its copy.
-	if r.isSoleQuorumWithPeers() && (r.isMovedHome || r.lastResponseAt == 0) {
-		return r.quorumAt + minTakeoverDuration
-	}
-	for index := range r.responses {
+	startup := &r.startup
+	deadline, limit := startup.quorumAt, startup.quorumAt+remainingPeersTimeout
+	for index := range startup.responses {
 		peer := chain.ValidatorIndex(index)
-		// A peer that has responded through a relay can still be connected to the original.
-		if r.isMovedHome && peer != r.self && (r.isResponseMissing(peer) || !r.isConnected(peer)) {
-			return r.quorumAt + minTakeoverDuration
-		}
-		if !r.isResponseMissing(peer) {
-			continue
-		}
-		if r.isConnected(peer) {
+		switch {
+		case peer == r.self || r.hasProvenResponse(peer):
+		// A validator that is a quorum by itself may have no response yet.
+		case r.isReachable(peer) || startup.lastResponseAt == 0:
 			return limit
+		default:
+			deadline = min(startup.lastResponseAt+connectionTimeout, limit)
 		}
-		deadline = min(r.lastResponseAt+connectionTimeout, limit)
 	}
 	return deadline
 }
 
 // isRepeatDue reports whether repeatAt has passed and the responses have paused. While they still
 // arrive the peers are busy, and a repeat to all of them would only add to that.
-func (r *Replica) isRepeatDue(repeatAt, lastResponseAt time.Duration) bool {
+func (r *Replica) isRepeatDue(repeatAt time.Duration) bool {
+	lastResponseAt := r.startup.lastResponseAt
 	return r.hasReached(repeatAt) &&
 		(lastResponseAt == 0 || r.hasReached(min(lastResponseAt+startupQueryInterval/2, repeatAt+maxRepeatPostponement)))
 }
 
 func (r *Replica) repeatQueries() {
-	if !r.isRepeatDue(r.queryAt, r.lastResponseAt) {
+	if !r.isRepeatDue(r.startup.repeatAt) {
 		return
 	}
-	mustRepeat := !r.isStarted() || r.isAbstaining()
-	// A late unit of the previous process ends the notice at a peer, which then misreports a stall.
-	repeatsNotice := r.isAbstaining() && r.state != StateObserving && !r.catchUp.IsActive()
-	for index, response := range r.responses {
+	mustRepeat := !r.isStarted()
+	for index, response := range r.startup.responses {
 		peer := chain.ValidatorIndex(index)
-		mustRepeat = mustRepeat || r.isResponseMissing(peer)
-		if (r.isResponseMissing(peer) || (repeatsNotice && peer != r.self)) && r.isConnected(peer) {
-			r.queryPeer(peer)
+		if r.isResponseMissing(peer) {
+			if mustRepeat = true; r.isReachable(peer) {
+				r.sendEncoded(peer, r.encodeStartupQuery())
+			}
 		}
 		if response != nil && !r.isStarted() {
 			r.notePeerEra(peer, response.era)
 		}
 	}
-	r.queryAt = consensus.NoDeadline
+	r.startup.repeatAt = consensus.NoDeadline
 	if mustRepeat {
-		r.queryAt = r.now + startupQueryInterval
+		r.startup.repeatAt = r.now + startupQueryInterval
 	}
-	r.deadline = min(r.deadline, r.queryAt)
-}
-
-func (r *Replica) finishStartup() {
-	r.startupEra = r.getProvenEra()
-	if r.lacksSigningState() {
-		r.abstainFrom(r.startupEra, "the signing state is lost or rolled back")
-	}
-	r.startupPhase = startupComplete
-	if r.log == nil {
-		r.checkpoint = r.config.Store.GetLatestCheckpoint()
-		r.rewriteLog()
-		r.createCore(nil)
-	}
+	r.deadline = min(r.deadline, r.startup.repeatAt)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
+	"github.com/bulrush-network/bulrush/internal/signing"
 )
 
 // State says what a node is doing.
@@ -86,8 +87,8 @@ type Status struct {
 	consensus.Status
 	// FinalizedHeight is the highest block reported at the node's threshold.
 	FinalizedHeight chain.Height
-	// FirstEra is the first era in which the validator may sign.
-	FirstEra chain.Era
+	// Lease is zero in an observer.
+	Lease signing.Status
 	// LogBytes is the size of the write-ahead log.
 	LogBytes int64
 	// CatchUp is meaningful while IsCatchUpActive is set.

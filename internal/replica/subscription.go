@@ -163,7 +163,6 @@ func (r *Replica) recordMessageArrival(peer transport.PeerID) {
 		r.outageEndedAt = r.now
 	}
 	r.lastMessageAt = r.now
-	r.recordContact()
 }
 
 // recordFailedTrial pauses the broadcasts. The lag after an outage says nothing about the link's capacity.
@@ -223,7 +222,7 @@ func (r *Replica) followStream() {
 		}
 		r.raiseCertified(certificate)
 		r.syncLog()
-		r.certificate = certificate
+		r.recordFollowedCertificate(certificate)
 	}
 	r.fetchHeavierCertificates(followerCertificateInterval, minFollowerCertificateLag)
 	r.forwardPending()
@@ -237,9 +236,9 @@ func (r *Replica) refineState(state State, reason string) (State, string) {
 	}
 	isServing := r.state == StateVoting || r.state == StateObserving
 	switch {
-	case !r.isValidator && r.lacksLoggedBlocks():
+	case r.isFollower() && r.lacksLoggedBlocks():
 		return StateCatchingUp, "fetching blocks that this node had reported and has lost"
-	case state != StateCatchingUp || !r.isValidator || r.areConnectionsDisabled:
+	case state != StateCatchingUp || r.isFollower():
 		return state, reason
 	case !r.catchUp.IsRecent() || !r.isStarted() || r.isBelowStartupHeight():
 	// A peer that responds to polls without a new certificate may be cut off as well.

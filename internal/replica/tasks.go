@@ -16,11 +16,11 @@ import (
 // host implements consensus.Host.
 type host struct{ *Replica }
 
-// HasPending also counts the entries that BuildPayload has just taken from the pool.
 func (h host) GetWallTime() chain.Timestamp { return h.config.GetWallTime() }
 
-func (h host) ListLeaseRequests() []*chain.LeaseRequest { return nil }
+func (h host) ListLeaseRequests() []*chain.LeaseRequest { return h.leaseRequests.ListRequests() }
 
+// HasPending also counts the entries that BuildPayload has just taken from the pool.
 func (h host) HasPending() bool {
 	hasBuilt := h.built != nil && h.builtRound == h.core.GetRound() && len(h.built.GetBytes()) != 0
 	return hasBuilt || h.config.Application.HasPending()

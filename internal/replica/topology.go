@@ -36,14 +36,14 @@ func newTopologyState(validatorCount int) topologyState {
 }
 
 func (r *Replica) measureDistances() {
-	if r.config.MeasureRoundTrip == nil || r.now < r.nextMeasurementTime {
+	if r.now < r.nextMeasurementTime {
 		return
 	}
 	r.nextMeasurementTime = r.now + distanceMeasurementInterval
 	distances := make(broadcast.Distances, r.validators.Len())
 	for index := range distances {
 		distances[index] = broadcast.UnknownDistance
-		if roundTrip, isKnown := r.config.MeasureRoundTrip(transport.PeerID(index)); isKnown {
+		if roundTrip, isKnown := r.config.Connections.MeasureRoundTrip(transport.PeerID(index)); isKnown {
 			distances[index] = broadcast.ToDistance(roundTrip)
 		}
 	}

@@ -52,10 +52,7 @@ func (d *drainState) computeBacklogBytes(now time.Duration, unsentBytes int, rou
 }
 
 func (r *Replica) measureBacklogBytes(peer transport.PeerID) int {
-	var roundTrip time.Duration
-	if r.config.MeasureRoundTrip != nil {
-		roundTrip, _ = r.config.MeasureRoundTrip(peer)
-	}
+	roundTrip, _ := r.config.Connections.MeasureRoundTrip(peer)
 	return r.computeBacklogBytes(r.now, r.config.Transport.GetUnsentBytes(peer), roundTrip)
 }
 

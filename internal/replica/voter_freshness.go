@@ -75,7 +75,7 @@ func (r *Replica) checkVoterFreshness(state State) {
 func (r *Replica) trackLatestOwnUnit() {
 	if header := r.getHighestHeader(r.self); header != nil && header.ID != r.latestOwnUnit.id {
 		r.latestOwnUnit = timedUnit{id: header.ID, era: header.Body.Era, sequence: header.Sequence, finalHeight: r.finalHeights[chain.NetworkThreshold]}
-		if r.hasSigned {
+		if r.signing.HasSigned() {
 			r.latestOwnUnit.signedAt = r.now
 		}
 	}

@@ -34,6 +34,7 @@ const (
 	KindEvidenceResponse
 	KindRefusal
 	KindTipConflict
+	KindLeaseRequest
 )
 
 // IsBoundToEra reports whether messages of kind are for the consensus core of the era in their envelope.
@@ -113,6 +114,8 @@ func newMessage(kind Kind) Message {
 		return new(StartupQuery)
 	case KindStartupResponse:
 		return new(StartupResponse)
+	case KindLeaseRequest:
+		return new(LeaseRequest)
 	}
 	return nil
 }

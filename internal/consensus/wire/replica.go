@@ -78,7 +78,7 @@ func (m *Checkpoint) readBody(reader *codec.Reader, network *chain.Network, _ ch
 // StartupQuery requests the sender's own highest header that a peer holds.
 type StartupQuery struct {
 	Nonce uint64
-	// IsAbstaining states that the sender signs nothing, because it lacks its signing state.
+	// IsAbstaining states that the sender signs nothing, because another home has its lease.
 	IsAbstaining bool
 }
 
@@ -100,7 +100,11 @@ type StartupResponse struct {
 	FinalHeight chain.Height
 	// VoteHeight is its unproven claim of the highest block that it has voted for.
 	VoteHeight chain.Height
-	Header     *chain.Header
+	// HasLostData states that both heights may be lower than those of the sender's earlier processes.
+	HasLostData bool
+	// HoldsLease and IsStalled are those of signing.Report.
+	HoldsLease, IsStalled bool
+	Header                *chain.Header
 }
 
 // GetKind returns KindStartupResponse.
@@ -108,7 +112,8 @@ func (*StartupResponse) GetKind() Kind { return KindStartupResponse }
 
 func (m *StartupResponse) appendBody(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, m.Nonce), uint64(m.FinalHeight))
-	buffer = codec.AppendBool(binary.BigEndian.AppendUint64(buffer, uint64(m.VoteHeight)), m.Header != nil)
+	buffer = codec.AppendBool(binary.BigEndian.AppendUint64(buffer, uint64(m.VoteHeight)), m.HasLostData)
+	buffer = codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, m.HoldsLease), m.IsStalled), m.Header != nil)
 	if m.Header != nil {
 		buffer = m.Header.Append(buffer)
 	}
@@ -118,7 +123,26 @@ func (m *StartupResponse) appendBody(buffer []byte) []byte {
 func (m *StartupResponse) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
 	m.Nonce = reader.ReadUint64()
 	m.FinalHeight, m.VoteHeight = chain.Height(reader.ReadUint64()), chain.Height(reader.ReadUint64())
+	m.HasLostData, m.HoldsLease, m.IsStalled = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	if reader.ReadBool() {
 		m.Header = chain.ReadHeader(reader, network)
 	}
+}
+
+// LeaseRequest carries a request for a signing lease to the validators that may propose it.
+type LeaseRequest struct {
+	Request *chain.LeaseRequest
+	// MustForward asks the receiver to pass the request on to its leader, which the requester may not reach.
+	MustForward bool
+}
+
+// GetKind returns KindLeaseRequest.
+func (*LeaseRequest) GetKind() Kind { return KindLeaseRequest }
+
+func (m *LeaseRequest) appendBody(buffer []byte) []byte {
+	return codec.AppendBool(m.Request.Append(buffer), m.MustForward)
+}
+
+func (m *LeaseRequest) readBody(reader *codec.Reader, network *chain.Network, _ chain.Era) {
+	m.Request, m.MustForward = chain.ReadLeaseRequest(reader, network), reader.ReadBool()
 }

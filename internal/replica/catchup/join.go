@@ -82,6 +82,11 @@ func (c *Client) PostponeJoin(until time.Duration) {
 	c.postponedJoinCount++
 }
 
+// SetFollow replaces ClientConfig.Follow, for a validator that becomes a standby or ends being one.
+func (c *Client) SetFollow(follows bool) {
+	c.config.Follow, c.isCurrent, c.joinState = follows, false, joinState{}
+}
+
 // IsJoinPostponed reports whether the validator follows the stream after PostponeJoin or a failed probe.
 func (c *Client) IsJoinPostponed() bool {
 	if c.IsActive() {

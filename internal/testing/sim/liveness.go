@@ -280,8 +280,8 @@ func (r *run) describeNodes() string {
 			continue
 		}
 		status := subject.replica.GetStatus()
-		fmt.Fprintf(&text, "  node %d: weight %d, honest %t, %s, era %d (first %d), round %d (seen %d), attempt %d, height %d, %s\n",
-			subject.id, subject.spec.Weight, subject.isHonest(), status.State, status.Era, status.FirstEra,
+		fmt.Fprintf(&text, "  node %d: weight %d, honest %t, %s, era %d (%s), round %d (seen %d), attempt %d, height %d, %s\n",
+			subject.id, subject.spec.Weight, subject.isHonest(), status.State, status.Era, status.Lease.Role,
 			status.Round, status.HighestSeenRound, status.Attempt, subject.store.GetLastCommit().Height, status.Reason)
 	}
 	return text.String()

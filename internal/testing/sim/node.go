@@ -161,9 +161,9 @@ func (n *node) openComponents() (err error) {
 		Network: network, PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: chargedVerifier{n},
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n}, Reads: n.reads,
-		UplinkBytesPerSecond: int(n.spec.Bandwidth), LacksRegistration: func(transport.PeerID) bool { return false },
-		GetWallTime:     n.getWallTime,
-		CloseConnection: n.closeConnectionTo, GetTime: n.getLocalTime, Worker: n.getWorker(), GetConnectionKey: func(transport.PeerID) []byte { return network.ChainID[:] },
+		UplinkBytesPerSecond: int(n.spec.Bandwidth), Connections: endpoint{n}, TakesOver: n.spec.TakesOver,
+		GetWallTime: n.getWallTime,
+		Worker:      n.getWorker(),
 	}, 0)
 	if err != nil {
 		return err
@@ -174,12 +174,6 @@ func (n *node) openComponents() (err error) {
 	})
 	n.process = behavior.WrapProcess(honestProcess{n.replica, server})
 	return nil
-}
-
-func (n *node) closeConnectionTo(peer transport.PeerID) bool {
-	wasOpen := n.links[peer].connectionID != 0
-	n.run.closeConnection(n, n.run.nodes[peer], 0)
-	return wasOpen
 }
 
 // honestBehavior wraps nothing.

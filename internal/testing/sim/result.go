@@ -117,7 +117,7 @@ var kindNames = map[wire.Kind]string{
 	wire.KindEvidenceRequest: "evidence_request", wire.KindEvidenceResponse: "evidence_response", wire.KindRefusal: "refusal",
 	wire.KindTipConflict:       "tip_conflict",
 	wire.KindCheckpointRequest: "checkpoint_request", wire.KindCheckpoint: "checkpoint",
-	wire.KindStartupQuery: "startup_query", wire.KindStartupResponse: "startup_response",
+	wire.KindStartupQuery: "startup_query", wire.KindStartupResponse: "startup_response", wire.KindLeaseRequest: "lease_request",
 }
 
 // GetKindName returns a name for the first byte of a message.

@@ -58,6 +58,8 @@ type NodeSpec struct {
 	Weight chain.Weight
 	// SecondHomeOf is nil, or the validator whose key the node shares.
 	SecondHomeOf *int
+	// TakesOver makes each process of the node request the signing lease, whoever holds it.
+	TakesOver bool
 	// ClockError is added to the node's wall clock.
 	ClockError time.Duration
 	Threshold  chain.Percent

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/signing"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/wal"
+)
+
+const (
+	// recordHome holds a validator's signing.Home and the logIdentity to which it is bound. The last one applies.
+	recordHome = 6
+	// recordConfirmedMove holds the logIdentity of the files in which ConfirmMove ran.
+	recordConfirmedMove = 7
+	// recordRebuild marks the end of the units that a rebuild has fetched.
+	recordRebuild = 11
+	// recordObserverIdentity holds the logIdentity of an observer. Peers know nothing of
+	// an observer's earlier processes, so only its files can show that it was restored.
+	recordObserverIdentity = 15
+)
+
+// ErrLogLacksUnits is the refusal of ConfirmMove.
+var ErrLogLacksUnits = errors.New("the signing state is lost, or lacks units that this key has signed, so the home was not only moved; " +
+	"start the node, and if a stalled chain needs it, run `bulrush rebuild-signing-state`")
+
+// loggedHome is what the records of a log state about its home.
+type loggedHome struct {
+	signing.Home
+	files logIdentity
+	// hasMoved is set if a confirmed move follows the last recordHome.
+	hasMoved bool
+	// starts holds the records that precede the first recordHome in a log of version 1.
+	starts version1Starts
+}
+
+func encodeHomeRecord(home signing.Home, files logIdentity) []byte {
+	return files.appendEncoding(home.Append([]byte{recordHome}))
+}
+
+// replayRecord restores a record of kind in the log of era. It returns false if that kind states nothing about the home.
+func (h *loggedHome) replayRecord(kind byte, reader *codec.Reader, era chain.Era) bool {
+	switch kind {
+	case recordHome:
+		*h = loggedHome{Home: signing.ReadHome(reader), files: readLogIdentity(reader)}
+	case recordConfirmedMove:
+		if files := readLogIdentity(reader); files != h.files {
+			h.ID, h.files, h.hasMoved = chain.HomeID{}, files, true
+		}
+		if !h.LacksUnits {
+			h.SetOverride(era)
+		}
+	case recordObserverIdentity:
+		h.files = readLogIdentity(reader)
+	default:
+		if !h.starts.replayRecord(kind, reader) {
+			return false
+		}
+		h.Home, h.files = h.starts.convertToHome(era), h.starts.files
+	}
+	return true
+}
+
+// ConfirmMove durably records the operator's statement that the key has signed nothing since the log in
+// directory was copied, and that the original never runs again. The home may then resume the lease of the log's era.
+func ConfirmMove(fileSystem storage.FS, directory string) error {
+	var home loggedHome
+	log, err := wal.OpenLog(fileSystem, directory, func(record []byte) error {
+		// The records of version 1 need the era. If they show a lack of units, Open ignores the confirmation.
+		reader := codec.NewReader(record)
+		if kind := reader.ReadUint8(); kind == recordHome || kind == recordConfirmedMove {
+			home.replayRecord(kind, reader, 0)
+			return reader.Finish()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if home.LacksUnits {
+		return errors.Join(ErrLogLacksUnits, log.Close())
+	}
+	files, err := logFiles{fileSystem, directory, log}.bindIdentity(home.files)
+	if err == nil {
+		log.Append(files.appendEncoding([]byte{recordConfirmedMove}))
+		err = log.Sync()
+	}
+	return errors.Join(err, log.Close())
+}

@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/signing"
+)
+
+// requestForwarderCount is the number of peers that pass each copy of a lease request on to their leader.
+const requestForwarderCount = 3
+
+// openSigning creates the signing state machine of a validator whose log is of the era of start.
+func (r *Replica) openSigning(home signing.Home, start *chain.EraStart) {
+	seed := chain.HashParts(chain.DomainLeaseRequest, r.config.Entropy[:], binary.BigEndian.AppendUint64(nil, r.config.Seed), r.config.PublicKey[:])
+	r.signing = signing.NewMachine(signing.Config{
+		Network: r.config.Network, Self: r.self, Key: r.config.Signer, Seed: seed,
+		MaxRules: chain.LatestRulesVersion, TakesOver: r.config.TakesOver,
+	}, home, start, r.now)
+	// Nothing else may use the key.
+	r.config.Signer = nil
+	r.announceLeases(start)
+	r.announceIdentity()
+}
+
+func (r *Replica) announceIdentity() {
+	r.config.Connections.SetIdentity(transport.Identity{HomeID: r.signing.GetHome().ID, Token: r.signing.GetToken()})
+}
+
+// announceLeases tells the transport and the pool of requests of the leases of start.
+func (r *Replica) announceLeases(start *chain.EraStart) {
+	holders := make([]transport.Identity, len(start.Leases))
+	for index, lease := range start.Leases {
+		holders[index] = transport.Identity{HomeID: lease.Home, Token: lease.Token}
+	}
+	r.config.Connections.SetLeaseHolders(holders)
+	r.leaseRequests.EnterEra(start)
+}
+
+// GetLeaseStatus returns the signing state of a validator, and the zero value in an observer.
+func (r *Replica) GetLeaseStatus() signing.Status {
+	if !r.isValidator {
+		return signing.Status{}
+	}
+	return r.signing.GetStatus()
+}
+
+// getSigner returns nil unless the process may sign in the era of the log.
+func (r *Replica) getSigner() chain.Signer {
+	if r.signing == nil || r.haltReason != "" {
+		return nil
+	}
+	return r.signing.GetSigner()
+}
+
+// isAbstaining reports whether the validator signs nothing although no other process of its key is known to run.
+func (r *Replica) isAbstaining() bool {
+	return r.isValidator && !r.signing.MaySign() && !r.signing.OwnsLease() && !r.standby.isActive
+}
+
+// isAbleToVote reports whether a lease would make this process vote.
+func (r *Replica) isAbleToVote() bool {
+	isCurrent := !r.catchUp.IsActive() || (r.standby.isActive && r.catchUp.IsCaughtUp())
+	return isCurrent && r.isStarted() && r.getProvenEra() == r.era && r.getStoreEra() == r.era &&
+		r.haltReason == "" && !r.isBanned() && !r.needsUpgrade() && !r.config.IsRebuilding && !r.config.IsRetired
+}
+
+// advanceSigning runs the signing state machine and performs its effects. No job may be running.
+func (r *Replica) advanceSigning() {
+	if r.err != nil {
+		return
+	}
+	output := r.signing.Advance(r.now, signing.Input{
+		CertifiedHeight: r.getLatestCertifiedHeight(), IsCurrent: r.isAbleToVote(), IsDisplaced: r.standby.isActive,
+	})
+	r.deadline = min(r.deadline, output.Deadline)
+	if output.IsRolledBack {
+		r.config.Logger.Warn("a peer holds a unit of this key that the signing state lacks, so this home gives up its lease")
+		r.noteLostData()
+	}
+	if output.Home != nil {
+		r.log.Append(encodeHomeRecord(*output.Home, r.logIdentity))
+		if r.syncLog(); r.err != nil {
+			return
+		}
+		r.announceIdentity()
+	}
+	r.core.SetSigner(r.getSigner())
+	if output.Request != nil {
+		r.sendLeaseRequest(output.Request)
+	}
+	r.queryRandomPeers(output.QueryCount)
+	r.reportRole()
+}
+
+func (r *Replica) reportRole() {
+	if r.signing.GetState() == r.reportedRole {
+		return
+	}
+	status := r.signing.GetStatus()
+	r.reportedRole = status.Role
+	r.config.Logger.Info("changed the signing role", "role", status.Role, "era", status.Era, "reason", status.Reason)
+	if status.Role == signing.StateDuplicate {
+		r.core.Halt(status.Reason)
+	}
+}
+
+// isHigherHeader orders the headers of one creator. other may be nil.
+func isHigherHeader(header, other *chain.Header) bool {
+	return other == nil || header.Body.Era > other.Body.Era ||
+		(header.Body.Era == other.Body.Era && header.Sequence > other.Sequence)
+}
+
+// isLogged reports whether the log accounts for a header with the validator's key.
+func (r *Replica) isLogged(header *chain.Header) bool {
+	if header.Body.Era == r.era {
+		return r.core.GetDAG().FindUnit(r.self, header.Sequence, header.ID) != nil
+	}
+	return !isHigherHeader(header, r.getHighestHeader(r.self))
+}
+
+// handleForeignHeader takes an authentic header of the validator's key that the log lacks.
+// Its effect is durable before the log gets that unit.
+func (r *Replica) handleForeignHeader(header *chain.Header) {
+	r.signing.HandleForeignHeader(r.now, header)
+	r.advanceSigning()
+}
+
+// checkSigners finds the key's units in an era whose DAG the process has skipped.
+func (r *Replica) checkSigners(certificate *chain.Certificate) {
+	for _, header := range certificate.Headers {
+		if header.Creator == r.self && !r.isLogged(header) {
+			r.signing.HandleForeignHeader(r.now, header)
+		}
+	}
+}
+
+func (r *Replica) sendLeaseRequest(request *chain.LeaseRequest) {
+	r.leaseRequests.AddRequest(request)
+	for index, peer := range r.listRecipients() {
+		r.sendMessage(peer, r.era, &wire.LeaseRequest{Request: request, MustForward: index < requestForwarderCount})
+	}
+}
+
+// handleLeaseRequest takes a request from sender, or from a standby of sender, whose PeerID is then another.
+func (r *Replica) handleLeaseRequest(peer transport.PeerID, sender chain.ValidatorIndex, message *wire.LeaseRequest) {
+	request := message.Request
+	if !r.leaseRequests.Accepts(request) {
+		return
+	}
+	if !r.leaseRequests.Contains(request) {
+		if !r.chargeWork(sender, 1) {
+			return
+		}
+		if !r.config.Verifier.VerifyAll([]chain.SignatureCheck{request.GetSignatureCheck(r.config.Network)}) {
+			r.penalizePeer(peer, fmt.Errorf("%w: lease request of validator %d has a wrong signature", chain.ErrInvalid, request.Validator))
+			return
+		}
+		r.leaseRequests.AddRequest(request)
+	}
+	if !message.MustForward || request.Validator != sender || !r.isRunning || !r.chargeWork(sender, 1) {
+		return
+	}
+	if leader, isKnown := r.core.FindLeader(); isKnown && leader != r.self && leader != sender {
+		r.sendMessage(leader, r.era, &wire.LeaseRequest{Request: request})
+	}
+}

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// standbyMode is active while most connected peers have their validator connection to another process
+// of this key. The node then gets no units, and follows certified blocks as an observer does.
+type standbyMode struct {
+	isActive bool
+	// checkAt is the earliest time of the next count of the connections.
+	checkAt time.Duration
+}
+
+// isFollower reports whether the peers treat this node as an observer.
+func (r *Replica) isFollower() bool { return !r.isValidator || r.standby.isActive }
+
+// isReachable reports whether any connection to validator exists.
+func (r *Replica) isReachable(validator chain.ValidatorIndex) bool {
+	return r.config.Transport.IsConnected(transport.PeerID(validator))
+}
+
+// isConnected reports whether validator is reachable, and does not treat this process as a standby.
+func (r *Replica) isConnected(validator chain.ValidatorIndex) bool {
+	return r.isReachable(validator) && !r.config.Connections.IsStandbyAt(transport.PeerID(validator))
+}
+
+// updateStandbyMode keeps the mode if the two kinds of connection have equal weights, as they do without any.
+func (r *Replica) updateStandbyMode() {
+	if r.signing.MaySign() {
+		r.setStandbyMode(false)
+		return
+	}
+	if r.now < r.standby.checkAt {
+		return
+	}
+	r.standby.checkAt = r.now + linkCheckInterval
+	var standbyWeight, validatorWeight chain.Weight
+	for index, weight := range r.validators.Weights {
+		if peer := chain.ValidatorIndex(index); r.isConnected(peer) {
+			validatorWeight += weight
+		} else if r.isReachable(peer) {
+			standbyWeight += weight
+		}
+	}
+	if standbyWeight != validatorWeight {
+		r.setStandbyMode(standbyWeight > validatorWeight)
+	}
+}
+
+func (r *Replica) setStandbyMode(isActive bool) {
+	if isActive == r.standby.isActive {
+		return
+	}
+	r.standby.isActive, r.deadline = isActive, r.now
+	r.catchUp.SetFollow(isActive)
+	if isActive {
+		r.certifiedAt = r.now
+		r.startCatchUp(r.getProvenCheckpoint())
+	}
+}
+
+// handleStandbyMessage takes a start-up query or a lease request from a peer with the PeerID of an observer.
+func (r *Replica) handleStandbyMessage(peer transport.PeerID, encoded []byte) {
+	validator, isStandby := r.config.Connections.FindStandbyValidator(peer)
+	if !isStandby {
+		return
+	}
+	switch _, message := r.decodeMessage(peer, encoded); message := message.(type) {
+	case *wire.StartupQuery:
+		r.serveStartupQuery(peer, chain.ValidatorIndex(validator), message)
+	case *wire.LeaseRequest:
+		r.handleLeaseRequest(peer, chain.ValidatorIndex(validator), message)
+	}
+}

@@ -1,0 +1,41 @@
+package signing
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// StallTimeout is the time without a new certificate after which a validator reports a stall.
+	StallTimeout = 5 * time.Second
+	// reportLifetime is the time for which a report of a stall counts.
+	reportLifetime = 3 * time.Second
+	// A process without the lease queries all peers every stallQueryInterval, from stallQueryDelay after the last certificate.
+	stallQueryDelay, stallQueryInterval = 500 * time.Millisecond, time.Second
+
+	// A holder is silent once it has signed nothing for silenceTimeout and for silenceBlockCount blocks.
+	silenceTimeout    = 2 * time.Second
+	silenceBlockCount = 8
+	// A standby requests the holder's highest header from pollPeerCount peers every pollInterval.
+	pollInterval  = 250 * time.Millisecond
+	pollPeerCount = 3
+
+	// requestInterval is the time between two copies of a lease request.
+	requestInterval = time.Second
+
+	noDeadline = time.Duration(math.MaxInt64)
+)
+
+// timer is the time at which an action is due. The zero value has expired.
+type timer time.Duration
+
+type timers struct{ request, poll, stallQuery timer }
+
+// restartIfExpired reports whether the timer has expired at now, and then sets it to now plus interval.
+func (t *timer) restartIfExpired(now, interval time.Duration) bool {
+	if now < time.Duration(*t) {
+		return false
+	}
+	*t = timer(now + interval)
+	return true
+}
