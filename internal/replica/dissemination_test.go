@@ -28,10 +28,10 @@ type relayFixture struct {
 
 func newRelayFixture(t *testing.T) *relayFixture {
 	config, _ := newConfig(t, blockstoretest.NewChain(t, relayValidatorCount, 0, 1), 0)
-	createLog(t, config, signingState{})
+	createLog(t, config, logState{})
 	relay := openReplica(t, config)
 	for peer := transport.PeerID(1); !relay.isRunning; peer++ {
-		deliverMessage(t, relay, peer, 0, &wire.StartupResponse{Nonce: relay.nonce})
+		deliverMessage(t, relay, peer, 0, &wire.StartupResponse{Nonce: relay.startup.nonce})
 	}
 	leaders := schedule.New(config.Network, config.Network.GetEraStart(nil))
 	return &relayFixture{t, relay, leaders.GetLeaders(1)[0], leaders}

@@ -48,12 +48,11 @@ func TestForwardsKeepTheBacklogOfASlowUplinkShort(t *testing.T) {
 }
 
 func TestQueuedBatchDoesNotAffectTheNextConnectionOfItsSlot(t *testing.T) {
-	f, generation := newRelayFixture(t), uint64(1)
+	f := newRelayFixture(t)
 	var queued func()
 	f.config.QueueObserverWork = func(_ int, work func()) { queued = work }
-	f.config.GetConnectionGeneration = func(transport.PeerID) uint64 { return generation }
 	f.deliverEncoded(relayValidatorCount, wire.Encode(0, &wire.Forward{Entries: testkit.NewPayload("entry").GetBytes()}))
-	generation++
+	f.config.Transport.(*testHost).generation++
 	if queued(); f.config.Application.HasPending() || f.config.Transport.(*testHost).sent[kindForwardReceipt] != nil {
 		t.Error("the batch of a closed connection was admitted or acknowledged")
 	}

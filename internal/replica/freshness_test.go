@@ -28,7 +28,7 @@ func TestAbstainingValidatorNeedsStatementsUnlessItsPeersSignNone(t *testing.T) 
 func TestValidatorWithALagOfMaxAgeSignsNoStatement(t *testing.T) {
 	query := append([]byte{freshness.KindQuery}, make([]byte, len(chain.Hash{}))...)
 	for lag, expected := range map[time.Duration]bool{0: true, freshness.MaxAge: false} {
-		f := newRegisteredFixture(t)
+		f := newSigningFixture(t)
 		f.config.GetStatedLag = func() time.Duration { return lag }
 		testutil.RequireNoError(t, f.HandleMessage(f.now, 1, query))
 		if isSent := f.config.Transport.(*testHost).sent[freshness.KindStatement] != nil; isSent != expected {

@@ -150,7 +150,7 @@ func TestForgedPayloadPenalizesTheProposerAfterTheVote(t *testing.T) {
 func TestValidatorInCatchUpSharesItsTargetCheckpoint(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, 10, 1)
 	config, host := newConfig(t, blocks, 0)
-	createLog(t, config, signingState{})
+	createLog(t, config, logState{})
 	holder, target := openReplica(t, config), blocks.BuildCheckpoint(10)
 	deliverMessage(t, holder, 1, 1, &wire.Checkpoint{Checkpoint: target})
 	if !holder.catchUp.IsActive() || holder.getDurableCheckpoint() != nil {

@@ -52,7 +52,7 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 			return StateNoQuorum, reason
 		}
 		return StateCatchingUp, reason
-	case r.isReadBarrierUnknown() && r.hasReached(r.startedAt+signing.StallTimeout):
+	case r.isReadBarrierUnknown() && !r.hasLostData && r.hasReached(r.startedAt+signing.StallTimeout):
 		return StateNoQuorum, "validators that have lost no data are no quorum among those that have responded to the start-up query"
 	case r.isBehind():
 		return StateCatchingUp, "fetching the units and payloads of the current era"

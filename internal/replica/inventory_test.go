@@ -11,7 +11,7 @@ func FuzzInventoryMessage(f *testing.F) {
 	f.Add(false, (&inventory{era: 3, isStalled: true, unitCounts: []uint32{1, 2, 300, 0}}).encodeMessage()[1:])
 	f.Fuzz(func(t *testing.T, isRequest bool, body []byte) {
 		fixture, kind := newStartupFixture(t, true), byte(kindInventoryResponse)
-		if fixture.nonce = 0; isRequest {
+		if fixture.startup.nonce = 0; isRequest {
 			kind = kindInventoryRequest
 		}
 		testutil.RequireNoError(t, fixture.HandleMessage(0, 1, append([]byte{kind}, body...)))

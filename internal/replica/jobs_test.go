@@ -31,10 +31,10 @@ func TestNoComponentRunsDuringTheJobOfADeferredCheckpoint(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, 10, 1)
 	config, _ := newConfig(t, blocks, 9)
 	testutil.RequireNoError(t, config.Store.Append(blocks.Records[10]))
-	createLog(t, config, signingState{})
+	createLog(t, config, logState{})
 	f := startupFixture{openReplica(t, config), t}
 	for peer := transport.PeerID(1); !f.isRunning; peer++ {
-		deliverMessage(t, f.Replica, peer, 0, &wire.StartupResponse{Nonce: f.nonce})
+		deliverMessage(t, f.Replica, peer, 0, &wire.StartupResponse{Nonce: f.startup.nonce})
 	}
 	// The validator follows the stream, which brings the same checkpoint in the response to a poll.
 	f.setPaused(true)

@@ -236,12 +236,16 @@ func (r *Replica) bindLog() {
 	if r.log == nil {
 		r.rewriteLog()
 	}
+	wasUnbound := r.logIdentity == logIdentity{}
 	if r.err == nil {
 		identity, err := r.getLogFiles().bindIdentity(r.logIdentity)
 		r.logIdentity = identity
 		r.recordFailure(err)
 	}
-	r.advanceSigning()
+	// An overwritten batch file would otherwise turn the log into that of a key that has never signed.
+	if r.advanceSigning(); r.err == nil && wasUnbound && len(r.core.GetDAG().GetUnits()) == 0 {
+		r.rewriteLog()
+	}
 }
 
 // listIdentityRecords binds the log to its current files. A log that does not exist yet has none.

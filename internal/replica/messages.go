@@ -28,7 +28,7 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	r.now = now
 	r.recordMessageArrival(peer)
 	switch {
-	case r.err != nil:
+	case r.ReportRecoveredState() != nil:
 	case len(encoded) == 0:
 		r.penalizePeer(peer, fmt.Errorf("%w: empty message", codec.ErrMalformed))
 	case r.deferEvent(deferredEvent{peer, encoded}):

@@ -26,10 +26,10 @@ func TestForwardOfAValidatorThatIsErasBehindIsIgnored(t *testing.T) {
 	config, _ := newConfig(t, blocks, 50)
 	counter := &forwardCounter{Application: config.Application}
 	config.Application, config.LacksFreshness = counter, func(peer transport.PeerID) bool { return peer == oldReleasePeer }
-	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(50)})
+	createLog(t, config, logState{checkpoint: blocks.BuildCheckpoint(50)})
 	receiver := openReplica(t, config)
 	for peer := transport.PeerID(1); peer < 4; peer++ {
-		deliverMessage(t, receiver, peer, 5, &wire.StartupResponse{Nonce: receiver.nonce})
+		deliverMessage(t, receiver, peer, 5, &wire.StartupResponse{Nonce: receiver.startup.nonce})
 	}
 	for _, test := range []struct {
 		peer          transport.PeerID

@@ -67,7 +67,7 @@ type continuityState struct {
 }
 
 // ReportRecoveredState gives the listener all that the node had reported before its start. A caller that
-// serves clients calls it before it does; otherwise the first Advance does. An error is fatal.
+// serves clients calls it before it does; otherwise the first message or Advance does. An error is fatal.
 func (r *Replica) ReportRecoveredState() error {
 	if r.hasRecoveredHeights {
 		return r.err

@@ -93,11 +93,11 @@ func TestArchiveWithoutALogReportsItsStoredCertificates(t *testing.T) {
 func TestValidatorWithdrawsItsFinalHeightOnceARollbackIsProven(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, 20, 1)
 	config, _ := newConfig(t, blocks, 20)
-	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(20)})
+	createLog(t, config, logState{checkpoint: blocks.BuildCheckpoint(20)})
 	starting := openReplica(t, config)
 	requireContinuity(t, starting, 0, ContinuityPending)
 	header := testkit.NewCertificate(blocks.Network, 2, chain.Commit{}, 1).Headers[0]
-	deliverMessage(t, starting, 1, 2, &wire.StartupResponse{Nonce: starting.nonce, Header: header})
+	deliverMessage(t, starting, 1, 2, &wire.StartupResponse{Nonce: starting.startup.nonce, Header: header})
 	requireContinuity(t, starting, time.Minute, ContinuityLost)
 	requireContinuity(t, openReplica(t, config), time.Minute, ContinuityLost)
 }
@@ -106,7 +106,7 @@ func TestValidatorWithoutPeersGivesItsFinalHeightUnlessItLacksLoggedBlocks(t *te
 	blocks := blockstoretest.NewChain(t, 4, 20, 1)
 	for loggedHeight, expected := range map[chain.Height]Continuity{20: ContinuityAssumed, 21: ContinuityLost} {
 		config, _ := newConfig(t, blocks, 20)
-		state := signingState{checkpoint: blocks.BuildCheckpoint(20)}
+		state := logState{checkpoint: blocks.BuildCheckpoint(20)}
 		state.finalHeights.RaiseHeight(loggedHeight, chain.NetworkThreshold)
 		createLog(t, config, state)
 		requireContinuity(t, openReplica(t, config), rollbackDetectionTimeout, expected)
@@ -131,7 +131,7 @@ func TestRefetchedBlocksAreDurableBeforeTheyAreReportedAgain(t *testing.T) {
 	blocks := blockstoretest.NewChain(t, 4, 9, 1)
 	for seed := range uint64(8) {
 		node := &blockstoretest.Node{Chain: blocks, FS: memfs.New(seed)}
-		var state signingState
+		var state logState
 		state.finalHeights.RaiseHeight(9, chain.NetworkThreshold)
 		createLog(t, Config{FS: node.FS, Network: blocks.Network, PublicKey: testkit.NewSigner(4).PublicKey}, state)
 		observer, before := startObserver(t, node)
@@ -148,12 +148,9 @@ func TestRefetchedBlocksAreDurableBeforeTheyAreReportedAgain(t *testing.T) {
 
 func TestCopyOfACleanlyStoppedValidatorWithholdsItsFinalHeight(t *testing.T) {
 	config, _ := newConfig(t, blockstoretest.NewChain(t, 4, 5, 1), 5)
-	createLog(t, config, signingState{})
+	createLog(t, config, logState{})
 	original := openReplica(t, config)
 	requireContinuity(t, original, 0, ContinuityPending)
-	original.beginRegistration()
-	original.logStartStatus(startEnded)
-	original.syncLog()
 	requireContinuity(t, original, time.Minute, ContinuityAssumed)
 	config.FS = config.FS.(*memfs.FS).CopyFiles()
 	requireContinuity(t, openReplica(t, config), time.Minute, ContinuityLost)

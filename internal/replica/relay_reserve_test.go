@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -19,9 +18,6 @@ func TestFloodDoesNotExcludeAnotherPeerFromARelayBudget(t *testing.T) {
 	for name, encodeMessage := range map[string]func(startupFixture, chain.ValidatorIndex) []byte{
 		"forwarded request": func(_ startupFixture, sender chain.ValidatorIndex) []byte {
 			return (&relayedMessage{source: sender, target: 2, inner: query}).encodeMessage()
-		},
-		"routed probe": func(_ startupFixture, sender chain.ValidatorIndex) []byte {
-			return newRoutedProbe(sender, 2, 0).encodeMessage()
 		},
 		"replayed request": func(f startupFixture, _ chain.ValidatorIndex) []byte {
 			message := &relayedMessage{source: 2, inner: query}
@@ -65,7 +61,7 @@ func TestReservesOfManySendersAreLimitedTogether(t *testing.T) {
 		t.Errorf("%d messages were accepted, expected %d", acceptedCount, expected)
 	}
 	for index := range acceptedCount + 1 {
-		for _, role := range []relayRole{roleDeliveringRelay, rolePreviousHop, roleForwardedSource} {
+		for _, role := range []relayRole{roleDeliveringRelay, roleForwardedSource} {
 			if isAccepted := f.tryChargeRelayBudget(1, role); isAccepted != (index < acceptedCount) {
 				t.Fatalf("role %d: isAccepted is %t for message %d, and a relay sends %d", role, isAccepted, index, acceptedCount)
 			}
@@ -81,10 +77,11 @@ func TestColludingSendersDoNotExcludeAnotherPeerFromARelayBudget(t *testing.T) {
 	for _, colluderCount := range []chain.ValidatorIndex{3, 10, 99} {
 		config, host := newConfig(t, blocks, 20)
 		relay, forwardedCount := openReplica(t, config), 0
-		deliverProbeFrom := func(sender chain.ValidatorIndex) (isForwarded bool) {
+		deliverRequestFrom := func(sender chain.ValidatorIndex) (isForwarded bool) {
 			clear(host.sent)
-			testutil.RequireNoError(t, relay.HandleMessage(relay.now, transport.PeerID(sender), newRoutedProbe(sender, target, 0).encodeMessage()))
-			if isForwarded = host.sent[KindRoutedProbe] != nil; isForwarded {
+			testutil.RequireNoError(t, relay.HandleMessage(relay.now, transport.PeerID(sender),
+				(&relayedMessage{source: sender, target: target, inner: []byte{wire.KindStartupQuery}}).encodeMessage()))
+			if isForwarded = host.sent[KindRelayedMessage] != nil; isForwarded {
 				forwardedCount++
 			}
 			return isForwarded
@@ -93,37 +90,15 @@ func TestColludingSendersDoNotExcludeAnotherPeerFromARelayBudget(t *testing.T) {
 			relay.now += time.Second
 			for index := range colluderCount {
 				for isForwarded := true; isForwarded; {
-					isForwarded = deliverProbeFrom(target + 1 + index)
+					isForwarded = deliverRequestFrom(target + 1 + index)
 				}
 			}
-			if second >= 390 && !deliverProbeFrom(1) {
-				t.Errorf("%d colluders: the probe of validator 1 was dropped in second %d", colluderCount, second)
+			if second >= 390 && !deliverRequestFrom(1) {
+				t.Errorf("%d colluders: the request of validator 1 was dropped in second %d", colluderCount, second)
 			}
 			if maxCount := relayBurst + maxRelayDeficit + second*minRelayRate; forwardedCount > maxCount {
-				t.Fatalf("%d probes were forwarded until second %d, expected at most %d", forwardedCount, second, maxCount)
+				t.Fatalf("%d requests were forwarded until second %d, expected at most %d", forwardedCount, second, maxCount)
 			}
 		}
 	}
-}
-
-// Validator 1 forwards another validator's flood, and then a probe of validator 3.
-func TestKnownIssueProbeSharesItsBudgetWithAForwardedFlood(t *testing.T) {
-	f := newStartupFixture(t, true)
-	sent := f.config.Transport.(*testHost).sent
-	deliverProbe := func(previousHop transport.PeerID, probe routedProbe) (isForwarded bool) {
-		clear(sent)
-		testutil.RequireNoError(t, f.HandleMessage(f.now, previousHop, probe.encodeMessage()))
-		return sent[KindRoutedProbe] != nil
-	}
-	for index := range relayBurst {
-		if !deliverProbe(1, newRoutedProbe(0, 2, 1)) {
-			t.Fatalf("probe %d of the flood was dropped", index)
-		}
-	}
-	testutil.ExpectFailure(t, "a relay verifies no source, so it has one reserve for each previous hop", func() error {
-		if !deliverProbe(1, newRoutedProbe(3, 2, 1)) {
-			return errors.New("the first probe of validator 3 was dropped")
-		}
-		return nil
-	})
 }

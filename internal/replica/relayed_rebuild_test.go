@@ -18,7 +18,7 @@ func (partiallyConnectedHost) IsConnected(peer transport.PeerID) bool { return p
 func TestRebuildRelaysItsRequestsToAnUnconnectedValidator(t *testing.T) {
 	f := newStartupFixture(t, false)
 	host := f.config.Transport.(*testHost)
-	f.config.Transport, f.config.Signer, f.config.RelaySigner = partiallyConnectedHost{host}, nil, f.config.Signer
+	f.config.Transport, f.config.IsRebuilding = partiallyConnectedHost{host}, true
 	f.deliverResponses(nil, 1, 2)
 	rebuilder := NewRebuilder(f.Replica, RebuilderConfig{})
 	var relayedKinds []byte

@@ -260,7 +260,10 @@ func (r *Replica) handleRelayedRequest(request *relayedMessage) {
 	if request.inner[0] == kindInventoryRequest {
 		reader := codec.NewReader(request.inner[1:])
 		if nonce := reader.ReadUint64(); reader.Finish() == nil {
-			r.sendRelayedResponse(request, r.buildInventory(request.source, nonce).encodeMessage())
+			// A direct connection of the requester's key belongs to another process, and can still deliver its units.
+			built := r.buildInventory(request.source, nonce)
+			built.isStalled = built.isStalled && !r.isReachable(request.source)
+			r.sendRelayedResponse(request, built.encodeMessage())
 		}
 	} else if _, query, err := wire.Decode(r.config.Network, request.inner); err == nil {
 		r.sendRelayedResponse(request, r.encodeStartupResponse(request.source, query.(*wire.StartupQuery)))

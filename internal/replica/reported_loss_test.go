@@ -23,11 +23,11 @@ func TestLossIsReportedAlthoughTheNodeCatchesUpInTheSameStep(t *testing.T) {
 	config, host := newConfig(t, blocks, 20)
 	recorder := &continuityRecorder{testHost: host}
 	config.Listener = recorder
-	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(20)})
+	createLog(t, config, logState{checkpoint: blocks.BuildCheckpoint(20)})
 	starting := openReplica(t, config)
 	requireContinuity(t, starting, 0, ContinuityPending)
 	for peer := transport.PeerID(1); peer < 4; peer++ {
-		deliverMessage(t, starting, peer, 2, &wire.StartupResponse{Nonce: starting.nonce})
+		deliverMessage(t, starting, peer, 2, &wire.StartupResponse{Nonce: starting.startup.nonce})
 	}
 	starting.noteLostHeights()
 	if continuity := starting.evaluateContinuity(StateObserving); continuity != ContinuityVerified || !slices.Contains(recorder.values, ContinuityLost) {

@@ -217,7 +217,7 @@ func (r *Replica) getRemainingPeersDeadline() time.Duration {
 	for index := range startup.responses {
 		peer := chain.ValidatorIndex(index)
 		switch {
-		case peer == r.self || r.hasProvenResponse(peer):
+		case peer == r.self || startup.responses[peer] != nil:
 		// A validator that is a quorum by itself may have no response yet.
 		case r.isReachable(peer) || startup.lastResponseAt == 0:
 			return limit

@@ -11,15 +11,15 @@ import (
 // The cores need several seconds for the start-up messages, and no message is lost.
 func TestBusyStartRepeatsFewRequests(t *testing.T) {
 	t.Parallel()
-	const validatorCount, kindRegistrationRequest = 60, 48
+	const validatorCount = 60
 	scenario := newDefaultTimingScenario(1, validatorCount)
 	scenario.Costs = GetTestbedCosts()
 	scenario.Costs.SentPacket *= 5
 	scenario.Costs.ReceivedPacket *= 5
 	result := runChecked(t, scenario)
-	count := result.Traffic[wire.KindStartupQuery].MessageCount + result.Traffic[kindRegistrationRequest].MessageCount
+	count := result.Traffic[wire.KindStartupQuery].MessageCount + result.Traffic[wire.KindLeaseRequest].MessageCount
 	if maxCount := uint64(2*validatorCount*(validatorCount-1)) * 11 / 10; count > maxCount {
-		t.Errorf("%d queries and registration requests, expected at most %d", count, maxCount)
+		t.Errorf("%d queries and lease requests, expected at most %d", count, maxCount)
 	}
 }
 

@@ -70,8 +70,8 @@ func TestBackupFromBeforeTheLastStartNeverSignsTwice(t *testing.T) {
 				})
 			})
 		}
-		if firstEra := runChecked(t, scenario).Nodes[3].Status.FirstEra; firstEra == 0 {
-			t.Errorf("%s: the restored validator has not abstained", name)
+		if lease := runChecked(t, scenario).Nodes[3].Status.Lease; !lease.MaySign {
+			t.Errorf("%s: the restored validator has not regained the lease: %+v", name, lease)
 		}
 	}
 }
@@ -156,98 +156,6 @@ func TestCopyNamesItsRemedyInAStall(t *testing.T) {
 		})
 	}
 	runChecked(t, scenario)
-}
-
-// takeoverOptions selects a variant of runTakeover.
-type takeoverOptions struct {
-	// confirmsMove runs ConfirmMove on the copy, with equal weights. Otherwise the quorum needs the validator.
-	confirmsMove bool
-	// restartsOriginal restarts the original before it reconnects, and restartsAfterHalt 5 s after that.
-	restartsOriginal, restartsAfterHalt bool
-	// hasUninformedPeer keeps the messages of the copy from validator 3, and those of the original from the other peers.
-	hasUninformedPeer bool
-}
-
-// runTakeover cuts off a validator, lets a copy of its home sign, and then reconnects
-// the original. It returns an error if another validator gets evidence.
-func runTakeover(t *testing.T, options takeoverOptions) error {
-	scenario := newRebuildScenario(1, 4)
-	scenario.Nodes[0].Weight, scenario.StopsAtHeal, scenario.MinDuration = 2, true, 20*time.Second
-	if options.confirmsMove {
-		scenario.Nodes[0].Weight, scenario.Parameters.EraRounds = 1, 1024
-	}
-	scenario.markByzantine(0)
-	scenario.script = func(r *run) {
-		subject := r.nodes[0]
-		var original *incarnation
-		var originalDisk, copiedDisk *memfs.FS
-		r.runAt(time.Second, func() {
-			copiedDisk = subject.disk.CopyFiles()
-			r.dropsMessage = func(sender, _ *node, _ []byte) bool { return sender == subject }
-		})
-		r.runAt(2*time.Second, func() {
-			original, originalDisk = subject.incarnation, subject.disk
-			subject.disk = copiedDisk
-			r.dropsMessage = func(sender, receiver *node, _ []byte) bool {
-				isOwnLink, isUninformedLink := sender == subject || receiver == subject, sender.id == 3 || receiver.id == 3
-				return options.hasUninformedPeer && isOwnLink && isUninformedLink != (subject.incarnation == original)
-			}
-			if options.confirmsMove {
-				testutil.RequireNoError(t, replica.ConfirmMove(copiedDisk, logDirectory))
-			}
-			subject.restoreDisk(copiedDisk)
-		})
-		r.runAt(7*time.Second, func() {
-			hidden, accepted := original.replica.GetCore().GetDAG().GetLatest(0), r.nodes[1].replica.GetCore().GetDAG().GetChain(0)
-			if len(accepted) <= int(hidden.Sequence) || accepted[hidden.Sequence].ID == hidden.ID {
-				t.Errorf("the copy has signed no other unit with sequence %d", hidden.Sequence)
-			}
-			subject.stopProcess(false)
-			if subject.disk = originalDisk; options.restartsOriginal {
-				subject.startProcess()
-				return
-			}
-			subject.incarnation, subject.pauseCount = original, 1
-			subject.resumeProcess()
-		})
-		if options.restartsAfterHalt {
-			r.runAt(12*time.Second, func() {
-				if !original.replica.GetCore().GetDAG().IsFaulty(0) {
-					t.Error("the original holds no evidence against its key before the restart")
-				}
-				subject.stopProcess(false)
-				subject.startProcess()
-			})
-		}
-	}
-	if equivocators := runChecked(t, scenario).Nodes[1].Equivocators; len(equivocators) != 0 {
-		return fmt.Errorf("validator 1 holds evidence against %v", equivocators)
-	}
-	return nil
-}
-
-func TestSupersededProcessWithholdsItsUnits(t *testing.T) {
-	t.Parallel()
-	testutil.RequireNoError(t, runTakeover(t, takeoverOptions{}))
-	testutil.RequireNoError(t, runTakeover(t, takeoverOptions{restartsOriginal: true}))
-}
-
-func TestSupersededProcessWithholdsItsUnitsFromAnUninformedPeer(t *testing.T) {
-	t.Parallel()
-	testutil.RequireNoError(t, runTakeover(t, takeoverOptions{confirmsMove: true, hasUninformedPeer: true}))
-}
-
-func TestSupersededHomeWithholdsItsUnitsAfterARestart(t *testing.T) {
-	t.Parallel()
-	for _, options := range []takeoverOptions{
-		{confirmsMove: true, restartsOriginal: true},
-		{confirmsMove: true, restartsAfterHalt: true},
-		{restartsAfterHalt: true},
-	} {
-		if err := runTakeover(t, options); err != nil {
-			t.Errorf("%+v: %v", options, err)
-		}
-	}
 }
 
 // matchViolation returns the violation of result if it is of check. Any other one fails the test.

@@ -51,8 +51,5 @@ func TestChainResumesAfterAllValidatorsOfALinePause(t *testing.T) {
 			}
 		})
 	}
-	result := runChecked(t, scenario)
-	if requireFault(t, result, FaultPause); result.Traffic[replica.KindRoutedProbe].MessageCount == 0 {
-		t.Error("no validator sent a routed probe")
-	}
+	requireFault(t, runChecked(t, scenario), FaultPause)
 }

@@ -10,6 +10,31 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
+// trackHomes extends the script. After the run, its result lists the nodes whose home id differs from that just before since.
+func trackHomes(scenario *Scenario, since time.Duration) (listChanged func() []int) {
+	var nodes []*node
+	var formerIDs []chain.HomeID
+	script := scenario.script
+	scenario.script = func(r *run) {
+		if nodes = r.nodes; script != nil {
+			script(r)
+		}
+		r.runAt(since-2*scriptInterval, func() {
+			for _, subject := range nodes {
+				formerIDs = append(formerIDs, subject.getStatus().Lease.HomeID)
+			}
+		})
+	}
+	return func() (indexes []int) {
+		for index, subject := range nodes {
+			if subject.getStatus().Lease.HomeID != formerIDs[index] {
+				indexes = append(indexes, index)
+			}
+		}
+		return indexes
+	}
+}
+
 func TestFirstBootWaitsForAQuorum(t *testing.T) {
 	t.Parallel()
 	scenario := NewScenario(1, 7)
@@ -35,10 +60,9 @@ func TestPowerLossEverywhereKeepsSigningState(t *testing.T) {
 			{Kind: FaultCrashAtOperation, Nodes: listIndexes(0, 4), Start: start, Duration: time.Second, Operation: 1 + int(seed%3)},
 			{Kind: FaultPowerLoss, Nodes: listIndexes(0, 4), Start: start + 1500*time.Millisecond, Duration: time.Second},
 		}
-		for index, subject := range runChecked(t, scenario).Nodes {
-			if subject.Status.FirstEra != 0 {
-				t.Errorf("seed %d: validator %d signed nothing until era %d", seed, index, subject.Status.FirstEra)
-			}
+		changedHomes := trackHomes(scenario, start)
+		if runChecked(t, scenario); len(changedHomes()) != 0 {
+			t.Errorf("seed %d: validators %v have lost their home ids", seed, changedHomes())
 		}
 	}
 }
@@ -79,8 +103,8 @@ func TestCrashAtEveryDiskOperation(t *testing.T) {
 					scenario.script, scenario.Faults = nil, []Fault{precedingFault, {
 						Kind: kind, Nodes: []int{1}, Start: precedingFault.Start + 100*time.Millisecond, Duration: 100 * time.Millisecond, Operation: operation,
 					}}
-					result := runChecked(t, scenario)
-					if requireFault(t, result, kind); precedingFault.Kind == FaultPowerLoss && result.Nodes[1].Status.FirstEra != 0 {
+					changedHomes := trackHomes(scenario, precedingFault.Start)
+					if requireFault(t, runChecked(t, scenario), kind); precedingFault.Kind == FaultPowerLoss && len(changedHomes()) != 0 {
 						t.Errorf("%s %d lost the signing state", kind, operation)
 					}
 				}
@@ -115,15 +139,16 @@ func TestKillDuringStateFlushNeedsNoPeer(t *testing.T) {
 
 func TestLostDataNeverCausesDoubleSigning(t *testing.T) {
 	t.Parallel()
-	for kind, skipsEras := range map[FaultKind]bool{
+	for kind, losesHomeID := range map[FaultKind]bool{
 		FaultWipeDisk: true, FaultWipeLog: true, FaultDamageLog: true, FaultTruncateLog: true, FaultRestoreDisk: true,
 		FaultWipeBlocks: false, FaultWipeLedger: false, FaultDiskFull: false, FaultDiskError: false,
 	} {
 		scenario := NewScenario(1, 4)
 		scenario.Faults = []Fault{{Kind: kind, Nodes: []int{2}, Start: 1500 * time.Millisecond, Duration: 2 * time.Second, Operation: 2}}
+		changedHomes := trackHomes(scenario, scenario.Faults[0].Start)
 		result := runChecked(t, scenario)
-		if requireFault(t, result, kind); (result.Nodes[2].Status.FirstEra != 0) != skipsEras {
-			t.Errorf("%s: first era %d, expected skipped eras: %t", kind, result.Nodes[2].Status.FirstEra, skipsEras)
+		if requireFault(t, result, kind); (len(changedHomes()) != 0) != losesHomeID {
+			t.Errorf("%s: validators %v have new home ids, expected one: %t", kind, changedHomes(), losesHomeID)
 		}
 		if kind == FaultRestoreDisk && result.DetectedRollbackCount == 0 {
 			t.Error("the restored disk did not keep its signing state")
@@ -149,7 +174,7 @@ func TestWipedValidatorThatWasFirstIntoAnEra(t *testing.T) {
 		}
 		r.runWhen(func() bool { return wipedIndex >= 0 }, func() {})
 	}
-	if firstEra := runChecked(t, scenario).Nodes[wipedIndex].Status.FirstEra; firstEra < 2 {
+	if firstEra := runChecked(t, scenario).Nodes[wipedIndex].Status.Lease.Lease.FirstEra; firstEra < 2 {
 		t.Errorf("the wiped validator signs from era %d, expected era 2 or later", firstEra)
 	}
 }
@@ -180,8 +205,9 @@ func TestReplayOfOwnUnitsStopsNobody(t *testing.T) {
 			})
 		}
 	}
-	if result := runChecked(t, scenario); replayCount == 0 || result.Nodes[2].Status.FirstEra == 0 {
-		t.Errorf("%d replays, first era %d, expected replays and lost signing state", replayCount, result.Nodes[2].Status.FirstEra)
+	changedHomes := trackHomes(scenario, time.Second)
+	if runChecked(t, scenario); replayCount == 0 || len(changedHomes()) != 1 {
+		t.Errorf("%d replays and new home ids at %v, expected replays and lost signing state", replayCount, changedHomes())
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/signing"
 )
 
 // staleResponder claims era 0 in its start-up responses, and that it holds no unit in its unit responses.
@@ -127,8 +128,8 @@ func TestRebuildEndsAStallFromAbstention(t *testing.T) {
 				silent.stopProcess(false)
 			})
 			r.runAt(time.Minute, func() {
-				report, views := subject.replica.GetStartupReport(), r.nodes[1].replica.GetValidatorViews(r.now)
-				if r.lastFinalityTime > wipeTime+5*time.Second || report.MissingWeight != 40 || !views[0].IsAbstaining {
+				report, views := subject.replica.GetLeaseStatus(), r.nodes[1].replica.GetValidatorViews(r.now)
+				if r.lastFinalityTime > wipeTime+5*time.Second || report.Role != signing.StateNeedsOverride || !views[0].IsAbstaining {
 					t.Errorf("seed %d: last final block at %s with report %+v and view %+v, expected a stall from abstention",
 						seed, r.lastFinalityTime, report, views[0])
 				}
