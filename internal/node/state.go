@@ -91,12 +91,13 @@ func (s *chainState) openStore(state application.Executor, storeConfig blockstor
 	return store, nil
 }
 
-// buildReplicaConfig leaves Listener and Profiler unset.
+// buildReplicaConfig leaves Listener and Profiler unset, and has the Connections of a node without a network.
 func (s *chainState) buildReplicaConfig(store *blockstore.Store, replicated application.Application, peers transport.Transport, logger *slog.Logger) replica.Config {
 	settings := &s.home.Config.Consensus
 	return replica.Config{
 		Network: s.home.Network, PublicKey: s.home.Key.GetPublicKey(), Signer: s.home.Key, Verifier: s.verifier,
 		FS: storage.OSFS{}, Directory: s.home.GetPath(home.SigningDirectory), Store: store, Application: replicated, Transport: peers,
+		Connections: offlineConnections{}, IsRetired: s.home.IsRetired(),
 		UplinkBytesPerSecond: s.home.Config.Peers.UplinkMbit * 1_000_000 / 8,
 		Threshold:            chain.Percent(settings.ThresholdPercent), Timing: settings.GetTiming(), Seed: rand.Uint64(), Logger: logger,
 		GetWallTime: func() chain.Timestamp { return types.NewTimestamp(time.Now()) },
