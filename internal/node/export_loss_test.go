@@ -61,7 +61,7 @@ func TestExportRefusesAMissingLogUntilItIsDiscarded(t *testing.T) {
 		opened, err := home.Open(only.directory)
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, errors.Join(opened.DiscardSigningState(), opened.Close()))
-		_, err = ExportAccounts(only.directory, outputPath)
+		_, err = ExportAccounts(only.directory, outputPath, true)
 		testutil.RequireNoError(t, err)
 	}
 }
