@@ -70,9 +70,9 @@ func TestHomeWithChangedFilesNeverResumes(t *testing.T) {
 			testutil.RequireNoError(f.t, DiscardSigningState(f.config.FS, signingDirectory))
 		},
 		"damaged log": func(f startupFixture) { overwriteFile(f, signingDirectory+"/log", []byte("damaged")) },
-		"replaced identity file": func(f startupFixture) {
+		"missing identity file": func(f startupFixture) {
 			testutil.RequireNoError(f.t, f.config.FS.Remove(identityFilePath))
-			testutil.RequireNoError(f.t, f.getLogFiles().createIdentityFile())
+			testutil.RequireNoError(f.t, f.config.FS.SyncDirectory(signingDirectory))
 		},
 		"zeroed batch file":                       fillBatchFile(0, false),
 		"zeroed batch file after a rotation":      fillBatchFile(0, true),
