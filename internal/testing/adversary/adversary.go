@@ -122,6 +122,8 @@ var constructors = map[string]func(*Attacker) attack{
 	"old_payload_requests":   newOldPayloadRequests,
 	"padded_catchup":         newPaddedCatchUp,
 	"single_unit_responses":  newSingleUnitResponses,
+	"lease_flood":            newLeaseFlood,
+	"lease_censor":           newLeaseCensor,
 
 	"slow_leader":           newSlowLeader,
 	"excluding_leader":      newExcludingLeader,

@@ -24,8 +24,9 @@ var (
 	}
 	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards",
 		"wrong_preimages", "invalid_confirmations"}
-	// sharedBehaviors are added to all attackers of a scenario or to none.
+	// sharedBehaviors and leaseBehaviors are added to all attackers of a scenario or to none.
 	sharedBehaviors = []string{"single_unit_responses", "old_payload_requests", "padded_catchup"}
+	leaseBehaviors  = []string{"lease_flood", "lease_censor"}
 )
 
 // maxLongEraValidators keeps large random networks affordable.
@@ -95,14 +96,15 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 	return scenario
 }
 
-// addSharedBehavior gives the attackers of one scenario in eight one of sharedBehaviors.
+// addSharedBehavior gives the attackers of one scenario in eight one of sharedBehaviors, and those of another one of leaseBehaviors.
 func (s *Scenario) addSharedBehavior(attackers []int) {
-	if s.Seed%8 != 7 {
+	behaviors, isAdded := map[uint64][]string{3: leaseBehaviors, 7: sharedBehaviors}[s.Seed%8]
+	if !isAdded {
 		return
 	}
 	for _, index := range attackers {
 		attack := *s.Nodes[index].Attack
-		attack.Behaviors = append(attack.Behaviors, sharedBehaviors[s.Seed/8%uint64(len(sharedBehaviors))])
+		attack.Behaviors = append(attack.Behaviors, behaviors[s.Seed/8%uint64(len(behaviors))])
 		s.AddAttacker(index, attack)
 	}
 }

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica"
+)
+
+// testLeaseAttacks has two-fifteenths of the validators request a lease in every era and censor all other
+// requests. Meanwhile three validators restart in turn, and then just over a sixth returns together.
+func testLeaseAttacks(t *testing.T, validatorCount int) {
+	const maxReturnTime = 10 * time.Second
+	hostileCount, returningCount := validatorCount*2/15, validatorCount/6+1
+	scenario := NewScenario(1, validatorCount).addAttackers(hostileCount, "lease_flood", "lease_censor")
+	scenario.Parameters.EraRounds, scenario.Parameters.SnapshotInterval, scenario.EraChanges = 2048, 1024, 0
+	restarts := [][]int{{hostileCount}, {hostileCount + 1}, {hostileCount + 2}, listIndexes(validatorCount-returningCount, returningCount)}
+	var lastLeases []chain.Lease
+	scenario.script = func(r *run) {
+		isVoting := func(indexes []int) bool {
+			for _, index := range indexes {
+				if !r.nodes[index].isRunning() || r.nodes[index].state != replica.StateVoting {
+					return false
+				}
+			}
+			return true
+		}
+		var restartNext func()
+		restartNext = func() {
+			if len(restarts) == 0 {
+				lastLeases = r.nodes[hostileCount].replica.GetCore().GetDAG().Start.Leases
+				return
+			}
+			indexes, startTime := restarts[0], r.now+time.Second
+			restarts = restarts[1:]
+			r.addFault(Fault{Kind: FaultKill, Nodes: indexes, Duration: time.Second})
+			r.runWhen(func() bool { return r.now > startTime && isVoting(indexes) }, func() {
+				if r.now > startTime+maxReturnTime {
+					t.Errorf("%d validators voted %s after their start, expected at most %s", len(indexes), r.now-startTime, maxReturnTime)
+				}
+				restartNext()
+			})
+		}
+		r.runWhen(func() bool {
+			return r.frontier.era > 0 && isVoting(listIndexes(hostileCount, validatorCount-hostileCount))
+		}, restartNext)
+	}
+	result := runChecked(t, scenario)
+	for _, kind := range []FaultKind{FaultKill, "lease_flood", "lease_censor"} {
+		requireFault(t, result, kind)
+	}
+	t.Logf("%d lease request messages in %s", result.Traffic[wire.KindLeaseRequest].MessageCount, result.Duration)
+	if lease := lastLeases[0]; lease.SpentCredits != chain.MaxLeaseCredits || lease.MaxRules <= chain.LatestRulesVersion {
+		t.Errorf("a hostile lease is %+v, expected granted requests that have spent every credit", lease)
+	}
+}
+
+func TestRestartsSucceedUnderHostileLeaseRequestsAndCensorship(t *testing.T) {
+	t.Parallel()
+	testLeaseAttacks(t, 30)
+}
+
+func TestLongLeaseAttacksAt300Validators(t *testing.T) {
+	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
+		t.Skip("set BULRUSH_LONG_TESTS=1 to run it")
+	}
+	t.Parallel()
+	testLeaseAttacks(t, 300)
+}
