@@ -15,9 +15,14 @@ groups:
           summary: "The node has halted. `bulrush status` gives the cause; read it before any restart."
       - alert: BulrushDuplicateKey
         expr: bulrush_p2p_duplicate_key == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "A second process runs with this validator's key. Unless it is your standby, the key has leaked."
+      - alert: BulrushUpgradeRequired
+        expr: bulrush_state{state="upgrade_required"} == 1
         labels: {severity: critical}
         annotations:
-          summary: "Another process runs with this validator's key. Stop one at once, or the validator will be banned."
+          summary: "The chain has activated rules that this release lacks. Install a later one."
       - alert: BulrushNoQuorum
         expr: bulrush_state{state="no_quorum"} == 1
         for: 30s
@@ -42,7 +47,7 @@ groups:
         annotations:
           summary: "The node has been catching up for 10 minutes."
       - alert: BulrushValidatorNotVoting
-        expr: bulrush_state{state="observing"} == 1 and on (instance) bulrush_info{is_validator="true"}
+        expr: bulrush_state{state="observing"} == 1 and on (instance) bulrush_info{is_validator="true"} unless on (instance) bulrush_signing_role{role="standby"} == 1
         for: 30m
         labels: {severity: warning}
         annotations:

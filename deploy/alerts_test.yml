@@ -26,6 +26,10 @@ tests:
       - {series: 'bulrush_info{instance="observer",is_validator="false"}', values: 1x40}
       - {series: 'bulrush_state{instance="validator",state="observing"}', values: 1x40}
       - {series: 'bulrush_info{instance="validator",is_validator="true"}', values: 1x40}
+      - {series: 'bulrush_state{instance="standby",state="observing"}', values: 1x40}
+      - {series: 'bulrush_info{instance="standby",is_validator="true"}', values: 1x40}
+      - {series: 'bulrush_signing_role{instance="standby",role="standby"}', values: 1x40}
+      - {series: 'bulrush_p2p_duplicate_key{instance="standby"}', values: 1x40}
       - {series: 'bulrush_weight{instance="attacked",kind="faulty"}', values: 70x40}
       - {series: 'bulrush_weight{instance="attacked",kind="total"}', values: 300x40}
     promql_expr_test:
@@ -35,6 +39,7 @@ tests:
           - {labels: '{alertname="BulrushFinalityStalled",instance="stalled"}', value: 1}
           - {labels: '{alertname="BulrushCatchUpSlow",instance="behind"}', value: 1}
           - {labels: '{alertname="BulrushValidatorNotVoting",instance="validator"}', value: 1}
+          - {labels: '{alertname="BulrushDuplicateKey",instance="standby"}', value: 1}
           - {labels: '{alertname="BulrushFaultyWeightHigh",instance="attacked"}', value: 1}
   - name: the API alerts ignore a short burst
     interval: 1m

@@ -22,6 +22,7 @@ import (
 // generators maps each value of --suite to its scenarios.
 var generators = map[string]func(seed uint64, validatorCount int) *sim.Scenario{
 	"faults":      sim.GenerateScenario,
+	"failover":    sim.GenerateFailover,
 	"scramble":    sim.GenerateScramble,
 	"split-votes": sim.GenerateSplitVotes,
 	"attacks":     sim.GenerateAttackScenario,

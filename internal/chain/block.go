@@ -190,7 +190,7 @@ func ReadBlockHeader(reader *codec.Reader, network *Network) *Block {
 	block.Rules = RulesVersion(flags >> flagBitCount)
 	block.ActivatesNextRules = flags&flagActivatesNextRules != 0
 	if block.Rules > LatestRulesVersion {
-		reader.Failf("block needs rules version %d, but this build implements up to %d", block.Rules, LatestRulesVersion)
+		reader.Failf("%w: block needs rules version %d, but this build implements up to %d", ErrLaterRules, block.Rules, LatestRulesVersion)
 	}
 	if block.ActivatesNextRules && !isLastOfEra {
 		reader.Failf("block at height %d activates new rules but is not the last of its era", block.Height)

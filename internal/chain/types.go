@@ -40,6 +40,9 @@ const MaxThreshold Percent = 66
 // ErrInvalid is wrapped by errors about data that decodes but breaks a rule.
 var ErrInvalid = errors.New("invalid")
 
+// ErrLaterRules is wrapped by the error about a block whose rules version this build lacks.
+var ErrLaterRules = errors.New("unknown rules")
+
 // Domain is the first byte of every hashed or signed string. It keeps the
 // strings of different message types distinct.
 type Domain = byte

@@ -34,8 +34,9 @@ type eventLog struct {
 	// getCore returns the replica's core, or nil. leader is the validator that it awaited at the last OnFinality.
 	getCore func() *consensus.Core
 	leader  atomic.Pointer[chain.ValidatorIndex]
-	// isStaleVoter is the last argument of setStaleVoter.
-	isStaleVoter atomic.Bool
+	// checkStaleness is replica.Replica.IsStale, and isStale the result that the payments service has.
+	checkStaleness func() bool
+	isStale        atomic.Bool
 
 	mutex         sync.Mutex
 	state         replica.State
@@ -44,7 +45,6 @@ type eventLog struct {
 	// hasFinalizedLive is set while lastFinalTime is that of a new block, not of the start or of catch-up.
 	hasFinalizedLive bool
 	evidence         []*chain.Evidence
-	citations        citationTimer
 	// overridingState is the state that the payments service has instead of state, or "".
 	overridingState replica.State
 }
@@ -55,9 +55,6 @@ func (e *eventLog) OnFinality(heights *chain.FinalHeights) {
 	if heights[e.threshold] > e.finalHeight {
 		e.hasFinalizedLive = e.finalHeight != 0 && e.state != replica.StateCatchingUp
 		e.finalHeight, e.lastFinalTime = heights[e.threshold], time.Now()
-	}
-	if core != nil && e.state == replica.StateVoting {
-		e.citations.measureLag(time.Now(), core.GetDAG())
 	}
 	e.mutex.Unlock()
 	if core != nil {
@@ -91,21 +88,8 @@ func (e *eventLog) OnState(state replica.State) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.state, e.overridingState = state, ""
-	if state == replica.StateVoting && e.isStaleVoter.Load() {
-		e.overridingState = replica.StateCatchingUp
-	}
-	e.Service.OnState(cmp.Or(e.overridingState, state))
-	// A stall is no lag, but a node that lags has short stalls, which must not hide its lag.
-	e.citations.isPaused = true
-}
-
-func (e *eventLog) getCitationLag() (lag, blockAge time.Duration) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.state != replica.StateVoting {
-		return 0, 0
-	}
-	return e.citations.lag, e.citations.estimateAge(time.Now())
+	e.isStale.Store(e.checkStaleness())
+	e.publishState()
 }
 
 func (e *eventLog) hasFinalTime() bool {

@@ -13,21 +13,18 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
-const (
-	// maxLoopSilence is how long the loop may be unresponsive before /healthz fails.
-	maxLoopSilence = 30 * time.Second
-	// A validator is behind once its citation lag exceeds both of these.
-	maxCitationLag       = 10 * time.Second
-	maxCitationLagRounds = replica.MaxCitationIdleRounds
-)
+// maxLoopSilence is how long the loop may be unresponsive before /healthz fails.
+const maxLoopSilence = 30 * time.Second
 
 // newHealthRoutes serves /healthz, which fails only if a restart could help, /readyz, which succeeds
-// while the node is current and can finalize a transfer, and /readyz/voting, which also requires that it signs.
+// while the node is current and can finalize a transfer, /readyz/voting, which also requires that it signs,
+// and /readyz/archive, which also requires that it serves every block.
 func (n *node) newHealthRoutes() *http.ServeMux {
 	routes := http.NewServeMux()
 	for path, checkHealth := range map[string]func(context.Context) (bool, string){
-		"/healthz": n.checkLiveness,
-		"/readyz":  n.checkReadiness,
+		"/healthz":        n.checkLiveness,
+		"/readyz":         n.checkReadiness,
+		"/readyz/archive": n.checkArchive,
 		"/readyz/voting": func(ctx context.Context) (bool, string) {
 			return n.checkState(ctx, replica.StateVoting)
 		},
@@ -57,6 +54,16 @@ func (n *node) checkReadiness(ctx context.Context) (isReady bool, text string) {
 	return n.checkState(ctx, replica.StateVoting, replica.StateObserving)
 }
 
+func (n *node) checkArchive(ctx context.Context) (isComplete bool, text string) {
+	if !n.store.IsArchive() {
+		return false, "the node is no archive: storage.archive is false"
+	}
+	if missingCount := n.store.ListGaps().CountHeights(); missingCount != 0 {
+		return false, fmt.Sprintf("the archive lacks %d blocks, all below height %d", missingCount, n.store.GetEarliestHeight())
+	}
+	return n.checkReadiness(ctx)
+}
+
 func (n *node) isReady(ctx context.Context) bool {
 	isReady, _ := n.checkReadiness(ctx)
 	return isReady
@@ -76,20 +83,14 @@ func (n *node) checkState(ctx context.Context, expectedStates ...replica.State) 
 }
 
 // describeLag returns why the node is behind although the replica's last state says otherwise, or "".
-// The replica cannot notice that it does not run, or that all its messages are old.
+// The replica cannot notice that it does not run.
 func (n *node) describeLag(current *snapshot, sinceLastFinal time.Duration) string {
-	state, citationLag := current.status.State, n.getExcessCitationLag()
 	switch {
-	case state != replica.StateVoting && state != replica.StateObserving:
+	case !current.status.State.IsInService():
 		return ""
 	case current.getLoopSilence() >= snapshotTimeout && sinceLastFinal >= stallReportDelay:
 		return fmt.Sprintf("the consensus loop does not respond and has finalized nothing for %s; check the disk",
 			sinceLastFinal.Round(time.Second))
-	case state == replica.StateVoting && citationLag > maxCitationLag:
-		return fmt.Sprintf("this validator's units take at least %s to be cited in those that it receives; check its link",
-			citationLag.Round(time.Second))
-	case state == replica.StateVoting && n.events.isStaleVoter.Load():
-		return "validators with over a third of the weight have neither cited a recent unit of this validator nor confirmed its height; check its link"
 	}
 	return ""
 }

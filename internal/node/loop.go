@@ -41,6 +41,7 @@ func (n *node) runLoop(ctx context.Context) error {
 			return fmt.Errorf("advance the replica: %w", err)
 		}
 		n.mesh.Flush()
+		n.events.updateStaleness()
 		if n.replica.GetScheduler().GetStats(scheduler.ClassStoredPayload).QueuedCount != 0 {
 			// This wakes the catch-up server, which reads those payloads.
 			sendSignal(n.events.certificateSignal)

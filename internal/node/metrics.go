@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -16,7 +17,12 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
+	"github.com/bulrush-network/bulrush/internal/signing"
 )
+
+var signingRoles = []signing.State{
+	signing.StateHolder, signing.StateResumed, signing.StateRequesting, signing.StateStandby, signing.StateNeedsOverride, signing.StateDuplicate,
+}
 
 // newSummaryHandler serves the metrics whose number does not grow with the number of validators.
 func (n *node) newSummaryHandler() http.Handler {
@@ -32,9 +38,17 @@ func (n *node) collectConsensus(w *metricWriter) {
 	current := n.getSnapshot()
 	writeMetric(w, "info", "Always 1; the labels identify the node.", 1, "version", status.Version, "chain_id", status.ChainID.String(),
 		"public_key", status.PublicKey.String(), "is_validator", strconv.FormatBool(status.IsValidator))
-	for _, state := range []replica.State{replica.StateVoting, replica.StateObserving, replica.StateCatchingUp, replica.StateNoQuorum, replica.StateHalted} {
+	for _, state := range []replica.State{replica.StateVoting, replica.StateObserving, replica.StateCatchingUp, replica.StateNoQuorum, replica.StateHalted, replica.StateUpgradeRequired} {
 		writeFlag(w, "state", "1 for the node's current state.", currentState == state, "state", string(state))
 	}
+	for _, role := range signingRoles {
+		writeFlag(w, "signing_role", "1 for the relation of this process to its key's lease.", current.status.Lease.Role == role, "role", string(role))
+	}
+	var blockAge time.Duration
+	if blockTime := n.store.GetLastCommit().Time; blockTime != 0 {
+		blockAge = time.Since(blockTime.ToTime())
+	}
+	writeMetric(w, "block_age_seconds", "The node's clock minus the time of its last block; 0 if that has no time.", blockAge.Seconds())
 	writeMetric(w, "era", "Current era.", status.Era)
 	writeMetric(w, "round", "Current round of the era.", status.Round)
 	writeMetric(w, "finalized_height", "Highest block that is final at the node's threshold.", status.FinalizedHeight)
@@ -87,7 +101,7 @@ func (n *node) collectMesh(w *metricWriter) {
 	writeMetric(w, "p2p_received_bytes_total", "Frame bytes received from all peers.", stats.ReceivedBytes)
 	writeMetric(w, "p2p_dropped_sends_total", "Messages dropped for lack of a connection or of queue space.", stats.DroppedSendCount)
 	writeMetric(w, "p2p_pending_connections", "Inbound connections that are not authenticated.", stats.PendingCount)
-	writeFlag(w, "p2p_duplicate_key", "1 if another process has proved this node's key.", stats.DuplicateKeyAddress != "")
+	writeFlag(w, "p2p_duplicate_key", "1 if validators report a second process with this node's key.", n.mesh.HasSecondProcess())
 	for event, count := range map[string]uint64{
 		"accepted": stats.AcceptedCount, "rejected": stats.RejectedCount, "failed_dial": stats.FailedDialCount, "handshake": stats.HandshakeCount, "probe": stats.ProbeCount,
 	} {

@@ -106,7 +106,6 @@ type node struct {
 	profiler      *stageProfiler
 	events        eventLog
 	inspector     inspector
-	pauses        pauseMonitor
 	// pendingSignal wakes the loop when the pool becomes non-empty or a read needs a confirmation.
 	pendingSignal chan struct{}
 	genesisJSON   []byte
@@ -187,7 +186,7 @@ func (n *node) openComponents(ctx context.Context) error {
 		return fmt.Errorf("api.listen_address: %w", err)
 	}
 	n.closeListenerAtExit(apiListener)
-	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.runStateMonitor, n.pauses.runHeartbeats, n.addressBook.runSaver)
+	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.runStateMonitor, n.addressBook.runSaver)
 	apiServer, err := n.newAPIServer()
 	if err != nil {
 		return err
@@ -248,7 +247,6 @@ func (n *node) openReplica(ctx context.Context) error {
 		OnPending: func() { sendSignal(n.pendingSignal) }, GetSourceHash: n.mesh.GetSourceHash,
 		OnPendingRead: func() { sendSignal(n.pendingSignal) }, ReplayHeapLimit: defaultHeapGoal,
 	})
-	n.pauses.DataBackend = n.payments
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
 	storeConfig := blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, UnopenedIndexBytes: n.payments.MeasureIndexFiles(), Logger: n.logger, CheckCanceled: ctx.Err}
 	// The store prunes before the indexes and the log are open.
@@ -265,15 +263,12 @@ func (n *node) openReplica(ctx context.Context) error {
 	n.closers = append(n.closers, n.payments.Close)
 
 	n.events = eventLog{Service: n.payments, mesh: n.mesh, threshold: threshold, state: replica.StateCatchingUp, lastFinalTime: n.startTime, certificateSignal: make(chan struct{}, 1)}
-	n.events.citations = citationTimer{validators: network.Validators, self: n.validatorIndex, checkCurrency: func() bool { return n.replica.CheckCurrency() }}
+	n.events.checkStaleness = func() bool { return n.replica.IsStale() }
 	n.events.roleListener = n.roleListener
 	n.events.getCore = func() *consensus.Core { return n.replica.GetCore() }
 	n.mesh.SetUrgent(true)
 	replicaConfig := state.buildReplicaConfig(n.store, wrappedApplication, peerTransport, n.logger)
-	replicaConfig.Listener, replicaConfig.Profiler = &n.events, n.profiler
-	replicaConfig.LacksFreshness, replicaConfig.GetStatedLag = n.mesh.LacksFreshness, n.getLag
-	replicaConfig.LacksReadIndex, replicaConfig.Reads = n.mesh.LacksReadIndex, n.payments
-	replicaConfig.SetStaleVoter = n.events.setStaleVoter
+	replicaConfig.Listener, replicaConfig.Profiler, replicaConfig.Reads = &n.events, n.profiler, n.payments
 	replicaConfig.Connections, replicaConfig.TakesOver, replicaConfig.IsRebuilding = n.mesh, n.takesOver, n.rebuild != nil
 	cryptorand.Read(replicaConfig.Entropy[:])
 	observerWork := newObserverWorkQueue()
@@ -294,10 +289,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	n.inspector.requestSignal, n.inspector.unitRequests = make(chan struct{}, 1), make(chan chan []consensus.UnitView)
 	n.publishSnapshot()
 	n.process = n.hooks.WrapProcess.wrapComponent(n.replica)
-	n.catchUpServer = catchup.NewServer(catchup.ServerConfig{
-		Store: n.store, Executor: wrappedApplication, Transport: peerTransport, Scheduler: n.replica.GetScheduler(),
-		GetReadBarrier: n.replica.GetReadBarrier, GetLag: n.getLag,
-	})
+	n.catchUpServer = n.replica.NewCatchUpServer()
 	if n.rebuild != nil {
 		n.process = n.newRebuildProcess()
 	}

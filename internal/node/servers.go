@@ -84,7 +84,7 @@ func (n *node) newAPIServer() (*http.Server, error) {
 	}
 	pages := n.newHealthRoutes()
 	handlerConfig := rpc.Config{
-		Backend: n.hooks.WrapBackend.wrapComponent(backend{&n.pauses, n}), Network: n.home.Network, Logger: n.logger,
+		Backend: n.hooks.WrapBackend.wrapComponent(backend{guardedBackend{n.payments, n.events.updateStaleness}, n}), Network: n.home.Network, Logger: n.logger,
 		Limits:     rpc.Limits{MaxConnections: maxConnections, RequestsPerSecond: settings.RequestsPerSecond},
 		FindLeader: n.events.leader.Load, ReadRecords: n.getRecordReader(), Faucet: faucet,
 		Scheduler: n.newAPIScheduler(), Pages: pages, IsReady: n.isReady,

@@ -34,7 +34,7 @@ func (p *delayedProcess) Advance(now time.Duration) (time.Duration, error) {
 	return p.laggingProcess.Advance(now)
 }
 
-// The delay begins with a time in StateNoQuorum, which the citation lag excludes.
+// The delay begins with a time in StateNoQuorum.
 func TestValidatorThatResumesWithOldMessagesIsNotReady(t *testing.T) {
 	t.Parallel()
 	nodes, link := createNodesWithParameters(t, []chain.Weight{1, 100_000}, chain.GetDefaultParameters()), new(delayedProcess)

@@ -18,6 +18,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/types"
@@ -91,12 +92,14 @@ func (s *chainState) openStore(state application.Executor, storeConfig blockstor
 	return store, nil
 }
 
-// buildReplicaConfig leaves Listener and Profiler unset, and has the Connections of a node without a network.
+// buildReplicaConfig returns the configuration of a replica without connections, clients or other goroutines.
 func (s *chainState) buildReplicaConfig(store *blockstore.Store, replicated application.Application, peers transport.Transport, logger *slog.Logger) replica.Config {
 	settings := &s.home.Config.Consensus
 	return replica.Config{
 		Network: s.home.Network, PublicKey: s.home.Key.GetPublicKey(), Signer: s.home.Key, Verifier: s.verifier,
 		FS: storage.OSFS{}, Directory: s.home.GetPath(home.SigningDirectory), Store: store, Application: replicated, Transport: peers,
+		Listener: replica.NoListener{}, Profiler: replica.NoProfiler{}, Reads: freshness.NoReads{},
+		Worker: replica.InlineWorker{}, QueueObserverWork: replica.RunWorkInline,
 		Connections: offlineConnections{}, IsRetired: s.home.IsRetired(),
 		UplinkBytesPerSecond: s.home.Config.Peers.UplinkMbit * 1_000_000 / 8,
 		Threshold:            chain.Percent(settings.ThresholdPercent), Timing: settings.GetTiming(), Seed: rand.Uint64(), Logger: logger,

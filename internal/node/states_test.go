@@ -23,6 +23,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -32,7 +33,7 @@ import (
 // and its reason then replaces expectedReason. So if the node has another reason after restartAge, the delay restarts from zero.
 func (n *testNode) delayUntilRefusal(t *testing.T, link *laggingProcess, readyState, expectedReason string) {
 	t.Helper()
-	const restartAge, maxStartCount = 3 * maxCitationLag, 8
+	const restartAge, maxStartCount = 3 * freshness.MaxAge, 8
 	// getReason returns "" for a ready node.
 	getReason := func() string {
 		body, _ := getResponseBody(http.DefaultClient, "http://"+n.settings.Metrics.ListenAddress+"/readyz", http.StatusServiceUnavailable, "")
@@ -87,7 +88,7 @@ func TestObserverOfAValidatorWithOldMessagesIsNotReady(t *testing.T) {
 	_, err = home.Create(observer.directory, home.CreateOptions{GenesisPath: filepath.Join(nodes[0].directory, genesis.FileName), Key: observer.key})
 	testutil.RequireNoError(t, err)
 	observer.startNode(t)
-	observer.delayUntilRefusal(t, link, "observing", "themselves behind")
+	observer.delayUntilRefusal(t, link, "observing", "check its link")
 	link.isSlow.Store(false)
 	observer.waitForMetricsPage(t, "/readyz", http.StatusOK, "observing")
 }
@@ -114,7 +115,7 @@ func TestValidatorWhoseUnitsArriveAfterTheirEraIsReady(t *testing.T) {
 		started.startNode(t)
 	}
 	nodes[0].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
-	time.Sleep(maxCitationLag + 3*time.Second)
+	time.Sleep(freshness.MaxAge + 3*time.Second)
 	nodes[0].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -169,8 +170,8 @@ func (n *node) buildStatus() (api.NodeStatus, replica.State) {
 			"because it signed two units with one sequence", weight, validators.TotalWeight)
 	}
 	n.events.overrideState(current.status.State, replica.State(status.State))
-	if (status.State == string(replica.StateObserving) || status.State == string(replica.StateVoting)) && n.pauses.isResuming() {
-		status.State, status.Reason = string(replica.StateCatchingUp), fmt.Sprintf("the process did not run for over %s", maxHeartbeatGap-heartbeatInterval)
+	if replica.State(status.State).IsInService() && n.replica.IsStale() {
+		status.State, status.Reason = string(replica.StateCatchingUp), "the consensus loop has not run for seconds, so the node's state may be old"
 	}
 	// This follows overrideState, since the node still serves requests at lower thresholds.
 	status.IsVoting = status.State == string(replica.StateVoting)
@@ -201,9 +202,6 @@ func reportLostHeight(status *api.NodeStatus, lostHeight chain.Height) {
 // listCauses returns why the node is not voting or not finalizing, the most direct cause first.
 func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mesh.PeerStats, reach *reachability) []string {
 	var causes []string
-	if address := n.mesh.GetDuplicateKeyAddress(); address != "" {
-		causes = append(causes, fmt.Sprintf("another process with this node's key was seen at %s", address))
-	}
 	if silence := current.getLoopSilence(); silence >= stallReportDelay {
 		causes = append(causes, fmt.Sprintf("the consensus loop has not responded for %s, so this status is old", silence.Round(time.Second)))
 	}
@@ -236,7 +234,41 @@ func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mes
 			n.home.Network.Validators.ToPercent(current.status.FaultyWeight)))
 		causes = append(causes, n.describeMissing(reach)...)
 	}
+	if !current.status.State.IsInService() {
+		causes = append(causes, n.describeVersions()...)
+	}
+	if n.mesh.HasSecondProcess() {
+		causes = append(causes, "a second process runs with this validator's key, and only the holder of its lease signs")
+	}
 	return causes
+}
+
+// describeVersions names the weight that speaks no peer protocol version of this release.
+func (n *node) describeVersions() (causes []string) {
+	validators := n.home.Network.Validators
+	olderWeight, newerWeight := n.mesh.WeighIncompatiblePeers()
+	if olderWeight != 0 {
+		cause := fmt.Sprintf("validators with weight %d of %d run an earlier release", olderWeight, validators.TotalWeight)
+		if upgradedWeight, quorumWeight := n.sumConnectedWeight(), getQuorumWeight(validators); n.isValidator && upgradedWeight < quorumWeight {
+			cause += fmt.Sprintf(", and a quorum needs weight %d more on this one", quorumWeight-upgradedWeight)
+		}
+		causes = append(causes, cause)
+	}
+	if newerWeight != 0 {
+		causes = append(causes, fmt.Sprintf("validators with weight %d of %d run a later release that no longer speaks this one's peer protocol",
+			newerWeight, validators.TotalWeight))
+	}
+	return causes
+}
+
+// sumConnectedWeight includes the node's own weight.
+func (n *node) sumConnectedWeight() (weight chain.Weight) {
+	for index, validatorWeight := range n.home.Network.Validators.Weights {
+		if n.mesh.IsConnected(transport.PeerID(index)) || (n.isValidator && index == int(n.validatorIndex)) {
+			weight += validatorWeight
+		}
+	}
+	return weight
 }
 
 func (n *node) getValidatorName(index chain.ValidatorIndex) string {

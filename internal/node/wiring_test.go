@@ -2,7 +2,6 @@ package node
 
 import (
 	"log/slog"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -34,19 +33,5 @@ func TestDiskCapReservesSpaceForASecondLedger(t *testing.T) {
 	ledgerBytes := only.ledger.GetDiskUsage()
 	if reservedBytes := only.getReservedBytes() - only.payments.GetDiskUsage() - only.replica.GetLogBytes(); reservedBytes < ledgerBytes || ledgerBytes == 0 {
 		t.Errorf("%d bytes are reserved beside the indexes and the log, expected the ledger's %d", reservedBytes, ledgerBytes)
-	}
-}
-
-// A replica accepts nil for each of these callbacks, and then runs without the guard that needs it.
-func TestNodeSetsTheReplicaCallbacksForSigningAndFreshness(t *testing.T) {
-	t.Parallel()
-	replicaConfig := reflect.ValueOf(createNodes(t, 1)[0].openWithoutServices(t).replica).Elem().FieldByName("config")
-	for _, name := range []string{
-		"GetTime", "CloseConnection", "SetConnectionsDisabled", "GetConnectionKey", "HasDuplicate", "LacksRegistration", "LacksFreshness", "GetStatedLag",
-		"LacksReadIndex", "Reads",
-	} {
-		if replicaConfig.FieldByName(name).IsNil() {
-			t.Errorf("Config.%s is nil", name)
-		}
 	}
 }

@@ -29,9 +29,10 @@ func startWorker() *worker {
 	return w
 }
 
-func (w *worker) Start(work func()) {
+func (w *worker) Start(work func()) (hasReturned bool) {
 	w.startTime = time.Now()
 	w.jobs <- work
+	return false
 }
 
 func (w *worker) TryFinish() bool {

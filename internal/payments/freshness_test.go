@@ -14,30 +14,28 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-func TestFreshReadNeedsNewFinalBlocks(t *testing.T) {
+func TestFreshReadNeedsOnlyItsConfirmation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newTestNode(t, false)
+		node.config.OnPendingRead = func() {}
 		startWait := func() <-chan error {
 			errs := make(chan error, 1)
 			go func() { errs <- node.WaitForNewBlocks(t.Context()) }()
 			return errs
 		}
 		errs := startWait()
-		for blockCount := range newBlockCount {
-			if synctest.Wait(); len(errs) != 0 {
-				t.Fatalf("the wait ended after %d blocks, expected %d", blockCount, newBlockCount)
-			}
-			node.OnState(replica.StateNoQuorum)
-			synctest.Wait()
-			node.OnState(replica.StateVoting)
-			node.appendTransfers()
-			node.reportFinal(chain.NetworkThreshold)
+		synctest.Wait()
+		node.OnState(replica.StateNoQuorum)
+		if synctest.Wait(); len(errs) != 0 {
+			t.Fatal("the wait ended with a brief loss of the quorum")
 		}
+		node.OnState(replica.StateVoting)
+		node.ConfirmReads(node.GetPendingRead())
 		node.checkError(<-errs)
 		for _, state := range []replica.State{replica.StateVoting, replica.StateNoQuorum} {
 			node.OnState(state)
 			if err, _ := errors.AsType[*api.UnavailableError](<-startWait()); err == nil || err.Reason != api.ReasonNoQuorum {
-				t.Errorf("without new blocks in state %v the error is %v, expected no_quorum", state, err)
+				t.Errorf("without a confirmation in state %v the error is %v, expected no_quorum", state, err)
 			}
 		}
 	})
@@ -60,11 +58,11 @@ func TestNodeWithoutAQuorumGivesNoNegativeLookup(t *testing.T) {
 }
 
 func TestFreshReadWaitsForTheBacklogOfAPartition(t *testing.T) {
-	testutil.RequireNoError(t, checkReadAfterPartition(t, 10*time.Millisecond, false))
+	testutil.RequireNoError(t, checkReadAfterPartition(t, 10*time.Millisecond))
 }
 
 func TestSlowBacklogDoesNotEndTheWaitForNewBlocks(t *testing.T) {
-	testutil.RequireNoError(t, checkReadAfterPartition(t, 300*time.Millisecond, true))
+	testutil.RequireNoError(t, checkReadAfterPartition(t, 300*time.Millisecond))
 }
 
 func TestConfirmationDoesNotCoverALaterRead(t *testing.T) {
@@ -76,10 +74,6 @@ func TestConfirmationDoesNotCoverALaterRead(t *testing.T) {
 			synctest.Wait()
 		}
 		node.ConfirmReads(node.GetPendingRead() - 1)
-		for range newBlockCount {
-			node.finalizeEmptyBlocks(1)
-			synctest.Wait()
-		}
 		node.checkError(<-errs)
 		if err, _ := errors.AsType[*api.UnavailableError](<-errs); err == nil || err.Reason != api.ReasonNoQuorum {
 			t.Errorf("the unconfirmed read has error %v, expected no_quorum", err)
@@ -91,13 +85,11 @@ func TestConfirmationDoesNotCoverALaterRead(t *testing.T) {
 }
 
 // checkReadAfterPartition delivers the backlog of a partition of 1 s with one block per blockInterval.
-func checkReadAfterPartition(t *testing.T, blockInterval time.Duration, needsConfirmation bool) (heightErr error) {
+func checkReadAfterPartition(t *testing.T, blockInterval time.Duration) (heightErr error) {
 	synctest.Test(t, func(t *testing.T) {
 		const backlogCount = 10
 		node := newTestNode(t, false)
-		if needsConfirmation {
-			node.config.OnPendingRead = func() {}
-		}
+		node.config.OnPendingRead = func() {}
 		node.finalizeEmptyBlocks(1)
 		time.Sleep(time.Second)
 		heights := make(chan chain.Height, 1)

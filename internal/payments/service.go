@@ -61,8 +61,7 @@ type Config struct {
 	Threshold chain.Percent
 	// OnPending, if set, is called from any goroutine when the pool becomes non-empty. It must not block.
 	OnPending func()
-	// OnPendingRead is called from any goroutine when GetPendingRead has risen. It must not
-	// block. If it is nil, WaitForNewBlocks does not wait for ConfirmReads.
+	// OnPendingRead is called from any goroutine when GetPendingRead has risen. It must not block.
 	OnPendingRead func()
 	// GetSourceHash, if set, identifies the host of a peer.
 	GetSourceHash func(transport.PeerID) uint64
@@ -130,8 +129,6 @@ type report struct {
 	lostHeight chain.Height
 	// caughtUpHeight is the final height at which continuity became ContinuityVerified.
 	caughtUpHeight chain.Height
-	// riseTime and backlogEndTime are set by recordRise.
-	riseTime, backlogEndTime time.Time
 	// confirmedReadSequence is the highest argument of ConfirmReads.
 	confirmedReadSequence uint64
 }
@@ -331,9 +328,6 @@ func (s *Service) updateReport(update func(next *report)) {
 // OnFinality implements a part of replica.Listener. The store must hold every block that heights covers.
 func (s *Service) OnFinality(heights *chain.FinalHeights) {
 	s.updateReport(func(next *report) {
-		if heights[lowestThreshold] > next.heights[lowestThreshold] {
-			next.recordRise(time.Now())
-		}
 		for threshold, height := range heights {
 			next.heights[threshold] = max(next.heights[threshold], height)
 		}

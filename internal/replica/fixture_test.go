@@ -9,6 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/storage/wal"
@@ -70,6 +71,7 @@ func newConfig(t testing.TB, blocks *blockstoretest.Chain, height chain.Height) 
 		GetWallTime: func() chain.Timestamp { return testkit.StartTime },
 		Network:     blocks.Network, PublicKey: signer.PublicKey, Signer: signer, Verifier: testkit.Verifier{}, FS: node.FS, Directory: signingDirectory,
 		Store: node.Store, Application: node.App, Transport: host, Connections: host, Listener: host,
+		Reads: freshness.NoReads{}, Worker: InlineWorker{}, Profiler: NoProfiler{}, QueueObserverWork: RunWorkInline,
 		Threshold: chain.NetworkThreshold, Timing: consensus.GetDefaultTiming(), Logger: slog.New(slog.DiscardHandler),
 	}, host
 }

@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"encoding/binary"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
-	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -17,10 +15,10 @@ import (
 // pollQuery is the offset of a poll among the kinds of catch-up messages.
 const pollQuery = 1
 
-// pollingObserver is a stalledObserver whose validators respond to polls with statedLags.
+// pollingObserver is a stalledObserver whose validators respond to polls, and state isInService.
 type pollingObserver struct {
 	stalledObserver
-	statedLags  [4]time.Duration
+	isInService [4]bool
 	unreadPolls [4][]byte
 }
 
@@ -29,9 +27,6 @@ func newPollingObserver(t *testing.T) *pollingObserver {
 	observer := &pollingObserver{stalledObserver: stalledObserver{testHost: host}}
 	config.PublicKey, config.Signer, config.Transport = chain.PublicKey{1}, nil, observer
 	config.Application.(*testkit.Application).Submit(testkit.PadEntry("entry", stalledEntryBytes))
-	for peer := range observer.statedLags {
-		observer.statedLags[peer] = catchup.LagNoQuorum
-	}
 	observer.replica = openReplica(t, config)
 	return observer
 }
@@ -55,7 +50,11 @@ func (o *pollingObserver) runStep(t *testing.T) {
 		// The response has no retry delay, heights, checkpoint, certificate, commits or records.
 		response := append([]byte{transport.FirstCatchUpResponseKind + pollQuery}, poll[1:]...)
 		response = codec.AppendCount(codec.AppendCount(append(response, make([]byte, 4+8+8+2)...), 0), 0)
-		response = codec.AppendPrefixed(response, binary.BigEndian.AppendUint32(nil, uint32(o.statedLags[peer].Milliseconds())))
+		content := []byte{1}
+		if o.isInService[peer] {
+			content = nil
+		}
+		response = codec.AppendPrefixed(response, content)
 		testutil.RequireNoError(t, o.replica.HandleMessage(o.replica.now, transport.PeerID(peer), response))
 	}
 }
@@ -65,7 +64,7 @@ func TestObserverForwardsToItsOnlyValidatorWithAQuorum(t *testing.T) {
 	for observer.replica.now < 20*time.Second {
 		observer.runStep(t)
 	}
-	for peer := range observer.statedLags {
+	for peer := range observer.isInService {
 		if !observer.replica.catchUp.IsPeerOutOfService(transport.PeerID(peer)) {
 			t.Fatalf("validator %d has not stated that it lacks a quorum", peer)
 		}
@@ -77,7 +76,7 @@ func TestObserverForwardsToItsOnlyValidatorWithAQuorum(t *testing.T) {
 		}
 	}
 	currentPeer := (observer.replica.preferredPeer + 1) % 4
-	observer.statedLags[currentPeer] = 0
+	observer.isInService[currentPeer] = true
 	for observer.replica.catchUp.IsPeerOutOfService(transport.PeerID(currentPeer)) {
 		observer.forwardedBytes = [4]int{}
 		observer.runStep(t)

@@ -304,11 +304,7 @@ func (r *Replica) admitForwardedEntries(peer transport.PeerID, entries []byte) {
 			peers.Penalize(peer, err)
 		}
 	}
-	switch {
-	case !r.isRunning:
-	case r.config.QueueObserverWork == nil:
-		admitBatch()
-	default:
+	if r.isRunning {
 		r.config.QueueObserverWork(len(entries), admitBatch)
 	}
 }
@@ -348,9 +344,9 @@ func (r *Replica) handleForwardReceipt(peer transport.PeerID, encoded []byte) {
 }
 
 // isForwardOutdated reports whether a validator that forwards in era must catch up first, which expires the entries
-// that it holds for observers. A validator of an earlier release states an old era while it follows the chain.
-func (r *Replica) isForwardOutdated(peer transport.PeerID, era chain.Era) bool {
+// that it holds for observers.
+func (r *Replica) isForwardOutdated(era chain.Era) bool {
 	const maxRoundLag = 512
 	maxEraLag := max(2, maxRoundLag/chain.Era(r.config.Network.Parameters.EraRounds))
-	return r.era > maxEraLag && era < r.era-maxEraLag && (r.config.LacksFreshness == nil || !r.config.LacksFreshness(peer))
+	return r.era > maxEraLag && era < r.era-maxEraLag
 }

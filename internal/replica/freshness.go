@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -8,85 +10,62 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 )
 
-const unconfirmedHeightReason = "validators with over a third of the weight have not confirmed the node's height in the last seconds"
-
-type freshnessState struct {
-	freshnessMonitor *freshness.Monitor
-	// freshnessCollector is nil in an observer.
-	freshnessCollector *freshness.Collector
-	readIndex          *freshness.ReadIndex
-	citationRead       citationRead
-	voterFreshnessState
+// readGuard holds what decides whether the node's state is recent enough for a client.
+type readGuard struct {
+	tracker      *freshness.Tracker
+	readIndex    *freshness.ReadIndex
+	citationRead citationRead
+	// startTime is 0 in an observer. The read barrier keeps a validator from serving a state that is older than its start.
+	startTime   chain.Timestamp
+	isInService atomic.Bool
 }
 
 func (r *Replica) initializeFreshness(self transport.PeerID) {
+	r.reads.tracker = freshness.NewTracker(r.config.Timing.IdleRound)
 	config := freshness.Config{
 		Network: r.config.Network, Self: self, Verifier: r.config.Verifier, Transport: r.config.Transport,
-		Seed: r.config.Seed, GetHeight: r.getLatestCertifiedHeight, GetLag: r.getStatedLag,
-		LacksSupport: r.config.LacksFreshness, ReplacePeer: r.config.Connections.ReplacePeer,
+		Reads: r.config.Reads, Seed: r.config.Seed, FindPosition: r.findReadPosition,
+		IsStandbyAt: r.config.Connections.IsStandbyAt, ReplacePeer: r.config.Connections.ReplacePeer,
 	}
-	if r.isValidator && !r.config.IsRebuilding {
-		config.Signer = r.signing.GetIdentitySigner()
-	}
-	r.freshnessMonitor = freshness.NewMonitor(config)
 	if r.isValidator {
-		r.freshnessCollector = freshness.NewCollector(config)
-		// The read barrier keeps a validator from serving a state that is older than its start.
-		r.freshnessMonitor.RecordCurrent(r.now)
+		config.Signer, r.reads.startTime = r.signing.GetIdentitySigner(), r.config.GetWallTime()
 	}
-	config.GetHeight, config.LacksSupport = r.getReadIndexHeight, r.config.LacksReadIndex
-	r.readIndex = freshness.NewReadIndex(config, r.config.Reads)
-}
-
-func (r *Replica) getLatestCertifiedHeight() chain.Height {
-	if certificate := r.config.Store.GetLatestCertificate(); certificate != nil {
-		return certificate.Commit.Height
-	}
-	return 0
-}
-
-func (r *Replica) getStatedLag() time.Duration {
-	switch {
-	case r.state == "":
-		return freshness.MaxAge
-	case r.config.GetStatedLag != nil:
-		return r.config.GetStatedLag()
-	}
-	return r.GetLag()
+	r.reads.readIndex = freshness.NewReadIndex(config)
 }
 
 func (r *Replica) handleFreshnessMessage(peer transport.PeerID, encoded []byte) {
-	var err error
-	switch {
-	case encoded[0] >= freshness.FirstReadIndexKind:
-		err = r.readIndex.HandleMessage(r.now, peer, encoded)
-	case encoded[0] == freshness.KindResponse:
-		err = r.freshnessMonitor.HandleMessage(peer, encoded)
-	case r.isValidator:
-		err = r.freshnessCollector.HandleMessage(r.now, peer, encoded)
-	}
-	if err != nil {
+	if err := r.reads.readIndex.HandleMessage(r.now, peer, encoded); err != nil {
 		r.penalizePeer(peer, err)
 	}
 }
 
-// requireFreshness takes a node that signs no units out of service unless signed statements bound the age of its state.
-// A voting validator measures that age by the citations of its units.
+// IsStale reports whether the node's state may be too old, even if Advance has not run since. It is safe for concurrent use.
+func (r *Replica) IsStale() bool { return r.reads.tracker.IsStale(r.config.GetWallTime()) }
+
+// requireFreshness takes a node out of service while its state is stale. A validator still signs.
 func (r *Replica) requireFreshness(state State, reason string) (State, string) {
-	r.checkVoterFreshness(state)
-	if state != StateObserving {
+	tracker, wallTime, couldServe := r.reads.tracker, r.config.GetWallTime(), state.IsInService()
+	tracker.Update(freshness.Evidence{
+		Now: r.now, WallTime: wallTime, LastCommit: r.config.Store.GetLastCommit(), CouldServe: couldServe,
+		ConfirmedTime: max(r.reads.startTime, r.reads.readIndex.GetConfirmedTime()),
+	})
+	if !couldServe {
 		return state, reason
 	}
-	isFresh, deadline := r.freshnessMonitor.CheckFreshness(r.now)
-	r.deadline = min(r.deadline, deadline)
-	switch {
-	case isFresh:
+	r.deadline = min(r.deadline, r.now+tracker.ComputeUpdateDelay(wallTime))
+	if !tracker.IsStale(wallTime) {
 		return state, reason
-	case r.isValidator:
-		return StateCatchingUp, unconfirmedHeightReason + "; " + reason
+	}
+	staleReason := "no block time or quorum shows that the node is current; check its link and its clock"
+	if r.config.Store.GetLastCommit().Time != 0 {
+		staleReason = fmt.Sprintf("the node's state may be %s old; check its link and its clock", tracker.GetAge().Round(time.Second))
+	}
 	// An observer in StateNoQuorum replaces its peers sooner.
-	case r.state == StateObserving || r.state == StateNoQuorum:
-		return StateNoQuorum, unconfirmedHeightReason
+	if !r.isValidator && (r.state == StateObserving || r.state == StateNoQuorum) {
+		return StateNoQuorum, staleReason
 	}
-	return StateCatchingUp, unconfirmedHeightReason
+	return StateCatchingUp, staleReason
 }
+
+// IsInService reports whether a node in the state takes transfers.
+func (s State) IsInService() bool { return s == StateVoting || s == StateObserving }

@@ -38,9 +38,6 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 		return StateHalted, r.haltReason
 	case r.config.IsRetired && r.isStarted() && !r.catchUp.IsActive():
 		return StateHalted, "retired: this home was exported for a new genesis, so it signs nothing more"
-	case r.needsUpgrade():
-		return StateHalted, fmt.Sprintf("upgrade_required: era %d has rules version %d, but this build implements up to %d",
-			r.era, r.checkpoint.Block.GetNextRules(), chain.LatestRulesVersion)
 	case r.standby.isActive:
 		return r.evaluateObserverState()
 	case r.catchUp.IsActive():

@@ -24,8 +24,8 @@ const (
 
 // Worker runs the jobs of one replica. Only the replica's goroutine calls its methods.
 type Worker interface {
-	// Start begins work. The caller of the replica calls Advance once work has returned.
-	Start(work func())
+	// Start begins work. Unless it has returned already, the caller of the replica calls Advance once it has.
+	Start(work func()) (hasReturned bool)
 	// TryFinish returns true, and makes the worker idle, if work has returned.
 	TryFinish() bool
 }
@@ -54,14 +54,12 @@ type jobState struct {
 	speculateAt time.Duration
 }
 
-// startJob runs work and then complete. Without a worker, both have run when it returns.
+// startJob runs work and then complete. With an InlineWorker, both have run when it returns.
 func (r *Replica) startJob(stage Stage, work, complete func()) {
-	if r.config.Worker == nil {
-		r.runJobInline(stage, work, complete)
-		return
-	}
 	r.openJob(stage, complete)
-	r.config.Worker.Start(work)
+	if r.config.Worker.Start(work) {
+		r.completeJob()
+	}
 }
 
 func (r *Replica) runJobInline(stage Stage, work, complete func()) {

@@ -14,7 +14,10 @@ import (
 // stepWorker runs each job in the next Advance.
 type stepWorker struct{ work func() }
 
-func (w *stepWorker) Start(work func()) { w.work = work }
+func (w *stepWorker) Start(work func()) (hasReturned bool) {
+	w.work = work
+	return false
+}
 
 func (w *stepWorker) TryFinish() bool {
 	w.work()

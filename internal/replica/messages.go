@@ -44,7 +44,7 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleLinkProbeMessage(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == kindRelayedEntries && r.isValidatorLink(peer):
 		r.handleRelayedEntries(peer, encoded[1:])
-	case encoded[0] >= freshness.KindRequest && encoded[0] <= freshness.LastReadIndexKind:
+	case encoded[0] >= freshness.KindRequest && encoded[0] <= freshness.KindResponse:
 		r.handleFreshnessMessage(peer, encoded)
 	case encoded[0] == KindRelayedMessage && r.isValidatorLink(peer):
 		r.handleRelayedMessage(chain.ValidatorIndex(peer), encoded)
@@ -131,7 +131,7 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 	case *wire.Refusal:
 		r.peers.RecordRefusal(r.now, peer, message)
 	case *wire.Forward:
-		if !r.isForwardOutdated(transport.PeerID(peer), era) {
+		if !r.isForwardOutdated(era) {
 			r.handleForward(transport.PeerID(peer), message)
 		}
 	case *wire.Proposal:

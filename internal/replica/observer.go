@@ -10,7 +10,6 @@ import (
 const (
 	// observerSilenceLimit is the least time without a new certificate after which an observer reports StateNoQuorum.
 	observerSilenceLimit = 5 * time.Second
-	laggingPeersReason   = "the validators that this node follows are themselves behind"
 )
 
 // An observer holds no DAG. It follows certified blocks with the catch-up
@@ -98,10 +97,6 @@ func (r *Replica) evaluateObserverState() (State, string) {
 		silence := (r.now - silentSince).Truncate(time.Second)
 		r.deadline = min(r.deadline, silentSince+silence+time.Second)
 		return StateNoQuorum, fmt.Sprintf("no validator has offered a new certificate for %s", silence)
-	case client.HasPeersWithoutQuorum():
-		return StateNoQuorum, "the validators that this node follows have no quorum"
-	case client.HasLaggingPeers():
-		return StateCatchingUp, laggingPeersReason
 	// Pushes alone do not show how old their blocks are.
 	case !client.IsRecent():
 		return StateNoQuorum, "no validator has confirmed the node's height in the last seconds"

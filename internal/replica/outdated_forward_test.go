@@ -21,11 +21,11 @@ func (c *forwardCounter) HandleForward(transport.PeerID, []byte) error {
 }
 
 func TestForwardOfAValidatorThatIsErasBehindIsIgnored(t *testing.T) {
-	const currentPeer, oldReleasePeer = 1, 2
+	const currentPeer = 1
 	blocks := blockstoretest.NewChain(t, 4, 50, 1)
 	config, _ := newConfig(t, blocks, 50)
 	counter := &forwardCounter{Application: config.Application}
-	config.Application, config.LacksFreshness = counter, func(peer transport.PeerID) bool { return peer == oldReleasePeer }
+	config.Application = counter
 	createLog(t, config, logState{checkpoint: blocks.BuildCheckpoint(50)})
 	receiver := openReplica(t, config)
 	for peer := transport.PeerID(1); peer < 4; peer++ {
@@ -36,7 +36,7 @@ func TestForwardOfAValidatorThatIsErasBehindIsIgnored(t *testing.T) {
 		era           chain.Era
 		eraRounds     chain.Round
 		expectedCount int
-	}{{currentPeer, 3, 256, 1}, {currentPeer, 2, 256, 0}, {currentPeer, 2, 4, 1}, {oldReleasePeer, 2, 256, 1}} {
+	}{{currentPeer, 3, 256, 1}, {currentPeer, 2, 256, 0}, {currentPeer, 2, 4, 1}} {
 		counter.count, config.Network.Parameters.EraRounds = 0, test.eraRounds
 		deliverMessage(t, receiver, test.peer, test.era, &wire.Forward{Entries: []byte{1}})
 		if counter.count != test.expectedCount {

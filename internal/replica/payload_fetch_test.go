@@ -31,7 +31,7 @@ func TestStoredPayloadIsReadOffTheLoopAndChargedForItsIndex(t *testing.T) {
 	if host.sent[wire.KindPayloadResponse] != nil {
 		t.Fatal("the replica's goroutine has read the store")
 	}
-	catchup.NewServer(catchup.ServerConfig{Store: node.Store, Transport: host, Scheduler: responder.scheduler}).Advance(responder.now)
+	catchup.NewServer(catchup.ServerConfig{Store: node.Store, Transport: host, Scheduler: responder.scheduler, GetReadBarrier: responder.GetReadBarrier, IsInService: responder.reads.isInService.Load}).Advance(responder.now)
 	_, response, err := wire.Decode(config.Network, host.sent[wire.KindPayloadResponse])
 	testutil.RequireNoError(t, err)
 	if payload := response.(*wire.PayloadResponse).Payload; len(payload) == 0 || !bytes.Equal(payload, record.Payload) {

@@ -101,3 +101,10 @@ func (r *Replica) isBelowStartupHeight() bool {
 	// Equivocators of this weight prevent the node from ever reaching the barrier.
 	return isBelow && r.getFaultyPercent() < chain.NetworkThreshold
 }
+
+func (r *Replica) getLatestCertifiedHeight() chain.Height {
+	if certificate := r.config.Store.GetLatestCertificate(); certificate != nil {
+		return certificate.Commit.Height
+	}
+	return 0
+}

@@ -6,7 +6,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -28,7 +27,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
-// Config holds the parts of a replica.
+// Config holds the parts of a replica. All are required.
 type Config struct {
 	Network *chain.Network
 	// The node is an observer if PublicKey is not in the validator set.
@@ -43,17 +42,8 @@ type Config struct {
 	Application application.Application
 	Transport   transport.Transport
 	Connections transport.Connections
-	// LacksFreshness reports whether a connected peer is of a release that signs no freshness statements. It may be nil.
-	LacksFreshness func(transport.PeerID) bool
-	// LacksReadIndex reports the same for read index statements. It may be nil.
-	LacksReadIndex func(transport.PeerID) bool
-	// Reads may be nil. Call Advance after a read has begun.
+	// Call Advance after a read has begun in Reads.
 	Reads freshness.ReadQueue
-	// SetStaleVoter gets true once the state of a voting validator may be freshness.MaxAge old, and false
-	// once it is newer. It precedes Listener.OnState. If it is nil, that age is not checked.
-	SetStaleVoter func(isStale bool)
-	// GetStatedLag returns the lag that a validator states to its followers. If it is nil, that is the result of GetLag.
-	GetStatedLag func() time.Duration
 	// UplinkBytesPerSecond selects the code of a broadcast: a slow uplink takes more and smaller shards.
 	UplinkBytesPerSecond int
 	// Threshold is the node's own finality threshold.
@@ -64,10 +54,9 @@ type Config struct {
 	Entropy  [32]byte
 	Logger   *slog.Logger
 	Listener Listener
-	// Profiler and Worker may be nil.
 	Worker   Worker
 	Profiler Profiler
-	// QueueObserverWork runs work, which holds size bytes, on another goroutine or drops it. If it is nil, work runs at once.
+	// QueueObserverWork runs work, which holds size bytes, on another goroutine or drops it.
 	QueueObserverWork func(size int, work func())
 	// GetWallTime returns the local clock, for block times.
 	GetWallTime func() chain.Timestamp
@@ -121,6 +110,8 @@ type Replica struct {
 	startup       startupQuery
 	standby       standbyMode
 	relay         relayState
+	reads         readGuard
+	rules         *rulesWatcher
 
 	logState
 	readBarrier
@@ -142,16 +133,12 @@ type Replica struct {
 	linkProbeState
 	entryRelayState
 	sparseLinkState
-	freshnessState
 	aggregationState
 }
 
 // Open recovers a replica from its log, to which it writes nothing.
 func Open(config Config, now time.Duration) (*Replica, error) {
-	if config.Threshold < 1 || config.Threshold > chain.MaxThreshold {
-		return nil, fmt.Errorf("threshold is %d, expected 1 to %d", config.Threshold, chain.MaxThreshold)
-	}
-	if err := config.Timing.Validate(); err != nil {
+	if err := config.validateFields(); err != nil {
 		return nil, err
 	}
 	count := config.Network.Validators.Len()
@@ -171,9 +158,10 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	if r.isValidator {
 		selfID = transport.PeerID(r.self)
 	}
+	r.rules = newRulesWatcher(config.Transport, r.validators)
 	r.catchUp = catchup.NewClient(catchup.ClientConfig{
 		Network: config.Network, Self: selfID, Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
-		Transport: config.Transport, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
+		Transport: r.rules, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
 		FindHeldBlock: r.findHeldBlock, EstimateLiveBytes: r.estimateLiveBytes, ReplacePeer: config.Connections.ReplacePeer,
 		GetReportedHeight: r.getMaxReportedHeight,
 	})
@@ -214,7 +202,6 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 		return
 	}
 	r.catchUp.HandleConnected(peer)
-	r.freshnessMonitor.HandleConnected(peer)
 	if r.err != nil || !r.isValidator || int(peer) >= r.validators.Len() {
 		return
 	}
@@ -252,7 +239,6 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.fetchMissedCertificates()
 		r.sendLinkProbes()
 		r.updateSparseLinks()
-		r.deadline = min(r.deadline, r.freshnessCollector.Advance(now))
 		r.sendResponses()
 		if r.standby.isActive {
 			r.followStream()
@@ -398,6 +384,7 @@ func (r *Replica) hasReached(deadline time.Duration) bool {
 
 func (r *Replica) penalizePeer(peer transport.PeerID, cause error) {
 	r.counters.Penalties++
+	r.rules.recordFault(peer, cause)
 	r.config.Transport.Penalize(peer, cause)
 }
 
@@ -407,15 +394,6 @@ func (r *Replica) blockValidator(validator chain.ValidatorIndex) {
 	}
 }
 
-func (r *Replica) beginStage() time.Duration {
-	if r.config.Profiler == nil {
-		return 0
-	}
-	return r.config.Profiler.Begin()
-}
+func (r *Replica) beginStage() time.Duration { return r.config.Profiler.Begin() }
 
-func (r *Replica) endStage(stage Stage, begin time.Duration) {
-	if r.config.Profiler != nil {
-		r.config.Profiler.End(stage, begin)
-	}
-}
+func (r *Replica) endStage(stage Stage, begin time.Duration) { r.config.Profiler.End(stage, begin) }

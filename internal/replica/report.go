@@ -71,8 +71,8 @@ func (r *Replica) reportChanges() {
 
 	r.noteHalt()
 	r.publishReadBarrier()
-	state, reason := r.recoverThresholds(r.requireFreshness(r.refineState(r.evaluateState())))
-	r.publishLag(state)
+	state, reason := r.requireKnownRules(r.recoverThresholds(r.requireFreshness(r.refineState(r.evaluateState()))))
+	r.reads.isInService.Store(state.IsInService())
 	continuity := r.evaluateContinuity(state)
 	if r.err != nil {
 		return

@@ -19,6 +19,8 @@ const (
 	StateCatchingUp State = "catching_up"
 	StateNoQuorum   State = "no_quorum"
 	StateHalted     State = "halted"
+	// StateUpgradeRequired means that the chain has activated a rules version that this build lacks.
+	StateUpgradeRequired State = "upgrade_required"
 )
 
 // Listener receives events on the replica's goroutine, after they are durable.

@@ -57,8 +57,6 @@ type subscriptionState struct {
 	hasCountedLag bool
 	// lastMessageAt is the time of the last message from a validator, and outageEndedAt that of the first after an outage.
 	lastMessageAt, outageEndedAt time.Duration
-
-	lagState
 }
 
 // isSubscribed reports whether validator gets live broadcasts.
@@ -127,8 +125,7 @@ func (r *Replica) advanceSubscription() {
 	case r.isPaused && r.hasReached(r.announcedAt+pauseRenewalInterval):
 		r.setPaused(true)
 	}
-	r.advanceCurrencyCheck()
-	if ((needsStream || r.needsCurrencyCheck) && r.isRunning) || client.IsAssisting() {
+	if (needsStream && r.isRunning) || client.IsAssisting() {
 		client.AssistCore(!r.isPaused)
 		client.FinishAssistance(r.streamNeededAt + liveTrialDuration)
 	}
@@ -234,7 +231,7 @@ func (r *Replica) refineState(state State, reason string) (State, string) {
 	if state == StateNoQuorum && r.catchUp.IsAssisting() && r.catchUp.IsChainGrowing() {
 		state, reason = StateCatchingUp, "the other validators finalize blocks whose units have not arrived"
 	}
-	isServing := r.state == StateVoting || r.state == StateObserving
+	isServing := r.state.IsInService()
 	switch {
 	case r.isFollower() && r.lacksLoggedBlocks():
 		return StateCatchingUp, "fetching blocks that this node had reported and has lost"
@@ -243,8 +240,6 @@ func (r *Replica) refineState(state State, reason string) (State, string) {
 	case !r.catchUp.IsRecent() || !r.isStarted() || r.isBelowStartupHeight():
 	// A peer that responds to polls without a new certificate may be cut off as well.
 	case r.hasReached(r.quorumSeenAt + r.getSilenceLimit()):
-	case r.catchUp.HasLaggingPeers():
-		reason += "; " + laggingPeersReason
 	// Service starts at a lower lag than the one at which it ends.
 	case r.catchUp.IsJoinPostponed() && (isServing || r.catchUp.IsCaughtUp()):
 		return StateObserving, "the validator cannot keep up with live rounds, so it follows certified blocks"

@@ -184,7 +184,7 @@ func (m *Mesh) readPreamble(source *socket) (preamble, error) {
 		return preamble{}, refusalTarget
 	case received.dialer != observerIndex && int(received.dialer) >= m.config.Network.Validators.Len():
 		return preamble{}, refusalMalformed
-	case received.session == m.session:
+	case received.dialer == m.selfIndex:
 		return preamble{}, refusalSelf
 	}
 	return received, nil

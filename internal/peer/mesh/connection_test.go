@@ -184,21 +184,6 @@ func TestObserverConnectsToFewValidatorsAndRotatesThem(t *testing.T) {
 	})
 }
 
-func TestSecondProcessWithTheSameKeyIsReported(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 1)
-	original := f.startValidators()[0]
-	testutil.WaitUntil(t, testTimeout, "the dial of the node's own address is refused", func() bool { return original.GetStats().RejectedCount >= 1 })
-	if address := original.GetStats().DuplicateKeyAddress; address != "" {
-		t.Fatalf("a node reported itself, at %s", address)
-	}
-	twinConfig := f.buildConfig(0)
-	twinConfig.Listener = nil
-	twin := f.startMesh(twinConfig)
-	testutil.WaitUntil(t, testTimeout, "both processes report the other", func() bool {
-		return original.GetStats().DuplicateKeyAddress != "" && twin.GetStats().DuplicateKeyAddress != ""
-	})
-}
 
 // A preamble with a valid tag, as an eavesdropper could replay it, must not authenticate a connection.
 func TestWrongKeyFailsTheHandshakeInBothDirections(t *testing.T) {

@@ -161,7 +161,7 @@ func (m *Mesh) dialValidator(target *peer, address string, timeout time.Duration
 	link := m.newConnection(connected.conn, true)
 	m.closeDeadConnection(target)
 	if err := m.handleOutbound(link, target); err != nil {
-		if !errors.Is(err, errRedundant) && !errors.Is(err, errDuplicateKey) {
+		if !errors.Is(err, errRedundant) {
 			m.recordFailedHandshake(target, connected.address)
 		}
 		return link.closeWithError(err)

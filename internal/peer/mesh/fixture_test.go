@@ -211,6 +211,5 @@ func startFaultyPair(t testing.TB, link *faultyLink, adjustments ...func(*timing
 	dialerConfig.Dial, acceptorConfig.Dial = link.dialPeer, refuseDials
 	dialer, acceptor = f.startMesh(dialerConfig, adjustments...), f.startMesh(acceptorConfig, adjustments...)
 	waitUntilConnected(t, dialer, acceptor)
-	testutil.WaitUntil(t, testTimeout, "the dial of the node's own address is refused", func() bool { return dialer.GetStats().RejectedCount >= 1 })
 	return dialer, acceptor
 }

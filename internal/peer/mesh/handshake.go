@@ -69,11 +69,7 @@ func (m *Mesh) runTLSHandshake(link *connection) (chain.PublicKey, error) {
 	}
 	state := link.tls.ConnectionState()
 	link.version = m.versions.highest - uint8(slices.Index(m.tlsConfig.NextProtos, state.NegotiatedProtocol))
-	key := chain.PublicKey(state.PeerCertificates[0].PublicKey.(ed25519.PublicKey))
-	if key == m.config.Key.GetPublicKey() {
-		return key, m.rejectOwnKey(link)
-	}
-	return key, nil
+	return chain.PublicKey(state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)), nil
 }
 
 // authenticateValidator runs the handshake and installs the connection if it is from target.

@@ -97,7 +97,6 @@ type Mesh struct {
 	startTime time.Time
 	// selfIndex is the node's validator index, or observerIndex.
 	selfIndex uint16
-	duplicate atomic.Pointer[duplicateRecord]
 	// session distinguishes this process from another one with the same key.
 	session   uint64
 	versions  versionRange
@@ -195,9 +194,6 @@ func (m *Mesh) Start() {
 	m.goroutines.Go(m.runMaintenance)
 	if m.config.Listener != nil {
 		m.goroutines.Go(m.acceptConnections)
-	}
-	if !m.isObserver() {
-		m.goroutines.Go(m.detectDuplicateKey)
 	}
 }
 

@@ -90,7 +90,7 @@ func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 		}
 		link := target.connection.Load()
 		needsDial := link == nil || link.getPathState() == pathDead
-		if uint16(target.id) == m.selfIndex || target.isBlocked || target.isDisabled || target.isDialing || !needsDial {
+		if uint16(target.id) == m.selfIndex || target.isBlocked || target.isDialing || !needsDial {
 			continue
 		}
 		switch dueTime := m.getDialTime(target); {

@@ -27,7 +27,7 @@ const generationWindow = 1 << 20
 var (
 	errReplaced     = errors.New("replaced by a newer connection")
 	errRedundant    = errors.New("another connection to the peer was established first")
-	errLocalRefusal = errors.New("this node banned, penalized or disabled the peer during the dial")
+	errLocalRefusal = errors.New("this node banned or penalized the peer during the dial")
 )
 
 // peer is a validator, an observer slot or a standby slot. Its budget outlives its connections.
@@ -70,7 +70,6 @@ type peerState struct {
 	isBlocked      bool
 	penalty        time.Duration
 	penalizedUntil time.Duration
-	isDisabled     bool
 	penaltyCount   uint64
 
 	isDialing bool
@@ -264,8 +263,6 @@ func (p *peerState) findRefusal(now time.Duration) refusal {
 	switch {
 	case p.isBlocked:
 		return refusalBlocked
-	case p.isDisabled:
-		return refusalDisabled
 	case now < p.penalizedUntil:
 		return refusalPenalized
 	}

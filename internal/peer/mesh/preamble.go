@@ -105,7 +105,6 @@ const (
 	refusalRate
 	refusalObserverLimit
 	refusalSelf
-	refusalDisabled
 	refusalEnd
 )
 
@@ -119,8 +118,7 @@ var refusalDescriptions = [refusalEnd - refusalMalformed]string{
 	"in backoff after sending invalid data",
 	"too many handshakes",
 	"no free observer slot",
-	"the node dialed itself",
-	"the process has found another one with its key, or evidence against it",
+	"the dialer has this node's key",
 }
 
 func isRefusal(firstByte byte) bool {

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -126,4 +127,14 @@ func TestBanDisconnectsTheStandby(t *testing.T) {
 	waitForRoles(t, peers, holder, standby)
 	peers[0].BanPeer(0)
 	testutil.WaitUntil(t, testTimeout, "the standby is refused", func() bool { return findPeerStats(standby, 1).HasBlockedLocal })
+}
+
+func TestProcessesOfOneKeyDoNotConnect(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	first := f.startMesh(f.buildConfig(0))
+	second := f.startProcess(newIdentity(2, 2))
+	if err := second.dialValidator(second.peers[0], f.addresses[0].HostPort, testTimeout); !errors.Is(err, refusalSelf) || first.IsConnected(0) {
+		t.Errorf("the dial of the own key ended with %v, expected refusalSelf", err)
+	}
 }

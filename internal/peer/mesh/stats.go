@@ -25,8 +25,6 @@ type Stats struct {
 	// AcceptedCount counts inbound connections, and RejectedCount those that were never installed.
 	AcceptedCount, RejectedCount                uint64
 	FailedDialCount, HandshakeCount, ProbeCount uint64
-	// DuplicateKeyAddress is where another process has recently proved this node's key, or empty.
-	DuplicateKeyAddress string
 }
 
 // PeerStats describes one validator or observer.
@@ -77,9 +75,6 @@ func (m *Mesh) GetStats() Stats {
 		stats.ReceivedBytes += source.receivedBytes.Load()
 		stats.DroppedSendCount += source.droppedSendCount.Load()
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	stats.DuplicateKeyAddress = m.GetDuplicateKeyAddress()
 	m.outbox.mutex.Lock()
 	defer m.outbox.mutex.Unlock()
 	for lane := range laneCount {

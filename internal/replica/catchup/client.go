@@ -103,7 +103,7 @@ type Client struct {
 	blockState
 	subscriptionState
 	lagState
-	peerLagState
+	peerServiceState
 	joinState
 	snapshotState
 	backfillState
@@ -116,7 +116,7 @@ func NewClient(config ClientConfig) *Client {
 		peers: make([]peerState, config.Network.Validators.Len()),
 	}
 	c.averageRecordSize, c.source, c.fasterPeer = initialRecordSize, noPeer, noPeer
-	c.lowestLag, c.peerLag, c.lastPolledPeer = LagNoQuorum, LagNoQuorum, noPeer
+	c.lastPolledPeer = noPeer
 	c.initializeRequests()
 	return c
 }
@@ -164,7 +164,7 @@ func (c *Client) becomeIdle() {
 	// The link may differ at the next catch-up.
 	c.window.fullResponseTime, c.window.peakRate = 0, 0
 	for index := range c.peers {
-		c.peers[index].statement = nil
+		c.peers[index].outOfServiceUntil = 0
 	}
 	c.clearQueue()
 }

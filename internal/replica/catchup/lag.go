@@ -28,8 +28,6 @@ const (
 type marker struct {
 	height    chain.Height
 	learnedAt time.Duration
-	// lowestLag is peerLagState.lowestLag as of the poll of learnedAt. It is 0 in a claim.
-	lowestLag time.Duration
 }
 
 // peerState holds a peer's unverified claims.
@@ -43,8 +41,8 @@ type peerState struct {
 	equalClaimCount int
 	// silentFrom is silenceTimeout after the first request since the peer's last message, or 0.
 	silentFrom time.Duration
-	// statement is from the peer's last response to a poll, or nil.
-	statement *lagStatement
+	// outOfServiceUntil is 0 unless the peer's last response to a poll has stated that it is out of service.
+	outOfServiceUntil time.Duration
 }
 
 // sentPoll is one attempt of a poll.
@@ -139,7 +137,6 @@ func (c *Client) measureLag() {
 	if c.IsRecent() {
 		c.scheduleAdvance(c.getExpiryTime(*c.reached))
 	}
-	c.updateHasLaggingPeers()
 }
 
 // clearCurrency records that the node is behind, so that earlier claims no longer count.

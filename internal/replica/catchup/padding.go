@@ -37,7 +37,7 @@ func (r *response) checkFields() error {
 	case queryRange:
 		isValid = !hasContent && !hasRecords && !hasCommits && r.certificate == nil && r.checkpoint == nil
 	case queryCommits:
-		isValid = (!hasContent || len(r.content) == encodedLagSize) && !hasRecords
+		isValid = (!hasContent || len(r.content) == len(outOfServiceContent)) && !hasRecords
 	case querySubscribe:
 		isValid = !hasContent && r.retryAfter == 0 && len(r.records) <= len(r.commits) && hasCommits == (r.certificate != nil)
 	case queryBlocks, queryBackfill:

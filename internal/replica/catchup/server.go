@@ -31,11 +31,11 @@ type ServerConfig struct {
 	Executor  application.Executor
 	Transport transport.Transport
 	Scheduler *scheduler.Scheduler
-	// GetReadBarrier, if set, returns the least height that a response to queryRange claims. The latest
+	// GetReadBarrier returns the least height that a response to queryRange claims. The latest
 	// certificate of a restarted validator can be below what a follower has already reported.
 	GetReadBarrier func() chain.Height
-	// GetLag, if set, returns the lag behind the network that a response to queryCommits states.
-	GetLag func() time.Duration
+	// IsInService reports whether the node takes transfers, which a response to queryCommits states.
+	IsInService func() bool
 }
 
 // subscriber is a peer that gets each new certificate with its blocks.
@@ -94,11 +94,11 @@ func (s *Server) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 
 func (s *Server) buildResponse(received request, maxBytes int) *response {
 	built := s.responder.buildResponse(received, maxBytes)
-	if received.query == queryRange && s.config.GetReadBarrier != nil {
+	if received.query == queryRange {
 		built.last = max(built.last, s.config.GetReadBarrier())
 	}
-	if received.query == queryCommits && s.config.GetLag != nil {
-		built.content = encodeLag(s.config.GetLag())
+	if received.query == queryCommits && !s.config.IsInService() {
+		built.content = outOfServiceContent
 	}
 	return built
 }

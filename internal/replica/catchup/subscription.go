@@ -114,15 +114,12 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 	polledHeight := c.GetProvenCommit().Height
 	isLatest := polledHeight == provenHeight || received.last <= polledHeight
 	polled := marker{height: max(polledHeight, c.getTargetHeight()), learnedAt: sentAt}
-	statedLag := decodeLag(received.content)
-	c.peers[peer].statement = &lagStatement{statedLag, sentAt}
+	c.recordPeerService(peer, sentAt, received.content)
 	// A later attempt has overtaken this one, so its delay is the peer's and not the link's.
 	if sentAt < c.lastPollSentAt {
 		return nil
 	}
 	c.lastPollSentAt = sentAt
-	c.recordPeerLag(peer, sentAt, statedLag)
-	polled.lowestLag = c.lowestLag
 	c.roundTrip = min(cmp.Or(c.roundTrip, noDeadline), c.now-polled.learnedAt)
 	c.measureLinkQueue(c.now - polled.learnedAt)
 	if !c.window.isLinkCongested && received.last > c.getHeight() {

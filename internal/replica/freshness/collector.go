@@ -13,8 +13,8 @@ import (
 
 const (
 	noDeadline time.Duration = math.MaxInt64
-	// minQueryCount is the least size of a sample, so a small network is queried whole.
-	minQueryCount = 16
+	// collectionLifetime is the time for which a collection waits for statements.
+	collectionLifetime = 10 * time.Second
 	// firstResponseDelay is the wait for further statements before a response. It doubles with each response.
 	firstResponseDelay = 50 * time.Millisecond
 )
@@ -45,20 +45,16 @@ type collection struct {
 	respondAt, responseDelay time.Duration
 }
 
-// NewCollector returns the Collector of validator config.Self.
-func NewCollector(config Config) *Collector {
+func newCollector(config Config, handleOwnResponse func(*message)) *Collector {
 	return &Collector{
-		config: config, random: rand.New(rand.NewPCG(config.Seed, 1)),
+		config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), handleOwnResponse: handleOwnResponse,
 		queryAllowedAt: make([]time.Duration, config.Network.Validators.Len()),
 	}
 }
 
-// HandleMessage takes a KindRequest, KindQuery or KindStatement. An error is the fault of peer. Call Advance afterwards.
-func (c *Collector) HandleMessage(now time.Duration, peer transport.PeerID, encoded []byte) error {
-	received, err := decodeMessage(c.config.Network.Validators, encoded)
+// handleMessage takes a KindRequest, KindQuery or KindStatement. An error is the fault of peer.
+func (c *Collector) handleMessage(now time.Duration, peer transport.PeerID, received *message) error {
 	switch {
-	case err != nil:
-		return err
 	case received.kind == KindRequest:
 		c.queueNonce(peer, received.nonces[0])
 	case int(peer) >= len(c.queryAllowedAt):
@@ -86,27 +82,25 @@ func (c *Collector) handleQuery(now time.Duration, peer transport.PeerID, digest
 	interval := c.config.getInterval()
 	c.queryAllowedAt[peer] = max(c.queryAllowedAt[peer], now-interval) + interval
 	if signed := c.signStatement(digest); signed != nil {
-		response := message{kind: KindStatement, isReadIndex: c.config.isReadIndex, digest: digest, statements: signed}
+		response := message{kind: KindStatement, digest: digest, statements: signed}
 		c.config.Transport.Send(peer, transport.LaneLive, response.encodeMessage())
 	}
 }
 
-// signStatement returns one statement, or none if it would have expired already.
+// signStatement returns one statement, or none if the validator may state no position.
 func (c *Collector) signStatement(digest chain.Hash) []statement {
-	signed := statement{signer: chain.ValidatorIndex(c.config.Self), height: c.config.GetHeight(), lag: c.config.GetLag()}
-	if c.config.Signer == nil || signed.lag >= MaxAge {
+	position, mayState := c.config.FindPosition()
+	if !mayState {
 		return nil
 	}
-	if c.config.isReadIndex {
-		_, signed.unsupportedWeight = c.config.sumConnectedWeight()
-	}
-	signed.signature = c.config.Signer.Sign(signed.buildSigningMessage(c.config.Network, digest, c.config.isReadIndex))
+	signed := statement{signer: chain.ValidatorIndex(c.config.Self), Position: position}
+	signed.signature = c.config.Signer.Sign(signed.buildSigningMessage(c.config.Network, digest))
 	return []statement{signed}
 }
 
 func (c *Collector) handleStatement(peer transport.PeerID, received *message) error {
 	if signer := received.statements[0].signer; transport.PeerID(signer) != peer {
-		return fmt.Errorf("freshness statement has signer %d, expected its sender %d", signer, peer)
+		return fmt.Errorf("read index statement has signer %d, expected its sender %d", signer, peer)
 	}
 	for _, open := range c.collections {
 		if open.digest == received.digest && open.isAwaited[peer] {
@@ -117,8 +111,8 @@ func (c *Collector) handleStatement(peer transport.PeerID, received *message) er
 	return nil
 }
 
-// Advance sends the due queries and responses, and returns the time at which it must be called again.
-func (c *Collector) Advance(now time.Duration) time.Duration {
+// advanceCollections sends the due queries and responses, and returns the time at which it must be called again.
+func (c *Collector) advanceCollections(now time.Duration) time.Duration {
 	if len(c.waitingPeers) != 0 && now >= c.startAt {
 		c.startCollection(now)
 	}
@@ -142,7 +136,7 @@ func (c *Collector) Advance(now time.Duration) time.Duration {
 func (c *Collector) startCollection(now time.Duration) {
 	count := min(len(c.waitingPeers), maxNonceCount)
 	started := &collection{
-		peers: slices.Clone(c.waitingPeers[:count]), nonces: slices.Clone(c.waitingNonces[:count]), expiresAt: now + MaxAge,
+		peers: slices.Clone(c.waitingPeers[:count]), nonces: slices.Clone(c.waitingNonces[:count]), expiresAt: now + collectionLifetime,
 		isAwaited: map[transport.PeerID]bool{}, respondAt: now + firstResponseDelay, responseDelay: firstResponseDelay,
 	}
 	c.waitingPeers, c.waitingNonces = slices.Delete(c.waitingPeers, 0, count), slices.Delete(c.waitingNonces, 0, count)
@@ -150,22 +144,17 @@ func (c *Collector) startCollection(now time.Duration) {
 	started.unsentStatements = c.signStatement(started.digest)
 	c.collections, c.startAt = append(c.collections, started), now+c.config.getInterval()
 
-	query := (&message{kind: KindQuery, isReadIndex: c.config.isReadIndex, digest: started.digest}).encodeMessage()
-	validators := c.config.Network.Validators
-	var queriedWeight chain.Weight
-	for _, index := range c.random.Perm(validators.Len()) {
-		if !c.config.isReadIndex && 2*queriedWeight > validators.TotalWeight && len(started.isAwaited) >= minQueryCount {
-			return
-		}
-		if peer := transport.PeerID(index); c.config.isConnected(peer) && !c.config.lacksSupport(peer) {
-			started.isAwaited[peer], queriedWeight = true, queriedWeight+validators.Weights[index]
+	query := (&message{kind: KindQuery, digest: started.digest}).encodeMessage()
+	for _, index := range c.random.Perm(c.config.Network.Validators.Len()) {
+		if peer := transport.PeerID(index); c.config.isConnected(peer) && !c.config.IsStandbyAt(peer) {
+			started.isAwaited[peer] = true
 			c.config.Transport.Send(peer, transport.LaneLive, query)
 		}
 	}
 }
 
 func (c *Collector) sendResponse(now time.Duration, open *collection) {
-	response := &message{kind: KindResponse, isReadIndex: c.config.isReadIndex, nonces: open.nonces, statements: open.unsentStatements}
+	response := &message{kind: KindResponse, nonces: open.nonces, statements: open.unsentStatements}
 	encoded := response.encodeMessage()
 	for _, peer := range open.peers {
 		if peer == c.config.Self {

@@ -1,8 +1,9 @@
 package freshness
 
 import (
-	"maps"
+	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,16 +28,28 @@ type ReadQueue interface {
 	ConfirmReads(sequence uint64)
 }
 
+// NoReads is the ReadQueue of a node without clients.
+type NoReads struct{}
+
+// GetPendingRead implements ReadQueue.
+func (NoReads) GetPendingRead() uint64 { return 0 }
+
+// ConfirmReads implements ReadQueue.
+func (NoReads) ConfirmReads(uint64) {}
+
 // ReadIndex confirms a read once the node has the heights that a quorum has stated for nonces drawn after its start.
 // That quorum shares an honest validator with the quorum that had voted for any final transfer. It sends
-// no request unless a read is pending.
-//
-// Validators of earlier releases sign nothing, so their weight counts as if they had stated height 0.
+// no request unless a read is pending or the caller asks for a renewal.
 type ReadIndex struct {
-	requester
-	// reads may be nil, and collector is nil in an observer.
-	reads     ReadQueue
+	config Config
+	// collector is nil in an observer.
 	collector *Collector
+	// requests are neither confirmed nor expired, oldest first.
+	requests     []*sentRequest
+	requestCount uint64
+	// peerOrder is a permutation of the validators, and peerIndex the element that got the last request.
+	peerOrder []int
+	peerIndex int
 	// requestedSequence is the pending read at the last request. The next request is not before
 	// requestAt for a later read, and not before retryAt for the same one.
 	requestedSequence  uint64
@@ -46,71 +59,128 @@ type ReadIndex struct {
 	// evaluatedHeight is the node's height when the requests were last evaluated.
 	evaluatedHeight chain.Height
 	needsEvaluation bool
+	confirmedTime   chain.Timestamp
 }
 
-// NewReadIndex returns the ReadIndex of config.Self. config.GetHeight must return a height
-// above which the validator has voted for no transfer. config.GetLag is not used.
-func NewReadIndex(config Config, reads ReadQueue) *ReadIndex {
-	config.isReadIndex, config.GetLag = true, func() time.Duration { return 0 }
+type sentRequest struct {
+	nonce    nonce
+	peer     transport.PeerID
+	sentAt   time.Duration
+	wallTime chain.Timestamp
+	// readSequence is that of the last read that began before nonce was drawn, or 0.
+	readSequence uint64
+	// isChecked limits the signature checks to one for each validator.
+	isChecked  map[chain.ValidatorIndex]bool
+	statements []statement
+}
+
+// Step is the input of ReadIndex.Advance.
+type Step struct {
+	Now      time.Duration
+	WallTime chain.Timestamp
+	// FinalHeight is the height that reads observe.
+	FinalHeight chain.Height
+	// NeedsRenewal asks for a later GetConfirmedTime.
+	NeedsRenewal bool
+}
+
+// NewReadIndex returns the ReadIndex of config.Self.
+func NewReadIndex(config Config) *ReadIndex {
 	count := config.Network.Validators.Len()
-	r := &ReadIndex{requester: newRequester(config), reads: reads}
+	r := &ReadIndex{config: config, peerOrder: rand.New(rand.NewPCG(config.Seed, 2)).Perm(count)}
 	if int(config.Self) < count {
-		r.collector = NewCollector(config)
-		r.collector.handleOwnResponse = func(response *message) { r.handleResponse(config.Self, response) }
+		r.collector = newCollector(config, func(response *message) { r.handleResponse(config.Self, response) })
 	}
 	return r
 }
 
-// HandleMessage takes a kind from FirstReadIndexKind to LastReadIndexKind. An error is the fault of peer. Call Advance afterwards.
+// GetConfirmedTime returns the latest wall time for which the node is known to hold every transfer that was final.
+func (r *ReadIndex) GetConfirmedTime() chain.Timestamp { return r.confirmedTime }
+
+// HandleMessage takes a kind from KindRequest to KindResponse. An error is the fault of peer. Call Advance afterwards.
 func (r *ReadIndex) HandleMessage(now time.Duration, peer transport.PeerID, encoded []byte) error {
-	if encoded[0] != LastReadIndexKind {
-		if r.collector == nil {
-			return nil
+	received, err := decodeMessage(r.config.Network.Validators, encoded)
+	switch {
+	case err != nil:
+		return err
+	case received.kind == KindResponse:
+		r.handleResponse(peer, received)
+	case r.collector != nil:
+		return r.collector.handleMessage(now, peer, received)
+	}
+	return nil
+}
+
+// handleResponse adds the new valid statements of received to their request.
+func (r *ReadIndex) handleResponse(peer transport.PeerID, received *message) {
+	index := slices.IndexFunc(r.requests, func(sent *sentRequest) bool {
+		return sent.peer == peer && slices.Contains(received.nonces, sent.nonce)
+	})
+	if index < 0 {
+		return
+	}
+	sent := r.requests[index]
+	statements := slices.DeleteFunc(received.statements, func(each statement) bool {
+		wasChecked := sent.isChecked[each.signer]
+		sent.isChecked[each.signer] = true
+		return wasChecked
+	})
+	// The node's own Collector has received each statement on the authenticated connection of its signer.
+	if peer != r.config.Self {
+		statements = r.filterValidStatements(statements, computeDigest(received.nonces))
+	}
+	sent.statements = append(sent.statements, statements...)
+	r.needsEvaluation = r.needsEvaluation || len(statements) != 0
+}
+
+func (r *ReadIndex) filterValidStatements(statements []statement, digest chain.Hash) (validStatements []statement) {
+	checks := make([]chain.SignatureCheck, len(statements))
+	for index := range statements {
+		each := &statements[index]
+		checks[index] = chain.SignatureCheck{
+			Key: &r.config.Network.Validators.Keys[each.signer], Signature: &each.signature,
+			Message: each.buildSigningMessage(r.config.Network, digest),
 		}
-		return r.collector.HandleMessage(now, peer, encoded)
 	}
-	response, err := decodeMessage(r.config.Network.Validators, encoded)
-	if err == nil {
-		r.handleResponse(peer, response)
+	if r.config.Verifier.VerifyAll(checks) {
+		return statements
 	}
-	return err
+	for index, each := range statements {
+		if r.config.Verifier.VerifyAll(checks[index : index+1]) {
+			validStatements = append(validStatements, each)
+		}
+	}
+	return validStatements
 }
 
-func (r *ReadIndex) handleResponse(peer transport.PeerID, response *message) {
-	if len(r.acceptStatements(peer, response)) != 0 {
-		r.needsEvaluation = true
-	}
-}
-
-// Advance sends the due messages and confirms reads, given the finalHeight that
-// reads observe. It returns the time at which it must be called again.
-func (r *ReadIndex) Advance(now time.Duration, finalHeight chain.Height) time.Duration {
-	deadline := noDeadline
-	var pendingSequence uint64
-	if r.reads != nil {
-		pendingSequence = r.reads.GetPendingRead()
-	}
-	if pendingSequence == 0 {
+// Advance sends the due messages and confirms reads. It returns the time at which it must be called again.
+func (r *ReadIndex) Advance(step Step) time.Duration {
+	deadline, pendingSequence := noDeadline, r.config.Reads.GetPendingRead()
+	if pendingSequence == 0 && !step.NeedsRenewal {
 		r.requests = nil
 	} else {
-		deadline = r.sendDueRequest(now, pendingSequence)
+		deadline = r.sendDueRequest(step, pendingSequence)
 	}
 	if r.collector != nil {
-		deadline = min(deadline, r.collector.Advance(now))
+		deadline = min(deadline, r.collector.advanceCollections(step.Now))
 	}
-	if pendingSequence != 0 && (r.needsEvaluation || finalHeight != r.evaluatedHeight) {
-		r.evaluatedHeight, r.needsEvaluation = finalHeight, false
-		if sequence := r.findConfirmedSequence(finalHeight, pendingSequence); sequence != 0 {
-			r.requests = slices.DeleteFunc(r.requests, func(sent *sentRequest) bool { return sent.readSequence <= sequence })
-			r.reads.ConfirmReads(sequence)
+	if len(r.requests) == 0 || (!r.needsEvaluation && step.FinalHeight == r.evaluatedHeight) {
+		return deadline
+	}
+	r.evaluatedHeight, r.needsEvaluation = step.FinalHeight, false
+	if index := r.findConfirmedRequest(step.FinalHeight); index >= 0 {
+		confirmed := r.requests[index]
+		r.requests, r.confirmedTime = r.requests[index+1:], confirmed.wallTime
+		if confirmed.readSequence != 0 {
+			r.config.Reads.ConfirmReads(confirmed.readSequence)
 		}
 	}
 	return deadline
 }
 
 // sendDueRequest returns the time of the next request.
-func (r *ReadIndex) sendDueRequest(now time.Duration, pendingSequence uint64) time.Duration {
-	dueAt := r.requestAt
+func (r *ReadIndex) sendDueRequest(step Step, pendingSequence uint64) time.Duration {
+	now, dueAt := step.Now, r.requestAt
 	if pendingSequence == r.requestedSequence {
 		dueAt = r.retryAt
 	}
@@ -118,35 +188,56 @@ func (r *ReadIndex) sendDueRequest(now time.Duration, pendingSequence uint64) ti
 		return dueAt
 	}
 	r.requests = slices.DeleteFunc(r.requests, func(sent *sentRequest) bool { return now >= sent.sentAt+readRequestLifetime })
-	r.replaceOverduePeer(now, pendingSequence)
+	r.replaceOverduePeer(now)
 	interval := r.config.getInterval()
-	var sent *sentRequest
 	if r.shouldUseOwnCollector(now) {
-		sent = r.addRequest(now, r.config.Self)
-		r.collector.queueNonce(r.config.Self, sent.nonce)
+		r.collector.queueNonce(r.config.Self, r.addRequest(step, r.config.Self, pendingSequence))
 	} else {
-		sent, interval = r.sendRequest(now), min(interval, readRetryInterval)
+		interval = min(interval, readRetryInterval)
+		if peer, found := r.takeNextPeer(); found {
+			request := message{kind: KindRequest, nonces: []nonce{r.addRequest(step, peer, pendingSequence)}}
+			r.config.Transport.Send(peer, transport.LaneLive, request.encodeMessage())
+		}
 	}
-	if sent != nil {
-		sent.readSequence = pendingSequence
-	}
-	r.requestedSequence, r.needsEvaluation = pendingSequence, true
-	r.requestAt, r.retryAt = now+interval, now+max(interval, readRetryInterval)
+	r.requestedSequence, r.requestAt, r.retryAt = pendingSequence, now+interval, now+max(interval, readRetryInterval)
 	return r.retryAt
 }
 
+// addRequest draws a nonce for the Collector of peer.
+func (r *ReadIndex) addRequest(step Step, peer transport.PeerID, readSequence uint64) nonce {
+	r.requestCount++
+	preimage := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.config.Seed), r.requestCount)
+	hash := chain.HashParts(chain.DomainFreshnessNonces, preimage)
+	r.requests = append(r.requests, &sentRequest{
+		nonce: nonce(hash[:]), peer: peer, sentAt: step.Now, wallTime: step.WallTime, readSequence: readSequence,
+		isChecked: map[chain.ValidatorIndex]bool{},
+	})
+	return nonce(hash[:])
+}
+
+// takeNextPeer gives each connected validator its turn.
+func (r *ReadIndex) takeNextPeer() (peer transport.PeerID, found bool) {
+	for range r.peerOrder {
+		r.peerIndex = (r.peerIndex + 1) % len(r.peerOrder)
+		if peer = transport.PeerID(r.peerOrder[r.peerIndex]); r.config.isConnected(peer) {
+			return peer, true
+		}
+	}
+	return 0, false
+}
+
 // replaceOverduePeer makes an observer search for peers that together reach a quorum.
-func (r *ReadIndex) replaceOverduePeer(now time.Duration, pendingSequence uint64) {
-	if r.collector != nil || r.config.ReplacePeer == nil || len(r.requests) == 0 || now < max(r.replaceAt, r.requests[0].sentAt+readReplacementDelay) {
+func (r *ReadIndex) replaceOverduePeer(now time.Duration) {
+	if r.collector != nil || len(r.requests) == 0 || now < max(r.replaceAt, r.requests[0].sentAt+readReplacementDelay) {
 		return
 	}
 	r.replaceAt = now + readReplacementInterval
-	if r.findConfirmedSequence(math.MaxUint64, pendingSequence) == 0 {
+	if r.findConfirmedRequest(math.MaxUint64) < 0 {
 		r.config.ReplacePeer(r.requests[len(r.requests)-1].peer)
 	}
 }
 
-// shouldUseOwnCollector is true in a validator that is connected to a quorum. While a
+// shouldUseOwnCollector is true in a validator that reaches a quorum. While a
 // request is overdue, the own Collector alternates with those of the peers.
 func (r *ReadIndex) shouldUseOwnCollector(now time.Duration) bool {
 	if r.collector == nil {
@@ -155,66 +246,33 @@ func (r *ReadIndex) shouldUseOwnCollector(now time.Duration) bool {
 	if len(r.requests) != 0 && now >= r.requests[0].sentAt+r.config.getInterval()+readRetryInterval {
 		return r.requests[len(r.requests)-1].peer != r.config.Self
 	}
-	return r.reachesQuorum()
-}
-
-// reachesQuorum reports whether the node is a validator that forms a quorum with its connected peers.
-func (r *ReadIndex) reachesQuorum() bool {
 	validators := r.config.Network.Validators
-	connectedWeight, _ := r.config.sumConnectedWeight()
-	return r.collector != nil && validators.IsQuorum(connectedWeight+validators.Weights[r.config.Self])
-}
-
-// findConfirmedSequence returns the highest read sequence after whose start a quorum has stated at most finalHeight, or 0.
-func (r *ReadIndex) findConfirmedSequence(finalHeight chain.Height, pendingSequence uint64) uint64 {
-	validators := r.config.Network.Validators
-	statedWeights := make([]chain.Weight, validators.Len())
-	unsupportedWeight := r.estimateUnsupportedWeight(statedWeights)
-	if validators.IsQuorum(unsupportedWeight) {
-		return pendingSequence
+	reachedWeight := validators.Weights[r.config.Self]
+	for index, weight := range validators.Weights {
+		if peer := transport.PeerID(index); r.config.isConnected(peer) && !r.config.IsStandbyAt(peer) {
+			reachedWeight += weight
+		}
 	}
-	var weight chain.Weight
-	isCounted := make([]bool, validators.Len())
-	for _, sent := range slices.Backward(r.requests) {
+	return validators.IsQuorum(reachedWeight)
+}
+
+// findConfirmedRequest returns the index of the last request from which on a quorum of one era has stated
+// at most finalHeight, or -1.
+func (r *ReadIndex) findConfirmedRequest(finalHeight chain.Height) int {
+	type eraSigner struct {
+		era    chain.Era
+		signer chain.ValidatorIndex
+	}
+	validators, weights, isCounted := r.config.Network.Validators, map[chain.Era]chain.Weight{}, map[eraSigner]bool{}
+	for index, sent := range slices.Backward(r.requests) {
 		for _, each := range sent.statements {
-			statedWeights[each.signer] = each.unsupportedWeight
-			if each.height <= finalHeight && !isCounted[each.signer] {
-				isCounted[each.signer], weight = true, weight+validators.Weights[each.signer]
+			if key := (eraSigner{each.Era, each.signer}); each.Height <= finalHeight && !isCounted[key] {
+				isCounted[key] = true
+				if weights[each.Era] += validators.Weights[each.signer]; validators.IsQuorum(weights[each.Era]) {
+					return index
+				}
 			}
 		}
-		if slices.Max(statedWeights) != 0 {
-			unsupportedWeight = r.estimateUnsupportedWeight(statedWeights)
-		}
-		if validators.IsQuorum(min(weight+unsupportedWeight, validators.TotalWeight)) {
-			return sent.readSequence
-		}
 	}
-	return 0
-}
-
-// estimateUnsupportedWeight returns the weight of the running validators of earlier releases. A node that is connected
-// to no quorum takes the highest value that half of its peers' weight states. A peer of such a release states the total weight.
-// statedWeights has, by validator, the unsupportedWeight of a statement from after the start of the read.
-func (r *ReadIndex) estimateUnsupportedWeight(statedWeights []chain.Weight) chain.Weight {
-	validators := r.config.Network.Validators
-	connectedWeight, unsupportedWeight := r.config.sumConnectedWeight()
-	if r.reachesQuorum() {
-		return unsupportedWeight
-	}
-	peerWeightsByValue := map[chain.Weight]chain.Weight{}
-	for index, statedWeight := range statedWeights {
-		if peer := transport.PeerID(index); r.config.isConnected(peer) {
-			if r.config.lacksSupport(peer) {
-				statedWeight = validators.TotalWeight
-			}
-			peerWeightsByValue[min(statedWeight, validators.TotalWeight)] += validators.Weights[index]
-		}
-	}
-	var peerWeight chain.Weight
-	for _, statedWeight := range slices.Backward(slices.Sorted(maps.Keys(peerWeightsByValue))) {
-		if peerWeight += peerWeightsByValue[statedWeight]; 2*peerWeight >= connectedWeight {
-			return max(statedWeight, unsupportedWeight)
-		}
-	}
-	return 0
+	return -1
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -18,6 +19,7 @@ type readFixture struct {
 	readIndexes                     []*ReadIndex
 	finalHeight                     chain.Height
 	readSequence, confirmedSequence uint64
+	needsRenewal                    bool
 }
 
 func (f *readFixture) GetPendingRead() uint64 {
@@ -32,9 +34,9 @@ func (f *readFixture) ConfirmReads(sequence uint64) { f.confirmedSequence = sequ
 func newReadFixture(t *testing.T, validatorCount, reader int) *readFixture {
 	f := &readFixture{fixture: newFixture(t, validatorCount), readSequence: 1}
 	for _, config := range f.configs {
-		f.readIndexes = append(f.readIndexes, NewReadIndex(config, nil))
+		f.readIndexes = append(f.readIndexes, NewReadIndex(config))
 	}
-	f.readIndexes[reader].reads = f
+	f.readIndexes[reader].config.Reads = f
 	return f
 }
 
@@ -59,7 +61,7 @@ func (f *readFixture) runStep() {
 		}
 	}
 	for _, readIndex := range f.readIndexes {
-		readIndex.Advance(f.now, f.finalHeight)
+		readIndex.Advance(Step{f.now, testkit.StartTime.Add(f.now), f.finalHeight, f.needsRenewal && readIndex.config.Reads == ReadQueue(f)})
 	}
 	f.now += stepDuration
 }
@@ -102,8 +104,8 @@ func TestEarlierStatementsDoNotConfirmALaterRead(t *testing.T) {
 
 func TestModifiedStatementsDoNotConfirmARead(t *testing.T) {
 	for _, modifyStatement := range []func(*statement){
-		func(signed *statement) { signed.height = 0 },
-		func(signed *statement) { signed.unsupportedWeight = 4 },
+		func(signed *statement) { signed.Height = 0 },
+		func(signed *statement) { signed.Era, signed.Height = 1, 0 },
 	} {
 		runForEachRole(t, 4, func(f *readFixture) {
 			f.heights = slices.Repeat([]chain.Height{7}, 5)
@@ -145,42 +147,58 @@ func TestNodeWithOnePeerConfirmsARead(t *testing.T) {
 }
 
 // Validators 4 to 6 are absent, so the others are a bare quorum.
-func TestReadIsConfirmedAtEachStepOfAnUpgrade(t *testing.T) {
-	upgradeOrder := []int{0, 1, 2, 3, 7, 8, 9, 10}
-	for upgradedCount := range len(upgradeOrder) + 1 {
-		runForEachRole(t, 12, func(f *readFixture) {
-			f.isLinkCut = func(first, second transport.PeerID) bool {
-				return (first >= 4 && first <= 6) || (second >= 4 && second <= 6)
-			}
-			for _, index := range upgradeOrder[upgradedCount:] {
-				f.lacksSupport[index] = true
-			}
-			f.requireSequenceAfter(100*time.Millisecond, 1)
-		})
+func TestBareQuorumConfirmsARead(t *testing.T) {
+	runForEachRole(t, 12, func(f *readFixture) {
+		f.isLinkCut = func(first, second transport.PeerID) bool {
+			return (first >= 4 && first <= 6) || (second >= 4 && second <= 6)
+		}
+		f.requireSequenceAfter(100*time.Millisecond, 1)
+	})
+}
+
+func TestValidatorsThatStateNothingDoNotConfirmARead(t *testing.T) {
+	runForEachRole(t, 4, func(f *readFixture) {
+		for _, silent := range f.readIndexes[:2] {
+			silent.collector.config.FindPosition = func() (Position, bool) { return Position{}, false }
+		}
+		f.requireSequenceAfter(readRequestLifetime, 0)
+	})
+}
+
+// Validator 0 is a cut-off process whose key now signs elsewhere, 1 is hostile, and 3 lags in the next era.
+func TestFormerLeaseHolderDoesNotConfirmARead(t *testing.T) {
+	runForEachRole(t, 4, func(f *readFixture) {
+		f.eras, f.heights, f.finalHeight = []chain.Era{0, 1, 1, 1}, []chain.Height{3, 5, 7, 5}, 5
+		f.requireSequenceAfter(5*time.Second, 0)
+		f.finalHeight = 7
+		f.requireSequenceAfter(stepDuration, 1)
+	})
+}
+
+func TestRenewalGivesTheTimeOfItsNonce(t *testing.T) {
+	f := newReadFixture(t, 4, 4)
+	f.readSequence, f.needsRenewal, f.heights = 0, true, slices.Repeat([]chain.Height{1}, 5)
+	f.requireSequenceAfter(1200*time.Millisecond, 0)
+	f.heights, f.finalHeight = slices.Repeat([]chain.Height{2}, 5), 1
+	f.requireSequenceAfter(5*time.Second, 0)
+	if confirmedAt := f.readIndexes[4].GetConfirmedTime().Sub(testkit.StartTime); confirmedAt != time.Second {
+		t.Errorf("the confirmed time is %s after the start, expected 1s", confirmedAt)
 	}
 }
 
-func TestOnePeerOfAnEarlierReleaseDoesNotConfirmARead(t *testing.T) {
-	runForEachRole(t, 12, func(f *readFixture) {
-		f.heights, f.lacksSupport[0] = slices.Repeat([]chain.Height{7}, 13), true
-		f.requireSequenceAfter(5*time.Second, 0)
-	})
-}
-
-func TestKnownIssueEarlierVersionsConfirmAnOldRead(t *testing.T) {
-	runForEachRole(t, 4, func(f *readFixture) {
-		copy(f.heights, []chain.Height{7, 7, 7})
-		f.lacksSupport[0], f.lacksSupport[1] = true, true
-		for range time.Second / stepDuration {
-			f.runStep()
-		}
-		testutil.ExpectFailure(f.t, "validators of earlier versions state no height", func() error {
-			if f.confirmedSequence != 0 {
-				return errors.New("the read is confirmed at height 0 of 7")
-			}
-			return nil
-		})
-	})
+func TestRequestAndQueryFloodsAreRateLimited(t *testing.T) {
+	const intervalCount = 20
+	f := newReadFixture(t, 4, 4)
+	f.readSequence = 0
+	request, query := message{kind: KindRequest, nonces: make([]nonce, 1)}, message{kind: KindQuery}
+	for range intervalCount * minInterval / stepDuration {
+		f.inTransit = append(f.inTransit, envelope{f.observer, 0, request.encodeMessage()},
+			envelope{f.observer, 1, query.encodeMessage()}, envelope{2, 1, query.encodeMessage()})
+		f.runStep()
+	}
+	if queryCount, statementCount := f.sentCounts[KindQuery], f.sentCounts[KindStatement]; queryCount != 60 || statementCount > 60+22 {
+		t.Fatalf("%d queries and %d statements in 20 intervals, expected 60 and at most 82", queryCount, statementCount)
+	}
 }
 
 func TestContinuousReadsShareOneCollectionPerInterval(t *testing.T) {
@@ -193,22 +211,9 @@ func TestContinuousReadsShareOneCollectionPerInterval(t *testing.T) {
 				f.t.Fatalf("a read has waited for %s", delay)
 			}
 		}
-		if queryCount := f.sentCounts[KindQuery+readIndexKindOffset]; queryCount != intervalCount*299 {
+		if queryCount := f.sentCounts[KindQuery]; queryCount != intervalCount*299 {
 			f.t.Errorf("%d queries, expected %d", queryCount, intervalCount*299)
 		}
-	})
-}
-
-func TestUnsupportedWeightOfAnEarlierReadDoesNotCount(t *testing.T) {
-	runForEachRole(t, 16, func(f *readFixture) {
-		f.isLinkCut = func(first, second transport.PeerID) bool { return first >= 4 && second >= 15 }
-		copy(f.lacksSupport[4:], slices.Repeat([]bool{true}, 11))
-		f.requireSequenceAfter(time.Second, 1)
-		clear(f.lacksSupport)
-		f.heights, f.readSequence = slices.Repeat([]chain.Height{7}, 17), 2
-		f.requireSequenceAfter(time.Second, 1)
-		f.finalHeight = 7
-		f.requireSequenceAfter(stepDuration, 2)
 	})
 }
 

@@ -59,7 +59,7 @@ const (
 	FaultRestoreDisk FaultKind = "restore_disk"
 )
 
-// These faults start the machines of Scenario.AddSecondHome, beside their originals.
+// These faults start the machines of Scenario.AddSecondHome beside their originals, once the chain has granted their key a lease.
 const (
 	// FaultRunStandby starts a new home, which keeps running after the fault.
 	FaultRunStandby FaultKind = "run_standby"
@@ -173,6 +173,10 @@ func (f *activeFault) applyFault() bool {
 	case FaultDelay:
 		f.applyDelay()
 	case FaultRunStandby, FaultRunCopy, FaultRunImage:
+		// Two homes can both resume a wildcard lease (docs/threat-model.md).
+		if slices.ContainsFunc(f.targets, func(target *node) bool { return !f.run.hasGrantedLease(target.key) }) {
+			return false
+		}
 		f.applySecondHomeFault()
 	default:
 		// A process fault needs running targets, and one disk fault at a time.

@@ -153,6 +153,7 @@ func (r *run) noteFinality(reporter *node) {
 		return
 	}
 	r.result.LongestGap, r.lastFinalityTime = max(r.result.LongestGap, r.now-r.lastFinalityTime), r.now
+	r.recordFinalTimes(reporter, height)
 	r.finalHeight = height
 	if r.heal != nil && !r.heal.hasResumed {
 		r.checkResumption()

@@ -59,7 +59,7 @@ type node struct {
 	// The directions of spec.SlowLink are busy until these times.
 	slowUplinkFreeAt, slowDownlinkFreeAt time.Duration
 
-	// reads is nil unless a script sets it before the node starts.
+	// A script may replace reads before the node starts.
 	reads freshness.ReadQueue
 	// extraJobDelay is added to the duration of each job.
 	extraJobDelay time.Duration
@@ -162,17 +162,12 @@ func (n *node) openComponents() (err error) {
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n}, Reads: n.reads,
 		UplinkBytesPerSecond: int(n.spec.Bandwidth), Connections: endpoint{n}, TakesOver: n.spec.TakesOver,
-		GetWallTime: n.getWallTime,
-		Worker:      n.getWorker(),
+		GetWallTime: n.getWallTime, Worker: n.getWorker(), Profiler: replica.NoProfiler{}, QueueObserverWork: replica.RunWorkInline,
 	}, 0)
 	if err != nil {
 		return err
 	}
-	server := catchup.NewServer(catchup.ServerConfig{
-		Store: n.store, Executor: wrappedApplication, Transport: wrappedTransport, Scheduler: n.replica.GetScheduler(),
-		GetReadBarrier: n.replica.GetReadBarrier, GetLag: n.replica.GetLag,
-	})
-	n.process = behavior.WrapProcess(honestProcess{n.replica, server})
+	n.process = behavior.WrapProcess(honestProcess{n.replica, n.replica.NewCatchUpServer()})
 	return nil
 }
 

@@ -70,7 +70,7 @@ func (c *continuousReads) ConfirmReads(sequence uint64) {
 type statementDropper struct{ transport.Process }
 
 func (d statementDropper) HandleMessage(now time.Duration, peer transport.PeerID, encoded []byte) error {
-	if len(encoded) != 0 && encoded[0] >= freshness.FirstReadIndexKind && encoded[0] <= freshness.LastReadIndexKind {
+	if len(encoded) != 0 && encoded[0] >= freshness.KindRequest && encoded[0] <= freshness.KindResponse {
 		return nil
 	}
 	return d.Process.HandleMessage(now, peer, encoded)

@@ -19,6 +19,8 @@ const (
 	CheckRetraction    Check = "retraction"
 	CheckDurability    Check = "durability"
 	CheckDoubleSigning Check = "double_signing"
+	CheckSingleSigner  Check = "single_signer"
+	CheckFreshness     Check = "freshness"
 	CheckCertificate   Check = "certificate"
 	CheckSummitProof   Check = "summit_proof"
 	CheckEvidence      Check = "evidence"

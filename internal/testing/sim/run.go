@@ -24,6 +24,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
@@ -41,6 +42,7 @@ type run struct {
 	clock
 	progress
 	proofRecord
+	leaseRecord
 	scenario *Scenario
 	options  Options
 	network  *chain.Network
@@ -99,12 +101,13 @@ func newRun(scenario *Scenario, options Options) *run {
 		result: &Result{Scenario: scenario, FaultCounts: map[FaultKind]int{}}, commits: map[chain.Height]chain.Commit{},
 	}
 	created.checkedProofs, created.speculatedCommits = map[proofKey]bool{}, map[chain.Hash]chain.Commit{}
+	created.signingHomes = map[signingRight]signingHome{}
 	created.logger = created.newLogger()
 	var hostileWeight chain.Weight
 	for index, spec := range scenario.Nodes {
 		created.nodes = append(created.nodes, &node{
 			run: created, id: transport.PeerID(index), key: transport.PeerID(index), spec: spec, signer: testkit.NewSigner(index), logger: created.logger.With("node", index),
-			disk: memfs.New(created.random.Uint64()), links: make([]link, len(scenario.Nodes)),
+			disk: memfs.New(created.random.Uint64()), reads: freshness.NoReads{}, links: make([]link, len(scenario.Nodes)),
 			nodeRecord: nodeRecord{publishedUnits: map[unitPosition]chain.Hash{}},
 		})
 		if spec.SecondHomeOf != nil {

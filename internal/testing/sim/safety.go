@@ -81,6 +81,7 @@ func (s observedSigner) Sign(message []byte) chain.Signature {
 	s.sendDelay = syncDelay
 	if message[0] == chain.DomainUnitSignature && s.isHonest() {
 		graph := s.replica.GetCore().GetDAG()
+		s.checkSingleSigner(graph.Start)
 		position := unitPosition{graph.Start.Era, uint32(len(graph.GetChain(chain.ValidatorIndex(s.key))))}
 		s.unpublishedUnits = append(s.unpublishedUnits, signedUnit{position, chain.Hash(message[1:])})
 	}
@@ -258,6 +259,7 @@ func (n *node) checkStep() {
 	n.checkRestartedHeights()
 	n.checkNewUnits()
 	n.checkPosition()
+	n.checkFreshness()
 }
 
 // checkRestartedHeights checks that a node reports, in every state, all that it has reported, and holds a proof for it.

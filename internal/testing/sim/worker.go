@@ -15,16 +15,16 @@ type worker struct {
 	completesAt time.Duration
 }
 
-// getWorker returns nil, which runs jobs inline, if the scenario has no job delay.
+// getWorker runs jobs inline if the scenario has no job delay.
 func (n *node) getWorker() replica.Worker {
 	if n.run.scenario.MaxJobDelay == 0 {
-		return nil
+		return replica.InlineWorker{}
 	}
 	n.worker.node = n
 	return &n.worker
 }
 
-func (w *worker) Start(work func()) {
+func (w *worker) Start(work func()) (hasReturned bool) {
 	r := w.node.run
 	w.work, w.completesAt = work, r.now+r.drawDuration(r.scenario.MaxJobDelay)+w.node.extraJobDelay
 	r.scheduleAction(w.completesAt, func() {
@@ -32,6 +32,7 @@ func (w *worker) Start(work func()) {
 			w.node.requestStep()
 		}
 	})
+	return false
 }
 
 func (w *worker) TryFinish() bool {

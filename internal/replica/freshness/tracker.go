@@ -1,0 +1,111 @@
+package freshness
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+const (
+	// MaxAge is the age at which a node's state is stale, unless maxIdleRounds take longer.
+	MaxAge        = 10 * time.Second
+	maxIdleRounds = 8
+	// A stale state is current again below resumptionPercent of that age, and the ReadIndex
+	// runs once it has been stale or above renewalPercent for renewalDelay.
+	resumptionPercent, renewalPercent = 30, 50
+	// renewalDelay spares the messages while a chain resumes with blocks that repeat their parent's time.
+	renewalDelay = 2 * time.Second
+	// UpdateInterval is the longest time between two calls of Tracker.Update in a node that serves clients.
+	UpdateInterval = time.Second
+	// MaxUpdateGap is the time without such a call, as in a paused process, after which the state is stale.
+	MaxUpdateGap = 5 * time.Second
+)
+
+// Tracker decides whether a node's state is stale. A final block covers all that was final before its time, and
+// before it arrived. Where block times fall short, as with a fast clock, a ReadIndex gives the time instead.
+//
+// It reads only the wall clock, which also runs during system sleep. IsStale is safe for concurrent use.
+type Tracker struct {
+	maxAge time.Duration
+	// height is that of the last block, which shows that the state was current at blockTime.
+	height    chain.Height
+	blockTime chain.Timestamp
+	// overdueSince is the Evidence.Now from which a renewal would have helped, or -1.
+	overdueSince time.Duration
+	age          time.Duration
+	// staleFrom holds a chain.Timestamp.
+	staleFrom atomic.Uint64
+}
+
+// Evidence is the input of Tracker.Update.
+type Evidence struct {
+	Now      time.Duration
+	WallTime chain.Timestamp
+	// LastCommit is that of the last final block that the node has executed.
+	LastCommit chain.Commit
+	// ConfirmedTime is a wall time at which the node is known to have been current by other means, or 0.
+	ConfirmedTime chain.Timestamp
+	// CouldServe is false if the node is out of service whatever its age.
+	CouldServe bool
+}
+
+// ComputeMaxAge returns the age at which a state is stale.
+func ComputeMaxAge(idleRound time.Duration) time.Duration {
+	return max(MaxAge, maxIdleRounds*idleRound)
+}
+
+// NewTracker returns a Tracker whose state is stale.
+func NewTracker(idleRound time.Duration) *Tracker {
+	return &Tracker{maxAge: ComputeMaxAge(idleRound), overdueSince: -1}
+}
+
+// Update recomputes the age of the state.
+func (t *Tracker) Update(evidence Evidence) {
+	wallTime := evidence.WallTime
+	if commit := &evidence.LastCommit; commit.Height != t.height {
+		t.height, t.blockTime = commit.Height, commit.Time
+		if commit.Time == 0 {
+			// Blocks of rules versions 0 and 1 have no time.
+			t.blockTime = wallTime
+		}
+	}
+	t.blockTime = min(t.blockTime, wallTime)
+	currentTime := t.blockTime
+	// A time from before a step back of the clock would hide the age.
+	if evidence.ConfirmedTime <= wallTime {
+		currentTime = max(currentTime, evidence.ConfirmedTime)
+	}
+	t.age = wallTime.Sub(currentTime)
+	if t.IsStale(wallTime) && t.age > t.maxAge*resumptionPercent/100 {
+		t.staleFrom.Store(0)
+	} else {
+		t.staleFrom.Store(uint64(min(currentTime.Add(t.maxAge), wallTime.Add(MaxUpdateGap))))
+	}
+	if !evidence.CouldServe || (!t.IsStale(wallTime) && t.age < t.maxAge*renewalPercent/100) {
+		t.overdueSince = -1
+	} else if t.overdueSince < 0 {
+		t.overdueSince = evidence.Now
+	}
+}
+
+// IsStale reports whether the state is too old at wallTime, even if Update has not run since.
+func (t *Tracker) IsStale(wallTime chain.Timestamp) bool {
+	return uint64(wallTime) >= t.staleFrom.Load()
+}
+
+// GetAge returns an upper bound of the age of the state at the last Update.
+func (t *Tracker) GetAge() time.Duration { return t.age }
+
+// NeedsRenewal reports whether a ReadIndex should run at now.
+func (t *Tracker) NeedsRenewal(now time.Duration) bool {
+	return t.overdueSince >= 0 && now >= t.overdueSince+renewalDelay
+}
+
+// ComputeUpdateDelay returns the time from wallTime until the next Update is due in a node that could serve.
+func (t *Tracker) ComputeUpdateDelay(wallTime chain.Timestamp) time.Duration {
+	if t.IsStale(wallTime) {
+		return UpdateInterval
+	}
+	return min(UpdateInterval, chain.Timestamp(t.staleFrom.Load()).Sub(wallTime))
+}
