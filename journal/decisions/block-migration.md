@@ -1,0 +1,28 @@
+# Old block files are migrated once, before the store opens
+
+**Problem.** The repair of 2a448cc could take a forged block out of a payload and store it like a real one. The live store of 2bb55a1 handled that with 807 lines, six marker files and rules about what each earlier release had served.
+Five known issues remained: a forged block that the third release had served stayed served, a killed upgrade or export lost its own evidence, and a rebuild withheld blocks that a start had served.
+
+**Options.**
+
+| option | verdict |
+| --- | --- |
+| Move the verifier as it is. | It needs the open ledger and runs between the replay's steps, so it cannot run before the stores open. The special cases stay. |
+| A second verifier that rewrites each proven block. | It repeats the hash chain, certificate and outcome checks that the store has for `import`. |
+| Rename every doubtful segment to an unproven file, and let the store's merge take back what is proven. | Chosen. The step is a rename, so it is restartable and needs no space, and one piece of code decides what is proven. |
+
+**Exemptions.** With certificates as the only proof, an observer of c0ae835 would lose up to an era of reported blocks until a peer returns, and a halted network could not export its last blocks. So two kinds of segment are converted directly, because no repair can have written them: those of a home on which only c0ae835 has run, and an active segment with two blocks or more.
+The old verifier also checked the signatures in such an active segment. That needs the ledger, and it guarded against files that no release writes: a replay moves a forged block only to the start of an active segment, where it gets no successor. Three tests built such files by hand; their forged block now starts the segment.
+
+**The ledger.** It may have executed a forged block, so its commit must prove nothing. Rebuilding it was rejected, since a sole validator that has pruned its blocks cannot. The migration writes the highest doubtful height to `unproven-state` instead, and the store trusts a ledger at or below it only with a certificate or a successor.
+The blocks up to that ledger are no gap meanwhile. Otherwise the node would fetch them by the forged commit's hash and penalize honest peers.
+
+**Indexes** are deleted, which replaces `replaced-heights` and its five triggers.
+
+**Refusal by earlier releases.** They know no home version, so the first write raises the version of `checkpoint`, which all three check. A segment with an unknown version would be refused sooner, but operators copy `*.blocks` for imports. Turning `lock` into a directory would refuse every command, but operators delete stale locks.
+`export` of each release was run on six migrated homes: all 18 runs failed, and changed no block file.
+
+**Found on the way.** The merge went from the highest file down, and removed each file when it was done. If a damaged block of that file proved the file below, a crash in between lost the proof. It now goes upward.
+
+**What remains.** A real block without a certificate before a gap cannot be told from a forged one, so it waits for its successor. 2bb55a1 served some of those; this release does not.
+A home that 2a448cc has ever run on is read three times and rewritten once, including the segments that later releases wrote.
