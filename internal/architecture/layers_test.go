@@ -16,6 +16,7 @@ var allowedImports = map[string][]string{
 	"chain/genesis": {"chain", "crypto", "payments/transfer", "storage/fileio"},
 	"crypto":        {"chain", "storage/fileio"},
 	"storage":       {"chain"},
+	"migrate":       {"chain", "storage"},
 	"peer":          {"chain", "crypto"},
 	"consensus":     {"chain", "crypto", "peer/requester", "peer/tokenbucket", "peer/transport"},
 	"signing":       {"chain"},
@@ -25,7 +26,7 @@ var allowedImports = map[string][]string{
 	"payments":       {"chain", "crypto", "storage", "peer/transport", "replica", "rpc/api", "rpc/quota"},
 	"rpc":            {"chain", "crypto", "proto", "peer/tokenbucket", "payments/proof", "payments/transfer"},
 	"rpc/statuspage": {"chain", "consensus", "rpc/api", "rpc/quota"},
-	"node":           {"chain", "crypto", "proto", "storage", "peer", "consensus", "signing", "replica", "payments", "rpc"},
+	"node":           {"chain", "crypto", "proto", "storage", "migrate", "peer", "consensus", "signing", "replica", "payments", "rpc"},
 	"client": {
 		"types", "proto", "chain", "crypto", "payments/proof", "payments/transfer", "rpc/api", "rpc/convert",
 	},

@@ -17,7 +17,7 @@ import (
 
 const (
 	batchFilePath    = signingDirectory + "/log.batches"
-	identityFilePath = signingDirectory + "/" + identityFileName
+	identityFilePath = signingDirectory + "/identity"
 )
 
 // requireNoSignature runs three processes in turn, each in a network that needs the validator.
@@ -165,7 +165,9 @@ func TestConfirmedMoveAppliesOnlyToItsOwnFiles(t *testing.T) {
 		if f.completeStartup(); !f.signing.MaySign() || f.GetLeaseStatus().HomeID == originalID {
 			t.Errorf("startsBefore %t: %+v, expected a resumption with a new home id", startsBefore, f.GetLeaseStatus())
 		}
-		if content, err := storage.ReadFile(f.config.FS, identityFilePath); string(content) != identityFileContent {
+		nameIndex, _, err := f.getLogFiles().findIdentityFile(f.logIdentity)
+		testutil.RequireNoError(t, err)
+		if content, err := storage.ReadFile(f.config.FS, f.getLogFiles().getIdentityPath(nameIndex)); string(content) != identityFileContent {
 			t.Errorf("the identity file holds %q with error %v, expected a new file", content, err)
 		}
 		f.config.FS = f.config.FS.(*memfs.FS).CopyFiles()

@@ -246,6 +246,14 @@ func (r *Replica) bindLog() {
 	if r.advanceSigning(); r.err == nil && wasUnbound && len(r.core.GetDAG().GetUnits()) == 0 {
 		r.rewriteLog()
 	}
+	if r.err == nil && !wasUnbound {
+		r.recordFailure(r.getLogFiles().replaceIdentity(r.logIdentity, func(identity logIdentity) error {
+			r.logIdentity = identity
+			r.log.Append(encodeHomeRecord(r.signing.GetHome(), identity))
+			r.syncLog()
+			return r.err
+		}))
+	}
 }
 
 // listIdentityRecords binds the log to its current files. A log that does not exist yet has none.

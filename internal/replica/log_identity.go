@@ -12,13 +12,14 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
 
-const (
-	identityFileName    = "identity"
-	identityFileContent = "The log records this file's inode number and change time, to detect that it was copied.\n"
-)
+const identityFileContent = "The log records this file's inode number and change time, to detect that it was copied.\n"
+
+// identityFileNames alternate at each start of a validator. Both files exist until the log has recorded the new one.
+var identityFileNames = [2]string{"identity", "identity-2"}
 
 // logIdentity tells the files of a log from copies. A copy that replaces the batch file changes its inode.
 // One that overwrites the directory's files in place changes the time of the identity file.
+// A program can restore that time, or skip the file, so each start also replaces it.
 // It is zero in a log that no process has bound to its files.
 type logIdentity struct {
 	batchFileInode uint64
@@ -43,51 +44,80 @@ type logFiles struct {
 
 func (r *Replica) getLogFiles() logFiles { return logFiles{r.config.FS, r.config.Directory, r.log} }
 
-func (f logFiles) getIdentity() (logIdentity, error) {
+func (f logFiles) getIdentityPath(nameIndex int) string {
+	return filepath.Join(f.directory, identityFileNames[nameIndex])
+}
+
+func (f logFiles) getIdentity(nameIndex int) (logIdentity, error) {
 	batchFile, err := f.log.GetBatchFileIdentity()
 	if err != nil {
 		return logIdentity{}, err
 	}
-	identityFile, err := f.fileSystem.GetIdentity(filepath.Join(f.directory, identityFileName))
+	identityFile, err := f.fileSystem.GetIdentity(f.getIdentityPath(nameIndex))
 	return logIdentity{batchFile.Inode, identityFile}, err
+}
+
+// findIdentityFile returns the index of the name with which the files have the identity recorded.
+func (f logFiles) findIdentityFile(recorded logIdentity) (nameIndex int, found bool, err error) {
+	for nameIndex := range identityFileNames {
+		if identity, err := f.getIdentity(nameIndex); err == nil && identity == recorded {
+			return nameIndex, true, nil
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return 0, false, fmt.Errorf("read the identity of the write-ahead log: %w", err)
+		}
+	}
+	return 0, false, nil
 }
 
 // isCopyOf directly follows wal.OpenLog. It reports whether the files differ from those of recorded, or were overwritten.
 func (f logFiles) isCopyOf(recorded logIdentity) (bool, error) {
-	identity, err := f.getIdentity()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, fmt.Errorf("read the identity of the write-ahead log: %w", err)
-	}
-	return recorded != logIdentity{} && (recorded != identity || f.log.CheckBatchFile() != nil), nil
+	_, found, err := f.findIdentityFile(recorded)
+	return err == nil && recorded != logIdentity{} && (!found || f.log.CheckBatchFile() != nil), err
 }
 
 // bindIdentity returns the identity to record. Unless that equals recorded, it first creates the
 // identity file, because a copy of that file lacks its reserved blocks.
 func (f logFiles) bindIdentity(recorded logIdentity) (logIdentity, error) {
-	identity, err := f.getIdentity()
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && identity != recorded) {
-		if err = f.createIdentityFile(); err == nil {
-			identity, err = f.getIdentity()
-		}
+	if _, found, err := f.findIdentityFile(recorded); found || err != nil {
+		return recorded, err
+	}
+	if err := f.removeIdentityFile(1); err != nil {
+		return logIdentity{}, err
+	}
+	return f.createIdentityFile(0)
+}
+
+// replaceIdentity creates another identity file, lets record make its identity durable, and removes the file of recorded.
+// A backup from before then matches no file, however it is restored.
+func (f logFiles) replaceIdentity(recorded logIdentity, record func(logIdentity) error) error {
+	nameIndex, _, err := f.findIdentityFile(recorded)
+	if err != nil {
+		return err
+	}
+	identity, err := f.createIdentityFile(1 - nameIndex)
+	if err == nil {
+		err = record(identity)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.removeIdentityFile(nameIndex), f.fileSystem.SyncDirectory(f.directory))
+}
+
+func (f logFiles) removeIdentityFile(nameIndex int) error {
+	if err := f.fileSystem.Remove(f.getIdentityPath(nameIndex)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (f logFiles) createIdentityFile(nameIndex int) (logIdentity, error) {
+	err := f.removeIdentityFile(nameIndex)
+	if err == nil {
+		err = storage.CreateIdentityFile(f.fileSystem, f.getIdentityPath(nameIndex), []byte(identityFileContent))
 	}
 	if err != nil {
 		return logIdentity{}, fmt.Errorf("record the identity of the write-ahead log: %w", err)
 	}
-	return identity, nil
-}
-
-// createIdentityFile writes the file in place, because a rename would change its time after its sync.
-func (f logFiles) createIdentityFile() error {
-	file, err := f.fileSystem.Create(filepath.Join(f.directory, identityFileName))
-	if err != nil {
-		return err
-	}
-	storage.ReserveIdentityBlocks(file, int64(len(identityFileContent)))
-	if _, err = file.WriteAt([]byte(identityFileContent), 0); err == nil {
-		err = file.Sync()
-	}
-	if err == nil {
-		err = f.fileSystem.SyncDirectory(f.directory)
-	}
-	return errors.Join(err, file.Close())
+	return f.getIdentity(nameIndex)
 }

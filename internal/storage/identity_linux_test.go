@@ -21,9 +21,7 @@ func TestIdentityChangesWithAnOverwriteButNotWithTheMode(t *testing.T) {
 		unix.Stat(path, &original) != nil || original.Blocks < 8 {
 		t.Skip("the file system reserves no blocks")
 	}
-	ReserveIdentityBlocks(file, int64(len(content)))
-	_, err = file.WriteAt(content, 0)
-	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, CreateIdentityFile(OSFS{}, path, content))
 	getIdentity := func() FileIdentity {
 		identity, err := OSFS{}.GetIdentity(path)
 		testutil.RequireNoError(t, err)
