@@ -63,9 +63,11 @@ func (r *Replica) announceDistances(collector chain.ValidatorIndex) {
 }
 
 func (r *Replica) handleDistances(peer transport.PeerID, distances broadcast.Distances) {
-	if count := r.validators.Len(); int(peer) >= count || len(distances) != count {
-		r.penalizePeer(peer, fmt.Errorf("%w: %d distances, expected %d from a validator", codec.ErrMalformed, len(distances), count))
-		return
+	switch count := r.validators.Len(); {
+	case len(distances) != count:
+		r.penalizePeer(peer, fmt.Errorf("%w: %d distances, expected %d", codec.ErrMalformed, len(distances), count))
+	// A process may send them before it learns that it is a standby.
+	case int(peer) < count:
+		r.topology[peer] = distances
 	}
-	r.topology[peer] = distances
 }
