@@ -2,9 +2,13 @@ package main
 
 import (
 	"archive/zip"
+	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +16,9 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/node/config"
+	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/wal"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -130,7 +137,7 @@ func (w *workspace) extractRecording(path string) (recorded recording) {
 	return recorded
 }
 
-// TestHomesOfEarlierReleasesResume starts the networks that TestRecordHomes has recorded.
+// TestHomesOfEarlierReleasesResume upgrades the networks that TestRecordHomes has recorded in place, without any command.
 func TestHomesOfEarlierReleasesResume(t *testing.T) {
 	paths, err := filepath.Glob("testdata/compatibility/*/*.zip")
 	if err != nil || len(paths) == 0 {
@@ -140,29 +147,87 @@ func TestHomesOfEarlierReleasesResume(t *testing.T) {
 		t.Run(strings.TrimPrefix(path, "testdata/compatibility/"), func(t *testing.T) {
 			w := newWorkspace(t)
 			recorded := w.extractRecording(path)
-			w.requireRecordedProof(&recorded, "proof.json")
+			for index := range observerIndex + 1 {
+				w.bindLogToExtractedFiles(index)
+			}
 			for _, index := range resumedIndexes {
 				w.requireRecoveryWithoutPeers(&recorded, index)
 			}
-			for _, index := range resumedIndexes {
-				w.startNode(getHome(recordedChain, index))
-			}
-			for index := range bannedIndex {
-				w.waitForLatestRules(index)
-			}
-			for index := range payerCount {
-				w.requireTransfer(w.getURL(index), fmt.Sprintf("payer-%d.key", index), recorded.Payee, 77)
-			}
-			last := w.requireTransfer(w.getURL(observerIndex), "payee.key", recorded.Payers[0], 5)
-			for _, index := range resumedIndexes {
-				w.requireRecordedChain(&recorded, index, last.Height)
-				w.requireRecordedEvidence(&recorded, index)
-			}
-			w.requireRecordedArchive(&recorded)
-			w.startNode(getHome(recordedChain, bannedIndex))
-			w.waitForReason(bannedIndex, "halted", "banned: ")
+			w.requireResumption(&recorded)
 		})
 	}
+}
+
+// Only the logs of 2bb55a1 record the identity of their files, so only its homes can be recognized as copies.
+func TestMovedHomesOfAnEarlierReleaseResumeOnlyAfterTheOverride(t *testing.T) {
+	w := newWorkspace(t)
+	recorded := w.extractRecording("testdata/compatibility/2bb55a1/era-end.zip")
+	var processes []*exec.Cmd
+	for index := range bannedIndex {
+		processes = append(processes, w.startNode(getHome(recordedChain, index)))
+	}
+	for index := range bannedIndex {
+		waitUntil(t, func() error {
+			status, err := w.tryJSONCommand("status --node %s", w.getURL(index))
+			if err == nil && (!strings.Contains(status.Reason, "confirm-moved-home") || status.Era != recorded.Statuses[index].Era) {
+				return fmt.Errorf("validator %d has status %+v, expected it to wait for confirm-moved-home in era %d", index, status, recorded.Statuses[index].Era)
+			}
+			return err
+		})
+	}
+	for index, process := range processes {
+		w.stopProcess(process)
+		w.runCommand("confirm-moved-home --home %s", getHome(recordedChain, index))
+	}
+	w.requireResumption(&recorded)
+}
+
+// bindLogToExtractedFiles makes an extracted home the original: it repeats the last record that
+// ends with the identity of the log's files, with their new identity. Only 2bb55a1 wrote such records.
+func (w *workspace) bindLogToExtractedFiles(index int) {
+	const ownStartKind, observerIdentityKind, identitySize = 8, 15, 3 * 8
+	directory := w.getPath(filepath.Join(getHome(recordedChain, index), home.SigningDirectory))
+	identity, err := storage.OSFS{}.GetIdentity(filepath.Join(directory, "identity"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	testutil.RequireNoError(w.t, err)
+	var bound []byte
+	log, err := wal.OpenLog(storage.OSFS{}, directory, func(record []byte) error {
+		if record[0] == ownStartKind || record[0] == observerIdentityKind {
+			bound = slices.Clone(record[:len(record)-identitySize])
+		}
+		return nil
+	})
+	testutil.RequireNoError(w.t, err)
+	batchFile, err := log.GetBatchFileIdentity()
+	for _, field := range []uint64{batchFile.Inode, identity.Inode, uint64(identity.ChangeTime)} {
+		bound = binary.BigEndian.AppendUint64(bound, field)
+	}
+	log.Append(bound)
+	testutil.RequireNoError(w.t, errors.Join(err, log.Sync(), log.Close()))
+}
+
+// requireResumption starts the network, and requires the recorded chain, the latest rules and new payments.
+func (w *workspace) requireResumption(recorded *recording) {
+	w.requireRecordedProof(recorded, "proof.json")
+	for _, index := range resumedIndexes {
+		w.startNode(getHome(recordedChain, index))
+	}
+	for index := range bannedIndex {
+		w.waitForLatestRules(index)
+	}
+	for index := range payerCount {
+		w.requireTransfer(w.getURL(index), fmt.Sprintf("payer-%d.key", index), recorded.Payee, 77)
+	}
+	last := w.requireTransfer(w.getURL(observerIndex), "payee.key", recorded.Payers[0], 5)
+	for _, index := range resumedIndexes {
+		w.requireRecordedChain(recorded, index, last.Height)
+		w.requireRecordedEvidence(recorded, index)
+	}
+	w.requireRecordedArchive(recorded)
+	w.startNode(getHome(recordedChain, bannedIndex))
+	w.waitForReason(bannedIndex, "halted", "banned: ")
 }
 
 // requireRecoveryWithoutPeers runs one node alone, so that no peer can replace data that it drops.
