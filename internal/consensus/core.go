@@ -136,7 +136,8 @@ type Core struct {
 	now    time.Duration
 	output Output
 	// haltReason is set once the validator has stopped signing for good.
-	haltReason string
+	haltReason      string
+	hasEndedSigning bool
 	// requiredUnitCounts is nil, or has the lowest entry of each validator in an own panorama.
 	requiredUnitCounts []uint32
 
@@ -233,7 +234,7 @@ func (c *Core) haltCore(reason string) {
 }
 
 func (c *Core) canSign() bool {
-	return c.config.Signer != nil && c.output.UnknownOwnHeader == nil && c.haltReason == "" && !c.graph.IsFaulty(c.config.Self)
+	return c.config.Signer != nil && !c.hasEndedSigning && c.output.UnknownOwnHeader == nil && c.haltReason == "" && !c.graph.IsFaulty(c.config.Self)
 }
 
 func (c *Core) encodeMessage(message wire.Message) []byte {

@@ -11,6 +11,9 @@ import (
 // SetSigner replaces Config.Signer. With nil, the core signs nothing more.
 func (c *Core) SetSigner(signer chain.Signer) { c.config.Signer = signer }
 
+// EndSigning makes the core sign nothing more in its era, whatever SetSigner is given. Unlike Halt, it is no failure.
+func (c *Core) EndSigning() { c.hasEndedSigning = true }
+
 // Halt makes the validator stop signing for good.
 func (c *Core) Halt(reason string) { c.haltCore(reason) }
 

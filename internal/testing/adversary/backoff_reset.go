@@ -32,7 +32,7 @@ func (b *backoffReset) advanceAttack() {
 	if len(units) == 0 || graph == b.publishedGraph {
 		return
 	}
-	b.getCore().SetSigner(nil)
+	b.getCore().EndSigning()
 	turn := 1 + slices.Index(slices.Sorted(maps.Keys(b.config.Accomplices)), b.config.Index)
 	if b.getCore().GetRound() >= b.config.Network.Parameters.EraRounds+chain.Round(turn*resetRounds) {
 		b.publishedGraph = graph

@@ -25,7 +25,7 @@ func (s *proposalSigner) signNewProposals(
 		if own == nil {
 			return
 		}
-		attacker.getCore().SetSigner(nil)
+		attacker.getCore().EndSigning()
 		s.graph, s.previous, s.scanned = graph, &own.Header, int(own.Position)
 	}
 	for units := graph.GetUnits(); s.scanned < len(units); s.scanned++ {

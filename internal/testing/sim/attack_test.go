@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/adversary"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
@@ -127,7 +128,7 @@ func TestReturningValidatorAdmitsForksWithoutHostileEndorsers(t *testing.T) {
 	t.Parallel()
 	scenario := newLongEraScenario(13).addAttackers(3, "private_chains", "withhold_relay").stallAtFirstFork()
 	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{12}, Start: attackStart, Duration: 6 * time.Second}}
-	result := runChecked(t, scenario)
+	result := runChecked(t, scenario.moveToSecondEra())
 	requireRecords(t, result, 3)
 	if counters := result.Nodes[12].Status.Counters; counters.ForksAccepted == 0 || counters.CatchUps != 0 {
 		t.Errorf("the returning validator accepted %d forks in %d catch-ups, expected some and none", counters.ForksAccepted, counters.CatchUps)
@@ -234,7 +235,7 @@ func TestNodesStopInsteadOfRetractingAboveTheirThreshold(t *testing.T) {
 	scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = 400, 30*time.Second, true
 	var stoppedHeights []chain.FinalHeights
 	scenario.script = func(r *run) {
-		r.splitWithRollback(4, attackStart, 6*time.Second)
+		r.splitWithRollback(4, 6*time.Second)
 		r.runAt(20*time.Second, func() {
 			even, odd := r.nodes[4], r.nodes[5]
 			height := min(even.heights[chain.NetworkThreshold], odd.heights[chain.NetworkThreshold])
@@ -257,24 +258,34 @@ func TestNodesStopInsteadOfRetractingAboveTheirThreshold(t *testing.T) {
 	}
 }
 
-// splitWithRollback isolates the honest nodes with an odd index for duration. Then it restarts
-// the first attackerCount nodes from their disks at start, and isolates the even ones as long.
-func (r *run) splitWithRollback(attackerCount int, start, duration time.Duration) {
-	r.dropsMessage = func(sender, receiver *node, _ []byte) bool {
-		isIsolated := func(subject *node) bool { return subject.isHonest() && (subject.id%2 == 1) == (r.now < start+duration) }
-		return r.now >= start && r.now < start+2*duration && isIsolated(sender) != isIsolated(receiver)
+// splitWithRollback isolates the honest nodes with an odd index for duration, from the start of era 1. Then it restarts
+// the attackers from their disks of that start, and isolates the others until the odd ones have finalized four
+// blocks. The attackers' lease requests would end the era soon after that.
+func (r *run) splitWithRollback(attackerCount int, duration time.Duration) {
+	isolateParity := func(parity transport.PeerID) {
+		isIsolated := func(subject *node) bool { return subject.isHonest() && subject.id%2 == parity }
+		r.dropsMessage = func(sender, receiver *node, _ []byte) bool { return isIsolated(sender) != isIsolated(receiver) }
 	}
-	for _, attacker := range r.nodes[:attackerCount] {
-		r.runAt(start+10*time.Millisecond, func() {
-			backup := attacker.disk.Clone()
-			r.runAt(start+duration-50*time.Millisecond, func() { attacker.stopProcess(false) })
-			r.runAt(start+duration, func() {
-				attacker.disk = backup
-				attacker.disk.Restart()
-				attacker.startProcess()
+	r.runWhen(func() bool { return r.frontier.era == 1 && r.frontier.round >= 2 }, func() {
+		start, odd := r.now, r.nodes[attackerCount|1]
+		isolateParity(1)
+		for _, attacker := range r.nodes[:attackerCount] {
+			r.runAt(start+10*time.Millisecond, func() {
+				backup := attacker.disk.Clone()
+				r.runAt(start+duration-50*time.Millisecond, func() { attacker.stopProcess(false) })
+				r.runAt(start+duration, func() {
+					attacker.disk = backup
+					attacker.disk.Restart()
+					attacker.startProcess()
+				})
 			})
+		}
+		r.runAt(start+duration, func() {
+			isolateParity(0)
+			height := odd.heights[chain.NetworkThreshold]
+			r.runWhen(func() bool { return odd.heights[chain.NetworkThreshold] >= height+4 }, func() { r.dropsMessage = nil })
 		})
-	}
+	})
 }
 
 // A node with a threshold of 10% keeps the blocks that it reported at 10%, although it then learns of 20% equivocators.

@@ -117,9 +117,9 @@ func TestMissingPayloadLimitsThePayloadsThatWaitBehindIt(t *testing.T) {
 		r.dropsMessage = func(sender, _ *node, message []byte) bool {
 			// Catch-up would supply the payload too.
 			if message[0] >= transport.FirstCatchUpResponseKind {
-				return r.now <= 9*time.Second
+				return r.now <= secondEraTime+9*time.Second
 			}
-			if sender.id != 3 || message[0] != wire.KindPayloadRequest || r.now > 9*time.Second {
+			if sender.id != 3 || message[0] != wire.KindPayloadRequest || r.now > secondEraTime+9*time.Second {
 				return false
 			}
 			_, decoded, _ := wire.Decode(r.network, message)
@@ -128,7 +128,7 @@ func TestMissingPayloadLimitsThePayloadsThatWaitBehindIt(t *testing.T) {
 			return height == withheldHeight
 		}
 	}
-	if runChecked(t, scenario); highestHeight != withheldHeight+15 {
+	if runChecked(t, scenario.moveToSecondEra()); highestHeight != withheldHeight+15 {
 		t.Errorf("requested payloads up to height %d while that of height %d was missing, expected 16 heights", highestHeight, withheldHeight)
 	}
 }

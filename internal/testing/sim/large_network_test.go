@@ -36,7 +36,7 @@ func TestValidatorThatMissedAnExposureNeedsNoTips(t *testing.T) {
 	t.Parallel()
 	scenario := newLongEraScenario(largeValidatorCount).addAttackers(3, "fork_bomb")
 	// The units before the exposure fill several responses, and a peer offers the evidence before the first.
-	scenario.Parameters.EraRounds, scenario.EraChanges = 100, 1
+	scenario.Parameters.EraRounds, scenario.EraChanges = 108, 1
 	for index := range 3 {
 		scenario.Nodes[index].Attack.Start = 7 * time.Second
 	}
@@ -45,17 +45,21 @@ func TestValidatorThatMissedAnExposureNeedsNoTips(t *testing.T) {
 	requestCount := 0
 	scenario.script = func(r *run) {
 		r.dropsMessage = func(sender, _ *node, message []byte) bool {
-			if sender.id != 20 || message[0] != wire.KindUnitRequest {
+			// Its lease request would end the era, whose units it is to fetch.
+			if r.now > secondEraTime && message[0] == wire.KindLeaseRequest && r.frontier.era == 1 {
+				return true
+			}
+			if r.now < secondEraTime || sender.id != 20 || message[0] != wire.KindUnitRequest {
 				return false
 			}
 			if requestCount++; requestCount == 2 {
 				evidence := r.nodes[21].replica.GetCore().ListEvidence()[0]
-				r.sendMessage(r.nodes[21], sender, wire.Encode(0, &wire.Units{Batch: wire.Batch{{Evidence: evidence}}}))
+				r.sendMessage(r.nodes[21], sender, wire.Encode(1, &wire.Units{Batch: wire.Batch{{Evidence: evidence}}}))
 			}
 			return requestCount >= 2 && requestCount <= 4
 		}
 	}
-	result := runChecked(t, scenario)
+	result := runChecked(t, scenario.moveToSecondEra())
 	requireRecords(t, result, 3)
 	if counters := result.Nodes[20].Status.Counters; requestCount < 5 || counters.CatchUps != 0 || counters.UnitsFetched == 0 || result.TipCollectionCount != 0 {
 		t.Errorf("%d requests, %d catch-ups, %d fetched units and %d tip collections, expected over 4 requests and only fetched units",

@@ -69,7 +69,8 @@ func (r *run) recordFinalTimes(reporter *node, height chain.Height) {
 // times can lead the right time by the error of the fastest clock, and the node's own clock can hide as much as it lags.
 func (n *node) checkFreshness() {
 	blocks, height := n.run.payloadBlocks, n.store.GetLastCommit().Height
-	if !n.state.IsInService() || len(blocks) == 0 || blocks[len(blocks)-1].height <= height {
+	// Over a third of the weight can finalize a recent block on another branch.
+	if n.run.safeThreshold > chain.NetworkThreshold+1 || !n.state.IsInService() || len(blocks) == 0 || blocks[len(blocks)-1].height <= height {
 		return
 	}
 	missing := blocks[slices.IndexFunc(blocks, func(block finalBlock) bool { return block.height > height })]

@@ -78,6 +78,11 @@ func TestChainOfSeveralTipPagesIsAdmittedAfterAnEraOverruns(t *testing.T) {
 				hostile.stopProcess(false)
 			}
 			changeLinks(r.restoreLink)
+			// A unit that it signs halfway through the chain could complete the checkpoint.
+			r.dropsMessage = func(sender, _ *node, message []byte) bool {
+				return sender == isolated && (message[0] == wire.KindUnits || message[0] == wire.KindUnitResponse) &&
+					isolated.getStatus().Counters.ForksAccepted <= wire.TipPageSize
+			}
 			t.Logf("the partition heals after %s", r.now)
 		})
 	}

@@ -191,12 +191,15 @@ func TestOmittedUnitsSkipOnlyAFewLeaders(t *testing.T) {
 	scenario := newLongEraScenario(31)
 	scenario.StopsAtResumption = true
 	scenario.script = func(r *run) {
-		scheduled := schedule.New(r.network, r.network.GetEraStart(nil)).GetLeaders(scriptedRound)
+		// In era 0 they would all have lease requests, and so be skipped beyond the limit.
+		start := r.network.GetEraStart(nil)
+		start.Era = 1
+		scheduled := schedule.New(r.network, start).GetLeaders(scriptedRound)
 		r.dropsMessage = func(sender, _ *node, _ []byte) bool {
-			return r.frontier.round >= 2 && slices.Contains(scheduled[:omittedCount], chain.ValidatorIndex(sender.id))
+			return r.frontier.era == 1 && r.frontier.round >= 2 && slices.Contains(scheduled[:omittedCount], chain.ValidatorIndex(sender.id))
 		}
 		subject := r.nodes[scheduled[omittedCount]]
-		r.runWhen(func() bool { return subject.getStatus().Round == scriptedRound }, func() {
+		r.runWhen(func() bool { return subject.getStatus().Era == 1 && subject.getStatus().Round == scriptedRound }, func() {
 			leader, _ := subject.replica.GetCore().FindLeader()
 			if rank := slices.Index(scheduled, leader); rank != expectedRank {
 				t.Errorf("the first awaited leader has rank %d, expected %d", rank, expectedRank)

@@ -45,7 +45,7 @@ func TestSummitProofsGainLevelsAsValidatorsStop(t *testing.T) {
 				}
 			}
 		}
-		runChecked(t, scenario)
+		runChecked(t, scenario.moveToSecondEra())
 		if len(provedHeights) < 20 {
 			t.Errorf("%d stopped: %d blocks have a proof of %d levels, expected at least 20",
 				stoppedCount, len(provedHeights), expectedLevelCount)

@@ -54,7 +54,26 @@ func (r *run) getProposalRound(encoded []byte) chain.Round {
 	return 0
 }
 
-// newLongEraScenario returns a network whose first era outlasts the scripts.
+// secondEraTime is a time early in era 1. The requests for the first leases end era 0 at round 16.
+const secondEraTime = 3 * time.Second
+
+// moveToSecondEra delays the faults and attacks by secondEraTime, for a test that needs an era of full length.
+func (s *Scenario) moveToSecondEra() *Scenario {
+	s.MinDuration += secondEraTime
+	for index := range s.Faults {
+		s.Faults[index].Start += secondEraTime
+	}
+	for index, spec := range s.Nodes {
+		if spec.Attack != nil {
+			attack := *spec.Attack
+			attack.Start += secondEraTime
+			s.AddAttacker(index, attack)
+		}
+	}
+	return s
+}
+
+// newLongEraScenario returns a network whose eras outlast the scripts, unless lease requests end them.
 func newLongEraScenario(validatorCount int) *Scenario {
 	scenario := NewScenario(1, validatorCount)
 	scenario.Parameters.EraRounds, scenario.EraChanges = 40, 1

@@ -71,7 +71,7 @@ func measureLargestPayloads(t *testing.T, scenario *Scenario, backlogBytes int) 
 	const entryBytes = 16 << 10
 	scenario.script = func(r *run) {
 		for index := range backlogBytes / entryBytes {
-			r.runAt(time.Second, func() { r.nodes[0].application.Submit(testkit.PadEntry(fmt.Sprint(index), entryBytes)) })
+			r.runAt(secondEraTime+time.Second, func() { r.nodes[0].application.Submit(testkit.PadEntry(fmt.Sprint(index), entryBytes)) })
 		}
 		r.dropsMessage = func(sender, _ *node, _ []byte) bool {
 			if sender != r.nodes[0] || sender.replica.GetCore() == nil {
