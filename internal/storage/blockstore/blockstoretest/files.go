@@ -137,4 +137,3 @@ func (g GrowingState) VerifyOutcomes(commit *chain.Commit, payload, outcomes []b
 	}
 	return g.Executor.VerifyOutcomes(commit, payload, outcomes)
 }
-
