@@ -26,8 +26,8 @@ import (
 
 // ExportAccounts writes the balances after the last executed block of a stopped
 // node to a new CSV file. It needs no peer, so it works on a halted network.
-// Nonces are not exported: a new genesis has a new chain id, which makes every old signature invalid.
-func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, err error) {
+// Unless isDraft is set, it retires the home before the file exists.
+func ExportAccounts(homeDirectory, outputPath string, isDraft bool) (summary genesis.Export, err error) {
 	if _, err := os.Stat(outputPath); !errors.Is(err, fs.ErrNotExist) {
 		return summary, errors.Join(err, fmt.Errorf("%s already exists", outputPath))
 	}
@@ -41,12 +41,13 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 	defer opened.Close()
 	// An export deletes no block.
 	opened.Config.Storage.DiskCap = 0
-	state, err := openState(context.Background(), opened, sigverify.New())
+	logger := newLogger(os.Stderr, opened.Config.Log)
+	state, err := openStateOrPrune(context.Background(), opened, sigverify.New(), logger)
 	if err != nil {
 		return summary, err
 	}
 	defer func() { err = errors.Join(err, state.Close()) }()
-	if err := recoverFinalBlocks(state); err != nil {
+	if err := recoverFinalBlocks(state, logger); err != nil {
 		return summary, err
 	}
 	accounts, err := genesis.SummarizeAccounts(state.ledger.StreamAccounts())
@@ -59,18 +60,21 @@ func ExportAccounts(homeDirectory, outputPath string) (summary genesis.Export, e
 	commit := state.ledger.GetLastCommit()
 	summary = genesis.Export{
 		ChainName: opened.Genesis.ChainName, ChainID: opened.Network.ChainID,
-		Height: commit.Height, CommitHash: commit.ComputeHash(), Accounts: accounts,
+		Height: commit.Height, CommitHash: commit.ComputeHash(), Accounts: accounts, IsDraft: isDraft,
 	}
 	return summary, fileio.WriteAtomically(outputPath, func(writer io.Writer) error {
-		return genesis.WriteExport(writer, &summary, state.ledger.StreamAccounts())
+		if err := genesis.WriteExport(writer, &summary, state.ledger.StreamAccounts()); err != nil || isDraft {
+			return err
+		}
+		return opened.RetireSigning()
 	})
 }
 
 // recoverFinalBlocks executes the stored blocks, and then the final blocks that
 // only the write-ahead log holds after a crash. The replica is never advanced, so it signs nothing.
 // It fails if the log or the store shows a final block that the node can no longer execute.
-func recoverFinalBlocks(state *chainState) error {
-	store, err := state.openStore(state.ledger, blockstore.Config{Logger: newLogger(os.Stderr, state.home.Config.Log), PostponesUpgrade: true})
+func recoverFinalBlocks(state *chainState, logger *slog.Logger) error {
+	store, err := state.openStore(state.ledger, blockstore.Config{Logger: logger})
 	if err != nil {
 		return err
 	}

@@ -62,8 +62,7 @@ type Config struct {
 	Threshold chain.Percent
 	// OnPending, if set, is called from any goroutine when the pool becomes non-empty. It must not block.
 	OnPending func()
-	// OnPendingRead is called from any goroutine when GetPendingRead has risen. It must not
-	// block. If it is nil, WaitForNewBlocks does not wait for ConfirmReads.
+	// OnPendingRead is called from any goroutine when GetPendingRead has risen. It must not block.
 	OnPendingRead func()
 	// GetSourceHash, if set, identifies the host of a peer.
 	GetSourceHash func(transport.PeerID) uint64
@@ -126,8 +125,6 @@ type report struct {
 	// lostHeight is the height at which the node caught up after a loss of data, or 0. It may have reported
 	// the blocks up to it at any threshold, but has regained only the network threshold for certain.
 	lostHeight chain.Height
-	// riseTime and backlogEndTime are set by recordRise.
-	riseTime, backlogEndTime time.Time
 	// confirmedReadSequence is the highest argument of ConfirmReads.
 	confirmedReadSequence uint64
 }
@@ -333,9 +330,6 @@ func (s *Service) updateReport(update func(next *report)) {
 // OnFinality implements a part of replica.Listener. The store must hold every block that heights covers.
 func (s *Service) OnFinality(heights *chain.FinalHeights) {
 	s.updateReport(func(next *report) {
-		if heights[lowestThreshold] > next.heights[lowestThreshold] {
-			next.recordRise(time.Now())
-		}
 		for threshold, height := range heights {
 			next.heights[threshold] = max(next.heights[threshold], height)
 		}

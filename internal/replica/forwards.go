@@ -93,7 +93,7 @@ func (r *Replica) forwardPending() {
 		r.forgetEntries(func(*sentEntry) bool { return true })
 		return
 	case r.now < r.forwardAt:
-	case r.isValidator:
+	case !r.isFollower():
 		r.forwardAt = r.now + followerForwardInterval
 		r.forwardToValidator()
 	default:
@@ -106,7 +106,7 @@ func (r *Replica) forwardPending() {
 // listRecipients returns the connected validators in a random order.
 func (r *Replica) listRecipients() (peers []chain.ValidatorIndex) {
 	for index := range r.validators.Len() {
-		if peer := chain.ValidatorIndex(index); r.isConnected(peer) {
+		if peer := chain.ValidatorIndex(index); r.isReachable(peer) && (!r.isValidator || peer != r.self) {
 			peers = append(peers, peer)
 		}
 	}
@@ -161,7 +161,7 @@ func (r *Replica) forwardDueEntries() {
 // excludePeersOutOfService returns an observer's peers without those that are catching up or lack a
 // quorum, unless all do. If the result lacks the preferred validator, all sent entries become due.
 func (r *Replica) excludePeersOutOfService(peers []chain.ValidatorIndex) []chain.ValidatorIndex {
-	if r.isValidator {
+	if !r.isFollower() {
 		return peers
 	}
 	usablePeers := slices.DeleteFunc(slices.Clone(peers), func(peer chain.ValidatorIndex) bool {
@@ -271,7 +271,7 @@ func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
 			sent.repeatAt = r.now + sent.repeatDelay
 		}
 	}
-	if r.isValidator {
+	if !r.isFollower() {
 		r.sendEncoded(peer, append([]byte{kindRelayedEntries}, entries...))
 	} else {
 		r.sendMessage(peer, r.era, &wire.Forward{Entries: entries})
@@ -285,11 +285,9 @@ func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
 func (r *Replica) admitForwardedEntries(peer transport.PeerID, entries []byte) {
 	pool, peers := r.config.Application, r.config.Transport
 	// While the batch waits, its sender may be penalized, and another observer may take the slot.
-	isClosed := func() bool { return false }
-	if getGeneration := r.config.GetConnectionGeneration; getGeneration != nil {
-		generation := getGeneration(peer)
-		isClosed = func() bool { return getGeneration(peer) != generation }
-	}
+	connections := r.config.Connections
+	generation := connections.GetConnectionGeneration(peer)
+	isClosed := func() bool { return connections.GetConnectionGeneration(peer) != generation }
 	admitBatch := func() {
 		if isClosed() {
 			return
@@ -306,11 +304,7 @@ func (r *Replica) admitForwardedEntries(peer transport.PeerID, entries []byte) {
 			peers.Penalize(peer, err)
 		}
 	}
-	switch {
-	case !r.isRunning:
-	case r.config.QueueObserverWork == nil:
-		admitBatch()
-	default:
+	if r.isRunning {
 		r.config.QueueObserverWork(len(entries), admitBatch)
 	}
 }
@@ -350,9 +344,9 @@ func (r *Replica) handleForwardReceipt(peer transport.PeerID, encoded []byte) {
 }
 
 // isForwardOutdated reports whether a validator that forwards in era must catch up first, which expires the entries
-// that it holds for observers. A validator of an earlier release states an old era while it follows the chain.
-func (r *Replica) isForwardOutdated(peer transport.PeerID, era chain.Era) bool {
+// that it holds for observers.
+func (r *Replica) isForwardOutdated(era chain.Era) bool {
 	const maxRoundLag = 512
 	maxEraLag := max(2, maxRoundLag/chain.Era(r.config.Network.Parameters.EraRounds))
-	return r.era > maxEraLag && era < r.era-maxEraLag && (r.config.LacksFreshness == nil || !r.config.LacksFreshness(peer))
+	return r.era > maxEraLag && era < r.era-maxEraLag
 }

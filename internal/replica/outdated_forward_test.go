@@ -21,22 +21,22 @@ func (c *forwardCounter) HandleForward(transport.PeerID, []byte) error {
 }
 
 func TestForwardOfAValidatorThatIsErasBehindIsIgnored(t *testing.T) {
-	const currentPeer, oldReleasePeer = 1, 2
+	const currentPeer = 1
 	blocks := blockstoretest.NewChain(t, 4, 50, 1)
 	config, _ := newConfig(t, blocks, 50)
 	counter := &forwardCounter{Application: config.Application}
-	config.Application, config.LacksFreshness = counter, func(peer transport.PeerID) bool { return peer == oldReleasePeer }
-	createLog(t, config, signingState{checkpoint: blocks.BuildCheckpoint(50)})
+	config.Application = counter
+	createLog(t, config, logState{checkpoint: blocks.BuildCheckpoint(50)})
 	receiver := openReplica(t, config)
 	for peer := transport.PeerID(1); peer < 4; peer++ {
-		deliverMessage(t, receiver, peer, 5, &wire.StartupResponse{Nonce: receiver.nonce})
+		deliverMessage(t, receiver, peer, 5, &wire.StartupResponse{Nonce: receiver.startup.nonce})
 	}
 	for _, test := range []struct {
 		peer          transport.PeerID
 		era           chain.Era
 		eraRounds     chain.Round
 		expectedCount int
-	}{{currentPeer, 3, 256, 1}, {currentPeer, 2, 256, 0}, {currentPeer, 2, 4, 1}, {oldReleasePeer, 2, 256, 1}} {
+	}{{currentPeer, 3, 256, 1}, {currentPeer, 2, 256, 0}, {currentPeer, 2, 4, 1}} {
 		counter.count, config.Network.Parameters.EraRounds = 0, test.eraRounds
 		deliverMessage(t, receiver, test.peer, test.era, &wire.Forward{Entries: []byte{1}})
 		if counter.count != test.expectedCount {

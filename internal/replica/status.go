@@ -6,6 +6,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
+	"github.com/bulrush-network/bulrush/internal/signing"
 )
 
 // State says what a node is doing.
@@ -18,6 +19,8 @@ const (
 	StateCatchingUp State = "catching_up"
 	StateNoQuorum   State = "no_quorum"
 	StateHalted     State = "halted"
+	// StateUpgradeRequired means that the chain has activated a rules version that this build lacks.
+	StateUpgradeRequired State = "upgrade_required"
 )
 
 // Listener receives events on the replica's goroutine, after they are durable.
@@ -86,8 +89,8 @@ type Status struct {
 	consensus.Status
 	// FinalizedHeight is the highest block reported at the node's threshold.
 	FinalizedHeight chain.Height
-	// FirstEra is the first era in which the validator may sign.
-	FirstEra chain.Era
+	// Lease is zero in an observer.
+	Lease signing.Status
 	// LogBytes is the size of the write-ahead log.
 	LogBytes int64
 	// CatchUp is meaningful while IsCatchUpActive is set.

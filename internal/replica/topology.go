@@ -36,14 +36,14 @@ func newTopologyState(validatorCount int) topologyState {
 }
 
 func (r *Replica) measureDistances() {
-	if r.config.MeasureRoundTrip == nil || r.now < r.nextMeasurementTime {
+	if r.now < r.nextMeasurementTime {
 		return
 	}
 	r.nextMeasurementTime = r.now + distanceMeasurementInterval
 	distances := make(broadcast.Distances, r.validators.Len())
 	for index := range distances {
 		distances[index] = broadcast.UnknownDistance
-		if roundTrip, isKnown := r.config.MeasureRoundTrip(transport.PeerID(index)); isKnown {
+		if roundTrip, isKnown := r.config.Connections.MeasureRoundTrip(transport.PeerID(index)); isKnown {
 			distances[index] = broadcast.ToDistance(roundTrip)
 		}
 	}
@@ -63,9 +63,11 @@ func (r *Replica) announceDistances(collector chain.ValidatorIndex) {
 }
 
 func (r *Replica) handleDistances(peer transport.PeerID, distances broadcast.Distances) {
-	if count := r.validators.Len(); int(peer) >= count || len(distances) != count {
-		r.penalizePeer(peer, fmt.Errorf("%w: %d distances, expected %d from a validator", codec.ErrMalformed, len(distances), count))
-		return
+	switch count := r.validators.Len(); {
+	case len(distances) != count:
+		r.penalizePeer(peer, fmt.Errorf("%w: %d distances, expected %d", codec.ErrMalformed, len(distances), count))
+	// A process may send them before it learns that it is a standby.
+	case int(peer) < count:
+		r.topology[peer] = distances
 	}
-	r.topology[peer] = distances
 }

@@ -101,6 +101,7 @@ func (m *Mesh) maintainPeers(now time.Duration, wasSuspended bool) time.Duration
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	checkTime := min(m.checkPaths(now), m.probeConnections(now, wasSuspended))
+	m.maintainStandbys()
 	dials, handshakeTime := m.scheduleHandshakes(now)
 	for _, target := range dials {
 		address, timeout := target.selectDialAddress(), m.timing.dialTimeout+2*m.networkDelay
@@ -160,7 +161,7 @@ func (m *Mesh) dialValidator(target *peer, address string, timeout time.Duration
 	link := m.newConnection(connected.conn, true)
 	m.closeDeadConnection(target)
 	if err := m.handleOutbound(link, target); err != nil {
-		if !errors.Is(err, errRedundant) && !errors.Is(err, errDuplicateKey) {
+		if !errors.Is(err, errRedundant) {
 			m.recordFailedHandshake(target, connected.address)
 		}
 		return link.closeWithError(err)

@@ -25,8 +25,6 @@ type Stats struct {
 	// AcceptedCount counts inbound connections, and RejectedCount those that were never installed.
 	AcceptedCount, RejectedCount                uint64
 	FailedDialCount, HandshakeCount, ProbeCount uint64
-	// DuplicateKeyAddress is where another process has recently proved this node's key, or empty.
-	DuplicateKeyAddress string
 }
 
 // PeerStats describes one validator or observer.
@@ -34,7 +32,9 @@ type PeerStats struct {
 	ID          transport.PeerID
 	Key         chain.PublicKey
 	IsValidator bool
-	Address     string
+	// IsStandby is true for a second process with a validator's key.
+	IsStandby bool
+	Address   string
 
 	IsConnected, IsOutbound bool
 	// ProtocolVersion is that of the connection, or 0.
@@ -75,9 +75,6 @@ func (m *Mesh) GetStats() Stats {
 		stats.ReceivedBytes += source.receivedBytes.Load()
 		stats.DroppedSendCount += source.droppedSendCount.Load()
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	stats.DuplicateKeyAddress = m.GetDuplicateKeyAddress()
 	m.outbox.mutex.Lock()
 	defer m.outbox.mutex.Unlock()
 	for lane := range laneCount {
@@ -109,7 +106,7 @@ func (m *Mesh) ListPeers() []PeerStats {
 			isProbeOverdue := link.probeSent > time.Duration(link.lastReceived.Load()) && now-link.probeSent > m.timing.unresponsiveAfter
 			isPathStalled := link.getPathState() != pathLive
 			stats.IsConnected, stats.IsOutbound, stats.IsResponsive = true, link.isOutbound, !isProbeOverdue && !isPathStalled
-			stats.ProtocolVersion = int(link.version)
+			stats.ProtocolVersion, stats.IsStandby = int(link.version), link.standbyOf != nil
 			stats.SendQueueBytes = m.GetQueuedBytes(source.id, transport.LaneLive) + m.GetQueuedBytes(source.id, transport.LaneBulk)
 		}
 		listed = append(listed, stats)

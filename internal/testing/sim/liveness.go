@@ -153,6 +153,7 @@ func (r *run) noteFinality(reporter *node) {
 		return
 	}
 	r.result.LongestGap, r.lastFinalityTime = max(r.result.LongestGap, r.now-r.lastFinalityTime), r.now
+	r.recordFinalTimes(reporter, height)
 	r.finalHeight = height
 	if r.heal != nil && !r.heal.hasResumed {
 		r.checkResumption()
@@ -218,11 +219,14 @@ func (r *run) findObstacle() string {
 	if r.heal.targetHeight == 0 {
 		r.heal.targetHeight = r.finalHeight
 	}
+	votesInLastEra := func(home *node) bool {
+		return home.isRunning() && home.state == replica.StateVoting && home.lastPublished.era >= lastEra
+	}
 	var equivocators []chain.ValidatorIndex
 	var survivors []*node
 	for _, subject := range r.nodes {
 		// A node whose own threshold the attackers reach may halt.
-		if subject.isHonest() && subject.state != replica.StateHalted {
+		if subject.isHonest() && (subject.isRunning() || subject.spec.SecondHomeOf == nil) && subject.state != replica.StateHalted {
 			survivors, equivocators = append(survivors, subject), append(equivocators, subject.evidence...)
 		}
 	}
@@ -231,7 +235,7 @@ func (r *run) findObstacle() string {
 		switch {
 		case subject.heights[chain.NetworkThreshold] < r.heal.targetHeight:
 			return fmt.Sprintf("node %d has not reached height %d", subject.id, r.heal.targetHeight)
-		case subject.isValidator() && (subject.state != replica.StateVoting || subject.lastPublished.era < lastEra):
+		case subject.isValidator() && !slices.ContainsFunc(subject.listHomes(), votesInLastEra):
 			return fmt.Sprintf("validator %d does not vote", subject.id)
 		case subject.spec.IsArchive && subject.store.GetEarliestHeight() > 1 && slices.ContainsFunc(survivors, (*node).servesAllBlocks):
 			return fmt.Sprintf("archive %d lacks the blocks below height %d", subject.id, subject.store.GetEarliestHeight())
@@ -277,8 +281,8 @@ func (r *run) describeNodes() string {
 			continue
 		}
 		status := subject.replica.GetStatus()
-		fmt.Fprintf(&text, "  node %d: weight %d, honest %t, %s, era %d (first %d), round %d (seen %d), attempt %d, height %d, %s\n",
-			subject.id, subject.spec.Weight, subject.isHonest(), status.State, status.Era, status.FirstEra,
+		fmt.Fprintf(&text, "  node %d: weight %d, honest %t, %s, era %d (%s), round %d (seen %d), attempt %d, height %d, %s\n",
+			subject.id, subject.spec.Weight, subject.isHonest(), status.State, status.Era, status.Lease.Role,
 			status.Round, status.HighestSeenRound, status.Attempt, subject.store.GetLastCommit().Height, status.Reason)
 	}
 	return text.String()

@@ -37,17 +37,20 @@ const (
 
 // node is one machine. Its disk and its links outlive its process.
 type node struct {
-	run    *run
-	id     transport.PeerID
-	spec   NodeSpec
-	signer *testkit.Signer
-	logger *slog.Logger
-	disk   *memfs.FS
+	run *run
+	// id is the machine's index. key differs from it only in a second home, where it is the validator's index.
+	id, key transport.PeerID
+	spec    NodeSpec
+	signer  *testkit.Signer
+	logger  *slog.Logger
+	disk    *memfs.FS
 
 	// processor is nil if the node computes for free.
 	processor *processor
 
-	links        []link
+	// links is indexed by machine.
+	links []link
+	connectionTable
 	uplinkFreeAt [2]time.Duration
 	// sendDelay is syncDelay during a step that signed, and zero otherwise.
 	sendDelay    time.Duration
@@ -56,7 +59,7 @@ type node struct {
 	// The directions of spec.SlowLink are busy until these times.
 	slowUplinkFreeAt, slowDownlinkFreeAt time.Duration
 
-	// reads is nil unless a script sets it before the node starts.
+	// A script may replace reads before the node starts.
 	reads freshness.ReadQueue
 	// extraJobDelay is added to the duration of each job.
 	extraJobDelay time.Duration
@@ -85,9 +88,10 @@ type incarnation struct {
 	processRecord
 }
 
-func (n *node) isHonest() bool    { return n.spec.NewBehavior == nil }
-func (n *node) isValidator() bool { return n.spec.Weight > 0 }
-func (n *node) isRunning() bool   { return n.incarnation != nil }
+func (n *node) isHonest() bool          { return n.spec.NewBehavior == nil }
+func (n *node) isValidator() bool       { return int(n.key) < n.run.network.Validators.Len() }
+func (n *node) getWeight() chain.Weight { return n.run.nodes[n.key].spec.Weight }
+func (n *node) isRunning() bool         { return n.incarnation != nil }
 
 // honestProcess routes messages between the replica and the catch-up server as the node does.
 type honestProcess struct {
@@ -142,7 +146,7 @@ func (n *node) openComponents() (err error) {
 	var behavior Behavior = honestBehavior{}
 	if !n.isHonest() {
 		behavior = n.spec.NewBehavior(Environment{
-			Network: network, Index: chain.ValidatorIndex(n.id), Signer: n.signer, Verifier: testkit.Verifier{}, Seed: seed, Logger: n.logger,
+			Network: network, Index: chain.ValidatorIndex(n.key), Signer: n.signer, Verifier: testkit.Verifier{}, Seed: seed, Logger: n.logger,
 			node: n,
 		})
 	}
@@ -157,25 +161,14 @@ func (n *node) openComponents() (err error) {
 		Network: network, PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: chargedVerifier{n},
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n}, Reads: n.reads,
-		UplinkBytesPerSecond: int(n.spec.Bandwidth), LacksRegistration: func(transport.PeerID) bool { return false },
-		GetWallTime:     func() chain.Timestamp { return testkit.StartTime.Add(n.run.clock.now) },
-		CloseConnection: n.closeConnectionTo, GetTime: n.getLocalTime, Worker: n.getWorker(), GetConnectionKey: func(transport.PeerID) []byte { return network.ChainID[:] },
+		UplinkBytesPerSecond: int(n.spec.Bandwidth), Connections: endpoint{n}, TakesOver: n.spec.TakesOver,
+		GetWallTime: n.getWallTime, Worker: n.getWorker(), Profiler: replica.NoProfiler{}, QueueObserverWork: replica.RunWorkInline,
 	}, 0)
 	if err != nil {
 		return err
 	}
-	server := catchup.NewServer(catchup.ServerConfig{
-		Store: n.store, Executor: wrappedApplication, Transport: wrappedTransport, Scheduler: n.replica.GetScheduler(),
-		GetReadBarrier: n.replica.GetReadBarrier, GetLag: n.replica.GetLag,
-	})
-	n.process = behavior.WrapProcess(honestProcess{n.replica, server})
+	n.process = behavior.WrapProcess(honestProcess{n.replica, n.replica.NewCatchUpServer()})
 	return nil
-}
-
-func (n *node) closeConnectionTo(peer transport.PeerID) bool {
-	wasOpen := n.links[peer].connectionID != 0
-	n.run.closeConnection(n, n.run.nodes[peer], 0)
-	return wasOpen
 }
 
 // honestBehavior wraps nothing.
@@ -207,6 +200,7 @@ func (n *node) stopProcess(isPowerLoss bool) {
 		n.reportedHeights = chain.FinalHeights{}
 	}
 	n.incarnation, n.inbox = nil, nil
+	clear(n.leaseHolders)
 	for index, peer := range n.run.nodes {
 		n.links[index].isBlocked, n.links[index].refusedUntil = false, 0
 		n.run.closeConnection(n, peer, detectionDelay)
@@ -222,6 +216,10 @@ func (n *node) handleError(err error) {
 	}
 	n.recordViolation(CheckFatalError, "%v", err)
 	n.stopProcess(false)
+}
+
+func (n *node) getWallTime() chain.Timestamp {
+	return testkit.StartTime.Add(n.run.now + n.spec.ClockError)
 }
 
 func (n *node) getLocalTime() time.Duration { return n.run.now - n.startTime }
@@ -314,7 +312,7 @@ func (n *node) resumeProcess() {
 	n.inbox = nil
 	for _, delivery := range inbox {
 		if n.isRunning() && n.links[delivery.sender].connectionID == delivery.id {
-			n.handleMessage(delivery.sender, delivery.message)
+			n.handleMessage(n.getPeerID(n.run.nodes[delivery.sender]), delivery.message)
 		}
 	}
 	for _, peer := range n.run.nodes {

@@ -18,11 +18,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
@@ -40,13 +42,16 @@ type run struct {
 	clock
 	progress
 	proofRecord
+	leaseRecord
 	scenario *Scenario
 	options  Options
 	network  *chain.Network
 	nodes    []*node
-	random   *rand.Rand
-	logger   *slog.Logger
-	result   *Result
+	// sharedKeyNodes lists the second homes and their originals.
+	sharedKeyNodes []*node
+	random         *rand.Rand
+	logger         *slog.Logger
+	result         *Result
 
 	// safeThreshold is the lowest threshold above the attackers' weight.
 	safeThreshold chain.Percent
@@ -96,17 +101,25 @@ func newRun(scenario *Scenario, options Options) *run {
 		result: &Result{Scenario: scenario, FaultCounts: map[FaultKind]int{}}, commits: map[chain.Height]chain.Commit{},
 	}
 	created.checkedProofs, created.speculatedCommits = map[proofKey]bool{}, map[chain.Hash]chain.Commit{}
+	created.signingHomes = map[signingRight]signingHome{}
 	created.logger = created.newLogger()
 	var hostileWeight chain.Weight
 	for index, spec := range scenario.Nodes {
 		created.nodes = append(created.nodes, &node{
-			run: created, id: transport.PeerID(index), spec: spec, signer: testkit.NewSigner(index), logger: created.logger.With("node", index),
-			disk: memfs.New(created.random.Uint64()), links: make([]link, len(scenario.Nodes)),
+			run: created, id: transport.PeerID(index), key: transport.PeerID(index), spec: spec, signer: testkit.NewSigner(index), logger: created.logger.With("node", index),
+			disk: memfs.New(created.random.Uint64()), reads: freshness.NoReads{}, links: make([]link, len(scenario.Nodes)),
 			nodeRecord: nodeRecord{publishedUnits: map[unitPosition]chain.Hash{}},
 		})
+		if spec.SecondHomeOf != nil {
+			created.nodes[index].shareKey(created.nodes[*spec.SecondHomeOf])
+		}
 		if spec.NewBehavior != nil {
 			hostileWeight += spec.Weight
 		}
+	}
+	for _, subject := range created.nodes {
+		subject.validatorNodes = slices.Clone(created.nodes[:network.Validators.Len()])
+		subject.leaseHolders = make([]transport.Identity, network.Validators.Len())
 	}
 	created.assignProcessors()
 	created.safeThreshold = network.Validators.ToPercent(hostileWeight) + 1

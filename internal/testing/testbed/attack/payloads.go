@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
@@ -19,30 +22,43 @@ type payloadForger struct {
 
 // stuffPayload repeats the entries of payload up to the maximum size. Every signature stays valid.
 func (f *payloadForger) stuffPayload(payload application.Payload) application.Payload {
-	encoded := payload.GetBytes()
-	if len(encoded) <= payloadHeaderSize {
-		return nil
-	}
-	entryCount, entries := int(binary.BigEndian.Uint16(encoded[1:])), encoded[payloadHeaderSize:]
-	repeatCount := min((f.maxSize-payloadHeaderSize)/len(entries), math.MaxUint16/entryCount)
-	header := binary.BigEndian.AppendUint16([]byte{encoded[0]}, uint16(repeatCount*entryCount))
-	return f.decodePayload(append(header, bytes.Repeat(entries, repeatCount)...))
+	return f.repeatEntries(payload, math.MaxInt, f.maxSize)
 }
 
-// inflatePayload repeats the first entry of payload up to maxBytes. That entry is the only
-// prefix that decodes with a count of 1.
+// inflatePayload repeats the first entry of payload up to maxBytes.
 func (f *payloadForger) inflatePayload(payload application.Payload, maxBytes int) application.Payload {
+	return f.repeatEntries(payload, 1, maxBytes)
+}
+
+// repeatEntries returns a payload of nearly maxBytes that repeats up to entryCount entries of payload, or nil if that has none.
+func (f *payloadForger) repeatEntries(payload application.Payload, entryCount, maxBytes int) application.Payload {
 	if payload == nil || len(payload.GetBytes()) <= payloadHeaderSize {
 		return nil
 	}
-	encoded := bytes.Clone(payload.GetBytes())
-	binary.BigEndian.PutUint16(encoded[1:], 1)
-	for size := payloadHeaderSize + 1; size <= len(encoded); size++ {
-		if first := f.decodePayload(encoded[:size]); first != nil {
-			return (&payloadForger{executor: f.executor, maxSize: maxBytes}).stuffPayload(first)
-		}
+	// The ledger releases the entries of an executed payload.
+	decoded, isDecoded := f.decodePayload(payload.GetBytes()).(*ledger.Payload)
+	if !isDecoded {
+		return nil
 	}
-	return nil
+	entries := decoded.GetEntries()[:min(entryCount, len(decoded.GetEntries()))]
+	encoded, count := append(make([]byte, 0, maxBytes+ledger.MaxEntrySize), payload.GetBytes()[:payloadHeaderSize]...), 0
+	for bodies := new(transfer.CompactCodec); count < math.MaxUint16; count++ {
+		entry := &entries[count%len(entries)]
+		longer := appendAccount(appendAccount(encoded, entry.SenderIndex, entry.Sender), entry.RecipientIndex, entry.Recipient)
+		if longer = bodies.AppendBody(longer, &entry.Transfer); len(longer) > maxBytes {
+			break
+		}
+		encoded = longer
+	}
+	binary.BigEndian.PutUint16(encoded[1:], uint16(count))
+	return f.decodePayload(encoded)
+}
+
+func appendAccount(buffer []byte, index ledger.AccountIndex, address chain.PublicKey) []byte {
+	if index == ledger.NoAccount {
+		return append(append(buffer, 0), address[:]...)
+	}
+	return binary.AppendUvarint(buffer, uint64(index)+1)
 }
 
 // forgePayload corrupts the signature of the last entry of payload.
