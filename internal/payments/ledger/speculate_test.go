@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -85,7 +86,7 @@ func TestExecuteReusesTheSpeculatedResult(t *testing.T) {
 }
 
 func TestSpeculationStopsAtAnUnknownSnapshotRootAndAtARestore(t *testing.T) {
-	blocks, source := generateChain(t, 3, 22)
+	blocks, source := generateNonceChain(t, 3, 22)
 	l := openNewLedger(t)
 	for height := chain.Height(1); height <= 13; height++ {
 		if isKnown := blocks.speculateBlock(t, l, height); isKnown != (height < snapshotInterval*3/2) {
@@ -95,6 +96,20 @@ func TestSpeculationStopsAtAnUnknownSnapshotRootAndAtARestore(t *testing.T) {
 	restoreSnapshot(t, l, source)
 	if len(l.speculated) != 0 || blocks.speculateBlock(t, l, 3) || !blocks.speculateBlock(t, l, 17) {
 		t.Fatal("speculation does not continue from the snapshot at height 16")
+	}
+	blocks.checkContinuation(t, l)
+}
+
+func TestSpeculationOfTheActivationWaitsForItsParent(t *testing.T) {
+	blocks, _ := generateChain(t, 3, activationHeight+2)
+	l := openNewLedger(t)
+	testutil.RequireNoError(t, errors.Join(blocks.executeThrough(t, l, activationHeight-1), l.Flush()))
+	if !blocks.speculateBlock(t, l, activationHeight) || blocks.speculateBlock(t, l, activationHeight+1) {
+		t.Fatal("speculation does not stop after the last block of rules version 1")
+	}
+	testutil.RequireNoError(t, blocks.executeThrough(t, l, activationHeight))
+	if !blocks.speculateBlock(t, l, activationHeight+1) || !blocks.speculateBlock(t, l, activationHeight+2) {
+		t.Fatal("speculation does not continue under rules version 2")
 	}
 	blocks.checkContinuation(t, l)
 }
