@@ -99,6 +99,9 @@ func checkFaultsDuringExecution(t *testing.T, fault error, blocks testChain, flu
 		if height := recovered.GetLastCommit().Height; height < minHeight || height > maxHeight {
 			t.Fatalf("recovered height is %d, expected %d to %d", height, minHeight, maxHeight)
 		}
+		if recovered.GetLastCommit().IsExtended {
+			blocks.checkCurrentProofs(t, recovered, listProvedAddresses()[:3])
+		}
 		blocks.checkContinuation(t, recovered)
 	})
 	if flushCount < int64(3+len(flushHeights)) {

@@ -109,6 +109,9 @@ func checkFindAccounts(t *testing.T, blocks testChain, l *Ledger) {
 	for position, found := range l.FindAccounts(transfers) {
 		sender := blocks[40].accounts[transfers[position].Sender]
 		expected := TransferAccounts{AccountIndex(position % accountCount), NoAccount, sender.balance}
+		if transfers[position].Sender == transfer.TreasuryAddress {
+			expected.SenderSpendable = 0
+		}
 		if found != expected {
 			t.Fatalf("accounts of transfer %d are %+v, expected %+v", position, found, expected)
 		}

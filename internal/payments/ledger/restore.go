@@ -1,10 +1,8 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -20,8 +18,7 @@ type restorer struct {
 	baseHeight       chain.Height
 	isReleased       bool
 	hasRolledForward bool
-	// replayChunks holds the received chunks of the replay set by their hashes. A restart fetches them again.
-	replayChunks map[chain.Hash][]byte
+	replaySet        stagedReplaySet
 	// redo is nil unless blocks must be applied to the record chunks.
 	redo *redoState
 }
@@ -38,7 +35,7 @@ func (l *Ledger) BeginRestore(height chain.Height, root chain.Hash, encodedManif
 	if err != nil {
 		return nil, fmt.Errorf("%w snapshot: %w", chain.ErrInvalid, err)
 	}
-	r := &restorer{stagedState: l.store.newStagedState(), ledger: l, baseHeight: l.GetLastCommit().Height, replayChunks: map[chain.Hash][]byte{}}
+	r := &restorer{stagedState: l.store.newStagedState(), ledger: l, baseHeight: l.GetLastCommit().Height, replaySet: stagedReplaySet{store: l.store}}
 	l.store.isRestoring.Store(true)
 	err = r.runStep(func() error {
 		if err := l.flushBeforeRestore(height); err != nil {
@@ -47,7 +44,7 @@ func (l *Ledger) BeginRestore(height chain.Height, root chain.Hash, encodedManif
 		if err := r.setManifest(m); err != nil {
 			return err
 		}
-		if err := r.adoptStagedChunks(); err != nil {
+		if err := errors.Join(r.adoptStagedChunks(), r.replaySet.setManifest(m)); err != nil {
 			return err
 		}
 		return l.store.syncEntries()
@@ -88,8 +85,8 @@ func (r *restorer) ListMissingChunks() []int {
 		}
 	}
 	// These come last, because a change of snapshot replaces them.
-	for index, hash := range r.manifest.replayHashes {
-		if r.redo == nil && r.replayChunks[hash] == nil {
+	for _, index := range r.replaySet.listMissingChunks() {
+		if r.redo == nil {
 			indexes = append(indexes, len(r.statuses)+index)
 		}
 	}
@@ -132,21 +129,16 @@ func newChunkMismatchError(index int, content []byte) error {
 }
 
 func (r *restorer) addReplayChunk(index int, content []byte) error {
-	hash := r.manifest.replayHashes[index-len(r.statuses)]
-	if hashChunk(content) != hash {
+	isMatch, err := r.replaySet.addChunk(index-len(r.statuses), content)
+	if !isMatch {
 		return newChunkMismatchError(index, content)
 	}
-	r.replayChunks[hash] = slices.Clone(content)
-	return nil
+	return err
 }
 
 // installState stores the restored state and makes it that of the ledger.
 func (r *restorer) installState() error {
-	var chunks []io.Reader
-	for _, hash := range r.manifest.replayHashes {
-		chunks = append(chunks, bytes.NewReader(r.replayChunks[hash]))
-	}
-	replaySet, _, err := r.store.writeAttachment(replayFilePrefix, io.MultiReader(chunks...), r.manifest.replaySize, false, nil)
+	replaySet, err := r.replaySet.writeAttachment()
 	if err != nil {
 		return err
 	}
@@ -196,7 +188,8 @@ func (r *restorer) Finish() error {
 // Abort keeps the chunks until the next flush, so a BeginRestore before then resumes.
 func (r *restorer) Abort() {
 	if !r.isReleased {
-		r.isReleased, r.replayChunks = true, nil
+		r.isReleased = true
+		r.replaySet.closeFile()
 		r.closeFiles()
 		_ = r.releaseRedo() // The next Open removes what is left.
 		r.store.isRestoring.Store(false)

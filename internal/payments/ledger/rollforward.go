@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -56,7 +55,9 @@ func (r *restorer) RollForward(height chain.Height, root chain.Hash, encodedMani
 		if err := r.setManifest(later); err != nil {
 			return err
 		}
-		maps.DeleteFunc(r.replayChunks, func(hash chain.Hash, _ []byte) bool { return !slices.Contains(later.replayHashes, hash) })
+		if err := r.replaySet.setManifest(later); err != nil {
+			return err
+		}
 		heldChunks, err := r.carryOverChunks(earlier, earlierStatuses)
 		if err != nil {
 			return err
@@ -125,6 +126,7 @@ func (r *restorer) ApplyBlock(commit *chain.Commit, payload, outcomes []byte) er
 		if err := r.redoBlock(commit, entries, outcomes); err != nil {
 			return err
 		}
+		r.replaySet.addOrderedKeys(entries, outcomes)
 		redo.height, redo.commitHash, redo.blockCount = redo.height-1, commit.Previous, redo.blockCount-1
 		if redo.blockCount == 0 || redo.sums.count >= r.store.limits.overlayWeight {
 			err = r.writeSums()
@@ -132,7 +134,7 @@ func (r *restorer) ApplyBlock(commit *chain.Commit, payload, outcomes []byte) er
 		if err != nil || redo.blockCount > 0 {
 			return err
 		}
-		return errors.Join(r.releaseRedo(), r.adoptStagedChunks())
+		return errors.Join(r.releaseRedo(), r.adoptStagedChunks(), r.replaySet.adoptOrderedKeys())
 	})
 }
 

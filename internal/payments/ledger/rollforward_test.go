@@ -42,7 +42,8 @@ func (c testChain) applyMissingBlocks(t *testing.T, restorer application.Rolling
 	}
 }
 
-// Each snapshot gives only one record chunk, so the restore ends only if no chunk is ever lost.
+// Each snapshot gives only one record chunk, so the restore ends only if no chunk is ever lost,
+// and if the replay set follows from the blocks.
 func TestRestoreOfOneChunkPerSnapshotFinishes(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -52,7 +53,10 @@ func TestRestoreOfOneChunkPerSnapshotFinishes(t *testing.T) {
 			rolling := beginRestore(t, l, source)
 			for height := chain.Height(20); ; height += snapshotInterval {
 				missing := rolling.ListMissingChunks()
-				if records := slices.DeleteFunc(slices.Clone(missing), func(index int) bool { return index < rolling.manifest.getAddressChunkCount() }); len(records) != 0 {
+				isOtherChunk := func(index int) bool {
+					return index < rolling.manifest.getAddressChunkCount() || index >= rolling.manifest.getChunkCount()
+				}
+				if records := slices.DeleteFunc(slices.Clone(missing), isOtherChunk); len(records) != 0 {
 					copyChunks(t, rolling, source, []int{records[random.IntN(len(records))]})
 				} else if len(missing) == 0 {
 					break
@@ -63,8 +67,8 @@ func TestRestoreOfOneChunkPerSnapshotFinishes(t *testing.T) {
 				testutil.RequireNoError(t, blocks.executeThrough(t, source, height))
 				rollForward(t, rolling, source)
 				blocks.applyMissingBlocks(t, rolling)
-				if names := listFiles(t, l, restoreFilePrefix); len(names) > rolling.manifest.getShardCount() {
-					t.Fatalf("restore files are %v, expected one per shard", names)
+				if names := listFiles(t, l, restoreFilePrefix); len(names) > rolling.manifest.getShardCount()+1 {
+					t.Fatalf("restore files are %v, expected one per shard and that of the replay set", names)
 				}
 			}
 			testutil.RequireNoError(t, rolling.Finish())

@@ -180,8 +180,8 @@ func TestCommittedSnapshotsAreServedAndOldFilesRemoved(t *testing.T) {
 		}
 		requireNoUnusedFiles(t, l)
 		heads, size := listFiles(t, l, headFilePrefix), l.config.FS.(*memfs.FS).GetUsage()
-		if len(heads) > 4 || size > l.GetDiskUsage() {
-			t.Fatalf("%d states have %d bytes, expected at most 4 states and %d bytes", len(heads), size, l.GetDiskUsage())
+		if len(heads) > 5 || size > l.GetDiskUsage() {
+			t.Fatalf("%d states have %d bytes, expected at most 4 states, the activation state and %d bytes", len(heads), size, l.GetDiskUsage())
 		}
 	}
 	for _, request := range [][2]int{{8, 0}, {100, 0}, {96, -1}, {96, 1000}} {
@@ -192,10 +192,15 @@ func TestCommittedSnapshotsAreServedAndOldFilesRemoved(t *testing.T) {
 
 // The commit hash covers the payload, outcome tree, record and manifest formats.
 func TestCommitGoldenVector(t *testing.T) {
-	_, l := generateNonceChain(t, 12, 20)
-	const expected = "34cbcef9098ebba9aba3072d238b1861ef395fb6b8c2803f700d8a0e0c7db2e7"
-	if commit := l.GetLastCommit(); commit.ComputeHash().String() != expected {
-		t.Fatalf("commit hash is %s, expected %s", commit.ComputeHash(), expected)
+	_, released := generateNonceChain(t, 12, 20)
+	_, activated := generateChain(t, 12, 30)
+	for expected, l := range map[string]*Ledger{
+		"34cbcef9098ebba9aba3072d238b1861ef395fb6b8c2803f700d8a0e0c7db2e7": released,
+		"70b48bc5e5d612c17f08fa20bd05524c89d21c0ff2309edb0049c790a5de7b41": activated,
+	} {
+		if commit := l.GetLastCommit(); commit.ComputeHash().String() != expected {
+			t.Errorf("commit hash is %s, expected %s", commit.ComputeHash(), expected)
+		}
 	}
 }
 

@@ -65,7 +65,7 @@ func (g *stagedState) setManifest(m *manifest) error {
 		return g.newPrefixError()
 	}
 	addressBytes := s.getAddressFormat().GetStoredSize(m.getAddressBytes() - local.getAddressBytes())
-	s.restoreBytes.Store(s.getRewriteSize(m.accountCount) + int64(addressBytes) + s.getAttachmentsSize(m.replaySize))
+	s.restoreBytes.Store(s.getRewriteSize(m.accountCount) + int64(addressBytes) + 2*s.getAttachmentsSize(m.replaySize))
 	for index, expected := range m.chunkHashes {
 		location := m.locateChunk(index)
 		localIndex, found := local.findChunk(location)
