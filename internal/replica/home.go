@@ -47,7 +47,7 @@ func (h *loggedHome) replayRecord(kind byte, reader *codec.Reader, era chain.Era
 		*h = loggedHome{Home: signing.ReadHome(reader), files: readLogIdentity(reader)}
 	case recordConfirmedMove:
 		if files := readLogIdentity(reader); files != h.files {
-			h.ID, h.files, h.hasMoved = chain.HomeID{}, files, true
+			h.Home, h.files, h.hasMoved = h.ConvertToCopy(), files, true
 		}
 		if !h.LacksUnits {
 			h.SetOverride(era)

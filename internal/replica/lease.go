@@ -2,16 +2,11 @@ package replica
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/signing"
 )
-
-// requestForwarderCount is the number of peers that pass each copy of a lease request on to their leader.
-const requestForwarderCount = 3
 
 // openSigning creates the signing state machine of a validator whose log is of the era of start.
 func (r *Replica) openSigning(home signing.Home, start *chain.EraStart) {
@@ -37,7 +32,7 @@ func (r *Replica) announceLeases(start *chain.EraStart) {
 		holders[index] = transport.Identity{HomeID: lease.Home, Token: lease.Token}
 	}
 	r.config.Connections.SetLeaseHolders(holders)
-	r.leaseRequests.EnterEra(start)
+	r.leaseRequests.pool.EnterEra(start)
 }
 
 // GetLeaseStatus returns the signing state of a validator, and the zero value in an observer.
@@ -90,9 +85,9 @@ func (r *Replica) advanceSigning() {
 	}
 	r.core.SetSigner(r.getSigner())
 	if output.Request != nil {
-		r.sendLeaseRequest(output.Request)
+		r.sendLeaseRequest(output.Request, output.RequestPeerCount)
 	}
-	r.queryRandomPeers(output.QueryCount)
+	r.queryRandomPeers(output.QueryPeerCount)
 	r.reportRole()
 }
 
@@ -135,36 +130,5 @@ func (r *Replica) checkSigners(certificate *chain.Certificate) {
 		if header.Creator == r.self && !r.isLogged(header) {
 			r.signing.HandleForeignHeader(r.now, header)
 		}
-	}
-}
-
-func (r *Replica) sendLeaseRequest(request *chain.LeaseRequest) {
-	r.leaseRequests.AddRequest(request)
-	for index, peer := range r.listRecipients() {
-		r.sendMessage(peer, r.era, &wire.LeaseRequest{Request: request, MustForward: index < requestForwarderCount})
-	}
-}
-
-// handleLeaseRequest takes a request from sender, or from a standby of sender, whose PeerID is then another.
-func (r *Replica) handleLeaseRequest(peer transport.PeerID, sender chain.ValidatorIndex, message *wire.LeaseRequest) {
-	request := message.Request
-	if !r.leaseRequests.Accepts(request) {
-		return
-	}
-	if !r.leaseRequests.Contains(request) {
-		if !r.chargeWork(sender, 1) {
-			return
-		}
-		if !r.config.Verifier.VerifyAll([]chain.SignatureCheck{request.GetSignatureCheck(r.config.Network)}) {
-			r.penalizePeer(peer, fmt.Errorf("%w: lease request of validator %d has a wrong signature", chain.ErrInvalid, request.Validator))
-			return
-		}
-		r.leaseRequests.AddRequest(request)
-	}
-	if !message.MustForward || request.Validator != sender || !r.isRunning || !r.chargeWork(sender, 1) {
-		return
-	}
-	if leader, isKnown := r.core.FindLeader(); isKnown && leader != r.self && leader != sender {
-		r.sendMessage(leader, r.era, &wire.LeaseRequest{Request: request})
 	}
 }

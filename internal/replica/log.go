@@ -228,7 +228,35 @@ func (r *Replica) replayLog() (signing.Home, error) {
 	if r.logIdentity = (logIdentity{}); r.isValidator {
 		r.config.Logger.Warn("the signing state is a copy; the validator signs nothing until the chain has granted it a new lease")
 	}
-	return signing.Home{LacksUnits: home.LacksUnits}, nil
+	return home.ConvertToCopy(), nil
+}
+
+// reloadCore replaces a running core by the one that a restart would yield, because a core begins only once.
+func (r *Replica) reloadCore() {
+	r.noteHalt()
+	r.logAcceptedUnits()
+	if r.syncLog(); r.err != nil {
+		return
+	}
+	r.recordFailure(r.log.Close())
+	r.createCore(nil)
+	var home loggedHome
+	log, err := wal.OpenLog(r.config.FS, r.config.Directory, func(record []byte) error {
+		if kind := record[0]; kind >= consensus.FirstRecordKind || kind == recordPayload || kind == recordRebuild {
+			return r.replayRecord(record, &home)
+		}
+		return nil
+	})
+	if err != nil {
+		r.recordFailure(fmt.Errorf("read the write-ahead log again: %w", err))
+	}
+	r.log = log
+}
+
+func (r *Replica) logAcceptedUnits() {
+	for _, record := range r.core.TakeRecords() {
+		r.log.Append(record)
+	}
 }
 
 // bindLog creates the log of a validator that has none, and makes its home id durable.

@@ -49,9 +49,7 @@ func (r *Replica) FinishRebuild() error {
 				index, header.Sequence, header.Body.Era)
 		}
 	}
-	for _, record := range r.core.TakeRecords() {
-		r.log.Append(record)
-	}
+	r.logAcceptedUnits()
 	home := r.signing.GetHome()
 	home.SetOverride(r.era)
 	r.log.Append([]byte{recordRebuild})

@@ -105,7 +105,7 @@ type Replica struct {
 
 	// signing is nil in an observer.
 	signing       *signing.Machine
-	leaseRequests signing.RequestPool
+	leaseRequests leaseRequests
 	startedAt     time.Duration
 	startup       startupQuery
 	standby       standbyMode
@@ -167,6 +167,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	})
 	r.pausedUntil, r.checkpointRequests = make([]time.Duration, count), r.newCheckpointRequester()
 	r.banRequests = r.newBanRequester()
+	r.leaseRequests.forwardBudget = tokenbucket.New(maxLeaseForwardRate, maxLeaseForwardRate)
 	r.notices, r.inventories, r.relay = make([]abstentionNotice, count), make([]*inventory, count), newRelayState(now)
 	r.sparseLinkState = newSparseLinkState(count)
 	r.futureMessages, r.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)

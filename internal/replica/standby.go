@@ -30,11 +30,8 @@ func (r *Replica) isConnected(validator chain.ValidatorIndex) bool {
 }
 
 // updateStandbyMode keeps the mode if the two kinds of connection have equal weights, as they do without any.
+// It ignores the lease, because a holder that was paused or cut off learns of its successor only as a standby.
 func (r *Replica) updateStandbyMode() {
-	if r.signing.MaySign() {
-		r.setStandbyMode(false)
-		return
-	}
 	if r.now < r.standby.checkAt {
 		return
 	}
@@ -59,7 +56,9 @@ func (r *Replica) setStandbyMode(isActive bool) {
 	r.standby.isActive, r.deadline = isActive, r.now
 	r.catchUp.SetFollow(isActive)
 	if isActive {
-		r.certifiedAt = r.now
+		if r.certifiedAt = r.now; r.isRunning {
+			r.reloadCore()
+		}
 		r.startCatchUp(r.getProvenCheckpoint())
 	}
 }

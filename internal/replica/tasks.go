@@ -18,7 +18,7 @@ type host struct{ *Replica }
 
 func (h host) GetWallTime() chain.Timestamp { return h.config.GetWallTime() }
 
-func (h host) ListLeaseRequests() []*chain.LeaseRequest { return h.leaseRequests.ListRequests() }
+func (h host) ListLeaseRequests() []*chain.LeaseRequest { return h.leaseRequests.pool.ListRequests() }
 
 // HasPending also counts the entries that BuildPayload has just taken from the pool.
 func (h host) HasPending() bool {

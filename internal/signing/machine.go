@@ -66,10 +66,11 @@ type Output struct {
 	Home *Home
 	// IsRolledBack is set if the log has turned out to be older than the one that an earlier process wrote.
 	IsRolledBack bool
-	// Request goes to the connected validators, unless it is nil.
-	Request *chain.LeaseRequest
-	// QueryCount is the number of validators from which to request a Report and the key's highest header.
-	QueryCount int
+	// Request goes to RequestPeerCount validators, unless it is nil.
+	Request          *chain.LeaseRequest
+	RequestPeerCount int
+	// QueryPeerCount is the number of validators from which to request a Report and the key's highest header.
+	QueryPeerCount int
 	// Deadline is the latest time of the next Advance.
 	Deadline time.Duration
 }
@@ -303,7 +304,9 @@ func (m *Machine) isHolderSilent(now time.Duration) bool {
 }
 
 func (m *Machine) repeatRequest(now time.Duration) {
+	peerCount := repeatPeerCount
 	if m.request == nil {
+		peerCount = len(m.reports)
 		m.request = &chain.LeaseRequest{
 			Validator: m.config.Self, ReplacedEra: m.getLease().FirstEra, Home: m.home.ID, Token: m.token, MaxRules: m.config.MaxRules,
 		}
@@ -311,7 +314,7 @@ func (m *Machine) repeatRequest(now time.Duration) {
 		m.timers.request = 0
 	}
 	if m.timers.request.restartIfExpired(now, requestInterval) {
-		m.output.Request = m.request
+		m.output.Request, m.output.RequestPeerCount = m.request, peerCount
 	}
 	m.output.Deadline = min(m.output.Deadline, time.Duration(m.timers.request))
 }
@@ -320,13 +323,13 @@ func (m *Machine) repeatRequest(now time.Duration) {
 func (m *Machine) repeatQueries(now time.Duration) {
 	if !m.OwnsLease() {
 		if m.timers.poll.restartIfExpired(now, pollInterval) {
-			m.output.QueryCount = pollPeerCount
+			m.output.QueryPeerCount = pollPeerCount
 		}
 		m.output.Deadline = min(m.output.Deadline, time.Duration(m.timers.poll))
 	}
 	m.timers.stallQuery = max(m.timers.stallQuery, timer(m.progress.time+stallQueryDelay))
 	if m.timers.stallQuery.restartIfExpired(now, stallQueryInterval) {
-		m.output.QueryCount = len(m.reports)
+		m.output.QueryPeerCount = len(m.reports)
 	}
 	m.output.Deadline = min(m.output.Deadline, time.Duration(m.timers.stallQuery))
 }

@@ -56,7 +56,7 @@ func (m *model) restartHost(host *modelHost) {
 		host.disk = modelDisk{home: Home{LacksUnits: true}, start: m.starts[0]}
 	case 1:
 		if host.disk = source; !m.copiesImages {
-			host.disk.home = Home{LacksUnits: source.home.LacksUnits}
+			host.disk.home = source.home.ConvertToCopy()
 		}
 	}
 	config := Config{Network: m.network, Key: testkit.NewSigner(0), TakesOver: m.random.IntN(4) == 0}
@@ -130,13 +130,16 @@ func TestPoolKeepsTheLatestMatchingRequestOfEachValidator(t *testing.T) {
 	pool.EnterEra(&chain.EraStart{Leases: []chain.Lease{{}, {}, {FirstEra: 4}}})
 	replaced, last, first := &chain.LeaseRequest{Validator: 2, ReplacedEra: 4}, &chain.LeaseRequest{Validator: 2, ReplacedEra: 4, MaxRules: 2}, &chain.LeaseRequest{}
 	for _, request := range []*chain.LeaseRequest{replaced, first, last} {
-		pool.AddRequest(request)
+		pool.AddRequest(0, request)
+	}
+	if pool.Accepts(replacementInterval-1, replaced) || !pool.Accepts(replacementInterval, replaced) {
+		t.Errorf("the pool does not accept a replacement exactly from %s on", replacementInterval)
 	}
 	if !slices.Equal(pool.ListRequests(), []*chain.LeaseRequest{first, last}) || pool.Contains(replaced) || !pool.Contains(new(*last)) {
 		t.Errorf("the pool has %+v, expected the requests %+v and %+v", pool.ListRequests(), first, last)
 	}
 	pool.EnterEra(&chain.EraStart{Leases: []chain.Lease{{}, {}, {FirstEra: 5}}})
-	if !slices.Equal(pool.ListRequests(), []*chain.LeaseRequest{first}) || pool.Accepts(last) {
+	if !slices.Equal(pool.ListRequests(), []*chain.LeaseRequest{first}) || pool.Accepts(time.Hour, last) {
 		t.Errorf("the pool has %+v after a grant to validator 2, expected only %+v", pool.ListRequests(), first)
 	}
 }

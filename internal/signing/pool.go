@@ -2,21 +2,27 @@ package signing
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
+
+// replacementInterval is the least time between two requests of one validator that a pool checks.
+const replacementInterval = requestInterval / 2
 
 // RequestPool holds the verified lease requests that the current era can grant: the latest one of each validator.
 type RequestPool struct {
 	leases []chain.Lease
 	// requests is in ascending order of validator.
 	requests []*chain.LeaseRequest
+	// replaceableAt is indexed by validator.
+	replaceableAt []time.Duration
 }
 
 // EnterEra discards the requests that do not match the leases of start.
 func (p *RequestPool) EnterEra(start *chain.EraStart) {
-	p.leases = start.Leases
-	p.requests = slices.DeleteFunc(p.requests, func(request *chain.LeaseRequest) bool { return !p.Accepts(request) })
+	p.leases, p.replaceableAt = start.Leases, make([]time.Duration, len(start.Leases))
+	p.requests = slices.DeleteFunc(p.requests, func(request *chain.LeaseRequest) bool { return !request.Replaces(p.leases) })
 }
 
 func (p *RequestPool) findIndex(validator chain.ValidatorIndex) (index int, isFound bool) {
@@ -25,8 +31,10 @@ func (p *RequestPool) findIndex(validator chain.ValidatorIndex) (index int, isFo
 	})
 }
 
-// Accepts reports whether the current era can grant request.
-func (p *RequestPool) Accepts(request *chain.LeaseRequest) bool { return request.Replaces(p.leases) }
+// Accepts reports whether the current era can grant request, and its validator has not just sent another.
+func (p *RequestPool) Accepts(now time.Duration, request *chain.LeaseRequest) bool {
+	return request.Replaces(p.leases) && now >= p.replaceableAt[request.Validator]
+}
 
 // Contains reports whether the pool holds an equal request, whose signature therefore needs no check.
 func (p *RequestPool) Contains(request *chain.LeaseRequest) bool {
@@ -34,8 +42,9 @@ func (p *RequestPool) Contains(request *chain.LeaseRequest) bool {
 	return isFound && *p.requests[index] == *request
 }
 
-// AddRequest takes a verified request that the pool accepts.
-func (p *RequestPool) AddRequest(request *chain.LeaseRequest) {
+// AddRequest takes a verified request that matches its lease.
+func (p *RequestPool) AddRequest(now time.Duration, request *chain.LeaseRequest) {
+	p.replaceableAt[request.Validator] = now + replacementInterval
 	if index, isFound := p.findIndex(request.Validator); isFound {
 		p.requests[index] = request
 	} else {

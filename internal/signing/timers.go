@@ -20,8 +20,9 @@ const (
 	pollInterval  = 250 * time.Millisecond
 	pollPeerCount = 3
 
-	// requestInterval is the time between two copies of a lease request.
+	// A lease request goes to all peers once, and then to repeatPeerCount of them every requestInterval.
 	requestInterval = time.Second
+	repeatPeerCount = 8
 
 	noDeadline = time.Duration(math.MaxInt64)
 )

@@ -86,7 +86,7 @@ func (s *transcript) runCommand(name string, arguments []string) {
 	case "kill":
 		s.machine = nil
 	case "copy":
-		s.home = Home{LacksUnits: s.home.LacksUnits}
+		s.home = s.home.ConvertToCopy()
 	case "override":
 		s.home.SetOverride(s.start.Era)
 	case "catch-up":
@@ -196,7 +196,7 @@ func TestQueriesFollowTheirTimers(t *testing.T) {
 				input.CertifiedHeight = chain.Height(now / (100 * time.Millisecond))
 			}
 			output := machine.Advance(now, input)
-			if queryCounts[output.QueryCount]++; output.Request != nil {
+			if queryCounts[output.QueryPeerCount]++; output.Request != nil {
 				requestCount++
 			}
 			if now = min(output.Deadline, now+time.Hour); testCase.isGrowing {

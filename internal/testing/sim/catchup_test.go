@@ -138,13 +138,13 @@ func TestReturningValidatorReportsNothingBelowItsPeersHeights(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []FaultKind{FaultKill, FaultRestoreDisk, FaultWipeDisk} {
 		scenario := newLongEraScenario(4)
-		scenario.Faults = []Fault{{Kind: kind, Nodes: []int{3}, Start: time.Second, Duration: time.Second}}
+		scenario.Faults = []Fault{{Kind: kind, Nodes: []int{3}, Start: firstGrantTime + time.Second, Duration: time.Second}}
 		scenario.script = func(r *run) {
 			subject := r.nodes[3]
-			r.runAt(1900*time.Millisecond, func() {
+			r.runAt(firstGrantTime+1900*time.Millisecond, func() {
 				peerHeight := r.nodes[0].heights[chain.NetworkThreshold]
 				r.dropsMessage = func(_, receiver *node, message []byte) bool {
-					return receiver == subject && r.now < 8*time.Second && message[0] != wire.KindStartupResponse
+					return receiver == subject && r.now < firstGrantTime+8*time.Second && message[0] != wire.KindStartupResponse
 				}
 				r.repeatUntil(func() bool {
 					if !subject.isRunning() {

@@ -7,10 +7,11 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The quorum needs validator 3, which has direct links to a quorum but none to validator 2.
-func TestCopiedHomeGetsAnInventoryThroughARelay(t *testing.T) {
+func TestRebuildOfACopiedHomeGetsAnInventoryThroughARelay(t *testing.T) {
 	t.Parallel()
 	const end = 30 * time.Second
 	scenario := newRebuildScenario(1, 4)
@@ -19,7 +20,10 @@ func TestCopiedHomeGetsAnInventoryThroughARelay(t *testing.T) {
 	var status replica.Status
 	scenario.script = func(r *run) {
 		subject := r.nodes[3]
-		r.runAt(3*time.Second, func() { subject.restoreDisk(subject.disk.CopyFiles()) })
+		r.runAt(3*time.Second, func() {
+			subject.restoreDisk(subject.disk.CopyFiles())
+			subject.runRebuild(nil, func(err error) { testutil.RequireNoError(t, err) })
+		})
 		r.runAt(end, func() { status = subject.getStatus() })
 	}
 	requireFault(t, runChecked(t, scenario), FaultPartition)

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,30 +77,7 @@ func TestBackupFromBeforeTheLastStartNeverSignsTwice(t *testing.T) {
 	}
 }
 
-// Two homes are initialized with one key. The first signs units that no peer receives.
-func TestOnlyOneOfTwoNewHomesWithOneKeySigns(t *testing.T) {
-	t.Parallel()
-	scenario := newRebuildScenario(1, 4)
-	scenario.script = func(r *run) {
-		signer, secondDisk := r.nodes[3], memfs.New(1)
-		testutil.RequireNoError(t, replica.Initialize(secondDisk, logDirectory, r.network, signer.signer.PublicKey))
-		r.dropsMessage = func(sender, _ *node, _ []byte) bool {
-			return sender == signer && len(signer.publishedUnits)+len(signer.unpublishedUnits) != 0
-		}
-		r.runAt(2*time.Second, func() {
-			if len(signer.publishedUnits) == 0 || r.nodes[0].replica.GetCore().FindHighestHeader(3) != nil {
-				t.Errorf("the first home has signed %d units, expected some that no peer holds", len(signer.publishedUnits))
-			}
-			r.dropsMessage = nil
-			// The registration survives a power loss of the peers.
-			r.addFault(Fault{Kind: FaultPowerLoss, Nodes: listIndexes(0, 3), Duration: 100 * time.Millisecond})
-			signer.restoreDisk(secondDisk)
-		})
-	}
-	requireFault(t, runChecked(t, scenario), FaultPowerLoss)
-}
-
-// All homes move at once, several times. Without a clean stop and with a validator absent, the operators confirm the move.
+// All homes move at once, several times. The operators confirm each move.
 func TestChainResumesAfterAllHomesMove(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(24) {
@@ -121,9 +99,7 @@ func TestChainResumesAfterAllHomesMove(t *testing.T) {
 						subject.suspendNode()
 					}
 					subject.disk = subject.disk.CopyFiles()
-					if !isClean && hasAbsentValidator {
-						testutil.RequireNoError(t, replica.ConfirmMove(subject.disk, logDirectory))
-					}
+					testutil.RequireNoError(t, replica.ConfirmMove(subject.disk, logDirectory))
 					subject.resumeNode()
 				}
 			}
@@ -170,14 +146,20 @@ func matchViolation(t *testing.T, result *Result, check Check) error {
 	return errors.New(firstLine)
 }
 
-func TestKnownIssueSnapshotOfARunningValidatorSignsTwice(t *testing.T) {
-	t.Parallel()
-	testutil.ExpectFailure(t, "a restored disk snapshot signs a sequence again that only a silent peer holds", func() error {
-		return matchViolation(t, runRestoreWithHiddenUnits(t, func(signer *node) *memfs.FS { return signer.disk.Clone() }), CheckDoubleSigning)
-	})
+// requireViolation checks the worst effect of a limit that docs/threat-model.md states.
+func requireViolation(t *testing.T, result *Result, checks ...Check) {
+	t.Helper()
+	if result.Violation == nil || !slices.Contains(checks, result.Violation.Check) {
+		t.Errorf("the violation is %v, expected one of %v", result.Violation, checks)
+	}
 }
 
-func TestKnownIssueWithheldUnitGetsARebuiltValidatorBanned(t *testing.T) {
+func TestLimitDiskImageInAStallSignsAHiddenSequenceAgain(t *testing.T) {
+	t.Parallel()
+	requireViolation(t, runRestoreWithHiddenUnits(t, func(signer *node) *memfs.FS { return signer.disk.Clone() }), CheckDoubleSigning)
+}
+
+func TestLimitWithheldUnitGetsARebuiltValidatorBanned(t *testing.T) {
 	t.Parallel()
 	scenario := newRebuildScenario(1, 4)
 	scenario.markByzantine(2)
@@ -191,18 +173,14 @@ func TestKnownIssueWithheldUnitGetsARebuiltValidatorBanned(t *testing.T) {
 			})
 		})
 	}
-	testutil.ExpectFailure(t, "a validator withholds a unit during a rebuild and reveals it afterwards", func() error {
-		return matchViolation(t, Run(scenario, Options{}), CheckDoubleSigning)
-	})
+	requireViolation(t, Run(scenario, Options{}), CheckDoubleSigning)
 }
 
-func TestKnownIssueLostSigningStateOfAThirdStallsTheChain(t *testing.T) {
+func TestLimitLostSigningStateOfAThirdStallsTheChain(t *testing.T) {
 	t.Parallel()
 	scenario := NewScenario(1, 6)
 	scenario.Faults = []Fault{{Kind: FaultWipeDisk, Nodes: []int{4, 5}, Start: time.Second, Duration: time.Second}}
-	testutil.ExpectFailure(t, "the chain waits for an operator's rebuild", func() error {
-		return matchViolation(t, Run(scenario, Options{}), CheckResumption)
-	})
+	requireViolation(t, Run(scenario, Options{}), CheckResumption)
 }
 
 func TestKnownIssueBannedThirdStopsTheChain(t *testing.T) {

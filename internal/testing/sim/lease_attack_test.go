@@ -2,6 +2,7 @@ package sim
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +20,14 @@ func testLeaseAttacks(t *testing.T, validatorCount int) {
 	scenario.Parameters.EraRounds, scenario.Parameters.SnapshotInterval, scenario.EraChanges = 2048, 1024, 0
 	restarts := [][]int{{hostileCount}, {hostileCount + 1}, {hostileCount + 2}, listIndexes(validatorCount-returningCount, returningCount)}
 	var lastLeases []chain.Lease
+	forwardCounts := make([]int, validatorCount)
 	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, _ *node, encoded []byte) bool {
+			if request := r.decodeLeaseRequest(encoded); request != nil && sender.isHonest() && int(request.Validator) != int(sender.id) {
+				forwardCounts[sender.id]++
+			}
+			return false
+		}
 		isVoting := func(indexes []int) bool {
 			for _, index := range indexes {
 				if !r.nodes[index].isRunning() || r.nodes[index].state != replica.StateVoting {
@@ -53,6 +61,9 @@ func testLeaseAttacks(t *testing.T, validatorCount int) {
 		requireFault(t, result, kind)
 	}
 	t.Logf("%d lease request messages in %s", result.Traffic[wire.KindLeaseRequest].MessageCount, result.Duration)
+	if count, maxCount := slices.Max(forwardCounts), 2*int(result.Duration/time.Second+2); count == 0 || count > maxCount {
+		t.Errorf("an honest validator forwarded %d requests, expected 1 to %d", count, maxCount)
+	}
 	if lease := lastLeases[0]; lease.SpentCredits != chain.MaxLeaseCredits || lease.MaxRules <= chain.LatestRulesVersion {
 		t.Errorf("a hostile lease is %+v, expected granted requests that have spent every credit", lease)
 	}

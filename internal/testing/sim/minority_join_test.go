@@ -9,7 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
-// Validator 0 restarts before a 50/50 partition, and receives the era's units only late in it.
+// Validator 0 misses the rounds before a 50/50 partition, and receives the era's units only late in it.
 func TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(24) {
@@ -22,14 +22,14 @@ func TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting(t *testing.T
 
 func runMinorityJoin(t *testing.T, seed uint64) {
 	t.Helper()
-	const cutTime, healTime = 5 * time.Second, 35 * time.Second
+	const cutTime, healTime = firstGrantTime + 5*time.Second, firstGrantTime + 35*time.Second
 	const joinTime = cutTime + noQuorumTime - time.Second
 	// The validator's next unit raises the thresholds of old blocks on its side, and each node logs those.
 	const lateUnitDuration = 4 * time.Second
 	scenario := NewScenario(seed, 8)
 	scenario.Parameters.EraRounds, scenario.SubmitInterval = 128, time.Second
 	scenario.Faults = []Fault{
-		{Kind: FaultKill, Nodes: []int{0}, Start: time.Second, Duration: 2 * time.Second},
+		{Kind: FaultDropInbound, Nodes: []int{0}, Start: firstGrantTime + time.Second, Duration: 2 * time.Second},
 		{Kind: FaultPartition, Nodes: []int{0, 1, 2, 3}, Start: cutTime, Duration: healTime - cutTime},
 	}
 	var stateAtJoin, stateAtHeal replica.State

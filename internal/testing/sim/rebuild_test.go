@@ -142,17 +142,19 @@ func TestRebuildResumesTheChainDespitePendingUnits(t *testing.T) {
 
 // hideUnits calls takeBackup while signer is isolated, lets it sign units that only holder receives, and calls complete.
 func (r *run) hideUnits(t *testing.T, signer, holder *node, takeBackup, complete func()) {
-	isIsolated := func(subject *node) bool { return subject == signer || (subject == holder && r.now > 3*time.Second) }
+	isIsolated := func(subject *node) bool {
+		return subject == signer || (subject == holder && r.now > firstGrantTime+3*time.Second)
+	}
 	r.dropsMessage = func(sender, receiver *node, _ []byte) bool {
-		return r.now > time.Second && isIsolated(sender) != isIsolated(receiver)
+		return r.now > firstGrantTime+time.Second && isIsolated(sender) != isIsolated(receiver)
 	}
 	countUnits := func(subject *node) int {
 		return len(subject.replica.GetCore().GetDAG().GetChain(chain.ValidatorIndex(signer.id)))
 	}
-	r.runAt(3*time.Second, func() {
+	r.runAt(firstGrantTime+3*time.Second, func() {
 		initialCount := countUnits(signer)
 		takeBackup()
-		r.runAt(9*time.Second, func() {
+		r.runAt(firstGrantTime+9*time.Second, func() {
 			if countUnits(holder) <= initialCount || countUnits(r.nodes[0]) > initialCount {
 				t.Errorf("the holder has %d units of the signer and validator 0 has %d, expected only the holder to exceed %d",
 					countUnits(holder), countUnits(r.nodes[0]), initialCount)
@@ -252,7 +254,7 @@ func TestFirstUnitAfterARebuildCitesTheWholeDAG(t *testing.T) {
 					}
 				})
 			}
-			r.runAt(time.Second+time.Duration(seed)*70*time.Millisecond, func() {
+			r.runAt(firstGrantTime+time.Second+time.Duration(seed)*70*time.Millisecond, func() {
 				for _, lost := range r.nodes[:2] {
 					lost.destroyDisk()
 					lost.resumeNode()

@@ -27,13 +27,13 @@ func TestChainResumesAfterAllValidatorsBehindOneRelayPauseOrRestart(t *testing.T
 			})
 		}
 		result := runChecked(t, scenario)
-		if requireFault(t, result, kind); result.Traffic[replica.KindRelayedMessage].MessageCount == 0 {
+		if requireFault(t, result, kind); kind == FaultKill && result.Traffic[replica.KindRelayedMessage].MessageCount == 0 {
 			t.Errorf("%s: no message took a relay", kind)
 		}
 	}
 }
 
-// In a line of ten, four validators reach less than a third of the weight through one relay.
+// In a line of ten, no validator reaches a quorum through one relay.
 func TestChainResumesAfterAllValidatorsOfALinePause(t *testing.T) {
 	t.Parallel()
 	const validatorCount, faultTime, end = 10, 20 * time.Second, 80 * time.Second

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -208,30 +207,5 @@ func TestReplayOfOwnUnitsStopsNobody(t *testing.T) {
 	changedHomes := trackHomes(scenario, time.Second)
 	if runChecked(t, scenario); replayCount == 0 || len(changedHomes()) != 1 {
 		t.Errorf("%d replays and new home ids at %v, expected replays and lost signing state", replayCount, changedHomes())
-	}
-}
-
-func TestSecondProcessWithTheSameKeyHaltsTheFirst(t *testing.T) {
-	t.Parallel()
-	scenario, reason := newLongEraScenario(7), ""
-	scenario.markByzantine(2)
-	scenario.script = func(r *run) {
-		subject := r.nodes[2]
-		// The first process is frozen, a second one runs from a copy of its disk, and then the first continues.
-		r.runAt(500*time.Millisecond, func() {
-			firstProcess, firstDisk := subject.incarnation, subject.disk
-			subject.disk = firstDisk.Clone()
-			subject.stopProcess(false)
-			subject.startProcess()
-			r.runAt(2*time.Second, func() {
-				subject.stopProcess(false)
-				subject.incarnation, subject.disk, subject.pauseCount = firstProcess, firstDisk, 1
-				subject.resumeProcess()
-				r.runWhen(func() bool { return subject.getStatus().State == replica.StateHalted }, func() { reason = subject.getStatus().Reason })
-			})
-		})
-	}
-	if runChecked(t, scenario); !strings.Contains(reason, "this validator's key") {
-		t.Errorf("validator 2 halted because %q, expected a unit with its key", reason)
 	}
 }

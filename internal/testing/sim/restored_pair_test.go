@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The generated scenario restores two homes from file copies. The seeds select its message schedules.
@@ -26,6 +26,8 @@ func TestHomesRestoredTogetherDoNotSignTwice(t *testing.T) {
 func runPairRestore(t *testing.T, validatorCount int) *Result {
 	scenario := NewScenario(1, validatorCount)
 	scenario.Parameters.EraRounds, scenario.EraChanges = 256, 1
+	// Of four validators, the other two are no quorum.
+	scenario.StopsAtHeal, scenario.MinDuration = validatorCount == 4, time.Minute
 	scenario.script = func(r *run) {
 		holder, signer := r.nodes[2], r.nodes[3]
 		var holderBackup, signerBackup *memfs.FS
@@ -49,9 +51,15 @@ func TestRestoredHolderCannotExcludeALostUnit(t *testing.T) {
 	}
 }
 
-func TestKnownIssueThirdRestoredTogetherSignsTwice(t *testing.T) {
+func TestThirdRestoredTogetherWaitsForAnOperator(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectFailure(t, "restored homes that the quorum needs, and that alone held a unit, count as moved", func() error {
-		return matchViolation(t, runPairRestore(t, 4), CheckDoubleSigning)
-	})
+	result := runPairRestore(t, 4)
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	for _, restored := range result.Nodes[2:] {
+		if lease := restored.Status.Lease; lease.Role != signing.StateNeedsOverride {
+			t.Errorf("a restored validator has %+v, expected needs_override", lease)
+		}
+	}
 }

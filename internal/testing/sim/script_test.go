@@ -14,6 +14,9 @@ func (r *run) runAt(at time.Duration, action func()) {
 	r.runWhen(func() bool { return r.now >= at }, action)
 }
 
+// firstGrantTime is a time at which a network of NewScenario has just entered era 1, in which each validator holds its first lease.
+const firstGrantTime = 2200 * time.Millisecond
+
 // addFault begins fault now.
 func (r *run) addFault(fault Fault) {
 	fault.Start = r.now
@@ -44,6 +47,18 @@ func (r *run) decodeProposal(encoded []byte) *wire.Proposal {
 		panic(err)
 	}
 	return message.(*wire.Proposal)
+}
+
+// decodeLeaseRequest returns nil unless encoded is a lease request.
+func (r *run) decodeLeaseRequest(encoded []byte) *chain.LeaseRequest {
+	if encoded[0] != wire.KindLeaseRequest {
+		return nil
+	}
+	_, message, err := wire.Decode(r.network, encoded)
+	if err != nil {
+		panic(err)
+	}
+	return message.(*wire.LeaseRequest).Request
 }
 
 // getProposalRound returns the round of a proposal message, or 0 for any other message.

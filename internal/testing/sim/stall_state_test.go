@@ -12,7 +12,7 @@ func TestStateChangesOnceWhenAStallEnds(t *testing.T) {
 	t.Parallel()
 	for duration := 5 * time.Second; duration < 6*time.Second; duration += 20 * time.Millisecond {
 		scenario := newLongEraScenario(4)
-		scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{2, 3}, Start: duration / 3, Duration: duration}}
+		scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{2, 3}, Start: firstGrantTime + duration/3, Duration: duration}}
 		scenario.script = func(r *run) {
 			stallCount, lastState := 0, replica.StateVoting
 			r.repeatUntil(func() bool {
@@ -20,10 +20,10 @@ func TestStateChangesOnceWhenAStallEnds(t *testing.T) {
 				if state != lastState && state == replica.StateNoQuorum {
 					stallCount++
 				}
-				if lastState = state; r.now > 11*time.Second && stallCount != 1 {
+				if lastState = state; r.now > firstGrantTime+11*time.Second && stallCount != 1 {
 					t.Errorf("the node entered no_quorum %d times for a stall of %s, expected once", stallCount, duration)
 				}
-				return r.now > 11*time.Second
+				return r.now > firstGrantTime+11*time.Second
 			})
 		}
 		runChecked(t, scenario)
