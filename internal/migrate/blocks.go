@@ -33,6 +33,8 @@ const (
 	certificateName = "certificate"
 	// firstReleaseLogName exists in the data directory if a command has converted or deleted a log of the first release.
 	firstReleaseLogName = "first-version-log"
+	// archiveMarkerName marks the data directory of an archive. The first releases did not write it, so only their account index shows that.
+	archiveMarkerName = "archive"
 )
 
 var indexNames = []string{"transfers", "nonces", "accounts"}
@@ -142,6 +144,13 @@ func (h *Home) convertSegments(files *blockstore.Files, segments []blockstore.Se
 
 // removeIndexes removes files that the node rebuilds from its blocks.
 func (h *Home) removeIndexes() error {
+	accountFiles, err := h.listFiles(indexDirectory, "accounts")
+	if len(accountFiles) != 0 {
+		err = storage.WriteFile(h.FS, h.getPath(archiveMarkerName), nil)
+	}
+	if err != nil {
+		return err
+	}
 	for _, name := range indexNames {
 		if err := storage.RemoveFiles(h.FS, h.getPath(indexDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -301,6 +301,25 @@ func TestIndexesOfAHomeWithoutBlocksAreRemovedOnce(t *testing.T) {
 	}
 }
 
+// Without either, a start with a lost configuration would prune the archive.
+func TestArchiveKeepsItsAccountIndexUntilItHasAMarker(t *testing.T) {
+	const accountIndexPath = "index/accounts/1-4096.index"
+	f := newTestFrames(t)
+	forEachInterruption(t, func(seed int) *testHome {
+		h := newTestHome(t, seed, f.Chain, blockFiles{formatSealedName(1, 4): f.encodeWithTail()})
+		testutil.RequireNoError(t, h.FS.CreateDirectory("index/accounts"))
+		h.writeFile(accountIndexPath, nil)
+		return h
+	}, 0, func(h *testHome) {
+		if !h.hasFile(accountIndexPath) && !h.hasFile(archiveMarkerName) {
+			t.Fatal("nothing marks the archive")
+		}
+		if h.startAtHeight(0); h.hasFile(accountIndexPath) {
+			t.Fatal("the account index remains")
+		}
+	})
+}
+
 // Every earlier release refuses a checkpoint file whose version is not 1 or 2.
 func TestEarlierReleasesRefuseTheHomeBeforeAnyOtherFileChanges(t *testing.T) {
 	f := newTestFrames(t)

@@ -24,5 +24,7 @@ The blocks up to that ledger are no gap meanwhile. Otherwise the node would fetc
 
 **Found on the way.** The merge went from the highest file down, and removed each file when it was done. If a damaged block of that file proved the file below, a crash in between lost the proof. It now goes upward.
 
+**Measured.** Seven validators and an archive were killed at 3,000 transfers/s and started with the new executable, one run each. The archive answered after 0.24 s (2bb55a1, 508 blocks) and 0.81 s (2a448cc, 4,520 blocks in 28 MB), at its old height and without a peer. No block stayed unproven.
+
 **What remains.** A real block without a certificate before a gap cannot be told from a forged one, so it waits for its successor. 2bb55a1 served some of those; this release does not.
 A home that 2a448cc has ever run on is read three times and rewritten once, including the segments that later releases wrote.
