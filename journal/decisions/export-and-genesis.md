@@ -11,6 +11,6 @@ A hostile registrant can name a false height. The build then names that operator
 
 **Chain id.** Each build draws 32 random bytes. A build time would repeat in scripts with a fixed clock. A genesis without the field keeps its id, and the testbed, whose hosts each derive the genesis, omits it. The check that a successor's id differs from its predecessor's is gone, since it cannot fail.
 
-**Checks.** A weight of a third among four or more validators needs a flag; with fewer, some validator always has a third. A supply below the minimum balance plus the fee fails `build` and `validate`, but not `init` or `start`, because a running chain may have such a genesis.
+**Checks.** A weight of a third among four or more validators needs a flag; with fewer, some validator always has a third. A supply below the minimum balance, or not above the fee, fails `build` and `validate`, but not `init` or `start`, because a running chain may have such a genesis.
 
 **Account lists** accept CR line ends. Of 59 variants of a list as people save it, none was misread. The only ordinary form that is refused is `1.500000E+06`, which may have lost digits.

@@ -30,12 +30,14 @@ func (d *Document) ListHeavyValidators() (descriptions []string, isAvoidable boo
 	return descriptions, len(d.Validators) >= minFaultTolerantCount, nil
 }
 
-// CheckSupply fails if supply cannot pay for one transfer that creates an account.
+// CheckSupply fails if the minimum balance or the fee exceeds what supply can pay.
 // Such a genesis is valid, because a running chain may have one, but it is a mistake in a new one.
 func CheckSupply(parameters chain.Parameters, supply uint64) error {
-	if parameters.MinimumBalance+parameters.TransferFee > supply {
-		return fmt.Errorf("minimum_balance is %d and transfer_fee is %d, but the supply is only %d, so no transfer could create an account",
-			parameters.MinimumBalance, parameters.TransferFee, supply)
+	if parameters.MinimumBalance > supply {
+		return fmt.Errorf("minimum_balance is %d, but the supply is only %d, so no transfer could create an account", parameters.MinimumBalance, supply)
+	}
+	if parameters.TransferFee >= supply {
+		return fmt.Errorf("transfer_fee is %d, but the supply is only %d, so no transfer could be applied", parameters.TransferFee, supply)
 	}
 	return nil
 }

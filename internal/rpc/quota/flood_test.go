@@ -108,7 +108,7 @@ func FuzzReadCostIsIndependentOfSplits(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte, extraChunkBytes uint8) {
 		data := bytes.Join([][]byte{[]byte(http2Preface), frames}, nil)
 		computeCost := func(chunkBytes int) (cost time.Duration) {
-			var plaintext httpScanner
+			plaintext := httpScanner{addStream: func() {}}
 			var records frameScanner
 			for chunk := range slices.Chunk(data, chunkBytes) {
 				cost += plaintext.computeReadCost(chunk) - readCost
