@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/replica/freshness"
+)
+
+// The observer, node 9, has the clock of validator 0.
+func TestEveryNodeServesWithClocksThatAreWrongByADay(t *testing.T) {
+	t.Parallel()
+	const validatorCount, settledTime, duration = 9, 10 * time.Second, 35 * time.Second
+	for _, clockError := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+		for _, wrongCount := range []int{1, 4, validatorCount} {
+			t.Run(fmt.Sprintf("%d by %s", wrongCount, clockError), func(t *testing.T) {
+				t.Parallel()
+				scenario := NewScenario(1, validatorCount)
+				scenario.Parameters.EraRounds, scenario.EraChanges = 64, 1
+				for index := range wrongCount {
+					scenario.Nodes[index].ClockError = clockError
+				}
+				scenario.Nodes = append(scenario.Nodes, scenario.Nodes[0])
+				scenario.Nodes[validatorCount].Weight = 0
+				scenario.script = func(r *run) {
+					r.repeatUntil(func() bool {
+						for _, subject := range r.nodes {
+							if r.now >= settledTime && !subject.state.IsInService() {
+								t.Errorf("node %d is %s at %s: %s", subject.id, subject.state, r.now, subject.getStatus().Reason)
+								return true
+							}
+						}
+						return r.now >= duration
+					})
+				}
+				runChecked(t, scenario)
+			})
+		}
+	}
+}
+
+func TestRightClocksNeedNoReadIndex(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 4)
+	scenario.SubmitInterval, scenario.MinDuration = 0, 2*freshness.MaxAge
+	scenario.Nodes = append(scenario.Nodes, scenario.Nodes[0])
+	scenario.Nodes[4].Weight = 0
+	if traffic := runChecked(t, scenario).Traffic[freshness.KindQuery]; traffic.MessageCount != 0 {
+		t.Errorf("%d queries were sent without a read, expected none", traffic.MessageCount)
+	}
+}
+
+// The replica does not run between the end of the pause and the check, as when an API call is scheduled first.
+func TestPausedNodeIsStaleBeforeItRunsAgain(t *testing.T) {
+	t.Parallel()
+	for _, clockError := range []time.Duration{0, -24 * time.Hour} {
+		scenario := NewScenario(1, 4)
+		scenario.Nodes[3].ClockError = clockError
+		scenario.Faults = []Fault{{Kind: FaultPause, Nodes: []int{3}, Start: 3 * time.Second, Duration: freshness.MaxUpdateGap + time.Second}}
+		scenario.script = func(r *run) {
+			subject := r.nodes[3]
+			for _, pauseAge := range []time.Duration{time.Second, freshness.MaxUpdateGap} {
+				r.runAt(3*time.Second+pauseAge, func() {
+					if isStale := subject.replica.IsStale(); subject.state != replica.StateVoting || isStale != (pauseAge == freshness.MaxUpdateGap) {
+						t.Errorf("clock error %s, after %s: the state is %s and IsStale %t", clockError, pauseAge, subject.state, isStale)
+					}
+				})
+			}
+		}
+		requireFault(t, runChecked(t, scenario), FaultPause)
+	}
+}
+
+// Validator 3 gets its messages 11 s late, while the others, a quorum, finalize transfers.
+func TestValidatorWithOldMessagesLeavesServiceAndReturns(t *testing.T) {
+	t.Parallel()
+	scenario := newLongEraScenario(4)
+	scenario.Faults = []Fault{{Kind: FaultDelay, Nodes: []int{3}, Start: 3 * time.Second, Duration: 40 * time.Second, Period: 2 * (freshness.MaxAge + time.Second)}}
+	scenario.script = func(r *run) {
+		subject := r.nodes[3]
+		r.runAt(3*time.Second+freshness.MaxAge, func() {
+			r.repeatUntil(func() bool {
+				if subject.state.IsInService() {
+					t.Errorf("the validator is %s at %s", subject.state, r.now)
+				}
+				return subject.state.IsInService() || r.now >= 40*time.Second
+			})
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultDelay)
+}
