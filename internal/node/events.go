@@ -83,12 +83,13 @@ func (e *eventLog) OnState(state replica.State) {
 	if e.roleListener != nil && state != replica.StateCatchingUp {
 		e.roleListener.NoteCaughtUp()
 	}
-	e.mesh.SetNoQuorum(state == replica.StateNoQuorum)
 	e.mesh.SetUrgent(state == replica.StateNoQuorum || state == replica.StateCatchingUp)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.state, e.overridingState = state, ""
 	e.isStale.Store(e.checkStaleness())
+	// An observer whose peers have let its state expire replaces them as soon as without a quorum.
+	e.mesh.SetNoQuorum(state == replica.StateNoQuorum || (e.state.IsInService() && e.isStale.Load()))
+	e.state, e.overridingState = state, ""
 	e.publishState()
 }
 

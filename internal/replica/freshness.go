@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 )
@@ -15,20 +14,18 @@ type readGuard struct {
 	tracker      *freshness.Tracker
 	readIndex    *freshness.ReadIndex
 	citationRead citationRead
-	// startTime is 0 in an observer. The read barrier keeps a validator from serving a state that is older than its start.
-	startTime   chain.Timestamp
 	isInService atomic.Bool
 }
 
 func (r *Replica) initializeFreshness(self transport.PeerID) {
-	r.reads.tracker = freshness.NewTracker(r.config.Timing.IdleRound)
+	r.reads.tracker = freshness.NewTracker(r.config.Timing.IdleRound, r.validators.Len())
 	config := freshness.Config{
 		Network: r.config.Network, Self: self, Verifier: r.config.Verifier, Transport: r.config.Transport,
 		Reads: r.config.Reads, Seed: r.config.Seed, FindPosition: r.findReadPosition,
 		IsStandbyAt: r.config.Connections.IsStandbyAt, ReplacePeer: r.config.Connections.ReplacePeer,
 	}
 	if r.isValidator {
-		config.Signer, r.reads.startTime = r.signing.GetIdentitySigner(), r.config.GetWallTime()
+		config.Signer = r.signing.GetIdentitySigner()
 	}
 	r.reads.readIndex = freshness.NewReadIndex(config)
 }
@@ -47,24 +44,19 @@ func (r *Replica) requireFreshness(state State, reason string) (State, string) {
 	tracker, wallTime, couldServe := r.reads.tracker, r.config.GetWallTime(), state.IsInService()
 	tracker.Update(freshness.Evidence{
 		Now: r.now, WallTime: wallTime, LastCommit: r.config.Store.GetLastCommit(), CouldServe: couldServe,
-		ConfirmedTime: max(r.reads.startTime, r.reads.readIndex.GetConfirmedTime()),
+		ConfirmedTime: r.reads.readIndex.GetConfirmedTime(),
 	})
 	if !couldServe {
 		return state, reason
 	}
-	r.deadline = min(r.deadline, r.now+tracker.ComputeUpdateDelay(wallTime))
+	r.deadline = min(r.deadline, tracker.ComputeDeadline(r.now, wallTime))
 	if !tracker.IsStale(wallTime) {
 		return state, reason
 	}
-	staleReason := "no block time or quorum shows that the node is current; check its link and its clock"
-	if r.config.Store.GetLastCommit().Time != 0 {
-		staleReason = fmt.Sprintf("the node's state may be %s old; check its link and its clock", tracker.GetAge().Round(time.Second))
+	if r.config.Store.GetLastCommit().Height == 0 {
+		return StateCatchingUp, "no block is final yet"
 	}
-	// An observer in StateNoQuorum replaces its peers sooner.
-	if !r.isValidator && (r.state == StateObserving || r.state == StateNoQuorum) {
-		return StateNoQuorum, staleReason
-	}
-	return StateCatchingUp, staleReason
+	return StateCatchingUp, fmt.Sprintf("the node's state may be %s old; check its link and its clock", tracker.GetAge().Round(time.Second))
 }
 
 // IsInService reports whether a node in the state takes transfers.

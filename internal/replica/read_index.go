@@ -51,9 +51,13 @@ func (r *Replica) findReadPosition() (position freshness.Position, mayState bool
 
 func (r *Replica) advanceReads() {
 	finalHeight := r.reportedHeights[chain.NetworkThreshold]
+	confirmedTime := r.reads.readIndex.GetConfirmedTime()
 	r.deadline = min(r.deadline, r.reads.readIndex.Advance(freshness.Step{
 		Now: r.now, WallTime: r.config.GetWallTime(), FinalHeight: finalHeight, NeedsRenewal: r.reads.tracker.NeedsRenewal(r.now),
 	}))
+	if !r.state.IsInService() && r.reads.readIndex.GetConfirmedTime() != confirmedTime {
+		r.deadline = r.now
+	}
 	r.advanceCitationRead(finalHeight)
 }
 

@@ -17,7 +17,11 @@ clock, which can stop during system sleep.
 | **Block time, capped by the block's arrival, with the read index as the fallback** | Chosen. A right clock needs no message. A fast one costs one read index per 7 s. A slow one still notices stalls and pauses, but not a delayed chain. |
 
 The tracker publishes one wall time at which the state expires, at most 5 s ahead. API calls compare it with the clock, so
-a pause or a sleep needs no monitor. The fallback waits 2 s, so that a resuming chain does not start it on every node.
+a pause or a sleep needs no monitor. The fallback waits up to 2 s, so that a resuming chain does not start it on every node.
+A fixed 2 s kept four validators with idle rounds of 5 s out of service after a stall, so the wait grows with their number.
+
+I first let a validator count its start as current, because of the start-up barrier. The simulator's `freshness` check
+refuted that: in a stall one node may have finalized a block that no quorum reports.
 
 ## Linearizable reads: options
 

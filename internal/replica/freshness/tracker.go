@@ -12,10 +12,10 @@ const (
 	MaxAge        = 10 * time.Second
 	maxIdleRounds = 8
 	// A stale state is current again below resumptionPercent of that age, and the ReadIndex
-	// runs once it has been stale or above renewalPercent for renewalDelay.
+	// runs once it has been stale or above renewalPercent for the renewal delay.
 	resumptionPercent, renewalPercent = 30, 50
-	// renewalDelay spares the messages while a chain resumes with blocks that repeat their parent's time.
-	renewalDelay = 2 * time.Second
+	// The renewal delay spares a large network the messages while it resumes with blocks that repeat their parent's time.
+	renewalDelayPerValidator, maxRenewalDelay = 20 * time.Millisecond, 2 * time.Second
 	// UpdateInterval is the longest time between two calls of Tracker.Update in a node that serves clients.
 	UpdateInterval = time.Second
 	// MaxUpdateGap is the time without such a call, as in a paused process, after which the state is stale.
@@ -27,7 +27,7 @@ const (
 //
 // It reads only the wall clock, which also runs during system sleep. IsStale is safe for concurrent use.
 type Tracker struct {
-	maxAge time.Duration
+	maxAge, renewalDelay time.Duration
 	// height is that of the last block, which shows that the state was current at blockTime.
 	height    chain.Height
 	blockTime chain.Timestamp
@@ -56,8 +56,9 @@ func ComputeMaxAge(idleRound time.Duration) time.Duration {
 }
 
 // NewTracker returns a Tracker whose state is stale.
-func NewTracker(idleRound time.Duration) *Tracker {
-	return &Tracker{maxAge: ComputeMaxAge(idleRound), overdueSince: -1}
+func NewTracker(idleRound time.Duration, validatorCount int) *Tracker {
+	renewalDelay := min(time.Duration(validatorCount)*renewalDelayPerValidator, maxRenewalDelay)
+	return &Tracker{maxAge: ComputeMaxAge(idleRound), renewalDelay: renewalDelay, overdueSince: -1}
 }
 
 // Update recomputes the age of the state.
@@ -77,11 +78,14 @@ func (t *Tracker) Update(evidence Evidence) {
 		currentTime = max(currentTime, evidence.ConfirmedTime)
 	}
 	t.age = wallTime.Sub(currentTime)
-	if t.IsStale(wallTime) && t.age > t.maxAge*resumptionPercent/100 {
-		t.staleFrom.Store(0)
-	} else {
-		t.staleFrom.Store(uint64(min(currentTime.Add(t.maxAge), wallTime.Add(MaxUpdateGap))))
+	staleFrom := currentTime.Add(t.maxAge)
+	switch {
+	case t.IsStale(wallTime) && t.age > t.maxAge*resumptionPercent/100:
+		staleFrom = 0
+	case evidence.CouldServe:
+		staleFrom = min(staleFrom, wallTime.Add(MaxUpdateGap))
 	}
+	t.staleFrom.Store(uint64(staleFrom))
 	if !evidence.CouldServe || (!t.IsStale(wallTime) && t.age < t.maxAge*renewalPercent/100) {
 		t.overdueSince = -1
 	} else if t.overdueSince < 0 {
@@ -99,13 +103,17 @@ func (t *Tracker) GetAge() time.Duration { return t.age }
 
 // NeedsRenewal reports whether a ReadIndex should run at now.
 func (t *Tracker) NeedsRenewal(now time.Duration) bool {
-	return t.overdueSince >= 0 && now >= t.overdueSince+renewalDelay
+	return t.overdueSince >= 0 && now >= t.overdueSince+t.renewalDelay
 }
 
-// ComputeUpdateDelay returns the time from wallTime until the next Update is due in a node that could serve.
-func (t *Tracker) ComputeUpdateDelay(wallTime chain.Timestamp) time.Duration {
-	if t.IsStale(wallTime) {
-		return UpdateInterval
+// ComputeDeadline returns the time of the next Update in a node that could serve.
+func (t *Tracker) ComputeDeadline(now time.Duration, wallTime chain.Timestamp) time.Duration {
+	deadline := now + UpdateInterval
+	if !t.IsStale(wallTime) {
+		deadline = min(deadline, now+chain.Timestamp(t.staleFrom.Load()).Sub(wallTime))
 	}
-	return min(UpdateInterval, chain.Timestamp(t.staleFrom.Load()).Sub(wallTime))
+	if t.overdueSince >= 0 && !t.NeedsRenewal(now) {
+		deadline = min(deadline, t.overdueSince+t.renewalDelay)
+	}
+	return deadline
 }

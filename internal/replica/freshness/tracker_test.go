@@ -19,7 +19,7 @@ type trackerFixture struct {
 	hasNoBlockTimes        bool
 }
 
-func newTrackerFixture() *trackerFixture { return &trackerFixture{Tracker: NewTracker(blockInterval)} }
+func newTrackerFixture() *trackerFixture { return &trackerFixture{Tracker: NewTracker(blockInterval, 300)} }
 
 func (f *trackerFixture) getWallTime() chain.Timestamp {
 	return testkit.StartTime.Add(f.now + f.clockError)
@@ -58,7 +58,7 @@ func TestStateExpiresWithoutBlocks(t *testing.T) {
 	for name, f := range map[string]*trackerFixture{
 		"a right clock": {}, "a clock that is a day slow": {clockError: -24 * time.Hour}, "blocks without times": {hasNoBlockTimes: true},
 	} {
-		f.Tracker = NewTracker(blockInterval)
+		f.Tracker = NewTracker(blockInterval, 300)
 		if staleDuration := f.runFor(time.Minute, true); staleDuration != 0 || f.NeedsRenewal(f.now) {
 			t.Errorf("%s: stale for %s on a growing chain, or a renewal is due", name, staleDuration)
 		}
@@ -92,8 +92,8 @@ func TestRenewalsKeepANodeWithAFastClockInService(t *testing.T) {
 			f.confirmedTime, renewalCount = f.getWallTime(), renewalCount+1
 		}
 	}
-	if staleDuration != renewalDelay+blockInterval || renewalCount != 9 {
-		t.Errorf("stale for %s with %d renewals, expected %s at the start and 9", staleDuration, renewalCount, renewalDelay+blockInterval)
+	if staleDuration != maxRenewalDelay+blockInterval || renewalCount != 9 {
+		t.Errorf("stale for %s with %d renewals, expected %s at the start and 9", staleDuration, renewalCount, maxRenewalDelay+blockInterval)
 	}
 }
 
@@ -107,7 +107,7 @@ func TestStepBackOfTheClockDoesNotExtendTheState(t *testing.T) {
 }
 
 func TestMaxAgeCoversLongIdleRounds(t *testing.T) {
-	f := &trackerFixture{Tracker: NewTracker(30 * time.Second)}
+	f := &trackerFixture{Tracker: NewTracker(30*time.Second, 300)}
 	f.runFor(time.Second, true)
 	if staleDuration := f.runFor(4*time.Minute, false); staleDuration != blockInterval {
 		t.Errorf("stale for %s of eight idle rounds, expected only at their end", staleDuration)
