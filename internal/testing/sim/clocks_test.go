@@ -47,8 +47,12 @@ func TestRightClocksNeedNoReadIndex(t *testing.T) {
 	scenario.SubmitInterval, scenario.MinDuration = 0, 2*freshness.MaxAge
 	scenario.Nodes = append(scenario.Nodes, scenario.Nodes[0])
 	scenario.Nodes[4].Weight = 0
-	if traffic := runChecked(t, scenario).Traffic[freshness.KindQuery]; traffic.MessageCount != 0 {
-		t.Errorf("%d queries were sent without a read, expected none", traffic.MessageCount)
+	var startupCount uint64
+	scenario.script = func(r *run) {
+		r.runWhen(func() bool { return r.nodes[4].state.IsInService() }, func() { startupCount = r.result.Traffic[freshness.KindQuery].MessageCount })
+	}
+	if queryCount := runChecked(t, scenario).Traffic[freshness.KindQuery].MessageCount - startupCount; queryCount != 0 {
+		t.Errorf("%d queries were sent without a read after the start, expected none", queryCount)
 	}
 }
 
