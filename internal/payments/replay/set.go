@@ -35,6 +35,12 @@ func NewSet() *Set { return &Set{arena: new(arena)} }
 func (s *Set) Len() int { return s.count }
 
 func (s *Set) findBucket(expiresAt uint64) (index int, found bool) {
+	// Under load every second has a bucket.
+	if len(s.buckets) > 0 {
+		if offset := expiresAt - s.buckets[0].expiresAt; offset < uint64(len(s.buckets)) && s.buckets[offset].expiresAt == expiresAt {
+			return int(offset), true
+		}
+	}
 	return slices.BinarySearchFunc(s.buckets, expiresAt, func(b bucket, expiresAt uint64) int { return cmp.Compare(b.expiresAt, expiresAt) })
 }
 
