@@ -71,7 +71,10 @@ func (r *run) runAtHeight(height chain.Height, action func()) {
 	r.runWhen(func() bool { return subject.isRunning() && subject.store.GetLastCommit().Height >= height }, action)
 }
 
-// newDataLossScenario has about 20 blocks in an era, each with a payload.
+// firstEraBlockCount is the length of era 0, which ends with the first grants.
+const firstEraBlockCount = 16
+
+// newDataLossScenario has about 20 blocks in each later era, each with a payload.
 func newDataLossScenario(validatorCount int, snapshotInterval chain.Height) *Scenario {
 	scenario := NewScenario(1, validatorCount)
 	scenario.Parameters.EraRounds, scenario.Parameters.SnapshotInterval = 20, snapshotInterval
@@ -90,7 +93,7 @@ func TestHalfOfTheValidatorsLoseAnyPartOfTheirData(t *testing.T) {
 				t.Run(fmt.Sprintf("%s; %s; height %d", first, second, height), func(t *testing.T) {
 					scenario := newDataLossScenario(4, 16)
 					scenario.script = func(r *run) {
-						r.runAtHeight(height, func() { r.restartWithLosses(t, first, second) })
+						r.runAtHeight(firstEraBlockCount+height, func() { r.restartWithLosses(t, first, second) })
 					}
 					requireFault(t, runChecked(t, scenario), FaultKill)
 				})
@@ -119,15 +122,15 @@ func TestValidatorsThatLostTheirBlocksVoteWithoutFetchingAny(t *testing.T) {
 	}
 }
 
-// Validator 3 stops at height 24. The ledgers of the others return to height 16, which is in the era before.
+// Validator 3 stops at height 40. The ledgers of the others return to height 32, which is in the era before.
 func TestLogsHoldTheOnlyPayloadsAboveTheLedger(t *testing.T) {
 	t.Parallel()
 	for _, loss := range []string{"blocks", "blocks and ledger"} {
 		scenario := newDataLossScenario(4, 16)
 		scenario.script = func(r *run) {
 			isLost := false
-			r.runAtHeight(24, func() { r.stopUntil(r.nodes[3], func() bool { return isLost }) })
-			r.runAtHeight(31, func() { r.restartWithLosses(t, loss, loss, loss); isLost = true })
+			r.runAtHeight(40, func() { r.stopUntil(r.nodes[3], func() bool { return isLost }) })
+			r.runAtHeight(47, func() { r.restartWithLosses(t, loss, loss, loss); isLost = true })
 		}
 		requireFault(t, runChecked(t, scenario), FaultKill)
 	}
@@ -139,10 +142,10 @@ func TestLogsHoldTheOnlyPayloadsBelowTheLedger(t *testing.T) {
 	scenario := newDataLossScenario(4, 16)
 	scenario.script = func(r *run) {
 		isLost := false
-		r.runAtHeight(25, func() { r.stopUntil(r.nodes[2], func() bool { return isLost }) })
-		r.runAtHeight(35, func() {
+		r.runAtHeight(41, func() { r.stopUntil(r.nodes[2], func() bool { return isLost }) })
+		r.runAtHeight(51, func() {
 			r.restartWithLosses(t, "blocks", "blocks")
-			r.stopUntil(r.nodes[3], func() bool { return r.finalHeight > 45 })
+			r.stopUntil(r.nodes[3], func() bool { return r.finalHeight > 61 })
 			isLost = true
 		})
 	}
@@ -196,7 +199,7 @@ func TestPrunedValidatorsThatLostTheirLedgersKeepTheirBlocks(t *testing.T) {
 	requireFault(t, runChecked(t, scenario), FaultKill)
 }
 
-// The blocks from the ledgers' height, 16, to the start of the era are in no validator's store or log.
+// The blocks from the ledgers' height, 32, to the start of the era are in no validator's store or log.
 func TestBlocksThatEveryValidatorLostAreNamedAndCopiedFromAnArchive(t *testing.T) {
 	t.Parallel()
 	scenario := newDataLossScenario(4, 16)
@@ -205,8 +208,8 @@ func TestBlocksThatEveryValidatorLostAreNamedAndCopiedFromAnArchive(t *testing.T
 	scenario.Nodes = append(scenario.Nodes, archiveSpec)
 	scenario.script = func(r *run) {
 		subject, archive := r.nodes[0], r.nodes[4]
-		r.runAtHeight(28, func() { r.restartWithLosses(t, "blocks", "blocks", "blocks", "blocks") })
-		r.runWhen(func() bool { return strings.Contains(subject.getStatus().Reason, "has block 17 ") }, func() {
+		r.runAtHeight(44, func() { r.restartWithLosses(t, "blocks", "blocks", "blocks", "blocks") })
+		r.runWhen(func() bool { return strings.Contains(subject.getStatus().Reason, "has block 33 ") }, func() {
 			r.restartWithLosses(t, "nothing")
 			path := filepath.Join(blockDirectory, "0000000000000001.active")
 			content, err := storage.ReadFile(archive.disk, path)

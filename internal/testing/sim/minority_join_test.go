@@ -9,7 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
-// Validator 0 misses the rounds before a 50/50 partition, and receives the era's units only late in it.
+// Validator 0 restarts before a 50/50 partition, and receives the era's units only late in it.
 func TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(24) {
@@ -29,21 +29,23 @@ func runMinorityJoin(t *testing.T, seed uint64) {
 	scenario := NewScenario(seed, 8)
 	scenario.Parameters.EraRounds, scenario.SubmitInterval = 128, time.Second
 	scenario.Faults = []Fault{
-		{Kind: FaultDropInbound, Nodes: []int{0}, Start: firstGrantTime + time.Second, Duration: 2 * time.Second},
+		{Kind: FaultKill, Nodes: []int{0}, Start: firstGrantTime + time.Second, Duration: 2 * time.Second},
 		{Kind: FaultPartition, Nodes: []int{0, 1, 2, 3}, Start: cutTime, Duration: healTime - cutTime},
 	}
 	var stateAtJoin, stateAtHeal replica.State
 	scenario.script = func(r *run) {
 		subject := r.nodes[0]
 		r.dropsMessage = func(_, receiver *node, encoded []byte) bool {
-			return receiver == subject && r.now < joinTime && encoded[0] == wire.KindUnitResponse
+			// A grant would end the era whose units the validator lacks.
+			isRequest := r.now > firstGrantTime && r.now < healTime && encoded[0] == wire.KindLeaseRequest
+			return isRequest || (receiver == subject && r.now > firstGrantTime && r.now < joinTime && encoded[0] == wire.KindUnitResponse)
 		}
 		r.runAt(joinTime, func() { stateAtJoin, r.hasLateUnits = subject.state, true })
 		r.runAt(joinTime+lateUnitDuration, func() { r.hasLateUnits = false })
 		r.runAt(healTime, func() { stateAtHeal = subject.state })
 		r.repeatUntil(func() bool {
-			if r.now > joinTime && subject.state == replica.StateVoting {
-				t.Errorf("validator 0 is voting at %s, without a quorum since %s", r.now, cutTime)
+			if r.now > joinTime && subject.state.IsInService() {
+				t.Errorf("validator 0 is in service at %s, without a quorum since %s", r.now, cutTime)
 				return true
 			}
 			return r.now >= healTime

@@ -18,6 +18,9 @@ import (
 
 var narrowLinkSeedCount = flag.Uint64("narrow-link-seeds", 0, "number of seeds of the narrow-link test")
 
+// slowLinkGrantTime is the firstGrantTime of newSlowLinkScenario.
+const slowLinkGrantTime = 1600 * time.Millisecond
+
 // newSlowLinkScenario returns a network with the shipped eras and rounds of 75 ms, in which validator 0 rarely leads.
 func newSlowLinkScenario(validatorCount int, duration time.Duration) *Scenario {
 	scenario := NewScenario(1, validatorCount)
@@ -80,7 +83,7 @@ func TestBundleWithEvidenceOvertakesTheLastUnitOfTheEquivocator(t *testing.T) {
 
 func TestProposalThatIsFortyRoundsLateCostsNoLaterOne(t *testing.T) {
 	t.Parallel()
-	scenario := newSlowLinkScenario(8, 7*time.Second)
+	scenario := newSlowLinkScenario(8, slowLinkGrantTime+7*time.Second)
 	scenario.script = func(r *run) {
 		r.delayProposals(t, func(proposal *wire.Proposal) time.Duration {
 			if proposal.GetLeaderRound() == 30 {
@@ -164,22 +167,23 @@ func checkServiceOnNarrowLink(t *testing.T, seed uint64, mbitPerSecond float64, 
 // As over a long round trip in a large network, no response is complete. Only the first one arrives.
 func TestRestartedValidatorContinuesFromAPageWithHeldProposals(t *testing.T) {
 	t.Parallel()
-	scenario := newSlowLinkScenario(8, 6500*time.Millisecond)
-	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{0}, Start: time.Second, Duration: time.Second}}
+	scenario := newSlowLinkScenario(8, slowLinkGrantTime+6500*time.Millisecond)
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{0}, Start: slowLinkGrantTime + time.Second, Duration: time.Second}}
 	responseCount := 0
 	scenario.script = func(r *run) {
 		r.dropsMessage = func(sender, receiver *node, encoded []byte) bool {
-			if receiver.id != 0 || r.now < 2*time.Second || encoded[0] != wire.KindUnitResponse {
-				return false
+			if receiver.id != 0 || r.now < slowLinkGrantTime+2*time.Second || encoded[0] != wire.KindUnitResponse {
+				// A grant would end the era whose units the validator fetches.
+				return r.now > slowLinkGrantTime && encoded[0] == wire.KindLeaseRequest
 			}
-			if r.now > 3*time.Second && responseCount == 0 {
+			if r.now > slowLinkGrantTime+3*time.Second && responseCount == 0 {
 				responseCount++
 				era, message, err := wire.Decode(r.network, encoded)
 				if err != nil {
 					t.Fatal(err)
 				}
 				message.(*wire.UnitResponse).IsComplete = false
-				r.runAt(5*time.Second, func() { r.sendMessage(sender, receiver, wire.Encode(era, message)) })
+				r.runAt(slowLinkGrantTime+5*time.Second, func() { r.sendMessage(sender, receiver, wire.Encode(era, message)) })
 			}
 			return true
 		}
