@@ -21,8 +21,8 @@ const (
 
 	maxMetricsConnections = 64
 	minAPIConnections     = 16
-	// A validator can have an installed, an unauthenticated and a dialed connection.
-	descriptorsPerValidator = 3
+	// A validator can have an installed, an unauthenticated and a dialed connection, and a standby.
+	descriptorsPerValidator = 4
 	// fixedDescriptorCount covers the mesh's further unauthenticated connections and the stores' files.
 	fixedDescriptorCount = 256 + 256
 )

@@ -2,23 +2,6 @@ package dag
 
 import "github.com/bulrush-network/bulrush/internal/chain"
 
-// IsCitedByAThird reports whether over a third of the weight, including creator, cites a unit of creator from
-// era and sequence on. Fewer validators can lag together and cite each other while a quorum continues.
-func (d *DAG) IsCitedByAThird(creator chain.ValidatorIndex, era chain.Era, sequence uint32) bool {
-	citingWeight := d.Validators.Weights[creator]
-	for index, weight := range d.Validators.Weights {
-		latest := d.GetLatest(chain.ValidatorIndex(index))
-		if latest == nil || latest.Creator == creator {
-			continue
-		}
-		if d.citesFromSequence(latest, creator, era, sequence) {
-			if citingWeight += weight; d.Validators.ExceedsOneThird(citingWeight) {
-				return true
-			}
-		}
-	}
-	return false
-}
 
 // FindCitingQuorumVote reports whether a quorum, including creator, cites a unit of creator from era
 // and sequence on, and returns the greatest height that their latest units vote for.

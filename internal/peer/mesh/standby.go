@@ -157,9 +157,13 @@ func (m *Mesh) sendRole(link *connection, role roleFlags) {
 	}
 }
 
-// handleRole records a frameRole, and tells the replica if this node has become a standby.
+// handleRole records a frameRole, and tells the replica if this node is a standby. A connection never changes
+// its slot, so a peer cannot cause a second notification.
 func (m *Mesh) handleRole(link *connection, role roleFlags) {
-	if previous := roleFlags(link.receivedRole.Swap(uint32(role))); (previous^role)&roleIsStandby != 0 {
+	if roleFlags(link.receivedRole.Load())&roleIsStandby != 0 {
+		return
+	}
+	if link.receivedRole.Store(uint32(role)); role&roleIsStandby != 0 {
 		m.Live.pushNotification(link.peer.id)
 	}
 }

@@ -138,3 +138,17 @@ func TestProcessesOfOneKeyDoNotConnect(t *testing.T) {
 		t.Errorf("the dial of the own key ended with %v, expected refusalSelf", err)
 	}
 }
+
+func TestHostilePeerCannotRepeatARoleChangeOrReportASecondProcess(t *testing.T) {
+	t.Parallel()
+	meshes := newFixture(t, 5).startValidators()
+	link := meshes[0].findConnection(1)
+	for _, role := range []roleFlags{roleHasStandby, roleIsStandby, 0} {
+		if meshes[0].handleRole(link, role); meshes[0].HasSecondProcess() {
+			t.Errorf("role %d from a quarter of the other weight reports a second process", role)
+		}
+	}
+	if !meshes[0].IsStandbyAt(1) {
+		t.Error("the peer has withdrawn roleIsStandby")
+	}
+}
