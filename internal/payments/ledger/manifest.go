@@ -20,8 +20,9 @@ const (
 
 // manifest describes the state at one height. Unlike a layout, it is the same on every node.
 type manifest struct {
-	// Only accountCount is encoded. The rest of the geometry is constant.
+	// Only accountCount is encoded. The rest of the geometry, and genesisCount, are constant.
 	geometry
+	genesisCount             AccountIndex
 	chainID                  chain.Hash
 	commit                   chain.Commit
 	checkpointAccountCount   AccountIndex
@@ -39,7 +40,7 @@ type manifest struct {
 
 // newManifest returns a manifest without the fields that follow commit.
 func (s *store) newManifest(commit chain.Commit, accountCount AccountIndex) *manifest {
-	return &manifest{geometry: s.limits.getGeometry(accountCount), chainID: s.chainID, commit: commit}
+	return &manifest{geometry: s.limits.getGeometry(accountCount), genesisCount: s.genesisCount, chainID: s.chainID, commit: commit}
 }
 
 func hashChunk(chunk []byte) chain.Hash { return blake3.Sum256(chunk) }
@@ -64,7 +65,7 @@ func (m *manifest) computeRoot() chain.Hash {
 
 func (m *manifest) computeSummary() accountproof.Summary {
 	return accountproof.Summary{
-		Height: m.commit.Height, Time: m.commit.Time, AccountCount: uint32(m.accountCount),
+		Height: m.commit.Height, Time: m.commit.Time, AccountCount: uint32(m.accountCount), GenesisCount: uint32(m.genesisCount),
 		ChunkSize: uint32(m.chunkSize), ChunkRoot: accountproof.ComputeChunkRoot(m.chunkHashes), AddressSetRoot: m.addressSetRoot,
 		ManifestHash: hashManifest(m.encodeHeader()),
 	}

@@ -51,9 +51,10 @@ func (s *storedState) getHeadName() string { return formatHeightName(headFilePre
 //  4. One goroutine at a time adds and removes states.
 type store struct {
 	directory
-	limits  limits
-	chainID chain.Hash
-	catalog catalog
+	limits       limits
+	chainID      chain.Hash
+	genesisCount AccountIndex
+	catalog      catalog
 
 	addressFile    storage.File
 	addressMapping storage.Mapping
@@ -75,7 +76,7 @@ func newStore(config *Config, limits limits) *store {
 	return &store{
 		directory: directory{fileSystem: config.FS, path: config.Directory},
 		catalog:   catalog{snapshotInterval: config.Network.Parameters.SnapshotInterval, isArchive: config.IsArchive},
-		limits:    limits, chainID: config.Network.ChainID, mappedFiles: map[string]*dataFile{},
+		limits:    limits, chainID: config.Network.ChainID, genesisCount: AccountIndex(config.GenesisCount), mappedFiles: map[string]*dataFile{},
 	}
 }
 

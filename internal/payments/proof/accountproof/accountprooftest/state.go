@@ -42,7 +42,7 @@ func NewState(height chain.Height, time chain.Timestamp, accounts []Account) *ac
 		state.ChunkHashes = append(state.ChunkHashes, blake3.Sum256(chunk))
 	}
 	state.Summary = accountproof.Summary{
-		Height: height, Time: time, AccountCount: uint32(len(accounts)), ChunkSize: chunkSize,
+		Height: height, Time: time, AccountCount: uint32(len(accounts)), GenesisCount: uint32(len(accounts)), ChunkSize: chunkSize,
 		ChunkRoot: accountproof.ComputeChunkRoot(state.ChunkHashes), AddressSetRoot: source.set.ComputeRoot(),
 	}
 	return state
