@@ -16,8 +16,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
-// maxSegmentEntryCount is the length above which a range is split at a state that an archive can prove.
-const maxSegmentEntryCount = 1 << 16
+// defaultMaxSegmentLength is the number of entries above which a range is split at a state that an archive can prove.
+const defaultMaxSegmentLength = 1 << 16
 
 // errVisitStopped ends a historyReader whose consumer needs no further entry.
 var errVisitStopped = errors.New("the consumer of the history has stopped")
@@ -188,7 +188,7 @@ func (r *historyReader) visitSegments(ctx context.Context, earlier, later *accou
 	if r.From > min(r.To, later.Height) {
 		return nil
 	}
-	if later.EntryCount > earlier.EntryCount+maxSegmentEntryCount {
+	if later.EntryCount > earlier.EntryCount+cmp.Or(r.client.histories.maxSegmentLength, defaultMaxSegmentLength) {
 		below, above, err := r.client.findEnclosingStates(ctx, r.Address, earlier.Height+(later.Height-earlier.Height+1)/2)
 		if err != nil {
 			return err

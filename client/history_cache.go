@@ -19,6 +19,9 @@ type historySegment struct {
 
 // historyCache holds the segment of each address that was verified last. The zero value is ready to use.
 type historyCache struct {
+	// maxSegmentLength, unless it is 0, replaces defaultMaxSegmentLength. Only tests set it.
+	maxSegmentLength uint64
+
 	mutex     sync.Mutex
 	byAddress map[Address]*historySegment
 	size      int

@@ -3,6 +3,7 @@ package rpctest
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"testing"
 
@@ -93,6 +94,22 @@ func (c *Chain) addBlockToState(commit *chain.Commit, entries []api.Entry) chain
 	}
 	state.latest = keptState{commit.Height, state.latest.changes.AddBlock(commit, c.Network.Parameters.SnapshotInterval, block)}
 	return state.latest.changes.ComputeStateRoot()
+}
+
+// Clone returns a chain with the blocks so far, such as that of a node that is then cut off.
+func (c *Chain) Clone() *Chain {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clone := &Chain{
+		Network: c.Network, Genesis: c.Genesis, validatorKeys: c.validatorKeys, defaultExpiry: c.defaultExpiry, changed: make(chan struct{}),
+		blocks: slices.Clip(c.blocks), accounts: map[chain.PublicKey]*api.Account{}, positions: maps.Clone(c.positions),
+		state: c.state, unsealedKeys: slices.Clone(c.unsealedKeys), clockOffset: c.clockOffset,
+	}
+	for address, account := range c.accounts {
+		clone.accounts[address] = new(*account)
+	}
+	clone.state.table, clone.state.indexes, clone.state.kept = slices.Clone(c.state.table), maps.Clone(c.state.indexes), slices.Clip(c.state.kept)
+	return clone
 }
 
 // KeepState keeps the state after the last block provable, as an archive does with one snapshot a day.
